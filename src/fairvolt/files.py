@@ -14,7 +14,9 @@ import os
 import secrets
 import shutil
 import stat
+import time
 import weakref
+from collections import Counter
 from collections.abc import Iterable, Iterator, Sequence
 from contextlib import contextmanager, suppress
 from fnmatch import fnmatchcase
@@ -27,6 +29,7 @@ LIST = ".fairvolt-files"
 _DRAFT = ".fairvolt-draft"
 _BIG_BYTES = 1 << 20  # a larger file is not read again while its size and time are as listed
 _MOST_NAMED = 5
+_LONG_LIST_LINES = 16
 
 _log = logging.getLogger(__name__)
 
@@ -219,10 +222,25 @@ def draft_in(folder: Path) -> Path:
     return folder / f".{secrets.token_hex(6)}{_DRAFT}"
 
 
-def remove_drafts(folder: Path) -> None:
-    """Those that a killed writer left in a claimed folder."""
+def remove_drafts(folder: Path, older_than_s: float | None = None) -> None:
+    """Those that a killed writer left. Unless the folder is claimed, only their age shows that."""
     for left in folder.glob(f".*{_DRAFT}"):
-        _remove_draft(left)
+        with suppress(FileNotFoundError):
+            if older_than_s is None or time.time() - left.stat().st_mtime > older_than_s:
+                _remove_draft(left)
+
+
+def shorten_list(folder: Path) -> None:
+    """For a folder whose files are written again and again: only the last lines about each stay."""
+    lines, kept = _List(folder).lines, list[dict[str, Any]]()
+    if len(lines) > _LONG_LIST_LINES:
+        seen = Counter[str]()
+        for line in reversed(lines):
+            seen[subject := str(next(iter(line.items()), ""))] += 1
+            kept += [line] * (seen[subject] <= 2)  # after a kill, the last may be of a file that never appeared
+        with open(folder / LIST, "r+b", opener=_open_list) as file:
+            file.write(_encoded(reversed(kept)))
+            file.truncate()
 
 
 def publish(folder: Path, draft: Path, path: Path, kind: str = "") -> None:

@@ -8,7 +8,7 @@ from tiny_grids import Driver, fitted
 from fairvolt.grid.lasting import recall, remembered
 from fairvolt.grid.simulator import Grid
 from fairvolt.grid.trips import Service
-from fairvolt.scenario.limits import MAX_DURATION_S
+from fairvolt.scenario.limits import NEVER_S
 from fairvolt.scenario.switchgear import power_cuts
 from fairvolt.simulation.region_run import RegionRun, VirtualCluster
 
@@ -67,7 +67,7 @@ def test_only_boxes_without_a_battery_lose_power():
     cuts = power_cuts(two_feeders(*outage(1, 3), opens(10, "breaker"), boot_s=20))
     assert [(cut.at_s, cut.devices.tolist(), cut.fields["down_s"]) for cut in cuts] == [
         (1, [3], 22),
-        (10, [1, 3], MAX_DURATION_S),
+        (10, [1, 3], NEVER_S),
     ]
 
 

@@ -7,7 +7,7 @@ from switched_grids import closes, opens, transfer, two_feeders
 
 from fairvolt.errors import InputError
 from fairvolt.scenario.events import parse_event
-from fairvolt.scenario.limits import MAX_DURATION_S
+from fairvolt.scenario.limits import NEVER_S
 from fairvolt.scenario.load import load_scenario
 from fairvolt.scenario.write import toml_keys, write_scenario
 
@@ -22,7 +22,7 @@ def with_moves(*events):
 def test_a_scenario_with_switches_is_written_back_whole(tmp_path):
     scenario = load(tmp_path / "given", with_moves(*transfer(5, reported_after_s=float("inf"))))
     assert scenario.line_switches.normally_closed.tolist() == [True, False]
-    assert scenario.events[0].fields == {"switch": "tie", "reported_after_s": MAX_DURATION_S, "stuck": False}
+    assert scenario.events[0].fields == {"switch": "tie", "reported_after_s": NEVER_S, "stuck": False}
     write_scenario(scenario, tmp_path / "again")
     assert_same(load_scenario(tmp_path / "again"), scenario)
     write_scenario(load(tmp_path / "plain"), tmp_path / "again")

@@ -26,6 +26,8 @@ _SUMS = (
 
 
 class Accounts:
+    lasting = ("_was_enrolled",)
+
     def __init__(self, plant: Plant) -> None:
         self._plant, self._buses_of_device = plant, _buses_of_devices(plant.scenario)
         self._sums = {name: np.zeros(len(plant.kind)) for name in _SUMS}

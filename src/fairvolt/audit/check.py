@@ -1,6 +1,5 @@
 """Audits a finished record."""
 
-from collections.abc import Mapping, Sequence
 from contextlib import suppress
 from pathlib import Path
 from typing import Any
@@ -8,22 +7,20 @@ from typing import Any
 import numpy as np
 
 from fairvolt import files
+from fairvolt.audit.asked import Asked, asked_by_hand, asked_unlogged
 from fairvolt.audit.auditor import Auditor
 from fairvolt.audit.findings import Findings
 from fairvolt.audit.hearing import host_links
-from fairvolt.audit.requests import parse
 from fairvolt.audit.roster import loses_disks
+from fairvolt.audit.so_far import Scope, verdict_so_far
 from fairvolt.audit.summary import FILE, Summary, exit_code, summarize, without_proof, write_summary
 from fairvolt.errors import InputError
 from fairvolt.record import first_placement, layout
 from fairvolt.record.read import Record
 from fairvolt.scenario.load import load_scenario
 from fairvolt.scenario.model import Scenario
-from fairvolt.units import TICKS_PER_S, Array
+from fairvolt.units import Array
 from fairvolt.workers import in_parallel, job_count
-
-_ASKED_BEFORE_S = 30
-Asked = tuple[str, int, int]  # device, tick of the request, and tick of its commit or 0
 
 
 def check(folder: Path | str, jobs: int | None = None, must_save: bool = False) -> dict[str, Any]:
@@ -32,11 +29,15 @@ def check(folder: Path | str, jobs: int | None = None, must_save: bool = False) 
     # An earlier verdict must not outlive a record that can no longer be read.
     with suppress(OSError, InputError):
         files.withdraw(record.folder / FILE, "summary")
+        if record.rolls:
+            files.shorten_list(record.folder)
     return _saved(folder, *audit_record(record, jobs), must_save)
 
 
 def audit_record(record: Record, jobs: int | None = None) -> tuple[Summary, list[Findings] | None]:
-    """Writes nothing. A light record has no findings, only the verdict that it kept."""
+    """Writes nothing. A light record that does not roll has no findings, only the verdict that it kept."""
+    if record.rolls:
+        return verdict_so_far(record, jobs, Scope())
     if record.light:
         stored = record.stored_summary()
         return without_proof(stored) if "parts" in stored else stored, None
@@ -45,21 +46,9 @@ def audit_record(record: Record, jobs: int | None = None) -> tuple[Summary, list
     findings = _audit_all(record, asked, jobs)
     summary = summarize(findings, requests, record.info, record.scenario)
     if summary["requests"]["unlogged"] and exit_code(summary) == 1:
-        findings = _audit_all(record, asked + asked_unlogged(summary), jobs)
+        findings = _audit_all(record, asked + asked_unlogged(summary["requests"]["unlogged"]), jobs)
         summary = summarize(findings, requests, record.info, record.scenario)
     return summary, findings
-
-
-def asked_by_hand(requests: Sequence[Mapping[str, Any]]) -> list[Asked]:
-    """The scenario's own operator is known from its events."""
-    by_hand = (request for request in parse(requests) if not request.is_scripted and not request.refused)
-    return [(request.device, round(request.sent_s * TICKS_PER_S), 0) for request in by_hand]
-
-
-def asked_unlogged(summary: Summary) -> list[Asked]:
-    """A device ramps before its change is committed, and only the commit shows that another client had asked."""
-    commits = [(change["device"], round(change["t_s"] * TICKS_PER_S)) for change in summary["requests"]["unlogged"]]
-    return [(device, tick - _ASKED_BEFORE_S * TICKS_PER_S, tick) for device, tick in commits]
 
 
 def _saved(folder: Path | str, summary: Summary, findings: list[Findings] | None, must_save: bool) -> Summary:

@@ -22,7 +22,7 @@ _STEADY_TICKS = 10 * TICKS_PER_S  # in steady weather only charge moves the leas
 
 @dataclass(frozen=True)
 class Spent:
-    messages: Array  # for each tick
+    messages: Array  # for each tick; a run with no end has them only in its series
     transmissions: Array  # (2, devices): in all, and in its worst second
     sent_bytes: Array
     air_s: Array  # as `AirLoad.asked_s`
@@ -35,16 +35,18 @@ class Spent:
 
 
 class Costs:
+    lasting = ("_least_soc", "_steppers")
+
     def __init__(self, plant: Plant) -> None:
         self._plant, self._least = plant, LeastRatio(plant.scenario, plant.network)
         count = len(plant.kind)
-        self._messages = np.zeros(plant.scenario.ticks, np.int64)
+        self._messages = np.zeros(0 if plant.scenario.is_endless else plant.scenario.ticks, np.int64)
         self._radio, self._this_second = np.zeros((2, 2, count), np.int64), np.zeros((2, count), np.int64)
         self._air = AirLoad(plant.scenario)
         self._least_effort = np.zeros(3)
         self._least_soc = plant.scenario.devices.soc.astype(float)
         self._least_power = np.zeros(3), np.zeros(count)
-        every_s = min(max(plant.scenario.duration_s // _LEAST_SOLUTIONS, 1), _LONGEST_BETWEEN_S)
+        every_s = min(max(plant.scenario.ticks // TICKS_PER_S // _LEAST_SOLUTIONS, 1), _LONGEST_BETWEEN_S)
         self._least_every_ticks = int(every_s) * TICKS_PER_S
         self._solved_until, self._solved_pu = 0, np.zeros(0)
         self._resting, self._upstream, self._steppers = Resting(plant), Upstream(plant), plant.network.steppers.copy()
@@ -55,7 +57,8 @@ class Costs:
 
     def feed(self, stretch: Stretch) -> None:
         plant, block, member = self._plant, stretch.block, stretch.groups.member
-        self._messages[stretch.ticks] = block.messages.sum(axis=1, dtype=np.uint32)
+        if len(self._messages):
+            self._messages[stretch.ticks] = block.messages.sum(axis=1, dtype=np.uint32)
         if stretch.first_tick % TICKS_PER_S == 0:
             self._this_second[:] = 0
         sent = np.stack([column.sum(axis=0, dtype=np.uint32) for column in (block.transmissions, block.sent_bytes)])

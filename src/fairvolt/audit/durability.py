@@ -37,6 +37,8 @@ class State:
 
 
 class Durability:
+    lasting = ("_epoch_shown", "_old_epoch", "_new_epoch_from")
+
     def __init__(self, plant: Plant, hosts: Array | None) -> None:
         self.tally = Tally()
         self._hosts = hosts

@@ -100,6 +100,9 @@ class Fairness:
         self._counts["in_a_group"] += len(stretch) * int(groups.size.sum())
         return fair
 
+    def forget_extremes(self) -> None:
+        self._ticks_to_fair[:] = 0
+
     def shares(self) -> Shares:
         ticks = self._ticks_to_fair, self._group_ticks, self._fair_ticks
         return deepcopy(Shares(*ticks, self._crossing_s, self._unfair_now, self._overdue_now, self._counts))

@@ -20,6 +20,8 @@ def commanded(plant: Plant, block: Block) -> Array:
 
 
 class Regulating:
+    lasting = ("_stepped_at", "_opened_at")
+
     def __init__(self, plant: Plant, safety: Tally, record: Tally) -> None:
         self._plant, self._safety, self._record = plant, safety, record
         self._range = np.zeros((2, 0), int)

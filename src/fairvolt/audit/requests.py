@@ -98,7 +98,9 @@ def unsent(scenario: Scenario, requests: list[Request], ticks: int) -> int:
 class Ledger:
     """Holds the requests against the states that the record shows."""
 
-    def __init__(self, every_request_is_logged: bool, recorded_ticks: int) -> None:
+    def __init__(self, every_request_is_logged: bool, recorded_ticks: int, from_tick: int = 0) -> None:
+        """What came before `from_tick` has been judged already."""
+        self._from_tick = from_tick
         self.safety, self.durability = Tally(), Tally()
         self.unlogged: list[tuple[str, int]] = []  # device and tick
         self._closed, self._recorded_ticks = every_request_is_logged, recorded_ticks
@@ -131,7 +133,7 @@ class Ledger:
             else:
                 self.unlogged.append((device, new.tick))
         for request in requests:
-            if request.answer and request.answer.tick < self._recorded_ticks:
+            if request.answer and self._from_tick <= max(request.answer.tick, 0) < self._recorded_ticks:
                 self._judge_answer(request, request.answer, done.get(request), states, kva)
 
     def _judge_break(self, requests: list[Request], after: State) -> None:
@@ -173,7 +175,8 @@ class Ledger:
             )
 
     def _broken(self, rule: str, tick: int, device: str, detail: str) -> None:
-        self.durability.add(Breach(rule, tick / TICKS_PER_S, detail, devices=(device,)))
+        if max(tick, 0) >= self._from_tick:
+            self.durability.add(Breach(rule, tick / TICKS_PER_S, detail, devices=(device,)))
 
 
 def _causes(requests: list[Request], states: list[State], kva: float, closed: bool) -> dict[int, Request]:

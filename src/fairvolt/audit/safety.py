@@ -25,6 +25,8 @@ def past_rating(plant: Plant, kw: Array, kvar: Array, scale: Array) -> Array:
 
 
 class Safety:
+    lasting = ("_floor", "_ceiling", "_largest_scale")
+
     def __init__(self, plant: Plant) -> None:
         self.tally = Tally()
         self._plant = plant
@@ -32,7 +34,7 @@ class Safety:
         soc = plant.scenario.devices.soc[rows].astype(np.float32)
         self._floor, self._ceiling = np.minimum(plant.soc_min[rows], soc), np.maximum(plant.soc_max[rows], soc)
         self._largest_scale = np.ones(len(plant.kind), np.float32)
-        self._last_accepted = np.full(len(plant.kind), -1, np.int32)
+        self._last_accepted = np.full(len(plant.kind), -1, np.int64)
 
     def feed(self, stretch: Stretch) -> None:
         self.tally.exercised |= stretch.commanded
@@ -83,7 +85,7 @@ class Safety:
         age, restarted = block.command_age_ticks, block.epoch != stretch.before("epoch")
         steps: Array | int = 1
         if age.max(initial=0) > 1 or (self._last_accepted < stretch.first_tick - 1).any():
-            ticks = stretch.ticks.astype(np.int32)[:, None]
+            ticks = stretch.ticks[:, None]
             last = np.maximum.accumulate(np.vstack([self._last_accepted, np.where(stretch.accepted, ticks, -1)]))
             self._last_accepted = last[-1]
             # Once a command has expired the set-point moves every tick, so no waiting time is left to count.

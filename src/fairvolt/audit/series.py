@@ -21,7 +21,7 @@ from fairvolt.units import TICKS_PER_S, Array
 FILE = "series.npz"
 FORMAT = 2  # 1 had no messages_before
 GROUP = np.dtype(
-    [("t_s", "<f4"), ("zone", "<u4"), ("first_device", "<u4"), ("size", "<u4"), ("ratio", "<f4"), ("spread", "<f4")]
+    [("t_s", "<f8"), ("zone", "<u4"), ("first_device", "<u4"), ("size", "<u4"), ("ratio", "<f4"), ("spread", "<f4")]
 )
 
 _GROUPS_PER_ZONE = 8

@@ -15,12 +15,12 @@ class ShortSpells:
         self.zone_of_bus = zone_of_bus
         self.over_since = np.full(len(zone_of_bus), -NEVER)  # for one that is out too long: when that sum began
         self._ticks_out = np.zeros(len(zone_of_bus), np.int64)
-        self._out_at = np.zeros((len(zone_of_bus), DEADLINE_TICKS), np.int32)  # a ring of its latest ticks out
+        self._out_at = np.zeros((len(zone_of_bus), DEADLINE_TICKS), np.uint32)  # a ring of its latest ticks out
 
     def add(self, tick: int, out: Array, last_shock: Array) -> None:
         count = self._ticks_out[out]
         cell = out, count % DEADLINE_TICKS
-        first = np.where(count >= DEADLINE_TICKS, self._out_at[cell], -NEVER)
+        first = np.where(count >= DEADLINE_TICKS, self._out_at[cell].astype(np.int64), -NEVER)
         in_a_calm_minute = (first > tick - MINUTE_TICKS) & (first >= last_shock[self.zone_of_bus[out]] + SETTLE_TICKS)
         self.over_since[out] = np.where(in_a_calm_minute, first, -NEVER)
         self._out_at[cell], self._ticks_out[out] = tick, count + 1

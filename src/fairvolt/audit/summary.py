@@ -60,14 +60,14 @@ def summarize(
         ledger.judge(asked, states, kva)
     counts = sum((region.shares.counts for region in findings), Counter[str]())
     extra = {"safety": ledger.safety, "durability": ledger.durability, "fairness": _silence(findings, counts)}
-    tallies = {name: _merged([*(r.promises[name] for r in findings), extra.get(name, Tally())]) for name in PROMISES}
+    tallies = {name: merged([*(r.promises[name] for r in findings), extra.get(name, Tally())]) for name in PROMISES}
     has_radio = info.get("radio", str(info.get("control")).partition(":")[0] not in _WITHOUT_RADIO)
     if not has_radio:
         tallies |= {"fairness": Tally(), "fallback": Tally()}
     record = _record(findings, info)
-    behind = fell_behind(_merged([region.real_time for region in findings]), info)
+    behind = fell_behind(merged([region.real_time for region in findings]), info)
     if behind:
-        tallies = {name: _without_deadlines(name, tally, behind) for name, tally in tallies.items()}
+        tallies = {name: without_deadlines(name, tally, behind) for name, tally in tallies.items()}
 
     summary: Summary = {"format": FORMAT}
     summary |= {name: info.get(name) for name in ("scenario", "mode", "control", "seed", "hosts", "wall_s")}
@@ -129,7 +129,7 @@ def exit_code(summary: Mapping[str, Any]) -> int:
     return 1 if "broken" in states else 2 if "unproven" in states else 0
 
 
-def _merged(tallies: list[Tally]) -> Tally:
+def merged(tallies: list[Tally]) -> Tally:
     merged = Tally(any(tally.exercised for tally in tallies))
     for tally in tallies:
         merged.counts += tally.counts
@@ -155,7 +155,7 @@ def _listed(breaches: list[Breach]) -> list[dict[str, Any]]:
 
 
 def _record(findings: Sequence[Findings], info: Mapping[str, Any]) -> Tally:
-    record = _merged([region.record for region in findings])
+    record = merged([region.record for region in findings])
     shortest = min(findings, key=lambda region: region.ticks)
     if not info.get("live") and shortest.ticks < shortest.expected_ticks:
         end_s, expected_s = shortest.ticks / TICKS_PER_S, shortest.expected_ticks / TICKS_PER_S
@@ -163,7 +163,7 @@ def _record(findings: Sequence[Findings], info: Mapping[str, Any]) -> Tally:
     return record
 
 
-def _without_deadlines(promise: str, tally: Tally, behind: list[Breach]) -> Tally:
+def without_deadlines(promise: str, tally: Tally, behind: list[Breach]) -> Tally:
     """What is left of a promise's findings when the machines did not keep real time."""
     if promise not in ("safety", "durability"):
         return Tally(tally.exercised, undecided=behind)
@@ -287,7 +287,7 @@ def _messages(findings: Sequence[Findings], ticks: int) -> Summary:
     per_tick = np.sum([region.spent.messages[:ticks] for region in findings], axis=0)
     seconds, naive = max(ticks, 1) / TICKS_PER_S, max(NAIVE_PER_DEVICE_S * len(names), 1)
     mean = float(per_tick.sum() / seconds)
-    peak = int(np.convolve(per_tick, np.ones(TICKS_PER_S, int)).max()) if ticks else 0
+    peak = int(np.convolve(per_tick, np.ones(TICKS_PER_S, int)).max()) if len(per_tick) else 0
     busiest: Summary = {}
     for name, unit in (("transmissions", "transmissions"), ("sent_bytes", "bytes")):
         total, worst = np.concatenate([getattr(region.spent, name) for region in findings], axis=1)

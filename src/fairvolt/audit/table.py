@@ -115,7 +115,7 @@ def _loading_rows(summary: Summary) -> list[tuple[str, str, str]]:
 
 
 def lines(summary: Summary) -> list[str]:
-    title = f"{summary['scenario']}: {counted(summary['devices'], 'device', 'devices')}, {summary['duration_s']:g} s"
+    title = f"{summary['scenario']}: {counted(summary['devices'], 'device', 'devices')}, {summary['duration_s']:.10g} s"
     text = [title + (f", control {summary['control']}" if summary["control"] else "")]
     text += [f"  {name:<11}{state.replace('broken', 'BROKEN'):<15}{figures}" for name, state, figures in rows(summary)]
     right = [verdict for verdict in summary["verdicts"] if verdict["right"]]

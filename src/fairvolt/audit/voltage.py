@@ -55,6 +55,8 @@ class Spells:
 
 
 class Voltage:
+    lasting = ("_start", "_limit_at", "_fixable_at", "_lacking", "_short")
+
     def __init__(self, plant: Plant, grouping: Grouping, shocks: Shocks, prospects: Prospects) -> None:
         self.tally = Tally()
         self.doubted = np.zeros(len(plant.kind), bool)  # devices that a verdict of this stretch wants at their limit
@@ -79,6 +81,10 @@ class Voltage:
         self._rulings = Rulings()
         self._verdicts: Counter[str] = Counter()
         self._wrong: dict[tuple[int, int, int], Verdict] = {}
+
+    def forget_extremes(self) -> None:
+        self._longest_ticks, self._lowest, self._highest = np.full(3, -1), Extreme(np.inf), Extreme(-np.inf)
+        self._rulings, self._wrong = Rulings(), {}
 
     def note_wires(self) -> None:
         self._sums.zone_of_bus = self._plant.zone_of_bus
@@ -110,9 +116,11 @@ class Voltage:
             self._close(stretch, at, columns[self._open[columns] & (self._last_out[columns] <= tick - _STAY_TICKS)])
         self._commands = {t: c for t, c in self._commands.items() if t > stretch.first_tick - _COMMANDS_KEPT_TICKS}
         if stretch.ticks[-1] == self._plant.scenario.ticks - 1:
-            self._never_back(
-                stretch, np.flatnonzero(self._open & (self._fixable_at >= 0)), "had not come back at the end"
-            )
+            self.give_up_on_conflicts(stretch, NEVER, "had not come back at the end")
+
+    def give_up_on_conflicts(self, stretch: Stretch, owed_before_tick: int, how: str) -> None:
+        owed = self._open & (self._fixable_at >= 0) & (self._fixable_at < owed_before_tick)
+        self._never_back(stretch, np.flatnonzero(owed), how)
 
     def spells(self) -> Spells:
         longest, with_capacity, to_limit = (self._longest_with(np.flatnonzero(self._open)) / TICKS_PER_S).tolist()

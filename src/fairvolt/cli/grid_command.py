@@ -1,7 +1,7 @@
 import argparse
 from pathlib import Path
 
-from fairvolt.cli.process_options import add_process_options
+from fairvolt.cli.process_options import add_process_options, add_record_options
 
 
 def configure(parser: argparse.ArgumentParser) -> None:
@@ -22,6 +22,7 @@ def configure(parser: argparse.ArgumentParser) -> None:
         metavar="HOST",
         help="wait for nothing from these hosts, by number, although they may hold the only copies of a change",
     )
+    add_record_options(parser)
     add_process_options(parser)
     parser.add_argument("--watch-fd", type=int, help=argparse.SUPPRESS)
 
@@ -35,6 +36,18 @@ def main(args: argparse.Namespace) -> int:
 
         folder = ClusterFolder(args.cluster, args.addresses)
         process = GridProcess(
-            folder, args.index, args.out, args.data, args.listen, args.watch_fd, args.give_up, args.generation
+            folder,
+            args.index,
+            args.out,
+            args.data,
+            args.listen,
+            args.watch_fd,
+            args.give_up,
+            args.generation,
+            args.record,
+            args.record_gb,
         )
-        return process.serve(stop, args.wait_s)
+        code = process.serve(stop, args.wait_s)
+        if (stop.asked or code == 0) and not args.die_with_parent:  # a launcher gives the verdict itself
+            process.log_verdict()
+        return code

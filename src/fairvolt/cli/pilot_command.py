@@ -61,7 +61,8 @@ def main(args: argparse.Namespace) -> int:
         raise InputError("--wake-s must be from 0.1 to 1")
     find_rule(args.control)
     if args.scenario:
-        cases = {"rehearsal": rehearsal(load_scenario(args.scenario))}
+        (scenario := load_scenario(args.scenario)).require_end()
+        cases = {"rehearsal": rehearsal(scenario)}
     else:
         feeder = street(args.out, args.homes)
         cases = {name: case(name, feeder) for name in args.cases or _USUAL}

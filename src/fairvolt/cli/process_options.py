@@ -28,6 +28,19 @@ def add_process_options(parser: argparse.ArgumentParser) -> None:
     add_generation_option(parser)
 
 
+def add_record_options(parser: argparse.ArgumentParser) -> None:
+    # A light record takes a fixed amount of disk. It is not the default of a run with an end, since only a full one
+    # can be audited afresh. journal/a-record-that-rolls.md
+    parser.add_argument(
+        "--record",
+        choices=("full", "light"),
+        help="a light one is audited as it goes, and rolls (default: full, or light for a run with no end)",
+    )
+    parser.add_argument(
+        "--record-gb", type=float, metavar="GB", help="the disk for a light record (default: about 1 for 1,000 devices)"
+    )
+
+
 def add_generation_option(parser: argparse.ArgumentParser) -> None:
     parser.add_argument(
         "--generation",

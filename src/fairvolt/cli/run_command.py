@@ -3,7 +3,7 @@ import shlex
 import sys
 from pathlib import Path
 
-from fairvolt.cli.process_options import add_cluster_options, chosen_scenario
+from fairvolt.cli.process_options import add_cluster_options, add_record_options, chosen_scenario
 from fairvolt.errors import CutShort
 
 
@@ -16,6 +16,7 @@ def configure(parser: argparse.ArgumentParser) -> None:
         metavar="DIR",
         help="for the record; replaces an earlier one (default: out)",
     )
+    add_record_options(parser)
     parser.add_argument("--port", type=int, default=0, help="of the dashboard, on loopback (default: any free one)")
     # These two are for scripts, and off because a person wants to watch the run. They only change what is shown, so no
     # gain was measured and they have no journal entry.
@@ -28,7 +29,8 @@ def main(args: argparse.Namespace) -> int:
     from fairvolt.cluster.launcher.run import Options, run
 
     port = None if args.no_dashboard else args.port
-    scenario, options = chosen_scenario(args), Options(args.control, args.hosts, args.grids, port, quiet=args.quiet)
+    scenario = chosen_scenario(args)
+    options = Options(args.control, args.hosts, args.grids, port, args.quiet, args.record, args.record_gb)
     advice = f"`fairvolt check {shlex.quote(str(args.out))}` audits what was recorded."
     try:
         summary = run(scenario, args.out, options, print_table)

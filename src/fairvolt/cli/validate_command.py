@@ -43,7 +43,7 @@ def main(args: argparse.Namespace) -> int:
     air = airtime(scenario, args.kbit_s, find_rule(DEFAULT_RULE).frame_type().itemsize)
     concerns = preflight(scenario)
     kinds = ", ".join(f"{(scenario.devices.kind == kind).sum():,} {name}" for kind, name in enumerate(KINDS))
-    print(f"{scenario.name}: valid, {scenario.duration_s:g} s long")
+    print(f"{scenario.name}: valid,", "with no end" if scenario.is_endless else f"{scenario.duration_s:g} s long")
     members = int((scenario.devices.kind == STEPPER).sum())
     print(f"  devices {len(scenario.devices) - members:,} ({kinds}), zones {len(scenario.zones) - bool(members):,}")
     if members:

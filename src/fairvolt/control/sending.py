@@ -76,9 +76,9 @@ class Sending(RowState):
 
         self._beat_ticks = (chance.uniform(self._dice, 0) * _IDLE_BEAT_S * TICKS_PER_S).astype(np.int32)
         self._news_ticks, self._correction_ticks = np.full((2, count), np.inf, np.float32)  # until each is due
-        self._quiet_ticks, self._last_gap_ticks, self._since_news_ticks = np.full((3, count), _LONG_AGO_TICKS, np.int32)
+        self._quiet_ticks, self._last_gap_ticks, self._since_news_ticks = np.full((3, count), _LONG_AGO_TICKS, np.int64)
         self._has_news, self._answering = np.zeros((2, count), bool)
-        self._repeats, self._reminders, self._unanswered, self._ask_ticks, self._probes = np.zeros((5, count), np.int32)
+        self._repeats, self._reminders, self._unanswered, self._ask_ticks, self._probes = np.zeros((5, count), np.int64)
         self._lapses = np.zeros(count, np.float32)  # frames that were behind, since anyone was heard to correct one
 
     def _passes_on(self, at: Array) -> Array:

@@ -18,7 +18,7 @@ class Beats:
         # Counting the common value keeps this the same when a device joins.
         self.longest_dead_ticks = int(self.dead_ticks.max(initial=round(scenario.inverters.dead_s * TICKS_PER_S)))
         share = chance.uniform(chance.keys(scenario.seed, "poll beat", devices.id), 0)
-        self.offset_ticks = (share * self.period_ticks).astype(np.int32)
+        self.offset_ticks = (share * self.period_ticks).astype(np.int64)
         self.every_tick = bool((self.period_ticks == 1).all())
 
     def age_ticks(self, tick: int | Array) -> Array:
@@ -63,4 +63,4 @@ class DeadTime:
 
 
 def _ticks(seconds: Array) -> Array:
-    return np.round(seconds * TICKS_PER_S).astype(np.int32)
+    return np.round(seconds * TICKS_PER_S).astype(np.int64)

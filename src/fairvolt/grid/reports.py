@@ -16,7 +16,7 @@ class Reports:
 
     def __init__(self, ids: Array, first_tick: int) -> None:
         self._ids = ids
-        self._shown_tick = np.full(len(ids), first_tick, np.int32)
+        self._shown_tick = np.full(len(ids), first_tick, np.int64)
         self._cited_tick = np.zeros(len(ids), np.uint32)  # the newest among this tick's reports
         self._columns = {name: np.zeros(len(ids), REPORT[name]) for name in _LATEST + _COUNTED}
         self._columns["soc_estimate"][:] = self._columns["total_kvar"][:] = np.nan

@@ -9,7 +9,7 @@ from fairvolt.grid.inverters import ABSURD_KW
 from fairvolt.signals import Action, carried_curves
 from fairvolt.units import COMMAND_LIFE_TICKS, TICK_S, Array
 
-_NEVER = -(2**30)
+_NEVER = -(2**40)
 _RISING = (("epoch", "start"), ("version", "scale", "enrolled"))  # each number, and what goes with it
 
 
@@ -52,12 +52,12 @@ class Terminals:
         self.takes_curve, self.curve = takes_curve, np.zeros(count, np.uint64)
         self.on_standby = np.zeros(count, bool)
         self.set_epoch = np.zeros(count, np.uint32)
-        self.cited_tick = np.full(count, _NEVER, np.int32)
+        self.cited_tick = np.full(count, _NEVER, np.int64)
         self.refused: Counter[str] = Counter()
         self._saved: dict[str, Array] = {}  # empty unless it waits for a disk
         self._presumed: tuple[Array, Array] | None = None  # rows, and their nameplates
         self.commits = 0  # rises with each grant, each new version and each new curve
-        self._echoed_since_tick = np.zeros(count, np.int32)
+        self._echoed_since_tick = np.zeros(count, np.int64)
         self._ramp_step = (ramp_kw_s * TICK_S).astype(np.float32)
 
     def accept(self, commands: Array, now_tick: int) -> None:
@@ -130,7 +130,7 @@ class Terminals:
 
     def _conditions(self, rows: Array | slice, commands: Array, now_tick: int) -> dict[str, Array]:
         """By the reason for which a command is refused if it does not meet it."""
-        cited, epoch = commands["tick"].astype(np.int32), np.ascontiguousarray(commands["epoch"])
+        cited, epoch = commands["tick"].astype(np.int64), np.ascontiguousarray(commands["epoch"])
         return {
             "fenced": (epoch == self.epoch[rows]) & (commands["start"] == self.start[rows]) & (epoch > 0),
             "reordered": cited > self.cited_tick[rows],
@@ -180,7 +180,7 @@ class Terminals:
             set_point, cited, epoch = set_point.compress(accepted, axis=1), cited[accepted], epoch[accepted]
         moved = (set_point[0] != self.set_point[0, rows]) | (set_point[1] != self.set_point[1, rows])
         moved |= self.on_standby[rows]
-        self._echoed_since_tick[rows] = np.maximum(self._echoed_since_tick[rows], moved * np.int32(now_tick + 1))
+        self._echoed_since_tick[rows] = np.maximum(self._echoed_since_tick[rows], moved * np.int64(now_tick + 1))
         self.set_point[0, rows], self.set_point[1, rows] = set_point
         self.cited_tick[rows], self.set_epoch[rows] = cited, epoch
 

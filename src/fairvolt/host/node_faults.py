@@ -7,10 +7,10 @@ from dataclasses import dataclass
 
 import numpy as np
 
+from fairvolt.scenario.limits import NEVER_S
 from fairvolt.scenario.model import Event, Scenario
 from fairvolt.units import TICKS_PER_S, Array
 
-_FOREVER_S = 1e8
 _HOST_FAULTS = {"kill": ("crash", "kept"), "wipe": ("crash", "lost"), "freeze": ("pause", "kept")}
 
 
@@ -41,7 +41,7 @@ def faults(scenario: Scenario, hosts: Array | None = None, events: Iterable[Even
             rows, (kind, disk) = np.flatnonzero(np.isin(hosts, event.fields["hosts"])), _HOST_FAULTS[event.kind]
         else:
             continue
-        down_ticks = round(min(event.fields.get("down_s", _FOREVER_S), _FOREVER_S) * TICKS_PER_S)
+        down_ticks = round(min(event.fields.get("down_s", NEVER_S), NEVER_S) * TICKS_PER_S)
         by_s = float(event.fields.get("by_s", 0))
         ids, whole = scenario.devices.id[rows].tolist(), tuple(event.fields.get("hosts", ()))
         found.append(Fault(event.tick, kind, ids, down_ticks, disk, by_s, whole))

@@ -62,6 +62,6 @@ class RadioLog:
 
     def fill(self, reports: Array, rows: Array | slice = slice(None)) -> None:
         """Write the radio's columns into `reports`, which has a REPORT for each of `rows`."""
-        bounded = np.minimum(self._columns, self._most)[:, rows]
+        bounded = np.minimum(self._columns, self._most, out=self._columns)[:, rows]
         for at, name in enumerate(_COLUMNS):
             reports[name] = bounded[at]

@@ -1,8 +1,9 @@
 """Reading a record."""
 
 import json
+import time
 from collections.abc import Callable, Iterable, Iterator
-from contextlib import contextmanager
+from contextlib import contextmanager, suppress
 from dataclasses import replace
 from functools import cached_property, partial
 from itertools import pairwise
@@ -17,25 +18,40 @@ from fairvolt.errors import InputError, require_format
 from fairvolt.grid.block import Block
 from fairvolt.grid.live_network import LiveNetwork
 from fairvolt.grid.weather import Weather
-from fairvolt.record import joined, layout, public
+from fairvolt.record import joined, layout, public, rolling
 from fairvolt.record.bundles import bundled_regions
 from fairvolt.scenario.events import parse_event
 from fairvolt.scenario.join import Join, read_joins, with_device
 from fairvolt.scenario.load import load_scenario
 from fairvolt.scenario.model import Scenario
-from fairvolt.units import Array
+from fairvolt.units import TICKS_PER_S, Array
 
 Columns = dict[str, Array]
 
+_UNREADABLE = (pa.ArrowException, OSError, InputError)
+_CACHED_LOGS = 8  # regions read the same ones
+
 
 class Record:
-    def __init__(self, folder: Path | str) -> None:
+    def __init__(self, folder: Path | str, until_tick: int | None = None) -> None:
+        """Pictures of a record that rolls are of its last hour, or of the one before `until_tick`."""
         self.folder = Path(folder)
         path = self.folder / layout.INFO
         if not path.is_file():
             raise InputError(f"{self.folder} is not the record of a run: it has no {layout.INFO}")
         self.info = _parsed(path.read_bytes(), str(path))
         require_format(path, self.info.get("format"), layout.FORMAT)
+        self._logs: dict[tuple[Path, range], list[dict[str, Any]]] = {}
+        # Listed before the scenario is read, which then has every device that these pieces have.
+        self.detail, self.opened_unix_s = rolling.pieces_on(self.folder / rolling.DETAIL), time.time()
+        self.last_tick = max((piece.end_tick for own in self.detail.values() for piece in own), default=0)
+        end_tick = self.last_tick if until_tick is None else min(until_tick, self.last_tick)
+        start_tick = max(end_tick - rolling.SHOWN_TICKS, 0)
+        self.shown_ticks = range(start_tick - start_tick % TICKS_PER_S, end_tick)
+
+    @property
+    def rolls(self) -> bool:
+        return "budget_bytes" in self.info
 
     @property
     def light(self) -> bool:
@@ -71,6 +87,8 @@ class Record:
     def progress(self, label: str) -> progress.Progress:
         """For one pass through every region's blocks."""
         ticks = self.scenario.ticks / (layout.LIGHT_EVERY_TICKS if self.light else 1)
+        if self.rolls:
+            ticks = rolling.PERIOD_TICKS + rolling.LEAD_IN_TICKS
         return progress.Progress(label, ticks * (len(self.scenario.devices) + len(self.regions())))
 
     def hosts(self) -> Array | None:
@@ -88,8 +106,15 @@ class Record:
     def regions(self) -> list[Scenario]:
         return self._regions
 
-    def requests(self) -> list[dict[str, Any]]:
+    def requests(self, ticks: range | None = None) -> list[dict[str, Any]]:
+        """Of a record that rolls: at least those of these ticks, or else of the shown ones."""
+        if self.rolls:
+            return self._rolled_lines(self.folder / layout.REQUESTS, ticks or self.shown_ticks)
         return self._lines(layout.REQUESTS)
+
+    def hearing_of(self, region: int, ticks: range) -> list[dict[str, Any]]:
+        """In a record that rolls, hosts report to each of their grid processes."""
+        return self._rolled_lines(layout.hearing_path(self.folder, self.info["region_grids"][region]), ticks)
 
     def hearing(self) -> list[dict[str, Any]]:
         """Each host reports to one grid process, so its lines are in order."""
@@ -108,21 +133,82 @@ class Record:
 
     def blocks(self, region: Scenario, every_ticks: int = 1, only_ticks: Array | None = None) -> Iterator[Block]:
         """In order of time. Where only some ticks are held or asked for, each is a block of its own."""
+        if self.rolls:
+            shown = np.arange(self.shown_ticks.start, self.shown_ticks.stop, every_ticks)
+            yield from self._rolling_blocks(region, shown if only_ticks is None else only_ticks)
+            return
         if only_ticks is None and every_ticks > 1:
             only_ticks = np.arange(0, region.ticks, every_ticks)
         blocks = self._stored_blocks(region, only_ticks)
         with self._readable():
             yield from with_late_joiners(blocks, region) if (self.folder / layout.JOINS).exists() else blocks
 
+    def blocks_of(
+        self, region: Scenario, pieces: Iterable[rolling.Piece], only_ticks: Array | None = None
+    ) -> Iterator[Block]:
+        """A piece that a power cut has damaged, or that has just rolled out, is a hole like any other."""
+
+        def stored() -> Iterator[Block]:
+            names = pa.array(region.devices.name.tolist(), pa.string())
+            for public_path, signals_path in (piece.paths for piece in pieces):
+                with suppress(*_UNREADABLE):
+                    table = public.open_table(public_path)
+                    for group, (ticks, read) in enumerate(_signals(signals_path)):
+                        progress.advance(len(ticks) * (len(names) + 1))
+                        wanted = None if only_ticks is None else np.isin(ticks, only_ticks)
+                        if wanted is None or wanted.any():
+                            signals = read(layout.SIGNAL_COLUMNS)
+                            if columns := public.read_as_written(
+                                table, group, ticks, names[: signals["read_pu"].shape[1]]
+                            ):
+                                yield from _as_blocks(ticks, columns | signals, wanted)
+
+        return with_late_joiners(stored(), region) if region.installed_ids else stored()
+
+    def _rolling_blocks(self, region: Scenario, ticks: Array) -> Iterator[Block]:
+        pieces, last_tick = (
+            self._rolling_pieces(region, ticks.min(initial=self.last_tick), ticks.max(initial=0) + 1),
+            -1,
+        )
+        for block in self.blocks_of(region, pieces, ticks):
+            if block.first_tick > last_tick:  # the latest period is both light and in the detail
+                last_tick = block.first_tick
+                yield block
+
+    def _rolling_pieces(self, region: Scenario, from_tick: int, until_tick: int) -> list[rolling.Piece]:
+        prefix = layout.region_prefix(region)
+        pieces = rolling.pieces_on(self.folder, prefix)[prefix] + self.detail[prefix]
+        return [piece for piece in pieces if piece.end_tick > from_tick and piece.first_tick < until_tick]
+
+    def _rolled_lines(self, path: Path, ticks: range) -> list[dict[str, Any]]:
+        if (path, ticks) in self._logs:
+            return self._logs[path, ticks]
+        texts: list[bytes] = []
+        with suppress(FileNotFoundError):  # read first, so that a roll meanwhile only repeats lines
+            texts.append(path.read_bytes())
+        earlier = [(tick, part) for tick, part in rolling.earlier_logs(self.folder, path) if tick >= ticks.start]
+        for _, part in reversed(earlier[: sum(tick < ticks.stop for tick, _ in earlier) + 1]):
+            with suppress(FileNotFoundError):
+                texts.insert(0, part.read_bytes())
+        self._logs = dict(list(self._logs.items())[-_CACHED_LOGS:])
+        lines = self._logs[path, ticks] = []
+        for line in dict.fromkeys(line for text in texts for line in text.splitlines()):
+            with suppress(InputError):  # half a line after a power cut must not stop the audit for good
+                lines.append(_parsed(line, ""))
+        return lines
+
     def signal(self, region: Scenario, name: str) -> Iterator[tuple[Array, Array]]:
         """Ticks, and one of `SIGNAL_COLUMNS` in them, for the devices of that time. Far quicker than whole blocks."""
         with self._readable():
             for _, path in self._pieces(region):
-                for ticks, read in _signals(path):
-                    yield ticks, read([name])[name]
+                with suppress(*_UNREADABLE * self.rolls):
+                    for ticks, read in _signals(path):
+                        yield ticks, read([name])[name]
 
     def end_tick(self, region: Scenario) -> int:
         """The one after the last that it holds of this region."""
+        if self.rolls:
+            return max((piece.end_tick for piece in self.detail[layout.region_prefix(region)]), default=0)
         with self._readable():
             return max(
                 (int(ticks[-1]) + 1 for _, path in self._pieces(region)[-1:] for ticks, _ in _signals(path)), default=0
@@ -149,6 +235,8 @@ class Record:
         return public.table_files(self.folder / layout.DEVICES) == own
 
     def _pieces(self, region: Scenario) -> list[tuple[Path, Path]]:
+        if self.rolls:
+            return [each.paths for each in self._rolling_pieces(region, self.shown_ticks.start, self.shown_ticks.stop)]
         prefix = layout.region_prefix(region)
         return [layout.piece_paths(self.folder, stem) for stem in self._stems if stem.startswith(prefix)]
 

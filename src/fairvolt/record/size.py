@@ -35,5 +35,13 @@ def require_room(out: Path, scenario: Scenario, kind: str, records: int = 1) -> 
     )
 
 
+def require_budget(out: Path, budget_bytes: int) -> None:
+    if (free := shutil.disk_usage(out).free) < budget_bytes:
+        raise InputError(
+            f"{out}: the record may take {_size(budget_bytes)}, and the disk has {_size(free)} free; "
+            "free some room, or give a smaller --record-gb"
+        )
+
+
 def _size(count: float) -> str:
     return f"{count / 1e9:,.1f} GB" if count >= 1e9 else f"{count / 1e6:.{int(count < 1e7)}f} MB"

@@ -14,8 +14,8 @@ from fairvolt import files
 from fairvolt.errors import InputError
 from fairvolt.grid.block import Block
 from fairvolt.grid.unbalanced.network import standby_settings
-from fairvolt.record import layout
-from fairvolt.record.size import require_room
+from fairvolt.record import layout, rolling
+from fairvolt.record.size import require_budget, require_room
 from fairvolt.scenario.model import Scenario
 from fairvolt.scenario.write import write_scenario
 from fairvolt.units import TICKS_PER_S, Array
@@ -42,6 +42,10 @@ def claim_record(out: Path | str, with_cluster: bool = False, cluster: str | Non
         raise InputError(
             f"{out}: is a cluster's folder, whose {layout.SCENARIO}/ a record would replace; choose another"
         )
+    if rolling.pieces_on(out / rolling.DETAIL) or any(out.glob(f"{rolling.AUDIT}/region*/months")):
+        raise InputError(
+            f"{out}: holds a record that rolls, whose accounts would be lost; remove it, or choose another folder"
+        )
     names, earlier = [layout.INFO, layout.KEPT_SUMMARY, *layout.EVIDENCE, *layout.DERIVED], _earlier_info(out)
     if earlier is None or files.is_listed(out, layout.INFO):
         with_cluster |= files.is_listed(out, f"{layout.CLUSTER}/cluster.json")
@@ -63,7 +67,11 @@ def starting_record(
     """Yields the draft of an empty record, to add to. `info`, as it is by then, goes into run.json."""
     if record not in ("full", "light"):
         raise InputError(f"a record is 'full' or 'light', not {record!r}")
-    require_room(claim.folder, scenario, record)
+    if "budget_bytes" in info:
+        files.refuse_links(claim.folder, rolling.FOLDERS)
+        require_budget(claim.folder, info["budget_bytes"])
+    else:
+        require_room(claim.folder, scenario, record)
     with claim.replacing() as draft:
         yield draft
         begun = {"fairvolt_record": True, "format": layout.FORMAT, "scenario": scenario.name, "seed": scenario.seed}
@@ -150,6 +158,8 @@ class Recorder:
         self._every_ticks = layout.LIGHT_EVERY_TICKS if light else 1
         self._prefix = layout.region_prefix(region)
         self._piece: _Piece | None = None
+        self._waiting: list[tuple[Array, dict[str, Array]]] = []
+        self._group_ticks, self._end_tick = 1, 0
         self.widen(region)
 
     def __call__(self, block: Block) -> None:
@@ -158,14 +168,16 @@ class Recorder:
         if not len(ticks):
             return
         if self._piece is None:
-            stem = f"{self._prefix}tick{block.first_tick:09}-part{self._part}"
-            self._piece = _Piece(self._out, stem, block.first_tick)
+            self._piece = _Piece(self._out, block.first_tick)
         columns = {
             name: np.ascontiguousarray(getattr(block, name)[kept], kind).ravel()
             for name, kind in (layout.PUBLIC_COLUMNS | layout.SIGNAL_COLUMNS).items()
         }
-        self._piece.write(ticks, self._names, columns)
-        if block.first_tick + len(block) - self._piece.first_tick >= self._piece_ticks:
+        self._waiting.append((ticks, columns))
+        self._end_tick = block.first_tick + len(block)
+        if sum(len(held) for held, _ in self._waiting) >= self._group_ticks:
+            self._write_group(self._piece)
+        if self._end_tick - self._piece.first_tick >= self._piece_ticks:
             self.close()
 
     def widen(self, region: Scenario) -> None:
@@ -176,16 +188,38 @@ class Recorder:
     def close(self) -> None:
         if self._piece is not None:
             piece, self._piece = self._piece, None
-            piece.close()
+            self._write_group(piece)
+            self._publish(piece.close(), piece.first_tick, self._end_tick)
+
+    def abandon(self) -> None:
+        """The open piece, after a write has failed."""
+        piece, self._piece, self._waiting = self._piece, None, []
+        for draft in piece.drafts if piece else ():
+            draft.unlink(missing_ok=True)
+
+    def _write_group(self, piece: "_Piece") -> None:
+        waiting, self._waiting = self._waiting, []
+        if len(waiting) > 1:
+            ticks, parts = zip(*waiting, strict=True)
+            waiting = [
+                (np.concatenate(ticks), {name: np.concatenate([each[name] for each in parts]) for name in parts[0]})
+            ]
+        for held, columns in waiting:
+            piece.write(held, self._names, columns)
+
+    def _publish(self, drafts: tuple[Path, Path], first_tick: int, end_tick: int) -> None:
+        paths = layout.piece_paths(self._out, f"{self._prefix}tick{first_tick:09}-part{self._part}")
+        for draft, path in zip(drafts, paths, strict=True):  # the signals last: they say that it exists
+            path.parent.mkdir(exist_ok=True)
+            files.publish(self._out, draft, path)
 
 
 class _Piece:
-    def __init__(self, out: Path, stem: str, first_tick: int) -> None:
-        self.first_tick, self._out, self._paths = first_tick, out, layout.piece_paths(out, stem)
-        for path in self._paths:
-            path.parent.mkdir(parents=True, exist_ok=True)
+    def __init__(self, out: Path, first_tick: int) -> None:
+        self.first_tick = first_tick
+        out.mkdir(parents=True, exist_ok=True)
         # Not beside the pieces, where DuckDB and Polars would trip over them.
-        self._drafts = public, signals = files.draft_in(out), files.draft_in(out)
+        self.drafts = public, signals = files.draft_in(out), files.draft_in(out)
         self._public = pq.ParquetWriter(
             layout.for_arrow(public),
             _PUBLIC_SCHEMA,
@@ -208,12 +242,11 @@ class _Piece:
         signals = [ticks, *(columns[name] for name in layout.SIGNAL_COLUMNS)]
         self._signals.write_batch(pa.record_batch([_cell(values) for values in signals], schema=_SIGNAL_SCHEMA))
 
-    def close(self) -> None:
+    def close(self) -> tuple[Path, Path]:
         self._public.close()
         self._signals.close()
         self._file.close()
-        for draft, path in zip(self._drafts, self._paths, strict=True):  # the signals last: they say that it exists
-            files.publish(self._out, draft, path)
+        return self.drafts
 
 
 def _column(values: Array) -> pa.Array:

@@ -43,7 +43,7 @@ _DEFAULTS: dict[str, dict[str, Any]] = {
     "partition": {"one_way": False},
     "crash": {"disk": "kept"},
     **{kind: {"reported_after_s": 0.0, "stuck": False} for kind in SWITCHGEAR_KINDS},
-    "sensor": {"down_s": float(limits.MAX_DURATION_S)},
+    "sensor": {"down_s": float(limits.NEVER_S)},
 }
 _OPERATOR_KINDS = ("enroll", "retire", "capacity")
 _KIND = keys.one_of(*_FIELDS)

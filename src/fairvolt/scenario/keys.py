@@ -6,6 +6,7 @@ from typing import Any
 from fairvolt.errors import InputError
 from fairvolt.scenario import limits
 from fairvolt.scenario.problems import Problems, hint, quoted
+from fairvolt.units import TICK_S
 
 Check = Callable[[Any], Any]
 
@@ -34,6 +35,10 @@ def capped(low: float, high: float) -> Check:
         return float(high) if type(value) in (int, float) and value > high else number(low, high)(value)
 
     return check
+
+
+def duration(value: Any) -> float:
+    return value if value == float("inf") else number(TICK_S, limits.MAX_DURATION_S)(value)
 
 
 def whole(low: int, high: int) -> Check:
@@ -107,7 +112,7 @@ def band(value: Any) -> tuple[float, float]:
     return low, high
 
 
-SECONDS = capped(0, limits.MAX_DURATION_S)  # no run is longer, so anything more means "never"
+SECONDS = capped(0, limits.NEVER_S)  # no run is longer, so anything more means "never"
 RAMP_SECONDS = number(0, 1e9)
 LEVEL_RANGES = {"solar": (0, 2), "load": (-20, 20), "source": (0, 2), "program": (-1, 1)}
 LEVELS = {kind: number(low, high, share=True) for kind, (low, high) in LEVEL_RANGES.items()}

@@ -12,6 +12,7 @@ MAX_OVERRIDES = 1_000
 MAX_SELECTED = 200_000_000  # buses and devices, summed over the events that have a selector
 MAX_PROFILE_ROWS = 1_000_000
 MAX_DURATION_S = 7 * 86_400
+NEVER_S = 429_000_000  # 13.6 years: ticks have 32 bits, so here even a run with no end stops
 MAX_DELAY_MS = 60_000
 MAX_SEED = 2**32 - 1
 MAX_HOSTS = 10_000

@@ -47,7 +47,7 @@ _SECTIONS = ("radio", "inverters", "regulators", "override", "day", "event")
 _TOP_KEYS: dict[str, keys.Check] = {
     "format": keys.whole(1, 10**6),
     "name": keys.text,
-    "duration_s": keys.number(TICK_S, limits.MAX_DURATION_S),
+    "duration_s": keys.duration,
     "starts_at_h": keys.number(0, 24 * 7),
     "seed": keys.seed,
     "source_pu": keys.number(0.5, 1.5, share=True),

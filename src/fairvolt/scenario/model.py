@@ -6,7 +6,9 @@ from typing import Any
 
 import numpy as np
 
+from fairvolt.errors import InputError
 from fairvolt.scenario.channels import CHANNELS, Channel
+from fairvolt.scenario.limits import NEVER_S
 from fairvolt.units import BATTERY, SOLAR, TICK_S, TICKS_PER_S, V_HIGH_PU, V_LOW_PU, Array
 
 RADIO_KINDS = ("radio", "partition", "silence", "heal")  # the events that act on links
@@ -234,7 +236,15 @@ class Scenario:
 
     @property
     def ticks(self) -> int:
-        return round(self.duration_s * TICKS_PER_S)
+        return round(min(self.duration_s, NEVER_S) * TICKS_PER_S)
+
+    @property
+    def is_endless(self) -> bool:
+        return self.duration_s == np.inf
+
+    def require_end(self) -> None:
+        if self.is_endless:
+            raise InputError(f"{self.name}: duration_s = inf is only for `run` and `prepare`; give it in seconds")
 
     @property
     def device_places_m(self) -> Array:

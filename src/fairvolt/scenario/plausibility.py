@@ -91,7 +91,7 @@ def doubts(scenario: Scenario) -> Iterator[tuple[str, str]]:
         where = f"{event.kind} profile at {event.at_s:g} s"
         if len(t_s) > 1 and left_s > 0 and (t_s[0] >= left_s or t_s[-1] <= 0 or t_s[1] - t_s[0] > 20 * left_s):
             yield where, f"its rows run from {t_s[0]:g} to {t_s[-1]:g} s, so it hardly moves in this run"
-        elif len(t_s) >= 12 and left_s >= 3600 and t_s[-1] < left_s / 50:
+        elif len(t_s) >= 12 and 3600 <= left_s < np.inf and t_s[-1] < left_s / 50:
             yield where, f"it ends after {t_s[-1]:g} s; t_s is in seconds, not minutes or hours"
 
 

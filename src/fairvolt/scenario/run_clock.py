@@ -5,6 +5,7 @@ from typing import Any
 
 import numpy as np
 
+from fairvolt.scenario.limits import NEVER_S
 from fairvolt.scenario.profiles import Profile
 from fairvolt.scenario.timestamps import DAY_S, UNDATED, ZONED, Moment, moment
 from fairvolt.units import TICK_S, Array
@@ -38,7 +39,7 @@ class RunClock:
             doubts.append(self._cover_doubt(profile.rows - [start_s, 0], kind, self.time_of_day_s + at_s, at_s))
         self.doubts += [(f"{kind} profile at {at_s:g} s", doubt) for doubt in doubts if doubt]
         late_s, cure = profile.rows[0, 0] - start_s, f"write profile_start = {_moment(profile, profile.rows[0, 0])}"
-        if late_s >= max(_LATE_START_S, self.duration_s):
+        if late_s >= np.clip(self.duration_s, _LATE_START_S, NEVER_S):
             raise ValueError(
                 f"its profile starts at t_s = {late_s:,.0f}, but the run lasts {self.duration_s:g} s; "
                 f"for the first row to fall on at_s, {cure}"

@@ -96,7 +96,7 @@ def power_cuts(scenario: Scenario) -> list[Event]:
     def end_outages(back: Array, tick: float) -> None:
         for since in np.unique(dead_since[back & (dead_since >= 0)]).tolist():
             rows = np.flatnonzero(back & (dead_since == since))
-            down_s = min((tick - since) / TICKS_PER_S + scenario.inverters.boot_s, limits.MAX_DURATION_S)
+            down_s = min((tick - since) / TICKS_PER_S + scenario.inverters.boot_s, limits.NEVER_S)
             fields = {"down_s": down_s, "disk": "kept"}
             cuts.append(Event(since / TICKS_PER_S, "crash", np.unique(devices.bus[rows]), rows, fields))
         dead_since[back] = -1

@@ -131,6 +131,7 @@ def _cells(column: Array) -> list[Any]:
 
 
 def toml_keys(table: Mapping[str, Any]) -> str:
-    """Flat values are spelled the same in JSON and TOML, but for DEL, which TOML wants escaped."""
+    """Flat values are spelled the same in JSON and TOML, but for infinity and for DEL, which TOML wants escaped."""
     spell = json.JSONEncoder(ensure_ascii=False, default=lambda value: value.tolist()).encode
-    return "".join(f"{key} = {spell(value)}\n" for key, value in table.items()).replace("\x7f", "\\u007f")
+    spelled = {key: "inf" if (text := spell(value)) == "Infinity" else text for key, value in table.items()}
+    return "".join(f"{key} = {text}\n" for key, text in spelled.items()).replace("\x7f", "\\u007f")

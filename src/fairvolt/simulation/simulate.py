@@ -14,6 +14,7 @@ from typing import Any
 import numpy as np
 
 from fairvolt import files
+from fairvolt.audit.stitch import stitched
 from fairvolt.audit.summary import summarize, write_summary
 from fairvolt.commissioning.commission import commission
 from fairvolt.commissioning.placement import place
@@ -33,7 +34,6 @@ from fairvolt.simulation.dispatch import run_teams
 from fairvolt.simulation.options import varied
 from fairvolt.simulation.parts import Part, cut_into_parts, seam_figures, seam_note
 from fairvolt.simulation.region_run import Control, VirtualCluster
-from fairvolt.simulation.stitch import stitched
 from fairvolt.simulation.team import Result, Team
 from fairvolt.units import TICKS_PER_S, Array
 from fairvolt.workers import job_count
@@ -82,6 +82,7 @@ def simulate(
     parts: int | None = None,
 ) -> dict[str, Any]:
     """Writes the record and summary.json to `out` and returns the summary. Only `wall_s` depends on `jobs`."""
+    scenario.require_end()
     scenario = varied(scenario, seed, regulators)
     control = rule_name(control) if node_factory is VirtualCluster else str(control)
     record = record or ("light" if (parts or 1) > 1 else usual_kind(scenario))

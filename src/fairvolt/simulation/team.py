@@ -13,6 +13,7 @@ import numpy as np
 from fairvolt import files, progress
 from fairvolt.audit.auditor import Auditor
 from fairvolt.audit.findings import Findings
+from fairvolt.audit.stitch import since_seam
 from fairvolt.grid.block import Block
 from fairvolt.grid.lasting import recall
 from fairvolt.record import layout
@@ -23,7 +24,6 @@ from fairvolt.simulation.checkpoints import Checkpoints
 from fairvolt.simulation.parts import Edge, Part, Start
 from fairvolt.simulation.region_run import Control, RegionRun
 from fairvolt.simulation.snapshots import frozen, thawed
-from fairvolt.simulation.stitch import since_seam
 from fairvolt.units import BATTERY, Array
 from fairvolt.workers import piped
 

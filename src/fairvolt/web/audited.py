@@ -24,9 +24,9 @@ class Results(NamedTuple):
 
 
 def results_of(record: Record, jobs: int | None = None) -> Results:
-    if not (found := _stored(record)):
+    if not (found := None if record.rolls else _stored(record)):
         with record.lock(), record.progress("Auditing"):
-            if os.access(record.folder, os.W_OK):
+            if os.access(record.folder, os.W_OK) and not record.rolls:
                 found = check(record.folder, jobs, must_save=True)
             else:
                 found, findings = audit_record(record, jobs)

@@ -9,7 +9,7 @@ from fairvolt.grid.block import Block
 from fairvolt.scenario.model import Scenario
 from fairvolt.units import TICKS_PER_S
 from fairvolt.web.film import PER_PU, Camera, rounded
-from fairvolt.web.packing import pack, whole
+from fairvolt.web.packing import pack, pack_times, whole
 
 _INTERVALS = 50, 1000
 _MOST_CELLS = 10_000_000  # intervals times the buses of all regions
@@ -19,10 +19,13 @@ _COUNTS = np.iinfo(np.int16)
 class BusHistory:
     """Of one region: each bus's lowest and highest voltage in each interval of a second or more."""
 
-    def __init__(self, region: Scenario, all_buses: int) -> None:
+    def __init__(self, region: Scenario, all_buses: int, ticks: range | None = None) -> None:
+        duration_s, self._first_s = (
+            (len(ticks) / TICKS_PER_S, ticks.start // TICKS_PER_S) if ticks else (region.duration_s, 0)
+        )
         most = np.clip(_MOST_CELLS // all_buses, *_INTERVALS)
-        self._band_pu, self._interval_s = region.band_pu, math.ceil(region.duration_s / most)
-        shape = math.ceil(region.duration_s / self._interval_s), len(region.buses)
+        self._band_pu, self._interval_s = region.band_pu, math.ceil(duration_s / most)
+        shape = math.ceil(duration_s / self._interval_s), len(region.buses)
         self._low, self._high = np.full(shape, _COUNTS.max, np.int16), np.full(shape, _COUNTS.min, np.int16)
         self._last_tick = -1
 
@@ -35,14 +38,19 @@ class BusHistory:
             wanted[furthest_pu.argmax()] |= furthest_pu.max() > 0
         for row in np.flatnonzero(wanted).tolist():
             counts = whole(rounded(camera.bus_v_pu(block, row), self._band_pu), PER_PU, size=2)
-            at = min(ticks[row] // TICKS_PER_S // self._interval_s, len(self._low) - 1)
+            at = min((ticks[row] // TICKS_PER_S - self._first_s) // self._interval_s, len(self._low) - 1)
             self._low[at], self._high[at] = np.minimum(self._low[at], counts), np.maximum(self._high[at], counts)
             self._last_tick = int(ticks[row])
 
     def for_page(self, bus: int) -> dict[str, Any]:
         last_s = self._last_tick / TICKS_PER_S
-        count = int(last_s // self._interval_s) + 1
+        count = max(int((last_s - self._first_s) // self._interval_s) + 1, 0)
         low, high = self._low[:count, bus], self._high[:count, bus]
         low_pu, high_pu = (np.where(low <= high, counts / PER_PU, np.nan) for counts in (low, high))
-        from_s = np.arange(len(low)) * self._interval_s
-        return {"from_s": pack(from_s), "last_s": last_s, "low": pack(low_pu, PER_PU), "high": pack(high_pu, PER_PU)}
+        from_s = self._first_s + np.arange(len(low)) * self._interval_s
+        return {
+            "from_s": pack_times(from_s),
+            "last_s": last_s,
+            "low": pack(low_pu, PER_PU),
+            "high": pack(high_pu, PER_PU),
+        }

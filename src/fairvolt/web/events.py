@@ -5,7 +5,7 @@ from typing import Any
 
 import numpy as np
 
-from fairvolt.scenario.limits import MAX_DURATION_S
+from fairvolt.scenario.limits import MAX_DURATION_S, NEVER_S
 from fairvolt.scenario.model import SWITCHGEAR_KINDS, Event, Scenario
 
 _MOST_NAMED = 3
@@ -93,16 +93,17 @@ def _weather(kind: str, fields: Mapping[str, Any]) -> str:
     return f"{_WEATHER[kind]} goes to {level(fields['to'])} {pace}"
 
 
+def _is_never(seconds: float) -> bool:
+    """Earlier releases stored a week for that."""
+    return seconds == MAX_DURATION_S or seconds >= NEVER_S
+
+
 def _reported(after_s: float) -> str:
-    return (
-        ", and never reports it"
-        if after_s >= MAX_DURATION_S
-        else f", and reports it {after_s:g} s later" * (after_s > 0)
-    )
+    return ", and never reports it" if _is_never(after_s) else f", and reports it {after_s:g} s later" * (after_s > 0)
 
 
 def _for(fields: Mapping[str, Any]) -> str:
-    return "for good" if fields["down_s"] >= MAX_DURATION_S else f"for {fields['down_s']:g} s"
+    return "for good" if _is_never(fields["down_s"]) else f"for {fields['down_s']:g} s"
 
 
 def _where(regions: Sequence[Scenario], pieces: Sequence[tuple[Scenario, Event]]) -> str:

@@ -8,6 +8,7 @@ import threading
 import time
 from collections.abc import Callable, Iterator, Mapping, Sequence
 from contextlib import contextmanager
+from dataclasses import replace
 from functools import cache, lru_cache
 from typing import Any, NamedTuple
 
@@ -15,10 +16,12 @@ import numpy as np
 
 from fairvolt.audit.findings import Findings
 from fairvolt.audit.requests import Request, parse
+from fairvolt.audit.series_window import between, messages_by_tick
 from fairvolt.audit.summary import request_figures, summarize
 from fairvolt.audit.table import headline
 from fairvolt.errors import InputError
 from fairvolt.grid.block import Block
+from fairvolt.record.rolling import LEAD_IN_TICKS, SHOWN_TICKS
 from fairvolt.scenario.model import Event, Scenario
 from fairvolt.units import TICKS_PER_S, Array
 from fairvolt.web.bus_history import BusHistory
@@ -42,6 +45,9 @@ _LAST_PRESS_S = 2.0  # before the end
 
 RUNNING, AUDITING, FINISHED, CUT_SHORT = "running", "auditing", "finished", "cut short"
 _TOO_LATE = {AUDITING: "The run is over, and is being audited.", CUT_SHORT: "The run was cut short."}
+_OF_THE_HOUR = (
+    "This page begins afresh each hour, and a region at each installation. `fairvolt check` judges all the time."
+)
 
 _log = logging.getLogger(__name__)
 
@@ -81,7 +87,9 @@ class Dashboard:
         self._summary: Mapping[str, Any] | None = None
         self._moves = [Moves(region) for region in regions]
         self._first_bus = np.cumsum([0, *(len(region.buses) for region in regions)])
-        self._histories = [BusHistory(region, self._first_bus[-1]) for region in regions]
+        self._rolls = "budget_bytes" in info  # and then it shows only the present hour
+        self._hours = [range(SHOWN_TICKS if self._rolls else 0)] * len(regions)
+        self._histories = [BusHistory(region, self._first_bus[-1], self._hours[0]) for region in regions]
         self._phase, self._now_s, self._run = RUNNING, 0.0, secrets.token_hex(4)
         self._asked_s = self._present_s = -math.inf
         self._broken = False
@@ -108,6 +116,8 @@ class Dashboard:
     def show(self, region: int, blocks: Sequence[Block], findings: Callable[[], Findings]) -> None:
         """Offers the blocks that this region's auditor has just been fed."""
         for block in blocks:
+            if self._rolls and block.first_tick >= self._hours[region].stop:
+                self._begin_hour(region, block.first_tick - block.first_tick % SHOWN_TICKS)
             self._moves[region].note(block)
             if not self._broken:
                 with self._drawing():
@@ -144,6 +154,12 @@ class Dashboard:
 
     def close(self) -> None:
         self._server.close()
+
+    def _begin_hour(self, region: int, tick: int) -> None:
+        self._hours[region] = hour = range(tick, tick + SHOWN_TICKS)
+        self._histories[region] = BusHistory(self._regions[region], self._first_bus[-1], hour)
+        self._moves[region].forget_before(tick / TICKS_PER_S)
+        self._requests = [line for line in self._requests if line["t_s"] >= tick / TICKS_PER_S]
 
     def _watched(self) -> bool:
         return time.monotonic() - self._asked_s < _WATCHED_FOR_S and not self._broken
@@ -222,23 +238,34 @@ class Dashboard:
             told["standing"], unlogged = standing_for_page(judged), judged["requests"]["unlogged"]
             for verdict in told["standing"]["verdicts"]:
                 verdict["buses"] = verdict["buses"][:_MOST_NAMES]
-        if summary and shown_s < self._regions[0].duration_s - 1:
+        if summary and not self._rolls and shown_s < self._regions[0].duration_s - 1:
             remark = f"The pictures stopped at {shown_s:g} s. The verdict is of the whole run, as is the report."
             told["standing"]["remarks"].append(remark)
         if findings:
             told["film"] = film_for_page([[shot.frame] for shot in latest])
             world = self._world_of([shot.region for shot in latest])
             told["devices"] = len(world.device_bus)
-            told["trends"] = trends_for_page(world, [found.series for found in findings])
+            series = [found.series for found in findings]
+            if self._rolls:
+                ticks = range(
+                    max(max(hour.start for hour in self._hours) - LEAD_IN_TICKS, 0),
+                    max(found.ticks for found in findings),
+                )
+                series = [between(each, ticks) for each in series]
+                told["standing"]["remarks"] += [_OF_THE_HOUR] * (not summary)
+            told["trends"] = trends_for_page(world, series)
             told["moves"] = moves_for_page(self._moves)
         return told | {"events": events_for_page(self._regions, self._events, requests_for_page(requests, unlogged))}
 
     def _summary_so_far(self, findings: Sequence[Findings], requests: Sequence[Request]) -> dict[str, Any]:
+        if self._rolls:
+            findings = list(map(_counted_from_its_start, findings))
         summary = summarize(findings, [], {**self._info, "live": True})
         logged = {request.device for request in requests}
         unlogged = [change for change in summary["requests"]["unlogged"] if change["device"] not in logged]
         summary["requests"] = request_figures(requests, unlogged)
-        detail = f"{headline('durability', summary)}; operator requests are judged when the run ends"
+        when = "in the record" if self._rolls else "when the run ends"
+        detail = f"{headline('durability', summary)}; operator requests are judged {when}"
         summary["promises"]["durability"]["detail"] = detail
         return summary
 
@@ -251,6 +278,11 @@ class Dashboard:
         table, answer = event_for(request, self._first_world(), hosts, self._events, self._now_s)
         self._inject(table)
         return answer
+
+
+def _counted_from_its_start(found: Findings) -> Findings:
+    messages = messages_by_tick(found.series)
+    return replace(found, ticks=len(messages), spent=replace(found.spent, messages=messages))
 
 
 def _json(data: Mapping[str, Any]) -> bytes:

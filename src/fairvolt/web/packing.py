@@ -10,6 +10,8 @@ from fairvolt.units import Array
 
 Packed = dict[str, Any]
 
+_LONG_S = 10**6
+
 
 def whole(values: Array, per_unit: float, size: int = 4) -> Array:
     """Values as counts of 1/`per_unit`, in integers of `size` bytes. The lowest integer stands for a missing value."""
@@ -25,6 +27,12 @@ def pack_counts(counts: Array, per_unit: float) -> Packed:
         changes[1:] -= counts[:-1]
     packed = base64.b64encode(zlib.compress(changes.tobytes(), 1)).decode()
     return {"packed": packed, "shape": counts.shape, "per_unit": per_unit, "bytes": counts.itemsize}
+
+
+def pack_times(t_s: Array, per_unit: float = 1) -> Packed:
+    """Counted from the first, since the ticks of seven years pass 31 bits."""
+    origin_s = int(t_s[0]) if len(t_s) and t_s[0] > _LONG_S else 0
+    return pack(t_s - origin_s, per_unit) | {"origin": origin_s}
 
 
 def pack(values: Array, per_unit: float = 1) -> Packed:

@@ -31,6 +31,9 @@ class Moves:
             self.made[stepper].append((t_s, int(block.steppers[at, stepper]), self._why(block, at, stepper)))
         self._last = block.steppers[-1:].copy()
 
+    def forget_before(self, t_s: float) -> None:
+        self.made = [own[max(sum(move[0] < t_s for move in own) - 1, 0) :] for own in self.made]
+
     def _why(self, block: Block, at: int, stepper: int) -> str:
         if not len(self._member_rows):
             return "OWN"

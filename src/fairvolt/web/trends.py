@@ -8,7 +8,7 @@ import numpy as np
 from fairvolt.audit.series import Series
 from fairvolt.units import TICK_S, TICKS_PER_S, Array
 from fairvolt.web.film import rounded
-from fairvolt.web.packing import pack
+from fairvolt.web.packing import pack, pack_times
 from fairvolt.web.world import World
 
 _MOST_POINTS = 1000
@@ -40,8 +40,8 @@ def trends_for_page(world: World, regions: Sequence[Series]) -> dict[str, Any]:
     t_s = _thinned("t_s", _last_tick_s(regions[0])[:seconds], stride)
     batteries = pack(world.zone_batteries(np.rint(t_s * TICKS_PER_S)))
     return {
-        "t_s": pack(t_s, 10),
-        "from_s": pack(regions[0].t_s[:seconds:stride]),
+        "t_s": pack_times(t_s, 10),
+        "from_s": pack_times(regions[0].t_s[:seconds:stride]),
         "feeders": {name: joined(name, world.feeders, "feeders") for name in ("v_min_pu", "v_max_pu")},
         "zones": {name: joined(name, world.zones, "zones") for name in by_zone} | {"batteries": batteries},
         "messages": pack(_thinned("messages", _messages(regions, seconds), stride)),

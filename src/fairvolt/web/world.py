@@ -67,7 +67,7 @@ class World:
             "name": scenario.name,
             "about": [text.format(info[key]) for key, text in about.items() if info.get(key) is not None],
             "hosts": info.get("hosts", 0),
-            "duration_s": scenario.duration_s,
+            "duration_s": None if "budget_bytes" in info else scenario.duration_s,  # that of a record that rolls
             "starts_at_h": scenario.starts_at_h,
             "band_pu": scenario.band_pu,
             "channel": scenario.radio.channel,

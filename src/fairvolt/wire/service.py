@@ -24,12 +24,16 @@ _PR_SET_PDEATHSIG = 1
 class Tail:
     """The whole lines that a file has gained since the last look. The file need not exist yet."""
 
-    def __init__(self, path: Path) -> None:
-        self._path, self._read_bytes = str(path), 0
+    def __init__(self, path: Path, rolls: bool = False) -> None:
+        """If it `rolls`, a new file of that name has only new lines."""
+        self._path, self._read_bytes, self._rolls = str(path), 0, rolls
+        self._inode: int | None = None
 
     def lines(self) -> list[bytes]:
         try:
-            if os.stat(self._path).st_size <= self._read_bytes:
+            if (found := os.stat(self._path)).st_ino != self._inode and self._rolls:
+                self._inode, self._read_bytes = found.st_ino, 0
+            if found.st_size <= self._read_bytes:
                 return []
             with open(self._path, "rb") as file:
                 file.seek(self._read_bytes)

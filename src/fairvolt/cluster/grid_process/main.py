@@ -7,7 +7,7 @@ import subprocess
 import sys
 import time
 from collections.abc import Collection
-from contextlib import ExitStack
+from contextlib import ExitStack, suppress
 from operator import attrgetter
 from pathlib import Path
 
@@ -26,6 +26,7 @@ from fairvolt.cluster.grid_process.record import (
     close_record,
     earlier_joins,
     ledger_path,
+    note_running,
     open_record,
     recorded_end_tick,
 )
@@ -35,6 +36,8 @@ from fairvolt.cluster.grid_process.upgrade import take_over_joins
 from fairvolt.errors import InputError
 from fairvolt.logs import log
 from fairvolt.record import layout
+from fairvolt.record.budget import Budget, budget_bytes
+from fairvolt.record.read import Record
 from fairvolt.scenario.events import parse_event
 from fairvolt.scenario.load import load_scenario
 from fairvolt.units import TICK_S, TICKS_PER_S
@@ -75,7 +78,10 @@ class GridProcess:
         watch_fd: int | None = None,
         given_up: Collection[int] = (),
         generation: int = 0,
+        record: str | None = None,
+        record_gb: float | None = None,
     ) -> None:
+        self._record_options = record, record_gb
         self._plan = plan = folder.plan()
         if not 0 <= index < plan["grids"]:
             raise InputError(f"there is no grid process {index}: this cluster has 0 to {plan['grids'] - 1}")
@@ -122,6 +128,7 @@ class GridProcess:
         folder, index, out = self._folder, self._index, self._out
         self._endpoint.generations.keep_in(data)
         self._scenario = scenario = load_scenario(folder.scenario_path, any_units=True)  # as its hosts have it
+        asked_bytes = budget_bytes(scenario, *self._record_options)
         self._state = state = InverterState(data)
         self._require_time_left()
         placement = folder.placement()
@@ -134,8 +141,10 @@ class GridProcess:
         ledger = ledger_path(data, out)
         if state.found and state.predates_ledger:
             take_over_joins(recorded, own, state.found.nameplates["device"], ledger)
-        self._held.enter_context(open_record(out, scenario, self._plan, host))
-        self._feed.put(Brief(index, out, dict(part.regions), watch_fd, (scenario, folder) if index == 0 else None))
+        self._held.enter_context(open_record(out, scenario, self._plan, host, asked_bytes))
+        self._budget = self._budget_of(asked_bytes)
+        operating = (scenario, folder) if index == 0 else None
+        self._feed.put(Brief(index, out, dict(part.regions), watch_fd, operating, self._budget))
 
         ids = range(int(scenario.devices.id[-1]) + 1 + index, _END_OF_IDS, self._plan["grids"])
         self._keepers = keepers_of(holders := holders_of(part, self._plan["hosts"]))
@@ -150,6 +159,18 @@ class GridProcess:
         state.begin(part, self._site.backing, send, holders, given_up, recorded_ticks)
         self._held.callback(state.close)
         self._recollection, self._hearing = state.recollection, HearingLog(resumed=self._tick > 0)
+
+    def _budget_of(self, asked_bytes: int | None) -> Budget | None:
+        """A record stays of its kind, and keeps its budget until another is given."""
+        record, (kind, gigabytes) = Record(self._out), self._record_options
+        if kind == "full" if record.rolls else asked_bytes:
+            raise InputError(
+                f"{self._out}: this cluster's record there is {record.info['record']}; choose another --out"
+            )
+        if not record.rolls:
+            return None
+        total_bytes = asked_bytes if gigabytes and asked_bytes else record.info["budget_bytes"]
+        return Budget(self._out, self._scenario, total_bytes)
 
     @property
     def _tick(self) -> int:
@@ -178,19 +199,37 @@ class GridProcess:
             if self._tick:
                 self._feed.put("restart", self._tick)
             began_s, stepped_s = time.monotonic(), -math.inf
-            while self._tick < self._scenario.ticks and not stop.asked and not self._feed.broken:
+            while self._tick < self._scenario.ticks and not self._feed.broken:
+                # The next start begins on a whole second, so a record that goes on has no hole.
+                if stop.asked and not (self._budget and self._tick % TICKS_PER_S):
+                    break
                 self._listen(stepped_s + _CATCH_UP_GAP_S)
                 stepped_s = time.monotonic()
                 self._step()
             wall_s = time.monotonic() - began_s
             self._part.close()
-        if whole := self._tick >= self._scenario.ticks and self._recorder.returncode == 0:
+        has_ended = self._tick >= self._scenario.ticks or (self._scenario.is_endless and stop.asked)
+        if (whole := has_ended and self._recorder.returncode == 0) and not self._budget:
             close_record(self._out, self._tick, wall_s)
+        if self._budget and (has_ended or stop.asked):
+            with suppress(InputError):  # on a full disk
+                note_running(self._out, self._index, False)
         figures = self._timing.figures() | {"refused": self._part.refused, "dropped": self._endpoint.dropped()}
         log("finished" if whole else "stopped", tick=self._tick, wall_s=round(wall_s, 2), **figures, **usage())
         if self._tick < self._scenario.ticks and not stop.asked:
             return must_restart(BrokenPipeError("the process that writes its record has died"))
         return 0 if whole else CUT_SHORT_EXIT
+
+    def log_verdict(self) -> None:
+        """On its own regions, once it has stopped, if its record rolls."""
+        if self._budget:
+            from fairvolt.audit.sealing import seal
+            from fairvolt.audit.so_far import Scope, verdict_so_far
+
+            seal(self._out, self._numbers, self._tick)
+            summary, _ = verdict_so_far(Record(self._out), 1, Scope(regions=self._numbers))
+            states = {name: promise["state"] for name, promise in summary["promises"].items()}
+            log("verdict", promises=states, audited_s=summary["audited_s"], recovery_s=summary["recovery_s"])
 
     def _gather(self, stop: Stop, until_s: float) -> None:
         """Catch up with the hosts, and then wait for the other grid processes, unless one of those has begun."""
@@ -237,7 +276,8 @@ class GridProcess:
             elif datagram.kind in (Kind.LEDGER_HELD, Kind.LEDGER_PIECES):
                 self._site.backing.hear(datagram)
             elif datagram.kind == Kind.UNHEARD:
-                if line := self._hearing.line(datagram.sender, datagram.tick, rows_of([datagram], UNHEARD)):
+                line = self._hearing.line(datagram.sender, datagram.tick, rows_of([datagram], UNHEARD))
+                if line and (self._budget or datagram.sender not in self._part.hosts_of_earlier_regions):
                     self._feed.put("hearing", line)
             elif self._answer_rows < most:
                 self._answers.append(datagram)

@@ -31,6 +31,8 @@ class Part:
         self.regions = {number: every_region[number] for number in numbers}
         self._whole = len(numbers) == len(every_region)
         self._hosts = {number: self.hosts_of(region) for number, region in self.regions.items()}
+        earlier = every_region[: min(numbers)]
+        self.hosts_of_earlier_regions = {host for region in earlier for host in self.hosts_of(region).tolist()}
         self._grids = {n: Grid(region, partial(sink, n), first_tick=first_tick) for n, region in self.regions.items()}
         self._index()
 

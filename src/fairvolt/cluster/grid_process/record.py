@@ -1,7 +1,5 @@
 """One record that several grid processes, and several lives of each, write together."""
 
-import fcntl
-import os
 from collections.abc import Iterator, Sequence
 from contextlib import contextmanager, suppress
 from pathlib import Path
@@ -10,8 +8,8 @@ from typing import Any
 import numpy as np
 
 from fairvolt.errors import InputError
-from fairvolt.files import Lock
-from fairvolt.record import layout
+from fairvolt.files import Lock, shorten_list
+from fairvolt.record import layout, rolling
 from fairvolt.record.read import Record
 from fairvolt.record.write import finish_record, start_record
 from fairvolt.saving import write_whole
@@ -19,6 +17,7 @@ from fairvolt.scenario.join import Join, read_joins
 from fairvolt.scenario.model import Scenario
 from fairvolt.units import TICKS_PER_S, Array
 
+_MOST_NOTES = 20
 _LEDGER_IN_A_RECORD = "own-joins.jsonl"
 _EARLIER_JOINS = "earlier_joins"  # in run.json: the ids that a release without ledgers has installed
 
@@ -30,13 +29,17 @@ def ledger_path(data: Path, out: Path) -> Path:
     return apart if is_record or apart.exists() else data / layout.JOINS
 
 
-def run_info(plan: dict[str, Any]) -> dict[str, Any]:
+def run_info(plan: dict[str, Any], budget_bytes: int | None = None) -> dict[str, Any]:
     """What run.json says of the cluster. An earlier version's plan has no `radio`."""
-    about = {key: plan[key] for key in ("control", "radio", "hosts", "grids", "cluster") if key in plan}
+    about: dict[str, Any] = {key: plan[key] for key in ("control", "radio", "hosts", "grids", "cluster") if key in plan}
+    if budget_bytes:
+        about |= {"budget_bytes": budget_bytes, "region_grids": plan["region_grids"]}
     return about | {_EARLIER_JOINS: []}
 
 
-def open_record(out: Path, scenario: Scenario, plan: dict[str, Any], host: Array) -> Lock:
+def open_record(
+    out: Path, scenario: Scenario, plan: dict[str, Any], host: Array, budget_bytes: int | None = None
+) -> Lock:
     """Start the record, unless a process of this cluster has. Hold the result while writing."""
     with _locked(out):
         with suppress(InputError):
@@ -48,7 +51,16 @@ def open_record(out: Path, scenario: Scenario, plan: dict[str, Any], host: Array
                 "To keep that, start every process with the folder and --data that it last had. "
                 "To begin again from the tables, remove this record, or choose another --out"
             )
-        return start_record(out, scenario, placement=host, mode="run", **run_info(plan))
+        kind = "light" if budget_bytes else "full"
+        return start_record(out, scenario, kind, placement=host, mode="run", **run_info(plan, budget_bytes))
+
+
+def note_running(out: Path, index: int, is_running: bool, **more: Any) -> None:
+    """In a record that rolls. One that ends with a stop lacks nothing, and one that just ends does."""
+    with _locked(out):
+        others = set(Record(out).info.get("stopped_grids", ())) - {index}
+        finish_record(out, complete=False, stopped_grids=sorted(others if is_running else {*others, index}), **more)
+        shorten_list(out)
 
 
 def _has_changes_of_an_unfinished_run(out: Path) -> bool:
@@ -112,7 +124,7 @@ def note_writer(out: Path, index: int) -> None:
 def note_restart(out: Path, index: int, tick: int) -> None:
     with _locked(out):
         notes = [*Record(out).info["notes"], f"Grid process {index} started again at {tick / TICKS_PER_S:g} s."]
-        finish_record(out, complete=False, grid_restarted=True, notes=notes)
+        finish_record(out, complete=False, grid_restarted=True, notes=notes[-_MOST_NOTES:])
 
 
 def close_record(out: Path, ticks: int, wall_s: float) -> None:
@@ -130,11 +142,7 @@ def close_record(out: Path, ticks: int, wall_s: float) -> None:
 def _locked(folder: Path) -> Iterator[None]:
     try:
         folder.mkdir(parents=True, exist_ok=True)
-        handle = os.open(folder, os.O_RDONLY)
     except OSError as error:
         raise InputError(f"cannot write a record in {folder}: {error.strerror}") from error
-    try:
-        fcntl.flock(handle, fcntl.LOCK_EX)
+    with rolling.locked(folder):
         yield
-    finally:
-        os.close(handle)

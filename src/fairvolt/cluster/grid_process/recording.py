@@ -3,22 +3,27 @@
 It ends when its input does, so it finishes the record even if the grid process is killed.
 """
 
+import math
 import os
 import signal
 import sys
 import time
 from collections.abc import Callable, Iterator
-from contextlib import ExitStack
+from contextlib import ExitStack, closing, suppress
 from dataclasses import dataclass
+from functools import partial
 from pathlib import Path
 
 from fairvolt.cluster.grid_process.feed import Feed, messages
-from fairvolt.cluster.grid_process.record import note_joins, note_restart, note_writer
+from fairvolt.cluster.grid_process.record import note_joins, note_restart, note_running, note_writer
+from fairvolt.cluster.grid_process.roller import Roller
 from fairvolt.errors import InputError
 from fairvolt.logs import json_log, log
 from fairvolt.operator.log import Json, append_lines
 from fairvolt.operator.scripted import HttpOperator
 from fairvolt.record import layout
+from fairvolt.record.budget import Budget
+from fairvolt.record.rolling_write import DetailRecorder
 from fairvolt.record.write import Recorder
 from fairvolt.scenario.model import Scenario
 from fairvolt.wire.folder import ClusterFolder
@@ -26,6 +31,7 @@ from fairvolt.wire.service import usage
 
 _WATCH_BLOCKS = 15  # of each region: a watcher that is further behind is dropped
 _WATCH_PATIENCE_S = 2.0
+_FAILED_PAUSE_S = 30.0
 
 
 @dataclass(frozen=True)
@@ -35,6 +41,7 @@ class Brief:
     regions: dict[int, Scenario]
     watch_fd: int | None
     operating: tuple[Scenario, ClusterFolder] | None
+    budget: Budget | None = None  # of a record that rolls
 
 
 def main() -> int:
@@ -46,22 +53,27 @@ def main() -> int:
         with json_log(recorder=brief.index):
             log("ready")
             os.close(int(sys.argv[1]))  # the grid process waits for this
-            _serve(brief, inbox, disk := _Disk())
+            _serve(brief, inbox, disk := _Disk(goes_on=brief.budget is not None))
             return int(disk.has_failed)
     return 0
 
 
 class _Disk:
-    """The record ends at the first write that fails, since one with holes proves nothing. Control goes on."""
+    """A record ends at the first write that fails, unless it rolls and so has use for later ticks. Control goes on."""
 
-    has_failed = False
+    def __init__(self, goes_on: bool = False) -> None:
+        self.has_failed = False
+        self._pause_s, self._paused_until_s = _FAILED_PAUSE_S if goes_on else math.inf, -math.inf
 
     def write(self, writer: Callable[..., None], *content: object) -> None:
         try:
-            if not self.has_failed:
+            if time.monotonic() >= self._paused_until_s:
                 writer(*content)
         except (OSError, InputError) as error:
-            self.has_failed = True
+            self.has_failed, self._paused_until_s = True, time.monotonic() + self._pause_s
+            if isinstance(writer, Recorder):
+                with suppress(OSError):
+                    writer.abandon()
             log("record_failed", level="error", problem=str(error))
 
 
@@ -71,12 +83,23 @@ def _serve(brief: Brief, inbox: Iterator[tuple], disk: _Disk) -> None:
     def now_s() -> float:
         return time.monotonic() - origin_s
 
+    def origin_unix_s() -> float:
+        return time.time() - now_s()
+
     def log_request(line: Json) -> None:
         disk.write(append_lines, brief.out / layout.REQUESTS, [line])
 
     disk.write(note_writer, brief.out, brief.index)
+    if brief.budget:
+        disk.write(partial(note_running, budget_bytes=brief.budget.total_bytes), brief.out, brief.index, True)
     with ExitStack() as held:
-        recorders = {part: Recorder(brief.out, region) for part, region in brief.regions.items()}
+        roller = brief.budget and held.enter_context(
+            closing(Roller(brief.out, brief.index, brief.regions, brief.budget))
+        )
+        recorders = {
+            part: DetailRecorder(brief.out, region, origin_unix_s) if roller else Recorder(brief.out, region)
+            for part, region in brief.regions.items()
+        }
         for recorder in recorders.values():
             held.callback(disk.write, recorder.close)
         if brief.watch_fd is not None:
@@ -85,6 +108,8 @@ def _serve(brief: Brief, inbox: Iterator[tuple], disk: _Disk) -> None:
             match message:
                 case ("block", part, block):
                     disk.write(recorders[part], block)
+                    if roller:
+                        roller.reach(block.first_tick)
                     if watcher and watcher.full:
                         watcher = None
                         log("dashboard_dropped", level="warning")
@@ -98,6 +123,8 @@ def _serve(brief: Brief, inbox: Iterator[tuple], disk: _Disk) -> None:
                     disk.write(recorders[part].widen, region)
                 case ("hearing", line):
                     disk.write(append_lines, layout.hearing_path(brief.out, brief.index), [line])
+                    if roller:
+                        roller.hear(line)
                 case ("origin", seconds, moved):
                     origin_s = seconds
                     if brief.operating and not operator:

@@ -23,13 +23,13 @@ _STORED = (*(FILE_NAME + part for part in PARTS), nameplates.FILE_NAME, layout.J
 
 @contextmanager
 def launched_cluster(
-    claim: files.Claim, scenario: Scenario, control: str, hosts: int, grids: int
+    claim: files.Claim, scenario: Scenario, control: str, hosts: int, grids: int, budget_bytes: int | None = None
 ) -> Iterator[ClusterFolder]:
     """Starts the record. People share records, so the cluster's secrets last only as long as it runs."""
-    info: dict[str, Any] = {"mode": "run"}
-    with starting_record(claim, scenario, "full", place(scenario, hosts), info) as draft:
+    info: dict[str, Any] = {"mode": "run", "budget_bytes": budget_bytes} if budget_bytes else {"mode": "run"}
+    with starting_record(claim, scenario, "light" if budget_bytes else "full", place(scenario, hosts), info) as draft:
         plan = write_cluster(scenario, draft / layout.CLUSTER, control, hosts, grids, None).plan()
-        info |= run_info(plan)
+        info |= run_info(plan, budget_bytes)
     folder = ClusterFolder(claim.folder / layout.CLUSTER)
     # This waits until its input closes, so the secrets also go if the launcher is killed.
     words = ["sh", "-c", 'read _; rm -f -- "$@"', "sh", *(str(folder.path / name) for name in _SECRETS)]

@@ -1,7 +1,7 @@
 """The audit of one region while it runs. It learns what the final audit will: events, requests and new devices."""
 
 from collections import defaultdict, deque
-from collections.abc import Mapping, Sequence
+from collections.abc import Iterator, Mapping, Sequence
 from dataclasses import replace
 from itertools import chain
 from pathlib import Path
@@ -9,21 +9,26 @@ from typing import Any
 
 import numpy as np
 
+from fairvolt.audit.asked import Asked, asked_by_hand, asked_unlogged
 from fairvolt.audit.auditor import Auditor
-from fairvolt.audit.check import Asked, asked_by_hand, asked_unlogged
 from fairvolt.audit.summary import exit_code, summarize
 from fairvolt.cluster.launcher.backlog import forget_recorded
 from fairvolt.grid.block import Block
+from fairvolt.record import layout
 from fairvolt.record.read import Record, with_late_joiners
+from fairvolt.record.rolling import SHOWN_TICKS, lead_in
 from fairvolt.scenario.model import Event, Scenario
-from fairvolt.units import Array
+from fairvolt.units import TICKS_PER_S, Array
 
 
 class LiveAudit:
-    """An auditor can neither take in a device nor revise the past, so for those it begins again from the record."""
+    """An auditor can neither take in a device nor revise the past, so for those it begins again from the record.
 
-    def __init__(self, out: Path, part: int, region: Scenario, hosts: Array) -> None:
-        self._out, self._part = out, part
+    If that `rolls`, it begins from the detail that is left, and also each hour, so that it does not grow.
+    """
+
+    def __init__(self, out: Path, part: int, region: Scenario, hosts: Array, rolls: bool = False) -> None:
+        self._out, self._part, self._rolls = out, part, rolls
         self._recent: deque[Block] = deque()  # those that the record may not hold yet
         self._asked: set[Asked] = set()
         self._requests: dict[str, list[Mapping[str, Any]]] = defaultdict(list)  # lines, by device
@@ -48,19 +53,26 @@ class LiveAudit:
     def feed(self, blocks: Sequence[Block]) -> list[Block]:
         """Reads any that were left out from the record. Returns them as wide as `region`, which may have grown."""
         next_tick = self._recent[-1].first_tick + len(self._recent[-1]) if self._recent else 0
-        missed = np.arange(next_tick, blocks[0].first_tick)
+        missed = range(next_tick, blocks[0].first_tick)
         if len(missed):
             self._recent.clear()
         self._recent += blocks
         forget_recorded(self._recent)
-        if blocks[-1].version.shape[1] > len(self.region.devices):
+        is_new_hour = self._rolls and blocks[-1].first_tick // SHOWN_TICKS > max(next_tick - 1, 0) // SHOWN_TICKS
+        if blocks[-1].version.shape[1] > len(self.region.devices) or is_new_hour:
             self._begin_again()
         else:
-            recorded = Record(self._out).blocks(self.region, only_ticks=missed) if len(missed) else ()
-            for block in chain(recorded, self._widened(blocks)):
+            for block in chain(self._recorded(missed) if missed else (), self._widened(blocks)):
                 self.auditor.feed(block)
         self._excuse_unlogged(blocks[-1].version[-1])
         return self._widened(blocks)
+
+    def _recorded(self, ticks: range) -> Iterator[Block]:
+        record = Record(self._out)
+        if not self._rolls:
+            return record.blocks(self.region, only_ticks=np.array(ticks))
+        pieces = [piece for piece in record.detail[layout.region_prefix(self.region)] if piece.end_tick > ticks.start]
+        return record.blocks_of(self.region, pieces, np.array(ticks))
 
     def _excuse_unlogged(self, versions: Array) -> None:
         """Only a commit shows that a client with no log has asked."""
@@ -72,7 +84,7 @@ class LiveAudit:
         found = replace(found, states={name: found.states[name] for name in changed if name in found.states})
         requests = [line for name in changed for line in self._requests.get(name, ())]
         summary = summarize([found], requests, {"mode": "run", "live": True})
-        if self._ask(asked_unlogged(summary)) and exit_code(summary) == 1:
+        if self._ask(asked_unlogged(summary["requests"]["unlogged"])) and exit_code(summary) == 1:
             self._begin_again()
 
     def _begin(self, region: Scenario, hosts: Array) -> None:
@@ -86,13 +98,23 @@ class LiveAudit:
         record = Record(self._out)
         region, hosts = record.regions()[self._part], record.hosts()
         assert hosts is not None
+        pieces = lead_in(record.detail[layout.region_prefix(region)], self._recent[0].first_tick)
+        first_tick = (pieces or self._recent)[0].first_tick if self._rolls else 0
+        self._forget_before(first_tick)
         self._begin(region, hosts[record.scenario.devices.id.searchsorted(region.devices.id)])
-        for block in record.blocks(region):
+        self.auditor.begin_at(first_tick)
+        for block in record.blocks_of(region, pieces) if self._rolls else record.blocks(region):
             if block.first_tick >= self._recent[0].first_tick:
                 break
             self.auditor.feed(block)
         for block in with_late_joiners(iter(self._recent), region):
             self.auditor.feed(block)
+
+    def _forget_before(self, tick: int) -> None:
+        self._asked = {asked for asked in self._asked if max(asked[1:]) >= tick}
+        for lines in self._requests.values():
+            lines[:] = [line for line in lines if line["t_s"] * TICKS_PER_S >= tick]
+        self._heard = {(device, line["id"]) for device, lines in self._requests.items() for line in lines}
 
     def _ask(self, asked: Sequence[Asked]) -> bool:
         """Whether any of them is news."""

@@ -20,6 +20,7 @@ from fairvolt.workers import job_count
 
 _GRID_WAIT_S = 600  # a host that cannot start exits, and that ends the run sooner
 _STOP_S = 10.0
+_LOG_BYTES = 256_000
 _LONGEST_BACKOFF_S = 5.0
 _SETTLED_S = 10.0
 _CROWD_PER_CORE = 8
@@ -61,14 +62,22 @@ class Processes:
     def log_path(self, role: str, index: int) -> Path:
         return self.logs / f"{role}-{index}.jsonl"
 
-    def start_grid(self, watch_fd: int | None) -> None:
-        index = len(self.grids)
+    def start_grid(self, index: int, watch_fd: int | None) -> None:
+        """The next one, or one that has died."""
         options = ["--out", str(self._out), "--wait-s", str(_GRID_WAIT_S)]
         options += ["--watch-fd", str(watch_fd)] if watch_fd else []
         process = self._spawn("grid", index, options, stdout=subprocess.PIPE, pass_fds=[watch_fd] if watch_fd else [])
         assert process.stdout
-        self.grids.append(process)
+        self.grids[index : index + 1] = [process]
         self._selector.register(process.stdout, selectors.EVENT_READ, index)
+
+    def roll_logs(self) -> None:
+        """Each keeps its last part beside it. It is copied, since a host holds its log open."""
+        for path in self.logs.glob("*.jsonl"):
+            with suppress(OSError):
+                if path.stat().st_size > _LOG_BYTES:
+                    shutil.copyfile(path, path.with_suffix(".jsonl.1"))
+                    os.truncate(path, 0)
 
     def tend_hosts(self, now_s: float) -> list[Death]:
         """Start and thaw those whose time has come. Returns those that have died unbidden."""

@@ -1,5 +1,6 @@
 """What a run tells the person who started it, on standard error."""
 
+import math
 import sys
 import time
 from contextlib import suppress
@@ -39,6 +40,8 @@ class Progress:
             self._moved_at_s, self._stalled = time.monotonic(), False
         if entry["event"] == "progress":
             self._grids[entry["grid"]] = entry
+        elif entry["event"] == "promise_broken":
+            self.warn("The {promise} promise was broken between {from_s:.0f} and {to_s:.0f} s.".format(**entry))
         elif entry["level"] != "info":
             self.warn(f"Grid simulator: {entry['event'].replace('_', ' ')}. {entry.get('problem', '')}")
 
@@ -54,8 +57,9 @@ class Progress:
         ticks, late, commands, late_commands = (
             sum(grid[name] for grid in grids) for name in ("ticks", "late_ticks", "commands", "late_commands")
         )
+        left = "" if math.isinf(end_s := self._duration_s) else f"of {end_s:g} s, {duration(end_s - done_s)} left"
         line = (
-            f"  {done_s:>4} of {self._duration_s:g} s, {duration(self._duration_s - done_s)} left   "
+            f"  {done_s:>4} {left or 's'}   "
             f"hosts up {hosts_up}/{hosts}   late: {late / max(ticks, 1):.1%} of ticks, "
             f"{late_commands / max(commands, 1):.1%} of commands"
         )

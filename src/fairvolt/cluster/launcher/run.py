@@ -16,6 +16,7 @@ from pathlib import Path
 from typing import Any
 
 from fairvolt.audit.check import check
+from fairvolt.audit.sealing import seal
 from fairvolt.cluster.launcher.folder import launched_cluster
 from fairvolt.cluster.launcher.processes import Death, Processes
 from fairvolt.cluster.launcher.progress import Progress
@@ -27,6 +28,7 @@ from fairvolt.host.share import event_entry
 from fairvolt.operator.log import append_lines
 from fairvolt.progress import shown
 from fairvolt.radio.links import radio_event
+from fairvolt.record.budget import budget_bytes
 from fairvolt.record.read import Record
 from fairvolt.record.write import append_event, claim_record, finish_record
 from fairvolt.scenario.events import parse_event
@@ -41,6 +43,8 @@ from fairvolt.wire.service import allow_many_sockets
 _HOST_FAULTS = ("kill", "freeze", "wipe")
 _NOTICE_TICKS = 4  # a live event is dated ahead, so that every process learns of it in time
 _TURN_S = 0.05
+_BETWEEN_GRID_STARTS_S = 5.0
+_ROLL_LOGS_EVERY_S = 10.0
 _UNATTENDED_STAY_S = 12.0
 _SAFE_WAIT_S = 2.5  # until every command has expired and the hosts have noticed
 
@@ -52,6 +56,8 @@ class Options:
     grids: int | None = None
     dashboard_port: int | None = None  # 0 for any free one; None for no dashboard
     quiet: bool = False
+    record: str | None = None
+    record_gb: float | None = None
 
 
 def run(
@@ -61,6 +67,7 @@ def run(
     began_s = time.monotonic()
     allow_many_sockets()
     hosts, grids = process_counts(scenario, len(split(scenario)), options.hosts, options.grids)
+    budget = budget_bytes(scenario, options.record, options.record_gb)
     with ExitStack() as held:
         # A shell starts background jobs with SIGINT ignored.
         held.callback(signal.signal, signal.SIGINT, signal.signal(signal.SIGINT, signal.default_int_handler))
@@ -68,10 +75,10 @@ def run(
             if signal.getsignal(number) != signal.SIG_IGN:  # as under nohup
                 held.callback(signal.signal, number, signal.signal(number, lambda number, _: sys.exit(128 + number)))
         claim = held.enter_context(claim_record(out, with_cluster=True))
-        launcher = _Launcher(scenario, out, hosts, Progress(scenario, options.quiet))
+        launcher = _Launcher(scenario, out, hosts, Progress(scenario, options.quiet), budget)
         if options.dashboard_port is not None:  # before an earlier record goes, since the port may be taken
             held.callback(launcher.open_dashboard(options.control, options.dashboard_port).close)
-        with launched_cluster(claim, scenario, options.control, hosts, grids) as folder:
+        with launched_cluster(claim, scenario, options.control, hosts, grids, budget) as folder:
             launcher.see_through(folder)
         if launcher.watch:
             launcher.watch.drain()
@@ -79,6 +86,8 @@ def run(
         finish_record(out, wall_s=round(time.monotonic() - began_s, 3), notes=launcher.notes())
         launcher.progress.say("Auditing the record.")
         with shown(not options.quiet), Record(out).progress("Auditing"):
+            if budget:
+                seal(out, last_tick=scenario.ticks, warns=False)
             summary = check(out)
         claim.close()
         announce(summary)
@@ -88,8 +97,12 @@ def run(
 
 
 class _Launcher:
-    def __init__(self, scenario: Scenario, out: Path, hosts: int, progress: Progress) -> None:
-        self.progress = progress
+    def __init__(
+        self, scenario: Scenario, out: Path, hosts: int, progress: Progress, budget_bytes: int | None = None
+    ) -> None:
+        self.progress, self._budget_bytes = progress, budget_bytes
+        self._grid_starts_s: dict[int, float] = {}
+        self._logs_rolled_s = 0.0
         self.watch: Any = None
         self._scenario, self._out, self._hosts = scenario, out, hosts
         self._origin_s: float | None = None
@@ -103,6 +116,7 @@ class _Launcher:
         from fairvolt.cluster.launcher.watch import Watch
 
         info = {"mode": "run", "control": control, "hosts": self._hosts}
+        info |= {"budget_bytes": self._budget_bytes} if self._budget_bytes else {}
         self.watch = Watch(self._scenario, self._out, info, self._inject, port, place(self._scenario, self._hosts))
         return self.watch
 
@@ -128,18 +142,27 @@ class _Launcher:
             processes = Processes(self._folder, self._out)
             held.callback(processes.close)
             held.callback(self.progress.end_line)
-            for _ in range(self._plan["grids"]):
-                watch_fd = self.watch.new_pipe() if self.watch else None
-                processes.start_grid(watch_fd)
-                if watch_fd:
-                    os.close(watch_fd)
-            while any(grid.returncode is None for grid in processes.grids):
-                self._turn(processes)
+            for index in range(self._plan["grids"]):
+                self._start_grid(index, processes)
+            try:
+                while any(grid.returncode != 0 for grid in processes.grids):
+                    self._turn(processes)
+            except (KeyboardInterrupt, SystemExit):
+                if not self._scenario.is_endless or self._origin_s is None:
+                    raise
+
+    def _start_grid(self, index: int, processes: Processes) -> None:
+        watch_fd = self.watch.new_pipe() if self.watch else None
+        processes.start_grid(index, watch_fd)
+        self._grid_starts_s[index] = time.monotonic()
+        if watch_fd:
+            os.close(watch_fd)
 
     def _introduce(self) -> None:
         scenario, plan, say = self._scenario, self._plan, self.progress.say
+        how_long = "until it is stopped" if scenario.is_endless else f"for {scenario.duration_s:g} s"
         say(
-            f"Running {scenario.name} for {scenario.duration_s:g} s: {len(scenario.devices):,} controllers under the "
+            f"Running {scenario.name} {how_long}: {len(scenario.devices):,} controllers under the "
             f"{plan['control']} rule, on {plan['hosts']} host and {plan['grids']} grid process(es)."
         )
         if self.watch:
@@ -155,11 +178,18 @@ class _Launcher:
         for entry in processes.grid_news(_TURN_S):
             self._origin_s = entry.get("origin_monotonic_s", self._origin_s)
             self.progress.hear(entry)
-            if entry["event"] == "record_failed":  # the rest of the run could not be audited
+            if entry["event"] == "record_failed" and not self._budget_bytes:  # the rest of the run could not be audited
                 processes.grids[entry["recorder"]].terminate()
         for index, grid in enumerate(processes.grids):
-            if grid.poll():
+            if grid.poll() and (not self._scenario.is_endless or self._origin_s is None):
                 self._lose_grid(index, grid.returncode, processes)
+            elif grid.returncode and now_s - self._grid_starts_s[index] > _BETWEEN_GRID_STARTS_S:
+                what = f"Grid process {index} {_ending(grid.returncode)}. {processes.last_words('grid', index)}"
+                self.progress.warn(f"{what.strip()} Restarting it.")
+                self._start_grid(index, processes)
+        if self._budget_bytes and now_s - self._logs_rolled_s > _ROLL_LOGS_EVERY_S:
+            self._logs_rolled_s = now_s
+            processes.roll_logs()
         if self._origin_s is None:
             return
         while not self._injected.empty():

@@ -42,10 +42,12 @@ class Watch:
         self._scenario, self._regions, self._out = scenario, split(scenario), out
         self.dashboard = Dashboard(scenario, self._regions, info, inject, port, hosts)
         self._audits = [
-            LiveAudit(out, part, region, hosts[scenario.devices.id.searchsorted(region.devices.id)])
+            LiveAudit(
+                out, part, region, hosts[scenario.devices.id.searchsorted(region.devices.id)], "budget_bytes" in info
+            )
             for part, region in enumerate(self._regions)
         ]
-        self._request_log, self._backlog = Tail(out / layout.REQUESTS), Backlog()
+        self._request_log, self._backlog = Tail(out / layout.REQUESTS, "budget_bytes" in info), Backlog()
         self._events: deque[Event] = deque(maxlen=MAX_EVENTS)
         self._drained = False
         self._readers: list[threading.Thread] = []

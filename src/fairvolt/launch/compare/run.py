@@ -30,6 +30,7 @@ def compare(
     parts: int | None = None,
 ) -> dict[str, dict[str, Any]]:
     """Each row's summary. `out` gets the page, the table and each row's light record."""
+    scenario.require_end()
     scenario = varied(scenario, seed)
     rows = _rows(scenario, rules, regulators)
     orders = [

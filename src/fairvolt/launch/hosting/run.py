@@ -98,6 +98,7 @@ def hosting(
 
     With `out`, a claimed folder, each trial is kept there, and those that an earlier call kept are not run again.
     """
+    scenario.require_end()
     study, jobs = Hosting(scenario, limits or Limits(), grow, cases, []), job_count(jobs)
     names, load_kw = list(map(rule_name, rules)), study.load_kw
     if not 1 <= cases <= MOST_CASES:

@@ -19,10 +19,10 @@ function numberTicks(range, most, unit = 1) {
   return values.map((value) => [value * unit, fixed(value, digits)]);
 }
 
-function timeOfDayTicks([, endS], most) {
-  const step = CLOCK_STEPS_S.find((seconds) => seconds * most >= endS) ?? CLOCK_STEPS_S.at(-1);
+function timeOfDayTicks([startS, endS], most) {
+  const step = CLOCK_STEPS_S.find((seconds) => seconds * most >= endS - startS) ?? CLOCK_STEPS_S.at(-1);
   const ticks = [];
-  for (let at = Math.ceil(START_OF_RUN_S / step) * step; at <= START_OF_RUN_S + endS; at += step) {
+  for (let at = Math.ceil((START_OF_RUN_S + startS) / step) * step; at <= START_OF_RUN_S + endS; at += step) {
     ticks.push([at - START_OF_RUN_S, step < 86400 ? timeOfDay(at % 86400, step < 60) : `day ${at / 86400 + 1}`]);
   }
   return ticks;
@@ -136,10 +136,10 @@ class TimeChart {
    * holds each value from its time in `starts` to the next, or to `lastS`. One with `dots` is not joined up, since
    * nothing is known between its values. `moves` are the steps of steppers.
    */
-  draw({ times, starts, lastS = times.at(-1), endS, lines, area, events, moves = [] }) {
+  draw({ times, starts, lastS = times.at(-1), startS = 0, endS, lines, area, events, moves = [] }) {
     const { look } = this;
     const yRange = extent(lines.map((line) => line.values), look.least);
-    const axes = drawAxes(this.canvas, { xRange: [0, endS], yRange, ...timeAxis(endS), yLabel: look.unit, whole: look.whole });
+    const axes = drawAxes(this.canvas, { xRange: [startS, endS], yRange, ...timeAxis(endS), yLabel: look.unit, whole: look.whole });
     const { pen, box, x, y } = axes;
     const points = ({ values, steps }) =>
       Array.from(values).flatMap((value, i) => (steps ? [starts[i], starts[i + 1] ?? lastS] : [times[i]]).map((t) => [x(t), y(value)]));

@@ -16,7 +16,7 @@ class History {
     if (this.stale || bus !== this.shownBus || known.times !== this.shownTimes) {
       const lines = known.lines.map((line) => ({ ...line, label: `${world.buses.name[bus]}${line.label}`, color: line.color ?? INK }));
       const area = lines.length > 1 && { low: lines[1], high: lines[0], color: "rgba(93, 104, 119, 0.2)" };
-      this.bus.draw({ ...known, lines, area, endS: world.duration_s, events, moves: steps });
+      this.bus.draw({ ...known, lines, area, ...this.view.timeRange(), events, moves: steps });
     }
     const missing = known.missing ? "; no history, since the run no longer answers" : "";
     this.bus.point(frame.t_s, `${fixed(frame.bus_v_pu[bus], 4)} pu${missing}`, [frame.bus_v_pu[bus]]);
@@ -38,6 +38,6 @@ class History {
       const dash = kind === "capacitor" ? [4, 3] : undefined;
       return { label: name.replace(/^\w+\./, ""), color: STEPPER_COLORS[i % STEPPER_COLORS.length], dash, values, steps: true };
     });
-    this.taps.draw({ times, starts: times, lastS: trends.t_s.at(-1), endS: world.duration_s, events, lines, moves: steps });
+    this.taps.draw({ times, starts: times, lastS: trends.t_s.at(-1), ...this.view.timeRange(), events, lines, moves: steps });
   }
 }

@@ -57,7 +57,7 @@ class Trends {
   }
 
   drawLines() {
-    const { world, trends, events, steps } = this.view;
+    const { trends, events, steps } = this.view;
     const areaColors = { voltage: "rgba(93, 104, 119, 0.13)", charge: "rgba(0, 135, 106, 0.09)" };
     const thinned = trends.from_s[1] - trends.from_s[0] > 1;
     for (const [name, plain] of Object.entries(this.lines)) {
@@ -65,7 +65,7 @@ class Trends {
       const lines = plain.map((line) => ({ ...line, steps: thinned || name === "voltage" || name === "messages" }));
       const area = areaColors[name] && { low: lines.at(-1), high: lines[0], color: areaColors[name] };
       const moves = name === "voltage" || name === "ratio" ? steps : [];
-      this[name].draw({ times: trends.t_s, starts: trends.from_s, endS: world.duration_s, events, lines, area, moves });
+      this[name].draw({ times: trends.t_s, starts: trends.from_s, ...this.view.timeRange(), events, lines, area, moves });
     }
     this.stale = false;
   }

@@ -33,12 +33,12 @@ async function inflate(base64) {
   return new Response(stream).arrayBuffer();
 }
 
-async function unpackArray({ packed, shape, per_unit, bytes }) {
+async function unpackArray({ packed, shape, per_unit, bytes, origin = 0 }) {
   const counts = new (bytes === 2 ? Int16Array : Int32Array)(await inflate(packed));
   const columns = shape.at(-1);
   for (let i = columns; i < counts.length; i++) counts[i] += counts[i - columns];
   const sheet = new Sheet(counts, shape.length === 2 ? shape[0] : 1, per_unit, -(2 ** (8 * bytes - 1)));
-  return shape.length === 2 ? sheet : sheet.row(0);
+  return shape.length === 2 ? sheet : sheet.row(0).map((value) => value + origin);
 }
 
 /** Replaces, in place, each packed array among an object's properties at any depth. */

@@ -47,6 +47,14 @@ class RunView {
     this.redraw();
   }
 
+  /** A record that rolls has no duration, and shows only its latest time. */
+  timeRange() {
+    const { world, trends } = this;
+    if (world.duration_s !== null) return { endS: world.duration_s };
+    const startS = trends.from_s[0] ?? 0;
+    return { startS, endS: Math.max(trends.t_s.at(-1) ?? 0, startS + 60) };
+  }
+
   showPhase(phase) {
     if (phase === this.phase) return;
     this.phase = phase;
@@ -182,7 +190,7 @@ class RunView {
     drawHealth(this);
     const { duration_s } = this.world;
     const end = START_OF_RUN_S === null ? ` of ${fixed(duration_s)} s` : `, ${fixed(this.frame.t_s)} of ${fixed(duration_s)} s`;
-    byId("clock").textContent = timeInWords(this.frame.t_s, 1) + end;
+    byId("clock").textContent = timeInWords(this.frame.t_s, 1) + (duration_s === null ? "" : end);
     document.body.dataset.drawnAt = this.frame.t_s;
   }
 }

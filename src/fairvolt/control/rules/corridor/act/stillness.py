@@ -14,6 +14,7 @@ from fairvolt.units import TICK_S, Array
 
 _FOLLOWS_S = 14.0  # the promise allows 20 s to settle
 _JUMP_PU = 0.0105  # in one reading
+_STUCK_S = 2**21  # 24 days, where a tick no longer adds to a single
 _MOVING_S = 3.0
 _SUN_CHANGE = 0.02
 _RELIEVED_PU = 0.045
@@ -23,7 +24,7 @@ class Stillness(RowState):
     def __init__(self, lanes: Lanes, terms: Terms) -> None:
         count = len(lanes.settings)
         self._jump_pu = np.maximum(terms.most_sudden_pu, _JUMP_PU)
-        self._stirred_s, self._sun = np.zeros((2, count), np.float32)  # how long it had been silent then, and its sun
+        self._stirred_s, self._sun = np.zeros(count), np.zeros(count, np.float32)  # its silence then, and its sun
         self._moving_pu_s = np.zeros(count, np.float32)  # how fast its voltage has lately moved, either way
         self.calm_s = np.zeros(count, np.float32)  # since then
         self._needy, self.settled = np.zeros((2, count), bool)  # the latter: it has had its time to follow
@@ -48,6 +49,7 @@ class Stillness(RowState):
         lanes = at[stirred]
         self._stirred_s[lanes], self._sun[lanes] = view.silent_s[lanes], np.nan_to_num(view.sun[lanes])
         self._needy[at] = voltage.strain_pu[at].max(axis=1) > np.where(self._needy[at], _RELIEVED_PU, PRESSED_PU)
+        self._stirred_s[at] -= TICK_S * (view.silent_s[at] >= _STUCK_S)
         self.calm_s[at] = view.silent_s[at] - self._stirred_s[at]
         self.settled[at] = self.calm_s[at] > _FOLLOWS_S
         return self.settled[at] & ~self._needy[at]

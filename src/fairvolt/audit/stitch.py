@@ -98,7 +98,7 @@ def _joined_loads(parts: Sequence[Loads | None]) -> Loads | None:
 
 def _joined_history(parts: Sequence[tuple[Array, Array]]) -> tuple[Array, Array]:
     ticks, labels = (np.concatenate(column) for column in zip(*parts, strict=True))
-    changed = np.r_[True, (labels[1:] != labels[:-1]).any(axis=1)]
+    changed = np.r_[True, (labels[1:] != labels[:-1]).any(axis=1)][: len(ticks)]
     return ticks[changed], labels[changed]
 
 

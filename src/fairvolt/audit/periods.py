@@ -1,0 +1,188 @@
+"""Judges a record that rolls, period by period.
+
+Each period has an auditor of its own, which first reads the two minutes before, and then takes over what the last one
+remembered. So nothing grows, any process can go on where another was killed, and a new device needs no new start.
+"""
+
+import time
+from collections import Counter
+from collections.abc import Callable, Iterator
+from dataclasses import replace
+from functools import cached_property
+from pathlib import Path
+from typing import NamedTuple
+
+import numpy as np
+
+from fairvolt.audit.asked import Asked, asked_by_hand, asked_unlogged
+from fairvolt.audit.auditor import Auditor
+from fairvolt.audit.durability import State
+from fairvolt.audit.findings import Findings
+from fairvolt.audit.hearing import host_links
+from fairvolt.audit.judged import Judged, read_judged
+from fairvolt.audit.requests import Ledger, Request, parse
+from fairvolt.audit.stitch import since_seam
+from fairvolt.audit.stretch import cut
+from fairvolt.audit.summary import merged, without_deadlines
+from fairvolt.grid.block import Block
+from fairvolt.grid.lasting import remembered
+from fairvolt.record import layout, rolling
+from fairvolt.record.read import Record
+from fairvolt.units import TICKS_PER_S
+
+
+class Period(NamedTuple):
+    from_tick: int  # where the last one ended
+    first_tick: int  # later than that after a hole
+    end_tick: int
+    unix_s: int  # at its first tick
+
+    @property
+    def month(self) -> str:
+        return time.strftime("%Y-%m", time.localtime(self.unix_s))
+
+
+class RollingRegion:
+    def __init__(self, record: Record, number: int) -> None:
+        self.record, self.number = record, number
+        self.region = region = record.regions()[number]
+        self.prefix = layout.region_prefix(region)
+        self.detail = record.detail[self.prefix]
+        self.end_tick = max((piece.end_tick for piece in self.detail), default=0)
+
+    @cached_property
+    def blank(self) -> Findings:
+        return Auditor(self.region).findings()
+
+    def read(self, path: Path) -> Judged:
+        return read_judged(path, self.blank, self.region.buses.name)
+
+    def periods(self, from_tick: int, until_tick: int) -> Iterator[Period]:
+        """Those that the detail holds between these ticks. None runs into another month."""
+        while coming := [piece for piece in self.detail if from_tick < piece.end_tick]:
+            if (first_tick := max(from_tick, coming[0].first_tick)) >= until_tick:
+                return
+            unix_s = coming[0].unix_s_at(first_tick)
+            ends = [first_tick - first_tick % rolling.PERIOD_TICKS + rolling.PERIOD_TICKS, until_tick]
+            year, month = time.localtime(unix_s)[:2]
+            next_month_s = int(time.mktime((year, month + 1, 1, 0, 0, 0, 0, 0, -1)))
+            for piece in coming:
+                if (
+                    first_tick
+                    < (tick := piece.first_tick + max(next_month_s - piece.unix_s, 0) * TICKS_PER_S)
+                    < piece.end_tick
+                ):
+                    ends.append(tick)
+            end_tick = min(*ends, max(piece.end_tick for piece in coming if piece.first_tick < min(ends)))
+            yield Period(from_tick, first_tick, end_tick, unix_s)
+            from_tick = end_tick
+
+    def judge(self, period: Period, before: Judged, sink: Callable[[Block], None] = lambda _: None) -> Judged:
+        """`sink` gets each of the period's blocks."""
+        audit = _PeriodAudit(self, period, before)
+        judged = audit.run([], sink)
+        if audit.unlogged and any(tally.counts for tally in judged.findings.promises.values()):
+            judged = audit.run(asked_unlogged(audit.unlogged), lambda _: None)
+        return judged
+
+
+class _PeriodAudit:
+    def __init__(self, own: RollingRegion, period: Period, before: Judged) -> None:
+        self._record, self._region, self._period, self._before = own.record, own.region, period, before
+        self._rows = {name: row for row, name in enumerate(own.region.devices.name)}
+        within = [each for each in own.detail if period.from_tick <= each.first_tick < period.end_tick]
+        self._pieces = rolling.lead_in(own.detail, period.from_tick) + within
+        self._first_tick = first_tick = self._pieces[0].first_tick
+        logged = range(first_tick, period.end_tick + rolling.GRACE_TICKS)
+        self._lines = [line for line in own.record.requests(logged) if line.get("device") in self._rows]
+        self._links = host_links(own.record.hearing_of(own.number, logged))
+        self.unlogged: list[dict] = []  # in the lead-in, too
+
+    def run(self, unlogged: list[Asked], sink: Callable[[Block], None]) -> Judged:
+        period, auditor = self._period, self._auditor(unlogged)
+        at_seam, first, breaches, breach_ticks, audited_ticks, messages = None, None, 0, [], 0, 0
+        for block in self._blocks():
+            first = first or block
+            if at_seam is None and block.first_tick >= period.from_tick:
+                at_seam = auditor.take_over(self._before.memory, period.from_tick)
+            auditor.feed(block)
+            if at_seam is not None:
+                sink(block)
+                audited_ticks, messages = audited_ticks + len(block), messages + int(block.messages.sum())
+                breach_ticks += [block.first_tick] * (breaches < (breaches := auditor.breaches))
+        at_seam = at_seam or auditor.take_over(self._before.memory, period.from_tick)
+        auditor.end_period(period.end_tick, rolling.PERIOD_TICKS)
+        breach_ticks += [period.end_tick] * (breaches < auditor.breaches)
+        at_end = auditor.findings()
+
+        requests = [each for each in parse(self._lines) if each.last_logged_s * TICKS_PER_S >= self._first_tick]
+        ledger = Ledger(False, period.end_tick, period.from_tick)
+        if first:
+            kva = dict(zip(at_end.devices, at_end.kva.tolist(), strict=True))
+            ledger.judge(requests, self._states(first, at_end.states, requests), kva)
+        self.unlogged = [{"device": device, "t_s": tick / TICKS_PER_S} for device, tick in ledger.unlogged]
+        own_unlogged = [change for change in self.unlogged if change["t_s"] >= period.from_tick / TICKS_PER_S]
+        breach_ticks += [round(each.t_s * TICKS_PER_S) for each in ledger.safety.breaches + ledger.durability.breaches]
+        return Judged(
+            _of_the_period(at_end, at_seam, ledger),
+            audited_ticks,
+            messages,
+            _counted(requests, period) + Counter(unlogged_changes=len(own_unlogged)),
+            own_unlogged,
+            remembered(auditor),
+            [tick for tick in self._before.breach_ticks if tick > self._first_tick - rolling.LEAD_IN_TICKS]
+            + breach_ticks,
+        )
+
+    def _auditor(self, unlogged: list[Asked]) -> Auditor:
+        hosts, ids = self._record.hosts(), self._record.scenario.devices.id
+        own_hosts = None if hosts is None else hosts[ids.searchsorted(self._region.devices.id)]
+        auditor = Auditor(self._region, own_hosts, self._links)
+        auditor.begin_at(self._first_tick)
+        for device, tick, commit_tick in asked_by_hand(self._lines) + unlogged:
+            if max(tick, commit_tick) >= self._first_tick:
+                auditor.add_request(self._rows[device], tick, commit_tick)
+        return auditor
+
+    def _blocks(self) -> Iterator[Block]:
+        """None lies across an end of the period."""
+        for block in self._record.blocks_of(self._region, self._pieces):
+            seam, end = np.clip(
+                np.array([self._period.from_tick, self._period.end_tick]) - block.first_tick, 0, len(block)
+            ).tolist()
+            yield from filter(len, (cut(block, 0, seam), cut(block, seam, end)))
+
+    def _states(self, first: Block, seen: dict[str, list[State]], requests: list[Request]) -> dict[str, list[State]]:
+        """What came before the lead-in is like a break in the record: a request may repeat one of that time."""
+        states = {}
+        for name in seen.keys() | {request.device for request in requests}:
+            held = State(
+                0, *(column[0, self._rows[name]].item() for column in (first.version, first.scale, first.enrolled))
+            )
+            states[name] = [replace(held, unseen_from=0 if held.version else None), *seen.get(name, [])[1:]]
+        return states
+
+
+def _of_the_period(at_end: Findings, at_seam: Findings, ledger: Ledger) -> Findings:
+    """Machines that fall behind leave this period's deadlines unproven, and no other's."""
+    found, behind = since_seam(at_end, at_seam), at_end.real_time.breaches
+    promises = found.promises | {
+        "safety": merged([found.promises["safety"], ledger.safety]),
+        "durability": merged([found.promises["durability"], ledger.durability]),
+    }
+    if behind:
+        promises = {name: without_deadlines(name, tally, behind) for name, tally in promises.items()}
+    spent = replace(found.spent, messages=found.spent.messages[:0])
+    return replace(found, promises=promises, real_time=at_end.real_time, spent=spent, states={})
+
+
+def _counted(requests: list[Request], period: Period) -> Counter[str]:
+    ticks, counts = range(period.from_tick, period.end_tick), Counter[str]()
+    for request in requests:
+        if max(round(request.sent_s * TICKS_PER_S), 0) in ticks:
+            counts.update(sent=1, scripted=int(request.is_scripted))
+        if request.answer:
+            counts["acknowledged"] += request.answer.tick in ticks
+        elif request.refused:
+            counts["refused"] += round(request.last_logged_s * TICKS_PER_S) in ticks
+    return counts
