@@ -131,8 +131,8 @@ def test_a_silent_zone_with_a_weak_inverter_settles():
 def test_a_deep_spill_is_fair_and_steady_under_a_one_way_cut():
     world = needing(-1.6, zone(150, 492046))
     cut = {"at_s": 18, "kind": "partition", "one_way": True, "devices": far_end_first(world)[15:]}
-    for radio_seed in range(world.seed, world.seed + 6):
-        assert_kept(audited(replace(world, seed=radio_seed), 70, cut), SWINGS, UNFAIR)
+    for radio_seed in range(world.seed, world.seed + 8):
+        assert_kept(audited(replace(world, seed=radio_seed), 70, cut), SWINGS, UNFAIR, "harm: needless curtailment")
 
 
 def test_a_strong_inverter_is_fair_after_a_restart():
