@@ -20,7 +20,8 @@ def clock():
 def curves(request, monkeypatch):
     """Runs a test twice: as its scenarios say, and with inverters that take no standby curve."""
     if request.param == "no curves":
-        monkeypatch.setattr("fairvolt.grid.simulator.takes_curve", lambda scenario: scenario.devices.kind < 0)
+        for module in ("grid.simulator", "commissioning.margins"):
+            monkeypatch.setattr(f"fairvolt.{module}.takes_curve", lambda scenario: scenario.devices.kind < 0)
 
 
 @pytest.fixture(scope="session")

@@ -11,7 +11,6 @@ OPEN = {
     "a wide zone keeps a needless spill after a sun step, and is fair late": (900514, "brief", 75, [SPILLED, UNFAIR]),
     "a wide zone keeps a needless spill in a conflict": (900504, "brief", 118, [SPILLED]),
     "a bus of a vast zone comes back from a conflict, and goes out again": (900279, "brief", 72, ["voltage: conflict"]),
-    "an island is unfair for a tick as it enters the reserve": (900014, "brief", 55, [UNFAIR]),
     "long after a reversal, a zone splits as a bus drifts to its limit": (900308, "brief", 60, [UNFAIR]),
     "on a radio with bursts, a part of a zone follows a planned rise late": (731016, "balanced", 122, [UNFAIR]),
 }
@@ -23,3 +22,7 @@ OPEN = {
 )
 def test_a_drawn_scenario_keeps_every_promise(seed, family, seconds, known):
     assert_kept(play(draw_case(seed, family).scenario, seconds, every_ticks=10).summary, *known)
+
+
+def test_an_island_is_fair_as_it_enters_the_reserve():
+    assert_kept(play(draw_case(900014, "brief").scenario, 55, every_ticks=10).summary)

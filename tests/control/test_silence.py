@@ -80,11 +80,10 @@ def test_a_silent_zone_with_real_meters_rings_no_second_time(need, devices, seed
     assert_kept(play(world, 35, [{"at_s": at_s, "kind": "silence"}]).summary, known)
 
 
-@still_broken("a silent roof cannot tell a small, slow relief from an overshoot")
 def test_a_silent_zone_with_real_meters_ends_a_spill_after_a_small_drift():
     world = needing(-1.13, zone(20, 666007, **SLOW))
     relief = {"at_s": 22, "kind": "source", "to": world.source_pu - 0.015, "over_s": 15}
-    assert_kept(play(world, 75, [{"at_s": 0, "kind": "silence"}, relief]).summary, "harm: needless curtailment", most=1)
+    assert_kept(play(world, 75, [{"at_s": 0, "kind": "silence"}, relief]).summary)
 
 
 def test_a_silent_zone_holds_still_under_a_source_just_above_the_band():
@@ -93,8 +92,7 @@ def test_a_silent_zone_holds_still_under_a_source_just_above_the_band():
     assert_kept(run.summary)
 
 
-@still_broken("slow roofs let go too far, spill again, and then hold that with a wide slack")
 def test_a_silent_zone_of_slow_inverters_ends_a_spill_after_a_large_relief():
     world = needing(-1.34966, zone(10, 851544, poll_s=1.0, dead_s=0.5, lag_s=1.0))
     relief = {"at_s": 12, "kind": "source", "to": round(world.source_pu - 0.04324, 4)}
-    assert_kept(play(world, 54, [{"at_s": 1, "kind": "silence"}, relief]).summary, "harm: needless curtailment", most=1)
+    assert_kept(play(world, 54, [{"at_s": 1, "kind": "silence"}, relief]).summary)

@@ -2,6 +2,7 @@
 
 from dataclasses import replace
 
+import numpy as np
 import pytest
 from known_faults import assert_kept, assert_mended, still_broken
 from zone_runs import device_at, needing, play, zone
@@ -34,3 +35,12 @@ def test_a_wide_zone_that_spills_makes_up_for_a_dead_third_in_time():
     world = needing(-1.1168, zone(300, 517004))
     summary = play(world, 30, [{"at_s": 3, "kind": "kill", "hosts": [0], "down_s": 34}], every_ticks=50).summary
     assert_kept(summary)
+
+
+@pytest.mark.parametrize("seed", [1, 2])
+def test_no_sun_is_spilled_for_dead_neighbors_whose_curves_hold_their_buses(seed):
+    world = needing(-0.8, zone(150, seed))
+    dead = world.devices.name[np.random.default_rng(seed).random(150) < 0.6].tolist()
+    run = play(world, 65, [{"at_s": 15, "kind": "crash", "devices": dead, "down_s": 100}], every_ticks=10)
+    assert_kept(run.summary)
+    assert not run[40:].curtailed_kw.any()

@@ -1,7 +1,7 @@
 """Zones that news takes 10 to 45 s to cross."""
 
 import pytest
-from known_faults import assert_kept, still_broken, still_broken_with
+from known_faults import assert_kept, still_broken
 from zone_runs import EVENING, NOON, needing, play, zone
 
 from fairvolt.control.rules import DEFAULT_RULE
@@ -26,11 +26,11 @@ def test_a_mended_cause_breaks_nothing(cause):
     assert_kept(summary)
 
 
-@still_broken_with("curves", "restarted controllers hold their curves' vars, which hides the zone's need for 5 s")
+@pytest.mark.usefixtures("curves")
 def test_needs_from_before_a_reversal_do_not_pass_for_a_conflict():
     summary = audited(621065, "mid-zone")
     assert summary["messages_peak_share"] < 1
-    assert_kept(summary, "fairness: unfair")
+    assert_kept(summary)
 
 
 def weather(at_s, levels, source_pu):

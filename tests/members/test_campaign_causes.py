@@ -15,11 +15,11 @@ MENDED = {
     "a regulator with no device in its section is cut off": 407031,
     "regulators in series are too slow for a sag to 0.81 pu": 470214,
     "a zone with an underrated swing lets go of too much of its spill": 470206,
+    "a sensor reads 0.013 pu high": 470260,
+    "the only link between two parts of a zone loses many frames": 470204,
 }
 OPEN = {
-    "a sensor that reads 0.013 pu high cannot be told from a high bus": (470260, ["harm: needless curtailment"]),
     "one device holds a section that is as wide as the band": (470111, ["fairness: unfair"]),
-    "the only link between two parts of a zone loses every frame for 14 s": (470204, ["fairness: unfair"]),
     "on a lossy radio, a zone is fair a second too late after a shock": (830175, ["fairness: unfair"]),
     "just after a start, control pushes a customer out": (500043, ["harm: pushed out of band", "fairness: unfair"]),
 }

@@ -11,7 +11,7 @@ _RESPONSE_RANGE_S = (1.0, 90.0)
 _SPARE_PU = 0.01  # inside the band, for customers who lie further out than any inverter
 _LAGS_TO_90_PERCENT = np.log(10)
 # Gain times delay over the time constant. A zone hunts from 1.57, so this leaves room for twice the swing.
-_LOOP_PHASE = 0.5
+_LOOP_PHASE = 0.65
 
 
 def commission_curves(settings: Array) -> None:

@@ -7,6 +7,7 @@ from fairvolt.signals import CURVE, CURVE_STEP_PU, TAKES_NO_CURVE, Action, carri
 from fairvolt.units import SENSOR, TICKS_PER_S, Array
 
 _FIRST_WAIT_TICKS, _LONGEST_WAIT_TICKS = 5, 600  # for the echo
+_FULL_STEP = 0.9  # of the ramp limit
 
 
 class CurveWriter(RowState):
@@ -14,6 +15,7 @@ class CurveWriter(RowState):
         """Without `has_curves`, it takes off any curve that it finds."""
         self._curve = _packed(settings) * has_curves
         self._digest, self._is_inverter = curve_digest(self._curve), settings["kind"] < SENSOR
+        self._ramp_step = _FULL_STEP * settings["ramp_kw_s"] / TICKS_PER_S
         self._waited_ticks, self._patience_ticks = np.zeros((2, len(settings)), np.int32)
 
     def step(self, commands: Array, measured: Array, may_write: Array) -> None:
@@ -24,10 +26,13 @@ class CurveWriter(RowState):
         if not len(rows := np.flatnonzero(differs & may_write)):
             return
         self._waited_ticks[rows] += 1
-        rows = rows[self._waited_ticks[rows] >= self._patience_ticks[rows]]
+        at = commands["device"].searchsorted(measured["device"][rows])
+        # A set-point that ramps at its limit could never make up for that tick.
+        step = np.maximum(*(abs(commands[each][at] - measured[f"cmd_{each}"][rows]) for each in ("kw", "kvar")))
+        due = (self._waited_ticks[rows] >= self._patience_ticks[rows]) & ~(step > self._ramp_step[rows])
+        rows, at = rows[due], at[due]
         self._waited_ticks[rows] = 0
         self._patience_ticks[rows] = np.clip(2 * self._patience_ticks[rows], _FIRST_WAIT_TICKS, _LONGEST_WAIT_TICKS)
-        at = commands["device"].searchsorted(measured["device"][rows])
         neutral = (commands["kw"][at] == 0) & (commands["kvar"][at] == 0)
         commands["action"][at] = np.where(neutral, Action.CURVE_AND_NEUTRAL, Action.CURVE)
         carried_curves(commands)[at] = self._curve[rows]

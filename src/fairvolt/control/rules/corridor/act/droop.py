@@ -49,6 +49,7 @@ class Conduct:
     spills_first: Array  # it then pushes down only for a bus at the limit, by no curve
     in_conflict: Array
     most_absorbed: Array
+    reflex: Array | None = None  # the least ratio that it gives, if not 0
 
     @classmethod
     def plain(cls, count: int) -> "Conduct":
@@ -98,6 +99,9 @@ class Droop(RowState):
         if len(at := which((np.maximum(*voltage.strain_pu.T) > PRESSED_PU) | (self.state != State.RESTING) | alone)):
             self._move(voltage, view, at, base[at], conduct, most_absorbed[at])
         self._base, ratio = base, base + self.push
+        if conduct.reflex is not None:
+            reflex = conduct.reflex * (~alone | (conduct.reflex * (1 - view.v_pu) > 0))
+            ratio = np.where(reflex * (reflex - ratio) > 0, reflex, ratio)
         self.applied += clip(ratio * view.member - self.applied, -self._slew, self._slew)
         # What pushes its bus away falls at the ramp limit, and goes on from there once that is over.
         if len(at := which(self._was_alone & (ratio == 0) & (self.applied != 0))):

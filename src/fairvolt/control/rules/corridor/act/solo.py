@@ -29,6 +29,7 @@ class Solo(RowState):
     def __init__(self, delay_s: Array, slow: Array) -> None:
         self._slow = slow.copy()
         self._delay_s, self._earlier_pu = delay_s.copy(), np.ones(len(delay_s), np.float32)
+        self._by_spill_pu = np.zeros(len(delay_s), np.float32)
         self._proven, self._relieved, self._steady = np.zeros((3, len(delay_s)), bool)
 
     def watch(self, voltage: Voltage) -> None:
@@ -61,11 +62,15 @@ class Solo(RowState):
         proof = (out_s > 0) & (calm_s - out_s > _SHOCK_S)
         self._proven[at] = (self._proven[at] | proof) & (calm_s > 0)
         relieved = slack_pu > _OVERSHOOT_PU + _OVERSHOOT_PU_S * self._delay_s[at]
+        relieved |= settled & (slack_pu > _WIDE_HOLD_PU) & self._slow[at]
         self._relieved[at] = (self._relieved[at] | relieved) & easing
         self._steady[at] = (settled | self._proven[at]) & ~self._relieved[at]
+        self._by_spill_pu[at] *= settled & self._steady[at] & self._slow[at]
 
     def spill_hold_pu(self, at: Array, ratio: Array, swing_pu: Array, spills_first: Array) -> Array:
         """It keeps no more slack than its spill would make if the whole zone did the same."""
         spill = np.where(spills_first, -ratio, -ratio - 1 - _SMALL_SPILL)
         steady_pu = np.where(spills_first | self._slow[at], _WIDE_HOLD_PU, _STEADY_HOLD_PU)
-        return clip(spill * swing_pu, 0, np.where(self._steady[at], steady_pu, _HOLD_PU))
+        # Once settled, a hold that shrank with the spill would turn a little noise into letting go of it all.
+        by_spill_pu = self._by_spill_pu[at] = np.maximum(spill * swing_pu, self._by_spill_pu[at])
+        return np.minimum(by_spill_pu, np.where(self._steady[at], steady_pu, _HOLD_PU))

@@ -17,6 +17,7 @@ class Effort:
 
     applied: Array  # the ratio that the ramp limit has let it reach
     push: Array  # what its droop adds
+    vain_reflex: Array | None  # its reflex, where that has had its time and left its bus near the lower limit; else 0
 
     def own_relief_pu(self, at: Array, side: int) -> Array:
         """Roughly what its push does for its own bus and no neighbor's."""

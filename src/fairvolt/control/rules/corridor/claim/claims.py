@@ -58,6 +58,12 @@ class Claims:
         pushes[:, GUARD] = np.minimum(guard + spare, np.where((guard > 1) & (side == LOW), np.inf, guard.clip(1)))
         self.make(at[short], side, level(pushes[short])[..., None], 0, last[short])
 
+    def guard_now(self, at: Array, side: int, push: Array | float) -> None:
+        """A push that any bus of the other side may overrule."""
+        pushes = np.full((len(at), 2), -RATIO_LIMIT, np.float32)
+        pushes[:, GUARD] = push
+        self.make_now(at, side, pushes)
+
     def reset(self, at: Array, side: int, rest_s: float = LAPSE_S) -> Array:
         """Voids a side's needs, unless the last reset is under a crossing and `rest_s` old. Returns who did."""
         tick, crossing_s = self.timetable.tick, self.timetable.crossing_s

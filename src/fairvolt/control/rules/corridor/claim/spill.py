@@ -14,6 +14,7 @@ from fairvolt.control.rules.corridor.thresholds import (
     EDGE_PU,
     FREE_SPILL,
     LAPSE_S,
+    QUICK_S,
     SPILL_NOTICE_TICKS,
     SPILLING,
 )
@@ -25,7 +26,8 @@ _RELIEF_PU = 0.005  # a drop by this much more than a drift could make
 _DRIFT_PU = 1e-4  # a tick
 _UNSETTLED_S = 12.0  # after a claim on the present
 _REST_S = 20.0  # between two tries, so that an underrated swing cannot make the zone ring
-_QUICK_S = 0.5  # of response
+_UNFAIR_S, _CUT_TO = 18.0, 0.7  # after a shock; and the share of a spill under which a reset is worth its flood
+_OVERRATED = 2.0
 _LATEST_S = 26.0  # of the 30 s for which a needless spill is no harm; the rest is for the notice and the ramps
 _LEASE_S, _RENEWAL_TICKS = 25.0, 40  # less for a slow inverter, which takes longer to let go
 _SPILLING_LEVEL = level(np.array(SPILLING))
@@ -69,11 +71,13 @@ class Spill(RowState):
             relieved = (peak_pu[at] - strain_pu[at] > _RELIEF_PU) | (needs.prior.calm_s[at] < _UNSETTLED_S)
             relieved &= peak_pu[at] > EDGE_PU - 3 * _RELIEF_PU
             at = at[relieved & claims.is_leading(at, HIGH) & (needs.prior.calm_s[at] > LAPSE_S)]
-            at = at[needs.pushes(at, HIGH, needs.helped(at, HIGH), 1, 1)[:, LIMIT] < SPILLING]
+            needless = needs.pushes(at, HIGH, needs.helped(at, HIGH), 1, 1)[:, LIMIT] < SPILLING
+            _cut_back(claims, at[~needless])
+            at = at[needless]
             # A reset from before a shock or a ward's return tried another spill. A slow lane takes a trial for a shock.
             changed_s = np.minimum(needs.sensed.since_shock_s[at], needs.sensed.since_return_s[at])
             reset_s = (claims.timetable.tick[at] - claims.plan.marks[at, RESET + HIGH]) * TICK_S
-            untried = at[(reset_s > changed_s + LAPSE_S) & (needs.response_s[at] < _QUICK_S)]
+            untried = at[(reset_s > changed_s + LAPSE_S) & (needs.response_s[at] < QUICK_S)]
             claims.plan.mark(untried, RESET + HIGH, claims.timetable.tick[untried])
             _keep_what_is_harmless(claims, np.r_[untried, claims.reset(at, HIGH, _REST_S)])
 
@@ -90,6 +94,18 @@ class Spill(RowState):
             by_spill_pu = needs.voltage.spilled_pu(at, needs.helped(at, HIGH))
             without_pu = needs.voltage.strain_pu[at, HIGH] + swings * by_spill_pu
             _keep_what_is_harmless(claims, claims.reset(at[without_pu < PRESSED_PU], HIGH))
+
+
+def _cut_back(claims: Claims, at: Array) -> None:
+    """After a shock, to what still seems needed. If that leaves much room, the swing is overrated."""
+    needs = claims.needs
+    at = at[(needs.sensed.since_shock_s[at] < _UNFAIR_S) & (needs.response_s[at] < QUICK_S)]
+    at = at[needs.terms.judges_spill[at] & needs.has_room(at)]
+    reset_s = (claims.timetable.tick[at] - claims.plan.marks[at, RESET + HIGH]) * TICK_S
+    release = np.where(reset_s < needs.sensed.since_shock_s[at], _OVERRATED, 1)
+    pushes = needs.pushes(at, HIGH, needs.helped(at, HIGH), 1, release)
+    due = np.isin(at, claims.reset(at[pushes[:, GUARD] - 1 < _CUT_TO * (-needs.prior.lasting[at] - 1)], HIGH))
+    claims.make_now(at[due], HIGH, pushes[due])
 
 
 def _renewal_s(claims: Claims, at: Array) -> Array:

@@ -15,7 +15,15 @@ from fairvolt.control.rules.corridor.claim.planned import plan_ahead
 from fairvolt.control.rules.corridor.claim.recharge import Recharge
 from fairvolt.control.rules.corridor.claim.roll_call import RollCall
 from fairvolt.control.rules.corridor.claim.spill import Spill
-from fairvolt.control.rules.corridor.claim.urgent import Foresight, Pressing, claim_anew, object_to, resume, void_stale
+from fairvolt.control.rules.corridor.claim.urgent import (
+    Foresight,
+    Pressing,
+    claim_anew,
+    object_to,
+    resume,
+    take_over,
+    void_stale,
+)
 from fairvolt.control.rules.corridor.claim.values import Claimed
 from fairvolt.control.rules.corridor.frame import News
 from fairvolt.control.rules.corridor.need.values import Needs
@@ -61,9 +69,11 @@ class Claim(RowState):
         resume(claims, view, news)
         self._pressing.step(claims, self._options.raise_gain)
         self._foresight.step(claims)
+        take_over(claims)
         self._roll_call.step(claims, news)
         self._spill.step(claims)
         void_stale(claims, view.silent_s)
+        self._conflict.end_lapsed(claims, self._capping.too_slow)
         claim_anew(claims)
 
     def _object(self, claims: Claims, prior: Prior, draft: Draft) -> None:

@@ -8,10 +8,9 @@ from fairvolt.control.rows import RowState
 from fairvolt.control.rule import View
 from fairvolt.control.rules.corridor.claim.claims import Claims
 from fairvolt.control.rules.corridor.frame import News
+from fairvolt.control.rules.corridor.need.values import Needs
 from fairvolt.control.rules.corridor.plan import GUARD, LIMIT, NEVER, PLACE, RESET, VALUE
-from fairvolt.control.rules.corridor.thresholds import (
-    LAPSE_S,
-)
+from fairvolt.control.rules.corridor.thresholds import LAPSE_S, QUICK_S, SPILLING
 from fairvolt.control.selection import which
 from fairvolt.units import RATIO_LIMIT, TICKS_PER_S, Array
 
@@ -21,14 +20,16 @@ _LASTING_PUSH, _RENEWED_S = 0.1, 4.5
 _DEEP_SAG_PU = 0.02  # in one reading
 _SAGGING_PU = -0.01  # a bus that is still higher than this has only lost some of its rise
 _WIDE_S = 10.0  # of crossing
-_QUICK_S = 0.5  # of response; a slower lane takes its zone's own moves for shocks
 _FRESH_S = 1.5  # so soon after a shock, the needs that a lane has heard of are mostly older
 _SHORT_RATIO = 0.7  # under 1, since a lane near the source underrates the sag
-_HELD_SHARES = np.array([0.89, 0.5])  # claimed for each rank; a claim adds its spare to the first
+_HELD_SHARE = 0.89  # a claim adds its spare
 
 
 class Pressing(RowState):
-    """A bus claims the present at its limit. Where nobody need be fair, it does so already at its guard."""
+    """A bus claims the present at its limit. Where nobody need be fair, it does so already at its guard.
+
+    A slow lane in a slide goes by where its bus is heading.
+    """
 
     def __init__(self, count: int) -> None:
         self._places_at_shock = np.full((count, 2), NEVER)  # those marks as they were at its last shock
@@ -40,7 +41,9 @@ class Pressing(RowState):
         self._places_at_shock[at] = plan.marks[at, PLACE : PLACE + 2]
         for side in (LOW, HIGH):
             strain_pu, other = voltage.strain_pu[:, side], 1 - side
-            bearable_pu = np.where(unbound, BAND_PU - needs.guard_pu[:, side], needs.pressed_pu)
+            ahead_pu = needs.ahead_pu[:, side]
+            guarded_pu = BAND_PU - needs.guard_pu[:, side]
+            bearable_pu = np.where(unbound, guarded_pu, needs.pressed_pu) - ahead_pu
             if not len(at := which((strain_pu > bearable_pu) & needs.able)):
                 continue
             at = at[needs.unsuspected_pu(at, side) > np.minimum(bearable_pu[at], PRESSED_PU)]
@@ -49,12 +52,16 @@ class Pressing(RowState):
             if side == HIGH:
                 extra_pu = np.maximum(extra_pu, needs.drooped_pu(at, claims.timetable.crossing_s[at]))
             pushes = needs.pushes(at, side, needs.helped(at, side), gain, 1, extra_pu)
+            if len(rows := which(ahead_pu[at] > 0)):
+                pushes[rows, GUARD] = np.maximum(pushes[rows, GUARD], _guard_ahead(needs, at[rows], side))
             pushes = needs.limits.sudden(pushes, at, side, needs.helped(at, side))
             # Needs that keep it out may be stale, or come from beyond a one-way cut. Those that are real come back.
             blocked = pushes[:, LIMIT] + VALUE.take(plan.levels[at, other, LIMIT].max(axis=1)) > 0
             stale = blocked & ~self._is_upheld(claims, at, side)
-            # In a wide zone, even a guard that is planned from before a shock would hold it back for a long time.
+            # In a wide or slow zone, even a guard from before a shock would hold it back for too long.
             hindered = pushes[:, GUARD] + VALUE.take(plan.levels[at, other, GUARD].max(axis=1)) > 0
+            overtaken = hindered & (needs.thrown_pu[at, side] > 0) & ((ahead_pu[at] > 0) | needs.sensed.in_shock()[at])
+            stale |= overtaken & (strain_pu[at] + ahead_pu[at] > PRESSED_PU)
             hindered &= needs.sensed.since_shock_s[at] < _FRESH_S
             hindered &= plan.marks[at, PLACE + other] < claims.timetable.tick[at]
             # A high source puts many in their guard at any time.
@@ -74,6 +81,12 @@ class Pressing(RowState):
         # Those that have only just come are as new as its own. A reset would leave their buses unprotected for a while.
         just_come = (DIRECTION[side] * needs.prior.lasting[at] > -_LASTING_PUSH) & (out_s < LAPSE_S)
         return (named & ~outdated) | just_come
+
+
+def _guard_ahead(needs: Needs, at: Array, side: int) -> Array:
+    """For where its bus will be when the help comes. A forecast spills no sun, and makes no conflict."""
+    guard = needs.pushes(at, side, needs.helped(at, side), 1, 1, needs.ahead_pu[at, side])[:, GUARD]
+    return np.minimum(guard, RATIO_LIMIT if side == LOW else 1)
 
 
 class Foresight(RowState):
@@ -99,7 +112,7 @@ class Foresight(RowState):
         self._sag_pu[at[~reversal]] = 0
         need = needs.prior.reached[at] + far_pu / (voltage.swing.inject[at] * self._far_share[at])
         at = at[(need > _SHORT_RATIO) & sagging & ~reversal]
-        claims.make_now(at, LOW, np.tile([RATIO_LIMIT, -RATIO_LIMIT], (len(at), 1)).astype(np.float32))
+        claims.guard_now(at, LOW, RATIO_LIMIT)
 
 
 def _reset_at_shock(claims: Claims, at: Array, side: int) -> None:
@@ -108,12 +121,19 @@ def _reset_at_shock(claims: Claims, at: Array, side: int) -> None:
     All date it from the shock. Otherwise the latest reset would cross the zone, and void what was claimed since.
     """
     needs, timetable = claims.needs, claims.timetable
-    at = at[(timetable.crossing_s[at] > _WIDE_S) & (needs.response_s[at] < _QUICK_S) & needs.terms.may_overshoot[at]]
+    at = at[(timetable.crossing_s[at] > _WIDE_S) & (needs.response_s[at] < QUICK_S) & needs.terms.may_overshoot[at]]
     at = at[needs.sensed.in_shock()[at]]
     tick = timetable.tick[at] - np.rint(needs.sensed.since_shock_s[at] * TICKS_PER_S).astype(np.int64)
     tick -= tick % TICKS_PER_S
     due = tick > claims.plan.marks[at, RESET + side] + LAPSE_S * TICKS_PER_S
     claims.plan.mark(at[due], RESET + side, tick[due])
+
+
+def take_over(claims: Claims) -> None:
+    """A reflex that has barely held its bus shows that few others help. By the swing, it would ask for too little."""
+    if (reflex := claims.needs.effort.vain_reflex) is not None:
+        at = which((reflex > 0) & claims.needs.able & ~claims.plan.at_odds)
+        claims.guard_now(at, LOW, reflex[at])
 
 
 def resume(claims: Claims, view: View, news: News) -> None:
@@ -125,7 +145,8 @@ def resume(claims: Claims, view: View, news: News) -> None:
     at = at[claims.needs.sensed.seen_ticks[at] > TICKS_PER_S]
     for side, direction in enumerate(DIRECTION):
         held = at[direction * view.held_ratio[at] > 0]
-        claims.make_now(held, side, direction * view.held_ratio[held, None] * _HELD_SHARES)
+        # Standby curves may have pushed both ways in one zone, which is no conflict.
+        claims.guard_now(held, side, direction * view.held_ratio[held] * _HELD_SHARE)
 
 
 def void_stale(claims: Claims, silent_s: Array) -> None:
@@ -144,7 +165,9 @@ def claim_anew(claims: Claims) -> None:
         if len(at := claims.plan.take_voided(side, needs.able)):
             at = at[needs.voltage.strain_pu[at, side] > _TELLING_PU]
             pushes = needs.pushes(at, side, needs.helped(at, side), needs.limits.gain(at, 1), 1)
+            # Unless a spill has been claimed again, a bus with room tries doing without.
             roomy = needs.has_room(at) & (side == HIGH)
+            roomy &= (VALUE.take(claims.plan.levels[at, HIGH, LIMIT, 1]) < SPILLING) | ~needs.terms.judges_spill[at]
             pushes[roomy] = np.minimum(pushes[roomy], 1)
             claims.make_now(at[needy := pushes[:, GUARD] > 0], side, pushes[needy])
 

@@ -11,6 +11,7 @@ from fairvolt.control.rules.corridor.act.values import Effort
 from fairvolt.control.rules.corridor.agree.values import Prior
 from fairvolt.control.rules.corridor.guard import battery_guard_pu
 from fairvolt.control.rules.corridor.need.idle_spill import IdleSpill
+from fairvolt.control.rules.corridor.need.lurch import Lurch
 from fairvolt.control.rules.corridor.need.values import DROOPED_S, Needs
 from fairvolt.control.rules.corridor.options import Options
 from fairvolt.control.rules.corridor.regulators.terms import Terms
@@ -28,7 +29,7 @@ class Need(RowState):
     def __init__(self, lanes: Lanes, terms: Terms, guard_pu: Array, options: Options) -> None:
         settings, count = lanes.settings, len(lanes.settings)
         self._terms, self._options = terms, options
-        self._idle_spill = IdleSpill(settings, terms)
+        self._idle_spill, self._lurch = IdleSpill(settings, terms), Lurch(settings, terms)
         self._response_s, self._largest_swing_pu = response_s(settings), settings["swing_pu"].max(axis=1)
         self._guard_pu, self._battery_guard_pu = guard_pu.copy(order="F"), battery_guard_pu(settings, terms)
         self._spill_credit = np.where(settings["kind"] == SOLAR, SOLAR_SHARE, SOLAR_SHARE / 2)  # it sees no sun
@@ -45,6 +46,7 @@ class Need(RowState):
         self._out_s *= (voltage.strain_pu > EDGE_PU) & able[:, None]
         self._time_droop(prior, effort)
         self._idle_spill.step(voltage, prior.reached)
+        self._lurch.step(voltage, prior.reached, effort.applied)
         return Needs(
             voltage=voltage,
             sensed=sensed,
@@ -57,6 +59,9 @@ class Need(RowState):
             pressed_pu=self._pressed_pu(prior, sensed, limits),
             out_s=self._out_s,
             response_s=self._response_s,
+            thrown_pu=self._lurch.thrown_pu,
+            jump_pu=self._lurch.jump_pu,
+            ahead_pu=self._lurch.ahead_pu,
             idle_spill_s=self._idle_spill.for_s,
             _distrust_s=self._idle_spill.distrust_s,
             _age_s=self._age_s,

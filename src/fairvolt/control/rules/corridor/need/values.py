@@ -42,6 +42,10 @@ class Needs:
     pressed_pu: Array  # the strain at which it stops waiting for the plan
     out_s: Array  # (lanes, side): for how long its bus has been pressed
     response_s: Array  # of its inverter
+    # What a slow lane makes of a shock, (lanes, side); otherwise 0.
+    thrown_pu: Array  # how far the weather has been moving its bus toward that side, up to its last reading
+    jump_pu: Array  # the part of that which came in this tick, if it is a shock by itself
+    ahead_pu: Array  # how much further it will get before help can come
     idle_spill_s: Array  # for how long its zone's spill has seemed needless, by a swing that it trusts
     _distrust_s: Array  # for how much longer it does not
     _age_s: Array

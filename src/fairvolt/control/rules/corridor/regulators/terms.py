@@ -19,6 +19,7 @@ class Terms:
     # Taps would answer each of these, or take it over.
     guards_with_reserve: Array
     claims_for_drift: Array
+    anticipates: Array  # where a jump or a slide will take its zone
     calls_roll: Array
     sets_caps: Array
     trades: Array
@@ -46,6 +47,7 @@ def terms_for(settings: Array) -> Terms:
     return Terms(
         guards_with_reserve=no_taps,
         claims_for_drift=no_taps,
+        anticipates=no_taps,
         calls_roll=no_taps,
         sets_caps=no_taps,
         trades=no_taps,

@@ -5,11 +5,10 @@ import numpy as np
 from fairvolt.control.reading import Reading, clip
 from fairvolt.control.rows import RowState
 from fairvolt.control.rules.corridor.frame import News
-from fairvolt.control.rules.corridor.thresholds import LAPSE_S
+from fairvolt.control.rules.corridor.thresholds import LAPSE_S, SHOCK_PU
 from fairvolt.control.selection import which
 from fairvolt.units import TICK_S, Array
 
-_SHOCK_PU = 0.0105  # in one reading
 _JUMP_PU = 0.02  # a reading that jumps this far alone is doubted
 _JUMP_FADE_PU = 1e-5  # a tick, since it may be a real load
 
@@ -24,10 +23,10 @@ class Jumps(RowState):
         self.since_shock_s += TICK_S
         self.since_told_s += TICK_S
         self.since_told_s[news.lane[news.shocked]] = 0
-        if not len(at := which((abs(reading.step_pu) > _SHOCK_PU) | (self.unshared_pu != 0))):
+        if not len(at := which((abs(reading.step_pu) > SHOCK_PU) | (self.unshared_pu != 0))):
             return at
         step_pu = reading.step_pu[at]
-        shocked = at[abs(step_pu) > _SHOCK_PU + reading.meter.step_pu[at]]
+        shocked = at[abs(step_pu) > SHOCK_PU + reading.meter.step_pu[at]]
         self.since_shock_s[shocked] = 0
         jump_pu = self.unshared_pu[at] + step_pu * (abs(step_pu) > _JUMP_PU)
         jump_pu -= clip(jump_pu, -_JUMP_FADE_PU, _JUMP_FADE_PU)
