@@ -12,6 +12,8 @@ from arguments import arguments
 sys.path.append(str(Path(__file__).parents[1] / "tests"))
 from drill_channel import ChannelStreet, feeder
 
+NOTE_BYTES = 400
+
 
 def measure(street, limit_s):
     def until(name, reached):
@@ -30,24 +32,27 @@ def measure(street, limit_s):
         until(f"{name}, may act", street.may_act)
         until("  then answers", street.has_answered)
 
-    def rerate(name, devices):
+    def order(name, devices, kind, **fields):
         for device in devices:
-            street.rerate(device)
+            street.order(device, kind, **fields)
         until(name, street.has_answered)
 
     print("times are the median / 90% / last; loads are at the worst place")
     start("first start", [])
     during("  next minute", 60)
-    rerate("all re-rated", street.devices)
+    order("all asked to engage", street.devices, "engage")
+    order("all store their probes", street.devices, "note", note=bytes(NOTE_BYTES), engaged=True)
+    order("all re-rated", street.devices, "capacity", scale=0.9)
     start("all restart", street.devices)
     for _ in range(3):
         during("  next minute", 60)
-    rerate("one re-rated", [len(street.devices) // 2])
+    order("one re-rated", [len(street.devices) // 2], "capacity", scale=0.9)
     start("one restarts", [len(street.devices) // 3])
     during("  next minute", 60)
     for loss, seconds in ((0.2, 60), (0.6, 60), (1, 60), (0.2, 10), (0.2, 20)):
         street.lose(loss)
         during(f"{seconds} s at loss {loss}", seconds)
+    order("all released", street.devices, "release")
 
 
 if __name__ == "__main__":

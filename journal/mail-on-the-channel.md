@@ -34,3 +34,19 @@ From the third row: turns of 30 calls, 40 and 134 s; a slower timer, 47 and 143 
 unanswered calls, 48 and 135 s. A start needs about 19 calls however they are ordered, so only more air shortens it: a budget of 40% gave 32
 and 84 s, at a load of 54%. At that load a street loses a third of its frames, and those of the boxes that already act are among them.
 A mass start is thus twice as slow as before. Fewer calls would take a change of the protocol, such as a grant that needs no second call.
+
+## Long records
+The first version counted each part against the turn, and I had measured only records of one part. An engaged box's has up to 24. A turn then
+held one round of it, hearers forgot the parts before the next, and 24 boxes with 14 parts stored nothing in 200 s. The pilot showed it, when 10 of 12
+releases were not stored. A turn now counts whole calls. Time until the last of 24 boxes has stored such a record, and has released:
+
+| | stored | released |
+|---|---|---|
+| a turn counts calls; a part but the last costs 0.15 of one | 70 s at 34% | 113 s at 31% |
+| six unanswered rounds in place of three | 62 s at 49% | 116 s at 38% |
+| a radio's own budget does not cut a turn short | 62 s at 59% | 108 s at 39% |
+| one answer to a round, and not one to each repeated part | 62 s at 43% | 136 s at 30% |
+| **a part costs 0.3** | 92 s at 31% | 78 s at 25% |
+| a part costs 0.6 | 71 s at 18% | 120 s at 16% |
+
+These are single runs, and only the loads differ by more than chance. At 0.6 a mass restart took 137 s in place of 86.

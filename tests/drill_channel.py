@@ -54,7 +54,10 @@ class ChannelStreet:
         self.boxes[device].commands_lapsed = True
 
     def rerate(self, device):
-        self.requests[device] = Request(str(self.tick), device, "capacity", 0.9)
+        self.order(device, "capacity", scale=0.9)
+
+    def order(self, device, kind, **fields):
+        self.requests[device] = Request(str(self.tick), device, kind, **fields)
 
     def may_act(self, device):
         return self.boxes[device].is_current

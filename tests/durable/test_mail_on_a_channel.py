@@ -62,6 +62,14 @@ def test_loss_raises_no_mail(started):
     assert loads[3] < 0.03
 
 
+def test_boxes_that_all_store_a_long_record_get_through(started):
+    street = started[0]
+    for kind, fields in (("engage", {}), ("note", {"note": bytes(700), "engaged": True}), ("release", {})):
+        for device in street.devices:
+            street.order(device, kind, **fields)
+        assert street.times_s(street.has_answered, 200).max() < 200
+
+
 def test_boxes_that_hear_nothing_take_an_even_share_and_start_once_they_do():
     street = ChannelStreet(feeder(24))
     street.lose(1)

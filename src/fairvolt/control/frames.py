@@ -38,7 +38,7 @@ class Delivery(NamedTuple):
     frames: Array
     mail: list[tuple[int, Mail]]  # (row, what reached it), sorted
     hearing: Array  # for each row: a frame or mail reached it
-    calls: Array | None = None  # for each row, on a shared channel: the broadcast letters of any radio that it heard
+    calls: Array | None = None  # for each row, on a shared channel: the registry's calls that it heard, of any radio
 
     @classmethod
     def nothing(cls, rows: int, frame_type: np.dtype) -> "Delivery":

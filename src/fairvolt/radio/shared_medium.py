@@ -11,7 +11,7 @@ import numpy as np
 
 from fairvolt import chance
 from fairvolt.control.frames import Delivery
-from fairvolt.control.settings import NOBODY
+from fairvolt.control.registry.transport import calls_in
 from fairvolt.radio.access import NO_TOPIC, OFFER
 from fairvolt.radio.ether import NO_COPIES, Ether
 from fairvolt.radio.framing import PLAIN, Framing
@@ -67,7 +67,7 @@ class SharedMedium(Medium):
             self.log.hear(hearing & listening)
             self._would_hear.clear()
         if self._calls:
-            delivery = delivery._replace(calls=np.bincount(np.concatenate(self._calls), minlength=len(self._ids)))
+            delivery = delivery._replace(calls=np.sum(self._calls, axis=0))
             self._calls.clear()
         return delivery
 
@@ -81,7 +81,7 @@ class SharedMedium(Medium):
         self._offers: list[Array] = []
         self._copies: list[Array] = []
         self._would_hear: list[Array] = []
-        self._calls: list[Array] = []  # the rows that have heard one
+        self._calls: list[Array] = []
 
     def _connect(self, ids: Array, neighbors: Array, events: Iterable[RadioEvent]) -> None:
         self._surroundings.place_by_links(ids, neighbors)
@@ -140,8 +140,8 @@ class SharedMedium(Medium):
         for each, count in zip(*np.unique(over // _TICKETS_PER_CARGO, return_counts=True), strict=True):
             held, own = self._held[each], number == each
             if isinstance(held.cargo, list):  # strangers only count each other's calls
-                is_call = np.array([letter.to for letter in held.cargo]) == NOBODY
-                self._calls.append(self._fates.row[link[own][is_call[message[own]]]])
+                calls = np.array([calls_in(letter) for letter in held.cargo], float)
+                self._calls.append(np.bincount(self._fates.row[link[own]], calls[message[own]], len(self._ids)))
                 own &= self._is_listed[link]
             self._flights[tick].append(Flight(link[own], message[own], held.cargo))
             held.unfinished -= count

@@ -14,6 +14,7 @@ import numpy as np
 from fairvolt.units import TICKS_PER_S, Array
 
 PARTS_PER_TICK = 2  # all at once, a long record would overflow its radio's queue, and hold up the rule's frames
+UNANSWERED_PART = 0.3  # of a call: only the last part is answered, but any that collides spoils the round
 
 _TURN_CALLS, _TURN_TICKS = 12, 50
 _REPEAT_TICKS = 5  # sooner than this, the answers to the same call are still on their way
@@ -39,7 +40,7 @@ class _Caller:
     asked_tick: float = -math.inf
     turn_ends_tick: float = 0
     calls_left: int = 0
-    unanswered: int = 0
+    unanswered: float = 0
     called_ticks: dict[int, int] = field(default_factory=dict)  # by topic, in this turn
 
 
@@ -75,11 +76,13 @@ class Floor:
                 return False
             caller.turn_ends_tick, caller.calls_left, caller.called_ticks = tick + _TURN_TICKS, _TURN_CALLS, {}
         caller.called_ticks[topic] = caller.waits_since_tick = tick
-        caller.calls_left -= parts
-        caller.unanswered += 1
-        if caller.unanswered >= _UNANSWERED_CALLS or rank != Rank.URGENT:
+        caller.calls_left -= 1
+        caller.turn_ends_tick += parts // PARTS_PER_TICK
+        caller.unanswered += 1 if parts == 1 else 0.5
+        # A hearer must gather the parts of a long call from several rounds, before it forgets the first.
+        if caller.unanswered >= _UNANSWERED_CALLS or (rank != Rank.URGENT and parts == 1):
             caller.calls_left = 0
-        self._charge(row, parts)
+        self._charge(row, 1 + (parts - 1) * UNANSWERED_PART)
         return True
 
     def relay(self, sender: int) -> bool:
@@ -110,7 +113,7 @@ class Floor:
         luck = zlib.crc32(f"{self._ids[row]} {since_tick:.0f}".encode()) * 0x9E3779B1 % 2**32 / 2**32
         return since_tick + _DOUBLING_TICKS * math.log2(1 + luck * int(self._crowd[row]))
 
-    def _charge(self, rows: Array | int, calls: Array | int) -> None:
+    def _charge(self, rows: Array | int, calls: Array | float) -> None:
         gap_ticks = self._gap_ticks[rows]
         owed_ticks = np.maximum(self._free_tick[rows] - self._tick, -_SAVED_CALLS * gap_ticks) + calls * gap_ticks
         self._free_tick[rows] = self._tick + np.minimum(owed_ticks, _OWED_CALLS * gap_ticks)
