@@ -23,18 +23,28 @@ def survey_channel(
     scenario: Scenario, channel: Channel, settings: Array, listed: sp.csr_array, lane_row: Array, lane_zone: Array
 ) -> sp.csr_array:
     """Fills in `settings`. Returns the links between lanes: those that are `listed`, and those that are overheard."""
-    ranges_m = channel.range_m, _SURE_SHARE * channel.range_m
-    links, sure = (listed.maximum(_in_earshot(scenario, range_m, lane_row, lane_zone)) for range_m in ranges_m)
+    links, chosen = plan_backbones(scenario, channel, listed, lane_row, lane_zone)
     earshot, radios, devices = Earshot(scenario, channel), has_radio(scenario).astype(float), scenario.devices
     settings["peers"] = links.sum(axis=1)[: len(devices)].clip(max=np.iinfo(np.uint16).max)
     settings["round_s"] = earshot.asked_s(_USUAL_FRAME_BYTES * radios, radios)
 
-    present = scenario.enrolled_at_start & (devices.kind != STEPPER)
-    settings["beacon"][lane_row[_backbones(links, sure, present[lane_row], devices.id[lane_row])]] = True
+    settings["beacon"][lane_row[chosen]] = True
     settings["beacon"] &= is_crowded(settings) & (radios > 0)
     beacons = settings["beacon"].astype(float)
     settings["beacons_round_s"] = earshot.asked_s(_USUAL_FRAME_BYTES * beacons, beacons)
     return links
+
+
+def plan_backbones(
+    scenario: Scenario, channel: Channel, listed: sp.csr_array, lane_row: Array, lane_zone: Array
+) -> tuple[sp.csr_array, Array]:
+    """All links between the lanes, and whether each lane is in a backbone."""
+    links, sure = (
+        listed.maximum(_in_earshot(scenario, share * channel.range_m, lane_row, lane_zone))
+        for share in (1, _SURE_SHARE)
+    )
+    present = scenario.enrolled_at_start & (scenario.devices.kind != STEPPER)
+    return links, _backbones(links, sure, present[lane_row], scenario.devices.id[lane_row])
 
 
 def _in_earshot(scenario: Scenario, range_m: float, lane_row: Array, lane_zone: Array) -> sp.csr_array:

@@ -4,6 +4,7 @@ import numpy as np
 from scipy import sparse
 from scipy.sparse.csgraph import connected_components, dijkstra
 
+from fairvolt.commissioning.backbones import plan_backbones
 from fairvolt.control.steppers.settings import NO_SECTION, SECTION_LANE, regulating_type
 from fairvolt.grid.distance import nearest_by
 from fairvolt.grid.network import Network
@@ -79,7 +80,7 @@ def commission_sections(scenario: Scenario, network: Network) -> Array | None:
     lanes["crossing_s"] = _START_S + hops * _HOP_S
     mesh = graph(scenario.links, len(devices))
     for number, carriers in enumerate(map(np.flatnonzero, carried.T)):
-        lanes["repeats"][carriers, number] = _repeats(mesh[carriers][:, carriers])
+        _survey_radio(scenario, mesh[carriers][:, carriers], carriers, lanes[:, number])
 
     width = max(int(carried.sum(axis=1).max()), 1)
     table = np.zeros(len(devices), regulating_type(width))
@@ -211,6 +212,14 @@ def _between(mesh: sparse.csr_array, from_start: Array, ends: Array, spare_hops:
     return (
         from_start + dijkstra(mesh, indices=ends, min_only=True, limit=shortest + spare_hops) <= shortest + spare_hops
     )
+
+
+def _survey_radio(scenario: Scenario, links: sparse.csr_array, carriers: Array, lanes: Array) -> None:
+    """Fills in one section's `lanes`, for its carriers."""
+    if len(carriers) and (channel := scenario.radio.shared):
+        links, chosen = plan_backbones(scenario, channel, links, carriers, np.zeros(len(carriers)))
+        lanes["beacon"][carriers], lanes["peers"][carriers] = chosen, links.sum(axis=1)
+    lanes["repeats"][carriers] = _repeats(links)
 
 
 def _repeats(mesh: sparse.csr_array) -> Array:

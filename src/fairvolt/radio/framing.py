@@ -35,4 +35,5 @@ def framing_for(fleet: Fleet, rule: type[Rule]) -> Framing:
 
 
 def _beside_sections(packing: Packing, frames: Array) -> Array:
-    return np.where(frames["version"] == layer.FRAME_VERSION, layer.FRAME.itemsize, packing.size_bytes(frames))
+    of_section = frames["version"] == layer.FRAME_VERSION
+    return np.where(of_section, layer.PACKING.size_bytes(frames), packing.size_bytes(frames))

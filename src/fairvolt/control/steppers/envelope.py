@@ -33,6 +33,7 @@ _RENEWED_BY_S = 80.0
 _UNHEARD_S = 18.0
 _FALLEN_STEPS = 1.5
 _URGENT_PU = -0.013
+_ECHO_S = 1.0  # after that, a radio in range that lacks a lane's own entry has missed it
 
 
 class Young(NamedTuple):
@@ -59,6 +60,7 @@ class Envelope(RowState):
         self._mine = np.zeros((lanes, ENTRIES), bool)
         self._sent_pu = self.value_pu.copy()  # decayed, and NOTHING_PU again in a new generation
         self.has_news = np.zeros(lanes, bool)
+        self.unsaid = np.zeros(lanes, np.uint8)  # a bit for each entry of its own that no frame has carried
 
     def grow_older(self, passed_s: Array) -> None:
         self.age_s += passed_s[:, None]
@@ -86,7 +88,10 @@ class Envelope(RowState):
         self._mine[taken] &= (offered - held[place])[frame, entry] < UNIT_PU  # its own echo, rounded up
         self._note_news(at)
         lacking: Array = best[place] - offered > 1.5 * resolution_pu(self.value_pu[lane])
-        return lacking.sum(axis=1) > 0
+        np.bitwise_and.at(self.unsaid, lane, lacked := _bits(lacking))
+        unheeded = lacking & self._mine[lane] & (self.age_s[lane] > _ECHO_S + flight_s[:, None])
+        np.bitwise_or.at(self.unsaid, lane, _bits(unheeded))
+        return lacked > 0
 
     def young(self, at: Array) -> Young:
         """The entries of these lanes that may still be on their way to the stepper."""
@@ -110,7 +115,8 @@ class Envelope(RowState):
         fallen = (value_pu - own_pu > _FALLEN_STEPS * resolution_pu(value_pu)) | (self.age_s[at] > _RENEWED_BY_S)
         fallen &= self._mine[at] & (self.age_s[at] > self._crossing_s[at, None])
         higher = (own_pu > NOTHING_PU) & (above_pu > 0)
-        speaking = (fallen | (higher & (above_pu > resolution_pu(own_pu)))).sum(axis=1) > 0
+        worth_saying = fallen | (higher & (above_pu > resolution_pu(own_pu)))
+        speaking = _bits(worth_saying) > 0
         if not speaking.any():
             return
         # Whatever else it could add goes along in the same frame.
@@ -120,18 +126,29 @@ class Envelope(RowState):
         self._mine[taken] = own_pu[row, entry] > NOTHING_PU
         self._generation[taken] += fallen[row, entry]
         self.has_news[at[speaking]] = True
+        self.unsaid[at] |= _bits(worth_saying)
 
     def void(self, lane: Array, entry: Array) -> None:
         """Starts a new generation of these entries, to which every device adds what it reads now."""
         self.value_pu[lane, entry], self.age_s[lane, entry], self._mine[lane, entry] = NOTHING_PU, 0, False
         self._generation[lane, entry] += 1
         self.has_news[lane] = True
+        np.bitwise_or.at(self.unsaid, lane, (1 << entry).astype(np.uint8))
+
+    def take_news(self) -> Array:
+        """The lanes that have had any since the last call."""
+        self._note_told(at := np.flatnonzero(self.has_news))
+        return at
 
     def write(self, senders: Array, frames: Array) -> None:
         frames["value"] = np.rint(self.value_pu[senders].clip(NOTHING_PU, -NOTHING_PU) / UNIT_PU)
         frames["age_ticks"] = np.ceil(self.age_s[senders] / TICK_S - 0.01)
         frames["generation"] = self._generation[senders]
-        self._sent_pu[senders], self.has_news[senders] = self._decayed_pu(senders), False
+        self.unsaid[senders] = 0
+        self._note_told(senders)
+
+    def _note_told(self, at: Array) -> None:
+        self._sent_pu[at], self.has_news[at] = self._decayed_pu(at), False
 
     def _decayed_pu(self, at: Array) -> Array:
         return _decayed_pu(self.value_pu[at], self.age_s[at])
@@ -152,6 +169,10 @@ def is_known(value_pu: Array) -> Array:
 def is_flagged(entry: int, value_pu: Array, age_s: Array, crossing_s: Array) -> Array:
     """Whether one of a section's flags is up, and was lately renewed."""
     return is_known(value_pu[..., entry]) & (age_s[..., entry] < _UNHEARD_S + crossing_s)
+
+
+def _bits(entries: Array) -> Array:
+    return np.packbits(entries, bitorder="little")
 
 
 def _decayed_pu(value_pu: Array, age_s: Array) -> Array:

@@ -5,21 +5,23 @@ from dataclasses import dataclass
 import numpy as np
 
 from fairvolt.control.droop import SILENCE_S
+from fairvolt.control.packing import Packing
 from fairvolt.control.reading import BAND_PU
 from fairvolt.control.rows import RowState, Saved
 from fairvolt.control.rule import FRAME_HEADER, View
 from fairvolt.control.settings import NOBODY, Fleet
-from fairvolt.control.steppers import envelope
+from fairvolt.control.steppers import envelope, sending
 from fairvolt.control.steppers.envelope import COMING, DRAGGED, ENTRIES, LEASED, NOTHING_PU, READ, UNIT_PU, Envelope
+from fairvolt.control.steppers.link_sending import LinkSending
 from fairvolt.control.steppers.reporting import RegulatorWatch, Reporter
-from fairvolt.control.steppers.sending import Sending
+from fairvolt.control.steppers.sending import ChannelSending
 from fairvolt.control.steppers.settings import NO_SECTION
 from fairvolt.control.steppers.stepping import Stepping
 from fairvolt.control.zone_clock import Clock
 from fairvolt.signals import Why
 from fairvolt.units import STEPPER, TICK_S, Array
 
-FRAME_VERSION = 0x81  # apart from the rules'
+FRAME_VERSION = 0x82  # apart from the rules'
 # Its `zone` counts sections down from the top, so that the radio does not give two frames one fate.
 FRAME = np.dtype(
     [
@@ -27,9 +29,10 @@ FRAME = np.dtype(
         ("stamp_s", "<f8"),  # by the fastest clock that the section has heard of
         *envelope.FIELDS,
         ("own", "<i2", (2,)),  # how far below and above 1.0 pu the sender's own reading is
-        ("asks", "u1"),  # how often in a row; 0 if it wants no answer
+        *sending.FIELDS,
     ]
 )
+PACKING = Packing(FRAME, dict.fromkeys(("value", "own"), np.rint(NOTHING_PU / UNIT_PU)))
 
 _STRIDE_TICKS = 3  # between decisions, which cost far more than relaying does
 _SECTION_SILENCE_S = 6.0  # it may hear other zones well and its own not at all
@@ -56,11 +59,19 @@ class _Rows(RowState):
 
 
 class _Lanes(RowState):
-    def __init__(self, ids: Array, lanes: Array, links: Array, shared_by: Array, hops: Array) -> None:
+    def __init__(self, radios: Fleet, lanes: Array) -> None:
         self.envelope = Envelope(lanes["crossing_s"])
-        self.curious, self.unheard_s = np.zeros(len(ids), bool), np.zeros(len(ids), np.float32)
-        names = ids.astype(np.uint64) << np.uint64(16) | lanes["section"]
-        self.sending = Sending(names, lanes["repeats"], links, shared_by, hops)
+        self.curious, self.unheard_s = np.zeros(len(lanes), bool), np.zeros(len(lanes), np.float32)
+        self.sending = _sending(radios, lanes)
+
+
+def _sending(radios: Fleet, lanes: Array) -> ChannelSending | LinkSending:
+    assert radios.regulating is not None
+    if radios.settings["round_s"].any():
+        return ChannelSending(radios, lanes)
+    names = radios.settings["id"].astype(np.uint64) << np.uint64(16) | lanes["section"]
+    links, sections = radios.neighbors != NOBODY, radios.regulating["lanes"]["section"] != NO_SECTION
+    return LinkSending(names, lanes["repeats"], links.sum(axis=1), sections.sum(axis=1), radios.settings["hops"])
 
 
 class StepperLayer:
@@ -88,9 +99,7 @@ class StepperLayer:
         self._own_lanes = _own_lanes(table[self.steppers])
         self._steps = 0
         self._rows = _Rows(fleet)
-        links, shared_by = (fleet.neighbors != NOBODY).sum(axis=1), (table["section"] != NO_SECTION).sum(axis=1)
-        hops = fleet.settings["hops"][self._lane_row]
-        self._lanes = _Lanes(self._ids, lanes, links[self._lane_row], shared_by[self._lane_row], hops)
+        self._lanes = _Lanes(fleet.take(self._lane_row), lanes)
         self._stepping = Stepping(self._own[self.steppers])
 
     def save(self, rows: Array) -> Saved:
@@ -139,9 +148,11 @@ class StepperLayer:
         lonely = (view.silent_s[at] > _ASK_AFTER_S) | (unheard_s > _SECTION_SILENCE_S / 2)
         curious = self._lanes.curious.copy()
         curious[self._stepper_lanes[self._own_lanes & (lonely & self._own["takes_lease"][at])[:, None]]] = True
+        hearing = view.silent_s <= SILENCE_S
+        hearing[at] = True  # they are few, and must not wait for others to end a silence
         why = np.zeros(len(rows.leased), np.uint8)
         why[at] = np.where(rows.leased[at], self._stepping.why, Why.FALLBACK)
-        return Regulating(rows.leased.copy(), rows.position.copy(), why, *self._speak(curious))
+        return Regulating(rows.leased.copy(), rows.position.copy(), why, *self._speak(hearing, curious))
 
     def _unheard_s(self) -> Array:
         """For each stepper, since a frame of one of its own sections reached it."""
@@ -165,13 +176,11 @@ class StepperLayer:
         rows.clock.follow(row, frames["stamp_s"])
         flight_s = (rows.clock.time_s[row] - frames["stamp_s"]).clip(TICK_S, _LONGEST_FLIGHT_S)
         young = lanes.envelope.young(np.unique(lane))
-        lanes.sending.correct(lane[lanes.envelope.merge(lane, frames, flight_s)])
+        lanes.sending.hear(lane, frames, flight_s, behind=lanes.envelope.merge(lane, frames, flight_s))
         lanes.envelope.offer_again(young)
         lanes.unheard_s[lane] = 0
         inside = self._is_inside[lane]
         np.maximum.at(rows.reporter.witnessed_pu, row[inside], frames["own"][inside] * UNIT_PU)
-        asked = np.flatnonzero(frames["asks"])
-        lanes.sending.answer(lane[asked], frames["asks"][asked] > 1)
 
     def _step_devices(self, position: Array) -> None:
         rows, held, lane = self._rows, self._lanes.envelope, self._regulated
@@ -207,12 +216,12 @@ class StepperLayer:
         offered_pu[dragging[self._heeded], DRAGGED] = envelope.FLAG_PU
         held.offer(self._stepper_lanes[self._heeded], offered_pu)
 
-    def _speak(self, curious: Array) -> tuple[Array, Array]:
+    def _speak(self, hearing: Array, curious: Array) -> tuple[Array, Array]:
         lanes = self._lanes
-        senders, asks = lanes.sending.step(lanes.envelope.has_news, curious)
+        senders, flags = lanes.sending.step(lanes.envelope, hearing[self._lane_row], curious)
         row, frames = self._lane_row[senders], np.zeros(len(senders), FRAME)
         frames["version"], frames["sender"], frames["to"] = FRAME_VERSION, self._ids[senders], NOBODY
-        frames["zone"], frames["asks"] = NO_SECTION - self._section[senders], asks
+        frames["zone"], frames["flags"] = NO_SECTION - self._section[senders], flags
         frames["stamp_s"] = self._rows.clock.time_s[row]
         own_pu = self._rows.reporter.own_pu[row].clip(NOTHING_PU, -NOTHING_PU)
         shown_pu = np.where(self._is_inside[senders, None], own_pu, NOTHING_PU)

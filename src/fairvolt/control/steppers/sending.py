@@ -1,68 +1,69 @@
-"""When a radio sends a section's frame: on news, to a neighbor that is behind, and to ask or answer."""
+"""When a radio sends a section's frame on a shared channel: as if that were a zone, with beacons of its own."""
 
 import numpy as np
 
-from fairvolt import chance
+from fairvolt.control.airtime import is_crowded
 from fairvolt.control.rows import RowState
+from fairvolt.control.rule import Lanes
+from fairvolt.control.sending import Motives, Sending
+from fairvolt.control.settings import Fleet
+from fairvolt.control.steppers.envelope import Envelope
+from fairvolt.control.steppers.settings import NO_SECTION
 from fairvolt.units import TICKS_PER_S, Array
 
-_NEVER = 2**30
-_BURST = 3.0
-_FRAMES_PER_S = 0.7  # in the long run
-_SETTLED_TICKS = 15  # since its own last frame; an earlier frame of a neighbor may simply have crossed it
-_FIRST_FRAME_S = 2.0
-_REPEAT_TICKS = 2
-# A radio with many links and sections gathers its news into fewer frames, or a shock would make a storm.
-_MESSAGES_PER_TICK, _LONGEST_GAP_TICKS = 2, 15
-_NARROW_HOPS = 17  # across its zone. In a wider one the waits add up, and taps would answer old news
-_ANSWERS = 2.5  # that an asker hopes for
+FIELDS = [("flags", "u1")]
+
+ASKS, INSISTS, _CORRECTS, _BEACON = 1, 2, 4, 8
+# Than the survey says: these frames are longer than the rule's, a radio may carry several sections, and taps can wait.
+_DEARER_ROUND, _DEARER_BEACONS = 4, 2
 
 
-class Sending(RowState):
-    def __init__(self, names: Array, repeats: Array, links: Array, lanes: Array, hops: Array) -> None:
-        """`links` and `lanes` count those of each lane's radio. `hops` is its zone's width."""
-        count = len(names)
-        self._dice = chance.keys(0, "section frames", names)
-        self._repeats = repeats.astype(np.int32)
-        self._odds = np.minimum(_ANSWERS / np.maximum(links, 1), 1)
-        self._gap_ticks = np.minimum(links * lanes // _MESSAGES_PER_TICK, _LONGEST_GAP_TICKS)
-        self._gap_ticks *= hops <= _NARROW_HOPS
-        self._draws = np.ones(count, np.int64)
-        self._budget = (1 - chance.uniform(self._dice, 0) * _FIRST_FRAME_S * _FRAMES_PER_S).astype(np.float32)
-        self._due_ticks = np.full(count, _NEVER, np.int32)
-        self._repeats_left = np.zeros(count, np.int32)
-        self._quiet_ticks = np.full(count, _SETTLED_TICKS, np.int32)
-        self._ask_in_ticks, self._unanswered = np.zeros((2, count), np.int32)
+def as_zones(settings: Array, lanes: Array) -> Array:
+    """The settings of each lane's radio, as they would be if its section were its zone."""
+    settings = settings.copy()
+    settings["zone"], settings["sole_link"] = NO_SECTION - lanes["section"], False
+    settings["beacon"] = lanes["beacon"] & (crowded := is_crowded(settings))
+    settings["round_s"][crowded] *= _DEARER_ROUND
+    settings["beacons_round_s"] *= _DEARER_BEACONS
+    settings["peers"], settings["thinness"] = lanes["peers"], lanes["repeats"]
+    return settings
 
-    def correct(self, at: Array) -> None:
-        """A neighbor of each of these lanes is behind."""
-        at = at[self._quiet_ticks[at] >= _SETTLED_TICKS]
-        self._perhaps(at, np.where(self._repeats[at] > 0, 1, self._odds[at]))
 
-    def answer(self, at: Array, insisting: Array) -> None:
-        ready = self._quiet_ticks[at] > _REPEAT_TICKS
-        self._perhaps(at[ready], np.where(insisting, 1, self._odds[at])[ready])
+class ChannelSending(RowState):
+    def __init__(self, fleet: Fleet, lanes: Array) -> None:
+        """`fleet` has each lane's radio."""
+        self._neighbors, self._age_ticks = fleet.neighbors, np.zeros(len(lanes), np.int64)
+        self._sending = Sending(Lanes(as_zones(fleet.settings, lanes), fleet.neighbors, np.zeros(len(lanes), bool)))
 
-    def step(self, has_news: Array, curious: Array) -> tuple[Array, Array]:
-        """The lanes that send now, and how many times in a row each has now asked; 0 if it does not ask."""
-        self._budget = np.minimum(self._budget + np.float32(_FRAMES_PER_S / TICKS_PER_S), np.float32(_BURST))
-        self._unanswered *= curious
-        self._ask_in_ticks = (self._ask_in_ticks - 1) * (self._unanswered > 0)
-        asking = curious & (self._ask_in_ticks <= 0) & ((self._budget >= 1) | (self._unanswered > 0))
-        telling = has_news & (self._budget >= 1) & (self._quiet_ticks >= self._gap_ticks)
-        at = np.flatnonzero(telling | asking | (self._due_ticks <= 0))
-        asks = at[asking[at]]
-        # Asking backs off, so that a radio that is cut off, or has a bad sensor, does not fill the air.
-        self._ask_in_ticks[asks] = 4 << (self._unanswered[asks] - 2).clip(0, 5)
-        self._unanswered[asks] += 1
-        self._budget[at] -= has_news[at]
-        self._repeats_left[at] = np.where(has_news[at], self._repeats[at], np.maximum(self._repeats_left[at] - 1, 0))
-        self._due_ticks[at] = np.where(self._repeats_left[at] > 0, _REPEAT_TICKS, _NEVER)
-        self._quiet_ticks[at] = 0
-        self._due_ticks -= self._due_ticks < _NEVER
-        self._quiet_ticks += self._quiet_ticks < _SETTLED_TICKS
-        return at, np.minimum(self._unanswered[at], 255) * asking[at]
+    def hear(self, lane: Array, frames: Array, flight_s: Array, behind: Array) -> None:
+        """`lane[i]` has heard `frames[i]`, whose sender may be `behind`."""
+        sending, flags = self._sending, frames["flags"]
+        sending.beacons.hear(lane[of_beacon := flags & _BEACON > 0], frames["sender"][of_beacon])
+        corrected = lane[(flags & _CORRECTS > 0) & ~behind]
+        sending.correct(lane[behind], flight_s[behind] * TICKS_PER_S, corrected, self._age_ticks)
+        if len(asked := np.flatnonzero(flags & ASKS)):
+            asked = asked[(self._neighbors[lane[asked]] == frames["sender"][asked, None]).any(axis=1)]
+            sending.answer(lane[asked], lane[asked[flags[asked] & INSISTS > 0]], self._age_ticks)
 
-    def _perhaps(self, at: Array, odds: Array) -> None:
-        self._due_ticks[at[chance.uniform(self._dice[at], self._draws[at]) < odds]] = 0
-        self._draws[at] += 1
+    def step(self, envelope: Envelope, hearing: Array, curious: Array) -> tuple[Array, Array]:
+        """The lanes that send now, and their flags."""
+        self._age_ticks += 1
+        self._sending.tell(news_at := envelope.take_news(), np.zeros(len(news_at), bool))
+        no = np.zeros(len(hearing), bool)
+        motives = Motives(
+            active=no,
+            acting=no,
+            unsaid=envelope.unsaid > 0,
+            lonesome=no,
+            curious=curious,
+            watching=no,
+            insisting=no,
+            alarmed=curious,
+        )
+        voices = self._sending.step(self._age_ticks, hearing, motives)
+        return voices.lane, asking_flags(voices.asks) + _CORRECTS * voices.corrects + _BEACON * voices.beacon
+
+
+def asking_flags(asks: Array) -> Array:
+    """For lanes that have now asked so many times in a row."""
+    return ASKS * (asks > 0) + INSISTS * (asks > 1)

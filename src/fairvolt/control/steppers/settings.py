@@ -14,6 +14,8 @@ SECTION_LANE = np.dtype(
         ("inside", "?"),  # its own reading counts
         ("has_regulator", "?"),  # upstream of the section
         ("repeats", "u1"),  # extra copies of its news, where the mesh is thin
+        ("beacon", "?"),  # these two are as in a zone's settings, on a shared channel
+        ("peers", "<u2"),
         ("crossing_s", "<f4"),  # for news from the section's farthest device to reach its stepper
         # The rest is for a stepper.
         ("heeded", "?"),  # it moves this section, or stands in it

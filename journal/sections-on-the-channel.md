@@ -1,0 +1,23 @@
+# Sections' frames on a shared channel
+
+## Problem
+Every radio passed on every section's news, in 88 bytes. With the rule already lean, the IEEE 8500's noon on `fsk150` asked for 199% of the air, and a zone never became fair.
+
+## What each step gained
+A section is given to the rule's sender as a zone of its own, with its own backbones, and packed by the same codec. Noon, seed 1:
+
+| | sections' frames | worst place | fair after |
+|---|---|---|---|
+| before | 168,000 of 88 bytes | 199% | never |
+| beacons, suppression and packing | 48,000 of 49 | 51% | 23.0 s |
+| a quarter of the heartbeats, and beacons that slow down sooner | 32,000 of 49 | 38% | 22.9 s |
+
+After the first step, 28% of the frames were heartbeats and 33% beacons with no news. Zones are now fair for 83% of the run, as with no channel.
+
+A stranger in the same section may bear out a reading: a false one still counts only for its allowance beyond a true one. Only listed neighbors answer an ask.
+
+## What failed: one sender for links too
+On 30 generated feeders with members and no channel (seeds 910001 on), the same two broke with either sender. But on the IEEE 8500 with unequal legs and 750
+devices, a cloud broke the voltage in 3 seeds of 3 against 1, and generated feeder 407031 had spells of 8.2 to 11.2 s against 7.2 to 8.4. I guessed that news was too slow.
+Making it urgent near the band's edge mended neither, and making all of it urgent took 407031 to 13.5 s, on 60% more messages. The cause was not found, so links keep their
+own timing. To try again, let `_sending` in `steppers/layer.py` always return `ChannelSending`.

@@ -1,0 +1,31 @@
+"""Sections' frames on a shared channel."""
+
+from dataclasses import replace
+
+import pytest
+from known_faults import assert_kept
+from member_feeders import feeder, run
+from zone_runs import play
+
+from fairvolt.commissioning.preflight.airtime import airtime
+from fairvolt.opendss.importer import FleetOrder, import_feeder
+from fairvolt.scenario.earshot import with_channel
+from fairvolt.scenario.members import with_regulators
+from fairvolt.signals import Why
+
+pytest.importorskip("opendssdirect", reason="the extra `opendss` is not installed")
+
+
+@pytest.mark.parametrize("channel", ["fsk150", "fsk50"])
+def test_a_regulator_keeps_its_lease_though_only_sections_speak(channel):
+    ran = run(with_channel(feeder(), channel), 50, [{"at_s": 25, "kind": "source", "to": 0.93}], "none")
+    assert_kept(ran.summary)
+    assert Why.AT_LIMIT in ran.reasons() and Why.FALLBACK not in ran.reasons()
+
+
+def test_the_ieee_8500_keeps_its_promises_on_half_of_the_air(shared):
+    world = import_feeder(shared / "feeders/ieee8500/Run.dss", FleetOrder(solar=2400, batteries=600, seed=5150))
+    world = with_channel(with_regulators(replace(world.scenario, solar=0.4, load=0.25), "member"), "fsk150")
+    summary = play(world, 60, [{"at_s": 20.7, "kind": "solar", "to": 1.0}], every_ticks=50).summary
+    assert_kept(summary)
+    assert airtime(world).share / 2 < summary["air_load_worst"] < min(0.5, 2 * airtime(world).share)
