@@ -9,7 +9,6 @@ from arguments import arguments
 
 import fairvolt
 from fairvolt.commissioning.preflight.airtime import airtime
-from fairvolt.control.rules import DEFAULT_RULE, find_rule
 from fairvolt.scenario.earshot import with_channel
 from fairvolt.scenario.load import load_scenario
 
@@ -19,7 +18,7 @@ HEADINGS = "scenario, channel, median load, worst, predicted, longest spell, fai
 def row(name, channel):
     scenario, began_s = with_channel(load_scenario(name), channel), time.monotonic()
     summary = fairvolt.simulate(scenario, record="light").summary
-    predicted = airtime(scenario, None, find_rule(DEFAULT_RULE).frame_type().itemsize).share
+    predicted = airtime(scenario).share
     loads = [f"{share:,.0%}" for share in (summary["air_load_median"], summary["air_load_worst"], predicted)]
     broken = ", ".join(name for name, promise in summary["promises"].items() if not promise["kept"]) or "none"
     outcome = f"{summary['recovery_s']} s", f"{summary['fair_share']:.0%}", broken

@@ -7,7 +7,7 @@ from dataclasses import replace
 
 import numpy as np
 import pytest
-from known_faults import assert_kept, assert_mended, still_broken
+from known_faults import assert_kept
 from real_cluster import exit_without_breach, fairvolt, scenario_folder, summary_of
 from scenario_folders import load, problems_of, with_toml
 from tiny_grids import tiny
@@ -42,12 +42,10 @@ def test_congestion_excuses_nobody(storm):
     assert storm[2]["excused"]["silent_share_at_any_time"] < 0.001
 
 
-@still_broken("validate reckons that every radio passes news on")
 def test_validate_predicts_the_worst_place(storm, tmp_path):
     calm = with_channel(load_scenario("cloud:300"), "fsk150")
     for scenario, summary in ((storm[0], storm[2]), (calm, simulate(calm, tmp_path, jobs=1, record="light"))):
-        overrated = airtime(scenario, None, 99).share / summary["air_load_worst"]
-        assert_mended(0.5 < overrated < 2, overrated)
+        assert 0.5 < airtime(scenario).share / summary["air_load_worst"] < 2
 
 
 def test_the_load_is_what_all_radios_in_range_ask_for(tmp_path, capsys):
@@ -123,8 +121,8 @@ def test_a_fleet_that_stands_in_one_spot_is_refused():
 
 
 def test_validate_counts_every_radio_in_range(capsys):
-    assert main(["validate", "big-zone:600", "--channel", "fsk50", "--strict"]) == 1
+    assert main(["validate", "big-zone:600", "--kbit-s", "2", "--strict"]) == 1
     assert "warning: busy radio" in capsys.readouterr().out
     scenario = load_scenario("big-zone:600")
-    assert airtime(scenario, 50, 99) == airtime(with_channel(scenario, "fsk50"), None, 99)
-    assert airtime(scenario, 50, 99).radios > 3 * np.bincount(scenario.links.ravel()).max()
+    assert airtime(scenario, 50) == airtime(with_channel(scenario, "fsk50"))
+    assert airtime(scenario, 50).radios > 3 * np.bincount(scenario.links.ravel()).max()

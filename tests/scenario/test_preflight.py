@@ -136,10 +136,10 @@ def test_airtime_is_counted_where_most_radios_are_in_range(tmp_path, capsys):
     write_folder(
         tmp_path, {"buses.csv": BUSES + buses, "devices.csv": DEVICES + devices, "scenario.toml": toml} | links
     )
-    assert airtime(load_scenario(tmp_path), 48, 60).share == pytest.approx(5 * 0.9 * 800 / 48_000)
+    assert airtime(load_scenario(tmp_path), 96).share == pytest.approx(5 * 0.3 * 8 * (21 + 40) / 96_000)
     assert main(["validate", str(tmp_path), "--strict", "--kbit-s", "250"]) == 0
     assert "5 radios" in capsys.readouterr().out
-    assert main(["validate", str(tmp_path), "--strict", "--kbit-s", "5"]) == 1
+    assert main(["validate", str(tmp_path), "--strict", "--kbit-s", "0.5"]) == 1
     assert "warning: busy radio: device 'd0'" in capsys.readouterr().out
     assert main(["validate", str(tmp_path), "--kbit-s", "250000"]) == 2
 

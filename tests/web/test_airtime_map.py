@@ -34,7 +34,7 @@ def test_only_a_run_on_a_channel_has_the_layer(visit, crowded, uncontrolled, sto
     page = visit(write_report(crowded[0], tmp_path / "crowded.html", jobs=1))
     page.click("#layers button:text-is('Airtime')")
     seek(page, 4)
-    assert "more than there is" in text(page, "#map-legend")
+    assert "most frames collide" in text(page, "#map-legend")
     assert pixels(page, "map", OVERLOADED)
     find(page, stormy.devices.name[0])
     assert "radios in range ask for" in text(page, "#device-facts")

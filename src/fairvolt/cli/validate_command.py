@@ -34,13 +34,12 @@ def main(args: argparse.Namespace) -> int:
     from fairvolt.commissioning.preflight.concern import SETTING
     from fairvolt.commissioning.preflight.crossing import crossing_lines
     from fairvolt.commissioning.preflight.transfers import Transfers
-    from fairvolt.control.rules import DEFAULT_RULE, find_rule
     from fairvolt.scenario.earshot import with_channel
     from fairvolt.scenario.load import load_scenario
     from fairvolt.units import KINDS, STEPPER
 
     scenario = with_channel(load_scenario(args.scenario), args.channel)
-    air = airtime(scenario, args.kbit_s, find_rule(DEFAULT_RULE).frame_type().itemsize)
+    air = airtime(scenario, args.kbit_s)
     concerns = preflight(scenario)
     kinds = ", ".join(f"{(scenario.devices.kind == kind).sum():,} {name}" for kind, name in enumerate(KINDS))
     print(f"{scenario.name}: valid,", "with no end" if scenario.is_endless else f"{scenario.duration_s:g} s long")

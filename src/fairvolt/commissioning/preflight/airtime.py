@@ -1,72 +1,114 @@
-"""How much of a shared channel the controllers' frames will ask for, where most radios are in range."""
+"""How much of a shared channel the default rule's frames will ask for at the worst place, over a run of minutes."""
 
 from dataclasses import dataclass, replace
+from typing import NamedTuple
 
 import numpy as np
 
 from fairvolt.audit.groups import Partition
 from fairvolt.audit.plant import Plant
+from fairvolt.commissioning.backbones import survey_channel
 from fairvolt.commissioning.preflight.concern import BUSY_RADIO, Concern
 from fairvolt.commissioning.preflight.weather import hardest_moments
+from fairvolt.control.airtime import is_crowded
+from fairvolt.control.beacons import Beacons
+from fairvolt.control.rule import Lanes
+from fairvolt.control.settings import blank_settings
+from fairvolt.control.steppers.sending import as_zones
+from fairvolt.control.steppers.settings import NO_SECTION
 from fairvolt.errors import InputError
 from fairvolt.scenario.channels import Channel
 from fairvolt.scenario.earshot import Earshot, has_radio, with_channel
+from fairvolt.scenario.links import graph
+from fairvolt.scenario.members import stepper_rows
 from fairvolt.scenario.model import Scenario
 from fairvolt.scenario.problems import quoted
+from fairvolt.units import Array
 
-# From each controller under the default rule, over a run of minutes. journal/shared-channel.md
-_CALM_FRAMES_PER_S, _SHOCKED_FRAMES_PER_S = 0.9, 1.4
+
+class _Talk(NamedTuple):
+    """As measured. journal/shared-channel.md"""
+
+    frame_bytes: int
+    uncrowded_per_s: float
+    beacon_per_s: float  # in a crowd, before it slows down
+    others_load: float  # of all the rest of a crowd together
+
+
+_CALM, _SHOCKED, _SECTIONS = _Talk(21, 0.3, 0.8, 0.025), _Talk(23, 0.5, 1.15, 0.045), _Talk(50, 0.3, 0.7, 0.03)
+_MOST_OTHERS_PER_S = 0.2
 _USUAL_CHANNEL = "fsk150"
 _RATES_KBIT_S = 0.1, 20_000
-_MOST_SHARE = 0.3  # past this, radios that cannot hear each other lose more frames to collisions than control allows
+_MOST_SHARE = 0.5  # past this, radios that cannot hear each other lose more frames to collisions than control allows
 
 
 @dataclass(frozen=True)
 class Airtime:
     channel: Channel
-    frame_bytes: int
-    frames_per_s: float
-    device: str  # the one that has the most radios in range
-    radios: int  # itself included
-
-    @property
-    def share(self) -> float:
-        return self.radios * self.frames_per_s * self.channel.airtime_s(self.frame_bytes) / self.channel.open_share
+    share: float
+    device: str  # at the worst place
+    radios: int  # in its range, itself included
 
     def __str__(self) -> str:
         channel = self.channel
         return (
-            f"airtime {self.share:.0%} at {quoted(self.device)}: {self.radios} radios within {channel.range_m:,.0f} m, "
-            f"each sending {self.frames_per_s:g} frames a second of {self.frame_bytes} + {channel.added_bytes} bytes "
-            f"at {channel.kbit_s:g} kbit/s" + f", in {channel.open_share:.0%} of the time" * (channel.open_share < 1)
+            f"airtime {self.share:.0%} at {quoted(self.device)}: {self.radios} radios within {channel.range_m:,.0f} m "
+            f"share {channel.kbit_s:g} kbit/s" + f", in {channel.open_share:.0%} of the time" * (channel.open_share < 1)
         )
 
     def concerns(self) -> list[Concern]:
         if self.share <= _MOST_SHARE:
             return []
-        needed_kbit_s = np.ceil(self.channel.kbit_s * self.share / _MOST_SHARE)
-        text = f"frames need {self.share:.0%} of the air; for {_MOST_SHARE:.0%} it takes {needed_kbit_s:g} kbit/s"
+        text = f"frames need {self.share:.0%} of the air, and past {_MOST_SHARE:.0%} most collide; use a faster radio"
         return [Concern(BUSY_RADIO, f"device {quoted(self.device)}", text, self.share)]
 
 
-def airtime(scenario: Scenario, kbit_s: float | None, frame_bytes: int) -> Airtime | None:
+def airtime(scenario: Scenario, kbit_s: float | None = None) -> Airtime | None:
     """On the scenario's channel, or at this rate. None if there is neither, or no link."""
-    channel = scenario.radio.shared
     if kbit_s is not None:
         if not _RATES_KBIT_S[0] <= kbit_s <= _RATES_KBIT_S[1]:
             raise InputError(
                 f"--kbit-s: {kbit_s:g} is outside the limits of {_RATES_KBIT_S[0]} to {_RATES_KBIT_S[1]:,}"
             )
-        channel = channel or with_channel(scenario, _USUAL_CHANNEL).radio.shared
-        channel = channel and replace(channel, kbit_s=kbit_s)
-    if not channel or not len(scenario.links):
+        scenario = with_channel(scenario, scenario.radio.channel or _USUAL_CHANNEL)
+    if not (channel := scenario.radio.shared) or not len(scenario.links):
         return None
-    sends = has_radio(scenario)
-    radios = Earshot(scenario, channel).summed(sends) * sends
-    frames_per_s = _SHOCKED_FRAMES_PER_S if _has_shock(scenario) else _CALM_FRAMES_PER_S
-    return Airtime(channel, frame_bytes, frames_per_s, scenario.devices.name[radios.argmax()], int(radios.max()))
+    channel, plant = replace(channel, kbit_s=kbit_s or channel.kbit_s), Plant(scenario)
+    settings, sends, earshot = _surveyed(scenario, channel), has_radio(scenario), Earshot(scenario, channel)
+    talk = _SHOCKED if _has_shock(plant) else _CALM
+    rule_per_s, sections_per_s = _frames_per_s(settings, talk) * sends, _section_frames_per_s(plant, settings)
+    bytes_per_s = rule_per_s * talk.frame_bytes + sections_per_s * _SECTIONS.frame_bytes
+    worst = (load := earshot.asked_s(bytes_per_s, rule_per_s + sections_per_s) * sends).argmax()
+    return Airtime(channel, float(load[worst]), scenario.devices.name[worst], int(earshot.summed(sends)[worst]))
 
 
-def _has_shock(scenario: Scenario) -> bool:
-    customers = Partition(np.where(scenario.buses.watched, 0, -1))
-    return any(strain.sudden.any() for strain in hardest_moments(Plant(scenario), customers))
+def _surveyed(scenario: Scenario, channel: Channel) -> Array:
+    """Without the few radios that relay for another zone."""
+    zone, (a, b) = scenario.devices.zone, scenario.links.T
+    settings, listed = blank_settings(len(zone)), graph(scenario.links[zone[a] == zone[b]], len(zone))
+    survey_channel(scenario, channel, settings, listed, np.arange(len(zone)), zone)
+    return settings
+
+
+def _frames_per_s(settings: Array, talk: _Talk) -> Array:
+    unlinked = Lanes(settings, np.empty((len(settings), 0)), np.ones(len(settings), bool))
+    others_per_s = 1 / np.maximum(settings["round_s"] / talk.others_load, 1 / _MOST_OTHERS_PER_S)
+    crowded_per_s = np.where(settings["beacon"], talk.beacon_per_s / Beacons(unlinked).slowness, others_per_s)
+    return np.where(is_crowded(settings), crowded_per_s, talk.uncrowded_per_s)
+
+
+def _section_frames_per_s(plant: Plant, settings: Array) -> Array | float:
+    if not len(stepper_rows(plant.scenario)):
+        return 0.0
+    from fairvolt.commissioning.sections import commission_sections  # loads the compiled power flow
+
+    if (regulating := commission_sections(plant.scenario, plant.network)) is None:
+        return 0.0
+    row, slot = np.nonzero(regulating["lanes"]["section"] != NO_SECTION)
+    lanes = as_zones(settings[row], regulating["lanes"][row, slot])
+    return np.bincount(row, _frames_per_s(lanes, _SECTIONS), len(settings))
+
+
+def _has_shock(plant: Plant) -> bool:
+    customers = Partition(np.where(plant.scenario.buses.watched, 0, -1))
+    return any(strain.sudden.any() for strain in hardest_moments(plant, customers))

@@ -53,11 +53,11 @@ const LAYERS = {
     offered: (world) => Boolean(world.channel),
     colors: [...SEQUENTIAL, ORANGE],
     shade: (world, { air_load }, device) =>
-      air_load[device] > 1 ? SEQUENTIAL.length : shade(air_load[device], 0, 1, SEQUENTIAL.length),
+      air_load[device] > 0.5 ? SEQUENTIAL.length : shade(air_load[device], 0, 0.5, SEQUENTIAL.length),
     rank: (index) => index,
     legend: () => [
-      scaleLegend(SEQUENTIAL, ["0", "50", "100"], "% of the air that radios in range ask for"),
-      key("more than there is", ORANGE, "dot"),
+      scaleLegend(SEQUENTIAL, ["0", "25", "50"], "% of the air that radios in range ask for"),
+      key("more, so most frames collide", ORANGE, "dot"),
     ],
   },
   Reason: {
