@@ -13,7 +13,7 @@ from fairvolt.agent.settings import Neighbor
 from fairvolt.host.api_messages import parse_request
 from fairvolt.host.store import VirtualDisk
 from fairvolt.units import TICK_S
-from fairvolt.wire import endpoint
+from fairvolt.wire import broadcast, endpoint
 from fairvolt.wire.addresses import loopback_addresses
 
 
@@ -38,6 +38,10 @@ class LinkedBox(process.AgentProcess):
         link._admit = self._if_in_reach(link._admit, lambda datagram, *_: datagram.sender)
         link._send = self._if_in_reach(link._send, lambda peer, *_: peer.number)
         link._send_to = self._if_in_reach(link._send_to, lambda _, datagram, generation: datagram.receiver)
+        if settings.broadcast:
+            group = self._link._caster._group
+            group.send = self._if_in_reach(group.send, lambda _: None)
+            group.receive = lambda most, receive=group.receive: receive(most) * (not self.cut_off)
 
     def _if_in_reach(self, act, neighbor):
         return lambda *given: self.cut_off or neighbor(*given) in self.out_of_reach or act(*given)
@@ -58,13 +62,14 @@ class LinkedBox(process.AgentProcess):
 class LinkedStreet(ExitStack):
     """All hear each other. A neighbor that restarts knows where the latest box of each device is."""
 
-    def __init__(self, size, folder, monkeypatch):
+    def __init__(self, size, folder, monkeypatch, broadcasts=False):
         super().__init__()
         self.tick, self.boxes, self.latest = 10_000, [], {}
         self._folder, self._numbers, self._model = folder, count(), Street(size)
         self._addresses, self._disks = list(loopback_addresses(size, 0).hosts), {}
+        self.group = ("239.255.74.1", self._addresses[0][1]) if broadcasts else None
         clock = SimpleNamespace(monotonic=lambda: (self.tick + 0.5) * TICK_S, time=lambda: self.tick * TICK_S)
-        for module in (process, endpoint):
+        for module in (process, endpoint, broadcast):
             monkeypatch.setattr(module, "time", clock)
         monkeypatch.setattr(process, "SqliteDisk", lambda data: self._disks.setdefault(data, _Disk()))
         monkeypatch.setattr(
@@ -79,9 +84,12 @@ class LinkedStreet(ExitStack):
             settings,
             control="corridor",
             key=bytes(32),
+            broadcast=self.group,
             listen=self._addresses[device],
             neighbors=[Neighbor(id_, self._addresses[id_]) for id_, _ in settings.neighbors],
         )
+        if self.group:
+            settings.controller["radios_in_range"], settings.controller["call_gap_s"] = len(self._addresses), 0.1
         data = before._data if before and keeps_disk else self._folder / str(next(self._numbers))
         box = self.latest[device] = LinkedBox(settings, data)
         self.callback(box.close)

@@ -155,3 +155,16 @@ def test_a_rating_is_known_although_the_files_were_moved_to_the_boxes(prepare, t
     assert code == 2 and "had another kind or rating" in said
     code, _, said = prepare(FIVE)
     assert (code, said.count("repeat any edit")) == (0, 5)
+
+
+def test_boxes_share_a_channel_only_if_they_broadcast_and_keep_their_group(prepare):
+    def prepared(*options):
+        code, agents, said = prepare(FIVE, options=options, channel="fsk150")
+        return code, {(each.broadcast, each.controller["call_gap_s"].any()) for each in agents.values()}, said
+
+    code, boxes, said = prepared()
+    assert (code, boxes) == (0, {(None, False)}) and "without --broadcast" in said
+    for options in (["--broadcast", " [ff02::fa%wpan0] "], []):
+        assert prepared(*options) == (0, {(("ff02::fa%wpan0", 7398), True)}, "")
+    assert prepared("--broadcast", "192.168.1.20")[0] == 2
+    assert prepared("--broadcast", "none")[1] == {(None, False)}

@@ -1,7 +1,7 @@
-"""The pilot's shared channel, with plain sockets in the agents' place."""
+"""The pilot's shared channel, with bare broadcasters in the agents' place."""
 
 import asyncio
-import socket
+from collections import Counter
 from contextlib import ExitStack, closing
 from dataclasses import replace
 
@@ -11,41 +11,38 @@ from tiny_grids import tiny
 from fairvolt.launch.pilot.air import corrected
 from fairvolt.launch.pilot.shared_air import SharedAir
 from fairvolt.scenario.model import RadioSettings
-from fairvolt.wire.addresses import LOOPBACK
-from fairvolt.wire.datagram import KEY_BYTES, Datagram, Kind, Seal
+from fairvolt.wire.addresses import LOOPBACK, loopback_addresses
+from fairvolt.wire.broadcast import Broadcaster, Cargo, peek
+from fairvolt.wire.generations import Generations
+from fairvolt.wire.group import Group
 
-KEY, FRAME = bytes(KEY_BYTES), np.dtype("V20")
 
-
-async def passed_on(kind, rows):
-    """What two neighbors get of a datagram to each, and the tick's corrections."""
-    scenario = tiny([-1, 0], [{"bus": 1}] * 3, links=[(0, 1), (0, 2)])
-    scenario, seal = replace(scenario, radio=RadioSettings(loss=0, channel="fsk150")), Seal(KEY)
+async def passed_on(kind, bodies, silenced=()):
+    """What a neighbor, a stranger in range and one out of range get; and the record's tick."""
+    scenario = tiny([-1, 0, 1], [{"bus": 1}] * 3 + [{"bus": 2}], links=[(0, 1)], x_m=[0, 0, 2000])
+    scenario = replace(scenario, radio=RadioSettings(loss=0, channel="fsk150"))
     with ExitStack() as held:
-        agents = [held.enter_context(socket.socket(type=socket.SOCK_DGRAM)) for _ in range(3)]
-        for agent in agents:
-            agent.bind((LOOPBACK, 0))
-            agent.setblocking(False)
-        air = SharedAir(scenario, {row: agent.getsockname() for row, agent in enumerate(agents)})
-        held.enter_context(closing(air)).tune(KEY, FRAME)
-        for to in (1, 2):
-            agents[0].sendto(seal.close(Datagram(kind, 0, to, 1, 7, 0, to, rows))[0], air.addresses()[0, to])
-        got = [await asyncio.wait_for(asyncio.get_running_loop().sock_recv(each, 2000), 60) for each in agents[1:]]
-        return [next(seal.open(data, len(data))).rows for data in got], air.corrections()
+        air = held.enter_context(closing(SharedAir(scenario, dict(enumerate(loopback_addresses(4, 0).hosts)), True)))
+        air.silenced = set(silenced)
+        own, *others = (held.enter_context(closing(Group(each, LOOPBACK))) for each in air.groups.values())
+        sender = Broadcaster(0, own, bytes(32), Generations(0, 0), Counter(), [], 0)
+        for body in bodies:
+            sender.send(kind, body)
+        while air._last_ticket < len(bodies) or air._datagrams:
+            await asyncio.sleep(0.01)
+        logged = {name: np.full(4, 30, np.uint16) for name in ("sent_bytes", "transmissions", "silent_ticks")}
+        heard = [[peek(data).body for data in group.receive(99)] for group in others]
+        return heard, {name: values.tolist() for name, values in corrected(logged | air.corrections()).items()}
 
 
-def logged():
-    return {"sent_bytes": np.zeros(3, np.uint16), "silent_ticks": np.full(3, 30, np.uint16)}
+def test_a_broadcast_takes_one_place_in_the_queue_for_all_in_range():
+    frames = [bytes([number]) * 20 for number in range(20)]
+    heard, tick = asyncio.run(passed_on(Cargo.FRAME, frames))
+    assert heard == [frames[:16], frames[:16], []]
+    assert tick["silent_ticks"] == [1, 0, 0, 1]
 
 
-def test_a_broadcast_takes_one_place_in_the_queue_for_all_neighbors():
-    frames = b"".join(bytes([number]) * FRAME.itemsize for number in range(20))
-    got, corrections = asyncio.run(passed_on(Kind.FRAMES, frames))
-    assert got == [frames[: 16 * FRAME.itemsize]] * 2
-    assert corrected(logged() | corrections)["silent_ticks"].tolist() == [1, 0, 0]
-
-
-def test_greetings_count_as_airtime():
-    got, corrections = asyncio.run(passed_on(Kind.HELLO, b""))
-    assert got == [b"", b""]
-    assert corrected(logged() | corrections)["sent_bytes"].tolist() == [2 * (46 + 40), 0, 0]
+def test_greetings_and_signatures_count_as_airtime():
+    heard, tick = asyncio.run(passed_on(Cargo.GREETING, [b"!"], silenced=[2]))
+    assert heard == [[b"!"], [], []]
+    assert tick == {"sent_bytes": [21, 0, 0, 0], "transmissions": [1, 0, 0, 0], "silent_ticks": [1] * 4}

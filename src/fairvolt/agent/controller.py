@@ -20,8 +20,9 @@ from fairvolt.control.registry.records import MOST_SCALE, Answer, Request
 from fairvolt.control.registry.recovery import Inheritance
 from fairvolt.control.rule import Rule
 from fairvolt.host.hosted_node import HostedNode
+from fairvolt.host.open_radio import OpenRadio
 from fairvolt.host.store import Disk
-from fairvolt.radio.direct import DirectRadio
+from fairvolt.radio.framing import framing_for
 from fairvolt.signals import MEASUREMENT
 from fairvolt.units import TICK_S, Array
 
@@ -46,7 +47,8 @@ class AgentNode(HostedNode):
         fleet, placement = settings.fleet(), settings.placement()
         self.registry = AgentRegistry(fleet, placement, settings.seed, nonce, inherited)
         core = Node(fleet, rule, placement, registry=self.registry, meter_share=METER_SHARE)
-        super().__init__(core, DirectRadio(core.ids, fleet.neighbors, core.frame_type), disk, nonce)
+        self.open_radio = OpenRadio(core.ids, fleet.neighbors, core.frame_type, framing_for(fleet, rule))
+        super().__init__(core, self.open_radio, disk, nonce)
         self.engager, self.terminal = Engager(driver, state), Terminal(settings.controller)
         driver.standby.rule_has_curves = bool(rule.payload)
         self.is_measured, self._clock_s = False, 0.0

@@ -18,17 +18,20 @@ from fairvolt.agent.settings import AgentSettings
 from fairvolt.agent.state import ReplicatedState
 from fairvolt.control.node import Output
 from fairvolt.control.registry.recovery import Inheritance
+from fairvolt.control.rule import Rule
 from fairvolt.control.rules import find_rule
 from fairvolt.errors import InputError
 from fairvolt.host.api import HostApi
 from fairvolt.host.api_messages import ENGAGE_PATH, RELEASE_PATH
+from fairvolt.host.broadcast_link import BroadcastLink
 from fairvolt.host.metrics import StepTimes, exposition, heading
-from fairvolt.host.peer_link import PeerLink
+from fairvolt.host.neighbor_link import NeighborLink
 from fairvolt.host.store_sqlite import SqliteDisk
 from fairvolt.logs import log
 from fairvolt.units import TICK_S, TICKS_PER_S
 from fairvolt.wire.addresses import LOOPBACK, listening
 from fairvolt.wire.endpoint import Endpoint
+from fairvolt.wire.group import Group
 from fairvolt.wire.service import RESTART_EXIT, Stop, give_way, usage
 
 _GREETING_TICKS = 5
@@ -65,7 +68,7 @@ class AgentProcess:
             state = ReplicatedState(settings.id)
             self._driver = held.enter_context(contextlib.closing(Driver(settings, state, waiting=True)))
             self._node = AgentNode(settings, rule, disk, state, self._driver, inherited, secrets.randbits(32))
-            self._link = PeerLink(settings.id, self._endpoint, self._node, dict(settings.neighbors))
+            self._link = self._new_link(rule, held)
             parsers = {
                 ENGAGE_PATH: partial(parse_engagement, "engage"),
                 RELEASE_PATH: partial(parse_engagement, "release"),
@@ -80,7 +83,7 @@ class AgentProcess:
 
     def serve(self, stop: Stop) -> int:
         band_pu = [round(limit, 4) for limit in self._settings.controller["band_pu"][0].tolist()]
-        log("ready", name=self._settings.name, band_pu=band_pu, neighbors=len(self._link.peers), **usage())
+        log("ready", name=self._settings.name, band_pu=band_pu, neighbors=len(self._settings.neighbors), **usage())
         tick, displaced, generations = present_tick(), False, self._endpoint.generations
         with self._held:
             while not (stop.asked or displaced or generations.why_outranked):
@@ -100,6 +103,13 @@ class AgentProcess:
             return give_way(generations, any(map(self._endpoint.displaced_for_s, self._link.peers)), **usage())
         log("stopped", **usage())
         return 0
+
+    def _new_link(self, rule: type[Rule], held: ExitStack) -> NeighborLink | BroadcastLink:
+        settings, endpoint, node = self._settings, self._endpoint, self._node
+        if not settings.broadcast:
+            return NeighborLink(settings.id, endpoint, node, dict(settings.neighbors), rule)
+        group = held.enter_context(contextlib.closing(Group(settings.broadcast, endpoint.address[0])))
+        return BroadcastLink(endpoint, group, settings.key, node.fleet, rule, node.open_radio)
 
     def _wake(self, last: int) -> bool:
         """Steps the ticks up to that one. True if a later start has taken over."""
@@ -136,7 +146,7 @@ class AgentProcess:
             if self._link.displaced_at([peer]):  # by now the other has had its say
                 endpoint.take_over_at(peer)
         missed, self._missing = self._missing, set(endpoint.missing())
-        if missed - self._missing:
+        if missed - self._missing or (isinstance(self._link, BroadcastLink) and self._link.has_heard_twin()):
             self._node.registry.check_copies()
 
     def _is_displaced(self) -> bool:

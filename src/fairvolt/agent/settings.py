@@ -17,6 +17,7 @@ from fairvolt.errors import InputError
 from fairvolt.units import SENSOR, TICK_S, Array
 from fairvolt.wire.addresses import HOST_PORT, MOST_HOSTS, Address, address_text, parse_address
 from fairvolt.wire.datagram import KEY_BYTES
+from fairvolt.wire.group import parse_group
 
 FORMAT = 1
 MODBUS_PORT = 502
@@ -56,6 +57,7 @@ class AgentSettings:
     # 3.0 s to 3.4 to 3.7 s. Use it only on a box that is short of processor time. journal/pilot-rig.md
     wake_s: float = TICK_S  # it steps the ticks of this long at once, which saves processor time and delays the radio
     maps: tuple[WireMap, ...] = ()  # one, where line switches concern it
+    broadcast: Address | None = None  # that reaches every box in range, if its network has one
 
     @property
     def id(self) -> int:
@@ -83,6 +85,7 @@ def settings_text(settings: AgentSettings) -> str:
     top = {
         name: getattr(settings, name) for name in ("cluster", "name", "control", "seed", "token", "mesh_size", "wake_s")
     }
+    top |= {"broadcast": address_text(settings.broadcast)} if settings.broadcast else {}
     tables = {
         "": {"format": FORMAT, **top, "key": settings.key.hex(), "listen": address_text(settings.listen)},
         "\n[inverter]\n": vars(inverter) | {"address": address_text(inverter.address)},
@@ -167,6 +170,7 @@ def _parsed(top: _Table) -> AgentSettings:
         mesh_size=top.number("mesh_size", int, 1, MOST_HOSTS),
         wake_s=top.number("wake_s", float, TICK_S, 1),
         maps=(_wire_map(top.table("wires")),) if "wires" in top.values else (),
+        broadcast=parse_group(top.take("broadcast", str), "`broadcast`") if "broadcast" in top.values else None,
     )
     for table in (top, inverter, controller):
         table.finish()

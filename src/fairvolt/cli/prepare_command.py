@@ -8,6 +8,7 @@ from fairvolt.cli.process_options import add_cluster_options, chosen_scenario
 from fairvolt.control.rules import DEFAULT_RULE
 from fairvolt.errors import InputError
 from fairvolt.wire.addresses import GRID_PORT, HOST_PORT, Addresses, parse_address, read_addresses
+from fairvolt.wire.group import parse_group
 
 
 def configure(parser: argparse.ArgumentParser) -> None:
@@ -23,6 +24,9 @@ def configure(parser: argparse.ArgumentParser) -> None:
     where.add_argument(
         "--agents", type=Path, metavar="FILE", help="for real inverters: a CSV of `device`, `agent` and `inverter`"
     )
+    where.add_argument(
+        "--broadcast", metavar="ADDRESS[:PORT]", help="with --agents: a multicast or broadcast address for all, or none"
+    )
     # Keeps a pilot's links as they are, for radios that reach no more boxes. Off because a box with one neighbor can
     # lose changes. No gain was measured. journal/enough-neighbors.md
     parser.add_argument(
@@ -35,8 +39,8 @@ def main(args: argparse.Namespace) -> int:
 
     if args.agents:
         return _prepare_agents(args)
-    if args.few_neighbors:
-        raise InputError("--few-neighbors goes with --agents")
+    if args.few_neighbors or args.broadcast:
+        raise InputError(f"{'--broadcast' if args.broadcast else '--few-neighbors'} goes with --agents")
     addresses = _addresses(args)
     control = DEFAULT_RULE if args.control is None else args.control
     plan = prepare(chosen_scenario(args), args.out, control, args.hosts, args.grids, addresses).plan()
@@ -62,7 +66,16 @@ def _prepare_agents(args: argparse.Namespace) -> int:
     boxes = [(names[row], at) for row, (listen, inverter) in sites.items() for at in (listen, inverter.address)]
     earlier = find_earlier(args.out, args.agents, boxes, scenario.name)
     usual = earlier.control if earlier else DEFAULT_RULE
-    prepare_agents(scenario, args.out, usual if args.control is None else args.control, sites, earlier=earlier)
+    group = earlier.broadcast if earlier else None
+    if args.broadcast is not None:
+        group = None if args.broadcast == "none" else parse_group(args.broadcast, "--broadcast")
+    if scenario.radio.shared and not group:
+        warnings.append(
+            f"without --broadcast, each box sends to each neighbor apart, which {scenario.radio.channel} cannot carry; "
+            "they are set up for a faster network"
+        )
+    control, groups = usual if args.control is None else args.control, dict.fromkeys(sites, group) if group else {}
+    prepare_agents(scenario, args.out, control, sites, earlier=earlier, groups=groups)
     for warning in warnings + link_warnings + (earlier.warnings if earlier else []):
         print(f"warning: {warning}", file=sys.stderr)
     if earlier:

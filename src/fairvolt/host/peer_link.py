@@ -3,6 +3,8 @@
 import contextlib
 from collections.abc import Iterable, Mapping
 
+import numpy as np
+
 from fairvolt.control.node import Output
 from fairvolt.errors import InputError
 from fairvolt.host.hosted_node import HostedNode
@@ -30,8 +32,7 @@ class PeerLink:
             self._add(peer)
 
     def send(self, tick: int, output: Output) -> None:
-        for peer, frames in self._routes.frames(output.sender_rows, output.frames):
-            self._endpoint.send(peer, Kind.FRAMES, tick, frames)
+        self._send_frames(tick, output)
         for peer, letters in self._routes.letters(output.mail):
             self._endpoint.send(peer, Kind.MAIL, tick, letters)
         for peer, letters in host_letters(output.host_mail):
@@ -61,13 +62,14 @@ class PeerLink:
         return sum(self._endpoint.displaced_for_s(peer) >= DISPLACED_S for peer in peers)
 
     def numbers(self) -> dict[str, float]:
-        counts = self._endpoint.counts
-        return {
-            "missing_peers": len(self._endpoint.missing()),
-            "datagrams_sent_total": counts["sent"],
-            "datagrams_received_total": counts["received"],
-            "sent_bytes_total": counts["sent_bytes"],
-        }
+        return traffic(len(self._endpoint.missing()), self._endpoint.counts)
+
+    def _send_frames(self, tick: int, output: Output) -> None:
+        for peer, frames in self._routes.frames(output.sender_rows, output.frames):
+            self._endpoint.send(peer, Kind.FRAMES, tick, frames)
+
+    def _accepted(self) -> dict[Kind, np.dtype]:
+        return {Kind.FRAMES: self._node.frame_type, Kind.MAIL: LETTER, Kind.HOST_MAIL: HOST_LETTER}
 
     def _meet(self, peer: int) -> bool:
         """Any two hosts may have to pass on the records of a third that is gone. They link when one first calls."""
@@ -78,5 +80,13 @@ class PeerLink:
 
     def _add(self, peer: int) -> None:
         if not self._endpoint.knows(peer):
-            accepts = {Kind.FRAMES: self._node.frame_type, Kind.MAIL: LETTER, Kind.HOST_MAIL: HOST_LETTER}
-            self._endpoint.add_peer(peer, self._addresses[peer], accepts)
+            self._endpoint.add_peer(peer, self._addresses[peer], self._accepted())
+
+
+def traffic(missing_peers: int, counts: Mapping[str, int]) -> dict[str, float]:
+    return {
+        "missing_peers": missing_peers,
+        "datagrams_sent_total": counts["sent"],
+        "datagrams_received_total": counts["received"],
+        "sent_bytes_total": counts["sent_bytes"],
+    }

@@ -42,6 +42,7 @@ class Kind(IntEnum):
     LEDGER_HELD = 20  # in its tick, from a grid process: whether that gives up hosts
     TALLIES = 21  # keep these; from a host: these are synced
     WITNESSED = 22  # have enough hosts the tallies of these versions? From a grid process: they have
+    PACKED_FRAME = 30  # between agents
 
 
 class Datagram(NamedTuple):

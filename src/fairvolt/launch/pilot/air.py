@@ -17,6 +17,7 @@ from fairvolt.wire.datagram import MOST_BYTES
 class Air:
     def __init__(self, scenario: Scenario, agents: Mapping[int, Address]) -> None:
         self.sent = self.lost = 0
+        self.groups: dict[int, Address] = {}  # to which agents broadcast, on a shared channel
         self.silenced: set[int] = set()  # these agents hear and reach nobody
         self._radio, self._random, self._agents = scenario.radio, random.Random(scenario.seed), agents
         self._loop = asyncio.get_running_loop()
@@ -30,9 +31,6 @@ class Air:
 
     def addresses(self) -> dict[tuple[int, int], Address]:
         return {link: port.getsockname() for link, port in self._ports.items()}
-
-    def tune(self, key: bytes, frame_type: np.dtype) -> None:
-        """Before any agent starts. Only a shared channel looks into the datagrams."""
 
     def corrections(self) -> dict[str, Array]:
         """Call it each tick. What the agents' logs cannot know of a shared channel, for `corrected`."""
@@ -49,13 +47,10 @@ class Air:
             if self.silenced & {sender, receiver}:
                 return
             self.sent += 1
-            is_lost = self._random.random() < self._radio.loss
-            self.lost += is_lost
-            self._cross(sender, receiver, data, is_lost)
-
-    def _cross(self, sender: int, receiver: int, data: bytes, is_lost: bool) -> None:
-        radio, pick = self._radio, self._random
-        if not is_lost:
+            radio, pick = self._radio, self._random
+            if pick.random() < radio.loss:
+                self.lost += 1
+                return
             for _ in range(1 + (pick.random() < radio.duplicate)):
                 self._loop.call_later(pick.uniform(*radio.delay_ms) / 1000, self._deliver, sender, receiver, data)
 
@@ -65,9 +60,10 @@ class Air:
 
 
 def corrected(columns: dict[str, Array]) -> dict[str, Array]:
-    """A tick of the record, with the silences of an idle channel and the airtime of greetings."""
-    if "unlogged_bytes" in columns:
-        sent_bytes, silent_ticks = columns["sent_bytes"], columns["silent_ticks"]
-        columns["sent_bytes"] = (sent_bytes + columns.pop("unlogged_bytes")).astype(sent_bytes.dtype)
+    """A tick of the record, with the silences of an idle channel and the datagrams as they went on the air."""
+    if "aired" in columns:
+        for logged, aired in (("sent_bytes", "aired_bytes"), ("transmissions", "aired")):
+            columns[logged] = columns.pop(aired).astype(columns[logged].dtype)
+        silent_ticks = columns["silent_ticks"]
         columns["silent_ticks"] = np.minimum(silent_ticks, columns.pop("idle_silent_ticks")).astype(silent_ticks.dtype)
     return columns

@@ -63,12 +63,12 @@ async def running_rig(case: Case, control: str, folder: Path, free: Addresses) -
         for row, server in plant.servers.items():
             await server.listen(inverters[row])
             held.push_async_callback(server.close)
-        air, traces = (SharedAir if scenario.radio.channel else Air)(scenario, boxes), Traces()
+        overhears, traces = find_rule(control).overhears, Traces()
+        air = SharedAir(scenario, boxes, overhears) if scenario.radio.shared else Air(scenario, boxes)
         held.callback(air.close)
         held.enter_context(traces.socket)
         sites = {row: site(scenario, row, boxes[row], inverters[row]) for row in boxes}
-        cluster = prepare_agents(scenario, folder, control, sites, air.addresses(), case.wake_s)
-        air.tune(cluster.key(), find_rule(control).frame_type())
+        cluster = prepare_agents(scenario, folder, control, sites, air.addresses(), case.wake_s, groups=air.groups)
         agents = held.enter_context(contextlib.closing(Agents(cluster, list(boxes), traces.port)))
         for device in boxes:
             agents.start(device)

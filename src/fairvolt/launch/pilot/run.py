@@ -34,6 +34,7 @@ from fairvolt.wire.addresses import Addresses
 Json = dict[str, Any]
 
 _START_S, _ENGAGE_S, _RELEASE_S, _QUIET_S = 120, 180, 15, 90
+_TURN_S = 8  # more for each box on a shared channel, where they store their records one after another
 _WATCH_S = 3
 _SETTLING_TICKS = 30 * TICKS_PER_S
 
@@ -86,12 +87,15 @@ async def _run(
     scenario = case.scenario
     async with running_rig(case, control, folder, free) as rig:
         client, servers = rig.client, [*rig.plant.servers.values()]
+        turns_s = _TURN_S * len(servers) * bool(scenario.radio.shared)
         as_found = [server.settings() for server in servers]
-        await rig.during(await_all, client, _START_S, "measuring", lambda state: "v_pu" in state)
+        await rig.during(await_all, client, _START_S + turns_s, "measuring", lambda state: "v_pu" in state)
         await rig.during(time.sleep, _WATCH_S)
         writes_while_watching = sum(server.writes for server in servers)
         with_curves = scenario.devices.name[hardware.takes_curve(scenario)].tolist()
-        engaged = await rig.during(ask_all, client, ENGAGE_PATH, _ENGAGE_S, max(len(servers) // 4, 4), with_curves)
+        engaged = await rig.during(
+            ask_all, client, ENGAGE_PATH, _ENGAGE_S + 2 * turns_s, max(len(servers) // 4, 4), with_curves
+        )
         takes_part = np.isin(scenario.devices.name, [*engaged.keys() - _reasons(engaged).keys()])
         # A record begins with every command neutral.
         await rig.during(await_all, client, _QUIET_S, "neutral, as the opening weather must leave them", _is_neutral)
@@ -104,7 +108,7 @@ async def _run(
         ticks_on_curves = rig.plant.ticks_on_curves
         after = await rig.during(rig.agents.usage)
         setting_writes = sum(server.setting_writes for server in servers) - setting_writes
-        released = await rig.during(ask_all, client, RELEASE_PATH, _RELEASE_S, len(servers))
+        released = await rig.during(ask_all, client, RELEASE_PATH, _RELEASE_S + turns_s, len(servers))
         seen = {
             "agents": len(servers),
             "writes_while_watching": writes_while_watching,

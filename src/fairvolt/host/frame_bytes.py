@@ -1,0 +1,21 @@
+"""A rule's frames as the bytes that an agent sends."""
+
+from collections.abc import Sequence
+
+import numpy as np
+
+from fairvolt.control.rule import Rule
+from fairvolt.units import Array
+
+
+def pack(rule: type[Rule], frames: Array) -> list[bytes]:
+    return rule.packing.pack(frames) if rule.packing and len(frames) else [frame.tobytes() for frame in frames]
+
+
+def unpack(rule: type[Rule], packed: Sequence[bytes]) -> Array:
+    """Raises ValueError if any is no frame."""
+    if rule.packing:
+        return rule.packing.unpack(packed)
+    if any(len(each) != rule.frame_type().itemsize for each in packed):
+        raise ValueError("a frame has the wrong length")
+    return np.frombuffer(bytearray().join(packed), rule.frame_type())

@@ -1,0 +1,46 @@
+"""An agent's real radio: whatever arrives was sent in its range, by a neighbor or not."""
+
+from collections.abc import Sequence
+
+import numpy as np
+
+from fairvolt.control.frames import Delivery, Mail, addressees
+from fairvolt.control.registry.transport import calls_in
+from fairvolt.control.settings import NOBODY
+from fairvolt.radio.direct import DirectRadio
+from fairvolt.radio.framing import Framing
+from fairvolt.units import Array
+
+
+class OpenRadio(DirectRadio):
+    def __init__(self, ids: Array, neighbors: Array, frame_type: np.dtype, framing: Framing) -> None:
+        super().__init__(ids, neighbors, frame_type)
+        self.log.size_bytes, self._overhears = framing.size_bytes, framing.overheard
+        self._neighbors, self._addresses = set(neighbors[0].tolist()), (int(ids[0]), int(NOBODY))
+        self._overheard: list[Array] = []
+        self._calls = 0.0
+
+    def arrive(self, sent_tick: int, frames: Array, mail: Sequence[Mail] = ()) -> None:
+        """From neighbors."""
+        self.count_calls(mail)
+        super().arrive(sent_tick, frames, [letter for letter in mail if letter.to in self._addresses])
+
+    def hear(self, sender: int, frames: Array) -> None:
+        """From any radio."""
+        if sender in self._neighbors:
+            self.arrive(0, frames)
+        elif self._overhears:
+            self._overheard.append(frames[addressees(frames) == NOBODY])
+
+    def count_calls(self, mail: Sequence[Mail]) -> None:
+        self._calls += sum(map(calls_in, mail))
+
+    def deliver(self, tick: int, listening: Array) -> Delivery:
+        heard = super().deliver(tick, listening)
+        if self._calls:
+            heard = heard._replace(calls=np.array([self._calls]))
+        if self._overheard and listening[0] and len(frames := np.concatenate([heard.frames, *self._overheard])):
+            self.log.hear(listening)
+            heard = heard._replace(rows=np.zeros(len(frames), np.intp), frames=frames, hearing=listening.copy())
+        self._calls, self._overheard = 0, []
+        return heard

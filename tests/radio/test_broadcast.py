@@ -1,0 +1,109 @@
+"""Agents' broadcasts, on loopback: what is taken, and from whom."""
+
+import random
+from collections import Counter
+from contextlib import ExitStack, closing
+from types import SimpleNamespace
+
+import pytest
+
+from fairvolt.errors import InputError
+from fairvolt.wire import broadcast
+from fairvolt.wire.addresses import LOOPBACK, loopback_addresses
+from fairvolt.wire.broadcast import Broadcaster, Cargo
+from fairvolt.wire.generations import Generations
+from fairvolt.wire.group import Group, parse_group
+
+
+class Network(ExitStack):
+    def __init__(self, monkeypatch, ip="239.255.74.1"):
+        super().__init__()
+        self.address, self.now_s, self.error_s = (ip, loopback_addresses(1, 0).hosts[0][1]), 100.0, 0
+        clock = SimpleNamespace(monotonic=lambda: self.now_s, time=lambda: 1.8e9 + self.now_s + self.error_s)
+        monkeypatch.setattr(broadcast, "time", clock)
+        self.tap = self.group()
+
+    def group(self):
+        return self.enter_context(closing(Group(self.address, LOOPBACK)))
+
+    def box(self, number, neighbors=(), generation=0, key=bytes(32), gap_s=0):
+        return Broadcaster(number, self.group(), key, Generations(number, generation), Counter(), neighbors, gap_s)
+
+    def told(self, sender, hearer, error_s=0):
+        """Whether a frame is proven and recent. The sender's clock is off by `error_s`."""
+        self.now_s, self.error_s = self.now_s + 1, error_s
+        sender.receive()
+        sender.send(Cargo.FRAME, b"news")
+        self.error_s = 0
+        return hearer.receive()[-1][3:]
+
+
+@pytest.fixture
+def network(monkeypatch):
+    with Network(monkeypatch) as network:
+        yield network
+
+
+@pytest.mark.parametrize("ip", ["239.255.74.1", "127.255.255.255"])
+def test_neighbors_prove_themselves_in_two_greetings_and_then_keep_quiet(ip, monkeypatch):
+    with Network(monkeypatch, ip) as network:
+        a, b = network.box(0, [1]), network.box(1, [0])
+        assert [network.told(a, b) for _ in range(9)] == [(False, True)] + [(True, True)] * 8
+        assert network.told(b, a) == (True, True)
+        assert [data[0] for data in network.tap.receive(99)].count(Cargo.GREETING) == 2
+
+
+def test_a_stranger_is_greeted_only_if_its_clock_is_off(network):
+    hearer, on_time, off = (network.box(number) for number in range(3))
+    assert network.told(on_time, hearer) == (False, True) and not hearer._counts["sent"]
+    assert [network.told(off, hearer, error_s=-1e9) for _ in range(2)] == [(False, False), (True, True)]
+
+
+def test_a_recording_is_taken_neither_twice_nor_after_a_restart(network):
+    a, b = network.box(0, [1]), network.box(1, [0])
+    for _ in range(3):
+        network.told(a, b)
+    recording, restarted = network.tap.receive(99), network.box(1, [0])
+    network.now_s += 31
+    for data in recording:
+        network.tap.send(data)
+    assert b.receive() == []
+    assert [cast[3:] for cast in restarted.receive()] == [(False, False)] * 3
+
+
+def test_damaged_datagrams_and_another_clusters_are_counted(network):
+    a, b, pick = network.box(0), network.box(1), random.Random(1)
+    a.send(Cargo.FRAME, b"news")
+    (good,), _ = network.tap.receive(9), b.receive()
+    network.box(2, key=b"another").send(Cargo.FRAME, b"news")
+    for at in range(len(good)):
+        network.tap.send(good[:at])
+        network.tap.send(good[:at] + bytes([good[at] ^ 1]) + good[at + 1 :])
+        a.send(Cargo.GREETING, pick.randbytes(1 + at))
+        assert b.receive() == []
+    assert b._counts["forged"] + b._counts["malformed"] > 2 * len(good)
+
+
+def test_a_replaced_box_is_no_longer_heeded_and_is_told(network):
+    old, neighbor = network.box(0, [1]), network.box(1, [0])
+    assert [network.told(old, neighbor)[0] for _ in range(2)] == [False, True]
+    new = network.box(0, [1], generation=1)
+    assert [network.told(new, neighbor)[0] for _ in range(2)] == [False, True]
+    assert [network.told(old, neighbor)[0] for _ in range(2)] == [False, False]
+    assert old.has_twin and "generation 1 has replaced it" in old._generations.why_outranked
+    assert not new._generations.why_outranked
+
+
+def test_greetings_that_are_never_answered_keep_to_their_budget(network):
+    deaf, hearer = network.box(0, [1]), network.box(1, [0], gap_s=5)
+    for _ in range(1000):
+        network.now_s += 0.1
+        deaf.send(Cargo.FRAME, b"news")
+        hearer.receive()
+    assert 10 < hearer._counts["sent"] < 35
+
+
+@pytest.mark.parametrize("text", ["", "boxes.example", "192.168.1.20", "[ff02::1]", "[fd00::3]", "239.1.1.1:0"])
+def test_an_address_that_reaches_no_group_is_refused(text):
+    with pytest.raises(InputError, match="--broadcast: "):
+        parse_group(text, "--broadcast")
