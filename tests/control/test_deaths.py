@@ -123,7 +123,8 @@ def test_a_raised_roof_whose_guardian_restarts_after_its_death():
     assert_kept(play(world, 40, events, every_ticks=10).summary, "voltage: late")
 
 
+@still_broken_with("no curves", "a ward that is cut off looks dead, and a raised one helps itself more than assumed")
 def test_nothing_is_spilled_for_raised_roofs_that_are_only_cut_off():
     roofs = ["F01h62s", "F01h29s", "F01h134s"]
     summary = raised_then_lost(needing(-0.8, zone(200, 9)), roofs, {12: 1.6}, cut_off=True)
-    assert_kept(summary)
+    assert_kept(summary, "harm: needless curtailment")

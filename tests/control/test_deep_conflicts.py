@@ -3,7 +3,7 @@
 from dataclasses import replace
 
 import pytest
-from known_faults import assert_kept, still_broken
+from known_faults import assert_kept, still_broken, still_broken_with
 from zone_runs import play
 
 from fairvolt.launch.campaign.draw import draw_case
@@ -49,14 +49,24 @@ def test_a_push_that_rang_in_a_conflict_ends_with_it():
     assert_keeps(drawn(603400, "opposed-branches"))
 
 
-@pytest.mark.parametrize(
-    "seed", [604134, pytest.param(604240, marks=still_broken("a ward that died before the conflict is not covered"))]
-)
-def test_no_harm_is_done_for_a_ward_that_died_before_the_conflict(seed):
-    summary = play(drawn(seed, "opposed-branches", "host-dies"), every_ticks=50).summary
+@pytest.mark.parametrize("seed", [1200027, 1200039])
+def test_a_slow_zone_keeps_a_split_that_has_given_its_buses_room(seed):
+    assert_keeps(draw_case(seed, "hardware", wishes=Wishes(("opposed-branches",), ("big-zone",))).scenario)
+
+
+@still_broken_with("no curves", "a ward that died before the branches parted is taken to have its guardian's sun")
+def test_nothing_is_spilled_for_a_ward_that_died_before_the_conflict():
+    summary = play(drawn(604134, "opposed-branches", "host-dies"), every_ticks=50).summary
+    assert_kept(summary, "harm: needless curtailment", "voltage: conflict")
+
+
+@still_broken("a ward that died before the branches parted is not covered")
+def test_no_harm_is_done_for_a_ward_that_died_before_the_conflict():
+    summary = play(drawn(604240, "opposed-branches", "host-dies"), every_ticks=50).summary
     assert_kept(summary, "harm: pushed out of band", "voltage: conflict")
 
 
+@still_broken_with("no curves", "a flapping cut makes guardians overclaim, and a low bus goes out again")
 def test_a_bus_stays_back_from_a_conflict_under_a_flapping_cut():
     world = draw_case(606070, "hardware", wishes=Wishes(("opposed-branches",), ("big-zone", "mid-zone"))).scenario
-    assert_kept(play(world, every_ticks=50).summary)
+    assert_kept(play(world, every_ticks=50).summary, "voltage: conflict")

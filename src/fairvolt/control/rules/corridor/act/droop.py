@@ -24,6 +24,7 @@ from fairvolt.control.selection import which
 from fairvolt.units import KVAR_SHARE, RATIO_LIMIT, TICK_S, Array
 
 _CURVE_TRY_S = 2.0  # alone, the curve gets the first try
+_KEPT_TO_PLAN = 0.04
 _SETTLED_PU = 0.0499  # it may have settled just short of being pressed, where noise would start a push
 _HOLD_PU = 0.004  # alone, it holds over this much slack, so that noise moves nothing
 _SPILL_HOLD_PU, _SPILL_EASING = 0.005, 0.15  # with no curve to damp them, phases that spill would ring
@@ -143,6 +144,9 @@ class Droop(RowState):
         # Its push goes before its curve, or both would let go of the same slack. Once settled, the curve only rises.
         pushing = (self.push[at] * base > 0) & (self.state[at] != State.RESTING) & (silent_s > LAPSE_S)
         still |= (pushing | self._stillness.settled[at]) & (abs(moved) < abs(base))
+        # A slow inverter is long in coming back, so it keeps help that its bus can use through a longer lapse.
+        useful = (voltage.strain_pu[at].max(axis=1) > self.curve.foot_pu[at]) & (abs(base - common) < _KEPT_TO_PLAN)
+        still |= useful & self.curve.slow[at] & alone & (silent_s < 2 * LAPSE_S) & (abs(moved) < abs(base))
         base = np.where(lapsing | still, base, np.where(~alone & (abs(common) > 1), common, moved))
         return base * (abs(base) > 0.002) * view.member[at] * (~alone | (base * (1 - view.v_pu[at]) > 0))
 

@@ -51,7 +51,6 @@ class Capping(RowState):
         self._slow_s = np.maximum(response_s(settings) - _QUICK_S, 0).astype(np.float32)
         # Slow inverters would overshoot. Lanes that are not allowed only outbid.
         self._allowed = terms.sets_caps & (self._slow_s == 0)
-        self.too_slow = terms.sets_caps & ~self._allowed
         self._nearer_pu = clip(PRESSED_PU - EDGE_PU - _NOISES * settings["noise_pu"], 0, _NEARER_PU)
 
     def holds(self, claims: Claims) -> Array:

@@ -39,14 +39,6 @@ class Conflict(RowState):
         self._helps_spent = terms.helps_spent_side.astype(np.float32)
         self._leaning = Leaning(self._helps_spent > 0)
 
-    def end_lapsed(self, claims: Claims, allowed: Array) -> None:
-        """A side that has stopped naming its district needs the split no more. All know when, and reset it."""
-        plan = claims.plan
-        if len(at := which(self.torn & plan.crossed & allowed)):
-            for side in (LOW, HIGH):
-                lanes = at[plan.marks[at, PLACE + side] <= claims.timetable.tick[at]]
-                plan.mark(lanes, RESET + side, plan.marks[lanes, PLACE + side])
-
     def step(self, claims: Claims, holds_cap: Array) -> None:
         if len(at := which(claims.plan.crossed | (claims.plan.lean != 0))):
             timetable = claims.timetable

@@ -73,7 +73,6 @@ class Claim(RowState):
         self._roll_call.step(claims, news)
         self._spill.step(claims)
         void_stale(claims, view.silent_s)
-        self._conflict.end_lapsed(claims, self._capping.too_slow)
         claim_anew(claims)
 
     def _object(self, claims: Claims, prior: Prior, draft: Draft) -> None:
