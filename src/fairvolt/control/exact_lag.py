@@ -33,11 +33,11 @@ class ExactLag(RowState):
         self._asked_kw, self._asked_tick = np.zeros((rows, depth), np.float32), np.full((rows, depth), -np.inf)
         self._output_kw, self._last_move_kw, self._last_lag_s = np.full((3, rows), np.nan)
 
-    def step(self, measured: Array, at: Array) -> None:
-        """`at` are rows whose lag is not known yet."""
-        tick, output_kw, before_kw = measured["tick"][at].astype(int), measured["p_kw"][at], self._output_kw[at]
+    def step(self, measured: Array, at: Array, asked: str = "cmd_kw", given: str = "p_kw") -> None:
+        """`at` are rows whose lag is not known yet. Its vars can tell it too."""
+        tick, output_kw, before_kw = measured["tick"][at].astype(int), measured[given][at], self._output_kw[at]
         slot = tick % self._asked_kw.shape[1]
-        self._asked_kw[at, slot], self._asked_tick[at, slot] = measured["cmd_kw"][at], tick
+        self._asked_kw[at, slot], self._asked_tick[at, slot] = measured[asked][at], tick
         self._output_kw[at] = output_kw
         moved = (abs(output_kw - before_kw) > _TELLING_MOVE * _ROUNDING * abs(output_kw)) & (output_kw != 0)
         if np.count_nonzero(moved):

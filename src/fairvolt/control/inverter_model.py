@@ -24,7 +24,7 @@ _RETRY_S = 600.0
 _LAPSE_S = 1.5  # without a command, after which a battery near its edge can still be given another
 _MOST_SPARE = 0.0005  # of its capacity, kept in hand for such a lapse
 _SEEN_LAG_MARGIN = 1.5
-_HIDDEN_LAG_S = 8.0  # a job hides its battery's lag, which is then taken to be this much longer than recorded
+_HIDDEN_LAG_S = 8.0  # a job hides its battery's lag, which may be this much longer than recorded
 
 
 def _delay_s(settings: Array) -> Array:
@@ -92,12 +92,20 @@ class Stopping(RowState):
         self._uncapped = UncappedFlow(settings)
         self._exact_lag, self._seen_lag = ExactLag(settings), SeenLag(_delay_s(settings), settings["kw"])
 
-    def limits_kw(self, above_kwh: Array, below_kwh: Array, measured: Array) -> tuple[Array, list[Array], list[Array]]:
+    def limits_kw(
+        self, above_kwh: Array, below_kwh: Array, measured: Array, job_lag_s: Array | None = None
+    ) -> tuple[Array, list[Array], list[Array]]:
         """The batteries' rows; the least and the most that each may be asked; and those that it should aim within."""
         batteries = self._batteries
         at, efficiency, delay_s = batteries.at, batteries.efficiency, batteries.delay_s
         lag_s = batteries.lag_s + delay_s
         slower_s = self._slower_s(measured)
+        if job_lag_s is not None:
+            hidden, most_s = (
+                batteries.with_job,
+                np.maximum(batteries.lag_s + _HIDDEN_LAG_S, _SEEN_LAG_MARGIN * job_lag_s[at]),
+            )
+            slower_s[hidden] = (most_s + delay_s)[hidden]
         uncapped_kw = self._uncapped.step(measured, at, batteries.lag_s, np.maximum(slower_s, batteries.lag_s))
         limits, aims = [], []
         for column, (way, room_kwh) in enumerate(((-1, below_kwh[at] / efficiency), (1, above_kwh[at] * efficiency))):
@@ -126,10 +134,7 @@ class Stopping(RowState):
             self._exact_lag.step(measured, batteries.at[unknown])
             seen_s[unknown] = self._seen_lag.step(measured, batteries.at[unknown])
             slower[unknown] = seen_s[unknown] > (batteries.lag_s + batteries.delay_s + TICK_S)[unknown]
-        slower_s = np.minimum(_SEEN_LAG_MARGIN * seen_s, guards.MOST_LAG_ERROR * batteries.lag_s) * slower
-        if len(hidden := batteries.with_job):
-            slower_s[hidden] = batteries.lag_s[hidden] + batteries.delay_s[hidden] + _HIDDEN_LAG_S
-        return slower_s
+        return np.minimum(_SEEN_LAG_MARGIN * seen_s, guards.MOST_LAG_ERROR * batteries.lag_s) * slower
 
 
 class Gain(RowState):

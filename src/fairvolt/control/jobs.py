@@ -2,6 +2,7 @@
 
 import numpy as np
 
+from fairvolt.control.exact_lag import ExactLag
 from fairvolt.control.rows import RowState, whole
 from fairvolt.control.selection import which
 from fairvolt.units import TICK_S, TICKS_PER_S, Array
@@ -11,7 +12,10 @@ _LONGEST_GAP_TICKS = TICKS_PER_S
 
 
 class Jobs(RowState):
-    """It follows its commands through the inverter's poll, dead time and lag. An output that changes marks a poll."""
+    """It follows its commands through the inverter's poll, dead time and lag. An output that changes marks a poll.
+
+    A wrong lag would pass for a job that moves. So it learns the lag from the vars, which no job touches.
+    """
 
     def __init__(self, settings: Array) -> None:
         rows = len(settings)
@@ -19,10 +23,14 @@ class Jobs(RowState):
         self._has_job = settings["has_job"].copy()
         self._poll_ticks = np.maximum(np.rint(settings["poll_s"] * TICKS_PER_S), 1)
         self._dead_ticks = np.rint(settings["dead_s"] * TICKS_PER_S).astype(int) * self._has_job
-        self._decay = np.exp(-TICK_S / np.maximum(settings["lag_s"], 1e-9)).astype(np.float32)
+        self._recorded_lag_s, self._of_vars = settings["lag_s"].copy(), ExactLag(settings)
         self._taken_kw = np.zeros((rows, self._dead_ticks.max(initial=0) + 1), np.float32)  # by age in ticks
         self._added_kw, self._shown_kw, self._read_kw = np.zeros((3, rows), np.float32)
         self._tick, self._polled_tick = np.full((2, rows), -np.inf)
+
+    @property
+    def lag_s(self) -> Array:
+        return np.where(self._of_vars.lag_s > 0, self._of_vars.lag_s, self._recorded_lag_s)
 
     def taken_out(self, measured: Array) -> Array:
         """The measurements, with only the commands' part in each such battery's `p_kw`."""
@@ -30,11 +38,13 @@ class Jobs(RowState):
         tick, read_kw, asked_kw = (measured[name][at] for name in ("tick", "p_kw", "cmd_kw"))
         if len(lost := which(abs(tick - self._tick[at]) > _LONGEST_GAP_TICKS)):
             self._added_kw[at[lost]], self._taken_kw[at[lost]] = asked_kw[lost], asked_kw[lost, None]
+        if len(unknown := at[np.isnan(self._of_vars.lag_s[at])]):
+            self._of_vars.step(measured, unknown, "cmd_kvar", "q_kvar")
         polled = (read_kw != self._read_kw[at]) | (abs(tick - self._polled_tick[at]) >= self._poll_ticks[at])
         taken_kw = self._taken_kw[at]
         taken_kw = self._taken_kw[at] = np.column_stack([np.where(polled, asked_kw, taken_kw[:, 0]), taken_kw[:, :-1]])
         followed_kw = taken_kw[np.arange(len(at)), self._dead_ticks[at]]
-        gap_kw = (self._added_kw[at] - followed_kw) * self._decay[at]
+        gap_kw = (self._added_kw[at] - followed_kw) * np.exp(-TICK_S / np.maximum(self.lag_s[at], 1e-9))
         self._added_kw[at] = followed_kw + gap_kw * (abs(gap_kw) > _SETTLED_KW)
         self._tick[at], self._read_kw[at], self._polled_tick[at[polled]] = tick, read_kw, tick[polled]
         self._shown_kw[at[polled]] = self._added_kw[at[polled]]
