@@ -39,7 +39,7 @@ def commission(scenario: Scenario) -> Fleet:
     settings["step_pu"], settings["noise_pu"] = scenario.inverters.step_pu, scenario.inverters.noise_pu
     settings["band_pu"], settings["soc_target"] = scenario.band_pu, devices.soc_target
     settings["soc_reserve"], settings["vars_only"] = devices.soc_reserve, devices.vars_only
-    settings["has_job"] = scenario.has_job
+    settings["has_job"], settings["soc_min"] = scenario.has_job, devices.soc_floor
     settings["most_kvar"] = np.c_[devices.kvar_inject, devices.kvar_absorb]
     ends = np.r_[scenario.links, scenario.links[:, ::-1]].astype(np.intp)
     relay_rows, relay_zones = relay_lanes(scenario)

@@ -6,6 +6,7 @@ from fairvolt.grid.inverters import Inverters
 from fairvolt.grid.live_network import LiveNetwork
 from fairvolt.grid.weather import Weather
 from fairvolt.launch.pilot.der import Der
+from fairvolt.launch.pilot.owners import Owners
 from fairvolt.launch.pilot.server import InverterServer
 from fairvolt.launch.pilot.street import Case
 from fairvolt.opendss.twin import Twin
@@ -20,6 +21,7 @@ class Plant:
             for row, each in case.boxes.items()
         }
         self._others, self._weather, self._live = Inverters(scenario), Weather(scenario), LiveNetwork(scenario)
+        self._owners = Owners(scenario, self.servers) if scenario.has_job.any() else None
         self._twin = Twin(scenario) if case.in_opendss else None
         self._bus, self._v_pu = devices.bus, np.ones(len(devices))
         self.ticks_on_curves = 0
@@ -35,6 +37,7 @@ class Plant:
         (sun, load, source_pu), others, count = self._weather.at(tick), self._others, len(self._bus)
         others.step(np.zeros((2, count), np.float32), sun, np.ones(count, np.float32), self._has_no_box)
         kw, kvar, soc = (column.astype(float) for column in (others.p_kw, others.q_kvar, others.soc))
+        job_kw = self._owners.step(tick, others.sun_kw, load, kw, soc) if self._owners else np.zeros(count)
         for row, server in self.servers.items():
             server.step(float(self._v_pu[row]), float(others.sun_kw[self._roofs[row]].sum()) * 1000, due_s)
             kw[row], kvar[row], soc[row] = server.der.w / 1000, server.der.var / 1000, server.der.soc
@@ -47,7 +50,7 @@ class Plant:
             network.advance()
         read_pu = self._v_pu.copy()
         read_pu[list(self.servers)] = [server.read_pu for server in self.servers.values()]
-        columns = {"v_pu": self._v_pu, "read_pu": read_pu, "p_kw": kw, "q_kvar": kvar, "soc": soc}
+        columns = {"v_pu": self._v_pu, "read_pu": read_pu, "p_kw": kw, "q_kvar": kvar, "soc": soc, "job_kw": job_kw}
         columns["sun_kw"] = others.sun_kw
         return {name: np.array(values, np.float32) for name, values in columns.items()} | {
             "steppers": steppers,

@@ -9,6 +9,7 @@ import numpy as np
 
 from fairvolt import files
 from fairvolt.errors import InputError
+from fairvolt.launch.pilot.owners import with_programs
 from fairvolt.launch.pilot.quirks import MAKES, Quirks
 from fairvolt.opendss.importer import FleetOrder, import_feeder
 from fairvolt.scenario.events import with_events
@@ -33,7 +34,7 @@ _MIX = {
     SOLAR: [make for watched in ("SMA", "SolarEdge", "OutBack") for make in (*_DRIVEN, watched, *_DRIVEN, "FIMER")],
     BATTERY: ["Fronius GEN24", "FIMER", "Kostal", "Fronius GEN24", "FranklinWH", "FIMER", "FIMER", "Fronius GEN24"],
 }
-GRID_EVENTS = ("solar", "load", "source", "open", "close")
+GRID_EVENTS = ("solar", "load", "source", "program", "open", "close")
 _EVENTS = (*GRID_EVENTS, "crash", "pause", "silence", "heal")
 _MOST_BOXES, _MOST_KVA, _MOST_KV = 64, 30, 6  # its registers have 16 bits
 _MOST_DEVICE_TICKS = 20_000_000
@@ -89,6 +90,9 @@ def case(name: str, scenario: Scenario) -> Case:
             ),
             {"kind": "heal", "at_s": 50},
         ]
+    elif variant == "programs":
+        scenario, schedules = with_programs(scenario, weather)
+        events += schedules
     elif variant:
         at_s, names = levels["duration_s"] * 0.4, devices.name.tolist()
         events += [
