@@ -5,16 +5,21 @@ from dataclasses import replace
 import numpy as np
 import pytest
 from owned_fleets import tariff_evening, with_programs
+from real_cluster import exit_without_breach, fairvolt, summary_of
 from switched_grids import outage, two_feeders
 from tiny_grids import Driver, event, fitted, tiny
 
 from fairvolt.audit.auditor import Auditor
+from fairvolt.cluster.grid_process.install import plan_join, read_ratings
 from fairvolt.commissioning.commission import commission
 from fairvolt.control.jobs import Jobs
+from fairvolt.errors import InputError
 from fairvolt.launch.campaign.draw import draw_case
 from fairvolt.launch.campaign.traits import Wishes
 from fairvolt.launch.compare.central import CentralControl
 from fairvolt.scenario.generate import Feeder, lay_out
+from fairvolt.scenario.join import Join, with_device
+from fairvolt.scenario.write import write_scenario
 from fairvolt.simulation.region_run import RegionRun, VirtualCluster
 from fairvolt.simulation.simulate import simulate
 
@@ -91,6 +96,42 @@ def test_crashes_cuts_and_retirements_beside_jobs_keep_every_promise(tmp_path):
     assert all(each["kept"] for each in promises.values()) and promises["durability"]["exercised"]
 
 
+def test_on_real_processes_too(tmp_path):
+    write_scenario(replace(evening(), duration_s=20.0, events=evening().events[:1]), tmp_path / "scenario")
+    done = fairvolt("run", tmp_path / "scenario", "--out", out := tmp_path / "out")
+    assert done.returncode == exit_without_breach(out), done.stdout + done.stderr
+    assert summary_of(out)["v_max_pu"] > 1.055 and summary_of(out)["battery_kwh"] > 0
+
+
+def test_a_battery_that_is_installed_later_brings_its_owners_choices():
+    world = tiny([-1, 0], [{"bus": 1, "kind": "solar", "kw": 5}], load_kw=[0, 3])
+    battery = {"device": "new", "bus": "b1", "kind": "battery", "kva": 6, "kw": 5, "kwh": 10, "ramp_kw_s": 2}
+    battery |= {"soc": 0.5, "soc_min": 0.1, "soc_max": 0.9}
+    choices = {"program": "Self-Consumption", "soc_reserve": 0.3, "vars_only": True}
+    join = Join.decode(plan_join(world, np.zeros(1, int), 1, battery | choices).encode())
+    assert [join.settings[name] for name in ("has_job", "soc_min", "vars_only")] == [True, 0.3, True]
+    driver = Driver(world)
+    driver.grid.grow(with_device(world, join))
+    plates = driver.grid.nameplates()
+    plates["enrolled"] = True
+    driver.grid.restore(plates)
+    assert driver.step()["p_kw"] == pytest.approx([5, -2])
+    for name in ("program", "vars_only"):
+        with pytest.raises(InputError, match=name):
+            read_ratings(battery | {name: ["perhaps"]})
+
+
+@pytest.mark.parametrize(("share", "source_pu"), [(1, 0.9), (-1, 0.9), (-1, 1.1), (0.3, 0.9)])
+@pytest.mark.parametrize("lag_error", [1, 0.05])
+def test_job_and_command_together_stop_at_the_edge_of_the_charge(share, source_pu, lag_error):
+    schedule = event(0, "program", devices=[0, 1, 2], to=share)
+    world = tiny([-1, 0], [{"bus": 1, "kwh": 0.3}] * 3, events=[schedule], links=[(0, 1), (1, 2), (0, 2)])
+    world = replace(world, source_pu=source_pu, duration_s=120.0)
+    block = run(fitted(world, {"soc_reserve": [0.3] * 3}, poll_s=1.0, dead_s=0.5, lag_s=4.0, lag_error=lag_error))
+    assert block.soc.min() > 0.3 - 2e-7 and block.soc.max() < 0.9 + 2e-7
+    assert abs(block.cmd_kw).max() > 3
+
+
 def test_inside_the_guard_every_battery_does_just_what_it_would_alone():
     world = replace(with_programs(street(0.3)), duration_s=60.0, solar=0.0, source_pu=1.01)
     world = fitted(world, {"kwh": world.devices.kwh / 50, "soc_target": np.where(world.has_job, 0.9, np.nan)})
@@ -107,13 +148,15 @@ def test_an_outage_may_use_the_reserve():
     assert not breaches(judged(world, block))
 
 
-@pytest.mark.parametrize("meters", [{}, {"poll_s": 1.0, "dead_s": 0.5, "lag_s": 2.0}])
+@pytest.mark.parametrize(
+    "meters", [{}, {"poll_s": 1.0, "dead_s": 0.5, "lag_s": 2.0}, {"poll_s": 0.7, "lag_s": 2.2, "lag_error": 0.4}]
+)
 def test_a_controller_finds_the_job_from_its_output_alone(meters):
     world = tiny([-1, 0], [{"bus": 1}], events=[event(0, "program", devices=[0], to=0.5, over_s=20)], duration_s=30)
     driver, jobs = Driver(world := fitted(world, **meters)), Jobs(commission(world).settings)
     for tick in range(250):
-        jobs.taken_out(driver.hold(kw=3 * np.sin(tick / 7)))
-    assert jobs.kw == pytest.approx([5], abs=1e-3)
+        jobs.taken_out(driver.hold(kw=3 * np.sin(tick / 7), kvar=2))
+    assert jobs.kw == pytest.approx([5], abs=2e-3)
 
 
 def accounts_after(commands_kw, soc, ticks, sun):
@@ -139,7 +182,7 @@ def test_charge_that_was_exported_for_the_zone_is_bought_when_the_battery_runs_o
     assert (soon["bought_kwh"][1], later["bought_kwh"][1]) == pytest.approx((0, 0.04), abs=1e-3)
 
 
-@pytest.mark.parametrize(("family", "seed"), [("hardware", 44004), ("feeders", 2)])
+@pytest.mark.parametrize(("family", "seed"), [("hardware", 44004), ("hardware", 44103), ("feeders", 2)])
 def test_the_campaigns_trait_adds_programs_and_nothing_else(tmp_path, family, seed):
     if family == "feeders":
         pytest.importorskip("opendssdirect", reason="the extra `opendss` is not installed")

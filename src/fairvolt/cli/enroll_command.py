@@ -6,7 +6,7 @@ from fairvolt.errors import InputError
 from fairvolt.operator.commands import add_options, change, read_rows
 from fairvolt.scenario.model import DEVICE_LIMITS
 
-_TEXTS = ("bus", "kind", "zone")
+_TEXTS = ("bus", "kind", "zone", "program", "vars_only")
 _NUMBERS = ("kva", "kw", "kwh", "soc", "soc_min", "soc_max", "ramp_kw_s", "efficiency")
 _HARDWARE = ("lag_s", "poll_s", "dead_s", "kvar_gain", "takes_curve", "recorded_bus")
 
@@ -14,7 +14,7 @@ _HARDWARE = ("lag_s", "poll_s", "dead_s", "kvar_gain", "takes_curve", "recorded_
 def configure(parser: argparse.ArgumentParser) -> None:
     add_options(parser, ", and for new ones the other columns of devices.csv")
     new = parser.add_argument_group("a device that is in no table", "as in devices.csv; the zone is found from the bus")
-    for name in (*_TEXTS, *_NUMBERS):
+    for name in (*_TEXTS, *_NUMBERS, "soc_reserve"):
         new.add_argument(f"--{name.replace('_', '-')}", type=str if name in _TEXTS else float)
 
 

@@ -21,7 +21,7 @@ if TYPE_CHECKING:
 
 ROWS_LIMIT = 200_000
 
-_SHARES = ("soc", "soc_min", "soc_max", "soc_target", "efficiency", "scale")
+_SHARES = ("soc", "soc_min", "soc_max", "soc_target", "soc_reserve", "efficiency", "scale")
 _EXIT_CODES = {"refused": 1, "retry": 3}
 
 

@@ -24,7 +24,7 @@ RARE_DEVICE_NUMBERS = {
     **dict.fromkeys(("soc_target", "lag_s", "poll_s", "dead_s"), np.nan),
     "kvar_gain": 1.0,
 }
-DEVICE_LIMITS = ("kw_min", "kw_max", "kvar_inject", "kvar_absorb", "soc_target")  # of those, a new device's
+DEVICE_LIMITS = ("kw_min", "kw_max", "kvar_inject", "kvar_absorb", "soc_target", "soc_reserve")  # a new device's
 DEVICE_DEFAULTS = {**RARE_DEVICE_NUMBERS, "takes_part": True, "takes_curve": np.nan, "recorded_bus": -1}
 DEVICE_DEFAULTS |= {"program": NO_PROGRAM, "vars_only": False}
 _LEFT_OUT: Any = None

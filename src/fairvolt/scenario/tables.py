@@ -1,6 +1,7 @@
 """buses.csv, devices.csv and links.csv, read and checked."""
 
 import re
+from collections.abc import Mapping
 from pathlib import Path
 
 import numpy as np
@@ -16,6 +17,9 @@ from fairvolt.units import BATTERY, ROW_KINDS, SENSOR, SOLAR, Array
 BUS_NUMBERS = ("kv", "r_ohm", "x_ohm", "x_m", "y_m", "load_kw", "load_kvar")
 DEVICE_NUMBERS = ("kva", "kw", "kwh", "soc", "soc_min", "soc_max", "ramp_kw_s", "efficiency")
 DEFAULT_EFFICIENCY = 0.95
+OWNERS_WORDS = ("program", "vars_only")
+_A_PROGRAM = f"{PROGRAMS[1]} or empty (a schedule is an event)"
+_NOT_FOR_SOLAR = "is for batteries; solar may always be curtailed"
 _RARE_RANGES = {"soc_target": (0, 1), "soc_reserve": (0, 1), "kvar_gain": (-2, 2), **limits.TIMING_RANGES_S}
 _YES = {"1", "1.0", "true", "yes", "y"}
 _NO = {"0", "0.0", "false", "no", "n", ""}
@@ -117,7 +121,7 @@ def read_devices(
         program=_programs(table) * battery,
         vars_only=_yes_or_no(table, "vars_only") == 1,
     )
-    table.complain("vars_only", devices.vars_only & (kind == SOLAR), "is for batteries; solar may always be curtailed")
+    table.complain("vars_only", devices.vars_only & (kind == SOLAR), _NOT_FOR_SOLAR)
     outside = (devices.soc_target < devices.soc_min) | (devices.soc_target > devices.soc_max)
     table.complain("soc_target", battery & outside, "is not between soc_min and soc_max")
     table.complain("kwh", battery & (devices.kwh == 0), "must be above 0 for a battery")
@@ -139,15 +143,28 @@ def _yes_or_no(table: Table, column: str) -> Array:
     return np.where(words == "", np.nan, table.lookup(column, meaning, "yes or no", optional=True))
 
 
-def program_named(word: str) -> int | None:
+def owners_choices(description: Mapping[str, object], kind: int) -> dict[str, float]:
+    """Those of a new device, as numbers. What is left at its default is left out."""
+    program, vars_only = (str(description.get(name) or "").strip().lower() for name in OWNERS_WORDS)
+    if (number := _program_named(program)) is None:
+        raise InputError(f"`program` must be {_A_PROGRAM}")
+    if vars_only not in _YES | _NO:
+        raise InputError("`vars_only` must be yes or no")
+    if vars_only in _YES and kind == SOLAR:
+        raise InputError(f"`vars_only` {_NOT_FOR_SOLAR}")
+    chosen = zip(OWNERS_WORDS, (number, vars_only in _YES), strict=True)
+    return {name: int(value) for name, value in chosen if value and kind == BATTERY}
+
+
+def _program_named(word: str) -> int | None:
     plain = re.sub(r"[\W_]+", "-", word.lower()).strip("-")
     return NO_PROGRAM if plain in {*_NO, "none"} else PROGRAMS.index(plain) if plain in PROGRAMS else None
 
 
 def _programs(table: Table) -> Array:
-    named = {word: program_named(word) for word in {*table.text("program"), *PROGRAMS}}
+    named = {word: _program_named(word) for word in {*table.text("program"), *PROGRAMS}}
     meaning = {word: program for word, program in named.items() if program is not None}
-    return table.lookup("program", meaning, f"{PROGRAMS[1]} or empty (a schedule is an event)", optional=True)
+    return table.lookup("program", meaning, _A_PROGRAM, optional=True)
 
 
 def _ids(table: Table) -> Array:

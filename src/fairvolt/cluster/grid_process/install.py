@@ -21,8 +21,8 @@ from fairvolt.grid.distance import nearest_device
 from fairvolt.host.api_messages import INSTALL_PATH, NAME_LIMIT, number_field, refuse_unknown_fields, text_field
 from fairvolt.host.api_server import Json, JsonServer, Reply, refusal, retry
 from fairvolt.scenario.join import Join, with_device
-from fairvolt.scenario.model import DEVICE_LIMITS, RARE_DEVICE_NUMBERS, Scenario
-from fairvolt.scenario.tables import DEFAULT_EFFICIENCY, DEVICE_NUMBERS
+from fairvolt.scenario.model import DEVICE_DEFAULTS, DEVICE_LIMITS, Scenario
+from fairvolt.scenario.tables import DEFAULT_EFFICIENCY, DEVICE_NUMBERS, OWNERS_WORDS, owners_choices
 from fairvolt.scenario.tree import sums_along, tops
 from fairvolt.units import BATTERY, KINDS, KVAR_SHARE, SENSOR, Array
 from fairvolt.wire.ledger import MARK, Ledger
@@ -35,13 +35,13 @@ _LINKS_LIMIT = 16
 _MOST_OWN_SHIFT_PU = 0.25
 _MOST_PER_KVA = {"kw": 10, "kwh": 100, "ramp_kw_s": 200}
 _LEAST_WATTS, _MOST_TIMES_NEAREST = 1000, 4
-_SHARES = ("soc", "soc_min", "soc_max", "soc_target", "efficiency")
+_SHARES = ("soc", "soc_min", "soc_max", "soc_target", "soc_reserve", "efficiency")
 _NEEDED = {"solar": ("kva", "kw", "ramp_kw_s"), "battery": DEVICE_NUMBERS[:-1], "sensor": ()}
 
 
 def read_ratings(message: Json) -> tuple[int, dict[str, float]]:
     """The kind and the numbers of a row of devices.csv."""
-    refuse_unknown_fields(message, {"device", "bus", "kind", "zone", *DEVICE_NUMBERS, *DEVICE_LIMITS})
+    refuse_unknown_fields(message, {"device", "bus", "kind", "zone", *DEVICE_NUMBERS, *DEVICE_LIMITS, *OWNERS_WORDS})
     if message.get("kind") not in KINDS:
         raise InputError(f"`kind` must be one of {', '.join(KINDS)}")
     kind = KINDS.index(message["kind"])
@@ -63,7 +63,7 @@ def read_ratings(message: Json) -> tuple[int, dict[str, float]]:
     ):
         raise InputError("`soc_target` is not between `soc_min` and `soc_max`")
     unused = () if kind == BATTERY else ("kva", "kw", "kwh") if kind == SENSOR else ("kwh",)
-    return kind, ratings | dict.fromkeys(unused, 0.0)
+    return kind, ratings | dict.fromkeys(unused, 0.0) | owners_choices(message, kind)
 
 
 def plan_join(scenario: Scenario, hosts: Array, device_id: int, message: Json) -> Join:
@@ -301,9 +301,9 @@ def _is_described(scenario: Scenario, row: int, message: Json) -> bool:
     zone = scenario.zones[devices.zone[row]]
     found = devices.kind[row], scenario.buses.name[devices.bus[row]], zone
     numbers = DEVICE_NUMBERS if kind == BATTERY else _NEEDED[KINDS[kind]]
-    stated = {key: ratings[key] for key in (*numbers, *DEVICE_LIMITS) if key in ratings}
+    stated = {key: ratings[key] for key in (*numbers, *DEVICE_LIMITS, *OWNERS_WORDS) if key in ratings}
     if not scenario.in_table[row]:  # a row of the table may be described without its limits
-        stated = {key: RARE_DEVICE_NUMBERS[key] for key in DEVICE_LIMITS} | stated
+        stated = {key: DEVICE_DEFAULTS[key] for key in (*DEVICE_LIMITS, *OWNERS_WORDS)} | stated
     same = np.allclose([getattr(devices, key)[row] for key in stated], [*stated.values()], 1e-9, 0, equal_nan=True)
     return same and found == (
         kind,
