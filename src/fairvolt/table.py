@@ -1,6 +1,6 @@
 """The ratio table: the kW and kvar that a ratio stands for."""
 
-from dataclasses import dataclass
+from dataclasses import dataclass, replace
 
 import numpy as np
 
@@ -25,6 +25,10 @@ class Reach:
         kw += reserve.clip(0, np.inf) * (self.inject_limit_kw - self.inject_kw)
         kw += reserve.clip(-np.inf, 0) * (self.absorb_limit_kw - self.absorb_kw)
         return kw, head * self.kvar
+
+    def with_vars_first(self, batteries: Array) -> "Reach":
+        """All the kW of these lie in the reserve."""
+        return replace(self, inject_kw=self.inject_kw * ~batteries, absorb_kw=self.absorb_kw * ~batteries)
 
 
 def reach(

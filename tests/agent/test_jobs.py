@@ -106,4 +106,5 @@ def test_the_rule_sees_the_owners_reserve_and_no_target_that_nobody_asked_for(mo
     monkeypatch.setattr("drill_inverter.Reading", lambda *shown: Reading(*shown[:5], 0.8, 0, has_job, (0.6, 1)))
     Street(loss=0).settle()
     assert views[-1].charge_drift == pytest.approx(drift, abs=1e-3)
-    assert views[-1].reach.inject_kw == pytest.approx((0.8 - 0.6) * 13.5 / 2, abs=1e-3)
+    assert views[-1].reach.inject_kw == pytest.approx(0 if has_job else (0.8 - 0.6) * 13.5 / 2, abs=1e-3)
+    assert views[-1].reach.inject_limit_kw > 4

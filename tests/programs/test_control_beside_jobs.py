@@ -11,6 +11,7 @@ from tiny_grids import Driver, event, fitted, tiny
 
 from fairvolt.audit.auditor import Auditor
 from fairvolt.cluster.grid_process.install import plan_join, read_ratings
+from fairvolt.cluster.prepare_agents import sparing_jobs
 from fairvolt.commissioning.commission import commission
 from fairvolt.control.jobs import Jobs
 from fairvolt.errors import InputError
@@ -67,6 +68,29 @@ def test_a_tariff_that_would_break_the_band_both_ways_keeps_every_promise(tariff
     left_alone = judged(world, alone)
     assert not left_alone.promises["harm"].breaches
     assert not any(left_alone.accounts[name].any() for name in ("battery_kwh", "battery_cycles", "bought_kwh"))
+
+
+def test_as_agents_drive_them_batteries_with_a_job_give_kw_only_in_the_reserve():
+    block = run(world := sparing_jobs(evening()))
+    added_kw, reserve = block.cmd_kw[:, world.has_job], np.maximum.accumulate(abs(block.ratio) > 1)[:, world.has_job]
+    assert not added_kw[~reserve].any() and block.cmd_kvar[:, world.has_job][~reserve].any()
+    assert added_kw[reserve].any()
+    assert not breaches(judged(world, block))
+
+
+def test_the_pilots_inverters_do_the_jobs_that_simulated_ones_do(tmp_path):
+    for name in ("pymodbus", "sunspec2", "opender", "opendssdirect"):
+        pytest.importorskip(name, reason="needs fairvolt[pilot]")
+    from fairvolt.launch.pilot import plant
+    from fairvolt.launch.pilot import street as rig
+
+    case = rig.case("noon-programs", rig.street(tmp_path, 6))
+    last = max(case.boxes)
+    del case.boxes[last]
+    real, simulated = plant.Plant(case), run(replace(case.scenario, duration_s=60.0), "none")
+    given_kw = np.array([real.step(tick)["p_kw"] for tick in range(600)])[50::50, last - 1 :]
+    assert given_kw == pytest.approx(simulated.p_kw[50::50, last - 1 :], abs=0.01)
+    assert np.ptp(given_kw, axis=0).min() > 1
 
 
 def test_the_central_yardstick_knows_the_jobs():

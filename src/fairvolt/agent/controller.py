@@ -193,7 +193,7 @@ class AgentNode(HostedNode):
         own = self._settings.controller[0]
         # A battery at rest may only be waiting for its job, so only a target that was asked for counts.
         has_job = reading.has_job or math.isnan(own["soc_target"])
-        self.core.follow_owners(has_job, *reading.charge_range, np.array([reading.job_kw], np.float32))
+        self.core.follow_owners(has_job, *reading.charge_range, np.array([reading.job_kw], np.float32), reading.has_job)
         followed_s = reading.at_s - written_s - float(own["dead_s"])
         obeyed = lease == self.lease and followed_s >= 0
         if obeyed and followed_s >= _FOLLOWING_LAGS * own["lag_s"]:  # a meter that is off never shows the set-point

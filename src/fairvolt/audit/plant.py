@@ -1,6 +1,6 @@
 """The facts about a region that every rule needs, in single precision like the record. Only its wires change."""
 
-from dataclasses import dataclass
+from dataclasses import dataclass, replace
 
 import numpy as np
 
@@ -51,6 +51,7 @@ class Plant:
         self.soc_min, self.soc_max = devices.soc_floor.astype(np.float32), devices.soc_max.astype(np.float32)
         self.has_job, self.has_jobs = scenario.has_job, bool(scenario.has_job.any())
         self.taper_s = taper_s(scenario).astype(np.float32)
+        self._kw_in_headroom = ~devices.vars_first if devices.vars_first.any() else None
         self._lent_kw = self.kw * (self.is_battery & ~devices.vars_only)
         self.step_kw = self.ramp_kw_s * np.float32(TICK_S)
         self.rounding_kw = np.maximum(self.kva, self.kw) * np.float32(1e-5) + np.float32(1e-6)
@@ -97,7 +98,10 @@ class Plant:
     def table(self, scale: Array, soc: Array, sun_kw: Array, job_kw: Array | None = None) -> Table:
         above_kwh, below_kwh = (soc - self.soc_min) * self.kwh, (self.soc_max - soc) * self.kwh
         job_kw = job_kw if self.has_jobs else None
-        return Table.of(self.kva * scale, self._lent_kw * scale, above_kwh, below_kwh, sun_kw * self.is_solar, job_kw)
+        table = Table.of(self.kva * scale, self._lent_kw * scale, above_kwh, below_kwh, sun_kw * self.is_solar, job_kw)
+        if (early := self._kw_in_headroom) is None:
+            return table
+        return replace(table, inject_kw=table.inject_kw * early, absorb_kw=table.absorb_kw * early)
 
     def output(
         self, kw: Array, kvar: Array, sun_kw: Array, scale: Array | float, job_kw: Array | float = 0.0

@@ -37,7 +37,7 @@ class Recharges:
     def _is_recharging(self, stretch: Stretch, zone: int, way: int) -> bool:
         """Its batteries push that way, which returns the one that is furthest off. A bad sensor is another cause."""
         devices, block = self._plant.scenario.devices, stretch.block
-        returns = self._plant.is_battery & ~self._plant.has_job & ~devices.vars_only
+        returns = self._plant.is_battery & ~self._plant.has_job & ~(devices.vars_only | devices.vars_first)
         rows = np.flatnonzero(returns & (devices.zone == zone) & block.enrolled[0])
         if not len(rows) or stretch.standing.faulty[devices.zone == zone].any():
             return False

@@ -9,7 +9,16 @@ from fairvolt.cli.channel_option import add_channel_option
 from fairvolt.cli.process_options import add_control_option
 from fairvolt.errors import InputError
 
-_USUAL = ("cloud", "noon", "cloud-faults", "noon-faults", "noon-makes", "noon-silent", "cloud-programs", "noon-programs")
+_USUAL = (
+    "cloud",
+    "noon",
+    "cloud-faults",
+    "noon-faults",
+    "noon-makes",
+    "noon-silent",
+    "cloud-programs",
+    "noon-programs",
+)
 _CASES = (*_USUAL, "short")
 
 

@@ -38,7 +38,8 @@ def commission(scenario: Scenario) -> Fleet:
     settings["dead_s"] = hardware.dead_s(scenario)
     settings["step_pu"], settings["noise_pu"] = scenario.inverters.step_pu, scenario.inverters.noise_pu
     settings["band_pu"], settings["soc_target"] = scenario.band_pu, devices.soc_target
-    settings["soc_reserve"], settings["vars_only"] = devices.soc_reserve, devices.vars_only
+    for name in ("soc_reserve", "vars_only", "vars_first"):
+        settings[name] = getattr(devices, name)
     settings["has_job"], settings["soc_min"] = scenario.has_job, devices.soc_floor
     settings["most_kvar"] = np.c_[devices.kvar_inject, devices.kvar_absorb]
     ends = np.r_[scenario.links, scenario.links[:, ::-1]].astype(np.intp)

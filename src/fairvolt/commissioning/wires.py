@@ -35,7 +35,8 @@ def study_swings(scenario: Scenario, network: Network, settings: Array) -> Respo
     sun_kw = devices.sun_kw(1.0)
     above, below = (devices.soc - devices.soc_floor) * devices.kwh, (devices.soc_max - devices.soc) * devices.kwh
     lent_kw = devices.kw * ~devices.vars_only
-    kw, kvar = reach(devices.kind, devices.kva, lent_kw, above, below, sun_kw).power(_CORNERS[:, None])
+    table = reach(devices.kind, devices.kva, lent_kw, above, below, sun_kw).with_vars_first(devices.vars_first)
+    kw, kvar = table.power(_CORNERS[:, None])
     kw, kvar = np.diff(kw, axis=0), np.diff(kvar.clip(-devices.kvar_absorb, devices.kvar_inject), axis=0)
     segments = network.response(kw, kvar)
     alone = _own_zone_swing(scenario, network, kw, kvar)

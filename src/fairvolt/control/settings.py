@@ -33,6 +33,7 @@ SETTINGS = np.dtype(
         ("soc_reserve", "<f8"),  # that its owner keeps
         ("has_job", "?"),  # a battery that follows its owner's program
         ("vars_only", "?"),  # a battery whose owner lends no kW
+        ("vars_first", "?"),  # or none until its zone needs the reserve
         ("most_kvar", "<f4", 2),  # its own limits for injecting and absorbing, beside 0.44 kva
         ("ramp_kw_s", "<f4"),
         ("lag_s", "<f4"),

@@ -26,7 +26,7 @@ RARE_DEVICE_NUMBERS = {
 }
 DEVICE_LIMITS = ("kw_min", "kw_max", "kvar_inject", "kvar_absorb", "soc_target", "soc_reserve")  # a new device's
 DEVICE_DEFAULTS = {**RARE_DEVICE_NUMBERS, "takes_part": True, "takes_curve": np.nan, "recorded_bus": -1}
-DEVICE_DEFAULTS |= {"program": NO_PROGRAM, "vars_only": False}
+DEVICE_DEFAULTS |= {"program": NO_PROGRAM, "vars_only": False, "vars_first": False}
 _LEFT_OUT: Any = None
 
 
@@ -78,6 +78,7 @@ class Devices:
     program: Array = _LEFT_OUT  # batteries: index into PROGRAMS
     soc_reserve: Array = _LEFT_OUT  # batteries: the charge that their owners keep for an outage
     vars_only: Array = _LEFT_OUT  # batteries: their owners lend no kW
+    vars_first: Array = _LEFT_OUT  # batteries: they give no kW until their zone needs the reserve
 
     def __post_init__(self) -> None:
         for name, default in DEVICE_DEFAULTS.items():

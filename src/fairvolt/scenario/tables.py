@@ -120,6 +120,7 @@ def read_devices(
         recorded_bus=recorded_bus,
         program=_programs(table) * battery,
         vars_only=_yes_or_no(table, "vars_only") == 1,
+        vars_first=(_yes_or_no(table, "vars_first") == 1) & battery,
     )
     table.complain("vars_only", devices.vars_only & (kind == SOLAR), _NOT_FOR_SOLAR)
     outside = (devices.soc_target < devices.soc_min) | (devices.soc_target > devices.soc_max)

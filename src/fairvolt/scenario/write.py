@@ -96,8 +96,9 @@ def write_tables(scenario: Scenario, folder: Path) -> None:
         columns["takes_curve"] = np.where(unsaid, "", np.where(devices.takes_curve, "yes", "no"))
     if devices.program.any():
         columns["program"] = np.array(PROGRAMS, object)[devices.program]
-    if devices.vars_only.any():
-        columns["vars_only"] = np.where(devices.vars_only, "yes", "no")
+    for name in ("vars_only", "vars_first"):
+        if getattr(devices, name).any():
+            columns[name] = np.where(getattr(devices, name), "yes", "no")
     if (devices.recorded_bus >= 0).any():
         columns["recorded_bus"] = np.append(buses.name, "")[devices.recorded_bus]
     if not np.array_equal(devices.id, np.arange(len(devices))):

@@ -14,6 +14,7 @@ import numpy as np
 
 from fairvolt import files
 from fairvolt.audit.check import check
+from fairvolt.cluster.prepare_agents import sparing_jobs
 from fairvolt.errors import CutShort
 from fairvolt.grid import hardware
 from fairvolt.host.api_messages import ENGAGE_PATH, RELEASE_PATH
@@ -84,7 +85,7 @@ def await_all(client: Client, limit_s: float, what: str, reached: Callable[[Json
 async def _run(
     case: Case, control: str, folder: Path, free: Addresses
 ) -> tuple[Scenario, list[dict[str, Array]], Traces, int, Json]:
-    scenario = case.scenario
+    scenario = sparing_jobs(case.scenario)
     async with running_rig(case, control, folder, free) as rig:
         client, servers = rig.client, [*rig.plant.servers.values()]
         turns_s = _TURN_S * len(servers) * bool(scenario.radio.shared)
