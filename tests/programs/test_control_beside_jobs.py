@@ -71,7 +71,7 @@ def test_a_tariff_that_would_break_the_band_both_ways_keeps_every_promise(tariff
 
 
 def test_as_agents_drive_them_batteries_with_a_job_give_kw_only_in_the_reserve():
-    block = run(world := sparing_jobs(replace(evening(), source_pu=0.99)))
+    block = run(world := sparing_jobs(replace(evening(), load=1.2)))
     added_kw, reserve = block.cmd_kw[:, world.has_job], np.maximum.accumulate(abs(block.ratio) > 1)[:, world.has_job]
     assert not added_kw[~reserve].any() and block.cmd_kvar[:, world.has_job][~reserve].any()
     assert added_kw[reserve].any()

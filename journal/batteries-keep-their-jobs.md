@@ -1,0 +1,44 @@
+# Batteries keep their owners' jobs
+
+**Problem.** Every simulated battery was idle without control, so no promise and no account had been judged against what batteries really do.
+
+## A real inverter hides its job
+
+Two designs ran in `pilot`, once each: 24 homes, 8 batteries, of which 5 on `WSet` and 2 on model 124 had a job. *Bounds* adds the table's kW to the job as last seen
+(the commit "Give the pilot's batteries their owners' programs"). *Vars first* commands no kW up to a ratio of 1.
+
+| case | design | longest spell, s | bus-s out | kvarh | highest ratio | kWh by which jobs were changed |
+|---|---|---|---|---|---|---|
+| `cloud-programs` | bounds | 0 | 0 | 0.69 | 0.42 | 0.086, of which 0.066 against the zone's need |
+| | vars first | 0 | 0 | 0.65 | 0.38 | 0 |
+| `noon-programs` | bounds | 2.3 | 10.1 | 0.77 | 0.45 | 0.689 |
+| | vars first | 2.8 | 16.6 | 1.17 | 0.75 | 0 |
+
+Vars first was chosen, at the cost of half a second and half again the vars at noon. Self-consumption answers a cloud as the zone would wish, and a fixed power held it back by up to 1.4 kW.
+The guess had been that model 124's bounds would be harmless. In the cloud they nearly were (0.7 Wh), but at noon a tariff began under a bound, and its battery ended 6.5 kW from job plus command.
+Both runs with bounds broke fairness, since no controller can add to a job that it cannot see.
+
+Vars first leaves the promises' table too, but by a rule that the audit can hold it to: `h = 0`. So it is a column, `vars_first`, which `prepare` and `pilot` set for each battery with a job. In the reserve, bounds still apply.
+
+## The simulated job
+
+It is a function of the present weather and charge, with no lag. A restarted grid process then has nothing to recall, and a tariff is the sharpest step that it can be.
+
+Near an edge of the charge the job makes way for the command, so that the two together use no more than would last 30 s, or the command alone. The controller's stopping rule then holds unchanged, and a bad command still shows.
+Letting the inverter guard the sum was rejected, as it would hide one.
+
+## Finding the job
+
+A controller takes a model of its own commands out of the output. On 120 `hardware` seeds from 44001 with the trait, the first version failed 20. Three causes were new:
+
+| seed | cause | remedy |
+|---|---|---|
+| 44087 | With a wrong lag, the model's error passed for a change of job. That hurried the battery ahead of its group. | The lag is learned from the vars, which no job touches. |
+| 44103 | At the rating, the output hides how far the job has grown. The estimate closes in by `1 - u` each round, and a quicker search would give too little meanwhile. | The audit allows for the job that the output showed. |
+| 44004 | The audit lost a rounding allowance where a job had left no headroom. | Put back. |
+
+A new start cannot tell a job from the tail of a command, so for these batteries the ramp of kW counts from the set-point in force.
+
+## Not chosen
+
+Batteries with a job could stay out while the common ratio returns the others to their charge. That would be unfair by the table, so they follow it.
