@@ -13,11 +13,12 @@ from typing import Any
 
 import numpy as np
 
+from fairvolt.commissioning.switch_gaps import hard_days_pu, most_gap_pu
 from fairvolt.commissioning.wires import study_care, study_swings
 from fairvolt.control.facts.fact import Fact, FactKind, Key
 from fairvolt.control.settings import NOBODY, Fleet, blank_settings, padded
 from fairvolt.grid.balanced import BalancedNetwork
-from fairvolt.grid.live_tree import rewired
+from fairvolt.grid.live_tree import LiveWires, rewired
 from fairvolt.scenario.model import Buses, Devices, InverterSettings, LineSwitches, Scenario
 from fairvolt.scenario.tree import feeder_heads, sums_along, tops
 from fairvolt.units import Array
@@ -28,7 +29,7 @@ _OF_THE_PLACE = ["zone", "swing_pu", "zone_swing_pu", "district", "sway", "outsw
 _OF_THE_DEVICE = ["margin_pu", "ward", "ward_margin_pu", "ward_sun_pu", "housemate_help_pu", "allowance_pu", "lead_pu"]
 _STUDIES_KEPT = 3  # while news spreads, the rows of a batch know different parts of it
 _TABLES = {"buses": Buses, "devices": Devices, "line_switches": LineSwitches}
-_ARRAYS = ("zones", "concerns", "tie_zone", "guardians")
+_ARRAYS = ("zones", "concerns", "tie_zone", "guardians", "checks")
 
 
 def switch_key(name: str) -> Key:
@@ -44,16 +45,43 @@ class AreaMap:
     concerns: Array  # for each switch, the zones that must know its state, padded with NOBODY
     tie_zone: Array  # for each bus at the end of a tie, the zone of what it would feed
     guardians: Array  # (among the enrolled, or all; within its switches, or anywhere; bus): a device's row, or -1
+    checks: Array
     _studies: dict[frozenset[str], "_Study"] = field(default_factory=dict, init=False)
 
+    @cached_property
+    def switches(self) -> list[str]:
+        return self.scenario.line_switches.name.tolist()
+
     def report(self, switch: str, closed: bool, version: int) -> Fact | None:
-        if switch not in (names := self.scenario.line_switches.name.tolist()):
+        if switch not in self.switches:
             return None
-        zones = self.concerns[names.index(switch)]
+        zones = self.concerns[self.switches.index(switch)]
         return Fact(*switch_key(switch), version, tuple(zones[zones != NOBODY].tolist()), CLOSED if closed else OPEN)
 
     def moved(self, facts: Mapping[Key, Fact]) -> frozenset[str]:
         return frozenset(name for key, fact in facts.items() if (name := self._abnormal.get((key, fact.value))))
+
+    def wires(self, moved: frozenset[str]) -> LiveWires:
+        return rewired(self.scenario, self._closed(moved), self.tie_zone.item)
+
+    def is_closed(self, moved: frozenset[str], switch: str) -> bool:
+        return bool(self._closed(moved)[self.switches.index(switch)])
+
+    def could_feed(self, moved: frozenset[str], switch: str) -> set[str]:
+        switches, own = self.scenario.line_switches, self.switches.index(switch)
+        at_an_edge = np.not_equal(*self.wires(moved).dead[switches.ends.T])
+        names = switches.name[at_an_edge & at_an_edge[own] & ~self._closed(moved)].tolist()
+        return {name for name in names if not self.wires(moved ^ {name}).dead[switches.ends[own]].any()}
+
+    def most_gap_pu(self, moved: frozenset[str], switch: str, sides: list[list[int]]) -> float:
+        moved = moved if self.is_closed(moved, switch) else moved ^ {switch}
+        live, devices = self.wires(moved), self.scenario.devices
+        one, other = (devices.bus[np.isin(devices.id, side)] for side in sides)
+        return (
+            (np.inf, np.inf)
+            if live.dead[one].any()
+            else most_gap_pu(hard_days_pu(live.scenario), one, other, bool(moved))
+        )
 
     def refitted(self, fleet: Fleet, moved: frozenset[str]) -> Fleet:
         study = self._studies[moved] = self._studies.pop(moved) if moved in self._studies else _Study(self, moved)
@@ -98,6 +126,9 @@ class AreaMap:
         }
         return cls(Scenario("", 0, 0, source_pu, 0, load, **tables), *(saved[name] for name in _ARRAYS))
 
+    def _closed(self, moved: frozenset[str]) -> Array:
+        return self.scenario.line_switches.normally_closed ^ np.array([name in moved for name in self.switches])
+
     @cached_property
     def _abnormal(self) -> dict[tuple[Key, bytes], str]:
         switches = self.scenario.line_switches
@@ -110,8 +141,7 @@ class _Study:
 
     def __init__(self, area_map: AreaMap, moved: frozenset[str]) -> None:
         self._map, tables = area_map, area_map.scenario
-        closed = tables.line_switches.normally_closed ^ np.isin(tables.line_switches.name, list(moved))
-        self._wires = rewired(tables, closed, area_map.tie_zone.item)
+        self._wires = area_map.wires(moved)
         was, parent, bus = tables.buses.parent, self._wires.scenario.buses.parent, tables.devices.bus
         self._has_new_path = sums_along(parent, parent != was) > 0
         heads, self._zone = feeder_heads(parent), self._wires.scenario.devices.zone

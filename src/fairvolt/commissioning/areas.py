@@ -9,6 +9,7 @@ from dataclasses import replace
 import numpy as np
 
 from fairvolt.commissioning.area_map import AreaMap, switch_key
+from fairvolt.commissioning.switch_checks import switch_checks
 from fairvolt.control.facts.fact import MOST_ZONES
 from fairvolt.control.settings import NOBODY, padded
 from fairvolt.errors import InputError
@@ -74,7 +75,7 @@ def _for_boxes(scenario: Scenario) -> Scenario:
     blank = np.full(max(len(buses), len(devices)), "")
     return replace(
         scenario,
-        buses=replace(buses, name=blank[: len(buses)], feeder=blank[: len(buses)]),
+        buses=replace(buses, name=blank[: len(buses)]),
         devices=replace(devices, name=blank[: len(devices)], takes_part=scenario.enrolled_at_start),
         events=(),
         as_loaded=None,
@@ -126,4 +127,4 @@ def _map(part: Scenario, zones: Array, concerns: Array, tie_zone: Array) -> Area
     cut[switches.branches(buses.parent)[switches.normally_closed]] = np.inf
     crews = part.devices.takes_part, part.devices.id != _LUMP_ID
     guardians = np.array([[nearest_by(part, present, ohm) for ohm in (cut, whole)] for present in crews], np.int32)
-    return AreaMap(part, zones, concerns, tie_zone, guardians)
+    return AreaMap(part, zones, concerns, tie_zone, guardians, switch_checks(part, zones))

@@ -117,6 +117,17 @@ class WireMap(Protocol):
 
     @property
     def zones(self) -> Array: ...
+    @property
+    def switches(self) -> list[str]: ...
+    @property
+    def checks(self) -> Array: ...  # of `switch_check.CHECK`
+    def is_closed(self, moved: frozenset[str], switch: str) -> bool: ...
+    def could_feed(self, moved: frozenset[str], switch: str) -> set[str]:
+        """If one side of that switch is dead: the open switches that would each bring it back."""
+
+    def most_gap_pu(self, moved: frozenset[str], switch: str, sides: list[list[int]]) -> float:
+        """How far apart these witnesses may read if that switch is closed: at any time, and while their zone absorbs."""
+
     def text(self) -> str: ...
     def report(self, switch: str, closed: bool, version: int) -> Fact | None:
         """None if it has no switch of that name."""

@@ -55,6 +55,13 @@ def named_feeder_heads(scenario: Scenario) -> Array:
     return feeder_heads(np.where(in_station, -1, parent))
 
 
+def segment_heads(scenario: Scenario) -> Array:
+    """For each bus, the first on its path from which no switch parts it."""
+    parent, switches = scenario.buses.parent.copy(), scenario.line_switches
+    parent[switches.branches(parent)[switches.normally_closed]] = -1
+    return tops(parent)
+
+
 def spare_zone(buses: Buses, source: Array, bus: int) -> str:
     """The zone of a bus whose feeder has no devices. `source` has each bus's."""
     feeder = buses.feeder[bus]

@@ -7,9 +7,8 @@ import numpy as np
 
 from fairvolt.scenario.earshot import has_radio
 from fairvolt.scenario.graphs import each_once
-from fairvolt.scenario.line_switches import named_feeder_heads
+from fairvolt.scenario.line_switches import named_feeder_heads, segment_heads
 from fairvolt.scenario.model import Scenario
-from fairvolt.scenario.tree import tops
 from fairvolt.units import Array
 
 _BESIDE = 8
@@ -35,10 +34,7 @@ class RadiosBeside:
 
     @cached_property
     def _labels(self) -> tuple[Array, Array]:
-        parent, switches = self._scenario.buses.parent, self._scenario.line_switches
-        cut = parent.copy()
-        cut[switches.branches(parent)[switches.normally_closed]] = -1
-        return named_feeder_heads(self._scenario), tops(cut)
+        return named_feeder_heads(self._scenario), segment_heads(self._scenario)
 
 
 def with_tie_links(scenario: Scenario) -> Scenario:
