@@ -136,8 +136,20 @@ def test_loss_does_not_raise_the_traffic():
         mesh.run(5)
         mesh.facts.give([0], NEWS)
         letters.append([mesh.run(5) for _ in range(6)])
-    print(letters)
     assert np.max(letters[1:]) <= np.max(letters[0])
+
+
+def test_a_crowd_on_one_channel_needs_few_letters_with_or_without_loss():
+    for loss in (0.0, 0.5):
+        mesh = Mesh(300, shrunk=0.05, channel="fsk150")
+        mesh.node.add(RadioEvent(0, "radio", None, {"loss": loss}))
+        mesh.run(3)
+        mesh.facts.give([0], NEWS)
+        assert mesh.run(4) < 30
+        assert len(mesh.holders(NEWS)) == 300
+        mesh.crash(range(100, 250), 1, "lost")
+        assert mesh.run(12) < 60
+        assert len(mesh.holders(NEWS)) == 300
 
 
 def test_a_store_keeps_facts_and_finds_one_that_is_damaged(tmp_path):

@@ -10,6 +10,7 @@ from dataclasses import dataclass
 import numpy as np
 
 from fairvolt import chance
+from fairvolt.control.facts.letters import is_about_facts
 from fairvolt.control.frames import Delivery
 from fairvolt.control.registry.transport import calls_in
 from fairvolt.radio.access import NO_TOPIC, OFFER
@@ -139,10 +140,11 @@ class SharedMedium(Medium):
         self._flight_count += len(link)
         for each, count in zip(*np.unique(over // _TICKETS_PER_CARGO, return_counts=True), strict=True):
             held, own = self._held[each], number == each
-            if isinstance(held.cargo, list):  # strangers only count each other's calls
+            if isinstance(held.cargo, list):  # strangers take each other's facts, and only count their calls
                 calls = np.array([calls_in(letter) for letter in held.cargo], float)
                 self._calls.append(np.bincount(self._fates.row[link[own]], calls[message[own]], len(self._ids)))
-                own &= self._is_listed[link]
+                of_facts = np.flatnonzero([is_about_facts(letter.body) for letter in held.cargo])
+                own &= self._is_listed[link] | np.isin(message, of_facts)
             self._flights[tick].append(Flight(link[own], message[own], held.cargo))
             held.unfinished -= count
             if not held.unfinished:

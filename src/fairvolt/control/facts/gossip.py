@@ -9,6 +9,7 @@ from collections.abc import Callable, Iterable, Mapping, Sequence
 import numpy as np
 
 from fairvolt import chance
+from fairvolt.control.airtime import is_crowded
 from fairvolt.control.facts.digests import Asking, Digests
 from fairvolt.control.facts.fact import FACT_LIMIT_BYTES, Fact, Key, stored_fact
 from fairvolt.control.facts.holder import Holder
@@ -30,7 +31,8 @@ def admit_all(fact: Fact) -> bool:
 
 
 class Facts:
-    def __init__(self, fleet: Fleet) -> None:
+    def __init__(self, fleet: Fleet, overhears: bool) -> None:
+        self._overhears = overhears
         self.admits: Callable[[Fact], bool] = admit_all  # asked before a row takes one, as for a signature
         self.changed: set[int] = set()  # the devices whose facts have changed, until the node clears it
         self._holders: dict[int, Holder] = {}  # by device id, as is all that outlives a change of rows
@@ -50,8 +52,9 @@ class Facts:
         self._ids = np.ascontiguousarray(fleet.settings["id"])
         self._asking, self._dice = Asking(self._ids), chance.keys(0, "telling facts", self._ids)
         self._asking.restore(self._ids.searchsorted(old_ids), asking.save(np.arange(len(old_ids))))
-        self._hearers = np.maximum((fleet.neighbors != NOBODY).sum(axis=1), 1)
-        self._thinness = fleet.settings["thinness"]
+        settings, links = fleet.settings, (fleet.neighbors != NOBODY).sum(axis=1)
+        self._hearers = np.maximum(links, settings["peers"] * self._overhears).clip(1)
+        self._thinness = np.maximum(settings["thinness"], settings["beacon"] & is_crowded(settings))
         self._digests = Digests(fleet, home_zone)
         for holder in self._holders.values():
             zones = self._digests.zones_of(row := self._row(holder.device))
