@@ -13,6 +13,7 @@ from fairvolt.units import Array
 _ASKERS = 1.0  # of all who hear a frame whose digest differs from theirs
 _SHORTEST_REST_TICKS, _LONGEST_REST_TICKS = 25, 800
 _DOUBT_FACTOR, _MOST_DOUBT = 3.0, 16
+_UNSURE_TICKS = 40  # three times as long while it hears others differ
 _PATIENCE_TICKS = 8  # before it asks, since a push may be on its way
 
 
@@ -49,6 +50,7 @@ class Asking(RowState):
         self._rested_tick = np.zeros(len(ids), np.int64)
         self._rest_ticks = np.full(len(ids), _SHORTEST_REST_TICKS)
         self._due_tick, self._whom, self._zone = np.zeros((3, len(ids)), np.int64)  # its next question
+        self._unsure_ticks = np.full(len(ids), float(_UNSURE_TICKS))
 
     def note_news(self, row: int, tick: int) -> None:
         """Digests differ while news spreads."""
@@ -56,7 +58,7 @@ class Asking(RowState):
         self._rested_tick[row] = tick + _PATIENCE_TICKS
 
     def note_same(self, rows: Array, senders: Array, zones: Array) -> None:
-        self._doubt[rows] = 0
+        self._doubt[rows] = self._unsure_ticks[rows] = 0
         self._due_tick[rows[(self._whom[rows] == senders) & (self._zone[rows] == zones)]] = 0
 
     def note_different(self, tick: int, rows: Array, frames: Array, hearers: Array) -> None:
@@ -75,6 +77,11 @@ class Asking(RowState):
         self._rest_ticks[rows[tick - self._rested_tick[rows] > _LONGEST_REST_TICKS]] = _SHORTEST_REST_TICKS
         self._rested_tick[rows] = tick + self._rest_ticks[rows]
         self._rest_ticks[rows] = np.minimum(2 * self._rest_ticks[rows], _LONGEST_REST_TICKS)
+
+    def unsure(self, running: Array) -> Array:
+        """Once a tick: the rows that have just started, and have yet to hear a frame that bears out their facts."""
+        self._unsure_ticks -= running / (1 + 2 * (self._doubt > 0))
+        return self._unsure_ticks > 0
 
     def questions(self, tick: int, running: Array) -> Iterator[tuple[int, int, int]]:
         """Each row that asks now, whom, and about which zone."""

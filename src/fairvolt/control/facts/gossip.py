@@ -116,6 +116,9 @@ class Facts:
             self._send(running)
         return heard
 
+    def unsure(self, running: Array) -> Array:
+        return self._asking.unsure(running)
+
     def stamp(self, frames: Array, sender_rows: Array) -> None:
         if self._holders:
             self._digests.stamp(frames, sender_rows)
