@@ -6,8 +6,10 @@ import numpy as np
 from tiny_grids import fitted, tiny
 
 from fairvolt.scenario.events import with_events
+from fairvolt.scenario.generate import Feeder, lay_out
 from fairvolt.scenario.line_switches import with_spare_zones
 from fairvolt.scenario.model import LineSwitches
+from fairvolt.scenario.tie_links import with_tie_links
 
 HEAD, TAIL, OTHER = slice(0, 2), slice(2, 4), slice(4, 6)  # each a battery and a roof
 
@@ -35,6 +37,18 @@ def two_feeders(*events, duration_s=60, load=1.0, **inverters):
         buses=replace(scenario.buses, feeder=np.array([*"AAAAABBB"], object)),
     )
     return with_events(with_switches(scenario, breaker=(0, 1, True), S1=(2, 3, True), tie=(7, 4, False)), events)
+
+
+def chain(feeders, roofs=30):
+    """Each feeder has a breaker and a switch, and its tail is tied to the middle of the next."""
+    world = lay_out([Feeder(roofs, 8, 4.0)] * feeders, np.random.default_rng(2))
+    row, switches = world.buses.name.tolist().index, {}
+    for n in range(1, feeders + 1):
+        for name, pole in (("breaker", 0), ("S", 8)):
+            switches[f"{name}{n}"] = world.buses.parent[bus := row(f"F{n:02}p{pole}")], bus, True
+        if n < feeders:
+            switches[f"tie{n}"] = row(f"F{n:02}p13"), row(f"F{n + 1:02}p6"), False
+    return with_tie_links(with_switches(world, **switches))
 
 
 def with_switches(scenario, **switches):

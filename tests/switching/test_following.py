@@ -4,37 +4,28 @@ import itertools
 import subprocess
 import sys
 from dataclasses import replace
+from types import SimpleNamespace
 
 import numpy as np
 import pytest
-from switched_grids import TAIL, closes, opens, transfer, two_feeders, with_switches
+from switched_grids import TAIL, chain, closes, opens, transfer, two_feeders
 
+from fairvolt.agent.settings import read_settings
+from fairvolt.cluster.prepare_agents import prepare_agents, site
 from fairvolt.commissioning.area_map import AreaMap
 from fairvolt.commissioning.commission import commission
 from fairvolt.commissioning.preflight.transfers import Transfers
+from fairvolt.errors import InputError
 from fairvolt.grid.live_wires import live_wires
 from fairvolt.launch.campaign.draw import draw_case
 from fairvolt.launch.campaign.traits import SWITCH_REPORTS, SWITCHINGS, Wishes
-from fairvolt.scenario.generate import Feeder, lay_out
 from fairvolt.scenario.load import load_scenario
 from fairvolt.scenario.switchgear import Switchgear
-from fairvolt.scenario.tie_links import with_tie_links
 from fairvolt.scenario.write import write_scenario
 from fairvolt.simulation.region_run import RegionRun, VirtualCluster
+from fairvolt.simulation.snapshots import frozen, thawed
 
 NORMAL, MOVED = [0, 0, 0, 0, 1, 1], [0, 0, 1, 1, 1, 1]
-
-
-def chain(feeders):
-    """Each feeder has a breaker and a switch, and its tail is tied to the middle of the next."""
-    world = lay_out([Feeder(30, 8, 4.0)] * feeders, np.random.default_rng(2))
-    row, switches = world.buses.name.tolist().index, {}
-    for n in range(1, feeders + 1):
-        for name, pole in (("breaker", 0), ("S", 8)):
-            switches[f"{name}{n}"] = world.buses.parent[bus := row(f"F{n:02}p{pole}")], bus, True
-        if n < feeders:
-            switches[f"tie{n}"] = row(f"F{n:02}p13"), row(f"F{n + 1:02}p6"), False
-    return with_tie_links(with_switches(world, **switches))
 
 
 def zones_at(scenario, *times_s):
@@ -98,9 +89,9 @@ def test_a_late_report_does_not_undo_a_later_move():
 
 
 @pytest.mark.parametrize("silent", ["S1", "tie"])
-def test_half_of_the_news_moves_nobody(silent):
+def test_half_of_the_news_moves_nobody_at_first(silent):
     events = [event | {"reported_after_s": np.inf if event["switch"] == silent else 0} for event in transfer(2)]
-    assert zones_at(two_feeders(*events), 8) == [NORMAL]
+    assert zones_at(two_feeders(*events), 5) == [NORMAL]
 
 
 @pytest.mark.parametrize(("disk", "at_once"), [("kept", 1), ("old", 0), ("lost", 0)])
@@ -134,3 +125,28 @@ def test_the_campaign_switches_only_when_forced(trait):
         case = draw_case(seed, "brief", wishes=Wishes((trait,)))
         assert trait in case.traits and len(Switchgear(case.scenario).reported) >= 2
         assert not len(draw_case(seed, "brief").scenario.line_switches)
+
+
+def test_a_device_that_is_installed_later_follows_its_neighbor_also_after_a_checkpoint():
+    scenario = two_feeders(*transfer(1), closes(10, "S1"), opens(10, "tie"))
+    run = RegionRun(scenario, VirtualCluster(scenario, "corridor", np.zeros(6, int), 1), sink := lambda block: None)
+    for _ in range(60):
+        run.step()
+    links = {"neighbors": [2, 3], "neighbor_hosts": [0, 0], "shares_section": False}
+    run.control.node.join(SimpleNamespace(id=6, host=0, settings={"id": 6, "swing_pu": [0.01] * 4}, **links))
+    assert run.control.node.fleet.settings["zone"].tolist() == [*MOVED, 1]
+    run = thawed(frozen(run, sink), sink)
+    for _ in range(100):
+        run.step()
+    assert run.control.node.fleet.settings["zone"].tolist() == [*NORMAL, 0]
+
+
+def test_an_agents_file_has_its_map_and_names_damage(tmp_path):
+    scenario = two_feeders(poll_s=1.0)
+    sites = {row: site(scenario, row, ("127.0.0.1", 7000 + row), ("127.0.0.1", 8000 + row)) for row in range(6)}
+    path = prepare_agents(scenario, tmp_path / "out", "corridor", sites).path / "agents" / "agent-3.toml"
+    fleet = read_settings(path).fleet()
+    assert fleet.maps[0].refitted(fleet, frozenset(["S1", "tie"])).settings["zone"] == 1
+    path.write_text(path.read_text()[:-402] + '"\n')
+    with pytest.raises(InputError, match="map of the wires is damaged"):
+        read_settings(path)

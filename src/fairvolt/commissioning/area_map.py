@@ -77,16 +77,21 @@ class AreaMap:
         moved = moved if self.is_closed(moved, switch) else moved ^ {switch}
         live, devices = self.wires(moved), self.scenario.devices
         one, other = (devices.bus[np.isin(devices.id, side)] for side in sides)
-        return (
-            (np.inf, np.inf)
-            if live.dead[one].any()
-            else most_gap_pu(hard_days_pu(live.scenario), one, other, bool(moved))
-        )
+        return np.inf if live.dead[one].any() else most_gap_pu(hard_days_pu(live.scenario), one, other, bool(moved))
 
-    def refitted(self, fleet: Fleet, moved: frozenset[str]) -> Fleet:
+    def _study(self, moved: frozenset[str]) -> "_Study":
         study = self._studies[moved] = self._studies.pop(moved) if moved in self._studies else _Study(self, moved)
         if len(self._studies) > _STUDIES_KEPT:
             del self._studies[next(iter(self._studies))]
+        return study
+
+    def have_left(self, moved: frozenset[str], ids: Array, zones: Array) -> Array:
+        devices = self.scenario.devices
+        place = np.minimum(devices.id.searchsorted(ids), len(devices) - 1)
+        return (devices.id[place] == ids) & (devices.zone[place] == zones) & (self._study(moved).zone[place] != zones)
+
+    def refitted(self, fleet: Fleet, moved: frozenset[str]) -> Fleet:
+        study = self._study(moved)
         settings, place = fleet.settings.copy(), self.scenario.devices.id.searchsorted(fleet.settings["mapped_as"])
         if (touched := study.touched[place]).any():
             is_mapped = settings["mapped_as"] == settings["id"]
@@ -112,7 +117,7 @@ class AreaMap:
         """Raises ValueError if it is damaged."""
         try:
             saved = dict(np.load(io.BytesIO(zlib.decompress(base64.b64decode(text)))))
-        except zlib.error as error:
+        except (zlib.error, ValueError) as error:
             raise ValueError("its map of the wires is damaged") from error
         tables: dict[str, Any] = {
             table: kind(**{each.name: saved[key] for each in fields(kind) if (key := f"{table}.{each.name}") in saved})
@@ -144,10 +149,10 @@ class _Study:
         self._wires = area_map.wires(moved)
         was, parent, bus = tables.buses.parent, self._wires.scenario.buses.parent, tables.devices.bus
         self._has_new_path = sums_along(parent, parent != was) > 0
-        heads, self._zone = feeder_heads(parent), self._wires.scenario.devices.zone
+        heads, self.zone = feeder_heads(parent), self._wires.scenario.devices.zone
         on_changed_feeder = np.isin(heads[bus], np.array([heads, feeder_heads(was)])[:, self._has_new_path])
         # One that is told that it is dead has no use for other settings, and if that is wrong its own are the best.
-        self.touched = np.isin(self._zone, self._zone[on_changed_feeder]) & ~self._wires.off_grid
+        self.touched = np.isin(self.zone, self.zone[on_changed_feeder]) & ~self._wires.off_grid
 
     @cached_property
     def settings(self) -> Array:
@@ -163,7 +168,7 @@ class _Study:
         """The zones that they were commissioned to relay, and those that their neighbors now have."""
         ids = self._map.scenario.devices.id
         place = np.minimum(ids.searchsorted(fleet.neighbors), len(ids) - 1)
-        zones = np.c_[fleet.relays, np.where(ids[place] == fleet.neighbors, self._zone[place], NOBODY)]
+        zones = np.c_[fleet.relays, np.where(ids[place] == fleet.neighbors, self.zone[place], NOBODY)]
         rows, slots = np.nonzero((zones != NOBODY) & (zones != own_zone[:, None]))
         return padded(len(fleet), *np.unique(np.c_[rows, zones[rows, slots]], axis=0).T)
 

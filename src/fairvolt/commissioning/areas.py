@@ -32,8 +32,8 @@ def wire_maps(scenario: Scenario) -> tuple[AreaMap, ...]:
     if not len(switches) or not len(devices):
         return ()
     area, ties = areas(scenario), switches.ends[~switches.normally_closed]
-    tie_zone = np.zeros(len(area), np.int32)
-    tie_zone[ties.ravel()] = [zone_of_bus(scenario, bus) for bus in ties.ravel().tolist()]
+    tie_zone, source = np.zeros(len(area), np.int32), tops(scenario.buses.parent)
+    tie_zone[ties.ravel()] = [zone_of_bus(scenario, source, bus) for bus in ties.ravel().tolist()]
     drafts, concerned = [], [np.empty((0, 2), int)]
     for home in np.unique(area[devices.bus]):
         shown = _shown(scenario.buses.parent, area, home, ties)

@@ -32,6 +32,8 @@ class _Survey:
         """The witnesses of each device that can ask two homes on both sides, the most telling first."""
         devices, ends, panels = self._scenario.devices, self._scenario.line_switches.ends[switch], []
         on_side = self._section[devices.bus] == self._section[ends, None]
+        if not (on_side & self._may_check).any():
+            return []
         stray_pu = abs(self._days_pu[:, devices.bus] - self._days_pu[:, ends[on_side[1].astype(int)]]).max(axis=0)
         crosses = (on_side[:, self._row] & on_side[::-1, self._neighbor]).any(axis=0)
         for row in np.unique(self._row[crosses & self._may_check[self._row]]):

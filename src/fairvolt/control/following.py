@@ -7,7 +7,9 @@ from dataclasses import replace
 import numpy as np
 
 from fairvolt.control.facts.fact import Fact, Key
+from fairvolt.control.frames import Delivery
 from fairvolt.control.settings import NOBODY, Fleet, WireMap
+from fairvolt.units import Array
 
 
 class Following:
@@ -33,6 +35,16 @@ class Following:
         fleet = self._refit(present, news)
         same = fleet.settings.tobytes() == present.settings.tobytes() and np.array_equal(fleet.relays, present.relays)
         return None if same else fleet
+
+    def without_strays(self, heard: Delivery, differing: Array) -> Delivery:
+        """One that missed the news, as in an outage, would move the zone that it has been switched away from."""
+        alike, kept = defaultdict(list), np.ones(len(heard.rows), bool)
+        for at, device in zip(differing.tolist(), self._ids[heard.rows[differing]].tolist(), strict=True):
+            alike[device].append(at)
+        for device, own in alike.items():
+            if (moved := self.moved(device)) and (wires := self.map_of(device)):
+                kept[own] = ~wires.have_left(moved, heard.frames["sender"][own], heard.frames["zone"][own])
+        return heard._replace(rows=heard.rows[kept], frames=heard.frames[kept])
 
     def grow(self, commissioned: Fleet) -> Fleet:
         """Go on with more rows or links. Returns their present settings."""

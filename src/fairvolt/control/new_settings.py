@@ -8,7 +8,7 @@ from typing import NamedTuple
 
 import numpy as np
 
-from fairvolt.control.rows import RowState
+from fairvolt.control.rows import RowState, whole
 from fairvolt.control.rule import Lanes, Rule
 from fairvolt.control.settings import NOBODY, Fleet
 from fairvolt.units import Array
@@ -50,16 +50,24 @@ def carry_rows(running: RowState, first: RowState, new: RowState, old_fleet: Fle
     _carry(running, first, new, _Match(rows, rows, old_fleet.settings, fleet.settings))
 
 
-def _carry(running: RowState, first: RowState, new: RowState, match: _Match) -> None:
+def _carry(running: RowState, first: RowState, new: RowState, whole_match: _Match) -> None:
+    """Most rows keep their settings, and are only copied."""
+    differs = whole(whole_match.old_settings) != whole(whole_match.settings)
+    kept = whole_match.old_rows[~differs], whole_match.rows[~differs]
+    _carry_parts(running, first, new, _Match(*(column[differs] for column in whole_match)), kept)
+
+
+def _carry_parts(running: RowState, first: RowState, new: RowState, match: _Match, kept: tuple[Array, Array]) -> None:
     for setting in new.voided_by:
         same = ~_rows_differ(match.old_settings[setting], match.settings[setting])
-        match = _Match(*(column[same] for column in match))
+        match = match if same.all() else _Match(*(column[same] for column in match))
     for name, fresh in vars(new).items():
         if isinstance(fresh, RowState):
-            _carry(getattr(running, name), getattr(first, name), fresh, match)
+            _carry_parts(getattr(running, name), getattr(first, name), fresh, match, kept)
         elif isinstance(fresh, np.ndarray):
             follows_settings = _differs(getattr(first, name)[match.old_rows], fresh[match.rows])
             fresh[match.rows] = np.where(follows_settings, fresh[match.rows], getattr(running, name)[match.old_rows])
+            fresh[kept[1]] = getattr(running, name)[kept[0]]
 
 
 def _names(lanes: Lanes) -> Array:

@@ -122,11 +122,14 @@ class WireMap(Protocol):
     @property
     def checks(self) -> Array: ...  # of `switch_check.CHECK`
     def is_closed(self, moved: frozenset[str], switch: str) -> bool: ...
+    def have_left(self, moved: frozenset[str], ids: Array, zones: Array) -> Array:
+        """Whether each of these devices was commissioned in that zone, and is now in another."""
+
     def could_feed(self, moved: frozenset[str], switch: str) -> set[str]:
         """If one side of that switch is dead: the open switches that would each bring it back."""
 
     def most_gap_pu(self, moved: frozenset[str], switch: str, sides: list[list[int]]) -> float:
-        """How far apart these witnesses may read if that switch is closed: at any time, and while their zone absorbs."""
+        """How far apart these witnesses may read if that switch is closed."""
 
     def text(self) -> str: ...
     def report(self, switch: str, closed: bool, version: int) -> Fact | None:

@@ -20,7 +20,7 @@ def live_wires(scenario: Scenario, closed: Array) -> LiveWires:
     """`scenario` has the tables' wires, and `closed` the state of each of its line switches. They must make no loop."""
     if np.array_equal(closed, scenario.line_switches.normally_closed):
         return normal_wires(scenario)
-    return rewired(scenario, closed, partial(zone_of_bus, scenario))
+    return rewired(scenario, closed, partial(zone_of_bus, scenario, tops(scenario.buses.parent)))
 
 
 def possible_zones(scenario: Scenario) -> Array:
@@ -29,11 +29,13 @@ def possible_zones(scenario: Scenario) -> Array:
     return np.unique(np.r_[scenario.devices.zone, np.array(spare, int)])
 
 
-def zone_of_bus(scenario: Scenario, bus: int) -> int:
-    """By the tables: that of the electrically nearest device of its feeder."""
+def zone_of_bus(scenario: Scenario, source: Array, bus: int) -> int:
+    """By the tables: that of the electrically nearest device of its feeder. `source` has each bus's."""
     buses, devices = scenario.buses, scenario.devices
-    source = tops(buses.parent)  # two sources may each have a feeder of one name
-    on_feeder = ((source == source[bus]) & (buses.feeder == buses.feeder[bus]))[devices.bus] & scenario.in_table
+    on_feeder = (source[devices.bus] == source[bus]) & scenario.in_table  # two sources may have feeders of one name
+    on_feeder[on_feeder] = buses.feeder[devices.bus[on_feeder]] == buses.feeder[bus]
     if not on_feeder.any():
         return scenario.zones.index(spare_zone(buses, source, bus))
+    if not np.ptp(zones := devices.zone[on_feeder]):
+        return int(zones[0])
     return int(devices.zone[nearest_device(scenario, on_feeder)[bus]])

@@ -13,7 +13,6 @@ from fairvolt.units import Array
 _ASKERS = 1.0  # of all who hear a frame whose digest differs from theirs
 _SHORTEST_REST_TICKS, _LONGEST_REST_TICKS = 25, 800
 _DOUBT_FACTOR, _MOST_DOUBT = 3.0, 16
-_UNSURE_TICKS = 40  # three times as long while it hears others differ
 _PATIENCE_TICKS = 8  # before it asks, since a push may be on its way
 
 
@@ -23,6 +22,14 @@ class Digests:
     def __init__(self, fleet: Fleet, home_zone: Array) -> None:
         self.zones = np.column_stack([fleet.settings["zone"], home_zone, fleet.relays])
         self.values = np.zeros(self.zones.shape, np.uint32)
+
+    def go_on_from(self, before: "Digests", rows: Array) -> Array:
+        """`rows` has where its rows are now. Returns whether each row has other zones, and needs new digests."""
+        width, rezoned = min(self.zones.shape[1], before.zones.shape[1]), np.ones(len(self.zones), bool)
+        counts = [(zones != NOBODY).sum(axis=1) for zones in (self.zones[rows], before.zones)]
+        rezoned[rows] = (self.zones[rows, :width] != before.zones[:, :width]).any(axis=1) | np.not_equal(*counts)
+        self.values[rows, :width] = before.values[:, :width]
+        return rezoned
 
     def zones_of(self, row: int) -> set[int]:
         return set(self.zones[row].tolist())
@@ -50,7 +57,6 @@ class Asking(RowState):
         self._rested_tick = np.zeros(len(ids), np.int64)
         self._rest_ticks = np.full(len(ids), _SHORTEST_REST_TICKS)
         self._due_tick, self._whom, self._zone = np.zeros((3, len(ids)), np.int64)  # its next question
-        self._unsure_ticks = np.full(len(ids), float(_UNSURE_TICKS))
 
     def note_news(self, row: int, tick: int) -> None:
         """Digests differ while news spreads."""
@@ -58,7 +64,7 @@ class Asking(RowState):
         self._rested_tick[row] = tick + _PATIENCE_TICKS
 
     def note_same(self, rows: Array, senders: Array, zones: Array) -> None:
-        self._doubt[rows] = self._unsure_ticks[rows] = 0
+        self._doubt[rows] = 0
         self._due_tick[rows[(self._whom[rows] == senders) & (self._zone[rows] == zones)]] = 0
 
     def note_different(self, tick: int, rows: Array, frames: Array, hearers: Array) -> None:
@@ -77,11 +83,6 @@ class Asking(RowState):
         self._rest_ticks[rows[tick - self._rested_tick[rows] > _LONGEST_REST_TICKS]] = _SHORTEST_REST_TICKS
         self._rested_tick[rows] = tick + self._rest_ticks[rows]
         self._rest_ticks[rows] = np.minimum(2 * self._rest_ticks[rows], _LONGEST_REST_TICKS)
-
-    def unsure(self, running: Array) -> Array:
-        """Once a tick: the rows that have just started, and have yet to hear a frame that bears out their facts."""
-        self._unsure_ticks -= running / (1 + 2 * (self._doubt > 0))
-        return self._unsure_ticks > 0
 
     def questions(self, tick: int, running: Array) -> Iterator[tuple[int, int, int]]:
         """Each row that asks now, whom, and about which zone."""

@@ -34,7 +34,8 @@ class Facts:
     def __init__(self, fleet: Fleet, overhears: bool) -> None:
         self._overhears = overhears
         self.admits: Callable[[Fact], bool] = admit_all  # asked before a row takes one, as for a signature
-        self.changed: set[int] = set()  # the devices whose facts have changed, until the node clears it
+        self.changed: set[int] = set()  # the devices whose facts have changed, until `take_changed`
+        self.differing = np.empty(0, np.intp)  # those of this tick's deliveries whose digest is not their hearer's
         self._holders: dict[int, Holder] = {}  # by device id, as is all that outlives a change of rows
         self._pushes: dict[int, list[tuple[Holder, Key]]] = defaultdict(list)  # by tick
         self._sending: dict[int, int] = {}  # the tick at which each may send its next letter
@@ -42,8 +43,8 @@ class Facts:
         self._failed: list[Entry] = []
         self._mail: list[Mail] = []
         self._tick = 0
-        self._ids = fleet.settings["id"][:0]
-        self._asking = Asking(self._ids)
+        self._ids = fleet.settings["id"]
+        self._asking, self._digests = Asking(self._ids), Digests(fleet, fleet.settings["zone"])
         self.follow(fleet, fleet.settings["zone"])
 
     def follow(self, fleet: Fleet, home_zone: Array) -> None:
@@ -55,8 +56,9 @@ class Facts:
         settings, links = fleet.settings, (fleet.neighbors != NOBODY).sum(axis=1)
         self._hearers = np.maximum(links, settings["peers"] * self._overhears).clip(1)
         self._thinness = np.maximum(settings["thinness"], settings["beacon"] & is_crowded(settings))
-        self._digests = Digests(fleet, home_zone)
-        for holder in self._holders.values():
+        before, self._digests = self._digests, Digests(fleet, home_zone)
+        rezoned = self._ids[self._digests.go_on_from(before, self._ids.searchsorted(old_ids))]
+        for holder in filter(None, map(self._holders.get, rezoned.tolist())):
             zones = self._digests.zones_of(row := self._row(holder.device))
             for fact in [fact for fact in holder.facts.values() if zones.isdisjoint(fact.zones)]:
                 self._writes.append(holder.drop(fact))
@@ -67,9 +69,8 @@ class Facts:
         """What controllers find on disk."""
         found = [(entry.holder, fact) for entry in stored if (fact := stored_fact(entry))]
         for device, fact in found:
-            self._holder(self._row(device)).facts[fact.key] = fact
-        for device in {device for device, _ in found}:
-            self._digest(self._row(device))
+            held = self._holder(self._row(device)).facts
+            held[fact.key] = max(fact, held.get(fact.key, fact))
             self.changed.add(device)
 
     def stop(self, rows: Array) -> None:
@@ -103,7 +104,7 @@ class Facts:
 
     def step(self, heard: Delivery, written: Sequence[tuple[Entry, bool]], running: Array) -> Delivery:
         """Returns what is left for the rule and the registry: no digests, and none of the mail that was read here."""
-        self._tick += 1
+        self._tick, self.differing = self._tick + 1, self.differing[:0]
         if letters := [(row, mail) for row, mail in heard.mail if is_about_facts(mail.body)]:
             heard = heard._replace(mail=[each for each in heard.mail if not is_about_facts(each[1].body)])
             for row, mail in dict.fromkeys(letters):
@@ -116,12 +117,17 @@ class Facts:
             self._send(running)
         return heard
 
-    def unsure(self, running: Array) -> Array:
-        return self._asking.unsure(running)
-
     def stamp(self, frames: Array, sender_rows: Array) -> None:
         if self._holders:
             self._digests.stamp(frames, sender_rows)
+
+    def take_changed(self, among: Iterable[int] | None = None) -> set[int]:
+        """Their frames show the new digests only from now on, when they act on those facts."""
+        devices = self.changed.intersection(self.changed if among is None else among)
+        self.changed -= devices
+        for device in devices & self._holders.keys():
+            self._digest(self._row(device))
+        return devices
 
     def take_writes(self) -> list[Entry]:
         writes, self._writes = self._writes, []
@@ -148,7 +154,6 @@ class Facts:
             return
         self._writes.append(holder.keep(fact))
         self.changed.add(holder.device)
-        self._digest(row)
         self._asking.note_news(row, self._tick)
         # By lot, and not by counting echoes, which loss would make fewer.
         lots = chance.uniform(self._dice[row], self._tick * len(_PUSHES) + np.arange(len(_PUSHES)))
@@ -159,6 +164,7 @@ class Facts:
     def _compare(self, rows: Array, frames: Array) -> None:
         agrees, differs = self._digests.compare(rows, frames)
         if np.count_nonzero(differs):
+            self.differing = np.flatnonzero(differs)
             self._asking.note_different(self._tick, rows[differs], frames[differs], self._hearers)
         self._asking.note_same(rows[agrees], frames["sender"][agrees], frames["zone"][agrees])
 
