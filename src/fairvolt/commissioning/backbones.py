@@ -30,6 +30,8 @@ def survey_channel(
 
     settings["beacon"][lane_row[chosen]] = True
     settings["beacon"] &= is_crowded(settings) & (radios > 0)
+    settings["sole_link"][lane_row[_spans_gap(scenario, channel, links, lane_row, lane_zone)]] = True
+    settings["sole_link"] &= settings["beacon"]
     beacons = settings["beacon"].astype(float)
     settings["beacons_round_s"] = earshot.asked_s(_USUAL_FRAME_BYTES * beacons, beacons)
     return links
@@ -45,6 +47,13 @@ def plan_backbones(
     )
     present = scenario.enrolled_at_start & (scenario.devices.kind != STEPPER)
     return links, _backbones(links, sure, present[lane_row], scenario.devices.id[lane_row])
+
+
+def _spans_gap(scenario: Scenario, channel: Channel, links: sp.csr_array, lane_row: Array, lane_zone: Array) -> Array:
+    """The lanes with a link for which there is no way round by sure ones. Most frames on it are drowned."""
+    _, piece = connected_components(_in_earshot(scenario, _SURE_SHARE * channel.range_m, lane_row, lane_zone))
+    (a, b), is_many = links.nonzero(), np.bincount(piece)[piece] > 1
+    return a[(piece[a] != piece[b]) & is_many[b]]
 
 
 def _in_earshot(scenario: Scenario, range_m: float, lane_row: Array, lane_zone: Array) -> sp.csr_array:

@@ -51,7 +51,7 @@ def survey_radio(scenario: Scenario, settings: Array, ends: Array, relay_rows: A
     own_zone = lanes[:count, :count]
     heard = (_BEACONS_HEARD + (lossy | (settings["hops"] < _FEW_HOPS))) * ~crowded
     settings["beacon"] = _beacons(_by_worth(scenario, own_zone), devices.id, heard, settings["beacon"].copy())
-    settings["sole_link"] = own_zone @ (own_zone.sum(axis=1) == 1) > 0
+    settings["sole_link"] |= own_zone @ (own_zone.sum(axis=1) == 1) > 0
 
 
 def beacons(scenario: Scenario) -> Array:
