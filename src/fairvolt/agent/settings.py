@@ -22,6 +22,8 @@ from fairvolt.wire.group import parse_group
 FORMAT = 1
 MODBUS_PORT = 502
 
+_OF_A_CHANNEL = ("radios_in_range", "call_gap_s", "peers", "round_s", "beacons_round_s")
+
 
 class Neighbor(NamedTuple):
     id: int
@@ -99,9 +101,10 @@ def settings_text(settings: AgentSettings) -> str:
 
 
 def _worth_writing(controller: np.void) -> dict[str, Any]:
-    """Lists of zeros that the reader would fill in are left out."""
+    """Zeros that the reader would fill in are left out, of lists and of a shared channel."""
     blank, names = blank_settings(1)[0], controller.dtype.names or ()
-    zeros = [name for name in names if blank[name].ndim and not any(blank[name].tobytes() + controller[name].tobytes())]
+    optional = [name for name in names if blank[name].ndim or name in _OF_A_CHANNEL]
+    zeros = [name for name in optional if not any(blank[name].tobytes() + controller[name].tobytes())]
     return {name: controller[name] for name in names if name not in zeros}
 
 
