@@ -15,7 +15,6 @@ MENDED = {
     "a regulator with no device in its section is cut off": 407031,
     "regulators in series are too slow for a sag to 0.81 pu": 470214,
     "a zone with an underrated swing lets go of too much of its spill": 470206,
-    "a sensor reads 0.013 pu high": 470260,
     "the only link between two parts of a zone loses many frames": 470204,
 }
 OPEN = {
