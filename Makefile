@@ -4,7 +4,7 @@ VENV ?= .venv
 .PHONY: demo pilot quick test lint
 
 demo: $(VENV)/.installed
-	$(VENV)/bin/fairvolt run cloud --out out/demo
+	$(VENV)/bin/fairvolt run cloud --channel fsk150 --out out/demo
 
 pilot: $(VENV)/.installed-pilot
 	$(VENV)/bin/fairvolt pilot --out out/pilot

@@ -29,6 +29,7 @@ PLAIN = Speech(
     shocked=YES,
     asks=np.array([1]),
     corrects=~YES,
+    stranded=~YES,
     beacon=YES,
 )
 
@@ -42,7 +43,9 @@ def test_a_plain_frame():
     assert (news.levels(ALL) == PLAIN.levels).all() and news.marks(ALL) is None and news.caps(ALL) is None
     assert [*news.v_pu, *news.sun(ALL), *news.rating_permille(ALL)] == pytest.approx([1.0234, 0.25, 1500])
     assert news.shocked and news.asks and news.beacon and news.stamp_s == PLAIN.stamp_s
-    assert not (news.resuming or news.retired or news.name or news.called or news.insists or news.corrects)
+    assert not (
+        news.resuming or news.retired or news.name or news.called or news.insists or news.corrects or news.stranded
+    )
 
 
 def test_no_sun_is_not_no_panels():

@@ -13,6 +13,7 @@ from fairvolt.agent.settings import AgentSettings
 from fairvolt.agent.state import ReplicatedState
 from fairvolt.agent.terminal import Terminal
 from fairvolt.agent.var_sign import var_sign
+from fairvolt.control.census import Census
 from fairvolt.control.node import Node, Output
 from fairvolt.control.registry.agent_registry import AgentRegistry
 from fairvolt.control.registry.rating import METER_SHARE
@@ -47,6 +48,7 @@ class AgentNode(HostedNode):
         fleet, placement = settings.fleet(), settings.placement()
         self.registry = AgentRegistry(fleet, placement, settings.seed, nonce, inherited)
         core = Node(fleet, rule, placement, registry=self.registry, meter_share=METER_SHARE)
+        core.census = Census() if rule.overhears else None
         self.open_radio = OpenRadio(core.ids, fleet.neighbors, core.frame_type, framing_for(fleet, rule))
         super().__init__(core, self.open_radio, disk, nonce)
         self.engager, self.terminal = Engager(driver, state), Terminal(settings.controller)

@@ -1,4 +1,4 @@
-"""The first beacons on a shared channel: a few connected dominating sets, which share as few radios as they can."""
+"""The first beacons on a shared channel: two connected dominating sets, which share as few radios as they can."""
 
 import numpy as np
 import scipy.sparse as sp
@@ -11,12 +11,11 @@ from fairvolt.scenario.channels import Channel
 from fairvolt.scenario.earshot import Earshot, has_radio
 from fairvolt.scenario.graphs import highest_of_each
 from fairvolt.scenario.model import Scenario
-from fairvolt.units import STEPPER, Array
+from fairvolt.units import SOLAR, STEPPER, Array
 
-_BACKBONES = 2
 _SURE_SHARE = 0.7  # of the range: a longer link is easily drowned
 _USUAL_FRAME_BYTES = 30
-_LAST_RESORT = 1e-4
+_LAST_RESORT, _SHUNNED = 1e-4, 1e-8  # the worth of a link that is not sure, and of a radio that is taken
 
 
 def survey_channel(
@@ -46,7 +45,8 @@ def plan_backbones(
         for share in (1, _SURE_SHARE)
     )
     present = scenario.enrolled_at_start & (scenario.devices.kind != STEPPER)
-    return links, _backbones(links, sure, present[lane_row], scenario.devices.id[lane_row])
+    steady = present & (scenario.devices.kind != SOLAR)
+    return links, _backbones(links, sure, present[lane_row], steady[lane_row], scenario.devices.id[lane_row])
 
 
 def _spans_gap(scenario: Scenario, channel: Channel, links: sp.csr_array, lane_row: Array, lane_zone: Array) -> Array:
@@ -64,23 +64,28 @@ def _in_earshot(scenario: Scenario, range_m: float, lane_row: Array, lane_zone: 
     return sp.csr_array((np.ones(2 * len(a)), (np.r_[a, b], np.r_[b, a])), shape=(len(lane_row),) * 2)
 
 
-def _backbones(links: sp.csr_array, sure: sp.csr_array, present: Array, ids: Array) -> Array:
-    """Whether each lane is in one. They keep to the `sure` links, and to lanes that are `present`, where they can."""
+def _backbones(links: sp.csr_array, sure: sp.csr_array, present: Array, steady: Array, ids: Array) -> Array:
+    """Whether each lane is in one. They keep to the `sure` links, and to lanes that are `present`, where they can.
+
+    The first joins the `steady` lanes among themselves: roofs reboot together after a blink, and some sleep at night.
+    """
+    worth = (1 + chance.uniform(chance.keys(0, "backbone", ids), 0) * _LAST_RESORT) * _SHUNNED ** (2 * ~present)
+    only = sp.diags_array(steady.astype(float), format="csr")
+    first = steady & _grown(only @ links @ only, only @ sure @ only, worth, np.zeros(len(ids), bool))
+    first = _grown(links, sure, worth, first)
+    return first | _grown(links, sure, worth * _SHUNNED**first, np.zeros(len(ids), bool))
+
+
+def _grown(links: sp.csr_array, sure: sp.csr_array, worth: Array, given: Array) -> Array:
+    """In each piece from one lane on, by whichever neighbor reaches the most that are left, or is `given`."""
     _, piece = connected_components(links, directed=False)
-    luck = 1 + chance.uniform(chance.keys(0, "backbone", ids), 0) * _LAST_RESORT
-    uses = np.zeros(len(ids))
-    for _ in range(_BACKBONES):
-        uses += _grown(links, sure, piece, luck * _LAST_RESORT ** (2 * (uses + _BACKBONES * ~present)))
-    return uses > 0
-
-
-def _grown(links: sp.csr_array, sure: sp.csr_array, piece: Array, worth: Array) -> Array:
-    """In each piece from one lane on, by whichever neighbor reaches the most that are left."""
     chosen, reached, surely = np.zeros((3, len(piece)), bool)
     while not surely.all():
         gain = sure @ ~surely + _LAST_RESORT * (links @ ~reached) + ~surely
-        merit = gain * worth * (np.where(surely, 1, _LAST_RESORT * reached) if chosen.any() else 1)
+        merit = (gain * worth + (given & ~chosen) / _SHUNNED) * (
+            np.where(surely, 1, _LAST_RESORT * reached) if chosen.any() else 1
+        )
         best = highest_of_each(piece, merit)
         best = best[merit[best] > 0]
         chosen[best] = reached[best] = surely[best] = reached[links[best].indices] = surely[sure[best].indices] = True
-    return chosen
+    return chosen | given

@@ -7,6 +7,7 @@ from scipy.sparse.csgraph import connected_components, dijkstra
 from fairvolt import chance
 from fairvolt.commissioning.backbones import survey_channel
 from fairvolt.control.airtime import is_crowded
+from fairvolt.control.beacons import beacon_slowness
 from fairvolt.control.settings import blank_settings
 from fairvolt.radio.links import far_loss
 from fairvolt.scenario.graphs import highest_of_each
@@ -14,7 +15,7 @@ from fairvolt.scenario.links import relay_lanes
 from fairvolt.scenario.model import RadioSettings, Scenario
 from fairvolt.units import TICK_S, Array
 
-_BACKBONE_STRETCH = 2.5  # news goes by shorter hops than the range allows, and waits at some
+_BACKBONE_WAITS = 1.5  # in flights for each hop: beacons stand closer than the range allows, and news waits at some
 _BEACONS_HEARD = 2
 _USUAL_LOSS = 0.25  # above it, news is sent twice and there are more beacons
 _FEW_HOPS = 6  # in so small a zone one lapse is a large share, and beacons cost little
@@ -34,7 +35,8 @@ def survey_radio(scenario: Scenario, settings: Array, ends: Array, relay_rows: A
     hops = np.zeros(len(lane_row))
     for _ in range(3):
         hops = dijkstra(lanes, unweighted=True, indices=highest_of_each(piece, hops), min_only=True)
-    hops = np.ceil(hops * np.where(crowded[lane_row], _BACKBONE_STRETCH, 1))
+    slowness = np.bincount(piece, beacon_slowness(settings)[lane_row]) / np.bincount(piece)
+    hops = np.ceil(hops * (1 + _BACKBONE_WAITS * slowness[piece] ** 2 * crowded[lane_row]))
     across = np.zeros(len(scenario.zones))
     np.maximum.at(across, lane_zone, hops)
     # Zones that radios share keep one timetable, since a relay has one set of settings.

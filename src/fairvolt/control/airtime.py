@@ -1,6 +1,6 @@
 """A radio's part of the air that it shares with all in its range.
 
-That part follows from the survey and never from what is heard, so no loss can make it larger.
+That part follows from their number, so no loss can make it larger.
 """
 
 import numpy as np
@@ -10,14 +10,16 @@ from fairvolt.control.rows import RowState
 from fairvolt.control.selection import which
 from fairvolt.units import TICK_S, Array
 
-_CROWDED_S = 0.05  # of `round_s`: from here on, not all can afford to pass news on
+CROWDED_S = 0.05  # of `round_s`: from here on, not all can afford to pass news on
 _DOUBLING_FLIGHTS = 1.5
 _LEAST_ROUND_S = 0.01  # for links that share no air. A tighter budget there cost promises: journal/lean-protocol.md
 _SAVED_FRAMES = 10
+BUSY_LOAD = 0.15  # for what is urgent, if all in range should want it
+_CHECK_S, _CALLS_LOAD = 4.0, 0.05
 
 
 def is_crowded(settings: Array) -> Array:
-    return settings["round_s"] > _CROWDED_S
+    return settings["round_s"] > CROWDED_S
 
 
 def voice_dice(settings: Array, purpose: str) -> Array:
@@ -47,6 +49,22 @@ class Budget(RowState):
         self._frames[at] = np.maximum(self._frames[at] - 1, 0)
 
 
+class CallingLoad(RowState):
+    """What a guardian may earn while a bus hangs on its ward's life. Few are, so it has more while few others call."""
+
+    def __init__(self, settings: Array) -> None:
+        self._frame_s = settings["round_s"] / np.maximum(settings["peers"], 1)
+        self._wanted = np.maximum(settings["round_s"] / _CHECK_S, BUSY_LOAD)
+        self._heard = np.zeros(len(settings), np.float32)  # the load of others' calls
+
+    def hear(self, lane: Array) -> None:
+        np.add.at(self._heard, lane, self._frame_s[lane] / _CHECK_S)
+
+    def step(self, delivered: Array) -> Array:
+        self._heard *= np.float32(1 - TICK_S / _CHECK_S)
+        return np.where(self._heard < _CALLS_LOAD * delivered**2, self._wanted, np.float32(BUSY_LOAD))
+
+
 class Turns(RowState):
     """When a whole crowd has something to say, a few speak first, and the rest may find it said. The odds double."""
 
@@ -54,7 +72,7 @@ class Turns(RowState):
         self._dice = voice_dice(settings, purpose)
         self._doublings_per_tick = TICK_S / np.maximum(_DOUBLING_FLIGHTS * settings["hop_s"], TICK_S)
         alone = self._doublings_per_tick / np.maximum(settings["peers"], 1)
-        affordable = 0.1 * TICK_S / np.maximum(settings["round_s"], _CROWDED_S)
+        affordable = 0.1 * TICK_S / np.maximum(settings["round_s"], CROWDED_S)
         self._first_odds = np.where(is_crowded(settings), np.maximum(alone, affordable), 1)
         self._waited_ticks = np.zeros(len(settings), np.int32)
 

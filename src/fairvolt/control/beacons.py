@@ -18,10 +18,19 @@ _JITTER = 0.25  # lest two that cannot hear each other collide every time
 _SPELL_PERIODS = 3  # a beacon counts until it has been unheard for one or two such spells, so loss seldom hides it
 _ENOUGH, _ENOUGH_IN_A_CROWD = 2, 3
 _DOUBLING_S = 1.0
-_BRIDGING_SPELLS = 100
-_LEAST_DELIVERED, _LEARNING = 0.4, 0.5
+_BRIDGING_SPELLS = (10, 200)  # the longer where beacons have died: elsewhere the gap may have been bad luck
+_USUALLY_DELIVERED, _LEAST_DELIVERED, _LEARNING = 1.0, 0.3, 0.5
 _BEREFT_SHARE = 0.3
-_NAMES = np.uint64(64)
+
+
+def name_bits(ids: Array) -> Array:
+    """One of 64 for each radio, so that a set of a few is one number."""
+    return np.uint64(1) << chance.bits(ids.astype(np.uint64), 1) % np.uint64(64)
+
+
+def beacon_slowness(settings: Array) -> Array:
+    """Where zones meet, their beacons share the air, and keep each other's radios company."""
+    return (settings["beacons_round_s"] / (_MOST_LOAD * _PERIOD_S)).clip(1, _SLOWEST)
 
 
 class Beacons(RowState):
@@ -34,8 +43,7 @@ class Beacons(RowState):
         self._enough = np.minimum(np.where(self._crowded, _ENOUGH_IN_A_CROWD, _ENOUGH * lanes.own), self._peers)
         self._surveyed = settings["beacon"] & (lanes.own | self._crowded)
         self.serving = self._surveyed.copy()
-        # Where zones meet, their beacons share the air, and keep each other's radios company.
-        self.slowness = (settings["beacons_round_s"] / (_MOST_LOAD * _PERIOD_S)).clip(1, _SLOWEST)
+        self.slowness = beacon_slowness(settings)
         self._usual_ticks = self.slowness * np.float32(_PERIOD_S * TICKS_PER_S)
         self._resting_ticks = np.where(self._crowded, self.slowness * _RESTING_PERIOD_S * TICKS_PER_S, np.inf)
         self._sole_share = np.where(settings["sole_link"], _SOLE_PERIOD_S / _PERIOD_S, 1).astype(np.float32)
@@ -44,20 +52,23 @@ class Beacons(RowState):
         self._recent = np.zeros(count, np.uint64)  # a bit for each beacon that it has heard in this spell,
         self._earlier = ~self._recent  # and in the last. At first it trusts the survey
         self._spell = -chance.uniform(self._dice, 0).astype(np.float32)
-        self._frames, self._bridging_spells = np.zeros((2, count), np.int32)
+        self._frames, self._bridging_spells, self._mourning_spells = np.zeros((3, count), np.int32)
         self._short_s = np.zeros(count, np.float32)
         self._known = self._recent.copy()  # all that it has heard, since it was last bereft
         self.bereft = np.zeros(count, bool)  # in a crowd: it has just found many of its beacons gone
         self.delivered = np.ones(count, np.float32)  # in a crowd: the share of their frames that reach it
 
-    def hear(self, lane: Array, beacon: Array) -> None:
-        if len(lane):
-            np.bitwise_or.at(self._recent, lane, np.uint64(1) << chance.bits(beacon.astype(np.uint64), 1) % _NAMES)
-            np.add.at(self._frames, lane, np.int32(1))
+    def hear(self, lane: Array, name_bit: Array) -> None:
+        np.bitwise_or.at(self._recent, lane, name_bit)
+        np.add.at(self._frames, lane, np.int32(1))
+
+    def mourns(self, at: Array) -> Array:
+        """It has lost beacons in the last minutes, so the survey no longer holds."""
+        return self._mourning_spells[at] > 0
 
     def bridge(self, at: Array) -> None:
         """These lanes join radios that no beacon joins. They serve however many beacons they hear."""
-        self.serving[at], self._bridging_spells[at] = True, _BRIDGING_SPELLS
+        self.serving[at], self._bridging_spells[at] = True, np.take(_BRIDGING_SPELLS, self.mourns(at))
 
     def step(self, acting: Array, active: Array, hearing: Array, quiet_ticks: Array, age_ticks: Array) -> Array:
         """The beacons that are due to speak. A lane that is not `hearing` anything cannot tell that others are gone."""
@@ -76,21 +87,21 @@ class Beacons(RowState):
         return self.serving & (quiet_ticks >= period_ticks * self._wait_share - 0.5)
 
     def note_sent(self, at: Array, luck: Array) -> None:
-        """A volunteer that hardly hears another speaks for two."""
-        alone = ~self._surveyed[at] & (np.bitwise_count(self._recent[at] | self._earlier[at]) <= 1)
         jitter = _JITTER * (2 * luck - 1) * self._crowded[at]
-        self._wait_share[at] = np.minimum(self._sole_share[at], 1 / (1 + alone)) * (1 + jitter)
+        self._wait_share[at] = self._sole_share[at] * (1 + jitter)
 
     def _end_spell(self, at: Array, heard: Array, luck: Array) -> None:
         self._bridging_spells[at] = np.maximum(self._bridging_spells[at] - 1, 0)
         leaving = (heard > self._enough[at]) & (self._bridging_spells[at] == 0) & (luck < 0.5)
         self.serving[at] &= self._surveyed[at] | ~leaving
         recent, crowded = self._recent[at], self._crowded[at]
-        delivered = self._frames[at] / (_SPELL_PERIODS * np.maximum(np.bitwise_count(recent), 1.0))
+        expected = _USUALLY_DELIVERED * _SPELL_PERIODS / self.delivered[at] * np.maximum(np.bitwise_count(recent), 1)
+        delivered = self._frames[at] / expected
         change = (delivered.clip(_LEAST_DELIVERED, 1) - self.delivered[at]) * _LEARNING
         self.delivered[at] += change * (crowded & (recent != 0))
 
         known, living = self._known[at] | recent, recent | self._earlier[at]
         bereft = crowded & (np.bitwise_count(known & ~living) > _BEREFT_SHARE * np.bitwise_count(known))
         self._known[at], self.bereft[at] = np.where(bereft, known & living, known), bereft
+        self._mourning_spells[at] = np.where(bereft, _BRIDGING_SPELLS[1], self._mourning_spells[at] - self.mourns(at))
         self._earlier[at], self._recent[at], self._spell[at], self._frames[at] = self._recent[at], 0, 0, 0

@@ -8,8 +8,9 @@ from dataclasses import dataclass
 import numpy as np
 
 from fairvolt import chance
-from fairvolt.control.airtime import Budget, Turns, is_crowded, voice_dice
-from fairvolt.control.beacons import Beacons
+from fairvolt.control.airtime import BUSY_LOAD, Budget, CallingLoad, Turns, is_crowded, voice_dice
+from fairvolt.control.beacons import Beacons, name_bits
+from fairvolt.control.company import Company
 from fairvolt.control.rows import RowState
 from fairvolt.control.rule import Lanes
 from fairvolt.control.selection import which
@@ -24,9 +25,10 @@ _BEAT_S, _IDLE_BEAT_S = (8.0, 5.0, 1.0), 11.0  # by thinness, if the budget allo
 _RETRY_S = 0.5
 _ANSWERS = 2.5  # wanted for a first ask
 _REMINDERS = 2  # of urgent news, a second apart, in case deaths have left the mesh thinner than surveyed
-_LOAD, _ALARMED_LOAD = 0.03, 0.15  # see `Budget.earn`
-_PROBES, _PROBE_S = 3, 3.0  # where beacons have died, early heartbeats show who must bridge the gaps
+_LOAD = 0.03  # see `Budget.earn`
+_PROBES, _PROBE_S = 7, 3.0  # where beacons have died, early heartbeats show who must bridge the gaps
 _ODDS_PER_LAPSE, _LAPSE_FADE_S = 4.0, 8.0
+_MOURNING_LAPSE = 2.5
 _BRIDGING_LAPSES = 2.0
 _LONG_AGO_TICKS = 120
 
@@ -53,12 +55,14 @@ class Voices:
     asks: Array  # how often in a row it has now asked its neighbors to answer; 0 if it does not
     corrects: Array  # it has heard a neighbor that is behind
     beacon: Array
+    stranded: Array  # it asks for want of any frame, and has few links left
 
 
 class Sending(RowState):
     def __init__(self, lanes: Lanes) -> None:
         settings, count = lanes.settings, len(lanes.settings)
-        self.beacons, self._budget = Beacons(lanes), Budget(settings)
+        self.beacons, self.company, self._budget = Beacons(lanes), Company(lanes), Budget(settings)
+        self.calling_load = CallingLoad(settings)
         self._claiming, self._asking = Turns(settings, "claim"), Turns(settings, "ask")
         self._crowded, self._dice = is_crowded(settings), voice_dice(settings, "voice")
         self._thinness = settings["thinness"].astype(np.int32)
@@ -71,7 +75,7 @@ class Sending(RowState):
         retry_s = np.maximum(_RETRY_S, 2 * settings["hop_s"] * self._crowded)  # sooner, it would replace the last try
         self._retry_ticks = np.rint(retry_s * TICKS_PER_S).astype(np.int32)
         self._answer_odds = _ANSWERS / np.maximum((lanes.neighbors != NOBODY).sum(axis=1), 1)
-        self._probe_odds = TICK_S / np.maximum(settings["round_s"] / _ALARMED_LOAD, _PROBE_S)
+        self._probe_odds = TICK_S / np.maximum(settings["round_s"] / BUSY_LOAD, _PROBE_S)
         self._peers = np.maximum(settings["peers"], 1)
 
         self._beat_ticks = (chance.uniform(self._dice, 0) * _IDLE_BEAT_S * TICKS_PER_S).astype(np.int32)
@@ -84,8 +88,13 @@ class Sending(RowState):
     def _passes_on(self, at: Array) -> Array:
         return ~self._crowded[at] | self.beacons.serving[at]
 
-    def tell(self, at: Array, urgent: Array) -> None:
+    def hear(self, lane: Array, sender: Array, is_beacon: Array) -> None:
+        self.company.hear(lane, name_bit := name_bits(sender))
+        self.beacons.hear(lane[is_beacon], name_bit[is_beacon])
+
+    def tell(self, at: Array, urgent: Array, age_ticks: Array) -> None:
         """These lanes have news."""
+        self.company.note_news(at, age_ticks)
         passing = self._passes_on(at)
         self._since_news_ticks[at[~passing]] = 0
         at, urgent = at[passing], urgent[passing]
@@ -113,7 +122,7 @@ class Sending(RowState):
     def _stand_in(self, at: Array, age_ticks: Array) -> None:
         """For beacons that do not reach the laggard. A lane that has waited for all others is one of few that do."""
         odds = _ODDS_PER_LAPSE ** (self._lapses[at] - 0.5) / self._peers[at]
-        self._lapses[at] += 1
+        self._lapses[at] += np.where(self.beacons.mourns(at), _MOURNING_LAPSE, 1) * self.beacons.delivered[at]
         at = at[chance.uniform(self._dice[at], age_ticks[at]) < odds]
         self.beacons.bridge(at[self._lapses[at] > _BRIDGING_LAPSES])
         self._correction_ticks[at], self._lapses[at] = 0, 0
@@ -131,13 +140,15 @@ class Sending(RowState):
         claiming = self._claiming.step(motives.unsaid & ~beacons.serving & (quiet_ticks >= self._flight_ticks))
         free = (self._news_ticks <= 0) | beaconing | claiming
 
-        budget.earn(np.where(motives.alarmed, np.float32(_ALARMED_LOAD), _LOAD * beacons.delivered**2))
+        usual_load = _LOAD * beacons.delivered**2 / beacons.slowness
+        budget.earn(np.where(motives.alarmed, self.calling_load.step(beacons.delivered), usual_load))
         self._unanswered *= motives.lonesome | motives.curious
         may_ask = (self._ask_ticks <= 0) & ~self._has_news
         # In a crowd the beacons will speak soon enough, and a silence would set all asking at once.
         wondering = np.where(self._crowded, motives.curious & hearing, motives.curious | motives.lonesome)
         asking = self._asking.step(may_ask & wondering)
-        calling = (motives.insisting | motives.watching & budget.full) & (quiet_ticks >= self._retry_ticks)
+        calling = motives.insisting | motives.watching & budget.full | motives.acting & self.company.is_kept(age_ticks)
+        calling &= quiet_ticks >= self._retry_ticks
         beating = (self._beat_ticks <= 0) & budget.full
         self._probes[beacons.bereft] = _PROBES
         if len(at := which(self._probes)):
@@ -148,7 +159,10 @@ class Sending(RowState):
         rested = quiet_ticks[at] + self._last_gap_ticks[at] >= self._two_frames_ticks[at]
         at = at[rested | (self._thinness[at] == 2)]  # a bridge has no other way across
         budget.spend(at[~free[at]])
-        voices = Voices(at, self._ask(at, asking[at]), self._correction_ticks[at] < np.inf, beacons.serving[at])
+        stranded = asking[at] & motives.lonesome[at] & self.company.is_stranded(at)
+        voices = Voices(
+            at, self._ask(at, asking[at]), self._correction_ticks[at] < np.inf, beacons.serving[at], stranded
+        )
         if len(at):
             self._note_sent(at, age_ticks, motives.active)
         self._lapses *= np.float32(1 - TICK_S / _LAPSE_FADE_S)
@@ -170,7 +184,11 @@ class Sending(RowState):
         beat_s = np.where(active[at], np.take(_BEAT_S, self._thinness[at]), _IDLE_BEAT_S)
         self._beat_ticks[at] = beat_s * TICKS_PER_S * (0.6 + 0.8 * luck)
         self.beacons.note_sent(at, luck)
-        self._news_ticks[at] = np.select([self._repeats[at] > 0, self._reminders[at] > 0], [2, TICKS_PER_S], np.inf)
+        self._news_ticks[at] = np.select(
+            [self._repeats[at] > 0, self._reminders[at] > 0],
+            [np.where(self._crowded[at], self._retry_ticks[at], 2), TICKS_PER_S],
+            np.inf,
+        )
         for left in (self._reminders, self._repeats, self._probes):
             left[at] = np.maximum(left[at] - 1, 0)
         self._last_gap_ticks[at], self._quiet_ticks[at], self._correction_ticks[at] = self._quiet_ticks[at], 0, np.inf

@@ -7,6 +7,7 @@ from collections.abc import Iterable, Sequence
 
 import numpy as np
 
+from fairvolt.control.census import Census
 from fairvolt.control.node import Node, Output
 from fairvolt.control.registry.join import NewDevice
 from fairvolt.control.registry.placement import Placement, backup_holder
@@ -50,6 +51,7 @@ class ScriptedNode(HostedNode):
     ) -> None:
         core = Node(fleet, rule, placement, seed, nonce)
         framing = framing_for(fleet, rule)
+        core.census = Census() if radio.channel and framing.overheard else None
         self.medium = medium_for(radio)(core.ids, fleet.neighbors, radio, radio_events, seed, core.frame_type, framing)
         super().__init__(core, self.medium, disk, nonce)
         self._agenda = Agenda(faults)

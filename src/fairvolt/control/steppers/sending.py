@@ -38,7 +38,7 @@ class ChannelSending(RowState):
     def hear(self, lane: Array, frames: Array, flight_s: Array, behind: Array) -> None:
         """`lane[i]` has heard `frames[i]`, whose sender may be `behind`."""
         sending, flags = self._sending, frames["flags"]
-        sending.beacons.hear(lane[of_beacon := flags & _BEACON > 0], frames["sender"][of_beacon])
+        sending.hear(lane, frames["sender"], flags & _BEACON > 0)
         corrected = lane[(flags & _CORRECTS > 0) & ~behind]
         sending.correct(lane[behind], flight_s[behind] * TICKS_PER_S, corrected, self._age_ticks)
         if len(asked := np.flatnonzero(flags & ASKS)):
@@ -48,7 +48,7 @@ class ChannelSending(RowState):
     def step(self, envelope: Envelope, hearing: Array, curious: Array) -> tuple[Array, Array]:
         """The lanes that send now, and their flags."""
         self._age_ticks += 1
-        self._sending.tell(news_at := envelope.take_news(), np.zeros(len(news_at), bool))
+        self._sending.tell(news_at := envelope.take_news(), np.zeros(len(news_at), bool), self._age_ticks)
         no = np.zeros(len(hearing), bool)
         motives = Motives(
             active=no,

@@ -28,7 +28,7 @@ _NO_DATE = np.iinfo(np.int16).min
 _STAMPS_PER_S, _STAMPS_IN_ERA = 10**TIME_DIGITS, 2**32
 _V_STEP_PU = 1e-4
 _RETIRED, _FIRST_NAME = 2**15 - 1, 2**15
-_ASKS, _INSISTS, _CORRECTS, _BEACON, _SHOCKED, _RESUMING = 1, 2, 4, 8, 16, 32
+_ASKS, _INSISTS, _CORRECTS, _BEACON, _SHOCKED, _RESUMING, _STRANDED = (1 << bit for bit in range(7))
 _SUN_STEP, _MOST_SUN = 1e-3, 2.0  # counted from 1, since 0 stands for no panels
 _USUAL_PERMILLE, _MOST_PERMILLE = 1000, 2**16 - 1
 
@@ -80,7 +80,8 @@ class Speech:
     called: Array  # the ward that should answer, or NOBODY
     resuming: Array
     shocked: Array
-    asks: Array  # these three are as in `Voices`
+    asks: Array  # these four are as in `Voices`
+    stranded: Array
     corrects: Array
     beacon: Array
 
@@ -100,6 +101,7 @@ class News:
     shocked: Array
     asks: Array
     insists: Array  # it has asked before
+    stranded: Array
     corrects: Array
     beacon: Array
     _frames: Array
@@ -151,6 +153,7 @@ def decode(heard: Heard) -> News:
         asks=flags & _ASKS > 0,
         insists=flags & _INSISTS > 0,
         corrects=flags & _CORRECTS > 0,
+        stranded=flags & _STRANDED > 0,
         beacon=flags & _BEACON > 0,
         _frames=frames,
     )
@@ -174,6 +177,7 @@ def encode(speech: Speech, frames: Array) -> Array:
     frames["v"] = np.where(speech.retired, _RETIRED, v * speech.measuring)
     asking = _ASKS * (speech.asks > 0) + _INSISTS * (speech.asks > 1) + _CORRECTS * speech.corrects
     frames["flags"] = _RESUMING * speech.resuming + _SHOCKED * speech.shocked + _BEACON * speech.beacon + asking
+    frames["flags"][speech.stranded] |= _STRANDED
     return frames
 
 

@@ -16,7 +16,9 @@ from fairvolt.units import TICK_S, Array
 _APART_PU = (0.04, 0.015)  # a ward that is so much better off than its guardian has other weather, on another branch
 _CALL_AFTER_S = 2.0  # of a ward's silence
 _DEAD_S = (3.5, 7.5)  # the shorter just after urgent news, where everyone passes that on
+_ALARMING_PU = 0.047
 _CALLS = 7  # that go unanswered, before the longer of those counts
+_HASTY_CALLS = (3, 5)  # and before the shorter does in a crowd. To err on the low side costs no sun
 _CALLS_ALONE, _ASKING_CALLS = 4, 16  # between these it asks around, and from then on now and again
 
 
@@ -96,11 +98,11 @@ class Wards(RowState):
                 self.called[at], uncalled[at] = self._ward[at, side], False
                 calls = self._calls[at, side]
                 dead = (silent_s[at] > _DEAD_S[1]) & (calls >= _CALLS)
-                all_spoke = (calm_s[at] < _DEAD_S[1]) & self._all_speak[at]
-                dead |= all_spoke & (silent_s[at] > np.maximum(calm_s[at], _DEAD_S[0]))
+                had_cause = (calm_s[at] < _DEAD_S[1]) & (self._all_speak[at] | (calls >= _HASTY_CALLS[side]))
+                dead |= had_cause & (silent_s[at] > np.maximum(calm_s[at] * self._all_speak[at], _DEAD_S[0]))
                 self.asks_around[at] = (calls >= _CALLS_ALONE) & ((calls < _ASKING_CALLS) | (calls % _CALLS_ALONE == 0))
                 self.checking[at] = (calls > 0) & (~dead | (calls < _CALLS))
-                self.alarmed[at] = (ward_pu > BAND_PU) & (calls < _ASKING_CALLS)
+                self.alarmed[at] = (ward_pu > _ALARMING_PU) & (calls < _ASKING_CALLS)
                 at, ward_pu = at[dead], ward_pu[dead]
                 self.covering[at] = True
                 unaided_pu = reading.strain_pu[at, side] - self._missed_pu(at, applied) * (side == HIGH)

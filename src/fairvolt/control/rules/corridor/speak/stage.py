@@ -36,7 +36,7 @@ class Speak(RowState):
         if len(news.lane):
             self._reply(news, prior, sensed.age_ticks)
         if len(agreed.telling):
-            self._sending.tell(agreed.telling, agreed.urgent)
+            self._sending.tell(agreed.telling, agreed.urgent, sensed.age_ticks)
         if agreed.raised is not None:
             self._unsaid.roll(prior.rolled)
             if prior.lacking is not None:
@@ -50,10 +50,12 @@ class Speak(RowState):
 
     def _reply(self, news: News, prior: Prior, age_ticks: Array) -> None:
         sending, lane = self._sending, news.lane
-        sending.beacons.hear(lane[news.beacon], news.sender[news.beacon])
+        sending.hear(lane, news.sender, news.beacon)
+        sending.calling_load.hear(lane[(news.called > 0) & ~news.beacon])
         asks, calls = which(news.asks), which(news.called == self._name[lane])
         if len(asks) or len(calls):
             asks = asks[(self._links[lane[asks]] == news.sender[asks, None]).any(axis=1)]  # all others only overhear it
+            sending.company.keep(lane[asks[news.stranded[asks]]], age_ticks)
             sending.answer(lane[asks], lane[np.concatenate([calls, asks[news.insists[asks]]])], age_ticks)
         sending.correct(prior.correcting, prior.frame_age_ticks, lane[news.corrects], age_ticks)
 
@@ -62,6 +64,7 @@ class Speak(RowState):
         # An idle zone is quiet for seconds on end, so a lane asks before its curve would act.
         lonesome = (view.silent_s > _ASK_AFTER_S) & (acting | action.at_edge)
         lonesome |= (view.silent_s > SILENCE_S) & action.curve_would_act
+        pending = sensed.checking | sensed.rerated | self._vouching.busy
         return Motives(
             active=agreed.active,
             acting=acting,
@@ -69,7 +72,7 @@ class Speak(RowState):
             lonesome=lonesome | view.resuming,
             curious=sensed.doubted | sensed.asks_for_sun,
             watching=(sensed.called != NOBODY) | sensed.rerated,
-            insisting=sensed.checking | (self._vouching.busy | sensed.rerated) & ~self._crowded,
+            insisting=np.where(self._crowded, sensed.checking & sensed.alarmed, pending),
             alarmed=sensed.alarmed,
         )
 
@@ -93,5 +96,6 @@ class Speak(RowState):
             shocked=sensed.since_shock_s[at] < LAPSE_S,
             asks=voices.asks,
             corrects=voices.corrects,
+            stranded=voices.stranded,
             beacon=voices.beacon,
         )

@@ -1,0 +1,55 @@
+"""How many radios each controller really hears. Where that is far more than was surveyed, it revises its settings."""
+
+from dataclasses import replace
+
+import numpy as np
+
+from fairvolt import chance
+from fairvolt.control.airtime import CROWDED_S, is_crowded, voice_dice
+from fairvolt.control.frames import Delivery
+from fairvolt.control.selection import which
+from fairvolt.control.settings import Fleet
+from fairvolt.units import TICKS_PER_S, Array
+
+_FRAME_S = 0.0037  # a usual frame at 150 kbit/s
+_OUTGROWN = 1.5
+_COUNT_TICKS, _FORGET_TICKS = 5 * TICKS_PER_S, 600 * TICKS_PER_S
+_WORDS, _WORD_BITS = 8, 64  # a bit for each name, as in linear counting
+_BEACONS = 6  # that a radio usually hears of each zone
+_CANDIDATES = 20  # of a crowd, that stay beacons if they were. A survey of links makes a quarter beacons
+
+
+class Census:
+    def __init__(self) -> None:
+        self._names = np.zeros((2, 0, _WORDS), np.uint64)  # of any zone, and of its own
+        self._ticks = 0
+
+    def revised(self, fleet: Fleet, heard: Delivery) -> Fleet | None:
+        """Takes one tick's frames. Returns new settings, now and then."""
+        self._ticks += 1
+        if self._names.shape[1] != len(fleet) or self._ticks % _FORGET_TICKS == 1:
+            self._names = np.zeros((2, len(fleet), _WORDS), np.uint64)
+        name = chance.bits(heard.frames["sender"].astype(np.uint64), 1)
+        word, bit = heard.rows * _WORDS + (name >> 6 & _WORDS - 1).astype(np.intp), 1 << (name & _WORD_BITS - 1)
+        is_peer = heard.frames["zone"] == fleet.settings["zone"].copy()[heard.rows]
+        np.bitwise_or.at(self._names[0].reshape(-1), word, bit)
+        np.bitwise_or.at(self._names[1].reshape(-1), word, bit * is_peer)
+        if self._ticks % _COUNT_TICKS:
+            return None
+        bits = _WORDS * _WORD_BITS
+        radios, peers = -bits * np.log1p(np.bitwise_count(self._names).sum(axis=2) / -(bits + 1))
+        outgrown = radios * _FRAME_S > _OUTGROWN * np.maximum(fleet.settings["round_s"], CROWDED_S)
+        return _among(fleet, at, radios[at], peers[at]) if len(at := which(outgrown)) else None
+
+
+def _among(fleet: Fleet, at: Array, radios: Array, peers: Array) -> Fleet:
+    settings = fleet.settings.copy()
+    was_crowded = is_crowded(settings)[at]
+    by_lot = chance.uniform(voice_dice(settings[at], "census"), 0) * peers < _CANDIDATES
+    settings["beacon"][at] &= was_crowded | by_lot
+    for name in ("thinness", "sole_link"):
+        settings[name][at] *= was_crowded | (peers < _CANDIDATES)
+    zones = radios / np.maximum(peers, _CANDIDATES)
+    settings["beacons_round_s"][at] = np.maximum(settings["beacons_round_s"][at], zones * _BEACONS * _FRAME_S)
+    settings["peers"][at], settings["round_s"][at] = np.rint(peers), radios * _FRAME_S
+    return replace(fleet, settings=settings)
