@@ -21,3 +21,10 @@ On 30 generated feeders with members and no channel (seeds 910001 on), the same 
 devices, a cloud broke the voltage in 3 seeds of 3 against 1, and generated feeder 407031 had spells of 8.2 to 11.2 s against 7.2 to 8.4. I guessed that news was too slow.
 Making it urgent near the band's edge mended neither, and making all of it urgent took 407031 to 13.5 s, on 60% more messages. The cause was not found, so links keep their
 own timing. To try again, let `_sending` in `steppers/layer.py` always return `ChannelSending`.
+
+## A gap in the mesh
+On the first fresh seed, 201, zone B was unfair for half a second, with either kind of meter. 435 of its devices hang on one hop of 1,430 m, which has 3 dB in hand, so
+almost any frame within reach drowns it. Two beacons on each side spoke once or twice a second, and a claim took over 3 s to cross. The survey had counted 16 links there, and called the mesh dense.
+Beacons whose links across a gap are all that long now speak three times as often: 14 of the 8500's 196, and 20 of Harrowmere's 1,441. Seeds 201 to 203 then kept every promise.
+
+Slowing the sections 2.5 times more took the worst place from 40% to 30%, but noon's spells from 2.4 to 2.7 s to 3.0 to 4.5 s, so they stay.

@@ -38,3 +38,20 @@ one, even those that do not overlap each other.
 Ranges of 1 m and 1,000 km, `loss = 1`, rules with no frames or with addressed ones, and 7 hosts in place of 3 all ran. `duplicate` and
 `delay_ms` change nothing, in the table or in an event. One fault lay above the channel: an agent's record can have 24 parts, which were
 queued at once, and a queue holds 16, so such a record could never arrive. Parts now go two to a tick.
+
+## What `validate` predicts
+One rate for every radio was 20 times too high once the protocol was lean. It now runs the survey, and takes a rate for beacons, a share of the air for the rest of a crowd,
+and a rate for radios in no crowd. Those were read off `small`, `cloud:300`, `cloud:1425`, `noon:1425`, `big-zone:1200` and, for sections, the IEEE 8500. On others, at 72df5910:
+
+| worst place | real | predicted |
+|---|---|---|
+| J1's noon with members, `fsk150` | 31% | 44% |
+| the IEEE 123's cloud with members, `fsk150` | 20% | 28% |
+| its noon with its own regulators, `fsk50` | 20% | 11% |
+| `big-zone`, `fsk150` | 10% | 10% |
+| `split:950`, `fsk150` | 7% | 8% |
+| `crashes:950`, `fsk50` | 13% | 12% |
+| `short:640`, `halow` | 7% | 6% |
+| `cloud:950`, `wisun150` | 28% | 19% |
+
+The warning moved from 30% to 50%, since the IEEE 8500 keeps every promise at 40%. It does not foresee that the last of these is unfair.
