@@ -114,6 +114,8 @@ class Why(IntEnum):
     RELIEVING = 12  # to take over from the inverters, or to win back its margin
     MAKING_ROOM = 13  # for a step upstream, or for inverters that work for customers upstream
     COVERING = 14  # for the customers of a regulator below
+    PAUSED = 15  # by an order to its zone
+    OPTED_OUT = 16  # it only reports its voltage
 
 
 # For the record only: nothing in a report reaches the physics or another controller.

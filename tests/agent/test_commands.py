@@ -256,3 +256,34 @@ def test_an_agent_loads_no_scenario_simulator_or_radio_model():
     loaded = subprocess.run([sys.executable, "-c", script], capture_output=True, text=True, check=True).stdout.split()
     heavy = {"fairvolt.scenario", "fairvolt.grid", "fairvolt.radio.medium", "scipy", "pandas", "numba", "pyarrow"}
     assert not heavy & set(loaded)
+
+
+def test_a_pause_takes_curves_off_outlasts_a_lost_disk_and_ends_with_no_probe(boxes):
+    operate, ders, zone = boxes.operate, boxes.ders, ("--zone", WORLD.zones[0])
+    boxes.plant.source_pu, as_found = 1.0, [server.curves.in_force for server in boxes.servers]
+    assert operate("engage", "--all", "--at-once", "4", "--replace-curve")[0] == 0
+    standby = [server.curves.in_force for server in boxes.servers]
+    assert standby[0] != as_found[0]
+    boxes.plant.source_pu = 1.055
+    eventually(lambda: all(der.var < -100 for der in ders))
+    boxes.kill(3)
+    code, (answer,), _ = operate("pause", *zone, "--for", "1h", "--via", NAMES[1])
+    assert (code, answer["in_force"], answer["wrong_clock"]) == (0, NAMES[:3], [])
+    assert NAMES[3] in answer["may_hold_curve"]
+    for name, server, found in zip(NAMES, boxes.servers, as_found, strict=True):
+        assert name in answer["may_hold_curve"] or server.curves.in_force == found
+    boxes.start(3)
+    eventually(lambda: [server.curves.in_force for server in boxes.servers] == as_found, 40)
+    boxes.kill(0)
+    shutil.rmtree(boxes.data(0))
+    boxes.start(0)
+    states, writes = [], boxes.servers[0].setting_writes
+    eventually(lambda: states.extend(operate("status", NAMES[0])[1]) or states[-1].get("why") == "paused", 60)
+    assert not any(state.get("cmd_kvar") for state in states if abs(state.get("q_kvar", 0)) < 0.1)
+    eventually(lambda: all(abs(der.var) < 30 for der in ders))
+    assert boxes.servers[0].setting_writes == writes
+    code, *said = operate("resume", answer["orders"][0]["id"], *zone)
+    assert code == 0, said
+    eventually(lambda: all(der.var < -100 for der in ders))
+    eventually(lambda: [server.curves.in_force for server in boxes.servers] == standby)
+    assert {state["mode"] for state in operate("status", "--all")[1]} == {"engaged"}

@@ -53,6 +53,8 @@ class AgentNode(HostedNode):
         super().__init__(core, self.open_radio, disk, nonce)
         self.engager, self.terminal = Engager(driver, state), Terminal(settings.controller)
         driver.standby.rule_has_curves = bool(rule.payload)
+        core.orders.public_key, core.orders.reads_curves = settings.operator_public_key, False
+        self._has_radio, self._was_current = bool(rule.payload), False
         self.is_measured, self._clock_s = False, 0.0
         self.commanding = False  # its latest command is meant for the inverter
         self._settings, self._state, self._driver = settings, state, driver
@@ -86,7 +88,10 @@ class AgentNode(HostedNode):
         self.commanding = driven and bool(terminal.set_point and len(output.commands))
         self.engager.follow(self.registry.engagement)
         driver.controller_waits = not current
-        driver.allowed = Allowed(record.scale, record.enrolled) if (record := self.registry.record(0)) else None
+        if current and not self._was_current and self._state.now.was_idle and self._has_radio:
+            self.core.orders.doubt(self._settings.id)
+        self._was_current, idle = current, self._is_idle
+        driver.allowed = Allowed(record.scale, record.enrolled, idle) if (record := self.registry.record(0)) else None
         self._state.write_until_s = now_s + self._settings.wake_s + _STALL_S if current else -math.inf
         if driven and self.is_measured and terminal.set_point:
             driver.order = Order(self.lease or 0, now_s, terminal.set_point)
@@ -98,6 +103,8 @@ class AgentNode(HostedNode):
         if not isinstance(request, EngagementRequest):
             self._driver.answer_wanted_s = self._tick * TICK_S
             super().submit(request)
+        elif request.kind == "engage" and self._is_idle and self.engager.mode == "watching":
+            self._turned_away.append(Answer(request, "retry", "an order keeps it idle, and a probe would move it"))
         elif answer := self.engager.admit(self._tick, request, self.registry.is_new(request)):
             self._turned_away.append(answer)
         else:
@@ -161,6 +168,16 @@ class AgentNode(HostedNode):
         if why_silent := self.registry.why_silent:  # a replacement may have released it
             return status | {"mode": "recovering", "problem": why_silent}
         return status | {"mode": self.engager.mode, "problem": driver.problem or driver.refusal or None} | self._standby
+
+    @property
+    def _is_idle(self) -> bool:
+        return bool(self.core.orders.why_idle(self._settings.id))
+
+    @property
+    def _may_hold_curve(self) -> Array:
+        allowed = self._driver.allowed
+        is_off = allowed and allowed.idle and not self._driver.standby.delay(allowed, drives=False)
+        return np.array([not self.registry.is_current or (self._state.now.has_curve and not is_off)])
 
     @property
     def _standby_delay(self) -> str:

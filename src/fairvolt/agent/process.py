@@ -127,6 +127,7 @@ class AgentProcess:
 
     def _step(self, tick: int) -> None:
         began_s, node = time.monotonic(), self._node
+        node.core.orders.set_clock(time.time() - began_s)
         output = node.tick(tick, tick * TICK_S + self._clock_offset_s)
         self._link.send(tick, output)
         if self._has_inheritance and node.registry.is_current:

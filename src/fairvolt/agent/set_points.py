@@ -31,6 +31,7 @@ class Allowed(NamedTuple):
 
     scale: float
     enrolled: bool
+    idle: bool = False  # by an order, which takes its standby curve off
 
 
 class Capping(Enum):

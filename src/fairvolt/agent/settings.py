@@ -10,6 +10,7 @@ from typing import Any, NamedTuple
 
 import numpy as np
 
+from fairvolt.control.orders import signatures
 from fairvolt.control.registry.placement import Placement
 from fairvolt.control.rules import stored_rule
 from fairvolt.control.settings import Fleet, WireMap, blank_settings
@@ -23,6 +24,7 @@ FORMAT = 1
 MODBUS_PORT = 502
 
 _OF_A_CHANNEL = ("radios_in_range", "call_gap_s", "peers", "round_s", "beacons_round_s")
+_PUBLIC_KEY = "operator_public_key"
 
 
 class Neighbor(NamedTuple):
@@ -60,6 +62,7 @@ class AgentSettings:
     wake_s: float = TICK_S  # it steps the ticks of this long at once, which saves processor time and delays the radio
     maps: tuple[WireMap, ...] = ()  # one, where line switches concern it
     broadcast: Address | None = None  # that reaches every box in range, if its network has one
+    operator_public_key: bytes = b""  # without it, as from an earlier release, it takes no orders
 
     @property
     def id(self) -> int:
@@ -94,6 +97,8 @@ def settings_text(settings: AgentSettings) -> str:
         "\n[neighbors]\n": {str(id_): address_text(address) for id_, address in settings.neighbors},
         "\n[controller]\n": {"relays": settings.relays, **_worth_writing(settings.controller[0])},
     }
+    if settings.operator_public_key:
+        tables[""][_PUBLIC_KEY] = settings.operator_public_key.hex()
     if settings.maps:
         tables["\n[wires]\n"] = {"map": settings.maps[0].text()}
     lines = (title + "".join(f"{key} = {_toml(value)}\n" for key, value in t.items()) for title, t in tables.items())
@@ -140,6 +145,9 @@ class _Table:
     def address(self, key: str, default_port: int) -> Address:
         return parse_address(self.take(key, str), default_port, f"`{self._title}{key}`")
 
+    def key(self, key: str, size: int) -> bytes:
+        return bytes.fromhex(self.take(key, str, lambda text: len(text) == 2 * size, f"{2 * size} hex digits"))
+
     def table(self, key: str) -> "_Table":
         return _Table(self.take(key, dict), f"{key}.")
 
@@ -158,7 +166,7 @@ def _parsed(top: _Table) -> AgentSettings:
         **{name: top.take(name, str, bool, "text") for name in ("cluster", "name", "token")},
         control=stored_rule(top.take("control", str, bool, "text")),
         seed=top.take("seed", int),
-        key=bytes.fromhex(top.take("key", str, lambda key: len(key) == 2 * KEY_BYTES, f"{2 * KEY_BYTES} hex digits")),
+        key=top.key("key", KEY_BYTES),
         listen=top.address("listen", HOST_PORT),
         inverter=InverterAccess(
             inverter.address("address", MODBUS_PORT),
@@ -174,6 +182,7 @@ def _parsed(top: _Table) -> AgentSettings:
         wake_s=top.number("wake_s", float, TICK_S, 1),
         maps=(_wire_map(top.table("wires")),) if "wires" in top.values else (),
         broadcast=parse_group(top.take("broadcast", str), "`broadcast`") if "broadcast" in top.values else None,
+        operator_public_key=top.key(_PUBLIC_KEY, signatures.KEY_BYTES) if _PUBLIC_KEY in top.values else b"",
     )
     for table in (top, inverter, controller):
         table.finish()

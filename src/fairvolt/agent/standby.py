@@ -45,6 +45,7 @@ class Standby:
         self.may_replace_curve, self.rule_has_curves = False, True
         self._state, self._revert_s = state, revert_s
         self._rested_s = -math.inf  # by then it has all of its spare writes again
+        self._idle_noted: Future[None] | None = None
         self.forget()
 
     def forget(self) -> None:
@@ -81,6 +82,7 @@ class Standby:
 
     def keep(self, unit: Unit, allowed: Allowed, lease: int, is_off_grid: bool) -> None:
         """At each poll. It never waits for the neighbors, since the command would lapse meanwhile."""
+        is_noted = self._note_idleness(allowed.idle)
         if not self._state.now.lasting:
             return
         if allowed != self._allowed:
@@ -97,8 +99,15 @@ class Standby:
                 self._curve_agrees, self._lease, self._look_s = allowed, lease, time.monotonic() + _LOOK_EVERY_S
         if not changes:
             self.problem, self._noted = "", None
-        elif time.monotonic() >= self._retry_s and self._are_noted(changes):
+        elif is_noted and time.monotonic() >= self._retry_s and self._are_noted(changes):
             self._write(changes)
+
+    def _note_idleness(self, idle: bool) -> bool:
+        """Whether the record has it. Until then no other note is begun, since that would cancel this one."""
+        if self._idle_noted and not self._idle_noted.done():
+            return False
+        self._idle_noted = None if self._state.now.was_idle == idle else self._state.save_in_background(was_idle=idle)
+        return self._idle_noted is None
 
     @property
     def _has_spare_write(self) -> bool:
@@ -137,7 +146,7 @@ class Standby:
         self.holds_off = is_held and overrides and bool(shown.head["RvrtTms"])
         if self._is_anothers:
             return None
-        if not (allowed.enrolled and self.rule_has_curves):
+        if allowed.idle or not (allowed.enrolled and self.rule_has_curves):
             found = curve.found(entry)
             is_due = is_held or (differing(found, shown) and time.monotonic() >= self._retry_s)
             return _Change(curve.point, entry, entry, curve.put_back) if is_due else None

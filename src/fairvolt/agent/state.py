@@ -50,6 +50,7 @@ class State:
     habits: list[str] = field(default_factory=list)
     owed: list[Debt] = field(default_factory=list)  # oldest first
     no_curve: str = ""  # why the probe has left it no standby curve
+    was_idle: bool = False  # by an order, which an old or empty disk would not show
 
     @property
     def as_found(self) -> dict[Point, Any]:

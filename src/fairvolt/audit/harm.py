@@ -156,7 +156,8 @@ class _Spills:
                 continue
             # Islands that hold their buses near the edge together could each be spared alone, and cannot know it.
             own_buses = reached & np.isin(np.r_[sites, -1][stretch.groups.nearest], sites[whole_group])
-            at_edge = own_buses & ((v_pu > plant.high_pu - WELL_INSIDE_PU) | (v_pu < plant.low_pu + WELL_INSIDE_PU))
+            high_pu = plant.high_pu - plant.narrowed_pu
+            at_edge = own_buses & ((v_pu > high_pu - WELL_INSIDE_PU) | (v_pu < plant.low_pu + WELL_INSIDE_PU))
             if not (at_edge.any() and (solar & (kw > point.kw + 10 * plant.rounding_kw)).any()):
                 return True
             point = replace(point, kw=np.where(solar, kw, point.kw), kvar=np.where(solar, new_kvar, point.kvar))
@@ -167,7 +168,7 @@ class _Spills:
     def _helped(self, stretch: Stretch, at: int, uncurtailed: Point, v_pu: Array, rows: Array) -> Array:
         """The buses that would be out of band without the curtailment, and are not held upstream for these rows."""
         plant = stretch.plant
-        side = plant.side_of(v_pu) * plant.scenario.buses.watched
+        side = plant.side_of(v_pu + plant.narrowed_pu * (v_pu > 1)) * plant.scenario.buses.watched
         helped = side * (stretch.voltages.solved_pu[at] - v_pu) > _HELPED_PU
         if helped.any():
             helped &= self._upstream.held(stretch, at, rows, uncurtailed, stretch.commanded_steppers[at]).side != side

@@ -8,6 +8,7 @@ from fairvolt.units import TICKS_PER_S, Array
 
 SHORT, CONFLICT, UNCORROBORATED, BROKEN = "short of capacity", "conflict", "uncorroborated", "broken promise"
 HELD, NEW_GROUP, UNDECIDED, NOBODY = "held upstream", "new group", "undecided", "nobody running"
+PAUSED = "paused"
 
 _BEHIND_THE_BEST_S = 5.0
 

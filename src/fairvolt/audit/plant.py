@@ -49,6 +49,8 @@ class Plant:
             for column in (devices.kva, devices.kw, devices.kwh, devices.ramp_kw_s)
         )
         self.soc_min, self.soc_max = devices.soc_floor.astype(np.float32), devices.soc_max.astype(np.float32)
+        self.soc_kept = self.soc_min.copy()  # with any reserve that is ordered
+        self.narrowed_pu = np.zeros(len(scenario.buses))  # how far orders have lately lowered each bus's upper limit
         self.has_job, self.has_jobs = scenario.has_job, bool(scenario.has_job.any())
         self.taper_s = taper_s(scenario).astype(np.float32)
         self._kw_in_headroom = ~devices.vars_first if devices.vars_first.any() else None
@@ -96,7 +98,7 @@ class Plant:
         return float(max(self.low_pu - v_pu.min(), v_pu.max() - self.high_pu))
 
     def table(self, scale: Array, soc: Array, sun_kw: Array, job_kw: Array | None = None) -> Table:
-        above_kwh, below_kwh = (soc - self.soc_min) * self.kwh, (self.soc_max - soc) * self.kwh
+        above_kwh, below_kwh = (soc - self.soc_kept) * self.kwh, (self.soc_max - soc) * self.kwh
         job_kw = job_kw if self.has_jobs else None
         table = Table.of(self.kva * scale, self._lent_kw * scale, above_kwh, below_kwh, sun_kw * self.is_solar, job_kw)
         if (early := self._kw_in_headroom) is None:

@@ -32,6 +32,7 @@ class Recovery:
         self._last_member[stretch.groups.member] = tick
         waiting = block.enrolled[-1] & ~stretch.groups.member & ~self._plant.is_stepper
         waiting &= stretch.able[-1] | (block.p_kw[-1] != 0)  # beside a tripped roof no first command is safe yet
+        waiting &= ~stretch.accepted.any(axis=0)  # one that an order idles is in no group either
         waiting &= every_link_up and block.running.all()
         self._waited_ticks = (self._waited_ticks + len(stretch)) * waiting
         wrong = (self._waited_ticks >= _DEADLINE_TICKS) & (self._waited_ticks - len(stretch) < _DEADLINE_TICKS)

@@ -8,7 +8,7 @@ import numpy as np
 from fairvolt.audit.elsewhere import Elsewhere, Enough
 from fairvolt.audit.groups import DEADLINE_TICKS, Grouping
 from fairvolt.audit.held_buses import NONE_HELD_TICKS
-from fairvolt.audit.overdue import BROKEN, CONFLICT, HELD, SHORT, UNCORROBORATED, UNDECIDED, Overdue, Verdict
+from fairvolt.audit.overdue import BROKEN, CONFLICT, HELD, PAUSED, SHORT, UNCORROBORATED, UNDECIDED, Overdue, Verdict
 from fairvolt.audit.plant import EXCUSE_TICKS, Plant
 from fairvolt.audit.prospects import Prospects
 from fairvolt.audit.roster import NEVER
@@ -57,8 +57,11 @@ class Spells:
 class Voltage:
     lasting = ("_start", "_limit_at", "_fixable_at", "_lacking", "_short")
 
-    def __init__(self, plant: Plant, grouping: Grouping, shocks: Shocks, prospects: Prospects) -> None:
-        self.tally = Tally()
+    def __init__(
+        self, plant: Plant, grouping: Grouping, shocks: Shocks, prospects: Prospects, paused_until: Array
+    ) -> None:
+        """`paused_until` is kept up to date by the caller."""
+        self.tally, self._paused_until = Tally(), paused_until
         self.doubted = np.zeros(len(plant.kind), bool)  # devices that a verdict of this stretch wants at their limit
         self.buses_out = 0  # the most at any tick of this stretch
         self._plant, self._shocks, self._prospects = plant, shocks, prospects
@@ -108,9 +111,10 @@ class Voltage:
         self.tally.exercised = True
         self._judge.begin(stretch, columns)
         sides = plant.side_of(voltages.judged_pu.take(columns, axis=1))
+        paused_until = self._paused_until[columns]
         for at, tick in enumerate(stretch.ticks.tolist()):
             out = sides[at] != 0
-            self._sums.add(tick, columns[out], last_shock[at])
+            self._sums.add(tick, columns[out & (paused_until <= tick)], last_shock[at])
             self._advance(stretch, at, columns[out], sides[at, out])
             self._note_returns(stretch, at, columns[self._open[columns] & ~out])
             self._close(stretch, at, columns[self._open[columns] & (self._last_out[columns] <= tick - _STAY_TICKS)])
@@ -176,6 +180,9 @@ class Voltage:
             self._answered[buses] = on_its_way[groups.of_bus[buses]]
             self._limit_at[buses[at_limit[groups.of_bus[buses]] & (self._limit_at[buses] < 0)]] = tick
             overdue = buses[(self._due_from[buses] <= tick - DEADLINE_TICKS) | (self._sums.over_since[buses] >= 0)]
+            if len(overdue) and (paused := self._paused_until[overdue] > tick).any():
+                self._judge_overdue(stretch, at, overdue[paused], way, Verdict(PAUSED, True))
+                overdue = overdue[~paused]
             if len(overdue):
                 at_limit[groups.of_bus[out[side != way]]] = False
                 self._judge_overdue(stretch, at, self._without_the_plain(stretch, at, overdue, at_limit), way)
@@ -212,7 +219,9 @@ class Voltage:
         self._rulings.left_out |= bool(len(unlisted))
         return overdue[~np.isin(group, unlisted)] if len(unlisted) else overdue
 
-    def _judge_overdue(self, stretch: Stretch, at: int, overdue: Array, side: int) -> None:
+    def _judge_overdue(
+        self, stretch: Stretch, at: int, overdue: Array, side: int, given: Verdict | None = None
+    ) -> None:
         tick, group_of = stretch.first_tick + at, stretch.groups.of_bus[overdue]
         owner = np.where(group_of < 0, -2 - self._plant.zone_of_bus[overdue], group_of)  # or else its zone
         order = np.lexsort((side * stretch.voltages.judged_pu[at, overdue], owner))
@@ -224,7 +233,7 @@ class Voltage:
             then = None if added_up else self._commands.get(since)
             case = Overdue(stretch, at, group, side, buses, elapsed_s, calm_s, then, self._fixable_at, added_up)
             # After many breaches only the counts are at stake, so a wrong verdict stands for a few seconds.
-            verdict = self._wrong.get((group, case.zone, side))
+            verdict = given or self._wrong.get((group, case.zone, side))
             if verdict is None and len(self._wrong) >= _MAX_CASES_ONCE_BROKEN:
                 self.tally.count("not examined")
                 continue
@@ -250,7 +259,9 @@ class Voltage:
         worst_pu, t_s = float(case.v_pu[buses[0]]), tick / TICKS_PER_S
         bus_names = names(scenario.buses.name, buses)
         self._short[buses] |= verdict.name == SHORT
-        beyond_help = verdict.name in (CONFLICT, HELD) and verdict.right is True
+        if verdict.name == PAUSED:
+            self._fixable_at[buses] = -1
+        beyond_help = verdict.name in (CONFLICT, HELD, PAUSED) and verdict.right is True
         self._lacking[buses] |= (verdict.name == SHORT) | (beyond_help & (self._fixable_at[buses] < 0))
         if verdict.name == UNCORROBORATED:
             self.doubted[verdict.devices] = True

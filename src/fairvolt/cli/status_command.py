@@ -6,6 +6,7 @@ import time
 
 from fairvolt.operator.commands import add_options, connect, read_rows, report, show
 from fairvolt.operator.log import Json
+from fairvolt.operator.order_commands import describe_order
 
 _TRY_AGAIN_EXIT = 3
 
@@ -41,7 +42,7 @@ def main(args: argparse.Namespace) -> int:
 
 def _describe(state: Json) -> str:
     of_agent = [state[name] for name in ("mode", "problem") if state.get(name)]
-    return "; ".join([_describe_controller(state), *of_agent])
+    return "; ".join([_describe_controller(state), *of_agent, *map(describe_order, state.get("orders", ()))])
 
 
 def _describe_controller(state: Json) -> str:

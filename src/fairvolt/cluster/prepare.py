@@ -27,6 +27,7 @@ from fairvolt.scenario.write import write_scenario
 from fairvolt.units import Array
 from fairvolt.wire.addresses import MOST_HOSTS, Addresses, loopback_addresses
 from fairvolt.wire.folder import FORMAT, ClusterFolder
+from fairvolt.wire.zones import write_zones, zones_of
 
 _DEVICES_PER_HOST = 3_500  # one tick's measurements then fit Linux's default socket buffer
 _DEVICES_PER_GRID = 15_000
@@ -81,6 +82,8 @@ def write_cluster(
     host, folder = place(scenario, hosts), ClusterFolder(path)
     folder.share_path(0).parent.mkdir(parents=True)
     folder.make_secrets()
+    folder.make_operator_key()
+    write_zones(path, zones_of(scenario, dict(enumerate(host.tolist()))))
     folder.addresses_path.write_text(addresses.text(), encoding="utf-8")
     folder.write_placement(scenario.devices.name.tolist(), host.tolist())
     write_scenario(scenario, folder.scenario_path)

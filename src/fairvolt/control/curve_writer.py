@@ -18,10 +18,12 @@ class CurveWriter(RowState):
         self._ramp_step = _FULL_STEP * settings["ramp_kw_s"] / TICKS_PER_S
         self._waited_ticks, self._patience_ticks = np.zeros((2, len(settings)), np.int32)
 
-    def step(self, commands: Array, measured: Array, may_write: Array) -> None:
-        """In place. A curve takes the place of one tick's set-point, unless that is neutral."""
+    def step(self, commands: Array, measured: Array, may_write: Array, idle: Array | None = None) -> None:
+        """In place. A curve takes the place of one tick's set-point, unless that is neutral. `idle` rows get none."""
+        curve = self._curve if idle is None else self._curve * (idle == 0)
+        digest = self._digest if idle is None else curve_digest(curve)
         shown = np.ascontiguousarray(measured["still_ticks"])
-        differs = (shown != self._digest) & (shown != TAKES_NO_CURVE) & self._is_inverter
+        differs = (shown != digest) & (shown != TAKES_NO_CURVE) & self._is_inverter
         self._patience_ticks *= differs
         if not len(rows := np.flatnonzero(differs & may_write)):
             return
@@ -35,7 +37,7 @@ class CurveWriter(RowState):
         self._patience_ticks[rows] = np.clip(2 * self._patience_ticks[rows], _FIRST_WAIT_TICKS, _LONGEST_WAIT_TICKS)
         neutral = (commands["kw"][at] == 0) & (commands["kvar"][at] == 0)
         commands["action"][at] = np.where(neutral, Action.CURVE_AND_NEUTRAL, Action.CURVE)
-        carried_curves(commands)[at] = self._curve[rows]
+        carried_curves(commands)[at] = curve[rows]
 
 
 def _packed(settings: Array) -> Array:

@@ -13,6 +13,7 @@ from fairvolt.control.registry.owner import REQUEST_TIMEOUT_TICKS
 from fairvolt.control.registry.records import Request
 from fairvolt.host.api_messages import (
     DEVICES_PATH,
+    ORDERS_PATH,
     REQUESTS_PATH,
     SWITCHES_PATH,
     SwitchRequest,
@@ -22,6 +23,7 @@ from fairvolt.host.api_messages import (
 )
 from fairvolt.host.api_server import Json, JsonServer, Reply, refusal, retry
 from fairvolt.host.directory import NotKnownYet
+from fairvolt.host.order_desk import OrderRequest, parse_orders
 from fairvolt.host.switch_desk import SwitchDesk
 from fairvolt.units import TICK_S
 from fairvolt.wire.addresses import url
@@ -34,7 +36,8 @@ WAIT_S = REQUEST_TIMEOUT_TICKS * TICK_S + 1
 _QUEUE_LIMIT = 256
 _LISTINGS_LIMIT = 4
 _LISTING_SLICE_S = 0.025  # of each tick
-_CODES = {"acknowledged": HTTPStatus.OK, "refused": HTTPStatus.CONFLICT, "retry": HTTPStatus.SERVICE_UNAVAILABLE}
+_Question = Request | SwitchRequest | OrderRequest | int
+_CODES = {"refused": HTTPStatus.CONFLICT, "retry": HTTPStatus.SERVICE_UNAVAILABLE}
 
 
 class _Listing(NamedTuple):
@@ -59,7 +62,7 @@ class HostApi:
         """
         self._names, self._locate = dict(names), locate
         self._parsers = {REQUESTS_PATH: parse_request, **(parsers or {})}
-        self._asked: queue.Queue[tuple[Request | SwitchRequest | int, Future[Json]]] = queue.Queue(_QUEUE_LIMIT)
+        self._asked: queue.Queue[tuple[_Question, Future[Json]]] = queue.Queue(_QUEUE_LIMIT)
         self._listings: deque[_Listing] = deque()
         self._submitted: dict[Request, Future[Json]] = {}
         self._switch_desk = SwitchDesk()
@@ -81,6 +84,8 @@ class HostApi:
                 node.submit(question)
             elif isinstance(question, SwitchRequest):
                 self._switch_desk.submit(node.core, question, node.switch_version(), future)
+            elif isinstance(question, OrderRequest):
+                future.set_result(node.take_orders(question, self._names))
             else:
                 future.set_result(node.status(question))
         for answer in node.answers():
@@ -114,6 +119,8 @@ class HostApi:
     def _route(self, path: str, message: Json | None) -> Reply:
         if message is None and path == DEVICES_PATH:
             return self._list()
+        if message is not None and path == ORDERS_PATH:
+            return self._ask(parse_orders(message), "")
         request: Request | SwitchRequest | None
         if message is not None and path == SWITCHES_PATH:
             request = parse_switch(message)
@@ -140,7 +147,7 @@ class HostApi:
             )
         return refusal(HTTPStatus.NOT_FOUND, f"there is no device {name!r}")
 
-    def _ask(self, question: Request | SwitchRequest | int, name: str) -> Reply:
+    def _ask(self, question: _Question, name: str) -> Reply:
         future: Future[Json] = Future()
         try:
             self._asked.put_nowait((question, future))
@@ -150,4 +157,4 @@ class HostApi:
             return retry("the host is not stepping its controllers: is the grid simulator running?")
         if (device := result.pop("device", None)) is not None:
             name = next(name for name, id_ in self._names.copy().items() if id_ == device)
-        return Reply(_CODES[result.get("status", "acknowledged")], {"device": name, **result})
+        return Reply(_CODES.get(result.get("status", ""), HTTPStatus.OK), {"device": name, **result})

@@ -1,6 +1,6 @@
 """A node joined to a radio and a disk. This is all that a real host needs around the pure step."""
 
-from collections.abc import Callable, Sequence
+from collections.abc import Callable, Mapping, Sequence
 from typing import Any, Protocol
 
 import numpy as np
@@ -15,6 +15,7 @@ from fairvolt.control.registry.records import Answer, Entry, Record, Request
 from fairvolt.control.registry.transport import HostMail
 from fairvolt.control.settings import Fleet
 from fairvolt.host.api_messages import answer_message
+from fairvolt.host.order_desk import OrderRequest, answer_orders
 from fairvolt.host.store import Disk
 from fairvolt.host.switch_radios import VERSIONS_PER_TICK
 from fairvolt.radio.log import RadioLog
@@ -119,6 +120,15 @@ class HostedNode:
     def switch_version(self) -> int:
         """For a switch that moves now. All hosts, and the scenario's switches, share the grid's ticks."""
         return max(self._tick + 1, 0) * VERSIONS_PER_TICK
+
+    def take_orders(self, request: OrderRequest, ids: Mapping[str, int]) -> dict[str, Any]:
+        if not self.up_to_date:
+            return {"status": "retry", "reason": "the host has no current measurements"}
+        return answer_orders(self.core, self._tick, request, ids, self._may_hold_curve)
+
+    @property
+    def _may_hold_curve(self) -> Array:
+        return self.core.may_hold_curve
 
     def describe(self, answer: Answer) -> dict[str, Any]:
         return answer_message(answer)

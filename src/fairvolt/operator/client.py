@@ -9,7 +9,7 @@ from urllib.parse import quote
 
 from fairvolt.host.api import WAIT_S
 from fairvolt.host.api_client import call
-from fairvolt.host.api_messages import DEVICES_PATH, INSTALL_PATH, REQUESTS_PATH, SWITCHES_PATH
+from fairvolt.host.api_messages import DEVICES_PATH, INSTALL_PATH, ORDERS_PATH, REQUESTS_PATH, SWITCHES_PATH
 from fairvolt.host.directory import Directory, NotKnownYet
 from fairvolt.operator.log import Json
 
@@ -19,6 +19,7 @@ if TYPE_CHECKING:
 CONCURRENT_REQUESTS = 96
 
 _PAUSE_S = 0.3
+_ORDER_WAIT_S = 1.5  # a host answers between two ticks, and one that hangs must not hold up its zone
 
 
 class Client:
@@ -33,6 +34,10 @@ class Client:
     @property
     def has_agents(self) -> bool:
         return not self._addresses.grids
+
+    @property
+    def host_count(self) -> int:
+        return len(self._addresses.hosts)
 
     def follow(self, moved: Mapping[int, tuple[str, int]]) -> None:
         self._addresses.follow(moved)
@@ -91,6 +96,14 @@ class Client:
             if answers[-1]["status"] == "acknowledged":
                 return answers[-1]
         return max(answers, key=lambda answer: answer["status"] == "retry")
+
+    def tell_orders(self, host: int, message: Json) -> Json:
+        return call(self._addresses.hosts[host], self._token, ORDERS_PATH, message, _ORDER_WAIT_S)[1]
+
+    def record_order(self, event: Json) -> bool:
+        """Whether every grid process has it in its record."""
+        codes = [call(grid, self._token, ORDERS_PATH, event, _ORDER_WAIT_S)[0] for grid in self._addresses.grids]
+        return all(code == HTTPStatus.OK for code in codes)
 
     def call_host(self, name: str, path: str, message: Json | None = None) -> Json:
         """The host that has this device."""

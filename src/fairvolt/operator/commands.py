@@ -22,7 +22,7 @@ if TYPE_CHECKING:
 ROWS_LIMIT = 200_000
 
 _SHARES = ("soc", "soc_min", "soc_max", "soc_target", "soc_reserve", "efficiency", "scale")
-_EXIT_CODES = {"refused": 1, "retry": 3}
+EXIT_CODES = {"refused": 1, "retry": 3}
 
 
 def add_options(parser: argparse.ArgumentParser, columns: str, changes: bool = True, timeout_s: int = 30) -> None:
@@ -85,7 +85,7 @@ def connect(args: argparse.Namespace) -> "Client":
 
     if not 0 <= args.timeout <= 1e6:
         raise InputError(f"--timeout: must be from 0 to 1,000,000 seconds, not {args.timeout}")
-    folder = ClusterFolder(_cluster_path(args))
+    folder = ClusterFolder(cluster_path(args))
     if not os.path.exists(folder.plan_path):
         raise InputError(f"{args.cluster}: holds no cluster yet; give the --out folder of `run` or of `prepare`")
     if not (folder.path / "token").exists() and (folder.path.parent / "run.json").exists():
@@ -106,7 +106,7 @@ def change(args: argparse.Namespace, kind: str, rows: Sequence[Json], installs: 
         except InputError as error:
             raise InputError(f"{request['device']!r}: {error}") from None
     client, described = connect(args), {device["device"]: device for device in installs}
-    record = _cluster_path(args).absolute().parent
+    record = cluster_path(args).absolute().parent
     log = record / LOG_NAME if (record / "run.json").exists() else None
     refuse_links(record, [LOG_NAME])  # while nothing has been sent
 
@@ -171,13 +171,13 @@ def show(args: argparse.Namespace, answers: Iterable[tuple[str, Json]], describe
     """Print each device's answer, and return the exit status."""
     code = 0
     for name, answer in answers:
-        line = json.dumps({"device": name, **answer}) if args.json else _harmless(f"{name}: {describe(answer)}")
+        line = json.dumps({"device": name, **answer}) if args.json else harmless(f"{name}: {describe(answer)}")
         print(line, flush=True)
-        code = max(code, _EXIT_CODES.get(answer.get("status", ""), 0))
+        code = max(code, EXIT_CODES.get(answer.get("status", ""), 0))
     return code
 
 
-def _cluster_path(args: argparse.Namespace) -> Path:
+def cluster_path(args: argparse.Namespace) -> Path:
     return args.cluster / "cluster" if (args.cluster / "cluster").is_dir() else args.cluster
 
 
@@ -194,7 +194,7 @@ def _describe(answer: Json, request_id: str) -> str:
     return f"refused: {answer['reason']}"
 
 
-def _harmless(text: str) -> str:
+def harmless(text: str) -> str:
     """A name must not be able to drive the terminal."""
     return (
         text

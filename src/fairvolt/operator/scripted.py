@@ -12,6 +12,7 @@ from fairvolt.control.registry.records import Request
 from fairvolt.host.api_messages import answer_message, parse_request
 from fairvolt.operator.client import CONCURRENT_REQUESTS, Client
 from fairvolt.operator.log import Json, log_line
+from fairvolt.operator.scripted_orders import give_in_real_time, scripted_orders
 from fairvolt.scenario.model import Event, Scenario
 from fairvolt.units import TICK_S, TICKS_PER_S
 
@@ -121,6 +122,9 @@ class HttpOperator:
         self._senders = ThreadPoolExecutor(CONCURRENT_REQUESTS, "operator")
         self._thread = threading.Thread(target=self._dispatch, name="operator", daemon=True)
         self._thread.start()
+        if orders := scripted_orders(scenario):
+            task = orders, cluster, self.client, now_s, self._closed
+            threading.Thread(target=give_in_real_time, args=task, name="orders", daemon=True).start()
 
     def add(self, event: Event) -> None:
         with self._lock:

@@ -10,6 +10,7 @@ import numpy as np
 from fairvolt.errors import InputError
 from fairvolt.scenario import keys, limits
 from fairvolt.scenario.model import SWITCHGEAR_KINDS, Event, Scenario
+from fairvolt.scenario.order_events import ORDER_KEYS, check_orders, needed_keys
 from fairvolt.scenario.problems import Problems
 from fairvolt.scenario.profiles import read_profile
 from fairvolt.scenario.run_clock import RunClock
@@ -37,6 +38,7 @@ _FIELDS: dict[str, dict[str, keys.Check]] = {
     "freeze": _HOST_FAULT,
     "wipe": _HOST_FAULT,
     **dict.fromkeys(SWITCHGEAR_KINDS, _SWITCHGEAR),
+    "order": ORDER_KEYS,
 }
 _DEFAULTS: dict[str, dict[str, Any]] = {
     **{kind: {"over_s": 0.0} for kind in keys.LEVELS},
@@ -46,6 +48,7 @@ _DEFAULTS: dict[str, dict[str, Any]] = {
     "sensor": {"down_s": float(limits.NEVER_S)},
 }
 _OPERATOR_KINDS = ("enroll", "retire", "capacity")
+_UNSELECTIVE_KINDS = (*SWITCHGEAR_KINDS, "order")
 _KIND = keys.one_of(*_FIELDS)
 
 
@@ -59,6 +62,9 @@ def parse_event(table: Mapping[str, Any], scenario: Scenario, number: int) -> Ev
         raise InputError(f"event: a run that has begun cannot {event.kind} a switch; put that in the scenario")
     if event.kind == "program":
         raise InputError("event: a run that has begun cannot give batteries a schedule; put that in the scenario")
+    if event.kind == "order" and "held_by" not in event.fields:
+        raise InputError("event: a run that has begun takes its orders from `fairvolt pause` and the like")
+    check_orders(scenario, [event], "event")
     return replace(event, number=number)
 
 
@@ -71,6 +77,7 @@ def with_events(scenario: Scenario, tables: Sequence[Mapping[str, Any]]) -> Scen
     problems.raise_any()
     scenario = replace(scenario, events=events)
     check_switchgear(scenario, scenario.name)
+    check_orders(scenario, events, scenario.name)
     return scenario
 
 
@@ -104,7 +111,7 @@ def parse_events(
 def event_table(event: Event, selector: Selector) -> dict[str, Any]:
     """The table, of plain JSON types, that parses to `event`."""
     fields = {key: np.asarray(value).tolist() for key, value in event.fields.items()}
-    if event.kind not in SWITCHGEAR_KINDS:
+    if event.kind not in _UNSELECTIVE_KINDS:
         fields |= selector.describe(event.buses, event.devices, by_device=event.kind in _OPERATOR_KINDS)
     return {"at_s": float(event.at_s), "kind": event.kind, **fields}
 
@@ -125,7 +132,7 @@ def _parse(
         return None
     before = problems.count
     checks = {"at_s": keys.SECONDS, "kind": _KIND, **_FIELDS[kind]}
-    if kind not in SWITCHGEAR_KINDS:
+    if kind not in _UNSELECTIVE_KINDS:
         checks |= SELECTOR_KEYS
     if kind in keys.LEVELS:
         date_order = str(table.get("date_order", "")).strip().lower()
@@ -150,11 +157,13 @@ def _parse(
         needed, defaults = [], {}
         if table.keys() & {"to", "over_s"}:
             problems.add(f"{where}: give either a profile, or to and over_s")
+    elif kind == "order":
+        needed = needed_keys(clean, where, problems)
     elif clean.get("fault") == "spike":
         defaults = {"down_s": TICK_S}
     for key in ("at_s", *needed):
         if key not in table:
-            problems.add(f"{where}: {'an' if kind == 'open' else 'a'} {kind} event needs {key}")
+            problems.add(f"{where}: {'an' if kind[0] == 'o' else 'a'} {kind} event needs {key}")
     if selector is None:
         return None
     buses, devices = selector.resolve(clean, where, problems)

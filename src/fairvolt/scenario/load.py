@@ -30,6 +30,7 @@ from fairvolt.scenario.model import (
     RegulatorSettings,
     Scenario,
 )
+from fairvolt.scenario.order_events import check_orders
 from fairvolt.scenario.overrides import apply_overrides
 from fairvolt.scenario.plausibility import check_units
 from fairvolt.scenario.problems import Problems, quoted, read_text
@@ -205,6 +206,7 @@ def _load_folder(path: Path, any_units: bool) -> Scenario:
         **settings, buses=buses, devices=devices, zones=zones, links=links, events=events, circuit=circuit
     )
     check_switchgear(scenario, str(path))
+    check_orders(scenario, events, str(path))
     scenario = line_switches.with_spare_zones(scenario if is_listed else with_tie_links(scenario))
     if day:
         scenario = with_day(scenario, day)

@@ -15,6 +15,7 @@ from fairvolt.host.scripted_node import ScriptedNode
 from fairvolt.host.store import VirtualDisk
 from fairvolt.host.switch_radios import switch_reports
 from fairvolt.operator.scripted import Operator
+from fairvolt.operator.scripted_orders import VirtualOrders, scripted_orders
 from fairvolt.radio.links import radio_events
 from fairvolt.scenario.model import Scenario
 from fairvolt.units import TICKS_PER_S, Array
@@ -47,12 +48,15 @@ class VirtualCluster:
             VirtualDisk(),
             switch_reports=switch_reports(region),
         )
+        self.orders = VirtualOrders(region, self.node) if scripted_orders(region) else None
 
     def step(self, tick: int, measurements: Array) -> tuple[Array, Array]:
         self.operator.step(tick, self.node)
         output = self.node.step(tick, tick / TICKS_PER_S, measurements)
         self.node.arrive(tick, output.frames, output.mail)
         self.node.arrive_from_hosts(output.host_mail)
+        if self.orders:
+            self.orders.step(tick)
         return output.commands, output.reports
 
     def requests(self) -> list[dict[str, Any]]:

@@ -17,6 +17,13 @@ _PLAIN = {
     "enroll": "Enrollment",
     "retire": "Retirement",
 }
+_ORDERS = {
+    "pause": "pause zone {zone}",
+    "resume": "end {ends} in zone {zone}",
+    "band": "hold zone {zone} from {band_pu[0]:g} to {band_pu[1]:g} pu",
+    "reserve": "keep {soc:.0%} in the batteries of zone {zone}",
+    "opt_out": "leave {member} out",
+}
 _DISKS = {"old": ", and start again from old data,", "lost": ", and lose their data,"}
 _SENSOR_FAULTS = {"bias": "are off by {:g} pu", "stuck": "stick at {:g} pu", "spike": "show {:g} pu once"}
 _RADIO = {
@@ -79,9 +86,18 @@ def _what(event: Event) -> str:
             return f"Sensors {_SENSOR_FAULTS[fields['fault']].format(fields['pu'])}{lasting}"
         case "open" | "close":
             return f"Switch {fields['switch']} {kind}s{_reported(fields['reported_after_s'])}"
+        case "order":
+            return _order(fields)
         case "clock":
             return f"Clocks jump by {fields['by_s']:g} s"
     return _PLAIN.get(kind, kind.capitalize())
+
+
+def _order(fields: Mapping[str, Any]) -> str:
+    what = _ORDERS[fields["order"]].format(**{**fields, "ends": _listed(fields.get("ends", ()))})
+    what += f" for {fields['for_s']:,.0f} s" if "for_s" in fields else ""
+    what += f" (order {fields['id']})" if "id" in fields and "ends" not in fields else ""
+    return f"Acknowledged: the order to {what}" if fields.get("held_by") else f"An order to {what}"
 
 
 def _weather(kind: str, fields: Mapping[str, Any]) -> str:
@@ -108,7 +124,7 @@ def _for(fields: Mapping[str, Any]) -> str:
 
 def _where(regions: Sequence[Scenario], pieces: Sequence[tuple[Scenario, Event]]) -> str:
     first = pieces[0][1]
-    if "hosts" in first.fields or first.kind in ("heal", *SWITCHGEAR_KINDS):
+    if "hosts" in first.fields or first.kind in ("heal", "order", *SWITCHGEAR_KINDS):
         return ""
     what = "buses" if first.kind in ("load", "source") else "devices"
     names = sorted({name for region, event in pieces for name in getattr(region, what).name[getattr(event, what)]})

@@ -21,6 +21,8 @@ _MEANINGS = {
     "short of capacity": "Even all that these devices can give would not bring the buses back",
     "conflict": "The group has high and low buses at once, so helping one hurts the other",
     "held upstream": "A source or a regulator's setting holds these buses there, and inverters cannot move them",
+    "paused": "An operator had paused control in this zone",
+    "order not obeyed": "A controller that had been given an order, or could hear one that had, acted against it",
     "uncorroborated": "Only one device sees this voltage, so it looks like a bad sensor",
     "new group": "These devices came together under 10 s ago",
     "broken promise": "These buses stayed out of band for over 10 s, though the devices could have brought them back",

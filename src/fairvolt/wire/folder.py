@@ -8,12 +8,15 @@ import secrets
 from pathlib import Path
 from typing import Any
 
+from fairvolt.control.orders import signatures
 from fairvolt.control.rules import stored_rule
 from fairvolt.errors import InputError, require_format
+from fairvolt.saving import write_whole
 from fairvolt.wire.addresses import Addresses, read_addresses
 from fairvolt.wire.datagram import KEY_BYTES
 
 FORMAT = 1
+PRIVATE_KEY, PUBLIC_KEY = "operator-key", "operator-key.pub"
 
 
 class ClusterFolder:
@@ -76,23 +79,33 @@ class ClusterFolder:
         return ""
 
     def key(self) -> bytes:
-        try:
-            key = bytes.fromhex(self._secret("key"))
-        except ValueError:
-            key = b""
-        if len(key) != KEY_BYTES:
-            raise InputError(f"{self.path / 'key'}: must hold {2 * KEY_BYTES} hexadecimal digits")
+        return _key_in(self.path / "key", KEY_BYTES)
+
+    def public_key(self) -> bytes:
+        """The operator's. Empty in the folder of an earlier release."""
+        return _key_in(self.path / PUBLIC_KEY, signatures.KEY_BYTES) if (self.path / PUBLIC_KEY).exists() else b""
+
+    def operator_key(self, elsewhere: Path | None = None) -> bytes:
+        key = _key_in(path := elsewhere or self.path / PRIVATE_KEY, signatures.KEY_BYTES)
+        if self.public_key() not in (b"", signatures.public_key_of(key)):
+            raise InputError(f"{path}: is not the key that goes with {self.path / PUBLIC_KEY}")
         return key
 
+    def make_operator_key(self) -> None:
+        """Unless it has one, whose private half may be kept elsewhere."""
+        if not self.public_key():
+            if not (self.path / PRIVATE_KEY).exists():
+                self._make_secret(PRIVATE_KEY, secrets.token_hex(signatures.KEY_BYTES))
+            write_whole(self.path / PUBLIC_KEY, f"{signatures.public_key_of(self.operator_key()).hex()}\n".encode())
+
     def token(self) -> str:
-        if not (token := self._secret("token")):
+        if not (token := _secret_in(self.path / "token")):
             raise InputError(f"{self.path / 'token'}: is empty")
         return token
 
     def make_secrets(self) -> None:
-        for name, secret in (("key", secrets.token_hex(KEY_BYTES)), ("token", secrets.token_urlsafe())):
-            with open(self.path / name, "x", opener=lambda path, flags: os.open(path, flags, 0o600)) as file:
-                file.write(secret + "\n")
+        self._make_secret("key", secrets.token_hex(KEY_BYTES))
+        self._make_secret("token", secrets.token_urlsafe())
 
     def claim_data(self, role: str, index: int, instead: Path | None) -> Path:
         """The process's data folder. Stored epochs and records mean nothing to another cluster or another host."""
@@ -110,11 +123,27 @@ class ClusterFolder:
             raise InputError(f"{folder}: cannot keep data here: {error.strerror}") from error
         return folder
 
-    def _secret(self, name: str) -> str:
-        try:
-            return (self.path / name).read_text(encoding="ascii", errors="replace").strip()
-        except OSError as error:
-            raise InputError(f"{self.path / name}: {error.strerror}") from error
+    def _make_secret(self, name: str, secret: str) -> None:
+        with open(self.path / name, "x", opener=lambda path, flags: os.open(path, flags, 0o600)) as file:
+            file.write(secret + "\n")
+
+
+def _secret_in(path: Path) -> str:
+    try:
+        return path.read_bytes().removeprefix(codecs.BOM_UTF8).decode("ascii", errors="replace").strip()
+    except OSError as error:
+        raise InputError(f"{path}: {error.strerror}") from error
+
+
+def _key_in(path: Path, size_bytes: int) -> bytes:
+    text = _secret_in(path)
+    try:
+        key = bytes.fromhex(text)
+    except ValueError:
+        key = b""
+    if len(key) != size_bytes:
+        raise InputError(f"{path}: must hold {2 * size_bytes} hexadecimal digits")
+    return key
 
 
 def _digest(path: Path) -> str:

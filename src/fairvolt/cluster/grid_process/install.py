@@ -148,6 +148,7 @@ class InstallApi:
         self.backing = Backing(self._ledger, company.hosts, company.send)
         self._needs_mark = bool(company.hosts or company.grids)
         self.names = Names(company.grids, self._verdict, company.send, company.wake)
+        self.other_posts: dict[str, Callable[[Json], Reply]] = {}  # by path
         self._server = JsonServer(address, token, self._route)
         self.port = self._server.port
 
@@ -232,6 +233,8 @@ class InstallApi:
             return self._find(unquote(path.removeprefix(f"{INSTALL_PATH}/")))
         if message is None and path == INSTALL_PATH:
             return self._list()
+        if message is not None and path in self.other_posts:
+            return self.other_posts[path](message)
         if message is None or path != INSTALL_PATH:
             return refusal(HTTPStatus.NOT_FOUND, f"there are only POST {INSTALL_PATH} and GET {INSTALL_PATH}[/NAME]")
         name, bus = text_field(message, "device", NAME_LIMIT), text_field(message, "bus")

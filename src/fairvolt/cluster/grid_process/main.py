@@ -8,6 +8,7 @@ import sys
 import time
 from collections.abc import Collection
 from contextlib import ExitStack, suppress
+from functools import partial
 from operator import attrgetter
 from pathlib import Path
 
@@ -19,6 +20,7 @@ from fairvolt.cluster.grid_process.holders import holders_of, keepers_of
 from fairvolt.cluster.grid_process.install import Company, InstallApi
 from fairvolt.cluster.grid_process.inverter_state import InverterState
 from fairvolt.cluster.grid_process.names import NAME
+from fairvolt.cluster.grid_process.order_notes import note_order
 from fairvolt.cluster.grid_process.pace import PACE, Pace
 from fairvolt.cluster.grid_process.part import Part
 from fairvolt.cluster.grid_process.recollection import RECOLLECTED
@@ -34,6 +36,7 @@ from fairvolt.cluster.grid_process.recording import Brief
 from fairvolt.cluster.grid_process.timing import Timing
 from fairvolt.cluster.grid_process.upgrade import take_over_joins
 from fairvolt.errors import InputError
+from fairvolt.host.api_messages import ORDERS_PATH
 from fairvolt.logs import log
 from fairvolt.record import layout
 from fairvolt.record.budget import Budget, budget_bytes
@@ -154,6 +157,7 @@ class GridProcess:
             self._site = InstallApi(address, folder.token(), own, part.hosts_of(own), ids, ledger, placement, company)
         self._held.callback(self._site.close)
         self._site.recorded = recorded
+        self._site.other_posts[ORDERS_PATH] = partial(note_order, out, scenario)
         self._install()
         recorded_ticks = recorded_end_tick(out, list(part.regions.values()))
         state.begin(part, self._site.backing, send, holders, given_up, recorded_ticks)

@@ -15,9 +15,9 @@ from fairvolt.host.store_file import FILE_NAME, PARTS
 from fairvolt.record import layout
 from fairvolt.record.write import starting_record
 from fairvolt.scenario.model import Scenario
-from fairvolt.wire.folder import ClusterFolder
+from fairvolt.wire.folder import PRIVATE_KEY, ClusterFolder
 
-_SECRETS = ("key", "token")
+_SECRETS = ("key", "token", PRIVATE_KEY)
 _STORED = (*(FILE_NAME + part for part in PARTS), nameplates.FILE_NAME, layout.JOINS)
 
 

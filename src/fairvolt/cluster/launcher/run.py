@@ -1,6 +1,7 @@
 """A scenario on real processes of this machine, in real time. Control needs nothing from this launcher."""
 
 import heapq
+import json
 import math
 import os
 import queue
@@ -28,6 +29,7 @@ from fairvolt.host.share import event_entry
 from fairvolt.operator.log import append_lines
 from fairvolt.progress import shown
 from fairvolt.radio.links import radio_event
+from fairvolt.record import layout
 from fairvolt.record.budget import budget_bytes
 from fairvolt.record.read import Record
 from fairvolt.record.write import append_event, claim_record, finish_record
@@ -38,7 +40,7 @@ from fairvolt.scenario.regions import split
 from fairvolt.units import TICK_S, TICKS_PER_S
 from fairvolt.wire.addresses import url
 from fairvolt.wire.folder import ClusterFolder
-from fairvolt.wire.service import allow_many_sockets
+from fairvolt.wire.service import Tail, allow_many_sockets
 
 _HOST_FAULTS = ("kill", "freeze", "wipe")
 _NOTICE_TICKS = 4  # a live event is dated ahead, so that every process learns of it in time
@@ -110,6 +112,7 @@ class _Launcher:
         self._events = len(scenario.events)
         self._agenda = [(e.at_s, e.number, e) for e in scenario.events if e.kind in _HOST_FAULTS]
         heapq.heapify(self._agenda)
+        self._recorded_events = Tail(out / layout.EVENTS)
         self._deaths: Counter[int] = Counter()
 
     def open_dashboard(self, control: str, port: int) -> Any:
@@ -192,6 +195,7 @@ class _Launcher:
             processes.roll_logs()
         if self._origin_s is None:
             return
+        self._follow_orders()
         while not self._injected.empty():
             self._publish(self._injected.get() | {"at_s": self._at_s(_NOTICE_TICKS)}, happened=False)
         while self._agenda and self._origin_s + self._agenda[0][0] <= time.monotonic():
@@ -200,6 +204,14 @@ class _Launcher:
             processes.hurt(event.kind, hosts, self._origin_s + event.at_s + down_s)
             self.progress.say(f"At {event.at_s:g} s: {event.kind} {len(hosts)} host(s) for {down_s:g} s.")
         self.progress.show(processes.hosts_up, len(processes.hosts))
+
+    def _follow_orders(self) -> None:
+        """A grid process adds those that are given by hand to the record's events."""
+        for table in map(json.loads, self._recorded_events.lines()):
+            if table["kind"] == "order":
+                self._events += 1
+                if self.watch:
+                    self.watch.add(parse_event(table, self._scenario, self._events - 1))
 
     def _at_s(self, ticks_ahead: int = 0) -> float:
         assert self._origin_s is not None

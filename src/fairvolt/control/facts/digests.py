@@ -14,6 +14,7 @@ _ASKERS = 1.0  # of all who hear a frame whose digest differs from theirs
 _SHORTEST_REST_TICKS, _LONGEST_REST_TICKS = 25, 800
 _DOUBT_FACTOR, _MOST_DOUBT = 3.0, 16
 _PATIENCE_TICKS = 8  # before it asks, since a push may be on its way
+_UNSURE = np.uint32(0x5555)  # flips the digest of a radio whose disk may be old
 
 
 class Digests:
@@ -34,14 +35,15 @@ class Digests:
     def zones_of(self, row: int) -> set[int]:
         return set(self.zones[row].tolist())
 
-    def stamp(self, frames: Array, sender_rows: Array) -> None:
-        frames["to"] -= self._own(sender_rows, frames)[0] * (frames["to"] == NOBODY)
+    def stamp(self, frames: Array, sender_rows: Array, is_unsure: Array | bool) -> None:
+        frames["to"] -= (self._own(sender_rows, frames)[0] ^ _UNSURE * is_unsure) * (frames["to"] == NOBODY)
 
-    def compare(self, rows: Array, frames: Array) -> tuple[Array, Array]:
-        """For each delivery, whether it bears out its hearer's facts, and whether it belies them."""
+    def compare(self, rows: Array, frames: Array) -> tuple[Array, Array, Array]:
+        """For each delivery: whether it bears out its hearer's facts, belies them, and is from one that is unsure."""
         own, is_followed = self._own(rows, frames)
-        telling, same = is_followed & (addressees(frames) == NOBODY), own == NOBODY - frames["to"]
-        return telling & same, telling & ~same
+        telling, flipped = is_followed & (addressees(frames) == NOBODY), own ^ (NOBODY - frames["to"])
+        same = (flipped == 0) | (is_unsure := flipped == _UNSURE)
+        return telling & same, telling & ~same, is_unsure
 
     def _own(self, rows: Array, frames: Array) -> tuple[Array, Array]:
         matches = self.zones[rows] == frames["zone"][:, None]

@@ -24,6 +24,8 @@ class FactKind(IntEnum):
     """Controllers keep and pass on kinds that they do not know."""
 
     SWITCH = 1
+    ORDER = 2
+    ORDER_SWEEP = 3
 
 
 class Fact(NamedTuple):

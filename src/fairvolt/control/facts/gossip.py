@@ -4,14 +4,14 @@ Only a row with something to save or to send is stepped as a Python object.
 """
 
 from collections import defaultdict
-from collections.abc import Callable, Iterable, Mapping, Sequence
+from collections.abc import Callable, Collection, Iterable, Mapping, Sequence
 
 import numpy as np
 
 from fairvolt import chance
 from fairvolt.control.airtime import is_crowded
 from fairvolt.control.facts.digests import Asking, Digests
-from fairvolt.control.facts.fact import FACT_LIMIT_BYTES, Fact, Key, stored_fact
+from fairvolt.control.facts.fact import FACT_LIMIT_BYTES, Fact, FactKind, Key, stored_fact
 from fairvolt.control.facts.holder import Holder
 from fairvolt.control.facts.letters import Summary, bucket_of, is_about_facts
 from fairvolt.control.frames import Delivery, Mail, addressees
@@ -30,10 +30,21 @@ def admit_all(fact: Fact) -> bool:
     return True
 
 
+def void_none(held: Mapping[Key, Fact], fact: Fact) -> bool:
+    return False
+
+
+def none_urgent(held: list[Fact]) -> list[Key]:
+    return []
+
+
 class Facts:
     def __init__(self, fleet: Fleet, overhears: bool) -> None:
         self._overhears = overhears
         self.admits: Callable[[Fact], bool] = admit_all  # asked before a row takes one, as for a signature
+        self.is_void: Callable[[Mapping[Key, Fact], Fact], bool] = void_none  # by the others that a row holds
+        self.unsure: Collection[int] = ()  # the devices whose frames must not vouch for their facts
+        self.most_urgent: Callable[[list[Fact]], list[Key]] = none_urgent  # sent with a question, unasked
         self.changed: set[int] = set()  # the devices whose facts have changed, until `take_changed`
         self.differing = np.empty(0, np.intp)  # those of this tick's deliveries whose digest is not their hearer's
         self._holders: dict[int, Holder] = {}  # by device id, as is all that outlives a change of rows
@@ -117,9 +128,12 @@ class Facts:
             self._send(running)
         return heard
 
+    def compare(self, rows: Array, frames: Array) -> tuple[Array, Array, Array]:
+        return self._digests.compare(rows, frames)
+
     def stamp(self, frames: Array, sender_rows: Array) -> None:
-        if self._holders:
-            self._digests.stamp(frames, sender_rows)
+        if self._holders or self.unsure:
+            self._digests.stamp(frames, sender_rows, bool(self.unsure) and np.isin(frames["sender"], [*self.unsure]))
 
     def take_changed(self, among: Iterable[int] | None = None) -> set[int]:
         """Their frames show the new digests only from now on, when they act on those facts."""
@@ -152,17 +166,21 @@ class Facts:
         held = holder.facts.get(fact.key)
         if (held and held >= fact) or self._digests.zones_of(row).isdisjoint(fact.zones) or not self.admits(fact):
             return
+        if self.is_void(holder.facts, fact):
+            return
         self._writes.append(holder.keep(fact))
+        self._writes += [holder.drop(old) for old in [*holder.facts.values()] if self.is_void(holder.facts, old)]
         self.changed.add(holder.device)
         self._asking.note_news(row, self._tick)
         # By lot, and not by counting echoes, which loss would make fewer.
         lots = chance.uniform(self._dice[row], self._tick * len(_PUSHES) + np.arange(len(_PUSHES)))
         for turn, (after_ticks, tellers) in enumerate(_PUSHES):
+            tellers = _PUSHES[0][1] if fact.kind == FactKind.ORDER else tellers  # a paused zone shows few digests
             if is_first or self._thinness[row] >= max(turn, 1) or lots[turn] * self._hearers[row] < tellers:
                 self._pushes[self._tick + after_ticks + is_first].append((holder, fact.key))
 
     def _compare(self, rows: Array, frames: Array) -> None:
-        agrees, differs = self._digests.compare(rows, frames)
+        agrees, differs, _ = self._digests.compare(rows, frames)
         if np.count_nonzero(differs):
             self.differing = np.flatnonzero(differs)
             self._asking.note_different(self._tick, rows[differs], frames[differs], self._hearers)
@@ -183,7 +201,10 @@ class Facts:
 
     def _send(self, running: Array) -> None:
         for row, whom, zone in self._asking.questions(self._tick, running):
-            self._summarize(self._holder(row), whom, zone, is_reply=False)
+            self._summarize(holder := self._holder(row), whom, zone, is_reply=False)
+            if keys := self.most_urgent(holder.of_zone(zone)):
+                holder.tell(keys, is_news=False)
+                self._sending.setdefault(holder.device, self._tick)
         for holder, key in self._pushes.pop(self._tick, ()):
             if self._holders.get(holder.device) is holder:
                 holder.tell([key], is_news=True)

@@ -8,6 +8,8 @@ const STEP_REASONS = {
   COVERING: "for the customers of a regulator below it, which is slow or at the end of its range",
   OWN: "its own control, by its set-point",
   DOWN: "its own control, while its controller was down",
+  PAUSED: "its own control, while its zone was paused",
+  OPTED_OUT: "its own control, by an order",
   FALLBACK: "its own control, while it heard nobody",
   WAITING: "its own control, while its controller was starting",
   RETIRED: "its own control, while it was not enrolled",
@@ -31,7 +33,7 @@ function driverInWords(world, frame, device) {
   if (device === undefined) return "its own control";
   if (isDown(frame, device)) return "its own control: the controller is down";
   const why = frame.enrolled[device] ? world.whys[frame.why[device]] : "RETIRED";
-  return { FALLBACK: "its own control: the controller hears nobody", WAITING: "starting", RETIRED: "its own control" }[why] ?? "the consensus";
+  return { FALLBACK: "its own control: the controller hears nobody", WAITING: "starting", PAUSED: "its own control: paused", OPTED_OUT: "its own control: opted out", RETIRED: "its own control" }[why] ?? "the consensus";
 }
 
 function stepperState({ world, frame, moves }, which) {

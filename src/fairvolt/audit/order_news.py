@@ -1,0 +1,112 @@
+"""Which controllers may be under each order, and which must be, by the events and by who could hear whom."""
+
+from typing import NamedTuple
+
+import numpy as np
+
+from fairvolt.audit.groups import DEADLINE_TICKS, Groups
+from fairvolt.audit.plant import EXCUSE_TICKS
+from fairvolt.audit.roster import NEVER
+from fairvolt.scenario.model import Event, Scenario
+from fairvolt.units import TICKS_PER_S, Array
+
+_CLOCK_SLACK_TICKS = 2 * TICKS_PER_S
+_FORGOTTEN_TICKS = 600 * TICKS_PER_S
+
+
+class Moment(NamedTuple):
+    """Arrays have a value for each device."""
+
+    tick: int
+    groups: Groups  # of all running controllers, whatever their orders
+    zone: Array
+    hearing: Array
+    shows_idle: Array  # by its own report, which only ever ends an excuse
+    rewired_at: int  # when the latest switching was reported
+
+
+class _News:
+    """Of one order, or of its end."""
+
+    def __init__(self, event: Event, scenario: Scenario) -> None:
+        self.tick, self._names = event.tick, scenario.devices.name
+        self.is_sure = False  # that it has been given, or is repeated until it has
+        self.known_since = np.full(len(self._names), NEVER)
+        self._reached_at = np.full(len(self._names), NEVER)
+        self._told, self._via, self._told_at = np.zeros(len(self._names), bool), event.fields.get("via"), event.tick
+        self._is_scripted = "held_by" not in event.fields
+        self.confirm(event)
+
+    @property
+    def known(self) -> Array:
+        return self.known_since < NEVER
+
+    def confirm(self, event: Event) -> None:
+        named = np.isin(self._names, event.fields.get("held_by", ()))
+        self.known_since[named & ~self.known] = event.tick
+        self.is_sure |= self._is_scripted or bool(named.any())
+
+    def spread(self, now: Moment, in_zone: Array) -> None:
+        groups, tick = now.groups, now.tick
+        if not (open_ := in_zone & groups.member & ~self.known).any():
+            self._reached_at[:] = NEVER
+            return
+        if self._is_scripted and not self.known.any():
+            self._told &= open_
+            if not self._told.any():
+                self._told, self._told_at = open_ & (self._via is None or self._names == self._via), tick
+            if tick >= self._told_at + EXCUSE_TICKS:
+                self.known_since[self._told] = tick
+        reached = open_ & groups.spread(groups.reduce(np.maximum, self.known), False)
+        reached &= tick >= now.rewired_at + EXCUSE_TICKS
+        self._reached_at = np.where(reached, np.minimum(self._reached_at, np.where(now.hearing, tick, NEVER)), NEVER)
+        if reached.any():
+            crossing_ticks = groups.spread(groups.crossing_s, 0) * TICKS_PER_S
+            self.known_since[tick >= self._reached_at + crossing_ticks + EXCUSE_TICKS] = tick
+
+
+class GivenOrder:
+    def __init__(self, event: Event, scenario: Scenario) -> None:
+        self.fields, self.kind = event.fields, event.fields["order"]
+        self.zone = scenario.zones.index(event.fields["zone"])
+        self.may_bind = np.zeros(len(scenario.devices), bool)
+        self.bound_since = np.full(len(scenario.devices), NEVER)
+        self.slack_since = np.full(len(scenario.devices), NEVER)  # outside the band that it orders, with vars left
+        self._scenario, self._news = scenario, _News(event, scenario)
+        self._end: _News | None = None
+        self._until = event.tick + round(event.fields.get("for_s", NEVER) * TICKS_PER_S)
+        self._member = scenario.devices.name == event.fields["member"] if self.kind == "opt_out" else None
+
+    @property
+    def title(self) -> str:
+        return f"the {self.kind.replace('_', '-')} of {self._news.tick / TICKS_PER_S:g} s"
+
+    def changed_at(self, tick: int) -> int:
+        """When it last began or ended."""
+        return max(at for at in (self._news.tick, self._until, (self._end or self._news).tick) if at <= tick)
+
+    def stands(self, tick: int) -> bool:
+        return self._news.is_sure and not self._end and tick < self._until
+
+    def note(self, event: Event) -> None:
+        """A repeat or an acknowledgment of it, or of a resume that names it."""
+        if "ends" in event.fields:
+            self._end = self._end or _News(event, self._scenario)
+            self._end.confirm(event)
+        else:
+            self._news.confirm(event)
+
+    def follow(self, now: Moment) -> bool:
+        """Returns whether it still matters."""
+        tick, news, end, in_zone = now.tick, self._news, self._end, now.zone == self.zone
+        addressed = in_zone if self._member is None else self._member
+        may_bind = addressed | (self.may_bind & (tick < now.rewired_at + DEADLINE_TICKS))
+        if not (latest := end or news).is_sure and tick > latest.tick + DEADLINE_TICKS:
+            may_bind &= now.shows_idle | (self.kind in ("band", "reserve"))
+        latest.spread(now, in_zone | addressed)
+        news.known_since[~(in_zone | addressed)] = NEVER
+        self.may_bind = may_bind & ~end.known if end else may_bind
+        binds = not end and tick < self._until - _CLOCK_SLACK_TICKS
+        self.bound_since = np.where(addressed & binds, news.known_since, NEVER)
+        is_forgotten = end and tick > end.tick + _FORGOTTEN_TICKS and not (self.may_bind & now.shows_idle).any()
+        return tick < self._until + _CLOCK_SLACK_TICKS and not is_forgotten and not (end and not self.may_bind.any())

@@ -1,0 +1,153 @@
+"""Orders: what they excuse, and promise 4's rule that each is obeyed for as long as it stands."""
+
+from bisect import insort
+from collections.abc import Callable
+
+import numpy as np
+
+from fairvolt.audit.groups import DEADLINE_TICKS, Grouping
+from fairvolt.audit.mesh import Mesh
+from fairvolt.audit.order_news import GivenOrder, Moment
+from fairvolt.audit.plant import EXCUSE_TICKS, Plant
+from fairvolt.audit.ratio_table import VAR_SHARE
+from fairvolt.audit.roster import NEVER
+from fairvolt.audit.shocks import SETTLE_TICKS
+from fairvolt.audit.stretch import Stretch
+from fairvolt.audit.tally import Tally
+from fairvolt.grid.block import Block
+from fairvolt.grid.live_wires import possible_zones
+from fairvolt.scenario.model import Event
+from fairvolt.scenario.order_events import order_id, with_id
+from fairvolt.signals import Why
+from fairvolt.units import COMMAND_LIFE_TICKS, Array
+
+_RULE = "order not obeyed"
+_BAND_SLACK_PU, _NEAR_PU = 0.002, 0.01
+_NEARLY_ALL = 0.9  # of a device's vars
+_SOC_SLACK = 0.001
+
+
+class Orders:
+    def __init__(self, plant: Plant, tally: Tally) -> None:
+        self._plant, self._tally, self._zones = plant, tally, set(np.asarray(possible_zones(plant.scenario)).tolist())
+        self._coming: list[Event] = []
+        self._given: dict[tuple[str, int], GivenOrder] = {}
+        self._radios: Grouping | None = None
+        self._reported_at = np.full(len(plant.scenario.zones), -NEVER)
+        self.paused_until = np.full(len(plant.scenario.buses), -1)  # each bus is excused before this tick
+        zones = len(plant.scenario.zones) + 1
+        self._unsettled_until, self._strained_until, self._narrowed_until = np.full((3, zones), -1)
+        self._narrowed_pu = np.zeros(len(self._narrowed_until))
+        for event in plant.scenario.events:
+            self.add(event)
+
+    def add(self, event: Event) -> None:
+        if self._radios:
+            self._radios.add(event)
+        if event.kind == "order" and self._plant.scenario.zones.index(event.fields["zone"]) in self._zones:
+            insort(self._coming, event, key=lambda queued: queued.tick)
+
+    def note_wires(self, reported_at: Array) -> None:
+        self._radios, self._reported_at = None, reported_at
+
+    def unbound(self, block: Block, at: int, running: Array, new_mesh: Callable[[], Mesh]) -> Array:
+        """Of the `running` devices, those whose share of the work is known: no order may have changed it unseen."""
+        plant, tick = self._plant, block.first_tick + at
+        while self._coming and self._coming[0].tick <= tick:
+            self._begin(self._coming.pop(0))
+        if not self._given:
+            return running
+        self._radios = self._radios or Grouping(plant.scenario, new_mesh())
+        groups, zone = self._radios.at(tick, running), plant.scenario.devices.zone
+        shows_idle = np.isin(block.why[at], (Why.PAUSED, Why.OPTED_OUT)) & running
+        unbound, plant.soc_kept[:] = running.copy(), plant.soc_min
+        for key, order in list(self._given.items()):
+            now = Moment(tick, groups, zone, block.silent_ticks[at] == 0, shows_idle, self._reported_at[order.zone])
+            if not order.follow(now):
+                del self._given[key]
+            elif order.kind == "reserve":
+                is_bound = order.bound_since < NEVER
+                plant.soc_kept[is_bound] = np.clip(order.fields["soc"], plant.soc_kept, plant.soc_max)[is_bound]
+                unbound &= ~(order.may_bind & ~is_bound & plant.is_battery)
+            elif order.kind == "band":
+                until = max(order.changed_at(tick) + SETTLE_TICKS, self._strained_until[order.zone])
+                self._unsettled_until[order.zone] = max(until, self._unsettled_until[order.zone])
+            else:
+                unbound &= ~order.may_bind
+            if order.kind == "pause":
+                paused = np.r_[order.may_bind, False][groups.nearest]
+                paused |= (plant.zone_of_bus == order.zone) & order.stands(tick)
+                self.paused_until[paused] = tick + DEADLINE_TICKS
+        return unbound
+
+    def feed(self, stretch: Stretch) -> Array | bool:
+        """Returns the devices that need not be fair: their band has just changed, or may have them in a conflict."""
+        if not self._given and not self._narrowed_pu.any() and stretch.first_tick > self._unsettled_until.max():
+            return False
+        checks = {"band": self._check_band, "reserve": self._check_reserve}
+        self._narrowed_pu *= stretch.first_tick < self._narrowed_until
+        for order in self._given.values():
+            self._tally.exercised |= bool((order.bound_since < NEVER).any())
+            checks.get(order.kind, self._check_idle)(stretch, order)
+        self._plant.narrowed_pu[:] = self._narrowed_pu[self._plant.zone_of_bus]
+        return stretch.first_tick < self._unsettled_until[self._plant.scenario.devices.zone]
+
+    def _begin(self, event: Event) -> None:
+        fields = with_id(event)
+        for key in ((fields["zone"], order_id(name)) for name in fields.get("ends", [fields["id"]])):
+            if key in self._given:
+                self._given[key].note(event)
+            elif "ends" not in fields:
+                self._given[key] = GivenOrder(event, self._plant.scenario)
+
+    def _flag(self, stretch: Stretch, wrong: Array, order: GivenOrder, what: str) -> None:
+        detail = f"under {order.title}, {what}"
+        self._tally.flag(_RULE, wrong, self._plant.scenario, stretch.first_tick, lambda *_: detail)
+
+    def _check_idle(self, stretch: Stretch, order: GivenOrder) -> None:
+        plant, block, bound_ticks = self._plant, stretch.block, stretch.ticks[:, None] - order.bound_since
+        commanding = block.command_age_ticks <= COMMAND_LIFE_TICKS
+        acts = np.maximum(abs(block.cmd_kw), abs(block.cmd_kvar)) > 10 * plant.rounding_kw
+        acts &= ~plant.is_stepper & (bound_ticks > stretch.excuse_ticks - EXCUSE_TICKS)
+        acts &= ~_is_letting_go(stretch)
+        self._flag(stretch, acts & commanding, order, "its command is not neutral")
+        is_long_up = (stretch.ticks[:, None] - stretch.standing.back_at > DEADLINE_TICKS) & stretch.accepted
+        keeps_curve = (block.curve != 0) & block.enrolled & is_long_up & (bound_ticks > DEADLINE_TICKS)
+        sets_curve = (block.curve != 0) & (stretch.before("curve") == 0) & (bound_ticks > 0) & commanding
+        self._flag(stretch, keeps_curve | sets_curve, order, "its inverter holds a standby curve")
+        leased = plant.is_stepper & stretch.accepted & ~stretch.changed("version") & (stretch.standing.asked_at < 0)
+        self._flag(stretch, leased & (bound_ticks > EXCUSE_TICKS), order, "it is not under its own control")
+
+    def _check_reserve(self, stretch: Stretch, order: GivenOrder) -> None:
+        plant, block = self._plant, stretch.block
+        spends = (block.cmd_kw > 10 * plant.rounding_kw) & (block.soc < plant.soc_kept - _SOC_SLACK) & plant.is_battery
+        is_due = stretch.ticks[:, None] > order.bound_since + stretch.excuse_ticks
+        self._flag(stretch, spends & is_due, order, "it is commanded to discharge below the reserve")
+
+    def _check_band(self, stretch: Stretch, order: GivenOrder) -> None:
+        """Only the plain case is a breach: no bus is near the other edge, and its group has vars left."""
+        plant, block, groups, (low_pu, high_pu) = self._plant, stretch.block, stretch.groups, order.fields["band_pu"]
+        tick, zone = int(stretch.ticks[-1]), order.zone
+        if plant.high_pu - high_pu >= self._narrowed_pu[zone]:
+            self._narrowed_pu[zone], self._narrowed_until[zone] = plant.high_pu - high_pu, tick + SETTLE_TICKS
+        v_pu = stretch.voltages.judged_pu[:, (plant.zone_of_bus == zone) & plant.scenario.buses.watched]
+        if v_pu.min(initial=2) < low_pu + _NEAR_PU and v_pu.max(initial=0) > high_pu - _NEAR_PU:
+            self._strained_until[zone] = tick + SETTLE_TICKS
+        source_pu = np.broadcast_to(stretch.skies[-1][2], plant.zone_of_bus.shape)[plant.zone_of_bus == zone]
+        may_be_held = block.steppers.size or ((source_pu < low_pu) | (source_pu > high_pu)).any()
+        way = 1 * (block.v_pu[-1] < low_pu - _BAND_SLACK_PU) - (block.v_pu[-1] > high_pu + _BAND_SLACK_PU)
+        used = block.cmd_kvar[-1] / np.maximum(VAR_SHARE * plant.kva * block.scale[-1], plant.rounding_kw)
+        most_used = np.where(way > 0, *(groups.spread(groups.reduce(np.maximum, each), 1) for each in (used, -used)))
+        slack = (way != 0) & (most_used < _NEARLY_ALL) & ~stretch.standing.faulty
+        slack &= plant.scenario.buses.watched[plant.scenario.devices.bus]
+        slack &= not may_be_held and tick > self._strained_until[zone]
+        order.slack_since[:] = np.where(slack & (order.bound_since < NEVER), np.minimum(order.slack_since, tick), NEVER)
+        wrong = stretch.ticks[:, None] > order.slack_since + SETTLE_TICKS
+        self._flag(stretch, wrong, order, "its bus has been outside that band for 30 s, and its group has vars left")
+
+
+def _is_letting_go(stretch: Stretch) -> Array:
+    """It has just started, and ramps down from a standby curve that it had no time to take off."""
+    now, before = abs(stretch.block.cmd_kvar), abs(stretch.before("cmd_kvar"))
+    just_started = stretch.ticks[:, None] - stretch.standing.back_at <= stretch.excuse_ticks
+    return just_started & (now <= before) & (stretch.block.cmd_kw == 0)

@@ -1,0 +1,29 @@
+"""An order that is given by hand becomes an event of the record, which is how every audit learns of it."""
+
+import json
+import threading
+from http import HTTPStatus
+from pathlib import Path
+
+from fairvolt.errors import InputError
+from fairvolt.host.api_server import Json, Reply, retry
+from fairvolt.operator.log import append_lines
+from fairvolt.record import layout
+from fairvolt.scenario.events import parse_event
+from fairvolt.scenario.model import Scenario
+
+_APPENDING = threading.Lock()
+
+
+def note_order(out: Path, scenario: Scenario, table: Json) -> Reply:
+    if "held_by" not in parse_event(table, scenario, 0).fields:
+        raise InputError("only an order that was given by hand is noted here")
+    path = out / layout.EVENTS
+    try:
+        with _APPENDING:
+            # Grid processes may share the record.
+            if not (path.exists() and json.dumps(table).encode() in path.read_bytes()):
+                append_lines(path, [table])
+    except OSError as error:
+        return retry(f"the record cannot be written: {error.strerror}")
+    return Reply(HTTPStatus.OK, {"status": "noted"})

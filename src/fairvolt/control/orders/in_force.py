@@ -1,0 +1,204 @@
+"""The orders in force on each controller of a batch, from the facts that it holds and from its clock."""
+
+import math
+from collections.abc import Collection
+from dataclasses import replace
+from typing import Any
+
+import numpy as np
+
+from fairvolt.control.facts.fact import Fact
+from fairvolt.control.facts.gossip import Facts
+from fairvolt.control.frames import Delivery
+from fairvolt.control.orders.doubts import Doubts
+from fairvolt.control.orders.order import Order, OrderKind, is_swept, latest_order, needs_signature, orders_in
+from fairvolt.control.orders.signatures import is_signed
+from fairvolt.control.registry.placement import Placement
+from fairvolt.control.settings import Fleet
+from fairvolt.signals import TAKES_NO_CURVE, Action, Why, curve_digest
+from fairvolt.units import BATTERY, SENSOR, STEPPER, TICKS_PER_S, Array
+
+NO_CURVE = int(curve_digest(np.zeros(1, np.uint64))[0])
+
+_CLOCK_STEP_S = 1.0
+
+
+class Orders:
+    def __init__(self, facts: Facts, sets_curves: bool) -> None:
+        self.public_key = b""  # the operator's; without it no order is taken
+        self.reads_curves = sets_curves  # an inverter that lacks its curve then shows that it was paused
+        self.is_busy = False  # until it is, `step` has nothing to do
+        self.idle: Array | None = None  # for each row, why it must stay neutral, or 0; None if no row must
+        self.blind: Array | None = None  # the rows whose voltage is to move nobody
+        self._blind_until: dict[int, int] = {}  # by device
+        self._facts, self._doubts = facts, Doubts()
+        facts.admits, facts.is_void, facts.unsure = self.admits, is_swept, self._doubts.of
+        facts.most_urgent = latest_order
+        self._end_ticks: dict[int, dict[Order, float]] = {}  # by device, of all the orders that concern it
+        self._in_force: dict[int, list[Order]] = {}
+        self._next_end_tick = math.inf
+        self._stale: set[int] = set()
+        self._starting: set[int] = set()
+        self._limited: set[int] = set()  # whose settings are not as commissioned
+        self._tick, self._clock_lead_s = 0, 0.0
+
+    def admits(self, fact: Fact) -> bool:
+        return not needs_signature(fact) or (bool(self.public_key) and is_signed(fact, self.public_key))
+
+    def clock_s(self, tick: int) -> float:
+        return tick / TICKS_PER_S + self._clock_lead_s
+
+    def set_clock(self, lead_s: float) -> None:
+        """How far the operator's time is ahead of the ticks. Hosts need none: their orders are timed in ticks."""
+        if abs(lead_s - self._clock_lead_s) > _CLOCK_STEP_S:
+            was_s, self._clock_lead_s = self.clock_s(self._tick), lead_s
+            # An order is counted down, so that no leap cuts it short, unless the clock was plainly wrong before.
+            for end_ticks in self._end_ticks.values():
+                for order in [order for order in end_ticks if was_s < order.given_s]:
+                    end_ticks[order] = min(end_ticks[order], self._end_tick(order))
+            self.note_news(self._end_ticks)
+
+    def note_news(self, devices: Collection[int]) -> None:
+        """Their facts have changed, and perhaps their zone."""
+        self._stale.update(devices)
+        self._doubts.note_news(devices)
+        self.is_busy |= bool(devices)
+
+    def start(self, devices: Collection[int]) -> None:
+        for device in devices if self._end_ticks or self._doubts.of else ():
+            self._end_ticks.pop(device, None)
+            self._doubts.of.pop(device, None)
+            self._stale.add(device)
+        self._starting.update(devices)
+        self.is_busy = True
+
+    def doubt(self, device: int) -> None:
+        """Something besides its disk says that an order had idled it."""
+        self._doubts.begin(device, has_grounds=True)
+        self.is_busy = True
+
+    def in_force(self, device: int) -> list[Order]:
+        return self._in_force.get(device, [])
+
+    def why_idle(self, device: int) -> int:
+        kinds = {order.kind for order in self.in_force(device)}
+        if OrderKind.PAUSE in kinds:
+            return Why.PAUSED
+        return Why.OPTED_OUT if OrderKind.OPT_OUT in kinds else Why.WAITING * (device in self._doubts.of)
+
+    def described(self, device: int) -> dict[str, Any]:
+        left_s = {order: (tick - self._tick) / TICKS_PER_S for order, tick in self._end_ticks.get(device, {}).items()}
+        orders = [
+            order.described() | {"left_s": left_s.get(order) if order.length_ticks else None}
+            for order in self.in_force(device)
+        ]
+        return {"orders": orders} if orders else {}
+
+    def step(
+        self, tick: int, fleet: Fleet, placement: Placement, measured: Array, fresh: Array, heard: Delivery
+    ) -> bool:
+        """`heard` still has its digests. Returns whether `limited` would give other settings."""
+        self._tick, moves_limits = tick, False
+        if self._starting:
+            self._see_inverters(fleet, measured, fresh)
+        if tick >= self._next_end_tick:
+            self._next_end_tick = math.inf
+            self._stale.update(self._in_force)
+        if self._stale or self._doubts.of or self._blind_until:
+            self._blind_until = {device: until for device, until in self._blind_until.items() if until > tick}
+            if self._doubts.of:
+                self._doubts.step(heard, self._facts, fleet, placement)
+            stale, self._stale = sorted(self._stale), set()
+            own = fleet.settings[_rows(fleet, stale)]
+            for device, zone, crossing_s in zip(stale, own["zone"].tolist(), own["hops"] * own["hop_s"], strict=True):
+                moves_limits |= self._review(device, zone, round(crossing_s * TICKS_PER_S))
+            self.lay_out(fleet)
+        self.is_busy = bool(self._starting or self._in_force or self._doubts.of or self._blind_until)
+        return moves_limits
+
+    def lay_out(self, fleet: Fleet) -> None:
+        idle, devices = np.zeros(len(fleet), np.uint8), [*self._in_force, *self._doubts.of]
+        idle[_rows(fleet, devices)] = [self.why_idle(device) for device in devices]
+        blind = idle == Why.PAUSED
+        blind[_rows(fleet, self._blind_until)] = True
+        self.idle, self.blind = (flags if flags.any() else None for flags in (idle, blind))
+
+    def lets_go(self, fleet: Fleet, commands: Array, measured: Array) -> Array:
+        """The member regulators and capacitors that get no command, so that their own control takes over."""
+        is_routine = (commands["action"] == Action.SET) & (commands["version"] == measured["version"])
+        is_ordered = (self.idle == Why.PAUSED) | (self.idle == Why.OPTED_OUT)
+        return (fleet.settings["kind"] == STEPPER) & is_ordered & is_routine
+
+    def limited(self, fleet: Fleet, commissioned: Fleet) -> Fleet:
+        """With the narrowest of the bands and the highest of the reserves."""
+        limits = {device: own for device, orders in self._in_force.items() if (own := _limits(orders))}
+        devices, self._limited = sorted(self._limited | limits.keys()), set(limits)
+        if not devices:
+            return fleet
+        settings, rows = fleet.settings.copy(), _rows(fleet, devices)
+        for name in ("band_pu", "soc_reserve", "soc_target"):
+            settings[name][rows] = commissioned.settings[name][rows]
+        for order in set().union(*limits.values()):
+            rows = _rows(fleet, [device for device, own in limits.items() if order in own])
+            if order.kind == OrderKind.BAND:
+                settings["band_pu"][rows] = settings["band_pu"][rows].clip(*order.band_pu)
+            else:
+                _keep_reserve(settings, rows[settings["kind"][rows] == BATTERY], order.soc)
+        return replace(fleet, settings=settings)
+
+    def _see_inverters(self, fleet: Fleet, measured: Array, fresh: Array) -> None:
+        if not (self.public_key and self.reads_curves):
+            self._starting.clear()
+            return
+        rows = _rows(fleet, self._starting)
+        seen, kind = measured[rows[fresh[rows]]], fleet.settings["kind"][rows[fresh[rows]]]
+        self._starting.difference_update(seen["device"].tolist())
+        may_have_idled = (seen["epoch"] > 0) & (seen["cmd_kw"] == 0) & (seen["cmd_kvar"] == 0)
+        lacks_curve = (kind < SENSOR) & (seen["still_ticks"] == NO_CURVE) & (seen["epoch"] > 0)
+        shows_nothing = (kind == STEPPER) | ((kind < SENSOR) & (seen["still_ticks"] == TAKES_NO_CURVE))
+        for at in np.flatnonzero(lacks_curve | (may_have_idled & shows_nothing)):
+            self._doubts.begin(int(seen["device"][at]), has_grounds=bool(lacks_curve[at]))
+
+    def _review(self, device: int, zone: int, crossing_ticks: int) -> bool:
+        """Returns whether its limits have changed."""
+        known, before = self._end_ticks.pop(device, {}), self._in_force.pop(device, [])
+        held, pauses = (
+            orders_in(self._facts.held_by(device)),
+            {each.id for each in before if each.kind == OrderKind.PAUSE},
+        )
+        for order in held:
+            if order.ended and order.length_ticks and order.id in pauses:
+                # The first to resume would claim far too much, since the rest of the zone does not follow yet.
+                self._blind_until[device] = self._tick + min(order.length_ticks, crossing_ticks)
+        end_ticks = {
+            order: known[order] if order in known else self._end_tick(order)
+            for order in held
+            if not order.ended and (order.terms == device if order.kind == OrderKind.OPT_OUT else order.zone == zone)
+        }
+        if end_ticks:
+            self._end_ticks[device] = end_ticks
+        if standing := {order: tick for order, tick in end_ticks.items() if tick > self._tick}:
+            self._in_force[device] = list(standing)
+            self._next_end_tick = min(self._next_end_tick, *standing.values())
+        return _limits(before) != _limits(standing)
+
+    def _end_tick(self, order: Order) -> float:
+        """A clock that is behind adds no more than the order's length."""
+        if order.until_s is None:
+            return math.inf
+        return self._tick + min(round((order.until_s - self.clock_s(self._tick)) * TICKS_PER_S), order.length_ticks)
+
+
+def _rows(fleet: Fleet, devices: Collection[int]) -> Array:
+    return fleet.settings["id"].searchsorted(np.fromiter(devices, np.uint32, len(devices)))
+
+
+def _limits(orders: Collection[Order]) -> set[Order]:
+    return {order for order in orders if order.kind in (OrderKind.BAND, OrderKind.RESERVE)}
+
+
+def _keep_reserve(settings: Array, rows: Array, soc: float) -> None:
+    own = settings[rows]
+    reserve, target = np.minimum(soc, own["soc_max"]), own["soc_target"]
+    settings["soc_reserve"][rows] = np.maximum(own["soc_reserve"], reserve)
+    settings["soc_target"][rows] = np.where(np.where(np.isnan(target), own["soc"], target) < reserve, reserve, target)

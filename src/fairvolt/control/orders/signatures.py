@@ -1,0 +1,32 @@
+"""Ed25519 signatures on facts. The library is loaded with the first order, since most hosts never see one."""
+
+from functools import lru_cache
+
+from fairvolt.control.facts.fact import Fact
+
+KEY_BYTES, SIGNATURE_BYTES = 32, 64
+
+
+def public_key_of(private_key: bytes) -> bytes:
+    from cryptography.hazmat.primitives.asymmetric.ed25519 import Ed25519PrivateKey
+
+    return Ed25519PrivateKey.from_private_bytes(private_key).public_key().public_bytes_raw()
+
+
+def signed(fact: Fact, private_key: bytes) -> Fact:
+    from cryptography.hazmat.primitives.asymmetric.ed25519 import Ed25519PrivateKey
+
+    return fact._replace(value=fact.value + Ed25519PrivateKey.from_private_bytes(private_key).sign(fact.encode()))
+
+
+@lru_cache(maxsize=4096)
+def is_signed(fact: Fact, public_key: bytes) -> bool:
+    from cryptography.exceptions import InvalidSignature
+    from cryptography.hazmat.primitives.asymmetric.ed25519 import Ed25519PublicKey
+
+    bare = fact._replace(value=fact.value[:-SIGNATURE_BYTES])
+    try:
+        Ed25519PublicKey.from_public_bytes(public_key).verify(fact.value[-SIGNATURE_BYTES:], bare.encode())
+    except InvalidSignature:
+        return False
+    return True

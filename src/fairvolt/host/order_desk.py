@@ -1,0 +1,70 @@
+"""Takes signed orders from an operator, and says which of this host's controllers hold them."""
+
+from collections.abc import Mapping
+from typing import Any, NamedTuple
+
+import numpy as np
+
+from fairvolt.control.facts.fact import Fact, Key, decoded
+from fairvolt.control.node import Node
+from fairvolt.control.orders.order import needs_signature
+from fairvolt.errors import InputError
+from fairvolt.host.api_messages import name_field, refuse_unknown_fields
+from fairvolt.units import Array
+
+
+class OrderRequest(NamedTuple):
+    zone: int
+    facts: tuple[Fact, ...]
+    via: str | None  # the only controller to be told; the others hear it by radio
+
+
+def parse_orders(message: Mapping[str, Any]) -> OrderRequest:
+    refuse_unknown_fields(message, {"zone", "signed", "device"})
+    if type(zone := message.get("zone")) is not int or not 0 <= zone < 2**16:
+        raise InputError("`zone` must be the number of a zone, as in zones.json")
+    try:
+        facts = tuple(map(fact_from_text, message.get("signed", ())))
+    except (TypeError, ValueError):
+        raise InputError("`signed` must be a list of signed orders, in hexadecimal") from None
+    return OrderRequest(zone, facts, name_field(message) if "device" in message else None)
+
+
+def fact_from_text(text: str) -> Fact:
+    (fact,) = filter(needs_signature, decoded(bytes.fromhex(text)))
+    return fact
+
+
+def answer_orders(
+    node: Node, tick: int, request: OrderRequest, ids: Mapping[str, int], may_hold_curve: Array
+) -> dict[str, Any]:
+    """It never waits, and acknowledges nothing: one disk is not enough, so the operator counts those of all hosts."""
+    facts, orders, names = node.facts, node.orders, {device: name for name, device in ids.items()}
+    in_zone = node.fleet.settings["zone"] == request.zone
+    rows = np.flatnonzero(in_zone | (node.following.commissioned.settings["zone"] == request.zone))
+    running = node.ids[rows[node.running[rows]]].tolist()
+    if len(rows) and not orders.public_key:
+        return {"status": "refused", "reason": "it has no operator's key yet: see `fairvolt allow-orders --help`"}
+    if len(rows) and not all(map(orders.admits, request.facts)):
+        return {"status": "refused", "reason": "the order is not signed with this cluster's operator-key"}
+    for fact in request.facts:
+        facts.give([device for device in running if request.via in (None, names[device])], fact)
+    held: dict[Key, Fact] = {}
+    for fact in sorted({fact for device in running for fact in facts.held_by(device).values()}):
+        if needs_signature(fact) and request.zone in fact.zones:
+            held[fact.key] = fact
+    devices = [
+        {
+            "device": names[device],
+            "id": device,
+            "host": int(node.placement.hosts[row]),
+            "in_zone": bool(in_zone[row]),
+            "running": is_running,
+            "saved": all(facts.is_saved(device, fact) for fact in request.facts),
+            "in_force": [f"{order.id:08x}" for order in orders.in_force(device)],
+            "may_hold_curve": bool(may_hold_curve[row]),
+        }
+        for row, device, is_running in zip(rows, node.ids[rows].tolist(), node.running[rows].tolist(), strict=True)
+    ]
+    signed = [fact.encode().hex() for fact in held.values()]
+    return {"status": "heard", "clock_s": orders.clock_s(tick), "signed": signed, "devices": devices}

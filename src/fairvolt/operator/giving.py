@@ -1,0 +1,153 @@
+"""One order on its way to a zone: what to send to its hosts next, and what their replies add up to. It does no I/O."""
+
+import statistics
+from collections.abc import Mapping, Sequence
+from typing import Any
+
+from fairvolt.control.facts.fact import Fact
+from fairvolt.control.orders.order import Order, OrderKind, Sweep, orders_in, packed, sweep_of
+from fairvolt.control.orders.signatures import signed
+from fairvolt.control.registry.placement import OTHER_COPIES
+from fairvolt.host.order_desk import fact_from_text
+from fairvolt.operator.log import Json
+from fairvolt.scenario.order_events import MOST_RESUMED, order_id
+from fairvolt.units import TICKS_PER_S
+from fairvolt.wire.zones import Zone
+
+KEPT_S = 7 * 86_400  # what has ended is swept after this, by when any order has spread
+MOST_STANDING = 400  # in one zone, so that a sweep can name them
+_ROOM_FOR_PAUSES = 20
+_SPREADING_TICKS = 5 * TICKS_PER_S  # leaves the other half of promise 2's time to act
+_CLOCK_ERROR_S = 10.0
+
+
+class _Refused(Exception):
+    pass
+
+
+class Giving:
+    """`fields` are those of an `order` event. A resume that `ends` nothing names each pause that it finds."""
+
+    def __init__(
+        self, fields: Mapping[str, Any], zone: Zone, private_key: bytes, begins_s: float | None = None
+    ) -> None:
+        """Its `for_s` counts from `begins_s`, or else from when it is signed."""
+        self._begins_s = begins_s
+        self.fields, self.zone, self._private_key = fields, zone, private_key
+        self.orders: list[Order] = []  # as signed, once a host has said what the zone holds
+        self.now_s = 0.0
+        self.answer: Json = {"status": "retry", "reason": "no controller of the zone answers"}
+        self._signed: list[str] = []
+
+    @property
+    def message(self) -> Json:
+        via = {"device": self.fields["via"]} if "via" in self.fields else {}
+        return {"zone": self.zone.number, "signed": self._signed, **via}
+
+    def take(self, replies: Sequence[Json], wall_clock_s: float | None = None) -> None:
+        """Of one round. Agents go by the operator's wall clock, and hosts by their grid's."""
+        heard = [reply for reply in replies if any(each["running"] for each in reply.get("devices", ()))]
+        refusal = next((reply["reason"] for reply in replies if reply["status"] == "refused"), "")
+        if heard:
+            clock_s = statistics.median_high(reply["clock_s"] for reply in heard)
+            self.now_s = clock_s if wall_clock_s is None else wall_clock_s
+        try:
+            if refusal and not heard:
+                raise _Refused(refusal)
+            if self.orders:
+                self.answer = self._counted(replies) | ({"problem": refusal} if refusal else {})
+            elif heard:
+                self._signed = [signed(fact, self._private_key).encode().hex() for fact in self._drafted(heard)]
+        except _Refused as reason:
+            self.answer = {"status": "refused", "reason": str(reason)}
+
+    def _drafted(self, heard: Sequence[Json]) -> list[Fact]:
+        texts = {text for reply in heard for text in reply["signed"]}
+        held = {fact.key: fact for fact in sorted(map(fact_from_text, texts))}
+        known, sweep = {order.id: order for order in orders_in(held)}, sweep_of(self.zone.number, held)
+        given_s = max(int(self.now_s), sweep.before_s)
+        if self.fields["order"] == "resume":
+            end: Json = {"ended": True, "length_ticks": _SPREADING_TICKS * ("via" in self.fields)}
+            self.orders = [
+                order if order.ended else order._replace(given_s=max(given_s, order.given_s), **end)
+                for order in self._named(known)
+            ]
+            return [order.fact() for order in self.orders]
+        standing = frozenset(order.id for order in known.values() if order.stands(self.now_s))
+        self.orders = [self._new(known, len(standing), given_s)]
+        sweep = Sweep(self.zone.number, int(self.now_s) - KEPT_S, standing)
+        # It voids any old order that it has not seen, so it needs most of the zone, and a clock that they bear out.
+        hosts = {
+            each["host"] for reply in heard if self._is_on_time(reply) for each in reply["devices"] if each["running"]
+        }
+        sweeps = 2 * len(hosts) > len(self.zone.hosts) and len(standing) <= MOST_STANDING
+        return [self.orders[0].fact(), *([sweep.fact()] if sweeps and any(map(sweep.voids, known.values())) else [])]
+
+    def _new(self, known: Mapping[int, Order], standing: int, given_s: int) -> Order:
+        fields, kind = self.fields, OrderKind[self.fields["order"].upper()]
+        terms = packed(*fields.get("band_pu", [fields.get("soc", 0)]))
+        terms = self.zone.ids[fields["member"]] if kind == OrderKind.OPT_OUT else terms
+        begins_s = self.now_s if self._begins_s is None else self._begins_s
+        length_s = max(fields["for_s"] + begins_s - int(self.now_s), 1) if "for_s" in fields else 0
+        length_ticks = round(length_s * TICKS_PER_S)
+        order = Order(self.zone.number, order_id(fields["id"]), kind, terms, given_s, length_ticks)
+        if not (earlier := known.get(order.id)):
+            if standing >= MOST_STANDING - _ROOM_FOR_PAUSES * (kind != OrderKind.PAUSE):
+                raise _Refused(f"the zone has {standing} orders in force, which is the limit")
+            return order
+        if not earlier.stands(self.now_s):
+            raise _Refused("the order with that id has ended; a new one needs a new id")
+        is_as_long = self._begins_s is not None or abs(earlier.length_ticks - length_ticks) <= TICKS_PER_S
+        if (earlier.kind, earlier.terms) != (kind, terms) or not is_as_long:
+            raise _Refused("a different order has that id")
+        return earlier
+
+    def _named(self, known: Mapping[int, Order]) -> list[Order]:
+        standing = [order for order in known.values() if order.stands(self.now_s)]
+        pauses = [order for order in standing if order.kind == OrderKind.PAUSE]
+        listed = ", ".join("{order} {id}".format(**order.described()) for order in standing[:MOST_RESUMED]) or "nothing"
+        if unknown := [name for name in self.fields["ends"] if order_id(name) not in known]:
+            raise _Refused(f"no controller that answers has an order {unknown[0]!r}. In force: {listed}")
+        named = [known[order_id(name)] for name in self.fields["ends"]] or pauses
+        if not 0 < len(named) <= MOST_RESUMED:
+            raise _Refused(f"it finds {len(named)} pauses, and can end 1 to {MOST_RESUMED}. In force: {listed}")
+        return named
+
+    def _counted(self, replies: Sequence[Json]) -> Json:
+        states = {each["device"]: each for reply in replies for each in reply.get("devices", ())}
+        running = {name: state for name, state in states.items() if state["running"]}
+        witnesses = {state["host"]: name for name, state in running.items() if state["saved"]}
+        needed = min(1 + OTHER_COPIES, len({*self.zone.hosts, *(state["host"] for state in states.values())}))
+        ids = self.zone.ids | {name: state["id"] for name, state in states.items()}
+        bound = [name for name, id_ in ids.items() if self._binds(id_, states.get(name, {}).get("in_zone", True))]
+        has_it = {name for name in bound if name in running and self._has_it(running[name])}
+        answer: Json = {
+            "status": "acknowledged",
+            "orders": [order.described() | {"until_s": order.until_s} for order in self.orders],
+            "disks": len(witnesses),
+            "witnesses": [*witnesses.values()][:needed],
+            "in_force": [name for name in bound if name in has_it],
+            "not_yet": [name for name in bound if name in running and name not in has_it],
+            "no_answer": [name for name in bound if name not in running],
+        }
+        if len(witnesses) < needed:
+            answer |= {
+                "status": "retry",
+                "reason": f"only {len(witnesses)} of the {needed} disks that it needs hold it",
+            }
+        if self.fields["order"] in ("pause", "opt_out"):
+            answer["may_hold_curve"] = [name for name in bound if name not in has_it or states[name]["may_hold_curve"]]
+        if "for_s" in self.fields:
+            wrong = (reply for reply in replies if reply.get("devices") and not self._is_on_time(reply))
+            answer["wrong_clock"] = [each["device"] for reply in wrong for each in reply["devices"]]
+        return answer
+
+    def _binds(self, device: int, in_zone: bool) -> list[Order]:
+        return [each for each in self.orders if (each.terms == device if each.kind == OrderKind.OPT_OUT else in_zone)]
+
+    def _has_it(self, state: Json) -> bool:
+        orders = self._binds(state["id"], state["in_zone"])
+        return state["saved"] and all((f"{order.id:08x}" in state["in_force"]) != order.ended for order in orders)
+
+    def _is_on_time(self, reply: Json) -> bool:
+        return bool(abs(reply["clock_s"] - self.now_s) < _CLOCK_ERROR_S)

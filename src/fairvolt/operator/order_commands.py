@@ -1,0 +1,138 @@
+"""What `pause`, `resume`, `band`, `reserve` and `opt-out` share: their options and their output."""
+
+import argparse
+import json
+import re
+import secrets
+import sys
+from concurrent.futures import ThreadPoolExecutor
+from contextlib import suppress
+from pathlib import Path
+from typing import Any
+
+from fairvolt.errors import InputError
+from fairvolt.operator.commands import EXIT_CODES, add_common_options, cluster_path, connect, harmless, sending
+from fairvolt.operator.log import Json
+from fairvolt.wire.zones import Zone, read_zones
+
+_UNITS_S = {"s": 1, "sec": 1, "second": 1, "m": 60, "min": 60, "minute": 60, "h": 3600, "hour": 3600}
+_UNITS_S |= {"d": 86_400, "day": 86_400}
+_OPTIONS = {"for_s": "--for, in seconds", "band_pu": "the band", "soc": "the charge"}
+_MOST_NAMED, _ZONES_AT_ONCE = 20, 16
+_LISTS = {
+    "not_yet": "Not yet",
+    "no_answer": "No answer, so they take it from their neighbors",
+    "may_hold_curve": "May still hold a standby curve",
+    "wrong_clock": "Their clocks differ from this one, so it may end early or late on",
+}
+
+
+def add_order_options(parser: argparse.ArgumentParser, is_resume: bool = False, needs_zone: bool = True) -> None:
+    parser.add_argument(
+        "--zone", action="append", type=str.strip, required=needs_zone, metavar="NAME", help="repeat it for several"
+    )
+    if not is_resume:
+        parser.add_argument("--for", dest="length", metavar="TIME", help="such as 90s, 20m, 4h or 2d (default: no end)")
+        parser.add_argument("--id", metavar="ID", help="its name; a repeat with this id is the same order")
+    parser.add_argument("--via", metavar="DEVICE", help="tell only this controller (default: all that answer)")
+    parser.add_argument("--key", type=Path, metavar="FILE", help="to sign with (default: operator-key in the cluster)")
+    add_common_options(parser, changes=False)
+    parser.set_defaults(length=None, id=None)
+
+
+def share(text: str) -> float:
+    return float(text.strip().removesuffix("%")) / (100 if text.strip().endswith("%") else 1)
+
+
+def order(args: argparse.Namespace, kind: str, **terms: Any) -> int:
+    from fairvolt.operator.giving import Giving
+    from fairvolt.operator.ordering import give_by_hand
+    from fairvolt.wire.folder import ClusterFolder
+
+    fields = {"order": kind, "id": secrets.token_hex(4) if args.id is None else args.id, "via": args.via, **terms}
+    fields = _checked(fields | {"for_s": None if args.length is None else _seconds(args.length)})
+    client, folder = connect(args), ClusterFolder(cluster_path(args))
+    zones, key = read_zones(folder.path), folder.operator_key(args.key)
+    names = list(dict.fromkeys(args.zone or ()))
+    if unknown := [name for name in names if name not in zones]:
+        raise InputError(f"there is no zone {unknown[0]!r}. The zones are {_listed([*map(repr, zones)])}")
+    for device in (fields[role] for role in ("member", "via") if role in fields):
+        if not any(device in zone.ids for zone in zones.values()):
+            _add_installed(zones, device, client.status(device))
+        home = next(name for name, zone in zones.items() if device in zone.ids)
+        if (names := names or [home]) != [home]:
+            raise InputError(f"{device!r} is a device of zone {home!r}")
+
+    def settle(name: str) -> Json:
+        return give_by_hand(client, Giving(fields | {"zone": name}, zones[name], key), args.timeout)
+
+    again = "Repeat the command" if kind == "resume" else f"Repeat it with --id {fields['id']}"
+    if kind != "resume" and args.id is None:  # shown first, since a command that is killed can show nothing
+        print(f"If this is cut short, repeat it with --id {fields['id']}", file=sys.stderr, flush=True)
+    code, pool = 0, ThreadPoolExecutor(_ZONES_AT_ONCE)
+    with sending(again):
+        for name, answer in zip(names, pool.map(settle, names) if names[1:] else map(settle, names), strict=True):
+            lines = [json.dumps({"zone": name, **answer})] if args.json else _lines(name, fields, answer, again)
+            print("\n  ".join(map(harmless, lines)), flush=True)
+            code = max(code, EXIT_CODES.get(answer["status"], 0))
+    return code
+
+
+def describe_order(order: Json) -> str:
+    """One of those in a device's status."""
+    terms = " to ".join(f"{limit:g}" for limit in order["band_pu"]) + " pu" if "band_pu" in order else ""
+    terms = f"{order['soc']:.0%}" if "soc" in order else terms
+    left = "no end" if order["left_s"] is None else f"{order['left_s']:,.0f} s left"
+    return f"{order['order'].replace('_', '-')} {order['id']} ({', '.join(filter(None, [terms, left]))})"
+
+
+def _seconds(text: str) -> float:
+    """A bare number could mean any unit."""
+    with suppress(KeyError, ValueError):
+        if re.fullmatch(r"([0-9.]+[a-z]+){1,4}", bare := text.lower().replace(" ", "")):
+            parts = re.findall(r"([0-9.]+)([a-z]+)", bare)
+            return sum(float(count) * _UNITS_S[unit.removesuffix("s") if unit[2:] else unit] for count, unit in parts)
+    raise InputError(f"--for: must be a time with its unit, such as 90s, 20m, 1h30m or 2d, not {text!r}")
+
+
+def _checked(fields: Json) -> Json:
+    from fairvolt.scenario.order_events import ORDER_KEYS
+
+    clean = {}
+    for key, value in fields.items():
+        try:
+            if value is not None:
+                clean[key] = value if value == [] else ORDER_KEYS[key](value)
+        except ValueError as error:
+            raise InputError(f"{_OPTIONS.get(key, key)}: {error}") from None
+    return clean
+
+
+def _add_installed(zones: dict[str, Zone], device: str, state: Json) -> None:
+    if "id" not in state:
+        raise InputError(f"{device!r}: {state.get('reason', 'its host runs an earlier release')}")
+    next(zone for zone in zones.values() if zone.number == state["home_zone"]).ids[device] = state["id"]
+
+
+def _lines(zone: str, fields: Json, answer: Json, again: str) -> list[str]:
+    if answer["status"] == "refused":
+        return [f"{zone}: refused: {answer['reason']}"]
+    lines = [f"{zone}: not acknowledged: {answer.get('reason')}. {again}"]
+    if "orders" not in answer:
+        return lines
+    if answer["status"] == "acknowledged":
+        what = ", ".join("{order} {id}".format(**order).replace("_", "-") for order in answer["orders"])
+        disks = f"{answer['disks']} disks" if answer["disks"] > 1 else "the zone's only disk, and is lost if that is"
+        lines = [f"{zone}: acknowledged: {'the end of ' * ('ends' in fields)}{what} is on {disks}"]
+    bound = sum(len(answer[key]) for key in ("in_force", "not_yet", "no_answer"))
+    lines.append(f"In force on {len(answer['in_force']):,} of {bound:,} controllers.")
+    lines += [f"{title}: {_listed(answer[key])}" for key, title in _LISTS.items() if answer.get(key)]
+    if "problem" in answer:
+        lines.append(f"A machine refuses it: {answer['problem']}")
+    if answer.get("unrecorded"):
+        lines.append("A grid process did not answer, so its audit may not know of this order.")
+    return lines
+
+
+def _listed(names: list[str]) -> str:
+    return ", ".join(names[:_MOST_NAMED]) + f" and {len(names) - _MOST_NAMED:,} more" * (len(names) > _MOST_NAMED)

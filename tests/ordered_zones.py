@@ -1,0 +1,56 @@
+"""A feeder in full sun, whose zone has to absorb, and orders to it."""
+
+from dataclasses import replace
+
+import numpy as np
+
+from fairvolt.audit.auditor import Auditor
+from fairvolt.audit.summary import summarize
+from fairvolt.commissioning.placement import place
+from fairvolt.scenario.events import with_events
+from fairvolt.scenario.load import load_scenario
+from fairvolt.simulation.region_run import RegionRun, VirtualCluster
+
+NOON = load_scenario("noon:60")
+ZONE, NAMES = NOON.zones[0], NOON.devices.name.tolist()
+SUN = {"at_s": 1, "kind": "solar", "to": 1.0}
+
+
+def order(at_s, kind, zone=ZONE, **fields):
+    return {"at_s": at_s, "kind": "order", "order": kind, "zone": zone, **fields}
+
+
+def crash(at_s, devices, down_s, disk="kept"):
+    return {"at_s": at_s, "kind": "crash", "devices": devices, "down_s": down_s, "disk": disk}
+
+
+def sunny(duration_s, *events, **changes):
+    return with_events(replace(NOON, duration_s=duration_s, **changes), [SUN, *events])
+
+
+class Ordered:
+    """A finished run. `claimed` is the scenario that the audit is told of."""
+
+    def __init__(self, scenario, hosts=4, claimed=None):
+        placed, self._blocks = place(scenario, hosts), []
+        self.cluster, auditor = (
+            VirtualCluster(scenario, "corridor", placed, hosts),
+            Auditor(claimed or scenario, placed),
+        )
+        RegionRun(scenario, self.cluster, self._blocks.append).run()
+        for block in self._blocks:
+            auditor.feed(block)
+        self.summary = summarize([auditor.findings()], self.cluster.requests(), {"mode": "simulate"})
+        self.answers = [giving.answer for giving in self.cluster.orders.given] if self.cluster.orders else []
+
+    def column(self, name, from_s, to_s):
+        return np.concatenate([getattr(block, name) for block in self._blocks])[round(10 * from_s) : round(10 * to_s)]
+
+    def acting(self, from_s, to_s):
+        """For each device."""
+        return ((self.column("cmd_kvar", from_s, to_s) != 0) | (self.column("cmd_kw", from_s, to_s) != 0)).any(axis=0)
+
+    @property
+    def breaches(self):
+        promises = self.summary["promises"].values()
+        return [(each["rule"], each["t_s"], each["detail"]) for promise in promises for each in promise["breaches"]]
