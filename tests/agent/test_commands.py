@@ -136,7 +136,7 @@ def test_agents_watch_are_engaged_and_are_released_through_restarts_and_a_lost_d
     assert operate("set-capacity", NAMES[1], "--scale", "0.5")[0] == 0
     assert ders[1].w <= 2500
     page = build_opener(ProxyHandler({})).open(f"{url(boxes.addresses[0])}/metrics").read().decode()
-    assert "fairvolt_engaged 1\n" in page
+    assert "fairvolt_engaged 1.0\n" in page
 
     boxes.kill(1)
     shutil.rmtree(boxes.data(1))

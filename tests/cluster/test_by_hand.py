@@ -218,7 +218,9 @@ def test_every_metric_has_a_meaning_and_only_counts_are_counters(cluster):
     page = metrics_page(cluster[0].addresses().hosts[0])
     types = dict(re.findall(r"# HELP fairvolt_(\w+) \S.*\n# TYPE fairvolt_\1 (\w+)", page))
     assert {re.sub(r"_(bucket|sum|count)$", "", name) for name in re.findall(r"(?m)^fairvolt_(\w+)", page)} == {*types}
-    counts = {name for name in types if name.endswith(("_total", "_writes", "_mail"))}
+    counts = {name for name in types if name.endswith("_total")}
+    for name in ("disk_writes", "disk_failed_writes", "malformed_mail"):
+        assert (types[name], types[f"{name}_total"]) == ("untyped", "counter")
     assert counts == {name for name, kind in types.items() if kind == "counter"}
 
 

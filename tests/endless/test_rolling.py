@@ -9,15 +9,19 @@ import pandas as pd
 import pytest
 from rolling_runs import RollingRun, endless, states
 
+import fairvolt
 from fairvolt.audit import sealing
 from fairvolt.audit.check import check
 from fairvolt.audit.so_far import Scope, verdict_so_far
 from fairvolt.cli import main
+from fairvolt.cluster.grid_process.record import note_joins
+from fairvolt.cluster.grid_process.record_disk import RecordDisk
 from fairvolt.record import rolling
 from fairvolt.record.read import Record
 from fairvolt.scenario.generate import harrowmere
+from fairvolt.scenario.join import Join, with_device
 from fairvolt.scenario.load import load_scenario
-from fairvolt.scenario.write import write_scenario
+from fairvolt.scenario.write import DEVICE_NUMBERS, write_scenario
 from fairvolt.simulation.simulate import simulate
 
 SUN = {"at_s": 5, "kind": "solar", "to": 1.0}
@@ -33,6 +37,8 @@ def test_periods_add_up_to_the_audit_in_one_piece(tmp_path, control):
         lambda names: [
             SUN,
             {"at_s": 8, "kind": "retire", "devices": names[:2]},
+            {"at_s": 2, "kind": "order", "order": "pause", "zone": "F02", "for_s": 15},
+            {"at_s": 3, "kind": "order", "order": "pause", "zone": "F01", "for_s": 152},
             {"at_s": 9, "kind": "crash", "devices": names[2:4], "down_s": 150},
             {"at_s": 149.8, "kind": "capacity", "devices": names[4:7], "scale": 0.5},
         ]
@@ -121,8 +127,44 @@ def test_a_piece_that_a_power_cut_has_emptied_is_a_hole(tmp_path, which):
     run = RollingRun(tmp_path, endless(), "none").run(30)
     [detail] = rolling.pieces_on(tmp_path / rolling.DETAIL).values()
     detail[1].paths[which].write_bytes(b"")
-    (tmp_path / "requests.jsonl").write_text('{"format": 1, "id"')
+    (tmp_path / "requests.jsonl").write_text('{"format": 1, "device": "F01h0s"}\n{"format": 1, "id"')
     assert check(run.stop().out, 1)["record"]["counts"] == {"ticks missing": 100}
+
+
+def test_a_full_disk_costs_ticks_but_no_installation(tmp_path, monkeypatch):
+    run, blocks, noted = RollingRun(tmp_path, endless(), "none", doctor=lambda block: blocks.append(block)), [], []
+    run.run(40)
+    disk, [recorder] = RecordDisk(goes_on=True), run.recorders
+    (obstacle := tmp_path / rolling.DETAIL).touch()
+    for block in blocks[:4]:
+        disk.write(recorder, block)
+    disk.write(noted.append, "installed")
+    assert disk.has_failed and not noted
+    obstacle.unlink()
+    monkeypatch.setattr(time, "monotonic", lambda now=time.monotonic: now() + 30)
+    for block in blocks[4:]:
+        disk.write(recorder, block)
+    assert noted == ["installed"] and check(tmp_path, 1)["record"]["counts"] == {"ticks missing": 200}
+
+
+def test_a_device_that_is_installed_joins_the_month(tmp_path):
+    run = RollingRun(tmp_path, scenario := endless([SUN]), "none").run(20).stop()
+    ratings = {name: float(getattr(scenario.devices, name)[0]) for name in DEVICE_NUMBERS}
+    join = Join(24, "new", scenario.buses.name[scenario.devices.bus[0]], 0, ratings, [0], [0])
+    note_joins(tmp_path, [join])
+    run.runs[0].grid.grow(wider := with_device(scenario, join))
+    run.recorders[0].widen(wider)
+    summary = check(run.run(30).stop().out, 1)
+    assert (summary["devices"], summary["audited_s"], summary["record"]["sound"]) == (25, 30, True)
+    [month] = tmp_path.glob("accounts/*/accounts.csv")
+    assert month.read_bytes() == (tmp_path / "accounts.csv").read_bytes() and b"\nnew," in month.read_bytes()
+    assert main(["report", str(tmp_path), "--jobs", "1"]) == 0
+
+
+def test_a_light_record_of_a_run_with_an_end_is_unproven_until_that(tmp_path):
+    run = RollingRun(tmp_path, replace(endless(), duration_s=8), "none").run(5).stop()
+    assert check(tmp_path, 1)["record"]["counts"] == {"ends early": 1}
+    assert fairvolt.Run(run.run(8).stop().out).kept
 
 
 def test_a_damaged_month_is_named_and_then_counts_as_missing(tmp_path, capsys):

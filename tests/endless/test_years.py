@@ -128,6 +128,7 @@ def test_every_clock_and_counter_at_ten_years(tmp_path, world, control, first_s)
         names = (scenario := world()).devices.name.tolist()
         events = [
             {"at_s": 0, "kind": "silence", "devices": names[:1]},
+            {"at_s": start_s + 50, "kind": "order", "order": "pause", "zone": scenario.zones[1], "for_s": 10},
             {"at_s": start_s + 72, "kind": "solar", "to": 1.0},
             {"at_s": start_s + 80, "kind": "crash", "devices": names[1:3], "down_s": 2},
             {"at_s": start_s + 85, "kind": "capacity", "devices": names[3:5], "scale": 0.5},

@@ -24,9 +24,11 @@ from fairvolt.errors import InputError
 from fairvolt.host.api import HostApi
 from fairvolt.host.api_messages import ENGAGE_PATH, RELEASE_PATH
 from fairvolt.host.broadcast_link import BroadcastLink
-from fairvolt.host.metrics import StepTimes, exposition, heading
+from fairvolt.host.metrics import Metrics, StepTimes
 from fairvolt.host.neighbor_link import NeighborLink
+from fairvolt.host.peer_watch import PeerWatch
 from fairvolt.host.store_sqlite import SqliteDisk
+from fairvolt.host.zone_watch import ZoneWatch
 from fairvolt.logs import log
 from fairvolt.units import TICK_S, TICKS_PER_S
 from fairvolt.wire.addresses import LOOPBACK, listening
@@ -73,7 +75,10 @@ class AgentProcess:
                 ENGAGE_PATH: partial(parse_engagement, "engage"),
                 RELEASE_PATH: partial(parse_engagement, "release"),
             }
-            names, pages = {settings.name: settings.id}, {"/metrics": self._metrics}
+            self._zones = ZoneWatch(self._node, settings.zones, {settings.id: settings.name})
+            self._peers = PeerWatch(self._link.missing, "agent")
+            metrics = Metrics(settings.cluster, self._numbers, self._endpoint.dropped, self._steps, self._zones)
+            names, pages = {settings.name: settings.id}, {"/metrics": metrics.page}
             with listening(self._endpoint.address):
                 self._api = HostApi(self._endpoint.address, settings.token, names, lambda name: None, pages, parsers)
             held.callback(self._api.close)
@@ -136,6 +141,9 @@ class AgentProcess:
                 self._has_inheritance = False
         self._api.exchange(node)
         self._trace(tick, output)
+        self._zones.count_sent()
+        self._zones.tend(began_s, node.commanding)
+        self._peers.tend(began_s)
         if tick % max(round(self._settings.poll_s * TICKS_PER_S), TICKS_PER_S) == 0:
             log("status", **node.status(self._settings.id))
         self._steps.add(time.monotonic() - began_s)
@@ -168,25 +176,13 @@ class AgentProcess:
             with contextlib.suppress(OSError):
                 self._tracer.sendto(tick.to_bytes(4) + output.reports.tobytes() + command, (LOOPBACK, self._trace_port))
 
-    def _metrics(self) -> str:
-        used, driver = usage(), self._driver
-        numbers = {
+    def _numbers(self) -> dict[str, float]:
+        return {
             "ticks_total": sum(self._steps.counts),
             **self._link.numbers(),
-            "cpu_seconds_total": used["cpu_s"],
-            "peak_memory_bytes": round(used["peak_mb"] * 1e6),
             **self._node.counts(),
+            "engaged": self._node.status(self._settings.id)["mode"] == "engaged",
+            "driving": self._driver.writing,
+            "register_writes_total": self._driver.registers.writes,
+            "failed_polls_total": self._driver.failures,
         }
-        own = (
-            (
-                "engaged",
-                "gauge",
-                "1 once an operator has engaged it.",
-                self._node.status(self._settings.id)["mode"] == "engaged",
-            ),
-            ("driving", "gauge", "1 while it writes to its inverter.", driver.writing),
-            ("register_writes_total", "counter", "Modbus writes.", driver.registers.writes),
-            ("failed_polls_total", "counter", "Polls of the inverter that failed.", driver.failures),
-        )
-        lines = [line for *about, value in own for line in (*heading(*about), f"fairvolt_{about[0]} {int(value)}")]
-        return exposition(numbers, self._endpoint.dropped(), self._steps) + "\n".join(lines) + "\n"

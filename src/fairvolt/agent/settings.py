@@ -63,6 +63,7 @@ class AgentSettings:
     maps: tuple[WireMap, ...] = ()  # one, where line switches concern it
     broadcast: Address | None = None  # that reaches every box in range, if its network has one
     operator_public_key: bytes = b""  # without it, as from an earlier release, it takes no orders
+    zones: tuple[str, ...] = ()  # their names, for metrics and logs
 
     @property
     def id(self) -> int:
@@ -91,6 +92,7 @@ def settings_text(settings: AgentSettings) -> str:
         name: getattr(settings, name) for name in ("cluster", "name", "control", "seed", "token", "mesh_size", "wake_s")
     }
     top |= {"broadcast": address_text(settings.broadcast)} if settings.broadcast else {}
+    top["zones"] = list(settings.zones)
     tables = {
         "": {"format": FORMAT, **top, "key": settings.key.hex(), "listen": address_text(settings.listen)},
         "\n[inverter]\n": vars(inverter) | {"address": address_text(inverter.address)},
@@ -179,6 +181,7 @@ def _parsed(top: _Table) -> AgentSettings:
         neighbors=[Neighbor(int(id_), neighbors.address(id_, HOST_PORT)) for id_ in [*neighbors.values]],
         relays=relays,
         mesh_size=top.number("mesh_size", int, 1, MOST_HOSTS),
+        zones=tuple(map(str, top.take("zones", list))) if "zones" in top.values else (),
         wake_s=top.number("wake_s", float, TICK_S, 1),
         maps=(_wire_map(top.table("wires")),) if "wires" in top.values else (),
         broadcast=parse_group(top.take("broadcast", str), "`broadcast`") if "broadcast" in top.values else None,

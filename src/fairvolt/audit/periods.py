@@ -4,13 +4,14 @@ Each period has an auditor of its own, which first reads the two minutes before,
 remembered. So nothing grows, any process can go on where another was killed, and a new device needs no new start.
 """
 
+import math
 import time
 from collections import Counter
 from collections.abc import Callable, Iterator
 from dataclasses import replace
 from functools import cached_property
 from pathlib import Path
-from typing import NamedTuple
+from typing import Any, NamedTuple
 
 import numpy as np
 
@@ -24,6 +25,7 @@ from fairvolt.audit.requests import Ledger, Request, parse
 from fairvolt.audit.stitch import since_seam
 from fairvolt.audit.stretch import cut
 from fairvolt.audit.summary import merged, without_deadlines
+from fairvolt.errors import InputError
 from fairvolt.grid.block import Block
 from fairvolt.grid.lasting import remembered
 from fairvolt.record import layout, rolling
@@ -94,7 +96,9 @@ class _PeriodAudit:
         self._pieces = rolling.lead_in(own.detail, period.from_tick) + within
         self._first_tick = first_tick = self._pieces[0].first_tick
         logged = range(first_tick, period.end_tick + rolling.GRACE_TICKS)
-        self._lines = [line for line in own.record.requests(logged) if line.get("device") in self._rows]
+        self._lines = [
+            line for line in own.record.requests(logged) if str(line.get("device")) in self._rows and _is_sound(line)
+        ]
         self._links = host_links(own.record.hearing_of(own.number, logged))
         self.unlogged: list[dict] = []  # in the lead-in, too
 
@@ -161,6 +165,14 @@ class _PeriodAudit:
             )
             states[name] = [replace(held, unseen_from=0 if held.version else None), *seen.get(name, [])[1:]]
         return states
+
+
+def _is_sound(line: dict[str, Any]) -> bool:
+    """Anybody's client may log there, and its slip must not stop the audit. Its change then counts as not logged."""
+    try:
+        return math.isfinite(parse([line])[0].sent_s)
+    except InputError:
+        return False
 
 
 def _of_the_period(at_end: Findings, at_seam: Findings, ledger: Ledger) -> Findings:

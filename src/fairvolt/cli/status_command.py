@@ -1,14 +1,39 @@
 """fairvolt status"""
 
 import argparse
+import json
 import sys
 import time
 
-from fairvolt.operator.commands import add_options, connect, read_rows, report, show
+from fairvolt.errors import InputError
+from fairvolt.operator.commands import (
+    add_options,
+    check_timeout,
+    cluster_folder,
+    connect,
+    harmless,
+    read_rows,
+    report,
+    show,
+)
 from fairvolt.operator.log import Json
 from fairvolt.operator.order_commands import describe_order
 
 _TRY_AGAIN_EXIT = 3
+_LEAST_TIMEOUT_S = 0.5
+_TROUBLES = {
+    "out_of_band": "{out_of_band:,} out of band for up to {spell_s:,} s",
+    "dark": "{dark:,} without power",
+    "paused": "{paused:,} paused or opted out",
+    "alone": "{alone:,} acting alone",
+}
+_FIGURES = {
+    "v_min_pu": "{v_min_pu:.4f} to {v_max_pu:.4f} pu",
+    "ratio": "ratio {ratio:+.2f}",
+    "soc": "charge {soc:.0%}",
+    "curtailed_kw": "curtailed {curtailed_kw:,.1f} kW",
+    "air_load": "airtime {air_load:.0%}",
+}
 
 
 def configure(parser: argparse.ArgumentParser) -> None:
@@ -16,11 +41,18 @@ def configure(parser: argparse.ArgumentParser) -> None:
     # For a whole fleet; off because that can be thousands of lines. It only changes what is printed, so no gain was
     # measured and it has no journal entry.
     parser.add_argument("--all", action="store_true", help="every device")
+    parser.add_argument(
+        "--summary",
+        action="store_true",
+        help="a line for each zone; exits with 1 if a spell has passed 10 s, or else with 3 if any device is unseen",
+    )
 
 
 def main(args: argparse.Namespace) -> int:
     from fairvolt.operator.client import insist
 
+    if args.summary:
+        return _summarize(args)
     client = connect(args)
     if args.all:
         states = client.all_statuses(time.monotonic() + args.timeout)
@@ -38,6 +70,28 @@ def main(args: argparse.Namespace) -> int:
         return insist(lambda: client.status(row["device"]), time.monotonic() + args.timeout)
 
     return report(args, read_rows(args), ask, _describe)
+
+
+def _summarize(args: argparse.Namespace) -> int:
+    from fairvolt.operator.zones import IN_ORDER, OUT_OF_BAND, fleet_standing
+
+    if args.devices or args.csv or args.all:
+        raise InputError("--summary is of every zone, so it takes no devices, --csv or --all")
+    check_timeout(args)
+    zones, fleet, silent = fleet_standing(cluster_folder(args), max(args.timeout, _LEAST_TIMEOUT_S))
+    for zone in zones:
+        print(json.dumps(zone) if args.json else harmless(_describe_zone(zone)))
+    for line in silent:
+        print(harmless(line), file=sys.stderr)
+    if fleet["state"] == OUT_OF_BAND:
+        return 1
+    return 0 if fleet["state"] == IN_ORDER and not silent else _TRY_AGAIN_EXIT
+
+
+def _describe_zone(zone: Json) -> str:
+    parts = [text for name, text in _TROUBLES.items() if zone[name]]
+    parts += [text for name, text in _FIGURES.items() if zone[name] is not None]
+    return "; ".join(["{zone}: {state}", "{measured:,} of {devices:,} measured", *parts]).format(**zone)
 
 
 def _describe(state: Json) -> str:

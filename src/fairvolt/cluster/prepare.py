@@ -88,6 +88,7 @@ def write_cluster(
     folder.write_placement(scenario.devices.name.tolist(), host.tolist())
     write_scenario(scenario, folder.scenario_path)
     plan["scenario_digests"] = folder.scenario_digests()
+    plan |= {"zones": scenario.zones, "band_pu": scenario.band_pu}
     _write_shares(scenario, folder, cluster, host, grid)
     folder.plan_path.write_text(json.dumps(plan) + "\n", encoding="utf-8")
     return folder

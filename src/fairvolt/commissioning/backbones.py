@@ -7,6 +7,7 @@ from scipy.spatial import KDTree
 
 from fairvolt import chance
 from fairvolt.control.airtime import is_crowded
+from fairvolt.control.settings import USUAL_FRAME_BYTES
 from fairvolt.scenario.channels import Channel
 from fairvolt.scenario.earshot import Earshot, has_radio
 from fairvolt.scenario.graphs import highest_of_each
@@ -14,7 +15,6 @@ from fairvolt.scenario.model import Scenario
 from fairvolt.units import SOLAR, STEPPER, Array
 
 _SURE_SHARE = 0.7  # of the range: a longer link is easily drowned
-_USUAL_FRAME_BYTES = 30
 _LAST_RESORT, _SHUNNED = 1e-4, 1e-8  # the worth of a link that is not sure, and of a radio that is taken
 
 
@@ -25,14 +25,14 @@ def survey_channel(
     links, chosen = plan_backbones(scenario, channel, listed, lane_row, lane_zone)
     earshot, radios, devices = Earshot(scenario, channel), has_radio(scenario).astype(float), scenario.devices
     settings["peers"] = links.sum(axis=1)[: len(devices)].clip(max=np.iinfo(np.uint16).max)
-    settings["round_s"] = earshot.asked_s(_USUAL_FRAME_BYTES * radios, radios)
+    settings["round_s"] = earshot.asked_s(USUAL_FRAME_BYTES * radios, radios)
 
     settings["beacon"][lane_row[chosen]] = True
     settings["beacon"] &= is_crowded(settings) & (radios > 0)
     settings["sole_link"][lane_row[_spans_gap(scenario, channel, links, lane_row, lane_zone)]] = True
     settings["sole_link"] &= settings["beacon"]
     beacons = settings["beacon"].astype(float)
-    settings["beacons_round_s"] = earshot.asked_s(_USUAL_FRAME_BYTES * beacons, beacons)
+    settings["beacons_round_s"] = earshot.asked_s(USUAL_FRAME_BYTES * beacons, beacons)
     return links
 
 

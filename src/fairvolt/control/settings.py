@@ -10,6 +10,7 @@ from fairvolt.control.facts.fact import Fact, Key
 from fairvolt.units import RATIO_LIMIT, V_HIGH_PU, V_LOW_PU, Array
 
 NOBODY = np.uint32(0xFFFFFFFF)
+USUAL_FRAME_BYTES = 30
 DISTRICTS = 16
 TELLING_ROOFS = 3
 # A bus further off cannot be told from a lane's own voltage. To overrate a low one [0] costs no sun.

@@ -68,6 +68,8 @@ class BroadcastLink:
         """Neighbors hear both twins, and their registries fence the earlier."""
         return 0
 
+    def missing(self) -> list[int]:
+        return [peer for peer, at_s in list(self._caster.heard_s.items()) if time.monotonic() - at_s > _MISSING_S]
+
     def numbers(self) -> dict[str, float]:
-        missing = sum(time.monotonic() - at_s > _MISSING_S for at_s in self._caster.heard_s.values())
-        return traffic(missing, self._counts)
+        return traffic(len(self.missing()), self._counts)

@@ -1,12 +1,26 @@
-"""A host's numbers in Prometheus's text format."""
+"""A host's or an agent's numbers, for Prometheus."""
 
 import bisect
 import itertools
 import time
 from collections import deque
-from collections.abc import Mapping
+from collections.abc import Callable, Iterator, Mapping
 
+from prometheus_client import CollectorRegistry, generate_latest
+from prometheus_client.core import (
+    CounterMetricFamily,
+    GaugeMetricFamily,
+    HistogramMetricFamily,
+    InfoMetricFamily,
+    Metric,
+    UnknownMetricFamily,
+)
+from prometheus_client.registry import Collector
+
+from fairvolt.host.zone_watch import ZoneWatch
 from fairvolt.units import TICKS_PER_S
+from fairvolt.version import VERSION
+from fairvolt.wire.service import usage
 
 _STEP_EDGES_S = (0.001, 0.002, 0.005, 0.01, 0.02, 0.05, 0.1, 0.5)
 
@@ -21,6 +35,8 @@ COUNTERS = {
     "disk_writes": "Records written and synced.",
     "disk_failed_writes": "Records that the disk failed to write.",
     "cpu_seconds_total": "Processor time of the process.",
+    "register_writes_total": "Modbus writes.",
+    "failed_polls_total": "Polls of the inverter that failed.",
 }
 GAUGES = {
     "tick": "The last tick answered.",
@@ -32,6 +48,29 @@ GAUGES = {
     "waiting": "Controllers without an epoch or a record.",
     "fenced": "Controllers that a later start has taken over.",
     "peak_memory_bytes": "The most memory that the process has held.",
+    "engaged": "1 once an operator has engaged it.",
+    "driving": "1 while it writes to its inverter.",
+}
+OF_ZONES = {
+    "devices": "Devices of the zone on this process, but for retired ones.",
+    "measured": "Those with a current reading of a live bus, and a record.",
+    "dark": "Those whose bus was dead at their last reading.",
+    "alone": "Those that act by their own voltage, since they hear nobody.",
+    "paused": "Those that are paused, or have opted out.",
+    "voltage_min_pu": "The lowest reading.",
+    "voltage_max_pu": "The highest reading.",
+    "out_of_band": "Devices that read further out of band than their meters may err.",
+    "out_of_band_seconds_total": "The time that those have done so, added up.",
+    "spell_seconds": "The longest spell out of band that has not ended.",
+    "ratios": "The ratios of the measured devices, added up.",
+    "stored_kwh": "The energy in its batteries.",
+    "capacity_kwh": "What those batteries can hold.",
+    "sun_kw": "What its roofs could give.",
+    "curtailed_kw": "What control takes of that.",
+    "curtailed_kwh_total": "The energy that control has curtailed.",
+    "radio_bytes_total": "Bytes that its radios have sent.",
+    "airtime_seconds_total": "On a shared channel, the time that those took at each radio in range, added up.",
+    "airtime": "The rate of that, over the last 10 s or so.",
 }
 
 
@@ -49,20 +88,50 @@ class StepTimes:
         self.busiest_second_s = max(self.busiest_second_s, self._cpu_s[-1] - self._cpu_s[0])
 
 
-def heading(name: str, kind: str, meaning: str) -> list[str]:
-    return [f"# HELP fairvolt_{name} {meaning}", f"# TYPE fairvolt_{name} {kind}"]
+class Metrics(Collector):
+    def __init__(
+        self,
+        cluster: str,
+        numbers: Callable[[], Mapping[str, float]],
+        dropped: Callable[[], Mapping[str, int]],
+        steps: StepTimes,
+        watch: ZoneWatch,
+    ) -> None:
+        self._cluster, self._numbers, self._dropped, self._steps, self._watch = cluster, numbers, dropped, steps, watch
+
+    def page(self) -> str:
+        (registry := CollectorRegistry()).register(self)
+        return generate_latest(registry).decode()
+
+    def collect(self) -> Iterator[Metric]:
+        yield InfoMetricFamily(
+            "fairvolt_build", "Its cluster and release.", {"cluster": self._cluster, "version": VERSION}
+        )
+        used = usage()
+        process = {"cpu_seconds_total": used["cpu_s"], "peak_memory_bytes": round(used["peak_mb"] * 1e6)}
+        for name, value in {**self._numbers(), **process}.items():
+            if name in GAUGES:
+                yield GaugeMetricFamily(f"fairvolt_{name}", GAUGES[name], value)
+                continue
+            yield CounterMetricFamily(f"fairvolt_{name}", COUNTERS[name], value)
+            if not name.endswith("_total"):
+                yield UnknownMetricFamily(f"fairvolt_{name}", f"The earlier name of fairvolt_{name}_total.", value)
+        yield _labelled(
+            "datagrams_dropped_total", "Datagrams refused or not sent, by reason.", "reason", self._dropped()
+        )
+        buckets = list(zip(map(str, (*_STEP_EDGES_S, "+Inf")), itertools.accumulate(self._steps.counts), strict=True))
+        yield HistogramMetricFamily(
+            "fairvolt_step_seconds", "The time taken to answer a tick.", buckets, self._steps.total_s
+        )
+        zones = self._watch.zones
+        for name, meaning in OF_ZONES.items():
+            if values := {zone: own[name] for zone, own in zones.items() if name in own}:
+                yield _labelled(f"zone_{name}", meaning, "zone", values)
 
 
-def exposition(numbers: Mapping[str, float], dropped: Mapping[str, int], steps: StepTimes) -> str:
-    lines = []
-    for name, value in numbers.items():
-        kind, meaning = ("counter", COUNTERS[name]) if name in COUNTERS else ("gauge", GAUGES[name])
-        lines += [*heading(name, kind, meaning), f"fairvolt_{name} {value}"]
-    lines += heading("datagrams_dropped_total", "counter", "Datagrams refused or not sent, by reason.")
-    lines += [f'fairvolt_datagrams_dropped_total{{reason="{reason}"}} {count}' for reason, count in dropped.items()]
-    lines += heading("step_seconds", "histogram", "The time taken to answer a tick.")
-    counts = list(itertools.accumulate(steps.counts))
-    for edge, count in zip((*_STEP_EDGES_S, "+Inf"), counts, strict=True):
-        lines.append(f'fairvolt_step_seconds_bucket{{le="{edge}"}} {count}')
-    lines += [f"fairvolt_step_seconds_sum {steps.total_s:.6f}", f"fairvolt_step_seconds_count {counts[-1]}"]
-    return "\n".join(lines) + "\n"
+def _labelled(name: str, meaning: str, label: str, values: Mapping[str, float]) -> Metric:
+    kind = CounterMetricFamily if name.endswith("_total") else GaugeMetricFamily
+    family = kind(f"fairvolt_{name}", meaning, labels=[label])
+    for key, value in values.items():
+        family.add_metric([key], value)
+    return family

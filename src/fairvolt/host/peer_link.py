@@ -61,6 +61,9 @@ class PeerLink:
         """How many of these keep saying that they talk to a later start of this process."""
         return sum(self._endpoint.displaced_for_s(peer) >= DISPLACED_S for peer in peers)
 
+    def missing(self) -> list[int]:
+        return self._endpoint.missing()
+
     def numbers(self) -> dict[str, float]:
         return traffic(len(self._endpoint.missing()), self._endpoint.counts)
 

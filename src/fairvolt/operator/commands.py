@@ -18,11 +18,18 @@ from fairvolt.operator.log import LOG_NAME, Json, append_lines, log_line
 
 if TYPE_CHECKING:
     from fairvolt.operator.client import Client
+    from fairvolt.wire.folder import ClusterFolder
 
 ROWS_LIMIT = 200_000
 
 _SHARES = ("soc", "soc_min", "soc_max", "soc_target", "soc_reserve", "efficiency", "scale")
 EXIT_CODES = {"refused": 1, "retry": 3}
+
+
+def add_cluster_option(parser: argparse.ArgumentParser) -> None:
+    parser.add_argument(
+        "--cluster", type=Path, required=True, metavar="DIR", help="the --out folder of `run` or of `prepare`"
+    )
 
 
 def add_options(parser: argparse.ArgumentParser, columns: str, changes: bool = True, timeout_s: int = 30) -> None:
@@ -32,9 +39,7 @@ def add_options(parser: argparse.ArgumentParser, columns: str, changes: bool = T
 
 
 def add_common_options(parser: argparse.ArgumentParser, changes: bool, timeout_s: int = 30) -> None:
-    parser.add_argument(
-        "--cluster", type=Path, required=True, metavar="DIR", help="the --out folder of `run` or of `prepare`"
-    )
+    add_cluster_option(parser)
     parser.add_argument(
         "--timeout", type=float, default=timeout_s, metavar="S", help=f"keep trying this long (default: {timeout_s})"
     )
@@ -81,16 +86,25 @@ def read_rows(args: argparse.Namespace, texts: Sequence[str] = (), numbers: Sequ
 
 def connect(args: argparse.Namespace) -> "Client":
     from fairvolt.operator.client import Client
-    from fairvolt.wire.folder import ClusterFolder
 
+    check_timeout(args)
+    return Client(cluster_folder(args))
+
+
+def check_timeout(args: argparse.Namespace) -> None:
     if not 0 <= args.timeout <= 1e6:
         raise InputError(f"--timeout: must be from 0 to 1,000,000 seconds, not {args.timeout}")
+
+
+def cluster_folder(args: argparse.Namespace) -> "ClusterFolder":
+    from fairvolt.wire.folder import ClusterFolder
+
     folder = ClusterFolder(cluster_path(args))
     if not os.path.exists(folder.plan_path):
         raise InputError(f"{args.cluster}: holds no cluster yet; give the --out folder of `run` or of `prepare`")
     if not (folder.path / "token").exists() and (folder.path.parent / "run.json").exists():
         raise InputError(f"{args.cluster}: that run has ended")
-    return Client(folder)
+    return folder
 
 
 def change(args: argparse.Namespace, kind: str, rows: Sequence[Json], installs: Sequence[Json] = ()) -> int:

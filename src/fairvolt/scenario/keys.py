@@ -38,7 +38,10 @@ def capped(low: float, high: float) -> Check:
 
 
 def duration(value: Any) -> float:
-    return value if value == float("inf") else number(TICK_S, limits.MAX_DURATION_S)(value)
+    try:
+        return value if value == float("inf") else number(TICK_S, limits.MAX_DURATION_S)(value)
+    except ValueError as error:
+        raise ValueError(f"{error}; a cluster with no end has inf") from None
 
 
 def whole(low: int, high: int) -> Check:

@@ -37,7 +37,11 @@ class Page:
 
 
 def dashboard_page(name: str) -> Page:
-    return _page(f"{name}, live", _run_body("live.html"), (*_RUN, "live"), None)
+    return _page(f"{name}, live", _run_body("live.html"), (*_RUN, "asking", "live"), None)
+
+
+def fleet_page(name: str) -> Page:
+    return _page(f"{name}, fleet", _asset("fleet.html"), (*_CHARTS, "asking", "fleet"), None)
 
 
 def report_page(name: str, data: Mapping[str, Any]) -> Page:

@@ -230,7 +230,8 @@ class GridProcess:
             from fairvolt.audit.sealing import seal
             from fairvolt.audit.so_far import Scope, verdict_so_far
 
-            seal(self._out, self._numbers, self._tick)
+            with suppress(OSError, InputError):  # a full disk still gets its verdict
+                seal(self._out, self._numbers, self._tick)
             summary, _ = verdict_so_far(Record(self._out), 1, Scope(regions=self._numbers))
             states = {name: promise["state"] for name, promise in summary["promises"].items()}
             log("verdict", promises=states, audited_s=summary["audited_s"], recovery_s=summary["recovery_s"])

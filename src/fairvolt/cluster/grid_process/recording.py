@@ -3,21 +3,20 @@
 It ends when its input does, so it finishes the record even if the grid process is killed.
 """
 
-import math
 import os
 import signal
 import sys
 import time
-from collections.abc import Callable, Iterator
-from contextlib import ExitStack, closing, suppress
+from collections.abc import Iterator
+from contextlib import ExitStack, closing
 from dataclasses import dataclass
 from functools import partial
 from pathlib import Path
 
 from fairvolt.cluster.grid_process.feed import Feed, messages
 from fairvolt.cluster.grid_process.record import note_joins, note_restart, note_running, note_writer
+from fairvolt.cluster.grid_process.record_disk import RecordDisk
 from fairvolt.cluster.grid_process.roller import Roller
-from fairvolt.errors import InputError
 from fairvolt.logs import json_log, log
 from fairvolt.operator.log import Json, append_lines
 from fairvolt.operator.scripted import HttpOperator
@@ -31,7 +30,6 @@ from fairvolt.wire.service import usage
 
 _WATCH_BLOCKS = 15  # of each region: a watcher that is further behind is dropped
 _WATCH_PATIENCE_S = 2.0
-_FAILED_PAUSE_S = 30.0
 
 
 @dataclass(frozen=True)
@@ -53,31 +51,12 @@ def main() -> int:
         with json_log(recorder=brief.index):
             log("ready")
             os.close(int(sys.argv[1]))  # the grid process waits for this
-            _serve(brief, inbox, disk := _Disk(goes_on=brief.budget is not None))
+            _serve(brief, inbox, disk := RecordDisk(goes_on=brief.budget is not None))
             return int(disk.has_failed)
     return 0
 
 
-class _Disk:
-    """A record ends at the first write that fails, unless it rolls and so has use for later ticks. Control goes on."""
-
-    def __init__(self, goes_on: bool = False) -> None:
-        self.has_failed = False
-        self._pause_s, self._paused_until_s = _FAILED_PAUSE_S if goes_on else math.inf, -math.inf
-
-    def write(self, writer: Callable[..., None], *content: object) -> None:
-        try:
-            if time.monotonic() >= self._paused_until_s:
-                writer(*content)
-        except (OSError, InputError) as error:
-            self.has_failed, self._paused_until_s = True, time.monotonic() + self._pause_s
-            if isinstance(writer, Recorder):
-                with suppress(OSError):
-                    writer.abandon()
-            log("record_failed", level="error", problem=str(error))
-
-
-def _serve(brief: Brief, inbox: Iterator[tuple], disk: _Disk) -> None:
+def _serve(brief: Brief, inbox: Iterator[tuple], disk: RecordDisk) -> None:
     origin_s, operator, watcher = time.monotonic(), None, None
 
     def now_s() -> float:

@@ -1,12 +1,10 @@
 // The live dashboard: it polls the run, and its buttons send requests with the run's token.
 
 const POLL_MS = 500;
-const PATIENCE_MS = 5000;
 const ANSWER_MS = 8000;
 const PHASE_WORDS = { auditing: "auditing the run", finished: "finished", "cut short": "cut short", lost: "connection lost; retrying" };
 const runToken = () => new URLSearchParams(location.hash.slice(1)).get("token");
 const hasEnded = (phase) => phase === "finished" || phase === "cut short";
-const pause = (ms) => new Promise((resume) => setTimeout(resume, ms));
 
 function say(text) {
   byId("answer").textContent = text;
@@ -19,15 +17,6 @@ function showLink(state, text) {
   const running = ["live", "stale"].includes(state);
   byId("actions").disabled = !running || !runToken();
   byId("no-token").hidden = !running || Boolean(runToken());
-}
-
-/** Null if the run does not answer in time. */
-async function ask(path, options = {}, patienceMs = PATIENCE_MS) {
-  try {
-    return await (await fetch(path, { ...options, signal: AbortSignal.timeout(patienceMs) })).json();
-  } catch {
-    return null;
-  }
 }
 
 async function press(view, button) {

@@ -1,0 +1,28 @@
+"""fairvolt dashboard"""
+
+import argparse
+import time
+from contextlib import closing
+
+from fairvolt.operator.commands import add_cluster_option, cluster_folder
+
+_EVERY_S = 2.0
+
+
+def configure(parser: argparse.ArgumentParser) -> None:
+    add_cluster_option(parser)
+    parser.add_argument("--port", type=int, default=0, help="on loopback (default: any free one)")
+
+
+def main(args: argparse.Namespace) -> int:
+    from fairvolt.operator.zones import fleet_standing
+    from fairvolt.web.fleet import FleetDashboard
+    from fairvolt.wire.service import Stop
+
+    folder, stop = cluster_folder(args), Stop()
+    with closing(FleetDashboard(folder.plan(), args.port)) as dashboard:
+        print(f"Dashboard: {dashboard.url}  Ctrl-C ends it, and leaves the fleet running.", flush=True)
+        while not stop.asked:
+            dashboard.show(fleet_standing(folder, _EVERY_S))
+            time.sleep(_EVERY_S)
+    return 0

@@ -1,0 +1,103 @@
+"""How each zone of a running fleet stands, added up from the metrics of its hosts or agents."""
+
+import http.client
+from collections import Counter, defaultdict
+from collections.abc import Iterable
+from concurrent.futures import ThreadPoolExecutor
+from contextlib import closing, suppress
+from typing import NamedTuple
+
+from prometheus_client.parser import text_string_to_metric_families
+
+from fairvolt.errors import InputError
+from fairvolt.host.zone_watch import LONG_SPELL_S
+from fairvolt.operator.client import CONCURRENT_REQUESTS
+from fairvolt.operator.log import Json
+from fairvolt.wire.addresses import Address, address_text
+from fairvolt.wire.folder import ClusterFolder
+from fairvolt.wire.zones import read_zones
+
+OUT_OF_BAND, UNSEEN, IN_ORDER = "OUT OF BAND", "unseen", "ok"
+
+_PREFIX = "fairvolt_zone_"
+_PAGE_LIMIT_BYTES = 64 << 20
+
+Figures = dict[str, float]
+
+
+class Standing(NamedTuple):
+    zones: list[Json]  # by name
+    fleet: Json
+    silent: list[str]  # each process that gave no figures, and why
+
+
+def fleet_standing(folder: ClusterFolder, timeout_s: float) -> Standing:
+    plan, addresses = folder.plan(), folder.addresses()
+    with ThreadPoolExecutor(CONCURRENT_REQUESTS) as pool:
+        answers = list(pool.map(lambda address: _ask(address, plan["cluster"], timeout_s), addresses.hosts))
+    parts, silent = defaultdict[str, list[Figures]](list), []
+    prepared = _prepared(folder) if any(isinstance(answer, str) for answer in answers) else {}
+    for number, answer in enumerate(answers):
+        if isinstance(answer, str):
+            who = f"host {number}" if addresses.grids else "the agent"
+            silent.append(f"{who} at {address_text(addresses.hosts[number])}: {answer}")
+            answer = {zone: {"devices": count} for zone, count in prepared[number].items()}
+        for zone, figures in answer.items():
+            parts[zone].append(figures)
+    zones = [row for zone in sorted(parts) if (row := _row(zone, parts[zone]))["devices"]]
+    return Standing(zones, _row("", [figures for own in parts.values() for figures in own]), silent)
+
+
+def _prepared(folder: ClusterFolder) -> dict[int, Counter[str]]:
+    """How many devices of each zone the tables give each process."""
+    counts = defaultdict[int, Counter[str]](Counter)
+    with suppress(InputError):  # an earlier release's folder does not say
+        host_of = folder.placement()
+        for name, zone in read_zones(folder.path).items():
+            for device in zone.ids.keys() & host_of.keys():
+                counts[host_of[device]][name] += 1
+    return counts
+
+
+def _ask(address: Address, cluster: str, timeout_s: float) -> dict[str, Figures] | str:
+    """By zone, or else why not."""
+    zones, clusters = defaultdict[str, Figures](dict), []
+    try:
+        with closing(http.client.HTTPConnection(*address, timeout=timeout_s)) as connection:
+            connection.request("GET", "/metrics")
+            page = connection.getresponse().read(_PAGE_LIMIT_BYTES).decode()
+        for family in text_string_to_metric_families(page):
+            for sample in family.samples:
+                if sample.name.startswith(_PREFIX):
+                    zones[sample.labels["zone"]][sample.name.removeprefix(_PREFIX)] = sample.value
+                elif sample.name == "fairvolt_build_info":
+                    clusters.append(sample.labels["cluster"])
+    except (OSError, http.client.HTTPException, ValueError, KeyError) as error:
+        return f"no answer ({error})"
+    return zones if clusters == [cluster] else "it is of another cluster, or runs a release without these figures"
+
+
+def _row(zone: str, parts: list[Figures]) -> Json:
+    def each(name: str) -> Iterable[float]:
+        return (part[name] for part in parts if name in part)
+
+    def share(name: str, of: str) -> float | None:
+        return round(sums[name] / sums[of], 4) + 0 if sums[of] else None
+
+    sums = Counter[str]()
+    for part in parts:
+        sums.update(part)
+    spell_s = max(each("spell_seconds"), default=0)
+    is_seen = sums["measured"] + sums["dark"] >= sums["devices"]
+    return {
+        "zone": zone,
+        "state": OUT_OF_BAND if spell_s > LONG_SPELL_S else IN_ORDER if is_seen else UNSEEN,
+        **{name: int(sums[name]) for name in ("devices", "measured", "dark", "alone", "paused", "out_of_band")},
+        "spell_s": round(spell_s),
+        "v_min_pu": min(each("voltage_min_pu"), default=None),
+        "v_max_pu": max(each("voltage_max_pu"), default=None),
+        "ratio": share("ratios", "measured"),
+        "soc": share("stored_kwh", "capacity_kwh"),
+        "curtailed_kw": round(sums["curtailed_kw"], 2) if sums["measured"] else None,
+        "air_load": share("airtime", "measured") if sums["airtime_seconds_total"] else None,
+    }

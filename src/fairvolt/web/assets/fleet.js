@@ -1,0 +1,82 @@
+// The dashboard of a running fleet: a row for each zone, and the recent history of the chosen one.
+
+const POLL_MS = 1000;
+const WHOLE_FLEET = "The whole fleet";
+const MOST_SILENT = 10;
+const STATE_ORDER = ["OUT OF BAND", "unseen", "ok"];
+const FIGURES = {
+  measured: (zone) => `${fixed(zone.measured)} of ${fixed(zone.devices)}`,
+  "without power": (zone) => fixed(zone.dark),
+  paused: (zone) => fixed(zone.paused),
+  "acting alone": (zone) => fixed(zone.alone),
+  "out of band": (zone) => fixed(zone.out_of_band),
+  "spell, s": (zone) => fixed(zone.spell_s),
+  "lowest, pu": (zone) => fixed(zone.v_min_pu, 4),
+  "highest, pu": (zone) => fixed(zone.v_max_pu, 4),
+  ratio: (zone) => fixed(zone.ratio, 2),
+  charge: (zone) => percent(zone.soc),
+  "curtailed, kW": (zone) => fixed(zone.curtailed_kw, 1),
+  airtime: (zone) => percent(zone.air_load),
+};
+
+function fleetCharts() {
+  return [
+    [{ title: "Voltage", unit: "pu", least: bandRange(), digits: 4, band: true }, { v_max_pu: "highest", v_min_pu: "lowest" }],
+    [{ title: "Out of band", unit: "devices", least: [0, 1], digits: 0, whole: true }, { out_of_band: "devices" }],
+    [{ title: "Ratio", unit: "ratio", least: [-0.1, 0.1], digits: 2 }, { ratio: "mean" }],
+    [{ title: "Charge", unit: "share", least: [0, 1], digits: 3 }, { soc: "all batteries" }],
+    [{ title: "Curtailed", unit: "kW", least: [0, 1], digits: 1 }, { curtailed_kw: "all roofs" }],
+    [{ title: "Airtime", unit: "share", least: [0, 0.1], digits: 3 }, { air_load: "mean load" }],
+  ].map(([look, labels]) => Object.assign(new TimeChart(byId("plots"), look), { labels }));
+}
+
+function showZones({ fleet, zones, silent }, choose) {
+  const worstFirst = zones.toSorted((a, b) => STATE_ORDER.indexOf(a.state) - STATE_ORDER.indexOf(b.state));
+  const rows = [fleet, ...worstFirst];
+  refill(byId("rows"), JSON.stringify(rows.map(({ zone }) => zone)), () =>
+    rows.map(({ zone }) => tableRow([linkButton(zone || WHOLE_FLEET, () => choose(zone)), "", ...Object.keys(FIGURES).map(() => numberCell(""))])),
+  );
+  rows.forEach((zone, at) => {
+    const [, state, ...cells] = byId("rows").rows[at].cells;
+    state.replaceChildren(span(`pill ${["alarm", "lost", "live"][STATE_ORDER.indexOf(zone.state)]}`, zone.state));
+    Object.values(FIGURES).forEach((figure, column) => (cells[column].textContent = figure(zone)));
+  });
+  const more = silent.length > MOST_SILENT ? [`and ${fixed(silent.length - MOST_SILENT)} more`] : [];
+  byId("silent").replaceChildren(...[...silent.slice(0, MOST_SILENT), ...more].map((line) => element("p", {}, line)));
+}
+
+async function startFleet() {
+  const about = await ask("world");
+  [V_LOW, V_HIGH] = about.band_pu;
+  START_OF_RUN_S = about.start_s;
+  byId("name").textContent = about.name;
+  byId("about").textContent = about.about;
+  const headings = Object.keys(FIGURES).map((title) => element("th", { className: "number" }, title));
+  byId("heading").append(tableRow(["zone", "state", ...headings], "th"));
+  const charts = fleetCharts();
+  let [chosen, history] = ["", null];
+  const draw = oncePerRefresh(() => {
+    if (!history?.t_s.length) return;
+    const [startS, lastS] = [history.t_s[0], history.t_s.at(-1)];
+    for (const chart of charts) {
+      const lines = Object.entries(chart.labels).map(([name, label]) => ({ label, values: history[name], color: name === "v_max_pu" ? ORANGE : BLUE }));
+      chart.draw({ times: history.t_s, startS, endS: Math.max(lastS, startS + 60), lines, events: [] });
+    }
+    document.body.dataset.drawnAt = lastS;
+  });
+  watchCanvases(draw);
+  for (;;) {
+    const zone = chosen;
+    const [state, past] = await Promise.all([ask("state"), ask(`history?bus=${encodeURIComponent(zone)}`)]);
+    Object.assign(byId("link"), state ? { className: "pill live", textContent: "live" } : { className: "pill lost", textContent: "connection lost; retrying" });
+    if (state?.fleet && past) {
+      showZones(state, (name) => (chosen = name));
+      history = await unpack(past);
+      byId("target").textContent = zone ? `Zone ${zone}` : WHOLE_FLEET;
+      draw();
+    }
+    await pause(POLL_MS);
+  }
+}
+
+startFleet();
