@@ -9,6 +9,7 @@ from fairvolt.units import Array
 
 HOLD_S = 5.0
 
+_REZONED_HOLD_S = 1.5
 _TINY = 1e-3  # kW or kvar
 _BY_OWN_VOLTAGE = (Why.FALLBACK, Why.DROOP, Why.DOUBTED)  # it doubts any breach until it has heard a neighbor
 
@@ -16,7 +17,13 @@ _BY_OWN_VOLTAGE = (Why.FALLBACK, Why.DROOP, Why.DOUBTED)  # it doubts any breach
 class Resumption(RowState):
     def __init__(self, rows: int) -> None:
         self._left_s = np.full(rows, HOLD_S, np.float32)
-        self.holding = np.zeros(rows, bool)
+        self._restarted = np.ones(rows, bool)
+        self.holding = np.zeros(rows, bool)  # after a restart
+
+    def note_rezoned(self, rows: Array) -> None:
+        """Their new plan starts from nothing, so they hold on too. What they did is no plan for that zone."""
+        self._restarted[rows] &= self._left_s[rows] > 0
+        self._left_s[rows] = np.maximum(self._left_s[rows], _REZONED_HOLD_S)
 
     def held_ratio(self, table: Reach, measured: Array) -> Array | None:
         """The ratio table, read backward."""
@@ -47,7 +54,12 @@ class Resumption(RowState):
         # What it does by its own voltage starts from nothing, so that counts only once it is more, or the other way.
         overtaken = (kvar[at] * held_kvar < 0) | (abs(kvar[at]) > abs(held_kvar))
         harmful = alone[at] & (held_kvar * (1 - measured["v_pu"][at]) <= 0)
-        over = np.where(on_its_own, overtaken, ratio[at] != 0) | harmful | ((held_kw == 0) & (held_kvar == 0))
+        restarted = self._restarted[at]
+        over = np.where(on_its_own, overtaken, ratio[at] != 0) & restarted
+        over |= harmful | ((held_kw == 0) & (held_kvar == 0))
         self._left_s[at] = np.maximum(self._left_s[at] - passed_s[at], 0) * ~(over & member[at])
-        self.holding[at] = holding = (self._left_s[at] > 0) & member[at]
+        # By the ratio, since a command that hurries a fall may change its sign.
+        lets_go = (ratio[at] * held_kvar >= 0) & (kvar[at] * held_kvar < held_kvar**2)
+        holding = (self._left_s[at] > 0) & member[at] & (restarted | lets_go)
+        self.holding[at] = holding & restarted
         kw[at[holding]], kvar[at[holding]] = held_kw[holding], held_kvar[holding]

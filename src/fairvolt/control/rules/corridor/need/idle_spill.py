@@ -21,7 +21,7 @@ _DROOP_S, _LAGS = 1.5, 3.0  # for so long after its bus was out, a fall may be t
 
 
 class IdleSpill(RowState):
-    voided_by = ("zone",)
+    voided_by = ("zone", "swing_pu")
 
     def __init__(self, settings: Array, terms: Terms) -> None:
         count = len(settings)
