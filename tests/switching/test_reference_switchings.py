@@ -3,9 +3,13 @@
 from dataclasses import replace
 
 import pytest
-from known_faults import assert_kept
+from known_faults import assert_kept, still_broken
 from switched_grids import transfer, two_feeders
+from tiny_grids import fitted
 
+from fairvolt.launch.campaign.draw import draw_case
+from fairvolt.launch.campaign.traits import Wishes
+from fairvolt.scenario.earshot import with_channel
 from fairvolt.scenario.load import load_scenario
 from fairvolt.simulation.simulate import simulate
 
@@ -21,3 +25,24 @@ def test_a_moved_tail_is_fair_with_its_new_feeder(tmp_path):
 def test_a_reference_switching_breaks_no_promise(shared, tmp_path, name, until_s):
     scenario = replace(load_scenario(shared / "scenarios" / "switching" / name), duration_s=until_s)
     assert_kept(simulate(scenario, tmp_path, jobs=1, record="light"))
+
+
+def with_real_meters(seed, trait):
+    scenario = draw_case(seed, "brief", wishes=Wishes((trait,), ("big-zone",))).scenario
+    return fitted(scenario, lag_s=2.2, poll_s=1.0, dead_s=0.5, step_pu=0.00042)
+
+
+def test_a_tail_that_is_moved_in_an_overload_stays_at_its_limit(tmp_path):
+    scenario = with_channel(with_real_meters(5033, "there-and-back"), "fsk150")
+    assert_kept(simulate(replace(scenario, duration_s=40), tmp_path, jobs=1, record="light"))
+
+
+def test_a_zone_stops_spilling_once_its_tail_has_gone_home(tmp_path):
+    scenario = with_real_meters(5021, "there-and-back")
+    assert_kept(simulate(replace(scenario, duration_s=100), tmp_path, jobs=1, record="light"))
+
+
+@still_broken("every box of the restored section is still booting, so nobody reads how low it is")
+def test_a_section_that_comes_back_in_a_reversal_is_held(tmp_path):
+    scenario = with_real_meters(5006, "section-outage")
+    assert_kept(simulate(replace(scenario, duration_s=35), tmp_path, jobs=1, record="light"), "voltage: late")
