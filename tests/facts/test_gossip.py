@@ -8,13 +8,19 @@ import pytest
 
 from fairvolt.commissioning.commission import commission
 from fairvolt.control.facts.fact import FACT_LIMIT_BYTES, Fact, decoded, stored_fact
-from fairvolt.control.facts.letters import Reader, Summary, is_about_facts
+from fairvolt.control.facts.letters import Reader, Summary, first_letters, is_about_facts
+from fairvolt.control.frames import Mail
 from fairvolt.control.registry.placement import Placement
+from fairvolt.control.rule import FRAME_VERSION
 from fairvolt.control.rules import find_rule
+from fairvolt.control.settings import NOBODY
+from fairvolt.host.frame_bytes import pack, unpack
 from fairvolt.host.node_faults import Fault
+from fairvolt.host.open_radio import OpenRadio
 from fairvolt.host.scripted_node import ScriptedNode
 from fairvolt.host.store import VirtualDisk
 from fairvolt.host.store_file import open_store, read_store
+from fairvolt.radio.framing import Framing
 from fairvolt.radio.links import RadioEvent, radio_events
 from fairvolt.scenario.generate import harrowmere
 from fairvolt.signals import MEASUREMENT
@@ -150,6 +156,21 @@ def test_a_crowd_on_one_channel_needs_few_letters_with_or_without_loss():
         mesh.crash(range(100, 250), 1, "lost")
         assert mesh.run(12) < 60
         assert len(mesh.holders(NEWS)) == 300
+
+
+def test_an_agent_takes_a_strangers_facts_and_digests_but_no_other_mail():
+    rule, ids = find_rule("corridor"), np.array([0], np.uint32)
+    radio, frames = (
+        OpenRadio(ids, ids[None] + 1, rule.frame_type(), Framing(overheard=True)),
+        np.zeros(1, rule.frame_type()),
+    )
+    frames["version"], frames["sender"], frames["to"] = FRAME_VERSION, 7, NOBODY - 4321
+    (body,), _ = first_letters([NEWS])
+    for letter in (news := Mail(7, int(NOBODY), body), Mail(7, 5, body), Mail(7, int(NOBODY), b"\1")):
+        radio.overhear(letter)
+    radio.hear(7, unpack(rule, list(pack(rule, frames))))
+    heard = radio.deliver(1, np.ones(1, bool))
+    assert heard.mail == [(0, news)] and heard.frames["to"].tolist() == [NOBODY - 4321]
 
 
 def test_a_store_keeps_facts_and_finds_one_that_is_damaged(tmp_path):

@@ -58,6 +58,8 @@ class BroadcastLink:
                 self._radio.arrive(0, self._no_frames, [letter_in(cast)])
             elif cast.kind == Cargo.LETTER:
                 self._radio.count_calls([letter_in(cast)])
+                if cast.is_recent:
+                    self._radio.overhear(letter_in(cast))
 
     def has_heard_twin(self) -> bool:
         """Since the last call."""

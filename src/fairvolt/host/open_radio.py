@@ -4,6 +4,7 @@ from collections.abc import Sequence
 
 import numpy as np
 
+from fairvolt.control.facts.letters import is_about_facts
 from fairvolt.control.frames import Delivery, Mail, addressees
 from fairvolt.control.registry.transport import calls_in
 from fairvolt.control.settings import NOBODY
@@ -18,6 +19,7 @@ class OpenRadio(DirectRadio):
         self.log.size_bytes, self._overhears = framing.size_bytes, framing.overheard
         self._neighbors, self._addresses = set(neighbors[0].tolist()), (int(ids[0]), int(NOBODY))
         self._overheard: list[Array] = []
+        self._facts: list[Mail] = []
         self._calls = 0.0
 
     def arrive(self, sent_tick: int, frames: Array, mail: Sequence[Mail] = ()) -> None:
@@ -32,6 +34,11 @@ class OpenRadio(DirectRadio):
         elif self._overhears:
             self._overheard.append(frames[addressees(frames) == NOBODY])
 
+    def overhear(self, letter: Mail) -> None:
+        """Of a stranger's mail it takes only facts, which do no harm if they are replayed."""
+        if self._overhears and letter.to in self._addresses and is_about_facts(letter.body):
+            self._facts.append(letter)
+
     def count_calls(self, mail: Sequence[Mail]) -> None:
         self._calls += sum(map(calls_in, mail))
 
@@ -42,5 +49,7 @@ class OpenRadio(DirectRadio):
         if self._overheard and listening[0] and len(frames := np.concatenate([heard.frames, *self._overheard])):
             self.log.hear(listening)
             heard = heard._replace(rows=np.zeros(len(frames), np.intp), frames=frames, hearing=listening.copy())
-        self._calls, self._overheard = 0, []
+        if self._facts and listening[0]:
+            heard = heard._replace(mail=sorted(heard.mail + [(0, letter) for letter in self._facts]))
+        self._calls, self._overheard, self._facts = 0, [], []
         return heard
