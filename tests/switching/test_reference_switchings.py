@@ -42,6 +42,12 @@ def test_a_zone_stops_spilling_once_its_tail_has_gone_home(tmp_path):
     assert_kept(simulate(replace(scenario, duration_s=100), tmp_path, jobs=1, record="light"))
 
 
+@still_broken("just after the transfer, two devices are short of their limit")
+def test_a_transfer_ten_seconds_into_an_overload_breaks_no_promise(tmp_path):
+    scenario = with_real_meters(6037, "there-and-back")
+    assert_kept(simulate(replace(scenario, duration_s=25), tmp_path, jobs=1, record="light"), "voltage: not at limit")
+
+
 @still_broken("every box of the restored section is still booting, so nobody reads how low it is")
 def test_a_section_that_comes_back_in_a_reversal_is_held(tmp_path):
     scenario = with_real_meters(5006, "section-outage")
