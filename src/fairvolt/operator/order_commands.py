@@ -110,7 +110,7 @@ def _checked(fields: Json) -> Json:
 
 def _add_installed(zones: dict[str, Zone], device: str, state: Json) -> None:
     if "id" not in state:
-        raise InputError(f"{device!r}: {state.get('reason', 'its host runs an earlier release')}")
+        raise InputError(f"{device!r}: {state.get('reason', 'its controller is not running; try again')}")
     next(zone for zone in zones.values() if zone.number == state["home_zone"]).ids[device] = state["id"]
 
 

@@ -1,0 +1,19 @@
+"""A record that rolls, ten years on."""
+
+from ordered_zones import SUN, order
+from rolling_runs import TEN_YEARS_S, RollingRun, endless
+
+from fairvolt.audit.check import check
+from fairvolt.record.rolling import PERIOD_TICKS
+
+
+def test_a_pause_is_known_in_every_period_that_it_lasts(tmp_path):
+    end_s = TEN_YEARS_S + PERIOD_TICKS // 10 + 30
+    orders = order(TEN_YEARS_S + 10, "pause", id="a"), order(end_s, "resume", ends=["a"])
+    run = RollingRun(tmp_path / "out", endless([SUN, *orders], "noon:60"), first_s=TEN_YEARS_S)
+    run.run(end_s).roll()
+    run.run(end_s + 60).stop()
+    summary = check(run.out, jobs=1)
+    assert summary["recovery_s"] > PERIOD_TICKS / 10
+    assert all(summary["promises"][name]["exercised"] for name in ("fairness", "durability"))
+    assert not any(promise["counts"] for promise in summary["promises"].values())
