@@ -18,6 +18,7 @@ FILES = (
 
 _SETTINGS = """
 [radio]
+channel = "fsk150"
 loss = 0.2
 delay_ms = [20, 400]
 duplicate = 0.05
