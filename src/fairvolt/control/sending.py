@@ -30,7 +30,7 @@ _PROBES, _PROBE_S = 7, 3.0  # where beacons have died, early heartbeats show who
 _ODDS_PER_LAPSE, _LAPSE_FADE_S = 4.0, 8.0
 _MOURNING_LAPSE = 2.5
 _BRIDGING_LAPSES = 2.0
-_LONG_AGO_TICKS = 120
+_LONG_AGO_TICKS, _REST_TICKS = 120, 450
 
 
 @dataclass(frozen=True)
@@ -147,7 +147,9 @@ class Sending(RowState):
         # In a crowd the beacons will speak soon enough, and a silence would set all asking at once.
         wondering = np.where(self._crowded, motives.curious & hearing, motives.curious | motives.lonesome)
         asking = self._asking.step(may_ask & wondering)
-        calling = motives.insisting | motives.watching & budget.full | motives.acting & self.company.is_kept(age_ticks)
+        at_rest = (self._since_news_ticks > _REST_TICKS) & ~motives.active & ~motives.alarmed  # heartbeats call too
+        watching = motives.watching & budget.full & ~at_rest
+        calling = motives.insisting | watching | motives.acting & self.company.is_kept(age_ticks)
         calling &= quiet_ticks >= self._retry_ticks
         beating = (self._beat_ticks <= 0) & budget.full
         self._probes[beacons.bereft] = _PROBES
