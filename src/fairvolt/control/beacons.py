@@ -72,7 +72,9 @@ class Beacons(RowState):
 
     def step(self, acting: Array, active: Array, hearing: Array, quiet_ticks: Array, age_ticks: Array) -> Array:
         """The beacons that are due to speak. A lane that is not `hearing` anything cannot tell that others are gone."""
-        expected_ticks = np.where(acting & active, self._usual_ticks, self._resting_ticks) / self.delivered
+        expected_ticks = (
+            np.where(active & (acting | self._crowded), self._usual_ticks, self._resting_ticks) / self.delivered
+        )
         self._spell += hearing / (_SPELL_PERIODS * expected_ticks)
         self.bereft[:] = False
         heard = np.bitwise_count(self._recent | self._earlier)
@@ -83,7 +85,8 @@ class Beacons(RowState):
             self.serving[at] = chance.uniform(self._dice[at], age_ticks[at]) < odds
         if len(at := which(self._spell >= 1)):
             self._end_spell(at, heard[at], chance.uniform(self._dice[at], age_ticks[at]))
-        period_ticks = np.where(acting, self._usual_ticks, self._resting_ticks)
+        # In a crowd the next frame is what repeats lost news, so a plan for later ends the rest too.
+        period_ticks = np.where(acting | active & self._crowded, self._usual_ticks, self._resting_ticks)
         return self.serving & (quiet_ticks >= period_ticks * self._wait_share - 0.5)
 
     def note_sent(self, at: Array, luck: Array) -> None:
