@@ -33,6 +33,8 @@ one, even those that do not overlap each other.
 |---|---|---|---|
 | `noon:1425` at 993856f0, in a storm: `run` | 52%, 104%, 268% | 0.9 s | 8.8 s |
 | `simulate` | 52%, 107%, 282% | 0.9 s | 8.9 s |
+| the same at 72df5910, lean: `run` | 5.0%, 8.1%, 32% | 0.8 s | 2.7 s |
+| `simulate` | 4.7%, 7.6%, 31% | 0.8 s | 2.8 s |
 
 ## Attempts to break it
 Ranges of 1 m and 1,000 km, `loss = 1`, rules with no frames or with addressed ones, and 7 hosts in place of 3 all ran. `duplicate` and
