@@ -5,7 +5,7 @@
 ## A real inverter hides its job
 
 Two designs ran in `pilot`, once each: 24 homes, 8 batteries, of which 5 on `WSet` and 2 on model 124 had a job. *Bounds* adds the table's kW to the job as last seen
-(the commit "Give the pilot's batteries their owners' programs"). *Vars first* commands no kW up to a ratio of 1.
+(41595e73). *Vars first* commands no kW up to a ratio of 1.
 
 | case | design | longest spell, s | bus-s out | kvarh | highest ratio | kWh by which jobs were changed |
 |---|---|---|---|---|---|---|
@@ -37,8 +37,21 @@ A controller takes a model of its own commands out of the output. On 120 `hardwa
 | 44103 | At the rating, the output hides how far the job has grown. The estimate closes in by `1 - u` each round, and a quicker search would give too little meanwhile. | The audit allows for the job that the output showed. |
 | 44004 | The audit lost a rounding allowance where a job had left no headroom. | Put back. |
 
+A whole day then showed a fourth. The audit had let the job that a battery may still answer fade by the inverter's lag. But the headroom is the smaller of two terms, so it jumps as a job at full power begins to fall,
+and the output lags that jump. The audit now allows for any job of the last poll, delay and four lags. Six minutes with filling batteries went from 17 unfair ticks to none.
+
 A new start cannot tell a job from the tail of a command, so for these batteries the ramp of kW counts from the set-point in force.
 
 ## Not chosen
 
 Batteries with a job could stay out while the common ratio returns the others to their charge. That would be unfair by the table, so they follow it.
+
+## The campaign
+
+Seeds from 44201 that kept every promise, before the fourth remedy:
+
+| | `brief` | `balanced` | `hardware` | `feeders` | `feeders+hardware` |
+|---|---|---|---|---|---|
+| seeds | 50 | 50 | 50 | 24 | 24 |
+| as drawn | 48 | 45 | 39 | 18 | 17 |
+| `--with programs` | 50 | 47 | 39 | 19 | 15 |

@@ -93,6 +93,23 @@ def test_the_pilots_inverters_do_the_jobs_that_simulated_ones_do(tmp_path):
     assert np.ptp(given_kw, axis=0).min() > 1
 
 
+def test_a_nearly_full_battery_whose_job_falls_from_full_power_stays_fair():
+    world = with_programs(street())
+    world = replace(
+        world,
+        events=(
+            event(0, "program", devices=np.flatnonzero(world.has_job)[:1], profile=np.array([[50, -1], [60, -0.6]])),
+        ),
+    )
+    world = fitted(
+        replace(world, duration_s=60.0, load=0.2, source_pu=1.04),
+        {"soc": np.where(np.cumsum(world.has_job) == 1, 0.93, 0.5)},
+    )
+    block = run(world)
+    assert abs(block.ratio[-1]).min() > 0.1
+    assert not breaches(judged(world, block))
+
+
 def test_the_central_yardstick_knows_the_jobs():
     assert judged(evening(), run(evening(), "central", CentralControl)).spells.longest_s < 6
 
