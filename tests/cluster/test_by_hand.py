@@ -88,10 +88,10 @@ def test_separate_folders_and_two_grid_processes_make_one_record(tmp_path, start
 
 
 def test_the_merged_record_shows_a_lost_host_and_no_cut_for_a_rule_that_never_talks(tmp_path, start):
-    scenario = scenario_folder(tmp_path / "scenario", 600, name="cloud:3500")
-    folder = prepared(tmp_path, scenario, "--hosts", 9, "--grids", 2, "--control", "none")
-    lost = next(n for n in range(8, 0, -1) if read_share(folder.share_path(n)).grids == [1])
-    hosts = [start(tmp_path / f"host{n}.log", "host", folder.path, "--index", n) for n in range(9)]
+    scenario = scenario_folder(tmp_path / "scenario", 600, name="cloud:5700")
+    folder = prepared(tmp_path, scenario, "--hosts", 20, "--grids", 2, "--control", "none")
+    lost = next(n for n in range(19, 0, -1) if read_share(folder.share_path(n)).grids == [1])
+    hosts = [start(tmp_path / f"host{n}.log", "host", folder.path, "--index", n) for n in range(20)]
     grids = [
         start(tmp_path / "grid.log", "grid", folder.path, "--index", n, "--out", tmp_path / f"out{n}", "--wait-s", 600)
         for n in range(2)

@@ -23,7 +23,7 @@ from fairvolt.wire.group import parse_group
 FORMAT = 1
 MODBUS_PORT = 502
 
-_OF_A_CHANNEL = ("radios_in_range", "call_gap_s", "peers", "round_s", "beacons_round_s")
+_REQUIRED = ("id", "kind", "poll_s")
 _PUBLIC_KEY = "operator_public_key"
 
 
@@ -108,9 +108,9 @@ def settings_text(settings: AgentSettings) -> str:
 
 
 def _worth_writing(controller: np.void) -> dict[str, Any]:
-    """Zeros that the reader would fill in are left out, of lists and of a shared channel."""
+    """Zeros that the reader would fill in are left out."""
     blank, names = blank_settings(1)[0], controller.dtype.names or ()
-    optional = [name for name in names if blank[name].ndim or name in _OF_A_CHANNEL]
+    optional = [name for name in names if name not in _REQUIRED]
     zeros = [name for name in optional if not any(blank[name].tobytes() + controller[name].tobytes())]
     return {name: controller[name] for name in names if name not in zeros}
 
@@ -201,7 +201,7 @@ def _wire_map(table: _Table) -> WireMap:
 def _controller_row(table: _Table) -> Array:
     """Settings that a later version has added keep their defaults."""
     row = blank_settings(1)
-    for name in [name for name in row.dtype.names or () if name in table.values or name in ("id", "kind", "poll_s")]:
+    for name in [name for name in row.dtype.names or () if name in table.values or name in _REQUIRED]:
         try:
             value = np.array(table.values.pop(name))
             if value.shape != row[name][0].shape or value.dtype.kind not in "bif":
