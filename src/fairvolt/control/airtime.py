@@ -14,8 +14,6 @@ CROWDED_S = 0.05  # of `round_s`: from here on, not all can afford to pass news 
 _DOUBLING_FLIGHTS = 1.5
 _LEAST_ROUND_S = 0.01  # for links that share no air. A tighter budget there cost promises: journal/lean-protocol.md
 _SAVED_FRAMES = 10
-BUSY_LOAD = 0.15  # for what is urgent, if all in range should want it
-_CHECK_S, _CALLS_LOAD = 4.0, 0.05
 
 
 def is_crowded(settings: Array) -> Array:
@@ -47,22 +45,6 @@ class Budget(RowState):
 
     def spend(self, at: Array) -> None:
         self._frames[at] = np.maximum(self._frames[at] - 1, 0)
-
-
-class CallingLoad(RowState):
-    """What a guardian may earn while a bus hangs on its ward's life. Few are, so it has more while few others call."""
-
-    def __init__(self, settings: Array) -> None:
-        self._frame_s = settings["round_s"] / np.maximum(settings["peers"], 1)
-        self._wanted = np.maximum(settings["round_s"] / _CHECK_S, BUSY_LOAD)
-        self._heard = np.zeros(len(settings), np.float32)  # the load of others' calls
-
-    def hear(self, lane: Array) -> None:
-        np.add.at(self._heard, lane, self._frame_s[lane] / _CHECK_S)
-
-    def step(self, delivered: Array) -> Array:
-        self._heard *= np.float32(1 - TICK_S / _CHECK_S)
-        return np.where(self._heard < _CALLS_LOAD * delivered**2, self._wanted, np.float32(BUSY_LOAD))
 
 
 class Turns(RowState):

@@ -8,7 +8,7 @@ from dataclasses import dataclass
 import numpy as np
 
 from fairvolt import chance
-from fairvolt.control.airtime import BUSY_LOAD, Budget, CallingLoad, Turns, is_crowded, voice_dice
+from fairvolt.control.airtime import Budget, Turns, is_crowded, voice_dice
 from fairvolt.control.beacons import Beacons, name_bits
 from fairvolt.control.company import Company
 from fairvolt.control.rows import RowState
@@ -25,7 +25,7 @@ _BEAT_S, _IDLE_BEAT_S = (8.0, 5.0, 1.0), 11.0  # by thinness, if the budget allo
 _RETRY_S = 0.5
 _ANSWERS = 2.5  # wanted for a first ask
 _REMINDERS = 2  # of urgent news, a second apart, in case deaths have left the mesh thinner than surveyed
-_LOAD = 0.03  # see `Budget.earn`
+_LOAD, _ALARMED_LOAD = 0.03, 0.15  # see `Budget.earn`
 _PROBES, _PROBE_S = 7, 3.0  # where beacons have died, early heartbeats show who must bridge the gaps
 _ODDS_PER_LAPSE, _LAPSE_FADE_S = 4.0, 8.0
 _MOURNING_LAPSE = 2.5
@@ -62,7 +62,6 @@ class Sending(RowState):
     def __init__(self, lanes: Lanes) -> None:
         settings, count = lanes.settings, len(lanes.settings)
         self.beacons, self.company, self._budget = Beacons(lanes), Company(lanes), Budget(settings)
-        self.calling_load = CallingLoad(settings)
         self._claiming, self._asking = Turns(settings, "claim"), Turns(settings, "ask")
         self._crowded, self._dice = is_crowded(settings), voice_dice(settings, "voice")
         self._thinness = settings["thinness"].astype(np.int32)
@@ -75,7 +74,7 @@ class Sending(RowState):
         retry_s = np.maximum(_RETRY_S, 2 * settings["hop_s"] * self._crowded)  # sooner, it would replace the last try
         self._retry_ticks = np.rint(retry_s * TICKS_PER_S).astype(np.int32)
         self._answer_odds = _ANSWERS / np.maximum((lanes.neighbors != NOBODY).sum(axis=1), 1)
-        self._probe_odds = TICK_S / np.maximum(settings["round_s"] / BUSY_LOAD, _PROBE_S)
+        self._probe_odds = TICK_S / np.maximum(settings["round_s"] / _ALARMED_LOAD, _PROBE_S)
         self._peers = np.maximum(settings["peers"], 1)
 
         self._beat_ticks = (chance.uniform(self._dice, 0) * _IDLE_BEAT_S * TICKS_PER_S).astype(np.int32)
@@ -141,7 +140,7 @@ class Sending(RowState):
         free = (self._news_ticks <= 0) | beaconing | claiming
 
         usual_load = _LOAD * beacons.delivered**2 / beacons.slowness
-        budget.earn(np.where(motives.alarmed, self.calling_load.step(beacons.delivered), usual_load))
+        budget.earn(np.where(motives.alarmed, np.float32(_ALARMED_LOAD), usual_load))
         self._unanswered *= motives.lonesome | motives.curious
         may_ask = (self._ask_ticks <= 0) & ~self._has_news
         # In a crowd the beacons will speak soon enough, and a silence would set all asking at once.

@@ -51,7 +51,6 @@ class Speak(RowState):
     def _reply(self, news: News, prior: Prior, age_ticks: Array) -> None:
         sending, lane = self._sending, news.lane
         sending.hear(lane, news.sender, news.beacon)
-        sending.calling_load.hear(lane[(news.called > 0) & ~news.beacon])
         asks, calls = which(news.asks), which(news.called == self._name[lane])
         if len(asks) or len(calls):
             asks = asks[(self._links[lane[asks]] == news.sender[asks, None]).any(axis=1)]  # all others only overhear it
@@ -67,7 +66,7 @@ class Speak(RowState):
         pending = sensed.checking | sensed.rerated | self._vouching.busy
         return Motives(
             active=agreed.active,
-            acting=acting,
+            acting=acting | action.curve_would_act & self._crowded,  # a crowd does not ask, so its beacons stay awake
             unsaid=self._unsaid.any,
             lonesome=lonesome | view.resuming,
             curious=sensed.doubted | sensed.asks_for_sun,
