@@ -8,6 +8,7 @@ from contextlib import suppress
 from dataclasses import replace
 from pathlib import Path
 
+from fairvolt.commissioning.placement import place
 from fairvolt.errors import InputError
 from fairvolt.operator.client import Client
 from fairvolt.scenario.events import with_events
@@ -42,7 +43,7 @@ def main():
     args = parser.parse_args()
     scenario, out = with_events(replace(load_scenario(args.scenario), duration_s=135), EVENTS), args.out / "record"
     write_scenario(scenario, args.out / "scenario")
-    device = scenario.devices.name[0]
+    device = scenario.devices.name[(place(scenario, 5) == 0) & (scenario.devices.zone == 0)][0]
     orders = {10: "pause --id crew", 55: "resume crew", 68: "band 0.97 1.03 --for 50s", 72: "reserve 90%"}
     options = "--out", out, "--hosts", "5", "--record", args.record
     with subprocess.Popen([*FAIRVOLT, "run", args.out / "scenario", *options]) as run:
