@@ -26,7 +26,16 @@ from fairvolt.units import Array
 OPEN, CLOSED = b"\0", b"\1"
 
 _OF_THE_PLACE = ["zone", "swing_pu", "zone_swing_pu", "district", "sway", "outswayed"]
-_OF_THE_DEVICE = ["margin_pu", "ward", "ward_margin_pu", "ward_sun_pu", "housemate_help_pu", "allowance_pu", "lead_pu"]
+_OF_THE_DEVICE = [
+    "margin_pu",
+    "ward",
+    "ward_margin_pu",
+    "ward_sun_pu",
+    "ward_lacks_curve",
+    "housemate_help_pu",
+    "allowance_pu",
+    "lead_pu",
+]
 _STUDIES_KEPT = 3  # while news spreads, the rows of a batch know different parts of it
 _TABLES = {"buses": Buses, "devices": Devices, "line_switches": LineSwitches}
 _ARRAYS = ("zones", "concerns", "tie_zone", "guardians", "checks")

@@ -58,6 +58,7 @@ SETTINGS = np.dtype(
         ("margin_pu", "<f4", (2, 5)),
         ("ward", "<u4", 2),  # the neighbor whose buses it takes into its care while that one is silent
         ("ward_margin_pu", "<f4", (2, 5)),  # the same terms, for the worst of those
+        ("ward_lacks_curve", "?"),  # its high ward holds no standby curve
         ("ward_sun_pu", "<f4"),  # what its high ward's own roof adds to that margin, in full sun at its first rating
         ("housemate_help_pu", "<f4", 2),  # if its high ward shares its bus: what that adds to its margin's last terms
         # For another phase of its service that it pulls down: how far, for a kW and a kvar; its own rise for

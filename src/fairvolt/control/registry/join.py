@@ -12,7 +12,7 @@ from fairvolt.control.settings import NOBODY, SETTINGS, Fleet, blank_settings
 _SURVEYED = ("hops", "hop_s", "thinness", "peers", "round_s", "beacons_round_s")
 _LENT = ("zone", "mapped_as", "district", "sway", "outswayed", *_SURVEYED)
 # Duties were dealt among the table's devices. A second guardian would take a ward that it cannot hear for a dead one.
-_DUTIES = ("ward", "ward_margin_pu", "ward_sun_pu", "housemate_help_pu", "beacon", "sole_link")
+_DUTIES = ("ward", "ward_margin_pu", "ward_sun_pu", "ward_lacks_curve", "housemate_help_pu", "beacon", "sole_link")
 OWN_SETTINGS = tuple(name for name in SETTINGS.names or () if name not in (*_LENT, *_DUTIES))
 
 

@@ -19,17 +19,19 @@ _SAMPLE_S = 0.75  # at least, or noise would hide the rate
 _SLOWEST_PU_PER_S = 0.0015  # the guard and the plan cover a slower move
 _SWINGS = 2.0  # its zone's moves may be this many times what they seem,
 _SHOWING_RESPONSES = 2.0  # and take this long to show
+_LATE_S = 2.0  # by which ramp limits and lost frames may keep a zone behind its estimate
 _QUICKENING = 3.0  # a larger rise from one sample to the next is a step, which heads nowhere
 _SPREADING_S, _MOST_AHEAD_PU = 1.5, 0.03
 
 
 class Lurch(RowState):
-    """`Needs` says what the public arrays mean. They are (lanes, side)."""
+    """`Needs` says what the public arrays mean."""
 
     def __init__(self, settings: Array, terms: Terms) -> None:
         count = len(settings)
         self._response_s, self._noise_pu = response_s(settings), settings["noise_pu"].copy()
         self._allowed = terms.anticipates & (self._response_s > QUICK_S)
+        self.surely_reached = np.where(self._allowed, 0, np.nan).astype(np.float32)
         self._was_fresh = np.zeros(count, bool)
         self._since_s, self._moved_pu = np.zeros((2, count), np.float32)  # since the last sample
         self._helped_pu = np.zeros((count, 2), np.float32)  # then: by its zone's ratio, and by its own
@@ -42,6 +44,8 @@ class Lurch(RowState):
         self._since_s += TICK_S
         self._moved_pu += voltage.step_pu
         self.jump_pu.fill(0)
+        self.surely_reached += (reached - self.surely_reached) * np.float32(TICK_S / _LATE_S)
+        self.surely_reached *= abs(self.surely_reached) > 1e-6  # subnormal numbers are slow
         # A reading shows a tick after it came.
         due = (self._was_fresh & (self._since_s > _SAMPLE_S)) | (abs(voltage.step_pu) > SHOCK_PU)
         self._was_fresh = voltage.fresh.copy()

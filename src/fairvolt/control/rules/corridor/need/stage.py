@@ -17,7 +17,7 @@ from fairvolt.control.rules.corridor.options import Options
 from fairvolt.control.rules.corridor.regulators.terms import Terms
 from fairvolt.control.rules.corridor.regulators.values import Limits
 from fairvolt.control.rules.corridor.sense.values import Sensed
-from fairvolt.control.rules.corridor.thresholds import EDGE_PU, LAPSE_S, SOLAR_SHARE
+from fairvolt.control.rules.corridor.thresholds import EDGE_PU, LAPSE_S, QUICK_S, SOLAR_SHARE
 from fairvolt.units import SOLAR, TICK_S, Array
 
 _FIRST_TICKS = 2  # before the median of three readings means anything
@@ -34,6 +34,7 @@ class Need(RowState):
         self._guard_pu, self._battery_guard_pu = guard_pu.copy(order="F"), battery_guard_pu(settings, terms)
         self._spill_credit = np.where(settings["kind"] == SOLAR, SOLAR_SHARE, SOLAR_SHARE / 2)  # it sees no sun
         self._spill_credit *= 1 - settings["others_spill_share"]
+        self._ward_is_idle = settings["ward_lacks_curve"] & terms.anticipates & (self._response_s > QUICK_S)
         self._out_s = np.zeros((count, 2), np.float32, order="F")
         self._age_s, self._drooped, self._drooping_s = np.zeros((3, count), np.float32)
 
@@ -63,6 +64,8 @@ class Need(RowState):
             jump_pu=self._lurch.jump_pu,
             ahead_pu=self._lurch.ahead_pu,
             idle_spill_s=self._idle_spill.for_s,
+            _surely_reached=self._lurch.surely_reached,
+            _ward_is_idle=self._ward_is_idle,
             _distrust_s=self._idle_spill.distrust_s,
             _age_s=self._age_s,
             _drooped=self._drooped,

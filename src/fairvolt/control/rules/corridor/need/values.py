@@ -22,6 +22,7 @@ DROOPED_S = 2.0  # a push by droop is averaged over this time
 _DROOPED_SHARE = 0.5  # since not all lanes droop as much
 _OVERDUE_GAIN = 1.5  # for each second that a bus stays out, it asks for this multiple of its excess on top,
 _OVERDUE_PU = 0.0003  # and this for the square of those seconds, as the deadline nears
+_BEREFT_HASTE = 2.0  # more of those seconds for each, where much of the zone may be idle
 _DEADLINE_S = 10.0
 _LET_GO = 0.01
 _ROOM_PU = 0.003
@@ -46,6 +47,8 @@ class Needs:
     thrown_pu: Array  # how far the weather has been moving its bus toward that side, up to its last reading
     jump_pu: Array  # the part of that which came in this tick, if it is a shock by itself
     ahead_pu: Array  # how much further it will get before help can come
+    _surely_reached: Array  # a slow lane's `Prior.reached`, if its zone is later than it thinks; else NaN
+    _ward_is_idle: Array  # when dead, and the lane so slow that it has time for only one more try
     idle_spill_s: Array  # for how long its zone's spill has seemed needless, by a swing that it trusts
     _distrust_s: Array  # for how much longer it does not
     _age_s: Array
@@ -104,6 +107,7 @@ class Needs:
 
         moved_pu = base_pu + shortfall_pu + released_pu + extra_pu
         guard, reserve, limit = direction * voltage.swing.ratio(direction * moved_pu, at)
+        limit -= np.fmax(base - direction * self._surely_reached[at], 0)
         pushes = np.minimum([guard, limit], np.maximum(reserve, 1)).T
         if side == HIGH:
             credible_pu = strain_pu - doubt.unusual_pu + extra_pu * (doubt.unusual_pu < _OUTWEIGHED_PU)
@@ -142,10 +146,14 @@ class Needs:
         relapsed = self.sensed.covering[at] & self.terms.claims_for_droop[at]
         relapsed &= (out_s > 0) & (out_s < shock_s) & (shock_s < _DEADLINE_S)
         out_s = np.where(relapsed, shock_s, out_s)
-        overdue_s = np.maximum(out_s - 2 * self.response_s[at] - self.voltage.poll_s[at] - 0.5, 0)
+        bereft = self.sensed.covering[at] & self._ward_is_idle[at]
+        overdue_s = np.maximum(
+            out_s - (np.float32(2) - bereft) * self.response_s[at] - self.voltage.poll_s[at] - 0.5, 0
+        )
         overdue_s = np.minimum(overdue_s, np.maximum(self.limits.since_waiting_s[at] - 0.5, 0))
         excess_pu = np.maximum(self.voltage.strain_pu[at, side] - BAND_PU, 0)
-        return np.minimum(overdue_s, 2) * _OVERDUE_GAIN * excess_pu + np.minimum(overdue_s, 8) ** 2 * _OVERDUE_PU
+        urgent_s = np.minimum(overdue_s * (1 + np.float32(_BEREFT_HASTE) * bereft), 8)
+        return np.minimum(overdue_s, 2) * _OVERDUE_GAIN * excess_pu + urgent_s**2 * _OVERDUE_PU
 
     def drooped_pu(self, at: Array, crossing_s: Array) -> Array:
         """Droop that goes on spilling beyond the plan hides from the zone how much more is needed."""

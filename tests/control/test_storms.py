@@ -1,0 +1,53 @@
+"""The reference storms: four of Harrowmere's feeders, with real meters and a planned mesh."""
+
+import subprocess
+import sys
+from dataclasses import replace
+
+import numpy as np
+import pytest
+from known_faults import assert_kept, still_broken
+
+import fairvolt
+
+
+@pytest.fixture
+def storm(shared, tmp_path):
+    def summary(name, seed, seconds, lacking=0.0, dead=None, channel=None):
+        subprocess.run([sys.executable, shared / "scenarios/make_storms.py", tmp_path, f"--seed={seed}"], check=True)
+        if channel:
+            settings = tmp_path / name / "scenario.toml"
+            settings.write_text(settings.read_text().replace("[radio]\n", f'[radio]\nchannel = "{channel}"\n'))
+        world = fairvolt.load(tmp_path / name)
+        lacks, dies = np.random.default_rng([seed, 1]).random((2, len(world.devices)))
+        events = tuple(
+            replace(event, devices=np.flatnonzero(dies < dead)) if dead and event.kind == "crash" else event
+            for event in world.events
+        )
+        devices = replace(world.devices, takes_curve=1.0 * (lacks >= lacking))
+        world = replace(world, devices=devices, events=events, duration_s=seconds)
+        return fairvolt.simulate(world, jobs=1, record="light").summary
+
+    return summary
+
+
+def test_dead_roofs_with_no_curve_come_back_in_time(storm):
+    assert_kept(storm("mostly-dead", 105, 75, lacking=0.3))
+
+
+@still_broken("a hasty spill for dead roofs with no curve can be more than they need")
+def test_nothing_needless_is_spilled_for_them(storm):
+    for seed in (101, 107, 112):
+        assert_kept(storm("mostly-dead", seed, 75, lacking=0.3), "harm: needless curtailment")
+
+
+@still_broken("slow inverters set no caps, so a split that an overshoot has opened closes only with the plan")
+def test_a_zone_with_high_and_low_branches_is_fair_after_a_slide(storm):
+    for seed in (108, 10, 6):
+        assert_kept(storm("pumps", seed, 143), "fairness: unfair")
+
+
+@still_broken("a slow inverter that hears its group only now and then is late in coming back to it")
+def test_the_last_tenth_is_fair_on_a_shared_channel(storm):
+    for seed in (12, 11, 5):
+        assert_kept(storm("mostly-dead", seed, 75, dead=0.9, channel="fsk150"), "fairness: unfair")
