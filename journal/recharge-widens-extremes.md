@@ -16,7 +16,7 @@ a claim for recharging has nothing to spare.
 
 The audit has a new rule, "widened by recharging". It tells a recharge from a push that was rightly holding a bus by the record alone: no bus has lately been near the other limit.
 
-**Cost.** Batteries return more slowly: with a swing of 0.07 pu, at a ratio of 0.11 in place of up to 0.5.
+**Cost.** Batteries return more slowly: with a swing of 0.07 pu, at a ratio of 0.11 in place of up to 0.5. The evening of `benchmarks/control_recharge.py` now takes 234 minutes, where an [earlier commit](recharge.md) took 39.
 The bound goes by the commissioned swing, so one that is underrated by over a fifth can still pass 0.01 pu. The audit then says so.
 
 `tests/control/test_recharge_harm.py` tests both the rule and the audit.

@@ -35,6 +35,10 @@ def test_dead_roofs_with_no_curve_come_back_in_time(storm):
     assert_kept(storm("mostly-dead", 105, 75, lacking=0.3))
 
 
+def test_a_quick_reversal_teaches_no_inverter_a_false_gain(storm):
+    assert_kept(storm("pumps", 207, 65))
+
+
 @still_broken("a hasty spill for dead roofs with no curve can be more than they need")
 def test_nothing_needless_is_spilled_for_them(storm):
     for seed in (101, 107, 112):
@@ -49,5 +53,5 @@ def test_a_zone_with_high_and_low_branches_is_fair_after_a_slide(storm):
 
 @still_broken("a slow inverter that hears its group only now and then is late in coming back to it")
 def test_the_last_tenth_is_fair_on_a_shared_channel(storm):
-    for seed in (12, 11, 5):
+    for seed in (210, 212, 215):
         assert_kept(storm("mostly-dead", seed, 75, dead=0.9, channel="fsk150"), "fairness: unfair")

@@ -176,6 +176,8 @@ class Gain(RowState):
         self._first_share[at] = np.where(self._off_s[at] < 1.5 * TICK_S, share, self._first_share[at])
         due = self._off_s[at] > self._patience_s[at]
         self._off_s[at[due]] = 0
+        # After a quick fall of its commands, a late reading can lie beyond them all.
+        due &= self._greatest_kvar[at] - self._least_kvar[at] <= abs(asked[at]) / 3
         # An output that is still closing in is slower than recorded, and not weak.
         drift = abs(share - self._first_share[at])
         due &= drift < _STEADY_SHARE * abs(share - 1 - error / asked[at])
