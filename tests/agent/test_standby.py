@@ -7,30 +7,13 @@ import pytest
 from driver_box import BATTERY_ROW, SOLAR_ROW, after, changed, client_of
 from inverter_bench import Quirks, eventually
 from known_faults import assert_mended, still_broken
+from standby_box import ALL_KVAR, LEGACY, MODERN, OVERRIDING, change, engaged
 
 from fairvolt.agent import standby
 from fairvolt.agent.set_points import Allowed
 from fairvolt.agent.volt_var import VoltVar
 from fairvolt.control.registry.records import NOTE_LIMIT_BYTES
 from fairvolt.launch.pilot.curves import IEEE_1547
-
-MODERN, LEGACY, OVERRIDING = Quirks(), Quirks(legacy=True), Quirks(curve_overrides=True)
-ALL_KVAR = 0.44 * 5.6
-
-
-def engaged(box, quirks, row=SOLAR_ROW, replace_curve=True, **options):
-    box = box(row, quirks, **options)
-    box.as_found, box.driver.standby.may_replace_curve = box.server.settings(), replace_curve
-    assert box.engage() == ""
-    box.bench.source_pu, box.bench.pu_per_kvar = 1.045, 0
-    return box
-
-
-def change(box, scale, enrolled=True):
-    """Until it could be acknowledged."""
-    driver = box.driver
-    driver.allowed = Allowed(scale, enrolled)
-    box.drive(0, 0, lambda: not driver.standby.delay(driver.allowed, True), scale=scale)
 
 
 def outputs(box):

@@ -43,3 +43,10 @@ def test_a_deaf_box_that_restarts_droops_for_an_inverter_without_a_curve():
     street.silent.add(street.serving[0])
     street.run(30)
     assert_mended(street.serving[0].writes > 0, street.status(0))
+
+
+def test_a_release_names_the_unit_that_keeps_an_agents_cap():
+    street = settled(4, engage=True)
+    debt = {"identity": "A17", "to_restore": [[702, "WMax", [5000, 2487]]], "revert_s": 2}
+    street.run_until(street.serving[0].node._state.begin_saving(owed=[debt]).done, 20)
+    assert "curve or caps stay in 'A17'" in street.insist(0, "release", id="x")["reason"]

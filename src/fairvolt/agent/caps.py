@@ -1,15 +1,18 @@
 """A roof's caps: its settings `WMax` and `VAMax`. They hold a cut with no command, and so lift no export limit."""
 
-from fairvolt.agent.controls import NotKept
+from contextlib import suppress
+
+from fairvolt.agent.controls import Controls, NotKept
 from fairvolt.agent.inverter import Inverter, is_same_cap
 from fairvolt.agent.points import CAPS, CHARGE_PERCENT, Point
 from fairvolt.agent.ratings import Ratings
-from fairvolt.agent.registers import Registers, Values
+from fairvolt.agent.registers import InverterError, Registers, Values
+from fairvolt.logs import log
 
 
 class Caps:
-    def __init__(self, registers: Registers, inverter: Inverter, ratings: Ratings) -> None:
-        self._registers, self._inverter, self._ratings = registers, inverter, ratings
+    def __init__(self, registers: Registers, inverter: Inverter, controls: Controls, ratings: Ratings) -> None:
+        self._registers, self._inverter, self._controls, self._ratings = registers, inverter, controls, ratings
 
     @property
     def points(self) -> tuple[Point, ...]:
@@ -20,6 +23,10 @@ class Caps:
     def would_cap_a_battery(self) -> bool:
         """Which may have to carry its home in an outage, when its box is dead too."""
         return bool(self._registers.implemented(CHARGE_PERCENT))
+
+    @property
+    def are_agents(self) -> bool:
+        return not all(is_same_cap(self._inverter.stated[point], found) for point, found in self.installers().items())
 
     def put_back(self) -> None:
         for cap in self.installers().items():
@@ -44,9 +51,25 @@ class Caps:
         inverter = self._inverter
         if (before := inverter.stated[point]) == value:
             return
-        self._registers.store({point: value})
-        if not is_same_cap(shown := self._registers.fetch([point])[point] or 0, value):
+        self._store(point, value)
+        shown = self._shown(point)
+        if not (shown and is_same_cap(shown, value)):
             if shown != before:
                 self._registers.store({point: before})
             raise NotKept(f"it does not keep what is written: {point[1]} reads {shown:g} after {value:g} was written")
         inverter.read_nameplate()
+
+    def _store(self, point: Point, value: float) -> None:
+        """A frozen box's cap may land after its replacement's release. Nobody else can tell it from an installer's."""
+        registers, writes, found = self._registers, self._registers.writes, self._inverter.installed[point]
+        try:
+            registers.store({point: value})
+        finally:
+            with suppress(InverterError):
+                is_late = value != found and registers.writes > writes and not registers.may_write()
+                if is_late and self._controls.are_handed_back() and is_same_cap(self._shown(point), value):
+                    registers.undo({point: found})
+                    log("took_back_late_write", level="warning", control=point[1])
+
+    def _shown(self, point: Point) -> float:
+        return self._registers.fetch([point])[point] or 0

@@ -121,6 +121,10 @@ class Controls(ControlState):
             self._registers.undo({self._found[name].enable: 0})
             self._commanded.pop(name, None)
 
+    def are_handed_back(self) -> bool:
+        seen = self._fetch()
+        return not any(self._is_timed(name, seen) for name in self._found)
+
     def forces_battery_past(self, seen: Values, kw: float, way: float) -> bool:
         """A span that only holds its own job back, as for a cut, forces nothing."""
         control, at_kw = self._found[BATTERY_CONTROL].control, self._values(BATTERY_CONTROL, kw, ())

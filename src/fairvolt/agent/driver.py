@@ -32,7 +32,7 @@ from fairvolt.agent.registers import InverterError, Refused, Registers, Values
 from fairvolt.agent.set_points import Allowed, ControlValues, SetPoint
 from fairvolt.agent.settings import AgentSettings
 from fairvolt.agent.silence import Hushed, Silence
-from fairvolt.agent.standby import Standby
+from fairvolt.agent.standby import Standby, StillHeld
 from fairvolt.agent.state import ReplicatedState
 from fairvolt.agent.stray_command import StrayCommand
 from fairvolt.agent.unit import Unit, discover
@@ -49,6 +49,7 @@ _CLEAR_OF_LIMIT = 0.8  # of a limit: below it, an output is not held by it
 _FAILURES_BEFORE_DISCOVERY = 3
 _BARRED_S = 5.0  # beyond a lapse: in so long without a lease, waiting changes are answered as not in force
 _REPEAT_S = 10.0  # by then an operator who still waits for an answer has asked again
+_LONGEST_RETRY_S = 600.0  # of settings that it does not take back, since each try may wear its flash
 _NOT_WRITTEN = 0, 0, 0.0
 _TIMED_READS = 10  # the quickest of so many shows how long this inverter needs
 
@@ -97,6 +98,7 @@ class Driver:
         self._unconfirmed = False  # a write was cut short, so the registers may hold the old values or the new
         self._must_lapse = False  # an agent's command may be in force, and is not renewed
         self._is_handed_back = False  # and that is not stored yet
+        self._still_held: tuple[str, float, float] | None = None  # why, since when, and when to try again
         self._has_evicted = False  # so no lapse has shown that it is the only client
         self._is_rechecking = False  # an idle command is left to lapse, to show that
         self._disobeyed = self._barred = ""  # the latter is why it refused the last command, if it did so for good
@@ -462,6 +464,10 @@ class Driver:
         self._lose_lease()
         self._silence.forget()
         self.standby.forget()
+        now_s = time.monotonic()
+        why_held, held_s, retry_s = self._still_held or ("", now_s, now_s)
+        if now_s < retry_s:
+            raise StillHeld(why_held)
         if not self._is_handed_back:  # a box that cannot store that may have been replaced, by one that drives again
             self._must_lapse = True  # if it fails
             try:
@@ -469,7 +475,11 @@ class Driver:
             except Refused as refusal:
                 self.only_settings_remain = refusal.for_good and not controls.perhaps_agents(controls.read())
                 raise
-            self._must_lapse, self._is_handed_back = False, True
+            except StillHeld as held:
+                self._still_held = str(held), held_s, time.monotonic() + min(now_s - held_s, _LONGEST_RETRY_S)
+                self.only_settings_remain = not controls.perhaps_agents(controls.read())
+                raise
+            self._must_lapse, self._is_handed_back, self._still_held = False, True, None
         self._state.save(engaged=False, to_restore=None)
         self._is_handed_back = False
         log("released")

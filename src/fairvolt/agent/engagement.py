@@ -4,7 +4,7 @@ from concurrent.futures import Future
 from dataclasses import dataclass
 
 from fairvolt.agent.driver import Driver
-from fairvolt.agent.state import ReplicatedState, engagement_id
+from fairvolt.agent.state import ReplicatedState, State, engagement_id
 from fairvolt.control.registry.owner import REQUEST_TIMEOUT_TICKS
 from fairvolt.control.registry.records import LATEST_VERSION, Answer, Engagement, EngagementKind, Request
 from fairvolt.host.api_messages import ID_LIMIT, refuse_unknown_fields, seen_version_field, text_field
@@ -118,6 +118,8 @@ class Engager:
                 return Answer(request, "retry", f"it has stopped commanding, but cannot hand back yet: {problem}")
             if answer.status == "acknowledged" and (owed := self._state.now.owed):
                 reason = f"{owed[-1]['identity']!r} gets its revert timers and modes back if it shows again"
+                if marked := [repr(debt["identity"]) for debt in owed if State(**debt).marked]:
+                    reason += f". Until then, an agent's curve or caps stay in {' and '.join(marked)}"
                 return answer._replace(reason=reason)
         elif answer.status == "acknowledged" and mode == "probing":
             return Answer(request, "retry", driver.problem or "its inverter is being probed")

@@ -17,10 +17,10 @@ from fairvolt.agent.inverter import is_same_cap
 from fairvolt.agent.points import Point
 from fairvolt.agent.registers import InverterError, Refused
 from fairvolt.agent.set_points import Allowed, Capping
-from fairvolt.agent.standby_curve import CURVE_OVERRIDES
+from fairvolt.agent.standby_curve import CURVE_OVERRIDES, Entry, StandbyCurve
 from fairvolt.agent.state import ReplicatedState, State
 from fairvolt.agent.unit import Unit
-from fairvolt.agent.volt_var import differing
+from fairvolt.agent.volt_var import Curves, differing
 from fairvolt.logs import log
 
 SPARE_WRITES, WRITE_EVERY_S = 24, 3600.0  # so at most 9,000 a year
@@ -29,6 +29,10 @@ _LOOK_EVERY_S = 60.0  # at the curve; the caps are read at each poll
 _FIRST_RETRY_S, _LONGEST_RETRY_S = 2.0, 3600.0
 _SOON_S = 10.0
 _ANOTHERS = "another client has set a curve since"
+
+
+class StillHeld(InverterError):
+    """The record must not forget it, or it would pass for an installer's."""
 
 
 class _Change(NamedTuple):
@@ -54,7 +58,7 @@ class Standby:
         self._allowed: Allowed | None = None
         self._curve_agrees: Allowed | None = None
         self._caps_agree: Allowed | None = None  # as far as they can
-        self._capped_scale, self._is_anothers = math.inf, False
+        self._capped_scale, self._caps_fall_short, self._why_off = math.inf, False, ""
         self._noted: tuple[list[Any], Future[None]] | None = None
         self._noted_s = self._look_s = self._retry_s = self._caps_due_s = -math.inf
         self._gap_s, self._lease = _FIRST_RETRY_S, 0
@@ -70,9 +74,9 @@ class Standby:
 
     def describe(self) -> str:
         state = self._state.now
-        why_not = _ANOTHERS if self._is_anothers else state.no_curve or "an earlier release engaged it"
-        curve = "its standby curve" if state.has_curve and not self._is_anothers else f"no standby curve ({why_not})"
-        return f"{curve}, and {'any' if state.has_caps else 'no'} cut of its power"
+        why_not = self._why_off if state.has_curve else state.no_curve or "an earlier release engaged it"
+        curve = f"no standby curve ({why_not})" if why_not else "its standby curve"
+        return f"{curve}, and {'any' if state.has_caps and not self._caps_fall_short else 'no'} cut of its power"
 
     def capping(self, scale: float) -> Capping:
         if self._capped_scale <= scale * (1 + 1e-6):
@@ -91,9 +95,10 @@ class Standby:
         if is_off_grid:  # no cut holds there, whichever box has the record
             unit.caps.put_back()
         changes = self._cap_changes(unit, allowed, is_bound=allowed.enrolled and not is_off_grid)
-        if self._curve_agrees != allowed or lease != self._lease or time.monotonic() > self._look_s:
-            self._curve_agrees = None
+        # Holding off would wipe out a curve that another client has adopted since the last look.
+        if self.holds_off or self._curve_agrees != allowed or lease != self._lease or time.monotonic() > self._look_s:
             if change := self._curve_change(unit, allowed):
+                self._curve_agrees = None
                 changes.insert(0, change)
             else:
                 self._curve_agrees, self._lease, self._look_s = allowed, lease, time.monotonic() + _LOOK_EVERY_S
@@ -101,6 +106,8 @@ class Standby:
             self.problem, self._noted = "", None
         elif is_noted and time.monotonic() >= self._retry_s and self._are_noted(changes):
             self._write(changes)
+            if unit.curve and changes[0].point == unit.curve.point:
+                self._look_at(unit.curve, changes[0].entry)
 
     def _note_idleness(self, idle: bool) -> bool:
         """Whether the record has it. Until then no other note is begun, since that would cancel this one."""
@@ -125,6 +132,7 @@ class Standby:
         if wanted and (self._capped_scale < math.inf or self._caps_due_s == -math.inf):
             self._caps_due_s = now_s + _SOON_S
         self._capped_scale = math.inf if wanted or not is_bound else allowed.scale
+        self._caps_fall_short = not allowed.enrolled or any(value < shown[point] for point, value in wanted.items())
         if not self._has_spare_write:
             wanted = {point: installers[point] for point, value in wanted.items() if value > shown[point]}
         self._caps_agree = allowed if self.problem or not wanted else None
@@ -141,15 +149,21 @@ class Standby:
         if not (curve and (entry := state.lasting.get(curve.point))):
             return None
         volt_var, overrides = curve.volt_var, CURVE_OVERRIDES in state.habits
-        self._is_anothers = curve.is_another_clients(shown := volt_var.read(), entry)
-        is_held = curve.is_agents(shown, entry) and volt_var.is_enabled(shown)
-        self.holds_off = is_held and overrides and bool(shown.head["RvrtTms"])
-        if self._is_anothers:
+        if curve.is_another_clients(shown := self._look_at(curve, entry), entry):
+            self._why_off = _ANOTHERS
             return None
-        if allowed.idle or not (allowed.enrolled and self.rule_has_curves):
+        is_held = curve.is_agents(shown, entry) and volt_var.is_enabled(shown)
+        why_unwanted = self._why_unwanted(allowed, is_held)
+        self._why_off = why_unwanted or "it is not set yet" * (not is_held)
+        if why_unwanted:
             found = curve.found(entry)
-            is_due = is_held or (differing(found, shown) and time.monotonic() >= self._retry_s)
-            return _Change(curve.point, entry, entry, curve.put_back) if is_due else None
+            if overrides and allowed.enrolled:  # or no command could hold its vars inside a cut, or at 0
+                found = volt_var.switched_off(found)
+            is_spared = allowed.enrolled and not (is_held or self._has_spare_write)
+            if not differing(found, shown) or (is_spared and not (overrides and volt_var.is_enabled(shown))):
+                return None
+            is_due = is_held or time.monotonic() >= self._retry_s
+            return _Change(curve.point, entry, found, partial(curve.put_back, entry)) if is_due else None
         wanted = curve.for_rating(shown, allowed.scale, overrides)
         pairs = zip(volt_var.vars(shown), volt_var.vars(wanted), strict=False)
         is_too_large = is_held and any(abs(has) > abs(most) for has, most in pairs)
@@ -158,6 +172,21 @@ class Standby:
             return None
         marks = [volt_var.volts(wanted), *(mark for mark in entry[1:] if mark != volt_var.volts(wanted))]
         return _Change(curve.point, [entry[0], *marks[:3]], wanted, volt_var.write)
+
+    def _look_at(self, curve: StandbyCurve, entry: Entry) -> Curves:
+        shown, overrides = curve.volt_var.read(), CURVE_OVERRIDES in self._state.now.habits
+        is_held = curve.is_agents(shown, entry) and curve.volt_var.is_enabled(shown)
+        self.holds_off = is_held and overrides and bool(shown.head["RvrtTms"])
+        return shown
+
+    def _why_unwanted(self, allowed: Allowed, is_held: bool) -> str:
+        reasons = {
+            "it is retired": not allowed.enrolled,
+            "an order keeps it idle": allowed.idle,
+            "its rule has none": not self.rule_has_curves,
+            "it has no write to spare": not (is_held or self._has_spare_write),
+        }
+        return next((reason for reason, holds in reasons.items() if holds), "")
 
     def _are_noted(self, changes: list[_Change]) -> bool:
         """Just now, so that no replacement has had the time to take over since."""
@@ -169,7 +198,7 @@ class Standby:
             self._noted = values, self._state.save_in_background(to_restore=state.with_lasting(lasting))
             self._noted[1].add_done_callback(self._note_time)
             return False
-        return self._noted_s < math.inf
+        return self._noted[1].done() and self._noted_s < math.inf
 
     def _note_time(self, saved: Future[None]) -> None:
         if not saved.cancelled():
@@ -213,6 +242,10 @@ def put_back(unit: Unit, state: State) -> list[str]:
             if isinstance(problem, Refused) and not problem.of_value:
                 raise
             problems.append(str(problem))
+    if problems and state.has_caps and unit.caps.are_agents:
+        raise StillHeld(f"it still holds an agent's cap: {problems[-1]}")
+    if problems and curve and entry and curve.follows_agents(curve.volt_var.read(), entry):
+        raise StillHeld(f"it still holds an agent's curve: {problems[0]}")
     return problems
 
 

@@ -1,5 +1,6 @@
 """The standby curve of one inverter: what it must be for a rating, and whose curve the inverter holds."""
 
+from contextlib import suppress
 from typing import Any
 
 import numpy as np
@@ -49,19 +50,24 @@ class StandbyCurve:
     def is_agents(self, shown: Curves, entry: Entry) -> bool:
         return self.volt_var.volts(shown) in entry[1:]
 
+    def follows_agents(self, shown: Curves, entry: Entry) -> bool:
+        """An installer's may have the same voltages."""
+        is_new = shown.active != self.found(entry).active
+        return is_new and self.is_agents(shown, entry) and self.volt_var.is_enabled(shown)
+
     def is_another_clients(self, shown: Curves, entry: Entry) -> bool:
         """Somebody has set or enabled a curve since the probe."""
-        found, is_enabled = self.found(entry), self.volt_var.is_enabled
-        if self.is_agents(shown, entry) or not self.volt_var.volts(shown):
+        volt_var, found = self.volt_var, self.found(entry)
+        points, is_enabled = volt_var.first_points(shown), volt_var.is_enabled(shown)
+        is_half_written = not is_enabled and (points == volt_var.first_points(found) or points[::2] in entry[1:])
+        if is_half_written or self.is_agents(shown, entry) or not volt_var.volts(shown):
             return False
-        return shown.active != found.active or is_enabled(shown) > is_enabled(found)
+        return shown.active != found.active or is_enabled > volt_var.is_enabled(found)
 
-    def put_back(self, entry: Entry) -> None:
-        """If it does not take its old curve back, an agent's is at least not left enabled."""
+    def put_back(self, entry: Entry, wanted: Curves | None = None) -> None:
+        """An agent's goes off first: the old one may be refused, and half of it must not pass for another client's."""
         volt_var = self.volt_var
-        try:
-            volt_var.write(self.found(entry))
-        except (NotKept, Refused):
-            if self.is_agents(shown := volt_var.read(), entry):
+        if self.follows_agents(shown := volt_var.read(), entry):
+            with suppress(NotKept, Refused):
                 volt_var.write(volt_var.switched_off(shown))
-            raise
+        volt_var.write(wanted or self.found(entry))

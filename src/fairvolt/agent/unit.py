@@ -31,4 +31,4 @@ def discover(settings: AgentSettings, registers: Registers, memory: Memory) -> U
     inverter = Inverter(registers, access, kind, memory.lasting)
     controls, ratings = Controls(registers, access.revert_s, kind, inverter, memory), Ratings(settings, inverter)
     curve = StandbyCurve(settings, volt_var, inverter, ratings) if (volt_var := VoltVar.find(registers)) else None
-    return Unit(inverter, controls, ratings, Caps(registers, inverter, ratings), curve)
+    return Unit(inverter, controls, ratings, Caps(registers, inverter, controls, ratings), curve)

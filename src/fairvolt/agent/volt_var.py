@@ -62,6 +62,10 @@ class VoltVar:
     def vars(self, curves: Curves) -> list[float]:
         return self._points(curves.active)[1::2]
 
+    def first_points(self, curves: Curves) -> list[float]:
+        """Volts and vars in turn, as many as an agent writes, whatever `ActPt` has come to."""
+        return self._points(curves.active | {"ActPt": POINTS})
+
     def with_curve(
         self, shown: Curves, volts: Sequence[float], vars_: Sequence[float], response_s: float, revert_s: int
     ) -> Curves:

@@ -39,14 +39,14 @@ def amount_of(control, registers, home):
 
 
 def commands_in(writes, home):
-    """The writes that leave a value in force: of the value while it is enabled, or of its enable."""
+    """The writes that leave a value in force: of the value or its whole while it is enabled, or of its enable."""
     return [
         Command(control, amount_of(control, write["after"], home), write)
         for write in writes
         for control in CONTROLS
         if write["taken"]
         and write["after"].get(control.enable)
-        and {*control.values, control.enable} & {*write["points"]}
+        and {*control.values, control.enable, *["WMax"] * (control.name == "limit")} & {*write["points"]}
     ]
 
 
