@@ -29,6 +29,7 @@ _LOOK_EVERY_S = 60.0  # at the curve; the caps are read at each poll
 _FIRST_RETRY_S, _LONGEST_RETRY_S = 2.0, 3600.0
 _SOON_S = 10.0
 _ANOTHERS = "another client has set a curve since"
+_NOT_PROBED = "an earlier version engaged it: release it, and engage it again"
 
 
 class StillHeld(InverterError):
@@ -74,7 +75,7 @@ class Standby:
 
     def describe(self) -> str:
         state = self._state.now
-        why_not = self._why_off if state.has_curve else state.no_curve or "an earlier release engaged it"
+        why_not = self._why_off if state.has_curve else state.no_curve or _NOT_PROBED
         curve = f"no standby curve ({why_not})" if why_not else "its standby curve"
         return f"{curve}, and {'any' if state.has_caps and not self._caps_fall_short else 'no'} cut of its power"
 
@@ -132,7 +133,9 @@ class Standby:
         if wanted and (self._capped_scale < math.inf or self._caps_due_s == -math.inf):
             self._caps_due_s = now_s + _SOON_S
         self._capped_scale = math.inf if wanted or not is_bound else allowed.scale
-        self._caps_fall_short = not allowed.enrolled or any(value < shown[point] for point, value in wanted.items())
+        are_too_high = any(value < shown[point] for point, value in wanted.items())
+        is_stuck = bool(self.problem) or not self._has_spare_write
+        self._caps_fall_short = (are_too_high and is_stuck) or not allowed.enrolled
         if not self._has_spare_write:
             wanted = {point: installers[point] for point, value in wanted.items() if value > shown[point]}
         self._caps_agree = allowed if self.problem or not wanted else None
