@@ -1,6 +1,8 @@
 """Real hosts follow a switch's radio and an operator, and keep that through a kill."""
 
 import json
+import signal
+import time
 
 import real_cluster
 from real_cluster import fairvolt, until
@@ -40,4 +42,32 @@ def test_hosts_follow_reports_and_an_operator_through_a_kill(tmp_path):
         unknown = switch("S9", "open")
         assert (unknown.returncode, unknown.stdout) == (1, "S9: refused: no switch 'S9' concerns any controller\n")
         for message in ({"switch": "S1", "state": "ajar"}, {"switch": 1, "state": "open"}, {"state": ["open"]}):
-            assert client.tell_switch(message)["status"] == "refused"
+            assert client.tell(0, "/v1/switches", message)["status"] == "refused"
+
+
+def test_a_state_needs_three_disks_and_a_host_that_wakes_brings_no_earlier_one_back(tmp_path):
+    scenario = two_feeders(duration_s=600)
+    folder = prepare(scenario, tmp_path / "cluster", "corridor", hosts=4)
+    client, log = Client(folder), tmp_path / "log"
+    elsewhere = next(name for name, host in folder.placement().items() if host == 3)
+
+    def all_hold(*moved):
+        return all(state.get("moved_switches") == [*moved] for state in client.all_statuses(0).values())
+
+    def switch(*words):
+        return fairvolt("switch", "tie", *words, "--cluster", folder.path).returncode
+
+    with real_cluster.started() as start:
+        start(log, "grid", folder.path, "--out", tmp_path / "out")
+        hosts = [start(log, "host", folder.path, "--index", index) for index in range(4)]
+        until(all_hold)
+        assert switch("close", "--device", "nobody") == 1
+        hosts[0].send_signal(signal.SIGSTOP)
+        assert switch("close") == 0
+        client.call_host(elsewhere, "/v1/switches", {"switch": "tie", "state": "open"})
+        hosts[0].send_signal(signal.SIGCONT)
+        time.sleep(2)
+        until(all_hold)
+        for host in hosts[:2]:
+            host.kill()
+        assert switch("close", "--timeout", 2) == 3

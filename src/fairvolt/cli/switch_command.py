@@ -3,7 +3,8 @@
 import argparse
 import time
 
-from fairvolt.operator.commands import add_common_options, connect, sending, show
+from fairvolt.operator.commands import add_common_options, cluster_path, connect, sending, show
+from fairvolt.wire.zones import read_zones
 
 _STATES = {"open": "open", "close": "closed", "closed": "closed"}
 
@@ -11,21 +12,24 @@ _STATES = {"open": "open", "close": "closed", "closed": "closed"}
 def configure(parser: argparse.ArgumentParser) -> None:
     parser.add_argument("switch", type=str.strip, metavar="NAME", help="as in switches.csv")
     parser.add_argument("state", type=str.lower, choices=_STATES, help="what it has done; this does not move it")
-    parser.add_argument("--device", metavar="NAME", help="the controller to tell (default: any that it concerns)")
+    parser.add_argument("--device", metavar="NAME", help="tell only this controller (default: all that it concerns)")
     add_common_options(parser, changes=False)
 
 
 def main(args: argparse.Namespace) -> int:
-    from fairvolt.operator.client import insist
+    from fairvolt.operator.spreading import give
+    from fairvolt.operator.switch_telling import SwitchTelling
 
-    message = {"switch": args.switch, "state": _STATES[args.state]}
-    client, named = connect(args), {} if args.device is None else {"device": args.device}
-    with sending("Repeat the command"):
-        answer = insist(lambda: client.tell_switch(message | named), time.monotonic() + args.timeout)
+    client, state, deadline_s = connect(args), _STATES[args.state], time.monotonic() + args.timeout
+    telling = SwitchTelling(args.switch, state, args.device, read_zones(cluster_path(args)).values())
+    answer = {} if args.device in (None, *client.names()) else client.status(args.device)
+    if answer.get("status") != "refused":
+        with sending("Repeat the command"):
+            answer = give(client, telling, lambda: time.monotonic() > deadline_s)
     texts = {
-        "acknowledged": f"acknowledged: it takes {args.switch} to be {message['state']}, and tells the others",
+        "acknowledged": f"acknowledged: controllers take {args.switch} to be {state}",
         "retry": f"not acknowledged: {answer.get('reason')}. Try again",
         "refused": f"refused: {answer.get('reason')}",
     }
-    name = answer.pop("device", None) or args.device or args.switch
-    return show(args, [(name, message | answer)], lambda answer: texts[answer["status"]])
+    shown = {"switch": args.switch, "state": state, **answer}
+    return show(args, [(args.device or args.switch, shown)], lambda answer: texts[answer["status"]])

@@ -16,15 +16,13 @@ from fairvolt.host.api_messages import (
     ORDERS_PATH,
     REQUESTS_PATH,
     SWITCHES_PATH,
-    SwitchRequest,
     name_field,
     parse_request,
-    parse_switch,
 )
 from fairvolt.host.api_server import Json, JsonServer, Reply, refusal, retry
 from fairvolt.host.directory import NotKnownYet
 from fairvolt.host.order_desk import OrderRequest, parse_orders
-from fairvolt.host.switch_desk import SwitchDesk
+from fairvolt.host.switch_desk import SwitchRequest, parse_switch
 from fairvolt.units import TICK_S
 from fairvolt.wire.addresses import url
 
@@ -65,7 +63,6 @@ class HostApi:
         self._asked: queue.Queue[tuple[_Question, Future[Json]]] = queue.Queue(_QUEUE_LIMIT)
         self._listings: deque[_Listing] = deque()
         self._submitted: dict[Request, Future[Json]] = {}
-        self._switch_desk = SwitchDesk()
         self._server = JsonServer(address, token, self._route, pages)
         self.port = self._server.port
 
@@ -83,14 +80,13 @@ class HostApi:
                 self._submitted[question] = future
                 node.submit(question)
             elif isinstance(question, SwitchRequest):
-                self._switch_desk.submit(node.core, question, node.switch_version(), future)
+                future.set_result(node.take_switch(question, self._names))
             elif isinstance(question, OrderRequest):
                 future.set_result(node.take_orders(question, self._names))
             else:
                 future.set_result(node.status(question))
         for answer in node.answers():
             self._submitted.pop(answer.request).set_result(node.describe(answer))
-        self._switch_desk.answer(node.core)
         self._list_some(node)
 
     def close(self) -> None:
@@ -121,13 +117,10 @@ class HostApi:
             return self._list()
         if message is not None and path == ORDERS_PATH:
             return self._ask(parse_orders(message), "")
-        request: Request | SwitchRequest | None
         if message is not None and path == SWITCHES_PATH:
-            request = parse_switch(message)
-            if "device" not in message:
-                return self._ask(request, "")
-            request = request._replace(device=self._names.get(name := name_field(message), -1))
-        elif message is not None and path in self._parsers:
+            return self._ask(parse_switch(message), "")
+        request: Request | None
+        if message is not None and path in self._parsers:
             name = name_field(message)
             request = self._parsers[path](message, self._names.get(name, -1))
         elif message is None and path.startswith(f"{DEVICES_PATH}/") and path.isascii() and path.isprintable():
@@ -155,6 +148,4 @@ class HostApi:
         except (queue.Full, TimeoutError):
             future.cancel()
             return retry("the host is not stepping its controllers: is the grid simulator running?")
-        if (device := result.pop("device", None)) is not None:
-            name = next(name for name, id_ in self._names.copy().items() if id_ == device)
         return Reply(_CODES.get(result.get("status", ""), HTTPStatus.OK), {"device": name, **result})

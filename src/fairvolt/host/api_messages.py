@@ -2,7 +2,7 @@
 
 import math
 from collections.abc import Mapping
-from typing import Any, NamedTuple, get_args
+from typing import Any, get_args
 
 from fairvolt.control.registry.records import EARLIEST_VERSION, LATEST_VERSION, SCALE_LIMIT, Answer, Kind, Request
 from fairvolt.errors import InputError
@@ -17,14 +17,6 @@ SWITCHES_PATH = "/v1/switches"
 INSTALL_PATH = "/v1/installations"
 
 _FIELDS = {"id", "device", "kind", "scale", "kva", "reseed", "seen_version"}
-
-
-class SwitchRequest(NamedTuple):
-    """Tells one controller the state of a line switch."""
-
-    switch: str
-    closed: bool
-    device: int = -1  # -1 for any of the host's that it concerns
 
 
 def text_field(message: Mapping[str, Any], name: str, limit: int = 256) -> str:
@@ -73,15 +65,6 @@ def parse_request(message: Mapping[str, Any], device: int) -> Request:
         raise InputError("`reseed` must be true or false")
     seen_version = seen_version_field(message)
     return Request(text_field(message, "id", ID_LIMIT), device, message["kind"], scale, kva, reseed, seen_version)
-
-
-def parse_switch(message: Mapping[str, Any]) -> SwitchRequest:
-    refuse_unknown_fields(message, {"switch", "state", "device"})
-    if message.get("state") not in ("open", "closed"):
-        raise InputError("`state` must be open or closed")
-    if not isinstance(name := message.get("switch"), str):
-        raise InputError("`switch` must be the name of a switch")
-    return SwitchRequest(name, message["state"] == "closed")
 
 
 def answer_message(answer: Answer) -> dict[str, Any]:

@@ -17,6 +17,7 @@ from fairvolt.control.settings import Fleet
 from fairvolt.host.api_messages import answer_message
 from fairvolt.host.order_desk import OrderRequest, answer_orders
 from fairvolt.host.store import Disk
+from fairvolt.host.switch_desk import SwitchRequest, answer_switch
 from fairvolt.host.switch_radios import VERSIONS_PER_TICK
 from fairvolt.radio.log import RadioLog
 from fairvolt.units import Array
@@ -24,6 +25,7 @@ from fairvolt.units import Array
 _RECLAIM_TICKS = 100
 _NOTING_TICKS = 20
 _HOST_MAIL_LIMIT = 2000  # for one tick; calls are repeated
+_NO_CLOCK = {"status": "retry", "reason": "the host has no current measurements"}
 
 
 class Radio(Protocol):
@@ -121,10 +123,13 @@ class HostedNode:
         """For a switch that moves now. All hosts, and the scenario's switches, share the grid's ticks."""
         return max(self._tick + 1, 0) * VERSIONS_PER_TICK
 
+    def take_switch(self, request: SwitchRequest, ids: Mapping[str, int]) -> dict[str, Any]:
+        return answer_switch(self.core, self.switch_version(), request, ids) if self.up_to_date else _NO_CLOCK
+
     def take_orders(self, request: OrderRequest, ids: Mapping[str, int]) -> dict[str, Any]:
-        if not self.up_to_date:
-            return {"status": "retry", "reason": "the host has no current measurements"}
-        return answer_orders(self.core, self._tick, request, ids, self._may_hold_curve)
+        return (
+            answer_orders(self.core, self._tick, request, ids, self._may_hold_curve) if self.up_to_date else _NO_CLOCK
+        )
 
     @property
     def _may_hold_curve(self) -> Array:

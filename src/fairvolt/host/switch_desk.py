@@ -1,52 +1,60 @@
-"""Takes the state of a line switch from an operator, and answers once a controller has it on its disk."""
+"""Takes the state of a line switch, and says which of this host's controllers hold it."""
 
-import time
-from concurrent.futures import Future
-from typing import NamedTuple
+from collections.abc import Mapping
+from typing import Any, NamedTuple
 
-from fairvolt.control.facts.fact import Fact
 from fairvolt.control.node import Node
-from fairvolt.host.api_messages import SwitchRequest
-from fairvolt.host.api_server import Json
-
-_ON_AIR_S = 0.3  # by then it has been sent, so that it does not go down with this host
-_SAVING_S = 3.0
+from fairvolt.errors import InputError
+from fairvolt.host.api_messages import name_field, refuse_unknown_fields
 
 
-class _Waiting(NamedTuple):
-    since_s: float
-    devices: list[int]
-    fact: Fact
-    future: Future[Json]
+class SwitchRequest(NamedTuple):
+    switch: str
+    closed: bool | None  # None only asks
+    version: int | None  # None dates it on arrival
+    via: str | None  # the only controller to be told; the others hear it by radio
 
 
-class SwitchDesk:
-    def __init__(self) -> None:
-        self._waiting: list[_Waiting] = []
+def parse_switch(message: Mapping[str, Any]) -> SwitchRequest:
+    refuse_unknown_fields(message, {"switch", "state", "version", "device"})
+    if message.get("state", "open") not in ("open", "closed"):
+        raise InputError("`state` must be open or closed")
+    if not isinstance(name := message.get("switch"), str):
+        raise InputError("`switch` must be the name of a switch")
+    if type(version := message.get("version", 0)) is not int or not 0 <= version < 2**63:
+        raise InputError("`version` must be a whole number, as in an answer")
+    closed = message["state"] == "closed" if "state" in message else None
+    return SwitchRequest(name, closed, message.get("version"), name_field(message) if "device" in message else None)
 
-    def submit(self, node: Node, request: SwitchRequest, version: int, future: Future[Json]) -> None:
-        """If no device is named, all here that it concerns are told: any one of them might be cut off."""
-        facts = {wires: wires.report(request.switch, request.closed, version) for wires in node.fleet.maps}
-        concerned = {
-            device: fact
-            for device in (node.ids.tolist() if request.device < 0 else [request.device])
-            if (wires := node.following.map_of(device)) and (fact := facts[wires])
+
+def answer_switch(node: Node, version_now: int, request: SwitchRequest, ids: Mapping[str, int]) -> dict[str, Any]:
+    """As for an order, it never waits, and acknowledges nothing."""
+    facts, names = node.facts, {device: name for name, device in ids.items()}
+    reports = {wires: wires.report(request.switch, bool(request.closed), version_now) for wires in node.fleet.maps}
+    concerned = [device for device in node.ids.tolist() if (wires := node.following.map_of(device)) and reports[wires]]
+    if request.via in ids and ids[request.via] not in concerned:
+        return {"status": "refused", "reason": f"no switch {request.switch[:80]!r} concerns this device"}
+    if not concerned:
+        return {"status": "heard", "devices": []}
+    running = sorted({*concerned} & {*node.ids[node.running].tolist()})
+    if request.via in ids and ids[request.via] not in running:
+        return {"status": "retry", "reason": "the controller is not running"}
+    fact = next(filter(None, reports.values()))
+    if request.version is None:
+        fact = max((facts.outranking(device, fact) for device in running), default=fact)
+    else:
+        fact = fact._replace(version=request.version)
+    if request.closed is not None:
+        facts.give([device for device in running if request.via in (None, names[device])], fact)
+    latest = max([fact, *(facts.held_by(device).get(fact.key, fact) for device in running)])
+    devices = [
+        {
+            "device": names[device],
+            "host": int(node.placement.hosts[row := node.row(device)]),
+            "running": bool(node.running[row]),
+            "saved": facts.is_saved(device, fact),
         }
-        if not concerned:
-            whom = "any controller" if request.device < 0 else "this device"
-            future.set_result({"status": "refused", "reason": f"no switch {request.switch[:80]!r} concerns {whom}"})
-        elif not (devices := sorted(concerned.keys() & node.ids[node.running].tolist())):
-            future.set_result({"status": "retry", "reason": "the controller is not running"})
-        else:
-            fact = max(node.facts.outranking(device, concerned[device]) for device in devices)
-            node.facts.give(devices, fact)
-            self._waiting.append(_Waiting(time.monotonic(), devices, fact, future))
-
-    def answer(self, node: Node) -> None:
-        for since_s, devices, fact, future in self._waiting:
-            waited_s, saved = time.monotonic() - since_s, [each for each in devices if node.facts.is_saved(each, fact)]
-            if saved and waited_s > _ON_AIR_S:
-                future.set_result({"status": "acknowledged", "device": saved[0], "version": fact.version})
-            elif waited_s > _SAVING_S:
-                future.set_result({"status": "retry", "reason": "it is not on the controller's disk yet"})
-        self._waiting = [each for each in self._waiting if not each.future.done()]
+        for device in concerned
+    ]
+    about = {"version": fact.version, "zones": fact.zones, "overruled": latest.value != fact.value}
+    return {"status": "heard", **about, "devices": devices}

@@ -9,7 +9,7 @@ from urllib.parse import quote
 
 from fairvolt.host.api import WAIT_S
 from fairvolt.host.api_client import call
-from fairvolt.host.api_messages import DEVICES_PATH, INSTALL_PATH, ORDERS_PATH, REQUESTS_PATH, SWITCHES_PATH
+from fairvolt.host.api_messages import DEVICES_PATH, INSTALL_PATH, ORDERS_PATH, REQUESTS_PATH
 from fairvolt.host.directory import Directory, NotKnownYet
 from fairvolt.operator.log import Json
 
@@ -86,19 +86,8 @@ class Client:
             return {"status": "refused", "reason": "a pilot's devices are those that `prepare` was given"}
         return min(replies, key=lambda reply: reply[0] == HTTPStatus.NOT_FOUND)[1]
 
-    def tell_switch(self, message: Json) -> Json:
-        """To the device that it names. Otherwise to one host after another, until one has taken it."""
-        if "device" in message:
-            return self.call_host(message["device"], SWITCHES_PATH, message)
-        answers = []
-        for address in self._addresses.hosts:
-            answers.append(self._call(address, SWITCHES_PATH, message)[1])
-            if answers[-1]["status"] == "acknowledged":
-                return answers[-1]
-        return max(answers, key=lambda answer: answer["status"] == "retry")
-
-    def tell_orders(self, host: int, message: Json) -> Json:
-        return call(self._addresses.hosts[host], self._token, ORDERS_PATH, message, _ORDER_WAIT_S)[1]
+    def tell(self, host: int, path: str, message: Json) -> Json:
+        return call(self._addresses.hosts[host], self._token, path, message, _ORDER_WAIT_S)[1]
 
     def record_order(self, event: Json) -> bool:
         """Whether every grid process has it in its record."""

@@ -7,9 +7,10 @@ from typing import Any
 from fairvolt.control.facts.fact import Fact
 from fairvolt.control.orders.order import Order, OrderKind, Sweep, orders_in, packed, sweep_of
 from fairvolt.control.orders.signatures import signed
-from fairvolt.control.registry.placement import OTHER_COPIES
+from fairvolt.host.api_messages import ORDERS_PATH
 from fairvolt.host.order_desk import fact_from_text
 from fairvolt.operator.log import Json
+from fairvolt.operator.spreading import counted_disks
 from fairvolt.scenario.order_events import MOST_RESUMED, order_id
 from fairvolt.units import TICKS_PER_S
 from fairvolt.wire.zones import Zone
@@ -28,6 +29,8 @@ class _Refused(Exception):
 class Giving:
     """`fields` are those of an `order` event. A resume that `ends` nothing names each pause that it finds."""
 
+    path = ORDERS_PATH
+
     def __init__(
         self, fields: Mapping[str, Any], zone: Zone, private_key: bytes, begins_s: float | None = None
     ) -> None:
@@ -38,6 +41,14 @@ class Giving:
         self.now_s = 0.0
         self.answer: Json = {"status": "retry", "reason": "no controller of the zone answers"}
         self._signed: list[str] = []
+
+    @property
+    def hosts(self) -> list[int]:
+        return self.zone.hosts
+
+    @property
+    def is_drafted(self) -> bool:
+        return bool(self.orders)
 
     @property
     def message(self) -> Json:
@@ -116,25 +127,16 @@ class Giving:
     def _counted(self, replies: Sequence[Json]) -> Json:
         states = {each["device"]: each for reply in replies for each in reply.get("devices", ())}
         running = {name: state for name, state in states.items() if state["running"]}
-        witnesses = {state["host"]: name for name, state in running.items() if state["saved"]}
-        needed = min(1 + OTHER_COPIES, len({*self.zone.hosts, *(state["host"] for state in states.values())}))
         ids = self.zone.ids | {name: state["id"] for name, state in states.items()}
         bound = [name for name, id_ in ids.items() if self._binds(id_, states.get(name, {}).get("in_zone", True))]
         has_it = {name for name in bound if name in running and self._has_it(running[name])}
         answer: Json = {
-            "status": "acknowledged",
+            **counted_disks(states.values(), self.hosts),
             "orders": [order.described() | {"until_s": order.until_s} for order in self.orders],
-            "disks": len(witnesses),
-            "witnesses": [*witnesses.values()][:needed],
             "in_force": [name for name in bound if name in has_it],
             "not_yet": [name for name in bound if name in running and name not in has_it],
             "no_answer": [name for name in bound if name not in running],
         }
-        if len(witnesses) < needed:
-            answer |= {
-                "status": "retry",
-                "reason": f"only {len(witnesses)} of the {needed} disks that it needs hold it",
-            }
         if self.fields["order"] in ("pause", "opt_out"):
             answer["may_hold_curve"] = [name for name in bound if name not in has_it or states[name]["may_hold_curve"]]
         if "for_s" in self.fields:

@@ -12,7 +12,7 @@ from fairvolt.host.order_desk import parse_orders
 from fairvolt.logs import log
 from fairvolt.operator.client import Client
 from fairvolt.operator.giving import Giving
-from fairvolt.operator.ordering import give
+from fairvolt.operator.spreading import give
 from fairvolt.scenario.model import Event, Scenario
 from fairvolt.scenario.order_events import order_id, with_id
 from fairvolt.units import TICK_S

@@ -5,6 +5,7 @@ import time
 from collections import deque
 from itertools import cycle
 
+from fairvolt.host.api_messages import SWITCHES_PATH
 from fairvolt.host.switch_radios import SwitchReport, switch_reports
 from fairvolt.operator.client import Client, insist
 from fairvolt.scenario.model import Scenario
@@ -29,7 +30,7 @@ class SwitchReporter:
         boxes = cycle(self._names[self._latest[switch].hearers])
 
         def attempt() -> dict:
-            state = "closed" if self._latest[switch].closed else "open"
-            return self._client.tell_switch({"switch": switch, "state": state, "device": next(boxes)})
+            state, box = "closed" if self._latest[switch].closed else "open", next(boxes)
+            return self._client.call_host(box, SWITCHES_PATH, {"switch": switch, "state": state, "device": box})
 
         insist(attempt, time.monotonic() + _INSIST_S)

@@ -1,0 +1,70 @@
+"""Brings a fact, such as an order or a switch's state, onto enough of a running cluster's disks."""
+
+import time
+from collections.abc import Callable, Collection, Iterable, Sequence
+from concurrent.futures import ThreadPoolExecutor
+from typing import Protocol
+
+from fairvolt.control.registry.placement import OTHER_COPIES
+from fairvolt.operator.client import CONCURRENT_REQUESTS, Client
+from fairvolt.operator.log import Json
+
+_ROUND_S = 0.3
+_SPREADING_S = 6.0  # once it is durable, for the rest of the zone to take it and its curves to come off
+
+
+class Errand(Protocol):
+    """Its first message only asks. It then drafts its fact once, so a message that arrives late undoes nothing."""
+
+    path: str
+    answer: Json
+
+    @property
+    def hosts(self) -> Collection[int]:
+        """Those to go on asking while they are silent."""
+
+    @property
+    def is_drafted(self) -> bool: ...
+
+    @property
+    def message(self) -> Json: ...
+
+    def take(self, replies: Sequence[Json], wall_clock_s: float | None = None) -> None: ...
+
+
+def give(
+    client: Client, errand: Errand, gives_up: Callable[[], bool], on_drafting: Callable[[], None] = lambda: None
+) -> Json:
+    """Every host is asked once, since a switch or an installation may have given any of them part of a zone."""
+    own, durable_s = set(errand.hosts), None
+    hosts = sorted(range(client.host_count), key=lambda host: host not in own)
+    with ThreadPoolExecutor(CONCURRENT_REQUESTS) as pool:
+        while True:
+            was_drafted = errand.is_drafted
+            replies = list(pool.map(lambda host: client.tell(host, errand.path, errand.message), hosts))
+            errand.take(replies, time.time() if client.has_agents else None)
+            own = set(errand.hosts)
+            hosts = [host for host, reply in zip(hosts, replies, strict=True) if host in own or reply.get("devices")]
+            if not hosts:
+                return {"status": "refused", "reason": "the zone has no controllers"}
+            if errand.is_drafted and not was_drafted:
+                on_drafting()
+                continue
+            if (answer := errand.answer)["status"] == "acknowledged":
+                durable_s = durable_s or time.monotonic()
+                awaited = {*answer.get("not_yet", ()), *answer.get("may_hold_curve", ())}
+                if awaited <= {*answer.get("no_answer", ())} or time.monotonic() > durable_s + _SPREADING_S:
+                    return answer
+            if answer["status"] == "refused" or gives_up():
+                return answer
+            time.sleep(_ROUND_S)
+
+
+def counted_disks(states: Collection[Json], hosts: Iterable[int]) -> Json:
+    """Whether the devices in a round's replies make it durable. It concerns these `hosts`, even if they are silent."""
+    witnesses = {state["host"]: state["device"] for state in states if state["running"] and state["saved"]}
+    needed = min(1 + OTHER_COPIES, len({*hosts, *(state["host"] for state in states)}))
+    answer = {"status": "acknowledged", "disks": len(witnesses), "witnesses": [*witnesses.values()][:needed]}
+    if len(witnesses) < needed:
+        answer |= {"status": "retry", "reason": f"only {len(witnesses)} of the {needed} disks that it needs hold it"}
+    return answer

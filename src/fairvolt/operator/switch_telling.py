@@ -1,0 +1,41 @@
+"""A line switch's state on its way to the controllers that it concerns. It does no I/O."""
+
+from collections.abc import Collection, Iterable, Sequence
+
+from fairvolt.host.api_messages import SWITCHES_PATH
+from fairvolt.operator.log import Json
+from fairvolt.operator.spreading import counted_disks
+from fairvolt.wire.zones import Zone
+
+
+class SwitchTelling:
+    path = SWITCHES_PATH
+
+    def __init__(self, switch: str, state: str, via: str | None, zones: Iterable[Zone]) -> None:
+        self._state, self._zone_hosts = state, {zone.number: zone.hosts for zone in zones}
+        self.hosts: Collection[int] = self._hosts_of(self._zone_hosts)
+        self.message: Json = {"switch": switch} | ({} if via is None else {"device": via})
+        self.answer: Json = {"status": "retry", "reason": "no controller that answers knows of that switch"}
+
+    @property
+    def is_drafted(self) -> bool:
+        return "state" in self.message
+
+    def take(self, replies: Sequence[Json], wall_clock_s: float | None = None) -> None:
+        concerned = [reply for reply in replies if reply.get("devices")]
+        if refusal := next((reply["reason"] for reply in replies if reply["status"] == "refused"), ""):
+            self.answer = {"status": "refused", "reason": refusal}
+        elif any(reply["overruled"] for reply in concerned):
+            self.answer = {"status": "refused", "reason": "controllers have later news that says otherwise"}
+        elif self.is_drafted:
+            states = [state for reply in concerned for state in reply["devices"]]
+            self.answer = counted_disks(states, self.hosts) | {"version": self.message["version"]}
+        elif concerned:
+            self.hosts = self._hosts_of(concerned[0]["zones"])
+            self.message |= {"state": self._state, "version": max(reply["version"] for reply in concerned)}
+        elif all(reply["status"] == "heard" for reply in replies):
+            reason = f"no switch {self.message['switch'][:80]!r} concerns any controller"
+            self.answer = {"status": "refused", "reason": reason}
+
+    def _hosts_of(self, zones: Iterable[int]) -> set[int]:
+        return {host for zone in zones for host in self._zone_hosts.get(zone, ())}
