@@ -24,8 +24,10 @@ def log_line(request: Mapping[str, Any], t_s: float, answer: Mapping[str, Any] |
 def append_lines(path: Path, lines: Iterable[Json]) -> None:
     """One appending write, so that several operators can share the file."""
     refuse_links(path.parent, [path.name])
-    with open(path, "ab", buffering=0) as file:
+    with open(path, "a+b", buffering=0) as file:
         text = "".join(json.dumps(line) + "\n" for line in lines).encode()
+        if text and (size := file.tell()) and os.pread(file.fileno(), 1, size - 1) != b"\n":  # torn by a power cut
+            text = b"\n" + text
         if (written := file.write(text)) < len(text):  # the next line would be glued to this half
             file.truncate(file.tell() - written)
             raise OSError(errno.ENOSPC, os.strerror(errno.ENOSPC), str(path))

@@ -1,6 +1,7 @@
 """Holds a record that rolls within its budget of disk. Each region has a share, so none can crowd out another."""
 
 import math
+import shutil
 from collections import deque
 from collections.abc import Iterable
 from pathlib import Path
@@ -44,13 +45,16 @@ class Budget:
         """Removes the oldest of what these regions and logs hold. Returns how many pieces of detail had to go."""
         out, lost = self._out, 0
         shelves = [rolling.pieces_on(shelf) for shelf in (out, out / rolling.BREACHES, out / rolling.DETAIL)]
-        oldest_tick = math.inf
+        oldest_tick, free_share = math.inf, shutil.disk_usage(out).free / self.total_bytes
         for region in regions:
             light, breaches, detail = stacks = [_Stack(shelf[region]) for shelf in shelves]
             room = self._share_bytes([region]) * (1 - _LOGS_SHARE)
             months_bytes = sum(map(rolling.size_bytes, rolling.month_paths(out, region)))
             # As much again for the months' accounts.
             spare = max(room - max(self._waiting_bytes[region], detail.size_bytes) - 2 * months_bytes, 0)
+            # Where the disk has less than the budget, old ticks make way for the next period's, whose accounts count.
+            on_disk = free_share * self._share_bytes([region]) + sum(stack.size_bytes for stack in stacks)
+            spare = min(spare, max(on_disk - _LEAST_MULTIPLE * self._waiting_bytes[region], 0))
             while light.size_bytes + breaches.size_bytes > spare:
                 (breaches if breaches.size_bytes > spare / 2 else light).remove_oldest()
             while detail.size_bytes > room:

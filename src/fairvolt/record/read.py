@@ -191,11 +191,8 @@ class Record:
             with suppress(FileNotFoundError):
                 texts.insert(0, part.read_bytes())
         self._logs = dict(list(self._logs.items())[-_CACHED_LOGS:])
-        lines = self._logs[path, ticks] = []
-        for line in dict.fromkeys(line for text in texts for line in text.splitlines()):
-            with suppress(InputError):  # half a line after a power cut must not stop the audit for good
-                lines.append(_parsed(line, ""))
-        return lines
+        self._logs[path, ticks] = _sound_lines(dict.fromkeys(line for text in texts for line in text.splitlines()))
+        return self._logs[path, ticks]
 
     def signal(self, region: Scenario, name: str) -> Iterator[tuple[Array, Array]]:
         """Ticks, and one of `SIGNAL_COLUMNS` in them, for the devices of that time. Far quicker than whole blocks."""
@@ -272,7 +269,17 @@ class Record:
         lines = path.read_bytes().split(b"\n") if path.exists() else []
         if not self.info.get("complete"):
             lines = lines[:-1]  # a killed writer may have left half a line
+        if self.rolls:
+            return _sound_lines(lines)
         return [_parsed(line, f"{path}, line {number}") for number, line in enumerate(lines, 1) if line.strip()]
+
+
+def _sound_lines(lines: Iterable[bytes]) -> list[dict[str, Any]]:
+    sound = []
+    for line in lines:
+        with suppress(InputError):  # half a line after a power cut must not stop the audit for good
+            sound.append(_parsed(line, ""))
+    return sound
 
 
 def _parsed(text: bytes, where: str) -> dict[str, Any]:

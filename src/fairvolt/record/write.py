@@ -188,8 +188,13 @@ class Recorder:
     def close(self) -> None:
         if self._piece is not None:
             piece, self._piece = self._piece, None
-            self._write_group(piece)
-            self._publish(piece.close(), piece.first_tick, self._end_tick)
+            try:
+                self._write_group(piece)
+                self._publish(piece.close(), piece.first_tick, self._end_tick)
+            except OSError:
+                self._piece = piece
+                self.abandon()
+                raise
 
     def abandon(self) -> None:
         """The open piece, after a write has failed."""
