@@ -32,12 +32,12 @@ def answer_switch(node: Node, version_now: int, request: SwitchRequest, ids: Map
     facts, names = node.facts, {device: name for name, device in ids.items()}
     reports = {wires: wires.report(request.switch, bool(request.closed), version_now) for wires in node.fleet.maps}
     concerned = [device for device in node.ids.tolist() if (wires := node.following.map_of(device)) and reports[wires]]
-    if request.via in ids and ids[request.via] not in concerned:
+    if (via := ids.get(request.via or "")) not in (None, *concerned):
         return {"status": "refused", "reason": f"no switch {request.switch[:80]!r} concerns this device"}
     if not concerned:
         return {"status": "heard", "devices": []}
     running = sorted({*concerned} & {*node.ids[node.running].tolist()})
-    if request.via in ids and ids[request.via] not in running:
+    if via not in (None, *running):
         return {"status": "retry", "reason": "the controller is not running"}
     fact = next(filter(None, reports.values()))
     if request.version is None:
