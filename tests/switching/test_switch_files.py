@@ -73,3 +73,8 @@ def test_a_run_that_has_begun_takes_no_switching():
 def test_an_imported_feeder_takes_no_switches(tmp_path):
     np.savez(tmp_path / "circuit.npz", format=2)
     assert any("only a balanced grid can be switched" in problem for problem in problems_of(tmp_path, TABLE))
+
+
+def test_switches_load_with_no_channel(tmp_path):
+    scenario = load(tmp_path, TABLE | with_toml('[radio]\nchannel = "none"\n'))
+    assert scenario.radio.shared is None and len(scenario.line_switches.normally_closed) == 2

@@ -63,7 +63,7 @@ _RADIO_KEYS = {
     "neighbors": keys.whole(0, limits.MAX_DEVICES),
     "range_m": keys.number(0, 1e6),
     "far_loss": keys.LINK_KEYS["loss"],
-    "channel": lambda value: "" if value == "" else keys.one_of(*CHANNELS, "none")(value),
+    "channel": lambda value: "" if value == "" else keys.one_of(*CHANNELS, "none")(value).removeprefix("none"),
     **keys.LINK_KEYS,
 }
 _INVERTER_KEYS = {
