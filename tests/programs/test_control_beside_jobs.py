@@ -148,16 +148,17 @@ def test_a_battery_that_is_installed_later_brings_its_owners_choices():
     world = tiny([-1, 0], [{"bus": 1, "kind": "solar", "kw": 5}], load_kw=[0, 3])
     battery = {"device": "new", "bus": "b1", "kind": "battery", "kva": 6, "kw": 5, "kwh": 10, "ramp_kw_s": 2}
     battery |= {"soc": 0.5, "soc_min": 0.1, "soc_max": 0.9}
-    choices = {"program": "Self-Consumption", "soc_reserve": 0.3, "vars_only": True}
+    choices = {"program": "Self-Consumption", "soc_reserve": 0.3, "vars_only": True, "vars_first": "yes"}
     join = Join.decode(plan_join(world, np.zeros(1, int), 1, battery | choices).encode())
     assert [join.settings[name] for name in ("has_job", "soc_min", "vars_only")] == [True, 0.3, True]
+    assert join.settings["vars_first"] and with_device(world, join).devices.vars_first[-1]
     driver = Driver(world)
     driver.grid.grow(with_device(world, join))
     plates = driver.grid.nameplates()
     plates["enrolled"] = True
     driver.grid.restore(plates)
     assert driver.step()["p_kw"] == pytest.approx([5, -2])
-    for name in ("program", "vars_only"):
+    for name in ("program", "vars_only", "vars_first"):
         with pytest.raises(InputError, match=name):
             read_ratings(battery | {name: ["perhaps"]})
 

@@ -6,7 +6,7 @@ from fairvolt.errors import InputError
 from fairvolt.operator.commands import add_options, change, read_rows
 from fairvolt.scenario.model import DEVICE_LIMITS
 
-_TEXTS = ("bus", "kind", "zone", "program", "vars_only")
+_TEXTS = ("bus", "kind", "zone", "program", "vars_only", "vars_first")
 _NUMBERS = ("kva", "kw", "kwh", "soc", "soc_min", "soc_max", "ramp_kw_s", "efficiency")
 _HARDWARE = ("lag_s", "poll_s", "dead_s", "kvar_gain", "takes_curve", "recorded_bus")
 

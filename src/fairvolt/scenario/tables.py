@@ -17,7 +17,7 @@ from fairvolt.units import BATTERY, ROW_KINDS, SENSOR, SOLAR, Array
 BUS_NUMBERS = ("kv", "r_ohm", "x_ohm", "x_m", "y_m", "load_kw", "load_kvar")
 DEVICE_NUMBERS = ("kva", "kw", "kwh", "soc", "soc_min", "soc_max", "ramp_kw_s", "efficiency")
 DEFAULT_EFFICIENCY = 0.95
-OWNERS_WORDS = ("program", "vars_only")
+OWNERS_WORDS = ("program", "vars_only", "vars_first")
 _A_PROGRAM = f"{PROGRAMS[1]} or empty (a schedule is an event)"
 _NOT_FOR_SOLAR = "is for batteries; solar may always be curtailed"
 _RARE_RANGES = {"soc_target": (0, 1), "soc_reserve": (0, 1), "kvar_gain": (-2, 2), **limits.TIMING_RANGES_S}
@@ -146,14 +146,15 @@ def _yes_or_no(table: Table, column: str) -> Array:
 
 def owners_choices(description: Mapping[str, object], kind: int) -> dict[str, float]:
     """Those of a new device, as numbers. What is left at its default is left out."""
-    program, vars_only = (str(description.get(name) or "").strip().lower() for name in OWNERS_WORDS)
+    program, vars_only, vars_first = (str(description.get(name) or "").strip().lower() for name in OWNERS_WORDS)
     if (number := _program_named(program)) is None:
         raise InputError(f"`program` must be {_A_PROGRAM}")
-    if vars_only not in _YES | _NO:
-        raise InputError("`vars_only` must be yes or no")
+    for name, word in (("vars_only", vars_only), ("vars_first", vars_first)):
+        if word not in _YES | _NO:
+            raise InputError(f"`{name}` must be yes or no")
     if vars_only in _YES and kind == SOLAR:
         raise InputError(f"`vars_only` {_NOT_FOR_SOLAR}")
-    chosen = zip(OWNERS_WORDS, (number, vars_only in _YES), strict=True)
+    chosen = zip(OWNERS_WORDS, (number, vars_only in _YES, vars_first in _YES), strict=True)
     return {name: int(value) for name, value in chosen if value and kind == BATTERY}
 
 
