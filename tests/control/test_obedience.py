@@ -2,6 +2,10 @@
 
 import numpy as np
 import pytest
+from known_faults import assert_kept
+from switched_grids import outage, two_feeders
+from tiny_grids import fitted
+from zone_runs import play
 
 from fairvolt.control.inverter_model import Obedience
 from fairvolt.control.registry.rating import METER_SHARE
@@ -49,3 +53,11 @@ def test_one_that_runs_without_them_or_gives_the_opposite_ones_is_not(kind, read
 
 def test_a_last_reading_that_is_never_renewed_convicts_nobody():
     assert not is_given_up(SOLAR, fresh=False, sun_kw=8, p_kw=8)
+
+
+@pytest.mark.parametrize("choice", [{"vars_only": True}, {"soc_reserve": 0.8}], ids=["vars only", "at its reserve"])
+def test_a_battery_that_lends_no_kw_gives_its_vars_once_it_has_reentered_after_an_outage(choice):
+    world = two_feeders(*outage(2, 4), duration_s=45, load=4.5, reenter_s=8, reenter_ramp_s=1, boot_s=1)
+    run = play(fitted(world, {name: [value, type(value)()] * 3 for name, value in choice.items()}))
+    assert run.q_kvar[-1, 2] > 1
+    assert_kept(run.summary)

@@ -223,13 +223,8 @@ class Obedience(RowState):
         if len(at := which(short)):
             asked = np.clip(asked_kvar[at], -self._most_kvar[at, 1], self._most_kvar[at, 0])
             telling = (abs(asked) > self._telling_kvar[at]) & (given_kvar[at] * asked < _OBEYED_SHARE * asked**2)
-            # A real meter shows some standby draw, so there any inverter that reads next to nothing may have stopped.
-            unseen_kva = self._unseen_kva[at]
-            tripped = (
-                (abs(measured["p_kw"][at]) <= unseen_kva)
-                & (abs(given_kvar[at]) <= unseen_kva)
-                & (measured["sun_kw"][at] + abs(measured["cmd_kw"][at]) + unseen_kva > 0)
-            )
+            # Any inverter that reads nothing, or on a real meter some standby draw, may have stopped.
+            tripped = np.maximum(abs(measured["p_kw"][at]), abs(given_kvar[at])) <= self._unseen_kva[at]
             telling &= (measured["sun_kw"][at] > self._least_sun_kw[at]) & ~tripped
             self._ignored_s[at] = (self._ignored_s[at] + TICK_S * (fresh is None or fresh[at])) * telling
             self._retry_in_s[at[self._ignored_s[at] > self._patience_s[at]]] = _RETRY_S
