@@ -11,7 +11,7 @@ from fairvolt.audit.plant import Plant
 from fairvolt.audit.roster import NEVER
 from fairvolt.audit.stretch import Stretch
 from fairvolt.audit.tally import Breach, Tally
-from fairvolt.units import COMMAND_LIFE_TICKS, TICK_S, TICKS_PER_S
+from fairvolt.units import COMMAND_LIFE_TICKS, TICK_S, TICKS_PER_S, Array
 
 NOT_REAL_TIME = "not real time"
 
@@ -33,10 +33,12 @@ class RealTime:
         self._plant = plant
         self._recent: deque[tuple[int, int]] = deque()  # each stretch's first tick, and its late commands
         self._back_at = np.full(len(plant.kind), NEVER)  # for one that has given no command in time since
+        self._starting = np.zeros(len(plant.kind), bool)  # under an epoch in which it has given none
 
     def feed(self, stretch: Stretch) -> None:
         block, member, tick = stretch.block, stretch.groups.member, stretch.first_tick
         late, stalled = (block.command_age_ticks > 1) & member, self._stalled_ticks(stretch)
+        late &= ~self._left_to_curves(stretch)
         count = int(np.count_nonzero(late)) + stalled
         self.commands_due += int(np.count_nonzero(member)) * len(stretch) + stalled
         self.commands_late += count
@@ -49,6 +51,17 @@ class RealTime:
             self._flag(tick, "hosts", f"over {_MOST_LATE_SHARE:.0%} of the commands of 10 s were late")
         if block.lag_s.max() > _LONGEST_LAG_S:
             self._flag(tick, "grid", f"the grid simulator was over {_LONGEST_LAG_S:g} s behind the clock")
+
+    def _left_to_curves(self, stretch: Stretch) -> Array:
+        """A restarted controller chooses when to take over from its standby curve. Until then no command is due."""
+        block = stretch.block
+        self._starting |= block.epoch[-1] != stretch.earlier.epoch[-1]
+        if not self._starting.any():
+            return self._starting
+        lapsed = block.command_age_ticks > COMMAND_LIFE_TICKS
+        left = self._starting & lapsed & (block.curve != 0)
+        self._starting &= lapsed[-1]
+        return left
 
     def _stalled_ticks(self, stretch: Stretch) -> int:
         """A host whose step takes seconds is in no group. It shows as one that keeps coming back, never in time."""
