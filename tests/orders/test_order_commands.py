@@ -71,6 +71,7 @@ def test_a_pause_outlasts_dead_hosts_a_power_cut_and_a_wiped_disk(tmp_path):
         (["pause", "--for", "400d"], "--for"),
         (["pause", "--zone", "nowhere"], ZONE),
         (["resume"], "--all"),
+        (["pause", "--id", " "], "id: is empty"),
         (["band", "1.04", "0.96"], "lower limit comes first"),
         (["reserve", "80"], "the charge"),
         (["reserve", "nan"], "the charge"),

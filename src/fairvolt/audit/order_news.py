@@ -88,6 +88,10 @@ class GivenOrder:
     def stands(self, tick: int) -> bool:
         return self._news.is_sure and not self._end and tick < self._until
 
+    def is_long_over(self, tick: int) -> bool:
+        """An order with its id is then a new one, after a sweep."""
+        return tick > min(self._until, self._end.tick if self._end else self._until) + _FORGOTTEN_TICKS
+
     def note(self, event: Event) -> None:
         """A repeat or an acknowledgment of it, or of a resume that names it."""
         if "ends" in event.fields:

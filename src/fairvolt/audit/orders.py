@@ -95,7 +95,7 @@ class Orders:
     def _begin(self, event: Event) -> None:
         fields = with_id(event)
         for key in ((fields["zone"], order_id(name)) for name in fields.get("ends", [fields["id"]])):
-            if key in self._given:
+            if key in self._given and ("ends" in fields or not self._given[key].is_long_over(event.tick)):
                 self._given[key].note(event)
             elif "ends" not in fields:
                 self._given[key] = GivenOrder(event, self._plant.scenario)

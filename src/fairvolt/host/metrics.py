@@ -61,6 +61,7 @@ OF_ZONES = {
     "voltage_max_pu": "The highest reading.",
     "out_of_band": "Devices that read further out of band than their meters may err.",
     "out_of_band_seconds_total": "The time that those have done so, added up.",
+    "out_of_band_untimed": "Devices out of band whose spell began unseen, so that it may be of any length.",
     "spell_seconds": "The longest spell out of band that has not ended.",
     "ratios": "The ratios of the measured devices, added up.",
     "stored_kwh": "The energy in its batteries.",

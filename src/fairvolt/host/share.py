@@ -69,7 +69,9 @@ def read_share(path: Path) -> Share:
         with np.load(path) as saved:
             rest = json.loads(saved["rest"].tobytes())
             require_format("it", rest["format"], FORMAT)
-            settings = _filled(blank_settings(len(saved["settings"])), saved["settings"])
+            blank = blank_settings(len(stored := saved["settings"]))
+            blank["mapped_as"] = stored["id"]
+            settings = _filled(blank, stored)
             regulating = _current_regulating(saved["switching"]) if "switching" in saved else None
             maps = tuple(map(AreaMap.from_text, rest.get("maps", ())))
             fleet = Fleet(settings, saved["neighbors"], saved["relays"], regulating, maps)

@@ -28,7 +28,8 @@ class ZoneWatch:
         self.device_names = device_names
         self._node, self._zone_names = node, zone_names
         self._ids, self._looked_s = node.core.ids, -np.inf
-        self._sent_bytes, self._frames, self._out_since_s, self._last_out_s = self._rows = _new_rows(len(self._ids))
+        self._rows = _new_rows(len(self._ids))
+        self._sent_bytes, self._frames, self._out_since_s, self._last_out_s, self._was_inside = self._rows
         self._long: dict[str, float] = {}
         self.tend(0.0)
         self._looked_s = -np.inf
@@ -44,6 +45,7 @@ class ZoneWatch:
             return
         self._follow_rows()
         passed_s, self._looked_s = now_s - self._looked_s, now_s
+        self._was_inside *= passed_s < _LONGEST_GAP_S
         passed_s = passed_s if passed_s < _LONGEST_GAP_S else _EVERY_S
         sums, most = self._by_device(now_s, passed_s, is_driving)
         numbers, which = np.unique(self._node.fleet.settings["zone"], return_inverse=True)
@@ -85,6 +87,7 @@ class ZoneWatch:
         out = (v_pu < low_pu - doubt_pu) | (v_pu > high_pu + doubt_pu)
         self._out_since_s[out & np.isinf(self._out_since_s)], self._last_out_s[out] = now_s, now_s
         self._out_since_s[now_s - self._last_out_s >= _STAY_S] = np.inf
+        self._was_inside[:] = dark | (seeing & (~out | (self._was_inside > 0)))
 
         is_solar = seeing & (settings["kind"] == SOLAR)
         sun_kw = np.nan_to_num(measured["sun_kw"]) * is_solar
@@ -98,6 +101,7 @@ class ZoneWatch:
             "alone": seeing & (reports["why"] == Why.FALLBACK),
             "paused": seeing & np.isin(reports["why"], (Why.PAUSED, Why.OPTED_OUT)),
             "out_of_band": out,
+            "out_of_band_untimed": out & (self._was_inside == 0),
             "out_of_band_seconds_total": out * passed_s,
             "ratios": np.where(seeing, reports["ratio"], 0),
             "stored_kwh": np.nan_to_num(reports["soc_estimate"]) * capacity_kwh,
@@ -124,8 +128,8 @@ class ZoneWatch:
             rows = _new_rows(len(ids))
             rows[:, ids.searchsorted(self._ids)] = self._rows
             self._ids = ids
-            self._sent_bytes, self._frames, self._out_since_s, self._last_out_s = self._rows = rows
+            self._sent_bytes, self._frames, self._out_since_s, self._last_out_s, self._was_inside = self._rows = rows
 
 
 def _new_rows(count: int) -> Array:
-    return np.repeat([[0], [0], [np.inf], [-np.inf]], count, axis=1)
+    return np.repeat([[0], [0], [np.inf], [-np.inf], [0]], count, axis=1)

@@ -4,7 +4,7 @@ import statistics
 from collections.abc import Mapping, Sequence
 from typing import Any
 
-from fairvolt.control.facts.fact import Fact
+from fairvolt.control.facts.fact import Fact, Key
 from fairvolt.control.orders.order import Order, OrderKind, Sweep, orders_in, packed, sweep_of
 from fairvolt.control.orders.signatures import signed
 from fairvolt.host.api_messages import ORDERS_PATH
@@ -20,10 +20,15 @@ MOST_STANDING = 400  # in one zone, so that a sweep can name them
 _ROOM_FOR_PAUSES = 20
 _SPREADING_TICKS = 5 * TICKS_PER_S  # leaves the other half of promise 2's time to act
 _CLOCK_ERROR_S = 10.0
+_ENDED, _TAKEN = "the order with that id has ended; a new one needs a new id", "a different order has that id"
 
 
 class _Refused(Exception):
     pass
+
+
+class _NotFound(_Refused):
+    """Machines that do not answer may have it."""
 
 
 class Giving:
@@ -41,6 +46,7 @@ class Giving:
         self.now_s = 0.0
         self.answer: Json = {"status": "retry", "reason": "no controller of the zone answers"}
         self._signed: list[str] = []
+        self._silent_at_first = 0  # only the zone's own machines are asked again
 
     @property
     def hosts(self) -> list[int]:
@@ -59,6 +65,8 @@ class Giving:
         """Of one round. Agents go by the operator's wall clock, and hosts by their grid's."""
         heard = [reply for reply in replies if any(each["running"] for each in reply.get("devices", ()))]
         refusal = next((reply["reason"] for reply in replies if reply["status"] == "refused"), "")
+        if not self.orders:
+            self._silent_at_first = max(self._silent_at_first, _silent(replies))
         if heard:
             clock_s = statistics.median_high(reply["clock_s"] for reply in heard)
             self.now_s = clock_s if wall_clock_s is None else wall_clock_s
@@ -66,15 +74,28 @@ class Giving:
             if refusal and not heard:
                 raise _Refused(refusal)
             if self.orders:
+                self._require_unbeaten(heard)
                 self.answer = self._counted(replies) | ({"problem": refusal} if refusal else {})
             elif heard:
                 self._signed = [signed(fact, self._private_key).encode().hex() for fact in self._drafted(heard)]
+                self.answer = {"status": "retry", "reason": "it is on its way"}
         except _Refused as reason:
-            self.answer = {"status": "refused", "reason": str(reason)}
+            states = [state for reply in heard for state in reply["devices"]]
+            is_open = isinstance(reason, _NotFound) and counted_disks(states, self.hosts)["status"] == "retry"
+            self.answer = {"status": "retry" if is_open else "refused", "reason": str(reason)}
+
+    def _require_unbeaten(self, heard: Sequence[Json]) -> None:
+        """Those that answered first may have missed an earlier use of its id."""
+        own = self.orders[0]
+        for held in () if own.ended else orders_in(_held(heard)):
+            if held.id == own.id and held.fact() > own.fact():
+                if held.ended:
+                    raise _Refused(_ENDED)
+                if (held.kind, held.terms) != (own.kind, own.terms):
+                    raise _Refused(_TAKEN)
 
     def _drafted(self, heard: Sequence[Json]) -> list[Fact]:
-        texts = {text for reply in heard for text in reply["signed"]}
-        held = {fact.key: fact for fact in sorted(map(fact_from_text, texts))}
+        held = _held(heard)
         known, sweep = {order.id: order for order in orders_in(held)}, sweep_of(self.zone.number, held)
         given_s = max(int(self.now_s), sweep.before_s)
         if self.fields["order"] == "resume":
@@ -107,10 +128,10 @@ class Giving:
                 raise _Refused(f"the zone has {standing} orders in force, which is the limit")
             return order
         if not earlier.stands(self.now_s):
-            raise _Refused("the order with that id has ended; a new one needs a new id")
+            raise _Refused(_ENDED)
         is_as_long = self._begins_s is not None or abs(earlier.length_ticks - length_ticks) <= TICKS_PER_S
         if (earlier.kind, earlier.terms) != (kind, terms) or not is_as_long:
-            raise _Refused("a different order has that id")
+            raise _Refused(_TAKEN)
         return earlier
 
     def _named(self, known: Mapping[int, Order]) -> list[Order]:
@@ -118,10 +139,10 @@ class Giving:
         pauses = [order for order in standing if order.kind == OrderKind.PAUSE]
         listed = ", ".join("{order} {id}".format(**order.described()) for order in standing[:MOST_RESUMED]) or "nothing"
         if unknown := [name for name in self.fields["ends"] if order_id(name) not in known]:
-            raise _Refused(f"no controller that answers has an order {unknown[0]!r}. In force: {listed}")
+            raise _NotFound(f"no controller that answers has an order {unknown[0]!r}. In force: {listed}")
         named = [known[order_id(name)] for name in self.fields["ends"]] or pauses
         if not 0 < len(named) <= MOST_RESUMED:
-            raise _Refused(f"it finds {len(named)} pauses, and can end 1 to {MOST_RESUMED}. In force: {listed}")
+            raise _NotFound(f"it finds {len(named)} pauses, and can end 1 to {MOST_RESUMED}. In force: {listed}")
         return named
 
     def _counted(self, replies: Sequence[Json]) -> Json:
@@ -136,6 +157,7 @@ class Giving:
             "in_force": [name for name in bound if name in has_it],
             "not_yet": [name for name in bound if name in running and name not in has_it],
             "no_answer": [name for name in bound if name not in running],
+            "silent_machines": max(self._silent_at_first, _silent(replies)),
         }
         if self.fields["order"] in ("pause", "opt_out"):
             answer["may_hold_curve"] = [name for name in bound if name not in has_it or states[name]["may_hold_curve"]]
@@ -153,3 +175,12 @@ class Giving:
 
     def _is_on_time(self, reply: Json) -> bool:
         return bool(abs(reply["clock_s"] - self.now_s) < _CLOCK_ERROR_S)
+
+
+def _held(heard: Sequence[Json]) -> dict[Key, Fact]:
+    texts = {text for reply in heard for text in reply["signed"]}
+    return {fact.key: fact for fact in sorted(map(fact_from_text, texts))}
+
+
+def _silent(replies: Sequence[Json]) -> int:
+    return sum("devices" not in reply for reply in replies)

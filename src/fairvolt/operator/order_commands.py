@@ -127,6 +127,8 @@ def _lines(zone: str, fields: Json, answer: Json, again: str) -> list[str]:
     bound = sum(len(answer[key]) for key in ("in_force", "not_yet", "no_answer"))
     lines.append(f"In force on {len(answer['in_force']):,} of {bound:,} controllers.")
     lines += [f"{title}: {_listed(answer[key])}" for key, title in _LISTS.items() if answer.get(key)]
+    if answer["silent_machines"]:
+        lines.append("Not named: devices on a silent machine that were installed or switched into the zone.")
     if "problem" in answer:
         lines.append(f"A machine refuses it: {answer['problem']}")
     if answer.get("unrecorded"):

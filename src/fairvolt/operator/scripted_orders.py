@@ -51,7 +51,9 @@ class VirtualOrders:
                 self._unsettled.append(giving)
                 self._ask(giving)
                 self._ask(giving)
-        self._unsettled = [giving for giving in self._unsettled if giving.answer["status"] != "acknowledged"]
+        self._unsettled = [
+            giving for giving in self._unsettled if not giving.orders or giving.answer["status"] == "retry"
+        ]
 
     def _ask(self, giving: Giving) -> None:
         giving.take([self._node.take_orders(parse_orders(giving.message), self._ids)])

@@ -37,15 +37,23 @@ def fleet_standing(folder: ClusterFolder, timeout_s: float) -> Standing:
         answers = list(pool.map(lambda address: _ask(address, plan["cluster"], timeout_s), addresses.hosts))
     parts, silent = defaultdict[str, list[Figures]](list), []
     prepared = _prepared(folder) if any(isinstance(answer, str) for answer in answers) else {}
+    names = {} if "zones" in plan or not addresses.grids else _names_by_number(folder)
     for number, answer in enumerate(answers):
         if isinstance(answer, str):
             who = f"host {number}" if addresses.grids else "the agent"
             silent.append(f"{who} at {address_text(addresses.hosts[number])}: {answer}")
             answer = {zone: {"devices": count} for zone, count in prepared[number].items()}
         for zone, figures in answer.items():
-            parts[zone].append(figures)
+            parts[names.get(zone, zone)].append(figures)
     zones = [row for zone in sorted(parts) if (row := _row(zone, parts[zone]))["devices"]]
     return Standing(zones, _row("", [figures for own in parts.values() for figures in own]), silent)
+
+
+def _names_by_number(folder: ClusterFolder) -> dict[str, str]:
+    """Hosts of an earlier release's folder know only the numbers."""
+    with suppress(InputError):
+        return {str(zone.number): name for name, zone in read_zones(folder.path).items()}
+    return {}
 
 
 def _prepared(folder: ClusterFolder) -> dict[int, Counter[str]]:
@@ -88,7 +96,7 @@ def _row(zone: str, parts: list[Figures]) -> Json:
     for part in parts:
         sums.update(part)
     spell_s = max(each("spell_seconds"), default=0)
-    is_seen = sums["measured"] + sums["dark"] >= sums["devices"]
+    is_seen = sums["measured"] + sums["dark"] >= sums["devices"] and not sums["out_of_band_untimed"]
     return {
         "zone": zone,
         "state": OUT_OF_BAND if spell_s > LONG_SPELL_S else IN_ORDER if is_seen else UNSEEN,

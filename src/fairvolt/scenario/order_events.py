@@ -16,7 +16,9 @@ _OWN_KEYS = {"pause": (), "band": ("band_pu",), "reserve": ("soc",), "opt_out": 
 
 
 def _name(value: Any) -> str:
-    return keys.text(value).strip()
+    if not (name := keys.text(value).strip()):
+        raise ValueError("is empty")
+    return name
 
 
 def _band(value: Any) -> tuple[float, float]:

@@ -1,0 +1,30 @@
+import json
+
+import numpy as np
+from rolling_runs import endless
+
+from fairvolt.cluster.prepare import prepare
+from fairvolt.host.zone_watch import ZoneWatch
+from fairvolt.operator import zones
+from fairvolt.simulation.region_run import RegionRun, VirtualCluster
+
+
+def test_a_gap_in_the_readings_does_not_make_a_long_spell_ok():
+    scenario = endless([{"at_s": 3, "kind": "source", "to": 1.08}, {"at_s": 36, "kind": "source", "to": 1.0}])
+    cluster, states = VirtualCluster(scenario, "none", np.zeros(24, int), 1), []
+    run, watch = RegionRun(scenario, cluster, lambda block: None), ZoneWatch(cluster.node, scenario.zones, {})
+    for second in range(1, 42):
+        run.run(10 * second)
+        cluster.node.up_to_date = second not in range(17, 21)
+        watch.tend(second)
+        states.append(zones._row("F01", [watch.zones["F01"]])["state"])
+    assert (states[5], states[15], states[-1]) == ("ok", "OUT OF BAND", "ok") and "ok" not in states[15:35]
+
+
+def test_an_earlier_folder_names_its_zones_as_orders_do(tmp_path, monkeypatch):
+    folder = prepare(endless(), tmp_path / "cluster", "none")
+    plan = json.loads((path := folder.path / "cluster.json").read_text())
+    del plan["zones"]
+    path.write_text(json.dumps(plan))
+    monkeypatch.setattr(zones, "_ask", lambda *_: {"1": {"devices": 1}})
+    assert [zone["zone"] for zone in zones.fleet_standing(folder, 1).zones] == ["F02"]
