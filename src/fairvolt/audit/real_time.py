@@ -11,6 +11,7 @@ from fairvolt.audit.plant import Plant
 from fairvolt.audit.roster import NEVER
 from fairvolt.audit.stretch import Stretch
 from fairvolt.audit.tally import Breach, Tally
+from fairvolt.signals import Why
 from fairvolt.units import COMMAND_LIFE_TICKS, TICK_S, TICKS_PER_S, Array
 
 NOT_REAL_TIME = "not real time"
@@ -55,7 +56,7 @@ class RealTime:
     def _left_to_curves(self, stretch: Stretch) -> Array:
         """A restarted controller chooses when to take over from its standby curve. Until then no command is due."""
         block = stretch.block
-        self._starting |= block.epoch[-1] != stretch.earlier.epoch[-1]
+        self._starting |= (block.why == Why.WAITING.value).any(axis=0)
         if not self._starting.any():
             return self._starting
         lapsed = block.command_age_ticks > COMMAND_LIFE_TICKS
