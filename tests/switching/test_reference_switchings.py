@@ -52,3 +52,9 @@ def test_a_transfer_ten_seconds_into_an_overload_breaks_no_promise(tmp_path):
 def test_a_section_that_comes_back_in_a_reversal_is_held(tmp_path):
     scenario = with_real_meters(5006, "section-outage")
     assert_kept(simulate(replace(scenario, duration_s=35), tmp_path, jobs=1, record="light"), "voltage: late")
+
+
+@still_broken("batteries that were cut off in the dark bring their plan to the old zone ahead of the news of the tie")
+def test_a_back_fed_section_does_not_move_its_old_zone_when_its_roofs_boot(tmp_path):
+    scenario = with_real_meters(6031, "back-feed")
+    assert_kept(simulate(replace(scenario, duration_s=110), tmp_path, jobs=1, record="light"), "fairness: unfair")

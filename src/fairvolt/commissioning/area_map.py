@@ -13,7 +13,7 @@ from typing import Any
 
 import numpy as np
 
-from fairvolt.commissioning.switch_gaps import hard_days_pu, most_gap_pu
+from fairvolt.commissioning.switch_rises import rises_pu
 from fairvolt.commissioning.wires import study_care, study_swings
 from fairvolt.control.facts.fact import Fact, FactKind, Key
 from fairvolt.control.settings import NOBODY, Fleet, blank_settings, padded
@@ -82,11 +82,12 @@ class AreaMap:
         names = switches.name[at_an_edge & at_an_edge[own] & ~self._closed(moved)].tolist()
         return {name for name in names if not self.wires(moved ^ {name}).dead[switches.ends[own]].any()}
 
-    def most_gap_pu(self, moved: frozenset[str], switch: str, sides: list[list[int]]) -> float:
-        moved = moved if self.is_closed(moved, switch) else moved ^ {switch}
-        live, devices = self.wires(moved), self.scenario.devices
-        one, other = (devices.bus[np.isin(devices.id, side)] for side in sides)
-        return np.inf if live.dead[one].any() else most_gap_pu(hard_days_pu(live.scenario), one, other, bool(moved))
+    def rises_pu(self, moved: frozenset[str], switch: str, witnesses: list[int]) -> Array:
+        live, devices = self.wires(moved if self.is_closed(moved, switch) else moved ^ {switch}), self.scenario.devices
+        end, found_pu = self.scenario.line_switches.ends[self.switches.index(switch), :1], rises_pu(live.scenario)
+        return np.where(
+            live.dead[end], np.nan, found_pu[:, devices.bus[devices.id.searchsorted(witnesses)]] - found_pu[:, end]
+        )
 
     def _study(self, moved: frozenset[str]) -> "_Study":
         study = self._studies[moved] = self._studies.pop(moved) if moved in self._studies else _Study(self, moved)

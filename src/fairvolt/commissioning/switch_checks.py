@@ -2,9 +2,10 @@
 
 import numpy as np
 
-from fairvolt.commissioning.switch_gaps import hard_days_pu, most_gap_pu
+from fairvolt.commissioning.switch_rises import rises_pu
 from fairvolt.control.settings import NOBODY
 from fairvolt.control.switch_check import CHECK, SLOWEST_POLL_S, WITNESSES
+from fairvolt.control.switch_voltage import QUORUM
 from fairvolt.grid import hardware
 from fairvolt.scenario.line_switches import named_feeder_heads, segment_heads
 from fairvolt.scenario.model import Scenario
@@ -22,29 +23,29 @@ def switch_checks(scenario: Scenario, zones: Array) -> Array:
 
 class _Survey:
     def __init__(self, scenario: Scenario, may_check: Array) -> None:
-        self._scenario, self._may_check, self._days_pu = scenario, may_check, hard_days_pu(scenario)
+        self._scenario, self._may_check, self._rises_pu = scenario, may_check, rises_pu(scenario)
         self._section = segment_heads(scenario).astype(int) * len(scenario.buses) + named_feeder_heads(scenario)
         able = scenario.devices.takes_part & (hardware.poll_s(scenario) <= SLOWEST_POLL_S)
         links = scenario.links[able[scenario.links].all(axis=1)]
         self._row, self._neighbor = np.r_[links, links[:, ::-1]].T
 
     def panels(self, switch: int) -> list[Array]:
-        """The witnesses of each device that can ask two homes on both sides, the most telling first."""
+        """The witnesses of each device that can ask a quorum of homes on both sides, the most telling first."""
         devices, ends, panels = self._scenario.devices, self._scenario.line_switches.ends[switch], []
         on_side = self._section[devices.bus] == self._section[ends, None]
         if not (on_side & self._may_check).any():
             return []
-        stray_pu = abs(self._days_pu[:, devices.bus] - self._days_pu[:, ends[on_side[1].astype(int)]]).max(axis=0)
+        stray_pu = abs(self._rises_pu[:, devices.bus] - self._rises_pu[:, ends[on_side[1].astype(int)]]).sum(axis=0)
         crosses = (on_side[:, self._row] & on_side[::-1, self._neighbor]).any(axis=0)
         for row in np.unique(self._row[crosses & self._may_check[self._row]]):
             own_side, other_side = on_side[np.argsort(~on_side[:, row])]
             near = self._best([row], self._heard_by(row, own_side, stray_pu))
-            if len(far := self._best([], self._heard_by(row, other_side, stray_pu))) == 1:
+            if len(far := self._best([], self._heard_by(row, other_side, stray_pu))) < WITNESSES:
                 far = self._best(far.tolist(), self._heard_by(far[0], other_side, stray_pu))
-            if min(len(near), len(far)) >= 2:
+            if min(len(near), len(far)) >= QUORUM:
                 ids = np.full((2, WITNESSES), NOBODY)
                 ids[0, : len(near)], ids[1, : len(far)] = devices.id[near], devices.id[far]
-                panels.append((most_gap_pu(self._days_pu, devices.bus[near], devices.bus[far]), ids))
+                panels.append((stray_pu[near].mean() + stray_pu[far].mean(), ids))
         return [ids for _, ids in sorted(panels, key=lambda panel: panel[0])]
 
     def _heard_by(self, row: int, on_side: Array, stray_pu: Array) -> Array:

@@ -130,8 +130,8 @@ class WireMap(Protocol):
     def could_feed(self, moved: frozenset[str], switch: str) -> set[str]:
         """If one side of that switch is dead: the open switches that would each bring it back."""
 
-    def most_gap_pu(self, moved: frozenset[str], switch: str, sides: list[list[int]]) -> float:
-        """How far apart these witnesses may read if that switch is closed."""
+    def rises_pu(self, moved: frozenset[str], switch: str, witnesses: list[int]) -> Array:
+        """(causes, witnesses): how far above that switch they read if it is closed. NaN if it would be dead."""
 
     def text(self) -> str: ...
     def report(self, switch: str, closed: bool, version: int) -> Fact | None:

@@ -14,10 +14,11 @@ from fairvolt.control.facts.gossip import Facts
 from fairvolt.control.following import Following
 from fairvolt.control.frames import Mail
 from fairvolt.control.settings import NOBODY, WireMap
+from fairvolt.control.switch_voltage import QUORUM, UNKNOWN, read_as_one_feeder, switch_range_pu
 from fairvolt.signals import OFF_GRID
 from fairvolt.units import TICKS_PER_S, Array
 
-WITNESSES = 3
+WITNESSES = 4  # on each side
 SLOWEST_POLL_S = 2.0
 # The first witness is the one that checks, and the second row is the other side.
 CHECK = np.dtype([("switch", "<u4"), ("witnesses", "<u4", (2, WITNESSES))])
@@ -28,19 +29,15 @@ _READING_BODY = struct.Struct("<c2f2I")
 _OVERLAP_TICKS = 10  # beyond a poll, so that the ranges of all witnesses share an instant
 _HISTORY_TICKS = round(SLOWEST_POLL_S * TICKS_PER_S) + _OVERLAP_TICKS
 _ANSWER_TICKS, _REPEAT_TICKS, _IN_RESERVE_TICKS = 15, 40, 100
+_REMINDER_TICKS = (5, 9)
 _CALLS = 2  # for each cause, since one may be lost
-_USUAL_SAG_PU = 0.04
+_GAP_PU, _USUAL_SAG_PU = 0.004, 0.04  # the gap that shows an open switch grows with a deeper sag
 _MOVE_PU, _LIVE_PU = 0.008, 0.5
 _TIE_PATIENCE_TICKS, _PATIENCE_TICKS = 30, 350  # to believe a tie that is late before doubting the switch that opened
 
 
 def is_about_a_switch(body: bytes) -> bool:
     return body[:1] in (_CALL, _READING)
-
-
-def gap_pu(one: Array, other: Array) -> float:
-    """By how much two homes of one side read above two of the other. Each has a row with its least and its most."""
-    return float(max(np.sort(high[:, 0])[-2] - np.sort(low[:, 1])[1] for high, low in ((one, other), (other, one))))
 
 
 @dataclass
@@ -50,18 +47,49 @@ class _Check:
     sides: list[list[int]]
     believed: frozenset[str] = frozenset()
     unfed_tick: float = np.inf  # since when the facts have left one side without a source
+    live_tick: float = np.inf  # since when that side has been seen to be live all the same
     called_tick: float = -np.inf
+    ratio: float = 0.0  # its own, at that call
     has_called_all: bool = False
-    most_gap_pu: float = np.inf  # for the answers to that call
     readings: dict[int, Sequence[float]] = field(default_factory=dict)
 
     @property
     def device(self) -> int:
         return self.sides[0][0]
 
+    @property
+    def missing(self) -> set[int]:
+        return {*self.sides[0], *self.sides[1]} - {*self.readings, int(NOBODY)}
+
+    def call(self, agreed_pu: tuple[float, float]) -> Mail:
+        """To those that have yet to answer, and to the first across the switch if it may have to pass that on."""
+        (_, *near), far = self.sides
+        wanted = self.missing if self.has_called_all else set(far)
+        wanted |= set() if wanted.isdisjoint(far) else {far[0]}
+        named = [each if each in wanted else int(NOBODY) for each in far + near]
+        return Mail(self.device, int(NOBODY), _CALL_BODY.pack(_CALL, *agreed_pu, self.device, *named))
+
     @cached_property
-    def usual_gap_pu(self) -> float:
-        return self.wires.most_gap_pu(self.believed, self.switch, self.sides)
+    def _rises_pu(self) -> dict[int, Array]:
+        witnesses = [each for side in self.sides for each in side if each != NOBODY]
+        return dict(zip(witnesses, self.wires.rises_pu(self.believed, self.switch, witnesses).T, strict=True))
+
+    def evidence(self, witnesses: list[int]) -> tuple[Array, Array]:
+        """How far above the switch they may read, and what they do read."""
+        rises_pu = np.array([self._rises_pu[each] for each in witnesses]).T
+        return rises_pu, np.array([self.readings[each] for each in witnesses])
+
+    def are_apart(self, near: list[int], far: list[int]) -> bool:
+        """One home that reads like the other side is enough to say no, since its neighbors' sensors may be bad."""
+        (least_pu, most_pu), (far_least_pu, far_most_pu) = (
+            switch_range_pu(*self.evidence(side)) for side in (near, far)
+        )
+        overload = max((1 - self.readings[self.device][0]) / _USUAL_SAG_PU, 1)
+        return max(least_pu - far_most_pu, far_least_pu - most_pu) > _GAP_PU * overload and not any(
+            read_as_one_feeder(*self.evidence([*side, other]), self.ratio)
+            for side, others in ((near, far), (far, near))
+            for other in others
+        )
 
 
 class SwitchChecks:
@@ -81,7 +109,7 @@ class SwitchChecks:
         self._history_pu = np.full((_HISTORY_TICKS, len(ids)), np.nan, np.float32)
         self._noted_pu = np.zeros(len(self._checks), np.float32)
         self._due_tick, self._calls_left = np.zeros((2, len(self._checks)), int)
-        self._repeats: list[Mail] = []
+        self._waiting: list[_Check] = []  # for the answers of all their witnesses
         self._tick = 0
         self.note_beliefs()
 
@@ -89,8 +117,8 @@ class SwitchChecks:
         tick = self._tick = self._tick + 1
         is_live = fresh & (measured["position"] != OFF_GRID) & (measured["v_pu"] > _LIVE_PU)
         v_pu = self._history_pu[tick % _HISTORY_TICKS] = np.where(is_live, measured["v_pu"], np.nan)
-        sent, self._repeats = self._repeats, []
-        sent += [reply for row, letter in dict.fromkeys(mail) for reply in self._read(row, letter)]
+        sent = [reply for row, letter in dict.fromkeys(mail) for reply in self._read(row, letter)]
+        sent += self._follow_up()
         if np.count_nonzero(has_moved := abs(v_pu[self._rows] - self._noted_pu) > _MOVE_PU):
             self._noted_pu[has_moved] = v_pu[self._rows[has_moved]]
             self._call_soon(np.flatnonzero(has_moved))
@@ -99,12 +127,13 @@ class SwitchChecks:
             ((self._due_tick <= tick) & (self._calls_left > 0) | in_reserve) & is_live[self._rows]
         ):
             check = self._checks[at]
+            check.ratio = float(ratio[self._rows[at]])
             if check.unfed_tick < np.inf or check.wires.is_closed(check.believed, check.switch):
-                sent += self._call(check, to_all=check.unfed_tick < np.inf)
+                sent += self._call(check, to_all=bool(check.unfed_tick < np.inf or in_reserve[at]))
             self._due_tick[at], self._calls_left[at] = tick + _REPEAT_TICKS, max(self._calls_left[at] - 1, 0)
-            if check.unfed_tick < np.inf:  # most likely a true outage, so ever more seldom
+            if check.unfed_tick < check.live_tick == np.inf:  # most likely a true outage, so ever more seldom
                 self._due_tick[at] += min(tick - int(check.unfed_tick), _PATIENCE_TICKS)
-                self._calls_left[at] = 1
+            self._calls_left[at] |= check.unfed_tick < np.inf
         return sent
 
     def note_beliefs(self) -> None:
@@ -133,22 +162,28 @@ class SwitchChecks:
         if not (own := self._range_pu(int(self._ids.searchsorted(np.uint32(check.device))))):
             return []
         check.called_tick, check.has_called_all, check.readings = self._tick, to_all, {check.device: own}
-        overload = max((1 - own[0]) / _USUAL_SAG_PU, 1)
-        check.most_gap_pu = check.usual_gap_pu * overload
-        (_, *near), far = check.sides
-        agreed_pu = (0, 0) if to_all else (own[0] - check.most_gap_pu, own[1] + check.most_gap_pu)
-        named = far + (near if to_all else [int(NOBODY)] * len(near))
-        call = Mail(check.device, int(NOBODY), _CALL_BODY.pack(_CALL, *agreed_pu, check.device, *named))
-        self._repeats += [call] * to_all  # a verdict takes several answers
-        return [call]
+        self._waiting += [check] * to_all
+        return [check.call((0, 0) if to_all else (own[0] - _GAP_PU, own[1] + _GAP_PU))]
+
+    def _follow_up(self) -> Iterator[Mail]:
+        self._waiting = [check for check in self._waiting if check.called_tick > -np.inf]
+        for check in self._waiting:
+            if (waited_ticks := self._tick - check.called_tick) >= _ANSWER_TICKS or not check.missing:
+                check.called_tick = -np.inf
+                self._judge(check)
+            elif waited_ticks in _REMINDER_TICKS:
+                yield check.call((0, 0))
 
     def _read(self, row: int, letter: Mail) -> Iterator[Mail]:
         device, form = int(self._ids[row]), (letter.body[:1], len(letter.body))
         if form == (_CALL, _CALL_BODY.size):
             _, least_pu, most_pu, caller, *named = _CALL_BODY.unpack(letter.body)
-            if device in named and (own := self._range_pu(row)) and (own[1] < least_pu or own[0] > most_pu):
+            is_echo = letter.sender != caller and caller in self._following.commissioned.neighbors[row]
+            is_asked = device in named and not is_echo
+            if is_asked and (own := self._range_pu(row)) and (own[1] < least_pu or own[0] > most_pu):
                 yield Mail(device, letter.sender, _READING_BODY.pack(_READING, *own, caller, device))
-            if device == named[0] and not most_pu:  # it may be the only one across the switch that hears the caller
+            # It may be the only one across the switch that hears the caller.
+            if device == named[0] and not most_pu and min(named[1:WITNESSES]) != NOBODY:
                 yield letter._replace(sender=device)
         elif form == (_READING, _READING_BODY.size):
             _, *range_pu, caller, witness = _READING_BODY.unpack(letter.body)
@@ -159,26 +194,35 @@ class SwitchChecks:
                     continue
                 if check.has_called_all:
                     check.readings[witness] = range_pu
-                    self._judge(check)
                 elif witness in check.sides[1]:
                     yield from self._call(check, to_all=True)
 
     def _judge(self, check: _Check) -> None:
-        sides = [np.array([check.readings[each] for each in side if each in check.readings]) for side in check.sides]
-        wires = check.wires
-        if min(map(len, sides)) < 2 or wires.moved(self._facts.held_by(check.device)) != check.believed:
+        wires, sides = check.wires, [[each for each in side if each in check.readings] for side in check.sides]
+        if min(map(len, sides)) < QUORUM or wires.moved(self._facts.held_by(check.device)) != check.believed:
             return
-        patience_ticks = _PATIENCE_TICKS if check.switch in check.believed else _TIE_PATIENCE_TICKS
-        if gap_pu(*sides) > check.most_gap_pu:
+        if check.are_apart(*sides):
+            check.live_tick = np.inf
             self._conclude(check, check.switch, closed=False)
             others = wires.could_feed(wires.moved(self._facts.held_by(check.device)), check.switch) - {check.switch}
             if len(others) == 1:
                 self._conclude(check, min(others), closed=True)
-        elif (
-            self._tick - check.unfed_tick > patience_ticks
-            and gap_pu(*(side[:, ::-1] for side in sides)) < check.most_gap_pu
-        ):
-            self._conclude(check, check.switch, closed=True)
+        elif check.unfed_tick < np.inf:
+            check.live_tick = min(check.live_tick, self._tick)
+            if not self._opened_last(check):
+                is_closed = self._tick - check.unfed_tick > _TIE_PATIENCE_TICKS
+            else:
+                are_alike = all(switch_range_pu(*check.evidence(side)) != UNKNOWN for side in sides)
+                is_closed = self._tick - check.live_tick > _PATIENCE_TICKS and are_alike
+            if is_closed:
+                self._conclude(check, check.switch, closed=True)
+
+    def _opened_last(self, check: _Check) -> bool:
+        """Of those that could feed its dead side. To find that one closed is to overrule the latest report."""
+        held, wires = self._facts.held_by(check.device), check.wires
+        reports = {name: wires.report(name, False, 0) for name in wires.could_feed(check.believed, check.switch)}
+        versions = {name: held[fact.key].version for name, fact in reports.items() if fact and fact.key in held}
+        return versions.get(check.switch) == max(versions.values(), default=0)
 
     def _conclude(self, check: _Check, switch: str, closed: bool) -> None:
         """With the least version that wins, so that any later report outranks it."""

@@ -23,6 +23,7 @@ from fairvolt.units import Array
 # For each push of news: how many ticks after it came, and how many of the radios that hear each other take part.
 _PUSHES = ((0, 8.0), (5, 3.0), (20, 2.0))
 _LETTER_GAP_TICKS = 2
+_LINK_PUSH_TICKS = (0, 2, 4)  # links cost no airtime, and over a long mesh news is as fast as each hop's quickest try
 _REWRITE_TICKS = 50
 
 
@@ -66,6 +67,7 @@ class Facts:
         self._asking.restore(self._ids.searchsorted(old_ids), asking.save(np.arange(len(old_ids))))
         settings, links = fleet.settings, (fleet.neighbors != NOBODY).sum(axis=1)
         self._hearers = np.maximum(links, settings["peers"] * self._overhears).clip(1)
+        self._has_only_links = settings["peers"] == 0
         self._thinness = np.maximum(settings["thinness"], settings["beacon"] & is_crowded(settings))
         before, self._digests = self._digests, Digests(fleet, home_zone)
         rezoned = self._ids[self._digests.go_on_from(before, self._ids.searchsorted(old_ids))]
@@ -178,6 +180,8 @@ class Facts:
             tellers = _PUSHES[0][1] if fact.kind == FactKind.ORDER else tellers  # a paused zone shows few digests
             if is_first or self._thinness[row] >= max(turn, 1) or lots[turn] * self._hearers[row] < tellers:
                 self._pushes[self._tick + after_ticks + is_first].append((holder, fact.key))
+        for after_ticks in _LINK_PUSH_TICKS * bool(self._has_only_links[row]):
+            self._pushes[self._tick + after_ticks + is_first].append((holder, fact.key))
 
     def _compare(self, rows: Array, frames: Array) -> None:
         agrees, differs, _ = self._digests.compare(rows, frames)
