@@ -58,3 +58,15 @@ def test_a_section_that_comes_back_in_a_reversal_is_held(tmp_path):
 def test_a_back_fed_section_does_not_move_its_old_zone_when_its_roofs_boot(tmp_path):
     scenario = with_real_meters(6031, "back-feed")
     assert_kept(simulate(replace(scenario, duration_s=110), tmp_path, jobs=1, record="light"), "fairness: unfair")
+
+
+@still_broken("the old zone lets go of its reserve late, and so fast that a battery falls behind for a second")
+def test_a_zone_whose_overloaded_tail_was_back_fed_lets_go_fairly(tmp_path):
+    scenario = replace(with_real_meters(6019, "back-feed"), duration_s=145)
+    assert_kept(simulate(scenario, tmp_path, jobs=1, record="light"), "fairness: unfair", most=20)
+
+
+@still_broken("a zone of 82 hops lets go while one bus is just out; the seed breaks voltage without the outage too")
+def test_an_outage_between_opposed_branches_breaks_no_promise(tmp_path):
+    scenario = replace(with_real_meters(6050, "section-outage"), duration_s=65)
+    assert_kept(simulate(scenario, tmp_path, jobs=1, record="light"), "voltage: not at limit")

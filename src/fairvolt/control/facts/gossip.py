@@ -23,7 +23,8 @@ from fairvolt.units import Array
 # For each push of news: how many ticks after it came, and how many of the radios that hear each other take part.
 _PUSHES = ((0, 8.0), (5, 3.0), (20, 2.0))
 _LETTER_GAP_TICKS = 2
-_LINK_PUSH_TICKS = (0, 2, 4)  # links cost no airtime, and over a long mesh news is as fast as each hop's quickest try
+# With no channel to share all take part, since over a long mesh news is as fast as each hop's quickest try.
+_LINK_PUSH_TICKS = (0, 2, 4)
 _REWRITE_TICKS = 50
 
 
