@@ -14,7 +14,7 @@ from fairvolt.control.facts.gossip import Facts
 from fairvolt.control.following import Following
 from fairvolt.control.frames import Mail
 from fairvolt.control.settings import NOBODY, WireMap
-from fairvolt.control.switch_voltage import QUORUM, UNKNOWN, read_as_one_feeder, switch_range_pu
+from fairvolt.control.switch_voltage import QUORUM, read_as_one_feeder, switch_range_pu
 from fairvolt.signals import OFF_GRID
 from fairvolt.units import TICKS_PER_S, Array
 
@@ -50,6 +50,7 @@ class _Check:
     live_tick: float = np.inf  # since when that side has been seen to be live all the same
     called_tick: float = -np.inf
     ratio: float = 0.0  # its own, at that call
+    usual_pu: tuple[float, float] = (0, 0)  # the homes across have read so far above it, with the switch seeming closed
     has_called_all: bool = False
     readings: dict[int, Sequence[float]] = field(default_factory=dict)
 
@@ -79,13 +80,18 @@ class _Check:
         rises_pu = np.array([self._rises_pu[each] for each in witnesses]).T
         return rises_pu, np.array([self.readings[each] for each in witnesses])
 
-    def are_apart(self, near: list[int], far: list[int]) -> bool:
-        """One home that reads like the other side is enough to say no, since its neighbors' sensors may be bad."""
-        (least_pu, most_pu), (far_least_pu, far_most_pu) = (
-            switch_range_pu(*self.evidence(side)) for side in (near, far)
-        )
-        overload = max((1 - self.readings[self.device][0]) / _USUAL_SAG_PU, 1)
-        return max(least_pu - far_most_pu, far_least_pu - most_pu) > _GAP_PU * overload and not any(
+    def gap_pu(self, *sides: list[int]) -> float:
+        """Between the voltages at the switch that its two sides allow. It is -inf if one fits no state."""
+        (least_pu, most_pu), (far_least_pu, far_most_pu) = (switch_range_pu(*self.evidence(side)) for side in sides)
+        return max(least_pu - far_most_pu, far_least_pu - most_pu)
+
+    def note_as_usual(self, far: list[int]) -> None:
+        above_pu = np.mean([self.readings[each] for each in far], axis=1) - np.mean(self.readings[self.device])
+        self.usual_pu = min(above_pu.min(), 0), max(above_pu.max(), 0)
+
+    def has_dissent(self, near: list[int], far: list[int]) -> bool:
+        """One home that reads like the other side is enough, since its neighbors' sensors may be bad."""
+        return any(
             read_as_one_feeder(*self.evidence([*side, other]), self.ratio)
             for side, others in ((near, far), (far, near))
             for other in others
@@ -129,7 +135,7 @@ class SwitchChecks:
             check = self._checks[at]
             check.ratio = float(ratio[self._rows[at]])
             if check.unfed_tick < np.inf or check.wires.is_closed(check.believed, check.switch):
-                sent += self._call(check, to_all=bool(check.unfed_tick < np.inf or in_reserve[at]))
+                sent += self._call(check, to_all=check.unfed_tick < np.inf)
             self._due_tick[at], self._calls_left[at] = tick + _REPEAT_TICKS, max(self._calls_left[at] - 1, 0)
             if check.unfed_tick < check.live_tick == np.inf:  # most likely a true outage, so ever more seldom
                 self._due_tick[at] += min(tick - int(check.unfed_tick), _PATIENCE_TICKS)
@@ -163,7 +169,8 @@ class SwitchChecks:
             return []
         check.called_tick, check.has_called_all, check.readings = self._tick, to_all, {check.device: own}
         self._waiting += [check] * to_all
-        return [check.call((0, 0) if to_all else (own[0] - _GAP_PU, own[1] + _GAP_PU))]
+        agreed_pu = own[0] + check.usual_pu[0] - _GAP_PU, own[1] + check.usual_pu[1] + _GAP_PU
+        return [check.call((0, 0) if to_all else agreed_pu)]
 
     def _follow_up(self) -> Iterator[Mail]:
         self._waiting = [check for check in self._waiting if check.called_tick > -np.inf]
@@ -201,7 +208,10 @@ class SwitchChecks:
         wires, sides = check.wires, [[each for each in side if each in check.readings] for side in check.sides]
         if min(map(len, sides)) < QUORUM or wires.moved(self._facts.held_by(check.device)) != check.believed:
             return
-        if check.are_apart(*sides):
+        gap_pu, overload = check.gap_pu(*sides), max((1 - check.readings[check.device][0]) / _USUAL_SAG_PU, 1)
+        if -np.inf < gap_pu <= 0:
+            check.note_as_usual(sides[1])
+        if gap_pu > _GAP_PU * overload and not check.has_dissent(*sides):
             check.live_tick = np.inf
             self._conclude(check, check.switch, closed=False)
             others = wires.could_feed(wires.moved(self._facts.held_by(check.device)), check.switch) - {check.switch}
@@ -212,8 +222,7 @@ class SwitchChecks:
             if not self._opened_last(check):
                 is_closed = self._tick - check.unfed_tick > _TIE_PATIENCE_TICKS
             else:
-                are_alike = all(switch_range_pu(*check.evidence(side)) != UNKNOWN for side in sides)
-                is_closed = self._tick - check.live_tick > _PATIENCE_TICKS and are_alike
+                is_closed = self._tick - check.live_tick > _PATIENCE_TICKS and gap_pu > -np.inf
             if is_closed:
                 self._conclude(check, check.switch, closed=True)
 
