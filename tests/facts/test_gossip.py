@@ -7,7 +7,7 @@ import numpy as np
 import pytest
 
 from fairvolt.commissioning.commission import commission
-from fairvolt.control.facts.fact import FACT_LIMIT_BYTES, Fact, decoded, stored_fact
+from fairvolt.control.facts.fact import FACT_LIMIT_BYTES, Fact, FactKind, decoded, stored_fact
 from fairvolt.control.facts.letters import Reader, Summary, first_letters, is_about_facts
 from fairvolt.control.frames import Mail
 from fairvolt.control.registry.placement import Placement
@@ -66,6 +66,14 @@ def test_news_reaches_a_quiet_zone_and_then_costs_nothing():
     assert len(mesh.holders(NEWS)) == 40
     mesh.run(5)
     assert mesh.run(30) == 0
+
+
+def test_a_switchs_state_crosses_a_long_mesh_without_stalling():
+    mesh = Mesh(300)
+    for version in range(3):
+        mesh.facts.give([0], state := NEWS._replace(kind=FactKind.SWITCH, version=version))
+        mesh.run(7)
+        assert len(mesh.holders(state)) == 300
 
 
 def test_versions_merge_alike_in_any_order():

@@ -23,7 +23,7 @@ from fairvolt.units import Array
 # For each push of news: how many ticks after it came, and how many of the radios that hear each other take part.
 _PUSHES = ((0, 8.0), (5, 3.0), (20, 2.0))
 _LETTER_GAP_TICKS = 2
-# With no channel to share all take part, since over a long mesh news is as fast as each hop's quickest try.
+# With no channel to share all push a switch's state: over a long mesh it is as fast as each hop's quickest try.
 _LINK_PUSH_TICKS = (0, 2, 4)
 _REWRITE_TICKS = 50
 
@@ -181,7 +181,7 @@ class Facts:
             tellers = _PUSHES[0][1] if fact.kind == FactKind.ORDER else tellers  # a paused zone shows few digests
             if is_first or self._thinness[row] >= max(turn, 1) or lots[turn] * self._hearers[row] < tellers:
                 self._pushes[self._tick + after_ticks + is_first].append((holder, fact.key))
-        for after_ticks in _LINK_PUSH_TICKS * bool(self._has_only_links[row]):
+        for after_ticks in _LINK_PUSH_TICKS * bool(self._has_only_links[row] and fact.kind == FactKind.SWITCH):
             self._pushes[self._tick + after_ticks + is_first].append((holder, fact.key))
 
     def _compare(self, rows: Array, frames: Array) -> None:
