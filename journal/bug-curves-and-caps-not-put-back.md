@@ -6,7 +6,7 @@ Found by reading, then shown on the bench in `tests/agent/test_standby_mishaps.p
 |---|---|---|
 | A release was acknowledged with the roof still capped at half, or the agent's curve enabled. The record then forgot the installer's values | A refused value was only logged. That is harmless for a control, which is disabled | The release waits, says why, and tries again at doubling gaps. A value set by hand ends the wait too |
 | A frozen box's cap landed after its replacement's release, and halved the roof for good | Only late commands were taken back | So are caps. A late write to a curve still stays |
-| A paused battery that was cut to 0.56 kVA gave 1.03 kvar | The pause put back an installer's curve that overrides commands | There it goes back switched off, until a retirement or release |
+| A paused battery that was cut to 0.56 kVA gave 1.03 kvar | The pause put back an installer's curve that overrides commands. Any other passed the cut once a command lapsed | There, and under a cut, it goes back switched off, until a retirement or release |
 | A release that was cut short left the installer's curve with the agent's response time | Both used the same stored curve of model 126, and the half-written one passed for another client's | The agent's goes off first. A disabled curve with known points is nobody else's |
 | A curve that an installer had just adopted was lost | Each command's `AdptCrvReq` 0 wiped it out, and the curve was read once a minute | It is read before each such command. One that is adopted between that read and the write is still lost |
 | A retirement never ended | The installer's curve had the agent's voltages | Only a difference from what was found is due |

@@ -277,7 +277,7 @@ def test_a_pause_takes_curves_off_outlasts_a_lost_disk_and_ends_with_no_probe(bo
     boxes.kill(0)
     shutil.rmtree(boxes.data(0))
     boxes.start(0)
-    states, writes = [], boxes.servers[0].setting_writes
+    states, writes = [{}], boxes.servers[0].setting_writes  # nothing is printed until it listens
     eventually(lambda: states.extend(operate("status", NAMES[0])[1]) or states[-1].get("why") == "paused", 60)
     assert not any(state.get("cmd_kvar") for state in states if abs(state.get("q_kvar", 0)) < 0.1)
     eventually(lambda: all(abs(der.var) < 30 for der in ders))

@@ -98,11 +98,14 @@ def test_a_cap_that_is_rounded_to_nothing_is_taken_back(box):
     assert changed(box) == {}
 
 
-def test_a_pause_keeps_a_cut_where_the_installers_curve_would_override_it(box):
-    box = engaged(box, OVERRIDING, BATTERY_ROW)
+@pytest.mark.parametrize("quirks", [LEGACY, OVERRIDING], ids=["126", "705 by reversion"])
+def test_a_pause_keeps_a_cut_that_the_installers_curve_would_pass(box, quirks):
+    box = engaged(box, quirks, BATTERY_ROW)
     change(box, 0.1)
     pause(box, 0.1)
     box.drive(0, 0, after(4), scale=0.1)
+    assert abs(box.server.der.var) < 20
+    time.sleep(4)  # its command lapses
     assert abs(box.server.der.var) < 20
     change(box, 0.1)
     eventually(box.gives(0, -ALL_KVAR / 10))

@@ -25,7 +25,7 @@ from fairvolt.host.open_radio import OpenRadio
 from fairvolt.host.store import Disk
 from fairvolt.radio.framing import framing_for
 from fairvolt.signals import MEASUREMENT
-from fairvolt.units import TICK_S, Array
+from fairvolt.units import COMMAND_LIFE_TICKS, TICK_S, Array
 
 _NO_MEASUREMENT = np.empty(0, MEASUREMENT)
 _ROW = np.array([0])
@@ -60,6 +60,7 @@ class AgentNode(HostedNode):
         self._settings, self._state, self._driver = settings, state, driver
         self.lease: int | None = None  # of its set-point, and None unless it drives; the driver may have a later one
         self._tick = self._unheld_tick = 0  # the last at which no command of this lease was sure to be in force
+        self._measured_tick = self.expiries = 0
         self._turned_away: list[Answer] = []
 
     def tick(self, tick: int, clock_s: float) -> Output:
@@ -67,6 +68,9 @@ class AgentNode(HostedNode):
         engaged, self._clock_s = self.engager.mode == "engaged", clock_s
         driven = engaged and driver.has_lease
         self._follow_lease(driver.lease if driven else None)
+        if driven and terminal.set_point and tick - self._measured_tick > COMMAND_LIFE_TICKS:
+            terminal.restart()  # its set-point has expired, but a curve or a longer timer may have held the output
+            self.expiries += 1
         if driver.first_written[0] != self.lease:
             self._unheld_tick = tick
         self.registry.follow_twin(driver.sees_twin)
@@ -81,6 +85,8 @@ class AgentNode(HostedNode):
         output = self.step(tick, clock_s, measured)
         current = self.registry.is_current
         self.is_measured = current and bool(len(measured))
+        if self.is_measured:
+            self._measured_tick = tick
         if terminal.set_point and len(output.commands):
             terminal.accept(output.commands[0])
         elif self.is_measured and not terminal.set_point and (just_read or not driven):
@@ -95,6 +101,8 @@ class AgentNode(HostedNode):
         self._state.write_until_s = now_s + self._settings.wake_s + _STALL_S if current else -math.inf
         if driven and self.is_measured and terminal.set_point:
             driver.order = Order(self.lease or 0, now_s, terminal.set_point)
+        elif driven and self.is_measured and driver.writing and driver.order:  # or a cut would lapse meanwhile
+            driver.order = driver.order._replace(at_s=now_s)
         return output
 
     def submit(self, request: Request) -> None:

@@ -170,8 +170,9 @@ class AgentProcess:
             command = b""
             if self._node.commanding and (in_force := self._node.terminal.set_point):
                 output.commands["kw"], output.commands["kvar"] = in_force.kw, in_force.kvar
-                # A record tells a new start of the ramp by its epoch, and each lease is one.
-                output.commands["epoch"] = output.commands["epoch"] * _LEASES_PER_EPOCH + (self._node.lease or 0)
+                # A record tells a new start of the ramp by its epoch, and each lease or expiry is one.
+                ramp = (self._node.lease or 0) + self._node.expiries
+                output.commands["epoch"] = output.commands["epoch"] * _LEASES_PER_EPOCH + ramp
                 command = output.commands.tobytes()
             with contextlib.suppress(OSError):
                 self._tracer.sendto(tick.to_bytes(4) + output.reports.tobytes() + command, (LOOPBACK, self._trace_port))

@@ -160,10 +160,11 @@ class Standby:
         self._why_off = why_unwanted or "it is not set yet" * (not is_held)
         if why_unwanted:
             found = curve.found(entry)
-            if overrides and allowed.enrolled:  # or no command could hold its vars inside a cut, or at 0
+            would_disobey = allowed.enrolled and (overrides or allowed.scale < 1)  # a command, or a cut with none
+            if would_disobey:
                 found = volt_var.switched_off(found)
             is_spared = allowed.enrolled and not (is_held or self._has_spare_write)
-            if not differing(found, shown) or (is_spared and not (overrides and volt_var.is_enabled(shown))):
+            if not differing(found, shown) or (is_spared and not (would_disobey and volt_var.is_enabled(shown))):
                 return None
             is_due = is_held or time.monotonic() >= self._retry_s
             return _Change(curve.point, entry, found, partial(curve.put_back, entry)) if is_due else None
