@@ -46,7 +46,7 @@ class Giving:
         self.now_s = 0.0
         self.answer: Json = {"status": "retry", "reason": "no controller of the zone answers"}
         self._signed: list[str] = []
-        self._silent_at_first = 0  # only the zone's own machines are asked again
+        self._machines = 0  # that may have part of the zone; a silent one of another zone is not asked again
 
     @property
     def hosts(self) -> list[int]:
@@ -65,8 +65,7 @@ class Giving:
         """Of one round. Agents go by the operator's wall clock, and hosts by their grid's."""
         heard = [reply for reply in replies if any(each["running"] for each in reply.get("devices", ()))]
         refusal = next((reply["reason"] for reply in replies if reply["status"] == "refused"), "")
-        if not self.orders:
-            self._silent_at_first = max(self._silent_at_first, _silent(replies))
+        self._machines = max(self._machines, sum(reply.get("devices") != [] for reply in replies))
         if heard:
             clock_s = statistics.median_high(reply["clock_s"] for reply in heard)
             self.now_s = clock_s if wall_clock_s is None else wall_clock_s
@@ -157,7 +156,7 @@ class Giving:
             "in_force": [name for name in bound if name in has_it],
             "not_yet": [name for name in bound if name in running and name not in has_it],
             "no_answer": [name for name in bound if name not in running],
-            "silent_machines": max(self._silent_at_first, _silent(replies)),
+            "silent_machines": self._machines - sum(bool(reply.get("devices")) for reply in replies),
         }
         if self.fields["order"] in ("pause", "opt_out"):
             answer["may_hold_curve"] = [name for name in bound if name not in has_it or states[name]["may_hold_curve"]]
@@ -180,7 +179,3 @@ class Giving:
 def _held(heard: Sequence[Json]) -> dict[Key, Fact]:
     texts = {text for reply in heard for text in reply["signed"]}
     return {fact.key: fact for fact in sorted(map(fact_from_text, texts))}
-
-
-def _silent(replies: Sequence[Json]) -> int:
-    return sum("devices" not in reply for reply in replies)
