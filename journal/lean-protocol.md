@@ -15,11 +15,12 @@ The finished protocol with one idea taken out, at `noon` on `fsk50`:
 | (nothing) | 14% | 26% | 104% | 6.3 |
 | packing | 41% | 112% | 243% | 31.8, which is late |
 | only beacons passing news on | 38% | 114% | 539% | 6.9 |
+| overhearing, on which the backbone was planned | 40% | 82% | 223% | 51.3 |
 | the budget | 25% | 78% | 187% | 9.9 |
 | turns for claims and asks | 15% | 28% | 245% | 6.2 |
 | a newer frame in place of a waiting one | 13% | 26% | 99% | 6.0 |
 
-The last matters only on `wisun150`, where the worst place has 78% without it and 62% with it. Overhearing was not measured alone, since the backbone depends on it.
+The last matters only on `wisun150`, where the worst place has 78% without it and 62% with it.
 
 ## Loss must not raise traffic
 

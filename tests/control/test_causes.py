@@ -45,7 +45,11 @@ OPEN_IN_CONFLICTS = {
 }
 OPEN_ON_FEEDERS = {
     "a strong zone gives up its common ratio": (200031, "own", [UNFAIR]),
-    "the same, and its common ratio comes too late after a step": (405013, "own", [LATE, UNFAIR]),
+    "the same, and its common ratio comes too late after a step": (
+        405013,
+        "own",
+        [LATE, UNFAIR, "harm: needless curtailment"],
+    ),
     "a customer whom no device sees is left out as the taps come down": (
         443027,
         "own",
