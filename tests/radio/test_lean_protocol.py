@@ -5,7 +5,7 @@ from functools import cache
 
 import numpy as np
 import pytest
-from known_faults import assert_kept
+from known_faults import assert_kept, assert_mended, still_broken
 from zone_runs import device_at, needing, play, voltages_pu, zone
 
 from fairvolt.commissioning.commission import commission
@@ -14,6 +14,8 @@ from fairvolt.control.rule import Heard
 from fairvolt.control.rules.corridor import RULE
 from fairvolt.control.settings import NOBODY, blank_settings
 from fairvolt.scenario.earshot import with_channel
+from fairvolt.scenario.load import load_scenario
+from fairvolt.scenario.regions import split
 from fairvolt.units import SOLAR
 
 
@@ -31,8 +33,8 @@ def crash(world, rows, at_s):
 
 
 @cache
-def at_loss(loss):
-    return play(town(), 70, [{"at_s": 10, "kind": "radio", "loss": loss}], every_ticks=10)
+def at_loss(loss, channel="fsk150"):
+    return play(town(channel=channel), 70, [{"at_s": 10, "kind": "radio", "loss": loss}], every_ticks=10)
 
 
 def crowd(count, round_s):
@@ -66,6 +68,18 @@ def test_a_town_keeps_its_promises_on_a_tenth_of_the_air():
 
 def test_loss_does_not_raise_traffic():
     assert at_loss(0.6)[20:].message_share <= at_loss(0.2)[20:].message_share
+
+
+@still_broken("links that share no air have a budget that seldom binds")
+def test_nor_does_it_with_no_channel():
+    lossy, usual = (at_loss(loss, "none")[20:].message_share for loss in (0.6, 0.2))
+    assert_mended(lossy <= usual, (lossy, usual))
+
+
+@still_broken("news crosses a stock Wi-SUN mesh too slowly")
+def test_a_substation_of_harrowmere_is_fair_on_wisun(shared):
+    world = with_channel(replace(load_scenario(shared / "scenarios/noon"), seed=7303), "wisun150")
+    assert_kept(play(split(world)[0], 35, every_ticks=50).summary, "fairness: unfair")
 
 
 def test_traffic_is_no_higher_in_a_blackout_and_back_to_normal_10_s_after_it():
