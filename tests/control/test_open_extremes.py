@@ -1,0 +1,39 @@
+"""Breaches at the edges of what a scenario may ask for, which nothing has mended."""
+
+from dataclasses import replace
+
+from known_faults import assert_kept, still_broken
+from switched_grids import outage, with_switches
+from tiny_grids import fitted
+from zone_runs import needing, play, zone
+
+from fairvolt.cli import main
+from fairvolt.scenario.load import load_scenario
+
+
+@still_broken("a roof spills its share of `kw`, and not of what the sun gives")
+def test_a_spill_is_fair_in_more_than_full_sun():
+    world = needing(-1.4, zone(20))
+    assert_kept(play(replace(world, solar=1.3), 40, every_ticks=50).summary, "fairness: unfair")
+
+
+@still_broken("the audit holds the last few var of its lag against a rating of 0")
+def test_a_slow_inverter_that_is_cut_to_nothing_is_not_unfair():
+    world = needing(-0.9, zone(20, lag_s=1.5, poll_s=1.0, dead_s=0.3))
+    cut = {
+        "at_s": 32,
+        "kind": "capacity",
+        "devices": world.devices.name[world.devices.kwh > 0][:1].tolist(),
+        "scale": 0,
+    }
+    assert_kept(play(world, 50, [cut], every_ticks=50).summary, "fairness: unfair", most=30)
+
+
+@still_broken("a deep spill for roofs whose boxes are still booting outlasts their return")
+def test_no_needless_spill_follows_inverters_that_reenter_before_their_boxes(tmp_path):
+    assert main(["new", str(tmp_path / "feeder")]) == 0
+    world = fitted(load_scenario(tmp_path / "feeder"), reenter_s=5, reenter_ramp_s=10)
+    row = world.buses.name.tolist().index
+    world = with_switches(replace(world, source_pu=1.045, solar=1.6), S=(row("F02p2"), row("F02p11"), True))
+    events = [*outage(5, 25, "S"), {"at_s": 10, "kind": "retire", "devices": ["F02h7b", "F02h14b"]}]
+    assert_kept(play(world, 75, events, every_ticks=50).summary, "harm: needless curtailment", most=1)
