@@ -35,6 +35,18 @@ def assert_kept(summary, *known, most=math.inf):
         raise StillBroken(details)
 
 
+def assert_all_kept(summaries, *known):
+    """A known breach in one run hides no other breach in a later one."""
+    broken = None
+    for summary in summaries:
+        try:
+            assert_kept(summary, *known)
+        except StillBroken as error:
+            broken = error
+    if broken:
+        raise broken
+
+
 def assert_mended(holds, figures):
     """For a known breach that the audit does not name."""
     if not holds:

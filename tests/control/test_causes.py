@@ -3,7 +3,7 @@
 from dataclasses import replace
 
 import pytest
-from known_faults import assert_kept, still_broken, still_broken_with
+from known_faults import assert_all_kept, assert_kept, still_broken, still_broken_with
 from zone_runs import play
 
 from fairvolt.control.rules import DEFAULT_RULE
@@ -77,8 +77,7 @@ def test_no_trade_is_made_for_a_low_bus_that_lies_far_below_its_neighbors():
     world = draw_case(450050, "brief").scenario
     summaries = [play(replace(world, seed=seed), every_ticks=50).summary for seed in (world.seed, 1, 2, 3)]
     assert any(summary["promises"]["voltage"]["kept"] for summary in summaries)
-    for summary in sorted(summaries, key=lambda summary: not summary["promises"]["voltage"]["kept"]):
-        assert_kept(summary, "voltage: conflict")
+    assert_all_kept(summaries, "voltage: conflict")
 
 
 @pytest.mark.parametrize("cause", MENDED_ON_FEEDERS)

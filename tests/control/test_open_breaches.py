@@ -4,7 +4,7 @@ from dataclasses import replace
 
 import numpy as np
 import pytest
-from known_faults import assert_kept, still_broken
+from known_faults import assert_all_kept, assert_kept, still_broken
 from zone_runs import needing, play, voltages_pu, zone
 
 from fairvolt.control.rules import DEFAULT_RULE
@@ -131,8 +131,8 @@ def test_a_silent_zone_with_a_weak_inverter_settles():
 def test_a_deep_spill_is_fair_and_steady_under_a_one_way_cut():
     world = needing(-1.6, zone(150, 492046))
     cut = {"at_s": 18, "kind": "partition", "one_way": True, "devices": far_end_first(world)[15:]}
-    for radio_seed in range(world.seed, world.seed + 8):
-        assert_kept(audited(replace(world, seed=radio_seed), 70, cut), SWINGS, UNFAIR, "harm: needless curtailment")
+    summaries = [audited(replace(world, seed=world.seed + draw), 70, cut) for draw in range(8)]
+    assert_all_kept(summaries, SWINGS, UNFAIR, SPILLED)
 
 
 def test_a_strong_inverter_is_fair_after_a_restart():

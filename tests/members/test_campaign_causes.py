@@ -19,7 +19,6 @@ MENDED = {
 }
 OPEN = {
     "one device holds a section that is as wide as the band": (470111, ["fairness: unfair"]),
-    "between regulators in series, one draw of the radio in six leaves a bus out": (407015, ["voltage: late"]),
     "just after a start, control pushes a customer out": (500043, ["harm: pushed out of band", "fairness: unfair"]),
 }
 
@@ -34,6 +33,11 @@ def test_a_mended_cause_breaks_nothing(cause):
 )
 def test_an_open_cause_breaks_nothing(seed, known):
     assert_kept(run_seed(seed, DEFAULT_RULE, "feeders", "member").summary, *known)
+
+
+@still_broken("one draw of the radio in six leaves a bus out for just over 10 s")
+def test_pushes_do_not_ring_between_regulators_in_series():
+    assert_kept(run_seed(407015, DEFAULT_RULE, "feeders", "member").summary, "voltage: late", most=10)
 
 
 @still_broken("one frame for each section of each radio is already more than that")

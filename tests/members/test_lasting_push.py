@@ -3,7 +3,7 @@
 from dataclasses import replace
 
 import pytest
-from known_faults import assert_kept, still_broken
+from known_faults import assert_all_kept, assert_kept, still_broken
 from zone_runs import play
 
 from fairvolt.launch.campaign.draw import draw_case
@@ -19,5 +19,5 @@ def test_a_push_that_rang_once_does_not_stay_for_good_in_a_zone_that_spills():
 @still_broken("a sensor that reads 0.013 pu high cannot be told from a high bus")
 def test_nothing_is_spilled_for_a_sensor_that_reads_a_little_high():
     world = draw_case(470260, "feeders", "member").scenario
-    for source_pu in (1.041, 1.04, 1.038):
-        assert_kept(play(replace(world, source_pu=source_pu), every_ticks=10).summary, "harm: needless curtailment")
+    summaries = [play(replace(world, source_pu=each), every_ticks=10).summary for each in (1.041, 1.04, 1.038)]
+    assert_all_kept(summaries, "harm: needless curtailment")
