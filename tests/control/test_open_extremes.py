@@ -2,12 +2,13 @@
 
 from dataclasses import replace
 
-from known_faults import assert_kept, still_broken
+from known_faults import assert_all_kept, assert_kept, still_broken
 from switched_grids import outage, with_switches
 from tiny_grids import fitted
 from zone_runs import needing, play, zone
 
 from fairvolt.cli import main
+from fairvolt.scenario.earshot import with_channel
 from fairvolt.scenario.load import load_scenario
 
 
@@ -37,3 +38,27 @@ def test_no_needless_spill_follows_inverters_that_reenter_before_their_boxes(tmp
     world = with_switches(replace(world, source_pu=1.045, solar=1.6), S=(row("F02p2"), row("F02p11"), True))
     events = [*outage(5, 25, "S"), {"at_s": 10, "kind": "retire", "devices": ["F02h7b", "F02h14b"]}]
     assert_kept(play(world, 75, events, every_ticks=50).summary, "harm: needless curtailment", most=1)
+
+
+@still_broken("on some draws of the radio its two devices are excused for silence too often")
+def test_a_zone_of_two_keeps_in_touch_on_a_channel(tmp_path):
+    folder = tmp_path / "feeder"
+    assert main(["new", str(folder)]) == 0
+    (folder / "devices.csv").write_text(
+        "device,bus,kind,kva,kw,ramp_kw_s,kwh,soc,soc_min,soc_max\n"
+        "roof,F01h0,solar,15.196,13.568,7.366\nbattery,F01h10,battery,33.6,30,10.822,80,0.416,0.2,0.95\n"
+    )
+    world = replace(load_scenario(folder), source_pu=0.99, solar=0.1)
+    events = [
+        {"at_s": 3, "kind": "crash", "devices": ["battery"], "down_s": 5},
+        {"at_s": 41.3, "kind": "pause", "devices": ["roof"], "down_s": 8},
+        {"at_s": 60, "kind": "load", "to": 1.6, "over_s": 20},
+    ]
+    summaries = [play(replace(world, seed=seed), 130, events, every_ticks=50).summary for seed in (6, 8, 242)]
+    assert_all_kept(summaries, "fairness: too often silent")
+
+
+@still_broken("a few ticks of a cloud are unfair on so slow a channel")
+def test_a_cloud_is_fair_on_wisun():
+    world = with_channel(load_scenario("cloud:950"), "wisun150")
+    assert_kept(play(world, every_ticks=50).summary, "fairness: unfair", most=100)
