@@ -261,6 +261,8 @@ def test_an_agent_loads_no_scenario_simulator_or_radio_model():
 def test_a_pause_takes_curves_off_outlasts_a_lost_disk_and_ends_with_no_probe(boxes):
     operate, ders, zone = boxes.operate, boxes.ders, ("--zone", WORLD.zones[0])
     boxes.plant.source_pu, as_found = 1.0, [server.curves.in_force for server in boxes.servers]
+    for row in range(4):  # `engage` waits only 5 s for a box that is starting
+        boxes.shows(row, mode="watching")
     code, *said = operate("engage", "--all", "--at-once", "4", "--replace-curve")
     assert code == 0, said
     standby = [server.curves.in_force for server in boxes.servers]
