@@ -42,5 +42,6 @@ For orders the same made a curve come back late after a resume, for a reason tha
 | 8010 | a silent switch that is not found. Open |
 | 6050, 6024 | they break the same promise without the switching |
 | 6029, 5010 | they no longer broke one; nor did 6024 with its switching |
+| 9401, 9412 | the two of 9401 to 9424 that break one, before and after. The first looks like 6019; the second also fails if commissioned for its new wires |
 
 **Tests.** `tests/switching/test_switch_checks.py`.

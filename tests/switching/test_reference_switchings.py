@@ -70,3 +70,15 @@ def test_a_zone_whose_overloaded_tail_was_back_fed_lets_go_fairly(tmp_path):
 def test_an_outage_between_opposed_branches_breaks_no_promise(tmp_path):
     scenario = replace(with_real_meters(6050, "section-outage"), duration_s=65)
     assert_kept(simulate(scenario, tmp_path, jobs=1, record="light"), "voltage: not at limit")
+
+
+@still_broken("the tail is far too heavy for its new feeder, whose voltage falls to 0.74 pu")
+def test_a_transfer_onto_a_weak_feeder_breaks_no_promise(tmp_path):
+    summary = simulate(replace(with_real_meters(9412, "transfer"), duration_s=49), tmp_path, jobs=1, record="light")
+    assert_kept(summary, "voltage: late", "harm: pushed out of band")
+
+
+@still_broken("as the lending zone lets go of its reserve, a battery falls behind for half a second")
+def test_a_zone_whose_guests_have_gone_home_lets_go_fairly(tmp_path):
+    scenario = replace(with_real_meters(9401, "there-and-back"), duration_s=73)
+    assert_kept(simulate(scenario, tmp_path, jobs=1, record="light"), "fairness: unfair", most=20)
