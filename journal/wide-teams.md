@@ -24,6 +24,8 @@ A tenth of the hosts never took a majority. Most of the gain comes from letting 
 took no more than about nine tenths of any zone, which standby curves can bear. Each peer and each grid process costs a host at least a datagram a tick, so sixteen lost.
 
 With the three named hosts dead from the step, no standby curves, and the first 50 s, the longest spell fell from 19.3 s, to the end, to 1.1 s.
+With curves, the whole 130 s and a fresh seed each (a9da6dd9), every promise held: 1.1 s for those three, 1.0 to 1.2 s for three random tenths, and 2.1 to 2.3 s for three random thirds.
+On `fsk150`, one tenth gave 1.0 s and one third 2.1 s. The cost on the wire was not timed.
 
 ## What failed
 

@@ -1,0 +1,446 @@
+# Journal
+
+Each entry is as it was written, so its names and figures are those of its commit. A new one gets a line here, in the order of file names.
+
+## Decisions and studies
+
+- [A record that rolls, and an audit that follows it](a-record-that-rolls.md)
+- [Epochs and versions without an inverter that keeps them](agent-fencing.md)
+- [Agents recover through a majority of their neighbors](agent-witnesses.md)
+- [Agents on a network with broadcast](agents-broadcast.md)
+- [Answering a tap at an agreed instant: tried, and not taken](appointments.md)
+- [Attacking the audit](audit-attack.md)
+- [Excuses that passed failing runs](audit-excuses.md)
+- [The audit on another core](audit-on-another-core.md)
+- [Where the promises needed a reading](audit-readings.md)
+- [Auditing every tick in about 2 ms](audit-speed.md)
+- [Copies where the radio reaches too few hosts](backup-hosts.md)
+- [The baseline](baseline.md)
+- [Batteries keep their owners' jobs](batteries-keep-their-jobs.md)
+- [A battery that runs out while its host stumbles](battery-edge.md)
+- [Generating hard scenarios](campaign-generator.md)
+- [Causes of breaches in the campaign](campaign-seeds.md)
+- [The central controller of `compare`](central-bound.md)
+- [What the simulated inverter does with odd commands](command-acceptance.md)
+- [A power flow that is no longer the bottleneck](compiled-power-flow.md)
+- [Confirmed in `run`](confirmed-in-run.md)
+- [Conflicts](conflicts.md)
+- [Corridor consensus: the successor to `schedule`](corridor-consensus.md)
+- [Where an imported customer's voltage is read, and what loads a transformer](customers-and-windings.md)
+- [Day in parts default](day-in-parts-default.md)
+- [A day on every core](day-in-parts.md)
+- [Deep conflicts: harm as a cut heals, and trades that stop short](deep-conflicts.md)
+- [Which record is in force](durable-commit-point.md)
+- [Getting copies over a lossy radio](durable-copies.md)
+- [Enough neighbors, and generations of boxes](enough-neighbors.md)
+- [One way to tell a zone a fact](facts.md)
+- [The cost of a tick](fixed-costs.md)
+- [Controllers follow the switches](following-switches.md)
+- [A generation number settles which machine is the replacement](generations-on-the-wire.md)
+- [What a restarted grid process remembers](grid-restarts.md)
+- [Hardening the schedule rule](hardening.md)
+- [Judging harm, and buses that are held upstream](harm-and-held-buses.md)
+- [What a hosting capacity should mean](hosting-capacity.md)
+- [The 8500-node feeder under `schedule`, with its own regulators, at 870f34c](ieee8500-at-870f34c.md)
+- [Importing 100,000 lines](import-speed.md)
+- [The independent check](independent-check.md)
+- [A device that was in no table](joining-devices.md)
+- [Hearing something every 2 s, cheaply](keeping-company.md)
+- [News that comes late](late-news.md)
+- [A lean protocol](lean-protocol.md)
+- [Live wires: switching and outages in the world and the audit](live-wires.md)
+- [The registry's mail on a shared channel](mail-on-the-channel.md)
+- [Low buses that stay out in a conflict](margins-in-a-conflict.md)
+- [Margins for buses without a device](margins.md)
+- [When a member regulator steps](member-taps.md)
+- [Which device a bus belongs to](nearest-device.md)
+- [One pure step, and the layout around it](node-step.md)
+- [One source for status, dashboard and alerts](one-source-of-sight.md)
+- [Solving an unbalanced feeder ten times a second](opendss-power-flow.md)
+- [Zones, links and regulators on the 8500-node feeder](opendss-zones.md)
+- [Orders to a zone](orders.md)
+- [Beside a regulator that keeps its own settings](own-regulators.md)
+- [The dashboard and the report](pages.md)
+- [The pilot rig, and what an agent costs](pilot-rig.md)
+- [Placing controllers for the death of a host](placement-for-deaths.md)
+- [Striped against contiguous placement](placement.md)
+- [Choosing the links of radios that have a range](planned-mesh.md)
+- [An agent commands power only while its zone or a cut needs it](power-only-on-need.md)
+- [Saying what cannot work before a run](preflight.md)
+- [Reading a meter's clock](profile-clocks.md)
+- [Restarts and stalls that are too short to notice](quick-restarts.md)
+- [The radio model](radio-model.md)
+- [Ratio consensus](ratio-consensus.md)
+- [Driving inverters that people own](real-makes.md)
+- [Learning real partitions from what was heard](real-partitions.md)
+- [Keeping real time](real-time.md)
+- [Batteries over hours](recharge.md)
+- [How the record is stored](record-layout.md)
+- [Sustained changes](registry-load.md)
+- [The schedule rule on a feeder with regulators](regulated-feeders.md)
+- [Knowing a repeat after many changes](request-ids.md)
+- [Who gives way: the zone, or the taps](room-from-taps.md)
+- [The default rule in stages](rule-in-stages.md)
+- [The rules side by side](rules-side-by-side.md)
+- [Reading scenarios](scenario-reader.md)
+- [Schedule consensus: from the study's rule to the default](schedule-consensus.md)
+- [Telling a regulator its section's extremes](section-envelope.md)
+- [Sections' frames on a shared channel](sections-on-the-channel.md)
+- [Naming the setting that makes a feeder unholdable](settings-advice.md)
+- [Settings are owed to a unit, not forgotten](settings-owed.md)
+- [The shared channel](shared-channel.md)
+- [The speed of `simulate`](simulate-speed.md)
+- [Making the simulated hardware honest](simulated-hardware.md)
+- [Slack in place of cleverness](slack.md)
+- [One ratio on inverters of different speeds](slow-inverters.md)
+- [Spilling no more, and no longer, than is needed](spills.md)
+- [A standby curve in each inverter](standby-curve.md)
+- [What an inverter keeps when its box cannot command](standby-over-sunspec.md)
+- [What a member regulator falls back to](standby-settings.md)
+- [Tests that a busy machine could decide](tests-and-a-busy-machine.md)
+- [Voltages on a radial network](tree-sums.md)
+- [Two processes with one number](twins-and-moves.md)
+- [The audit against the independent check](two-judges.md)
+- [Whose file is it?](users-files.md)
+- [`VarSetPri` was never set](var-priority.md)
+- [Covering for the dead](wards.md)
+- [A zone spans ten hosts](wide-teams.md)
+- [Wide zones](wide-zones.md)
+- [The wire between processes](wire.md)
+- [Zone time](zone-time.md)
+
+## Bugs
+
+- [Account misses other leg](account-misses-other-leg.md)
+- [An added inverter was not judged](added-inverter-not-judged.md)
+- [The advised `poll_s` was too short for a GEN24 hybrid](advised-poll-too-short.md)
+- [The drills of agents could fail by chance](agents-drills-by-chance.md)
+- [Agents harmed the homes that they served](agents-harmed-their-homes.md)
+- [An agent forgot the ids of requests](agents-lost-ids.md)
+- [An acknowledged engage was undone at once](agents-probed-in-vain.md)
+- [A retirement at a start was never acknowledged](agents-retired-at-start.md)
+- [An agent showed what its inverter did not](agents-wrong-readings.md)
+- [Another description was answered "installed"](another-description-called-installed.md)
+- [A battery took another roof's sun for that of its own service](another-roofs-sun.md)
+- [Answers about switches and orders that were not true](answers-about-facts.md)
+- [A backup from while a grid process caught up lost a change](backup-from-while-it-caught-up.md)
+- [Band without one pu](band-without-one-pu.md)
+- [Blamed as it was enrolled](blamed-as-it-enrolled.md)
+- [An empty witness confirmed a replaced box](blank-witness-unfences-twin.md)
+- [A witness voted before it had caught up](blank-witness-votes.md)
+- [A replaced host and its replacement both exited](both-hosts-exit.md)
+- [A box and its replacement both exited](both-twins-exit.md)
+- [A box that was left out for a while came back unchecked](box-left-out-and-back.md)
+- [A box that was held up for 2 s ramped from nothing](bug-a-thawed-box-ramped-from-nothing.md)
+- [Curves and caps that were not put back, or not as the answer said](bug-curves-and-caps-not-put-back.md)
+- [A busy device stopped acknowledging](busy-device-stuck-at-version-999.md)
+- ["Busy" was taken for "has no nameplate"](busy-hides-nameplate.md)
+- [A campaign on feeders said "99%, 1 s left" from its start](campaign-stuck-at-99.md)
+- [The yardstick took polled power for true](central-took-polled-power.md)
+- [The chart of messages peaked below the worst second](chart-misses-worst-second.md)
+- [Clipping counted as curtailed](clipping-counted-as-curtailed.md)
+- [A cloud passed for an obeyed limit](cloud-in-the-probe.md)
+- [A colon in a folder's name crashed every run](colon-in-a-folder.md)
+- [A column with its unit in brackets was dropped in silence](columns-dropped-in-silence.md)
+- [A comparison in parts](compare-in-parts.md)
+- [`compare` judged a spell that the end had cut short](compare-with-a-late-step.md)
+- [The wrong file was read after Compile](compile-changes-folder.md)
+- [The record showed a later version at the tick of an acknowledgment](completed-change-dated-too-early.md)
+- [A conflict 0.009 pu from the best dispatch](conflict-0.009-from-best.md)
+- [A split outlasts its conflict](conflict-ends.md)
+- [A conflict that was over excused a whole ramp](conflict-excuses-a-whole-ramp.md)
+- [An inverter that refused every write kept each change waiting](control-switched-off.md)
+- [Copies on another grid process's hosts were never asked for](copies-beside-another-grid.md)
+- [An agent's crash passed for a fence](crash-taken-for-a-fence.md)
+- [A crash at a host's first start kept it from ever starting](crash-while-the-store-is-made.md)
+- [A cut with its epoch's last version was acknowledged early](cut-at-the-end-of-an-epoch.md)
+- [An agent called a cut "in force" while its inverter read past it](cut-called-in-force.md)
+- [A cut that was never written](cut-not-below-commissioned.md)
+- [A host that had been cut off confirmed a backup, and its successor's changes were lost](cut-off-host-confirms-a-backup.md)
+- [A damaged records.sqlite](damaged-store.md)
+- [The dashboard froze under a bulk change, and missed what operators did](dashboard-froze-under-changes.md)
+- [The dashboard showed a false breach after a request, and wrong voltages after an installation](dashboard-misses-requests.md)
+- [One folder for a grid process's data and its record lost installations at an upgrade](data-and-record-in-one-folder.md)
+- [A day's kvar followed its kW](day-kvar-follow-kw.md)
+- [A shape in kW was cut at 20 times the load](day-shape-cut-at-20.md)
+- [A memory-mapped shape was read as stray memory](day-shape-memory-mapped.md)
+- [A load took the shape of its neighbor](day-shape-shared-bus.md)
+- [A source's shape was left out](day-shape-source.md)
+- [`day/` smoothed a shape of steps, and exempted loads from a year's multiplier](day-shapes-in-steps.md)
+- [After a power cut, a few dead hosts held up all the others](dead-holders-after-a-power-cut.md)
+- [A dead host's retired roofs fed the grid after the grid process lost its data](dead-hosts-roofs-run-by-the-table.md)
+- [Deadlines ran on through a hole in the record](deadlines-through-a-hole.md)
+- [Hosts with `--direct` overheard nothing on a shared channel](direct-hosts-overheard-nothing.md)
+- [`OutWRte` counted from the charge rate](discharge-rate-base.md)
+- [A sound host waited for two dead ones after a plain power cut](doubted-after-a-plain-power-cut.md)
+- [A draining battery was said to oscillate](draining-called-a-swing.md)
+- [A dip in the plan, and then a crash](drift-into-the-reserve.md)
+- [A drift outruns the plan](drift-outruns-the-plan.md)
+- [Driven while not enrolled](driven-while-not-enrolled.md)
+- [A dropped proposal outranked an acknowledged change](dropped-proposals-outrank-a-change.md)
+- [A dropped `reseed` stayed the newest copy](dropped-reseed-stays-newest.md)
+- [The audit saw no change across a break in the record](durability-across-a-break.md)
+- [The earlier of two boxes won the radio, and the later one exited](earlier-twin-won-the-radio.md)
+- [A trim freed a GEN24 from its cut](edges-for-a-trim.md)
+- [`enroll --csv` dropped a new device's limits](enroll-drops-limits.md)
+- [An epoch was granted twice](epoch-used-before-it-was-saved.md)
+- [Exit 2, "nothing was sent", after the change was in force](exit-2-after-the-change.md)
+- [Fallback, by two judges](fallback-by-two-judges.md)
+- [A silent device that follows its neighbors](fallback-follows-neighbors.md)
+- [Fallback hunts in ripple](fallback-hunts-in-ripple.md)
+- [Fallback's 20 s began again too often, and too seldom](fallback-settles-anew.md)
+- [Fallback unjudged if mute](fallback-unjudged-if-mute.md)
+- [False breach after grid kill](false-breach-after-grid-kill.md)
+- [False charge breach](false-charge-breach.md)
+- [False not held for early request](false-not-held-for-early-request.md)
+- [A false reading in an idle group](false-reading-in-an-idle-group.md)
+- [Closed switches were found open](false-switch-findings.md)
+- [Far loss taken as reference](far-loss-taken-as-reference.md)
+- [An import kept the faults that a fault study takes away](faults-after-a-fault-study.md)
+- [A finer scale factor cost a device its command](finer-scale-factor-drops-the-command.md)
+- [New firmware kept an agent's timers](firmware-update-strands-timers.md)
+- [A pilot on overloaded cores broke the ramp and the rating](first-command-after-a-stall.md)
+- [Forced both ways](forced-both-ways.md)
+- [Forced moves that were called oscillation](forced-moves-not-seen.md)
+- [A proposal from a forgotten run undid an acknowledged change](forgotten-proposal-comes-into-force.md)
+- [Three boxes of four did not come back from a power cut](four-boxes-one-dead.md)
+- [Four spills that were wrongly asked for, or dropped](four-wrong-spills.md)
+- [Two customers came back late while a host was frozen](frozen-host-late-on-the-8500.md)
+- [A start on a full disk hid the records](full-disk-at-start-hides-records.md)
+- [A full disk under the record ended all control](full-record-disk-ends-control.md)
+- [Holders that were given up a second time lost a cut for good](given-up-twice.md)
+- [`--give-up` dropped acknowledged changes and installations for good](giving-up-drops-changes.md)
+- [The grid process that was ahead commanded nothing after a power cut](grid-ahead-sleeps.md)
+- [A grid process on lost or old data started over](grid-disk-lost.md)
+- [An island was called dead](grid-forming-island.md)
+- [Two records lost after a grid process went back under load](grid-lost-busy.md)
+- [A restart deleted the installations](grid-restart-deletes-installations.md)
+- [Harm at the limit](harm-at-the-limit.md)
+- [A harmless bias still excuses](harmless-bias-still-excuses.md)
+- [A held answer outlasted what it said](held-answer-outlasts-a-freeze.md)
+- [Reserve on a held bus, among many groups](held-bus-among-many-groups.md)
+- [A holder vouched for other content](holder-checks-content.md)
+- [A host that missed an upgrade loses its changes with the grid process's data](host-that-missed-the-upgrade.md)
+- [Hosting called the largest size that it tried the most](hosting-no-limit-met.md)
+- [Hosting called an overload within every limit](hosting-overload-called-within.md)
+- [`hosting` let a ramp run on past the scenario's end](hosting-ramp-past-the-end.md)
+- [A feeder with no customer took 571,974 kW](hosting-without-customers.md)
+- [Hosts ignored a restarted grid process](hosts-ignore-restarted-grid.md)
+- [Sound hosts waited for dead ones after a mere restart of the grid process](hosts-wait-for-dead-holders.md)
+- [An inverter that was swapped behind a gateway was driven on](identity-behind-a-gateway.md)
+- [A bad read of an inverter's identity](identity-in-part.md)
+- [An agent with no command in force answered 503 for ever](idle-agent-never-acknowledges.md)
+- [A battery that gave nothing passed, because a roof pulled the next phase](idle-beside-a-pulling-roof.md)
+- [The IEEE 34 spends reserve on a held bus at noon](ieee34-reserve-in-vain.md)
+- [A feeder's file could overwrite files and load a library](import-runs-export.md)
+- [The independent judge's own errors](independent-judge-errors.md)
+- [A frozen box's write outlasted a release](inflight-write-after-release.md)
+- [An installation changed the regulators' standby settings](installation-changes-standby.md)
+- [An installed battery passed its floor](installed-battery-passes-floor.md)
+- [Installed devices were slow to return](installed-devices-slow-to-return.md)
+- [Installed roofs made a zone spill](installed-devices-spill-in-vain.md)
+- [Islands excused each other's spills](islands-excuse-each-other.md)
+- [Jitter passes as fair](jitter-passes-as-fair.md)
+- [An installed device got the id of another](join-id-collides.md)
+- [The two judges differ on a drained zone](judges-differ-on-a-drained-zone.md)
+- [The seconds after a jump, and during a slide](jumps-and-slides.md)
+- [A command that was killed showed no id](killed-command-shows-no-id.md)
+- [Kvar gain has no capacity](kvar-gain-has-no-capacity.md)
+- [An inverter with a gain over 1 passed its rating](kvar-gain-over-one.md)
+- [A late answer was called prompt](late-answer-called-prompt.md)
+- [A late box beside a Fronius](late-fronius.md)
+- [A replaced box ended its replacement's command](late-release-to-a-twin.md)
+- [A device that ramped into its retirement was said to oscillate](late-request-in-a-silence.md)
+- [The kernel resent a write that had timed out](late-write-after-outage.md)
+- [Limits that were not read](limits-that-were-not-read.md)
+- [A link to a folder led writes out of a folder from somebody else](links-to-folders.md)
+- [A link named `.fairvolt-files` was written through](list-is-a-link.md)
+- [`status --all` left out an installed device, and exited with 0](list-omits-installed.md)
+- [A load's jump was called a collapse](load-jump-called-collapse.md)
+- [Loads that drew other than their script says](loads-not-as-written.md)
+- [With one host, an upgrade on lost grid data lost the changes of installed devices](lone-host-hides-its-installed-devices.md)
+- [Lost pages of ids came back too slowly](lost-pages.md)
+- [`make test` failed in a fresh clone](make-test-without-extras.md)
+- [Buses left out of band beside member regulators](members-leave-a-bus-out.md)
+- [A meter's offset passed for a gain](meter-offset-teaches-a-gain.md)
+- [A corrected `meter_var_sign` left the vars reversed](meter-sign-corrected-late.md)
+- [Inputs that were read without a word, and wrongly](misread-inputs.md)
+- [An installation came back under a name that was given out since](name-comes-back-from-a-late-host.md)
+- [Erasing a neighborhood's disks lost its records](neighborhood-erased.md)
+- [Changes in force were never acknowledged](never-acknowledged.md)
+- [New group outlasts excuse](new-group-outlasts-excuse.md)
+- [A new inverter where there is no load](new-inverter-where-no-load-is.md)
+- [A hold for the next phase was excused where it spared nobody](next-phase-excuses-too-much.md)
+- [A battery pushed the next phase out once that phase's roof was retired](next-phase-loses-its-roof.md)
+- [A battery that lent no kW gave no vars for ten minutes after an outage](no-vars-after-an-outage.md)
+- [Preparing again dropped a corrected nominal voltage](nominal-voltage-kept-for-an-edit.md)
+- [A cut was acknowledged on copies that old disks had lost during its ramp](old-disks-during-a-ramp.md)
+- [Old disks in turn lost a change](old-disks-in-turn.md)
+- [An old folder engaged again](old-folder-engages-again.md)
+- [An old release was obeyed again in an island](old-release-in-an-island.md)
+- [One dead grid process made the whole record unreadable](one-dead-grid-spoils-the-record.md)
+- [One device one disk](one-device-one-disk.md)
+- [Two grid processes gave out one name](one-name-on-two-grids.md)
+- [Breaches that random runs found, and that are still open](open-breaches.md)
+- [An open load injected whatever memory held](open-loads-inject-stray-memory.md)
+- [Open breaches on imported feeders](open-on-feeders.md)
+- [Open switches and capacitors closed at import](open-switch-closes.md)
+- [A crash of OpenDSS ended the command without a word](opendss-crash-ends-the-command.md)
+- [Ordinary scripts were refused](ordinary-scripts-refused.md)
+- [An overloaded box kept its command alive, and passed the ramp](overloaded-boxes.md)
+- [A scenario of one's own lost the feeder's source voltage](own-scenario-loses-source.md)
+- [A rule's own silence excused it](own-silence-excuses-voltage.md)
+- [A test of own taps hid two breaches](own-taps-test-hides-breaches.md)
+- [Small untruths on the pages](pages-small-untruths.md)
+- [One name stopped every process](peer-name-stops-host.md)
+- [The pilot lost its ports while it waited](pilot-ports-taken.md)
+- [A pilot that stalled broke the ramp, and left sound inverters unengaged](pilot-stalls.md)
+- [Polled output credit](polled-output-credit.md)
+- [A monitor's reads drained a battery beside a running box](poller-drains-battery.md)
+- [A port was taken between `prepare` and a start](port-taken-before-start.md)
+- [Preparing again could replace all of a box's witnesses](prepare-again-changes-witnesses.md)
+- [Preparing again missed a changed rating, and dropped a revert time and the rule](prepare-again-drops-settings.md)
+- [Preparing into another folder still began a new cluster](prepare-again-elsewhere.md)
+- [The probe passed a cut, and a battery's ceiling](probe-past-its-bounds.md)
+- [A profile that ended at midday was held in silence](profile-ends-at-midday.md)
+- [A span of time was read as a time zone](profile-interval-read-as-zone.md)
+- [Provoked taps as shocks](provoked-taps-as-shocks.md)
+- [The public feeders with their own regulators](public-feeders-with-own-taps.md)
+- [A valid raise was refused at a start](raise-refused-at-start.md)
+- [A restarted roof's first command passed its ramp](ramp-after-restart.md)
+- [Two wrong reports of a controller](ratio-total-wrong-after-retire.md)
+- [One read error kept a host or grid process down for good](read-error-taken-for-bad-input.md)
+- [A reading past a cut counted as inside it](reading-past-a-cut.md)
+- [Tests of real processes needed an idle machine](real-time-on-a-busy-machine.md)
+- [A power cut disengaged a whole street](reboot-lost-engagements.md)
+- [Recharging widened the extremes](recharge-widens-extremes.md)
+- [A record replaced a prepared cluster's scenario](record-in-a-clusters-folder.md)
+- [A recovering host made the grid process drop a change](recovering-host-closes-its-change.md)
+- [Redirects named a moved host's old address](redirect-to-a-moved-host.md)
+- [A bus's name could still load a library or write a file](reduce-pastes-bus-names.md)
+- [A refused request made the audit call durability broken](refusal-gives-a-false-breach.md)
+- [A refused installation was accepted when it was repeated](refused-by-an-unstored-installation.md)
+- [A refused `engage` came back](refused-engage-comes-back.md)
+- [A regulator fed from behind](regulator-fed-from-behind.md)
+- [A regulator with a space in its name did nothing](regulator-name-with-space.md)
+- [A release switched off an installer's limit](release-ends-installers-limit.md)
+- [A release fought another client for ever](release-fights-another-client.md)
+- [A release never ended if a value was refused](release-stuck-on-a-refused-value.md)
+- [A released box kept its own command alive](released-box-kept-a-command-alive.md)
+- [A reordered datagram was a breach of durability](reordered-report.md)
+- [A repeated `engage` disengaged a box](repeated-engage-disengaged.md)
+- [`replace` of `neighbors` did nothing, and NumPy's numbers crashed a run](replace-had-no-effect.md)
+- [A replaced box came back beside one bad disk](replaced-box-beside-one-bad-disk.md)
+- [A replaced box kept ending its replacement's cut](replaced-box-ended-a-cut.md)
+- [A replaced host was believed by a grid process that had lost its data](replaced-host-believed.md)
+- [`replay` rejected a right record after an operator had raised a rating](replay-after-a-raise.md)
+- [Replay disagreed where one load's phases had different multipliers](replay-splits-loads.md)
+- [A run that went on kept the report of its interrupted half](report-of-an-interrupted-half.md)
+- [After a reseed, old requests took effect again](reseed-takes-old-requests-again.md)
+- [A reseed undid a record that others held](reseed-undoes-findable-record.md)
+- [A restart amid reversals spilled sun](restart-amid-reversals.md)
+- [A controller that restarted in a silence began its fallback anew](restart-in-a-silence.md)
+- [A restarted grid process was of no use for a third of its downtime](restarted-grid-replays.md)
+- [A fleet that kept restarting was excused for idling](restarts-excuse-idling.md)
+- [A study went on with the results of other options](resume-after-new-options.md)
+- [Resume after rule edit](resume-after-rule-edit.md)
+- [Going on after an edit to a rule's table](resume-after-table-edit.md)
+- [Resume with missing pieces](resume-with-missing-pieces.md)
+- [A retirement was in force while the probe commanded](retire-during-probe.md)
+- [A battery that returned from a trip passed its edge](returning-battery-passes-edge.md)
+- [A quick reversal taught a false gain](reversal-teaches-a-gain.md)
+- [Reversals never due](reversals-never-due.md)
+- [A battery with the right lag tapered early after a restart](right-lag-tapers-early.md)
+- [Hunting no larger than the ripple](ripple-hides-hunting.md)
+- [Disks replaced in turn, while devices are being changed](rolling-disks-under-changes.md)
+- [Disks that were replaced in turn lost a cut](rolling-disks.md)
+- [A torn line or a small disk ended a rolling record's accounts](rolling-record-and-bad-disks.md)
+- [Roofs gave 0 W in full sun, after a dawn or an outage during a spill](roofs-stayed-dark.md)
+- [`run` deleted a backup that was made while the run before it went on](run-deletes-a-backup.md)
+- [A `Run` mixed two runs](run-mixes-two-records.md)
+- [Another request under a used id was acknowledged](same-id-other-request.md)
+- [A scale factor that changes between the read and the write](scale-factor-between-read-and-write.md)
+- [One flipped bit in a ledger's format stopped its host for good](seal-without-its-format.md)
+- [A second start that reached one host of five ended the healthy grid process](second-start-ends-a-healthy-grid.md)
+- [A storm of section frames](section-frames-storm.md)
+- [An agent that had lost every copy said nothing](seen-version-shows-loss.md)
+- [Sensor bias excuses voltage](sensor-bias-excuses-voltage.md)
+- [A shadow during a spill lowered a roof's guess at the sun for good](shadow-lowers-the-guess.md)
+- [Load shapes were thinned or dropped](shapes-thinned-or-dropped.md)
+- [A shared disk from a moment ago lost a change](shared-disk-from-a-moment-ago.md)
+- [Quick drifts and shocks beside member regulators](shocks-beside-members.md)
+- [Silent roofs that lurch](silent-lurches.md)
+- [Spills in a silent zone](silent-spills.md)
+- [Slow ramp called oscillation](slow-ramp-called-oscillation.md)
+- [A restarted controller retreated slower than its ramp](slow-retreat-after-restart.md)
+- [A roof that is much slower than recorded passed its ramp after a restart](slow-roof-passes-ramp.md)
+- [A restarted agent was slow to drive again](slow-to-drive-again.md)
+- [A small island falls back too often](small-island-falls-back.md)
+- [Taps that were locked after a solution went back to neutral](solve-then-lock-taps.md)
+- [Scripts that are solved by admittances imported wrongly](solved-by-admittances.md)
+- [Source bus no right answer](source-bus-no-right-answer.md)
+- [An agent's spill begins late in weak sun](spill-late-in-weak-sun.md)
+- [Spilling for a bus near a source](spill-near-a-source.md)
+- [A spill outlasts its need](spill-outlasts-its-need.md)
+- [Spilling first at full load, and at night](spilling-first-at-full-load.md)
+- [Needless spills beside own taps, and a spill that was withdrawn too soon](spills-beside-own-taps.md)
+- [Spills ring with real meters](spills-ring-with-real-meters.md)
+- [Spills that only just ended](spills-that-only-just-ended.md)
+- [A host that had long been down vouched for an old shared disk](stale-host-vouches-for-shared-disk.md)
+- [A percentage of a setting that had changed](stale-percent-base.md)
+- [A stale reading convicted a sound inverter](stale-reading-convicts.md)
+- [A seal outlived what it vouched for](stale-seal.md)
+- [`report` said "kept" where `check` said broken](stale-verdict-after-copy.md)
+- [An inverter that had stopped for 12 s was asked for no vars for 10 minutes](standby-called-disobedience.md)
+- [Standby held upstream](standby-held-upstream.md)
+- [A process that started before its machine had its address was never restarted](start-before-the-address.md)
+- [A host's store kept its format when its records changed](store-format-not-raised.md)
+- [A damaged store passed for a new one, and stayed read-only](store-that-stayed-read-only.md)
+- [`Solve snap` stopped an import](stray-word-after-solve.md)
+- [A stuck meter that is polled](stuck-meter-unfair.md)
+- [Sun step at the limit](sun-step-at-the-limit.md)
+- [A swing across the five minutes](swing-across-five-minutes.md)
+- [Tallies vouched for hosts that lacked a change](tallies-vouch-for-too-much.md)
+- [Member taps went on down for a peak that was long past](taps-answer-a-past-peak.md)
+- [An import moved taps that do not lie whole steps from 1.0](taps-off-the-neutral-grid.md)
+- [The guard ratchets the taps](taps-ratchet.md)
+- [Taps that started at rest in another weather](taps-start-in-other-weather.md)
+- [A replaced box said "engaged"](thawed-box-says-engaged.md)
+- [A capacitor on a clock crashed the import](time-capcontrol-crash.md)
+- [A start did not know the timer of the one before](timer-of-an-earlier-start.md)
+- [A torn installation stopped the grid process for good](torn-installation-blocks-restart.md)
+- [Commands stayed further inside a cut than any meter needed](trim-curtails-needlessly.md)
+- [A tripped roof was said to have lost its record](tripped-roof-called-lost.md)
+- [A witness's twin beside an empty disk lost a cut](twin-beside-an-empty-witness.md)
+- [A replaced box went on probing](twin-went-on-probing.md)
+- [An installation that was never acknowledged displaced those that were](unacknowledged-installation-wins.md)
+- [Unequal legs, and devices that enroll later](unequal-legs.md)
+- [An uneven host lost time](uneven-host-loses-time.md)
+- [Unproven promises were listed as broken](unproven-listed-as-broken.md)
+- [Lines of unrated wires were not judged](unrated-geometry-lines.md)
+- [One odd model ended or stalled the scan](unused-model-hides-the-rest.md)
+- [An upgrade lost the changes that had a copy on a lost shared disk](upgrade-on-a-shared-disk.md)
+- [An upgrade on lost, damaged or old grid data lost installations and gave ids and epochs again](upgrade-on-lost-data.md)
+- [Preparing again lost every change](upgrade-prepare-again.md)
+- [An upgrade revives a request that got "try again", and no design can tell](upgrade-revives-a-request.md)
+- [At an upgrade on lost grid data, retired roofs fed the grid while a host was down](upgrade-runs-retired-roofs.md)
+- [The upgrade step for hosts lost their changes](upgrade-step-for-hosts.md)
+- [A dead claim blocked a majority](v-dead-claim-blocks-majority.md)
+- [A raise that was given up came back](v-given-up-raise-comes-back.md)
+- [A release in an island never got its turn](v-island-release-starved.md)
+- [An old `release` was carried out twice](v-old-release-applied-twice.md)
+- [Which "maximum reactive power"?](var-percent-base.md)
+- [A verdict named few of its buses](verdict-names-few-buses.md)
+- [A volt-watt InvControl made OpenDSS disagree](volt-watt-false-alarm.md)
+- [Roofs that waited were called late](waiting-roofs-called-late.md)
+- [Guardians: wards that only seem gone, and wards without one](ward-only-seems-gone.md)
+- [A dead roof whose rating had been raised stayed out of band](ward-with-a-raised-rating.md)
+- [An inverter that gives fewer vars than it is asked](weak-inverter-is-unfair.md)
+- [A busy device spent its radio on copies that it did not need](whole-record-sent-in-vain.md)
+- [A replaced grid process woke, and the hosts dropped an acknowledged installation](woken-grid-twin.md)
+- [While the grid process was down, a woken host ended its replacement](woken-host-ends-its-replacement.md)
+- [Worse than no control](worse-than-no-control.md)
+- [Only one phase, or the average, was read](worst-phase.md)
+- [Harm through wound-up taps](wound-up-taps.md)
+- [A battery that is slower than recorded passed its floor](wrong-lag-passes-floor.md)
+- [Zones that spanned substations](zones-across-substations.md)
