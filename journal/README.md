@@ -287,6 +287,7 @@ Each entry is as it was written, so its names and figures are those of its commi
 - [Open switches and capacitors closed at import](open-switch-closes.md)
 - [A crash of OpenDSS ended the command without a word](opendss-crash-ends-the-command.md)
 - [Ordinary scripts were refused](ordinary-scripts-refused.md)
+- [A spill outlasted the section that needed it](orphaned-spill.md)
 - [An overloaded box kept its command alive, and passed the ramp](overloaded-boxes.md)
 - [A scenario of one's own lost the feeder's source voltage](own-scenario-loses-source.md)
 - [A rule's own silence excused it](own-silence-excuses-voltage.md)

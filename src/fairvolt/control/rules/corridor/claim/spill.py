@@ -30,6 +30,8 @@ _UNFAIR_S, _CUT_TO = 18.0, 0.7  # after a shock; and the share of a spill under 
 _OVERRATED = 2.0
 _LATEST_S = 26.0  # of the 30 s for which a needless spill is no harm; the rest is for the notice and the ramps
 _LEASE_S, _RENEWAL_TICKS = 25.0, 40  # less for a slow inverter, which takes longer to let go
+_SHRUNK_SHARE = 0.8  # of its swing: a zone that falls under this has lost its far end
+_FAR_SHARE = 0.95  # of its zone's swing, from which a lane is at the far end
 _SPILLING_LEVEL = level(np.array(SPILLING))
 
 
@@ -38,12 +40,16 @@ class Spill(RowState):
         self._peak_pu = np.zeros(len(lanes.settings), np.float32)
         self._lease_s = np.ceil(_LEASE_S - 2 * response_s(lanes.settings))
         self._leased = terms.judges_spill.copy()
+        self._zone_swing_pu = lanes.settings["zone_swing_pu"].copy()
+        self._far = self._leased & (lanes.settings["swing_pu"][:, 2] > _FAR_SHARE * self._zone_swing_pu)
+        self._widest_pu, self._shrunk_s = np.zeros((2, len(lanes.settings)), np.float32)  # its zone, in this spill
 
     def step(self, claims: Claims) -> None:
         able = claims.needs.able
         self._withdraw(claims, able & ~claims.needs.limits.keeps_spill)
         self._lease(claims, able)
         self._end_overdue(claims, able)
+        self._end_orphaned(claims, able)
 
     def _lease(self, claims: Claims, able: Array) -> None:
         """A spill lasts only while some bus keeps saying that it needs it. All know its end, so that is fair."""
@@ -80,6 +86,20 @@ class Spill(RowState):
             untried = at[(reset_s > changed_s + LAPSE_S) & (needs.response_s[at] < QUICK_S)]
             claims.plan.mark(untried, RESET + HIGH, claims.timetable.tick[untried])
             _keep_what_is_harmless(claims, np.r_[untried, claims.reset(at, HIGH, _REST_S)])
+
+    def _end_orphaned(self, claims: Claims, able: Array) -> None:
+        """A section that is switched away cannot take back its spill. So the new far end does, if it needs none."""
+        needs, spilling = claims.needs, claims.plan.ratio[:, 1] < -SPILLING
+        self._widest_pu *= spilling
+        if not len(at := which(spilling)):
+            return
+        self._widest_pu[at] = np.maximum(self._widest_pu[at], self._zone_swing_pu[at])
+        shrunk = self._zone_swing_pu[at] < _SHRUNK_SHARE * self._widest_pu[at]
+        self._shrunk_s[at] = (self._shrunk_s[at] + TICK_S) * shrunk
+        if len(at := at[self._shrunk_s[at] > LAPSE_S + needs.response_s[at]]):
+            self._widest_pu[at] = 0  # one try
+            at = at[self._far[at] & able[at] & needs.could_do_without_spill(at)]
+            _keep_what_is_harmless(claims, claims.reset(at, HIGH))
 
     def _end_overdue(self, claims: Claims, able: Array) -> None:
         """Where no lease ends it in time, whoever asked for a spill takes it back at the last moment, fair or not."""
