@@ -25,3 +25,8 @@ def test_a_case_takes_no_ports_until_it_begins(monkeypatch, tmp_path):
     with pytest.raises(Reached):
         study.study({"first": case, "second": case}, "none", tmp_path, 1)
     assert taken == [3]
+
+
+def test_no_case_starts_its_agents_while_another_is_under_way(monkeypatch, tmp_path):
+    monkeypatch.setattr("fairvolt.launch.pilot.study.in_parallel", lambda _, tasks, jobs: [[each[0] for each in tasks]])
+    assert study.study(dict.fromkeys("abcde"), "corridor", tmp_path, 2) == [["a", "b"], ["c", "d"], ["e"]]

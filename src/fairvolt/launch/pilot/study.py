@@ -37,7 +37,10 @@ class Result(NamedTuple):
 
 def study(cases: Mapping[str, Case], control: str, out: Path, jobs: int | None) -> list[Result]:
     tasks = [(name, case, control, out) for name, case in cases.items()]
-    return list(in_parallel(_three_ways, tasks, jobs or max(job_count(None) // _CORES_PER_CASE, 1)))
+    at_once = job_count(jobs) if jobs else max(job_count(None) // _CORES_PER_CASE, 1)
+    # Agents that start take every core for seconds, which would stall a case that is under way.
+    rounds = [tasks[first : first + at_once] for first in range(0, len(tasks), at_once)]
+    return [result for together in rounds for result in in_parallel(_three_ways, together, at_once)]
 
 
 def exit_code(result: Result) -> int:
