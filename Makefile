@@ -13,7 +13,7 @@ quick: $(VENV)/.installed-test
 	$(VENV)/bin/pytest -q -n logical --maxprocesses 4 @tests/quick.txt
 
 test: $(VENV)/.installed-test
-	$(VENV)/bin/pytest -q -n logical --maxprocesses 28
+	$(VENV)/bin/pytest -q -n logical --maxprocesses 28 --dist worksteal
 
 lint: $(VENV)/.installed-dev
 	$(VENV)/bin/ruff check .
