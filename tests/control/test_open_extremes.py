@@ -18,7 +18,6 @@ def test_a_spill_is_fair_in_more_than_full_sun():
     assert_kept(play(replace(world, solar=1.3), 40, every_ticks=50).summary, "fairness: unfair")
 
 
-@still_broken("the audit holds the last few var of its lag against a rating of 0")
 def test_a_slow_inverter_that_is_cut_to_nothing_is_not_unfair():
     world = needing(-0.9, zone(20, lag_s=1.5, poll_s=1.0, dead_s=0.3))
     cut = {

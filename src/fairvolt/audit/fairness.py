@@ -169,7 +169,8 @@ class Fairness:
         agreed_ticks = round((crossing_s + settle_s) * TICKS_PER_S)
         tick, clocks = stretch.ticks[wrong[0]], self._clocks[group]
         if tick >= clocks["examine_at"]:
-            if self._prospects.conflict(stretch, wrong[0], rows, groups.buses(group)):
+            band_pu = self._plant.ordered_band_pu.get(int(groups.zone[group]))
+            if self._prospects.conflict(stretch, wrong[0], rows, groups.buses(group), band_pu):
                 clocks["conflict_at"], self._in_conflict_kw[:, rows] = tick, _commands(stretch, wrong[0], rows)
             elif self.tally.broken_in_reach:
                 clocks["examine_at"] = tick + _REEXAMINE_TICKS  # only the counts depend on it now

@@ -70,7 +70,7 @@ class Orders:
                 plant.soc_kept[is_bound] = np.clip(order.fields["soc"], plant.soc_kept, plant.soc_max)[is_bound]
                 unbound &= ~(order.may_bind & ~is_bound & plant.is_battery)
             elif order.kind == "band":
-                until = max(order.changed_at(tick) + SETTLE_TICKS, self._strained_until[order.zone])
+                until = order.changed_at(tick) + SETTLE_TICKS
                 self._unsettled_until[order.zone] = max(until, self._unsettled_until[order.zone])
             else:
                 unbound &= ~order.may_bind
@@ -81,7 +81,8 @@ class Orders:
         return unbound
 
     def feed(self, stretch: Stretch) -> Array | bool:
-        """Returns the devices that need not be fair: their band has just changed, or may have them in a conflict."""
+        """Returns the devices that need not be fair: their band has just changed."""
+        self._plant.ordered_band_pu.clear()
         if not self._given and not self._narrowed_pu.any() and stretch.first_tick > self._unsettled_until.max():
             return False
         checks = {"band": self._check_band, "reserve": self._check_reserve}
@@ -128,6 +129,8 @@ class Orders:
         """Only the plain case is a breach: no bus is near the other edge, and its group has vars left."""
         plant, block, groups, (low_pu, high_pu) = self._plant, stretch.block, stretch.groups, order.fields["band_pu"]
         tick, zone = int(stretch.ticks[-1]), order.zone
+        least_pu, most_pu = plant.ordered_band_pu.get(zone, plant.scenario.band_pu)
+        plant.ordered_band_pu[zone] = max(least_pu, low_pu), min(most_pu, high_pu)
         if plant.high_pu - high_pu >= self._narrowed_pu[zone]:
             self._narrowed_pu[zone], self._narrowed_until[zone] = plant.high_pu - high_pu, tick + SETTLE_TICKS
         v_pu = stretch.voltages.judged_pu[:, (plant.zone_of_bus == zone) & plant.scenario.buses.watched]

@@ -51,6 +51,7 @@ class Plant:
         self.soc_min, self.soc_max = devices.soc_floor.astype(np.float32), devices.soc_max.astype(np.float32)
         self.soc_kept = self.soc_min.copy()  # with any reserve that is ordered
         self.narrowed_pu = np.zeros(len(scenario.buses))  # how far orders have lately lowered each bus's upper limit
+        self.ordered_band_pu: dict[int, tuple[float, float]] = {}  # the narrowest, for each zone that has one
         self.has_job, self.has_jobs = scenario.has_job, bool(scenario.has_job.any())
         self.taper_s = taper_s(scenario).astype(np.float32)
         self._kw_in_headroom = ~devices.vars_first if devices.vars_first.any() else None

@@ -11,6 +11,8 @@ from fairvolt.audit.stretch import Stretch
 from fairvolt.audit.whatif import WhatIf
 from fairvolt.units import TICKS_PER_S, Array
 
+Band = tuple[float, float]
+
 _KEPT_TICKS = 30 * TICKS_PER_S
 _LINEAR_ERROR = 0.3  # of what other devices have done since
 _WEATHER_ERROR = 0.5  # of what the weather and the steppers have done; curtailed sun does not follow it
@@ -39,26 +41,33 @@ class Prospects:
         self.precisions = [Precision.SOLVED] if plant.scenario.circuit is None else list(Precision)
         self._solved: dict[bytes, _Solved] = {}
         self._stretch: Stretch | None = None
-        self._rough: dict[tuple[bytes, bytes], WhatIf] = {}
+        self._rough: dict[tuple[bytes, bytes, Band], WhatIf] = {}
 
-    def conflict(self, stretch: Stretch, at: int, rows: Array, buses: Array) -> bool:
-        """Among the buses that are not held upstream."""
-        if not any(self.what_if(stretch, at, rows, buses, precision).conflict for precision in self.precisions):
+    def conflict(self, stretch: Stretch, at: int, rows: Array, buses: Array, band_pu: Band | None = None) -> bool:
+        """Among the buses that are not held upstream. `band_pu` stands in for the scenario's."""
+
+        def among(buses: Array, precision: Precision) -> bool:
+            return self.what_if(stretch, at, rows, buses, precision, band_pu).conflict
+
+        if not any(among(buses, precision) for precision in self.precisions):
             return False
         for precision in self.precisions:
             held = self.held.of(stretch, at, rows, 0 if precision == Precision.SOLVED else KEPT_TICKS)
-            if held is None or self.what_if(stretch, at, rows, buses[held.side[buses] == 0], precision).conflict:
+            if held is None or among(buses[held.side[buses] == 0], precision):
                 return True
         return False
 
-    def what_if(self, stretch: Stretch, at: int, rows: Array, buses: Array, precision: Precision) -> WhatIf:
+    def what_if(
+        self, stretch: Stretch, at: int, rows: Array, buses: Array, precision: Precision, band_pu: Band | None = None
+    ) -> WhatIf:
         what_if, key, tick = WhatIf(stretch, at, rows, buses), rows.tobytes(), stretch.first_tick + at
+        what_if.band_pu = band_pu = band_pu or what_if.band_pu
         if len(self.precisions) == 1:
             return what_if
         if stretch is not self._stretch:
             self._stretch, self._rough = stretch, {}
             self._solved = {key: old for key, old in self._solved.items() if tick - old.tick < _KEPT_TICKS}
-        if precision == Precision.STRETCH and (rough := self._rough.get((key, buses.tobytes()))):
+        if precision == Precision.STRETCH and (rough := self._rough.get((key, buses.tobytes(), band_pu))):
             what_if.corners_pu, what_if.conflict = rough.corners_pu, rough.conflict
             return what_if
         outputs = np.array([stretch.block.p_kw[at] - stretch.block.job_kw[at], stretch.block.q_kvar[at]])
@@ -75,5 +84,5 @@ class Prospects:
         what_if.error_pu = _LINEAR_ERROR * abs(by_others_pu) + _WEATHER_ERROR * abs(by_weather_pu)
         if precision == Precision.STRETCH:
             what_if.error_pu += stretch.spread_pu[buses]
-            self._rough[key, buses.tobytes()] = what_if
+            self._rough[key, buses.tobytes(), band_pu] = what_if
         return what_if

@@ -18,6 +18,7 @@ NOT_REAL_TIME = "not real time"
 
 _MOST_LATE_SHARE = 0.1  # of the commands of any 10 s. A host that dies is late for half a second: 4% if it has them all
 _LONGEST_LAG_S = COMMAND_LIFE_TICKS * TICK_S
+_TAKEOVER_TICKS, _TAKEOVER_LAGS = 26, 3  # 2.5 s, and the tick that a command takes to show
 
 
 def fell_behind(tally: Tally, info: Mapping[str, Any]) -> list[Breach]:
@@ -34,7 +35,10 @@ class RealTime:
         self._plant = plant
         self._recent: deque[tuple[int, int]] = deque()  # each stretch's first tick, and its late commands
         self._back_at = np.full(len(plant.kind), NEVER)  # for one that has given no command in time since
-        self._starting = np.zeros(len(plant.kind), bool)  # under an epoch in which it has given none
+        self._waited_at = np.full(len(plant.kind), -NEVER)  # for an epoch in which it has given none
+        lag_s = plant.own_lag_s * max(plant.scenario.inverters.lag_error, 1)  # its controller goes by the recorded one
+        self._takeover_ticks = plant.beats.period_ticks + plant.beats.dead_ticks + _TAKEOVER_TICKS
+        self._takeover_ticks = self._takeover_ticks + np.ceil(_TAKEOVER_LAGS * lag_s * TICKS_PER_S)
 
     def feed(self, stretch: Stretch) -> None:
         block, member, tick = stretch.block, stretch.groups.member, stretch.first_tick
@@ -54,15 +58,16 @@ class RealTime:
             self._flag(tick, "grid", f"the grid simulator was over {_LONGEST_LAG_S:g} s behind the clock")
 
     def _left_to_curves(self, stretch: Stretch) -> Array:
-        """A restarted controller chooses when to take over from its standby curve. Until then no command is due."""
+        """A restarted controller may let its inverter reach the standby curve first. For so long no command is due."""
         block = stretch.block
-        self._starting |= (block.why == Why.WAITING.value).any(axis=0)
-        if not self._starting.any():
-            return self._starting
+        waiting = block.why == Why.WAITING.value
+        if not (starting := waiting.any(axis=0) | (self._waited_at > -NEVER)).any():
+            return starting
+        ticks = stretch.ticks[:, None]
+        waited_at = np.maximum.accumulate(np.where(waiting, ticks, self._waited_at))
         lapsed = block.command_age_ticks > COMMAND_LIFE_TICKS
-        left = self._starting & lapsed & (block.curve != 0)
-        self._starting &= lapsed[-1]
-        return left
+        self._waited_at = np.where(lapsed[-1], waited_at[-1], -NEVER)
+        return (ticks <= waited_at + self._takeover_ticks) & lapsed & (block.curve != 0)
 
     def _stalled_ticks(self, stretch: Stretch) -> int:
         """A host whose step takes seconds is in no group. It shows as one that keeps coming back, never in time."""

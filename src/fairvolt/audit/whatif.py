@@ -38,6 +38,7 @@ class WhatIf:
         inverters = stretch.plant.scenario.inverters
         self.plant, self.margin_pu = stretch.plant, (NOISE_MULTIPLE * inverters.noise_pu + inverters.step_pu) / 2
         self.error_pu: Array | float = 0.0  # of corners that were estimated
+        self.band_pu = stretch.plant.scenario.band_pu
 
     def outputs(self, kw: Array, kvar: Array) -> tuple[Array, Array]:
         """Every device's kW and kvar once the rows have settled at these commands. Leading axes are batches."""
@@ -108,4 +109,4 @@ class WhatIf:
 
     @cached_property
     def conflict(self) -> bool:
-        return no_common_ratio(self.corners_pu, self.margin_pu - self.error_pu, self.plant.scenario.band_pu)
+        return no_common_ratio(self.corners_pu, self.margin_pu - self.error_pu, self.band_pu)
