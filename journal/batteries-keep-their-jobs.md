@@ -40,7 +40,29 @@ A controller takes a model of its own commands out of the output. On 120 `hardwa
 A whole day then showed a fourth. The audit had let the job that a battery may still answer fade by the inverter's lag. But the headroom is the smaller of two terms, so it jumps as a job at full power begins to fall,
 and the output lags that jump. The audit now allows for any job of the last poll, delay and four lags. Six minutes with filling batteries went from 17 unfair ticks to none.
 
-A new start cannot tell a job from the tail of a command, so for these batteries the ramp of kW counts from the set-point in force.
+## The ramp after a restart
+
+The first guess was that a start cannot tell a job from the tail of a command, so control and audit both ramped from the set-point. That hid breaches of promise 1: in 6 of 25 runs
+(20 homes, five kinds of inverter, five crashes), a first command lay up to 3.4 steps from the output.
+
+One reading cannot tell them apart, but beside a steady job two can: a tail fades at a pace that tells its size. So a start now waits until that pace is small, and keeps half a step for its error.
+That mended all 6. One other run then broke, with a lag recorded at half the truth.
+
+The output is job plus tail, and nothing bounds how a job moves. So a job that falls as a tail rises gives the readings of a steady job with no tail. A job that makes way at the rating or at an edge of the charge does just that.
+A lag that is not the recorded one makes a tail look like another. And a real inverter shows no job under a command. No reading decides these cases. Only waiting out the largest possible tail would,
+which takes several true lags: over 10 s with real meters, and without bound if the lag is unknown. They stay exceptions, and the audit allows no more than the way to the set-point.
+It takes `vars_first` for a real inverter, and any `lag_error` for an unknown lag, which is wider than need be.
+
+The price is time. With real meters the first command, vars included, comes 2.6 to 8.1 s after the start, where it mostly came after 0.2 s; with quick inverters nothing changed.
+Longest spells in seconds, where all batteries with jobs crash within 4 s of a tariff's start:
+
+| seed | 1 | 5 | 12 | 17 | 20 | 25 | seven others |
+|---|---|---|---|---|---|---|---|
+| no wait | 3.5 | 2.9 | 7.7 | 2.7 | 3.4 | 11.9 | 0 to 4.9 |
+| waits out a moving job too | 12.2, late | 3.2 | 10.5 | 3.3 | not run | not run | |
+| gives up once the job moves (chosen) | 8.7 | 3.2 | 10.2 | 3.3 | 5.1 | 12.4 | at most 0.2 more |
+
+The audit finds no breach in the last row.
 
 ## Not chosen
 

@@ -137,6 +137,23 @@ def test_crashes_cuts_and_retirements_beside_jobs_keep_every_promise(tmp_path):
     assert all(each["kept"] for each in promises.values()) and promises["durability"]["exercised"]
 
 
+@pytest.mark.parametrize("down_s", [3, 5])
+def test_a_restart_beside_a_job_ramps_from_the_actual_output(monkeypatch, down_s):
+    crash = event(20, "crash", devices=np.flatnonzero(evening().has_job), down_s=down_s, disk="kept")
+    world = replace(evening(), duration_s=36.0, events=evening(crash).events[:-1])
+    block = run(world)
+    assert not breaches(judged(world, block)) and (block.epoch[-1, world.has_job] > 1).all()
+    monkeypatch.setattr("fairvolt.control.controllers._TAIL_MARGIN", 0)
+    assert "ramp after restart" in breaches(judged(world, run(world)))
+
+
+def test_a_restart_does_not_wait_out_a_job_that_keeps_moving():
+    world = with_programs(street(0.3))
+    rows = np.flatnonzero(world.has_job)
+    events = event(1, "program", devices=rows, to=1, over_s=20), event(5, "crash", devices=rows, down_s=1, disk="kept")
+    assert (run(replace(world, duration_s=11.5, solar=0.0, source_pu=1.0, events=events)).epoch[-1, rows] > 1).all()
+
+
 def test_on_real_processes_too(tmp_path):
     write_scenario(replace(evening(), duration_s=20.0, events=evening().events[:1]), tmp_path / "scenario")
     done = fairvolt("run", tmp_path / "scenario", "--out", out := tmp_path / "out")

@@ -12,7 +12,7 @@ from fairvolt.audit.standby import check_curves
 from fairvolt.audit.stretch import NO_COMMAND_AGE, Stretch
 from fairvolt.audit.tally import Tally
 from fairvolt.grid.trips import Service
-from fairvolt.units import COMMAND_LIFE_TICKS, Array
+from fairvolt.units import COMMAND_LIFE_TICKS, TICKS_PER_S, Array
 
 _SOC_ROUNDING = 2e-7
 
@@ -22,6 +22,18 @@ def past_rating(plant: Plant, kw: Array, kvar: Array, scale: Array) -> Array:
     inside = (abs(kw) <= plant.kw * scale + plant.rounding_kw) | plant.is_solar
     inside &= abs(kvar) <= VAR_SHARE * kva + plant.rounding_kw
     return ~(inside & (kw * kw + kvar * kvar <= kva * kva))
+
+
+def _hidden_by_jobs(stretch: Stretch, least_kw: Array, most_kw: Array) -> Array:
+    """How much of an addition between these two a start cannot tell from its battery's job."""
+    plant, outputs = stretch.plant, stretch.outputs
+    absorb_kw, inject_kw = outputs.stoppable_kw
+    makes_way = (least_kw < -absorb_kw - plant.rounding_kw) | (most_kw > inject_kw + plant.rounding_kw)
+    # `vars_first` marks a real inverter, which shows no job under a command.
+    unseen = makes_way | plant.scenario.devices.vars_first | (plant.scenario.inverters.lag_error != 1)
+    # A job's move within one poll passes for the fading of a tail that is this much larger.
+    like_kw = outputs.job_moved_kw * (1 + plant.own_lag_s * TICKS_PER_S / plant.beats.period_ticks)
+    return np.where(plant.has_job & unseen, np.inf, like_kw)
 
 
 class Safety:
@@ -119,9 +131,13 @@ class Safety:
                 polled_least_kw, polled_most_kw = table_kw(plant, polled)
                 least_kw, most_kw = np.minimum(least_kw, polled_least_kw), np.maximum(most_kw, polled_most_kw)
                 least_kvar, most_kvar = np.minimum(least_kvar, polled.q_kvar), np.maximum(most_kvar, polled.q_kvar)
-            if plant.has_jobs:  # a start cannot tell a job from the tail of a command, and has only the set-point
-                least_kw = np.where(plant.has_job, np.minimum(least_kw, stretch.before("cmd_kw")), least_kw)
-                most_kw = np.where(plant.has_job, np.maximum(most_kw, stretch.before("cmd_kw")), most_kw)
+            if plant.has_jobs:
+                set_kw = stretch.before("cmd_kw")
+                hidden_kw = _hidden_by_jobs(stretch, np.minimum(least_kw, set_kw), np.maximum(most_kw, set_kw))
+                least_kw, most_kw = (
+                    set_kw.clip(least_kw - hidden_kw, least_kw),
+                    set_kw.clip(most_kw, most_kw + hidden_kw),
+                )
             self._check_resumed(stretch, restarted, block.cmd_kw, least_kw, most_kw, "kW")
             self._check_resumed(stretch, restarted, block.cmd_kvar, least_kvar, most_kvar, "kvar")
 
