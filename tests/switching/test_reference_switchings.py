@@ -42,6 +42,13 @@ def test_a_zone_stops_spilling_once_its_tail_has_gone_home(tmp_path):
     assert_kept(simulate(replace(scenario, duration_s=100), tmp_path, jobs=1, record="light"))
 
 
+@still_broken("a bus that touches the limit after the return distrusts its swing, and keeps a small spill")
+def test_no_small_spill_outlasts_that_return_on_other_draws_of_the_radio(tmp_path):
+    for seed in (3, 2, 1):
+        scenario = replace(with_real_meters(5021, "there-and-back"), duration_s=100, seed=seed)
+        assert_kept(simulate(scenario, tmp_path / str(seed), jobs=1, record="light"), "harm: needless curtailment")
+
+
 @still_broken("just after the transfer, two devices are short of their limit")
 def test_a_transfer_ten_seconds_into_an_overload_breaks_no_promise(tmp_path):
     scenario = with_real_meters(6037, "there-and-back")
