@@ -9,6 +9,7 @@
 | The same zone leaned away from its low bus for 15 s. | A bus that had been far out for a moment kept its side's district. | A cap's holder takes the name over. |
 | A trade stopped short of the best dispatch (452198, 2011). | Batteries went on absorbing vars, the high side kept its guard, and the trade took 15 s. | Batteries trade too, the guard goes, and a deep one is quicker. |
 | No trade began (450050). | The low bus lay further below its neighbors than on a hard day, so it was doubted. | Only a jump, or a lead that the wires rule out, counts against a trade. |
+| That bus came in and went out again every 15 s, which broke the promise in 4 of 6 draws of the radio. | It was still doubted for the reserve, so it got that only by staying out, and lost it once in. Counting on wards' curves made the breach likelier, but no ward is covered during the cycle. | While nearly all vars are traded, the reserve goes by the trade's doubt. No draw of the 6 breaks. |
 | Homes beside a hopeless branch were out for 0.3 s. | An objection offers 1.4 times its room, against false conflicts. | A side that asks for everything is offered the room alone. |
 
 Tests: `test_causes.py`, `test_conflicts.py` and `test_campaign_seeds.py`.

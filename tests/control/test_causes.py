@@ -3,7 +3,7 @@
 from dataclasses import replace
 
 import pytest
-from known_faults import assert_all_kept, assert_kept, still_broken, still_broken_with
+from known_faults import assert_kept, still_broken, still_broken_with
 from zone_runs import play
 
 from fairvolt.control.rules import DEFAULT_RULE
@@ -72,12 +72,10 @@ def test_a_mended_cause_breaks_nothing(cause):
     assert_kept(run_seed(MENDED[cause], DEFAULT_RULE, "brief").summary)
 
 
-@still_broken("on some draws of the radio, a bus comes back from this conflict and does not stay")
 def test_no_trade_is_made_for_a_low_bus_that_lies_far_below_its_neighbors():
     world = draw_case(450050, "brief").scenario
-    summaries = [play(replace(world, seed=seed), every_ticks=50).summary for seed in (world.seed, 1, 2, 3)]
-    assert any(summary["promises"]["voltage"]["kept"] for summary in summaries)
-    assert_all_kept(summaries, "voltage: conflict")
+    for seed in (world.seed, 1, 2, 3):
+        assert_kept(play(replace(world, seed=seed), every_ticks=50).summary)
 
 
 @pytest.mark.parametrize("cause", MENDED_ON_FEEDERS)

@@ -11,4 +11,5 @@ SPREAD_SHARE = 0.17  # of a crossing: the time constant with which an unplanned 
 CAP_RENEWAL_S, CAP_OVERDUE_S = 4.0, 2.5  # a cap's holder renews it so often, and is taken for gone so much later
 CAP_LEAD_S = 8.0  # a contested cap is dated this far ahead
 GIVEN_UP_S = 600.0  # longer than the gaps in broken cloud
+TRADE_FADE_PER_S = 0.01
 SPILL_NOTICE_TICKS = 20  # from a reset of the high side to the end of its spill

@@ -23,11 +23,12 @@ from fairvolt.control.rules.corridor.plan import (
     MARKS,
     NEVER,
     RESET,
+    TRADE,
     VALUE,
     parts,
 )
 from fairvolt.control.rules.corridor.regulators.terms import Terms
-from fairvolt.control.rules.corridor.thresholds import SPILL_NOTICE_TICKS
+from fairvolt.control.rules.corridor.thresholds import SPILL_NOTICE_TICKS, TRADE_FADE_PER_S
 from fairvolt.control.selection import ALL, select, which
 from fairvolt.units import TICKS_PER_S, Array
 
@@ -52,6 +53,7 @@ class Agree(RowState):
         leaping = timetable.step(plan, view.now_s, news.lane, news.stamp_s, view.silent_s)
         ratio, next_ratio, at_odds = self.draft.keep_pace(), plan.ratio[:, 1].copy(), plan.at_odds.copy()
         given_up_s = timetable.left(plan, ALL, GIVEN_UP, 1)
+        traded = timetable.left(plan, ALL, TRADE, TRADE_FADE_PER_S)
         correcting, frame_age_ticks, lacking = self._merge(news) if len(news.lane) else (news.lane, news.lane, None)
         if self._any_crowded:
             self._unclaimed = plan.levels.copy(), plan.marks.copy(), self.draft.caps.key.copy()
@@ -60,6 +62,7 @@ class Agree(RowState):
             next_ratio=next_ratio,
             at_odds=at_odds,
             given_up_s=given_up_s,
+            traded=traded,
             reached=progress.reached,
             lasting=progress.lasting,
             fallen=progress.fallen,

@@ -13,6 +13,7 @@ class Prior:
     next_ratio: Array  # at the next knot
     at_odds: Array  # no one ratio meets both sides' needs at the limit
     given_up_s: Array  # for how much longer the zone has given up its common ratio
+    traded: Array  # the ratio of vars that the low side has asked the high side to give up
     reached: Array  # the ratio that the zone's inverters had reached at the last reading
     lasting: Array  # its mean over the last seconds
     fallen: Array  # its fall in the last tick

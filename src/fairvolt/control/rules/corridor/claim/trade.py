@@ -15,6 +15,7 @@ from fairvolt.control.rules.corridor.plan import NEVER, TRADE
 from fairvolt.control.rules.corridor.regulators.terms import Terms
 from fairvolt.control.rules.corridor.thresholds import (
     EDGE_PU,
+    TRADE_FADE_PER_S,
 )
 from fairvolt.control.selection import which
 from fairvolt.units import TICK_S, Array
@@ -24,7 +25,7 @@ _WAIT_S = 3.0  # spent and still out, before any sun is spilled for it
 _STEP_S = 1.0
 _NOTICE_S = 1.5  # after it has heard that the low side has spent its headroom
 _DEEP_PU = 0.055  # a bus this far out needs all that a trade can give, and soon
-_RISE_PER_PU_S, _MOST_RISE_PER_S, _FADE_PER_S = 200, 0.25, 0.01
+_RISE_PER_PU_S, _MOST_RISE_PER_S = 200, 0.25
 _SLOWING_S = 8.0  # of crossing, at which it rises half as fast
 
 
@@ -39,7 +40,7 @@ class Trade(RowState):
     def step(self, claims: Claims, at: Array, torn: Array) -> None:
         """It is a fading mark, which a low bus raises for as long as its own side cannot bring it in."""
         needs, plan, timetable = claims.needs, claims.plan, claims.timetable
-        held, low_need = timetable.left(plan, at, TRADE, _FADE_PER_S) * plan.crossed[at], plan.capped_need(at, LOW)
+        held, low_need = timetable.left(plan, at, TRADE, TRADE_FADE_PER_S) * plan.crossed[at], plan.capped_need(at, LOW)
         self._spent_s[at] = (self._spent_s[at] + TICK_S * (low_need > _SPENT - 1)) * plan.crossed[at]
         # A trade may be from beyond a healed cut, and needless with the whole zone's help. A real one is raised again.
         self._old_mark[at] = np.where(self._spent_s[at] < _NOTICE_S, plan.marks[at, TRADE], self._old_mark[at])
@@ -55,10 +56,10 @@ class Trade(RowState):
             at = at[rows]
             excess_pu = needs.unsuspected_pu(at, LOW) - EDGE_PU
             rise = clip(_RISE_PER_PU_S * excess_pu, 0, np.where(excess_pu > _DEEP_PU - EDGE_PU, 1, _MOST_RISE_PER_S))
-            rise = rise / (1 + timetable.crossing_s[at] / _SLOWING_S) + _FADE_PER_S * (rise > 0)
+            rise = rise / (1 + timetable.crossing_s[at] / _SLOWING_S) + TRADE_FADE_PER_S * (rise > 0)
             self._unhelped_s[at] = 0
             raised = np.minimum(held[rows] + rise * _STEP_S, 2)
-            timetable.raise_to(plan, at[rise > 0], TRADE, _FADE_PER_S, raised[rise > 0])
+            timetable.raise_to(plan, at[rise > 0], TRADE, TRADE_FADE_PER_S, raised[rise > 0])
 
 
 def _is_spent(reached: Array, own: Array) -> Array:

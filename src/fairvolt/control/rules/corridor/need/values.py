@@ -28,6 +28,7 @@ _LET_GO = 0.01
 _ROOM_PU = 0.003
 _OUTWEIGHED_PU = 0.02  # the most doubt that a long spell overrules
 _LIKELY_SOLAR_SHARE = 0.85
+_NEARLY_ALL_TRADED = 1.5
 
 
 @dataclass(frozen=True)
@@ -89,6 +90,9 @@ class Needs:
         doubt = self.sensed.testimony.doubt_pu(at, side, relief_pu)
         if side == HIGH:
             doubt = doubt._replace(unusual_pu=doubt.unusual_pu + self.limits.unspilled_pu[at])
+        elif np.count_nonzero(believed := self.prior.at_odds[at] & (self.prior.traded[at] > _NEARLY_ALL_TRADED)):
+            # Or it would get the reserve only by staying out, and lose it whenever that has brought it in.
+            doubt = doubt._replace(unusual_pu=np.where(believed, doubt.suspect_pu, doubt.unusual_pu))
         cared_pu = voltage.strain_pu[at, side]
         strain_pu = cared_pu + clip(voltage.own_strain_pu[at, side] + relief_pu - cared_pu, 0, relief_pu) + step_pu / 2
 
