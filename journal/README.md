@@ -184,6 +184,7 @@ Each entry is as it was written, so its names and figures are those of its commi
 - [A trim freed a GEN24 from its cut](edges-for-a-trim.md)
 - [`enroll --csv` dropped a new device's limits](enroll-drops-limits.md)
 - [An epoch was granted twice](epoch-used-before-it-was-saved.md)
+- [Two excuses had no end, and one was missing](excuses-without-end.md)
 - [Exit 2, "nothing was sent", after the change was in force](exit-2-after-the-change.md)
 - [Fallback, by two judges](fallback-by-two-judges.md)
 - [A silent device that follows its neighbors](fallback-follows-neighbors.md)
@@ -294,6 +295,7 @@ Each entry is as it was written, so its names and figures are those of its commi
 - [A test of own taps hid two breaches](own-taps-test-hides-breaches.md)
 - [Small untruths on the pages](pages-small-untruths.md)
 - [One name stopped every process](peer-name-stops-host.md)
+- [The pilot's cases stalled each other](pilot-cases-stall-each-other.md)
 - [The pilot lost its ports while it waited](pilot-ports-taken.md)
 - [A pilot that stalled broke the ramp, and left sound inverters unengaged](pilot-stalls.md)
 - [Polled output credit](polled-output-credit.md)

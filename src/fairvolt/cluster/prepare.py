@@ -109,7 +109,8 @@ def process_counts(scenario: Scenario, regions: int, hosts: int | None, grids: i
     if grids is None:
         grids = min(math.ceil(max(devices / _DEVICES_PER_GRID, hosts / _HOSTS_PER_GRID)), regions)
     if not 1 <= grids <= regions:
-        raise InputError(f"{grids} grid processes cannot share {regions} independent regions: give 1 to {regions}")
+        air = ". Sources whose radios hear each other are one region" * bool(scenario.radio.shared)
+        raise InputError(f"{grids} grid processes cannot share {regions} independent regions: give 1 to {regions}{air}")
     return hosts, grids
 
 
