@@ -379,6 +379,7 @@ Each entry is as it was written, so its names and figures are those of its commi
 - [A roof that is much slower than recorded passed its ramp after a restart](slow-roof-passes-ramp.md)
 - [A restarted agent was slow to drive again](slow-to-drive-again.md)
 - [A small island falls back too often](small-island-falls-back.md)
+- [A battery's small share never began](small-share-never-began.md)
 - [Taps that were locked after a solution went back to neutral](solve-then-lock-taps.md)
 - [Scripts that are solved by admittances imported wrongly](solved-by-admittances.md)
 - [Source bus no right answer](source-bus-no-right-answer.md)

@@ -8,6 +8,7 @@ from driver_box import BATTERY_ROW, SOLAR_ROW, settings_of
 from known_faults import assert_mended, still_broken
 
 from fairvolt.agent.inverter import Nameplate, Reading
+from fairvolt.agent.points import UNUSED
 from fairvolt.agent.ratings import Ratings
 from fairvolt.agent.set_points import ControlValues, SetPoint
 
@@ -69,3 +70,15 @@ def test_a_quick_batterys_lagging_value_ramps_into_a_cut():
         assert (values.scale == scale) == (abs(written[-1]) <= 5 * scale)
     assert max(abs(b - a) for a, b in pairwise(written)) <= 1 + 1e-9
     assert written[-1] == -1
+
+
+@pytest.mark.parametrize("kw", [0.007, -0.007])
+def test_a_quick_battery_gives_a_small_share_and_then_lets_go(kw):
+    settings = settings_of(BATTERY_ROW, ("127.0.0.1", 1), told={"poll_s": 1, "lag_s": 2.2})
+    values, resting = ControlValues(settings), Reading(0, 1, 0, 0, 0, 0.5)
+    ratings = Ratings(settings, SimpleNamespace(nameplate=Nameplate(*[None] * 6), make=""))
+    for second in range(-5, 0):
+        values.interpret(resting._replace(at_s=second))
+    asked = [kw] * 12 + [0]
+    written = [values.of(SetPoint(each, 0, 1, True), resting, ratings, True)["battery power"] for each in asked]
+    assert written[-2:] == [pytest.approx(kw, rel=0.01), UNUSED]

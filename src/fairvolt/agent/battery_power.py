@@ -63,7 +63,10 @@ class BatteryPower:
             bounded_kw = Span(min(bounded_kw, job_kw), max(bounded_kw, job_kw)).nearest(ramped_kw)
         # A job that is past an agent's bounds already gives more than the zone could ask.
         way = math.copysign(1, ramped_kw - self.job.kw)
-        self._binds = way * (bounded_kw - job_kw) >= self._idle_kw and bool(self._way or self._binds)
+        gain_kw = way * (bounded_kw - job_kw)
+        # A slowed command's first steps are too small to count, but it takes no others without them.
+        sets_out = way == self._way and bounded_kw == ramped_kw and gain_kw > 0
+        self._binds = sets_out or (gain_kw >= self._idle_kw and bool(self._way or self._binds))
         self._binds |= bool(cut) and not takes_span
         if not self._binds:
             self._recent_kw.clear()
