@@ -282,7 +282,10 @@ def test_a_pause_takes_curves_off_outlasts_a_lost_disk_and_ends_with_no_probe(bo
     boxes.start(0)
     states, writes = [{}], boxes.servers[0].setting_writes  # nothing is printed until it listens
     eventually(lambda: states.extend(operate("status", NAMES[0])[1]) or states[-1].get("why") == "paused", 60)
-    assert not any(state.get("cmd_kvar") for state in states if abs(state.get("q_kvar", 0)) < 0.1)
+    last_kvar = 1.3  # what the installer's curve gives meanwhile; a start may only ramp down from the output
+    for state in (state for state in states if state.get("cmd_kvar")):
+        assert abs(state["cmd_kvar"]) <= max(last_kvar, abs(state.get("q_kvar", 0)) + 0.001), states
+        last_kvar = abs(state["cmd_kvar"])
     eventually(lambda: all(abs(der.var) < 30 for der in ders))
     assert boxes.servers[0].setting_writes == writes
     code, *said = operate("resume", answer["orders"][0]["id"], *zone)
