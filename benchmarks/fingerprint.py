@@ -18,6 +18,8 @@ from contextlib import ExitStack
 from functools import partial
 from unittest.mock import patch
 
+import numpy as np
+
 import fairvolt
 from fairvolt.control.node import Node
 from fairvolt.control.rules import DEFAULT_RULE, corridor
@@ -32,6 +34,11 @@ balanced@49 feeders@3 feeders+hardware@4 balanced@80 feeders@18 hardware@13 feed
 """
 
 
+def plain(values):
+    """Without the sign of a zero or of a NaN."""
+    return np.where(np.isnan(values), np.nan, values + 0) if values.dtype.kind == "f" else values
+
+
 def fingerprint(name, control):
     family, _, seed = name.partition("@")
     scenario = draw_case(int(seed), family).scenario if family in FAMILIES and seed else name
@@ -41,7 +48,7 @@ def fingerprint(name, control):
         output = step(*args, **kwargs)
         for digest, rows in ((commands, output.commands), (frames, output.frames)):
             for field in rows.dtype.names:  # one by one, because padding is undefined
-                digest.update(rows[field].tobytes())
+                digest.update(plain(rows[field]).tobytes())
         return output
 
     with patch.object(Node, "step", hashed_step):

@@ -2,11 +2,11 @@
 
 import numpy as np
 
-from fairvolt.grid.unbalanced.compiled import compiled
+from fairvolt.compiled import allocating
 from fairvolt.units import Array
 
 
-@compiled
+@allocating
 def find_shocks(
     history_pu: Array, buses: Array, first_tick: int, ticks: int, window: int, shock_pu: float, measured_from: Array
 ) -> Array:

@@ -8,6 +8,7 @@ from typing import NamedTuple
 
 import numpy as np
 
+from fairvolt.compiled import Column
 from fairvolt.control.rows import RowState, whole
 from fairvolt.control.rule import Lanes, Rule
 from fairvolt.control.settings import NOBODY, Fleet
@@ -64,7 +65,7 @@ def _carry_parts(running: RowState, first: RowState, new: RowState, match: _Matc
     for name, fresh in vars(new).items():
         if isinstance(fresh, RowState):
             _carry_parts(getattr(running, name), getattr(first, name), fresh, match, kept)
-        elif isinstance(fresh, np.ndarray):
+        elif isinstance(fresh, np.ndarray | Column):
             follows_settings = _differs(getattr(first, name)[match.old_rows], fresh[match.rows])
             fresh[match.rows] = np.where(follows_settings, fresh[match.rows], getattr(running, name)[match.old_rows])
             fresh[kept[1]] = getattr(running, name)[kept[0]]

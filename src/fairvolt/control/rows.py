@@ -5,6 +5,7 @@ from typing import Any, ClassVar
 
 import numpy as np
 
+from fairvolt.compiled import Column, Lane
 from fairvolt.units import Array
 
 Saved = dict[str, Any]
@@ -35,7 +36,7 @@ class RowState:
         for name, value in vars(self).items():
             if isinstance(value, RowState):
                 saved[name] = value.save(rows)
-            elif isinstance(value, np.ndarray):
+            elif isinstance(value, np.ndarray | Column):
                 saved[name] = value[rows]
         return saved
 
@@ -45,3 +46,7 @@ class RowState:
                 getattr(self, name).restore(rows, value)
             else:
                 getattr(self, name)[rows] = value
+
+
+class LaneState(Lane, RowState):
+    """The same, for compiled code."""

@@ -10,7 +10,7 @@ import numpy as np
 from scipy import sparse
 from scipy.sparse.linalg import splu
 
-from fairvolt.grid.unbalanced.compiled import compiled
+from fairvolt.compiled import allocating
 from fairvolt.units import Array
 
 Block = tuple[float, float, float, float]  # row by row
@@ -67,38 +67,38 @@ class Factors:
         return _substitute_transposed(*self._pattern, self._blocks, right)
 
 
-@compiled
+@allocating
 def _block(blocks: Array, slot: int) -> Block:
     return blocks[slot, 0], blocks[slot, 1], blocks[slot, 2], blocks[slot, 3]
 
 
-@compiled
+@allocating
 def _product(a: Block, b: Block) -> Block:
     return a[0] * b[0] + a[1] * b[2], a[0] * b[1] + a[1] * b[3], a[2] * b[0] + a[3] * b[2], a[2] * b[1] + a[3] * b[3]
 
 
-@compiled
+@allocating
 def _store(blocks: Array, slot: int, a: Block) -> None:
     blocks[slot, 0], blocks[slot, 1], blocks[slot, 2], blocks[slot, 3] = a
 
 
-@compiled
+@allocating
 def _subtract(blocks: Array, slot: int, a: Block) -> None:
     b = _block(blocks, slot)
     _store(blocks, slot, (b[0] - a[0], b[1] - a[1], b[2] - a[2], b[3] - a[3]))
 
 
-@compiled
+@allocating
 def _times(a: Block, z: complex) -> complex:
     return complex(a[0] * z.real + a[1] * z.imag, a[2] * z.real + a[3] * z.imag)
 
 
-@compiled
+@allocating
 def _transposed_times(a: Block, z: complex) -> complex:
     return complex(a[0] * z.real + a[2] * z.imag, a[1] * z.real + a[3] * z.imag)
 
 
-@compiled
+@allocating
 def _factor(start: Array, later: Array, blocks: Array) -> None:
     """Leaves L below the diagonal, U above it, and the inverse of each pivot on it."""
     nodes = len(start) - 1
@@ -120,7 +120,7 @@ def _factor(start: Array, later: Array, blocks: Array) -> None:
                 _subtract(upper, fill, _product(left, _block(upper, other)))
 
 
-@compiled
+@allocating
 def _substitute(order: Array, start: Array, later: Array, blocks: Array, right: Array) -> Array:
     nodes = len(order)
     lower, upper = blocks[nodes : nodes + len(later)], blocks[nodes + len(later) :]
@@ -137,7 +137,7 @@ def _substitute(order: Array, start: Array, later: Array, blocks: Array, right: 
     return solution
 
 
-@compiled
+@allocating
 def _substitute_transposed(order: Array, start: Array, later: Array, blocks: Array, right: Array) -> Array:
     nodes = len(order)
     lower, upper = blocks[nodes : nodes + len(later)], blocks[nodes + len(later) :]

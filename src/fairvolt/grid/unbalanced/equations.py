@@ -9,9 +9,9 @@ from typing import NamedTuple
 import numpy as np
 from scipy import sparse
 
+from fairvolt.compiled import allocating
 from fairvolt.grid.unbalanced.block_lu import Factors, Pattern
 from fairvolt.grid.unbalanced.circuit import CURVE_PU, CURVE_STEP_PU, GROUND
-from fairvolt.grid.unbalanced.compiled import compiled
 from fairvolt.units import Array
 
 
@@ -91,7 +91,7 @@ class Equations:
         return Factors(self._pattern, blocks)
 
 
-@compiled
+@allocating
 def _row_times(start: Array, column: Array, value: Array, v: Array, row: int) -> complex:
     total = 0j
     for entry in range(start[row], start[row + 1]):
@@ -99,7 +99,7 @@ def _row_times(start: Array, column: Array, value: Array, v: Array, row: int) ->
     return total
 
 
-@compiled
+@allocating
 def _times(start: Array, column: Array, value: Array, v: Array) -> Array:
     product = np.empty(len(start) - 1, np.complex128)
     for row in range(len(product)):
@@ -107,24 +107,24 @@ def _times(start: Array, column: Array, value: Array, v: Array) -> Array:
     return product
 
 
-@compiled
+@allocating
 def _magnitude(z: complex) -> float:
     return np.sqrt(z.real**2 + z.imag**2)  # `abs` guards against overflow, at five times the cost
 
 
-@compiled
+@allocating
 def _magnitudes(start: Array, column: Array, value: Array, v: Array, out: Array) -> None:
     for row in range(len(out)):
         out[row] = _magnitude(_row_times(start, column, value, v, row))
 
 
-@compiled
+@allocating
 def _across(ends: Array, weights: Array, v: Array, branch: int) -> complex:
     a, b, of_a, of_b = v[ends[branch, 0]], v[ends[branch, 1]], weights[branch, 0], weights[branch, 1]
     return complex(of_a * a.real + of_b * b.real, of_a * a.imag + of_b * b.imag)
 
 
-@compiled
+@allocating
 def _curve(lines: Array, first_line: int, magnitude: float) -> tuple[float, float]:
     """A branch's admittance for a kVA, and its slope. A magnitude that is no number takes the last line."""
     step = magnitude * (1 / CURVE_STEP_PU)  # compiled in: touch this file after changing the curves' steps
@@ -132,7 +132,7 @@ def _curve(lines: Array, first_line: int, magnitude: float) -> tuple[float, floa
     return lines[line, 0] + lines[line, 1] * magnitude, lines[line, 1]
 
 
-@compiled
+@allocating
 def _current_per_kva(u: Array, lines: Array, first_line: Array) -> Array:
     current = np.empty_like(u)
     for branch in range(len(u)):
@@ -140,7 +140,7 @@ def _current_per_kva(u: Array, lines: Array, first_line: Array) -> Array:
     return current
 
 
-@compiled
+@allocating
 def _mismatch(
     start: Array,
     column: Array,
@@ -164,7 +164,7 @@ def _mismatch(
     return mismatch
 
 
-@compiled
+@allocating
 def _largest_across(ends: Array, weights: Array, change: Array) -> float:
     largest = total = 0.0
     for branch in range(len(ends)):
@@ -173,7 +173,7 @@ def _largest_across(ends: Array, weights: Array, change: Array) -> float:
     return largest + 0 * total  # `max` alone would lose a NaN
 
 
-@compiled
+@allocating
 def _add_map(blocks: Array, slot: int, a: complex, b: complex) -> None:
     """Adds the block of z -> a * z + b * conj(z)."""
     blocks[slot, 0] += a.real + b.real
@@ -182,13 +182,13 @@ def _add_map(blocks: Array, slot: int, a: complex, b: complex) -> None:
     blocks[slot, 3] += a.real - b.real
 
 
-@compiled
+@allocating
 def _add_admittances(blocks: Array, slots: Array, values: Array) -> None:
     for entry in range(len(slots)):
         _add_map(blocks, slots[entry], values[entry], 0j)
 
 
-@compiled
+@allocating
 def _add_branches(
     blocks: Array,
     slots: Array,

@@ -7,17 +7,17 @@ from typing import Any
 
 import numpy as np
 
+from fairvolt.compiled import allocating
 from fairvolt.grid.unbalanced.circuit import BY_CURRENT, BY_VOLTAGE, GROUND, HIGHEST, LOWEST, MEAN, NEUTRAL, OTHER_SIDE
-from fairvolt.grid.unbalanced.compiled import compiled
 from fairvolt.units import Array
 
 
-@compiled
+@allocating
 def _at(v: Array, node: int) -> complex:
     return 0j if node == GROUND else v[node]
 
 
-@compiled
+@allocating
 def _current(y: Array, nodes: Array, v: Array) -> complex:
     total = 0j
     for conductor in range(len(nodes)):
@@ -25,13 +25,13 @@ def _current(y: Array, nodes: Array, v: Array) -> complex:
     return total
 
 
-@compiled
+@allocating
 def _phase_volts(control: Any, v: Array, phase: int) -> complex:
     ends = control["volt_nodes"]
     return (_at(v, ends[phase, 0]) - _at(v, ends[phase, 1])) * control["volt_scale"]
 
 
-@compiled
+@allocating
 def _sensed_v(control: Any, block: Array, nodes: Array, v: Array, way: int) -> tuple[float, float]:
     """On the phase that the regulator follows: with line drop compensation, and without."""
     phase, sign = 0, -1 if control["volt_pick"] == LOWEST else 1
@@ -42,7 +42,7 @@ def _sensed_v(control: Any, block: Array, nodes: Array, v: Array, way: int) -> t
     return abs(volts + control["drop"][way] * current) - control["drop_abs"][way] * abs(current), abs(volts)
 
 
-@compiled
+@allocating
 def forward_sensed_v(controls: Array, blocks: Array, switch_nodes: Array, v: Array) -> Array:
     """What each regulator compares with its set-point in forward flow. `blocks` has one for each stepper."""
     sensed_v = np.empty(len(controls))
@@ -52,7 +52,7 @@ def forward_sensed_v(controls: Array, blocks: Array, switch_nodes: Array, v: Arr
     return sensed_v
 
 
-@compiled
+@allocating
 def tap_wishes(
     controls: Array, blocks: Array, switch_nodes: Array, v: Array, positions: Array, is_reversed: Array
 ) -> tuple[Array, Array, Array]:
@@ -83,14 +83,14 @@ def tap_wishes(
     return wish, delay_s, turning
 
 
-@compiled
+@allocating
 def _pick(a: complex, b: complex, c: complex, how: int) -> float:
     if how == MEAN:
         return (abs(a) + abs(b) + abs(c)) / 3
     return max(abs(a), abs(b), abs(c)) if how == HIGHEST else min(abs(a), abs(b), abs(c))
 
 
-@compiled
+@allocating
 def capacitor_wishes(controls: Array, probe_y: Array, probe_nodes: Array, v: Array) -> Array:
     """For each capacitor: 1 to close, -1 to open, or 0."""
     wish, amps = np.empty(len(controls)), np.empty(3, np.complex128)

@@ -1,0 +1,37 @@
+"""Python that Numba turns into machine code. docs/compiled.md says how to write it."""
+
+from fairvolt.compiled.arguments import Doubles, Flags, Floats, Indices, array_of
+from fairvolt.compiled.functions import allocating, compiled, inlined, kernel, load_kernels
+from fairvolt.compiled.lanes import F32, F64, I32, I64, TILE, U8, Column, Flag, Lane, cells, tiles, width
+from fairvolt.compiled.scalars import clip, fmax, fmin, maximum, minimum, where
+
+__all__ = [
+    "F32",
+    "F64",
+    "I32",
+    "I64",
+    "TILE",
+    "U8",
+    "Column",
+    "Doubles",
+    "Flag",
+    "Flags",
+    "Floats",
+    "Indices",
+    "Lane",
+    "allocating",
+    "array_of",
+    "cells",
+    "clip",
+    "compiled",
+    "fmax",
+    "fmin",
+    "inlined",
+    "kernel",
+    "load_kernels",
+    "maximum",
+    "minimum",
+    "tiles",
+    "where",
+    "width",
+]

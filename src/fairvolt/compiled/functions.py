@@ -1,0 +1,126 @@
+"""The four kinds of compiled function. Any of them may be a method of a `Lane` or of a named tuple."""
+
+from collections.abc import Callable
+from functools import cached_property
+from typing import Any, TypeVar, cast
+
+from numba.core import compiler, sigutils, types
+from numba.core.compiler_lock import global_compiler_lock
+from numba.core.registry import CPUDispatcher
+from numba.core.typing import make_concrete_template, templates
+from numba.core.untyped_passes import IRProcessing
+
+from fairvolt.compiled import arguments
+from fairvolt.compiled.constants import WeakenConstants
+from fairvolt.compiled.lane_types import BatchType, LaneType
+from fairvolt.compiled.shelf import Shelf
+
+Function = TypeVar("Function", bound=Callable[..., Any])
+_kernels: list["_Kernel"] = []
+
+
+def kernel(function: Function) -> Function:
+    """Python calls it. It allocates nothing, and no array that it writes may overlap another argument."""
+    _kernels.append(made := _Kernel(function))
+    return cast(Function, made)
+
+
+def compiled(function: Function) -> Function:
+    """Compiled code calls it. A call from Python runs it as Python."""
+    return cast(Function, _Inner(function, no_cpython_wrapper=True))
+
+
+def inlined(function: Function) -> Function:
+    """As `compiled`, for a loop that is to be vectorized: one true call would prevent that."""
+    return cast(Function, _Inner(function, no_cpython_wrapper=True, forceinline=True))
+
+
+def allocating(function: Function) -> Function:
+    """Plain Numba, for any caller and any types. It may make arrays, but must take none that another kind returns."""
+    return cast(Function, _Function(function, _nrt=True))
+
+
+def load_kernels() -> None:
+    """Those of every module imported so far. A process that keeps real time does this before it begins."""
+    for each in _kernels:
+        each.load()
+
+
+class _Pipeline(compiler.CompilerBase):
+    def define_pipelines(self) -> list[Any]:
+        self.state.flags.noalias = not self.state.flags.no_cpython_wrapper
+        passes = compiler.DefaultPassBuilder.define_nopython_pipeline(self.state)
+        passes.add_pass_after(WeakenConstants, IRProcessing)
+        passes.finalize()
+        return [passes]
+
+
+class _Function(CPUDispatcher):
+    def __init__(self, function: Callable[..., Any], **options: bool) -> None:
+        usual = {"nopython": True, "error_model": "numpy", "no_cfunc_wrapper": True, "_nrt": False}
+        pipeline = compiler.Compiler if options.get("_nrt") else _Pipeline
+        super().__init__(function, targetoptions=usual | options, pipeline_class=pipeline)
+        self._cache = Shelf(self)
+
+    def __reduce__(self) -> str:
+        return self.py_func.__qualname__
+
+    def compile(self, signature: Any) -> Any:
+        kinds = tuple(sigutils.normalize_signature(signature)[0])
+        if kinds in self.overloads:
+            return self.overloads[kinds].entry_point
+        with global_compiler_lock, self._cache.turned_to(kinds):
+            return super().compile(kinds)
+
+    def get_call_template(self, kinds: Any, keywords: Any) -> Any:
+        """Numba would compile once more for each literal, and let a weak constant pass for a double."""
+        parameters, kinds = self._compiler.fold_argument_types(kinds, keywords)
+        kinds = tuple(map(types.unliteral, kinds))
+        self.compile(kinds)
+        name = self.py_func.__name__
+        return make_concrete_template(name, name, [self.overloads[kinds].signature]), parameters, kinds, {}
+
+
+class _Inner(_Function):
+    def __call__(self, *values: Any, **keywords: Any) -> Any:
+        return self.py_func(*values, **keywords)
+
+
+class _Kernel(_Function):
+    @cached_property
+    def _signature(self) -> tuple[Any, ...] | None:
+        return arguments.signature(self.py_func)
+
+    def load(self) -> None:
+        if self._signature is not None and self._can_compile:
+            self.compile(self._signature)
+            self.disable_compile()
+
+    def _compile_for_args(self, *values: Any, **keywords: Any) -> Any:
+        if self._signature is None:
+            return super()._compile_for_args(*values, **keywords)
+        self.load()
+        return self
+
+
+class _Method(types.BoundFunction):
+    def get_impl_key(self, signature: Any) -> Any:
+        return self.template.key.get_overload(signature.as_function().args)
+
+
+def _method(owner: Any, name: str) -> Any:
+    if not isinstance(function := getattr(owner.instance_class, name, None), _Function):
+        return None
+
+    class Call(templates.AbstractTemplate):
+        key = function
+
+        def generic(self, kinds: Any, keywords: Any) -> Any:
+            return types.Dispatcher(function).get_call_type(self.context, (owner, *kinds), keywords).as_method()
+
+    return _Method(Call, owner)
+
+
+for _owner in (BatchType, LaneType, types.BaseNamedTuple):
+    _resolve = {"key": _owner, "generic_resolve": lambda _, owner, name: _method(owner, name)}
+    templates.infer_getattr(type("Methods", (templates.AttributeTemplate,), _resolve))

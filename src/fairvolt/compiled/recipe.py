@@ -1,0 +1,97 @@
+"""A digest of all that goes into a function's machine code. Numba's own looks at one file, and so keeps stale code."""
+
+import hashlib
+import sys
+from collections.abc import Iterator
+from enum import Enum
+from functools import cache
+from pathlib import Path
+from types import CodeType, ModuleType
+from typing import Any
+
+import numba
+import numpy as np
+from numba.core import types
+
+from fairvolt.compiled.lanes import Lane, layout
+
+
+def recipe(function: Any, signature: tuple[Any, ...], machine: Any) -> str:
+    parts = _Parts()
+    parts.add((function, *signature))
+    while methods := parts.methods_to_add():
+        parts.add(tuple(methods))
+    return hashlib.sha256(repr((_tools(), machine, parts.texts)).encode()).hexdigest()[:32]
+
+
+@cache
+def _tools() -> tuple[Any, ...]:
+    sources = b"".join(path.read_bytes() for path in sorted(Path(__file__).parent.glob("*.py")))
+    settings = numba.config.BOUNDSCHECK, int(numba.config.OPT)
+    return sys.version_info[:2], numba.__version__, np.__version__, settings, hashlib.sha256(sources).hexdigest()
+
+
+class _Parts:
+    def __init__(self) -> None:
+        self.texts: list[Any] = []
+        self._names: set[str] = set()  # of globals and attributes, any of which may be a method
+        self._classes: list[type] = []
+        self._functions: set[Any] = set()
+
+    def methods_to_add(self) -> list[Any]:
+        names = (name for owner in self._classes for name in sorted(self._names.intersection(dir(owner))))
+        found = (getattr(owner, name, None) for name in dict.fromkeys(names) for owner in self._classes)
+        return [each for each in found if hasattr(each, "py_func") and each not in self._functions]
+
+    def add(self, value: Any) -> None:
+        if hasattr(value, "py_func"):
+            self._add_function(value)
+        elif isinstance(value, tuple | frozenset):
+            self.add(type(value))
+            for each in value:
+                self.add(each)
+        elif isinstance(value, types.Type):
+            self.texts.append(value.name)
+            self.add((getattr(value, "instance_class", None), *getattr(value, "types", ())))
+        elif isinstance(value, type):
+            self._add_class(value)
+        elif isinstance(value, np.ndarray):
+            self.texts.append((value.dtype, value.shape, value.tobytes()))
+        elif isinstance(value, CodeType):
+            self.texts.append((value.co_code, value.co_names, value.co_varnames))
+            self.add(value.co_consts)
+        elif isinstance(value, int | float | complex | str | bytes | np.generic | np.dtype | Enum):
+            self.texts.append(value)
+        else:
+            self.texts.append(getattr(value, "__name__", None))
+
+    def _add_class(self, owner: type) -> None:
+        self.texts.append((owner.__module__, owner.__qualname__, getattr(owner, "_fields", None)))
+        if owner in self._classes:
+            return
+        self._classes.append(owner)
+        if issubclass(owner, Lane):
+            self.add(tuple(layout(owner).fields.items()))
+        elif issubclass(owner, Enum):
+            self.add(tuple(owner))
+
+    def _add_function(self, compiled: Any) -> None:
+        function = compiled.py_func
+        self.texts.append((function.__module__, function.__qualname__, compiled.targetoptions))
+        if compiled in self._functions:
+            return
+        self._functions.add(compiled)
+        names = list(dict.fromkeys(_names_in(function.__code__)))
+        self._names.update(names)
+        used = [function.__globals__[name] for name in names if name in function.__globals__]
+        own_modules = [each for each in used if isinstance(each, ModuleType) and each.__name__.startswith("fairvolt")]
+        used += [vars(module)[name] for module in own_modules for name in names if name in vars(module)]
+        closure = (cell.cell_contents for cell in function.__closure__ or ())
+        self.add((function.__code__, function.__defaults__, *used, *closure))
+
+
+def _names_in(code: CodeType) -> Iterator[str]:
+    yield from code.co_names
+    for inner in code.co_consts:
+        if isinstance(inner, CodeType):
+            yield from _names_in(inner)
