@@ -1,19 +1,22 @@
 """Random numbers as a hash of what they are for, so that no result depends on how work is batched or split."""
 
 import zlib
+from typing import Any
 
 import numpy as np
 
+from fairvolt.compiled import inlined
 from fairvolt.units import Array
 
 _GOLDEN = 0x9E3779B97F4A7C15
 _MASK = 2**64 - 1
-_STEP, _FIRST_FACTOR, _SECOND_FACTOR, _BY_11, _BY_27, _BY_30, _BY_31 = (
-    np.array(value, np.uint64) for value in (_GOLDEN, 0xBF58476D1CE4E5B9, 0x94D049BB133111EB, 11, 27, 30, 31)
-)  # NumPy would turn a scalar into an array at each use
+_STEP, _FIRST_FACTOR, _SECOND_FACTOR, _BY_11, _BY_27, _BY_30, _BY_31 = map(
+    np.uint64, (_GOLDEN, 0xBF58476D1CE4E5B9, 0x94D049BB133111EB, 11, 27, 30, 31)
+)
 
 
-def _mix(x: Array) -> Array:
+@inlined
+def _mix(x: Any) -> Any:
     x ^= x >> _BY_30
     x *= _FIRST_FACTOR
     x ^= x >> _BY_27
@@ -28,14 +31,24 @@ def keys(seed: int, purpose: str, ids: Array) -> Array:
     return _mix(_mix(ids.astype(np.uint64) + np.uint64(1)) ^ np.uint64(salt))
 
 
+@inlined
+def bits_of(stream: Any, draw: Any) -> Any:
+    """64 random bits: the draw with that number. This and `uniform_of` are for compiled code."""
+    return _mix(stream + np.uint64(draw) * _STEP)
+
+
+@inlined
+def uniform_of(stream: Any, draw: Any) -> Any:
+    """Uniform on [0, 1), in double precision."""
+    return np.int64(bits_of(stream, draw) >> _BY_11) * 2.0**-53
+
+
 def bits(streams: Array, draw: int | Array) -> Array:
-    """64 random bits: the draw with that number from each stream."""
-    return _mix(streams + np.array(draw, ndmin=1).astype(np.uint64) * _STEP)
+    return bits_of(streams, np.array(draw, ndmin=1))
 
 
 def uniform(streams: Array, draw: int | Array) -> Array:
-    """Uniform on [0, 1)."""
-    return (bits(streams, draw) >> _BY_11).view(np.int64) * 2.0**-53
+    return uniform_of(streams, np.array(draw, ndmin=1))
 
 
 def normal(streams: Array, draw: int | Array) -> Array:
