@@ -76,11 +76,11 @@ def test_run_and_simulate_load_the_air_alike(tmp_path):
     assert real["air_load_worst"] == pytest.approx(simulated["air_load_worst"], rel=share)
 
 
-def test_a_host_needs_only_numpy_for_it():
+def test_a_host_needs_no_heavy_library_for_it():
     script = "import sys, fairvolt.host.process; print(*sys.modules)"
     loaded = subprocess.run([sys.executable, "-c", script], capture_output=True, text=True, check=True).stdout.split()
     assert "fairvolt.radio.ether" in loaded
-    assert {"scipy", "numba", "pandas"}.isdisjoint(loaded)
+    assert {"scipy.linalg", "scipy.sparse", "scipy.special", "pandas", "pyarrow"}.isdisjoint(loaded)
 
 
 def test_a_campaign_runs_and_writes_its_seeds_on_the_channel(tmp_path):

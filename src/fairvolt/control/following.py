@@ -43,8 +43,9 @@ class Following:
             alike[device].append(at)
         for device, own in alike.items():
             if (moved := self.moved(device)) and (wires := self.map_of(device)):
-                kept[own] = ~wires.have_left(moved, heard.frames["sender"][own], heard.frames["zone"][own])
-        return heard._replace(rows=heard.rows[kept], frames=heard.frames[kept])
+                frames = heard.sent[heard.index[own]]
+                kept[own] = ~wires.have_left(moved, frames["sender"], frames["zone"])
+        return heard._replace(rows=heard.rows[kept], index=heard.index[kept])
 
     def grow(self, commissioned: Fleet) -> Fleet:
         """Go on with more rows or links. Returns their present settings."""

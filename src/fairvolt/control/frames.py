@@ -4,7 +4,7 @@ from typing import NamedTuple
 
 import numpy as np
 
-from fairvolt.control.rows import every
+from fairvolt.control.rows import every, whole
 from fairvolt.control.settings import NOBODY
 from fairvolt.units import Array
 
@@ -34,15 +34,21 @@ class Mail(NamedTuple):
 class Delivery(NamedTuple):
     """What a radio hands a batch of controllers in one tick."""
 
-    rows: Array  # frames[i] reached rows[i]
-    frames: Array
+    rows: Array  # sent[index[i]] reached rows[i]
+    sent: Array  # only to be read. Some may have reached nobody
+    index: Array  # type: ignore[assignment]
     mail: list[tuple[int, Mail]]  # (row, what reached it), sorted
     hearing: Array  # for each row: a frame or mail reached it
     calls: Array | None = None  # for each row, on a shared channel: the registry's calls that it heard, of any radio
 
     @classmethod
     def nothing(cls, rows: int, frame_type: np.dtype) -> "Delivery":
-        return cls(np.empty(0, np.intp), np.empty(0, frame_type), [], np.zeros(rows, bool))
+        return cls(np.empty(0, np.intp), np.empty(0, frame_type), np.empty(0, np.intp), [], np.zeros(rows, bool))
+
+    @property
+    def frames(self) -> Array:
+        """A copy for each delivery."""
+        return whole(self.sent).take(self.index).view(self.sent.dtype)
 
     def to_rows(self, listening: Array) -> "Delivery":
         """Without what reached the other rows."""
@@ -50,4 +56,4 @@ class Delivery(NamedTuple):
             return self
         kept = listening[self.rows]
         mail = [(row, letter) for row, letter in self.mail if listening[row]]
-        return Delivery(self.rows[kept], self.frames[kept], mail, self.hearing & listening, self.calls)
+        return Delivery(self.rows[kept], self.sent, self.index[kept], mail, self.hearing & listening, self.calls)

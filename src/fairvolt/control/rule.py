@@ -2,6 +2,7 @@
 
 from abc import ABC, abstractmethod
 from dataclasses import dataclass, field
+from functools import cached_property
 from typing import ClassVar
 
 import numpy as np
@@ -9,7 +10,7 @@ import numpy as np
 from fairvolt.control.packing import Packing
 from fairvolt.control.rows import RowState, whole
 from fairvolt.control.settings import NOBODY
-from fairvolt.table import Reach
+from fairvolt.control.view import View as View
 from fairvolt.units import Array
 
 FRAME_VERSION = 16  # raised by one when fields are appended, and past `FRAME_VERSIONS` when any changes its meaning
@@ -26,30 +27,17 @@ class Lanes:
     own: Array  # False for a relay
 
 
-@dataclass(frozen=True)
-class View:
-    """What each lane knows this tick. Real numbers are float32 but for the clock."""
-
-    now_s: Array  # its host's clock, which may be wrong, without that clock's leaps
-    v_pu: Array
-    member: Array  # it is enrolled, caught up and measuring; others only pass frames on
-    silent_s: Array  # since it last heard any frame, or since it started
-    sun: Array  # share of its panels' full output; NaN without panels
-    charge_drift: Array  # a battery's charge less its starting charge, as a share of its capacity
-    reach: Reach
-    resuming: Array | bool = False  # it has restarted, and holds its last command until the rule gives it a ratio
-    held_ratio: Array | None = None  # what that command stands for, and 0 in other lanes; None while none resumes
-    regulator_is_own: Array | None = None  # with members: its nearest regulator has gone back to its own settings
-    section_strain_pu: Array | None = None  # with members, (lanes, side): the worst that it has heard of its section
-    retired: Array | bool = False  # its inverter gives nothing at all
-
-
-@dataclass(frozen=True)
 class Heard:
     """The frames of this tick, one for each delivery, in no order that a rule may rely on."""
 
-    lane: Array
-    frames: Array
+    def __init__(self, lane: Array, frames: Array, index: Array | None = None) -> None:
+        """With `index`, `lane[i]` has heard `frames[index[i]]`. So a frame need not be copied for each hearer."""
+        self.lane, self.sent = np.ascontiguousarray(lane, np.intp), np.ascontiguousarray(frames)
+        self.index = np.arange(len(lane)) if index is None else index
+
+    @cached_property
+    def frames(self) -> Array:
+        return whole(self.sent).take(self.index).view(self.sent.dtype)
 
 
 @dataclass(frozen=True)

@@ -48,7 +48,8 @@ class OpenRadio(DirectRadio):
             heard = heard._replace(calls=np.array([self._calls]))
         if self._overheard and listening[0] and len(frames := np.concatenate([heard.frames, *self._overheard])):
             self.log.hear(listening)
-            heard = heard._replace(rows=np.zeros(len(frames), np.intp), frames=frames, hearing=listening.copy())
+            rows, index = np.zeros(len(frames), np.intp), np.arange(len(frames))
+            heard = heard._replace(rows=rows, sent=frames, index=index, hearing=listening.copy())
         if self._facts and listening[0]:
             heard = heard._replace(mail=sorted(heard.mail + [(0, letter) for letter in self._facts]))
         self._calls, self._overheard, self._facts = 0, [], []

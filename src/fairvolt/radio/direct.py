@@ -50,7 +50,7 @@ class DirectRadio:
         self.log.begin_tick(tick)
         self.log.hear(hearing)
         letters = sorted((row, mail[index]) for row, index in zip(mail_rows.tolist(), which.tolist(), strict=True))
-        return Delivery(rows, frames[frame], letters, hearing)
+        return Delivery(rows, frames, frame, letters, hearing)
 
     def _reached(self, sender: Array, to: Array, listening: Array) -> tuple[Array, Array]:
         """A row and a message for each delivery."""

@@ -127,7 +127,7 @@ class Medium:
         for row, _ in mail:
             hearing[row] = True
         self.log.hear(hearing)
-        return Delivery(rows, raw.view(self._frame_type), sorted(mail), hearing)
+        return Delivery(rows, raw.view(self._frame_type), np.arange(len(rows)), sorted(mail), hearing)
 
     def _connect(self, ids: Array, neighbors: Array, events: Iterable[RadioEvent]) -> None:
         self._ids = ids

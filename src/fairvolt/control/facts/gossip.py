@@ -123,10 +123,10 @@ class Facts:
             heard = heard._replace(mail=[each for each in heard.mail if not is_about_facts(each[1].body)])
             for row, mail in dict.fromkeys(letters):
                 self._read(row, mail)
-        if self._holders or not every(heard.frames["to"] == NOBODY):
+        if self._holders or not every((heard.sent["to"] == NOBODY)[heard.index]):
             self._compare(heard.rows, heard.frames)
-            heard = heard._replace(frames=heard.frames.copy())
-            heard.frames["to"] = addressees(heard.frames)
+            heard = heard._replace(sent=heard.sent.copy())
+            heard.sent["to"] = addressees(heard.sent)
             self._see_to_disk(written)
             self._send(running)
         return heard
