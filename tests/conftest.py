@@ -1,3 +1,4 @@
+import importlib
 import os
 from pathlib import Path
 
@@ -8,6 +9,19 @@ from steady_clock import steady_clock
 os.environ.setdefault("OPENBLAS_NUM_THREADS", "1")
 settings.register_profile("seeded", derandomize=True, deadline=None, database=None, max_examples=50)
 settings.load_profile("seeded")
+
+
+def pytest_sessionstart(session):
+    """Compiles once, and not in each worker of xdist, so that no test's deadline has to allow for it."""
+    if not hasattr(session.config, "workerinput"):
+        import fairvolt
+        from fairvolt.precompile import precompile
+
+        source = Path(fairvolt.__file__).parents[1]
+        for path in source.glob("fairvolt/**/*.py"):
+            if "@kernel" in path.read_text():
+                importlib.import_module(".".join(path.relative_to(source).with_suffix("").parts))
+        precompile()
 
 
 @pytest.fixture

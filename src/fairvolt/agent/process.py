@@ -16,6 +16,7 @@ from fairvolt.agent.driver import Driver
 from fairvolt.agent.engagement import parse_engagement
 from fairvolt.agent.settings import AgentSettings
 from fairvolt.agent.state import ReplicatedState
+from fairvolt.compiled import load_kernels
 from fairvolt.control.node import Output
 from fairvolt.control.registry.recovery import Inheritance
 from fairvolt.control.rule import Rule
@@ -52,6 +53,7 @@ class AgentProcess:
         """To `trace_port` on loopback go each tick's report and command, for the pilot's record."""
         logging.getLogger("pymodbus").setLevel(logging.CRITICAL)  # the driver logs each problem once
         rule = find_rule(settings.control, data.parent)
+        load_kernels()
         self._settings, self._trace_port, self._steps = settings, trace_port, StepTimes()
         self._turned_away_ticks, self._missing = 0, set[int]()
         self._clock_offset_s = time.time() - time.monotonic()

@@ -58,6 +58,7 @@ def main(args: argparse.Namespace) -> int:
     from fairvolt.control.rules import find_rule
     from fairvolt.launch.pilot.street import case, rehearsal, street
     from fairvolt.launch.pilot.study import exit_code, study, table
+    from fairvolt.precompile import precompile
     from fairvolt.record.layout import PILOT_LOG
     from fairvolt.scenario.earshot import with_channel
     from fairvolt.scenario.load import load_scenario
@@ -69,6 +70,7 @@ def main(args: argparse.Namespace) -> int:
     if not 0.1 <= args.wake_s <= 1:
         raise InputError("--wake-s must be from 0.1 to 1")
     find_rule(args.control)
+    precompile(args.jobs)  # or the agents would, against their deadlines
     if args.scenario:
         (scenario := load_scenario(args.scenario)).require_end()
         cases = {"rehearsal": rehearsal(scenario)}

@@ -1,7 +1,7 @@
 """Python that Numba turns into machine code. docs/compiled.md says how to write it."""
 
 from fairvolt.compiled.arguments import Doubles, Flags, Floats, Indices, array_of
-from fairvolt.compiled.functions import allocating, compiled, inlined, kernel, load_kernels
+from fairvolt.compiled.functions import allocating, compiled, inlined, kernel, load_kernels, uncompiled_kernels
 from fairvolt.compiled.lanes import F32, F64, I32, I64, TILE, U8, Column, Flag, Lane, cells, tiles, width
 from fairvolt.compiled.scalars import clip, fmax, fmin, maximum, minimum, where
 
@@ -32,6 +32,7 @@ __all__ = [
     "maximum",
     "minimum",
     "tiles",
+    "uncompiled_kernels",
     "where",
     "width",
 ]

@@ -46,6 +46,11 @@ def load_kernels() -> None:
         each.load()
 
 
+def uncompiled_kernels() -> list["_Kernel"]:
+    """Those that `load_kernels` would have to compile, and could leave for other processes."""
+    return [each for each in _kernels if each.is_missing()]
+
+
 class _Pipeline(compiler.CompilerBase):
     def define_pipelines(self) -> list[Any]:
         self.state.flags.noalias = not self.state.flags.no_cpython_wrapper
@@ -90,6 +95,9 @@ class _Kernel(_Function):
     @cached_property
     def _signature(self) -> tuple[Any, ...] | None:
         return arguments.signature(self.py_func)
+
+    def is_missing(self) -> bool:
+        return self._signature is not None and self._can_compile and self._cache.lacks(self._signature)
 
     def load(self) -> None:
         if self._signature is not None and self._can_compile:

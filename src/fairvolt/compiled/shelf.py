@@ -25,19 +25,28 @@ class Shelf(NullCache):
     def __init__(self, function: Any) -> None:
         self._function = function
         self._path: Path | None = None
+        self._paths: dict[tuple[Any, ...], Path] = {}
 
     @contextmanager
     def turned_to(self, signature: tuple[Any, ...]) -> Iterator[None]:
         """Of several processes that lack the same code, one makes it while the others wait."""
         with ExitStack() as held:
-            if place := folder():
-                made_of = recipe(self._function, signature, self._function.targetctx.codegen().magic_tuple())
-                self._path = place / f"{self._function.py_func.__name__}-{made_of}"
-                if not self._path.exists():
-                    with suppress(OSError):
-                        fcntl.flock(held.enter_context(self._path.with_suffix(".lock").open("w")), fcntl.LOCK_EX)
-                        held.callback(self._path.with_suffix(".lock").unlink, missing_ok=True)
+            self._path = path = self._path_for(signature)
+            if path and not path.exists():
+                with suppress(OSError):
+                    fcntl.flock(held.enter_context(path.with_suffix(".lock").open("w")), fcntl.LOCK_EX)
+                    held.callback(path.with_suffix(".lock").unlink, missing_ok=True)
             yield
+
+    def lacks(self, signature: tuple[Any, ...]) -> bool:
+        """False if nothing can be kept."""
+        return (path := self._path_for(signature)) is not None and not path.exists()
+
+    def _path_for(self, signature: tuple[Any, ...]) -> Path | None:
+        if signature not in self._paths and (place := folder()):
+            made_of = recipe(self._function, signature, self._function.targetctx.codegen().magic_tuple())
+            self._paths[signature] = place / f"{self._function.py_func.__name__}-{made_of}"
+        return self._paths.get(signature)
 
     def load_overload(self, signature: Any, context: Any) -> Any:
         with suppress(OSError, EOFError, pickle.UnpicklingError):

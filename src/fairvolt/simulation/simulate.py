@@ -23,6 +23,7 @@ from fairvolt.control.rules import DEFAULT_RULE, find_rule, rule_name
 from fairvolt.control.settings import Fleet
 from fairvolt.errors import InputError
 from fairvolt.operator.log import append_lines
+from fairvolt.precompile import precompile
 from fairvolt.record import layout
 from fairvolt.record.bundles import bundled_regions, merged
 from fairvolt.record.size import usual_kind
@@ -95,6 +96,8 @@ def simulate_all(orders: Sequence[Order], jobs: int | None = None) -> list[dict[
     for order in orders:
         if order.hosts > MAX_HOSTS:
             raise InputError(f"hosts: at most {MAX_HOSTS:,}, not {order.hosts:,}")
+    if jobs > 1:
+        precompile(jobs)
     with ExitStack() as held:
         claims = [held.enter_context(claim_record(order.out)) for order in orders]  # all before any is replaced
         results = _run(orders, claims, jobs)

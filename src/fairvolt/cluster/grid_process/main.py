@@ -38,6 +38,7 @@ from fairvolt.cluster.grid_process.upgrade import take_over_joins
 from fairvolt.errors import InputError
 from fairvolt.host.api_messages import ORDERS_PATH
 from fairvolt.logs import log
+from fairvolt.precompile import ready_kernels
 from fairvolt.record import layout
 from fairvolt.record.budget import Budget, budget_bytes
 from fairvolt.record.read import Record
@@ -92,6 +93,7 @@ class GridProcess:
             raise InputError(f"there is no host {host}: this cluster has hosts 0 to {plan['hosts'] - 1}")
         if edit := folder.scenario_edit():
             raise InputError(edit)
+        ready_kernels()
         addresses = folder.addresses()
         name, port = addresses.grids[index]
         self._folder, self._index, self._out = folder, index, out

@@ -1,6 +1,7 @@
 """A scenario on real processes of this machine, in real time. Control needs nothing from this launcher."""
 
 import heapq
+import importlib
 import json
 import math
 import os
@@ -23,10 +24,12 @@ from fairvolt.cluster.launcher.processes import Death, Processes
 from fairvolt.cluster.launcher.progress import Progress
 from fairvolt.cluster.prepare import process_counts
 from fairvolt.commissioning.placement import place
+from fairvolt.control.rules import find_rule
 from fairvolt.errors import CutShort, InputError
 from fairvolt.host.node_faults import faults
 from fairvolt.host.share import event_entry
 from fairvolt.operator.log import append_lines
+from fairvolt.precompile import ready_kernels
 from fairvolt.progress import shown
 from fairvolt.radio.links import radio_event
 from fairvolt.record import layout
@@ -76,6 +79,7 @@ def run(
         for number in (signal.SIGTERM, signal.SIGHUP):
             if signal.getsignal(number) != signal.SIG_IGN:  # as under nohup
                 held.callback(signal.signal, number, signal.signal(number, lambda number, _: sys.exit(128 + number)))
+        _precompile(options)
         claim = held.enter_context(claim_record(out, with_cluster=True))
         launcher = _Launcher(scenario, out, hosts, Progress(scenario, options.quiet), budget)
         if options.dashboard_port is not None:  # before an earlier record goes, since the port may be taken
@@ -96,6 +100,15 @@ def run(
         if launcher.watch:
             launcher.show_verdict(summary)
     return summary
+
+
+def _precompile(options: Options) -> None:
+    """For its children too, and for its own live audit."""
+    for module in ("fairvolt.host.process", "fairvolt.cluster.grid_process.main"):
+        importlib.import_module(module)
+    find_rule(options.control)
+    with shown(not options.quiet):
+        ready_kernels()
 
 
 class _Launcher:
