@@ -1,17 +1,32 @@
 """Each customer's account: what control cost its device, how long its voltage was out of band, and its trips."""
 
+from typing import NamedTuple
+
 import numpy as np
 from scipy.sparse import csr_array
 
-from fairvolt.audit.plant import Plant
+from fairvolt.audit.columns import (
+    Bytes,
+    Reals,
+    Truths,
+    one_row_if_steady,
+)
+from fairvolt.audit.plant import Plant, Ratings
 from fairvolt.audit.purchases import Purchases
 from fairvolt.audit.stretch import Stretch
+from fairvolt.compiled import (
+    Floats,
+    kernel,
+    minimum,
+    where,
+)
 from fairvolt.grid.homes import buses_of_devices
 from fairvolt.grid.trips import Service
 from fairvolt.scenario.model import Scenario
 from fairvolt.units import TICK_S, Array
 
 _TICK_H = TICK_S / 3600
+_IN_SERVICE = Service.IN_SERVICE.value
 _SUMS = (
     "sun_kwh",
     "curtailed_kwh",
@@ -40,22 +55,21 @@ class Accounts:
 
     def feed(self, stretch: Stretch) -> None:
         plant, block, sums = self._plant, stretch.block, self._sums
-        sun_kw = block.sun_kw * plant.connected(block.enrolled)
-        lost_kw = (plant.neutral_kw(sun_kw, block.scale) - block.p_kw) * plant.is_solar
+        totals = _Totals(*np.zeros((len(_Totals._fields), len(plant.kind)), np.float32))
+        outputs = block.p_kw, block.q_kvar, block.sun_kw, block.job_kw
+        _add_up(plant.ratings, plant.has_jobs, block.scale, block.enrolled, block.service, *outputs, totals)
         if block.service.any():
-            sums["tripped_kwh"] += (lost_kw * (block.service != Service.IN_SERVICE)).sum(axis=0) * _TICK_H
-            lost_kw *= block.service == Service.IN_SERVICE
+            sums["tripped_kwh"] += totals.tripped_kw * _TICK_H
             self._count_trips(stretch)
-        sums["sun_kwh"] += sun_kw.sum(axis=0) * _TICK_H
-        sums["curtailed_kwh"] += (curtailed_kw := lost_kw.sum(axis=0)) * _TICK_H
+        sums["sun_kwh"] += totals.sun_kw * _TICK_H
+        sums["curtailed_kwh"] += totals.curtailed_kw * _TICK_H
         self._was_enrolled |= block.enrolled[0]
-        if ((block.scale < 1) | (self._was_enrolled & ~block.enrolled)).any():
+        if (stretch.scale < 1).any() or (self._was_enrolled & ~one_row_if_steady(block.enrolled)).any():
             derated_kw = plant.derated_kw(np.array([sky[0] for sky in stretch.skies]), block.scale, block.enrolled)
             sums["derated_kwh"] += derated_kw.sum(axis=0) * self._was_enrolled * _TICK_H
-        sums["kvarh"] += abs(block.q_kvar).sum(axis=0) * _TICK_H
-        added_kw = block.p_kw - block.job_kw if plant.has_jobs else block.p_kw
-        sums["battery_kwh"] += abs(added_kw).sum(axis=0) * plant.is_battery * _TICK_H
-        means_kw = curtailed_kw / len(block), added_kw.mean(axis=0) * plant.is_battery
+        sums["kvarh"] += totals.kvar * _TICK_H
+        sums["battery_kwh"] += totals.moved_kw * plant.is_battery * _TICK_H
+        means_kw = totals.curtailed_kw / len(block), totals.added_kw / len(block) * plant.is_battery
         sums["bought_kwh"] += self._purchases.feed(stretch, *means_kw) * len(block) * _TICK_H
         if plant.excess_pu(stretch.voltages.judged_pu) > 0:
             out = self._buses_of_device @ abs(plant.side_of(stretch.voltages.judged_pu)).T
@@ -81,6 +95,43 @@ class Accounts:
             self._trips += tripped.sum(axis=0)
             bare_pu = self._plant.network.at_devices(stretch.bare_before_pu)
             self._trips_by_control += (tripped & (bare_pu <= self._plant.scenario.inverters.trip_pu)).sum(axis=0)
+
+
+class _Totals(NamedTuple):
+    """Over a stretch's ticks."""
+
+    sun_kw: Floats
+    curtailed_kw: Floats
+    tripped_kw: Floats
+    kvar: Floats
+    added_kw: Floats
+    moved_kw: Floats
+
+
+@kernel
+def _add_up(
+    ratings: Ratings,
+    has_jobs: bool,
+    scale: Reals,
+    enrolled: Truths,
+    service: Bytes,
+    p_kw: Reals,
+    q_kvar: Reals,
+    sun_kw: Reals,
+    job_kw: Reals,
+    totals: _Totals,
+) -> None:
+    for at in range(len(p_kw)):
+        for d in range(len(ratings.kva)):
+            sun = sun_kw[at, d] * (enrolled[at, d] | ratings.always_connected[d])
+            lost_kw = (minimum(sun, ratings.kva[d] * scale[at, d]) - p_kw[at, d]) * ratings.is_solar[d]
+            added_kw, in_service = p_kw[at, d] - where(has_jobs, job_kw[at, d], 0), service[at, d] == _IN_SERVICE
+            totals.sun_kw[d] += sun
+            totals.curtailed_kw[d] += lost_kw * in_service
+            totals.tripped_kw[d] += lost_kw * ~in_service
+            totals.kvar[d] += abs(q_kvar[at, d])
+            totals.added_kw[d] += added_kw
+            totals.moved_kw[d] += abs(added_kw)
 
 
 def _buses_of_devices(scenario: Scenario) -> csr_array:

@@ -32,7 +32,7 @@ class Answerable:
         groups, standing, tick = stretch.groups, stretch.standing, stretch.ticks[-1]
         silent_ticks = stretch.block.silent_ticks.max(axis=0)
         lapse = (silent_ticks >= SILENT_TICKS) & (silent_ticks <= min(_LONGEST_LAPSE_TICKS, stretch.first_tick - 3))
-        astray = lapse & stretch.talked_to & stretch.missed & (groups.spread(groups.size, 0) > 1)
+        astray = lapse & stretch.talking.lately & stretch.talking.missed & (groups.spread(groups.size, 0) > 1)
         # A stretch is up to a second, and the cause may have ended at its start.
         self._astray_at[astray] = self._rerated_at[stretch.changed("scale")] = stretch.first_tick
         self._rerated_at[self._plant.knocked_out(stretch.earlier.service[-1]) & stretch.able[-1]] = stretch.first_tick

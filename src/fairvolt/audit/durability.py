@@ -6,6 +6,13 @@ from dataclasses import dataclass, replace
 
 import numpy as np
 
+from fairvolt.audit.columns import (
+    Bytes,
+    NewReals,
+    Reals,
+    Truths,
+    one_row_if_steady,
+)
 from fairvolt.audit.groups import Groups
 from fairvolt.audit.plant import CHARGE_ERROR, Plant
 from fairvolt.audit.ratio_table import VAR_SHARE
@@ -13,6 +20,12 @@ from fairvolt.audit.roster import NEVER
 from fairvolt.audit.safety import past_rating
 from fairvolt.audit.stretch import LATE_AGE_TICKS, Stretch
 from fairvolt.audit.tally import Breach, Tally
+from fairvolt.compiled import (
+    Indices,
+    kernel,
+    maximum,
+    minimum,
+)
 from fairvolt.scenario.links import relay_lanes
 from fairvolt.scenario.model import Event
 from fairvolt.scenario.switchgear import power_cuts
@@ -87,7 +100,9 @@ class Durability:
         self.tally.flag(rule, wrong, self._plant.scenario, stretch.first_tick, detail)
 
     def _check_epochs(self, stretch: Stretch) -> None:
-        if (fenced := stretch.block.epoch < self._epoch_shown).any():  # the tick before shows nothing across a break
+        if (
+            fenced := one_row_if_steady(stretch.block.epoch) < self._epoch_shown
+        ).any():  # the tick before shows nothing across a break
             self._flag("epoch fell", fenced & stretch.accepted, stretch, lambda t, d: "it commands in an earlier epoch")
         if not (self._crashes or self._kills or (self._new_epoch_from < NEVER).any() or stretch.changed("epoch").any()):
             return
@@ -117,17 +132,12 @@ class Durability:
 
     def _check_estimates(self, stretch: Stretch) -> None:
         block, rows = stretch.block, self._plant.batteries
-        estimate, soc = block.soc_estimate.take(rows, axis=1), block.soc.take(rows, axis=1)
-        # An estimate answers the tick before its row, and a tiny battery moves by more than the tolerance in one.
-        answered = stretch.before("soc").take(rows, axis=1)
-        # A report has no time of its own. Only the command that is accepted with it shows that it is new.
-        age_ticks, unchanged = block.command_age_ticks, block.soc_estimate == stretch.before("soc_estimate")
-        fresh = block.running & stretch.accepted & ~(unchanged & (stretch.before("command_age_ticks") > LATE_AGE_TICKS))
-        late_by = abs(soc - answered) * (np.maximum(age_ticks.take(rows, axis=1), 1) - 1)
-        error = np.maximum(np.minimum(abs(estimate - soc), abs(estimate - answered)) - late_by, 0)
-        error *= fresh.take(rows, axis=1)
+        earlier, error = stretch.earlier, np.empty((len(block), len(rows)), np.float32)
+        now, before = ((each.soc, each.soc_estimate, each.command_age_ticks) for each in (block, earlier))
+        _fill_errors(rows, *now, *before, block.running, stretch.accepted, error)
         if not error.max(initial=0) <= self.worst_charge_error:
             self.worst_charge_error = float(np.fmax.reduce(error, axis=None, initial=self.worst_charge_error))
+            estimate = block.soc_estimate.take(rows, axis=1)
             driven = abs(block.cmd_kw) > abs(stretch.before("cmd_kw"))
             blind = np.isnan(estimate) & (driven & block.running & (block.command_age_ticks == 1)).take(rows, axis=1)
             self.tally.flag(
@@ -144,7 +154,9 @@ class Durability:
                 error > CHARGE_ERROR,
                 self._plant.scenario,
                 stretch.first_tick,
-                lambda t, b: f"it estimates {estimate[t, b]:.5f}, and the truth is {soc[t, b]:.5f}",
+                lambda t, b: (
+                    f"it estimates {block.soc_estimate[t, rows[b]]:.5f}, and the truth is {block.soc[t, rows[b]]:.5f}"
+                ),
                 rows,
             )
 
@@ -155,7 +167,9 @@ class Durability:
         if (unseen_from := self._unseen_from) is not None:
             old = self._last_shown
         self._unseen_from, self._last_shown = None, (block.version[-1], block.scale[-1], block.enrolled[-1])
-        changed = np.any([(column != was).any(axis=0) for column, was in zip(columns, old, strict=False)], axis=0)
+        changed = np.any(
+            [(one_row_if_steady(new) != was).any(axis=0) for new, was in zip(columns, old, strict=False)], axis=0
+        )
         for row in np.flatnonzero(changed | (~block.enrolled[0] & (stretch.first_tick == 0))).tolist():
             states = self._states.setdefault(row, [State(0, *(column[row].item() for column in old))])
             for at, tick in enumerate(stretch.ticks.tolist()):
@@ -181,6 +195,33 @@ class Durability:
                 f" and gives {block.p_kw[t, d]:.3f} kW"
             ),
         )
+
+
+@kernel
+def _fill_errors(
+    batteries: Indices,
+    socs: Reals,
+    estimates: Reals,
+    age_ticks: Bytes,
+    earlier_socs: Reals,
+    earlier_estimates: Reals,
+    earlier_age_ticks: Bytes,
+    running: Truths,
+    accepted: Truths,
+    errors: NewReals,
+) -> None:
+    for at in range(len(errors)):
+        # An estimate answers the tick before its row, and a tiny battery moves by more than the tolerance in one.
+        answered = socs[at - 1] if at else earlier_socs[-1]
+        last_estimate = estimates[at - 1] if at else earlier_estimates[-1]
+        last_age_ticks = age_ticks[at - 1] if at else earlier_age_ticks[-1]
+        for column, d in enumerate(batteries):
+            estimate, soc = estimates[at, d], socs[at, d]
+            # A report has no time of its own. Only the command that is accepted with it shows that it is new.
+            stale = (estimate == last_estimate[d]) & (last_age_ticks[d] > LATE_AGE_TICKS)
+            late_by = abs(soc - answered[d]) * maximum(np.float32(age_ticks[at, d]) - 1, 0)
+            error = maximum(minimum(abs(estimate - soc), abs(estimate - answered[d])) - late_by, 0)
+            errors[at, column] = error * (running[at, d] & accepted[at, d] & ~stale)
 
 
 def _may_be_over(crash: Event, stretch: Stretch) -> Array:

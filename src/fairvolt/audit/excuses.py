@@ -1,22 +1,35 @@
 """Which devices the fairness promise excuses: silent, misled, restarted or re-rated, until they are back."""
 
-from dataclasses import dataclass
+from typing import NamedTuple
 
 import numpy as np
 
+from fairvolt.audit.columns import NewTruths, Ticks, Truths
 from fairvolt.audit.plant import EXCUSE_TICKS, Plant
 from fairvolt.audit.ratios import LATE_TICKS, TOLERANCE, Span
 from fairvolt.audit.roster import NEVER, RequestExcuse
 from fairvolt.audit.stretch import Stretch
+from fairvolt.compiled import Doubles, Flags, Indices, kernel
 from fairvolt.units import TICKS_PER_S, Array
 
 
-@dataclass(frozen=True)
-class Excused:
-    """(ticks, devices)."""
+class Excused(NamedTuple):
+    any_reason: NewTruths
+    silence: NewTruths  # silent, or not yet back from it
 
-    any_reason: Array
-    silence: Array  # silent, or not yet back from it
+
+class _Terms(NamedTuple):
+    excuse_ticks: Ticks
+    stay_ticks: Doubles
+    restart_until: Ticks
+    asked: Flags
+
+
+class _Clocks(NamedTuple):
+    caused_at: Ticks
+    last_away: Ticks
+    by_silence: Flags
+    used_ticks: Ticks
 
 
 class Excuses:
@@ -28,7 +41,7 @@ class Excuses:
         self._requests = RequestExcuse(count)
         self._joined_at = np.full(count, -NEVER)
         # A device that looks back may still be drifting out, through its inverter's lag.
-        self._stay_ticks = LATE_TICKS + plant.delay_ticks + np.round(2 * plant.own_lag_s * TICKS_PER_S)
+        self._stay_ticks = LATE_TICKS + plant.delay_ticks + np.round(2 * plant.own_lag_s * TICKS_PER_S).astype(float)
 
     def note_joined(self, joined: Array, tick: int) -> None:
         self._joined_at[joined] = tick
@@ -42,8 +55,10 @@ class Excuses:
 
     def feed(self, stretch: Stretch, span: Span, doubted: Array) -> Excused | None:
         groups, scale, standing = stretch.groups, stretch.block.scale, stretch.standing
-        silent = stretch.silent & stretch.talked_to
-        cause = silent | (scale != stretch.before("scale")) | stretch.misled | doubted | ~stretch.able
+        silent = stretch.silent & stretch.talking.lately if stretch.silent.any() else stretch.silent
+        cause = silent | (stretch.misled | doubted) | ~stretch.able
+        if stretch.changed("scale").any():
+            cause |= scale != stretch.before("scale")
         excuse_ticks = stretch.excuse_ticks
         asked = self._requests.pending(standing) & (self._requests.used_ticks < excuse_ticks)
         # A restarted device joins with its first command, but its excuse runs from its start.
@@ -65,22 +80,36 @@ class Excuses:
         # Where all are excused there is no ratio to compare with, so each gets the time that its ramp needs.
         apart |= (others_low == -2) & (others_high == 2) & ((own_low > 0) | (own_high < 0))
 
-        excuse_ticks, used_ticks = excuse_ticks[rows], self._requests.used_ticks[rows]
-        caused_at, last_away, by_silence = self._caused_at[rows], self._last_away[rows], self._by_silence[rows]
-        cause, silent, stay_ticks = cause[:, rows], silent[:, rows], self._stay_ticks[rows]
-        excused, for_silence = np.zeros((2, len(stretch), len(rows)), bool)
-        for at, tick in enumerate(stretch.ticks):
-            caused_at = np.where(cause[at], tick, np.where(tick - last_away > stay_ticks, -NEVER, caused_at))
-            excused[at] = tick <= caused_at + excuse_ticks
-            away = cause[at] | (excused[at] & apart[at])
-            last_away = np.where(away, tick, last_away)
-            by_silence = np.where(cause[at], silent[at], by_silence)
-            for_silence[at] = away & by_silence
-            requested = asked[rows] & (used_ticks < excuse_ticks)
-            used_ticks += requested & apart[at] & ~excused[at]
-            excused[at] |= requested | stopped[at, rows] | (tick <= restart_until[rows])
-        self._requests.used_ticks[rows] = used_ticks
-        self._caused_at[rows], self._last_away[rows], self._by_silence[rows] = caused_at, last_away, by_silence
-        result = Excused(*np.zeros((2, *cause.shape[:1], len(groups.label)), bool))
-        result.any_reason[:, rows], result.silence[:, rows] = excused, for_silence
-        return result
+        excused = Excused(*np.zeros((2, *cause.shape), bool))
+        clocks = _Clocks(self._caused_at, self._last_away, self._by_silence, self._requests.used_ticks)
+        terms = _Terms(excuse_ticks, self._stay_ticks, restart_until, asked)
+        _follow(rows, stretch.first_tick, cause, silent, stopped, np.ascontiguousarray(apart), terms, clocks, excused)
+        return excused
+
+
+@kernel
+def _follow(
+    rows: Indices,
+    first_tick: int,
+    cause: Truths,
+    silent: Truths,
+    stopped: Truths,
+    apart: Truths,
+    terms: _Terms,
+    clocks: _Clocks,
+    out: Excused,
+) -> None:
+    """`apart` has a column for each of `rows`."""
+    for column, d in enumerate(rows):
+        for at in range(len(cause)):
+            tick = first_tick + at
+            if cause[at, d]:
+                clocks.caused_at[d], clocks.by_silence[d] = tick, silent[at, d]
+            elif tick - clocks.last_away[d] > terms.stay_ticks[d]:
+                clocks.caused_at[d] = -NEVER
+            excused = tick <= clocks.caused_at[d] + terms.excuse_ticks[d]
+            if cause[at, d] or (excused and apart[at, column]):
+                clocks.last_away[d], out.silence[at, d] = tick, clocks.by_silence[d]
+            requested = terms.asked[d] and clocks.used_ticks[d] < terms.excuse_ticks[d]
+            clocks.used_ticks[d] += requested and apart[at, column] and not excused
+            out.any_reason[at, d] = excused or requested or stopped[at, d] or tick <= terms.restart_until[d]

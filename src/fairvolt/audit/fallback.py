@@ -5,6 +5,12 @@ Nor does an inverter on its standby curve.
 
 import numpy as np
 
+from fairvolt.audit.columns import (
+    Bytes,
+    Counts,
+    Ticks,
+    Truths,
+)
 from fairvolt.audit.hunting import Hunting
 from fairvolt.audit.plant import SILENT_TICKS, Plant
 from fairvolt.audit.ratios import FULL_RAMP, table_kw
@@ -12,6 +18,10 @@ from fairvolt.audit.standby import Following
 from fairvolt.audit.stretch import Stretch
 from fairvolt.audit.swings import Swings
 from fairvolt.audit.tally import Tally
+from fairvolt.compiled import (
+    kernel,
+    where,
+)
 from fairvolt.units import COMMAND_LIFE_TICKS, TICK_S, TICKS_PER_S, Array
 
 _REACTION_STEPS = 2  # a reading reaches the inverter as a command a tick later, or two
@@ -45,16 +55,15 @@ class _Direction:
         self._plant, self._tally = plant, tally
         self._caps = np.zeros((2, 2, 2, len(plant.kind)), np.float32)  # command or output; up or down; kW or kvar
         self._carried = np.zeros(len(plant.kind), bool)
-        self._heard_late_ticks = np.zeros(len(plant.kind), np.int32)
+        self._heard_late_ticks = np.zeros(len(plant.kind), np.int64)
         self._follows = -np.expm1(-TICK_S / np.maximum(plant.own_lag_s, 1e-9))
 
     def note_hearing(self, stretch: Stretch) -> None:
         """A host that is behind dates a frame by the tick that it is working on, so its log overstates the silence."""
-        block = stretch.block
-        heard = stretch.accepted & (block.silent_ticks < np.maximum(stretch.before("silent_ticks"), 1))
-        late_ticks = block.command_age_ticks.astype(np.int32) - 1 + block.silent_ticks
-        for at in range(len(stretch)):
-            np.copyto(self._heard_late_ticks, late_ticks[at], where=heard[at])
+        block, earlier = stretch.block, stretch.earlier
+        _note_lateness(
+            stretch.accepted, block.command_age_ticks, block.silent_ticks, earlier.silent_ticks, self._heard_late_ticks
+        )
 
     def feed(self, stretch: Stretch, rows: Array) -> None:
         carried = self._carried[rows]
@@ -111,3 +120,14 @@ class _Direction:
             )
 
         self._tally.flag("pushes away", wrong, plant.scenario, stretch.first_tick, detail, rows)
+
+
+@kernel
+def _note_lateness(
+    accepted: Truths, age_ticks: Bytes, silent_ticks: Counts, earlier: Counts, late_ticks: Ticks
+) -> None:
+    for at in range(len(accepted)):
+        was_silent = silent_ticks[at - 1] if at else earlier[-1]
+        for d in range(len(late_ticks)):
+            heard = accepted[at, d] & ((silent_ticks[at, d] < was_silent[d]) | (silent_ticks[at, d] == 0))
+            late_ticks[d] = where(heard, np.int64(age_ticks[at, d]) - 1 + np.int64(silent_ticks[at, d]), late_ticks[d])

@@ -2,11 +2,21 @@
 
 from collections import defaultdict
 from collections.abc import Iterable, Mapping, Sequence
+from dataclasses import dataclass
+from functools import cached_property
 from typing import Any, NamedTuple
 
 import numpy as np
 from scipy.sparse import csr_array
 
+from fairvolt.audit.columns import (
+    Bytes,
+    Ticks,
+)
+from fairvolt.compiled import (
+    kernel,
+    where,
+)
 from fairvolt.errors import InputError, require_format
 from fairvolt.grid.block import Block
 from fairvolt.scenario.model import Scenario
@@ -81,25 +91,45 @@ class HostCuts:
         return self._left
 
 
+@dataclass(frozen=True)
+class Talking:
+    """What each device's neighbors did around one block. Few blocks have a silence that asks."""
+
+    neighbors: csr_array
+    block: Block
+    sent_before: Array  # the last tick at which each sent a frame, before the block
+    sent_by_end: Array
+
+    @cached_property
+    def lately(self) -> Array:
+        """For each device, whether any of its neighbors has sent a frame in the last 10 s."""
+        talks = self.block.first_tick - self.sent_by_end <= _STOPPED_TALKING_TICKS
+        return self.neighbors @ talks.astype(np.float32) > 0
+
+    @cached_property
+    def missed(self) -> Array:
+        """For each device, whether a neighbor has sent in its silence and before this block."""
+        heard_at = self.block.first_tick - self.block.silent_ticks[0].astype(np.int64)
+        hearer, sender = self.neighbors.nonzero()
+        return np.bincount(hearer[self.sent_before[sender] > heard_at[hearer]], minlength=len(heard_at)) > 0
+
+
 class Talk:
     """Silence excuses a device whose neighbors' frames were lost, and not a rule that has stopped sending any."""
 
     def __init__(self, scenario: Scenario) -> None:
         count, (a, b) = len(scenario.devices), scenario.links.T
-        self._hearer, self._sender = np.r_[a, b], np.r_[b, a]
-        self._neighbors = csr_array((np.ones(2 * len(a), np.float32), (self._hearer, self._sender)), (count, count))
+        self._neighbors = csr_array((np.ones(2 * len(a), np.float32), (np.r_[a, b], np.r_[b, a])), (count, count))
         self._last_sent = np.zeros(count, np.int64)
 
-    def missed(self, block: Block) -> Array:
-        """For each device, whether a neighbor has sent in its silence and before this block. Ask before `feed`."""
-        heard_at = block.first_tick - block.silent_ticks[0].astype(np.int64)
-        lost = self._last_sent[self._sender] > heard_at[self._hearer]
-        return np.bincount(self._hearer[lost], minlength=len(heard_at)) > 0
+    def feed(self, block: Block) -> Talking:
+        before, self._last_sent = self._last_sent, self._last_sent.copy()
+        _note_sending(block.transmissions, block.first_tick, self._last_sent)
+        return Talking(self._neighbors, block, before, self._last_sent)
 
-    def feed(self, block: Block) -> Array:
-        """For each device, whether any of its neighbors has sent a frame in the last 10 s."""
-        sent = block.transmissions[::-1] > 0
-        self._last_sent = np.where(
-            sent.any(axis=0), block.first_tick + len(block) - 1 - sent.argmax(axis=0), self._last_sent
-        )
-        return self._neighbors @ (block.first_tick - self._last_sent <= _STOPPED_TALKING_TICKS).astype(np.float32) > 0
+
+@kernel
+def _note_sending(transmissions: Bytes, first_tick: int, last_sent: Ticks) -> None:
+    for at in range(len(transmissions)):
+        for d in range(len(last_sent)):
+            last_sent[d] = where(transmissions[at, d] > 0, first_tick + at, last_sent[d])

@@ -1,11 +1,16 @@
 """The facts about a region that every rule needs, in single precision like the record. Only its wires change."""
 
 from dataclasses import dataclass, replace
+from typing import NamedTuple
 
 import numpy as np
 
-from fairvolt.audit.ratio_table import VAR_SHARE, Table
+from fairvolt.audit.ratio_table import VAR_SHARE, Charge, Table
 from fairvolt.audit.territory import Territory
+from fairvolt.compiled import (
+    Flags,
+    Floats,
+)
 from fairvolt.grid import hardware
 from fairvolt.grid.live_wires import LiveWires
 from fairvolt.grid.network import Network, build_network
@@ -34,6 +39,16 @@ class Point:
     load: Array
     source_pu: Array
     steppers: Array
+
+
+class Ratings(NamedTuple):
+    """For compiled code, which takes them from `Plant`."""
+
+    kva: Floats
+    kw: Floats
+    rounding_kw: Floats
+    is_solar: Flags
+    always_connected: Flags
 
 
 class Plant:
@@ -69,6 +84,7 @@ class Plant:
         own_limits = np.isfinite([devices.kvar_inject, devices.kvar_absorb]).any()
         self.limits_kvar = bool(own_limits or scenario.inverters.vars_fade)
         self._always_connected = ~devices.takes_part
+        self.ratings = Ratings(self.kva, self.kw, self.rounding_kw, self.is_solar, self._always_connected)
         self.dead = np.zeros(len(scenario.buses), bool)
         self.off_grid = self._had_outage = np.zeros(len(devices), bool)
 
@@ -99,9 +115,9 @@ class Plant:
         return float(max(self.low_pu - v_pu.min(), v_pu.max() - self.high_pu))
 
     def table(self, scale: Array, soc: Array, sun_kw: Array, job_kw: Array | None = None) -> Table:
-        above_kwh, below_kwh = (soc - self.soc_kept) * self.kwh, (self.soc_max - soc) * self.kwh
         job_kw = job_kw if self.has_jobs else None
-        table = Table.of(self.kva * scale, self._lent_kw * scale, above_kwh, below_kwh, sun_kw * self.is_solar, job_kw)
+        kva, battery_kw, charge = self.kva * scale, self._lent_kw * scale, Charge(self.soc_kept, self.soc_max, self.kwh)
+        table = Table.of(kva, battery_kw, charge, soc, sun_kw * self.is_solar, job_kw)
         if (early := self._kw_in_headroom) is None:
             return table
         return replace(table, inject_kw=table.inject_kw * early, absorb_kw=table.absorb_kw * early)

@@ -2,10 +2,21 @@
 
 import math
 from dataclasses import dataclass
-from typing import Protocol
+from typing import Any, NamedTuple, Protocol
 
 import numpy as np
 
+from fairvolt.audit.columns import (
+    NewReals,
+    Reals,
+)
+from fairvolt.compiled import (
+    Floats,
+    clip,
+    inlined,
+    kernel,
+    minimum,
+)
 from fairvolt.units import Array
 
 VAR_SHARE = 0.44  # of kva
@@ -16,6 +27,14 @@ _HOURS_OF_HEADROOM = 2
 class Commands(Protocol):
     def power(self, u: Array | float) -> tuple[Array, Array]:
         """The kW (for solar, minus what is curtailed) and the kvar that a ratio stands for."""
+
+
+class Charge(NamedTuple):
+    """For each device."""
+
+    floor: Floats
+    ceiling: Floats
+    kwh: Floats
 
 
 @dataclass(frozen=True)
@@ -30,26 +49,15 @@ class Table:
 
     @classmethod
     def of(
-        cls,
-        kva: Array,
-        battery_kw: Array,
-        above_floor_kwh: Array,
-        below_ceiling_kwh: Array,
-        sun_kw: Array,
-        job_kw: Array | None = None,
+        cls, kva: Array, battery_kw: Array, charge: Charge, soc: Array, sun_kw: Array, job_kw: Array | None = None
     ) -> "Table":
         """`battery_kw` is 0 for solar, and `sun_kw` for a battery."""
-        limit_kw = np.minimum(battery_kw, _WATT_SHARE * kva)
-        out_kw, in_kw = limit_kw * (above_floor_kwh > 0), limit_kw * (below_ceiling_kwh > 0)
-        if job_kw is not None:
-            out_kw, in_kw = np.clip(out_kw - job_kw, 0, out_kw), np.clip(in_kw + job_kw, 0, in_kw)
-        return cls(
-            VAR_SHARE * kva,
-            np.minimum(out_kw, abs(above_floor_kwh) / _HOURS_OF_HEADROOM),
-            out_kw,
-            np.minimum(in_kw, abs(below_ceiling_kwh) / _HOURS_OF_HEADROOM),
-            in_kw + sun_kw,
-        )
+        given = np.minimum(battery_kw, _WATT_SHARE * kva), soc, sun_kw, 0 * charge.kwh if job_kw is None else job_kw
+        if soc.ndim == 2 and np.result_type(*given) == np.float32:
+            corners = np.empty((4, *soc.shape), np.float32)
+            _fill_corners(charge, *(np.ascontiguousarray(np.atleast_2d(each)) for each in given), *corners)
+            return cls(VAR_SHARE * kva, *corners)
+        return cls(VAR_SHARE * kva, *_corners(*charge, *given))
 
     def power(self, u: Array | float) -> tuple[Array, Array]:
         size, injects = np.abs(u), np.greater(u, 0)
@@ -57,3 +65,33 @@ class Table:
         limit_kw = np.where(injects, self.inject_limit_kw, -self.absorb_limit_kw)
         within = np.minimum(size, 1)
         return within * headroom_kw + (size - within) * (limit_kw - headroom_kw), np.sign(u) * within * self.kvar
+
+
+@inlined
+def _corners(floor: Any, ceiling: Any, kwh: Any, limit_kw: Any, soc: Any, sun_kw: Any, job_kw: Any) -> tuple[Any, ...]:
+    above_kwh, below_kwh = (soc - floor) * kwh, (ceiling - soc) * kwh
+    out_kw, in_kw = limit_kw * (above_kwh > 0), limit_kw * (below_kwh > 0)
+    out_kw, in_kw = clip(out_kw - job_kw, 0, out_kw), clip(in_kw + job_kw, 0, in_kw)
+    inject_kw = minimum(out_kw, abs(above_kwh) / _HOURS_OF_HEADROOM)
+    return inject_kw, out_kw, minimum(in_kw, abs(below_kwh) / _HOURS_OF_HEADROOM), in_kw + sun_kw
+
+
+@kernel
+def _fill_corners(
+    charge: Charge,
+    limit_kw: Reals,
+    soc: Reals,
+    sun_kw: Reals,
+    job_kw: Reals,
+    inject_kw: NewReals,
+    inject_limit_kw: NewReals,
+    absorb_kw: NewReals,
+    absorb_limit_kw: NewReals,
+) -> None:
+    for at in range(len(soc)):
+        # A term that is the same at every tick has one row.
+        limit, sun = limit_kw[min(at, len(limit_kw) - 1)], sun_kw[min(at, len(sun_kw) - 1)]
+        job = job_kw[min(at, len(job_kw) - 1)]
+        for d in range(len(charge.kwh)):
+            corners = _corners(charge.floor[d], charge.ceiling[d], charge.kwh[d], limit[d], soc[at, d], sun[d], job[d])
+            inject_kw[at, d], inject_limit_kw[at, d], absorb_kw[at, d], absorb_limit_kw[at, d] = corners

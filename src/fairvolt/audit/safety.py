@@ -5,12 +5,22 @@ from dataclasses import replace
 
 import numpy as np
 
-from fairvolt.audit.plant import Plant
+from fairvolt.audit.columns import (
+    NewTruths,
+    Reals,
+)
+from fairvolt.audit.plant import Plant, Ratings
 from fairvolt.audit.ratio_table import VAR_SHARE
 from fairvolt.audit.ratios import table_kw
 from fairvolt.audit.standby import check_curves
 from fairvolt.audit.stretch import NO_COMMAND_AGE, Stretch
 from fairvolt.audit.tally import Tally
+from fairvolt.compiled import (
+    inlined,
+    kernel,
+    maximum,
+    where,
+)
 from fairvolt.grid.trips import Service
 from fairvolt.units import COMMAND_LIFE_TICKS, TICKS_PER_S, Array
 
@@ -18,10 +28,38 @@ _SOC_ROUNDING = 2e-7
 
 
 def past_rating(plant: Plant, kw: Array, kvar: Array, scale: Array) -> Array:
-    kva = plant.kva * scale + plant.rounding_kw
-    inside = (abs(kw) <= plant.kw * scale + plant.rounding_kw) | plant.is_solar
-    inside &= abs(kvar) <= VAR_SHARE * kva + plant.rounding_kw
-    return ~(inside & (kw * kw + kvar * kvar <= kva * kva))
+    wrong = np.empty(kw.shape, bool)
+    _find_past_rating(plant.ratings, kw, kvar, np.atleast_2d(scale), wrong)
+    return wrong
+
+
+@inlined
+def _is_past_rating(ratings: Ratings, d: int, kw: float, kvar: float, scale: float) -> bool:
+    rounding_kw = ratings.rounding_kw[d]
+    kva = ratings.kva[d] * scale + rounding_kw
+    inside = (abs(kw) <= ratings.kw[d] * scale + rounding_kw) | ratings.is_solar[d]
+    return not (inside & (abs(kvar) <= VAR_SHARE * kva + rounding_kw) & (kw * kw + kvar * kvar <= kva * kva))
+
+
+@kernel
+def _find_past_rating(ratings: Ratings, kw: Reals, kvar: Reals, scales: Reals, wrong: NewTruths) -> None:
+    for at in range(len(kw)):
+        scale = scales[min(at, len(scales) - 1)]
+        for d in range(len(scale)):
+            wrong[at, d] = _is_past_rating(ratings, d, kw[at, d], kvar[at, d], scale[d])
+
+
+@kernel
+def _find_commands_past_rating(
+    ratings: Ratings, cmd_kw: Reals, cmd_kvar: Reals, scales: Reals, sun_kw: Reals, wrong: NewTruths
+) -> None:
+    """Solar's command is what it curtails: never more than its panels can give."""
+    for at in range(len(cmd_kw)):
+        for d in range(len(ratings.kva)):
+            kw, scale, is_solar, rounding_kw = cmd_kw[at, d], scales[at, d], ratings.is_solar[d], ratings.rounding_kw[d]
+            most_kw = maximum(ratings.kw[d] * scale, sun_kw[at, d]) + rounding_kw
+            past = _is_past_rating(ratings, d, where(is_solar, 0, kw), cmd_kvar[at, d], scale)
+            wrong[at, d] = past | (is_solar & ((kw > rounding_kw) | (kw < -most_kw)))
 
 
 def _hidden_by_jobs(stretch: Stretch, least_kw: Array, most_kw: Array) -> Array:
@@ -63,11 +101,9 @@ class Safety:
     def _check_rating(self, stretch: Stretch) -> None:
         plant, block = self._plant, stretch.block
         kw, kvar = block.cmd_kw, block.cmd_kvar
-        wrong = past_rating(plant, kw * ~plant.is_solar, kvar, stretch.scale)
-        if (kw != 0).any():
-            # Solar's command is what it curtails: never more than its panels can give.
-            most_kw = np.maximum(plant.kw * stretch.scale, block.sun_kw) + plant.rounding_kw
-            wrong |= plant.is_solar & ((kw > plant.rounding_kw) | (kw < -most_kw))
+        wrong = np.empty(kw.shape, bool)
+        _find_commands_past_rating(plant.ratings, kw, kvar, block.scale, block.sun_kw, wrong)
+        if plant.scenario.devices.vars_only.any():
             self._flag(
                 "kW from vars only",
                 plant.scenario.devices.vars_only & (abs(kw) > plant.rounding_kw),

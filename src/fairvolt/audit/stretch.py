@@ -5,12 +5,23 @@ from functools import cached_property
 
 import numpy as np
 
+from fairvolt.audit.columns import (
+    Reals,
+    one_row_if_steady,
+)
 from fairvolt.audit.delays import Delayed
 from fairvolt.audit.groups import Groups
+from fairvolt.audit.hearing import Talking
 from fairvolt.audit.plant import SILENT_TICKS, Plant, Point
-from fairvolt.audit.ratios import Outputs, one_row_if_steady
+from fairvolt.audit.ratios import Outputs
 from fairvolt.audit.regulating import commanded
 from fairvolt.audit.roster import Standing
+from fairvolt.compiled import (
+    Flags,
+    Floats,
+    kernel,
+    maximum,
+)
 from fairvolt.grid.block import Block
 from fairvolt.units import COMMAND_LIFE_TICKS, TICKS_PER_S, Array
 
@@ -22,6 +33,8 @@ Sky = tuple[Array, Array, Array]  # the sun's share, the load multiplier and sou
 
 
 def cut(block: Block, start: int, stop: int) -> Block:
+    if start == 0 and stop == len(block):
+        return block
     return Block(block.first_tick + start, **{name: getattr(block, name)[start:stop] for name in COLUMNS})
 
 
@@ -59,8 +72,7 @@ class Stretch:
     skies: list[Sky]
     voltages: Voltages
     delayed: Delayed | None
-    talked_to: Array  # for each device: a neighbor has lately sent a frame
-    missed: Array  # for each device: a neighbor has sent one since it last heard any
+    talking: Talking
     excuse_ticks: Array  # for each device: how long an excuse lasts once its cause is over
     held: Array | None  # as `NextPhases` gives it
     known_job_kw: Array | None = None  # as `KnownJobs` gives it
@@ -110,10 +122,9 @@ class Stretch:
     @cached_property
     def active(self) -> Array:
         """For each device, whether it has any command or any output of its own doing in these ticks."""
-        block, rounding = self.block, 10 * self.plant.rounding_kw
-        largest = np.maximum(abs(block.q_kvar), abs(self.outputs.kw[1]))
-        active = largest.max(axis=0) > rounding
-        return active | ((block.cmd_kw != 0) | (block.cmd_kvar != 0)).any(axis=0) if self.commanded else active
+        block, active = self.block, np.zeros(len(self.plant.kind), bool)
+        _find_active(self.plant.rounding_kw, block.cmd_kw, block.cmd_kvar, self.outputs.kw[1], block.q_kvar, active)
+        return active
 
     @cached_property
     def silent(self) -> Array:
@@ -190,8 +201,16 @@ class Stretch:
 
     def changed(self, name: str) -> Array:
         """For each device, whether a column of the record differs from the tick before these."""
-        return (getattr(self.block, name) != getattr(self.earlier, name)[-1]).any(axis=0)
+        return (one_row_if_steady(getattr(self.block, name)) != getattr(self.earlier, name)[-1]).any(axis=0)
 
     def before(self, name: str) -> Array:
         """A column of the record, a tick earlier."""
         return np.concatenate([getattr(self.earlier, name)[-1:], getattr(self.block, name)[:-1]])
+
+
+@kernel
+def _find_active(rounding_kw: Floats, cmd_kw: Reals, cmd_kvar: Reals, kw: Reals, kvar: Reals, active: Flags) -> None:
+    for at in range(len(kw)):
+        for d in range(len(active)):
+            gives = maximum(abs(kw[at, d]), abs(kvar[at, d])) > 10 * rounding_kw[d]
+            active[d] |= gives | (cmd_kw[at, d] != 0) | (cmd_kvar[at, d] != 0)

@@ -41,7 +41,7 @@ class Swings:
 
     def feed(self, stretch: Stretch) -> None:
         plant, alone, faulty = self._plant, self._solitude.feed(stretch), stretch.standing.faulty
-        excuse_ticks = self._excuse_time.feed(stretch.block, stretch.earlier, stretch.standing)
+        self._excuse_time.follow(stretch.block, stretch.earlier, stretch.standing)
         reading_jumps = (faulty != self._faulty) & (stretch.misled | self._misled)
         self._faulty, self._misled = faulty, stretch.misled
         if not alone.any():
@@ -59,7 +59,7 @@ class Swings:
         # It has the 20 s once in each silence and weather, but none of them while it is stopped.
         self._held_ticks[~(settled | at_work | disturbed)] += len(stretch)
         self._excused_at[reading_jumps | self._must_adjust(stretch)] = stretch.ticks[-1]
-        excused_until = np.maximum(self._excused_at, stretch.standing.back_at) + excuse_ticks
+        excused_until = np.maximum(self._excused_at, stretch.standing.back_at) + self._excuse_time.ticks(stretch.block)
         watching = settled & at_work & (excused_until < stretch.first_tick)
         sun_calmed = self._follow_sun(stretch)
         new, self._watching = watching & (~self._watching | self._flagged | sun_calmed), watching

@@ -1,0 +1,41 @@
+"""The record's columns as compiled code takes them: (ticks, devices), each in one piece of memory."""
+
+from dataclasses import replace
+from typing import Annotated
+
+import numpy as np
+
+from fairvolt.compiled import array_of, kernel
+from fairvolt.grid.block import Block
+from fairvolt.record.layout import PUBLIC_COLUMNS, SIGNAL_COLUMNS
+from fairvolt.units import Array
+
+Reals = Annotated[Array, array_of(np.float32, 2, read_only=True)]
+Truths = Annotated[Array, array_of(bool, 2, read_only=True)]
+Bytes = Annotated[Array, array_of(np.uint8, 2, read_only=True)]
+Counts = Annotated[Array, array_of(np.uint16, 2, read_only=True)]
+NewReals = Annotated[Array, array_of(np.float32, 2)]
+NewTruths = Annotated[Array, array_of(bool, 2)]
+Ticks = Annotated[Array, array_of(np.int64)]  # one for each device
+
+
+def laid_out(block: Block) -> Block:
+    columns: dict = {
+        name: np.ascontiguousarray(getattr(block, name), dtype)
+        for name, dtype in (PUBLIC_COLUMNS | SIGNAL_COLUMNS).items()
+    }
+    return replace(block, **columns)
+
+
+def one_row_if_steady(column: Array) -> Array:
+    """Ratings seldom change, and a single row makes all that is worked out from them ten times cheaper."""
+    return column[:1] if _is_steady(np.ascontiguousarray(column).view(np.uint8)) else column
+
+
+@kernel
+def _is_steady(column: Bytes) -> bool:
+    differs = False
+    for at in range(1, len(column)):
+        for byte in range(column.shape[1]):
+            differs |= column[at, byte] != column[0, byte]
+    return not differs
