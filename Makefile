@@ -23,6 +23,7 @@ lint: $(VENV)/.installed-dev
 $(VENV)/.installed: pyproject.toml
 	$(PYTHON) -m venv $(VENV)
 	$(VENV)/bin/pip install --quiet --editable .
+	$(VENV)/bin/python -m compileall -q src
 	touch $@
 
 $(VENV)/.installed-%: $(VENV)/.installed

@@ -27,6 +27,10 @@ def laid_out(block: Block) -> Block:
     return replace(block, **columns)
 
 
+def reals(*columns: Array) -> list[Array]:
+    return [np.ascontiguousarray(column, np.float32) for column in columns]
+
+
 def one_row_if_steady(column: Array) -> Array:
     """Ratings seldom change, and a single row makes all that is worked out from them ten times cheaper."""
     return column[:1] if _is_steady(np.ascontiguousarray(column).view(np.uint8)) else column

@@ -8,7 +8,6 @@ from itertools import pairwise
 from typing import Any
 
 import numpy as np
-from scipy.optimize import linear_sum_assignment
 
 from fairvolt.audit.durability import State
 from fairvolt.audit.tally import Breach, Tally
@@ -202,6 +201,8 @@ def _causes(requests: list[Request], states: list[State], kva: float, closed: bo
             if gain:
                 # Among equals, the first request goes with the first step.
                 worth[row, step] = gain + (1 - row / len(asking)) * (1 - step / len(states)) / len(states)
+    from scipy.optimize import linear_sum_assignment  # slow to load, and most runs have no request
+
     pairs = zip(*linear_sum_assignment(worth, maximize=True), strict=True)
     return {int(step): asking[row] for row, step in pairs if worth[row, step]}
 
