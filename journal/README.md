@@ -21,6 +21,7 @@ Each entry is as it was written, so its names and figures are those of its commi
 - [Generating hard scenarios](campaign-generator.md)
 - [Causes of breaches in the campaign](campaign-seeds.md)
 - [The central controller of `compare`](central-bound.md)
+- [Changing a running cluster](changing-a-running-cluster.md)
 - [What the simulated inverter does with odd commands](command-acceptance.md)
 - [A power flow that is no longer the bottleneck](compiled-power-flow.md)
 - [Confirmed in `run`](confirmed-in-run.md)

@@ -9,12 +9,15 @@ from pathlib import Path
 
 import numpy as np
 import pytest
+from changing_fleet import Hosts
 from real_cluster import fairvolt, logged, started, until
 
+from fairvolt.commissioning.commission import commission
 from fairvolt.control.rules import find_rule
 from fairvolt.host.routes import LETTER
 from fairvolt.host.share import read_share
 from fairvolt.host.store_file import read_store
+from fairvolt.scenario.load import load_scenario
 from fairvolt.signals import MEASUREMENT
 from fairvolt.wire.addresses import grid_number, loopback_addresses
 from fairvolt.wire.answers import ANSWER
@@ -67,6 +70,20 @@ def test_the_cluster_goes_on_where_it_was_stopped(folder, tmp_path):
         assert fairvolt("set-capacity", halved, "--scale", 0.5, "--cluster", folder.path).returncode == 0
         assert (status(halved)["scale"], status(halved)["epoch"]) == (0.25, 1001)
     assert not logged(tmp_path / "hosts.log", "store_damaged")
+
+
+def test_prepared_again_it_keeps_its_changes_and_gets_todays_settings(folder, tmp_path):
+    retired, halved = list(folder.placement())[:2]
+    scenario = load_scenario(folder.scenario_path)
+    with Hosts(tmp_path) as fleet:
+        fleet.await_controllers()
+        fleet.prepare_again(scenario)
+        fleet.restart_in_turn()
+        fleet.ask("handover")
+        states = fleet.await_controllers()
+    assert (states[retired]["state"], states[halved]["scale"]) == ("retired", 0.5)
+    settings = read_share(folder.share_path(0)).fleet.settings
+    assert settings.tobytes() == commission(scenario).settings[settings["id"]].tobytes()
 
 
 @pytest.mark.parametrize("kept", [True, False])

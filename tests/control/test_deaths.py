@@ -92,15 +92,6 @@ def test_its_guardians_hear_of_a_raise_that_comes_just_before_its_death():
     assert_kept(raised_then_lost(needing(-1.0, zone(200, 28)), ["F01h12s"], {14.5: 2}))
 
 
-@still_broken_with("no curves", "upgraded hosts keep the settings that the earlier release gave them")
-def test_but_not_on_hosts_that_an_earlier_release_prepared():
-    world = replace(needing(-1.0, zone(200, 28)), solar=0.4)
-    (fleet := commission(world)).settings["ward_sun_pu"] = 0
-    doubled = {"at_s": 2, "kind": "capacity", "scale": 2, "devices": ["F01h12s"]}
-    events = [doubled, dead(["F01h12s"], 16), {**STEP, "at_s": 20.7}]
-    assert_kept(play(world, 40, events, every_ticks=10, fleet=fleet).summary, "voltage: late")
-
-
 @pytest.mark.usefixtures("curves")
 def test_nothing_is_spilled_for_a_raise_that_was_taken_back():
     world = needing(-0.8, zone(100, 19))

@@ -26,7 +26,7 @@ def configure(parser: argparse.ArgumentParser) -> None:
 
 
 def main(args: argparse.Namespace) -> int:
-    targets = json.dumps(list(map(address_text, cluster_folder(args).addresses().hosts)))
+    targets = json.dumps(list(map(address_text, cluster_folder(args).addresses().serving.values())))
     with files.Claim(args.out, ("prometheus.yml", "alerts.yml")) as claim, claim.replacing() as draft:
         (draft / "prometheus.yml").write_text(_CONFIG.format(targets=targets), encoding="utf-8")
         (draft / "alerts.yml").write_bytes((package_files("fairvolt.operator") / "alerts.yml").read_bytes())

@@ -32,22 +32,15 @@ def main(args: argparse.Namespace) -> int:
 
     with service(args.die_with_parent, grid=args.index) as stop:
         from fairvolt.cluster.grid_process.main import GridProcess
+        from fairvolt.cluster.grid_process.serve import serve_grid
+        from fairvolt.host.changeover import Changeover
         from fairvolt.wire.folder import ClusterFolder
 
-        folder = ClusterFolder(args.cluster, args.addresses)
-        process = GridProcess(
-            folder,
-            args.index,
-            args.out,
-            args.data,
-            args.listen,
-            args.watch_fd,
-            args.give_up,
-            args.generation,
-            args.record,
-            args.record_gb,
+        options = args.data, args.listen, args.watch_fd, args.give_up, args.generation, args.record, args.record_gb
+        changeover = Changeover(ClusterFolder(args.cluster, args.addresses), "grid", args.index, args.data, stop)
+        process, code = serve_grid(
+            changeover, lambda folder: GridProcess(folder, args.index, args.out, *options), args.out, args.wait_s
         )
-        code = process.serve(stop, args.wait_s)
         if (stop.asked or code == 0) and not args.die_with_parent:  # a launcher gives the verdict itself
             process.log_verdict()
         return code

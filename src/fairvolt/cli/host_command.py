@@ -18,8 +18,8 @@ def main(args: argparse.Namespace) -> int:
     from fairvolt.wire.service import service
 
     with service(args.die_with_parent, host=args.index) as stop:
-        from fairvolt.host.process import HostProcess
+        from fairvolt.host.serve import serve_host
         from fairvolt.wire.folder import ClusterFolder
 
         folder = ClusterFolder(args.cluster, args.addresses)
-        return HostProcess(folder, args.index, args.data, args.listen, args.direct, args.generation).serve(stop)
+        return serve_host(folder, args.index, args.data, args.listen, args.direct, args.generation, stop)

@@ -7,7 +7,7 @@ from pathlib import Path
 from fairvolt.cli.process_options import add_cluster_options, chosen_scenario
 from fairvolt.control.rules import DEFAULT_RULE
 from fairvolt.errors import InputError
-from fairvolt.wire.addresses import GRID_PORT, HOST_PORT, Addresses, parse_address, read_addresses
+from fairvolt.wire.addresses import GRID_PORT, HOST_PORT, Addresses, address_text, parse_address, read_addresses
 from fairvolt.wire.group import parse_group
 
 
@@ -15,12 +15,16 @@ def configure(parser: argparse.ArgumentParser) -> None:
     add_cluster_options(parser)
     parser.set_defaults(control=None)  # boxes that are prepared again keep theirs
     parser.add_argument(
-        "--out", type=Path, required=True, metavar="CLUSTER", help="a new folder; for agents, also their earlier one"
+        "--out", type=Path, required=True, metavar="CLUSTER", help="a new folder, or the cluster's own to change it"
     )
     where = parser.add_argument_group("addresses (default: free ports on loopback)")
     where.add_argument("--host", action="append", default=[], metavar="NAME[:PORT]", help="repeat for each host")
     where.add_argument("--grid", action="append", default=[], metavar="NAME[:PORT]", help="and each grid process")
     where.add_argument("--addresses", type=Path, metavar="FILE", help="lines of `host NAME[:PORT]`, `grid NAME[:PORT]`")
+    where.add_argument("--add-host", action="append", default=[], metavar="NAME[:PORT]", help="to a running cluster")
+    where.add_argument(
+        "--drain", type=int, action="append", default=[], metavar="N", help="move this host's devices to the others"
+    )
     where.add_argument(
         "--agents", type=Path, metavar="FILE", help="for real inverters: a CSV of `device`, `agent` and `inverter`"
     )
@@ -36,11 +40,16 @@ def configure(parser: argparse.ArgumentParser) -> None:
 
 def main(args: argparse.Namespace) -> int:
     from fairvolt.cluster.prepare import prepare
+    from fairvolt.cluster.prepare_again import is_prepared
 
     if args.agents:
         return _prepare_agents(args)
     if args.few_neighbors or args.broadcast:
         raise InputError(f"{'--broadcast' if args.broadcast else '--few-neighbors'} goes with --agents")
+    if is_prepared(args.out):
+        return _prepare_again(args)
+    if args.add_host or args.drain:
+        raise InputError(f"{args.out}: holds no cluster whose hosts could be changed")
     addresses = _addresses(args)
     control = DEFAULT_RULE if args.control is None else args.control
     plan = prepare(chosen_scenario(args), args.out, control, args.hosts, args.grids, addresses).plan()
@@ -52,12 +61,32 @@ def main(args: argparse.Namespace) -> int:
     return 0
 
 
+def _prepare_again(args: argparse.Namespace) -> int:
+    from fairvolt.cluster.new_hosts import next_addresses
+    from fairvolt.cluster.prepare_again import Edition, prepare_again
+
+    earlier, added = Edition(args.out), [parse_address(text, HOST_PORT, "--add-host") for text in args.add_host]
+    for name, asked in (("control", args.control), ("grids", args.grids)):
+        if asked not in (None, kept := earlier.plan[name]):
+            raise InputError(f"--{name}: the cluster in {args.out} keeps {kept}. For another, choose another --out")
+    addresses = next_addresses(earlier.addresses, _addresses(args), args.hosts, added, args.drain)
+    plan, folder = prepare_again(chosen_scenario(args), earlier, addresses).plan(), shlex.quote(str(args.out))
+    print(f"Prepared edition {plan['edition']} of {plan['scenario']} in {folder}, with every change and installation.")
+    print("Copy it to each machine and restart its process, one at a time. Installations wait until you have run:")
+    print(f"  fairvolt handover --cluster {folder}")
+    for host in sorted(addresses.serving.keys() - earlier.addresses.serving.keys()):
+        print(f"Before that, on {address_text(addresses.hosts[host])}: fairvolt host {folder} --index {host}")
+    for host in sorted(earlier.addresses.serving.keys() - addresses.serving.keys()):
+        print(f"Host {host} is to be drained. Restart it too, and leave it on until it is told.")
+    return 0
+
+
 def _prepare_agents(args: argparse.Namespace) -> int:
     from fairvolt.cluster.box_links import plan_links
     from fairvolt.cluster.earlier_agents import find_earlier
     from fairvolt.cluster.prepare_agents import agent_path, prepare_agents, read_sites
 
-    if args.host or args.grid or args.addresses or args.hosts or args.grids:
+    if args.host or args.grid or args.addresses or args.hosts or args.grids or args.add_host or args.drain:
         raise InputError("--agents has all the addresses, and needs no hosts or grid processes")
     scenario = chosen_scenario(args)
     sites, warnings = read_sites(scenario, args.agents)

@@ -5,6 +5,7 @@ import math
 import secrets
 from dataclasses import replace
 from pathlib import Path
+from typing import Any
 
 import numpy as np
 
@@ -13,7 +14,7 @@ from fairvolt.commissioning.commission import commission
 from fairvolt.commissioning.placement import STRIPE, place
 from fairvolt.control.registry.placement import Placement
 from fairvolt.control.rules import find_rule
-from fairvolt.control.settings import NOBODY
+from fairvolt.control.settings import NOBODY, Fleet
 from fairvolt.errors import InputError
 from fairvolt.host.node_faults import faults
 from fairvolt.host.share import Share, write_share
@@ -54,6 +55,8 @@ def write_cluster(
 ) -> ClusterFolder:
     rule = find_rule(control)
     regions = split(scenario)
+    if addresses and addresses.spare:
+        raise InputError("the addresses list a `drained` host, and a new cluster has none; leave that line out")
     if addresses:
         for role, asked, listed in (("hosts", hosts, addresses.hosts), ("grids", grids, addresses.grids)):
             if asked not in (None, len(listed)):
@@ -64,34 +67,44 @@ def write_cluster(
         raise InputError(f"{len(addresses.hosts)} hosts are listed for only {hosts} devices")
     addresses = addresses or loopback_addresses(hosts, grids)
     region_grids = _deal_regions(regions, grids)
-    cluster = secrets.token_hex(8)
     plan = {
         "format": FORMAT,
-        "cluster": cluster,
-        "scenario": scenario.name,
+        "cluster": secrets.token_hex(8),
         "control": control,
         "radio": bool(rule.payload),
-        "seed": scenario.seed,
         "hosts": hosts,
         "grids": grids,
         "region_grids": region_grids,
     }
+    host, folder = place(scenario, hosts), ClusterFolder(path)
+    path.mkdir(parents=True, exist_ok=True)
+    folder.make_secrets()
+    folder.make_operator_key()
+    folder.addresses_path.write_text(addresses.text(), encoding="utf-8")
+    write_scenario(scenario, folder.scenario_path)
+    write_placed(scenario, commission(scenario), folder, plan, host, grids_of_devices(scenario, regions, region_grids))
+    return folder
+
+
+def grids_of_devices(scenario: Scenario, regions: list[Scenario], region_grids: list[int]) -> Array:
     grid = np.zeros(len(scenario.devices), int)
     for region, index in zip(regions, region_grids, strict=True):
         grid[scenario.devices.id.searchsorted(region.devices.id)] = index
-    host, folder = place(scenario, hosts), ClusterFolder(path)
+    return grid
+
+
+def write_placed(
+    scenario: Scenario, fleet: Fleet, folder: ClusterFolder, plan: dict[str, Any], host: Array, grid: Array
+) -> None:
+    """All that depends on which host has which device. The folder has its scenario."""
     folder.share_path(0).parent.mkdir(parents=True)
-    folder.make_secrets()
-    folder.make_operator_key()
-    write_zones(path, zones_of(scenario, dict(enumerate(host.tolist()))))
-    folder.addresses_path.write_text(addresses.text(), encoding="utf-8")
+    write_zones(folder.placed_path, zones_of(scenario, dict(enumerate(host.tolist()))))
     folder.write_placement(scenario.devices.name.tolist(), host.tolist())
-    write_scenario(scenario, folder.scenario_path)
-    plan["scenario_digests"] = folder.scenario_digests()
+    plan = plan | {"scenario": scenario.name, "seed": scenario.seed, "scenario_digests": folder.scenario_digests()}
     plan |= {"zones": scenario.zones, "band_pu": scenario.band_pu}
-    _write_shares(scenario, folder, cluster, host, grid)
+    plan["spare"] = np.setdiff1d(np.arange(plan["hosts"]), host).tolist()
+    _write_shares(scenario, fleet, folder, plan, host, grid)
     folder.plan_path.write_text(json.dumps(plan) + "\n", encoding="utf-8")
-    return folder
 
 
 def process_counts(scenario: Scenario, regions: int, hosts: int | None, grids: int | None) -> tuple[int, int]:
@@ -125,9 +138,10 @@ def _deal_regions(regions: list[Scenario], grids: int) -> list[int]:
     return dealt
 
 
-def _write_shares(scenario: Scenario, folder: ClusterFolder, cluster: str, host: Array, grid: Array) -> None:
-    fleet = commission(scenario)
-    placement = Placement.of(fleet, host, int(host.max()) + 1)
+def _write_shares(
+    scenario: Scenario, fleet: Fleet, folder: ClusterFolder, plan: dict[str, Any], host: Array, grid: Array
+) -> None:
+    placement = replace(Placement.of(fleet, host, plan["hosts"]), spare=frozenset(plan["spare"]))
     on_air, mishaps, reports = radio_events(scenario, host), faults(scenario), switch_reports(scenario)
     for rows in rows_of_each(host):
         own, index = fleet.take(rows), int(host[rows[0]])
@@ -136,7 +150,8 @@ def _write_shares(scenario: Scenario, folder: ClusterFolder, cluster: str, host:
         ids = set(own.settings["id"].tolist())
         own_faults = [replace(fault, ids=[hit for hit in fault.ids if hit in ids]) for fault in mishaps]
         share = Share(
-            cluster=cluster,
+            cluster=plan["cluster"],
+            edition=plan.get("edition", 0),
             host=index,
             fleet=own,
             placement=placement.take(rows),

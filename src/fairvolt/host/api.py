@@ -19,7 +19,7 @@ from fairvolt.host.api_messages import (
     name_field,
     parse_request,
 )
-from fairvolt.host.api_server import Json, JsonServer, Reply, refusal, retry
+from fairvolt.host.api_server import Json, JsonServer, Reply, Route, refusal, retry
 from fairvolt.host.directory import NotKnownYet
 from fairvolt.host.order_desk import OrderRequest, parse_orders
 from fairvolt.host.switch_desk import SwitchRequest, parse_switch
@@ -53,12 +53,13 @@ class HostApi:
         locate: Callable[[str], tuple[str, int] | None],
         pages: Mapping[str, Callable[[], str]] | None = None,
         parsers: Mapping[str, Callable[[Json, int], Request]] | None = None,
+        first_route: Route | None = None,
     ) -> None:
         """`names` gives the ids of this host's devices; `locate` gives the address of any other device's host.
 
         It returns None only if there is surely no such device, and may raise `NotKnownYet`. `parsers` read more POSTs.
         """
-        self._names, self._locate = dict(names), locate
+        self._names, self._locate, self._first_route = dict(names), locate, first_route
         self._parsers = {REQUESTS_PATH: parse_request, **(parsers or {})}
         self._asked: queue.Queue[tuple[_Question, Future[Json]]] = queue.Queue(_QUEUE_LIMIT)
         self._listings: deque[_Listing] = deque()
@@ -113,6 +114,8 @@ class HostApi:
             return retry("the host has no time to list its devices")
 
     def _route(self, path: str, message: Json | None) -> Reply:
+        if self._first_route and (reply := self._first_route(path, message)):
+            return reply
         if message is None and path == DEVICES_PATH:
             return self._list()
         if message is not None and path == ORDERS_PATH:

@@ -19,6 +19,9 @@ class Reply(NamedTuple):
     location: str | None = None
 
 
+Route = Callable[[str, Json | None], Reply | None]  # None for a path that is not its own
+
+
 def refusal(code: int, reason: str) -> Reply:
     return Reply(code, {"status": "refused", "reason": reason})
 

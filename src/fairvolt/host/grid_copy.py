@@ -80,6 +80,7 @@ class GridCopy:
         """`records` gives all that the host holds. `saved` is called, on another thread, after each sync."""
         self.shown = Shown(data / nameplates.FILE_NAME, saved)
         self._data, self._records, self._send, self._saved = data, records, send, saved
+        self.last_table_id = -1  # the tables have taken in the installations up to here
         self._is_upgraded = had_store and not len(self.shown.rows)
         self._sites: dict[int, _Site] = {}
         self._advice, self._advised_s = "", -math.inf
@@ -169,9 +170,10 @@ class GridCopy:
         """The next installations, each of them once."""
         joins: list[Join] = []
         for site in self._sites.values():
-            lines = site.ledger.lines[site.taken : site.taken + _JOINS_AT_ONCE]
-            site.taken += len(lines)
-            joins += (Join.decode(line) for line in lines if not line.startswith(MARK))
+            while not joins and (lines := site.ledger.lines[site.taken : site.taken + _JOINS_AT_ONCE]):
+                site.taken += len(lines)
+                stored = (Join.decode(line) for line in lines if not line.startswith(MARK))
+                joins += (join for join in stored if join.id > self.last_table_id)
         return joins
 
     def close(self) -> None:

@@ -36,6 +36,7 @@ class Share:
     radio_events: list[RadioEvent]
     faults: list[Fault]
     switch_reports: Sequence[SwitchReport] = ()
+    edition: int = 0
 
 
 def write_share(share: Share, path: Path) -> None:
@@ -45,6 +46,8 @@ def write_share(share: Share, path: Path) -> None:
         "cluster": share.cluster,
         "host": share.host,
         "hosts": placement.count,
+        "spare": sorted(placement.spare),
+        "edition": share.edition,
         "names": share.names,
         "grids": share.grids,
         "radio": asdict(share.radio),
@@ -75,7 +78,8 @@ def read_share(path: Path) -> Share:
             regulating = _current_regulating(saved["switching"]) if "switching" in saved else None
             maps = tuple(map(AreaMap.from_text, rest.get("maps", ())))
             fleet = Fleet(settings, saved["neighbors"], saved["relays"], regulating, maps)
-            placement = Placement(np.full(len(fleet), rest["host"]), saved["neighbor_hosts"], rest["hosts"])
+            hosts, spare = np.full(len(fleet), rest["host"]), frozenset(rest.get("spare", ()))
+            placement = Placement(hosts, saved["neighbor_hosts"], rest["hosts"], spare=spare)
     except (OSError, ValueError, KeyError, EOFError, zipfile.BadZipFile, zlib.error) as error:
         raise InputError(f"{path}: cannot read this host's share ({error}); `fairvolt prepare` writes it") from error
     events = [entry_event(entry) for entry in rest["events"]]
@@ -84,6 +88,7 @@ def read_share(path: Path) -> Share:
         host=rest["host"],
         fleet=fleet,
         placement=placement,
+        edition=rest.get("edition", 0),
         names=rest["names"],
         grids=rest["grids"],
         radio=RadioSettings(**rest["radio"] | {"delay_ms": tuple(rest["radio"]["delay_ms"])}),

@@ -3,10 +3,12 @@
 import time
 from collections.abc import Callable, Mapping
 from concurrent.futures import ThreadPoolExecutor
+from contextlib import suppress
 from http import HTTPStatus
 from typing import TYPE_CHECKING
 from urllib.parse import quote
 
+from fairvolt.errors import InputError
 from fairvolt.host.api import WAIT_S
 from fairvolt.host.api_client import call
 from fairvolt.host.api_messages import DEVICES_PATH, INSTALL_PATH, ORDERS_PATH, REQUESTS_PATH
@@ -26,18 +28,23 @@ class Client:
     """Each call is one attempt. It talks only to the addresses that it was given, and follows no redirect."""
 
     def __init__(self, cluster: "ClusterFolder") -> None:
-        self._token, self._addresses = cluster.token(), cluster.addresses()
-        self._directory = Directory(cluster.placement, self._addresses.grids, self._token)
-        self._host_of = self._directory.hosts
+        self._cluster, self._token = cluster, cluster.token()
+        self._read_folder()
         self.listed_all = True  # the last `all_statuses` knew what is installed on the hosts that did not answer
+
+    def _read_folder(self) -> None:
+        written_ns, addresses = self._cluster.placement_written_ns(), self._cluster.addresses()
+        directory = Directory(self._cluster.placement, addresses.grids, self._token)
+        self._addresses, self._host_of, self._directory = addresses, directory.hosts, directory
+        self._written_ns = written_ns
 
     @property
     def has_agents(self) -> bool:
         return not self._addresses.grids
 
     @property
-    def host_count(self) -> int:
-        return len(self._addresses.hosts)
+    def hosts(self) -> list[int]:
+        return list(self._addresses.serving)
 
     def follow(self, moved: Mapping[int, tuple[str, int]]) -> None:
         self._addresses.follow(moved)
@@ -55,11 +62,11 @@ class Client:
             return insist(lambda: self._call(address, DEVICES_PATH)[1], deadline_s)
 
         with ThreadPoolExecutor(CONCURRENT_REQUESTS) as pool:
-            listings = list(pool.map(listing, self._addresses.hosts))
+            listings = dict(zip(self.hosts, pool.map(listing, self._addresses.serving.values()), strict=True))
         outdated = {"status": "refused", "reason": "the cluster's folder is outdated: its host does not have it"}
         states = {name: outdated if "devices" in listings[at] else listings[at] for name, at in self._host_of.items()}
-        states |= {state["device"]: state for each in listings for state in each.get("devices", ())}
-        silent = {at for at, each in enumerate(listings) if "devices" not in each}
+        states |= {state["device"]: state for each in listings.values() for state in each.get("devices", ())}
+        silent = {at for at, each in listings.items() if "devices" not in each}
         installed, self.listed_all = self._installed() if silent else ({}, True)
         return states | {name: listings[at] for name, at in installed.items() if at in silent}
 
@@ -96,6 +103,9 @@ class Client:
 
     def call_host(self, name: str, path: str, message: Json | None = None) -> Json:
         """The host that has this device."""
+        if self._cluster.placement_written_ns() != self._written_ns:  # as at a handover
+            with suppress(InputError):
+                self._read_folder()
         try:
             host = self._directory.host_of(name)
         except NotKnownYet as reason:
@@ -107,7 +117,8 @@ class Client:
     def _call(self, address: tuple[str, int], path: str, message: Json | None = None) -> tuple[int, Json]:
         code, answer = call(address, self._token, path, message, WAIT_S + 1)
         if code == HTTPStatus.TEMPORARY_REDIRECT:
-            answer = {"status": "refused", "reason": f"the cluster's folder is outdated: see {answer['host']}"}
+            status = "retry" if self._cluster.following() else "refused"
+            answer = {"status": status, "reason": f"the cluster's folder is outdated: see {answer['host']}"}
         return code, answer
 
 

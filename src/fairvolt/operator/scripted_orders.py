@@ -64,7 +64,7 @@ def give_in_real_time(
 ) -> None:
     """A later start repeats what still stands, which changes nothing."""
     try:
-        zones, key = read_zones(cluster.path), cluster.operator_key()
+        zones, key = read_zones(cluster.placed_path), cluster.operator_key()
     except InputError as error:
         log("orders_not_given", level="error", problem=str(error))
         return

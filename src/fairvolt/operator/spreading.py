@@ -37,7 +37,7 @@ def give(
 ) -> Json:
     """Every host is asked once, since a switch or an installation may have given any of them part of a zone."""
     own, durable_s = set(errand.hosts), None
-    hosts = sorted(range(client.host_count), key=lambda host: host not in own)
+    hosts = sorted(client.hosts, key=lambda host: host not in own)
     with ThreadPoolExecutor(CONCURRENT_REQUESTS) as pool:
         while True:
             was_drafted = errand.is_drafted

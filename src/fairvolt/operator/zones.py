@@ -34,11 +34,11 @@ class Standing(NamedTuple):
 def fleet_standing(folder: ClusterFolder, timeout_s: float) -> Standing:
     plan, addresses = folder.plan(), folder.addresses()
     with ThreadPoolExecutor(CONCURRENT_REQUESTS) as pool:
-        answers = list(pool.map(lambda address: _ask(address, plan["cluster"], timeout_s), addresses.hosts))
+        answers = list(pool.map(lambda address: _ask(address, plan["cluster"], timeout_s), addresses.serving.values()))
     parts, silent = defaultdict[str, list[Figures]](list), []
     prepared = _prepared(folder) if any(isinstance(answer, str) for answer in answers) else {}
     names = {} if "zones" in plan or not addresses.grids else _names_by_number(folder)
-    for number, answer in enumerate(answers):
+    for number, answer in zip(addresses.serving, answers, strict=True):
         if isinstance(answer, str):
             who = f"host {number}" if addresses.grids else "the agent"
             silent.append(f"{who} at {address_text(addresses.hosts[number])}: {answer}")

@@ -26,6 +26,7 @@ _FREE_PORTS = range(10_000, 32_000)  # below the ports that the kernel hands out
 class Addresses:
     hosts: list[Address]
     grids: list[Address]
+    spare: frozenset[int] = frozenset()  # hosts that have no devices, and only keep their numbers
 
     def __post_init__(self) -> None:
         seen = set()
@@ -34,14 +35,19 @@ class Addresses:
                 raise InputError(f"address {address_text(address)} is given to two processes; give each its own port")
             seen.add(address)
 
+    @property
+    def serving(self) -> dict[int, Address]:
+        return {number: address for number, address in enumerate(self.hosts) if number not in self.spare}
+
     def follow(self, moved: Mapping[int, Address]) -> None:
         """By number on the wire. The lists change in place, for all who hold them."""
         for number, address in moved.items():
             (self.hosts if number < MOST_HOSTS else self.grids)[number % MOST_HOSTS] = address
 
     def text(self) -> str:
-        roles = (("grid", self.grids), ("host", self.hosts))
-        return "".join(f"{role} {address_text(address)}\n" for role, addresses in roles for address in addresses)
+        lines = [("grid", address) for address in self.grids]
+        lines += [("drained" if number in self.spare else "host", address) for number, address in enumerate(self.hosts)]
+        return "".join(f"{role} {address_text(address)}\n" for role, address in lines)
 
 
 def grid_number(index: int) -> int:
@@ -90,17 +96,18 @@ def read_addresses(path: Path) -> Addresses:
         lines = path.read_text(encoding="utf-8-sig").splitlines()
     except (OSError, UnicodeDecodeError) as error:
         raise InputError(f"{path}: cannot read the addresses: {error}") from error
-    found: dict[str, list[Address]] = {"host": [], "grid": []}
+    hosts, grids, spare = list[Address](), list[Address](), set[int]()
     for number, line in enumerate(lines, 1):
         match line.partition("#")[0].split():
             case []:
                 pass
-            case [word, text] if (role := word.lower()) in found:
-                port = HOST_PORT if role == "host" else GRID_PORT
-                found[role].append(parse_address(text, port, f"{path}, line {number}"))
+            case [word, text] if (role := word.lower()) in ("host", "drained", "grid"):
+                spare.update([len(hosts)] * (role == "drained"))
+                found, port = (grids, GRID_PORT) if role == "grid" else (hosts, HOST_PORT)
+                found.append(parse_address(text, port, f"{path}, line {number}"))
             case _:
                 raise InputError(f"{path}, line {number}: expected 'host NAME[:PORT]' or 'grid NAME[:PORT]'")
-    return Addresses(found["host"], found["grid"])
+    return Addresses(hosts, grids, frozenset(spare))
 
 
 def family(address: Address) -> socket.AddressFamily:

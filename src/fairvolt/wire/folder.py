@@ -5,6 +5,7 @@ import hashlib
 import json
 import os
 import secrets
+from dataclasses import replace
 from pathlib import Path
 from typing import Any
 
@@ -14,22 +15,25 @@ from fairvolt.errors import InputError, require_format
 from fairvolt.saving import write_whole
 from fairvolt.wire.addresses import Addresses, read_addresses
 from fairvolt.wire.datagram import KEY_BYTES
+from fairvolt.wire.moves import Moves
 
-FORMAT = 1
+FORMAT, EDITIONS_FORMAT = 1, 2  # a release that knows no editions must not run one that was prepared again
+FOLLOWING = "next"  # has the placement that a handover brings in
 PRIVATE_KEY, PUBLIC_KEY = "operator-key", "operator-key.pub"
 
 
 class ClusterFolder:
-    def __init__(self, path: Path, addresses_path: Path | None = None) -> None:
-        self.path = path
-        self.plan_path = path / "cluster.json"
+    def __init__(self, path: Path, addresses_path: Path | None = None, is_following: bool = False) -> None:
+        self.path, self.placed_path = path, path / FOLLOWING if is_following else path
+        self.plan_path = self.placed_path / "cluster.json"
+        self.moves_path = self.placed_path / "moves.npz"
         self.addresses_path = addresses_path or path / "addresses.txt"
-        self.placement_path = path / "placement.json"
+        self.placement_path = self.placed_path / "placement.json"
         self.scenario_path = path / "scenario"
         self.live_events_path = path / "host-events.jsonl"
 
     def share_path(self, host: int) -> Path:
-        return self.path / "shares" / f"host-{host}.npz"
+        return self.placed_path / "shares" / f"host-{host}.npz"
 
     def data_path(self, role: str, index: int) -> Path:
         return self.path / "data" / f"{role}-{index}"
@@ -40,8 +44,22 @@ class ClusterFolder:
             found = plan["format"]
         except (OSError, ValueError, KeyError, TypeError) as error:
             raise InputError(f"{self.plan_path}: cannot be read ({error}); `fairvolt prepare` writes it") from error
-        require_format(self.plan_path, found, FORMAT)
-        return plan | {"control": stored_rule(plan["control"])}
+        require_format(self.plan_path, found, FORMAT, EDITIONS_FORMAT)
+        return (
+            {"edition": 0, "placement": 0, "spare": [], "last_id": -1}
+            | plan
+            | {"control": stored_rule(plan["control"])}
+        )
+
+    def following(self) -> "ClusterFolder | None":
+        """As it is after its handover, if this edition has one. Copying may have left an earlier edition's behind."""
+        later = ClusterFolder(self.path, self.addresses_path, is_following=True)
+        is_there = self.placed_path == self.path and later.plan_path.exists()
+        return later if is_there and later.plan()["edition"] == self.plan()["edition"] else None
+
+    def moves(self) -> Moves | None:
+        """Those that have led to this placement, if this edition has brought it in."""
+        return None if self.placed_path == self.path else Moves.read(self.moves_path)
 
     def addresses(self) -> Addresses:
         path, plan = self.addresses_path, self.plan()
@@ -51,7 +69,7 @@ class ClusterFolder:
                 f"{path}: lists {len(found.hosts)} hosts and {len(found.grids)} grid processes, "
                 f"but the cluster was prepared for {plan['hosts']} and {plan['grids']}"
             )
-        return found
+        return replace(found, spare=frozenset(plan["spare"]))
 
     def write_placement(self, names: list[str], hosts: list[int]) -> None:
         self.placement_path.write_text(json.dumps(dict(zip(names, hosts, strict=True)), indent=0), encoding="utf-8")
@@ -63,6 +81,12 @@ class ClusterFolder:
         except (OSError, ValueError) as error:
             raise InputError(f"{self.placement_path}: cannot be read: {error}") from error
 
+    def placement_written_ns(self) -> int:
+        try:
+            return self.placement_path.stat().st_mtime_ns
+        except OSError:
+            return 0
+
     def scenario_digests(self) -> dict[str, str]:
         """By file name. What an editor may change unasked makes no difference."""
         return {path.name: _digest(path) for path in sorted(self.scenario_path.iterdir())}
@@ -73,8 +97,8 @@ class ClusterFolder:
             if self.scenario_path.is_dir() and _digest(path := self.scenario_path / name) != digest:
                 return (
                     f"{path}: is unreadable or was edited after `fairvolt prepare`, and the hosts' shares are of the "
-                    "scenario as it was. Put it back, or prepare a new cluster from it. To change the devices of this "
-                    "one, use `enroll`, `retire` and `set-capacity`"
+                    "scenario as it was. Put it back. To change the wires, prepare again from an edited copy; to "
+                    "change the devices, use `enroll`, `retire` and `set-capacity`"
                 )
         return ""
 

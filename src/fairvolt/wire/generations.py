@@ -1,20 +1,18 @@
 """Generation numbers: an operator gives a replacement a higher one than the machine that it replaces.
 
 Processes name theirs in every greeting. That a generation has existed stays true, so even a replayed word counts.
+They name their placement too, and give a ticket to no process of another.
 """
 
 from pathlib import Path
 
 from fairvolt.saving import Saver, log_failure
+from fairvolt.wire.datagram import Refused
 from fairvolt.wire.ledger import read_numbers, write_numbers
+from fairvolt.wire.taken_up import TakenUp
 
 FILE_NAME = "generations.jsonl"
 _BYTES = 4
-
-
-def generation_bytes(generation: int) -> bytes:
-    """None for the first, 0."""
-    return generation.to_bytes(_BYTES, "little") if generation else b""
 
 
 def generation_in(rows: bytes) -> int:
@@ -25,6 +23,7 @@ class Generations:
     def __init__(self, number: int, own: int) -> None:
         self.own = own
         self.why_outranked = ""  # once a peer has heard a later generation of this process
+        self.placement = self.latest_placement = 0  # its own, and of any peer
         self._number = number
         self._highest: dict[int, int] = {}  # by number on the wire
         self._saver: Saver[dict[int, int]] | None = None
@@ -35,6 +34,17 @@ class Generations:
         self._saver = Saver(lambda highest: write_numbers(path, highest), self._highest, log_failure)
         self.own = max(self.own, self.of(self._number))
         self.learn(self._number, self.own)
+        self.placement = self.latest_placement = TakenUp.read(data).placement
+
+    def greeting(self, generation: int) -> bytes:
+        """Without the numbers at its end that are 0."""
+        numbers = (generation, self.placement) if self.placement else (generation,) * bool(generation)
+        return b"".join(number.to_bytes(_BYTES, "little") for number in numbers)
+
+    def require_same_placement(self, greeting: bytes) -> None:
+        self.latest_placement = max(self.latest_placement, placement := generation_in(greeting[_BYTES:]))
+        if placement != self.placement:
+            raise Refused("other_version")
 
     def of(self, number: int) -> int:
         return self._highest.get(number, 0)

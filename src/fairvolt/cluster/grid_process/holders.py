@@ -1,6 +1,6 @@
 """Which hosts may hold the copies that a change was acknowledged on."""
 
-import numpy as np
+from collections.abc import Iterable
 
 from fairvolt.cluster.grid_process.part import Part
 from fairvolt.control.registry.placement import Placement
@@ -9,10 +9,12 @@ from fairvolt.scenario.graphs import pieces, rows_of_each
 Holders = dict[int, set[int]]  # for each host of a grid process
 
 
-def holders_of(part: Part, hosts_in_cluster: int) -> Holders:
+def holders_of(part: Part, hosts_in_cluster: int, spare: Iterable[int] = (), is_rewired: bool = False) -> Holders:
     """A host's backup hosts, and all in its radio meshes. No installation adds any: it links only within a zone."""
-    cluster = Placement(np.zeros(0), np.zeros(0), hosts_in_cluster)
+    cluster = Placement.ring(hosts_in_cluster, spare)
     holders = {host: set(cluster.backup_hosts(host)) for host in part.host_rows}
+    if is_rewired:  # an earlier edition's meshes may have joined any of them
+        return {host: backups | (holders.keys() - {host}) for host, backups in holders.items()}
     for region in part.regions.values():
         zone, hosts = region.devices.zone.astype(int), part.hosts_of(region)
         for rows in rows_of_each(pieces(zone[region.links], len(region.zones))[zone]):

@@ -13,13 +13,14 @@ from urllib.parse import unquote
 import numpy as np
 
 from fairvolt.cluster.grid_process.backing import Backing, Send
+from fairvolt.cluster.grid_process.closing import CLOSED, CLOSING_PATH, Closing
 from fairvolt.cluster.grid_process.names import Names, Verdict, digest
 from fairvolt.cluster.grid_process.newcomers import commissioned
 from fairvolt.cluster.grid_process.upgrade import LAST_OUT, lacking_joins
 from fairvolt.errors import InputError
 from fairvolt.grid.distance import nearest_device
 from fairvolt.host.api_messages import INSTALL_PATH, NAME_LIMIT, number_field, refuse_unknown_fields, text_field
-from fairvolt.host.api_server import Json, JsonServer, Reply, refusal, retry
+from fairvolt.host.api_server import Json, JsonServer, Reply, Route, refusal, retry
 from fairvolt.scenario.join import Join, with_device
 from fairvolt.scenario.model import DEVICE_DEFAULTS, DEVICE_LIMITS, Scenario
 from fairvolt.scenario.tables import DEFAULT_EFFICIENCY, DEVICE_NUMBERS, OWNERS_WORDS, owners_choices
@@ -149,6 +150,9 @@ class InstallApi:
         self._needs_mark = bool(company.hosts or company.grids)
         self.names = Names(company.grids, self._verdict, company.send, company.wake)
         self.other_posts: dict[str, Callable[[Json], Reply]] = {}  # by path
+        self.closing = Closing(self._ledger, self.backing, self._stored, self._doubt)
+        self.other_posts[CLOSING_PATH] = self.closing.answer
+        self.first_route: Route = lambda *_: None
         self._server = JsonServer(address, token, self._route)
         self.port = self._server.port
 
@@ -189,8 +193,8 @@ class InstallApi:
         with self._reading:
             for line in self._ledger.lines[self._lines_read :]:
                 self._lines_read += 1
-                if not line.startswith(MARK):
-                    self._joins.append(join := Join.decode(line))
+                if not line.startswith(MARK) and (join := Join.decode(line)).id >= self._ids.start:  # or in the tables
+                    self._joins.append(join)
                     self._ends.append(self._lines_read)
                     self._digests[digest(join.name)] = self._lines_read
             return self._joins.copy()
@@ -229,6 +233,8 @@ class InstallApi:
         return {id_: hosts for id_, hosts in held.items() if id_ > last_id and id_ in self._ids}
 
     def _route(self, path: str, message: Json | None) -> Reply:
+        if reply := self.first_route(path, message):
+            return reply
         if message is None and path.startswith(f"{INSTALL_PATH}/"):
             return self._find(unquote(path.removeprefix(f"{INSTALL_PATH}/")))
         if message is None and path == INSTALL_PATH:
@@ -266,6 +272,8 @@ class InstallApi:
             lines = len(self._ledger)
             if name in (scenario := self.scenario).devices.name:
                 return None
+            if self.closing.is_closed:
+                return retry(CLOSED)
             if verdict == Verdict.TAKEN:
                 return elsewhere
             if verdict == Verdict.UNSURE:

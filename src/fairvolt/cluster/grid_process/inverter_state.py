@@ -12,6 +12,7 @@ from fairvolt.cluster.grid_process.holders import Holders
 from fairvolt.cluster.grid_process.own_data import OwnData
 from fairvolt.cluster.grid_process.part import Part
 from fairvolt.cluster.grid_process.recollection import Recollection, first_tick_after, whole_second_from
+from fairvolt.cluster.grid_process.rewired_memory import rearranged
 from fairvolt.cluster.grid_process.upgrade import LAST_OUT
 from fairvolt.errors import InputError
 from fairvolt.grid import nameplates
@@ -56,21 +57,23 @@ class InverterState:
         holders: Holders,
         given_up: Collection[int],
         recorded_ticks: int = 0,
+        former: Collection[int] = (),
     ) -> None:
         """The part begins at `first_tick`, and has its installed devices."""
         self._part, self._backing = part, backing
         own = OwnData(0, sys.maxsize, recorded_ticks)
         if found := self.found:
-            part.restore(found)
-            doubted = frozenset(map(int, found.memory.get(_DOUBTED, holders)))  # all, if it predates the witnesses
+            part.restore(rearranged(found, part.state(0)))
+            # All, if it predates the witnesses. Some that it names may have been drained since.
+            doubted = frozenset(map(int, found.memory.get(_DOUBTED, holders))).intersection(holders)
             is_blank = bool(found.memory.get(_IS_BLANK)) or len(found.nameplates) > len(part)
             caught_up_tick = int(found.memory.get(_CAUGHT_UP_TICK, 0))
             changed = _changed_while_provisional(found.memory)
-            provisional = changed.union(map(int, found.memory.get(_PROVISIONAL, ())))
+            provisional = changed.union(map(int, found.memory.get(_PROVISIONAL, ()))).intersection(holders)
             own = OwnData(found.tick, caught_up_tick, recorded_ticks, doubted | changed, is_blank, provisional)
         part.wait_for_disk()
         self.skip_to(whole_second_from(recorded_ticks))
-        self.recollection = Recollection(part, backing, send, holders, own, given_up)
+        self.recollection = Recollection(part, backing, send, holders, own, given_up, former)
         self._offered = part.urgent_state
         self._taken = part.state(self.tick - 1)
         self.recollection.witnesses.take_saved(self._taken.nameplates)

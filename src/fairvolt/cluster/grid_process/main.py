@@ -37,6 +37,7 @@ from fairvolt.cluster.grid_process.timing import Timing
 from fairvolt.cluster.grid_process.upgrade import take_over_joins
 from fairvolt.errors import InputError
 from fairvolt.host.api_messages import ORDERS_PATH
+from fairvolt.host.changeover import Changeover
 from fairvolt.logs import log
 from fairvolt.precompile import ready_kernels
 from fairvolt.record import layout
@@ -130,7 +131,7 @@ class GridProcess:
         self._held.callback(self._feed.close)
 
     def _load(self, data: Path, watch_fd: int | None, given_up: Collection[int]) -> None:
-        folder, index, out = self._folder, self._index, self._out
+        folder, index, out, plan = self._folder, self._index, self._out, self._plan
         self._endpoint.generations.keep_in(data)
         self._scenario = scenario = load_scenario(folder.scenario_path, any_units=True)  # as its hosts have it
         asked_bytes = budget_bytes(scenario, *self._record_options)
@@ -152,17 +153,20 @@ class GridProcess:
         self._feed.put(Brief(index, out, dict(part.regions), watch_fd, operating, self._budget))
 
         ids = range(int(scenario.devices.id[-1]) + 1 + index, _END_OF_IDS, self._plan["grids"])
-        self._keepers = keepers_of(holders := holders_of(part, self._plan["hosts"]))
+        self._keepers = keepers_of(holders := holders_of(part, plan["hosts"], plan["spare"], plan["edition"] > 0))
         send = self._endpoint.send
         company = Company(voters(hosts, self._keepers), self._others, send, self._endpoint.wake)
         with listening(address):
             self._site = InstallApi(address, folder.token(), own, part.hosts_of(own), ids, ledger, placement, company)
         self._held.callback(self._site.close)
         self._site.recorded = recorded
+        self._site.closing.edition, self._site.closing.awaits_handover = plan["edition"], bool(folder.following())
         self._site.other_posts[ORDERS_PATH] = partial(note_order, out, scenario)
         self._install()
         recorded_ticks = recorded_end_tick(out, list(part.regions.values()))
-        state.begin(part, self._site.backing, send, holders, given_up, recorded_ticks)
+        former = moves.former_holders(np.isin(moves.ids, part.ids)) if (moves := folder.moves()) else set()
+        self._keepers += former.difference(hosts, self._keepers)
+        state.begin(part, self._site.backing, send, holders, given_up, recorded_ticks, former)
         self._held.callback(state.close)
         self._recollection, self._hearing = state.recollection, HearingLog(resumed=self._tick > 0)
 
@@ -186,6 +190,10 @@ class GridProcess:
     def _require_time_left(self) -> None:
         if self._tick >= self._scenario.ticks:
             raise InputError(f"{self._folder.path}: this cluster has run its scenario to the end; prepare a new one")
+
+    def take_part_in(self, changeover: Changeover) -> None:
+        changeover.generations, changeover.awaits = self._endpoint.generations, self._recollection.handover_wait
+        self._site.first_route = changeover.route
 
     def serve(self, stop: Stop, wait_s: float) -> int:
         try:

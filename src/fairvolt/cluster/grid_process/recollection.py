@@ -50,9 +50,19 @@ def first_tick_after(found: Saved | None) -> int:
 
 class Recollection:
     def __init__(
-        self, part: Part, backing: Backing, send: Send, holders: Holders, own: OwnData, given_up: Collection[int]
+        self,
+        part: Part,
+        backing: Backing,
+        send: Send,
+        holders: Holders,
+        own: OwnData,
+        given_up: Collection[int],
+        former: Collection[int] = (),
     ) -> None:
-        """Control waits only a moment for the hosts that are `given_up`, unless a change is known to be missing."""
+        """Control waits only a moment for the hosts that are `given_up`, unless a change is known to be missing.
+
+        `former` are the witnesses of the placement before this one, if its handover may not be over.
+        """
         self.reached_tick = 0  # the latest that a host has seen
         self.has_taken_copies = False
         self.was_behind = False  # a host has shown a commit that its own data lacks
@@ -62,7 +72,8 @@ class Recollection:
         self._has_begun = self._is_due = self._has_upgraded = False
         backing.holders_by_id, backing.gives_up = None, bool(given_up)
         self._everyone = {*holders, *keepers_of(holders)}
-        self._lacking = self._everyone.copy()  # have yet to tell all
+        self._former = set(former)
+        self._lacking = self._everyone | self._former  # have yet to tell all
         self.provisional = set(own.provisional)
         self.witnesses = Witnesses(part, self._everyone, send)
         self._vouched: set[int] = set()  # hosts of which no acknowledged change is missing
@@ -72,7 +83,7 @@ class Recollection:
         self._gone_back: set[int] = set()  # hosts that have lacked a witnessed change
         self._short: set[int] = set()  # those that still do
         self._stopping: set[int] = set()  # are decided again once their commands have lapsed, as a cut needs
-        self._other_copies = min(OTHER_COPIES, len(self._lacking) - 1)
+        self._other_copies = min(OTHER_COPIES, len(self._everyone) - 1)
         self._rows: dict[int, Array] = {}  # by host: the latest for each device and source
         self._whole: set[int] = set()
         self._news: set[int] = set()
@@ -121,8 +132,31 @@ class Recollection:
         return len(self._everyone - self._lacking) >= quorum(len(self._everyone))
 
     @property
+    def _is_handing_over(self) -> bool:
+        """No tally can show yet whether a change is missing, so it goes by the newest copy on any host."""
+        return bool(self._former) and not self.witnesses.is_covered
+
+    @property
+    def _may_hide_a_change(self) -> bool:
+        """Of its three disks one may be lost, so only one host may be silent. benchmarks/models/handover.m"""
+        has_three_copies = min(len(self._former), len(self._everyone)) > OTHER_COPIES
+        return self._is_handing_over and len(self._lacking) > has_three_copies
+
+    @property
     def _knows_epochs(self) -> bool:
+        if self._may_hide_a_change:
+            return False
         return len(self.silent) <= self._reservation.most_silent(len(self._everyone - (self._given_up & self._lacking)))
+
+    def handover_wait(self) -> str:
+        """Why no handover may begin, or why the last one is not over. For any thread."""
+        if awaited := sorted(self._lacking.copy()) or (self.witnesses.unaware if self._former else []):
+            return f"it waits for these hosts: {' '.join(map(str, awaited[:_MOST_NAMED]))}"
+        return "" if self._has_caught_up else "it is catching up with its hosts"
+
+    @property
+    def _has_caught_up(self) -> bool:
+        return self._has_begun and self.has_reserved and not (self.provisional or _UNDECIDED in self._since_tick)
 
     def may_show(self, measured: Array, tick: int, saved_tick: int) -> Array:
         """For each of this tick's measurements. A controller asks for the epoch after the one that it is shown.
@@ -155,7 +189,7 @@ class Recollection:
             self._is_due = True
         if self._ticks % TICKS_PER_S == 0:
             self._say_who_is_awaited()
-            if self.witnesses.may_miss_changes and not self.doubted:
+            if self._has_caught_up if self._is_handing_over else self.witnesses.may_miss_changes and not self.doubted:
                 self.witnesses.cover(self._part.state(0).nameplates)
 
     def hear(self, datagram: Datagram) -> None:
@@ -193,7 +227,9 @@ class Recollection:
             self._earlier = self._reservation.earlier
             self._skip(np.flatnonzero(self._since_tick != _UNDECIDED), self._earlier)
         told = {host for host in self._lacking & self._whole if self._backing.has_all_of(host)}
-        told = set(filter(self.witnesses.has_heard, told))
+        told = {host for host in told if host not in self._everyone or self.witnesses.has_heard(host)}
+        if self._former and self.witnesses.is_covered:  # those that were drained may be switched off
+            told |= self._lacking - self._everyone
         self._lacking -= told
         is_due, self._is_due = self._is_due or grown, False
         if told or is_due:
@@ -232,6 +268,8 @@ class Recollection:
         silent, holders = self._lacking - self._given_up, self._holders[host]
         if not is_unmeasured:
             return Wait.TO_TAKE_CHANGES, self._lacking if host in self.provisional else set()
+        if self._may_hide_a_change:
+            return Wait.FOR_A_LOST_CHANGE, self._lacking
         if not len(self._undecided(host)):
             return Wait.FOR_WITNESSES, silent.union(self._reservation.behind) - self._given_up
         if host in self._short and self._lacking & holders:
@@ -351,7 +389,7 @@ class Recollection:
                 has_all_holders = self._lacking.isdisjoint(self._holders[host])
                 renewed.append(self._believe(host, np.concatenate([taken[0], *held.values()]), has_all_holders))
             if len(rows := self._undecided(host)):
-                if is_whole := host in self._vouched and host not in short:
+                if is_whole := host in self._vouched and host not in short and not self._is_handing_over:
                     held = only_of(held, host)
                 for some, needed in self._by_copies_needed(host, rows, is_whole):
                     taken.append(self._choose_copies(host, some, held, needed, min(hiding[host], 1)))
@@ -407,7 +445,7 @@ class Recollection:
     def _choose_copies(self, host: int, rows: Array, later: dict[int, Array], needed: int, silent: int) -> Array:
         ids = self._ids[rows]
         held = {holder: copies[np.isin(copies["device"], ids)] for holder, copies in later.items()}
-        own = held.pop(host, np.zeros(0, RECALLED))
+        own = np.zeros(0, RECALLED) if self._is_handing_over else held.pop(host, np.zeros(0, RECALLED))
         taken, unsure = choose(own, list(held.values()), needed, silent)
         if self._unheard_holders(host) and not silent and len(choose(own, list(held.values()), needed, 1)[1]):
             self.provisional.add(host)

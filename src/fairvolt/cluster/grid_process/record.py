@@ -7,6 +7,7 @@ from typing import Any
 
 import numpy as np
 
+from fairvolt.cluster.grid_process.shelving import carry_events, shelve_earlier
 from fairvolt.errors import InputError
 from fairvolt.files import Lock, shorten_list
 from fairvolt.record import layout, rolling
@@ -32,6 +33,8 @@ def ledger_path(data: Path, out: Path) -> Path:
 def run_info(plan: dict[str, Any], budget_bytes: int | None = None) -> dict[str, Any]:
     """What run.json says of the cluster. An earlier version's plan has no `radio`."""
     about: dict[str, Any] = {key: plan[key] for key in ("control", "radio", "hosts", "grids", "cluster") if key in plan}
+    if plan.get("edition"):
+        about |= {"edition": plan["edition"], "placement_number": plan["placement"]}
     if budget_bytes:
         about |= {"budget_bytes": budget_bytes, "region_grids": plan["region_grids"]}
     return about | {_EARLIER_JOINS: []}
@@ -41,9 +44,11 @@ def open_record(
     out: Path, scenario: Scenario, plan: dict[str, Any], host: Array, budget_bytes: int | None = None
 ) -> Lock:
     """Start the record, unless a process of this cluster has. Hold the result while writing."""
+    shelve_earlier(out, plan)
     with _locked(out):
         with suppress(InputError):
             if Record(out).info.get("cluster") == plan["cluster"]:
+                carry_events(out, scenario, plan["cluster"])
                 return Lock(out)
         if _has_changes_of_an_unfinished_run(out):
             raise InputError(
@@ -52,7 +57,9 @@ def open_record(
                 "To begin again from the tables, remove this record, or choose another --out"
             )
         kind = "light" if budget_bytes else "full"
-        return start_record(out, scenario, kind, placement=host, mode="run", **run_info(plan, budget_bytes))
+        lock = start_record(out, scenario, kind, placement=host, mode="run", **run_info(plan, budget_bytes))
+        carry_events(out, scenario, plan["cluster"])
+        return lock
 
 
 def note_running(out: Path, index: int, is_running: bool, **more: Any) -> None:

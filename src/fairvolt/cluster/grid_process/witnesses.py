@@ -42,8 +42,18 @@ class Witnesses:
         """Those of an earlier release."""
         return bool(self._highest[-1] == UNCOVERED)
 
+    @property
+    def is_covered(self) -> bool:
+        """The tallies have every change from before an upgrade or a handover."""
+        return bool(self._highest[-1] == COVERED)
+
+    @property
+    def unaware(self) -> list[int]:
+        """The witnesses that have not synced that."""
+        return self._witnesses[self._synced[:, -1] != COVERED].tolist()
+
     def cover(self, nameplates: Array) -> None:
-        """These have every change of that release. The witnesses are told so, once enough of them have the tallies."""
+        """These have every such change. The witnesses are told so, once enough of them have the tallies."""
         if self._to_cover is None:
             self._to_cover = self._tallies(nameplates)
         if all(tally <= self._witnessed(host) for host, tally in zip(self._hosts[:-1], self._to_cover, strict=False)):

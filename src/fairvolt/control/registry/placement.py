@@ -1,6 +1,8 @@
 """Which host each controller and each of its neighbors runs on."""
 
+from collections.abc import Iterable
 from dataclasses import dataclass, replace
+from itertools import filterfalse, islice
 
 import numpy as np
 
@@ -22,8 +24,9 @@ def backup_holder(host: int) -> int:
 class Placement:
     hosts: Array  # for each row
     neighbor_hosts: Array  # shaped like `Fleet.neighbors`, with -1 in the padding
-    count: int  # of hosts with devices, in the whole cluster
+    count: int  # of hosts, in the whole cluster
     backups: int = BACKUP_HOSTS  # 0 where the radio is all that joins the hosts
+    spare: frozenset[int] = frozenset()  # hosts with no devices: drained ones, and new ones before their handover
 
     @classmethod
     def of(cls, fleet: Fleet, hosts: Array, count: int) -> "Placement":
@@ -33,21 +36,30 @@ class Placement:
         neighbor_hosts[linked] = hosts[fleet.settings["id"].searchsorted(fleet.neighbors[linked])]
         return cls(hosts, neighbor_hosts, count)
 
+    @classmethod
+    def ring(cls, count: int, spare: Iterable[int] = ()) -> "Placement":
+        """With no rows, to tell which host backs up which."""
+        return cls(np.zeros(0), np.zeros(0), count, spare=frozenset(spare))
+
     def take(self, rows: Array) -> "Placement":
         return replace(self, hosts=self.hosts[rows], neighbor_hosts=self.neighbor_hosts[rows])
 
     @property
     def other_copies(self) -> int:
         """On how many hosts besides its own a record must be synced."""
-        return min(OTHER_COPIES, self.count - 1)
+        return min(OTHER_COPIES, self.count - len(self.spare) - 1)
 
     def backup_hosts(self, host: int) -> list[int]:
         """Those that hold copies for `host`, wherever its radio neighbors are."""
-        return [(host + step) % self.count for step in range(1, min(self.backups + 1, self.count))]
+        return self._next_to(host, 1)
 
     def backed_up_hosts(self, host: int) -> list[int]:
         """Those that have `host` among their backup hosts."""
-        return [(host - step) % self.count for step in range(1, min(self.backups + 1, self.count))]
+        return self._next_to(host, -1)
+
+    def _next_to(self, host: int, way: int) -> list[int]:
+        others = ((host + way * step) % self.count for step in range(1, self.count))
+        return list(islice(filterfalse(self.spare.__contains__, others), self.backups))
 
     def other_neighbor_hosts(self, row: int) -> frozenset[int]:
         return frozenset(self.neighbor_hosts[row].tolist()) - {-1, int(self.hosts[row])}

@@ -1,0 +1,38 @@
+"""fairvolt handover"""
+
+import argparse
+import sys
+import time
+
+from fairvolt.errors import InputError
+from fairvolt.operator.commands import EXIT_CODES, add_cluster_option, check_timeout, cluster_folder, harmless
+from fairvolt.wire.addresses import address_text
+
+
+def configure(parser: argparse.ArgumentParser) -> None:
+    add_cluster_option(parser)
+    parser.add_argument("--timeout", type=float, default=30, metavar="S", help="keep trying this long (default: 30)")
+    parser.epilog = "Exit status: 0 done, 2 bad input, 3 not done yet, repeat it."
+
+
+def main(args: argparse.Namespace) -> int:
+    from fairvolt.operator.handover import Handover, Unfinished
+
+    check_timeout(args)
+    addresses = (folder := cluster_folder(args)).addresses()
+    if not addresses.grids:
+        raise InputError(f"{args.cluster}: agents need no handover; each takes up its file when it is restarted")
+    try:
+        (handover := Handover(folder)).carry_out(time.monotonic() + args.timeout)
+    except Unfinished as unfinished:
+        print(
+            *map(harmless, unfinished.args),
+            "Not done yet. Switch nothing off, and repeat this.",
+            sep="\n",
+            file=sys.stderr,
+        )
+        return EXIT_CODES["retry"]
+    print(f"Every machine runs on edition {handover.plan['edition']}.")
+    for host in handover.drained:
+        print(harmless(f"Host {host}, at {address_text(addresses.hosts[host])}, may be switched off."))
+    return 0

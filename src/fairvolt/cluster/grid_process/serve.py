@@ -1,0 +1,26 @@
+"""Runs one grid process, through any handovers."""
+
+from collections.abc import Callable
+from pathlib import Path
+
+from fairvolt.cluster.grid_process.main import GridProcess
+from fairvolt.cluster.grid_process.record import ledger_path
+from fairvolt.host.changeover import Changeover
+from fairvolt.wire.folder import ClusterFolder
+
+
+def serve_grid(
+    changeover: Changeover, new_process: Callable[[ClusterFolder], GridProcess], out: Path, wait_s: float
+) -> tuple[GridProcess, int]:
+    """Its last start, and that one's exit code."""
+
+    def migrate(data: Path) -> None:
+        """The tables now have every installation, and other hosts vote on the next."""
+        ledger_path(data, out).unlink(missing_ok=True)
+
+    while True:
+        process = new_process(changeover.begin(migrate))
+        process.take_part_in(changeover)
+        code = process.serve(changeover, wait_s)
+        if not changeover.goes_on:
+            return process, code

@@ -1,0 +1,65 @@
+"""A record is of one set of tables and hosts. When those change it moves into a subfolder, and the next one begins."""
+
+import json
+import time
+from contextlib import suppress
+from pathlib import Path
+from typing import Any
+
+from fairvolt import files
+from fairvolt.errors import InputError
+from fairvolt.record import layout, rolling
+from fairvolt.saving import write_whole
+from fairvolt.scenario.events import parse_event
+from fairvolt.scenario.model import Scenario
+
+SHELF = "earlier-records"
+
+_NAMES = (layout.KEPT_SUMMARY, *layout.EVIDENCE, *layout.DERIVED, *rolling.FOLDERS, layout.INFO)  # run.json last
+_PATIENCE_S = 30  # for grid processes that share the record, and hand over too
+_REQUESTS = ("enroll", "retire", "capacity")
+
+
+def stage_of(about: dict[str, Any]) -> tuple[int, int]:
+    """Of a plan, or of a record's run.json."""
+    return about.get("edition", 0), about.get("placement_number", about.get("placement", 0))
+
+
+def shelve_earlier(out: Path, plan: dict[str, Any]) -> None:
+    """It goes on where a killed one has stopped."""
+    until_s = time.monotonic() + _PATIENCE_S
+    while (stage := _stage_in(out, plan["cluster"])) not in (None, stage_of(plan)):
+        try:
+            claim = files.Claim(out, ())
+        except InputError as error:
+            if time.monotonic() > until_s:
+                raise InputError(f"{error}. Grid processes that share a record take up a new folder together") from None
+            time.sleep(0.1)
+            continue
+        with claim, files.writing_to(out):
+            if stage == _stage_in(out, plan["cluster"]):
+                (shelf := out / SHELF / "edition-{}.{}".format(*stage)).mkdir(parents=True, exist_ok=True)
+                (shelf / files.LIST).write_bytes((out / files.LIST).read_bytes())
+                for name in filter(lambda name: (out / name).exists(), _NAMES):
+                    (out / name).rename(shelf / name)
+                files.sync(shelf, shelf.parent, out)
+
+
+def carry_events(out: Path, scenario: Scenario, cluster: str) -> None:
+    """The orders and the weather that were added to the last record, as far as they fit the new tables."""
+    shelves = {stage: path for path in out.glob(f"{SHELF}/*") if (stage := _stage_in(path, cluster))}
+    if not shelves or (out / layout.EVENTS).exists() or not (last := shelves[max(shelves)] / layout.EVENTS).exists():
+        return
+    kept = []
+    for line in last.read_bytes().splitlines():
+        with suppress(ValueError):
+            kept += [line + b"\n"] * (parse_event(json.loads(line), scenario, 0).kind not in _REQUESTS)
+    with files.writing_to(out):
+        write_whole(out / layout.EVENTS, b"".join(kept))
+
+
+def _stage_in(folder: Path, cluster: str) -> tuple[int, int] | None:
+    with suppress(OSError, ValueError, AttributeError):
+        if (info := json.loads((folder / layout.INFO).read_bytes())).get("cluster") == cluster:
+            return stage_of(info)
+    return None

@@ -1,0 +1,177 @@
+"""Writes the next edition of a running cluster's folder, in which every change, order and installation still holds."""
+
+import shutil
+import time
+from concurrent.futures import ThreadPoolExecutor
+from functools import partial, reduce
+from pathlib import Path
+
+import numpy as np
+
+from fairvolt import files
+from fairvolt.cluster.continued_scenario import as_present, continued
+from fairvolt.cluster.grid_process.closing import CLOSING_PATH
+from fairvolt.cluster.new_hosts import hosts_for_new_devices, placed_anew
+from fairvolt.cluster.prepare import grids_of_devices, write_placed
+from fairvolt.commissioning.commission import commission
+from fairvolt.errors import CutShort, InputError
+from fairvolt.host.api_client import call
+from fairvolt.operator.client import CONCURRENT_REQUESTS, Client, insist
+from fairvolt.operator.handover import Handover
+from fairvolt.operator.log import Json
+from fairvolt.scenario.join import Join, read_joins, with_device
+from fairvolt.scenario.load import load_scenario
+from fairvolt.scenario.model import Scenario
+from fairvolt.scenario.regions import split
+from fairvolt.scenario.write import write_scenario
+from fairvolt.units import Array
+from fairvolt.wire import zones
+from fairvolt.wire.addresses import Address, Addresses
+from fairvolt.wire.folder import EDITIONS_FORMAT, FOLLOWING, ClusterFolder
+from fairvolt.wire.moves import Moves
+
+_INSTALLED = "installed.jsonl"  # the installations that the tables have taken in
+_BASIS = ("cluster.json", "addresses.txt", "placement.json", "scenario", _INSTALLED)
+_WRITTEN = (*_BASIS, zones.FILE_NAME, "shares", FOLLOWING)
+_UNFINISHED = ".last-edition"  # a copy of the basis, while files are being replaced one by one
+_PATIENCE_S = 10.0
+
+
+def is_prepared(path: Path) -> bool:
+    return (path / _UNFINISHED).is_dir() or ((path / "cluster.json").is_file() and (path / "shares").is_dir())
+
+
+class Edition:
+    """What a folder says of its cluster, once any handover is over."""
+
+    def __init__(self, path: Path) -> None:
+        if (path / "logs").is_dir():
+            raise InputError(f"{path}: is the folder of `fairvolt run`, which cannot be changed; choose another --out")
+        self.folder = basis = ClusterFolder(path)
+        if (path / _UNFINISHED).is_dir():
+            basis = ClusterFolder(path / _UNFINISHED)
+        elif not Handover(basis).is_finished():
+            raise InputError(f"{path}: its hosts have yet to be changed; first see that through: `fairvolt handover`")
+        if edit := basis.scenario_edit():
+            raise InputError(edit)
+        placed = basis.following() or basis
+        self.plan, self.addresses, self.hosts = placed.plan(), placed.addresses(), placed.placement()
+        self.scenario = self._tables = load_scenario(basis.scenario_path, any_units=True)
+        self.joins = read_joins(saved.read_bytes()) if (saved := basis.path / _INSTALLED).exists() else []
+        self._taken_in = len(self.joins)
+        self.number: int = self.plan["edition"]  # the highest that was ever begun
+        self._placed_path = placed.placed_path
+
+    def ask_for_installations(self, closing: int = 0) -> bool:
+        """Whether there were any more. From `closing` on, grid processes take none until they run that edition."""
+        joins = []
+        for index, address in enumerate(self.addresses.grids):
+            answer = insist(partial(self._ask, address, closing), time.monotonic() + _PATIENCE_S)
+            if "joins" not in answer:
+                raise CutShort(
+                    f"grid process {index} must say what was installed: {answer['reason']}. The folder is as it was. "
+                    f"Run the cluster on it, and prepare again. For another cluster, choose another --out"
+                )
+            if answer["edition"] > self.plan["edition"]:
+                raise InputError(
+                    f"{self.folder.path}: the cluster runs on a later folder, so prepare that one again. "
+                    f"If it is this one, a `prepare` was killed at its very end: remove {_UNFINISHED} from it"
+                )
+            self.number = max(self.number, answer["closed_until"])
+            joins += [Join.decode(line.encode()) for line in answer["joins"]]
+        joins = sorted((join for join in joins if join.id > self._tables.devices.id[-1]), key=lambda join: join.id)
+        if has_more := joins != self.joins[self._taken_in :]:
+            self.scenario, self.joins[self._taken_in :] = reduce(with_device, joins, self._tables), joins
+            self.hosts |= {join.name: join.host for join in joins}
+        return has_more
+
+    def _ask(self, grid: Address, closing: int) -> Json:
+        return call(grid, self.folder.token(), CLOSING_PATH, {"until_edition": closing}, _PATIENCE_S)[1]
+
+    def keep_basis(self) -> Path:
+        if not (kept := self.folder.path / _UNFINISHED).exists():
+            (draft := files.draft_in(self.folder.path)).mkdir()
+            shutil.copytree(self.folder.scenario_path, draft / "scenario")
+            for name in _BASIS:
+                if source := next(filter(Path.is_file, (self._placed_path / name, self.folder.path / name)), None):
+                    shutil.copy(source, draft)
+            files.sync(draft, *draft.rglob("*"))
+            draft.rename(kept)
+            files.sync(self.folder.path)
+        return kept
+
+
+def prepare_again(new: Scenario, earlier: Edition, addresses: Addresses) -> ClusterFolder:
+    """`addresses` are the earlier ones, with any more after them, and with those that are to be drained as spare."""
+    folder = earlier.folder
+    with files.Claim(folder.path, _WRITTEN, set_aside=_WRITTEN) as claim:
+        earlier.ask_for_installations()
+        scenario, grid = _checked(new, earlier, addresses)
+        _require_orders_to_hold(scenario, earlier)
+        if earlier.ask_for_installations(closing=(number := earlier.number + 1)):
+            scenario, grid = _checked(new, earlier, addresses)
+        with claim.replacing() as draft:
+            _write(ClusterFolder(draft), scenario, grid, earlier, addresses, number)
+            kept = earlier.keep_basis()
+        kept.rename(gone := files.draft_in(folder.path))
+        files.sync(folder.path)
+        shutil.rmtree(gone)
+    return folder
+
+
+def _checked(new: Scenario, earlier: Edition, addresses: Addresses) -> tuple[Scenario, Array]:
+    """With the grid process of each device."""
+    scenario, hosts = continued(new, earlier.scenario, earlier.joins), len(addresses.hosts) - len(addresses.spare)
+    if not 1 <= hosts <= len(scenario.devices):
+        raise InputError(f"hosts: must be from 1 to {len(scenario.devices):,}, not {hosts}")
+    grid = np.full(len(scenario.devices), -1)
+    before = grids_of_devices(earlier.scenario, split(earlier.scenario), earlier.plan["region_grids"])
+    grid[scenario.devices.id.searchsorted(earlier.scenario.devices.id)] = before
+    for region in split(scenario):
+        rows = scenario.devices.id.searchsorted(region.devices.id)
+        if len(grids := np.setdiff1d(grid[rows], -1)) > 1:
+            raise InputError(
+                f"a tie, a zone or a link now joins {region.devices.name[0]!r} to another grid process's devices, "
+                "and a device cannot change its grid process"
+            )
+        grid[rows] = grids[0] if len(grids) else np.bincount(grid[grid >= 0]).argmin()
+    return scenario, grid
+
+
+def _require_orders_to_hold(scenario: Scenario, earlier: Edition) -> None:
+    """An order stays with its zone, where it could no longer be ended for a member or a zone that has left."""
+    before = earlier.scenario.devices
+    rows = np.flatnonzero(scenario.devices.zone[scenario.devices.id.searchsorted(before.id)] != before.zone)
+    client, deadline_s = Client(earlier.folder), time.monotonic() + _PATIENCE_S
+    with ThreadPoolExecutor(CONCURRENT_REQUESTS) as pool:
+        states = pool.map(lambda name: insist(lambda: client.status(name), deadline_s), before.name[rows])
+    for name, zone, state in zip(before.name[rows], before.zone[rows], states, strict=True):
+        if "status" in state:
+            raise CutShort(f"{name!r} changes its zone, so it must say what orders it has: {state['reason']}")
+        for order in state.get("orders", ()):
+            if order["order"] in ("pause", "opt_out") or zone not in scenario.devices.zone:
+                raise InputError(
+                    f"{name!r} would leave its zone, and with it the {order['order']} {order['id']}. "
+                    "End that with `fairvolt resume` first, and give it again in the new zone"
+                )
+
+
+def _write(
+    folder: ClusterFolder, scenario: Scenario, grid: Array, earlier: Edition, addresses: Addresses, number: int
+) -> None:
+    folder.addresses_path.write_text(addresses.text(), encoding="utf-8")
+    (folder.path / _INSTALLED).write_bytes(b"".join(join.for_record() + b"\n" for join in earlier.joins))
+    write_scenario(scenario, folder.scenario_path)
+    firsts = scenario.devices.id.searchsorted([region.devices.id[0] for region in split(scenario)])
+    plan = earlier.plan | {"format": EDITIONS_FORMAT, "edition": number, "hosts": len(addresses.hosts)}
+    plan |= {"region_grids": grid[firsts].tolist(), "last_id": int(scenario.devices.id[-1])}
+    present = as_present(scenario)
+    fleet = commission(present)
+    fleet.settings["enrolled"] = scenario.enrolled_at_start
+    host = hosts_for_new_devices(scenario, earlier.hosts, grid)
+    write_placed(scenario, fleet, folder, plan, host, grid)
+    if (staying := sorted(set(range(plan["hosts"])) - addresses.spare)) != np.unique(host).tolist():
+        moves = Moves(scenario.devices.id, host, placed_anew(present, host, staying))
+        following = ClusterFolder(folder.path, is_following=True)
+        write_placed(scenario, fleet, following, plan | {"placement": plan["placement"] + 1}, moves.after, grid)
+        moves.write(following.moves_path)

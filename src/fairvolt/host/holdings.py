@@ -1,0 +1,168 @@
+"""At a handover a controller moves with its disk, so to the registry it has only restarted.
+
+Before it starts under a new placement, a host fetches that, and what it is to back up, from the hosts that had it.
+No source deletes anything, and a host notes a source only once it has synced all of it, so any step may be repeated.
+"""
+
+import secrets
+import threading
+import time
+from collections.abc import Iterable, Iterator
+from concurrent.futures import ThreadPoolExecutor
+from contextlib import closing
+from functools import lru_cache
+from http import HTTPStatus
+from pathlib import Path
+
+from fairvolt.control.facts.fact import is_fact, stored_fact
+from fairvolt.control.registry.placement import backup_holder
+from fairvolt.control.registry.records import Entry
+from fairvolt.host.api_client import call
+from fairvolt.host.api_server import Json, JsonServer, Reply, retry
+from fairvolt.host.changeover import HANDOVER_PATH, Changeover
+from fairvolt.host.grid_copy import SITE_FILES
+from fairvolt.host.store_file import FILE_NAME, open_store, read_store
+from fairvolt.logs import log
+from fairvolt.wire.addresses import listening, own_address
+from fairvolt.wire.folder import ClusterFolder
+from fairvolt.wire.moves import Moves
+
+_PATH = "/v1/holdings"
+_PAGE_ENTRIES = 20_000
+_PATIENCE_S = 3.0  # for a silent source. Its controllers then start as on an empty disk, and again when it is back
+_TIMEOUT_S = 2.0
+_PAUSE_S = 0.05
+_AT_ONCE = 16
+
+
+def migrate(data: Path) -> None:
+    """The tables now have every installation, and tallies and notes of a device's host were by the old hosts."""
+    joins, _, tallies = SITE_FILES
+    for path in [*data.glob(joins.format("*")), *data.glob(tallies.format("*"))]:
+        path.unlink()
+    if read_store(data / FILE_NAME).entries:
+        with closing(open_store(data / FILE_NAME)) as store:
+            store.execute("DELETE FROM records WHERE version = 0 AND holder >= ?", [backup_holder(0)])
+
+
+def due_to(host: int, source: int, entries: Iterable[Entry], moves: Moves) -> Iterator[Entry]:
+    """Those of a source's entries that a host needs, as it is to file them."""
+    is_own = moves.after == host
+    own, moved = set(moves.ids[is_own].tolist()), set(moves.ids[is_own & (moves.before == source)].tolist())
+    backed_up = set(moves.ids[moves.backed_up_on(host)].tolist())
+    for entry in entries:
+        if entry.holder in moved:
+            yield entry
+        if entry.version and not is_fact(entry) and (entry.device in own or entry.device in backed_up):
+            yield entry._replace(holder=entry.device if entry.device in own else backup_holder(host))
+
+
+def merge_into(path: Path, entries: Iterable[Entry]) -> None:
+    """A version of a record has one content, and of two facts the greater wins."""
+    held, news = {entry[:3]: entry for entry in read_store(path).entries}, []
+    for entry in entries:
+        known = held.get(entry[:3])
+        if not known or (is_fact(entry) and (stored_fact(entry) or ()) > (stored_fact(known) or ())):
+            held[entry[:3]] = entry
+            news.append(entry)
+    if news:
+        with closing(open_store(path)) as store:
+            store.execute("BEGIN IMMEDIATE")
+            store.executemany("INSERT OR REPLACE INTO records VALUES (?, ?, ?, ?)", news)
+            store.execute("COMMIT")
+
+
+class Holdings:
+    """For one start of a host."""
+
+    def __init__(self, folder: ClusterFolder, index: int, listen: str | None, changeover: Changeover) -> None:
+        self._folder, self._index, self._changeover = folder, index, changeover
+        self._moves = None if self._is_over else folder.moves()
+        self._lacking: set[int] = set()
+        self._closed = threading.Event()
+        if self._moves:
+            self._hosts, self._token = folder.addresses().hosts, folder.token()
+            self._due_to, self._reading = lru_cache(_AT_ONCE)(self._listed), secrets.token_hex(8)
+            self._has_read = threading.Event()
+            address = own_address((listen or self._hosts[index][0], self._hosts[index][1]))
+            with listening(address):
+                server = JsonServer(address, self._token, self._route_at_first)
+            with closing(server):
+                self._fetch(self._moves)
+
+    def route(self, path: str, message: Json | None) -> Reply | None:
+        if not path.startswith(f"{_PATH}/"):
+            return self._changeover.route(path, message)
+        placement, _, rest = path.removeprefix(f"{_PATH}/").partition("/")
+        host, _, first = rest.partition("/")
+        if placement != str(self._changeover.taken_up.placement) or not (host.isdecimal() and first.isdecimal()):
+            return retry("it is not under that placement")
+        if self._is_over:
+            return Reply(HTTPStatus.OK, {"finished": True})
+        if not (self._moves and self._has_read.wait(_TIMEOUT_S)):
+            return retry("it has not read its disk")
+        rows = (listed := self._due_to(int(host)))[int(first) : int(first) + _PAGE_ENTRIES]
+        return Reply(HTTPStatus.OK, {"reading": self._reading, "count": len(listed), "entries": rows})
+
+    def awaits(self) -> str:
+        lacking = " ".join(map(str, sorted(self._lacking)))
+        return f"it has yet to fetch from these hosts: {lacking}" if lacking and not self._is_over else ""
+
+    def close(self) -> None:
+        self._closed.set()
+
+    @property
+    def _is_over(self) -> bool:
+        return self._changeover.taken_up.finished >= self._changeover.taken_up.placement
+
+    def _route_at_first(self, path: str, message: Json | None) -> Reply:
+        return (path != HANDOVER_PATH and self.route(path, message)) or retry("the host is moving")
+
+    def _listed(self, host: int) -> list[tuple[int, int, int, str]]:
+        assert self._moves
+        due = dict.fromkeys(due_to(host, self._index, self._stored, self._moves))
+        return [(*entry[:3], (entry.body or b"").hex()) for entry in due]
+
+    def _fetch(self, moves: Moves) -> None:
+        changeover, path = self._changeover, self._changeover.data / FILE_NAME
+        # Read now, and only now: to open the file beside the running store would drop SQLite's locks.
+        self._stored = read_store(path).entries
+        self._has_read.set()
+        sources = sorted(moves.sources(self._index).difference(changeover.taken_up.fetched))
+        with ThreadPoolExecutor(_AT_ONCE) as pool:
+            answers = dict(zip(sources, pool.map(self._all_from, sources), strict=True))
+        given = {source: entries for source, entries in answers.items() if entries is not None}
+        own = due_to(self._index, self._index, self._stored, moves)
+        merge_into(path, [*own, *(entry for entries in given.values() for entry in entries)])
+        if given:
+            changeover.note(fetched=(*changeover.taken_up.fetched, *given))
+        self._lacking = answers.keys() - given
+        if self.awaits():
+            log("waiting_for_hosts", level="warning", advice=f"{self.awaits()}. Start them")
+            threading.Thread(target=self._watch_for_sources, daemon=True).start()
+
+    def _all_from(self, source: int) -> list[Entry] | None:
+        entries, reading, until_s = list[Entry](), "", time.monotonic() + _PATIENCE_S
+        while time.monotonic() < until_s and not self._is_over:
+            page = self._page(source, len(entries))
+            if page.get("finished"):
+                self._changeover.note(finished=self._changeover.taken_up.placement)
+            elif "entries" not in page:
+                time.sleep(_PAUSE_S)
+            elif entries and page["reading"] != reading:
+                entries = []
+            else:
+                entries += (Entry(*key, bytes.fromhex(body)) for *key, body in page["entries"])  # type: ignore[call-arg]
+                reading, until_s = page["reading"], time.monotonic() + _PATIENCE_S
+                if len(entries) >= page["count"]:
+                    return entries
+        return None
+
+    def _page(self, source: int, first: int) -> Json:
+        path = f"{_PATH}/{self._changeover.taken_up.placement}/{self._index}/{first}"
+        return call(self._hosts[source], self._token, path, None, _TIMEOUT_S)[1]
+
+    def _watch_for_sources(self) -> None:
+        while not self._closed.wait(1) and not self._is_over:
+            if any("status" not in self._page(source, 0) for source in self._lacking) and not self._closed.is_set():
+                self._changeover.begin_again()

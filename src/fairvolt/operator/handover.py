@@ -1,0 +1,97 @@
+"""Sees a folder that was prepared again into force. Each step is repeated until all have taken it."""
+
+import shutil
+import time
+from collections.abc import Callable, Collection
+from concurrent.futures import ThreadPoolExecutor
+
+from fairvolt import files
+from fairvolt.host.api_client import call
+from fairvolt.host.changeover import HANDOVER_PATH
+from fairvolt.operator.client import CONCURRENT_REQUESTS
+from fairvolt.operator.log import Json
+from fairvolt.wire import zones
+from fairvolt.wire.folder import ClusterFolder
+
+_TIMEOUT_S = 2.0
+_ROUND_S = 0.2
+_BY_PLACEMENT = ("cluster.json", "placement.json", zones.FILE_NAME)  # all that the operator's commands read of one
+
+
+class Unfinished(Exception):
+    """Each argument names a process, and what is wanted of it."""
+
+
+class Handover:
+    def __init__(self, folder: ClusterFolder) -> None:
+        self._folder, self._token, addresses = folder, folder.token(), folder.addresses()
+        self._following = folder.following()
+        self.plan = (self._following or folder).plan()
+        moves = self._following.moves() if self._following else None
+        self.drained: list[int] = sorted({*moves.before.tolist()} & {*self.plan["spare"]}) if moves else []
+        hosts = {number: at for number, at in enumerate(addresses.hosts) if number not in self.plan["spare"]}
+        self._staying = {f"grid process {number}": at for number, at in enumerate(addresses.grids)}
+        self._staying |= {f"host {number}": at for number, at in hosts.items()}
+        self._everyone = self._staying | {f"host {number}": addresses.hosts[number] for number in self.drained}
+
+    def is_finished(self) -> bool:
+        """Whether no device has yet to move, and nothing rests on a drained host."""
+        placement = self.plan["placement"]
+        return not self._following or any(each.get("finished") == placement for each in self._ask(self._staying, None))
+
+    def carry_out(self, deadline_s: float) -> None:
+        placement = self.plan["placement"]
+        if not self.is_finished():
+            self._until(deadline_s, self._everyone, None, self._why_not_ready)
+            self._ask(self._everyone, {"move_to": placement})
+            self._until(deadline_s, self._staying, {"move_to": placement}, self._why_not_moved, self._switch_folder)
+        if self._following:
+            self._switch_folder()
+            self._until(deadline_s, self._staying, {"finished": placement}, lambda stand: "")
+            self._ask(self._everyone.keys() - self._staying, {"finished": placement})
+        self._until(deadline_s, self._staying, None, self._why_not_ready)
+
+    def _why_not_ready(self, stand: Json) -> str:
+        if stand["edition"] > self.plan["edition"]:
+            return "it runs on a later folder than this one"
+        if stand["edition"] < self.plan["edition"]:
+            return "it runs on an earlier folder; copy this one to it, and restart it"
+        return stand["awaits"] if stand["placement"] < self.plan["placement"] else ""
+
+    def _why_not_moved(self, stand: Json) -> str:
+        return stand["awaits"] if stand["placement"] == self.plan["placement"] else "it is moving"
+
+    def _switch_folder(self) -> None:
+        """So that the operator's commands call the new hosts."""
+        assert self._following
+        new, folder = self._following.placed_path, self._folder.path
+        if any((new / name).read_bytes() != (folder / name).read_bytes() for name in _BY_PLACEMENT):
+            with files.Claim(folder, _BY_PLACEMENT, _BY_PLACEMENT) as claim, claim.replacing() as draft:
+                for name in _BY_PLACEMENT:
+                    shutil.copy(new / name, draft)
+
+    def _until(
+        self,
+        deadline_s: float,
+        names: Collection[str],
+        message: Json | None,
+        why_not: Callable[[Json], str],
+        once_any_has_moved: Callable[[], None] = lambda: None,
+    ) -> None:
+        while True:
+            stands = dict(zip(names, self._ask(names, message), strict=True))
+            if any(stand.get("placement") == self.plan["placement"] for stand in stands.values()):
+                once_any_has_moved()
+            reasons = {name: stand.get("reason") or why_not(stand) for name, stand in stands.items()}
+            if not any(reasons.values()):
+                return
+            if time.monotonic() > deadline_s:
+                raise Unfinished(*(f"{name}: {reason}" for name, reason in reasons.items() if reason))
+            time.sleep(_ROUND_S)
+
+    def _ask(self, names: Collection[str], message: Json | None) -> list[Json]:
+        def ask(name: str) -> Json:
+            return call(self._everyone[name], self._token, HANDOVER_PATH, message, _TIMEOUT_S)[1]
+
+        with ThreadPoolExecutor(CONCURRENT_REQUESTS) as pool:
+            return list(pool.map(ask, names))

@@ -1,0 +1,49 @@
+"""Which host has each device before and after a handover, and so who must ask whom."""
+
+import zipfile
+import zlib
+from dataclasses import dataclass
+from pathlib import Path
+
+import numpy as np
+
+from fairvolt.control.registry.placement import Placement
+from fairvolt.errors import InputError
+from fairvolt.units import Array
+
+
+@dataclass(frozen=True)
+class Moves:
+    ids: Array  # ascending
+    before: Array
+    after: Array
+
+    def former_holders(self, chosen: Array) -> set[int]:
+        """The hosts that had the devices of this mask, and their backup hosts."""
+        hosts, ring = np.unique(self.before[chosen]).tolist(), ring_of(self.before)
+        return set(hosts).union(*map(ring.backup_hosts, hosts))
+
+    def backed_up_on(self, host: int) -> Array:
+        return np.isin(self.after, ring_of(self.after).backed_up_hosts(host))
+
+    def sources(self, host: int) -> set[int]:
+        """The others from which a host gets its new controllers' disks, and the copies that it is to back up."""
+        if host not in self.after:
+            return set()
+        return self.former_holders(self.after == host).union(self.before[self.backed_up_on(host)].tolist()) - {host}
+
+    def write(self, path: Path) -> None:
+        np.savez_compressed(path, ids=self.ids, before=self.before, after=self.after)
+
+    @classmethod
+    def read(cls, path: Path) -> "Moves":
+        try:
+            with np.load(path) as saved:
+                return cls(saved["ids"], saved["before"], saved["after"])
+        except (OSError, ValueError, KeyError, EOFError, zipfile.BadZipFile, zlib.error) as error:
+            raise InputError(f"{path}: cannot be read ({error}); copy the cluster's folder again") from error
+
+
+def ring_of(host: Array) -> Placement:
+    """Of the hosts that have any device."""
+    return Placement.ring(count := int(host.max()) + 1, np.setdiff1d(np.arange(count), host).tolist())
