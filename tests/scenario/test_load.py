@@ -92,7 +92,7 @@ def test_a_region_keeps_its_ids_and_zones_when_written(tmp_path):
     assert_same(region, load_scenario(tmp_path))
 
 
-@pytest.mark.parametrize("name", [name for name in EMBEDDED if name != "small"])
+@pytest.mark.parametrize("name", [name for name in EMBEDDED if name not in ("small", "storm")])
 def test_embedded_scenarios_tell_the_reference_stories(shared, name):
     reference, embedded = load_scenario(shared / "scenarios" / name), load_scenario(name)
     for key in ("name", "duration_s", "source_pu", "solar", "load", "radio", "inverters", "zones"):

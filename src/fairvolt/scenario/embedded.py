@@ -14,6 +14,7 @@ from fairvolt.scenario.limits import MAX_DEVICES
 from fairvolt.scenario.links import long_range_links
 from fairvolt.scenario.model import RadioSettings, Scenario
 from fairvolt.scenario.problems import hint
+from fairvolt.scenario.storm import storm
 from fairvolt.units import BATTERY
 
 _FEWEST_DEVICES = 10
@@ -99,6 +100,7 @@ EMBEDDED: dict[str, tuple[Callable[[int], Scenario], int]] = {
     "short": (_short, HARROWMERE_DEVICES),
     "crashes": (_crashes, HARROWMERE_DEVICES),
     "big-zone": (_big_zone, 3_000),
+    "storm": (storm, HARROWMERE_DEVICES),
 }
 
 

@@ -22,7 +22,7 @@ _DEVICES_PER_FEEDER = HARROWMERE_DEVICES / 36
 _BATTERY_SHARE = 2_400 / HARROWMERE_DEVICES
 _HOMES_PER_ROOF = 1.5
 _SPAN_KM = 0.25
-_TRUNK_OHM_KM = 0.62 + 0.55j
+TRUNK_OHM_KM = 0.62 + 0.55j
 _LATERAL_OHM_KM = 2.4 + 1.5j
 _TRANSFORMER_OHM = 0.02 + 0.25j
 _KVA_PER_KW = 1.12
@@ -47,11 +47,16 @@ def harrowmere(devices: int = HARROWMERE_DEVICES, seed: int = HARROWMERE_SEED, f
     count = feeders or max(1, round(devices / _DEVICES_PER_FEEDER))
     weight = rng.lognormal(0, 0.3, count)
     batteries = round(devices * _BATTERY_SHARE)
-    sizes = (_share_out(total, weight) for total in (devices - batteries, batteries))
+    sizes = (share_out(total, weight) for total in (devices - batteries, batteries))
     return lay_out([Feeder(*plan) for plan in zip(*sizes, rng.uniform(9, 17, count), strict=True)], rng)
 
 
-def lay_out(feeders: Sequence[Feeder], rng: np.random.Generator, transformer: float = 1.0) -> Scenario:
+def lay_out(
+    feeders: Sequence[Feeder],
+    rng: np.random.Generator,
+    transformer: float = 1.0,
+    spacing_m: float = SUBSTATION_SPACING_M,
+) -> Scenario:
     """Wires, homes, devices and nearest-8 radio links. `transformer` multiplies each substation's impedance."""
     substations = np.array_split(np.arange(len(feeders)), -(-len(feeders) // FEEDERS_PER_SUBSTATION))
     across = int(np.ceil(np.sqrt(len(substations))))
@@ -60,7 +65,7 @@ def lay_out(feeders: Sequence[Feeder], rng: np.random.Generator, transformer: fl
     device_parts: list[Devices] = []
     rows = 0
     for number, served in enumerate(substations):
-        site = complex(number % across, number // across) * SUBSTATION_SPACING_M
+        site = complex(number % across, number // across) * spacing_m
         size = sum(feeders[i].solar + feeders[i].batteries for i in served) / (
             FEEDERS_PER_SUBSTATION * _DEVICES_PER_FEEDER
         )
@@ -86,8 +91,13 @@ def stack(parts: Sequence[Columns]) -> Columns:
     return type(parts[0])(**{name: np.concatenate([getattr(part, name) for part in parts]) for name in names})
 
 
-def _share_out(total: int, weight: Array) -> list[int]:
+def share_out(total: int, weight: Array) -> list[int]:
     return np.diff(np.round(np.cumsum(weight) / weight.sum() * total), prepend=0).astype(int).tolist()
+
+
+def thinness(plan: Feeder) -> float:
+    """Its wires' impedance, over that of a usual feeder."""
+    return plan.weakness * (250 * 13 / (max(plan.solar, 1) * plan.trunk_km)) ** 0.75
 
 
 def _buses(names: list[str], parent: Array, feeder: str, kv: float, ohm: Array, place: Array) -> Buses:
@@ -126,8 +136,7 @@ def _poles(
     for pole in np.flatnonzero(rng.random(len(trunk)) < 0.22).tolist():
         turn = rng.uniform(1, 1.6) * rng.choice((-1, 1))
         string_line(first_row + pole, places[pole], trunk[pole] + turn, rng.uniform(0.5, 2.5))
-    thinness = plan.weakness * (250 * 13 / (max(plan.solar, 1) * plan.trunk_km)) ** 0.75
-    ohm = np.where(np.arange(len(parents)) < len(trunk), _TRUNK_OHM_KM, _LATERAL_OHM_KM) * _SPAN_KM * thinness
+    ohm = np.where(np.arange(len(parents)) < len(trunk), TRUNK_OHM_KM, _LATERAL_OHM_KM) * _SPAN_KM * thinness(plan)
     names = [f"{name}p{i}" for i in range(len(parents))]
     return _buses(names, np.array(parents), name, PRIMARY_KV, ohm, np.array(places))
 
