@@ -33,7 +33,7 @@ def impedance_steps(steps, warm):
         def solve(*case):
             (kva, current), v = network._demand(*case), last[0]
             for _ in range(steps):
-                v = v - factors.solve(equations.mismatch(y, v, kva, current))
+                v = v - equations.step(factors, y, v, kva, current)[0]
             last[0] = v if warm else last[0]
             return np.abs(network._meters.times(v))
 

@@ -5,11 +5,13 @@ from typing import Any
 
 import numpy as np
 
-from fairvolt.compiled import inlined
+from fairvolt.array_types import FloatTable, Uint64s
+from fairvolt.compiled import inlined, kernel
 from fairvolt.units import Array
 
 _GOLDEN = 0x9E3779B97F4A7C15
 _MASK = 2**64 - 1
+_RADIANS_PER_STEP = 2 * np.pi * 2.0**-24
 _STEP, _FIRST_FACTOR, _SECOND_FACTOR, _BY_11, _BY_27, _BY_30, _BY_31 = map(
     np.uint64, (_GOLDEN, 0xBF58476D1CE4E5B9, 0x94D049BB133111EB, 11, 27, 30, 31)
 )
@@ -51,8 +53,15 @@ def uniform(streams: Array, draw: int | Array) -> Array:
     return uniform_of(streams, np.array(draw, ndmin=1))
 
 
-def normal(streams: Array, draw: int | Array) -> Array:
-    """Standard normal, in single precision."""
-    halves = (bits(streams, draw).view(np.uint32) >> 8).astype(np.float32)
-    radius = np.sqrt(-2 * np.log((halves[..., ::2] + 1) * np.float32(2.0**-24)))
-    return radius * np.cos(halves[..., 1::2] * np.float32(2 * np.pi * 2.0**-24))
+def normal(streams: Array, draw: int) -> Array:
+    """Standard normal, in single precision. NumPy's logarithm and cosine are vectorized, and Numba's are not."""
+    _polar(streams, draw, polar := np.empty((2, len(streams)), np.float32))
+    return np.sqrt(-2 * np.log(polar[0])) * np.cos(polar[1])
+
+
+@kernel
+def _polar(streams: Uint64s, draw: int, out: FloatTable) -> None:
+    for at in range(len(streams)):
+        both = np.int64(bits_of(streams[at], draw))
+        out[0, at] = (np.float32(both >> 8 & 0xFFFFFF) + 1) * 2.0**-24
+        out[1, at] = np.float32(both >> 40 & 0xFFFFFF) * _RADIANS_PER_STEP

@@ -1,6 +1,7 @@
 """What passes between an inverter and its controller every tick, a row for each device."""
 
 from enum import IntEnum
+from typing import Any
 
 import numpy as np
 
@@ -90,9 +91,9 @@ def carried_curves(commands: Array) -> Array:
     return commands.view(_CARRYING)["curve"]
 
 
-def curve_digest(curves: Array) -> Array:
+def curve_digest(curves: Any) -> Any:
     """16 bits by which an inverter shows which curve it holds, or that it holds none. Never TAKES_NO_CURVE."""
-    return ((curves * np.uint64(0x9E3779B97F4A7C15)) >> np.uint64(48)).astype(np.uint16) | np.uint16(1)
+    return np.uint16((curves * np.uint64(0x9E3779B97F4A7C15)) >> np.uint64(48)) | np.uint16(1)
 
 
 class Why(IntEnum):

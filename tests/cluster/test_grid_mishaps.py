@@ -272,7 +272,7 @@ def test_a_replaced_host_that_wakes_while_no_grid_process_runs_exits_and_its_suc
 def test_no_command_outlasts_a_skip():
     grid = Grid(village(12), lambda _: None)
     grid.step()
-    grid._terminals.set_point[1] = 2.0
+    grid._terminals.held.set_point[1] = 2.0
     grid.skip_to(70)
     assert not grid.step()["cmd_kvar"].any()
 

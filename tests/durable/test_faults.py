@@ -138,7 +138,7 @@ def test_without_the_inverters_fence_a_twin_gets_through(monkeypatch):
     def believing(self, commands, now_tick):
         commands = commands.copy()
         rows = commands["device"][setting := commands["action"] == 1]
-        commands["epoch"][setting], commands["start"][setting] = self.epoch[rows], self.start[rows]
+        commands["epoch"][setting], commands["start"][setting] = self.committed.epoch[rows], self.committed.start[rows]
         accept(self, commands, now_tick)
 
     monkeypatch.setattr(Terminals, "accept", believing)

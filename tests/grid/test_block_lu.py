@@ -16,6 +16,6 @@ def test_factors_solve_as_a_dense_matrix_does(nodes, pairs):
     np.add.at(dense, (row, column), entries)
     np.add.at(blocks, pattern.slots(row, column), entries.reshape(-1, 4))
     dense, right = dense.swapaxes(1, 2).reshape(2 * nodes, -1), random.normal(size=2 * nodes)
-    factors = Factors(pattern, blocks)
+    factors = Factors.of(pattern, blocks)
     assert dense @ factors.solve(right.view(complex)).view(float) == pytest.approx(right, abs=1e-12)
-    assert dense.T @ factors.solve_transposed(right.view(complex)).view(float) == pytest.approx(right, abs=1e-12)
+    assert dense.T @ factors.solve(right.view(complex), transposed=True).view(float) == pytest.approx(right, abs=1e-12)

@@ -1,13 +1,18 @@
 """The linear model of a radial, balanced network.
 
 Sums run in fixed point. Integers add exactly, so a bus's voltage is the same to the last bit whichever other sources
-are solved with it; and a running sum of integers is three times as fast as one of floats.
+are solved with it.
 """
+
+from math import prod
+from typing import NamedTuple
 
 import numpy as np
 
+from fairvolt.array_types import DoubleTable, GivenDoubleTable, IndexTable, Uint32s
+from fairvolt.compiled import Doubles, Indices, inlined, kernel
 from fairvolt.grid.network import Rest
-from fairvolt.grid.tree import Tree, prefix_sums
+from fairvolt.grid.tree import Tree
 from fairvolt.scenario.model import Buses, Scenario
 from fairvolt.units import Array
 
@@ -21,19 +26,12 @@ def branch_pu(buses: Buses) -> tuple[Array, Array]:
     return buses.r_ohm * base, buses.x_ohm * base
 
 
-class _Flows:
-    """For each bus, the sum of what is injected at and below it by things that each sit on one bus."""
-
-    def __init__(self, tree: Tree, bus: Array) -> None:
-        place = tree.place[bus]
-        self._order = np.argsort(place, kind="stable")
-        self._first, self._end = np.searchsorted(place[self._order], [tree.place, tree.end[tree.place]])
-
-    def steps(self, power: Array) -> Array:
-        totals = prefix_sums(power.take(self._order, axis=-1) * _STEPS_PER_KW, np.int64)
-        flow = totals.take(self._end, axis=-1)
-        flow -= totals.take(self._first, axis=-1)
-        return flow
+class _Wires(NamedTuple):
+    parent: Uint32s  # a source is its own
+    downward: Uint32s  # the buses that have others below them, each after its parent
+    leaves: Uint32s  # most buses are homes, with nothing below them
+    pu_per_kw_step: Doubles
+    pu_per_kvar_step: Doubles
 
 
 class BalancedNetwork:
@@ -46,15 +44,11 @@ class BalancedNetwork:
         self._buses = buses = scenario.buses
         self._tree = tree = Tree(buses.parent)
         self._source = tree.bus[tree.root][tree.place]
-        self._per_kw_step, self._per_kvar_step = (rise / _STEPS_PER_KW for rise in branch_pu(buses))
-        self._device_bus = scenario.devices.bus.astype(np.intp)
-        self._of_devices, self._of_loads = _Flows(tree, self._device_bus), _Flows(tree, np.arange(len(buses)))
-        # Most buses are homes, with nothing below them. Paths are summed over the rest, the trunk.
-        in_trunk = np.isin(np.arange(len(buses)), buses.parent) | (buses.parent < 0)
-        trunk_row = np.r_[np.cumsum(in_trunk) - 1, -1]
-        self._trunk = Tree(trunk_row[buses.parent[in_trunk]])
-        self._trunk_bus = np.flatnonzero(in_trunk)[self._trunk.bus]
-        self._hung_from = self._trunk.place[trunk_row[np.where(buses.parent < 0, np.arange(len(buses)), buses.parent)]]
+        self._device_bus, self._every_bus = scenario.devices.bus.astype(np.intp), np.arange(len(buses))
+        parent = np.where(buses.parent < 0, self._every_bus, buses.parent).astype(np.uint32)
+        in_trunk = np.isin(self._every_bus, parent)
+        order = tree.bus[in_trunk[tree.bus]].astype(np.uint32), np.flatnonzero(~in_trunk).astype(np.uint32)
+        self._wires = _Wires(parent, *order, *(rise / _STEPS_PER_KW for rise in branch_pu(buses)))
         self._unpowered: tuple[Array, Array, Array] | None = None
 
     def voltages(self, kw: Array, kvar: Array, load: Array, source_pu: Array) -> Array:
@@ -64,7 +58,7 @@ class BalancedNetwork:
         return Rest(self.voltages(kw, kvar, load, source_pu), self.steppers)
 
     def response(self, kw: Array, kvar: Array) -> Array:
-        return self._rise(self._of_devices, kw, kvar)
+        return self._rise(self._device_bus, kw, kvar)
 
     def held_response(self, kw: Array, kvar: Array) -> Array:
         return self.response(kw, kvar)
@@ -75,8 +69,9 @@ class BalancedNetwork:
     def sensitivity(self, bus: int) -> tuple[Array, Array]:
         place = self._tree.place
         on_path = (place <= place[bus]) & (self._tree.end[place] > place[bus])
-        per_mw = np.stack([self._per_kw_step, self._per_kvar_step]) * (1000 * _STEPS_PER_KW * on_path)
-        per_kw, per_kvar = self.at_devices(self._from_source(per_mw)) / 1000
+        per_mw = np.stack([self._wires.pu_per_kw_step, self._wires.pu_per_kvar_step]) * (1000 * _STEPS_PER_KW * on_path)
+        _sum_from_source(self._wires, per_mw, np.empty(len(place), np.intp))
+        per_kw, per_kvar = self.at_devices(per_mw) / 1000
         return per_kw, per_kvar
 
     def at_devices(self, v_pu: Array) -> Array:
@@ -85,22 +80,63 @@ class BalancedNetwork:
     def advance(self, leased: Array | None = None, by: Array | None = None) -> None:
         """A balanced network has no steppers."""
 
-    def _rise(self, flows: _Flows, kw: Array, kvar: Array) -> Array:
-        return self._from_source(self._per_kw_step * flows.steps(kw) + self._per_kvar_step * flows.steps(kvar))
-
-    def _from_source(self, over_branch_pu: Array) -> Array:
-        steps = (over_branch_pu.take(self._trunk_bus, axis=-1) * _STEPS_PER_PU).astype(np.int64)
-        rise = (self._trunk.above(steps) * (1 / _STEPS_PER_PU)).take(self._hung_from, axis=-1)
-        rise += over_branch_pu
-        return rise
+    def _rise(self, bus: Array, kw: Array, kvar: Array) -> Array:
+        """For things that each sit on one `bus`."""
+        if kw.shape != kvar.shape:
+            kw, kvar = np.broadcast_arrays(kw, kvar)
+        cases, buses = prod(kw.shape[:-1]), len(self._every_bus)
+        kw, kvar = (np.ascontiguousarray(power, float).reshape(cases, len(bus)) for power in (kw, kvar))
+        rise = np.empty((cases, buses))
+        _rise_over_branches(self._wires, bus, kw, kvar, np.empty((buses, 2), np.intp), rise)
+        _sum_from_source(self._wires, rise, np.empty(buses, np.intp))
+        return rise.reshape(*kw.shape[:-1], buses)
 
     def _without_devices(self, load: Array, source_pu: Array) -> Array:
         # Weather hands out the same read-only arrays for as long as nothing moves.
         if self._unpowered is not None and self._unpowered[0] is load and self._unpowered[1] is source_pu:
             return self._unpowered[2]
-        fall = self._rise(self._of_loads, load * self._buses.load_kw, load * self._buses.load_kvar)
+        fall = self._rise(self._every_bus, load * self._buses.load_kw, load * self._buses.load_kvar)
         v_pu = source_pu.take(self._source, axis=-1) - fall
         v_pu[..., self._dead] = 0
         if all(given.flags.owndata and not given.flags.writeable for given in (load, source_pu)):
             self._unpowered = load, source_pu, v_pu
         return v_pu
+
+
+@kernel
+def _rise_over_branches(
+    wires: _Wires, bus_of: Indices, kw: GivenDoubleTable, kvar: GivenDoubleTable, flow: IndexTable, rise_pu: DoubleTable
+) -> None:
+    """Tables have a row for each case. `flow` is room for what is injected at and below each bus."""
+    for case in range(len(kw)):
+        for bus in range(len(flow)):
+            flow[bus, 0] = flow[bus, 1] = 0
+        for at in range(len(bus_of)):
+            flow[bus_of[at], 0] += int(kw[case, at] * _STEPS_PER_KW)
+            flow[bus_of[at], 1] += int(kvar[case, at] * _STEPS_PER_KW)
+        for at in range(len(wires.leaves)):
+            rise_pu[case, wires.leaves[at]] = _passed_up(wires, flow, wires.leaves[at])
+        for at in range(len(wires.downward) - 1, -1, -1):
+            rise_pu[case, wires.downward[at]] = _passed_up(wires, flow, wires.downward[at])
+
+
+@inlined
+def _passed_up(wires: _Wires, flow: Array, bus: int) -> float:
+    kw_steps, kvar_steps = flow[bus, 0], flow[bus, 1]
+    flow[wires.parent[bus], 0] += kw_steps
+    flow[wires.parent[bus], 1] += kvar_steps
+    return wires.pu_per_kw_step[bus] * kw_steps + wires.pu_per_kvar_step[bus] * kvar_steps
+
+
+@kernel
+def _sum_from_source(wires: _Wires, rise_pu: DoubleTable, steps: Indices) -> None:
+    """The rise over each bus's own branch becomes that over its whole path."""
+    for case in range(len(rise_pu)):
+        for at in range(len(wires.downward)):
+            bus = wires.downward[at]
+            above = steps[wires.parent[bus]] if wires.parent[bus] != bus else 0
+            steps[bus] = above + int(rise_pu[case, bus] * _STEPS_PER_PU)
+            rise_pu[case, bus] += above * (1 / _STEPS_PER_PU)
+        for at in range(len(wires.leaves)):
+            bus = wires.leaves[at]
+            rise_pu[case, bus] += steps[wires.parent[bus]] * (1 / _STEPS_PER_PU)

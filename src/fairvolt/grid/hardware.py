@@ -1,12 +1,16 @@
 """How each inverter behaves, from its own row of devices.csv or else from `[inverters]`."""
 
+from typing import Any
+
 import numpy as np
 
+from fairvolt.compiled import clip, inlined, maximum, minimum, where
 from fairvolt.scenario.model import Scenario
 from fairvolt.units import KVAR_SHARE, SENSOR, SOLAR, Array
 
 # IEEE 1547-2018, 5.2: no vars are due under the first share of the rating, and all of them from the second.
 _LEAST_POWER_FOR_VARS, _LEAST_POWER_FOR_ALL_VARS = 0.05, 0.2
+_LEAST_SCALE = np.float32(1e-30)  # no limit times a scale of 0 is no number
 
 
 def lag_s(scenario: Scenario) -> Array:
@@ -32,15 +36,30 @@ def _own_or_common(scenario: Scenario, name: str) -> Array:
     return np.where(np.isnan(own), getattr(scenario.inverters, name), own)
 
 
-def var_share(power_share: Array) -> Array:
+@inlined
+def var_share(power_share: Any) -> Any:
     """The share of its vars that a fading inverter can give, by the sun's power as a share of its kva."""
-    return np.minimum(power_share / _LEAST_POWER_FOR_ALL_VARS, 1) * (power_share >= _LEAST_POWER_FOR_VARS)
+    return where(power_share < _LEAST_POWER_FOR_VARS, 0.0, minimum(power_share / _LEAST_POWER_FOR_ALL_VARS, 1.0))
 
 
-def gained_kvar(asked_kvar: Array, gain: Array, kva: Array) -> Array:
+@inlined
+def gained_kvar(asked_kvar: Any, gain: Any, kva: Any) -> Any:
     """What an inverter aims for. Its own gain takes it no further than its rating; a command past that still shows."""
-    most_kvar = np.maximum(abs(asked_kvar), KVAR_SHARE * kva)
-    return np.clip(asked_kvar * gain, -most_kvar, most_kvar)
+    most_kvar = maximum(abs(asked_kvar), KVAR_SHARE * kva)
+    return clip(asked_kvar * gain, -most_kvar, most_kvar)
+
+
+@inlined
+def limited_kvar(kvar: Any, inject_kvar: Any, absorb_kvar: Any, scale: Any) -> Any:
+    scale = maximum(scale, _LEAST_SCALE)
+    return clip(kvar, -absorb_kvar * scale, inject_kvar * scale)
+
+
+@inlined
+def faded_kvar(kvar: Any, sun_kw: Any, kva: Any, scale: Any) -> Any:
+    kva = kva * maximum(scale, _LEAST_SCALE)
+    most_kvar = var_share(sun_kw / kva) * KVAR_SHARE * kva
+    return clip(kvar, -most_kvar, most_kvar)
 
 
 class KvarLimits:
@@ -48,19 +67,17 @@ class KvarLimits:
 
     def __init__(self, scenario: Scenario) -> None:
         devices = scenario.devices
-        self._kva, self._inject, self._absorb = (
+        self._kva, self.inject_kvar, self.absorb_kvar = (
             column.astype(np.float32) for column in (devices.kva, devices.kvar_inject, devices.kvar_absorb)
         )
-        self._fading = np.flatnonzero((devices.kind == SOLAR) & (devices.kva > 0) & scenario.inverters.vars_fade)
-        self._binds = bool(len(self._fading) or np.isfinite([self._inject, self._absorb]).any())
+        self.fades = (devices.kind == SOLAR) & (devices.kva > 0) & scenario.inverters.vars_fade
+        self._binds = bool(self.fades.any() or np.isfinite([self.inject_kvar, self.absorb_kvar]).any())
 
     def clip(self, kvar: Array, sun_kw: Array, scale: Array) -> Array:
         """Leading axes are batches."""
         if not self._binds:
             return kvar
-        scale = np.maximum(scale, np.float32(1e-30))  # no limit times a scale of 0 is no number
-        kvar = np.clip(kvar, -self._absorb * scale, self._inject * scale)
-        kva = (self._kva * scale)[..., self._fading]
-        most = var_share(sun_kw[..., self._fading] / kva) * KVAR_SHARE * kva
-        kvar[..., self._fading] = np.clip(kvar[..., self._fading], -most, most)
+        kvar, fades = limited_kvar(kvar, self.inject_kvar, self.absorb_kvar, scale), self.fades
+        scale = scale[..., fades] if np.ndim(scale) else scale
+        kvar[..., fades] = faded_kvar(kvar[..., fades], sun_kw[..., fades], self._kva[fades], scale)
         return kvar

@@ -4,12 +4,12 @@ An accepted command with `leased` set holds the stepper's own control off for as
 a position. The mechanism goes toward it a step at a time, and refuses a step that its range or its timing forbids.
 """
 
-from collections import Counter
-
 import numpy as np
 
+from fairvolt.array_types import IndexTable, Int16s, Uint8s
+from fairvolt.compiled import Flags, Indices, kernel
 from fairvolt.grid.network import Network
-from fairvolt.grid.terminals import Terminals
+from fairvolt.grid.terminals import OUT_OF_RANGE, TOO_SOON, Held, Terminals
 from fairvolt.grid.unbalanced.circuit import Circuit
 from fairvolt.grid.unbalanced.steppers import step_wait_ticks
 from fairvolt.scenario.members import stepper_rows
@@ -25,29 +25,51 @@ class Leases:
 
     def __init__(self, scenario: Scenario, resumed: bool = False) -> None:
         """A simulator that has `resumed` takes it that its steppers just moved, unless it recalls when they did."""
-        self._rows = stepper_rows(scenario)
+        self._rows = stepper_rows(scenario).astype(np.intp)
         self._still_ticks = np.full(len(self._rows), 0 if resumed else LONG_STILL_TICKS)
         if scenario.circuit is not None and len(self._rows):
             circuit = Circuit.from_arrays(scenario.circuit)
-            self._range, self._wait_ticks = circuit.switch_range.T, step_wait_ticks(circuit)
+            self._limits = np.column_stack([circuit.switch_range, *step_wait_ticks(circuit)]).astype(np.intp, "C")
 
-    def advance(self, network: Network, terminals: Terminals, age_ticks: Array) -> None:
+    def advance(self, network: Network, terminals: Terminals, enrolled: Array, age_ticks: Array) -> None:
         """Moves the steppers for one tick: by their controllers where leased, and elsewhere by their own controls."""
         rows, before = self._rows, network.steppers
         if not len(rows):
             network.advance()
             return
-        self._still_ticks = np.minimum(self._still_ticks + 1, LONG_STILL_TICKS)
-        leased = terminals.leased[rows] & terminals.in_force("enrolled")[rows] & (age_ticks[rows] <= COMMAND_LIFE_TICKS)
-        wanted = np.where(leased, terminals.position[rows], before)
-        beyond = (wanted < self._range[0]) | (wanted > self._range[1])
-        early = (wanted != before) & (self._still_ticks < np.where(wanted > before, *self._wait_ticks))
-        if beyond.any() or early.any():
-            terminals.refused += Counter(out_of_range=int(beyond.sum()), too_soon=int(early.sum()))
-        network.advance(leased, np.sign(wanted - before) * ~(beyond | early))
+        leased, by = np.empty(len(rows), bool), np.empty(len(rows), np.intp)
+        own = rows, self._limits, self._still_ticks, before
+        _asked_steps(*own, terminals.held, enrolled, age_ticks, terminals.refusals, leased, by)
+        network.advance(leased, by)
         self._still_ticks[network.steppers != before] = 0
 
     def show(self, network: Network, measured: Array) -> None:
         """Adds each stepper's position indicator to its row of the measurements."""
         if len(self._rows):
             measured["position"][self._rows], measured["still_ticks"][self._rows] = network.steppers, self._still_ticks
+
+
+@kernel
+def _asked_steps(
+    rows: Indices,
+    limits: IndexTable,
+    still_ticks: Indices,
+    positions: Int16s,
+    held: Held,
+    enrolled: Flags,
+    age_ticks: Uint8s,
+    refusals: Indices,
+    leased: Flags,
+    by: Indices,
+) -> None:
+    """Fills the last two. `limits` has the lowest and highest position, and the waits before a step up and down."""
+    for stepper in range(len(rows)):
+        row, before = rows[stepper], positions[stepper]
+        still_ticks[stepper] = min(still_ticks[stepper] + 1, LONG_STILL_TICKS)
+        leased[stepper] = held.leased[row] and enrolled[row] and age_ticks[row] <= COMMAND_LIFE_TICKS
+        wanted = held.position[row] if leased[stepper] else before
+        beyond = not limits[stepper, 0] <= wanted <= limits[stepper, 1]
+        early = wanted != before and still_ticks[stepper] < limits[stepper, 2 if wanted > before else 3]
+        refusals[OUT_OF_RANGE] += beyond
+        refusals[TOO_SOON] += early
+        by[stepper] = 0 if beyond or early else np.sign(wanted - before)

@@ -1,12 +1,26 @@
 """The volt-var curve that an inverter follows by itself while no command is in force."""
 
+from functools import cache
+from typing import Annotated, Any, NamedTuple
+
 import numpy as np
 
+from fairvolt.compiled import Doubles, Flags, Floats, Indices, array_of, clip, compiled, kernel
 from fairvolt.grid import hardware
-from fairvolt.grid.terminals import Terminals
+from fairvolt.grid.terminals import Held, Terminals
 from fairvolt.scenario.model import Scenario
-from fairvolt.signals import CURVE, CURVE_STEP_PU, ON_STANDBY, ON_STANDBY_SINCE_START, curve_digest
+from fairvolt.signals import CURVE, CURVE_STEP_PU
 from fairvolt.units import KVAR_SHARE, TICK_S, Array
+
+_Curves = Annotated[Array, array_of(CURVE)]
+
+
+class _Followers(NamedTuple):
+    kva: Doubles
+    ramp_step: Doubles
+    lag_share: Doubles
+    standby_ticks: Indices
+    lagged_kvar: Doubles  # where its set-points so far take the output
 
 
 class Standby:
@@ -17,55 +31,68 @@ class Standby:
 
     def __init__(self, scenario: Scenario) -> None:
         devices, count = scenario.devices, len(scenario.devices)
-        self._kva, self._ramp_step = devices.kva.copy(), devices.ramp_kw_s * TICK_S
-        self._lag_share = -np.expm1(-TICK_S / np.maximum(hardware.lag_s(scenario), 1e-9))
-        self._mode_change_s = scenario.inverters.mode_change_s
+        lag_share = -np.expm1(-TICK_S / np.maximum(hardware.lag_s(scenario), 1e-9))
+        ratings = devices.kva.astype(float), devices.ramp_kw_s * TICK_S, lag_share
+        self._followers = _Followers(*ratings, np.zeros(count, np.intp), np.zeros(count))
+        mode_change_s = scenario.inverters.mode_change_s
+        self._pace = 0.9 * TICK_S / mode_change_s if mode_change_s else np.inf  # of a change of mode
         self._seen_pu = np.ones(count, np.float32)
-        self._standby_ticks = np.zeros(count, np.int64)
-        self._lagged_kvar = np.zeros(count)  # where its set-points so far take the output
 
     def see(self, v_pu: Array) -> None:
         self._seen_pu = v_pu
 
-    def step(self, terminals: Terminals, energized: Array) -> None:
+    def step(self, terminals: Terminals, scale: Array, energized: Array) -> None:
         """After `Terminals.expire`."""
-        self._standby_ticks = (self._standby_ticks + 1) * terminals.on_standby
-        if not len(rows := np.flatnonzero(terminals.on_standby)):
-            return
-        # A cut that waits for the disk counts already.
-        kva = self._kva[rows] * np.minimum(terminals.scale[rows], terminals.in_force("scale")[rows])
-        most_kvar = KVAR_SHARE * self._kva[rows] * terminals.in_force("scale")[rows]
-        curve, held = terminals.curve[rows].view(CURVE), terminals.set_point[1, rows]
-        held = np.nan_to_num(held).clip(-most_kvar, most_kvar)
-        lagged = np.where(self._standby_ticks[rows] == 1, held, self._lagged_kvar[rows].clip(-most_kvar, most_kvar))
-        wanted = _share_of_kva(curve, self._seen_pu[rows]) * kva
+        inputs = terminals.curve.view(CURVE), scale, terminals.committed.scale, energized, self._seen_pu
+        _follow(self._followers, terminals.held, *inputs, _response_shares(), self._pace)
+
+
+@cache
+def _response_shares() -> Array:
+    """For each `response_ticks`, how much of its way the output is to go in a tick."""
+    return 1 - 0.1 ** (1 / np.maximum(np.arange(2**16), 1))
+
+
+@kernel
+def _follow(
+    own: _Followers,
+    held: Held,
+    curves: _Curves,
+    scale: Floats,
+    committed_scale: Floats,
+    energized: Flags,
+    v_pu: Floats,
+    response_shares: Doubles,
+    pace: float,
+) -> None:
+    for row in range(len(scale)):
+        own.standby_ticks[row] = (own.standby_ticks[row] + 1) * held.on_standby[row]
+    for row in range(len(scale)):
+        if not held.on_standby[row]:
+            continue
+        kva = own.kva[row] * min(committed_scale[row], scale[row])  # a cut that waits for the disk counts already
+        most_kvar, lag_share = KVAR_SHARE * own.kva[row] * scale[row], own.lag_share[row]
+        held_kvar = clip(_or_zero(np.float64(held.set_point[1, row])), -most_kvar, most_kvar)
+        lagged = held_kvar if own.standby_ticks[row] == 1 else clip(own.lagged_kvar[row], -most_kvar, most_kvar)
+        curve, over_pu = curves[row], np.float64(v_pu[row] - 1.0)
+        wanted = (_share_of_kva(curve, 0, -over_pu) - _share_of_kva(curve, 1, over_pu)) * kva
+        move_kvar = min(response_shares[curve["response_ticks"]], lag_share) * (wanted - lagged)
+        if own.standby_ticks[row] * pace <= 1:  # as in OpenDER, a change of mode is a straight ramp
+            move_kvar = clip(move_kvar, -pace * most_kvar, pace * most_kvar)
         # The response time is that of the output, so the set-point leads by the inverter's own lag.
-        aim = lagged + self._move_kvar(rows, curve, wanted - lagged, most_kvar) / self._lag_share[rows]
-        kvar = np.clip(aim * energized[rows], held - self._ramp_step[rows], held + self._ramp_step[rows])
+        aim = (lagged + move_kvar / lag_share) * energized[row]
+        kvar = clip(aim, held_kvar - own.ramp_step[row], held_kvar + own.ramp_step[row])
         kvar *= abs(kvar) > 1e-6 * kva  # or it would never be neutral
-        self._lagged_kvar[rows] = lagged + self._lag_share[rows] * (kvar - lagged)
-        terminals.set_point[1, rows] = kvar
-
-    def show(self, terminals: Terminals, measured: Array) -> None:
-        """Adds to the measurements which curve each inverter holds, and whether it follows it."""
-        measured["position"][terminals.on_standby] = ON_STANDBY
-        measured["position"][terminals.on_standby & (terminals.epoch != terminals.set_epoch)] = ON_STANDBY_SINCE_START
-        measured["still_ticks"] = curve_digest(terminals.curve) * terminals.takes_curve
-
-    def _move_kvar(self, rows: Array, curve: Array, way_kvar: Array, most_kvar: Array) -> Array:
-        """How much of its way the output is to go in this tick."""
-        share = np.minimum(1 - 0.1 ** (1 / np.maximum(curve["response_ticks"], 1)), self._lag_share[rows])
-        move_kvar = share * way_kvar
-        if not self._mode_change_s:
-            return move_kvar
-        # As in OpenDER, a change of mode is a straight ramp.
-        pace = 0.9 * TICK_S / self._mode_change_s
-        changing = self._standby_ticks[rows] * pace <= 1
-        return np.where(changing, move_kvar.clip(-pace * most_kvar, pace * most_kvar), move_kvar)
+        own.lagged_kvar[row] = lagged + lag_share * (kvar - lagged)
+        held.set_point[1, row] = kvar
 
 
-def _share_of_kva(curve: Array, v_pu: Array) -> Array:
-    away = (v_pu[:, None] - 1.0) * np.array([-1, 1]) / CURVE_STEP_PU
-    used = np.nan_to_num((away - curve["dead_band"]) / np.maximum(curve["slope"], 1)).clip(0, 1)
-    injected, absorbed = (used * curve["percent"] / 100).T
-    return injected - absorbed
+@compiled
+def _share_of_kva(curve: Any, side: int, away_pu: float) -> float:
+    used = (away_pu / CURVE_STEP_PU - curve["dead_band"][side]) / max(curve["slope"][side], 1)
+    return clip(_or_zero(used), 0.0, 1.0) * curve["percent"][side] / 100
+
+
+@compiled
+def _or_zero(value: float) -> float:
+    return 0.0 if np.isnan(value) else value

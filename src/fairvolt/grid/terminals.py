@@ -1,39 +1,62 @@
 """Each inverter's side of the conversation with its controller: grants, fencing, commits and expiry."""
 
 from collections import Counter
-from collections.abc import Iterator
+from typing import Annotated, Any, NamedTuple
 
 import numpy as np
 
+from fairvolt.array_types import FloatTable, Int8s, Uint8s, Uint32s, Uint64s
+from fairvolt.compiled import Flags, Floats, Indices, array_of, clip, compiled, inlined, kernel
+from fairvolt.grid.addressing import UNKNOWN, row_of
 from fairvolt.grid.inverters import ABSURD_KW
-from fairvolt.signals import Action, carried_curves
+from fairvolt.signals import COMMAND, Action
 from fairvolt.units import COMMAND_LIFE_TICKS, TICK_S, Array
 
 _NEVER = -(2**40)
+_OLDEST_TICKS = 255  # that an age shows
 _RISING = (("epoch", "start"), ("version", "scale", "enrolled"))  # each number, and what goes with it
+_SET, _START, _CURVE, _CURVE_AND_NEUTRAL = map(int, (Action.SET, Action.START, Action.CURVE, Action.CURVE_AND_NEUTRAL))
+
+REFUSALS = ("start", "fenced", "reordered", "stale", "outdated", "malformed", "out_of_range", "too_soon")
+_NOT_NEXT, _FENCED, _REORDERED, _STALE, _OUTDATED, _MALFORMED, OUT_OF_RANGE, TOO_SOON = range(len(REFUSALS))
+_ACCEPTED = -1
+
+_Commands = Annotated[Array, array_of(COMMAND, read_only=True)]
 
 
-def addressed(ids: Array, messages: Array) -> Iterator[tuple[Array | slice, Array]]:
-    """The messages in their order of arrival, as turns of (rows, messages) in which no row comes twice.
+class Plates(NamedTuple):
+    """What a grant and a commit write."""
 
-    Messages for devices that are not in `ids` are left out.
-    """
-    if len(messages) == len(ids) and (messages["device"] == ids).all():
-        yield slice(None), messages
-        return
-    if not len(ids):
-        return
-    rows = np.minimum(np.searchsorted(ids, messages["device"]), len(ids) - 1)
-    known = ids[rows] == messages["device"]
-    if not known.all():
-        rows, messages = rows[known], messages[known]
-    while len(rows):
-        if (rows[1:] > rows[:-1]).all():
-            yield rows, messages
-            return
-        turn, first = np.unique(rows, return_index=True)
-        yield turn, messages[first]
-        rows, messages = np.delete(rows, first), np.delete(messages, first)
+    epoch: Uint32s
+    start: Uint32s
+    version: Uint32s
+    scale: Floats
+    enrolled: Flags
+
+    def copy(self) -> "Plates":
+        return Plates(*(column.copy() for column in self))
+
+    def take_later(self, rows: Array, shown: Array) -> Array:
+        """Returns the rows that have changed."""
+        changed = np.zeros(len(rows), bool)
+        for names in _RISING:
+            changed |= (later := shown[names[0]] > getattr(self, names[0])[rows])
+            for name in names:
+                getattr(self, name)[rows[later]] = shown[name][later]
+        return rows[changed]
+
+
+class Held(NamedTuple):
+    """What is left of the last accepted command."""
+
+    set_point: FloatTable  # kW and kvar
+    leased: Flags  # for steppers
+    position: Int8s
+    epoch: Uint32s
+    cited_tick: Indices
+    echoed_since_tick: Indices
+    on_standby: Flags
+    ramp_step: Floats
 
 
 class Terminals:
@@ -43,63 +66,52 @@ class Terminals:
 
     def __init__(self, ids: Array, ramp_kw_s: Array, enrolled: Array, takes_curve: Array) -> None:
         count = len(ids)
-        self.ids = ids
-        self.epoch, self.start, self.version = np.zeros((3, count), np.uint32)
-        self.scale = np.ones(count, np.float32)
-        self.enrolled = enrolled.copy()
-        self.set_point = np.zeros((2, count), np.float32)  # kW and kvar
-        self.leased, self.position = np.zeros(count, bool), np.zeros(count, np.int8)  # for steppers
+        self.ids = ids.astype(np.uint32)
+        epoch, start, version, set_epoch = np.zeros((4, count), np.uint32)
+        self.committed = Plates(epoch, start, version, np.ones(count, np.float32), enrolled.copy())
+        self.held = Held(
+            set_point=np.zeros((2, count), np.float32),
+            leased=np.zeros(count, bool),
+            position=np.zeros(count, np.int8),
+            epoch=set_epoch,
+            cited_tick=np.full(count, _NEVER),
+            echoed_since_tick=np.zeros(count, np.intp),
+            on_standby=np.zeros(count, bool),
+            ramp_step=(ramp_kw_s * TICK_S).astype(np.float32),
+        )
         self.takes_curve, self.curve = takes_curve, np.zeros(count, np.uint64)
-        self.on_standby = np.zeros(count, bool)
-        self.set_epoch = np.zeros(count, np.uint32)
-        self.cited_tick = np.full(count, _NEVER, np.int64)
-        self.refused: Counter[str] = Counter()
-        self._saved: dict[str, Array] = {}  # empty unless it waits for a disk
-        self._presumed: tuple[Array, Array] | None = None  # rows, and their nameplates
+        self.refusals = np.zeros(len(REFUSALS), np.intp)
         self.commits = 0  # rises with each grant, each new version and each new curve
-        self._echoed_since_tick = np.zeros(count, np.int64)
-        self._ramp_step = (ramp_kw_s * TICK_S).astype(np.float32)
+        self._saved: Plates | None = None  # unless it waits for a disk
+        self._presumed: tuple[Array, Array] | None = None  # rows, and their nameplates
+
+    @property
+    def refused(self) -> Counter[str]:
+        return +Counter(dict(zip(REFUSALS, self.refusals.tolist(), strict=True)))
 
     def accept(self, commands: Array, now_tick: int) -> None:
         """`now_tick` is that of the latest measurement."""
-        for rows, turn in addressed(self.ids, commands):
-            action = np.ascontiguousarray(turn["action"])
-            setting = action == Action.SET.value
-            if action.max(initial=0) >= Action.CURVE.value:
-                neutral, turn = action == Action.CURVE_AND_NEUTRAL.value, turn.copy()
-                self._store_curves(rows, turn, neutral | (action == Action.CURVE.value), now_tick)
-                carried_curves(turn)[neutral] = 0
-                setting |= neutral
-            self._set(rows, turn, setting, now_tick)
-            if (starting := action == Action.START.value).any():
-                self._grant(np.arange(len(self.ids))[rows][starting], turn[starting])
+        commands, curves = np.ascontiguousarray(commands, COMMAND), (self.curve, self.takes_curve)
+        self.commits += _accept(self.ids, self.committed, self.held, *curves, commands, now_tick, self.refusals)
 
-    def expire(self, tick: int) -> Array:
+    def expire(self, tick: int, enrolled: Array) -> Array:
         """Moves expired set-points a step toward neutral, but for a curve's kvar. Returns each command's age."""
-        age_ticks = tick - self.cited_tick
-        self.on_standby = expired = age_ticks > COMMAND_LIFE_TICKS
-        if expired.any():
-            self.on_standby = expired & (self.curve != 0) & self.in_force("enrolled")
-            fading = np.array([expired, expired & ~self.on_standby]) & (self.set_point != 0)
-            rows = np.flatnonzero(fading.any(axis=0))
-            held, step = self.set_point[:, rows], np.where(fading[:, rows], self._ramp_step[rows], 0)
-            held[~(abs(held) < ABSURD_KW)] = 0
-            self.set_point[:, rows] = held - np.clip(held, -step, step)
-            self._echoed_since_tick[rows] = tick
+        _expire(self.held, self.curve, enrolled, tick, age_ticks := np.empty(len(enrolled), np.uint8))
         return age_ticks
 
     def resume(self, rows: Array | slice, now_tick: int) -> None:
         """After a restart. Measurements up to `now_tick` echoed set-points that these inverters no longer hold."""
-        self.set_epoch[rows] = self.epoch[rows]
-        self._echoed_since_tick[rows] = now_tick + 1
+        self.held.epoch[rows] = self.committed.epoch[rows]
+        self.held.echoed_since_tick[rows] = now_tick + 1
 
-    def in_force(self, name: str) -> Array:
-        """An epoch, a version or what goes with one, as the inverter shows and obeys it."""
-        column = self._saved.get(name, getattr(self, name))
-        if self._presumed and name in _RISING[1]:
-            (rows, plates), column = self._presumed, column.copy()
-            column[rows] = plates[name]
-        return column
+    def in_force(self) -> Plates:
+        """As the inverters show and obey them."""
+        plates = self._saved or self.committed
+        if self._presumed:
+            (rows, presumed), plates = self._presumed, plates.copy()
+            for name in _RISING[1]:
+                getattr(plates, name)[rows] = presumed[name]
+        return plates
 
     def presume(self, plates: Array) -> None:
         """Until the next call these inverters obey those versions, though none is committed. One for each at most."""
@@ -108,88 +120,115 @@ class Terminals:
 
     def wait_for_disk(self) -> None:
         """From now on a grant or a commit takes effect only with `take_saved`, so no crash takes one back."""
-        self._saved = {name: getattr(self, name).copy() for names in _RISING for name in names}
+        self._saved = self.committed.copy()
 
     def take_saved(self, rows: Array, saved: Array) -> None:
         if self._saved:
-            _take_later(self._saved, rows, saved)
+            self._saved.take_later(rows, saved)
 
     def catch_up(self, rows: Array, shown: Array) -> None:
         """Takes whichever epochs and versions are later than those held."""
-        later = _take_later(vars(self), rows, shown)
+        later = self.committed.take_later(rows, shown)
         self.take_saved(rows, shown)  # on the disk of whoever has shown them
-        self.set_epoch[later] = self.epoch[later]
+        self.held.epoch[later] = self.committed.epoch[later]
         self.commits += len(later)
 
-    def _grant(self, rows: Array, commands: Array) -> None:
-        granted = commands["epoch"] == self.epoch[rows].astype(np.int64) + 1
-        self.epoch[rows[granted]] = commands["epoch"][granted]
-        self.start[rows[granted]] = commands["start"][granted]
-        self.commits += int(granted.sum())
-        self.refused += Counter(start=int((~granted).sum()))
 
-    def _conditions(self, rows: Array | slice, commands: Array, now_tick: int) -> dict[str, Array]:
-        """By the reason for which a command is refused if it does not meet it."""
-        cited, epoch = commands["tick"].astype(np.int64), np.ascontiguousarray(commands["epoch"])
-        return {
-            "fenced": (epoch == self.epoch[rows]) & (commands["start"] == self.start[rows]) & (epoch > 0),
-            "reordered": cited > self.cited_tick[rows],
-            "stale": (cited <= now_tick) & (cited > now_tick - COMMAND_LIFE_TICKS),
-            "outdated": cited >= self._echoed_since_tick[rows],
-        }
+@kernel
+def _accept(
+    ids: Uint32s,
+    plates: Plates,
+    held: Held,
+    curve: Uint64s,
+    takes_curve: Flags,
+    commands: _Commands,
+    now_tick: int,
+    refusals: Indices,
+) -> int:
+    """Returns the number of commits."""
+    commits, row = 0, UNKNOWN
+    for at in range(len(commands)):
+        command = commands[at]
+        row, action = row_of(ids, command["device"], row), command["action"]
+        if row == UNKNOWN:
+            continue
+        if action == _START and command["epoch"] == plates.epoch[row] + 1:
+            plates.epoch[row], plates.start[row] = command["epoch"], command["start"]
+            commits += 1
+        elif action == _START:
+            refusals[_NOT_NEXT] += 1
+        refusal, kw, kvar = _refusal(plates, held, row, command, now_tick), command["kw"], command["kvar"]
+        if action in (_CURVE, _CURVE_AND_NEUTRAL):
+            if refusal == _ACCEPTED and takes_curve[row] and command["version"] >= plates.version[row]:
+                commits += curve[row] != _carried_curve(kw, kvar)
+                curve[row] = _carried_curve(kw, kvar)
+            kw = kvar = np.float32(0)
+        if action not in (_SET, _CURVE_AND_NEUTRAL):
+            continue
 
-    def _store_curves(self, rows: Array | slice, commands: Array, wanted: Array, now_tick: int) -> None:
-        accepted = wanted & self.takes_curve[rows] & (commands["version"] >= self.version[rows])
-        accepted &= np.all([*self._conditions(rows, commands, now_tick).values()], axis=0)
-        curves = np.where(accepted, carried_curves(commands), self.curve[rows])
-        self.commits += int(np.count_nonzero(curves != self.curve[rows]))
-        self.curve[rows] = curves
-
-    def _from_curves(self, rows: Array | slice, commands: Array, now_tick: int) -> Array:
-        """Each command's kvar. That of a new epoch counts from the output, wherever the set-point is."""
-        late = self.on_standby[rows] & (commands["tick"] < now_tick) & (commands["epoch"] == self.set_epoch[rows])
-        held, step = self.set_point[1, rows], self._ramp_step[rows]
-        return np.where(late, commands["kvar"].clip(held - step, held + step), commands["kvar"])
-
-    def _set(self, rows: Array | slice, commands: Array, wanted: Array, now_tick: int) -> None:
-        cited, epoch = commands["tick"], commands["epoch"]
-        newer = commands["version"] > self.version[rows]
-        conditions = self._conditions(rows, commands, now_tick)
-        set_point = np.array([commands["kw"], commands["kvar"]])
-        if self.on_standby.any():
-            set_point[1] = self._from_curves(rows, commands, now_tick)
-            conditions["outdated"] &= ~newer | (set_point[1] == commands["kvar"])  # it may be outside the new rating
-        if committing := newer.any():
-            conditions["malformed"] = ~newer | (np.isfinite(commands["scale"]) & (commands["scale"] >= 0))
-        accepted = wanted
-        for reason, met in conditions.items():
-            if not met.all():
-                self.refused += Counter({reason: int(np.count_nonzero(accepted & ~met))})
-                accepted = accepted & met
-
-        if committing:
-            chosen = accepted & newer
-            committed = np.arange(len(self.ids))[rows][chosen]
-            for name in ("version", "scale", "enrolled"):
-                getattr(self, name)[committed] = commands[name][chosen]
-            self.commits += len(committed)
-        self.leased[rows] = np.where(accepted, commands["leased"] != 0, self.leased[rows])
-        self.position[rows] = np.where(accepted, commands["position"], self.position[rows])
-        if not accepted.all():
-            rows = np.arange(len(self.ids))[rows][accepted]
-            set_point, cited, epoch = set_point.compress(accepted, axis=1), cited[accepted], epoch[accepted]
-        moved = (set_point[0] != self.set_point[0, rows]) | (set_point[1] != self.set_point[1, rows])
-        moved |= self.on_standby[rows]
-        self._echoed_since_tick[rows] = np.maximum(self._echoed_since_tick[rows], moved * np.int64(now_tick + 1))
-        self.set_point[0, rows], self.set_point[1, rows] = set_point
-        self.cited_tick[rows], self.set_epoch[rows] = cited, epoch
+        asked_kvar, newer = kvar, command["version"] > plates.version[row]
+        # A late command ramps on from where the curve is. One of a new epoch counts from the output.
+        if held.on_standby[row] and command["tick"] < now_tick and command["epoch"] == held.epoch[row]:
+            kvar = clip(
+                kvar, held.set_point[1, row] - held.ramp_step[row], held.set_point[1, row] + held.ramp_step[row]
+            )
+            if newer and kvar != asked_kvar and refusal == _ACCEPTED:  # it may be outside the new rating
+                refusal = _OUTDATED
+        if newer and refusal == _ACCEPTED and not 0 <= command["scale"] < np.inf:
+            refusal = _MALFORMED
+        if refusal != _ACCEPTED:
+            refusals[refusal] += 1
+            continue
+        if newer:
+            plates.version[row], plates.scale[row] = command["version"], command["scale"]
+            plates.enrolled[row] = command["enrolled"] != 0
+            commits += 1
+        _hold(held, row, command, kw, kvar, now_tick)
+    return commits
 
 
-def _take_later(columns: dict[str, Array], rows: Array, plates: Array) -> Array:
-    """Returns the rows that have changed."""
-    changed = np.zeros(len(rows), bool)
-    for names in _RISING:
-        changed |= (later := plates[names[0]] > columns[names[0]][rows])
-        for name in names:
-            columns[name][rows[later]] = plates[name][later]
-    return rows[changed]
+@inlined
+def _refusal(plates: Plates, held: Held, row: int, command: Any, now_tick: int) -> int:
+    epoch, cited_tick = command["epoch"], command["tick"]
+    if epoch != plates.epoch[row] or command["start"] != plates.start[row] or epoch == 0:
+        return _FENCED
+    if cited_tick <= held.cited_tick[row]:
+        return _REORDERED
+    if not now_tick - COMMAND_LIFE_TICKS < cited_tick <= now_tick:
+        return _STALE
+    return _OUTDATED if cited_tick < held.echoed_since_tick[row] else _ACCEPTED
+
+
+@compiled
+def _carried_curve(kw: Any, kvar: Any) -> Any:
+    """As `signals.carried_curves`."""
+    return np.uint64(np.float32(kvar).view(np.uint32)) << np.uint64(32) | np.uint64(np.float32(kw).view(np.uint32))
+
+
+@inlined
+def _hold(held: Held, row: int, command: Any, kw: float, kvar: float, now_tick: int) -> None:
+    moved = (kw != held.set_point[0, row]) | (kvar != held.set_point[1, row]) | held.on_standby[row]
+    held.echoed_since_tick[row] = max(held.echoed_since_tick[row], moved * (now_tick + 1))
+    held.set_point[0, row], held.set_point[1, row] = kw, kvar
+    held.leased[row], held.position[row] = command["leased"] != 0, command["position"]
+    held.cited_tick[row], held.epoch[row] = command["tick"], command["epoch"]
+
+
+@kernel
+def _expire(held: Held, curve: Uint64s, enrolled: Flags, tick: int, age_ticks: Uint8s) -> None:
+    for row in range(len(curve)):
+        age_ticks[row] = min(tick - held.cited_tick[row], _OLDEST_TICKS)
+        held.on_standby[row] = (age_ticks[row] > COMMAND_LIFE_TICKS) & (curve[row] != 0) & enrolled[row]
+    for row in range(len(curve)):
+        if age_ticks[row] <= COMMAND_LIFE_TICKS:
+            continue
+        kw, kvar, step = held.set_point[0, row], held.set_point[1, row], held.ramp_step[row]
+        if kw != 0 or (kvar != 0 and not held.on_standby[row]):
+            held.set_point[0, row] = _toward_neutral(kw, step)
+            held.set_point[1, row] = _toward_neutral(kvar, 0.0 if held.on_standby[row] else step)
+            held.echoed_since_tick[row] = tick
+
+
+@inlined
+def _toward_neutral(power: float, step: float) -> float:
+    return power - clip(power, -step, step) if abs(power) < ABSURD_KW else 0.0

@@ -3,10 +3,12 @@
 from bisect import bisect_right, insort
 from dataclasses import replace
 from operator import itemgetter
-from typing import NamedTuple
+from typing import Any, NamedTuple
 
 import numpy as np
 
+from fairvolt.array_types import DoubleTable
+from fairvolt.compiled import Doubles, Indices, inlined, kernel
 from fairvolt.scenario.model import Event, Scenario
 from fairvolt.units import TICKS_PER_S, Array
 
@@ -23,6 +25,7 @@ class _Line(NamedTuple):
 
 
 _STILL = _Line(0, 0, np.inf, 0, 0)
+_LEVEL, _SLOPING, _BENT = range(3)
 
 
 def _line_at(event: Event, tick: int) -> _Line:
@@ -58,17 +61,16 @@ class _Quantity:
     def at(self, tick: int) -> Array:
         if not self._events:
             return self._values
-        event_tick, from_s, until_s, first, slope, span_s = self._lines.T
         gone_back, self._tick = tick < self._tick, tick  # for an event that comes late
-        bent = np.flatnonzero(((tick - event_tick[:-1]) / TICKS_PER_S >= until_s[:-1]) | gone_back)
-        if len(bent):
-            self._bend(bent, tick)
-            event_tick, from_s, until_s, first, slope, span_s = self._lines.T
-        elif not slope.any():
+        course = _BENT if gone_back else _course(self._lines, tick)
+        if course == _LEVEL:
             return self._values
-        level = first + slope * (((tick - event_tick) / TICKS_PER_S - from_s) / span_s)
-        self._values = self._base + self._gain * level[self._event_of_row]
-        self._values.flags.writeable = False
+        if course == _BENT:
+            event_tick, _, until_s, *_ = self._lines[:-1].T
+            self._bend(np.flatnonzero(_is_past(tick, event_tick, until_s) | gone_back), tick)
+        self._values = np.empty(len(self._base))
+        _values_at(self._lines, tick, self._event_of_row, self._base, self._gain, self._values)
+        self._values.setflags(write=False)
         return self._values
 
     def begin(self, event: Event, rows: Array) -> None:
@@ -96,6 +98,33 @@ class _Quantity:
         self._events, self._lines = [self._events[number] for number in going_on], self._lines[[*going_on, -1]]
 
 
+@inlined
+def _is_past(tick: int, event_tick: Any, until_s: Any) -> Any:
+    return (tick - event_tick) / TICKS_PER_S >= until_s
+
+
+@kernel
+def _course(lines: DoubleTable, tick: int) -> int:
+    course = _LEVEL
+    for line in range(len(lines) - 1):
+        event_tick, _, until_s, _, slope, _ = lines[line]
+        if _is_past(tick, event_tick, until_s):
+            return _BENT
+        course = _SLOPING if slope else course
+    return course
+
+
+@kernel
+def _values_at(lines: DoubleTable, tick: int, line_of_row: Indices, base: Doubles, gain: Doubles, out: Doubles) -> None:
+    line, level = len(lines), np.float64(0)
+    for row in range(len(out)):
+        if line_of_row[row] != line:  # neighbors mostly share one
+            line = line_of_row[row]
+            event_tick, from_s, _, first, slope, span_s = lines[line]
+            level = first + slope * (((tick - event_tick) / TICKS_PER_S - from_s) / span_s)
+        out[row] = base[row] + gain[row] * level
+
+
 class Weather:
     def __init__(self, scenario: Scenario) -> None:
         self._quantities = {
@@ -121,8 +150,8 @@ class Weather:
         while self._coming and self._coming[0].tick <= tick:
             event = self._coming.pop(0)
             self._quantities[event.kind].begin(event, self._rows(event))
-        sun, load, source_pu = (quantity.at(tick) for quantity in self._quantities.values())
-        return sun, load, source_pu
+        sun, load, source_pu = self._quantities.values()
+        return sun.at(tick), load.at(tick), source_pu.at(tick)
 
     def _rows(self, event: Event) -> Array:
         if event.kind != "source":

@@ -10,7 +10,8 @@ import numpy as np
 from scipy import sparse
 from scipy.sparse.linalg import splu
 
-from fairvolt.compiled import allocating
+from fairvolt.array_types import Complexes, DoubleTable, Uint32s
+from fairvolt.compiled import compiled, inlined, kernel
 from fairvolt.units import Array
 
 Block = tuple[float, float, float, float]  # row by row
@@ -19,9 +20,9 @@ Block = tuple[float, float, float, float]  # row by row
 class Pattern(NamedTuple):
     """Blocks are stored as rows of four: first the diagonal, then those below it, then their mirror images."""
 
-    order: Array  # the node that is eliminated at each turn
-    start: Array  # for each turn, where its entries begin
-    later: Array  # for each entry, the later turn that it joins; ascending within a turn
+    order: Uint32s  # the node that is eliminated at each turn
+    start: Uint32s  # for each turn, where its entries begin
+    later: Uint32s  # for each entry, the later turn that it joins; ascending within a turn
 
     @classmethod
     def joining(cls, first: Array, second: Array, nodes: int) -> "Pattern":
@@ -52,54 +53,57 @@ class Pattern(NamedTuple):
         return np.where(row == column, row, nodes + entry + len(entries) * (row < column)).astype(np.uint32)
 
 
-class Factors:
+class Factors(NamedTuple):
     """Vectors are complex, with a node's two real numbers as one value."""
 
-    def __init__(self, pattern: Pattern, blocks: Array) -> None:
+    pattern: Pattern
+    blocks: DoubleTable
+
+    @classmethod
+    def of(cls, pattern: Pattern, blocks: Array) -> "Factors":
         """Takes `blocks` over, and factors them in place."""
         _factor(pattern.start, pattern.later, blocks)
-        self._pattern, self._blocks = pattern, blocks
+        return cls(pattern, blocks)
 
-    def solve(self, right: Array) -> Array:
-        return _substitute(*self._pattern, self._blocks, right)
+    def solve(self, right: Array, transposed: bool = False) -> Array:
+        solution = np.array(right, complex)
+        _solve(self, solution, np.empty_like(solution), transposed)
+        return solution
 
-    def solve_transposed(self, right: Array) -> Array:
-        return _substitute_transposed(*self._pattern, self._blocks, right)
 
-
-@allocating
+@inlined
 def _block(blocks: Array, slot: int) -> Block:
     return blocks[slot, 0], blocks[slot, 1], blocks[slot, 2], blocks[slot, 3]
 
 
-@allocating
+@inlined
 def _product(a: Block, b: Block) -> Block:
     return a[0] * b[0] + a[1] * b[2], a[0] * b[1] + a[1] * b[3], a[2] * b[0] + a[3] * b[2], a[2] * b[1] + a[3] * b[3]
 
 
-@allocating
+@inlined
 def _store(blocks: Array, slot: int, a: Block) -> None:
     blocks[slot, 0], blocks[slot, 1], blocks[slot, 2], blocks[slot, 3] = a
 
 
-@allocating
+@inlined
 def _subtract(blocks: Array, slot: int, a: Block) -> None:
     b = _block(blocks, slot)
     _store(blocks, slot, (b[0] - a[0], b[1] - a[1], b[2] - a[2], b[3] - a[3]))
 
 
-@allocating
+@inlined
 def _times(a: Block, z: complex) -> complex:
     return complex(a[0] * z.real + a[1] * z.imag, a[2] * z.real + a[3] * z.imag)
 
 
-@allocating
+@inlined
 def _transposed_times(a: Block, z: complex) -> complex:
     return complex(a[0] * z.real + a[2] * z.imag, a[1] * z.real + a[3] * z.imag)
 
 
-@allocating
-def _factor(start: Array, later: Array, blocks: Array) -> None:
+@kernel
+def _factor(start: Uint32s, later: Uint32s, blocks: DoubleTable) -> None:
     """Leaves L below the diagonal, U above it, and the inverse of each pivot on it."""
     nodes = len(start) - 1
     lower, upper = blocks[nodes : nodes + len(later)], blocks[nodes + len(later) :]
@@ -120,35 +124,46 @@ def _factor(start: Array, later: Array, blocks: Array) -> None:
                 _subtract(upper, fill, _product(left, _block(upper, other)))
 
 
-@allocating
-def _substitute(order: Array, start: Array, later: Array, blocks: Array, right: Array) -> Array:
+@kernel
+def _solve(factors: Factors, vector: Complexes, room: Complexes, transposed: bool) -> None:
+    if transposed:
+        _substitute_transposed(factors, vector, room)
+    else:
+        substitute(factors, vector, room)
+
+
+@compiled
+def substitute(factors: Factors, vector: Array, x: Array) -> None:
+    """The right side in `vector` becomes the solution. `x` is room for it, turn by turn."""
+    (order, start, later), blocks = factors
     nodes = len(order)
     lower, upper = blocks[nodes : nodes + len(later)], blocks[nodes + len(later) :]
-    x, solution = np.zeros(nodes, np.complex128), np.empty(nodes, np.complex128)
     for turn in range(nodes):
-        x[turn] = known = x[turn] + right[order[turn]]
+        x[turn] = 0j
+    for turn in range(nodes):
+        x[turn] = known = x[turn] + vector[order[turn]]
         for entry in range(start[turn], start[turn + 1]):
             x[later[entry]] -= _times(_block(lower, entry), known)
     for turn in range(nodes - 1, -1, -1):
         rest = x[turn]
         for entry in range(start[turn], start[turn + 1]):
             rest -= _times(_block(upper, entry), x[later[entry]])
-        solution[order[turn]] = x[turn] = _times(_block(blocks, turn), rest)
-    return solution
+        vector[order[turn]] = x[turn] = _times(_block(blocks, turn), rest)
 
 
-@allocating
-def _substitute_transposed(order: Array, start: Array, later: Array, blocks: Array, right: Array) -> Array:
+@compiled
+def _substitute_transposed(factors: Factors, vector: Array, x: Array) -> None:
+    (order, start, later), blocks = factors
     nodes = len(order)
     lower, upper = blocks[nodes : nodes + len(later)], blocks[nodes + len(later) :]
-    x, solution = np.zeros(nodes, np.complex128), np.empty(nodes, np.complex128)
     for turn in range(nodes):
-        x[turn] = known = _transposed_times(_block(blocks, turn), x[turn] + right[order[turn]])
+        x[turn] = 0j
+    for turn in range(nodes):
+        x[turn] = known = _transposed_times(_block(blocks, turn), x[turn] + vector[order[turn]])
         for entry in range(start[turn], start[turn + 1]):
             x[later[entry]] -= _transposed_times(_block(upper, entry), known)
     for turn in range(nodes - 1, -1, -1):
         rest = x[turn]
         for entry in range(start[turn], start[turn + 1]):
             rest -= _transposed_times(_block(lower, entry), x[later[entry]])
-        solution[order[turn]] = x[turn] = rest
-    return solution
+        vector[order[turn]] = x[turn] = rest

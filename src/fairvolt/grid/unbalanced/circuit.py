@@ -146,9 +146,14 @@ class Circuit:
 
     def blocks(self, positions: Array) -> Array:
         """Each switched element's admittance among its nodes."""
+        return self.switch_y[self.neutral_block + positions]
+
+    @property
+    def neutral_block(self) -> Array:
+        """For each stepper, the row of `switch_y` that position 0 has, or would have."""
         lowest, highest = self.switch_range.T
         counts = highest - lowest + 1
-        return self.switch_y[np.cumsum(counts) - counts + positions - lowest]
+        return np.cumsum(counts) - counts - lowest
 
     def wiring(self) -> sparse.csr_array:
         """(rows, rows): the share of a device on the first that each of the second carries."""

@@ -4,34 +4,41 @@
 inverter, across one node and the ground or across two nodes.
 """
 
-from typing import NamedTuple
+from typing import Annotated, NamedTuple
 
 import numpy as np
 from scipy import sparse
 
-from fairvolt.compiled import allocating
-from fairvolt.grid.unbalanced.block_lu import Factors, Pattern
+from fairvolt.array_types import Complexes, DoubleTable, GivenComplexes, Uint32s
+from fairvolt.compiled import Indices, array_of, compiled, inlined, kernel
+from fairvolt.grid.unbalanced.block_lu import Factors, Pattern, substitute
 from fairvolt.grid.unbalanced.circuit import CURVE_PU, CURVE_STEP_PU, GROUND
+from fairvolt.grid.unbalanced.rows import Rows, magnitude_of
 from fairvolt.units import Array
 
+_LAST_LINE = len(CURVE_PU) - 1
 
-class Rows(NamedTuple):
-    """A complex sparse matrix, row by row."""
+_Slots = Annotated[Array, array_of(np.uint32, 3)]
 
-    start: Array
-    column: Array
-    value: Array
 
-    @classmethod
-    def of(cls, matrix: sparse.sparray) -> "Rows":
-        matrix = sparse.csr_array(matrix, dtype=complex)
-        return cls(matrix.indptr.astype(np.uint32), matrix.indices.astype(np.uint32), matrix.data)
+class _Branches(NamedTuple):
+    ends: Annotated[Array, array_of(np.uint32, 2)]
+    weights: DoubleTable
+    lines: DoubleTable  # the curves' straight pieces: the value at 0, and the slope
+    first_line: Indices
 
-    def times(self, v: Array) -> Array:
-        return _times(*self, v)
+    @inlined
+    def across(self, v: Array, branch: int) -> complex:
+        a, b = v[self.ends[branch, 0]], v[self.ends[branch, 1]]
+        of_a, of_b = self.weights[branch, 0], self.weights[branch, 1]
+        return complex(of_a * a.real + of_b * b.real, of_a * a.imag + of_b * b.imag)
 
-    def magnitudes(self, v: Array, out: Array) -> None:
-        _magnitudes(*self, v, out)
+    @inlined
+    def curve(self, branch: int, magnitude: float) -> tuple[float, float]:
+        """Its admittance for a kVA, and the slope. A magnitude that is no number takes the last line."""
+        step = magnitude * (1 / CURVE_STEP_PU)
+        line = self.first_line[branch] + (int(step) if step < _LAST_LINE else _LAST_LINE)
+        return self.lines[line, 0] + self.lines[line, 1] * magnitude, self.lines[line, 1]
 
 
 class Equations:
@@ -55,125 +62,80 @@ class Equations:
         # A branch to the ground has its one node at both ends, and no weight at the second.
         count = np.diff(branches.indptr)
         ends = np.column_stack([branches.indptr[:-1], branches.indptr[1:] - 1])
-        self._ends = np.append(branches.indices, 0)[ends].astype(np.uint32)
-        self._weights = np.append(branches.data, 0)[ends] * (count[:, None] > [0, 1])
-        self._pattern = Pattern.joining(np.r_[row, self._ends[:, 0]], np.r_[column, self._ends[:, 1]], nodes)
+        weights = np.append(branches.data, 0)[ends] * (count[:, None] > [0, 1])
+        ends = np.append(branches.indices, 0)[ends].astype(np.uint32)
+        self._pattern = Pattern.joining(np.r_[row, ends[:, 0]], np.r_[column, ends[:, 1]], nodes)
         self._y_slot = self._pattern.slots(row, column)
-        self._branch_slot = self._pattern.slots(self._ends[:, :, None], self._ends[:, None, :])
+        self._branch_slot = self._pattern.slots(ends[:, :, None], ends[:, None, :])
 
         slope = np.diff(curves, append=curves[:, -1:]) / CURVE_STEP_PU
         lines = np.column_stack([(curves - slope * CURVE_PU).ravel(), slope.ravel()])
-        self._curves = lines, (curve * len(CURVE_PU)).astype(np.int64)
+        self._branches = _Branches(ends, weights, lines, (curve * len(CURVE_PU)).astype(np.intp))
 
     def admittance(self, switched_blocks: Array) -> Rows:
         value = self._fixed.value.copy()
         np.add.at(value, self._switched_entry, switched_blocks[self._switched])
         return self._fixed._replace(value=value)
 
-    def mismatch(self, y: Rows, v: Array, kva: Array, current: Array) -> Array:
-        return _mismatch(*y, self._ends, self._weights, *self._curves, v, kva, current)
+    def step(self, factors: Factors, y: Rows, v: Array, kva: Array, current: Array) -> tuple[Array, float]:
+        """What to take from the nodes' voltages, and the most that this is across a branch."""
+        step = np.empty_like(v)
+        return step, _step(self._branches, factors, y, v, kva, current, step, np.empty_like(v))
 
     def across(self, v: Array) -> Array:
-        return (self._weights * v[self._ends]).sum(axis=1)
-
-    def largest_across(self, change: Array) -> float:
-        """Only the branches are nonlinear, and they do not see the rounding noise of a floating neutral."""
-        return _largest_across(self._ends, self._weights, change)
+        return (self._branches.weights * v[self._branches.ends]).sum(axis=1)
 
     def current_per_kva(self, v: Array) -> Array:
-        return _current_per_kva(self.across(v), *self._curves)
+        _scale_by_curves(self._branches, current := self.across(v))
+        return current
 
     def factors(self, y: Rows, v: Array, kva: Array, as_impedances: bool = False) -> Factors:
         """Of the Jacobian at `v`."""
         blocks = np.zeros((self._pattern.size, 4))
         _add_admittances(blocks, self._y_slot, y.value)
-        _add_branches(blocks, self._branch_slot, self._ends, self._weights, *self._curves, v, kva, as_impedances)
-        return Factors(self._pattern, blocks)
+        _add_branches(blocks, self._branch_slot, self._branches, v, kva, as_impedances)
+        return Factors.of(self._pattern, blocks)
 
 
-@allocating
-def _row_times(start: Array, column: Array, value: Array, v: Array, row: int) -> complex:
-    total = 0j
-    for entry in range(start[row], start[row + 1]):
-        total += value[entry] * v[column[entry]]
-    return total
-
-
-@allocating
-def _times(start: Array, column: Array, value: Array, v: Array) -> Array:
-    product = np.empty(len(start) - 1, np.complex128)
-    for row in range(len(product)):
-        product[row] = _row_times(start, column, value, v, row)
-    return product
-
-
-@allocating
-def _magnitude(z: complex) -> float:
-    return np.sqrt(z.real**2 + z.imag**2)  # `abs` guards against overflow, at five times the cost
-
-
-@allocating
-def _magnitudes(start: Array, column: Array, value: Array, v: Array, out: Array) -> None:
-    for row in range(len(out)):
-        out[row] = _magnitude(_row_times(start, column, value, v, row))
-
-
-@allocating
-def _across(ends: Array, weights: Array, v: Array, branch: int) -> complex:
-    a, b, of_a, of_b = v[ends[branch, 0]], v[ends[branch, 1]], weights[branch, 0], weights[branch, 1]
-    return complex(of_a * a.real + of_b * b.real, of_a * a.imag + of_b * b.imag)
-
-
-@allocating
-def _curve(lines: Array, first_line: int, magnitude: float) -> tuple[float, float]:
-    """A branch's admittance for a kVA, and its slope. A magnitude that is no number takes the last line."""
-    step = magnitude * (1 / CURVE_STEP_PU)  # compiled in: touch this file after changing the curves' steps
-    line = first_line + (int(step) if step < len(CURVE_PU) - 1 else len(CURVE_PU) - 1)
-    return lines[line, 0] + lines[line, 1] * magnitude, lines[line, 1]
-
-
-@allocating
-def _current_per_kva(u: Array, lines: Array, first_line: Array) -> Array:
-    current = np.empty_like(u)
-    for branch in range(len(u)):
-        current[branch] = _curve(lines, first_line[branch], _magnitude(u[branch]))[0] * u[branch]
-    return current
-
-
-@allocating
-def _mismatch(
-    start: Array,
-    column: Array,
-    value: Array,
-    ends: Array,
-    weights: Array,
-    lines: Array,
-    first_line: Array,
-    v: Array,
-    kva: Array,
-    current: Array,
-) -> Array:
-    mismatch = np.empty_like(v)
+@kernel
+def _step(
+    branches: _Branches,
+    factors: Factors,
+    y: Rows,
+    v: GivenComplexes,
+    kva: GivenComplexes,
+    current: GivenComplexes,
+    step: Complexes,
+    room: Complexes,
+) -> float:
     for node in range(len(v)):
-        mismatch[node] = _row_times(start, column, value, v, node) - current[node]
+        step[node] = y.row_times(node, v) - current[node]
     for branch in range(len(kva)):
-        u = _across(ends, weights, v, branch)
-        drawn = kva[branch].conjugate() * u * _curve(lines, first_line[branch], _magnitude(u))[0]
-        mismatch[ends[branch, 0]] += weights[branch, 0] * drawn
-        mismatch[ends[branch, 1]] += weights[branch, 1] * drawn
-    return mismatch
+        u = branches.across(v, branch)
+        drawn = kva[branch].conjugate() * u * branches.curve(branch, magnitude_of(u))[0]
+        step[branches.ends[branch, 0]] += branches.weights[branch, 0] * drawn
+        step[branches.ends[branch, 1]] += branches.weights[branch, 1] * drawn
+    substitute(factors, step, room)
+    return _largest_across(branches, step)
 
 
-@allocating
-def _largest_across(ends: Array, weights: Array, change: Array) -> float:
+@compiled
+def _largest_across(branches: _Branches, change: Array) -> float:
+    """Only the branches are nonlinear, and they do not see the rounding noise of a floating neutral."""
     largest = total = 0.0
-    for branch in range(len(ends)):
-        u = _across(ends, weights, change, branch)
+    for branch in range(len(branches.ends)):
+        u = branches.across(change, branch)
         largest, total = max(largest, abs(u.real), abs(u.imag)), total + u.real + u.imag
     return largest + 0 * total  # `max` alone would lose a NaN
 
 
-@allocating
+@kernel
+def _scale_by_curves(branches: _Branches, u: Complexes) -> None:
+    for branch in range(len(u)):
+        u[branch] = branches.curve(branch, magnitude_of(u[branch]))[0] * u[branch]
+
+
+@inlined
 def _add_map(blocks: Array, slot: int, a: complex, b: complex) -> None:
     """Adds the block of z -> a * z + b * conj(z)."""
     blocks[slot, 0] += a.real + b.real
@@ -182,31 +144,23 @@ def _add_map(blocks: Array, slot: int, a: complex, b: complex) -> None:
     blocks[slot, 3] += a.real - b.real
 
 
-@allocating
-def _add_admittances(blocks: Array, slots: Array, values: Array) -> None:
+@kernel
+def _add_admittances(blocks: DoubleTable, slots: Uint32s, values: Complexes) -> None:
     for entry in range(len(slots)):
         _add_map(blocks, slots[entry], values[entry], 0j)
 
 
-@allocating
+@kernel
 def _add_branches(
-    blocks: Array,
-    slots: Array,
-    ends: Array,
-    weights: Array,
-    lines: Array,
-    first_line: Array,
-    v: Array,
-    kva: Array,
-    as_impedances: bool,
+    blocks: DoubleTable, slots: _Slots, branches: _Branches, v: GivenComplexes, kva: GivenComplexes, as_impedances: bool
 ) -> None:
     for branch in range(len(kva)):
-        u = _across(ends, weights, v, branch)
-        magnitude = max(_magnitude(u), 1e-9)
-        value, slope = _curve(lines, first_line[branch], magnitude)
+        u = branches.across(v, branch)
+        magnitude = max(magnitude_of(u), 1e-9)
+        value, slope = branches.curve(branch, magnitude)
         bend = kva[branch].conjugate() * (0.0 if as_impedances else slope / 2)
         a, b = kva[branch].conjugate() * value + bend * magnitude, bend * u * u * (1 / magnitude)
         for row in range(2):
             for column in range(2):
-                weight = weights[branch, row] * weights[branch, column]
+                weight = branches.weights[branch, row] * branches.weights[branch, column]
                 _add_map(blocks, slots[branch, row, column], weight * a, weight * b)

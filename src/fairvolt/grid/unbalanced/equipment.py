@@ -8,7 +8,7 @@ import numpy as np
 from scipy import sparse
 
 from fairvolt.grid.unbalanced.circuit import Circuit
-from fairvolt.grid.unbalanced.equations import Rows
+from fairvolt.grid.unbalanced.rows import Rows
 from fairvolt.units import Array
 
 _PREFIX = "equipment_"

@@ -6,13 +6,18 @@ A tick usually costs one or two sparse substitutions, and a case that was just s
 from copy import copy
 from dataclasses import dataclass, replace
 from itertools import pairwise
+from math import isfinite
+from typing import NamedTuple
 
 import numpy as np
 
+from fairvolt.array_types import GivenComplexes
+from fairvolt.compiled import kernel
 from fairvolt.errors import InputError
 from fairvolt.grid.network import NoPowerFlow
 from fairvolt.grid.unbalanced.block_lu import Factors
-from fairvolt.grid.unbalanced.equations import Equations, Rows
+from fairvolt.grid.unbalanced.equations import Equations
+from fairvolt.grid.unbalanced.rows import Rows
 from fairvolt.units import Array
 
 TOLERANCE_PU = 5e-5  # of the last step; the error that is left is a fraction of it
@@ -26,15 +31,14 @@ CIRCLING_STEPS = 100
 WIDEST_CIRCLE_PU = 0.03  # what the jump in a load's curve can do to its voltage
 
 
-@dataclass(frozen=True)
-class Case:
+class Case(NamedTuple):
     y: Rows
     kva: Array  # drawn by each branch
     current: Array  # into each node
 
     def equals(self, other: "Case") -> bool:
         same_sources = self.current is other.current or np.array_equal(self.current, other.current)
-        return self.y is other.y and same_sources and np.array_equal(self.kva, other.kva)
+        return self.y is other.y and same_sources and not np.count_nonzero(self.kva != other.kva)
 
 
 @dataclass(frozen=True)
@@ -57,7 +61,7 @@ class Track:
         if self.went is None:
             return self.v
         kva, v = self.went
-        share = float(np.vdot(kva, change_kva).real / (np.vdot(kva, kva).real + 1e-12))
+        share = complex(np.vdot(kva, change_kva)).real / (complex(np.vdot(kva, kva)).real + 1e-12)
         return self.v + min(max(share, -1), 1.5) * v
 
 
@@ -82,7 +86,8 @@ class Flow:
             v = self._creep(track.v, case) if v is None else v
             track.went = (change_kva, v - track.v) if track.case.y is case.y else None
             track.case, track.v = case, v
-        self._tracks = [*(other for other in self._tracks if other is not track), track][-MOST_TRACKS:]
+        if not self._tracks or self._tracks[-1] is not track:
+            self._tracks = [*(other for other in self._tracks if other is not track), track][-MOST_TRACKS:]
         self.v = track.v
         return self.v
 
@@ -134,7 +139,10 @@ class Flow:
 
     def _circles(self, path: list[Array]) -> bool:
         """The phases of a load can push each other over the jump in its curve in turn, for ever."""
-        size_pu = self._equations.largest_across
+
+        def size_pu(change: Array) -> float:
+            return abs(self._equations.across(change).view(float)).max(initial=0)
+
         reach_pu = max(size_pu(v - path[-1]) for v in path)
         return reach_pu < min(WIDEST_CIRCLE_PU, sum(size_pu(b - a) for a, b in pairwise(path)) / 4)
 
@@ -147,13 +155,16 @@ class Flow:
 
     def _step(self, factors: Factors, v: Array, case: Case) -> tuple[Array, float]:
         """What to take from the nodes' voltages, and its size."""
-        step = factors.solve(self._equations.mismatch(case.y, v, case.kva, case.current))
-        size_pu = self._equations.largest_across(step)
-        if not np.isfinite(size_pu):
+        step, size_pu = self._equations.step(factors, case.y, v, case.kva, case.current)
+        if not isfinite(size_pu):
             raise InputError("the feeder's power flow cannot be solved: a load or an output is not a finite number")
         return step, size_pu
 
 
-def _distance(a: Array, b: Array) -> float:
-    apart = a - b
-    return float(np.sqrt(np.vdot(apart, apart).real / (np.vdot(b, b).real + 1e-12)))
+@kernel
+def _distance(a: GivenComplexes, b: GivenComplexes) -> float:
+    apart = whole = np.float64(0)
+    for branch in range(len(a)):
+        apart += (a[branch] - b[branch]).real ** 2 + (a[branch] - b[branch]).imag ** 2
+        whole += b[branch].real ** 2 + b[branch].imag ** 2
+    return np.sqrt(apart / (whole + 1e-12))

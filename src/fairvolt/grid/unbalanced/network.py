@@ -1,6 +1,6 @@
 """An imported feeder with its phases, regulators and capacitors, behind the `Network` interface."""
 
-from collections.abc import Iterator
+from collections.abc import Iterable, Sequence
 from copy import copy
 from dataclasses import replace
 from functools import cached_property, partial
@@ -13,11 +13,13 @@ from fairvolt.errors import InputError
 from fairvolt.grid.network import Rest
 from fairvolt.grid.programs import opening_job_kw
 from fairvolt.grid.unbalanced.circuit import CURVE_PU, DEVICE_LOWEST_PU, GROUND, Circuit, across
-from fairvolt.grid.unbalanced.equations import Equations, Rows
+from fairvolt.grid.unbalanced.demand import Demand, Sources
+from fairvolt.grid.unbalanced.equations import Equations
 from fairvolt.grid.unbalanced.equipment import Equipment, Ratings, Stress
 from fairvolt.grid.unbalanced.flow import Case, Flow
 from fairvolt.grid.unbalanced.ideal_regulators import IdealRegulators
 from fairvolt.grid.unbalanced.reduction import reduce
+from fairvolt.grid.unbalanced.rows import RealRows, Rows
 from fairvolt.grid.unbalanced.sections import Sections, centered, find_sections, tap_margin_pu
 from fairvolt.grid.unbalanced.standby import CORNERS, Corner, changed_settings, standby_controls
 from fairvolt.grid.unbalanced.steppers import StepperControls
@@ -52,16 +54,14 @@ class UnbalancedNetwork:
         wiring = circuit.wiring()[row_of_bus][:, row_of_bus]
         meters = across(circuit.row_nodes, circuit.row_scale, nodes)[row_of_bus]
         self._joint = np.flatnonzero((circuit.row_nodes[row_of_bus] == GROUND).all(axis=1))
-        self._joint_wiring = wiring[self._joint]
-        self._device_wiring = wiring[devices.bus]
-        fed = np.unique(self._device_wiring.indices)
-        feed = self._device_wiring[:, fed].T.tocsr()
-        self._feed = Rows.of(-feed)
+        device_wiring = wiring[devices.bus]
+        self._joint_wiring, self._device_wiring = RealRows.of(wiring[self._joint]), RealRows.of(device_wiring)
+        fed = np.unique(device_wiring.indices)
+        feed = device_wiring[:, fed].T.tocsr()
 
         loads = circuit.loads
-        self._load_bus = bus_of_row[loads["row"]]
-        self._moving_kva, self._fixed_kva = loads["kva"] * loads["follows"], loads["kva"] * ~loads["follows"]
-        self._source_bus = bus_of_row[circuit.source_row]
+        moving_kva, fixed_kva = loads["kva"] * loads["follows"], loads["kva"] * ~loads["follows"]
+        self._drawn = Demand(bus_of_row[loads["row"]], moving_kva, fixed_kva, RealRows.of(-feed))
         branches = sparse.vstack([across(loads["nodes"], loads["scale"], nodes), meters[fed]], format="csr")
         kept, y, expand = _reduced(circuit, branches)
         meters = meters @ expand
@@ -69,7 +69,8 @@ class UnbalancedNetwork:
         self._place = np.full(nodes + 1, GROUND)
         self._place[kept] = np.arange(len(kept))
         self._ratings, self._expand = Ratings.from_arrays(scenario.circuit), expand
-        self._fixed_current = circuit.fixed_current[kept]
+        source_places = bus_of_row[circuit.source_row], self._place[circuit.source_node]
+        self._sources = Sources(*source_places, circuit.source_current, circuit.fixed_current[kept].astype(complex))
         self._equations = Equations(
             y,
             self._place[circuit.switch_nodes],
@@ -82,7 +83,6 @@ class UnbalancedNetwork:
         self.steppers = circuit.switch_start.astype(np.int16)
         self._admittances: dict[bytes, Rows] = {}
         self._spare: UnbalancedNetwork | None = None  # for `at_rest`
-        self._sources_pu = np.empty(0)
 
         sun, load, source_pu = opening_weather(scenario)
         sun_kw = np.minimum(devices.sun_kw(sun), devices.kva * scenario.in_table)
@@ -97,10 +97,11 @@ class UnbalancedNetwork:
     def voltages(self, kw: Array, kvar: Array, load: Array, source_pu: Array) -> Array:
         shape, cases = _cases(kw, kvar, load, source_pu)
         v_pu = np.empty((*shape, self._bus_count))
-        for out, case in zip(v_pu.reshape(-1, v_pu.shape[-1]), cases, strict=True):
+        for index, case in cases:
+            out = v_pu[index]
             self._meters.magnitudes(self._solve(*self._demand(*case)), out)
             if len(self._joint):
-                out[self._joint] = self._joint_wiring @ out
+                out[self._joint] = self._joint_wiring.times(out)
         return v_pu
 
     @cached_property
@@ -118,8 +119,9 @@ class UnbalancedNetwork:
         if self._spare is None:
             self._spare = copy(self)
             self._spare._flow, self._spare._admittances = self._flow.fork(), dict(self._admittances)
+            self._spare._sources = copy(self._sources)
         spare = self._spare
-        spare._controls = StepperControls(self.circuit, self._place)
+        spare._controls = self._controls.anew()
         spare.steppers = np.array(self.steppers if start is None else start, np.int16)
         hunts = spare._settle(*spare._demand(kw, kvar, load, source_pu))
         return Rest(spare.voltages(kw, kvar, load, source_pu), spare.steppers, hunts)
@@ -140,9 +142,7 @@ class UnbalancedNetwork:
 
     def held_source_response(self) -> Array:
         """Each bus's change for 1 pu more at every source, with ideal regulators."""
-        current = np.zeros_like(self._fixed_current)
-        np.add.at(current, self._place[self.circuit.source_node], self.circuit.source_current)
-        return self._answer(current, self.ideal_regulators)
+        return self._answer(self._sources.current_per_pu(), self.ideal_regulators)
 
     def held_band_pu(self) -> Array:
         return self.ideal_regulators.band_pu()
@@ -154,23 +154,22 @@ class UnbalancedNetwork:
     def _response(self, kw: Array, kvar: Array, holding: IdealRegulators | None) -> Array:
         shape, cases = _cases(kw, kvar)
         change = np.empty((*shape, self._bus_count))
-        for out, case in zip(change.reshape(-1, change.shape[-1]), cases, strict=True):
-            out[:] = self._answer((self._inject @ np.concatenate(case)).view(complex), holding)
+        for index, case in cases:
+            change[index] = self._answer(self._inject_rows.times(np.concatenate(case)).view(complex), holding)
         return change
 
     def _answer(self, current: Array, holding: IdealRegulators | None) -> Array:
         at_nodes = self._factors.solve(current)
-        change_pu = self._read @ at_nodes.view(float)
+        change_pu = self._read_rows.times(at_nodes.view(float))
         return change_pu - holding.pu_per_v @ holding.sensed_change_v(at_nodes) if holding else change_pu
 
     def sensitivity(self, bus: int) -> tuple[Array, Array]:
-        at_nodes = self._factors.solve_transposed(self._read[[bus]].toarray()[0].view(complex))
-        per_kw, per_kvar = (self._inject.T @ at_nodes.view(float)).reshape(2, -1)
+        at_nodes = self._factors.solve(self._read_rows.row(bus, self._read.shape[1]).view(complex), transposed=True)
+        per_kw, per_kvar = self._inject_columns.times(at_nodes.view(float)).reshape(2, -1)
         return per_kw, per_kvar
 
     def at_devices(self, v_pu: Array) -> Array:
-        seen = self._device_wiring @ v_pu.reshape(-1, v_pu.shape[-1]).T
-        return seen.T.reshape(*v_pu.shape[:-1], self._device_wiring.shape[0])
+        return self._device_wiring.times(v_pu)
 
     def advance(self, leased: Array | None = None, by: Array | None = None) -> None:
         if len(self._controls):
@@ -178,13 +177,7 @@ class UnbalancedNetwork:
 
     def _demand(self, kw: Array, kvar: Array, load: Array, source_pu: Array) -> tuple[Array, Array]:
         """The kVA that each branch draws, and the current into each node."""
-        if not np.array_equal(sources_pu := source_pu[self._source_bus], self._sources_pu):
-            self._sources_pu, self._current = sources_pu, self._fixed_current.copy()
-            np.add.at(self._current, self._place[self.circuit.source_node], self.circuit.source_current * sources_pu)
-        drawn = self._moving_kva * load[self._load_bus] + self._fixed_kva
-        kva = np.empty(len(kw), complex)
-        kva.real, kva.imag = kw, kvar
-        return np.concatenate([drawn, self._feed.times(kva)]), self._current
+        return self._drawn.kva(kw, kvar, load), self._sources.current(source_pu)
 
     def _solve(self, kva: Array, current: Array) -> Array:
         return self._flow.solve(Case(self._admittance(), kva, current))
@@ -249,12 +242,16 @@ class UnbalancedNetwork:
         v = self._flow.v
         self._linearized_at = v, self.steppers.copy()
         self._factors = self._equations.factors(self._admittance(), v, kva)
-        per_kw = fed_branches.T @ sparse.diags_array(self._equations.current_per_kva(v)[len(self._load_bus) :]) @ feed
-        self._inject = _as_real(sparse.hstack([per_kw, -1j * per_kw]))[:, ::2]
+        per_kw = (
+            fed_branches.T @ sparse.diags_array(self._equations.current_per_kva(v)[len(self._drawn.load_bus) :]) @ feed
+        )
+        inject = _as_real(sparse.hstack([per_kw, -1j * per_kw]))[:, ::2]
+        self._inject_rows, self._inject_columns = RealRows.of(inject), RealRows.of(inject.T.tocsr())
         turn = sparse.diags_array(np.exp(-1j * np.angle(meters @ v)))
         joint = np.isin(np.arange(wiring.shape[0]), self._joint)
         mix = sparse.diags_array(1.0 * joint) @ wiring + sparse.diags_array(1.0 * ~joint)
         self._read = _as_real(mix @ turn @ meters)[::2]
+        self._read_rows = RealRows.of(self._read)
 
 
 def standby_settings(scenario: Scenario) -> dict[str, dict[str, float]]:
@@ -301,10 +298,10 @@ def _as_real(matrix: sparse.sparray) -> Matrix:
     return sparse.bsr_array((blocks, matrix.indices, matrix.indptr), shape=shape).tocsr()
 
 
-def _cases(*inputs: Array) -> tuple[tuple[int, ...], Iterator[tuple[Array, ...]]]:
+def _cases(*inputs: Array) -> tuple[tuple[int, ...], Iterable[tuple[tuple[int, ...], Sequence[Array]]]]:
     """The shape of the batch, and its cases in order, so that each solution starts from its neighbor's."""
-    shape = np.broadcast_shapes(*(values.shape[:-1] for values in inputs))
-    if not shape:
-        return shape, iter([inputs])
+    if not (shapes := [values.shape[:-1] for values in inputs if values.ndim > 1]):
+        return (), [((), inputs)]
+    shape = np.broadcast_shapes(*shapes)
     whole = [np.broadcast_to(values, (*shape, values.shape[-1])) for values in inputs]
-    return shape, (tuple(values[index] for values in whole) for index in np.ndindex(shape))
+    return shape, ((index, [values[index] for values in whole]) for index in np.ndindex(shape))

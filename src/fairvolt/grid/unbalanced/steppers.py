@@ -1,13 +1,19 @@
 """Regulator and capacitor controls, which act as those of OpenDSS do in its time mode."""
 
+from copy import copy
+from typing import Annotated, NamedTuple
+
 import numpy as np
 
+from fairvolt.array_types import GivenComplexes, IndexTable, Int16s
+from fairvolt.compiled import Doubles, Flags, Indices, array_of, clip, compiled, kernel
 from fairvolt.grid.unbalanced.circuit import Circuit
-from fairvolt.grid.unbalanced.wishes import capacitor_wishes, placed, tap_wishes
+from fairvolt.grid.unbalanced.wishes import Blocks, Capacitors, Regulators, capacitor_wish, placed, tap_wish
 from fairvolt.units import TICK_S, Array
 
 _ROUNDING_S = 1e-6
 _QUICKEST_STEP_S = 1.0
+_NO_FLAGS, _NO_STEPS = np.empty(0, bool), np.empty(0, np.intp)
 
 
 def step_wait_ticks(circuit: Circuit) -> Array:
@@ -18,78 +24,152 @@ def step_wait_ticks(circuit: Circuit) -> Array:
     return np.ceil(np.maximum(wait_s, _QUICKEST_STEP_S) / TICK_S - _ROUNDING_S).astype(np.int32)
 
 
-class StepperControls:
-    """Arrays have the regulators first, then the capacitors."""
+class _Steppers(NamedTuple):
+    regulators: Regulators
+    capacitors: Capacitors
+    blocks: Blocks
+    neutral_block: Indices  # these three are for each of the circuit's steppers
+    nodes: IndexTable
+    step_s: Doubles
+    probe_y: Annotated[Array, array_of(complex, 2)]
+    probe_nodes: IndexTable
+    stepper: Indices  # these three are for each control
+    lowest: Indices
+    highest: Indices
 
-    lasting = ("_left_s", "_open_s", "_unready_s", "_reversed", "_turning_s")
+
+class _Timers(NamedTuple):
+    left_s: Doubles  # until it acts; inf while it is content
+    open_s: Doubles  # since a capacitor last opened
+    unready_s: Doubles  # what is left of a step's time, after one that a controller asked for
+    reversed: Flags
+    turning_s: Doubles  # how long the flow has been against a regulator's setting
+
+
+class StepperControls:
+    """The controls are the regulators', and then the capacitors'."""
+
+    lasting = _Timers._fields
 
     def __init__(self, circuit: Circuit, place: Array) -> None:
         """`place` says where each of the circuit's nodes is in the solutions that it will be shown."""
-        self._circuit = circuit
-        self._regulators, self._capacitors = placed(circuit.regulators, place), placed(circuit.capacitors, place)
-        self._stepper_nodes, self._probe_nodes = place[circuit.switch_nodes], place[circuit.probe_nodes]
-        self._stepper = np.concatenate([self._regulators["switch"], self._capacitors["switch"]])
-        self._lowest, self._highest = circuit.switch_range[self._stepper].T
-        self._is_regulator = np.arange(len(self._stepper)) < len(circuit.regulators)
-        self._left_s = np.full(len(self._stepper), np.inf)  # until it acts; inf while it is content
-        self._open_s = np.full(len(circuit.capacitors), np.inf)  # since it last opened
-        self._step_s = step_wait_ticks(circuit)[1, self._stepper] * TICK_S
-        self._unready_s = np.zeros(len(self._stepper))  # what is left of that, after a step that a controller asked for
-        self._reversed, self._turning = np.zeros((2, len(circuit.regulators)), bool)
-        self._turning_s = np.zeros(len(circuit.regulators))  # how long the flow has been against its setting
-        # OpenDSS gives a bank of several steps no time to discharge.
-        self._dead_s = circuit.capacitors["dead_s"] * (self._highest[~self._is_regulator] == 1)
+        stepper = np.concatenate([circuit.regulators["switch"], circuit.capacitors["switch"]]).astype(np.intp)
+        self._steppers = _Steppers(
+            placed(circuit.regulators, place),
+            placed(circuit.capacitors, place),
+            np.ascontiguousarray(circuit.switch_y, complex),
+            circuit.neutral_block.astype(np.intp),
+            place[circuit.switch_nodes],
+            step_wait_ticks(circuit)[1] * TICK_S,
+            np.ascontiguousarray(circuit.probe_y, complex),
+            place[circuit.probe_nodes],
+            stepper,
+            *circuit.switch_range[stepper].T.astype(np.intp, "C"),
+        )
+        self._start()
 
     def __len__(self) -> int:
-        return len(self._stepper)
+        return len(self._steppers.stepper)
+
+    def anew(self) -> "StepperControls":
+        """The same controls, with nothing in their timers."""
+        (fresh := copy(self))._start()
+        return fresh
 
     def advance(self, v: Array, positions: Array, leased: Array | None = None, by: Array | None = None) -> Array:
         """The positions one tick later. Steppers that are `leased` move `by` that much, and their controls wait."""
-        wish, delay_s = self._wishes(v, positions)
-        if leased is not None and by is not None:
-            wish *= ~leased[self._stepper]
-            delay_s = np.maximum(delay_s, self._unready_s)
-            self._unready_s = np.where(by[self._stepper] != 0, self._step_s, self._unready_s - TICK_S)
-            self._open_s[by[self._capacitors["switch"]] < 0] = -TICK_S
-            positions = (positions + by).astype(positions.dtype)
-        waiting = np.where(np.isinf(self._left_s), delay_s, self._left_s - TICK_S)
-        self._left_s = np.where(wish != 0, waiting, np.inf)
-        self._open_s += TICK_S
-        self._turning_s = (self._turning_s + TICK_S) * self._turning
-        turned = self._turning_s > self._regulators["reverse_delay_s"] + TICK_S - _ROUNDING_S
-        self._reversed ^= turned
-        self._turning_s[turned] = 0
-        due = self._left_s < _ROUNDING_S
-        if not due.any():
-            return positions
-        again_s = np.concatenate([self._regulators["tap_delay_s"], np.full(len(self._open_s), np.inf)])
-        self._left_s[due] = again_s[due]
-        self._open_s[(due & (wish < 0))[~self._is_regulator]] = 0
-        return self._moved(positions, np.sign(wish) * due)
+        leased, by = (_NO_FLAGS, _NO_STEPS) if leased is None or by is None else (leased, by)
+        _advance(
+            self._steppers, self._timers(), v, moved := positions.astype(np.int16), leased, by, np.empty(len(self))
+        )
+        return moved
 
     def settle(self, v: Array, positions: Array) -> Array:
         """The next positions on the way to rest, with no time passing. The quickest controls go first."""
-        self._wishes(v, positions)
-        self._reversed ^= self._turning
-        wish, delay_s = self._wishes(v, positions)
-        first = delay_s <= delay_s[wish != 0].min(initial=np.inf)
-        # Regulators in series each see the error of those above them, so none takes its whole wish at once.
-        return self._moved(positions, np.sign(wish) * np.maximum(np.abs(wish) // 2, 1) * first)
-
-    def _moved(self, positions: Array, by: Array) -> Array:
-        moved = positions.copy()
-        acting = by != 0
-        moved[self._stepper[acting]] = np.clip(positions[self._stepper] + by, self._lowest, self._highest)[acting]
+        _settle(self._steppers, self._timers(), v, moved := positions.astype(np.int16), *np.empty((2, len(self))))
         return moved
 
-    def _wishes(self, v: Array, positions: Array) -> tuple[Array, Array]:
-        """How many steps each control wants to move, and how long it waits first."""
-        capacitors, blocks = self._capacitors, self._circuit.blocks(positions)
-        taps, tap_delay_s, self._turning = tap_wishes(
-            self._regulators, blocks, self._stepper_nodes, v, positions.astype(np.int16), self._reversed
-        )
-        banks = capacitor_wishes(capacitors, self._circuit.probe_y, self._probe_nodes, v)
-        closing_s = capacitors["on_delay_s"] + np.maximum(self._dead_s - self._open_s, 0)
-        delay_s = np.concatenate([tap_delay_s, np.where(banks > 0, closing_s, capacitors["off_delay_s"])])
-        at = positions[self._stepper]
-        return np.minimum(np.maximum(np.concatenate([taps, banks]), self._lowest - at), self._highest - at), delay_s
+    def _start(self) -> None:
+        regulators = len(self._steppers.regulators)
+        self.left_s, self.open_s = np.full(len(self), np.inf), np.full(len(self) - regulators, np.inf)
+        self.unready_s, self.turning_s = np.zeros(len(self)), np.zeros(regulators)
+        self.reversed = np.zeros(regulators, bool)
+
+    def _timers(self) -> _Timers:
+        return _Timers(self.left_s, self.open_s, self.unready_s, self.reversed, self.turning_s)
+
+
+@kernel
+def _advance(
+    own: _Steppers, timers: _Timers, v: GivenComplexes, positions: Int16s, leased: Flags, by: Indices, steps: Doubles
+) -> None:
+    """`leased` and `by` are empty where no stepper has a controller. `steps` is room, for each control."""
+    for control in range(len(own.stepper)):
+        stepper, bank = own.stepper[control], control - len(own.regulators)
+        wish, delay_s, turning = _wish(own, timers, v, positions, control)
+        if len(leased):
+            wish, delay_s = 0.0 if leased[stepper] else wish, max(delay_s, timers.unready_s[control])
+            timers.unready_s[control] = own.step_s[stepper] if by[stepper] else timers.unready_s[control] - TICK_S
+            if bank >= 0 and by[stepper] < 0:
+                timers.open_s[bank] = -TICK_S
+        waiting_s = delay_s if np.isinf(timers.left_s[control]) else timers.left_s[control] - TICK_S
+        timers.left_s[control] = waiting_s if wish else np.inf
+        if bank >= 0:
+            timers.open_s[bank] += TICK_S
+        else:
+            timers.turning_s[control] = (timers.turning_s[control] + TICK_S) * turning
+            if timers.turning_s[control] > own.regulators[control]["reverse_delay_s"] + TICK_S - _ROUNDING_S:
+                timers.reversed[control], timers.turning_s[control] = not timers.reversed[control], 0.0
+        steps[control] = 0
+        if timers.left_s[control] < _ROUNDING_S:
+            timers.left_s[control] = np.inf if bank >= 0 else own.regulators[control]["tap_delay_s"]
+            steps[control] = np.sign(wish)
+            if bank >= 0 and wish < 0:
+                timers.open_s[bank] = 0.0
+    for stepper in range(len(by)):
+        positions[stepper] += by[stepper]
+    _move(own, positions, steps)
+
+
+@kernel
+def _settle(
+    own: _Steppers, timers: _Timers, v: GivenComplexes, positions: Int16s, steps: Doubles, delay_s: Doubles
+) -> None:
+    first_s = np.float64(np.inf)
+    for control in range(len(steps)):
+        if _wish(own, timers, v, positions, control)[2]:
+            timers.reversed[control] = not timers.reversed[control]
+        steps[control], delay_s[control], _ = _wish(own, timers, v, positions, control)
+        first_s = min(first_s, delay_s[control]) if steps[control] else first_s
+    for control in range(len(steps)):
+        # Regulators in series each see the error of those above them, so none takes its whole wish at once.
+        steps[control] = np.sign(steps[control]) * max(abs(steps[control]) // 2, 1.0) * (delay_s[control] <= first_s)
+    _move(own, positions, steps)
+
+
+@compiled
+def _move(own: _Steppers, positions: Array, steps: Array) -> None:
+    """Of several controls that move one stepper, the last has its way."""
+    for control in range(len(steps)):
+        wanted = clip(positions[own.stepper[control]] + steps[control], own.lowest[control], own.highest[control])
+        steps[control] = wanted if steps[control] else np.nan
+    for control in range(len(steps)):
+        if not np.isnan(steps[control]):
+            positions[own.stepper[control]] = steps[control]
+
+
+@compiled
+def _wish(own: _Steppers, timers: _Timers, v: Array, positions: Array, control: int) -> tuple[float, float, bool]:
+    """How many steps a control wants to move, how long it waits first, and whether the flow is against a regulator."""
+    stepper, bank = own.stepper[control], control - len(own.regulators)
+    at = positions[stepper]
+    if bank < 0:
+        block, nodes = own.blocks[own.neutral_block[stepper] + at], own.nodes[stepper]
+        wish, delay_s, turning = tap_wish(own.regulators[control], block, nodes, v, at, timers.reversed[control])
+    else:
+        capacitor, probes = own.capacitors[bank], slice(3 * bank, 3 * bank + 3)
+        wish, turning = float(capacitor_wish(capacitor, own.probe_y[probes], own.probe_nodes[probes], v)), False
+        dead_s = capacitor["dead_s"] * (own.highest[control] == 1)  # OpenDSS gives a bank of several steps none
+        closing_s = capacitor["on_delay_s"] + max(dead_s - timers.open_s[bank], 0.0)
+        delay_s = closing_s if wish > 0 else capacitor["off_delay_s"]
+    return clip(wish, own.lowest[control] - at, own.highest[control] - at), delay_s, turning

@@ -3,21 +3,37 @@
 Nodes are places in the solution. Controls are few and their rules branch, which suits compiled loops better than NumPy.
 """
 
-from typing import Any
+from typing import Annotated, Any
 
 import numpy as np
 
-from fairvolt.compiled import allocating
-from fairvolt.grid.unbalanced.circuit import BY_CURRENT, BY_VOLTAGE, GROUND, HIGHEST, LOWEST, MEAN, NEUTRAL, OTHER_SIDE
+from fairvolt.array_types import GivenComplexes, IndexTable
+from fairvolt.compiled import Doubles, array_of, clip, compiled, inlined, kernel
+from fairvolt.grid.unbalanced.circuit import (
+    BY_CURRENT,
+    BY_VOLTAGE,
+    CAPACITOR,
+    GROUND,
+    HIGHEST,
+    LOWEST,
+    MEAN,
+    NEUTRAL,
+    OTHER_SIDE,
+    REGULATOR,
+)
 from fairvolt.units import Array
 
+Regulators = Annotated[Array, array_of(REGULATOR)]
+Capacitors = Annotated[Array, array_of(CAPACITOR)]
+Blocks = Annotated[Array, array_of(complex, 3)]
 
-@allocating
+
+@inlined
 def _at(v: Array, node: int) -> complex:
     return 0j if node == GROUND else v[node]
 
 
-@allocating
+@compiled
 def _current(y: Array, nodes: Array, v: Array) -> complex:
     total = 0j
     for conductor in range(len(nodes)):
@@ -25,13 +41,13 @@ def _current(y: Array, nodes: Array, v: Array) -> complex:
     return total
 
 
-@allocating
+@compiled
 def _phase_volts(control: Any, v: Array, phase: int) -> complex:
     ends = control["volt_nodes"]
     return (_at(v, ends[phase, 0]) - _at(v, ends[phase, 1])) * control["volt_scale"]
 
 
-@allocating
+@compiled
 def _sensed_v(control: Any, block: Array, nodes: Array, v: Array, way: int) -> tuple[float, float]:
     """On the phase that the regulator follows: with line drop compensation, and without."""
     phase, sign = 0, -1 if control["volt_pick"] == LOWEST else 1
@@ -42,72 +58,72 @@ def _sensed_v(control: Any, block: Array, nodes: Array, v: Array, way: int) -> t
     return abs(volts + control["drop"][way] * current) - control["drop_abs"][way] * abs(current), abs(volts)
 
 
-@allocating
 def forward_sensed_v(controls: Array, blocks: Array, switch_nodes: Array, v: Array) -> Array:
     """What each regulator compares with its set-point in forward flow. `blocks` has one for each stepper."""
-    sensed_v = np.empty(len(controls))
-    for row in range(len(controls)):
-        stepper = controls[row]["switch"]
-        sensed_v[row] = _sensed_v(controls[row], blocks[stepper], switch_nodes[stepper], v, 0)[0]
+    blocks, switch_nodes = np.ascontiguousarray(blocks, complex), np.ascontiguousarray(switch_nodes, np.intp)
+    _sense_forward(controls, blocks, switch_nodes, v, sensed_v := np.empty(len(controls)))
     return sensed_v
 
 
-@allocating
-def tap_wishes(
-    controls: Array, blocks: Array, switch_nodes: Array, v: Array, positions: Array, is_reversed: Array
-) -> tuple[Array, Array, Array]:
-    """For each regulator: the steps, the delay, and whether the flow is against the way that it faces."""
-    wish, delay_s, turning = np.empty(len(controls)), np.empty(len(controls)), np.empty(len(controls), np.bool_)
+@kernel
+def _sense_forward(
+    controls: Regulators, blocks: Blocks, switch_nodes: IndexTable, v: GivenComplexes, sensed_v: Doubles
+) -> None:
     for row in range(len(controls)):
-        control, way = controls[row], 1 if is_reversed[row] else 0
-        block, nodes, at = blocks[control["switch"]], switch_nodes[control["switch"]], positions[control["switch"]]
-        back_kw = 0.0
-        for conductor in range(control["terminal"][0], control["terminal"][1]):
-            back_kw += (_at(v, nodes[conductor]) * _current(block[conductor], nodes, v).conjugate()).real
-        turning[row] = (-back_kw if way else back_kw) > control["reverse_kw"]
-        if way and control["in_reverse"] == NEUTRAL:
-            wish[row], delay_s[row] = -at, control["tap_delay_s"]
-            continue
-
-        seen_v, terminal_v = _sensed_v(control, block, nodes, v, way)
-        facing_back, band_v = way == 1 and control["in_reverse"] == OTHER_SIDE, control["band_v"][way]
-        error_v = control["target_v"][way] - (seen_v / (1 + at * control["step_pu"]) if facing_back else seen_v)
-        a, b = control["limit_nodes"][0], control["limit_nodes"][1]
-        if a != control["volt_nodes"][0, 0] or b != control["volt_nodes"][0, 1]:  # it senses a remote bus
-            terminal_v = abs(_at(v, a) - _at(v, b)) * control["limit_scale"]
-        room_v = control["limit_v"] - terminal_v
-        boost_v = room_v if room_v < 0 else error_v * (abs(error_v) > band_v / 2)
-        wish[row] = np.rint(boost_v / control["step_v"]) * (-1 if facing_back else 1)
-        haste = min(max(2 * abs(error_v) / band_v, 1), 10) if control["inverse_time"] else 1
-        delay_s[row] = control["delay_s"] / haste
-    return wish, delay_s, turning
+        stepper = controls[row]["switch"]
+        sensed_v[row] = _sensed_v(controls[row], blocks[stepper], switch_nodes[stepper], v, 0)[0]
 
 
-@allocating
+@compiled
+def tap_wish(
+    control: Any, block: Array, nodes: Array, v: Array, at: int, is_reversed: bool
+) -> tuple[float, float, bool]:
+    """The steps, the delay, and whether the flow is against the way that it faces."""
+    way, back_kw = 1 if is_reversed else 0, np.float64(0)
+    for conductor in range(control["terminal"][0], control["terminal"][1]):
+        back_kw += (_at(v, nodes[conductor]) * _current(block[conductor], nodes, v).conjugate()).real
+    turning = (-back_kw if way else back_kw) > control["reverse_kw"]
+    if way and control["in_reverse"] == NEUTRAL:
+        return float(-at), control["tap_delay_s"], turning
+
+    seen_v, terminal_v = _sensed_v(control, block, nodes, v, way)
+    facing_back, band_v = way == 1 and control["in_reverse"] == OTHER_SIDE, control["band_v"][way]
+    error_v = control["target_v"][way] - (seen_v / (1 + at * control["step_pu"]) if facing_back else seen_v)
+    a, b = control["limit_nodes"][0], control["limit_nodes"][1]
+    if a != control["volt_nodes"][0, 0] or b != control["volt_nodes"][0, 1]:  # it senses a remote bus
+        terminal_v = abs(_at(v, a) - _at(v, b)) * control["limit_scale"]
+    room_v = control["limit_v"] - terminal_v
+    boost_v = room_v if room_v < 0 else error_v * (abs(error_v) > band_v / 2)
+    haste = clip(2 * abs(error_v) / band_v, 1.0, 10.0) if control["inverse_time"] else 1.0
+    return np.rint(boost_v / control["step_v"]) * (-1 if facing_back else 1), control["delay_s"] / haste, turning
+
+
+@compiled
 def _pick(a: complex, b: complex, c: complex, how: int) -> float:
     if how == MEAN:
         return (abs(a) + abs(b) + abs(c)) / 3
     return max(abs(a), abs(b), abs(c)) if how == HIGHEST else min(abs(a), abs(b), abs(c))
 
 
-@allocating
-def capacitor_wishes(controls: Array, probe_y: Array, probe_nodes: Array, v: Array) -> Array:
-    """For each capacitor: 1 to close, -1 to open, or 0."""
-    wish, amps = np.empty(len(controls)), np.empty(3, np.complex128)
-    for row in range(len(controls)):
-        control, kvar = controls[row], 0.0
-        for phase in range(3):
-            amps[phase] = _current(probe_y[3 * row + phase], probe_nodes[3 * row + phase], v)
-            kvar += (_at(v, control["flow_nodes"][phase]) * amps[phase].conjugate()).imag
-        a, b, c = _phase_volts(control, v, 0), _phase_volts(control, v, 1), _phase_volts(control, v, 2)
-        volts, value, sense = _pick(a, b, c, control["volt_pick"]), kvar, 1
-        if control["by"] == BY_VOLTAGE:
-            value, sense = volts, -1
-        elif control["by"] == BY_CURRENT:
-            value = _pick(amps[0], amps[1], amps[2], control["amp_pick"]) * control["amp_scale"]
-        by_setting = int(sense * (value - control["on"]) > 0) - int(sense * (value - control["off"]) < 0)
-        wish[row] = 1 if volts < control["low_v"] else -1 if volts > control["high_v"] else by_setting
-    return wish
+@compiled
+def capacitor_wish(control: Any, probe_y: Array, probe_nodes: Array, v: Array) -> int:
+    """1 to close, -1 to open, or 0. The probes have a row for each phase."""
+    amps = (
+        _current(probe_y[0], probe_nodes[0], v),
+        _current(probe_y[1], probe_nodes[1], v),
+        _current(probe_y[2], probe_nodes[2], v),
+    )
+    kvar = 0.0
+    for phase in range(3):
+        kvar += (_at(v, control["flow_nodes"][phase]) * amps[phase].conjugate()).imag
+    a, b, c = _phase_volts(control, v, 0), _phase_volts(control, v, 1), _phase_volts(control, v, 2)
+    volts, value, sense = _pick(a, b, c, control["volt_pick"]), kvar, 1
+    if control["by"] == BY_VOLTAGE:
+        value, sense = volts, -1
+    elif control["by"] == BY_CURRENT:
+        value = _pick(amps[0], amps[1], amps[2], control["amp_pick"]) * control["amp_scale"]
+    by_setting = int(sense * (value - control["on"]) > 0) - int(sense * (value - control["off"]) < 0)
+    return 1 if volts < control["low_v"] else -1 if volts > control["high_v"] else by_setting
 
 
 def placed(controls: Array, place: Array) -> Array:

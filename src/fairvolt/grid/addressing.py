@@ -1,0 +1,39 @@
+"""Which row a message is for. Ids ascend, and messages for other devices are left out."""
+
+from collections.abc import Iterator
+
+import numpy as np
+
+from fairvolt.compiled import inlined
+from fairvolt.units import Array
+
+UNKNOWN = -1
+
+
+@inlined
+def row_of(ids: Array, device: int, last_row: int) -> int:
+    """Or UNKNOWN. Messages mostly come in the order of the rows."""
+    if last_row + 1 < len(ids) and ids[last_row + 1] == device:
+        return last_row + 1
+    low, high = 0, len(ids)
+    while low < high:
+        middle = (low + high) >> 1
+        low, high = (middle + 1, high) if ids[middle] < device else (low, middle)
+    return low if low < len(ids) and ids[low] == device else UNKNOWN
+
+
+def addressed(ids: Array, messages: Array) -> Iterator[tuple[Array, Array]]:
+    """The messages in their order of arrival, as turns of (rows, messages) in which no row comes twice."""
+    if not len(ids):
+        return
+    rows = np.minimum(np.searchsorted(ids, messages["device"]), len(ids) - 1)
+    known = ids[rows] == messages["device"]
+    if not known.all():
+        rows, messages = rows[known], messages[known]
+    while len(rows):
+        if (rows[1:] > rows[:-1]).all():
+            yield rows, messages
+            return
+        turn, first = np.unique(rows, return_index=True)
+        yield turn, messages[first]
+        rows, messages = np.delete(rows, first), np.delete(messages, first)

@@ -1,0 +1,58 @@
+"""What each inverter shows its controller."""
+
+from typing import Annotated, NamedTuple
+
+import numpy as np
+
+from fairvolt.array_types import Uint32s, Uint64s
+from fairvolt.compiled import Doubles, Flags, Floats, array_of, inlined, kernel
+from fairvolt.grid.terminals import Held, Plates, Terminals
+from fairvolt.signals import DISCONNECTED, MEASUREMENT, ON_STANDBY, ON_STANDBY_SINCE_START, TAKES_NO_CURVE, curve_digest
+from fairvolt.units import Array
+
+_Measurements = Annotated[Array, array_of(MEASUREMENT)]
+_digest = inlined(curve_digest)
+
+
+class Readings(NamedTuple):
+    v_pu: Floats
+    p_kw: Floats
+    q_kvar: Floats
+    sun_kw: Floats
+    in_kwh: Doubles
+    out_kwh: Doubles
+
+
+def measurements(tick: int, readings: Readings, terminals: Terminals, in_force: Plates, connected: Array) -> Array:
+    measured = np.empty(len(connected), MEASUREMENT)
+    own = terminals.ids, terminals.held, terminals.committed.epoch, terminals.curve, terminals.takes_curve
+    _fill(measured, tick, readings, *own, in_force, connected)
+    return measured
+
+
+@kernel
+def _fill(
+    measured: _Measurements,
+    tick: int,
+    readings: Readings,
+    ids: Uint32s,
+    held: Held,
+    latest_epoch: Uint32s,
+    curve: Uint64s,
+    takes_curve: Flags,
+    in_force: Plates,
+    connected: Flags,
+) -> None:
+    for row in range(len(measured)):
+        shown = measured[row]
+        shown["in_kwh"], shown["out_kwh"] = readings.in_kwh[row], readings.out_kwh[row]
+        shown["device"], shown["tick"], shown["v_pu"] = ids[row], tick, readings.v_pu[row]
+        shown["p_kw"], shown["q_kvar"], shown["sun_kw"] = readings.p_kw[row], readings.q_kvar[row], readings.sun_kw[row]
+        shown["cmd_kw"], shown["cmd_kvar"] = held.set_point[0, row], held.set_point[1, row]
+        shown["epoch"], shown["start"] = in_force.epoch[row], in_force.start[row]
+        shown["version"] = in_force.version[row]
+        if held.on_standby[row]:
+            shown["position"] = ON_STANDBY if held.epoch[row] == latest_epoch[row] else ON_STANDBY_SINCE_START
+        else:
+            shown["position"] = 0 if connected[row] else DISCONNECTED
+        shown["still_ticks"] = _digest(curve[row]) if takes_curve[row] else TAKES_NO_CURVE
