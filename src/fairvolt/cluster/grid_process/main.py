@@ -3,8 +3,6 @@
 import json
 import math
 import os
-import subprocess
-import sys
 import time
 from collections.abc import Collection
 from contextlib import ExitStack, suppress
@@ -12,8 +10,7 @@ from functools import partial
 from operator import attrgetter
 from pathlib import Path
 
-import numpy as np
-
+from fairvolt.cluster.children import start_helper
 from fairvolt.cluster.grid_process.backing import Replaced, voters
 from fairvolt.cluster.grid_process.feed import Feed
 from fairvolt.cluster.grid_process.holders import holders_of, keepers_of
@@ -35,6 +32,7 @@ from fairvolt.cluster.grid_process.record import (
 from fairvolt.cluster.grid_process.recording import Brief
 from fairvolt.cluster.grid_process.timing import Timing
 from fairvolt.cluster.grid_process.upgrade import take_over_joins
+from fairvolt.cluster.grid_process.whole_fleet import whole_fleet
 from fairvolt.errors import InputError
 from fairvolt.host.api_messages import ORDERS_PATH
 from fairvolt.host.changeover import Changeover
@@ -44,7 +42,6 @@ from fairvolt.record import layout
 from fairvolt.record.budget import Budget, budget_bytes
 from fairvolt.record.read import Record
 from fairvolt.scenario.events import parse_event
-from fairvolt.scenario.load import load_scenario
 from fairvolt.units import TICK_S, TICKS_PER_S
 from fairvolt.wire.addresses import grid_number, listening
 from fairvolt.wire.answers import ANSWER
@@ -106,7 +103,7 @@ class GridProcess:
             self._endpoint = Endpoint(grid_number(index), (listen or name, port), folder.key(), generation)
             self._held.callback(self._endpoint.close)
             self._start_recorder(watch_fd)
-            self._load(folder.claim_data("grid", index, data), watch_fd, given_up)
+            self._load(folder.claim_data("grid", index, data), given_up)
             self._endpoint.unjudged.update(self._part.host_rows)
             for host in (*self._part.host_rows, *self._keepers):
                 self._endpoint.add_peer(host, addresses.hosts[host], _FROM_HOST)
@@ -122,25 +119,24 @@ class GridProcess:
     def _start_recorder(self, watch_fd: int | None) -> None:
         ready_fd, its_end = os.pipe()
         self._recorder_ready = self._held.enter_context(os.fdopen(ready_fd, "rb"))
-        command, passed = [sys.executable, "-P", "-c", _RECORDER, str(its_end)], [its_end, *filter(None, [watch_fd])]
-        self._recorder = subprocess.Popen(command, stdin=subprocess.PIPE, pass_fds=passed)
+        its_input, feed_fd = os.pipe()
+        self._recorder = start_helper(["-c", _RECORDER, its_end, *filter(None, [watch_fd])], {0: its_input})
         os.close(its_end)
-        assert self._recorder.stdin
+        os.close(its_input)
         self._held.callback(self._recorder.wait)
-        self._feed = Feed(self._recorder.stdin, _RECORD_BACKLOG_S * (len(self._numbers) + 1))
+        self._feed = Feed(os.fdopen(feed_fd, "wb"), _RECORD_BACKLOG_S * (len(self._numbers) + 1))
         self._held.callback(self._feed.close)
 
-    def _load(self, data: Path, watch_fd: int | None, given_up: Collection[int]) -> None:
+    def _load(self, data: Path, given_up: Collection[int]) -> None:
         folder, index, out, plan = self._folder, self._index, self._out, self._plan
         self._endpoint.generations.keep_in(data)
-        self._scenario = scenario = load_scenario(folder.scenario_path, any_units=True)  # as its hosts have it
+        regions, placement, host = whole_fleet(folder)
+        self._scenario = scenario = regions.scenario
         asked_bytes = budget_bytes(scenario, *self._record_options)
         self._state = state = InverterState(data)
         self._require_time_left()
-        placement = folder.placement()
-        host = np.array([placement[name] for name in scenario.devices.name.tolist()])
         self._part = part = Part(
-            scenario, host, self._numbers, lambda *sunk: self._feed.put("block", *sunk), self._tick
+            scenario, host, self._numbers, lambda *sunk: self._feed.put("block", *sunk), self._tick, regions
         )
         own, address, hosts = part.as_scenario(), self._endpoint.address, list(part.host_rows)
         recorded = earlier_joins(out, self._plan["cluster"], state.predates_ledger)
@@ -150,7 +146,7 @@ class GridProcess:
         self._held.enter_context(open_record(out, scenario, self._plan, host, asked_bytes))
         self._budget = self._budget_of(asked_bytes)
         operating = (scenario, folder) if index == 0 else None
-        self._feed.put(Brief(index, out, dict(part.regions), watch_fd, operating, self._budget))
+        self._feed.put(Brief(index, out, dict(part.regions), operating, self._budget))
 
         ids = range(int(scenario.devices.id[-1]) + 1 + index, _END_OF_IDS, self._plan["grids"])
         self._keepers = keepers_of(holders := holders_of(part, plan["hosts"], plan["spare"], plan["edition"] > 0))
@@ -224,7 +220,7 @@ class GridProcess:
             self._part.close()
         has_ended = self._tick >= self._scenario.ticks or (self._scenario.is_endless and stop.asked)
         if (whole := has_ended and self._recorder.returncode == 0) and not self._budget:
-            close_record(self._out, self._tick, wall_s)
+            close_record(self._out, self._index, self._tick, wall_s)
         if self._budget and (has_ended or stop.asked):
             with suppress(InputError):  # on a full disk
                 note_running(self._out, self._index, False)

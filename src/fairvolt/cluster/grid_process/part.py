@@ -2,7 +2,6 @@
 
 from collections import Counter
 from collections.abc import Callable, Iterator, Sequence
-from dataclasses import replace
 from functools import partial
 
 import numpy as np
@@ -14,25 +13,30 @@ from fairvolt.grid.simulator import Grid
 from fairvolt.scenario.join import Join, with_device
 from fairvolt.scenario.links import rows_of_each
 from fairvolt.scenario.model import Event, Scenario
-from fairvolt.scenario.regions import split, subset
+from fairvolt.scenario.regions import Regions, subset
 from fairvolt.units import Array
 
 _PHYSICAL_KINDS = ("solar", "load", "source", "sensor")
 
 
 class Part:
-    """`numbers` are the regions' places in `split(scenario)`. The part's devices stand region after region."""
+    """`numbers` are its places among the scenario's `Regions`. The part's devices stand region after region."""
 
     def __init__(
-        self, scenario: Scenario, host: Array, numbers: list[int], sink: Callable[[int, Block], None], first_tick: int
+        self,
+        scenario: Scenario,
+        host: Array,
+        numbers: list[int],
+        sink: Callable[[int, Block], None],
+        first_tick: int,
+        every_region: Regions | None = None,
     ) -> None:
         self._scenario, self._host = scenario, host
-        every_region = split(scenario)
+        self._every_region = every_region = every_region or Regions(scenario)
         self.regions = {number: every_region[number] for number in numbers}
         self._whole = len(numbers) == len(every_region)
         self._hosts = {number: self.hosts_of(region) for number, region in self.regions.items()}
-        earlier = every_region[: min(numbers)]
-        self.hosts_of_earlier_regions = {host for region in earlier for host in self.hosts_of(region).tolist()}
+        self.hosts_of_earlier_regions = set(np.unique(host[every_region.of_device < min(numbers)]).tolist())
         self._grids = {n: Grid(region, partial(sink, n), first_tick=first_tick) for n, region in self.regions.items()}
         self._index()
 
@@ -59,8 +63,7 @@ class Part:
     def as_scenario(self) -> Scenario:
         if self._whole:
             return self._scenario
-        names = {name for region in self.regions.values() for name in region.buses.name.tolist()}
-        return subset(self._scenario, np.flatnonzero([name in names for name in self._scenario.buses.name.tolist()]))
+        return subset(self._scenario, np.sort(np.concatenate([self._every_region.bus_rows[n] for n in self.regions])))
 
     @property
     def commits(self) -> int:
@@ -87,9 +90,9 @@ class Part:
     def add(self, event: Event) -> None:
         """An event of the whole scenario."""
         if event.kind in _PHYSICAL_KINDS:
-            every_region = split(replace(self._scenario, events=(event,)))
+            shares = self._every_region.share_out(event)
             for number, grid in self._grids.items():
-                grid.add(every_region[number].events[0])
+                grid.add(shares[number])
 
     def wait_for_disk(self) -> None:
         for grid in self._grids.values():

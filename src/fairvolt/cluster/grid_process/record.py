@@ -134,15 +134,14 @@ def note_restart(out: Path, index: int, tick: int) -> None:
         finish_record(out, complete=False, grid_restarted=True, notes=notes[-_MOST_NOTES:])
 
 
-def close_record(out: Path, ticks: int, wall_s: float) -> None:
+def close_record(out: Path, index: int, ticks: int, wall_s: float) -> None:
     """A restart may have left a hole, so such a record is never called complete. Nor is one that another still owes."""
     with _locked(out):
-        record = Record(out)
-        regions = record.regions() if record.info["grids"] > 1 else []
-        is_shared = len(record.info.get("written_by_grids", ())) == record.info["grids"]
-        ends = (ticks,) if is_shared else (0, ticks)
-        complete = "grid_restarted" not in record.info and all(record.end_tick(each) in ends for each in regions)
-        finish_record(out, ticks=ticks, wall_s=round(wall_s, 3), complete=complete)
+        info = Record(out).info
+        ended = {index, *info.get("ended_grids", ())}
+        complete = "grid_restarted" not in info and ended.issuperset(info.get("written_by_grids", ()))
+        others = {"ended_grids": sorted(ended)} if info["grids"] > 1 else {}
+        finish_record(out, ticks=ticks, wall_s=round(wall_s, 3), complete=complete, **others)
 
 
 @contextmanager

@@ -37,7 +37,6 @@ class Brief:
     index: int
     out: Path
     regions: dict[int, Scenario]
-    watch_fd: int | None
     operating: tuple[Scenario, ClusterFolder] | None
     budget: Budget | None = None  # of a record that rolls
 
@@ -46,17 +45,18 @@ def main() -> int:
     for number in (signal.SIGTERM, signal.SIGINT, signal.SIGHUP):
         signal.signal(number, signal.SIG_IGN)
     os.nice(3)
+    ready_fd, *watch_fds = map(int, sys.argv[1:])
     inbox = messages(sys.stdin.buffer)
     for (brief,) in inbox:
         with json_log(recorder=brief.index):
             log("ready")
-            os.close(int(sys.argv[1]))  # the grid process waits for this
-            _serve(brief, inbox, disk := RecordDisk(goes_on=brief.budget is not None))
+            os.close(ready_fd)  # the grid process waits for this
+            _serve(brief, inbox, disk := RecordDisk(goes_on=brief.budget is not None), *watch_fds)
             return int(disk.has_failed)
     return 0
 
 
-def _serve(brief: Brief, inbox: Iterator[tuple], disk: RecordDisk) -> None:
+def _serve(brief: Brief, inbox: Iterator[tuple], disk: RecordDisk, watch_fd: int | None = None) -> None:
     origin_s, operator, watcher = time.monotonic(), None, None
 
     def now_s() -> float:
@@ -81,8 +81,8 @@ def _serve(brief: Brief, inbox: Iterator[tuple], disk: RecordDisk) -> None:
         }
         for recorder in recorders.values():
             held.callback(disk.write, recorder.close)
-        if brief.watch_fd is not None:
-            watcher = Feed(os.fdopen(brief.watch_fd, "wb"), _WATCH_BLOCKS * len(recorders))
+        if watch_fd is not None:
+            watcher = Feed(os.fdopen(watch_fd, "wb"), _WATCH_BLOCKS * len(recorders))
         for message in inbox:
             match message:
                 case ("block", part, block):

@@ -6,15 +6,14 @@ import os
 import selectors
 import shutil
 import signal
-import subprocess
-import sys
 import time
 from collections.abc import Iterator
 from contextlib import suppress
 from dataclasses import dataclass
 from pathlib import Path
-from typing import Any
+from typing import IO, Any
 
+from fairvolt.cluster.children import Child, Nursery, Words
 from fairvolt.wire.folder import ClusterFolder
 from fairvolt.workers import job_count
 
@@ -29,7 +28,7 @@ _CROWD_NICENESS = 12
 
 @dataclass
 class _Host:
-    process: subprocess.Popen | None = None
+    process: Child | None = None
     started_s: float = 0.0
     start_at_s: float = 0.0
     thaw_at_s: float = math.inf
@@ -54,7 +53,8 @@ class Processes:
         self.hosts = [_Host() for _ in range(plan["hosts"])]
         # Among hundreds of equals the physics would get too little time, and hosts can skip ticks while it cannot.
         self._crowded = plan["hosts"] > _CROWD_PER_CORE * job_count(None)
-        self.grids: list[subprocess.Popen] = []
+        self.grids: list[Child] = []
+        self._nurseries = {role: Nursery(f"{__package__}.warm_up:{role}s", folder.path) for role in ("host", "grid")}
         self._leash, self._leash_end = os.pipe()
         self._selector = selectors.DefaultSelector()
         self._unfinished_lines: dict[int, bytes] = {}
@@ -64,12 +64,12 @@ class Processes:
 
     def start_grid(self, index: int, watch_fd: int | None) -> None:
         """The next one, or one that has died."""
-        options = ["--out", str(self._out), "--wait-s", str(_GRID_WAIT_S)]
-        options += ["--watch-fd", str(watch_fd)] if watch_fd else []
-        process = self._spawn("grid", index, options, stdout=subprocess.PIPE, pass_fds=[watch_fd] if watch_fd else [])
-        assert process.stdout
-        self.grids[index : index + 1] = [process]
-        self._selector.register(process.stdout, selectors.EVENT_READ, index)
+        options: list[str | int] = ["--out", str(self._out), "--wait-s", str(_GRID_WAIT_S)]
+        options += ["--watch-fd", watch_fd] if watch_fd else []
+        news_fd, its_end = os.pipe()
+        with open(its_end, "wb") as output:
+            self.grids[index : index + 1] = [self._spawn("grid", index, options, output)]
+        self._selector.register(news_fd, selectors.EVENT_READ, index)
 
     def roll_logs(self) -> None:
         """Each keeps its last part beside it. It is copied, since a host holds its log open."""
@@ -92,7 +92,7 @@ class Processes:
                 with self.log_path("host", index).open("ab", buffering=0) as log:
                     launched = {"time": round(time.time(), 3), "level": "info", "host": index, "event": "launched"}
                     log.write(json.dumps(launched).encode() + b"\n")
-                    host.process, host.started_s = self._spawn("host", index, [], stdout=log), now_s
+                    host.process, host.started_s = self._spawn("host", index, [], log), now_s
                 if self._crowded:
                     with suppress(OSError):
                         os.setpriority(os.PRIO_PROCESS, host.process.pid, min(os.nice(0) + _CROWD_NICENESS, 19))
@@ -128,10 +128,13 @@ class Processes:
         for key, _ in self._selector.select(timeout_s):
             text = os.read(key.fd, 1 << 16)
             if not text:
-                self._selector.unregister(key.fileobj)
+                self._selector.unregister(key.fd)
+                os.close(key.fd)
             with suppress(OSError), self.log_path("grid", key.data).open("ab") as log:
                 log.write(text)
             *lines, self._unfinished_lines[key.fd] = (self._unfinished_lines.get(key.fd, b"") + text).split(b"\n")
+            if not text:  # its number will be used again
+                del self._unfinished_lines[key.fd]
             yield from _entries(lines)
 
     def last_words(self, role: str, index: int) -> str:
@@ -145,7 +148,7 @@ class Processes:
         """Returns once every child has gone, and the recorders, which hold the grids' output open, have too."""
         children = [*self.grids, *(host.process for host in self.hosts if host.process)]
         for child in children:
-            child.terminate()
+            child.send_signal(signal.SIGTERM)
             child.send_signal(signal.SIGCONT)
         deadline_s = time.monotonic() + _STOP_S
         while self._selector.get_map() and time.monotonic() < deadline_s:
@@ -153,27 +156,22 @@ class Processes:
         for key in self._selector.get_map().values():
             with suppress(ProcessLookupError, PermissionError):
                 os.killpg(self.grids[key.data].pid, signal.SIGKILL)
+            os.close(key.fd)
         for child in children:
-            with suppress(subprocess.TimeoutExpired):
-                child.wait(max(deadline_s - time.monotonic(), 0))
-            child.kill()
+            while child.poll() is None and time.monotonic() < deadline_s:
+                time.sleep(0.01)
+            child.send_signal(signal.SIGKILL)
             child.wait()
-            if child.stdout:
-                child.stdout.close()
+        for nursery in self._nurseries.values():
+            nursery.close()
         self._selector.close()
         os.close(self._leash)
         os.close(self._leash_end)
 
-    def _spawn(self, role: str, index: int, options: list[str], **streams: Any) -> subprocess.Popen:
-        command = [sys.executable, "-P", "-m", "fairvolt", role, str(self._folder.path), "--index", str(index)]
-        # In a group of its own, so that Ctrl-C reaches only the launcher, which then stops things in order.
-        return subprocess.Popen(
-            [*command, "--die-with-parent", *options],
-            stdin=self._leash,
-            stderr=subprocess.STDOUT,
-            process_group=0,
-            **streams,
-        )
+    def _spawn(self, role: str, index: int, options: Words, output: IO[bytes]) -> Child:
+        """In a group of its own, so that Ctrl-C reaches only the launcher, which then stops things in order."""
+        words = ["-m", "fairvolt", role, str(self._folder.path), "--index", str(index), "--die-with-parent", *options]
+        return self._nurseries[role].start(words, {0: self._leash, 1: output.fileno(), 2: output.fileno()})
 
 
 def read_log(path: Path) -> list[dict[str, Any]]:

@@ -39,7 +39,7 @@ from fairvolt.record.write import append_event, claim_record, finish_record
 from fairvolt.scenario.events import parse_event
 from fairvolt.scenario.limits import MAX_EVENTS
 from fairvolt.scenario.model import RADIO_KINDS, Event, Scenario
-from fairvolt.scenario.regions import split
+from fairvolt.scenario.regions import Regions
 from fairvolt.units import TICK_S, TICKS_PER_S
 from fairvolt.wire.addresses import url
 from fairvolt.wire.folder import ClusterFolder
@@ -71,7 +71,7 @@ def run(
     """Returns the audit's summary; `announce` gets it while the dashboard is up. Call it from the main thread."""
     began_s = time.monotonic()
     allow_many_sockets()
-    hosts, grids = process_counts(scenario, len(split(scenario)), options.hosts, options.grids)
+    hosts, grids = process_counts(scenario, len(Regions(scenario)), options.hosts, options.grids)
     budget = budget_bytes(scenario, options.record, options.record_gb)
     with ExitStack() as held:
         # A shell starts background jobs with SIGINT ignored.
@@ -195,7 +195,7 @@ class _Launcher:
             self._origin_s = entry.get("origin_monotonic_s", self._origin_s)
             self.progress.hear(entry)
             if entry["event"] == "record_failed" and not self._budget_bytes:  # the rest of the run could not be audited
-                processes.grids[entry["recorder"]].terminate()
+                processes.grids[entry["recorder"]].send_signal(signal.SIGTERM)
         for index, grid in enumerate(processes.grids):
             if grid.poll() and (not self._scenario.is_endless or self._origin_s is None):
                 self._lose_grid(index, grid.returncode, processes)

@@ -8,7 +8,6 @@ import threading
 from collections import deque
 from collections.abc import Callable
 from contextlib import suppress
-from dataclasses import replace
 from pathlib import Path
 from typing import Any
 
@@ -18,7 +17,7 @@ from fairvolt.cluster.launcher.live_audit import LiveAudit
 from fairvolt.record import layout
 from fairvolt.scenario.limits import MAX_EVENTS
 from fairvolt.scenario.model import Event, Scenario
-from fairvolt.scenario.regions import split
+from fairvolt.scenario.regions import Regions
 from fairvolt.units import Array
 from fairvolt.web.live import Dashboard
 from fairvolt.wire.service import Tail
@@ -39,13 +38,14 @@ class Watch:
         port: int,
         hosts: Array,
     ) -> None:
-        self._scenario, self._regions, self._out = scenario, split(scenario), out
-        self.dashboard = Dashboard(scenario, self._regions, info, inject, port, hosts)
+        self._regions = Regions(scenario)
+        regions = list(self._regions)
+        self.dashboard = Dashboard(scenario, regions, info, inject, port, hosts)
         self._audits = [
             LiveAudit(
                 out, part, region, hosts[scenario.devices.id.searchsorted(region.devices.id)], "budget_bytes" in info
             )
-            for part, region in enumerate(self._regions)
+            for part, region in enumerate(regions)
         ]
         self._request_log, self._backlog = Tail(out / layout.REQUESTS, "budget_bytes" in info), Backlog()
         self._events: deque[Event] = deque(maxlen=MAX_EVENTS)
@@ -113,6 +113,6 @@ class Watch:
 
     def _tell_events(self) -> None:
         while self._events:
-            for part, region in enumerate(split(replace(self._scenario, events=(self._events.popleft(),)))):
-                self._audits[part].add(region.events[0])
-                self.dashboard.add(part, region.events[0])
+            for part, event in enumerate(self._regions.share_out(self._events.popleft())):
+                self._audits[part].add(event)
+                self.dashboard.add(part, event)

@@ -1,0 +1,34 @@
+"""What every grid process reads of the whole fleet. Those of one launcher inherit a single copy."""
+
+from typing import NamedTuple
+
+import numpy as np
+
+from fairvolt.scenario.load import load_scenario
+from fairvolt.scenario.regions import Regions
+from fairvolt.units import Array
+from fairvolt.wire.folder import ClusterFolder
+
+
+class WholeFleet(NamedTuple):
+    regions: Regions
+    placement: dict[str, int]
+    host: Array
+
+
+_inherited: dict[bytes, WholeFleet] = {}  # by the folder's plan
+
+
+def read_ahead(folder: ClusterFolder) -> None:
+    _inherited[folder.plan_path.read_bytes()] = whole_fleet(folder)
+
+
+def whole_fleet(folder: ClusterFolder) -> WholeFleet:
+    if found := _inherited.get(folder.plan_path.read_bytes()):
+        return found
+    scenario, placement = (
+        load_scenario(folder.scenario_path, any_units=True),
+        folder.placement(),
+    )  # as its hosts have it
+    host = np.array([placement[name] for name in scenario.devices.name.tolist()])
+    return WholeFleet(Regions(scenario), placement, host)
