@@ -63,7 +63,7 @@ class Nursery:
             self._line, theirs = socket.socketpair(type=socket.SOCK_SEQPACKET)
             with theirs:
                 words: Words = ["-c", _NURSERY, theirs.fileno(), warm_up, str(path), *[""] * _TITLE_BYTES]
-                self._own = _interpreter(words, {}, process_group=0)
+                self._own = _interpreter(words, dict.fromkeys(range(3), subprocess.DEVNULL), process_group=0)
 
     def start(self, words: Words, streams: Streams) -> Child:
         if self._own:
@@ -148,6 +148,11 @@ class _Request:
     def run(self) -> None:
         if random := sys.modules.get("numpy.random"):
             random.seed()
+        # The nursery's would take a pipe for the file that they were opened on.
+        sys.stdin, sys.stdout, sys.stderr = (
+            open(fd, mode, 1, errors="backslashreplace", closefd=False)  # noqa: SIM115
+            for fd, mode in enumerate("rww")
+        )
         way, program, *rest = self._words
         sys.argv, sys.orig_argv = [way, *rest], [*_PYTHON, *self._words]
         if way == "-m":

@@ -4,21 +4,29 @@ The grid process keeps these, but its disk may be lost or old. A host acts on no
 them, and gives the grid process the copy to catch up from.
 """
 
+from bisect import bisect_left
 from collections.abc import Callable
 from pathlib import Path
+from typing import Annotated
 
 import numpy as np
 
+from fairvolt.compiled import Flags, Indices, array_of, kernel
 from fairvolt.control.registry.records import Record
 from fairvolt.grid import nameplates
 from fairvolt.grid.nameplates import SHOWN
 from fairvolt.saving import Saver, log_failure
-from fairvolt.signals import Action
+from fairvolt.signals import MEASUREMENT, Action
 from fairvolt.units import TICKS_PER_S, Array
 from fairvolt.wire.recall import RECALLED, Source
 
-_RISING = ("epoch", "version", "in_kwh", "out_kwh")
 SAVING_GAP_TICKS = 5 * TICKS_PER_S  # while no epoch or version changes
+
+_Ids = Annotated[Array, array_of(np.uint32, order="A", read_only=True)]
+_Measurements = Annotated[Array, array_of(MEASUREMENT, order="A", read_only=True)]
+_Rows = Annotated[Array, array_of(SHOWN)]
+_Sources = Annotated[Array, array_of(np.uint8)]
+_SEEN = int(Source.SEEN)
 
 
 class Shown:
@@ -32,20 +40,14 @@ class Shown:
 
     def sound(self, measured: Array) -> Array:
         """Those of the measurements that have not gone back."""
-        at = self._places(measured["device"])
-        behind = np.logical_or.reduce([measured[name] < self.rows[name][at] for name in _RISING])
-        if behind.any():
-            measured = measured.compress(~behind)
-            at = self._places(measured["device"])
-        self._changed |= bool((measured["epoch"] > self.rows["epoch"][at]).any())
-        for name in ("epoch", "start", "in_kwh", "out_kwh", "tick"):
-            self.rows[name][at] = measured[name]
-        self._sources[at] = Source.SEEN
-        return measured
+        at, is_sound = self._places(measured["device"]), np.empty(len(measured), bool)
+        self._changed |= _take_sound(measured, at, self.rows, self._sources, is_sound)
+        return measured if is_sound.all() else measured.compress(is_sound)
 
     def note(self, measured: Array, commands: Array) -> None:
         """After each step. A measurement names the version in force, and the answer to it says what that holds."""
-        newer = measured["version"] > self.rows["version"][self._places(measured["device"])]
+        at = self._places(measured["device"])
+        newer = measured["version"] > self.rows["version"][at]
         if newer.any():
             new = measured.compress(newer)
             _, ours, theirs = np.intersect1d(new["device"], commands["device"], return_indices=True)
@@ -73,7 +75,8 @@ class Shown:
 
     def has_synced(self, record: Record) -> bool:
         saved = self._saver.saved
-        return bool((saved["version"][saved["device"] == record.device] >= record.version).any())
+        at = bisect_left(saved["device"], record.device)
+        return bool(at < len(saved) and saved["device"][at] == record.device and saved["version"][at] >= record.version)
 
     def close(self) -> None:
         if self._ticks_unsaved:
@@ -95,16 +98,50 @@ class Shown:
                 del self._unnoted[device]
         return places
 
-    def _places(self, devices: Array) -> Array | slice:
+    def _places(self, devices: Array) -> Array:
         """Their rows, which are made for those that have none."""
-        if np.array_equal(devices, self.rows["device"]):
-            return slice(None)
-        if len(unknown := np.setdiff1d(devices, self.rows["device"])):
+        at = np.empty(len(devices), np.intp)
+        while not _find(devices, self.rows, at):
+            unknown = np.setdiff1d(devices, self.rows["device"])
             new = np.zeros(len(unknown), SHOWN)
             new["device"] = unknown
-            at = self.rows["device"].searchsorted(unknown)
-            self.rows, self._sources = np.insert(self.rows, at, new), np.insert(self._sources, at, Source.SEEN)
-        return self.rows["device"].searchsorted(devices)
+            gaps = self.rows["device"].searchsorted(unknown)
+            self.rows, self._sources = np.insert(self.rows, gaps, new), np.insert(self._sources, gaps, Source.SEEN)
+        return at
 
     def _save(self, rows: Array) -> None:
         nameplates.save(self._path, nameplates.Saved(rows, int(rows["tick"].max(initial=0)), {}))
+
+
+@kernel
+def _find(devices: _Ids, rows: _Rows, at: Indices) -> bool:
+    """False if one has no row. It is quick while they ascend."""
+    place = 0
+    for i in range(len(devices)):
+        if i and devices[i] < devices[i - 1]:
+            place = 0
+        while place < len(rows) and rows[place]["device"] < devices[i]:
+            place += 1
+        if place == len(rows) or rows[place]["device"] != devices[i]:
+            return False
+        at[i] = place
+    return True
+
+
+@kernel
+def _take_sound(measured: _Measurements, at: Indices, rows: _Rows, sources: _Sources, is_sound: Flags) -> bool:
+    """Returns whether an epoch has risen."""
+    has_risen = False
+    for i in range(len(measured)):
+        new, row = measured[i], rows[at[i]]
+        is_sound[i] = not (
+            new["epoch"] < row["epoch"]
+            or new["version"] < row["version"]
+            or new["in_kwh"] < row["in_kwh"]
+            or new["out_kwh"] < row["out_kwh"]
+        )
+        if is_sound[i]:
+            has_risen |= new["epoch"] > row["epoch"]
+            row["epoch"], row["start"], row["tick"] = new["epoch"], new["start"], new["tick"]
+            row["in_kwh"], row["out_kwh"], sources[at[i]] = new["in_kwh"], new["out_kwh"], _SEEN
+    return has_risen

@@ -1,5 +1,6 @@
 """A grid process: steps its regions in real time, and exchanges measurements and commands with their hosts."""
 
+import gc
 import json
 import math
 import os
@@ -202,6 +203,7 @@ class GridProcess:
 
     def _serve(self, stop: Stop, wait_s: float) -> int:
         log("ready", hosts=len(self._part.host_rows), first_tick=self._tick, **usage())
+        gc.freeze()  # a full collection would take a tick
         with self._held:
             self._gather(stop, time.monotonic() + wait_s)
             self._require_time_left()

@@ -26,9 +26,7 @@ def read_ahead(folder: ClusterFolder) -> None:
 def whole_fleet(folder: ClusterFolder) -> WholeFleet:
     if found := _inherited.get(folder.plan_path.read_bytes()):
         return found
-    scenario, placement = (
-        load_scenario(folder.scenario_path, any_units=True),
-        folder.placement(),
-    )  # as its hosts have it
+    scenario = load_scenario(folder.scenario_path, any_units=True)  # as its hosts have it
+    placement = folder.placement()
     host = np.array([placement[name] for name in scenario.devices.name.tolist()])
     return WholeFleet(Regions(scenario), placement, host)

@@ -197,8 +197,8 @@ class _Launcher:
             if entry["event"] == "record_failed" and not self._budget_bytes:  # the rest of the run could not be audited
                 processes.grids[entry["recorder"]].send_signal(signal.SIGTERM)
         for index, grid in enumerate(processes.grids):
-            if grid.poll() and (not self._scenario.is_endless or self._origin_s is None):
-                self._lose_grid(index, grid.returncode, processes)
+            if (code := grid.poll()) and (not self._scenario.is_endless or self._origin_s is None):
+                self._lose_grid(index, code, processes)
             elif grid.returncode and now_s - self._grid_starts_s[index] > _BETWEEN_GRID_STARTS_S:
                 what = f"Grid process {index} {_ending(grid.returncode)}. {processes.last_words('grid', index)}"
                 self.progress.warn(f"{what.strip()} Restarting it.")

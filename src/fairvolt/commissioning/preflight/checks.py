@@ -27,6 +27,7 @@ from fairvolt.commissioning.preflight.concern import (
 )
 from fairvolt.commissioning.preflight.weather import Strain, hardest_moments
 from fairvolt.grid import hardware
+from fairvolt.record.bundles import bundled_regions
 from fairvolt.scenario.earshot import has_radio
 from fairvolt.scenario.members import stepper_rows
 from fairvolt.scenario.model import Scenario
@@ -42,13 +43,16 @@ _LAGS_TO_ARRIVE = 3
 _MOST_GROUPS_TRIED_ALONE = 12
 _MOST_RADIO_CHANGES = 3
 _MOST_ZONES_NAMED = 3
+_DEVICES_IN_A_STUDY = 12_000  # each of its zones costs a pass over all of them
 
 
 def preflight(scenario: Scenario) -> list[Concern]:
     """The worst concern of each topic in each zone, by topic and then worst first."""
     plant = Plant(scenario)
     found = [Concern(PARTED_ZONE if why == PARTED else DOUBTFUL_UNIT, about, why) for about, why in doubts(scenario)]
-    found += [*_idle_events(scenario), *_idle_members(plant), *_Study(plant).concerns()]
+    found += [*_idle_events(scenario), *_idle_members(plant)]
+    for part in bundled_regions(scenario, _DEVICES_IN_A_STUDY):
+        found += _Study(plant if part is scenario else Plant(part)).concerns()
     if scenario.circuit is not None:
         from fairvolt.commissioning.preflight.held import AtRest  # loads the compiled power flow
 
