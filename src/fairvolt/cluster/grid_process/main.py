@@ -204,6 +204,7 @@ class GridProcess:
     def _serve(self, stop: Stop, wait_s: float) -> int:
         log("ready", hosts=len(self._part.host_rows), first_tick=self._tick, **usage())
         gc.freeze()  # a full collection would take a tick
+        self._held.callback(gc.unfreeze)
         with self._held:
             self._gather(stop, time.monotonic() + wait_s)
             self._require_time_left()
