@@ -11,6 +11,8 @@ from functools import partial
 from operator import attrgetter
 from pathlib import Path
 
+import numpy as np
+
 from fairvolt.cluster.children import start_helper
 from fairvolt.cluster.grid_process.backing import Replaced, voters
 from fairvolt.cluster.grid_process.feed import Feed
