@@ -1,6 +1,7 @@
 """Audits a finished record."""
 
 from contextlib import suppress
+from functools import partial
 from pathlib import Path
 from typing import Any
 
@@ -10,7 +11,7 @@ from fairvolt import files
 from fairvolt.audit.asked import Asked, asked_by_hand, asked_unlogged
 from fairvolt.audit.auditor import Auditor
 from fairvolt.audit.findings import Findings
-from fairvolt.audit.hearing import host_links
+from fairvolt.audit.hearing import HostLink, host_links
 from fairvolt.audit.roster import loses_disks
 from fairvolt.audit.so_far import Scope, verdict_so_far
 from fairvolt.audit.summary import FILE, Summary, exit_code, summarize, without_proof, write_summary
@@ -63,8 +64,8 @@ def _saved(folder: Path | str, summary: Summary, findings: list[Findings] | None
 
 def _audit_all(record: Record, asked: list[Asked], jobs: int | None) -> list[Findings]:
     hosts, ids = _hosts(record), record.scenario.devices.id
-    tasks = [(record.folder, region, hosts[ids.searchsorted(region.devices.id)], asked) for region in record.regions()]
-    return list(in_parallel(_audit, tasks, job_count(jobs)))
+    tasks = [(region, hosts[ids.searchsorted(region.devices.id)]) for region in record.regions()]
+    return list(in_parallel(partial(_audit, record, host_links(record.hearing()), asked), tasks, job_count(jobs)))
 
 
 def _hosts(record: Record) -> Array:
@@ -78,10 +79,9 @@ def _hosts(record: Record) -> Array:
     return hosts
 
 
-def _audit(task: tuple[Path, Scenario, Array, list[Asked]]) -> Findings:
-    folder, region, hosts, asked = task
-    record, rows = Record(folder), {name: row for row, name in enumerate(region.devices.name)}
-    auditor = Auditor(region, hosts, host_links(record.hearing()))
+def _audit(record: Record, links: list[HostLink], asked: list[Asked], task: tuple[Scenario, Array]) -> Findings:
+    region, hosts = task
+    auditor, rows = Auditor(region, hosts, links), {name: row for row, name in enumerate(region.devices.name)}
     for device, *ticks in asked:
         if device in rows:
             auditor.add_request(rows[device], *ticks)

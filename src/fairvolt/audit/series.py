@@ -27,6 +27,8 @@ GROUP = np.dtype(
 _GROUPS_PER_ZONE = 8
 _MAX_HISTORY = 400
 _BY_ZONE = ("ratio", "spread", "islands", "fair", "soc_min", "soc_mean", "soc_max")
+_ROW_TYPES: dict[str, Any] = dict.fromkeys((*_BY_ZONE, "v_min_pu", "v_max_pu"), np.float32)
+_ROW_TYPES |= {"t_s": float, "messages": int, "out_of_band_buses": int, "groups": GROUP}
 
 
 @dataclass(frozen=True)
@@ -67,7 +69,7 @@ class SeriesBuilder:
         buses, self._zones = plant.scenario.buses, zones
         self._feeders = np.unique(buses.feeder[buses.watched].astype(str))
         self.note_customers()
-        self._rows: dict[str, list[Any]] = defaultdict(list)
+        self._rows = defaultdict[str, bytearray](bytearray)  # an array for each second would take five times as much
         self._history: list[tuple[int, Array]] = []
         self._shown: Groups | None = None
         self._begin_second()
@@ -97,25 +99,26 @@ class SeriesBuilder:
             self._begin_second()
 
     def series(self) -> Series:
-        rows, scenario = self._rows, self._plant.scenario
+        rows = {name: np.frombuffer(self._rows[name].copy(), kind) for name, kind in _ROW_TYPES.items()}
+        scenario = self._plant.scenario
         widths = dict.fromkeys(_BY_ZONE, len(self._zones)) | dict.fromkeys(("v_min_pu", "v_max_pu"), len(self._feeders))
         seconds = len(rows["t_s"])
         labels = np.array([label for _, label in self._history], np.int32)
-        messages = np.array(rows["messages"], int).reshape(seconds, TICKS_PER_S)
+        messages = rows["messages"].reshape(seconds, TICKS_PER_S)
         return Series(
-            t_s=np.array(rows["t_s"], float),
+            t_s=rows["t_s"],
             feeders=self._feeders,
             zones=np.array([scenario.zones[zone] for zone in self._zones], str),
             messages=messages.sum(axis=1),
             messages_before=messages.cumsum(axis=1) - messages,
             naive_messages_per_s=NAIVE_PER_DEVICE_S * len(scenario.devices),
-            out_of_band_buses=np.array(rows["out_of_band_buses"], int),
-            groups=np.frombuffer(b"".join(rows["groups"]), GROUP),
+            out_of_band_buses=rows["out_of_band_buses"],
+            groups=rows["groups"],
             group_history=(
                 np.array([tick for tick, _ in self._history], int),
                 labels.reshape(len(self._history), len(scenario.devices)),
             ),
-            **{name: np.array(rows[name], np.float32).reshape(seconds, width) for name, width in widths.items()},
+            **{name: rows[name].reshape(seconds, width) for name, width in widths.items()},
         )
 
     def _begin_second(self) -> None:
@@ -146,9 +149,9 @@ class SeriesBuilder:
         by_zone["soc_mean"][self._charged] = self._by_zone.reduce(np.add, soc) / self._by_zone.size
         by_zone["soc_max"][self._charged] = self._by_zone.reduce(np.maximum, soc)
         row = {"t_s": second, "v_min_pu": self._v_min, "v_max_pu": self._v_max, "messages": self._messages}
-        row |= {"out_of_band_buses": self._buses_out, "groups": table[rank < _GROUPS_PER_ZONE].tobytes()}
+        row |= {"out_of_band_buses": self._buses_out, "groups": table[rank < _GROUPS_PER_ZONE]}
         for name, value in (row | by_zone).items():
-            self._rows[name].append(value)
+            self._rows[name] += np.asarray(value, _ROW_TYPES[name]).tobytes()
         if groups is not self._shown:
             self._shown = groups
             self._history = self._history[:: 1 + (len(self._history) >= _MAX_HISTORY)]

@@ -3,7 +3,7 @@
 import math
 import os
 from collections.abc import Mapping, Sequence
-from functools import reduce
+from functools import partial, reduce
 from itertools import compress
 from pathlib import Path
 from typing import Any
@@ -63,9 +63,9 @@ def _data(record: Record, jobs: int | None) -> dict[str, Any]:
         ticks = _frame_ticks(record, standing, seconds.astype(int) * TICKS_PER_S)
     else:
         ticks = _frame_ticks(record, standing, np.arange(0, record.scenario.ticks, TICKS_PER_S))
-    tasks = [(record.folder, region, part, ticks) for region, part in zip(regions, series, strict=True)]
+    film_of = partial(_film, Record(record.folder, int(ticks.max(initial=0)) + 1), ticks)
     with record.progress("Drawing"):
-        frames, moves, extremes = zip(*in_parallel(_film, tasks, jobs), strict=True)
+        frames, moves, extremes = zip(*in_parallel(film_of, list(zip(regions, series, strict=True)), jobs), strict=True)
     if not all(frames):
         which = " of one of its regions; `fairvolt check` reads the others" * any(frames)
         raise InputError(f"{record.folder}: the record holds no tick to show{which}")
@@ -118,14 +118,10 @@ def _frame_ticks(record: Record, standing: Mapping[str, Any], whole_seconds: Arr
     return np.union1d(even, wanted[:most]).astype(int)
 
 
-def _film(task: tuple[Path, Scenario, Series, Array]) -> tuple[list[Frame], Moves, dict[int, Array]]:
+def _film(record: Record, wanted: Array, task: tuple[Scenario, Series]) -> tuple[list[Frame], Moves, dict[int, Array]]:
     """Also the extremes at each tick of the seconds that a frame parts: the audit's series has only whole ones."""
-    folder, region, series, wanted = task
-    record, camera, (ticks, labels) = (
-        Record(folder, int(wanted.max(initial=0)) + 1),
-        Camera(region),
-        series.group_history,
-    )
+    region, series = task
+    camera, (ticks, labels) = Camera(region), series.group_history
     camera.air.read_ahead(record, wanted)
     frames, moves, extremes = [], Moves(region), {}
     parted = np.unique(wanted[wanted % TICKS_PER_S > 0] // TICKS_PER_S)

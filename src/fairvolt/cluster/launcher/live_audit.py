@@ -21,14 +21,41 @@ from fairvolt.scenario.model import Event, Scenario
 from fairvolt.units import TICKS_PER_S, Array
 
 
+class RecordedFleet:
+    """The regions as the record has them, with their hosts. Reading one takes reading all, so their audits share it."""
+
+    def __init__(self, out: Path) -> None:
+        self._out, self._events_bytes = out, 0
+        self._regions: list[tuple[Scenario, Array]] = []
+
+    def region(self, part: int, least_devices: int) -> tuple[Scenario, Array]:
+        events = self._out / layout.EVENTS
+        events_bytes, known = events.stat().st_size if events.exists() else 0, self._regions
+        if not known or events_bytes != self._events_bytes or len(known[part][0].devices) < least_devices:
+            known.clear()
+            record, self._events_bytes = Record(self._out), events_bytes
+            hosts, ids = record.hosts(), record.scenario.devices.id
+            assert hosts is not None
+            known += [(region, hosts[ids.searchsorted(region.devices.id)]) for region in record.regions()]
+        return known[part]
+
+
 class LiveAudit:
     """An auditor can neither take in a device nor revise the past, so for those it begins again from the record.
 
     If that `rolls`, it begins from the detail that is left, and also each hour, so that it does not grow.
     """
 
-    def __init__(self, out: Path, part: int, region: Scenario, hosts: Array, rolls: bool = False) -> None:
-        self._out, self._part, self._rolls = out, part, rolls
+    def __init__(
+        self,
+        out: Path,
+        part: int,
+        region: Scenario,
+        hosts: Array,
+        rolls: bool = False,
+        recorded: RecordedFleet | None = None,
+    ) -> None:
+        self._out, self._part, self._rolls, self._fleet = out, part, rolls, recorded or RecordedFleet(out)
         self._recent: deque[Block] = deque()  # those that the record may not hold yet
         self._asked: set[Asked] = set()
         self._requests: dict[str, list[Mapping[str, Any]]] = defaultdict(list)  # lines, by device
@@ -96,12 +123,11 @@ class LiveAudit:
 
     def _begin_again(self) -> None:
         record = Record(self._out)
-        region, hosts = record.regions()[self._part], record.hosts()
-        assert hosts is not None
+        region, hosts = self._fleet.region(self._part, max(self._recent[-1].version.shape[1], len(self.region.devices)))
         pieces = lead_in(record.detail[layout.region_prefix(region)], self._recent[0].first_tick)
         first_tick = (pieces or self._recent)[0].first_tick if self._rolls else 0
         self._forget_before(first_tick)
-        self._begin(region, hosts[record.scenario.devices.id.searchsorted(region.devices.id)])
+        self._begin(region, hosts)
         self.auditor.begin_at(first_tick)
         for block in record.blocks_of(region, pieces) if self._rolls else record.blocks(region):
             if block.first_tick >= self._recent[0].first_tick:

@@ -13,7 +13,7 @@ from typing import Any
 
 from fairvolt.cluster.grid_process.feed import PIPE_BYTES, messages
 from fairvolt.cluster.launcher.backlog import Backlog
-from fairvolt.cluster.launcher.live_audit import LiveAudit
+from fairvolt.cluster.launcher.live_audit import LiveAudit, RecordedFleet
 from fairvolt.record import layout
 from fairvolt.scenario.limits import MAX_EVENTS
 from fairvolt.scenario.model import Event, Scenario
@@ -41,13 +41,12 @@ class Watch:
         self._regions = Regions(scenario)
         regions = list(self._regions)
         self.dashboard = Dashboard(scenario, regions, info, inject, port, hosts)
+        rolls, recorded = "budget_bytes" in info, RecordedFleet(out)
         self._audits = [
-            LiveAudit(
-                out, part, region, hosts[scenario.devices.id.searchsorted(region.devices.id)], "budget_bytes" in info
-            )
+            LiveAudit(out, part, region, hosts[self._regions.device_rows[part]], rolls, recorded)
             for part, region in enumerate(regions)
         ]
-        self._request_log, self._backlog = Tail(out / layout.REQUESTS, "budget_bytes" in info), Backlog()
+        self._request_log, self._backlog = Tail(out / layout.REQUESTS, rolls), Backlog()
         self._events: deque[Event] = deque(maxlen=MAX_EVENTS)
         self._drained = False
         self._readers: list[threading.Thread] = []
