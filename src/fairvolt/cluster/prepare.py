@@ -51,8 +51,15 @@ def prepare(
 
 
 def write_cluster(
-    scenario: Scenario, path: Path, control: str, hosts: int | None, grids: int | None, addresses: Addresses | None
+    scenario: Scenario,
+    path: Path,
+    control: str,
+    hosts: int | None,
+    grids: int | None,
+    addresses: Addresses | None,
+    launched_on: Array | None = None,
 ) -> ClusterFolder:
+    """`launched_on` is the placement of a launcher, which runs every process itself."""
     rule = find_rule(control)
     regions = split(scenario)
     if addresses and addresses.spare:
@@ -75,8 +82,9 @@ def write_cluster(
         "hosts": hosts,
         "grids": grids,
         "region_grids": region_grids,
+        **({} if launched_on is None else {"launched": True}),
     }
-    host, folder = place(scenario, hosts), ClusterFolder(path)
+    host, folder = place(scenario, hosts) if launched_on is None else launched_on, ClusterFolder(path)
     path.mkdir(parents=True, exist_ok=True)
     folder.make_secrets()
     folder.make_operator_key()

@@ -72,6 +72,12 @@ class Reservation:
         self._safe = np.maximum(self._safe, [*safe, remnant])
 
     def covers(self, epochs: Array) -> Array:
+        least, most = (int(epochs.min()), int(epochs.max())) if len(epochs) else (0, 0)
+        if most - least < len(epochs):  # many share a few numbers
+            return self._covers(np.arange(least, most + 1)).take(epochs - least)
+        return self._covers(epochs)
+
+    def _covers(self, epochs: Array) -> Array:
         return epochs <= self._safe[_lane_of(epochs)]
 
     def before_an_open_block(self, epochs: Array) -> Array:

@@ -8,13 +8,13 @@ from typing import Any
 from fairvolt import files
 from fairvolt.cluster.grid_process.record import run_info
 from fairvolt.cluster.prepare import write_cluster
-from fairvolt.commissioning.placement import place
 from fairvolt.grid import nameplates
 from fairvolt.host.grid_copy import SITE_FILES
 from fairvolt.host.store_file import FILE_NAME, PARTS
 from fairvolt.record import layout
 from fairvolt.record.write import starting_record
 from fairvolt.scenario.model import Scenario
+from fairvolt.units import Array
 from fairvolt.wire.folder import PRIVATE_KEY, ClusterFolder
 
 _SECRETS = ("key", "token", PRIVATE_KEY)
@@ -23,12 +23,13 @@ _STORED = (*(FILE_NAME + part for part in PARTS), nameplates.FILE_NAME, layout.J
 
 @contextmanager
 def launched_cluster(
-    claim: files.Claim, scenario: Scenario, control: str, hosts: int, grids: int, budget_bytes: int | None = None
+    claim: files.Claim, scenario: Scenario, control: str, host: Array, grids: int, budget_bytes: int | None = None
 ) -> Iterator[ClusterFolder]:
     """Starts the record. People share records, so the cluster's secrets last only as long as it runs."""
     info: dict[str, Any] = {"mode": "run", "budget_bytes": budget_bytes} if budget_bytes else {"mode": "run"}
-    with starting_record(claim, scenario, "light" if budget_bytes else "full", place(scenario, hosts), info) as draft:
-        plan = write_cluster(scenario, draft / layout.CLUSTER, control, hosts, grids, None).plan()
+    hosts = int(host.max()) + 1
+    with starting_record(claim, scenario, "light" if budget_bytes else "full", host, info) as draft:
+        plan = write_cluster(scenario, draft / layout.CLUSTER, control, hosts, grids, None, host).plan()
         info |= run_info(plan, budget_bytes)
     folder = ClusterFolder(claim.folder / layout.CLUSTER)
     # This waits until its input closes, so the secrets also go if the launcher is killed.

@@ -40,7 +40,7 @@ from fairvolt.scenario.events import parse_event
 from fairvolt.scenario.limits import MAX_EVENTS
 from fairvolt.scenario.model import RADIO_KINDS, Event, Scenario
 from fairvolt.scenario.regions import Regions
-from fairvolt.units import TICK_S, TICKS_PER_S
+from fairvolt.units import TICK_S, TICKS_PER_S, Array
 from fairvolt.wire.addresses import url
 from fairvolt.wire.folder import ClusterFolder
 from fairvolt.wire.service import Tail, allow_many_sockets
@@ -81,10 +81,11 @@ def run(
                 held.callback(signal.signal, number, signal.signal(number, lambda number, _: sys.exit(128 + number)))
         _precompile(options)
         claim = held.enter_context(claim_record(out, with_cluster=True))
+        host = place(scenario, hosts)
         launcher = _Launcher(scenario, out, hosts, Progress(scenario, options.quiet), budget)
         if options.dashboard_port is not None:  # before an earlier record goes, since the port may be taken
-            held.callback(launcher.open_dashboard(options.control, options.dashboard_port).close)
-        with launched_cluster(claim, scenario, options.control, hosts, grids, budget) as folder:
+            held.callback(launcher.open_dashboard(options.control, options.dashboard_port, host).close)
+        with launched_cluster(claim, scenario, options.control, host, grids, budget) as folder:
             launcher.see_through(folder)
         if launcher.watch:
             launcher.watch.drain()
@@ -128,12 +129,12 @@ class _Launcher:
         self._recorded_events = Tail(out / layout.EVENTS)
         self._deaths: Counter[int] = Counter()
 
-    def open_dashboard(self, control: str, port: int) -> Any:
+    def open_dashboard(self, control: str, port: int, host: Array) -> Any:
         from fairvolt.cluster.launcher.watch import Watch
 
         info = {"mode": "run", "control": control, "hosts": self._hosts}
         info |= {"budget_bytes": self._budget_bytes} if self._budget_bytes else {}
-        self.watch = Watch(self._scenario, self._out, info, self._inject, port, place(self._scenario, self._hosts))
+        self.watch = Watch(self._scenario, self._out, info, self._inject, port, host)
         return self.watch
 
     def show_verdict(self, summary: dict[str, Any]) -> None:
