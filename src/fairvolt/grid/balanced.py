@@ -84,12 +84,12 @@ class BalancedNetwork:
         """For things that each sit on one `bus`."""
         if kw.shape != kvar.shape:
             kw, kvar = np.broadcast_arrays(kw, kvar)
-        cases, buses = prod(kw.shape[:-1]), len(self._every_bus)
+        batch, cases, buses = kw.shape[:-1], prod(kw.shape[:-1]), len(self._every_bus)
         kw, kvar = (np.ascontiguousarray(power, float).reshape(cases, len(bus)) for power in (kw, kvar))
         rise = np.empty((cases, buses))
         _rise_over_branches(self._wires, bus, kw, kvar, np.empty((buses, 2), np.intp), rise)
         _sum_from_source(self._wires, rise, np.empty(buses, np.intp))
-        return rise.reshape(*kw.shape[:-1], buses)
+        return rise.reshape(*batch, buses)
 
     def _without_devices(self, load: Array, source_pu: Array) -> Array:
         # Weather hands out the same read-only arrays for as long as nothing moves.
