@@ -3,6 +3,7 @@
 from dataclasses import replace
 
 import numpy as np
+from one_part import delivered
 
 from fairvolt.commissioning.commission import commission
 from fairvolt.control.controllers import Controllers, Standing
@@ -59,13 +60,12 @@ class Lockstep:
         tick, sent = self.grid.tick, []
         for rows, controllers, medium in self.hosts:
             running = self.running[rows]
-            heard_rows, frames, _, hearing, _ = medium.deliver(tick, running)
+            heard = medium.deliver(tick, running)
+            heard = delivered(*self.meddle(heard.rows, heard.frames), heard.hearing)
             member, scale = self.member[rows], np.ones(len(rows), np.float32)
             standing = Standing(member, scale, self.block.soc[0, rows].astype(float), scale, member)
             clock_s = np.full(len(rows), 1_700_000_000 + tick * TICK_S)
-            outcome = controllers.step(
-                clock_s, measured[rows], running, standing, *self.meddle(heard_rows, frames), hearing
-            )
+            outcome = controllers.step(clock_s, measured[rows], running, standing, heard)
             speaks = running[outcome.sender_rows]
             sent.append(outcome.frames[speaks])
             medium.log.count(outcome.sender_rows[speaks], sent[-1])

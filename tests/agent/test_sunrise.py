@@ -6,6 +6,7 @@ from types import SimpleNamespace
 import numpy as np
 import pytest
 from driver_box import SOLAR_ROW, settings_of
+from one_part import delivered
 
 from fairvolt.agent.inverter import Nameplate, Reading
 from fairvolt.agent.points import UNUSED
@@ -57,7 +58,7 @@ def live_through(folder, suns_kw, source_pu):
     fleet = commission(scenario := load_scenario(folder))
     roofs = [Roof(scenario, controller, row) for row, controller in enumerate(fleet.settings)]
     controllers, measured = Controllers(fleet, RULE, 0.05), np.zeros(2, MEASUREMENT)
-    standing = Standing(BOTH, np.ones(2, np.float32), np.zeros(2), np.ones(2), BOTH)
+    standing = Standing(BOTH, np.ones(2, np.float32), np.zeros(2), np.ones(2, np.float32), BOTH)
     heard, noise = (np.empty(0, int), np.empty(0, controllers.frame_type)), random.Random(1)
     v_pu, shown = np.ones(2), []
     for second, each_kw in enumerate(suns_kw):
@@ -69,7 +70,7 @@ def live_through(folder, suns_kw, source_pu):
                 roof.poll(second, measured[row])
             measured["tick"], now_s = tick, np.full(2, 1000 + tick * TICK_S)
             controllers.note_taken(BOTH)
-            outcome = controllers.step(now_s, measured, BOTH, standing, *heard, np.isin([0, 1], heard[0]))
+            outcome = controllers.step(now_s, measured, BOTH, standing, delivered(*heard, np.isin([0, 1], heard[0])))
             measured["cmd_kw"], measured["cmd_kvar"] = outcome.kw, outcome.kvar
             heard = 1 - outcome.sender_rows, outcome.frames
         shown.append([*kw, v_pu[1]])

@@ -4,16 +4,18 @@ import itertools
 
 import numpy as np
 import pytest
+from one_part import as_lanes
 from zone_runs import needing, play, zone
 
+from fairvolt.compiled import kernel
 from fairvolt.control.controllers import Controllers, Standing
 from fairvolt.control.frames import Delivery
 from fairvolt.control.resumption import HOLD_S, Resumption
 from fairvolt.control.rule import Decision, Rule
 from fairvolt.control.settings import Fleet, blank_settings
 from fairvolt.signals import MEASUREMENT, Why
-from fairvolt.table import Reach
-from fairvolt.units import SOLAR
+from fairvolt.table import reach
+from fairvolt.units import BATTERY, SOLAR
 
 
 def test_it_keeps_its_share_while_no_plan_reaches_it():
@@ -31,15 +33,19 @@ def test_it_keeps_its_share_while_no_plan_reaches_it():
     assert shares[:, below_nominal].min() > 0.4
 
 
+@kernel
+def holds(resumption, seen, ratio, why, alone):
+    kvar, passed_s = np.float32(2 * ratio), np.float32(0.1)
+    return resumption[0].may_hold() and resumption[0].holds(kvar, kvar / 2, why, True, alone, seen[0], passed_s)
+
+
 def commanded_kvar(steps, ratio, why, v_pu=0.97):
     """With 1 kvar in force, and a rule that wants `ratio` of 2 kvar."""
     resumption, measured = Resumption(1), np.zeros(1, MEASUREMENT)
     measured["cmd_kvar"], measured["v_pu"] = 1, v_pu
-    for _ in range(steps):
-        kvar = np.array([2.0 * ratio])
-        member, alone = np.array([[True], [why == Why.FALLBACK]])
-        resumption.hold(np.zeros(1), kvar, kvar / 2, np.array([why]), member, alone, measured, np.array([0.1]))
-    return kvar[0]
+    resumption.start()
+    held = [holds(resumption, as_lanes(measured), float(ratio), int(why), why == Why.FALLBACK) for _ in range(steps)]
+    return 1 if held[-1] else 2.0 * ratio
 
 
 @pytest.mark.parametrize(
@@ -69,16 +75,6 @@ def test_what_ends_the_hold(steps, ratio, why, v_pu, kvar):
     assert commanded_kvar(steps, ratio, why, v_pu) == pytest.approx(kvar)
 
 
-@pytest.mark.parametrize("ratio", [-2, -1.4, -1, -0.3, 0.5, 1, 1.7])
-def test_a_rule_is_told_the_ratio_that_is_held(ratio):
-    table, measured = Reach(*np.float32([[2], [1], [4], [0.5], [3]])), np.zeros(1, MEASUREMENT)
-    measured["cmd_kw"], measured["cmd_kvar"] = table.power(ratio)
-    resumption = Resumption(1)
-    assert resumption.held_ratio(table, measured) is None
-    resumption.holding[:] = True
-    assert resumption.held_ratio(table, measured) == pytest.approx([ratio])
-
-
 class Steady(Rule):
     ratio = 0.0
 
@@ -93,11 +89,11 @@ def restarted(ratio, cmd_kvar, q_kvar):
     controllers = Controllers(Fleet(settings, nobody, nobody), type("Rule", (Steady,), {"ratio": ratio}))
     measured, yes, ticks = np.zeros(1, MEASUREMENT), np.ones(1, bool), itertools.count()
     measured[["epoch", "v_pu", "cmd_kvar", "q_kvar"]] = (2, 1, cmd_kvar, q_kvar)
-    scale, heard = np.ones(1, np.float32), Delivery.nothing(1, controllers.frame_type)
+    scale, heard = np.ones(1, np.float32), Delivery.nothing(1, controllers.frame_type)._replace(hearing=yes)
     standing = Standing(yes, scale, np.zeros(1), scale, yes)
 
     def step():
-        outcome = controllers.step(np.full(1, next(ticks) / 10), measured, yes, standing, heard.rows, heard.frames, yes)
+        outcome = controllers.step(np.full(1, next(ticks) / 10), measured, yes, standing, heard)
         return outcome.kvar[0] if outcome.usable[0] else None
 
     return measured, step
@@ -116,3 +112,26 @@ def test_the_ramp_counts_from_the_output_until_a_command_is_echoed_and_again_und
 def test_a_restart_while_letting_go_finds_a_command_at_once():
     _, step = restarted(0.01, cmd_kvar=2, q_kvar=2.001)
     assert step() == pytest.approx(1.801)
+
+
+@pytest.mark.parametrize("ratio", [-2, -1.4, -1, -0.3, 0.5, 1, 1.7])
+def test_a_rule_is_told_the_ratio_that_is_held(ratio):
+    views, settings, nobody = [], blank_settings(1), np.empty((1, 0), np.uint32)
+    settings[["kind", "kva", "kw", "kwh", "soc_max", "efficiency", "ramp_kw_s"]] = (BATTERY, 5, 4, 4, 1, 1, 2)
+
+    class Told(Steady):
+        def step(self, view, heard):
+            views.append(view.held_ratio)
+            return Decision(np.zeros(1), np.zeros(1))
+
+    controllers, yes, ones = (
+        Controllers(Fleet(settings, nobody, nobody), Told),
+        np.ones(1, bool),
+        np.ones(1, np.float32),
+    )
+    measured, standing = np.zeros(1, MEASUREMENT), Standing(yes, ones, np.full(1, 0.6), ones, yes)
+    table = reach(settings["kind"], settings["kva"], settings["kw"], 2.4 * ones, 1.6 * ones, 0 * ones)
+    measured["cmd_kw"], measured["cmd_kvar"] = table.power(ratio)
+    for tick in range(2):
+        controllers.step(np.full(1, tick / 10), measured, yes, standing, Delivery.nothing(1, controllers.frame_type))
+    assert views == [None, pytest.approx([ratio])]

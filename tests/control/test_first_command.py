@@ -42,8 +42,8 @@ def test_whatever_was_commanded_before_the_first_command_is_a_step_from_the_outp
     settings["lag_s"], settings["dead_s"] = hardware["lag_s"] * lag_error, hardware["dead_s"]
     rule = type("Rule", (Scripted,), {"ratio": pick(-2, -1, 0, 0, 1)})
     controllers, yes = Controllers(Fleet(settings, nobody, nobody), rule), np.ones(ROOFS, bool)
-    standing = Standing(yes, scale.astype(np.float32), np.zeros(ROOFS), scale, yes)
-    heard = Delivery.nothing(ROOFS, controllers.frame_type)
+    standing = Standing(yes, scale.astype(np.float32), np.zeros(ROOFS), scale.astype(np.float32), yes)
+    heard = Delivery.nothing(ROOFS, controllers.frame_type)._replace(hearing=yes)
 
     earlier = {"kw": -5 * scale * pick(0, 0.3, 1), "kvar": -KVAR_SHARE * 5.5 * scale * pick(0.5, 1)}
     taken = np.zeros(ROOFS, bool)
@@ -53,7 +53,7 @@ def test_whatever_was_commanded_before_the_first_command_is_a_step_from_the_outp
             grid.hold(**earlier, version=1, scale=scale, enrolled=1)
             continue
         controllers.restart(np.flatnonzero(tick == RESTART_TICK + down_ticks + 1))
-        outcome = controllers.step(np.full(ROOFS, tick / 10), measured, yes, standing, heard.rows, heard.frames, yes)
+        outcome = controllers.step(np.full(ROOFS, tick / 10), measured, yes, standing, heard)
         sent = running & outcome.usable & (dice.random(ROOFS) >= loss)
         starts = grid.commands(epoch=2, action=Action.START)[tick == RESTART_TICK + down_ticks]
         grid.send(starts, grid.commands(epoch=2, kw=outcome.kw, kvar=outcome.kvar)[sent])

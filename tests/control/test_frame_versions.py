@@ -2,6 +2,7 @@
 
 import numpy as np
 import pytest
+from one_part import delivered
 from zone_runs import zone
 
 from fairvolt.commissioning.commission import commission
@@ -18,12 +19,12 @@ def ratio_beside_a_low_neighbor(version):
     fleet = commission(zone(10)).take(np.arange(2))
     controllers, both = Controllers(fleet, find_rule("corridor")), np.ones(2, bool)
     scale, measured = np.ones(2, np.float32), np.zeros(2, MEASUREMENT)
-    standing = Standing(both, scale, fleet.settings["soc"], scale, both)
+    standing = Standing(both, scale, fleet.settings["soc"].copy(), scale, both)
     measured["v_pu"] = 1.0, 0.94
     frames = np.empty(0, controllers.frame_type)
     for tick in range(50):
         rows = np.zeros(len(frames), np.intp)
-        outcome = controllers.step(np.full(2, tick / 10), measured, both, standing, rows, frames, both)
+        outcome = controllers.step(np.full(2, tick / 10), measured, both, standing, delivered(rows, frames, both))
         frames = outcome.frames[outcome.sender_rows == 1]
         frames["version"] = version
     return outcome.ratio[0]

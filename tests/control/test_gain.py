@@ -3,9 +3,11 @@
 import numpy as np
 import pytest
 from known_faults import assert_mended, still_broken
+from one_part import as_lanes, started
 from zone_runs import zone
 
 from fairvolt.commissioning.commission import commission
+from fairvolt.compiled import kernel
 from fairvolt.control.inverter_model import Gain
 from fairvolt.control.registry.rating import METER_SHARE
 from fairvolt.signals import MEASUREMENT
@@ -19,14 +21,23 @@ METERS = {
 }
 
 
+@kernel
+def made_up(gain, seen, kvar):
+    gain[0].watch(seen[0])
+    if gain[0].is_off(seen[0]):
+        gain[0].learn(seen[0])
+    return gain[0].made_up(kvar[0])
+
+
 def given_after_a_step(meter, first, then, first_limit=1.0, meter_share=0.0, lift_tick=600):
     """The share of its vars that a sound inverter gives at each tick, after a minute at `first`."""
     settings = commission(zone(4, poll_s=1.0, dead_s=0.5, lag_s=LAG_S)).settings[:1]
-    gain, measured, most_kvar = Gain(settings, meter_share), np.zeros(1, MEASUREMENT), KVAR_SHARE * settings["kva"]
+    gain = started(Gain, settings, meter_share)
+    measured, most_kvar = np.zeros(1, MEASUREMENT), KVAR_SHARE * settings["kva"]
     measured["sun_kw"], written, given = settings["kw"], 0.0, [0.0]
     for tick in range(lift_tick + 300):
-        gain.make_up(kvar := most_kvar * np.float32(first if tick < lift_tick else then), measured)
-        measured["cmd_kvar"] = kvar.clip(-most_kvar, most_kvar)
+        kvar = made_up(gain, as_lanes(measured), most_kvar * np.float32(first if tick < lift_tick else then))
+        measured["cmd_kvar"] = np.clip(kvar, -most_kvar, most_kvar)
         if tick % 10 == 0:
             written, measured["q_kvar"] = (measured["cmd_kvar"] / most_kvar).item(), most_kvar * meter(given[-1])
         aim = min(written, first_limit if tick < lift_tick else 1)

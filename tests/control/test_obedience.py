@@ -3,15 +3,23 @@
 import numpy as np
 import pytest
 from known_faults import assert_kept
+from one_part import as_lanes, started
 from switched_grids import outage, two_feeders
 from tiny_grids import fitted
 from zone_runs import play
 
+from fairvolt.compiled import kernel
 from fairvolt.control.inverter_model import Obedience
 from fairvolt.control.registry.rating import METER_SHARE
 from fairvolt.control.settings import blank_settings
 from fairvolt.signals import MEASUREMENT
 from fairvolt.units import BATTERY, SOLAR
+
+
+@kernel
+def gives_up(obedience, seen, fresh):
+    obedience[0].step(seen[0], fresh)
+    return obedience[0].given_up
 
 
 def is_given_up(kind, fresh=True, **readings):
@@ -20,8 +28,8 @@ def is_given_up(kind, fresh=True, **readings):
     settings["kind"], settings["kva"], settings["poll_s"] = kind, 10, 1
     for name, value in {"cmd_kvar": -4.4, **readings}.items():
         measured[name] = value
-    obedience = Obedience(settings, METER_SHARE)
-    return any(len(obedience.step(measured, np.array([fresh]))) for _ in range(600))
+    obedience = started(Obedience, settings, METER_SHARE)
+    return any(gives_up(obedience, as_lanes(measured), fresh) for _ in range(600))
 
 
 @pytest.mark.parametrize(

@@ -2,9 +2,11 @@
 
 import numpy as np
 import pytest
+from one_part import as_lanes, started
 from tiny_grids import Driver, event, fitted, tiny
 from zone_runs import play
 
+from fairvolt.compiled import kernel
 from fairvolt.control.curtailment import Curtailment
 from fairvolt.control.exact_lag import ExactLag
 from fairvolt.control.first_command import FirstCommand
@@ -15,6 +17,27 @@ from fairvolt.signals import MEASUREMENT, Why
 from fairvolt.units import SOLAR
 
 SLOW = {"lag_s": 2.2, "poll_s": 1.0, "dead_s": 0.5}
+
+
+@kernel
+def watched_output_kw(curtailment, seen, is_last):
+    curtailment[0].watch(seen[0])
+    return curtailment[0].output_kw(seen[0], np.float32(np.nan)) if is_last else 0.0
+
+
+@kernel
+def awaits_neutral(first, seen):
+    is_awaited = first[0].is_awaited(seen[0])
+    if is_awaited:
+        first[0].note(np.float32(0), np.float32(0), True, seen[0], np.float32(0))
+    return is_awaited
+
+
+@kernel
+def look_for_lags(exact, asked, measured):
+    for row in range(len(exact)):
+        if np.isnan(exact[row].lag_s):
+            exact[row].step(asked, measured[row].tick, measured[row].cmd_kw, measured[row].p_kw)
 
 
 def timed(*turns):
@@ -72,10 +95,10 @@ def test_also_if_it_gives_no_vars_and_its_curtailment_hides_all_of_the_sun(colum
 def test_and_if_every_copy_of_its_record_was_lost():
     settings, measured = blank_settings(1), np.zeros(1, MEASUREMENT)
     settings[["kind", "kva", "kw", "lag_s"]], measured[["epoch", "sun_kw"]] = (SOLAR, 5.5, 5, 0.1), (2, 1)
-    curtailment = Curtailment(settings)
+    curtailment = started(Curtailment, settings)
     for measured["tick"] in range(60):  # at a true lag of 10 s, a curtailment of 5 kW hides the sun for 16 s
-        curtailment.watch(measured)
-    assert curtailment.output_kw(measured, np.full(1, np.nan), np.arange(1)) == -1
+        output_kw = watched_output_kw(curtailment, as_lanes(measured), measured["tick"][0] == 59)
+    assert output_kw == -1
 
 
 def tripped_and_restarted(reenter_s, seconds, hardware):
@@ -107,12 +130,10 @@ def test_a_roof_that_restarts_before_it_is_enrolled_needs_no_such_wait(enrolls_a
 
 
 def test_a_neutral_set_point_proves_nothing_while_earlier_commands_wait_out_the_dead_time():
-    settings, measured, yes = blank_settings(1), np.zeros(1, MEASUREMENT), np.ones(1, bool)
+    settings, measured = blank_settings(1), np.zeros(1, MEASUREMENT)
     settings[["ramp_kw_s", "dead_s"]], measured["epoch"] = (2, 8), 2
-    first, awaited = FirstCommand(settings), []
-    for _ in range(120):
-        awaited.append(len(at := first.awaited(measured)))
-        first.note(at, np.zeros(1), np.zeros(1), yes, measured, np.zeros(len(at)))
+    first = started(FirstCommand, settings)
+    awaited = [awaits_neutral(first, as_lanes(measured)) for _ in range(120)]
     assert all(awaited[:81]) and not awaited[-1]
 
 
@@ -121,19 +142,19 @@ def test_exact_readings_tell_the_lag_whatever_the_poll_and_the_dead_time():
     hardware = {"lag_s": lag_s, "poll_s": poll_s, "dead_s": dead_s}
     grid, settings = Driver(world_of([{"bus": 1}] * len(lag_s), [], hardware)), blank_settings(len(lag_s))
     settings["kw"], settings["poll_s"], settings["dead_s"] = 10, poll_s, dead_s
-    exact = ExactLag(settings)
+    exact = started(ExactLag, settings)
     for tick in range(100):
-        exact.step(grid.hold(kw=min(0.15 * tick, 9)), np.flatnonzero(np.isnan(exact.lag_s)))
-    assert exact.lag_s == pytest.approx(lag_s, rel=0.01)
+        look_for_lags(exact, exact.asked, grid.hold(kw=min(0.15 * tick, 9)))
+    assert exact.lag_s[:] == pytest.approx(lag_s, rel=0.01)
 
 
 def test_a_coarse_and_noisy_meter_tells_no_exact_lag():
     settings, measured, dice = blank_settings(50), np.zeros(50, MEASUREMENT), np.random.default_rng(1)
     settings["kw"], measured["cmd_kw"] = 10, 5
-    exact = ExactLag(settings)
+    exact = started(ExactLag, settings)
     for measured["tick"] in range(1000):
         measured["p_kw"] = dice.normal(4.99, 0.015, 50).round(2)
-        exact.step(measured, np.arange(50))
+        look_for_lags(exact, exact.asked, measured)
     assert np.isnan(exact.lag_s).all()
 
 

@@ -4,6 +4,7 @@ from dataclasses import replace
 
 import numpy as np
 import pytest
+from one_part import started
 from owned_fleets import tariff_evening, with_programs
 from real_cluster import exit_without_breach, fairvolt, summary_of
 from switched_grids import outage, two_feeders
@@ -143,7 +144,13 @@ def test_a_restart_beside_a_job_ramps_from_the_actual_output(monkeypatch, down_s
     world = replace(evening(), duration_s=36.0, events=evening(crash).events[:-1])
     block = run(world)
     assert not breaches(judged(world, block)) and (block.epoch[-1, world.has_job] > 1).all()
-    monkeypatch.setattr("fairvolt.control.controllers._TAIL_MARGIN", 0)
+    start = Jobs.start
+
+    def without_tails(jobs, settings):
+        start(jobs, settings)
+        jobs._widest_tail_kw = 0
+
+    monkeypatch.setattr(Jobs, "start", without_tails)
     assert "ramp after restart" in breaches(judged(world, run(world)))
 
 
@@ -212,10 +219,10 @@ def test_an_outage_may_use_the_reserve():
 )
 def test_a_controller_finds_the_job_from_its_output_alone(meters):
     world = tiny([-1, 0], [{"bus": 1}], events=[event(0, "program", devices=[0], to=0.5, over_s=20)], duration_s=30)
-    driver, jobs = Driver(world := fitted(world, **meters)), Jobs(commission(world).settings)
+    driver, jobs = Driver(world := fitted(world, **meters)), started(Jobs, commission(world).settings)
     for tick in range(250):
-        jobs.taken_out(driver.hold(kw=3 * np.sin(tick / 7), kvar=2))
-    assert jobs.kw == pytest.approx([5], abs=2e-3)
+        jobs.step(driver.hold(kw=3 * np.sin(tick / 7), kvar=2))
+    assert jobs.kw[:] == pytest.approx([5], abs=2e-3)
 
 
 def accounts_after(commands_kw, soc, ticks, sun):

@@ -1,13 +1,14 @@
 """How many radios each controller really hears. Where that is far more than was surveyed, it revises its settings."""
 
 from dataclasses import replace
+from typing import Annotated
 
 import numpy as np
 
 from fairvolt import chance
+from fairvolt.compiled import Indices, array_of, kernel
 from fairvolt.control.airtime import CROWDED_S, is_crowded, voice_dice
-from fairvolt.control.frames import Delivery
-from fairvolt.control.selection import which
+from fairvolt.control.frames import Delivery, Radios, Zones
 from fairvolt.control.settings import Fleet
 from fairvolt.units import TICKS_PER_S, Array
 
@@ -21,25 +22,39 @@ _CANDIDATES = 20  # of a crowd, that stay beacons if they were. A survey of link
 
 class Census:
     def __init__(self) -> None:
-        self._names = np.zeros((2, 0, _WORDS), np.uint64)  # of any zone, and of its own
+        self._names = np.zeros((0, 2, _WORDS), np.uint64)  # of any zone, and of its own
         self._ticks = 0
 
     def revised(self, fleet: Fleet, heard: Delivery) -> Fleet | None:
         """Takes one tick's frames. Returns new settings, now and then."""
         self._ticks += 1
-        if self._names.shape[1] != len(fleet) or self._ticks % _FORGET_TICKS == 1:
-            self._names = np.zeros((2, len(fleet), _WORDS), np.uint64)
-        name = chance.bits(heard.frames["sender"].astype(np.uint64), 1)
-        word, bit = heard.rows * _WORDS + (name >> 6 & _WORDS - 1).astype(np.intp), 1 << (name & _WORD_BITS - 1)
-        is_peer = heard.frames["zone"] == fleet.settings["zone"].copy()[heard.rows]
-        np.bitwise_or.at(self._names[0].reshape(-1), word, bit)
-        np.bitwise_or.at(self._names[1].reshape(-1), word, bit * is_peer)
+        if self._names.shape[0] != len(fleet) or self._ticks % _FORGET_TICKS == 1:
+            self._names = np.zeros((len(fleet), 2, _WORDS), np.uint64)
+        zones = fleet.settings["zone"]
+        _note_names(self._names, zones, heard.rows, heard.index, heard.sent["sender"], heard.sent["zone"])
         if self._ticks % _COUNT_TICKS:
             return None
         bits = _WORDS * _WORD_BITS
-        radios, peers = -bits * np.log1p(np.bitwise_count(self._names).sum(axis=2) / -(bits + 1))
+        radios, peers = -bits * np.log1p(np.bitwise_count(self._names).sum(axis=2).T / -(bits + 1))
         outgrown = radios * _FRAME_S > _OUTGROWN * np.maximum(fleet.settings["round_s"], CROWDED_S)
-        return _among(fleet, at, radios[at], peers[at]) if len(at := which(outgrown)) else None
+        return _among(fleet, at, radios[at], peers[at]) if len(at := np.flatnonzero(outgrown)) else None
+
+
+@kernel
+def _note_names(
+    names: Annotated[Array, array_of(np.uint64, 3)],
+    own_zone: Radios,
+    rows: Indices,
+    index: Indices,
+    sender: Radios,
+    zone: Zones,
+) -> None:
+    for delivery, row in enumerate(rows):
+        frame = index[delivery]
+        name = chance.bits_of(np.uint64(sender[frame]), 1)
+        word, bit = name // np.uint64(_WORD_BITS) % np.uint64(_WORDS), np.uint64(1) << name % np.uint64(_WORD_BITS)
+        names[row, 0, word] |= bit
+        names[row, 1, word] |= bit * np.uint64(zone[frame] == own_zone[row])
 
 
 def _among(fleet: Fleet, at: Array, radios: Array, peers: Array) -> Fleet:

@@ -1,10 +1,14 @@
 """How much of a roof's shortfall from its sun is a command's doing, for a controller that has just started."""
 
+from typing import Annotated, Any
+
 import numpy as np
 
+from fairvolt.compiled import F32, F64, Flag, cells, compiled, inlined, maximum, minimum, where
 from fairvolt.control.guards import MOST_LAG_ERROR
+from fairvolt.control.measured import Measured
 from fairvolt.control.registry.records import MOST_SCALE
-from fairvolt.control.rows import RowState
+from fairvolt.control.rows import LaneState
 from fairvolt.signals import DISCONNECTED
 from fairvolt.units import SOLAR, TICK_S, TICKS_PER_S, Array
 
@@ -13,7 +17,33 @@ _AT_RATING = 1e-5
 _ROUNDING = 4e-6  # of the sun
 
 
-class Curtailment(RowState):
+class _Fading(LaneState):
+    """Whatever the lag, a curtailment loses the same share in each second. A return to service gains the same kW."""
+
+    _period_ticks: F32
+    _most_share_left: F32
+    _tick: F64
+    _shortfalls_kw: Annotated[Any, cells(np.float64, 3)]  # a period apart
+
+    def start(self, poll_s: Array, longest_lag_s: Array) -> None:
+        poll_ticks = np.maximum(np.rint(poll_s * TICKS_PER_S), 1)
+        self._period_ticks = period_ticks = poll_ticks * np.ceil(TICKS_PER_S / poll_ticks)
+        self._most_share_left = np.exp(-period_ticks * TICK_S / longest_lag_s)
+        self._tick, self._shortfalls_kw = -np.inf, np.nan
+
+    @inlined
+    def is_ruled_out(self, seen: Measured, would_show: bool) -> bool:
+        ticks, kw = seen.tick - self._tick, self._shortfalls_kw
+        if not would_show or ticks < 0 or ticks > self._period_ticks:
+            kw[0] = kw[1] = kw[2] = np.nan
+        if would_show and (ticks == self._period_ticks or np.isnan(kw[2])):
+            kw[0], kw[1], kw[2], self._tick = kw[1], kw[2], seen.sun_kw - seen.p_kw, seen.tick
+        rounding_kw = _ROUNDING * seen.sun_kw
+        uneven = abs(kw[0] * kw[2] - kw[1] ** 2) > rounding_kw * kw[0]
+        return uneven or kw[2] > kw[1] * self._most_share_left + rounding_kw
+
+
+class Curtailment(LaneState):
     """A curtailment still shows in the output after its set-point has gone, for as long as the inverter lags.
 
     An inverter also holds itself back: at its rating, off the grid, or after a trip. Taking that for curtailment only
@@ -22,55 +52,37 @@ class Curtailment(RowState):
     No output at all does not tell a trip from a deep curtailment.
     """
 
-    def __init__(self, settings: Array) -> None:
-        self._is_solar, self._kva = settings["kind"] == SOLAR, settings["kva"].copy()
+    _is_solar: Flag
+    _kva: F32
+    _deepest_kw: F32
+    _delay_s: F32  # to take a set-point, and to show the outcome
+    _lag_s: F32
+    _uncurtailed_tick: F64  # when the set-point was first seen so
+    _fading: _Fading
+
+    def start(self, settings: Array) -> None:
+        self._is_solar, self._kva = settings["kind"] == SOLAR, settings["kva"]
         self._deepest_kw = settings["kw"] * np.float32(MOST_SCALE)
-        self._delay_s = 2 * settings["poll_s"] + settings["dead_s"]  # to take a set-point, and to show the outcome
-        self._lag_s = np.maximum(settings["lag_s"], np.float32(1e-4))
-        self._uncurtailed_tick = np.full(len(settings), np.inf)  # when the set-point was first seen so
-        self._fading = _Fading(settings["poll_s"], MOST_LAG_ERROR * self._lag_s)
+        self._delay_s, self._uncurtailed_tick = 2 * settings["poll_s"] + settings["dead_s"], np.inf
+        self._lag_s = lag_s = np.maximum(settings["lag_s"], np.float32(1e-4))
+        self._fading.start(settings["poll_s"], MOST_LAG_ERROR * lag_s)
 
-    def watch(self, measured: Array) -> None:
-        uncurtailed = (measured["cmd_kw"] >= 0) & (measured["epoch"] > 0)
-        self._uncurtailed_tick = np.where(uncurtailed, np.minimum(self._uncurtailed_tick, measured["tick"]), np.inf)
+    @inlined
+    def watch(self, seen: Measured) -> None:
+        uncurtailed = (seen.cmd_kw >= 0) & (seen.epoch > 0)
+        self._uncurtailed_tick = where(uncurtailed, minimum(self._uncurtailed_tick, np.float64(seen.tick)), np.inf)
 
-    def output_kw(self, measured: Array, scale: Array, at: Array) -> Array:
-        """The output of the rows `at`, as a command would put it. `scale` is the inverter's: 0 if retired, or NaN."""
-        own = measured[at]
-        retired = (scale[at] == 0) | (own["position"] == DISCONNECTED)  # the inverter's word outlasts a lost record
-        self._uncurtailed_tick[at[retired & (own["p_kw"] == 0)]] = -np.inf  # off the grid, nothing lingers
-        fading_s = np.maximum((own["tick"] - self._uncurtailed_tick[at]) * TICK_S - self._delay_s[at], 0)
-        kva = self._kva[at] * scale[at]
-        at_rating = abs(np.hypot(own["p_kw"], own["q_kvar"]) - kva) <= _AT_RATING * kva
-        unlike_fading = self._fading.is_ruled_out(own, at, (fading_s > 0) & (own["p_kw"] > 0) & ~at_rating)
-        lag_s = self._lag_s[at] * np.where(unlike_fading, _USUAL_LAG_ERROR, MOST_LAG_ERROR)
-        most_left_kw = self._deepest_kw[at] * np.exp(-fading_s / lag_s) * (own["epoch"] > 1)
-        shortfall_kw = own["sun_kw"] - own["p_kw"]
-        curtailed = (own["cmd_kw"] < 0) | ((shortfall_kw <= most_left_kw) & ~at_rating)
-        return np.where(self._is_solar[at], -shortfall_kw * curtailed, own["p_kw"])
-
-
-class _Fading(RowState):
-    """Whatever the lag, a curtailment loses the same share in each second. A return to service gains the same kW."""
-
-    def __init__(self, poll_s: Array, longest_lag_s: Array) -> None:
-        poll_ticks = np.maximum(np.rint(poll_s * TICKS_PER_S), 1)
-        self._period_ticks = poll_ticks * np.ceil(TICKS_PER_S / poll_ticks)
-        self._most_share_left = np.exp(-self._period_ticks * TICK_S / longest_lag_s)
-        self._tick = np.full(len(poll_s), -np.inf)
-        self._shortfalls_kw = np.full((len(poll_s), 3), np.nan)  # a period apart
-
-    def is_ruled_out(self, own: Array, at: Array, would_show: Array) -> Array:
-        """`own` has the measurements of the rows `at`."""
-        ticks, period_ticks, shortfalls_kw = (
-            own["tick"] - self._tick[at],
-            self._period_ticks[at],
-            self._shortfalls_kw[at],
-        )
-        shortfalls_kw[~would_show | (ticks < 0) | (ticks > period_ticks)] = np.nan
-        due = would_show & ((ticks == period_ticks) | np.isnan(shortfalls_kw[:, -1]))
-        shortfalls_kw[due] = np.c_[shortfalls_kw[:, 1:], own["sun_kw"] - own["p_kw"]][due]
-        self._shortfalls_kw[at], self._tick[at[due]] = shortfalls_kw, own["tick"][due]
-        (first_kw, second_kw, third_kw), rounding_kw = shortfalls_kw.T, _ROUNDING * own["sun_kw"]
-        uneven = abs(first_kw * third_kw - second_kw**2) > rounding_kw * first_kw
-        return uneven | (third_kw > second_kw * self._most_share_left[at] + rounding_kw)
+    @compiled
+    def output_kw(self, seen: Measured, scale: float) -> float:
+        """As a command would put it. `scale` is the inverter's: 0 if retired, or NaN."""
+        retired = scale == 0 or seen.position == DISCONNECTED  # the inverter's word outlasts a lost record
+        if retired and seen.p_kw == 0:  # off the grid, nothing lingers
+            self._uncurtailed_tick = -np.inf
+        fading_s, kva = maximum((seen.tick - self._uncurtailed_tick) * TICK_S - self._delay_s, 0), self._kva * scale
+        at_rating = abs(np.hypot(seen.p_kw, seen.q_kvar) - kva) <= _AT_RATING * kva
+        unlike_fading = self._fading.is_ruled_out(seen, (fading_s > 0) & (seen.p_kw > 0) & ~at_rating)
+        lag_s = np.float64(self._lag_s) * (_USUAL_LAG_ERROR if unlike_fading else MOST_LAG_ERROR)
+        most_left_kw = self._deepest_kw * np.exp(-fading_s / lag_s) * (seen.epoch > 1)
+        shortfall_kw = seen.sun_kw - seen.p_kw
+        curtailed = seen.cmd_kw < 0 or (shortfall_kw <= most_left_kw and not at_rating)
+        return -shortfall_kw * curtailed if self._is_solar else seen.p_kw

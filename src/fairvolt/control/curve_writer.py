@@ -1,7 +1,11 @@
 """Gives each inverter its standby curve. That lives in flash, so it is sent only while the inverter shows another."""
 
+from typing import Annotated
+
 import numpy as np
 
+from fairvolt.compiled import Flags, array_of, kernel
+from fairvolt.control.measured import Measurements
 from fairvolt.control.rows import RowState
 from fairvolt.signals import CURVE, CURVE_STEP_PU, TAKES_NO_CURVE, Action, carried_curves, curve_digest
 from fairvolt.units import SENSOR, TICKS_PER_S, Array
@@ -22,9 +26,9 @@ class CurveWriter(RowState):
         """In place. A curve takes the place of one tick's set-point, unless that is neutral. `idle` rows get none."""
         curve = self._curve if idle is None else self._curve * (idle == 0)
         digest = self._digest if idle is None else curve_digest(curve)
-        shown = np.ascontiguousarray(measured["still_ticks"])
-        differs = (shown != digest) & (shown != TAKES_NO_CURVE) & self._is_inverter
-        self._patience_ticks *= differs
+        differs = np.empty(len(digest), bool)
+        if not _compare(measured, digest, self._is_inverter, self._patience_ticks, differs):
+            return
         if not len(rows := np.flatnonzero(differs & may_write)):
             return
         self._waited_ticks[rows] += 1
@@ -38,6 +42,24 @@ class CurveWriter(RowState):
         neutral = (commands["kw"][at] == 0) & (commands["kvar"][at] == 0)
         commands["action"][at] = np.where(neutral, Action.CURVE_AND_NEUTRAL, Action.CURVE)
         carried_curves(commands)[at] = curve[rows]
+
+
+@kernel
+def _compare(
+    measured: Measurements,
+    digest: Annotated[Array, array_of(np.uint16)],
+    is_inverter: Flags,
+    patience_ticks: Annotated[Array, array_of(np.int32)],
+    differs: Flags,
+) -> bool:
+    """Whether any inverter shows another curve than its own."""
+    any_differs = False
+    for row in range(len(differs)):
+        shown = measured[row].still_ticks
+        differs[row] = (shown != digest[row]) & (shown != TAKES_NO_CURVE) & is_inverter[row]
+        patience_ticks[row] *= differs[row]
+        any_differs |= differs[row]
+    return any_differs
 
 
 def _packed(settings: Array) -> Array:

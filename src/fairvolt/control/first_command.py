@@ -2,8 +2,10 @@
 
 import numpy as np
 
+from fairvolt.compiled import F32, Flag, compiled, inlined, minimum
 from fairvolt.control import guards
-from fairvolt.control.rows import RowState, every
+from fairvolt.control.measured import U16, U32, Measured
+from fairvolt.control.rows import LaneState
 from fairvolt.signals import ON_STANDBY
 from fairvolt.units import COMMAND_LIFE_TICKS, TICK_S, Array
 
@@ -15,65 +17,76 @@ _SAME_STEP = 1e-3
 _MARK_STEP = 2 * _SAME_STEP
 
 
-class FirstCommand(RowState):
+class FirstCommand(LaneState):
     """Any command may be lost, so the second one sent may be the first that the inverter sees."""
 
-    def __init__(self, settings: Array) -> None:
-        rows, self._step = len(settings), settings["ramp_kw_s"] * np.float32(TICK_S)
-        self._taken = np.zeros(rows, bool)
-        self._epoch = np.zeros(rows, np.uint32)
-        self._sent = np.full((rows, 2), np.nan, np.float32)  # the last command whose echo would prove it taken
-        self._steady_ticks = np.zeros(rows, np.uint16)
-        self._enough_ticks = _STEADY_TICKS + (settings["poll_s"] + settings["dead_s"]) / TICK_S
-        self._apart_ticks = np.zeros(rows, np.uint32)
-        self._following_ticks = self._enough_ticks + _LAGS_TO_FOLLOW * settings["lag_s"] / TICK_S
+    taken: Flag
+    _epoch: U32
+    _step: F32
+    _sent_kw: F32  # the last command whose echo would prove it taken
+    _sent_kvar: F32
+    _steady_ticks: U16
+    _enough_ticks: F32
+    _apart_ticks: U32
+    _following_ticks: F32
 
-    def awaited(self, measured: Array) -> Array:
-        """The rows whose inverters may not have taken one yet."""
-        if not every(same := measured["epoch"] == self._epoch):
-            self._epoch[:] = measured["epoch"]
-            self._taken[~same], self._sent[~same], self._steady_ticks[~same] = False, np.nan, 0
-        if len(at := (~self._taken).nonzero()[0]):
-            echoed = (self._sent[at] == _in_force(measured, at)).all(axis=1)
-            self._taken[at] = echoed | (self._steady_ticks[at] > self._enough_ticks[at])
-            # A curve may chance on what was sent, so then only the inverter's word counts.
-            state = measured["position"][at]
-            self._taken[at] = np.where(state >= ON_STANDBY, state == ON_STANDBY, self._taken[at])
-            at = at[~self._taken[at]]
-        return at
+    def start(self, settings: Array) -> None:
+        self._step, self._sent_kw, self._sent_kvar = settings["ramp_kw_s"] * np.float32(TICK_S), np.nan, np.nan
+        self._enough_ticks = enough_ticks = _STEADY_TICKS + (settings["poll_s"] + settings["dead_s"]) / TICK_S
+        self._following_ticks = enough_ticks + _LAGS_TO_FOLLOW * settings["lag_s"] / TICK_S
 
-    def stranded(self, at: Array, measured: Array) -> Array:
-        """Those of the rows whose output stays so far from a curve's set-point that no command is near both."""
-        apart = abs(measured["cmd_kvar"][at] - measured["q_kvar"][at]) > 2 * self._step[at]
-        self._apart_ticks[at] = (self._apart_ticks[at] + 1) * (apart & (measured["position"][at] >= ON_STANDBY))
-        return at[self._apart_ticks[at] > self._following_ticks[at]]
+    @inlined
+    def is_settled(self, seen: Measured) -> bool:
+        """If so, nothing here has anything to do."""
+        return self.taken & (seen.epoch == self._epoch)
 
-    def note_taken(self, rows: Array) -> None:
-        self._taken[rows] = True
+    @inlined
+    def is_awaited(self, seen: Measured) -> bool:
+        """Whether its inverter may not have taken one yet."""
+        if seen.epoch != self._epoch:
+            self._epoch, self.taken, self._steady_ticks = seen.epoch, False, 0
+            self._sent_kw = self._sent_kvar = np.nan
+        if not self.taken:
+            if seen.position >= ON_STANDBY:  # a curve may chance on what was sent, so only the inverter's word counts
+                self.taken = seen.position == ON_STANDBY
+            else:
+                echoed = self._sent_kw == seen.cmd_kw and self._sent_kvar == seen.cmd_kvar
+                self.taken = echoed or self._steady_ticks > self._enough_ticks
+        return not self.taken
 
-    def mark(self, at: Array, kw: Array, kvar: Array, measured: Array) -> None:
-        """Moves by a hair the commands whose echo would prove nothing, to between the set-point and expiry's next."""
-        command, in_force, expired, telling = self._compared(at, kw, kvar, measured)
-        inward = np.where(command == in_force, expired, in_force) - command
-        kw[at], kvar[at] = (command + _MARK_STEP * inward * (expired != 0) * ~telling[:, None]).T
+    @inlined
+    def is_stranded(self, seen: Measured) -> bool:
+        """Whether its output stays so far from a curve's set-point that no command is near both."""
+        apart = abs(seen.cmd_kvar - seen.q_kvar) > 2 * self._step and seen.position >= ON_STANDBY
+        self._apart_ticks = self._apart_ticks + 1 if apart else 0
+        return self._apart_ticks > self._following_ticks
 
-    def note(self, at: Array, kw: Array, kvar: Array, sent: Array, measured: Array, actual_kw: Array) -> None:
-        """`at` is what `awaited` gave, and `actual_kw` their output; the other arrays have every row."""
-        command, in_force, _, telling = self._compared(at, kw, kvar, measured)
-        telling &= sent[at]
-        self._sent[at[telling]] = command[telling]
-        reached = (abs(actual_kw) <= _REACHED_KW) & (abs(measured["q_kvar"][at]) <= _REACHED_KW)
-        steady = sent[at] & (command == in_force).all(axis=1) & (in_force.any(axis=1) | reached)
-        self._steady_ticks[at] = (self._steady_ticks[at] + 1) * steady
+    @compiled
+    def marked(self, kw: float, kvar: float, seen: Measured) -> tuple[float, float]:
+        """Moves by a hair a command whose echo would prove nothing, to between the set-point and expiry's next."""
+        if self._is_telling(kw, kvar, seen):
+            return kw, kvar
+        return self._nudged(kw, seen.cmd_kw), self._nudged(kvar, seen.cmd_kvar)
 
-    def _compared(self, at: Array, kw: Array, kvar: Array, measured: Array) -> tuple[Array, Array, Array, Array]:
-        """The command, the set-point, where expiry would take that, and whether the command is unlike both."""
-        command = np.stack([kw[at], kvar[at]], axis=1).astype(np.float32)
-        in_force, step = _in_force(measured, at), self._step[at, None]
-        expired = guards.ramped(np.zeros_like(in_force), in_force, step)
-        unlike_expiry = abs(command - expired) > _SAME_STEP * np.minimum(step, abs(in_force))
-        return command, in_force, expired, (command != in_force).any(axis=1) & unlike_expiry.any(axis=1)
+    @compiled
+    def note(self, kw: float, kvar: float, sent: bool, seen: Measured, actual_kw: float) -> None:
+        if sent and self._is_telling(kw, kvar, seen):
+            self._sent_kw, self._sent_kvar = kw, kvar
+        reached = abs(actual_kw) <= _REACHED_KW and abs(seen.q_kvar) <= _REACHED_KW
+        steady = sent and kw == seen.cmd_kw and kvar == seen.cmd_kvar and (kw != 0 or kvar != 0 or reached)
+        self._steady_ticks = self._steady_ticks + 1 if steady else 0
 
+    @inlined
+    def _nudged(self, command: float, in_force: float) -> float:
+        expired = guards.expiring(in_force, self._step)
+        return command + _MARK_STEP * ((expired if command == in_force else in_force) - command) * (expired != 0)
 
-def _in_force(measured: Array, at: Array) -> Array:
-    return np.stack([measured["cmd_kw"][at], measured["cmd_kvar"][at]], axis=1)
+    @inlined
+    def _is_telling(self, kw: float, kvar: float, seen: Measured) -> bool:
+        """Whether a command is unlike both the set-point and where expiry would take that."""
+        unlike_expiry = self._is_unlike_expiry(kw, seen.cmd_kw) or self._is_unlike_expiry(kvar, seen.cmd_kvar)
+        return (kw != seen.cmd_kw or kvar != seen.cmd_kvar) and unlike_expiry
+
+    @inlined
+    def _is_unlike_expiry(self, command: float, in_force: float) -> bool:
+        return abs(command - guards.expiring(in_force, self._step)) > _SAME_STEP * minimum(self._step, abs(in_force))

@@ -1,9 +1,10 @@
 """What travels by radio: a rule's frames (see `control.rule.FRAME_HEADER`) and the registry's mail."""
 
-from typing import NamedTuple
+from typing import Annotated, NamedTuple
 
 import numpy as np
 
+from fairvolt.compiled import array_of
 from fairvolt.control.rows import every, whole
 from fairvolt.control.settings import NOBODY
 from fairvolt.units import Array
@@ -12,6 +13,11 @@ FRAME_LIMIT_BYTES = 99
 MAIL_HEADER_BYTES = 9  # version, sender and addressee
 MAIL_BODY_LIMIT_BYTES = FRAME_LIMIT_BYTES - MAIL_HEADER_BYTES
 _FIRST_BROADCAST = np.uint32(0xFFFF0000)  # no device has such an id, so the lower half of `to` is free for a digest
+
+# One field of several frames, where it lies.
+FrameBytes = Annotated[Array, array_of(np.uint8, order="A", read_only=True)]
+Zones = Annotated[Array, array_of(np.uint16, order="A", read_only=True)]
+Radios = Annotated[Array, array_of(np.uint32, order="A", read_only=True)]
 
 
 def addressees(frames: Array) -> Array:

@@ -2,12 +2,10 @@
 
 import numpy as np
 
+from fairvolt.compiled import F32, Flag, clip, compiled, fmax, fmin, inlined, maximum, where
 from fairvolt.control import guards
-from fairvolt.control.exact_lag import SAME_LAG, ExactLag
-from fairvolt.control.rows import RowState
-from fairvolt.control.seen_lag import SeenLag
-from fairvolt.control.selection import which
-from fairvolt.control.uncapped_flow import UncappedFlow
+from fairvolt.control.measured import Measured, Pair
+from fairvolt.control.rows import LaneState
 from fairvolt.units import BATTERY, KVAR_SHARE, TICK_S, Array
 
 _POLLS_TO_FOLLOW = 1.2  # hurried any more, the output would depend on when the inverter happens to take its command
@@ -21,13 +19,9 @@ _REACH = 2.0  # times the error that was seen, which at a small command may be o
 _ROOM_SLACKS = 1.5  # that asking for all must add to the output, or it would not show whether that helps
 _GRACE_S = 3.0
 _RETRY_S = 600.0
-_LAPSE_S = 1.5  # without a command, after which a battery near its edge can still be given another
-_MOST_SPARE = 0.0005  # of its capacity, kept in hand for such a lapse
-_SEEN_LAG_MARGIN = 1.5
-_HIDDEN_LAG_S = 8.0  # a job hides its battery's lag, which may be this much longer than recorded
 
 
-def _delay_s(settings: Array) -> Array:
+def delay_s(settings: Array) -> Array:
     """The longest that a command takes to start moving the output, beyond a tick."""
     return np.maximum(settings["poll_s"] - np.float32(TICK_S), 0) + settings["dead_s"]
 
@@ -45,190 +39,156 @@ def response_s(settings: Array) -> Array:
     return np.maximum(settings["poll_s"], TICK_S) / 2 + settings["dead_s"] + _hurried_lag_s(settings)
 
 
-class Hurry(RowState):
+class Hurry(LaneState):
     """Commands past what is wanted, so that a slow inverter follows as a quicker one would.
 
     It goes by a model of the output, since a polled reading is too old to steer by.
     """
 
-    def __init__(self, settings: Array) -> None:
-        self._lag_s, self._quick_s = settings["lag_s"].copy(), _hurried_lag_s(settings)
-        self._ramp_kw_s = settings["ramp_kw_s"].copy()
-        self._expected = np.full((len(settings), 2), np.nan, np.float32)
+    _lag_s: F32
+    _quick_s: F32
+    _ramp_kw_s: F32
+    _decay: F32
+    _expected: Pair  # kW and kvar
 
-    def step(self, kw: Array, kvar: Array, measured: Array, may_reverse: Array) -> None:
-        if not len(at := which(self._lag_s > self._quick_s)):
-            return
-        lag_s = self._lag_s[at]
-        for column, (wanted, in_force) in enumerate(((kw, measured["cmd_kw"][at]), (kvar, measured["cmd_kvar"][at]))):
-            gap = np.nan_to_num(self._expected[at, column] - in_force) * np.exp(-np.float32(TICK_S) / lag_s)
-            expected = self._expected[at, column] = in_force + gap * (abs(gap) > 1e-7)
-            command = guards.hurried(wanted[at], expected, self._ramp_kw_s[at], lag_s, self._quick_s[at])
-            wanted[at] = command * (may_reverse[at] | (command * wanted[at] > 0))
+    def start(self, settings: Array) -> None:
+        self._lag_s, self._quick_s, self._ramp_kw_s = settings["lag_s"], _hurried_lag_s(settings), settings["ramp_kw_s"]
+        self._decay, self._expected = np.exp(-np.float32(TICK_S) / np.maximum(settings["lag_s"], 1e-9)), np.nan
 
+    @inlined
+    def step(self, kw: float, kvar: float, seen: Measured, may_reverse: bool) -> tuple[float, float]:
+        return self._hurried(0, kw, seen.cmd_kw, may_reverse), self._hurried(1, kvar, seen.cmd_kvar, may_reverse)
 
-class _Batteries:
-    """What `Stopping` needs of the batteries' settings. Holds no state."""
-
-    def __init__(self, settings: Array) -> None:
-        self.at = which(settings["kind"] == BATTERY)
-        self.efficiency, self.ramp_kw_s = settings["efficiency"][self.at], settings["ramp_kw_s"][self.at]
-        self.lag_s, self.delay_s = settings["lag_s"][self.at], _delay_s(settings)[self.at]
-        self.with_job = which(settings["has_job"][self.at])
-        # Three cases: as it is, after a lapse, and less all that it may keep in hand.
-        self.held_s = self.delay_s + np.array([[0], [_LAPSE_S], [0]], np.float32)
-        self.spare_kwh = settings["kwh"][self.at] * np.array([[0], [0], [_MOST_SPARE]], np.float32)
+    @inlined
+    def _hurried(self, part: int, wanted: float, in_force: float, may_reverse: bool) -> float:
+        gap, is_slow = self._expected[part] - in_force, self._lag_s > self._quick_s
+        gap = where(np.isnan(gap), 0.0, gap) * self._decay
+        expected = in_force + gap * (abs(gap) > 1e-7)
+        self._expected[part] = where(is_slow, expected, self._expected[part])
+        command = guards.hurried(wanted, expected, self._ramp_kw_s, self._lag_s, self._quick_s)
+        return where(is_slow, command * (may_reverse | (command * wanted > 0)), wanted)
 
 
-class Stopping(RowState):
-    """The most that each battery may give and take, if this command is its last.
+class Gain(LaneState):
+    """Learns what multiple of the vars asked an inverter gives, so that it can be asked for as much more or less.
 
-    It aims a little inside that. Right on the limit, one missed tick would leave no safe command within a ramp's step.
+    A tick is `watch`, `learn` if `is_off`, and `made_up`.
     """
 
-    def __init__(self, settings: Array) -> None:
-        self._batteries = _Batteries(settings)
-        self._recent_kw = np.zeros((len(settings), 2), np.float32)
-        self._uncapped = UncappedFlow(settings)
-        self._exact_lag, self._seen_lag = ExactLag(settings), SeenLag(_delay_s(settings), settings["kw"])
+    _slack_kvar: F32
+    _most_kvar: Pair
+    _least_sun_kw: F32
+    _full_kvar: F32
+    _fade: F32
+    _patience_s: F32
+    _least_kvar: F32
+    _greatest_kvar: F32
+    _off_s: F32
+    _first_share: F32
+    _most_error_kvar: F32  # this and the next two as it learned
+    _last_asked: F32
+    _last_given: F32
+    _gain: F32
 
-    def limits_kw(
-        self, above_kwh: Array, below_kwh: Array, measured: Array, job_lag_s: Array | None = None
-    ) -> tuple[Array, list[Array], list[Array]]:
-        """The batteries' rows; the least and the most that each may be asked; and those that it should aim within."""
-        batteries = self._batteries
-        at, efficiency, delay_s = batteries.at, batteries.efficiency, batteries.delay_s
-        lag_s = batteries.lag_s + delay_s
-        slower_s = self._slower_s(measured)
-        if job_lag_s is not None:
-            hidden, most_s = (
-                batteries.with_job,
-                np.maximum(batteries.lag_s + _HIDDEN_LAG_S, _SEEN_LAG_MARGIN * job_lag_s[at]),
-            )
-            slower_s[hidden] = (most_s + delay_s)[hidden]
-        uncapped_kw = self._uncapped.step(measured, at, batteries.lag_s, np.maximum(slower_s, batteries.lag_s))
-        limits, aims = [], []
-        for column, (way, room_kwh) in enumerate(((-1, below_kwh[at] / efficiency), (1, above_kwh[at] * efficiency))):
-            flowing_kw = uncapped_kw[:, column]
-            if np.count_nonzero(delay_s):
-                # The commands of the last two delays may not show in the reading yet. This bounds them all.
-                faded_kw = self._recent_kw[at, column] * (1 - TICK_S / (8 * delay_s + TICK_S))
-                recent_kw = self._recent_kw[at, column] = np.maximum(faded_kw, way * measured["cmd_kw"][at])
-                flowing_kw = np.maximum(flowing_kw, np.exp(2 / 8) * recent_kw * (delay_s > 0))
-            # One that is slower than recorded has more under way, which counts as a greater flow.
-            under_way_kws = slower_s * uncapped_kw[:, column] + (delay_s + TICK_S) * flowing_kw
-            flowing_kw = np.maximum(flowing_kw, under_way_kws / (lag_s + TICK_S))
-            limit_kw, after_lapse_kw, less_spare_kw = guards.stoppable_kw(
-                room_kwh - batteries.spare_kwh, flowing_kw, batteries.ramp_kw_s, lag_s, batteries.held_s
-            )
-            limits.append(way * limit_kw)
-            aims.append(way * np.maximum(after_lapse_kw, less_spare_kw))
-        return at, limits, aims
-
-    def _slower_s(self, measured: Array) -> Array:
-        """The lag and delay to allow for, of each battery that may be slower than recorded; 0 for the others."""
-        batteries = self._batteries
-        exact_s = self._exact_lag.lag_s[batteries.at]
-        seen_s, slower = exact_s + batteries.delay_s, exact_s > batteries.lag_s * (1 + 2 * SAME_LAG)
-        if len(unknown := which(np.isnan(exact_s))):
-            self._exact_lag.step(measured, batteries.at[unknown])
-            seen_s[unknown] = self._seen_lag.step(measured, batteries.at[unknown])
-            slower[unknown] = seen_s[unknown] > (batteries.lag_s + batteries.delay_s + TICK_S)[unknown]
-        return np.minimum(_SEEN_LAG_MARGIN * seen_s, guards.MOST_LAG_ERROR * batteries.lag_s) * slower
-
-
-class Gain(RowState):
-    """Learns what multiple of the vars asked an inverter gives, so that it can be asked for as much more or less."""
-
-    def __init__(self, settings: Array, meter_share: float = 0.0) -> None:
+    def start(self, settings: Array, meter_share: float = 0.0) -> None:
         """An error within `meter_share` of its kva may be the meter's, and is left alone."""
-        count = len(settings)
         self._slack_kvar = max(_GAIN_SLACK * KVAR_SHARE, meter_share) * settings["kva"]
-        self._most_kvar, self._least_sun_kw = settings["most_kvar"].copy(), _least_sun_kw(settings)
-        self._full_kvar = KVAR_SHARE * settings["kva"]
-        self._fade = TICK_S / (1.5 * settings["lag_s"] + _delay_s(settings) + 2 * TICK_S)
+        self._most_kvar, self._least_sun_kw = settings["most_kvar"], _least_sun_kw(settings)
+        self._full_kvar, self._gain = KVAR_SHARE * settings["kva"], 1
+        self._fade = TICK_S / (1.5 * settings["lag_s"] + delay_s(settings) + 2 * TICK_S)
         # On a slow poll a command waits for one, and its reading for another.
-        self._patience_s = np.maximum(2 + _delay_s(settings), 3 * _delay_s(settings) - 1)
-        self._least_kvar, self._greatest_kvar, self._off_s, self._first_share = np.zeros((4, count), np.float32)
-        self._most_error_kvar, self._last_asked, self._last_given = np.zeros((3, count), np.float32)  # as it learned
-        self._gain = np.ones(count, np.float32)
+        self._patience_s = np.maximum(2 + delay_s(settings), 3 * delay_s(settings) - 1)
 
-    def make_up(self, kvar: Array, measured: Array) -> None:
-        """In place. An output may trail its commands, so only what lies beyond all the recent ones counts."""
-        asked, given = measured["cmd_kvar"].copy(), measured["q_kvar"].copy()
-        for bound, extreme in ((self._least_kvar, np.fmin), (self._greatest_kvar, np.fmax)):
-            extreme(bound + (asked - bound) * self._fade, asked, out=bound)
-            bound *= abs(bound) > 1e-6  # subnormal numbers are slow
-        off = given - given.clip(self._expected(self._least_kvar), self._expected(self._greatest_kvar))
-        self._off_s = (self._off_s + TICK_S) * (abs(off) > self._slack_kvar)
-        if len(at := which(self._off_s > 0)):
-            self._learn(at[asked[at] != 0], asked, given, off, measured["sun_kw"])
-        kvar -= self._error(kvar / self._gain)
+    @inlined
+    def watch(self, seen: Measured) -> None:
+        """An output may trail its commands, so only what lies beyond all the recent ones counts."""
+        least = fmin(self._least_kvar + (seen.cmd_kvar - self._least_kvar) * self._fade, seen.cmd_kvar)
+        greatest = fmax(self._greatest_kvar + (seen.cmd_kvar - self._greatest_kvar) * self._fade, seen.cmd_kvar)
+        # Subnormal numbers are slow.
+        self._least_kvar, self._greatest_kvar = least * (abs(least) > 1e-6), greatest * (abs(greatest) > 1e-6)
+        self._off_s = (self._off_s + TICK_S) * (abs(self._off_kvar(seen.q_kvar)) > self._slack_kvar)
 
-    def _error(self, asked: Array) -> Array:
-        return np.minimum(np.maximum((self._gain - 1) * asked, -self._most_error_kvar), self._most_error_kvar)
+    @inlined
+    def is_off(self, seen: Measured) -> bool:
+        return (self._off_s > 0) & (seen.cmd_kvar != 0)
 
-    def _expected(self, asked: Array) -> Array:
-        return asked + self._error(asked)
+    @inlined
+    def made_up(self, kvar: float) -> float:
+        return kvar - self._error(kvar / self._gain)
 
-    def _learn(self, at: Array, asked: Array, given: Array, off: Array, sun_kw: Array) -> None:
-        share, error = given[at] / asked[at], self._error(asked)[at]
-        self._first_share[at] = np.where(self._off_s[at] < 1.5 * TICK_S, share, self._first_share[at])
-        due = self._off_s[at] > self._patience_s[at]
-        self._off_s[at[due]] = 0
+    @inlined
+    def _error(self, asked: float) -> float:
+        return clip((self._gain - 1) * asked, -self._most_error_kvar, self._most_error_kvar)
+
+    @inlined
+    def _off_kvar(self, given: float) -> float:
+        least, greatest = self._least_kvar, self._greatest_kvar
+        return given - clip(given, least + self._error(least), greatest + self._error(greatest))
+
+    @compiled
+    def learn(self, seen: Measured) -> None:
+        asked, given = seen.cmd_kvar, seen.q_kvar
+        share, error = given / asked, self._error(asked)
+        if self._off_s < 1.5 * TICK_S:
+            self._first_share = share
+        if not self._off_s > self._patience_s:
+            return
+        self._off_s = 0.0
         # After a quick fall of its commands, a late reading can lie beyond them all.
-        due &= self._greatest_kvar[at] - self._least_kvar[at] <= abs(asked[at]) / 3
+        due = self._greatest_kvar - self._least_kvar <= abs(asked) / 3
         # An output that is still closing in is slower than recorded, and not weak.
-        drift = abs(share - self._first_share[at])
-        due &= drift < _STEADY_SHARE * abs(share - 1 - error / asked[at])
+        drift = abs(share - self._first_share)
+        due &= drift < _STEADY_SHARE * abs(share - 1 - error / asked)
         # Nor may the rest of its way pass for an answer to the little more that can be asked.
-        room_kvar = share * (self._full_kvar[at] - abs(asked[at]))
-        due &= (share > 1) | (drift * abs(asked[at]) < np.maximum(room_kvar, self._slack_kvar[at]))
+        room_kvar = share * (self._full_kvar - abs(asked))
+        due &= share > 1 or drift * abs(asked) < maximum(room_kvar, self._slack_kvar)
         # One that is held by its own limits, or is off, shows nothing of its gain. A low sun may be such a limit.
-        due &= (asked[at] < self._most_kvar[at, 0]) & (-asked[at] < self._most_kvar[at, 1])
-        most_error = np.where(sun_kw[at] > self._least_sun_kw[at], _MOST_GAIN_ERROR, _LOW_SUN_GAIN_ERROR)
-        error += off[at]
-        is_limited = self._is_limited(at, asked[at], given[at], error, room_kvar)
+        due &= asked < self._most_kvar[0] and -asked < self._most_kvar[1]
+        most_error = np.float64(_MOST_GAIN_ERROR if seen.sun_kw > self._least_sun_kw else _LOW_SUN_GAIN_ERROR)
+        error += self._off_kvar(given)
+        is_limited = self._is_limited(asked, given, error, room_kvar)
         # But a limit that has passed for a gain is unlearned, however far below the raised command it lies.
-        due &= (abs(share - 1) < most_error) | (is_limited & (self._most_error_kvar[at] > 0))
-        at, error = at[due], (error * ~is_limited)[due]
-        self._last_asked[at], self._last_given[at] = asked[at], given[at]
-        self._gain[at] = (1 + error / asked[at]).clip(1 - _MOST_GAIN_ERROR, 1 + _MOST_GAIN_ERROR)
-        self._most_error_kvar[at] = _REACH * abs(error)
+        if due and (abs(share - 1) < most_error or (is_limited and self._most_error_kvar > 0)):
+            error *= not is_limited
+            self._last_asked, self._last_given, self._most_error_kvar = asked, given, _REACH * abs(error)
+            self._gain = clip(1 + error / asked, 1 - _MOST_GAIN_ERROR, 1 + _MOST_GAIN_ERROR)
 
-    def _is_limited(self, at: Array, asked: Array, given: Array, error: Array, room_kvar: Array) -> Array:
+    @inlined
+    def _is_limited(self, asked: float, given: float, error: float, room_kvar: float) -> bool:
         """By a limit that nobody declared, and that may lift: asking for more has not helped, or cannot be tried."""
-        slack_kvar, is_plain = self._slack_kvar[at], self._most_error_kvar[at] == 0
-        share, raised_kvar = given / asked, abs(asked) - abs(self._last_asked[at])
-        is_stuck = abs(given - self._last_given[at]) < np.maximum(slack_kvar / 4, share * raised_kvar / 2)
+        share, raised_kvar, slack_kvar = given / asked, abs(asked) - abs(self._last_asked), self._slack_kvar
+        is_stuck = abs(given - self._last_given) < maximum(slack_kvar / 4, share * raised_kvar / 2)
         is_raised, is_full = raised_kvar > slack_kvar, room_kvar < _ROOM_SLACKS * slack_kvar
-        return (error * asked < 0) & np.where(is_plain, is_stuck | is_full, is_stuck & is_raised)
+        return (error * asked < 0) & where(self._most_error_kvar == 0, is_stuck | is_full, is_stuck & is_raised)
 
 
-class Obedience(RowState):
+class Obedience(LaneState):
     """Notices an inverter that gives no vars, or the opposite ones. It is asked for none, and tried again later."""
 
-    def __init__(self, settings: Array, meter_share: float = 0.0) -> None:
-        self._telling_kvar = max(_TELLING_SHARE * KVAR_SHARE, meter_share / (1 - _OBEYED_SHARE)) * settings["kva"]
-        self._most_kvar, self._unseen_kva = settings["most_kvar"].copy(), meter_share * settings["kva"]
-        self._least_sun_kw = _least_sun_kw(settings)
-        self._patience_s = _GRACE_S + 3 * settings["lag_s"] + 2 * _delay_s(settings)
-        self._ignored_s, self._retry_in_s = np.zeros((2, len(settings)), np.float32)
+    given_up: Flag
+    _telling_kvar: F32
+    _most_kvar: Pair
+    _unseen_kva: F32
+    _least_sun_kw: F32
+    _patience_s: F32
+    _ignored_s: F32
+    _retry_in_s: F32
 
-    def step(self, measured: Array, fresh: Array | None = None) -> Array:
-        """The rows that are to be asked for no vars. Time counts only for those whose measurement is `fresh`."""
-        asked_kvar, given_kvar = measured["cmd_kvar"].copy(), measured["q_kvar"]
-        short = given_kvar * asked_kvar < np.float32(_OBEYED_SHARE) * asked_kvar * asked_kvar
-        self._ignored_s *= short
-        if len(at := which(short)):
-            asked = np.clip(asked_kvar[at], -self._most_kvar[at, 1], self._most_kvar[at, 0])
-            telling = (abs(asked) > self._telling_kvar[at]) & (given_kvar[at] * asked < _OBEYED_SHARE * asked**2)
-            # Any inverter that reads nothing, or on a real meter some standby draw, may have stopped.
-            tripped = np.maximum(abs(measured["p_kw"][at]), abs(given_kvar[at])) <= self._unseen_kva[at]
-            telling &= (measured["sun_kw"][at] > self._least_sun_kw[at]) & ~tripped
-            self._ignored_s[at] = (self._ignored_s[at] + TICK_S * (fresh is None or fresh[at])) * telling
-            self._retry_in_s[at[self._ignored_s[at] > self._patience_s[at]]] = _RETRY_S
-        stopped = which(self._retry_in_s > 0)
-        if len(stopped):
-            self._retry_in_s[stopped] -= TICK_S
-        return stopped
+    def start(self, settings: Array, meter_share: float = 0.0) -> None:
+        self._telling_kvar = max(_TELLING_SHARE * KVAR_SHARE, meter_share / (1 - _OBEYED_SHARE)) * settings["kva"]
+        self._most_kvar, self._unseen_kva = settings["most_kvar"], meter_share * settings["kva"]
+        self._least_sun_kw = _least_sun_kw(settings)
+        self._patience_s = _GRACE_S + 3 * settings["lag_s"] + 2 * delay_s(settings)
+
+    @inlined
+    def step(self, seen: Measured, fresh: bool) -> None:
+        """Time counts only while its measurement is `fresh`."""
+        short = seen.q_kvar * seen.cmd_kvar < _OBEYED_SHARE * seen.cmd_kvar * seen.cmd_kvar
+        asked = clip(seen.cmd_kvar, -self._most_kvar[1], self._most_kvar[0])
+        telling = short & (abs(asked) > self._telling_kvar) & (seen.q_kvar * asked < _OBEYED_SHARE * (asked * asked))
+        # Any inverter that reads nothing, or on a real meter some standby draw, may have stopped.
+        tripped = maximum(abs(seen.read_kw), abs(seen.q_kvar)) <= self._unseen_kva
+        telling &= (seen.sun_kw > self._least_sun_kw) & ~tripped
+        self._ignored_s = where(telling, self._ignored_s + np.float64(TICK_S) * fresh, 0.0)
+        retry_in_s = where(self._ignored_s > self._patience_s, _RETRY_S, self._retry_in_s)
+        self.given_up, self._retry_in_s = retry_in_s > 0, where(retry_in_s > 0, retry_in_s - TICK_S, retry_in_s)

@@ -1,73 +1,103 @@
 """A battery's own job, which no inverter reports: it is what is left of the output once the commands are taken out."""
 
+from typing import Annotated
+
 import numpy as np
 
-from fairvolt.control.exact_lag import ExactLag
-from fairvolt.control.rows import RowState, whole
-from fairvolt.control.selection import which
+from fairvolt.compiled import F32, F64, I32, Flag, Floats, array_of, compiled, inlined, kernel, maximum, minimum
+from fairvolt.control.exact_lag import Asked, ExactLag
+from fairvolt.control.measured import Measurements
+from fairvolt.control.rows import LaneState
 from fairvolt.units import TICK_S, TICKS_PER_S, Array
 
 _SETTLED_KW = 1e-7
 _LONGEST_GAP_TICKS = TICKS_PER_S
 
+_Taken = Annotated[Array, array_of(np.float32, 2)]
 
-class Jobs(RowState):
+
+class Jobs(LaneState):
     """It follows its commands through the inverter's poll, dead time and lag. An output that changes marks a poll.
 
     A wrong lag would pass for a job that moves. So it learns the lag from the vars, which no job touches.
     """
 
-    def __init__(self, settings: Array) -> None:
-        rows = len(settings)
-        self.kw = np.zeros(rows, np.float32)  # as of the last poll
-        self._has_job = settings["has_job"].copy()
+    kw: F32  # as of the last poll
+    shown_kw: F32  # the commands' part of the output
+    tail_kw: F32  # the most that is left of commands that it did not see
+    has_job: Flag
+    _poll_ticks: F32
+    _dead_ticks: I32
+    _recorded_lag_s: F32
+    _of_vars: ExactLag
+    _added_kw: F32
+    _read_kw: F32
+    _tick: F64
+    _polled_tick: F64
+    _widest_tail_kw: F32
+    _faded_kw: F32  # between the last two polls
+    _watched_from: F64  # the tick by which all that came before has begun to show
+
+    def start(self, settings: Array) -> None:
+        self.has_job, self._recorded_lag_s = settings["has_job"], settings["lag_s"]
         self._poll_ticks = np.maximum(np.rint(settings["poll_s"] * TICKS_PER_S), 1)
-        self._dead_ticks = np.rint(settings["dead_s"] * TICKS_PER_S).astype(int) * self._has_job
-        self._recorded_lag_s, self._of_vars = settings["lag_s"].copy(), ExactLag(settings)
-        self._taken_kw = np.zeros((rows, self._dead_ticks.max(initial=0) + 1), np.float32)  # by age in ticks
-        self._added_kw, self._shown_kw, self._read_kw = np.zeros((3, rows), np.float32)
-        self._tick, self._polled_tick = np.full((2, rows), -np.inf)
+        self._dead_ticks = dead_ticks = np.rint(settings["dead_s"] * TICKS_PER_S).astype(int) * settings["has_job"]
+        self._of_vars.start(settings)
+        self._taken_kw = np.zeros((len(settings), dead_ticks.max(initial=0) + 1), np.float32)  # by age in ticks
+        self._tick = self._polled_tick = -np.inf
         self._widest_tail_kw = 2 * settings["kw"] * ~settings["vars_only"]
-        self.tail_kw = np.zeros(rows, np.float32)  # the most that is left of commands that it did not see
-        self._faded_kw = np.full(rows, np.inf, np.float32)  # between the last two polls
-        self._watched_from = np.full(rows, np.inf)  # the tick by which all that came before has begun to show
+        self._faded_kw = self._watched_from = np.inf
 
-    @property
-    def lag_s(self) -> Array:
-        return np.where(self._of_vars.lag_s > 0, self._of_vars.lag_s, self._recorded_lag_s)
+    def step(self, measured: Array) -> None:
+        self._learn(measured, self._of_vars.asked, log_decay := np.zeros(len(self), np.float32))
+        self._follow(measured, self._taken_kw, np.exp(log_decay))
 
-    def taken_out(self, measured: Array) -> Array:
-        """The measurements, with only the commands' part in each such battery's `p_kw`."""
-        at = which(self._has_job & (measured["tick"] != self._tick))
-        tick, read_kw, asked_kw = (measured[name][at] for name in ("tick", "p_kw", "cmd_kw"))
-        if len(lost := which(abs(tick - self._tick[at]) > _LONGEST_GAP_TICKS)):
-            self._added_kw[at[lost]], self._taken_kw[at[lost]] = asked_kw[lost], asked_kw[lost, None]
-            self.tail_kw[at[lost]], self._faded_kw[at[lost]] = self._widest_tail_kw[at[lost]], np.inf
-            self._watched_from[at[lost]] = tick[lost] + (self._poll_ticks + self._dead_ticks - 1)[at[lost]]
-        if len(unknown := at[np.isnan(self._of_vars.lag_s[at])]):
-            self._of_vars.step(measured, unknown, "cmd_kvar", "q_kvar")
-        polled = (read_kw != self._read_kw[at]) | (abs(tick - self._polled_tick[at]) >= self._poll_ticks[at])
-        taken_kw = self._taken_kw[at]
-        taken_kw = self._taken_kw[at] = np.column_stack([np.where(polled, asked_kw, taken_kw[:, 0]), taken_kw[:, :-1]])
-        followed_kw = taken_kw[np.arange(len(at)), self._dead_ticks[at]]
-        gap_kw = (self._added_kw[at] - followed_kw) * np.exp(-TICK_S / np.maximum(self.lag_s[at], 1e-9))
-        self._added_kw[at] = followed_kw + gap_kw * (abs(gap_kw) > _SETTLED_KW)
-        if self.tail_kw.any():
-            self._narrow_tails(at[polled], tick[polled], read_kw[polled])
-        self._tick[at], self._read_kw[at], self._polled_tick[at[polled]] = tick, read_kw, tick[polled]
-        self._shown_kw[at[polled]] = self._added_kw[at[polled]]
-        self.kw = self._read_kw - self._shown_kw
-        measured = whole(measured).copy().view(measured.dtype)
-        np.copyto(measured["p_kw"], self._shown_kw, where=self._has_job)
-        return measured
+    @inlined
+    def lag_s(self) -> float:
+        return self._of_vars.lag_s if self._of_vars.lag_s > 0 else self._recorded_lag_s
 
-    def _narrow_tails(self, at: Array, tick: Array, read_kw: Array) -> None:
+    @kernel
+    def _learn(self, measured: Measurements, asked: Asked, log_decay: Floats) -> None:
+        for row in range(len(self)):
+            lane, seen = self[row], measured[row]
+            if lane.has_job and seen.tick != lane._tick:
+                if np.isnan(lane._of_vars.lag_s):
+                    lane._of_vars.step(asked, seen.tick, seen.cmd_kvar, seen.q_kvar)
+                log_decay[row] = -TICK_S / maximum(lane.lag_s(), 1e-9)
+
+    @kernel
+    def _follow(self, measured: Measurements, taken_kw: _Taken, decay: Floats) -> None:
+        for row in range(len(self)):
+            lane, seen = self[row], measured[row]
+            if lane.has_job and seen.tick != lane._tick:
+                lane._follow_one(seen.tick, seen.p_kw, seen.cmd_kw, taken_kw[row], decay[row])
+
+    @inlined
+    def _follow_one(self, tick: int, read_kw: float, asked_kw: float, taken_kw: Array, decay: float) -> None:
+        is_lost = abs(tick - self._tick) > _LONGEST_GAP_TICKS
+        if is_lost:
+            self._added_kw, self.tail_kw, self._faded_kw = asked_kw, self._widest_tail_kw, np.inf
+            self._watched_from = tick + (np.float64(self._poll_ticks) + self._dead_ticks - 1)
+        polled = read_kw != self._read_kw or abs(tick - self._polled_tick) >= self._poll_ticks
+        for age in range(len(taken_kw) - 1, 0, -1):
+            taken_kw[age] = asked_kw if is_lost else taken_kw[age - 1]
+        if polled or is_lost:
+            taken_kw[0] = asked_kw
+        followed_kw = taken_kw[self._dead_ticks]
+        gap_kw = (self._added_kw - followed_kw) * decay
+        self._added_kw = followed_kw + gap_kw * (abs(gap_kw) > _SETTLED_KW)
+        if polled:
+            if self.tail_kw != 0 and self._watched_from <= self._polled_tick < tick:
+                self._narrow_tail(tick, read_kw)
+            self._polled_tick, self.shown_kw = tick, self._added_kw
+        self._tick, self._read_kw, self.kw = tick, read_kw, read_kw - self.shown_kw
+
+    @compiled
+    def _narrow_tail(self, tick: int, read_kw: float) -> None:
         """What is left of an earlier start's commands passes for a job that fades, so its pace tells its size."""
-        watched = (self._watched_from[at] <= self._polled_tick[at]) & (self._polled_tick[at] < tick)
-        at, tick, read_kw = at[watched], tick[watched], read_kw[watched]
-        left = np.exp(-abs(tick - self._polled_tick[at]) * TICK_S / np.maximum(self.lag_s[at], 1e-9))
-        faded_kw = abs(read_kw - self._added_kw[at] - self.kw[at])
-        tail_kw = left * np.minimum(self.tail_kw[at], faded_kw / (1 - left))
+        left = np.exp(-(tick - self._polled_tick) * TICK_S / maximum(self.lag_s(), 1e-9))
+        faded_kw = abs(read_kw - self._added_kw - self.kw)
+        tail_kw = left * minimum(self.tail_kw, faded_kw / (1 - left))
         # A job that moves hides the tail for as long as it does, and the voltage cannot wait for that.
-        job_moves = faded_kw > self._faded_kw[at] * (1 + left) / 2
-        self.tail_kw[at], self._faded_kw[at] = tail_kw * ((tail_kw > _SETTLED_KW) & ~job_moves), faded_kw
+        job_moves = faded_kw > self._faded_kw * (1 + left) / 2
+        self.tail_kw, self._faded_kw = tail_kw * (tail_kw > _SETTLED_KW and not job_moves), faded_kw

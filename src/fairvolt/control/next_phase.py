@@ -1,9 +1,13 @@
 """A large battery on one phase of a service pulls the next phase down, through the neutral that they share."""
 
+from typing import Annotated, Any
+
 import numpy as np
 
-from fairvolt.control.rows import RowState
-from fairvolt.control.selection import which
+from fairvolt.compiled import F32, Flag, cells, clip, compiled, fmax, fmin, inlined, maximum, minimum
+from fairvolt.control.measured import Measured
+from fairvolt.control.rows import LaneState
+from fairvolt.control.settings import TELLING_ROOFS
 from fairvolt.units import SOLAR, TICK_S, Array
 
 _HARM_PU = 0.01  # what promise 6 allows for each of the next two
@@ -15,53 +19,78 @@ _WARY_TICKS = 20  # a move of its own voltage may be that of a sun that it has y
 _ARRIVING_PER_S = 0.5  # of ratio: the fleet's help is slower than the news
 
 
-class NextPhase(RowState):
+class NextPhase(LaneState):
     """Holds such a device back as far as it takes to keep that customer near the band, or nearly unharmed.
 
     One who is out of band anyway may fall as low as the feeder's lowest, since promise 2 then asks for the limit.
     """
 
-    def __init__(self, settings: Array) -> None:
-        self._settings, self._pulls = settings.copy(), np.count_nonzero(settings["next_phase_pu"], axis=1)
-        self._arrived, self._out_anyway = np.zeros(len(settings), np.float32), np.zeros(len(settings), bool)
-        self._recent_pu = np.full((len(settings), 2, _WARY_TICKS), np.nan, np.float32)  # its least and most estimate
+    pulls: Flag
+    _is_solar: Flag
+    _per_kw: F32  # these six are its settings' `next_phase_pu`
+    _per_kvar: F32
+    _own_rise: F32
+    _per_head: F32
+    _per_reserve: F32
+    _lead_pu: F32
+    _per_sun_pu: Annotated[Any, cells(np.float32, TELLING_ROOFS + 1)]
+    _unloaded_pu: F32
+    _gap_share: F32
+    _low_pu: F32
+    _arrived: F32
+    _out_anyway: Flag
+    _recent_pu: Annotated[Any, cells(np.float32, 2, _WARY_TICKS, together=True)]  # its least and most estimate
 
-    def spare(self, kw: Array, kvar: Array, ratio: Array, sun: Array | None, alone: Array, measured: Array) -> None:
-        """`sun` is NaN where it is not known."""
-        if not len(at := which(self._pulls)):
-            return
-        own, seen, ratio = self._settings[at], measured[at], ratio[at]
-        per_kw, per_kvar, own_rise, per_head, per_reserve, lead_pu = own["next_phase_pu"].T
-        pull_pu = per_kw * (seen["p_kw"] - seen["sun_kw"] * (own["kind"] == SOLAR)) + per_kvar * seen["q_kvar"]
-        # The same power is less current at a higher voltage.
-        unpulled_pu = seen["v_pu"] - own_rise * pull_pu / seen["v_pu"].clip(0.5) + lead_pu
-        suns = np.full_like(own["next_phase_sun_pu"], np.nan)
-        if sun is not None:
-            suns[:, :-1] = sun[at]
-        now_pu = unpulled_pu + _by_sun_pu(own["next_phase_sun_pu"], suns).sum(axis=-1)
-        recent_pu = self._recent_pu[at] = np.dstack([self._recent_pu[at, :, 1:], now_pu.T])
-        least_pu, most_pu = np.fmin.reduce(recent_pu[:, 0], axis=1), np.fmax.reduce(recent_pu[:, 1], axis=1)
+    def start(self, settings: Array) -> None:
+        terms = settings["next_phase_pu"].T
+        self.pulls, self._is_solar, self._low_pu = (
+            terms.any(axis=0),
+            settings["kind"] == SOLAR,
+            settings["band_pu"][:, 0],
+        )
+        self._per_kw, self._per_kvar, self._own_rise, self._per_head, self._per_reserve, self._lead_pu = terms
+        self._per_sun_pu, self._recent_pu = settings["next_phase_sun_pu"], np.nan
+        self._unloaded_pu, self._gap_share = settings["next_phase_gap"].T
 
-        arrived = self._arrived[at] = np.minimum(ratio, self._arrived[at] + _ARRIVING_PER_S * TICK_S).clip(0)
-        helped_pu, arrived_pu = (per_head * u.clip(0, 1) + per_reserve * (u - 1).clip(0, 1) for u in (ratio, arrived))
+    @compiled
+    def share(self, kw: float, kvar: float, ratio: float, sun: Array, alone: bool, seen: Measured) -> float:
+        """What it may give of `kw` and `kvar`. `sun` has that of its telling roofs, or NaN."""
+        least_pu, most_pu = self._estimates_pu(sun, seen)
+        self._arrived = maximum(minimum(ratio, self._arrived + _ARRIVING_PER_S * TICK_S), 0)
         # Alone, it cannot tell what the others do, and they may pull too.
-        worst_pu = per_head + np.minimum(per_reserve, 0)
-        helped_pu = np.where(alone[at] & (worst_pu < 0), worst_pu, helped_pu)
-        low_pu, bare_pu = own["band_pu"][:, 0], most_pu - np.minimum(arrived_pu, helped_pu)
-        self._out_anyway[at] = low_pu - bare_pu > np.where(self._out_anyway[at], _STILL_OUT_PU, _SURELY_OUT_PU)
-        unloaded_pu, gap_share = own["next_phase_gap"].T
-        gap_pu = gap_share * (unloaded_pu - bare_pu) * self._out_anyway[at]
+        worst_pu = self._per_head + minimum(self._per_reserve, 0)
+        helped_pu = worst_pu if alone and worst_pu < 0 else self._help_pu(ratio)
+        bare_pu = most_pu - minimum(self._help_pu(self._arrived), helped_pu)
+        self._out_anyway = self._low_pu - bare_pu > np.float64(_STILL_OUT_PU if self._out_anyway else _SURELY_OUT_PU)
+        gap_pu = self._gap_share * (self._unloaded_pu - bare_pu) * self._out_anyway
 
-        allowed_pu = np.fmax(least_pu - low_pu + _MOST_OUT_PU, MOST_HARM_PU + helped_pu + gap_pu)
+        allowed_pu = fmax(least_pu - self._low_pu + _MOST_OUT_PU, MOST_HARM_PU + helped_pu + gap_pu)
         # Where others pull too, it keeps a share of what they leave in hand, or it would idle with room to spare.
-        allowed_pu = np.fmax(allowed_pu, MOST_HARM_PU * (1 + np.minimum(helped_pu, 0) / _HARM_PU))
-        allowed_pu = allowed_pu.clip(_LEAST_ALLOWED_PU)
-        share = allowed_pu / np.maximum((per_kw * kw[at] + per_kvar * kvar[at]) * (ratio > 0), allowed_pu)
-        kw[at] *= share
-        kvar[at] *= share
+        allowed_pu = maximum(fmax(allowed_pu, MOST_HARM_PU * (1 + minimum(helped_pu, 0) / _HARM_PU)), _LEAST_ALLOWED_PU)
+        return allowed_pu / maximum((self._per_kw * kw + self._per_kvar * kvar) * (ratio > 0), allowed_pu)
 
+    @inlined
+    def _help_pu(self, ratio: float) -> float:
+        return self._per_head * clip(ratio, 0, 1) + self._per_reserve * clip(ratio - 1, 0, 1)
 
-def _by_sun_pu(per_sun_pu: Array, sun: Array) -> Array:
-    """The least and the most that each roof's sun adds to the customer's lead in the worst one."""
-    gain_pu = per_sun_pu * sun - np.minimum(per_sun_pu, 0)
-    return np.where(np.isnan(gain_pu), [0 * per_sun_pu, abs(per_sun_pu)], gain_pu)
+    @inlined
+    def _estimates_pu(self, sun: Array, seen: Measured) -> tuple[float, float]:
+        """The least and the most that the customer would lately have had without its pull."""
+        pull_pu = self._per_kw * (seen.p_kw - seen.sun_kw * self._is_solar) + self._per_kvar * seen.q_kvar
+        # The same power is less current at a higher voltage.
+        unpulled_pu = seen.v_pu - self._own_rise * pull_pu / maximum(seen.v_pu, 0.5) + self._lead_pu
+        least_sun_pu = most_sun_pu = np.float32(0)  # that the roofs add to the customer's lead in the worst sun
+        for roof in range(TELLING_ROOFS + 1):
+            per_sun_pu = self._per_sun_pu[roof]
+            gain_pu = per_sun_pu * (sun[roof] if roof < len(sun) else np.nan) - minimum(per_sun_pu, 0)
+            least_sun_pu += 0.0 if np.isnan(gain_pu) else gain_pu
+            most_sun_pu += abs(per_sun_pu) if np.isnan(gain_pu) else gain_pu
+
+        least, most = self._recent_pu[0], self._recent_pu[1]
+        least_pu, most_pu = unpulled_pu + least_sun_pu, unpulled_pu + most_sun_pu
+        newest_pu = least_pu, most_pu
+        for age in range(_WARY_TICKS - 1):
+            least[age], most[age] = least[age + 1], most[age + 1]
+            least_pu, most_pu = fmin(least_pu, least[age]), fmax(most_pu, most[age])
+        least[_WARY_TICKS - 1], most[_WARY_TICKS - 1] = newest_pu
+        return least_pu, most_pu

@@ -2,25 +2,40 @@
 
 import numpy as np
 
-from fairvolt.control.rows import RowState
+from fairvolt.compiled import F32, inlined, maximum, where
+from fairvolt.control.measured import Measured, Pair
+from fairvolt.control.rows import LaneState
 from fairvolt.units import TICK_S, Array
 
-_WAYS = np.array([-1, 1], np.float32)  # taking and giving
+TAKING, GIVING = 0, 1
 
 
-class UncappedFlow(RowState):
+@inlined
+def toward(way: int, kw: float) -> float:
+    return where(way == TAKING, -kw, kw)
+
+
+@inlined
+def log_decay(lag_s: float) -> float:
+    """In a tick."""
+    return -TICK_S / maximum(lag_s, 1e-3)
+
+
+class UncappedFlow(LaneState):
     """An output that falls is under no cap. Any other may be, so the commands say what lies behind it."""
 
-    def __init__(self, settings: Array) -> None:
-        self._flow_kw = np.stack([settings["kw"]] * len(_WAYS), axis=1)
-        self._read_kw = np.zeros(len(settings), np.float32)
+    flow_kw: Pair  # for each way
+    _read_kw: F32
+    _rising: F32
 
-    def step(self, measured: Array, at: Array, lag_s: Array, longest_lag_s: Array) -> Array:
-        """For the rows `at`, with a column for each way."""
-        read_kw, flow_kw = measured["p_kw"][at], self._flow_kw[at]
-        shown_kw, gap_kw = read_kw[:, None] * _WAYS, measured["cmd_kw"][at, None] * _WAYS - flow_kw
-        lag_s = np.maximum(np.where(gap_kw > 0, lag_s[:, None], longest_lag_s[:, None]), 1e-3)
-        may_be_capped = (abs(read_kw) >= abs(self._read_kw[at]))[:, None] & (shown_kw > 0)
-        flow_kw = np.where(may_be_capped, np.maximum(flow_kw - gap_kw * np.expm1(-TICK_S / lag_s), shown_kw), shown_kw)
-        self._flow_kw[at], self._read_kw[at] = flow_kw, read_kw
-        return flow_kw
+    def start(self, settings: Array) -> None:
+        self.flow_kw, self._rising = settings["kw"][:, None], np.expm1(log_decay(settings["lag_s"]))  # type: ignore[arg-type]
+
+    @inlined
+    def step(self, seen: Measured, falling: float) -> None:
+        """`falling` is `expm1(log_decay(...))` of the longest lag that it may have."""
+        may_be_capped, self._read_kw = abs(seen.p_kw) >= abs(self._read_kw), seen.p_kw
+        for way in range(2):
+            shown_kw, gap_kw = toward(way, seen.p_kw), toward(way, seen.cmd_kw) - self.flow_kw[way]
+            commanded_kw = self.flow_kw[way] - gap_kw * where(gap_kw > 0, self._rising, falling)
+            self.flow_kw[way] = where(may_be_capped & (shown_kw > 0), maximum(commanded_kw, shown_kw), shown_kw)

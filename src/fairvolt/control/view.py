@@ -6,7 +6,7 @@ from typing import Annotated, Any
 
 import numpy as np
 
-from fairvolt.compiled import F32, F64, Flag, Lane, cells
+from fairvolt.compiled import F32, F64, Flag, Lane, cells, inlined
 from fairvolt.table import LaneReach, Reach
 from fairvolt.units import Array
 
@@ -33,6 +33,16 @@ class LaneView(Lane):
     def __init__(self, count: int) -> None:
         super().__init__(count)
         self.section_strain_pu = _NO_STRAIN_PU
+
+    @inlined
+    def relay_for(self, own: "LaneView") -> None:
+        """A relay's lane sees what its controller's own does, but is no member and holds no command."""
+        self.now_s, self.v_pu, self.silent_s, self.sun = own.now_s, own.v_pu, own.silent_s, own.sun
+        self.charge_drift, self.retired, self.regulator_is_own = own.charge_drift, own.retired, own.regulator_is_own
+        self.section_strain_pu[0], self.section_strain_pu[1] = own.section_strain_pu[0], own.section_strain_pu[1]
+        reach, its = self.reach, own.reach
+        reach.kvar, reach.inject_kw, reach.absorb_kw = its.kvar, its.inject_kw, its.absorb_kw
+        reach.inject_limit_kw, reach.absorb_limit_kw = its.inject_limit_kw, its.absorb_limit_kw
 
 
 @dataclass(frozen=True)
@@ -63,3 +73,30 @@ class View:
             elif value is not None:
                 setattr(lanes, name, value)
         return lanes
+
+
+def _copied(name: str) -> Any:
+    return cached_property(lambda view: getattr(view.lanes, name)[:])
+
+
+def _copied_if(flag: str, name: str) -> Any:
+    return cached_property(lambda view: getattr(view.lanes, name)[:] if getattr(view.lanes, flag)[:].any() else None)
+
+
+class LazyView(View):
+    """Copies from its lanes only what a rule asks for."""
+
+    now_s, v_pu, member, silent_s = map(_copied, ("now_s", "v_pu", "member", "silent_s"))
+    sun, charge_drift, resuming, retired = map(_copied, ("sun", "charge_drift", "resuming", "retired"))
+    held_ratio = _copied_if("resuming", "held_ratio")
+    regulator_is_own = _copied_if("has_sections", "regulator_is_own")
+    section_strain_pu = _copied_if("has_sections", "section_strain_pu")
+
+    @classmethod
+    def of(cls, lanes: LaneView) -> View:
+        vars(view := object.__new__(cls))["lanes"] = lanes
+        return view
+
+    @cached_property
+    def reach(self) -> Reach:  # type: ignore[override]
+        return Reach(*(getattr(self.lanes.reach, corner.name)[:] for corner in fields(Reach)))

@@ -123,7 +123,7 @@ class Facts:
             heard = heard._replace(mail=[each for each in heard.mail if not is_about_facts(each[1].body)])
             for row, mail in dict.fromkeys(letters):
                 self._read(row, mail)
-        if self._holders or not every((heard.sent["to"] == NOBODY)[heard.index]):
+        if self._holders or not (every(plain := heard.sent["to"] == NOBODY) or every(plain[heard.index])):
             self._compare(heard.rows, heard.frames)
             heard = heard._replace(sent=heard.sent.copy())
             heard.sent["to"] = addressees(heard.sent)

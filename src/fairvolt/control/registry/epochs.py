@@ -5,6 +5,8 @@ from typing import NamedTuple
 import numpy as np
 
 from fairvolt import chance
+from fairvolt.compiled import Flags, kernel
+from fairvolt.control.measured import Measurements, U32s
 from fairvolt.control.rows import RowState
 from fairvolt.units import Array
 
@@ -35,10 +37,10 @@ class Epochs(RowState):
 
     def observe(self, measured: Array, fresh: Array) -> EpochChanges | None:
         """None in the usual case, where every fresh measurement echoes the epoch held."""
-        echoed = (measured["epoch"] == self.epoch) & (measured["start"] == self.nonce)
-        rows = np.flatnonzero(fresh & ~(echoed & self.held))
-        if not len(rows):
+        echoed = np.empty(len(fresh), bool)
+        if not _find_echoes(measured, fresh, self.epoch, self.nonce, self.held, echoed):
             return None
+        rows = np.flatnonzero(fresh & ~(echoed & self.held))
         seen, held = measured["epoch"][rows], self.held[rows]
         granted = ~held & echoed[rows] & (seen > self._spent[rows])
         # The inverter has forgotten this start's epoch, or has skipped some without granting any.
@@ -50,3 +52,13 @@ class Epochs(RowState):
         self.epoch[rows[asking]] = seen[asking] + 1
         assert not (self.held[rows] & self.fenced[rows]).any(), "a fenced controller holds an epoch"
         return EpochChanges(rows[granted], rows[held])
+
+
+@kernel
+def _find_echoes(measured: Measurements, fresh: Flags, epoch: U32s, nonce: U32s, held: Flags, echoed: Flags) -> bool:
+    """Whether any is unusual."""
+    any_unusual = False
+    for row in range(len(fresh)):
+        echoed[row] = (measured[row].epoch == epoch[row]) & (measured[row].start == nonce[row])
+        any_unusual |= fresh[row] & ~(echoed[row] & held[row])
+    return any_unusual

@@ -1,6 +1,6 @@
 """The durable side of a batch of controllers. Pure: mail and finished writes in, mail and things to save out.
 
-A quiet tick is a few vector operations. Only a row with something in flight is stepped as a Python object.
+A quiet tick is a few compiled loops. Only a row with something in flight is stepped as a Python object.
 """
 
 from collections.abc import Callable, Iterable, Sequence
@@ -9,6 +9,7 @@ import numpy as np
 
 from fairvolt.control.controllers import Outcome, Standing
 from fairvolt.control.frames import Mail
+from fairvolt.control.registry.columns import Columns
 from fairvolt.control.registry.epochs import Epochs
 from fairvolt.control.registry.orphans import Orphans
 from fairvolt.control.registry.owner import RecordOwner
@@ -20,27 +21,13 @@ from fairvolt.control.registry.replication import OwnerContext
 from fairvolt.control.registry.restarts import Restarts
 from fairvolt.control.registry.timers import BackgroundTimers
 from fairvolt.control.registry.transport import HostMail, Message, MessageType, Transport
-from fairvolt.control.rows import RowState
+from fairvolt.control.rows import every
 from fairvolt.control.settings import Fleet
-from fairvolt.signals import COMMAND, Action
-from fairvolt.units import BATTERY, TICK_S, Array
+from fairvolt.signals import Action
+from fairvolt.units import TICK_S, Array
 
 _STILL_S = 2.0
 _REFILLS_PER_TICK = 200  # copies
-
-
-class _Columns(RowState):
-    """What each row's record allows, as arrays."""
-
-    def __init__(self, settings: Array) -> None:
-        self.ready = np.zeros(len(settings), bool)  # it holds its epoch and its record
-        self.member = np.zeros(len(settings), bool)
-        self.scale = np.ones(len(settings), np.float32)
-        self.anchor_soc = settings["soc"].copy()
-        self.version = np.zeros(len(settings), np.uint32)
-        self.blank = np.zeros(len(settings), bool)  # it started on an empty disk
-        self.commands = np.zeros(len(settings), COMMAND)
-        self.commands["device"] = settings["id"]
 
 
 class Registry:
@@ -64,10 +51,7 @@ class Registry:
         self._neighbors = fleet.neighbors
         self._ids = np.ascontiguousarray(settings["id"])
         self.epochs = Epochs(self._ids, self._start_seed)
-        self.columns = _Columns(settings)
-        self._batteries = np.flatnonzero(settings["kind"] == BATTERY)
-        kwh, efficiency = settings["kwh"][self._batteries], settings["efficiency"][self._batteries]
-        self._soc_per_kwh_in, self._soc_per_kwh_out = efficiency / kwh, 1 / (efficiency * kwh)
+        self.columns = Columns(settings)
 
     def grow(self, fleet: Fleet, placement: Placement) -> None:
         """Go on with more rows. The new ones have yet to `start`."""
@@ -147,7 +131,7 @@ class Registry:
         if changes := self.epochs.observe(measured, fresh):
             self._release(changes.lost, "a later start of this controller has taken over")
             self._begin(changes.granted, measured)
-        for row in np.flatnonzero((measured["version"] > self.columns.version) & fresh & self.epochs.held).tolist():
+        for row in self.columns.behind(measured, fresh, self.epochs.held):
             version = int(measured["version"][row])
             owner = self._owner(row)
             was_starting = owner.committing is None
@@ -188,20 +172,14 @@ class Registry:
             row = self._row(device)
             if running[row]:
                 self._step_owner(row, device, measured[row] if fresh[row] else None, is_noted)
-        soc, rows = self.columns.anchor_soc.copy(), self._batteries
-        soc[rows] += measured["in_kwh"][rows] * self._soc_per_kwh_in - measured["out_kwh"][rows] * self._soc_per_kwh_out
-        commands = self.columns.commands
-        held_scale = commands["scale"] * commands["enrolled"]
-        inverter_scale = np.where(commands["version"] == measured["version"], held_scale, np.nan)
-        member, commanding = self.columns.member & running, self.columns.ready & running
-        return Standing(member, self.columns.scale, soc, inverter_scale, commanding)
+        return self.columns.standing(measured, running)
 
     def commands(self, measured: Array, fresh: Array, outcome: Outcome) -> tuple[Array, Array]:
         """Last in a tick: a command for every row, and which of them to send."""
         commands = self.columns.commands
-        commands["tick"], commands["kw"], commands["kvar"] = measured["tick"], outcome.kw, outcome.kvar
+        self.columns.set_commands(measured, outcome.kw, outcome.kvar)
         wanted = outcome.usable & self.columns.ready
-        if not self.epochs.held.all():
+        if not every(self.epochs.held):
             assert self.epochs.held[wanted].all(), "a controller commands without an epoch"
             asking = fresh & ~self.epochs.held & ~self.epochs.fenced & (self.epochs.epoch > 0)
             self._stamp(np.flatnonzero(asking), Action.START)
@@ -308,9 +286,9 @@ class Registry:
             self.transport.send(holder, answer)
 
     def _announce_lost_copies(self, running: Array) -> None:
-        rows = [row for row in map(self._row, self._timers.announcements(self._tick)) if running[row]]
-        for device in self._ids[rows].tolist():
-            self.transport.send(device, Message(MessageType.COPIES_LOST, device, round=self._tick % 256))
+        for device in self._timers.announcements(self._tick):
+            if running[self._row(device)]:
+                self.transport.send(device, Message(MessageType.COPIES_LOST, device, round=self._tick % 256))
 
     def _refill_backup_hosts(self, running: Array) -> None:
         room = _REFILLS_PER_TICK

@@ -2,6 +2,7 @@
 
 import numpy as np
 
+from fairvolt.control.frames import Delivery
 from fairvolt.control.rule import FRAME_HEADER, Rule
 from fairvolt.control.settings import Fleet
 from fairvolt.control.steppers.layer import FRAME, FRAME_VERSION
@@ -16,11 +17,14 @@ def frame_type(fleet: Fleet, rule: type[Rule]) -> np.dtype:
     return np.dtype([*FRAME_HEADER, ("body", "u1", (body_bytes,))])
 
 
-def sorted_apart(rows: Array, frames: Array, rule_type: np.dtype) -> tuple[tuple[Array, Array], tuple[Array, Array]]:
-    """The rule's deliveries and the sections', each as rows and frames."""
-    theirs, data = frames["version"] == FRAME_VERSION, _bytes(frames)
-    rule_frames = data[~theirs, : rule_type.itemsize].ravel().view(rule_type)
-    return (rows[~theirs], rule_frames), (rows[theirs], data[theirs, : FRAME.itemsize].ravel().view(FRAME))
+def read_as(frames: Array, own_type: np.dtype) -> Array:
+    """Without their padding. Those of the other kind then make no sense."""
+    return frames if frames.dtype == own_type else _bytes(frames)[:, : own_type.itemsize].ravel().view(own_type)
+
+
+def of_sections(heard: Delivery) -> tuple[Array, Array]:
+    theirs = (heard.sent["version"] == FRAME_VERSION)[heard.index]
+    return heard.rows[theirs], read_as(heard.sent, FRAME)[heard.index[theirs]]
 
 
 def joined(rule_frames: Array, section_frames: Array, carried_type: np.dtype) -> Array:

@@ -1,0 +1,194 @@
+"""The second half of a controller's tick: from what the rule wants to a command that has passed the safety guards."""
+
+from typing import Annotated, NamedTuple
+
+import numpy as np
+
+from fairvolt.compiled import Flags, Floats, array_of, compiled, fmax, fmin, inlined, kernel, tiles, where, width
+from fairvolt.control import guards
+from fairvolt.control.device import Device, Memory, Standing
+from fairvolt.control.droop import SILENCE_S
+from fairvolt.control.view import LaneView
+from fairvolt.signals import ON_STANDBY_SINCE_START, Why
+from fairvolt.table import LaneReach
+from fairvolt.units import BATTERY, KVAR_SHARE, Array
+
+_SOON_ALONE_S = 1.8
+_TAIL_MARGIN = 2.5  # for a lag that is longer than recorded, or a job that moves against the tail
+_DISOBEYED = np.uint8(Why.DISOBEYED)
+
+
+class Wanted(NamedTuple):
+    """By the rule, for each lane."""
+
+    kw: Floats
+    kvar: Floats
+    ratio: Floats
+    why: Annotated[Array, array_of(np.uint8)]
+    sun: Annotated[Array, array_of(np.float32, 2)]  # with no columns if the rule tells of none
+
+
+class Commanded(NamedTuple):
+    kw: Floats
+    kvar: Floats
+    usable: Flags  # False where no safe command can be given this tick
+    ratio: Floats
+    why: Annotated[Array, array_of(np.uint8)]
+
+    @classmethod
+    def blank(cls, count: int) -> "Commanded":
+        floats = np.empty((3, count), np.float32)
+        return cls(floats[0], floats[1], np.empty(count, bool), floats[2], np.empty(count, np.uint8))
+
+
+class Traits(NamedTuple):
+    """Of a whole batch."""
+
+    hurries: bool
+    spares_next_phase: bool
+    finds_jobs: bool
+    any_delayed: bool  # some battery is slow to take its commands
+
+
+@kernel
+def command(
+    devices: Device,
+    memories: Memory,
+    views: LaneView,
+    wanted: Wanted,
+    standing: Standing,
+    fresh: Flags,
+    falling: Floats,
+    traits: Traits,
+    out: Commanded,
+) -> None:
+    """What few rows do has loops of its own, between those that are vectorized."""
+    for tile in range(tiles(devices)):
+        lanes = range(width(devices, tile))
+        for i in lanes:
+            _watch(devices[tile, i], memories[tile, i], wanted, fresh)
+        for i in lanes:
+            device, memory = devices[tile, i], memories[tile, i]
+            if traits.spares_next_phase & memory.next_phase.pulls:
+                _spare_next_phase(device, memory, wanted.ratio[device.row], wanted.sun[device.row])
+            if memory.gain.is_off(device.seen):
+                memory.gain.learn(device.seen)
+        for i in lanes:
+            devices[tile, i].kvar = memories[tile, i].gain.made_up(devices[tile, i].kvar)
+        if traits.hurries:
+            for i in lanes:
+                device, memory = devices[tile, i], memories[tile, i]
+                may_reverse = memory.silent_s < _SOON_ALONE_S
+                device.kw, device.kvar = memory.hurry.step(device.kw, device.kvar, device.seen, may_reverse)
+        for i in lanes:
+            device, memory = devices[tile, i], memories[tile, i]
+            if memory.resumption.may_hold():
+                _hold_on(device, memory, wanted.ratio[device.row], wanted.why[device.row])
+            if memory.obedience.given_up:
+                device.kvar = 0.0
+            if not memory.first_command.is_settled(device.seen):
+                _begin_from_output(device, memory, standing.inverter_scale[device.row], traits.finds_jobs)
+        for i in lanes:
+            _keep_to_rating(devices[tile, i], views[tile, i].reach)
+        for i in lanes:
+            device = devices[tile, i]
+            if device.kind == BATTERY:
+                _leave_room_to_stop(device, memories[tile, i], falling[device.row], traits.any_delayed)
+        for i in lanes:
+            _ramp(devices[tile, i], memories[tile, i], wanted, fresh, out)
+        for i in lanes:
+            device, row = devices[tile, i], devices[tile, i].row
+            if device.is_new:
+                usable = _give_first(device, memories[tile, i], fresh[row], standing.commanding[row], traits.finds_jobs)
+                out.kw[row], out.kvar[row], out.usable[row] = device.kw, device.kvar, usable
+
+
+@inlined
+def _watch(device: Device, memory: Memory, wanted: Wanted, fresh: Array) -> None:
+    kw, kvar = wanted.kw[device.row], wanted.kvar[device.row]
+    device.kw = where(device.member & (kw == kw), kw, 0.0)  # NaN is neutral
+    device.kvar, device.is_new = where(device.member & (kvar == kvar), kvar, 0.0), False
+    memory.gain.watch(device.seen)
+    memory.obedience.step(device.seen, fresh[device.row])
+    memory.curtailment.watch(device.seen)
+
+
+@inlined
+def _spare_next_phase(device: Device, memory: Memory, ratio: float, sun: Array) -> None:
+    share = memory.next_phase.share(device.kw, device.kvar, ratio, sun, memory.silent_s > SILENCE_S, device.seen)
+    device.kw, device.kvar = device.kw * share, device.kvar * share
+
+
+@inlined
+def _hold_on(device: Device, memory: Memory, ratio: float, why: int) -> None:
+    alone, seen = memory.silent_s > SILENCE_S, device.seen
+    if memory.resumption.holds(device.kvar, ratio, why, device.member, alone, seen, device.passed_s):
+        device.kw, device.kvar = seen.cmd_kw, seen.cmd_kvar
+
+
+@compiled
+def _begin_from_output(device: Device, memory: Memory, inverter_scale: float, finds_jobs: bool) -> None:
+    seen = device.seen
+    device.is_new = memory.first_command.is_awaited(seen)
+    if not device.is_new:
+        return
+    device.actual_kw = memory.curtailment.output_kw(seen, inverter_scale)
+    if memory.first_command.is_stranded(seen):
+        # The output may never reach a curve's set-point, as in the dark. A start then ramps from the output alone.
+        most_kvar = KVAR_SHARE * device.kva * inverter_scale
+        seen.cmd_kvar = fmin(fmax(seen.q_kvar, -most_kvar), most_kvar)
+    # Beside a job the output is an estimate, so half of the step is kept for its error.
+    near_kw = device.step / 2 if _is_estimated(device, memory, finds_jobs) else device.step
+    # Aiming a whole step down, it would find no command while the output still lags, however slightly.
+    device.kw = guards.eased(device.kw, seen.cmd_kw, device.actual_kw, near_kw)
+    device.kvar = guards.eased(device.kvar, seen.cmd_kvar, seen.q_kvar, device.step)
+
+
+@inlined
+def _is_estimated(device: Device, memory: Memory, finds_jobs: bool) -> bool:
+    return finds_jobs and memory.jobs.has_job and device.seen.epoch > 1
+
+
+@inlined
+def _keep_to_rating(device: Device, reach: LaneReach) -> None:
+    device.kw = fmin(fmax(device.kw, -reach.absorb_limit_kw), reach.inject_limit_kw)
+    device.kvar = fmin(fmax(device.kvar, -reach.kvar), reach.kvar)
+
+
+@inlined
+def _leave_room_to_stop(device: Device, memory: Memory, falling: float, any_delayed: bool) -> None:
+    memory.stopping.follow(device.seen, falling)
+    device.kw, device.least_kw, device.most_kw = memory.stopping.bounded(
+        device.kw, device.above_kwh, device.below_kwh, any_delayed
+    )
+
+
+@inlined
+def _can_stop(device: Device) -> bool:
+    """Where the ramp cannot get back inside, a new command would prolong the last one, which expires safely."""
+    return (device.kind != BATTERY) | ((device.kw <= device.most_kw) & (device.kw >= device.least_kw))
+
+
+@inlined
+def _ramp(device: Device, memory: Memory, wanted: Wanted, fresh: Array, out: Commanded) -> None:
+    row = device.row
+    out.kw[row] = device.kw = guards.ramped(device.kw, device.seen.cmd_kw, device.step)
+    out.kvar[row] = device.kvar = guards.ramped(device.kvar, device.seen.cmd_kvar, device.step)
+    out.usable[row] = fresh[row] & _can_stop(device)
+    out.ratio[row] = wanted.ratio[row] * device.member
+    out.why[row] = where(memory.obedience.given_up, _DISOBEYED, wanted.why[row])
+
+
+@compiled
+def _give_first(device: Device, memory: Memory, fresh: bool, commanding: bool, finds_jobs: bool) -> bool:
+    """A start's first command ramps from the actual output too. Returns whether there is a usable one."""
+    seen, step, actual_kw = device.seen, device.step, device.actual_kw
+    kw, kvar = memory.first_command.marked(device.kw, device.kvar, seen)
+    on_curve = seen.position == ON_STANDBY_SINCE_START
+    device.kw, kw_fits = guards.resumed(kw, seen.cmd_kw, actual_kw, step, False)
+    device.kvar, kvar_fits = guards.resumed(kvar, seen.cmd_kvar, seen.q_kvar, step, on_curve)
+    is_sure = abs(device.kw - actual_kw) + _TAIL_MARGIN * memory.jobs.tail_kw <= step
+    usable = kw_fits and kvar_fits and (is_sure or not _is_estimated(device, memory, finds_jobs))
+    usable &= fresh and _can_stop(device)
+    memory.first_command.note(device.kw, device.kvar, usable & commanding, seen, actual_kw)
+    return usable

@@ -1,0 +1,103 @@
+"""What a controller knows of its device: its ratings, its state this tick, and what it has learned of it."""
+
+from typing import NamedTuple
+
+import numpy as np
+
+from fairvolt.compiled import F32, F64, U8, Doubles, Flag, Flags, Floats, Lane
+from fairvolt.control.curtailment import Curtailment
+from fairvolt.control.curve_writer import CurveWriter
+from fairvolt.control.first_command import FirstCommand
+from fairvolt.control.inverter_model import Gain, Hurry, Obedience
+from fairvolt.control.jobs import Jobs
+from fairvolt.control.measured import Measured
+from fairvolt.control.next_phase import NextPhase
+from fairvolt.control.resumption import Resumption
+from fairvolt.control.rows import LaneState
+from fairvolt.control.rule import Rule
+from fairvolt.control.stopping import Stopping
+from fairvolt.units import BATTERY, SOLAR, TICK_S, Array
+
+
+class Standing(NamedTuple):
+    """What each controller's durable record says of it this tick."""
+
+    member: Flags  # enrolled, granted its epoch and caught up; the others aim for neutral
+    scale: Floats  # the multiple of its kva and kw that it may use
+    soc: Doubles  # an estimate
+    inverter_scale: Floats  # the scale that the inverter holds: 0 if it is retired, and NaN if that is not known
+    commanding: Flags  # whose commands are sent: the members', and a retired one's
+
+
+class Device(Lane):
+    """Nothing here outlasts a tick but what follows from the settings."""
+
+    kind: U8
+    kva: F32
+    lent_kw: F32
+    kwh: F64
+    has_panels: F32  # 1, or NaN
+    step: F32  # of its ramp, in a tick
+    mid_band_pu: F32
+    soc_target: F64
+    soc_min: F64  # these five follow its owner too
+    soc_max: F64
+    recharges: Flag
+    vars_first: Flag
+    job_kw: F32
+
+    seen: Measured
+    passed_s: F32
+    member: Flag  # by its standing, and on the grid
+    seeing: Flag  # and measuring too
+    above_kwh: F32  # its floor
+    below_kwh: F32  # its ceiling
+    kw: F32  # its command, as it takes shape
+    kvar: F32
+    least_kw: F32  # for a battery's charge
+    most_kw: F32
+    is_new: Flag  # its inverter may have taken no command of this start
+    actual_kw: F32  # if so, its output as a command would put it
+
+    def __init__(self, settings: Array) -> None:
+        super().__init__(len(settings))
+        self.kind, self.kva, self.kwh = settings["kind"], settings["kva"], settings["kwh"]
+        self.lent_kw, self.step = settings["kw"] * ~settings["vars_only"], settings["ramp_kw_s"] * np.float32(TICK_S)
+        self.has_panels = np.where((settings["kind"] == SOLAR) & (settings["kw"] > 0), 1, np.nan)
+        self.mid_band_pu = settings["band_pu"].mean(axis=1)
+        self.soc_target = np.where(np.isnan(settings["soc_target"]), settings["soc"], settings["soc_target"])
+
+    def follow_owners(
+        self, settings: Array, has_job: Array | bool, floor: Array | float, ceiling: Array | float, vars_first: bool
+    ) -> None:
+        reserve = np.minimum(settings["soc_reserve"], settings["soc_max"])
+        self.vars_first = sparing = settings["vars_first"] | vars_first
+        is_free = ~(has_job | sparing | settings["has_job"] | settings["vars_only"])
+        self.recharges = (settings["kind"] == BATTERY) & is_free & (self.soc_target[:] >= reserve)
+        self.soc_min = np.maximum(np.maximum(settings["soc_min"], reserve), floor)
+        self.soc_max = np.minimum(settings["soc_max"], ceiling)
+
+
+class Memory(LaneState):
+    counted_s: F64  # at its last step
+    silent_s: F32
+    unmeasured_s: F32
+    gain: Gain
+    hurry: Hurry
+    obedience: Obedience
+    resumption: Resumption
+    first_command: FirstCommand
+    curtailment: Curtailment
+    stopping: Stopping
+    jobs: Jobs
+    next_phase: NextPhase
+
+    def __init__(self, settings: Array, meter_share: float, rule: type[Rule]) -> None:
+        super().__init__(len(settings))
+        self.counted_s, self.unmeasured_s = np.nan, np.inf
+        for part in (self.hurry, self.first_command, self.curtailment, self.stopping, self.jobs, self.next_phase):
+            part.start(settings)
+        self.gain.start(settings, meter_share)
+        self.obedience.start(settings, meter_share)
+        self.resumption.start()
+        self.curve_writer = CurveWriter(settings, has_curves=bool(rule.payload))  # a rival with no radio has none

@@ -1,0 +1,77 @@
+"""What each row's record allows, as arrays."""
+
+from typing import Annotated
+
+import numpy as np
+
+from fairvolt.compiled import Doubles, Flags, Floats, Indices, array_of, kernel, where
+from fairvolt.control.device import Standing
+from fairvolt.control.measured import Measurements, U32s
+from fairvolt.control.rows import RowState
+from fairvolt.signals import COMMAND
+from fairvolt.units import BATTERY, Array
+
+_Commands = Annotated[Array, array_of(COMMAND)]
+
+
+class Columns(RowState):
+    def __init__(self, settings: Array) -> None:
+        count, at = len(settings), np.flatnonzero(settings["kind"] == BATTERY)
+        self.ready = np.zeros(count, bool)  # it holds its epoch and its record
+        self.member = np.zeros(count, bool)
+        self.scale = np.ones(count, np.float32)
+        self.anchor_soc = settings["soc"].copy()
+        self.version = np.zeros(count, np.uint32)
+        self.blank = np.zeros(count, bool)  # it started on an empty disk
+        self.commands = np.zeros(count, COMMAND)
+        self.commands["device"] = settings["id"]
+        kwh, efficiency = settings["kwh"][at], settings["efficiency"][at]
+        self._soc_per_kwh = np.zeros((count, 2))  # in and out; 0 but for a battery
+        self._soc_per_kwh[at] = np.c_[efficiency / kwh, 1 / (efficiency * kwh)]
+
+    def behind(self, measured: Array, fresh: Array, held: Array) -> list[int]:
+        """The rows that hold an epoch, and whose inverters have just shown a later version."""
+        rows = np.empty(len(fresh), np.intp)
+        return rows[: _find_behind(measured, self.version, fresh, held, rows)].tolist()
+
+    def standing(self, measured: Array, running: Array) -> Standing:
+        soc, inverter_scale = self.anchor_soc.copy(), np.empty(len(running), np.float32)
+        _read_inverters(measured, self.commands, self._soc_per_kwh, soc, inverter_scale)
+        return Standing(self.member & running, self.scale, soc, inverter_scale, self.ready & running)
+
+    def set_commands(self, measured: Array, kw: Array, kvar: Array) -> None:
+        _set_commands(self.commands, measured, kw, kvar)
+
+
+@kernel
+def _find_behind(measured: Measurements, version: U32s, fresh: Flags, held: Flags, rows: Indices) -> int:
+    count = 0
+    for row in range(len(fresh)):
+        if measured[row].version > version[row] and fresh[row] and held[row]:
+            rows[count] = row
+            count += 1
+    return count
+
+
+@kernel
+def _read_inverters(
+    measured: Measurements,
+    commands: _Commands,
+    soc_per_kwh: Annotated[Array, array_of(np.float64, 2)],
+    soc: Doubles,
+    inverter_scale: Floats,
+) -> None:
+    for row in range(len(soc)):
+        seen, command = measured[row], commands[row]
+        gained = seen.in_kwh * soc_per_kwh[row, 0] - seen.out_kwh * soc_per_kwh[row, 1]
+        soc[row] += where(soc_per_kwh[row, 0] != 0, gained, 0.0)
+        inverter_scale[row] = where(
+            command.version == seen.version, command.scale * np.float32(command.enrolled), np.nan
+        )
+
+
+@kernel
+def _set_commands(commands: _Commands, measured: Measurements, kw: Floats, kvar: Floats) -> None:
+    for row in range(len(commands)):
+        command = commands[row]
+        command.tick, command.kw, command.kvar = measured[row].tick, kw[row], kvar[row]
