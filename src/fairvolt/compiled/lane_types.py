@@ -1,6 +1,7 @@
 """What Numba makes of a `Lane`: a batch, one lane of it, and a lane's field that has several cells."""
 
 import operator
+import zlib
 from functools import cache
 from typing import Any
 
@@ -22,6 +23,7 @@ from numba.extending import (
 from fairvolt.compiled.lanes import TILE, Cells, Lane, layout, tiles, width
 
 _WORD = ir.IntType(64)
+_SCOPE_BITS = 16
 _STORAGE = types.Array(types.uint8, 2, "C")
 
 
@@ -119,10 +121,17 @@ def _cell_address(builder: Any, kind: LaneType, lane: Any, name: str) -> Any:
 
 
 def _tagged(builder: Any, access: Any, tag: str) -> Any:
-    """Tells LLVM that no other field is touched, without which it would not vectorize."""
+    """Tells LLVM that no other field is touched, without which it would not vectorize.
+
+    Under a branch it trusts only scopes. So each bit of the tag's hash puts the access in one of two that never meet.
+    """
     node = builder.module.add_metadata
     field = node([tag, node(["lanes"]), _WORD(0)])
     access.set_metadata("tbaa", node([field, field, _WORD(0)]))
+    hashed = zlib.crc32(tag.encode())
+    for kind, flip in (("alias.scope", 0), ("noalias", 1)):
+        scopes = [node([f"{bit}:{(hashed >> bit & 1) ^ flip}", node([f"bit {bit}"])]) for bit in range(_SCOPE_BITS)]
+        access.set_metadata(kind, node(scopes))
     return access
 
 
