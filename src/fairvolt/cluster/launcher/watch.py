@@ -1,15 +1,20 @@
 """Audits a run as it goes, for the dashboard alone. The verdict comes from the record, afterwards."""
 
+import ctypes
+import gc
 import json
 import logging
 import os
 import sys
 import threading
+import time
 from collections import deque
 from collections.abc import Callable
 from contextlib import suppress
 from pathlib import Path
 from typing import Any
+
+import pyarrow as pa
 
 from fairvolt.cluster.grid_process.feed import PIPE_BYTES, messages
 from fairvolt.cluster.launcher.backlog import Backlog
@@ -24,6 +29,7 @@ from fairvolt.wire.service import Tail
 
 _NICENESS = 10
 _LAST_LOOK_S = 3.0
+_TIDY_EVERY_S = 20.0
 
 _log = logging.getLogger(__name__)
 
@@ -90,10 +96,14 @@ class Watch:
         if sys.platform == "linux":  # where a thread has its own priority
             with suppress(OSError):
                 os.setpriority(os.PRIO_PROCESS, threading.get_native_id(), _NICENESS)
+        tidied_s = time.monotonic()
         try:
             for part, blocks in self._backlog:
                 if self._drained:
                     return
+                if time.monotonic() - tidied_s > _TIDY_EVERY_S:
+                    _give_memory_back()
+                    tidied_s = time.monotonic()
                 self._tell_events()
                 self._tell_requests()
                 audit = self._audits[part]
@@ -115,3 +125,11 @@ class Watch:
             for part, event in enumerate(self._regions.share_out(self._events.popleft())):
                 self._audits[part].add(event)
                 self.dashboard.add(part, event)
+
+
+def _give_memory_back() -> None:
+    """An audit that begins again leaves the old one in cycles, and what it has read in the allocators' pools."""
+    gc.collect()
+    pa.default_memory_pool().release_unused()
+    with suppress(AttributeError):  # only glibc has it
+        ctypes.CDLL(None).malloc_trim(0)
