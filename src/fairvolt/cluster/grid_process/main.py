@@ -36,6 +36,7 @@ from fairvolt.cluster.grid_process.recording import Brief
 from fairvolt.cluster.grid_process.timing import Timing
 from fairvolt.cluster.grid_process.upgrade import take_over_joins
 from fairvolt.cluster.grid_process.whole_fleet import whole_fleet
+from fairvolt.compiled import load_kernels
 from fairvolt.errors import InputError
 from fairvolt.host.api_messages import ORDERS_PATH
 from fairvolt.host.changeover import Changeover
@@ -107,6 +108,7 @@ class GridProcess:
             self._held.callback(self._endpoint.close)
             self._start_recorder(watch_fd)
             self._load(folder.claim_data("grid", index, data), given_up)
+            load_kernels()  # its kind of network has brought more
             self._endpoint.unjudged.update(self._part.host_rows)
             for host in (*self._part.host_rows, *self._keepers):
                 self._endpoint.add_peer(host, addresses.hosts[host], _FROM_HOST)
