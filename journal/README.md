@@ -414,6 +414,7 @@ Each entry is as it was written, so its names and figures are those of its commi
 - [A capacitor on a clock crashed the import](time-capcontrol-crash.md)
 - [A start did not know the timer of the one before](timer-of-an-earlier-start.md)
 - [A torn installation stopped the grid process for good](torn-installation-blocks-restart.md)
+- [A full battery's last watt was called unfair](trickle-called-unfair.md)
 - [Commands stayed further inside a cut than any meter needed](trim-curtails-needlessly.md)
 - [A tripped roof was said to have lost its record](tripped-roof-called-lost.md)
 - [A witness's twin beside an empty disk lost a cut](twin-beside-an-empty-witness.md)

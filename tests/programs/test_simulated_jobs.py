@@ -2,11 +2,12 @@
 
 from dataclasses import replace
 
+import numpy as np
 import pytest
 from tiny_grids import Driver, event, fitted, tiny
 
 from fairvolt.errors import InputError
-from fairvolt.grid.programs import opening_job_kw
+from fairvolt.grid.programs import Programs, opening_job_kw
 from fairvolt.grid.weather import Schedules
 from fairvolt.launch.hosting.settling import with_weather_held
 from fairvolt.scenario.events import parse_event, with_events
@@ -111,3 +112,13 @@ def test_a_run_that_has_begun_takes_no_schedule():
 def test_hosting_holds_a_schedule_where_the_scenario_leaves_it():
     held = with_weather_held(home(event(5, "program", devices=[1, 2], buses=[1], to=-1, over_s=20)), 100)
     assert Schedules(held).at(900)[0].tolist() == [0, -0.25, -0.25]
+
+
+@pytest.mark.parametrize("way", [-1, 1])
+def test_a_job_at_the_end_of_its_taper_makes_way_by_no_more_than_is_added(way):
+    scenario = home()
+    programs, edge = Programs(scenario), scenario.devices.soc_max if way < 0 else scenario.devices.soc_floor
+    soc = edge + way * np.geomspace(1e-7, 1e-4, 2000)[:, None]
+    alone_kw, beside_kw = (programs.within_charge(np.full(3, 4.0 * way), soc, way * kw) for kw in (0, 2e-5))
+    assert {0, 1} == set((alone_kw[:, 1] != 0).tolist())
+    assert abs(alone_kw - beside_kw).max() == pytest.approx(2e-5)

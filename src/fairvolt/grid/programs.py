@@ -49,9 +49,10 @@ class Programs:
 
     def within_charge(self, wanted_kw: Array, soc: Array, added_kw: Array | float = 0.0) -> Array:
         """The job makes way for what a command adds. It does not hold that command back."""
-        out_kw = (soc - self._floor) * self._out_per_soc - np.maximum(added_kw, 0)
-        in_kw = (self._ceiling - soc) * self._in_per_soc + np.minimum(added_kw, 0)
-        return np.clip(wanted_kw, -in_kw * (in_kw > _TRICKLE_KW), out_kw * (out_kw > _TRICKLE_KW))
+        out_kw, in_kw = (soc - self._floor) * self._out_per_soc, (self._ceiling - soc) * self._in_per_soc
+        out_kw = np.maximum(out_kw * (out_kw > _TRICKLE_KW) - np.maximum(added_kw, 0), 0)
+        in_kw = np.maximum(in_kw * (in_kw > _TRICKLE_KW) + np.minimum(added_kw, 0), 0)
+        return np.clip(wanted_kw, -in_kw, out_kw)
 
     def at_first_charge_kw(self, tick: int, sun: Array, load: Array) -> Array:
         """With the table's devices as they start."""
