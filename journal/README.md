@@ -57,6 +57,7 @@ Each entry is as it was written, so its names and figures are those of its commi
 - [Which device a bus belongs to](nearest-device.md)
 - [One pure step, and the layout around it](node-step.md)
 - [One source for status, dashboard and alerts](one-source-of-sight.md)
+- [One stolen box is one box](one-stolen-box.md)
 - [Solving an unbalanced feeder ten times a second](opendss-power-flow.md)
 - [Zones, links and regulators on the 8500-node feeder](opendss-zones.md)
 - [Orders to a zone](orders.md)

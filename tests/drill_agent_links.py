@@ -5,6 +5,7 @@ from dataclasses import replace
 from itertools import count
 from types import SimpleNamespace
 
+from credentials import credential_of
 from drill_agents import KVA, KW, Street
 from drill_inverter import Driver, Inverter
 
@@ -12,8 +13,9 @@ from fairvolt.agent import process
 from fairvolt.agent.settings import Neighbor
 from fairvolt.host.api_messages import parse_request
 from fairvolt.host.store import VirtualDisk
+from fairvolt.keys import links
 from fairvolt.units import TICK_S
-from fairvolt.wire import broadcast, endpoint
+from fairvolt.wire import broadcast, cast_keys, endpoint
 from fairvolt.wire.addresses import loopback_addresses
 
 
@@ -69,7 +71,7 @@ class LinkedStreet(ExitStack):
         self._addresses, self._disks = list(loopback_addresses(size, 0).hosts), {}
         self.group = ("239.255.74.1", self._addresses[0][1]) if broadcasts else None
         clock = SimpleNamespace(monotonic=lambda: (self.tick + 0.5) * TICK_S, time=lambda: self.tick * TICK_S)
-        for module in (process, endpoint, broadcast):
+        for module in (process, endpoint, broadcast, cast_keys, links):
             monkeypatch.setattr(module, "time", clock)
         monkeypatch.setattr(process, "SqliteDisk", lambda data: self._disks.setdefault(data, _Disk()))
         monkeypatch.setattr(
@@ -83,7 +85,7 @@ class LinkedStreet(ExitStack):
         settings = replace(
             settings,
             control="corridor",
-            key=bytes(32),
+            credential=credential_of(device, "agent"),
             broadcast=self.group,
             listen=self._addresses[device],
             neighbors=[Neighbor(id_, self._addresses[id_]) for id_, _ in settings.neighbors],

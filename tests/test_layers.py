@@ -7,7 +7,7 @@ import fairvolt
 
 LAYERS = """
     version errors units signals files logs saving compiled array_types chance table workers progress precompile serving
-    scenario grid record opendss control radio
+    scenario grid record opendss control radio keys
     audit commissioning wire host operator agent web simulation cluster launch
     api cli __init__ __main__
 """.split()  # noqa: SIM905

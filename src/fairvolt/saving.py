@@ -75,9 +75,12 @@ def log_failure(error: OSError) -> None:
     log("cannot_save", level="error", problem=str(error))
 
 
-def write_whole(path: Path, content: bytes) -> None:
+def write_whole(path: Path, content: bytes, secret: bool = False) -> None:
     """Replaces the file whole or not at all, and returns once that would survive a power cut."""
     draft = path.with_name(f".{path.name}.draft")
+    if secret:
+        draft.unlink(missing_ok=True)
+        draft.touch(0o600, exist_ok=False)
     draft.write_bytes(content)
     sync(draft)
     draft.replace(path)

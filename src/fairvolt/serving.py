@@ -6,6 +6,7 @@ import json
 import logging
 import socket
 import socketserver
+import ssl
 import threading
 import time
 from abc import ABC, abstractmethod
@@ -22,6 +23,8 @@ CONNECTIONS_LIMIT = 128
 
 _REQUEST_LIMIT_BYTES = 16_384
 _READ_LIMIT_S = 3.0
+_MOST_KEPT = 3 * CONNECTIONS_LIMIT // 4
+_TLS_HANDSHAKE = b"\x16"  # no method of HTTP begins so
 
 _log = logging.getLogger(__name__)
 
@@ -31,10 +34,16 @@ class HttpRequest(NamedTuple):
     headers: Message
     body: bytes | None  # None for a GET or a HEAD
     query: str = ""
+    source: str = ""  # the client's IP address
+    is_secure: bool = False
+
+    @property
+    def token(self) -> str:
+        scheme, _, given = self.headers.get("Authorization", "").partition(" ")
+        return given.strip(" \t") if scheme.lower() == "bearer" else ""
 
     def carries(self, token: str) -> bool:
-        scheme, _, given = self.headers.get("Authorization", "").partition(" ")
-        return scheme.lower() == "bearer" and hmac.compare_digest(given.strip(" \t").encode("latin-1"), token.encode())
+        return hmac.compare_digest(self.token.encode("latin-1"), token.encode())
 
     def json_object(self) -> dict[str, Any]:
         try:
@@ -51,6 +60,7 @@ class HttpResponse(NamedTuple):
     body: bytes
     content_type: str = "application/json"
     headers: Mapping[str, str] = {}
+    is_for_insider: bool = False  # who may keep the connection
 
 
 class HttpServer(socketserver.ThreadingTCPServer, ABC):
@@ -61,12 +71,13 @@ class HttpServer(socketserver.ThreadingTCPServer, ABC):
     request_queue_size = CONNECTIONS_LIMIT
 
     def __init__(self, address: tuple[str, int]) -> None:
+        self.connections: set[Any] = set()
         self._room = threading.BoundedSemaphore(CONNECTIONS_LIMIT)
         self.address_family, *_, found = socket.getaddrinfo(address[0], None, type=socket.SOCK_STREAM)[0]
         with_interface: Any = (*address, *found[2:])
         super().__init__(with_interface, _Handler)
         self.port = self.server_address[1]
-        self._closed = False
+        self.is_closed = False
         threading.Thread(target=self._accept, name="http", daemon=True).start()
 
     @abstractmethod
@@ -76,14 +87,30 @@ class HttpServer(socketserver.ThreadingTCPServer, ABC):
     @abstractmethod
     def refuse(self, code: int, reason: str) -> HttpResponse: ...
 
+    def tls(self) -> ssl.SSLContext | None:
+        """For the clients that begin with a handshake."""
+        return None
+
+    def finish_request(self, request: Any, client_address: Any) -> None:
+        self.connections.add(request)
+        if not (context := self.tls()):
+            return super().finish_request(request, client_address)
+        with contextlib.suppress(OSError):
+            request.settimeout(_READ_LIMIT_S)
+            if request.recv(1, socket.MSG_PEEK) != _TLS_HANDSHAKE:
+                return super().finish_request(request, client_address)
+            with context.wrap_socket(request.dup(), server_side=True) as secure:
+                super().finish_request(secure, client_address)
+
     def close(self) -> None:
-        self._closed = True
+        self.is_closed = True
         with contextlib.suppress(OSError):
             self.socket.shutdown(socket.SHUT_RDWR)
         self.server_close()
 
     def shutdown_request(self, request: Any) -> None:
         super().shutdown_request(request)
+        self.connections.discard(request)
         self._room.release()
 
     def handle_error(self, request: Any, client_address: Any) -> None:
@@ -91,7 +118,7 @@ class HttpServer(socketserver.ThreadingTCPServer, ABC):
 
     def _accept(self) -> None:
         # Not serve_forever, which wakes to poll: an idle host should use no CPU here.
-        while self._room.acquire() and not self._closed:
+        while self._room.acquire() and not self.is_closed:
             try:
                 self.process_request(*self.get_request())
             except (OSError, RuntimeError):
@@ -140,9 +167,11 @@ class _Handler(BaseHTTPRequestHandler):
 
     def handle(self) -> None:
         self.rfile.close()
-        self.rfile = _Intake(self.connection)  # type: ignore[assignment]
+        self._is_kept = True
         with contextlib.suppress(OSError):
-            self.handle_one_request()
+            while self._is_kept:
+                self.rfile, self._is_kept = _Intake(self.connection), False  # type: ignore[assignment]
+                self.handle_one_request()
 
     def do_GET(self) -> None:
         self._respond(None)
@@ -165,8 +194,13 @@ class _Handler(BaseHTTPRequestHandler):
         """Requests are not logged."""
 
     def _respond(self, body: bytes | None) -> None:
+        if self.server.is_closed:
+            return
         try:
-            response = self.server.respond(self._request(body))
+            response = self.server.respond(request := self._request(body))
+            # A handshake costs many answers' time. Some room is left for other clients.
+            is_wished = request.is_secure and self.headers.get("Connection", "").lower() == "keep-alive"
+            self._is_kept = is_wished and response.is_for_insider and len(self.server.connections) <= _MOST_KEPT
         except InputError as error:
             response = self.server.refuse(HTTPStatus.BAD_REQUEST, str(error))
         self._send(response)
@@ -179,11 +213,14 @@ class _Handler(BaseHTTPRequestHandler):
         if target.netloc:  # a whole URL overrides the header: RFC 9112, 3.2.2
             del self.headers["Host"]
             self.headers["Host"] = target.netloc
-        return HttpRequest(target.path or "/", self.headers, body, target.query)
+        is_secure = isinstance(self.connection, ssl.SSLSocket)
+        return HttpRequest(target.path or "/", self.headers, body, target.query, self.client_address[0], is_secure)
 
     def _send(self, response: HttpResponse) -> None:
         headers = {"Content-Type": response.content_type, "Content-Length": str(len(response.body)), **response.headers}
         headers["X-Content-Type-Options"] = "nosniff"
+        if self._is_kept:
+            headers["Connection"] = "keep-alive"
         if response.code == HTTPStatus.UNAUTHORIZED:
             headers["WWW-Authenticate"] = "Bearer"
         self.connection.settimeout(_READ_LIMIT_S)

@@ -220,7 +220,9 @@ def test_a_generation_that_no_version_has_room_for_is_refused(capsys):
 def test_a_settings_file_is_small_private_and_whole(tmp_path):
     prepared(tmp_path)
     path, fleet = tmp_path / "out" / "agents" / "agent-3.toml", commission(load_scenario(tmp_path / "street"))
-    assert (path.stat().st_mode & 0o777, path.stat().st_size < 2000) == (0o600, True)
+    credential_bytes = len(read_settings(path).credential.text())
+    assert (path.stat().st_mode & 0o777, path.stat().st_size - credential_bytes < 2000) == (0o600, True)
+    assert credential_bytes < 1300
     assert read_settings(path).controller.tobytes() == fleet.settings[3:].tobytes()
     assert read_settings(path).fleet().neighbors.tolist() == [[0, 1, 2]]
 

@@ -29,8 +29,9 @@ from fairvolt.host.share import read_share
 from fairvolt.record.read import Record
 from fairvolt.signals import MEASUREMENT
 from fairvolt.wire.addresses import grid_number, loopback_addresses
-from fairvolt.wire.datagram import Datagram, Kind, Seal
+from fairvolt.wire.datagram import Datagram, Kind, Seal, from_bare
 from fairvolt.wire.folder import ClusterFolder
+from fairvolt.wire.seals import Seals
 
 
 @pytest.fixture
@@ -68,7 +69,8 @@ def test_separate_folders_and_two_grid_processes_make_one_record(tmp_path, start
     for n in range(3):
         machine = tmp_path / f"machine{n}"
         (machine / "shares").mkdir(parents=True)
-        for name in ("cluster.json", "addresses.txt", "key", "token", f"shares/host-{n}.npz"):
+        (machine / "credentials").mkdir()
+        for name in ("cluster.json", "addresses.txt", "authority.pem", f"credentials/host-{n}", f"shares/host-{n}.npz"):
             shutil.copy(folder.path / name, machine / name)
         start(tmp_path / f"host{n}.log", "host", machine, "--index", n)
     assert [grid.wait(PATIENCE_S) for grid in grids] == [0, 0]
@@ -173,11 +175,14 @@ def test_a_flood_of_garbage_and_forgeries_changes_no_command(tmp_path, cluster):
     lie = np.zeros(20, MEASUREMENT)
     lie["device"], lie["v_pu"], lie["tick"] = np.arange(20), 0.5, 10**6
     datagram = Datagram(Kind.MEASUREMENTS, grid_number(0), 0, 1, 10**6, 20, 1, lie.tobytes())
+    with folder.keyring("grid", 0) as grids_keys, folder.keyring("host", 0) as hosts_keys:
+        grids_seal, hosts_seal = Seals(grid_number(0), grids_keys), Seals(0, hosts_keys)
+    grids_seal.meet(from_bare(hosts_seal.introduction(grid_number(0), 0)), 0)
     junk = [
         b"",
         np.random.default_rng(1).bytes(1400),
         *Seal(bytes(32)).close(datagram),
-        *Seal(folder.key()).close(datagram),
+        *grids_seal.of(0).close(datagram),
     ]
     first_tick = metrics(address)["tick"]
     with socket.socket(type=socket.SOCK_DGRAM) as stranger:

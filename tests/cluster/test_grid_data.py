@@ -9,6 +9,7 @@ from pathlib import Path
 
 import numpy as np
 import pytest
+from credentials import share_one_key
 from real_cluster import PATIENCE_S, fairvolt, logged, scenario_folder, started, until
 from tiny_grids import tiny
 
@@ -161,7 +162,7 @@ def test_after_a_power_cut_two_of_three_hosts_say_whom_they_wait_for_and_go_on_o
 def released(tmp_path, cluster):
     for name in ("cluster", "record"):
         shutil.copytree(SAMPLES / name, tmp_path / name)
-    cluster.folder.make_secrets()
+    share_one_key(cluster.folder)
     cluster.folder.addresses_path.write_text(loopback_addresses(3, 1).text())
     return cluster
 

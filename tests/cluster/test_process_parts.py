@@ -162,7 +162,8 @@ def test_the_shares_add_up_to_the_fleet_and_its_faults(prepared):
         np.testing.assert_array_equal(settings[settings["id"].argsort()][name], expected[name])
     assert sorted(id_ for share in shares for fault in share.faults for id_ in fault.ids) == list(range(30))
     assert {name: share.host for share in shares for name in share.names} == folder.placement()
-    assert all((folder.path / name).stat().st_mode & 0o777 == 0o600 for name in ("key", "token"))
+    secrets = "token", "read-token", "operator-key", "credentials/host-0", "credentials/grid-0"
+    assert all((folder.path / name).stat().st_mode & 0o777 == 0o600 for name in secrets)
 
 
 def test_mail_goes_to_exactly_the_hosts_in_range(prepared):

@@ -7,6 +7,7 @@ from pathlib import Path
 import numpy as np
 import pandas as pd
 import pytest
+from credentials import share_one_key
 from real_cluster import PATIENCE_S, logged, started, until
 from real_cluster import fairvolt as command
 from released import assert_behaves_as_then, audited_again
@@ -40,7 +41,7 @@ def test_a_share_keeps_every_setting_that_still_exists(host):
 
 def test_the_cluster_goes_on_with_its_changes_its_request_ids_and_its_members(tmp_path):
     folder = ClusterFolder(shutil.copytree(SAMPLES / "cluster", tmp_path / "cluster"))
-    folder.make_secrets()
+    share_one_key(folder)
     folder.addresses_path.write_text(loopback_addresses(3, 1).text())
     retired, halved = list(folder.placement())[:2]
 

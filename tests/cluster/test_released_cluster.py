@@ -10,6 +10,7 @@ from pathlib import Path
 import numpy as np
 import pytest
 from changing_fleet import Hosts
+from credentials import share_one_key
 from real_cluster import fairvolt, logged, started, until
 
 from fairvolt.commissioning.commission import commission
@@ -33,7 +34,7 @@ DATAGRAMS = json.loads((SAMPLES / "datagrams.json").read_text())
 @pytest.fixture
 def folder(tmp_path):
     folder = ClusterFolder(shutil.copytree(SAMPLES / "cluster", tmp_path / "cluster"))
-    folder.make_secrets()
+    share_one_key(folder)
     folder.addresses_path.write_text(loopback_addresses(3, 1).text())
     return folder
 

@@ -77,7 +77,7 @@ def test_every_cut_retirement_and_engagement_outlasts_preparing_again(site, out)
     before = settings_in(site / "pilot", 0)
     assert prepare(site, out) == 0
     after = settings_in(site / out, 0)
-    assert (after.key, after.token) == (before.key, before.token)
+    assert after.cluster == before.cluster and after.credential and not (after.key or after.token)
     street = upgraded(site, out)
     assert street.insist(0, "capacity", id="cut", scale=0.5)["new_scale"] == 0.5
     street.ask(0, "release")
@@ -244,7 +244,7 @@ def test_boxes_of_another_scenario_are_not_known_by_their_inverters_alone(site, 
     toml.write_text('name = "south"\n' + re.sub(r"(?m)^name = .*", "", toml.read_text()))
     assert prepare(site, "another") == 0
     before, after = (settings_in(site / out, 0) for out in ("pilot", "another"))
-    assert (after.cluster != before.cluster, after.key != before.key) == (moved, moved)
+    assert (after.cluster != before.cluster) == moved and not after.key
 
 
 @pytest.mark.parametrize("out", ["far/away", "pilot/new"])

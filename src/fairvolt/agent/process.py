@@ -28,8 +28,10 @@ from fairvolt.host.broadcast_link import BroadcastLink
 from fairvolt.host.metrics import Metrics, StepTimes
 from fairvolt.host.neighbor_link import NeighborLink
 from fairvolt.host.peer_watch import PeerWatch
+from fairvolt.host.revocation_facts import RevocationFacts
 from fairvolt.host.store_sqlite import SqliteDisk
 from fairvolt.host.zone_watch import ZoneWatch
+from fairvolt.keys.keyring import Keyring
 from fairvolt.logs import log
 from fairvolt.units import TICK_S, TICKS_PER_S
 from fairvolt.wire.addresses import LOOPBACK, listening
@@ -49,17 +51,30 @@ def present_tick() -> int:
 
 
 class AgentProcess:
-    def __init__(self, settings: AgentSettings, data: Path, trace_port: int | None = None, generation: int = 0) -> None:
-        """To `trace_port` on loopback go each tick's report and command, for the pilot's record."""
+    def __init__(
+        self,
+        settings: AgentSettings,
+        data: Path,
+        trace_port: int | None = None,
+        generation: int = 0,
+        file: Path | None = None,
+    ) -> None:
+        """To `trace_port` on loopback go each tick's report and command, for the pilot's record.
+
+        `file` has the settings, and gets each new credential.
+        """
         logging.getLogger("pymodbus").setLevel(logging.CRITICAL)  # the driver logs each problem once
         rule = find_rule(settings.control, data.parent)
         load_kernels()
         self._settings, self._trace_port, self._steps = settings, trace_port, StepTimes()
         self._turned_away_ticks, self._missing = 0, set[int]()
         self._clock_offset_s = time.time() - time.monotonic()
+        self._keyring = keyring = settings.credential and Keyring(settings.credential, file)
+        if not keyring:
+            log("shared_key", level="warning", advice="whoever has this box can speak as any: prepare them again")
         with ExitStack() as held:
             # The port comes first: a second copy on this box must not touch the first one's data.
-            self._endpoint = Endpoint(settings.id, settings.listen, settings.key, generation)
+            self._endpoint = Endpoint(settings.id, settings.listen, keyring or settings.key, generation)
             held.callback(self._endpoint.close)
             try:
                 inherited = claim_folder(data, owner_of(settings))
@@ -67,11 +82,15 @@ class AgentProcess:
                 raise InputError(f"{data}: cannot keep data here: {error.strerror}") from error
             self._data, self._has_inheritance = data, inherited != Inheritance()
             self._endpoint.generations.keep_in(data)
+            if keyring:
+                keyring.keep_in(data)
+                held.callback(keyring.close)
             inherited = inherited.in_generation(self._endpoint.generations.own)
             disk = held.enter_context(contextlib.closing(SqliteDisk(data)))
             state = ReplicatedState(settings.id)
             self._driver = held.enter_context(contextlib.closing(Driver(settings, state, waiting=True)))
             self._node = AgentNode(settings, rule, disk, state, self._driver, inherited, secrets.randbits(32))
+            self._revocations = keyring and RevocationFacts(self._node.core, keyring)
             self._link = self._new_link(rule, held)
             parsers = {
                 ENGAGE_PATH: partial(parse_engagement, "engage"),
@@ -81,8 +100,9 @@ class AgentProcess:
             self._peers = PeerWatch(self._link.missing, "agent")
             metrics = Metrics(settings.cluster, self._numbers, self._endpoint.dropped, self._steps, self._zones)
             names, pages = {settings.name: settings.id}, {"/metrics": metrics.page}
+            keys = keyring or settings.token
             with listening(self._endpoint.address):
-                self._api = HostApi(self._endpoint.address, settings.token, names, lambda name: None, pages, parsers)
+                self._api = HostApi(self._endpoint.address, keys, names, lambda name: None, pages, parsers)
             held.callback(self._api.close)
             self._tracer = held.enter_context(socket.socket(type=socket.SOCK_DGRAM))
             self._held = held.pop_all()
@@ -116,7 +136,7 @@ class AgentProcess:
         if not settings.broadcast:
             return NeighborLink(settings.id, endpoint, node, dict(settings.neighbors), rule)
         group = held.enter_context(contextlib.closing(Group(settings.broadcast, endpoint.address[0])))
-        return BroadcastLink(endpoint, group, settings.key, node.fleet, rule, node.open_radio)
+        return BroadcastLink(endpoint, group, self._keyring or settings.key, node.fleet, rule, node.open_radio)
 
     def _wake(self, last: int) -> bool:
         """Steps the ticks up to that one. True if a later start has taken over."""
@@ -129,6 +149,8 @@ class AgentProcess:
                 is_talking = tick < self._talk_until_tick or self._turned_away_ticks
                 self._endpoint.greet_all() if is_talking else self._endpoint.greet_silent()
                 self._ask_again()
+                if self._revocations:
+                    self._revocations.tend()
                 displaced = self._is_displaced()
         return displaced
 

@@ -4,7 +4,7 @@ import json
 import math
 import tomllib
 from collections.abc import Callable
-from dataclasses import dataclass
+from dataclasses import dataclass, field
 from pathlib import Path
 from typing import Any, NamedTuple
 
@@ -15,6 +15,7 @@ from fairvolt.control.registry.placement import Placement
 from fairvolt.control.rules import stored_rule
 from fairvolt.control.settings import Fleet, WireMap, blank_settings
 from fairvolt.errors import InputError
+from fairvolt.keys.credential import Credential, credential_in
 from fairvolt.units import SENSOR, TICK_S, Array
 from fairvolt.wire.addresses import HOST_PORT, MOST_HOSTS, Address, address_text, parse_address
 from fairvolt.wire.datagram import KEY_BYTES
@@ -49,8 +50,8 @@ class AgentSettings:
     name: str
     control: str
     seed: int
-    key: bytes
-    token: str
+    key: bytes = field(repr=False)  # this and the token are the whole cluster's, and empty if it has a credential
+    token: str = field(repr=False)
     listen: Address
     inverter: InverterAccess
     controller: Array  # one row of SETTINGS. Its id is also the agent's number on the wire
@@ -64,6 +65,7 @@ class AgentSettings:
     broadcast: Address | None = None  # that reaches every box in range, if its network has one
     operator_public_key: bytes = b""  # without it, as from an earlier release, it takes no orders
     zones: tuple[str, ...] = ()  # their names, for metrics and logs
+    credential: Credential | None = None  # none from an earlier release
 
     @property
     def id(self) -> int:
@@ -88,13 +90,13 @@ def usual_revert_s(poll_s: float) -> int:
 
 def settings_text(settings: AgentSettings) -> str:
     inverter = settings.inverter
-    top = {
-        name: getattr(settings, name) for name in ("cluster", "name", "control", "seed", "token", "mesh_size", "wake_s")
-    }
+    top = {name: getattr(settings, name) for name in ("cluster", "name", "control", "seed", "mesh_size", "wake_s")}
+    own = settings.credential
+    secrets = {"credential": own.text()} if own else {"token": settings.token, "key": settings.key.hex()}
     top |= {"broadcast": address_text(settings.broadcast)} if settings.broadcast else {}
     top["zones"] = list(settings.zones)
     tables = {
-        "": {"format": FORMAT, **top, "key": settings.key.hex(), "listen": address_text(settings.listen)},
+        "": {"format": FORMAT, **top, "listen": address_text(settings.listen), **secrets},
         "\n[inverter]\n": vars(inverter) | {"address": address_text(inverter.address)},
         "\n[neighbors]\n": {str(id_): address_text(address) for id_, address in settings.neighbors},
         "\n[controller]\n": {"relays": settings.relays, **_worth_writing(settings.controller[0])},
@@ -104,7 +106,7 @@ def settings_text(settings: AgentSettings) -> str:
     if settings.maps:
         tables["\n[wires]\n"] = {"map": settings.maps[0].text()}
     lines = (title + "".join(f"{key} = {_toml(value)}\n" for key, value in t.items()) for title, t in tables.items())
-    return "# For `fairvolt agent`. It holds the cluster's secrets: keep it private.\n" + "".join(lines)
+    return "# For `fairvolt agent`. It holds this box's secrets: keep it private.\n" + "".join(lines)
 
 
 def _worth_writing(controller: np.void) -> dict[str, Any]:
@@ -165,10 +167,10 @@ def _parsed(top: _Table) -> AgentSettings:
     relays = controller.take("relays", list, lambda zones: all(type(z) is int and 0 <= z < 2**16 for z in zones))
     row = _controller_row(controller)
     settings = AgentSettings(
-        **{name: top.take(name, str, bool, "text") for name in ("cluster", "name", "token")},
+        **{name: top.take(name, str, bool, "text") for name in ("cluster", "name")},
+        **_secrets(top, int(row["id"][0])),
         control=stored_rule(top.take("control", str, bool, "text")),
         seed=top.take("seed", int),
-        key=top.key("key", KEY_BYTES),
         listen=top.address("listen", HOST_PORT),
         inverter=InverterAccess(
             inverter.address("address", MODBUS_PORT),
@@ -190,6 +192,19 @@ def _parsed(top: _Table) -> AgentSettings:
     for table in (top, inverter, controller):
         table.finish()
     return settings
+
+
+def _secrets(top: _Table, device: int) -> dict[str, Any]:
+    if "key" in top.values:
+        return {"key": top.key("key", KEY_BYTES), "token": top.take("token", str, bool, "text")}
+    text = top.take("credential", str)
+    try:
+        credential = credential_in(text)
+    except ValueError:
+        raise InputError("`credential` is damaged; `fairvolt reissue` writes it again") from None
+    if credential.number != device or not credential.frame_key:
+        raise InputError(f"`credential` is that of {credential.name}, and this is agent-{device}")
+    return {"key": b"", "token": "", "credential": credential}
 
 
 def _wire_map(table: _Table) -> WireMap:

@@ -42,7 +42,7 @@ def main(args: argparse.Namespace) -> int:
         from fairvolt.agent.process import AgentProcess
 
         data = args.data or args.file.with_name(f"{args.file.stem}-data")
-        return AgentProcess(settings, data, args.trace_port, args.generation).serve(stop)
+        return AgentProcess(settings, data, args.trace_port, args.generation, args.file).serve(stop)
 
 
 def _check(args: argparse.Namespace) -> int:

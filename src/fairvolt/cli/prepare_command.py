@@ -54,7 +54,7 @@ def main(args: argparse.Namespace) -> int:
     control = DEFAULT_RULE if args.control is None else args.control
     plan = prepare(chosen_scenario(args), args.out, control, args.hosts, args.grids, addresses).plan()
     folder = shlex.quote(str(args.out))
-    print(f"Prepared {plan['scenario']} in {folder}. It holds secrets: key and token.")
+    print(f"Prepared {plan['scenario']} in {folder}. Give a host only its own credential, and no token.")
     print("This is a new cluster: it has no change or installation of an earlier one. Start, in any order:")
     print(f"  fairvolt host {folder} --index N            # N from 0 to {plan['hosts'] - 1}")
     print(f"  fairvolt grid {folder} --index N --out DIR  # N from 0 to {plan['grids'] - 1}")
@@ -109,7 +109,7 @@ def _prepare_agents(args: argparse.Namespace) -> int:
         print(f"warning: {warning}", file=sys.stderr)
     if earlier:
         print(f"These boxes stay the cluster of {earlier.folder.path}. Put each new file in the place of the old one.")
-    print(f"Prepared {scenario.name}. Each file holds the secrets. Copy it to its device's box, and start it there:")
+    print(f"Prepared {scenario.name}. Each file holds one box's secrets. Copy it to that box, and start it there:")
     for row in sites:
         print(f"  fairvolt agent {shlex.quote(str(agent_path(args.out, row)))}  # {names[row]!r}")
     return 0

@@ -86,11 +86,10 @@ def write_cluster(
     }
     host, folder = place(scenario, hosts) if launched_on is None else launched_on, ClusterFolder(path)
     path.mkdir(parents=True, exist_ok=True)
-    folder.make_secrets()
-    folder.make_operator_key()
     folder.addresses_path.write_text(addresses.text(), encoding="utf-8")
     write_scenario(scenario, folder.scenario_path)
     write_placed(scenario, commission(scenario), folder, plan, host, grids_of_devices(scenario, regions, region_grids))
+    folder.make_secrets()
     return folder
 
 

@@ -15,6 +15,7 @@ from fairvolt.cluster.new_hosts import hosts_for_new_devices, placed_anew
 from fairvolt.cluster.prepare import grids_of_devices, write_placed
 from fairvolt.commissioning.commission import commission
 from fairvolt.errors import CutShort, InputError
+from fairvolt.host.access import persons_access
 from fairvolt.host.api_client import call
 from fairvolt.operator.client import CONCURRENT_REQUESTS, Client, insist
 from fairvolt.operator.handover import Handover
@@ -86,7 +87,8 @@ class Edition:
         return has_more
 
     def _ask(self, grid: Address, closing: int) -> Json:
-        return call(grid, self.folder.token(), CLOSING_PATH, {"until_edition": closing}, _PATIENCE_S)[1]
+        access = persons_access(self.folder, self.folder.addresses())
+        return call(grid, access, CLOSING_PATH, {"until_edition": closing}, _PATIENCE_S)[1]
 
     def keep_basis(self) -> Path:
         if not (kept := self.folder.path / _UNFINISHED).exists():
@@ -104,6 +106,8 @@ class Edition:
 def prepare_again(new: Scenario, earlier: Edition, addresses: Addresses) -> ClusterFolder:
     """`addresses` are the earlier ones, with any more after them, and with those that are to be drained as spare."""
     folder = earlier.folder
+    if len(addresses.hosts) > folder.plan()["hosts"] and not folder.keys.is_shared:
+        folder.operator_key()  # for the new hosts' credentials
     with files.Claim(folder.path, _WRITTEN, set_aside=_WRITTEN) as claim:
         earlier.ask_for_installations()
         scenario, grid = _checked(new, earlier, addresses)
@@ -116,6 +120,7 @@ def prepare_again(new: Scenario, earlier: Edition, addresses: Addresses) -> Clus
         kept.rename(gone := files.draft_in(folder.path))
         files.sync(folder.path)
         shutil.rmtree(gone)
+    folder.make_secrets()
     return folder
 
 

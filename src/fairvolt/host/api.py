@@ -23,6 +23,7 @@ from fairvolt.host.api_server import Json, JsonServer, Reply, Route, refusal, re
 from fairvolt.host.directory import NotKnownYet
 from fairvolt.host.order_desk import OrderRequest, parse_orders
 from fairvolt.host.switch_desk import SwitchRequest, parse_switch
+from fairvolt.keys.keyring import Keyring
 from fairvolt.units import TICK_S
 from fairvolt.wire.addresses import url
 
@@ -48,7 +49,7 @@ class HostApi:
     def __init__(
         self,
         address: tuple[str, int],
-        token: str,
+        keys: Keyring | str,
         names: Mapping[str, int],
         locate: Callable[[str], tuple[str, int] | None],
         pages: Mapping[str, Callable[[], str]] | None = None,
@@ -64,7 +65,7 @@ class HostApi:
         self._asked: queue.Queue[tuple[_Question, Future[Json]]] = queue.Queue(_QUEUE_LIMIT)
         self._listings: deque[_Listing] = deque()
         self._submitted: dict[Request, Future[Json]] = {}
-        self._server = JsonServer(address, token, self._route, pages)
+        self._server = JsonServer(address, keys, self._route, pages)
         self.port = self._server.port
 
     def learn(self, name: str, device: int) -> None:

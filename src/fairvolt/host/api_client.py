@@ -1,26 +1,115 @@
-"""One call to the API of a host or a grid process."""
+"""One call to the API of a host, an agent or a grid process."""
 
 import http.client
 import json
-from typing import Any
+import ssl
+import threading
+import time
+import weakref
+from collections.abc import Callable
+from contextlib import ExitStack, closing, suppress
+from functools import lru_cache
+from typing import Any, NamedTuple
 
-from fairvolt.wire.addresses import address_text
+from fairvolt.keys.badge import Secret
+from fairvolt.keys.machine import Machine
+from fairvolt.keys.revocations import Revocations
+from fairvolt.keys.tls import client_context, holder_and_serial
+from fairvolt.wire.addresses import Address, address_text
 
 _ANSWER_LIMIT_BYTES = 64 << 20
+_IDLE_S = 2.0  # a server waits for 3
+_MOST_IDLE = 512
+
+_proof = lru_cache(maxsize=4096)(Secret.proof_for)
+
+
+class _Line(NamedTuple):
+    connection: http.client.HTTPConnection
+    machine: Machine
+    serial: int  # of its credential
+
+
+class Access:
+    """A caller's token, how it makes sure of each machine, and its open connections. For any thread."""
+
+    def __init__(
+        self,
+        authority_certificate: bytes,
+        machine_at: Callable[[Address], Machine],
+        revocations: Callable[[], Revocations],
+        token: Callable[[], Secret] | None = None,
+    ) -> None:
+        self.revocations, self.token = revocations, token
+        self._tls, self._machine_at = client_context(authority_certificate), machine_at
+        self._idle: list[tuple[float, Address, _Line]] = []  # the longest idle first
+        self._lock = threading.Lock()
+        weakref.finalize(self, _close_all, self._idle)
+
+    def exchange(self, address: Address, path: str, body: bytes | None, timeout_s: float) -> tuple[int, bytes]:
+        if line := self._idle_line(address):
+            with suppress(ConnectionError, ssl.SSLError):  # it has restarted. Any request may be repeated
+                return self._exchange_on(line, address, path, body, timeout_s)
+        return self._exchange_on(self._new_line(address, timeout_s), address, path, body, timeout_s)
+
+    def _exchange_on(
+        self, line: _Line, address: Address, path: str, body: bytes | None, timeout_s: float
+    ) -> tuple[int, bytes]:
+        connection, machine, serial = line
+        with ExitStack() as closer:
+            closer.callback(connection.close)
+            if serial < self.revocations().least(machine.number):
+                raise ConnectionError(f"the credential of {machine.name} there was revoked or rotated out")
+            connection.sock.settimeout(timeout_s)
+            answer = _exchange(connection, _proof(self.token(), machine.name, serial) if self.token else "", path, body)
+            if connection.sock:
+                closer.pop_all()
+                with self._lock:
+                    self._idle.append((time.monotonic(), address, line))
+            return answer
+
+    def _new_line(self, address: Address, timeout_s: float) -> _Line:
+        machine, connection = self._machine_at(address), http.client.HTTPConnection(*address, timeout=timeout_s)
+        connection.connect()
+        connection.sock = self._tls.wrap_socket(connection.sock, server_hostname=machine.name)
+        holder, serial = holder_and_serial(connection.sock)
+        # Another machine's certificate may have that name as its address.
+        return _Line(connection, machine, serial if holder == machine.number else 0)
+
+    def _idle_line(self, address: Address) -> _Line | None:
+        with self._lock:
+            while self._idle and (len(self._idle) > _MOST_IDLE or self._idle[0][0] < time.monotonic() - _IDLE_S):
+                self._idle.pop(0)[2].connection.close()
+            at = next((at for at in reversed(range(len(self._idle))) if self._idle[at][1] == address), None)
+            return None if at is None else self._idle.pop(at)[2]
+
+
+def fetch(address: Address, access: Access | str, path: str, body: bytes | None, timeout_s: float) -> tuple[int, bytes]:
+    """`access` may be the one token of an earlier release's folder, which has no TLS. It follows no redirect."""
+    if isinstance(access, Access):
+        return access.exchange(address, path, body, timeout_s)
+    with closing(http.client.HTTPConnection(*address, timeout=timeout_s)) as connection:
+        return _exchange(connection, access, path, body)
 
 
 def call(
-    address: tuple[str, int], token: str, path: str, message: dict[str, Any] | None, timeout_s: float
+    address: Address, access: Access | str, path: str, message: dict[str, Any] | None, timeout_s: float
 ) -> tuple[int, dict[str, Any]]:
-    """The code and the answer; code 0 and a "retry" if none came. It follows no redirect."""
-    connection = http.client.HTTPConnection(*address, timeout=timeout_s)
-    headers = {"Authorization": f"Bearer {token}", "Content-Type": "application/json"}
+    """The code and the answer; code 0 and a "retry" if none came."""
     try:
-        body = None if message is None else json.dumps(message).encode()
-        connection.request("GET" if body is None else "POST", path, body, headers)
-        response = connection.getresponse()
-        return response.status, json.loads(response.read(_ANSWER_LIMIT_BYTES))
+        code, text = fetch(address, access, path, None if message is None else json.dumps(message).encode(), timeout_s)
+        return code, json.loads(text)
     except (OSError, http.client.HTTPException, ValueError) as error:
         return 0, {"status": "retry", "reason": f"no answer from {address_text(address)}: {error}"}
-    finally:
-        connection.close()
+
+
+def _exchange(connection: http.client.HTTPConnection, token: str, path: str, body: bytes | None) -> tuple[int, bytes]:
+    headers = {"Authorization": f"Bearer {token}", "Content-Type": "application/json", "Connection": "keep-alive"}
+    connection.request("GET" if body is None else "POST", path, body, headers)
+    with connection.getresponse() as response:
+        return response.status, response.read(_ANSWER_LIMIT_BYTES)
+
+
+def _close_all(idle: list[tuple[float, Address, _Line]]) -> None:
+    for *_, line in idle:
+        line.connection.close()

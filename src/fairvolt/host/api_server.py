@@ -1,14 +1,24 @@
-"""JSON over HTTP with a bearer token, as hosts and grid processes serve it."""
+"""JSON over HTTP with a bearer token, as hosts, agents and grid processes serve it. It logs who asks for what."""
 
 import json
+import math
+import ssl
+import time
 from collections.abc import Callable, Mapping
 from http import HTTPStatus
 from typing import Any, NamedTuple
 
 from fairvolt.errors import InputError
+from fairvolt.host.api_gate import Entry, answer_keys, judge
+from fairvolt.host.api_messages import KEYS_PATH
+from fairvolt.keys.keyring import Keyring
+from fairvolt.logs import log
 from fairvolt.serving import HttpRequest, HttpResponse, HttpServer
 
 BODY_LIMIT_BYTES = 4096
+
+_STRANGERS_GAP_S = 1.0  # between lines of the log, which no stranger must be able to fill
+_LOGGED_PATH = 300
 
 Json = dict[str, Any]
 
@@ -38,24 +48,59 @@ class JsonServer(HttpServer):
     def __init__(
         self,
         address: tuple[str, int],
-        token: str,
+        keys: Keyring | str,
         route: Callable[[str, Json | None], Reply],
         pages: Mapping[str, Callable[[], str]] | None = None,
     ) -> None:
-        if not token:
+        if not keys:
             raise InputError("the API's token is empty")
-        self._token, self._route, self._pages = token, route, pages or {}
+        self._keys, self._route, self._pages = keys, route, pages or {}
+        self._strangers, self._stranger_logged_s = 0, -math.inf
         super().__init__(address)
 
     def respond(self, request: HttpRequest) -> HttpResponse:
         if request.body is None and request.path in self._pages:
             return HttpResponse(HTTPStatus.OK, self._pages[request.path]().encode(), "text/plain; charset=utf-8")
-        if not request.carries(self._token):
-            return self.refuse(HTTPStatus.UNAUTHORIZED, "send the cluster's token as `Authorization: Bearer TOKEN`")
-        return _encoded(self._route(request.path, None if request.body is None else request.json_object()))
+        entry = judge(request, self._keys)
+        method = "GET" if request.body is None else "POST"
+        about = {"who": entry.who, "source": request.source, "method": method, "path": request.path[:_LOGGED_PATH]}
+        if entry.code != HTTPStatus.OK:
+            self._log_denial(entry, about)
+            return self.refuse(entry.code, entry.reason)
+        return _encoded(_as_secure(self._reply(request, about), request))._replace(is_for_insider=True)
+
+    def _reply(self, request: HttpRequest, about: Json) -> Reply:
+        message = None if request.body is None else request.json_object()
+        if request.path == KEYS_PATH and isinstance(self._keys, Keyring):
+            log("asked", **about)  # without its secrets
+            return Reply(HTTPStatus.OK, answer_keys(self._keys, message))
+        if message is None:
+            log("asked", **about)
+            return self._route(request.path, None)
+        log("asked", **about, body=(request.body or b"").decode())
+        reply = self._route(request.path, message)
+        log("answered", **about, id=str(message.get("id", "")), device=str(message.get("device", "")), code=reply.code)
+        return reply
+
+    def tls(self) -> ssl.SSLContext | None:
+        return self._keys.tls if isinstance(self._keys, Keyring) else None
 
     def refuse(self, code: int, reason: str) -> HttpResponse:
         return _encoded(refusal(code, reason))
+
+    def _log_denial(self, entry: Entry, about: Json) -> None:
+        self._strangers += 1
+        if (now_s := time.monotonic()) - self._stranger_logged_s >= _STRANGERS_GAP_S:
+            log("denied", **about, code=entry.code, reason=entry.reason, times=self._strangers)
+            self._strangers, self._stranger_logged_s = 0, now_s
+
+
+def _as_secure(reply: Reply, request: HttpRequest) -> Reply:
+    """A redirect must not lead a token out of TLS."""
+    if not (reply.location and request.is_secure):
+        return reply
+    host, location = (text.replace("http:", "https:", 1) for text in (reply.body["host"], reply.location))
+    return Reply(reply.code, reply.body | {"host": host}, location)
 
 
 def _encoded(reply: Reply) -> HttpResponse:

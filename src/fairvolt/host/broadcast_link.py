@@ -5,30 +5,32 @@ from collections.abc import Iterable
 
 import numpy as np
 
+from fairvolt.control.facts.letters import is_about_facts
 from fairvolt.control.frames import Mail
 from fairvolt.control.node import Output
+from fairvolt.control.registry.transport import speaks_for_another
 from fairvolt.control.rule import Rule
 from fairvolt.control.settings import NOBODY, Fleet
-from fairvolt.host.frame_bytes import pack, unpack
+from fairvolt.host.frame_bytes import own_frame, pack
 from fairvolt.host.open_radio import OpenRadio
 from fairvolt.host.peer_link import traffic
-from fairvolt.wire.broadcast import Broadcaster, Cargo, Cast
+from fairvolt.keys.keyring import Keyring
+from fairvolt.wire.broadcast import TO_ALL, Broadcaster, Cargo, Cast, addressee_in
 from fairvolt.wire.endpoint import Endpoint
 from fairvolt.wire.group import Group
 
-_TO_ALL = 0xFFFF
 _GREETINGS_IN_A_CALL = 6  # by airtime, with its answers
 _MISSING_S = 600.0  # nobody is greeted for being quiet, and a heartbeat may be a minute apart
 
 
 def letter_in(cast: Cast) -> Mail:
-    to = int.from_bytes(cast.body[:2])
-    return Mail(cast.sender, int(NOBODY) if to == _TO_ALL else to, cast.body[2:])
+    to = addressee_in(cast.body)
+    return Mail(cast.sender, int(NOBODY) if to == TO_ALL else to, cast.body[2:])
 
 
 class BroadcastLink:
     def __init__(
-        self, endpoint: Endpoint, group: Group, key: bytes, fleet: Fleet, rule: type[Rule], radio: OpenRadio
+        self, endpoint: Endpoint, group: Group, keys: Keyring | bytes, fleet: Fleet, rule: type[Rule], radio: OpenRadio
     ) -> None:
         """The endpoint gets no peers. It keeps the counts and the generations."""
         own, self._neighbors = fleet.settings[0], fleet.neighbors[0].tolist()
@@ -36,7 +38,7 @@ class BroadcastLink:
         self._no_frames = np.empty(0, rule.frame_type())
         gap_s = float(own["radios_in_range"] * own["call_gap_s"]) / _GREETINGS_IN_A_CALL
         self._caster = Broadcaster(
-            int(own["id"]), group, key, endpoint.generations, self._counts, self._neighbors, gap_s
+            int(own["id"]), group, keys, endpoint.generations, self._counts, self._neighbors, gap_s
         )
         self.peers: list[int] = []
 
@@ -44,22 +46,29 @@ class BroadcastLink:
         for frame in pack(self._rule, output.frames):
             self._caster.send(Cargo.FRAME, frame)
         for letter in output.mail:
-            self._caster.send(Cargo.LETTER, min(letter.to, _TO_ALL).to_bytes(2) + letter.body)
+            cargo = Cargo.NEWS if is_about_facts(letter.body) else Cargo.LETTER
+            self._caster.send(cargo, min(letter.to, TO_ALL).to_bytes(2) + letter.body)
 
     def deliver(self, arrived: object) -> None:
         """Hands the radio what has come to the group. Nothing arrives at the endpoint."""
         for cast in self._caster.receive():
             if cast.kind == Cargo.FRAME and cast.is_recent:
                 try:
-                    self._radio.hear(cast.sender, unpack(self._rule, [cast.body]))
+                    self._radio.hear(cast.sender, own_frame(self._rule, cast.sender, cast.body))
                 except ValueError:
                     self._counts["malformed"] += 1
-            elif cast.kind == Cargo.LETTER and cast.is_proven and cast.sender in self._neighbors:
-                self._radio.arrive(0, self._no_frames, [letter_in(cast)])
-            elif cast.kind == Cargo.LETTER:
-                self._radio.count_calls([letter_in(cast)])
-                if cast.is_recent:
-                    self._radio.overhear(letter_in(cast))
+            elif cast.kind != Cargo.FRAME:
+                self._take(cast, letter_in(cast))
+
+    def _take(self, cast: Cast, letter: Mail) -> None:
+        if speaks_for_another(letter) or (cast.kind == Cargo.NEWS) != is_about_facts(letter.body):
+            self._counts["forged"] += 1
+        elif cast.is_proven and cast.sender in self._neighbors:
+            self._radio.arrive(0, self._no_frames, [letter])
+        else:
+            self._radio.count_calls([letter])
+            if cast.is_recent:
+                self._radio.overhear(letter)
 
     def has_heard_twin(self) -> bool:
         """Since the last call."""

@@ -6,8 +6,9 @@ from functools import cached_property
 from http import HTTPStatus
 from urllib.parse import quote
 
-from fairvolt.host.api_client import call
+from fairvolt.host.api_client import Access, call
 from fairvolt.host.api_messages import INSTALL_PATH, NAME_LIMIT
+from fairvolt.wire.addresses import Address
 
 _TIMEOUT_S = 2.0
 
@@ -17,9 +18,9 @@ class NotKnownYet(Exception):
 
 
 class Directory:
-    def __init__(self, table: Callable[[], dict[str, int]], grids: Sequence[tuple[str, int]], token: str) -> None:
+    def __init__(self, table: Callable[[], dict[str, int]], grids: Sequence[Address], access: Access | str) -> None:
         """`table` gives the hosts of the devices of devices.csv, and is read at the first need."""
-        self._table, self._grids, self._token = table, grids, token
+        self._table, self._grids, self._access = table, grids, access
 
     @cached_property
     def hosts(self) -> dict[str, int]:
@@ -32,7 +33,7 @@ class Directory:
             return self.hosts.get(name)
         path = f"{INSTALL_PATH}/{quote(name, safe='')}"
         with ThreadPoolExecutor(len(self._grids)) as pool:
-            replies = list(pool.map(lambda grid: call(grid, self._token, path, None, _TIMEOUT_S), self._grids))
+            replies = list(pool.map(lambda grid: call(grid, self._access, path, None, _TIMEOUT_S), self._grids))
         for code, answer in replies:
             if code == HTTPStatus.OK:
                 return self.hosts.setdefault(name, answer["host"])

@@ -19,3 +19,10 @@ def unpack(rule: type[Rule], packed: Sequence[bytes]) -> Array:
     if any(len(each) != rule.frame_type().itemsize for each in packed):
         raise ValueError("a frame has the wrong length")
     return np.frombuffer(bytearray().join(packed), rule.frame_type())
+
+
+def own_frame(rule: type[Rule], sender: int, packed: bytes) -> Array:
+    """Raises ValueError unless it is a frame of that sender."""
+    if (frames := unpack(rule, [packed]))["sender"][0] != sender:
+        raise ValueError("a frame names another sender")
+    return frames

@@ -17,6 +17,7 @@ from pathlib import Path
 from fairvolt.control.facts.fact import is_fact, stored_fact
 from fairvolt.control.registry.placement import backup_holder
 from fairvolt.control.registry.records import Entry
+from fairvolt.host.access import machines_access
 from fairvolt.host.api_client import call
 from fairvolt.host.api_server import Json, JsonServer, Reply, retry
 from fairvolt.host.changeover import HANDOVER_PATH, Changeover
@@ -81,14 +82,16 @@ class Holdings:
         self._lacking: set[int] = set()
         self._closed = threading.Event()
         if self._moves:
-            self._hosts, self._token = folder.addresses().hosts, folder.token()
+            self._hosts = (addresses := folder.addresses()).hosts
             self._due_to, self._reading = lru_cache(_AT_ONCE)(self._listed), secrets.token_hex(8)
             self._has_read = threading.Event()
             address = own_address((listen or self._hosts[index][0], self._hosts[index][1]))
-            with listening(address):
-                server = JsonServer(address, self._token, self._route_at_first)
-            with closing(server):
-                self._fetch(self._moves)
+            with folder.keyring("host", index, changeover.data) as keyring:
+                self._access = machines_access(folder, addresses, keyring)
+                with listening(address):
+                    server = JsonServer(address, keyring or folder.token(), self._route_at_first)
+                with closing(server):
+                    self._fetch(self._moves)
 
     def route(self, path: str, message: Json | None) -> Reply | None:
         if not path.startswith(f"{_PATH}/"):
@@ -160,7 +163,7 @@ class Holdings:
 
     def _page(self, source: int, first: int) -> Json:
         path = f"{_PATH}/{self._changeover.taken_up.placement}/{self._index}/{first}"
-        return call(self._hosts[source], self._token, path, None, _TIMEOUT_S)[1]
+        return call(self._hosts[source], self._access, path, None, _TIMEOUT_S)[1]
 
     def _watch_for_sources(self) -> None:
         while not self._closed.wait(1) and not self._is_over:

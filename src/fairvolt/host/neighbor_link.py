@@ -5,13 +5,15 @@ from collections.abc import Iterable, Mapping
 import numpy as np
 
 from fairvolt.control.node import Output
+from fairvolt.control.registry.transport import speaks_for_another
 from fairvolt.control.rule import Rule
-from fairvolt.host.frame_bytes import pack, unpack
+from fairvolt.host.frame_bytes import own_frame, pack
 from fairvolt.host.hosted_node import HostedNode
 from fairvolt.host.peer_link import PeerLink
+from fairvolt.host.routes import LETTER, mail_of
 from fairvolt.wire.addresses import Address
 from fairvolt.wire.datagram import Datagram, Kind
-from fairvolt.wire.endpoint import Endpoint
+from fairvolt.wire.endpoint import Endpoint, rows_of
 
 
 class NeighborLink(PeerLink):
@@ -22,12 +24,18 @@ class NeighborLink(PeerLink):
         self._rule = rule
 
     def deliver(self, arrived: Iterable[Datagram]) -> list[Datagram]:
-        for datagram in super().deliver(arrived):
+        for datagram in super().deliver(filter(self._is_its_own, arrived)):
             try:
-                self._node.arrive(datagram.tick, unpack(self._rule, [datagram.rows]))
+                self._node.arrive(datagram.tick, own_frame(self._rule, datagram.sender, datagram.rows))
             except ValueError:
                 self._endpoint.counts["malformed"] += 1
         return []
+
+    def _is_its_own(self, datagram: Datagram) -> bool:
+        letters = mail_of(rows_of([datagram], LETTER)) if datagram.kind == Kind.MAIL else []
+        is_own = all(letter.sender == datagram.sender and not speaks_for_another(letter) for letter in letters)
+        self._endpoint.counts["forged"] += not is_own
+        return is_own
 
     def _send_frames(self, tick: int, output: Output) -> None:
         for peer, frames in self._routes.frames(output.sender_rows, output.frames):
@@ -35,4 +43,4 @@ class NeighborLink(PeerLink):
                 self._endpoint.send(peer, Kind.PACKED_FRAME, tick, np.frombuffer(packed, np.uint8))
 
     def _accepted(self) -> dict[Kind, np.dtype]:
-        return super()._accepted() | {Kind.PACKED_FRAME: np.dtype(np.uint8)}
+        return {Kind.MAIL: LETTER, Kind.PACKED_FRAME: np.dtype(np.uint8)}

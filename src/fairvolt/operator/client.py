@@ -5,10 +5,12 @@ from collections.abc import Callable, Mapping
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import suppress
 from http import HTTPStatus
+from pathlib import Path
 from typing import TYPE_CHECKING
 from urllib.parse import quote
 
 from fairvolt.errors import InputError
+from fairvolt.host.access import persons_access
 from fairvolt.host.api import WAIT_S
 from fairvolt.host.api_client import call
 from fairvolt.host.api_messages import DEVICES_PATH, INSTALL_PATH, ORDERS_PATH, REQUESTS_PATH
@@ -27,16 +29,17 @@ _ORDER_WAIT_S = 1.5  # a host answers between two ticks, and one that hangs must
 class Client:
     """Each call is one attempt. It talks only to the addresses that it was given, and follows no redirect."""
 
-    def __init__(self, cluster: "ClusterFolder") -> None:
-        self._cluster, self._token = cluster, cluster.token()
+    def __init__(self, cluster: "ClusterFolder", token_path: Path | None = None) -> None:
+        self._cluster, self._token_path = cluster, token_path
         self._read_folder()
         self.listed_all = True  # the last `all_statuses` knew what is installed on the hosts that did not answer
 
     def _read_folder(self) -> None:
         written_ns, addresses = self._cluster.placement_written_ns(), self._cluster.addresses()
-        directory = Directory(self._cluster.placement, addresses.grids, self._token)
+        access = persons_access(self._cluster, addresses, self._token_path)
+        directory = Directory(self._cluster.placement, addresses.grids, access)
         self._addresses, self._host_of, self._directory = addresses, directory.hosts, directory
-        self._written_ns = written_ns
+        self._access, self._written_ns = access, written_ns
 
     @property
     def has_agents(self) -> bool:
@@ -94,11 +97,11 @@ class Client:
         return min(replies, key=lambda reply: reply[0] == HTTPStatus.NOT_FOUND)[1]
 
     def tell(self, host: int, path: str, message: Json) -> Json:
-        return call(self._addresses.hosts[host], self._token, path, message, _ORDER_WAIT_S)[1]
+        return call(self._addresses.hosts[host], self._access, path, message, _ORDER_WAIT_S)[1]
 
     def record_order(self, event: Json) -> bool:
         """Whether every grid process has it in its record."""
-        codes = [call(grid, self._token, ORDERS_PATH, event, _ORDER_WAIT_S)[0] for grid in self._addresses.grids]
+        codes = [call(grid, self._access, ORDERS_PATH, event, _ORDER_WAIT_S)[0] for grid in self._addresses.grids]
         return all(code == HTTPStatus.OK for code in codes)
 
     def call_host(self, name: str, path: str, message: Json | None = None) -> Json:
@@ -115,7 +118,7 @@ class Client:
         return self._call(self._addresses.hosts[host], path, message)[1]
 
     def _call(self, address: tuple[str, int], path: str, message: Json | None = None) -> tuple[int, Json]:
-        code, answer = call(address, self._token, path, message, WAIT_S + 1)
+        code, answer = call(address, self._access, path, message, WAIT_S + 1)
         if code == HTTPStatus.TEMPORARY_REDIRECT:
             status = "retry" if self._cluster.following() else "refused"
             answer = {"status": status, "reason": f"the cluster's folder is outdated: see {answer['host']}"}

@@ -40,6 +40,7 @@ def add_options(parser: argparse.ArgumentParser, columns: str, changes: bool = T
 
 def add_common_options(parser: argparse.ArgumentParser, changes: bool, timeout_s: int = 30) -> None:
     add_cluster_option(parser)
+    parser.add_argument("--token", type=Path, metavar="FILE", help="your own (default: token, or else read-token)")
     parser.add_argument(
         "--timeout", type=float, default=timeout_s, metavar="S", help=f"keep trying this long (default: {timeout_s})"
     )
@@ -88,7 +89,7 @@ def connect(args: argparse.Namespace) -> "Client":
     from fairvolt.operator.client import Client
 
     check_timeout(args)
-    return Client(cluster_folder(args))
+    return Client(cluster_folder(args), args.token)
 
 
 def check_timeout(args: argparse.Namespace) -> None:

@@ -6,6 +6,7 @@ from collections.abc import Callable, Collection
 from concurrent.futures import ThreadPoolExecutor
 
 from fairvolt import files
+from fairvolt.host.access import persons_access
 from fairvolt.host.api_client import call
 from fairvolt.host.changeover import HANDOVER_PATH
 from fairvolt.operator.client import CONCURRENT_REQUESTS
@@ -24,7 +25,8 @@ class Unfinished(Exception):
 
 class Handover:
     def __init__(self, folder: ClusterFolder) -> None:
-        self._folder, self._token, addresses = folder, folder.token(), folder.addresses()
+        self._folder, addresses = folder, folder.addresses()
+        self._access = persons_access(folder, addresses)
         self._following = folder.following()
         self.plan = (self._following or folder).plan()
         moves = self._following.moves() if self._following else None
@@ -91,7 +93,7 @@ class Handover:
 
     def _ask(self, names: Collection[str], message: Json | None) -> list[Json]:
         def ask(name: str) -> Json:
-            return call(self._everyone[name], self._token, HANDOVER_PATH, message, _TIMEOUT_S)[1]
+            return call(self._everyone[name], self._access, HANDOVER_PATH, message, _TIMEOUT_S)[1]
 
         with ThreadPoolExecutor(CONCURRENT_REQUESTS) as pool:
             return list(pool.map(ask, names))

@@ -4,12 +4,14 @@ import http.client
 from collections import Counter, defaultdict
 from collections.abc import Iterable
 from concurrent.futures import ThreadPoolExecutor
-from contextlib import closing, suppress
+from contextlib import suppress
 from typing import NamedTuple
 
 from prometheus_client.parser import text_string_to_metric_families
 
 from fairvolt.errors import InputError
+from fairvolt.host.access import visitors_access
+from fairvolt.host.api_client import Access, fetch
 from fairvolt.host.zone_watch import LONG_SPELL_S
 from fairvolt.operator.client import CONCURRENT_REQUESTS
 from fairvolt.operator.log import Json
@@ -20,7 +22,6 @@ from fairvolt.wire.zones import read_zones
 OUT_OF_BAND, UNSEEN, IN_ORDER = "OUT OF BAND", "unseen", "ok"
 
 _PREFIX = "fairvolt_zone_"
-_PAGE_LIMIT_BYTES = 64 << 20
 
 Figures = dict[str, float]
 
@@ -33,8 +34,9 @@ class Standing(NamedTuple):
 
 def fleet_standing(folder: ClusterFolder, timeout_s: float) -> Standing:
     plan, addresses = folder.plan(), folder.addresses()
+    access = visitors_access(folder, addresses)
     with ThreadPoolExecutor(CONCURRENT_REQUESTS) as pool:
-        answers = list(pool.map(lambda address: _ask(address, plan["cluster"], timeout_s), addresses.serving.values()))
+        answers = list(pool.map(lambda at: _ask(at, access, plan["cluster"], timeout_s), addresses.serving.values()))
     parts, silent = defaultdict[str, list[Figures]](list), []
     prepared = _prepared(folder) if any(isinstance(answer, str) for answer in answers) else {}
     names = {} if "zones" in plan or not addresses.grids else _names_by_number(folder)
@@ -67,13 +69,11 @@ def _prepared(folder: ClusterFolder) -> dict[int, Counter[str]]:
     return counts
 
 
-def _ask(address: Address, cluster: str, timeout_s: float) -> dict[str, Figures] | str:
+def _ask(address: Address, access: Access | str, cluster: str, timeout_s: float) -> dict[str, Figures] | str:
     """By zone, or else why not."""
     zones, clusters = defaultdict[str, Figures](dict), []
     try:
-        with closing(http.client.HTTPConnection(*address, timeout=timeout_s)) as connection:
-            connection.request("GET", "/metrics")
-            page = connection.getresponse().read(_PAGE_LIMIT_BYTES).decode()
+        page = fetch(address, access, "/metrics", None, timeout_s)[1].decode()
         for family in text_string_to_metric_families(page):
             for sample in family.samples:
                 if sample.name.startswith(_PREFIX):

@@ -43,6 +43,7 @@ class Kind(IntEnum):
     TALLIES = 21  # keep these; from a host: these are synced
     WITNESSED = 22  # have enough hosts the tallies of these versions? From a grid process: they have
     PACKED_FRAME = 30  # between agents
+    INTRODUCTION = 40  # the only kind without a MAC: see `seals`
 
 
 class Datagram(NamedTuple):
@@ -98,6 +99,20 @@ class Seal:
             next_serial = serial + 1
         if parts:
             yield _train(header, next_serial, parts)
+
+
+def sender_of(data: bytes) -> int | None:
+    """As it claims. None if it is too short for a datagram."""
+    return int.from_bytes(data[2:4], "little") if len(data) >= _ROWS_START + _MAC_BYTES else None
+
+
+def bare(datagram: Datagram) -> bytes:
+    """Without a MAC."""
+    return _HEADER.pack(WIRE_VERSION, *datagram[:6]) + datagram.rows
+
+
+def from_bare(data: bytes) -> Datagram | Refused:
+    return _train(data[: _HEADER.size], 1, [data[_HEADER.size :]]) if len(data) > _HEADER.size else Refused("malformed")
 
 
 def _train(header: bytes, next_serial: int, parts: list[bytes]) -> Datagram | Refused:

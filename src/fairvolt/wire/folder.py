@@ -5,6 +5,8 @@ import hashlib
 import json
 import os
 import secrets
+from collections.abc import Iterator
+from contextlib import closing, contextmanager
 from dataclasses import replace
 from pathlib import Path
 from typing import Any
@@ -12,8 +14,12 @@ from typing import Any
 from fairvolt.control.orders import signatures
 from fairvolt.control.rules import stored_rule
 from fairvolt.errors import InputError, require_format
+from fairvolt.keys.keyring import Keyring
+from fairvolt.keys.machine import Machine
+from fairvolt.keys.store import SHARED_KEY, KeyStore
+from fairvolt.logs import log
 from fairvolt.saving import write_whole
-from fairvolt.wire.addresses import Addresses, read_addresses
+from fairvolt.wire.addresses import Addresses, grid_number, read_addresses
 from fairvolt.wire.datagram import KEY_BYTES
 from fairvolt.wire.moves import Moves
 
@@ -31,6 +37,7 @@ class ClusterFolder:
         self.placement_path = self.placed_path / "placement.json"
         self.scenario_path = path / "scenario"
         self.live_events_path = path / "host-events.jsonl"
+        self.keys = KeyStore(path)
 
     def share_path(self, host: int) -> Path:
         return self.placed_path / "shares" / f"host-{host}.npz"
@@ -102,8 +109,29 @@ class ClusterFolder:
                 )
         return ""
 
+    def machines(self) -> list[Machine]:
+        """In the order of their addresses: hosts or boxes, and then grid processes."""
+        if not (addresses := self.addresses()).grids:
+            bases, at = self.plan()["bases"], self.placement()
+            ids = [bases[name]["id"] for name in sorted(at, key=at.__getitem__)]
+            return [Machine("agent", id_, id_, address) for id_, address in zip(ids, addresses.hosts, strict=True)]
+        hosts = [Machine("host", index, index, address) for index, address in enumerate(addresses.hosts)]
+        return hosts + [Machine("grid", n, grid_number(n), address) for n, address in enumerate(addresses.grids)]
+
+    @contextmanager
+    def keyring(self, role: str, index: int, data: Path | None = None) -> Iterator[Keyring | None]:
+        """None if it has only the shared `key` and `token` of an earlier release."""
+        if self.keys.is_shared:
+            log("shared_key", level="warning", advice="whoever has this folder can speak as any machine: see split-key")
+            yield None
+            return
+        machine = next(each for each in self.machines() if (each.role, each.place) == (role, index))
+        with closing(Keyring(self.keys.credential(machine), self.keys.credential_path(machine))) as keyring:
+            keyring.keep_in(self.claim_data(role, index, data))
+            yield keyring
+
     def key(self) -> bytes:
-        return _key_in(self.path / "key", KEY_BYTES)
+        return _key_in(self.path / SHARED_KEY, KEY_BYTES)
 
     def public_key(self) -> bytes:
         """The operator's. Empty in the folder of an earlier release."""
@@ -128,8 +156,20 @@ class ClusterFolder:
         return token
 
     def make_secrets(self) -> None:
-        self._make_secret("key", secrets.token_hex(KEY_BYTES))
-        self._make_secret("token", secrets.token_urlsafe())
+        """Those that its hosts and grid processes lack, unless they share the key of an earlier release."""
+        if not self.keys.is_shared:
+            self.split_key()
+
+    def split_key(self, operator_key: Path | None = None) -> None:
+        from fairvolt.keys.authority import Authority  # hosts have no use for it
+
+        lacking = [machine for machine in self.machines() if not self.keys.credential_path(machine).exists()]
+        if lacking or not self.keys.authority_path.exists():
+            self.make_operator_key()
+            self.keys.issue_credentials(authority := Authority(self.operator_key(operator_key)), lacking)
+            if not self.keys.authority_path.exists():
+                self.keys.issue_tokens(authority)
+        (self.path / SHARED_KEY).unlink(missing_ok=True)
 
     def claim_data(self, role: str, index: int, instead: Path | None) -> Path:
         """The process's data folder. Stored epochs and records mean nothing to another cluster or another host."""

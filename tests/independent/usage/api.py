@@ -158,7 +158,7 @@ class Api:
 
     def folders(self):
         cluster, other = self.cluster, self.cluster.work / "other"
-        for secret in "key", "token":
+        for secret in "credentials/host-0", "token":
             self.expect("secrets have mode 600", stat.S_IMODE((cluster.folder / secret).stat().st_mode) == 0o600)
         fairvolt("prepare", cluster.scenario, "--out", other, "--hosts", cluster.hosts)
         cluster.kill(0)

@@ -145,7 +145,7 @@ def launcher(desk):
             desk.expect(EXIT, process.wait(60) == wanted, f"`run` gave {process.returncode} for {way}")
             gone = until(lambda pids=children: not any(map(is_alive, pids)), 5)
             desk.expect("`run` leaves no process behind", gone, f"after {way}")
-        secrets = [path for name in ("key", "token") for path in desk.work.glob(f"stopped-{wanted}/**/{name}")]
+        secrets = [path for name in ("credentials", "token") for path in desk.work.glob(f"stopped-{wanted}/**/{name}")]
         desk.expect("secrets leave a finished record", way == signal.SIGKILL or not secrets, f"{secrets}")
         desk.gives(2, UNPROVEN, "check", f"stopped-{wanted}")
 

@@ -21,6 +21,7 @@ from fairvolt.errors import InputError
 from fairvolt.grid.distance import nearest_device
 from fairvolt.host.api_messages import INSTALL_PATH, NAME_LIMIT, number_field, refuse_unknown_fields, text_field
 from fairvolt.host.api_server import Json, JsonServer, Reply, Route, refusal, retry
+from fairvolt.keys.keyring import Keyring
 from fairvolt.scenario.join import Join, with_device
 from fairvolt.scenario.model import DEVICE_DEFAULTS, DEVICE_LIMITS, Scenario
 from fairvolt.scenario.tables import DEFAULT_EFFICIENCY, DEVICE_NUMBERS, OWNERS_WORDS, owners_choices
@@ -126,7 +127,7 @@ class InstallApi:
     def __init__(
         self,
         address: tuple[str, int],
-        token: str,
+        keys: Keyring | str,
         scenario: Scenario,
         hosts: Array,
         ids: range,
@@ -153,7 +154,7 @@ class InstallApi:
         self.closing = Closing(self._ledger, self.backing, self._stored, self._doubt)
         self.other_posts[CLOSING_PATH] = self.closing.answer
         self.first_route: Route = lambda *_: None
-        self._server = JsonServer(address, token, self._route)
+        self._server = JsonServer(address, keys, self._route)
         self.port = self._server.port
 
     @property

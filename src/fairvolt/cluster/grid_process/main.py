@@ -104,7 +104,8 @@ class GridProcess:
         self._others = list(others)
         self._pace, self._timing = Pace(self._others), Timing()
         with ExitStack() as self._held:
-            self._endpoint = Endpoint(grid_number(index), (listen or name, port), folder.key(), generation)
+            self._keyring = keyring = self._held.enter_context(folder.keyring("grid", index, data))
+            self._endpoint = Endpoint(grid_number(index), (listen or name, port), keyring or folder.key(), generation)
             self._held.callback(self._endpoint.close)
             self._start_recorder(watch_fd)
             self._load(folder.claim_data("grid", index, data), given_up)
@@ -157,8 +158,9 @@ class GridProcess:
         self._keepers = keepers_of(holders := holders_of(part, plan["hosts"], plan["spare"], plan["edition"] > 0))
         send = self._endpoint.send
         company = Company(voters(hosts, self._keepers), self._others, send, self._endpoint.wake)
+        keys = self._keyring or folder.token()
         with listening(address):
-            self._site = InstallApi(address, folder.token(), own, part.hosts_of(own), ids, ledger, placement, company)
+            self._site = InstallApi(address, keys, own, part.hosts_of(own), ids, ledger, placement, company)
         self._held.callback(self._site.close)
         self._site.recorded = recorded
         self._site.closing.edition, self._site.closing.awaits_handover = plan["edition"], bool(folder.following())
@@ -308,7 +310,9 @@ class GridProcess:
         part, tick = self._part, self._tick
         for line in self._live_events.lines():
             self._add_event(line)
-        part.accept(rows_of(sorted(self._answers, key=attrgetter("sender")), ANSWER))
+        arrived = sorted(self._answers, key=attrgetter("sender"))
+        counts = [len(datagram.rows) // ANSWER.itemsize for datagram in arrived]
+        part.accept(part.own(rows_of(arrived, ANSWER), np.repeat([datagram.sender for datagram in arrived], counts)))
         self._answers, self._answer_rows = [], 0
         due_s, now_s = self._pace.due_s(tick), time.monotonic()
         self._timing.tick(tick, due_s, now_s)

@@ -47,6 +47,8 @@ class Part:
         by_id = ids.argsort(kind="stable")
         self._sorted_ids, self._row_of_sorted = ids[by_id], by_id
         self._sorted_hosts = host[by_id]
+        self._host_of_id = np.full(int(ids.max(initial=0)) + 2, -1, np.int32)
+        self._host_of_id[ids] = host
         self._region_ends = np.cumsum([len(region.devices) for region in self.regions.values()])[:-1]
         self._last_sorted = ids, np.arange(len(ids)), self._region_ends
         self.host_rows = {int(host[by_id[group[0]]]): by_id[group] for group in rows_of_each(host[by_id])}
@@ -126,6 +128,12 @@ class Part:
             self._grids[number].grow(self.regions[number])
         self._index()
         return grown
+
+    def own(self, answers: Array, senders: Array) -> Array:
+        """Without those that a host gives for another's device."""
+        devices = answers["report"]["device"]
+        is_own = (self._host_of_id.take(devices, mode="clip") == senders) & (answers["command"]["device"] == devices)
+        return answers if is_own.all() else answers[is_own]
 
     def accept(self, answers: Array) -> None:
         for grid, rows in zip(self._grids.values(), self._by_region(answers), strict=True):

@@ -11,13 +11,15 @@ from fairvolt.cluster.prepare import write_cluster
 from fairvolt.grid import nameplates
 from fairvolt.host.grid_copy import SITE_FILES
 from fairvolt.host.store_file import FILE_NAME, PARTS
+from fairvolt.keys import keyring
+from fairvolt.keys.store import CREDENTIALS, REVOCATIONS, TOKENS
 from fairvolt.record import layout
 from fairvolt.record.write import starting_record
 from fairvolt.scenario.model import Scenario
 from fairvolt.units import Array
 from fairvolt.wire.folder import PRIVATE_KEY, ClusterFolder
 
-_SECRETS = ("key", "token", PRIVATE_KEY)
+_SECRETS = ("token", "read-token", PRIVATE_KEY, CREDENTIALS, TOKENS)
 _STORED = (*(FILE_NAME + part for part in PARTS), nameplates.FILE_NAME, layout.JOINS)
 
 
@@ -33,7 +35,8 @@ def launched_cluster(
         info |= run_info(plan, budget_bytes)
     folder = ClusterFolder(claim.folder / layout.CLUSTER)
     # This waits until its input closes, so the secrets also go if the launcher is killed.
-    words = ["sh", "-c", 'read _; rm -f -- "$@"', "sh", *(str(folder.path / name) for name in _SECRETS)]
+    script = f'read _; cd "$0" && rm -rf -- "$@" data/*/{keyring.FILE_NAME} data/*/.{keyring.FILE_NAME}.draft'
+    words = ["sh", "-c", script, str(folder.path.absolute()), *_SECRETS]
     remover = subprocess.Popen(words, stdin=subprocess.PIPE, process_group=0)
     growing = _written_by_processes(hosts, grids)
     try:
@@ -56,4 +59,4 @@ def _written_by_processes(hosts: int, grids: int) -> list[str]:
     ledgers = [name.format(each) for name in SITE_FILES for each in numbered("", grids)]
     names = [f"data/{each}/{name}" for each in processes for name in (*_STORED, *ledgers, "*.owner", "damaged-*")]
     names += [f"logs/{each}.jsonl" for each in processes]
-    return [f"{layout.CLUSTER}/{name}" for name in (*names, "host-events.jsonl")]
+    return [f"{layout.CLUSTER}/{name}" for name in (*names, "host-events.jsonl", REVOCATIONS)]

@@ -2,7 +2,7 @@
 
 import hashlib
 import struct
-from collections.abc import Iterator
+from collections.abc import Iterator, Set
 from enum import IntEnum
 from functools import lru_cache
 from typing import NamedTuple
@@ -26,6 +26,7 @@ class FactKind(IntEnum):
     SWITCH = 1
     ORDER = 2
     ORDER_SWEEP = 3
+    REVOCATIONS = 4
 
 
 class Fact(NamedTuple):
@@ -34,7 +35,7 @@ class Fact(NamedTuple):
     kind: int
     subject: int  # 32 bits
     version: int
-    zones: tuple[int, ...]  # that it concerns; the same in every version
+    zones: tuple[int, ...]  # that it concerns, or none for all; the same in every version
     value: bytes
 
     @property
@@ -44,6 +45,9 @@ class Fact(NamedTuple):
     @property
     def mark(self) -> bytes:
         return _mark(self)
+
+    def concerns(self, zones: Set[int]) -> bool:
+        return not self.zones or not zones.isdisjoint(self.zones)
 
     def encode(self) -> bytes:
         head = _HEAD.pack(self.kind, self.subject, self.version, len(self.zones), len(self.value))

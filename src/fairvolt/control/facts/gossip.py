@@ -74,7 +74,7 @@ class Facts:
         rezoned = self._ids[self._digests.go_on_from(before, self._ids.searchsorted(old_ids))]
         for holder in filter(None, map(self._holders.get, rezoned.tolist())):
             zones = self._digests.zones_of(row := self._row(holder.device))
-            for fact in [fact for fact in holder.facts.values() if zones.isdisjoint(fact.zones)]:
+            for fact in [fact for fact in holder.facts.values() if not fact.concerns(zones)]:
                 self._writes.append(holder.drop(fact))
                 self.changed.add(holder.device)
             self._digest(row)
@@ -167,7 +167,7 @@ class Facts:
     def _learn(self, row: int, fact: Fact, is_first: bool = False) -> None:
         holder = self._holder(row)
         held = holder.facts.get(fact.key)
-        if (held and held >= fact) or self._digests.zones_of(row).isdisjoint(fact.zones) or not self.admits(fact):
+        if (held and held >= fact) or not fact.concerns(self._digests.zones_of(row)) or not self.admits(fact):
             return
         if self.is_void(holder.facts, fact):
             return

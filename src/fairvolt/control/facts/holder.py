@@ -21,7 +21,7 @@ class Holder:
         self._parts: list[bytes] = []
 
     def of_zone(self, zone: int) -> list[Fact]:
-        return [fact for fact in self.facts.values() if zone in fact.zones]
+        return [fact for fact in self.facts.values() if fact.concerns({zone})]
 
     def buckets(self, zone: int) -> tuple[int, ...]:
         return bucket_digests(self.of_zone(zone))

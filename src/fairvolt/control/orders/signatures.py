@@ -1,4 +1,4 @@
-"""Ed25519 signatures on facts. The library is loaded with the first order, since most hosts never see one."""
+"""Ed25519 signatures on facts. The library is loaded at the first, since most simulations never see one."""
 
 from functools import lru_cache
 
@@ -21,12 +21,17 @@ def signed(fact: Fact, private_key: bytes) -> Fact:
 
 @lru_cache(maxsize=4096)
 def is_signed(fact: Fact, public_key: bytes) -> bool:
+    bare = fact._replace(value=fact.value[:-SIGNATURE_BYTES])
+    return is_signature(fact.value[-SIGNATURE_BYTES:], bare.encode(), public_key)
+
+
+@lru_cache(maxsize=4096)
+def is_signature(signature: bytes, text: bytes, public_key: bytes) -> bool:
     from cryptography.exceptions import InvalidSignature
     from cryptography.hazmat.primitives.asymmetric.ed25519 import Ed25519PublicKey
 
-    bare = fact._replace(value=fact.value[:-SIGNATURE_BYTES])
     try:
-        Ed25519PublicKey.from_public_bytes(public_key).verify(fact.value[-SIGNATURE_BYTES:], bare.encode())
+        Ed25519PublicKey.from_public_bytes(public_key).verify(signature, text)
     except InvalidSignature:
         return False
     return True

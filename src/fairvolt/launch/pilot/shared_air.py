@@ -78,7 +78,7 @@ class SharedAir(Air):
         self._would_hear |= reached & self._meant_for(cast)
 
     def _meant_for(self, cast: Cast) -> set[int]:
-        if cast.kind == Cargo.LETTER:
+        if cast.kind in (Cargo.LETTER, Cargo.NEWS):
             return self._linked[cast.sender] if (to := letter_in(cast).to) == NOBODY else {to}
         return self._takers[cast.sender] if cast.kind == Cargo.FRAME else set()
 

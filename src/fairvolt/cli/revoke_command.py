@@ -1,0 +1,31 @@
+"""fairvolt revoke"""
+
+import argparse
+
+from fairvolt.errors import InputError
+from fairvolt.operator import key_commands
+from fairvolt.operator.commands import cluster_folder, harmless, sending
+
+
+def configure(parser: argparse.ArgumentParser) -> None:
+    parser.add_argument("names", nargs="+", metavar="NAME", help="a box's device, a machine as in host-3, or a token")
+    key_commands.add_options(parser, waits=True)
+
+
+def main(args: argparse.Namespace) -> int:
+    from fairvolt.keys.badge import person
+    from fairvolt.keys.store import USUAL_TOKENS
+
+    folder, deadline_s, holders = cluster_folder(args), key_commands.deadline_s(args), []
+    tokens = {*USUAL_TOKENS, *folder.keys.token_names()}
+    for name in args.names:
+        if not ((machine := key_commands.machine_named(folder, name)) or name in tokens):
+            raise InputError(
+                f"there is no machine or token {name!r}; `fairvolt keys` lists them. "
+                "If a token's file has left the folder, first write it again with `fairvolt token`"
+            )
+        holders.append(machine.number if machine else person(name))
+    with key_commands.keeper(args) as keeper:
+        keeper.revoke(holders)
+        with sending("Repeat it"):
+            return key_commands.report(args, keeper.spread(deadline_s), harmless(f"revoked {', '.join(args.names)}"))

@@ -1,0 +1,32 @@
+"""fairvolt token"""
+
+import argparse
+import re
+
+from fairvolt.errors import InputError
+from fairvolt.operator import key_commands
+from fairvolt.operator.commands import cluster_folder, harmless
+
+_NAME = re.compile(r"[^\W_][\w.@-]{0,39}")
+_TAKEN = re.compile(r"(host|grid|agent)-[0-9]+|operator-key")
+
+
+def configure(parser: argparse.ArgumentParser) -> None:
+    parser.add_argument("name", metavar="NAME", help="of its holder, for the machines' logs")
+    # Off because most who get a token of their own operate the fleet. It is a right, so no gain was measured.
+    # journal/one-stolen-box.md
+    parser.add_argument("--read-only", action="store_true", help="it may change nothing")
+    key_commands.add_options(parser)
+
+
+def main(args: argparse.Namespace) -> int:
+    from fairvolt.keys.badge import Right
+
+    if not _NAME.fullmatch(args.name):
+        raise InputError(f"{args.name!r}: a token's name is up to 40 letters and digits, and . _ - @ among them")
+    if _TAKEN.fullmatch(args.name) or key_commands.machine_named(cluster_folder(args), args.name):
+        raise InputError(f"{args.name!r}: is the name of a machine")
+    with key_commands.keeper(args) as keeper:
+        keeper.issue_token(args.name, Right.READ if args.read_only or args.name == "reader" else Right.CHANGE)
+    print(harmless(f"Wrote {keeper.store.token_path(args.name)}. Its holder gives that file as --token."))
+    return 0

@@ -1,0 +1,60 @@
+"""The `Access` that a cluster's folder gives to a person, or to one of its machines."""
+
+import time
+from collections.abc import Callable
+from contextlib import suppress
+from pathlib import Path
+
+from fairvolt.errors import InputError
+from fairvolt.host.api_client import Access
+from fairvolt.keys.badge import Secret
+from fairvolt.keys.keyring import Keyring
+from fairvolt.keys.machine import Machine
+from fairvolt.keys.store import token_in
+from fairvolt.wire.addresses import Address, Addresses
+from fairvolt.wire.folder import ClusterFolder
+
+_READ_AGAIN_S = 0.05
+
+
+def visitors_access(folder: ClusterFolder, addresses: Addresses) -> Access | str:
+    """Without a token, as for metrics. It follows changes of `addresses`."""
+    if (store := folder.keys).is_shared:
+        return ""
+    revocations = store.revocations(store.authority_key())
+    return Access(store.authority_certificate(), _finder(folder, addresses), lambda: revocations)
+
+
+def persons_access(folder: ClusterFolder, addresses: Addresses, token_path: Path | None = None) -> Access | str:
+    """By default with the operator's token, or with the read-only one if the folder has only that."""
+    if not isinstance(access := visitors_access(folder, addresses), Access):
+        return folder.token()
+    usual = [path for name in ("operator", "reader") if (path := folder.keys.token_path(name)).exists()]
+    access.token = _latest_token(token_path or next(iter(usual), folder.path / "token"), folder.keys.authority_key())
+    return access
+
+
+def machines_access(folder: ClusterFolder, addresses: Addresses, keyring: Keyring | None) -> Access | str:
+    if not keyring:
+        return folder.token()
+    certificate, finder = folder.keys.authority_certificate(), _finder(folder, addresses)
+    return Access(certificate, finder, lambda: keyring.revocations, lambda: keyring.credential.api)
+
+
+def _finder(folder: ClusterFolder, addresses: Addresses) -> Callable[[Address], Machine]:
+    machines = folder.machines()
+    return lambda address: machines[(addresses.hosts + addresses.grids).index(address)]
+
+
+def _latest_token(path: Path, authority: bytes) -> Callable[[], Secret]:
+    """A caller that runs for long outlasts a rotation."""
+    latest, read_s = token_in(path, authority), time.monotonic()
+
+    def token() -> Secret:
+        nonlocal latest, read_s
+        if time.monotonic() - read_s > _READ_AGAIN_S:
+            with suppress(InputError):
+                latest, read_s = token_in(path, authority), time.monotonic()
+        return latest
+
+    return token

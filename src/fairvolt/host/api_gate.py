@@ -1,0 +1,62 @@
+"""Who may ask a machine for what, and the keys that an operator hands it."""
+
+import ipaddress
+from http import HTTPStatus
+from typing import Any, NamedTuple
+
+from fairvolt.errors import InputError
+from fairvolt.host.api_messages import refuse_unknown_fields
+from fairvolt.keys.badge import Right, bearer_of
+from fairvolt.keys.credential import credential_in
+from fairvolt.keys.frame_key import signed_frame_key
+from fairvolt.keys.keyring import Keyring
+from fairvolt.keys.revocations import signed_list
+from fairvolt.serving import HttpRequest
+
+_NO_TOKEN = "send the cluster's token as `Authorization: Bearer TOKEN`"
+
+
+class Entry(NamedTuple):
+    who: str | None  # None if it has no genuine token
+    code: int = HTTPStatus.OK
+    reason: str = ""
+
+
+def judge(request: HttpRequest, keys: Keyring | str) -> Entry:
+    """The folder of an earlier release has one token, and no TLS."""
+    if isinstance(keys, str):
+        return Entry("operator") if request.carries(keys) else Entry(None, HTTPStatus.UNAUTHORIZED, _NO_TOKEN)
+    if not (request.is_secure or ipaddress.ip_address(request.source).is_loopback):
+        return Entry(None, HTTPStatus.FORBIDDEN, "use https, and change any token that you sent without it")
+    try:
+        badge = bearer_of(request.token, keys.credential.authority, keys.credential.name, keys.serials)
+    except ValueError:
+        return Entry(None, HTTPStatus.UNAUTHORIZED, _NO_TOKEN)
+    if keys.revocations.voids(badge):
+        return Entry(badge.name, HTTPStatus.UNAUTHORIZED, f"the token of {badge.name} was revoked or rotated out")
+    needed, verb = (Right.READ, "read") if request.body is None else (Right.CHANGE, "change")
+    if badge.right < needed:
+        return Entry(badge.name, HTTPStatus.FORBIDDEN, f"the token of {badge.name} may {verb} nothing")
+    return Entry(badge.name)
+
+
+def answer_keys(keyring: Keyring, message: dict[str, Any] | None) -> dict[str, Any]:
+    """It never waits: the operator asks again until `saved_revocations` and `saved_serial` will do."""
+    own, message = keyring.credential, message or {}
+    refuse_unknown_fields(message, {"credential", "revocations", "frame_key"})
+    try:
+        offered = credential_in(message["credential"]) if "credential" in message else own
+        if "revocations" in message:
+            offered = offered._replace(revocations=signed_list(bytes.fromhex(message["revocations"]), own.authority))
+        if "frame_key" in message:
+            offered = offered._replace(frame_key=signed_frame_key(bytes.fromhex(message["frame_key"]), own.authority))
+        keyring.take(offered)
+    except (ValueError, TypeError, AttributeError):
+        raise InputError("these keys are damaged, or for another machine") from None
+    saved = keyring.saved
+    return {
+        "status": "heard",
+        "revocations_before": own.revocations.encode().hex(),
+        "saved_revocations": saved.revocations.version,
+        "saved_serial": saved.serial,
+    }

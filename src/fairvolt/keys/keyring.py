@@ -1,0 +1,80 @@
+"""A running machine's credential, which takes news from any thread and keeps it through restarts."""
+
+import contextlib
+import ssl
+import threading
+from pathlib import Path
+
+from fairvolt.control.facts.fact import Fact
+from fairvolt.errors import InputError
+from fairvolt.keys.credential import Credential, credential_in
+from fairvolt.keys.credential_file import read_credential, write_credential
+from fairvolt.keys.frame_key import FrameKey
+from fairvolt.keys.revocations import revocations_in
+from fairvolt.keys.tls import server_context
+from fairvolt.logs import log
+from fairvolt.saving import Saver, log_failure, read_whole, set_aside, write_whole
+
+FILE_NAME = "credential"
+
+
+class Keyring:
+    def __init__(self, credential: Credential, source: Path | None = None) -> None:
+        """`source` is the file that has its text."""
+        self.credential = self._first = credential
+        self.revocations = revocations_in(credential.revocations)
+        self.serials = frozenset([credential.serial])  # that it has had since its start
+        self.tls: ssl.SSLContext = server_context(credential)
+        self._source, self._lock = source, threading.Lock()
+        self._saver: Saver[Credential] | None = None
+
+    @property
+    def saved(self) -> Credential:
+        return self._saver.saved if self._saver else self._first
+
+    def keep_in(self, data: Path) -> None:
+        """Before any peer is added."""
+        if content := read_whole(path := data / FILE_NAME):
+            try:
+                self._adopt(self.credential.merged(credential_in(content.decode().strip())))
+            except ValueError as error:
+                with contextlib.suppress(OSError):
+                    set_aside(path, str(error))
+        self._saver = Saver(lambda credential: self._save(path, credential), self.credential, log_failure)
+
+    def take(self, offered: Credential) -> None:
+        """Whatever is later in it. Raises ValueError if it is another's."""
+        with self._lock:
+            if (merged := self.credential.merged(offered)) != self.credential:
+                self._adopt(merged)
+                if self._saver:
+                    self._saver.offer(merged)
+
+    def take_revocations(self, signed: Fact) -> None:
+        self.take(self.credential._replace(revocations=signed))
+
+    def take_frame_key(self, signed: FrameKey) -> None:
+        self.take(self.credential._replace(frame_key=signed))
+
+    def close(self) -> None:
+        if self._saver:
+            self._saver.close()
+
+    def _adopt(self, credential: Credential) -> None:
+        if credential.serial != self.credential.serial:
+            self.serials |= {credential.serial}
+            self.tls = server_context(credential)
+        self.revocations, self.credential = revocations_in(credential.revocations), credential
+        log("keys", serial=credential.serial, revocations=self.revocations.version)
+        if self.revocations.voids(credential.link.badge):
+            advice = f"its peers will not talk to it. If it was not stolen, see `fairvolt reissue {credential.name}`"
+            log("credential_void", level="error", problem=f"its credential was revoked or rotated out, so {advice}")
+
+    def _save(self, path: Path, credential: Credential) -> None:
+        write_whole(path, f"{credential.text()}\n".encode(), secret=True)
+        if self._source and credential.serial > self.saved.serial:
+            try:  # so that it also outlasts the loss of its data
+                if (there := read_credential(self._source)).serial < credential.serial:
+                    write_credential(self._source, there.merged(credential))
+            except (OSError, ValueError, InputError) as error:
+                log("credential_not_copied", level="warning", problem=str(error))

@@ -1,0 +1,103 @@
+"""The keys in an operator's folder. A machine needs only its own credential."""
+
+import ssl
+from collections.abc import Iterable
+from pathlib import Path
+from typing import TYPE_CHECKING
+
+from cryptography.hazmat.primitives.serialization import Encoding, PublicFormat
+
+from fairvolt.errors import InputError
+from fairvolt.keys.badge import Right, Secret, person, secret_in
+from fairvolt.keys.credential import Credential
+from fairvolt.keys.credential_file import read_credential, text_in, write_credential, write_secret
+from fairvolt.keys.machine import Machine
+from fairvolt.keys.revocations import Revocations, revocations_in, signed_list
+from fairvolt.saving import write_whole
+
+if TYPE_CHECKING:
+    from fairvolt.keys.authority import Authority
+
+AUTHORITY, REVOCATIONS, CREDENTIALS, TOKENS = "authority.pem", "revocations", "credentials", "tokens"
+SHARED_KEY = "key"  # of an earlier release
+USUAL_TOKENS = {"operator": ("token", Right.CHANGE), "reader": ("read-token", Right.READ)}
+
+
+class KeyStore:
+    def __init__(self, path: Path) -> None:
+        self.path, self.authority_path = path, path / AUTHORITY
+
+    @property
+    def is_shared(self) -> bool:
+        """An earlier release prepared it, with one key and one token for all."""
+        return (self.path / SHARED_KEY).exists() and not self.authority_path.exists()
+
+    def credential_path(self, machine: Machine) -> Path:
+        if machine.is_box:
+            return self.path / "agents" / f"{machine.name}.toml"
+        return self.path / CREDENTIALS / machine.name
+
+    def credential(self, machine: Machine) -> Credential:
+        if (credential := read_credential(path := self.credential_path(machine))).name != machine.name:
+            raise InputError(f"{path}: holds the credential of {credential.name}")
+        return credential
+
+    def write_credential(self, machine: Machine, credential: Credential) -> None:
+        write_credential(self.credential_path(machine), credential)
+
+    def token_path(self, name: str) -> Path:
+        return self.path / (USUAL_TOKENS[name][0] if name in USUAL_TOKENS else f"{TOKENS}/{name}")
+
+    def token_names(self) -> list[str]:
+        named = sorted(path.name for path in self.path.glob(f"{TOKENS}/[!.]*"))
+        return [name for name in USUAL_TOKENS if self.token_path(name).exists()] + named
+
+    def write_token(self, token: Secret) -> None:
+        write_secret(self.token_path(token.badge.name), token.text())
+
+    def authority_certificate(self) -> bytes:
+        try:
+            return ssl.PEM_cert_to_DER_cert(text_in(self.authority_path))
+        except ValueError:
+            raise InputError(f"{self.authority_path}: is no certificate") from None
+
+    def authority_key(self) -> bytes:
+        from cryptography import x509  # hosts have no use for it
+
+        try:
+            key = x509.load_der_x509_certificate(self.authority_certificate()).public_key()
+            return key.public_bytes(Encoding.Raw, PublicFormat.Raw)
+        except ValueError:
+            raise InputError(f"{self.authority_path}: is not as `fairvolt prepare` wrote it") from None
+
+    def revocations(self, authority: bytes) -> Revocations:
+        if not (path := self.path / REVOCATIONS).exists():
+            return Revocations()
+        try:
+            return revocations_in(signed_list(bytes.fromhex(text_in(path)), authority))
+        except ValueError:
+            raise InputError(f"{path}: is damaged. Remove it: `fairvolt keys` gets it back from the machines") from None
+
+    def write_revocations(self, authority: "Authority", revocations: Revocations) -> None:
+        write_whole(self.path / REVOCATIONS, f"{authority.signed(revocations).encode().hex()}\n".encode())
+
+    def issue_tokens(self, authority: "Authority") -> None:
+        """Last, since its certificate ends a shared key."""
+        revocations = self.revocations(authority.public_key)
+        for name, (_, right) in USUAL_TOKENS.items():
+            self.write_token(authority.token(name, right, revocations.serial_to_issue(person(name))))
+        write_whole(self.authority_path, authority.certificate())
+
+    def issue_credentials(self, authority: "Authority", machines: Iterable[Machine]) -> None:
+        """Those of revoked machines are void."""
+        revocations = self.revocations(authority.public_key)
+        for machine in machines:
+            self.write_credential(machine, authority.credential(machine, revocations.least_of_machines, revocations))
+
+
+def token_in(path: Path, authority: bytes) -> Secret:
+    text = text_in(path)
+    try:
+        return secret_in(text, authority)
+    except ValueError:
+        raise InputError(f"{path}: holds no whole token of this cluster") from None

@@ -1,0 +1,76 @@
+"""What `keys`, `token`, `revoke`, `reissue` and `rotate-keys` share."""
+
+import argparse
+import fcntl
+import time
+from collections.abc import Iterator, Sequence
+from contextlib import contextmanager
+from pathlib import Path
+from typing import TYPE_CHECKING
+
+from fairvolt.errors import InputError
+from fairvolt.operator.commands import EXIT_CODES, add_cluster_option, check_timeout, cluster_folder, harmless
+
+if TYPE_CHECKING:
+    from fairvolt.keys.machine import Machine
+    from fairvolt.operator.keeping_keys import KeyKeeper, Spread
+    from fairvolt.wire.folder import ClusterFolder
+
+NOT_DONE = EXIT_CODES["retry"]
+_NAMES_SHOWN = 20
+
+
+def add_options(parser: argparse.ArgumentParser, waits: bool = False) -> None:
+    add_cluster_option(parser)
+    parser.add_argument("--key", type=Path, metavar="FILE", help="to sign with (default: operator-key in the cluster)")
+    if waits:
+        parser.add_argument("--timeout", type=float, default=30, metavar="S", help="keep trying so long (default: 30)")
+        parser.epilog = "Exit status: 0 done, 2 bad input, 3 not done everywhere, repeat it."
+
+
+def deadline_s(args: argparse.Namespace) -> float:
+    check_timeout(args)
+    return time.monotonic() + args.timeout
+
+
+@contextmanager
+def keeper(args: argparse.Namespace) -> Iterator["KeyKeeper"]:
+    """One at a time for a folder."""
+    from fairvolt.keys.authority import Authority
+    from fairvolt.operator.keeping_keys import KeyKeeper
+
+    if (folder := cluster_folder(args)).keys.is_shared:
+        step = "`fairvolt split-key`" if folder.plan()["grids"] else "`fairvolt prepare --agents` with the same --out"
+        raise InputError(f"{args.cluster}: all its machines share one key. First give each its own, by {step}")
+    authority = Authority(folder.operator_key(args.key))
+    with folder.keys.authority_path.open() as lock:
+        fcntl.flock(lock, fcntl.LOCK_EX)
+        yield KeyKeeper(folder, authority)
+
+
+def labels(folder: "ClusterFolder") -> dict["Machine", str]:
+    """A box goes by its device's name too."""
+    machines = folder.machines()
+    devices = {at: f" ({name})" for name, at in folder.placement().items()} if machines[0].is_box else {}
+    return {machine: harmless(machine.name + devices.get(at, "")) for at, machine in enumerate(machines)}
+
+
+def machine_named(folder: "ClusterFolder", name: str) -> "Machine | None":
+    machines = folder.machines()
+    devices = {device: machines[at] for device, at in folder.placement().items()} if machines[0].is_box else {}
+    return (devices | {machine.name: machine for machine in machines}).get(name)
+
+
+def listed(args: argparse.Namespace, machines: Sequence["Machine"]) -> str:
+    names, rest = labels(cluster_folder(args)), len(machines) - _NAMES_SHOWN
+    return ", ".join(names[machine] for machine in machines[:_NAMES_SHOWN]) + f" and {rest} more" * (rest > 0)
+
+
+def report(args: argparse.Namespace, spread: "Spread", what: str) -> int:
+    if spread.is_acknowledged:
+        print(f"acknowledged: {what}. That is on {spread.disks} machines' disks")
+    else:
+        print(f"not acknowledged: only {spread.disks} of the {spread.needed} disks that it needs hold it. Repeat it")
+    if spread.missed:
+        print(f"  No answer, so they learn it from their peers: {listed(args, spread.missed)}")
+    return 0 if spread.is_acknowledged else NOT_DONE

@@ -1,0 +1,69 @@
+"""A seal for each peer, under a key that only the two of them have.
+
+They agree on it by introductions, which hold a badge and the revocations. Both are signed, so these need no MAC.
+"""
+
+from collections.abc import Iterable, Iterator
+
+from fairvolt.keys.badge import NAMELESS_BYTES
+from fairvolt.keys.keyring import Keyring
+from fairvolt.keys.links import Links
+from fairvolt.keys.revocations import signed_list
+from fairvolt.wire.addresses import MOST_HOSTS
+from fairvolt.wire.datagram import KEY_BYTES, Datagram, Kind, Refused, Seal, bare, from_bare, sender_of
+
+_KIND_AT = 1
+
+
+class Seals:
+    def __init__(self, number: int, keys: Keyring | bytes) -> None:
+        """The folder of an earlier release has one key for all, and nobody is introduced."""
+        self._number = number
+        self._shared = Seal(keys) if isinstance(keys, bytes) else None
+        if isinstance(keys, Keyring):
+            self._keyring, self._links = keys, Links(keys, lambda secret: Seal(secret[:KEY_BYTES]))
+
+    @property
+    def is_shared(self) -> bool:
+        return self._shared is not None
+
+    def of(self, peer: int) -> Seal | None:
+        return self._shared or self._links.of.get(peer)
+
+    def open(self, data: bytes, each_bytes: int) -> Iterator[Datagram | Refused]:
+        """As `Seal.open`. An introduction comes out unchecked, for `meet`."""
+        if self._shared:
+            yield from self._shared.open(data, each_bytes)
+        elif Kind.INTRODUCTION in data[_KIND_AT :: each_bytes or 1]:
+            if len(data) <= each_bytes:
+                yield from_bare(data)
+                return
+            for start in range(0, len(data), each_bytes):
+                yield from self.open(data[start : start + each_bytes], each_bytes)
+        elif (sender := sender_of(data)) is None:
+            yield Refused("malformed")
+        elif seal := self._links.of.get(sender):
+            for train in seal.open(data, each_bytes):
+                yield train if isinstance(train, Refused) or train.sender == sender else Refused("forged")
+        else:
+            yield Refused("unknown_key")
+
+    def introduction(self, peer: int, wish: int) -> bytes:
+        own = self._links.credential
+        rows = own.link.badge.encode() + own.revocations.encode()
+        return bare(Datagram(Kind.INTRODUCTION, self._number, peer, 0, wish, 0, 0, rows))
+
+    def meet(self, introduction: Datagram, heard_s: float) -> bool:
+        """As `Links.meet`."""
+        badge, revocations = introduction.rows[:NAMELESS_BYTES], introduction.rows[NAMELESS_BYTES:]
+        self._keyring.take_revocations(signed_list(revocations, self._links.credential.authority))
+        return self._links.meet(badge, introduction.sender, heard_s)
+
+    def owed_news(self, peers: Iterable[int]) -> list[int]:
+        """Follows the keyring, and returns those of the peers that must be told of a change in it."""
+        if self._shared or (before := self._links.credential) is self._keyring.credential:
+            return []
+        self._links.follow()
+        # Revocations spread among controllers as a fact, but a grid process has no controller.
+        is_for_all = before.serial != self._links.credential.serial or self._number >= MOST_HOSTS
+        return [peer for peer in peers if is_for_all or peer >= MOST_HOSTS]

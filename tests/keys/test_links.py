@@ -1,0 +1,194 @@
+"""What one machine's keys let it say to its peers, on loopback."""
+
+import socket
+import time
+from collections import Counter
+from contextlib import ExitStack, closing
+from types import SimpleNamespace
+
+import numpy as np
+import pytest
+from credentials import AUTHORITY, credential_of, keyring_of
+
+from fairvolt.control.frames import Mail
+from fairvolt.control.registry.transport import Message, MessageType, Transport, speaks_for_another
+from fairvolt.keys import links
+from fairvolt.keys.authority import Authority
+from fairvolt.keys.revocations import MOST_EXCEPTIONS, Revocations
+from fairvolt.wire import broadcast, cast_keys
+from fairvolt.wire.addresses import LOOPBACK, loopback_addresses
+from fairvolt.wire.broadcast import TO_ALL, Broadcaster, Cargo
+from fairvolt.wire.datagram import MOST_BYTES, Datagram, Kind, Refused, from_bare
+from fairvolt.wire.endpoint import Endpoint
+from fairvolt.wire.generations import Generations
+from fairvolt.wire.group import Group
+from fairvolt.wire.seals import Seals
+
+ROW = np.ones(1, np.uint32)
+WITHOUT_2 = Revocations(5, exceptions={2: 5})
+
+
+def introduced(*numbers):
+    seals = {number: Seals(number, keyring_of(number)) for number in numbers}
+    for number, own in seals.items():
+        for other in seals.keys() - {number}:
+            own.meet(from_bare(seals[other].introduction(number, 0)), 0)
+    return seals
+
+
+def test_a_peer_cannot_speak_in_anothers_name_even_behind_its_own():
+    seals = introduced(0, 1, 2)
+    own, others = (seals[2].of(0).close(Datagram(Kind.MAIL, sender, 0, 1, 0, 1, 1, b"x"))[0] for sender in (2, 1))
+    for data, kinds in ((others, [Refused]), (own + others, [Datagram, Refused])):
+        assert [type(each) for each in seals[0].open(data, len(own))] == kinds
+
+
+@pytest.mark.parametrize("keyring", [keyring_of(2), keyring_of(1, authority=Authority(bytes(32)))])
+def test_a_badge_of_another_machine_or_cluster_gives_no_link(keyring):
+    with pytest.raises(ValueError):
+        Seals(0, keyring_of(0)).meet(from_bare(Seals(1, keyring).introduction(0, 0)), 0)
+
+
+def test_the_longest_revocations_fit_an_introduction():
+    longest = Revocations(9, exceptions=dict.fromkeys(range(1, MOST_EXCEPTIONS + 1), 9))
+    assert len(Seals(0, keyring_of(0, revocations=longest)).introduction(1, 0)) <= MOST_BYTES
+
+
+def test_links_outlast_a_new_credential_and_end_with_a_revocation():
+    addresses, keyrings = loopback_addresses(3, 0).hosts, [keyring_of(number) for number in range(3)]
+    with ExitStack() as held:
+        ends = [held.enter_context(closing(Endpoint(n, addresses[n], keyrings[n]))) for n in range(3)]
+        for number, other in ((0, 1), (1, 0), (0, 2), (2, 0)):
+            ends[number].add_peer(other, addresses[other], {Kind.FRAMES: ROW.dtype})
+
+        def heard_by_first(awaited):
+            for end in ends * 3:
+                end.receive(0)
+            senders, deadline_s = Counter(), time.monotonic() + 60
+            while min(senders[each] for each in awaited) < 5:
+                assert time.monotonic() < deadline_s
+                for end in ends[1:]:
+                    end.greet_silent()
+                    end.receive(0)
+                    end.send(0, Kind.FRAMES, 0, ROW)
+                senders.update(datagram.sender for datagram in ends[0].receive(0.01))
+            return set(senders)
+
+        assert heard_by_first({1, 2}) == {1, 2}
+        keyrings[0].take(credential_of(0, serial=3))
+        keyrings[1].take(credential_of(1, serial=3))
+        assert heard_by_first({1, 2}) == {1, 2}
+        keyrings[0].take_revocations(AUTHORITY.signed(WITHOUT_2))
+        assert heard_by_first({1}) == {1}
+        with socket.socket(type=socket.SOCK_DGRAM) as tap:
+            tap.sendto(Seals(2, keyrings[2]).introduction(0, 1), addresses[0])
+        assert heard_by_first({1}) == {1} and ends[0].counts["revoked"]
+
+
+@pytest.mark.parametrize(
+    ("message", "is_false"),
+    [
+        (Message(MessageType.STORE, 1, host=1), False),
+        (Message(MessageType.GRANTED, 0, host=1), False),
+        (Message(MessageType.STORE, 0, host=1), True),
+        (Message(MessageType.CLAIM, 2, host=2), True),
+        (Message(MessageType.GRANTED, 0, host=2), True),
+        (Message(MessageType.STORE, 1, host=1, hops=2), True),
+    ],
+)
+def test_a_box_calls_only_about_its_own_record_and_answers_only_for_itself(message, is_false):
+    (transport := Transport()).send(1, message)
+    (letter,) = transport.collect()
+    assert speaks_for_another(letter) == is_false and not speaks_for_another(Mail(1, 0, b"\xe0"))
+
+
+class Street(ExitStack):
+    """Three boxes that broadcast, and are each other's neighbors."""
+
+    def __init__(self, monkeypatch):
+        super().__init__()
+        self._address, self.now_s = ("239.255.74.1", loopback_addresses(1, 0).hosts[0][1]), 100.0
+        clock = SimpleNamespace(monotonic=lambda: self.now_s, time=lambda: 1.8e9 + self.now_s)
+        for module in (broadcast, cast_keys, links):
+            monkeypatch.setattr(module, "time", clock)
+        self.keyrings, self.boxes = [keyring_of(number, "agent") for number in range(3)], {}
+        for number in range(3):
+            self.start(number)
+        self.run(5)
+
+    def group(self):
+        return self.enter_context(closing(Group(self._address, LOOPBACK)))
+
+    def start(self, number):
+        others, generations = {0, 1, 2} - {number}, Generations(number, 0)
+        self.boxes[number] = Broadcaster(number, self.group(), self.keyrings[number], generations, Counter(), others, 0)
+
+    def run(self, seconds):
+        """Returns what was taken in the last second: by whom, of which kind, and from whom."""
+        for _ in range(seconds):
+            taken = set()
+            for box in self.boxes.values():
+                box.send(Cargo.FRAME, b"frame")
+                box.send(Cargo.LETTER, TO_ALL.to_bytes(2) + b"letter")
+            for _ in range(5):
+                self.now_s += 0.2
+                for number, box in self.boxes.items():
+                    taken |= {(number, cast.kind, cast.sender) for cast in box.receive() if cast.is_proven}
+        return taken
+
+    def revoke_2(self, number):
+        self.keyrings[number].take_revocations(AUTHORITY.signed(WITHOUT_2))
+        self.keyrings[number].take_frame_key(AUTHORITY.frame_key(WITHOUT_2))
+
+
+def among(*boxes):
+    return {(a, kind, b) for a in boxes for b in boxes for kind in (Cargo.FRAME, Cargo.LETTER) if a != b}
+
+
+@pytest.fixture
+def street(monkeypatch):
+    with Street(monkeypatch) as street:
+        yield street
+
+
+def test_frames_and_answers_take_no_more_air_than_under_one_key(street):
+    tap, box = street.group(), street.boxes[0]
+    assert street.run(3) == among(0, 1, 2)
+    assert {broadcast.peek(data).kind for data in tap.receive(99)} == {Cargo.FRAME, Cargo.LETTER}
+    for kind, body in ((Cargo.FRAME, b"ab"), (Cargo.LETTER, b"\0\1"), (Cargo.LETTER, TO_ALL.to_bytes(2))):
+        box.send(kind, body)
+    assert [len(data) - 2 for data in tap.receive(9)] == [20, 20, 20 + 2 * 8]
+
+
+def test_a_box_can_neither_write_letters_as_another_nor_silence_them(street):
+    third, second = street.boxes[2], street.boxes.pop(1)
+    third._number, third._start, third._stamp = 1, second._start, 2**40 - 99
+    assert (0, Cargo.LETTER, 1) not in street.run(2)
+    street.boxes[1] = second
+    del street.boxes[2]
+    assert (0, Cargo.LETTER, 1) in street.run(1)
+
+
+def test_a_revoked_box_loses_its_letters_at_once_and_its_frames_in_half_a_minute(street):
+    street.revoke_2(0)
+    street.keyrings[1].take_revocations(AUTHORITY.signed(WITHOUT_2))  # as a fact, without the frame key
+    for second in range(40):
+        taken = street.run(1)
+        assert taken >= among(0, 1) and (0, Cargo.LETTER, 2) not in taken
+        assert ((0, Cargo.FRAME, 2) in taken) == (second < 30) or second == 30
+    assert taken == among(0, 1)
+    assert [keyring.credential.frame_key.version for keyring in street.keyrings] == [5, 5, 0]
+    sent = street.boxes[0]._counts["sent"]
+    street.run(200)
+    assert street.boxes[0]._counts["sent"] - sent < 2 * 200 + 6
+
+
+def test_a_box_that_was_down_gets_the_frame_key_and_does_not_pass_it_to_the_revoked(street):
+    del street.boxes[1]
+    street.revoke_2(0)
+    street.keyrings[0].take(credential_of(0, "agent", 7))
+    street.run(40)
+    street.start(1)
+    assert street.run(5) >= among(0, 1)
+    street.run(40)
+    assert [keyring.credential.frame_key.version for keyring in street.keyrings] == [5, 5, 0]
