@@ -15,6 +15,7 @@ Uint32s = Annotated[Array, array_of(np.uint32)]
 Uint64s = Annotated[Array, array_of(np.uint64)]
 Complexes = Annotated[Array, array_of(complex)]
 
+GivenIndices = Annotated[Array, array_of(np.intp, read_only=True)]
 GivenFlags = Annotated[Array, array_of(bool, read_only=True)]
 GivenDoubles = Annotated[Array, array_of(np.float64, read_only=True)]
 GivenUint32s = Annotated[Array, array_of(np.uint32, read_only=True)]

@@ -44,7 +44,8 @@ def chatter(air, count, ticks, first_tick=0, quiet_ticks=0):
     """Everyone broadcasts every tick. Returns a row (sent tick, heard tick, sender, row) for each delivery."""
     heard = []
     for tick in range(first_tick, ticks + quiet_ticks):
-        rows, frames, *_ = deliver(air, tick)
+        got = deliver(air, tick)
+        rows, frames = got.rows, got.frames
         heard.append(np.column_stack([frames["tick"], np.full(len(rows), tick), frames["sender"], rows]))
         if tick < ticks:
             air.arrive(tick, frames_from(range(count), tick))

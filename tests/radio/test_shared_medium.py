@@ -49,7 +49,8 @@ def chatter(air, senders, ticks=50, quiet_ticks=0, mail=()):
     """A row (sent tick, heard tick, sender, row) for each delivery."""
     heard = []
     for tick in range(ticks + quiet_ticks):
-        rows, frames, *_ = deliver(air, tick)
+        got = deliver(air, tick)
+        rows, frames = got.rows, got.frames
         heard.append(np.column_stack([frames["tick"], np.full(len(rows), tick), frames["sender"], rows]))
         if tick < ticks:
             air.arrive(tick, frames_from(senders, tick), mail)
@@ -89,7 +90,7 @@ def test_shorter_frames_fit_where_whole_ones_do_not():
 def test_everyone_in_range_overhears_a_frame_but_not_mail():
     air = street(20, framing=Framing(overheard=True), apart_m=400)
     air.arrive(0, frames_from([10], 0), [Mail(10, int(NOBODY), b"record")])
-    rows, _, mail, *_ = deliver(air, 3)
+    rows, _, _, mail, *_ = deliver(air, 3)
     assert sorted(rows) == [7, 8, 9, 11, 12, 13]
     assert [row for row, _ in mail] == [9, 11]
 
@@ -145,7 +146,8 @@ def heard_over_hosts(scenario, folder, hosts, late_ticks=0):
         frames["to"] = np.where(rng.random(len(fleet)) < 1 / 3, fleet.neighbors[:, 0], NOBODY)
         frames = frames[rng.random(len(fleet)) < 0.15 * (tick < 25)]
         for ids, air, routes in batches:
-            rows, got, *_ = deliver(air, tick)
+            delivery = deliver(air, tick)
+            rows, got = delivery.rows, delivery.frames
             heard |= {(tick, *each) for each in zip(got["tick"], got["sender"], ids[rows], strict=True)}
             air.arrive(tick, own := frames[np.isin(frames["sender"], ids)])
             under_way += [(tick, *each) for each in routes.frames(ids.searchsorted(own["sender"]), own)]

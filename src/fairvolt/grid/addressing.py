@@ -1,6 +1,7 @@
 """Which row a message is for. Ids ascend, and messages for other devices are left out."""
 
 from collections.abc import Iterator
+from typing import Any
 
 import numpy as np
 
@@ -12,9 +13,12 @@ UNKNOWN = -1
 
 @inlined
 def row_of(ids: Array, device: int, last_row: int) -> int:
-    """Or UNKNOWN. Messages mostly come in the order of the rows."""
+    """Or UNKNOWN. Messages mostly come in the order of the rows, and ids mostly have no gaps."""
     if last_row + 1 < len(ids) and ids[last_row + 1] == device:
         return last_row + 1
+    guess: Any = last_row + np.int64(device) - np.int64(ids[last_row]) if last_row != UNKNOWN else UNKNOWN
+    if 0 <= guess < len(ids) and ids[guess] == device:
+        return guess
     low, high = 0, len(ids)
     while low < high:
         middle = (low + high) >> 1

@@ -78,6 +78,6 @@ class KvarLimits:
         if not self._binds:
             return kvar
         kvar, fades = limited_kvar(kvar, self.inject_kvar, self.absorb_kvar, scale), self.fades
-        scale = scale[..., fades] if np.ndim(scale) else scale
+        scale = np.broadcast_to(scale, (*scale.shape[:-1], len(fades)))[..., fades]
         kvar[..., fades] = faded_kvar(kvar[..., fades], sun_kw[..., fades], self._kva[fades], scale)
         return kvar

@@ -6,11 +6,12 @@ So a restarted host and the audit agree on every link without exchanging a word.
 import bisect
 from collections.abc import Iterable, Mapping
 from dataclasses import dataclass, field, replace
-from typing import Any
+from typing import Any, NamedTuple
 
 import numpy as np
 
 from fairvolt import chance
+from fairvolt.compiled import Doubles
 from fairvolt.scenario.model import RADIO_KINDS, Event, RadioSettings, Scenario
 from fairvolt.units import TICKS_PER_S, Array
 
@@ -71,12 +72,23 @@ def both_ways_names(src_ids: Array, dst_ids: Array) -> Array:
     return link_names(np.minimum(src_ids, dst_ids), np.maximum(src_ids, dst_ids))
 
 
+class LinkSettings(NamedTuple):
+    """Each has a value for each link, or one for all."""
+
+    loss: Doubles
+    burst_s: Doubles
+    duplicate: Doubles
+    least_delay_ms: Doubles
+    most_delay_ms: Doubles
+
+
 class LinkStates:
     """Partitions, silence, churn and `radio` events on directed links. Any tick may be asked; a near one is cheap."""
 
     _tick: int | None  # the last one asked for
     _applied: int  # events so far
     _churning: bool
+    _gathered: LinkSettings | None
 
     def __init__(
         self, src_ids: Array, dst_ids: Array, radio: RadioSettings, events: Iterable[RadioEvent], seed: int
@@ -131,7 +143,16 @@ class LinkStates:
             return np.minimum(value + self._far_loss[links], 1)
         return value
 
+    def settings(self) -> LinkSettings:
+        """At the tick last asked for."""
+        if self._gathered is None:
+            self._gathered = LinkSettings(
+                *(np.array(self.setting(name, slice(None)), float, ndmin=1) for name in LinkSettings._fields)
+            )
+        return self._gathered
+
     def _rewind(self) -> None:
+        self._gathered = None
         self._tick = None
         self._applied = 0
         self._churning = False
@@ -140,6 +161,7 @@ class LinkStates:
         self._settings: dict[str, Any] = _link_settings(vars(self._radio)) | self._set_by_channel
 
     def _apply(self, event: RadioEvent) -> None:
+        self._gathered = None
         if event.kind == "heal":
             self._cut[:] = False
             return

@@ -1,9 +1,12 @@
 """The radio's log for each row: when it last heard anything, and what it sent this tick."""
 
 from collections.abc import Sequence
+from typing import Annotated
 
 import numpy as np
 
+from fairvolt.array_types import GivenIndices, Uint32s
+from fairvolt.compiled import Indices, array_of, kernel
 from fairvolt.control.frames import MAIL_BODY_LIMIT_BYTES, Mail, addressees
 from fairvolt.control.settings import NOBODY
 from fairvolt.radio.framing import PLAIN
@@ -11,14 +14,18 @@ from fairvolt.signals import REPORT
 from fairvolt.units import Array
 
 _COLUMNS = ("silent_ticks", "messages", "sent_bytes", "transmissions")
-_MOST = np.array([[np.iinfo(REPORT[name]).max] for name in _COLUMNS], np.int32)
-_LONGEST_SILENCE_TICKS = int(_MOST[0, 0])
+_SILENT_TICKS, _MESSAGES, _SENT_BYTES, _TRANSMISSIONS = range(len(_COLUMNS))
+_MOST = tuple(int(np.iinfo(REPORT[name]).max) for name in _COLUMNS)
+
+_Columns = Annotated[Array, array_of(np.int32, 2)]
+_Counts = Annotated[Array, array_of(np.int32)]
+_Reports = Annotated[Array, array_of(REPORT)]
 
 
 class RadioLog:
     def __init__(self, ids: Array, neighbors: Array) -> None:
         self._columns = np.zeros((len(_COLUMNS), len(ids)), np.int32)
-        self._most = _MOST.repeat(len(ids), axis=1)  # NumPy's minimum is several times slower when it broadcasts
+        self._every_row = np.arange(len(ids))
         self.silent_ticks, self.messages, self.sent_bytes, self.transmissions = self._columns
         self._ids, self._degree = ids, (neighbors != NOBODY).sum(axis=1, dtype=np.int32)
         self._tick: int | None = None
@@ -37,7 +44,7 @@ class RadioLog:
 
     def begin_tick(self, tick: int) -> None:
         if tick != self._tick:
-            self.silent_ticks += 0 if self._tick is None else min(max(tick - self._tick, 0), _LONGEST_SILENCE_TICKS)
+            self.silent_ticks += 0 if self._tick is None else min(max(tick - self._tick, 0), _MOST[_SILENT_TICKS])
             self._columns[1:] = 0
             self._tick = tick
 
@@ -47,10 +54,8 @@ class RadioLog:
     def count(self, rows: Array, frames: Array, mail: Sequence[Mail] = ()) -> None:
         """What `rows[i]` sending `frames[i]` costs, and the mail."""
         if len(frames):
-            # Values of the column's own type keep `add.at` on its fast path.
-            np.add.at(self.messages, rows, np.where(addressees(frames) == NOBODY, self._degree[rows], np.int32(1)))
-            np.add.at(self.sent_bytes, rows, self.size_bytes(frames).astype(np.int32, copy=False))
-            np.add.at(self.transmissions, rows, np.int32(1))
+            size_bytes = np.ascontiguousarray(self.size_bytes(frames), np.int32)
+            _count(self._columns, self._degree, np.ascontiguousarray(rows, np.intp), addressees(frames), size_bytes)
         if not mail:
             return
         if any(len(letter.body) > MAIL_BODY_LIMIT_BYTES for letter in mail):
@@ -62,6 +67,24 @@ class RadioLog:
 
     def fill(self, reports: Array, rows: Array | slice = slice(None)) -> None:
         """Write the radio's columns into `reports`, which has a REPORT for each of `rows`."""
-        bounded = np.minimum(self._columns, self._most, out=self._columns)[:, rows]
-        for at, name in enumerate(_COLUMNS):
-            reports[name] = bounded[at]
+        _fill(self._columns, self._every_row[rows], reports)
+
+
+@kernel
+def _count(columns: _Columns, degree: _Counts, rows: GivenIndices, to: Uint32s, size_bytes: _Counts) -> None:
+    for frame in range(len(rows)):
+        row = rows[frame]
+        columns[_MESSAGES, row] += degree[row] if to[frame] == NOBODY else 1
+        columns[_SENT_BYTES, row] += size_bytes[frame]
+        columns[_TRANSMISSIONS, row] += 1
+
+
+@kernel
+def _fill(columns: _Columns, rows: Indices, reports: _Reports) -> None:
+    for column in range(len(columns)):
+        for row in range(columns.shape[1]):
+            columns[column, row] = min(columns[column, row], _MOST[column])
+    for at in range(len(rows)):
+        report, row = reports[at], rows[at]
+        report["silent_ticks"], report["messages"] = columns[_SILENT_TICKS, row], columns[_MESSAGES, row]
+        report["sent_bytes"], report["transmissions"] = columns[_SENT_BYTES, row], columns[_TRANSMISSIONS, row]

@@ -11,8 +11,9 @@ from typing import NamedTuple
 
 import numpy as np
 
+from fairvolt.array_types import GivenFlags
+from fairvolt.compiled import Flags, Indices, kernel
 from fairvolt.control.frames import MAIL_BODY_LIMIT_BYTES, Delivery, Mail, addressees
-from fairvolt.control.rows import every
 from fairvolt.control.settings import NOBODY
 from fairvolt.radio.fates import Fates
 from fairvolt.radio.framing import PLAIN, Framing
@@ -58,6 +59,7 @@ class Medium:
         self.log.size_bytes = framing.size_bytes
         self._radio, self._seed, self._frame_type = radio, seed, frame_type
         self._raw_type = np.dtype((np.void, frame_type.itemsize))  # NumPy copies these whole, not field by field
+        self._no_frames = np.empty(0, self._raw_type)
         self._tick: int | None = None
         self._waiting: dict[int, tuple[list[Array], list[Mail]]] = defaultdict(_nothing_waiting)
         self._flights: dict[int, list[Flight]] = defaultdict(list)
@@ -78,12 +80,7 @@ class Medium:
         old_names = self._fates.names
         self._connect(ids, neighbors, self._fates.states.events)
         self.log = self.log.relinked(ids, neighbors)
-        remains, moved = np.isin(old_names, self._fates.names), self._fates.names.searchsorted(old_names)
-        for flights in self._flights.values():
-            for index, (link, message, cargo) in enumerate(flights):
-                kept = remains[link]
-                flights[index] = Flight(moved[link[kept]], message[kept], cargo)
-                self._flight_count -= int((~kept).sum())
+        self._follow_links(np.isin(old_names, self._fates.names), self._fates.names.searchsorted(old_names))
 
     def arrive(self, sent_tick: int, frames: Array, mail: Sequence[Mail] = ()) -> None:
         """Take traffic from any host. `frames` must not be written to afterwards."""
@@ -108,31 +105,40 @@ class Medium:
         """All that is due by this tick, once. A row that is not listening loses its share."""
         self._begin(tick)
         self._launch_waiting(tick)
-        links, frames = [], []
+        up, hearing = self._fates.states.up(tick), np.zeros(len(self._ids), bool)
+        flights = [flight for due in sorted(self._flights) if due <= tick for flight in self._flights.pop(due)]
+        copies = sum([len(flight.link) for flight in flights])
+        self._flight_count -= copies
+        rows, index, heard = np.empty(copies, np.intp), np.empty(copies, np.intp), 0
+        sent, sent_count = [self._no_frames], 0
         mail: list[tuple[int, Mail]] = []
-        up = self._fates.states.up(tick)
-        for due in sorted(due for due in self._flights if due <= tick):
-            for link, message, cargo in self._flights.pop(due):
-                self._flight_count -= len(link)
-                if isinstance(cargo, list):
-                    rows = self._fates.row[link]
-                    heard = listening[rows] & up[link]
-                    mail += zip(rows[heard].tolist(), [cargo[index] for index in message[heard]], strict=True)
-                else:
-                    links.append(link)
-                    frames.append(cargo.take(message))
-        rows, raw = self._heard(links, frames, listening, up)
-        hearing = np.zeros(len(self._ids), bool)
-        hearing[rows] = True
-        for row, _ in mail:
-            hearing[row] = True
+        for link, message, cargo in flights:
+            if isinstance(cargo, list):
+                reached = listening[self._fates.row[link]] & up[link]
+                own_rows = self._fates.row[link[reached]]
+                mail += zip(own_rows.tolist(), [cargo[at] for at in message[reached]], strict=True)
+                hearing[own_rows] = True
+                continue
+            if len(message) < len(cargo):  # so that a long spread of delays does not hand on each frame many times
+                message, cargo = np.arange(len(message)), cargo.take(message)
+            heard = _land(link, message, sent_count, self._fates.row, listening, up, rows, index, heard, hearing)
+            sent.append(cargo)
+            sent_count += len(cargo)
         self.log.hear(hearing)
-        return Delivery(rows, raw.view(self._frame_type), np.arange(len(rows)), sorted(mail), hearing)
+        return Delivery(rows[:heard], np.concatenate(sent).view(self._frame_type), index[:heard], sorted(mail), hearing)
 
     def _connect(self, ids: Array, neighbors: Array, events: Iterable[RadioEvent]) -> None:
         self._ids = ids
         self._fates = Fates(ids, neighbors, self._radio, events, self._seed)
         self._room = len(self._fates.names) + _SPARE_LINKS
+
+    def _follow_links(self, remains: Array, moved: Array) -> None:
+        """For each link before a change: whether it is still there, and where."""
+        for flights in self._flights.values():
+            for index, (link, message, cargo) in enumerate(flights):
+                kept = remains[link]
+                flights[index] = Flight(moved[link[kept]], message[kept], cargo)
+                self._flight_count -= int((~kept).sum())
 
     def _begin(self, tick: int) -> None:
         if tick == self._tick:
@@ -164,33 +170,41 @@ class Medium:
             self._fly(sent_tick, frames["sender"], to, frames["zone"].astype(np.uint32) << 1 | (to != NOBODY), raw)
         if mail:
             headers = [(sender, to, zlib.crc32(body) | _MAIL_TAG) for sender, to, body in mail]
-            sender, to, tag = np.array(headers, np.uint32).T
+            sender, to, tag = np.array(headers, np.uint32).T.copy()
             self._fly(sent_tick, sender, to, tag, mail)
 
     def _fly(self, sent_tick: int, sender: Array, to: Array, tag: Array, cargo: Cargo) -> None:
-        first, count = self._fates.links_of(sender, to)
-        if strangers := len(count) - int(np.count_nonzero(count)):
-            self.dropped["stranger"] += strangers
-        message, link, delay = self._fates.copies(sent_tick, first, count, tag)
-        if self._flight_count + len(link) > self._room * IN_FLIGHT_PER_LINK:
-            self.dropped["overflow"] += len(link)
+        copies = self._fates.copies(sent_tick, sender, to, tag)
+        if copies.strangers:
+            self.dropped["stranger"] += copies.strangers
+        if self._flight_count + len(copies.link) > self._room * IN_FLIGHT_PER_LINK:
+            self.dropped["overflow"] += len(copies.link)
             return
-        self._flight_count += len(link)
-        order = delay.argsort(kind="stable")
-        message, link, start = message[order], link[order], 0
-        for ticks, copies in enumerate(np.bincount(delay).tolist()):
-            if copies:
-                part = slice(start, start + copies)
-                self._flights[sent_tick + ticks].append(Flight(link[part], message[part], cargo))
-                start += copies
+        self._flight_count += len(copies.link)
+        for ticks, link, message in self._fates.by_delay(copies):
+            self._flights[sent_tick + ticks].append(Flight(link, message, cargo))
 
-    def _heard(self, links: list[Array], frames: list[Array], listening: Array, up: Array) -> tuple[Array, Array]:
-        if not links:
-            return np.empty(0, np.intp), np.empty(0, self._raw_type)
-        link, raw = (links[0], frames[0]) if len(links) == 1 else (np.concatenate(links), np.concatenate(frames))
-        rows = self._fates.row[link]
-        heard = listening[rows] if self._fates.states.all_up else listening[rows] & up[link]
-        return (rows, raw) if every(heard) else (rows[heard], raw.compress(heard))
+
+@kernel
+def _land(
+    link: Indices,
+    message: Indices,
+    first_index: int,
+    row_of_link: Indices,
+    listening: GivenFlags,
+    up: Flags,
+    rows: Indices,
+    index: Indices,
+    heard: int,
+    hearing: Flags,
+) -> int:
+    """Appends a flight's deliveries to the first `heard` of `rows` and `index`, and returns how many there then are."""
+    for copy in range(len(link)):
+        row = row_of_link[link[copy]]
+        if listening[row] and up[link[copy]]:
+            rows[heard], index[heard], hearing[row] = row, first_index + message[copy], True
+            heard += 1
+    return heard
 
 
 def _nothing_waiting() -> tuple[list[Array], list[Mail]]:

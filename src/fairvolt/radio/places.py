@@ -1,9 +1,9 @@
 """Where radios stand. A place is a complex number of metres, and the radios of one bus share theirs."""
 
-from collections.abc import Iterator
-
 import numpy as np
 
+from fairvolt.array_types import GivenComplexes
+from fairvolt.compiled import Indices, kernel
 from fairvolt.radio.spans import spans
 from fairvolt.units import Array
 
@@ -20,12 +20,11 @@ class Places:
         """Each radio's index in `at_m`, or UNKNOWN."""
         return np.array([self._of_id.get(radio, UNKNOWN) for radio in ids.tolist()], np.intp)
 
-    def radios(self) -> list[list[int]]:
-        """The ids at each place."""
-        at_place: list[list[int]] = [[] for _ in self.at_m]
-        for radio, place in self._of_id.items():
-            at_place[place].append(radio)
-        return at_place
+    def radios(self) -> tuple[Array, Array]:
+        """Their ids, place after place, and where each place's begin, with one more for the end."""
+        ids, place = np.array(list(self._of_id.items()), np.intp).reshape(-1, 2).T
+        order = place.argsort(kind="stable")
+        return ids[order], place[order].searchsorted(np.arange(len(self.at_m) + 1))
 
     def listed_at(self, places: Array) -> Array:
         """Those of the radios that it began with which stand at these places, as indexes."""
@@ -36,12 +35,33 @@ class Places:
         if beside in self._of_id:
             self._of_id.setdefault(radio, self._of_id[beside])
 
-    def within(self, radius_m: float, places: Array | slice = slice(None)) -> Iterator[Array]:
-        """For each of these places, those around it and itself."""
+    def pairs_within(self, radius_m: float, places: Array | slice = slice(None)) -> tuple[Array, Array]:
+        """For each of these places in turn, those around it and itself; but first where each one's begin, and end."""
         centers_m, x_m = self.at_m[places], self.at_m.real
-        firsts, stops = (
-            x_m.searchsorted(centers_m.real - radius_m),
-            x_m.searchsorted(centers_m.real + radius_m, "right"),
-        )
-        for center_m, first, stop in zip(centers_m, firsts, stops, strict=True):
-            yield first + np.flatnonzero(abs(self.at_m[first:stop] - center_m) <= radius_m)
+        strips = x_m.searchsorted(centers_m.real - radius_m), x_m.searchsorted(centers_m.real + radius_m, "right")
+        first = np.zeros(len(centers_m) + 1, np.intp)
+        _look_around(self.at_m, centers_m, *strips, radius_m, first, np.empty(0, np.intp))
+        _look_around(self.at_m, centers_m, *strips, radius_m, first, around := np.empty(first[-1], np.intp))
+        return first, around
+
+
+@kernel
+def _look_around(
+    at_m: GivenComplexes,
+    centers_m: GivenComplexes,
+    west: Indices,
+    east: Indices,
+    radius_m: float,
+    first: Indices,
+    around: Indices,
+) -> None:
+    """With no room in `around`, it only counts."""
+    found = 0
+    for center in range(len(centers_m)):
+        for place in range(west[center], east[center]):
+            away_m = at_m[place] - centers_m[center]
+            if abs(away_m.imag) <= radius_m and abs(away_m) <= radius_m:
+                if len(around):
+                    around[found] = place
+                found += 1
+        first[center + 1] = found

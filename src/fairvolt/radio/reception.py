@@ -3,58 +3,93 @@
 That gives capture and hidden terminals, and half duplex too, since nothing is louder than a radio's own sending.
 """
 
+from typing import NamedTuple
+
 import numpy as np
 
+from fairvolt.array_types import GivenIndices
+from fairvolt.compiled import Doubles, Flags, Indices, inlined, kernel, maximum, where
 from fairvolt.radio.places import Places
-from fairvolt.radio.spans import spans
 from fairvolt.scenario.channels import Channel
 from fairvolt.units import Array
 
 # Powers are multiples of what arrives from a radio at the edge of its range.
-_PATH_LOSS_EXPONENT = 3.5
 _CAPTURE_RATIO = 10.0
 _NOISE = 0.5 / _CAPTURE_RATIO  # so a link of full length has 3 dB in hand
 _NEAREST_IN_RANGES = 0.01
-_AROUND = np.array([x + 1j * y for x in (0, -1, 1) for y in (0, -1, 1)])
+_HEARERS_AT_ONCE = 256
+
+
+class _Senders(NamedTuple):
+    """Of each transmission."""
+
+    x: Doubles
+    y: Doubles
+    start_s: Doubles
+    end_s: Doubles
+    first_overlap: Indices  # no transmission outside this span overlaps it
+    stop_overlap: Indices
+
+    @inlined
+    def squared_ranges(self, sender: int, x: float, y: float) -> float:
+        return (self.x[sender] - x) ** 2 + (self.y[sender] - y) ** 2
 
 
 class Reception:
     def __init__(self, channel: Channel, places: Places) -> None:
         self._x, self._y = places.at_m.real / channel.range_m, places.at_m.imag / channel.range_m
-        reach = channel.reach_m / channel.range_m
-        self._reach_squared = reach**2
-        # A transmission can matter only in the square of its place, which comes first, and the eight around it.
-        corners = (self._x // reach + 1j * (self._y // reach))[:, None] + _AROUND
-        self._squares = np.unique(corners.ravel(), return_inverse=True)[1].reshape(corners.shape)
+        self._reach = channel.reach_m / channel.range_m
 
     def understood(self, aired: Array, wanted: Array, place: Array) -> Array:
         """Whether `aired[wanted[i]]` is understood at `place[i]`. `aired` has all that overlap, by their start."""
-        x, y, hearer_x, hearer_y = self._x[aired["place"]], self._y[aired["place"]], self._x[place], self._y[place]
-        case, other = self._rivals(aired, wanted, place)
-        squared = (x[other] - hearer_x[case]) ** 2 + (y[other] - hearer_y[case]) ** 2
-        near = np.flatnonzero(squared <= self._reach_squared)
-        din = np.bincount(case[near], _power(squared[near]), len(wanted))
-        # A listed link works however long it is.
-        signal = np.maximum(_power((x[wanted] - hearer_x) ** 2 + (y[wanted] - hearer_y) ** 2), 1)
-        return signal >= _CAPTURE_RATIO * (din + _NOISE)
-
-    def _rivals(self, aired: Array, wanted: Array, place: Array) -> tuple[Array, Array]:
-        """Each case with each other transmission that overlaps it in a square nearby."""
-        count, start_s, end_s = len(aired), aired["start_s"].copy(), aired["end_s"].copy()
-        by_square = np.sort(self._squares[aired["place"]] * count + np.arange(count)[:, None], axis=None)
-        # Hearers of one transmission in one square have the same rivals.
-        searches, search_of_case = np.unique(self._squares[place, 0] * count + wanted, return_inverse=True)
-        own = searches % count
-        first_overlap = np.maximum.accumulate(end_s).searchsorted(start_s, "right")
-        first = by_square.searchsorted(searches - own + first_overlap[own])
-        stop = by_square.searchsorted(searches - own + start_s.searchsorted(end_s)[own])
-        search, entry = spans(first, stop - first)
-        other, own = by_square[entry] % count, own[search]
-        overlaps = (other != own) & (end_s[other] > start_s[own])
-        found = np.bincount(search[overlaps], minlength=len(searches))
-        case, entry = spans((found.cumsum() - found)[search_of_case], found[search_of_case])
-        return case, other[overlaps][entry]
+        start_s, end_s = aired["start_s"].copy(), aired["end_s"].copy()
+        overlapping = np.maximum.accumulate(end_s).searchsorted(start_s, "right"), start_s.searchsorted(end_s)
+        senders = _Senders(self._x[aired["place"]], self._y[aired["place"]], start_s, end_s, *overlapping)
+        wanted, place, clear = np.ascontiguousarray(wanted), np.ascontiguousarray(place), np.empty(len(wanted), bool)
+        x, y, din = np.empty((3, _HEARERS_AT_ONCE))
+        _listen(senders, self._x, self._y, self._reach, wanted, place, x, y, din, clear)
+        return clear
 
 
-def _power(squared_ranges: Array) -> Array:
-    return np.maximum(squared_ranges, _NEAREST_IN_RANGES**2) ** (-_PATH_LOSS_EXPONENT / 2)
+@kernel
+def _listen(
+    senders: _Senders,
+    x_of_place: Doubles,
+    y_of_place: Doubles,
+    reach: float,
+    wanted: GivenIndices,
+    place: GivenIndices,
+    x: Doubles,
+    y: Doubles,
+    din: Doubles,
+    clear: Flags,
+) -> None:
+    """The hearers of one transmission come together, and share its rivals. `x`, `y` and `din` are room for them."""
+    first = 0
+    while first < len(wanted):
+        own, count, furthest = wanted[first], 0, 0.0
+        while count < min(len(din), len(wanted) - first) and wanted[first + count] == own:
+            x[count], y[count], din[count] = x_of_place[place[first + count]], y_of_place[place[first + count]], 0.0
+            furthest = max(furthest, senders.squared_ranges(own, x[count], y[count]))
+            count += 1
+        may_disturb = (1.001 * (np.sqrt(furthest) + reach)) ** 2
+        for other in range(senders.first_overlap[own], senders.stop_overlap[own]):
+            if senders.squared_ranges(other, senders.x[own], senders.y[own]) > may_disturb:
+                continue
+            if other != own and senders.end_s[other] > senders.start_s[own]:
+                for hearer in range(count):
+                    squared = senders.squared_ranges(other, x[hearer], y[hearer])
+                    din[hearer] += where(squared <= reach**2, _power(squared), 0.0)
+        own_clear = clear[first:]
+        for hearer in range(count):
+            # A listed link works however long it is.
+            signal = maximum(_power(senders.squared_ranges(own, x[hearer], y[hearer])), 1.0)
+            own_clear[hearer] = signal >= _CAPTURE_RATIO * (din[hearer] + _NOISE)
+        first += count
+
+
+@inlined
+def _power(squared_ranges: float) -> float:
+    """It falls with the distance to the power of 3.5. Roots are vectorized, and a general power is not."""
+    squared = maximum(squared_ranges, _NEAREST_IN_RANGES**2)
+    return np.sqrt(np.sqrt(squared)) / (squared * squared)

@@ -10,11 +10,13 @@ from dataclasses import dataclass
 import numpy as np
 
 from fairvolt import chance
+from fairvolt.array_types import IndexTable
+from fairvolt.compiled import Flags, Indices, kernel
 from fairvolt.control.facts.letters import is_about_facts
 from fairvolt.control.frames import Delivery
 from fairvolt.control.registry.transport import calls_in
 from fairvolt.radio.access import NO_TOPIC, OFFER
-from fairvolt.radio.ether import NO_COPIES, Ether
+from fairvolt.radio.ether import Ether
 from fairvolt.radio.framing import PLAIN, Framing
 from fairvolt.radio.links import RadioEvent, link_names
 from fairvolt.radio.medium import Cargo, Flight, Medium
@@ -23,7 +25,7 @@ from fairvolt.radio.surroundings import Surroundings
 from fairvolt.scenario.model import RadioSettings
 from fairvolt.units import TICK_S, Array
 
-_TICKETS_PER_CARGO = 2**24
+_MESSAGE_BITS = 24  # of a ticket; above them is the number of its cargo
 
 
 @dataclass
@@ -33,6 +35,8 @@ class _Held:
 
 
 class SharedMedium(Medium):
+    _would_hear: Array  # for each row: an idle channel would have brought it something since the last opening
+
     def __init__(
         self,
         ids: Array,
@@ -47,8 +51,8 @@ class SharedMedium(Medium):
         self._channel, self._framing = radio.shared, framing
         self._surroundings = Surroundings(events, self._channel)
         self._cargoes = 0
-        self._clear_the_air()
         super().__init__(ids, neighbors, radio, events, seed, frame_type, framing)
+        self._clear_the_air()
 
     def note_newcomer(self, radio: int, neighbors: Sequence[int]) -> None:
         for neighbor in neighbors:
@@ -62,18 +66,16 @@ class SharedMedium(Medium):
         if tick < self._aired_tick:  # the simulator began again
             self._clear_the_air()
         delivery = super().deliver(tick, listening)
-        if self._would_hear and self._channel.has_been_open(tick * TICK_S):
-            hearing = np.zeros(len(self._ids), bool)
-            hearing[np.concatenate(self._would_hear)] = True
-            self.log.hear(hearing & listening)
-            self._would_hear.clear()
+        if self._channel.has_been_open(tick * TICK_S):
+            self.log.hear(self._would_hear & listening)
+            self._would_hear[:] = False
         if self._calls:
             delivery = delivery._replace(calls=np.sum(self._calls, axis=0))
             self._calls.clear()
         return delivery
 
     def relink(self, ids: Array, neighbors: Array) -> None:
-        self._would_hear[:] = [np.flatnonzero(np.isin(ids, self._ids[rows])) for rows in self._would_hear]
+        self._would_hear = np.isin(ids, self._ids[self._would_hear])
         super().relink(ids, neighbors)
 
     def _clear_the_air(self) -> None:
@@ -81,7 +83,7 @@ class SharedMedium(Medium):
         self._held: dict[int, _Held] = {}
         self._offers: list[Array] = []
         self._copies: list[Array] = []
-        self._would_hear: list[Array] = []
+        self._would_hear = np.zeros(len(self._ids), bool)
         self._calls: list[Array] = []
 
     def _connect(self, ids: Array, neighbors: Array, events: Iterable[RadioEvent]) -> None:
@@ -93,6 +95,12 @@ class SharedMedium(Medium):
             self._is_listed = np.isin(self._fates.names, link_names(neighbors, ids[:, None]))
         self._room += len(self._surroundings.places.at_m)
 
+    def _follow_links(self, remains: Array, moved: Array) -> None:
+        super()._follow_links(remains, moved)
+        self.ether.relabel(remains, moved)
+        for at, (tickets, places, links) in enumerate(self._copies):
+            self._copies[at] = np.array([tickets, places, moved[links]])[:, remains[links]]
+
     def _fly(self, sent_tick: int, sender: Array, to: Array, tag: Array, cargo: Cargo) -> None:
         offers = self._offered(sent_tick, sender, to, tag, cargo)
         placed = offers["place"] != UNKNOWN
@@ -100,11 +108,11 @@ class SharedMedium(Medium):
             self.dropped["stranger"] += strangers
         if strangers == len(placed):
             return
-        message, link, _ = self._fates.copies(sent_tick, *self._fates.links_of(sender, to), tag)
-        rows, names = self._fates.row[link], self._fates.names[link].view(np.int64)
+        message, link, *_ = self._fates.copies(sent_tick, sender, to, tag)
         self._offers.append(offers[placed])
-        self._copies.append(np.stack([offers["ticket"][message], self._surroundings.of_row[rows], names]))
-        self._would_hear.append(rows[self._is_listed[link]] if isinstance(cargo, list) else rows)
+        self._copies.append(copies := np.empty((3, len(link)), np.intp))
+        hearers = self._fates.row, self._surroundings.of_row, self._is_listed, not isinstance(cargo, list)
+        _await(message, link, self._cargoes << _MESSAGE_BITS, *hearers, self._would_hear, copies)
         self._held[self._cargoes] = _Held(cargo, len(placed) - strangers)
         self._cargoes += 1
 
@@ -120,7 +128,7 @@ class SharedMedium(Medium):
         offers["at_s"] = (max(sent_tick, self._aired_tick) + chance.uniform(streams, sent_tick)) * TICK_S
         offers["dice"] = chance.bits(chance.bits(streams, sent_tick), topic)
         offers["radio"], offers["place"] = sender, self._surroundings.places.of(sender)
-        offers["ticket"] = self._cargoes * _TICKETS_PER_CARGO + np.arange(len(sender))
+        offers["ticket"] = (self._cargoes << _MESSAGE_BITS) + np.arange(len(sender))
         offers["airtime_s"] = self._channel.airtime_s(size_bytes)
         return offers
 
@@ -131,24 +139,44 @@ class SharedMedium(Medium):
         self._aired_tick = tick
         if not self._held:
             return
-        offers, copies = np.concatenate([np.empty(0, OFFER), *self._offers]), np.hstack([NO_COPIES, *self._copies])
+        offers, copies = np.concatenate([np.empty(0, OFFER), *self._offers]), self._copies
         self._offers, self._copies = [], []
-        tickets, names, over = self.ether.run(tick * TICK_S, offers, copies)
-        link, remains = self._fates.named(names.view(np.uint64))
-        number, message = np.divmod(tickets[remains], _TICKETS_PER_CARGO)
-        link = link[remains]
-        self._flight_count += len(link)
-        for each, count in zip(*np.unique(over // _TICKETS_PER_CARGO, return_counts=True), strict=True):
-            held, own = self._held[each], number == each
+        tickets, links, over = self.ether.run(tick * TICK_S, offers, *copies)
+        cargoes = tickets >> _MESSAGE_BITS
+        self._flight_count += len(links)
+        for each, count in zip(*np.unique(over >> _MESSAGE_BITS, return_counts=True), strict=True):
+            held, own = self._held[each], np.flatnonzero(cargoes == each)
+            link, message = links.take(own), tickets.take(own) - (each << _MESSAGE_BITS)
             if isinstance(held.cargo, list):  # strangers take each other's facts, and only count their calls
                 calls = np.array([calls_in(letter) for letter in held.cargo], float)
-                self._calls.append(np.bincount(self._fates.row[link[own]], calls[message[own]], len(self._ids)))
-                of_facts = np.flatnonzero([is_about_facts(letter.body) for letter in held.cargo])
-                own &= self._is_listed[link] | np.isin(message, of_facts)
-            self._flights[tick].append(Flight(link[own], message[own], held.cargo))
+                self._calls.append(np.bincount(self._fates.row[link], calls[message], len(self._ids)))
+                of_facts = np.array([is_about_facts(letter.body) for letter in held.cargo])
+                taken = self._is_listed[link] | of_facts[message]
+                link, message = link[taken], message[taken]
+            self._flights[tick].append(Flight(link, message, held.cargo))
             held.unfinished -= count
             if not held.unfinished:
                 del self._held[each]
+
+
+@kernel
+def _await(
+    message: Indices,
+    link: Indices,
+    first_ticket: int,
+    row_of_link: Indices,
+    place_of_row: Indices,
+    is_listed: Flags,
+    of_frames: bool,
+    would_hear: Flags,
+    copies: IndexTable,
+) -> None:
+    """Fills `copies` for the ether, with links as their labels."""
+    for copy in range(len(link)):
+        row = row_of_link[link[copy]]
+        copies[0, copy], copies[1, copy], copies[2, copy] = first_ticket + message[copy], place_of_row[row], link[copy]
+        if of_frames or is_listed[link[copy]]:
+            would_hear[row] = True
 
 
 def medium_for(radio: RadioSettings) -> type[Medium]:

@@ -7,6 +7,7 @@ import numpy as np
 from fairvolt.control.settings import NOBODY
 from fairvolt.radio.links import HOSTS, PLACES, RadioEvent
 from fairvolt.radio.places import Places
+from fairvolt.radio.spans import spans
 from fairvolt.scenario.channels import Channel
 from fairvolt.units import Array
 
@@ -33,20 +34,23 @@ class Surroundings:
 
     def in_range(self, ids: Array) -> Array:
         """A row of other radios' ids for each of the batch's, padded with NOBODY."""
-        at_place = self.places.radios()
-        around = [
-            [radio for place in near.tolist() for radio in at_place[place] if radio != own]
-            for own, near in zip(ids.tolist(), self.places.within(self._channel.range_m, self.of_row), strict=True)
-        ]
-        table = np.full((len(ids), max(map(len, around), default=0)), NOBODY, np.uint32)
-        for row, radios in enumerate(around):
-            table[row, : len(radios)] = radios
+        (radios, first_radio), (first, near) = (
+            self.places.radios(),
+            self.places.pairs_within(self._channel.range_m, self.of_row),
+        )
+        pair, entry = spans(first_radio[near], np.diff(first_radio)[near])
+        row, radio = np.arange(len(ids)).repeat(np.diff(first))[pair], radios[entry]
+        row, radio = row[radio != ids[row]], radio[radio != ids[row]]
+        count = np.bincount(row, minlength=len(ids))
+        table = np.full((len(ids), count.max(initial=0)), NOBODY, np.uint32)
+        table[np.arange(table.shape[1]) < count[:, None]] = radio
         return table
 
     def hosts_in_reach(self) -> Array:
         """Pairs of a row and a host that has a radio which that row can disturb."""
         new = np.setdiff1d(self.of_row, list(self._hosts_around))
-        for place, near in zip(new.tolist(), self.places.within(self._channel.reach_m, new), strict=True):
+        first, around = self.places.pairs_within(self._channel.reach_m, new)
+        for place, near in zip(new.tolist(), np.split(around, first[1:]), strict=False):
             self._hosts_around[place] = np.unique(self._hosts[self.places.listed_at(near)])
         hosts = [self._hosts_around[place] for place in self.of_row.tolist()]
         return np.c_[np.arange(len(hosts)).repeat(list(map(len, hosts))), np.concatenate(hosts)]

@@ -57,11 +57,11 @@ class StepperControls:
         self._steppers = _Steppers(
             placed(circuit.regulators, place),
             placed(circuit.capacitors, place),
-            np.ascontiguousarray(circuit.switch_y, complex),
+            circuit.switch_y.astype(complex, "C"),
             circuit.neutral_block.astype(np.intp),
             place[circuit.switch_nodes],
             step_wait_ticks(circuit)[1] * TICK_S,
-            np.ascontiguousarray(circuit.probe_y, complex),
+            circuit.probe_y.astype(complex, "C"),
             place[circuit.probe_nodes],
             stepper,
             *circuit.switch_range[stepper].T.astype(np.intp, "C"),
