@@ -175,3 +175,21 @@ def test_with_no_place_for_the_cache_it_still_compiles_and_says_once_how_to_keep
     shelf._say_how_to_keep.cache_clear()
     assert [allocating(function)(3) for function in (lambda x: x + 1, lambda x: x * 2)] == [4, 6]
     assert caplog.text.count("NUMBA_CACHE_DIR") == 1
+
+
+class Picked(NamedTuple):
+    rows: Indices
+    meter: Meter
+
+
+@kernel
+def count_picked(picked: Picked) -> int:
+    return len(picked.rows) + len(picked.meter)
+
+
+def test_a_tuple_is_refused_for_any_part_of_another_type_although_a_sound_one_came_first():
+    rows = np.arange(4)
+    assert count_picked(Picked(rows, Meter(3))) == 7
+    for parts in ((rows[::2], Meter(3)), (rows * 1.0, Meter(3)), (rows[None], Meter(3)), (rows, Sense(3))):
+        with pytest.raises(TypeError, match="No matching definition"):
+            count_picked(Picked(*parts))

@@ -4,6 +4,7 @@ from collections.abc import Callable
 from functools import cached_property
 from typing import Any, TypeVar, cast
 
+import numpy as np
 from numba.core import compiler, sigutils, types
 from numba.core.compiler_lock import global_compiler_lock
 from numba.core.registry import CPUDispatcher
@@ -17,6 +18,7 @@ from fairvolt.compiled.shelf import Shelf
 
 Function = TypeVar("Function", bound=Callable[..., Any])
 _kernels: list["_Kernel"] = []
+_tuple_types: dict[tuple[Any, ...], Any] = {}
 
 
 def kernel(function: Function) -> Function:
@@ -104,11 +106,30 @@ class _Kernel(_Function):
             self.compile(self._signature)
             self.disable_compile()
 
+    def typeof_pyval(self, value: Any) -> Any:
+        """Numba asks at each call with a tuple that holds a batch, and would take ten microseconds for each array."""
+        if not isinstance(value, tuple):
+            return super().typeof_pyval(value)
+        if (kind := _tuple_types.get(traits := _traits(value))) is None:
+            kind = _tuple_types[traits] = super().typeof_pyval(value)
+        return kind
+
     def _compile_for_args(self, *values: Any, **keywords: Any) -> Any:
         if self._signature is None:
             return super()._compile_for_args(*values, **keywords)
         self.load()
         return self
+
+
+def _traits(values: tuple[Any, ...]) -> tuple[Any, ...]:
+    """All that a tuple's type depends on."""
+    traits: list[Any] = [type(values)]
+    for value in values:
+        if isinstance(value, np.ndarray):
+            traits.append((value.dtype, value.ndim, value.flags.num))
+        else:
+            traits.append(_traits(value) if isinstance(value, tuple) else type(value))
+    return tuple(traits)
 
 
 class _Method(types.BoundFunction):

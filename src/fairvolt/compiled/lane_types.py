@@ -16,7 +16,6 @@ from numba.extending import (
     lower_getattr_generic,
     models,
     register_model,
-    typeof_impl,
     unbox,
 )
 
@@ -69,7 +68,8 @@ class _Words(models.StructModel):
 
 register_model(CellsType)(models.OpaqueModel)
 batch_type: Any = cache(BatchType)
-typeof_impl.register(Lane)(lambda batch, _: batch_type(type(batch)))
+# A call finds this in C. Numba's `typeof` would take a microsecond for each argument.
+Lane._numba_type_ = property(lambda batch: batch_type(type(batch)))  # type: ignore[attr-defined]
 
 
 @unbox(BatchType)
