@@ -23,6 +23,7 @@ Each entry is as it was written, so its names and figures are those of its commi
 - [The central controller of `compare`](central-bound.md)
 - [Changing a running cluster](changing-a-running-cluster.md)
 - [What the simulated inverter does with odd commands](command-acceptance.md)
+- [How to compile a flat profile](compiled-lanes.md)
 - [A power flow that is no longer the bottleneck](compiled-power-flow.md)
 - [Confirmed in `run`](confirmed-in-run.md)
 - [Conflicts](conflicts.md)
