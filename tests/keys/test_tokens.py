@@ -148,6 +148,18 @@ def test_a_folder_from_a_backup_undoes_no_revocation(machines, tmp_path):
     assert all(keyring.revocations.voids(stolen.link.badge) for keyring in machines.keyrings.values())
 
 
+def test_a_folder_from_before_a_rotation_locks_out_nobody_who_is_down(machines, tmp_path):
+    shutil.copytree(machines.folder.path, tmp_path / "backup")
+    assert machines.do("rotate-keys") == 0
+    shutil.rmtree(machines.folder.path)
+    shutil.copytree(tmp_path / "backup", machines.folder.path)
+    assert machines.do("keys") == 0 and machines.codes(machines.access(), {}) == {200}
+    machines.stop(down := machines.all[0])
+    assert machines.do("rotate-keys") == 3
+    badge, others = machines.keyrings[down].credential.link.badge, map(machines.keyrings.get, machines.all[1:])
+    assert all(each.credential.serial > badge.serial and not each.revocations.voids(badge) for each in others)
+
+
 def test_a_revocation_is_acknowledged_only_on_three_disks(machines):
     for machine in machines.all[1:3]:
         machines.stop(machine)

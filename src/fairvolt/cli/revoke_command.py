@@ -25,7 +25,7 @@ def main(args: argparse.Namespace) -> int:
                 "If a token's file has left the folder, first write it again with `fairvolt token`"
             )
         holders.append(machine.number if machine else person(name))
-    with key_commands.keeper(args) as keeper:
+    with key_commands.keeper(args, holders) as keeper:
         keeper.revoke(holders)
         with sending("Repeat it"):
             return key_commands.report(args, keeper.spread(deadline_s), harmless(f"revoked {', '.join(args.names)}"))

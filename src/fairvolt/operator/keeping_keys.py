@@ -1,7 +1,7 @@
 """Revokes and rotates the credentials of a running fleet. Each step may be cut short, and repeated."""
 
 import time
-from collections.abc import Callable, Iterable
+from collections.abc import Callable, Collection, Iterable
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import suppress
 from dataclasses import replace
@@ -16,7 +16,7 @@ from fairvolt.keys.badge import FIRST_PERSON, Badge, Right, person
 from fairvolt.keys.credential import Credential
 from fairvolt.keys.machine import Machine
 from fairvolt.keys.revocations import MOST_EXCEPTIONS, Revocations, revocations_in, signed_list
-from fairvolt.keys.store import token_in
+from fairvolt.keys.store import USUAL_TOKENS, token_in
 from fairvolt.operator.client import CONCURRENT_REQUESTS
 from fairvolt.operator.log import Json
 from fairvolt.wire.folder import ClusterFolder
@@ -39,7 +39,8 @@ class Spread(NamedTuple):
 class KeyKeeper:
     """It begins by asking the machines, since the folder may be from a backup."""
 
-    def __init__(self, folder: ClusterFolder, authority: Authority) -> None:
+    def __init__(self, folder: ClusterFolder, authority: Authority, shunned: Collection[int] = ()) -> None:
+        """Machines with the `shunned` numbers are not asked, so that a thief cannot hold up a revocation."""
         self.store, self._authority, self.machines = folder.keys, authority, folder.machines()
         self.revocations = self.store.revocations(authority.public_key)
         token = authority.token("operator-key", Right.CHANGE, _LAST_SERIAL)
@@ -47,7 +48,8 @@ class KeyKeeper:
         self._access = Access(
             self.store.authority_certificate(), at.__getitem__, lambda: self.revocations, lambda: token
         )
-        self.states = self._ask(self.machines, lambda machine: None)
+        self.states: dict[Machine, Json] = {machine: {"status": "retry"} for machine in self.machines}
+        self.states |= self._ask([each for each in self.machines if each.number not in shunned], lambda _: None)
         drained = {*folder.plan()["spare"]} & {*(folder.following() or folder).plan()["spare"]}
         self._gone = {
             each for each in self.machines if each.number in drained and self.states[each]["status"] != "heard"
@@ -128,7 +130,7 @@ class KeyKeeper:
     def spread(self, deadline_s: float) -> Spread:
         """To every machine that answers, until enough have saved the revocations. The rest get them from those."""
         current = [machine for machine in self.machines if not self.is_revoked(machine)]
-        needed = min(1 + OTHER_COPIES, sum(machine.role != "grid" for machine in current))
+        needed = min(1 + OTHER_COPIES, sum(machine.role != "grid" for machine in current) or 1)
         while True:
             sent = self.revocations
             news = {"revocations": self._authority.signed(sent).encode().hex()}
@@ -171,7 +173,19 @@ class KeyKeeper:
             merged = self.revocations.merged(theirs)
             is_rival = theirs.version == self.revocations.version and theirs != self.revocations
             if merged != self.revocations or is_rival:
+                self._follow_rotation(merged)
                 self._keep(theirs if merged == theirs and not is_rival else merged.advanced())
+
+    def _follow_rotation(self, later: Revocations) -> None:
+        """If the folder missed one, its files would otherwise show every machine as revoked."""
+        for machine in self.machines if later.least_of_machines > self.revocations.least_of_machines else ():
+            if not self.is_revoked(machine) and self.store.credential_path(machine).exists():
+                self.store.write_credential(
+                    machine, self._authority.credential(machine, later.least_of_machines, later)
+                )
+        for name, (_, right) in USUAL_TOKENS.items():
+            if later.least_of_people > self.revocations.least(person(name)):
+                self.store.write_token(self._authority.token(name, right, later.least_of_people))
 
     def _revocations_in(self, answer: Json) -> Revocations | None:
         with suppress(ValueError):

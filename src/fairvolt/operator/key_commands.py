@@ -34,7 +34,7 @@ def deadline_s(args: argparse.Namespace) -> float:
 
 
 @contextmanager
-def keeper(args: argparse.Namespace) -> Iterator["KeyKeeper"]:
+def keeper(args: argparse.Namespace, shunned: Sequence[int] = ()) -> Iterator["KeyKeeper"]:
     """One at a time for a folder."""
     from fairvolt.keys.authority import Authority
     from fairvolt.operator.keeping_keys import KeyKeeper
@@ -45,7 +45,7 @@ def keeper(args: argparse.Namespace) -> Iterator["KeyKeeper"]:
     authority = Authority(folder.operator_key(args.key))
     with folder.keys.authority_path.open() as lock:
         fcntl.flock(lock, fcntl.LOCK_EX)
-        yield KeyKeeper(folder, authority)
+        yield KeyKeeper(folder, authority, shunned)
 
 
 def labels(folder: "ClusterFolder") -> dict["Machine", str]:
