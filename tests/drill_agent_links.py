@@ -64,9 +64,9 @@ class LinkedBox(process.AgentProcess):
 class LinkedStreet(ExitStack):
     """All hear each other. A neighbor that restarts knows where the latest box of each device is."""
 
-    def __init__(self, size, folder, monkeypatch, broadcasts=False):
+    def __init__(self, size, folder, monkeypatch, broadcasts=False, tick=10_000):
         super().__init__()
-        self.tick, self.boxes, self.latest = 10_000, [], {}
+        self.tick, self.boxes, self.latest = tick, [], {}
         self._folder, self._numbers, self._model = folder, count(), Street(size)
         self._addresses, self._disks = list(loopback_addresses(size, 0).hosts), {}
         self.group = ("239.255.74.1", self._addresses[0][1]) if broadcasts else None

@@ -8,6 +8,7 @@ import subprocess
 import sys
 import time
 from contextlib import ExitStack
+from itertools import combinations
 from urllib.request import ProxyHandler, build_opener
 
 import numpy as np
@@ -26,6 +27,7 @@ from fairvolt.wire.folder import ClusterFolder
 
 WORLD = street()
 NAMES = WORLD.devices.name.tolist()
+HELD_TICKS = 2 * round(10 * WORLD.inverters.poll_s)  # for which one command may show
 
 
 def loopback():
@@ -283,11 +285,18 @@ def test_a_pause_takes_curves_off_outlasts_a_lost_disk_and_ends_with_no_probe(bo
     shutil.rmtree(boxes.data(0))
     boxes.start(0)
     states, writes = [{}], boxes.servers[0].setting_writes  # nothing is printed until it listens
-    eventually(lambda: states.extend(operate("status", NAMES[0])[1]) or states[-1].get("why") == "paused", 60)
-    last_kvar = 1.3  # what the installer's curve gives meanwhile; a start may only ramp down from the output
-    for state in (state for state in states if state.get("cmd_kvar")):
-        assert abs(state["cmd_kvar"]) <= max(last_kvar, abs(state.get("q_kvar", 0)) + 0.001), states
-        last_kvar = abs(state["cmd_kvar"])
+
+    def is_neutral_by_order():
+        states.extend(operate("status", NAMES[0])[1])
+        return (states[-1].get("why"), states[-1].get("cmd_kvar")) == ("paused", 0)
+
+    eventually(is_neutral_by_order, 60)
+    # The installer's curve gives up to 1.3 kvar meanwhile. A start may only ramp down from that, a step each poll.
+    commands = {state["tick"]: abs(state["cmd_kvar"]) for state in states if state.get("cmd_kvar") is not None}
+    acting = [(tick, kvar) for tick, kvar in commands.items() if kvar]
+    assert all(kvar <= 1.3 for _, kvar in acting), states
+    for (tick, kvar), (later_tick, later_kvar) in combinations(acting, 2):
+        assert later_kvar < kvar or (later_kvar == kvar and later_tick - tick < HELD_TICKS), states
     eventually(lambda: all(abs(der.var) < 30 for der in ders))
     assert boxes.servers[0].setting_writes == writes
     code, *said = operate("resume", answer["orders"][0]["id"], *zone)

@@ -2,6 +2,7 @@ import gc
 import time
 from collections import deque
 from dataclasses import replace
+from types import SimpleNamespace
 
 import numpy as np
 import pandas as pd
@@ -149,3 +150,25 @@ def test_every_clock_and_counter_at_ten_years(tmp_path, world, control, first_s)
     assert old["requests"] == young["requests"] and old["restarts"] == young["restarts"] == 2
     for name in ("kvarh", "messages_mean_per_s"):
         assert old[name] == pytest.approx(young[name], rel=0.25, abs=0.01), name
+
+
+@pytest.mark.parametrize("broadcasts", [False, True])
+def test_every_clock_and_counter_of_agents_at_ten_years(tmp_path, monkeypatch, broadcasts):
+    pytest.importorskip("pymodbus", reason="needs fairvolt[sunspec]")
+    pytest.importorskip("sunspec2", reason="needs fairvolt[sunspec]")
+    from drill_agent_links import LinkedStreet
+
+    with LinkedStreet(5, tmp_path, monkeypatch, broadcasts, tick=10 * TEN_YEARS_S) as street:
+        run = SimpleNamespace(
+            runs=[*map(vars, street.boxes)], run=lambda until_s: street.run(until_s - street.tick / 10) or run
+        )
+        street.run(20)
+        street.halve(first := street.latest[0])
+        aged = age(run, street.tick // 10 + 45)
+        assert len(aged) > 5 and not [name for name, overflows in aged if overflows]
+        street.halve(first)
+        street.latest[1].close()
+        street.start(1, keeps_disk=False)
+        street.halve(first)
+        assert street.run(30, lambda: all(box.status["state"] == "enrolled" for box in street.latest.values()))
+        assert first.status["scale"] == 0.125 and not any(box.exited for box in street.latest.values())
