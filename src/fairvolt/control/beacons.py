@@ -3,10 +3,11 @@
 import numpy as np
 
 from fairvolt import chance
-from fairvolt.control.airtime import is_crowded, voice_dice
-from fairvolt.control.rows import RowState
+from fairvolt.compiled import F32, I32, Flag, clip, compiled, inlined, where
+from fairvolt.control.airtime import U64, is_crowded, voice_dice
+from fairvolt.control.names import EVERY_NAME, count_names
+from fairvolt.control.rows import LaneState
 from fairvolt.control.rule import Lanes
-from fairvolt.control.selection import which
 from fairvolt.control.settings import NOBODY
 from fairvolt.units import TICK_S, TICKS_PER_S, Array
 
@@ -23,88 +24,108 @@ _USUALLY_DELIVERED, _LEAST_DELIVERED, _LEARNING = 1.0, 0.3, 0.5
 _BEREFT_SHARE = 0.3
 
 
-def name_bits(ids: Array) -> Array:
-    """One of 64 for each radio, so that a set of a few is one number."""
-    return np.uint64(1) << chance.bits(ids.astype(np.uint64), 1) % np.uint64(64)
-
-
 def beacon_slowness(settings: Array) -> Array:
     """Where zones meet, their beacons share the air, and keep each other's radios company."""
     return (settings["beacons_round_s"] / (_MOST_LOAD * _PERIOD_S)).clip(1, _SLOWEST)
 
 
-class Beacons(RowState):
+class Beacons(LaneState):
+    """A tick is `watch`, then `review` if that says so, then `is_due`."""
+
     voided_by = ("zone",)
 
-    def __init__(self, lanes: Lanes) -> None:
-        settings, count = lanes.settings, len(lanes.settings)
-        self._crowded, self._dice = is_crowded(settings), voice_dice(settings, "volunteer")
-        self._peers = np.maximum(settings["peers"], (lanes.neighbors != NOBODY).sum(axis=1)).clip(1)
-        self._enough = np.minimum(np.where(self._crowded, _ENOUGH_IN_A_CROWD, _ENOUGH * lanes.own), self._peers)
-        self._surveyed = settings["beacon"] & (lanes.own | self._crowded)
-        self.serving = self._surveyed.copy()
-        self.slowness = beacon_slowness(settings)
-        self._usual_ticks = self.slowness * np.float32(_PERIOD_S * TICKS_PER_S)
-        self._resting_ticks = np.where(self._crowded, self.slowness * _RESTING_PERIOD_S * TICKS_PER_S, np.inf)
-        self._sole_share = np.where(settings["sole_link"], _SOLE_PERIOD_S / _PERIOD_S, 1).astype(np.float32)
-        self._wait_share = self._sole_share.copy()  # of a period, until its next frame
+    _crowded: Flag
+    _dice: U64
+    _peers: I32
+    _enough: I32
+    _surveyed: Flag
+    slowness: F32
+    _usual_ticks: F32
+    _resting_ticks: F32
+    _sole_share: F32
 
-        self._recent = np.zeros(count, np.uint64)  # a bit for each beacon that it has heard in this spell,
-        self._earlier = ~self._recent  # and in the last. At first it trusts the survey
-        self._spell = -chance.uniform(self._dice, 0).astype(np.float32)
-        self._frames, self._bridging_spells, self._mourning_spells = np.zeros((3, count), np.int32)
-        self._short_s = np.zeros(count, np.float32)
-        self._known = self._recent.copy()  # all that it has heard, since it was last bereft
-        self.bereft = np.zeros(count, bool)  # in a crowd: it has just found many of its beacons gone
-        self.delivered = np.ones(count, np.float32)  # in a crowd: the share of their frames that reach it
+    serving: Flag
+    _wait_share: F32  # of a period, until its next frame
+    _recent: U64  # a bit for each beacon that it has heard in this spell,
+    _earlier: U64  # and in the last. At first it trusts the survey
+    _spell: F32
+    _frames: I32
+    _bridging_spells: I32
+    _mourning_spells: I32
+    _short_s: F32
+    _known: U64  # all that it has heard, since it was last bereft
+    bereft: Flag  # in a crowd: it has just found many of its beacons gone
+    delivered: F32  # in a crowd: the share of their frames that reach it
 
-    def hear(self, lane: Array, name_bit: Array) -> None:
-        np.bitwise_or.at(self._recent, lane, name_bit)
-        np.add.at(self._frames, lane, np.int32(1))
+    def start(self, lanes: Lanes) -> None:
+        settings = lanes.settings
+        self._crowded = crowded = is_crowded(settings)
+        self._dice = dice = voice_dice(settings, "volunteer")
+        self._peers = peers = np.maximum(settings["peers"], (lanes.neighbors != NOBODY).sum(axis=1)).clip(1)
+        self._enough = np.minimum(np.where(crowded, _ENOUGH_IN_A_CROWD, _ENOUGH * lanes.own), peers)
+        self._surveyed = self.serving = settings["beacon"] & (lanes.own | crowded)
+        self.slowness = slowness = beacon_slowness(settings)
+        self._usual_ticks = slowness * np.float32(_PERIOD_S * TICKS_PER_S)
+        self._resting_ticks = np.where(crowded, slowness * _RESTING_PERIOD_S * TICKS_PER_S, np.inf)
+        self._sole_share = self._wait_share = np.where(settings["sole_link"], _SOLE_PERIOD_S / _PERIOD_S, 1)
+        self._earlier, self._spell, self.delivered = EVERY_NAME, -chance.uniform(dice, 0), 1
 
-    def mourns(self, at: Array) -> Array:
+    @inlined
+    def hear(self, name_bit: int) -> None:
+        self._recent |= name_bit
+        self._frames += 1
+
+    @inlined
+    def mourns(self) -> bool:
         """It has lost beacons in the last minutes, so the survey no longer holds."""
-        return self._mourning_spells[at] > 0
+        return self._mourning_spells > 0
 
-    def bridge(self, at: Array) -> None:
-        """These lanes join radios that no beacon joins. They serve however many beacons they hear."""
-        self.serving[at], self._bridging_spells[at] = True, np.take(_BRIDGING_SPELLS, self.mourns(at))
+    @inlined
+    def bridge(self) -> None:
+        """It joins radios that no beacon joins, and serves however many beacons it hears."""
+        self.serving, self._bridging_spells = True, _BRIDGING_SPELLS[1] if self.mourns() else _BRIDGING_SPELLS[0]
 
-    def step(self, acting: Array, active: Array, hearing: Array, quiet_ticks: Array, age_ticks: Array) -> Array:
-        """The beacons that are due to speak. A lane that is not `hearing` anything cannot tell that others are gone."""
-        expected_ticks = (
-            np.where(active & (acting | self._crowded), self._usual_ticks, self._resting_ticks) / self.delivered
-        )
-        self._spell += hearing / (_SPELL_PERIODS * expected_ticks)
-        self.bereft[:] = False
-        heard = np.bitwise_count(self._recent | self._earlier)
-        short = (heard < self._enough) & ~self.serving & hearing
-        self._short_s = (self._short_s + np.float32(TICK_S)) * short
-        if len(at := which(short)):
-            odds = TICK_S * np.exp2(self._short_s[at] / _DOUBLING_S) / self._peers[at] / (1.0 + heard[at]) ** 2
-            self.serving[at] = chance.uniform(self._dice[at], age_ticks[at]) < odds
-        if len(at := which(self._spell >= 1)):
-            self._end_spell(at, heard[at], chance.uniform(self._dice[at], age_ticks[at]))
+    @inlined
+    def watch(self, acting: bool, active: bool, hearing: bool) -> bool:
+        """Whether to `review`. A lane that is not `hearing` anything cannot tell that others are gone."""
+        period_ticks = where(active & (acting | self._crowded), self._usual_ticks, self._resting_ticks)
+        self._spell += where(hearing, 1 / (_SPELL_PERIODS * (period_ticks / self.delivered)), 0.0)
+        self.bereft = False
+        short = (count_names(self._recent | self._earlier) < self._enough) & ~self.serving & hearing
+        self._short_s = where(short, self._short_s + TICK_S, 0.0)
+        return short | (self._spell >= 1)
+
+    @compiled
+    def review(self, age_ticks: int) -> None:
+        heard, luck = count_names(self._recent | self._earlier), chance.uniform_of(self._dice, age_ticks)
+        if self._short_s > 0:
+            self.serving = luck < TICK_S * np.exp2(self._short_s / _DOUBLING_S) / self._peers / (1 + heard) ** 2
+        if self._spell >= 1:
+            self._end_spell(heard, luck)
+
+    @inlined
+    def is_due(self, acting: bool, active: bool, quiet_ticks: int) -> bool:
         # In a crowd the next frame is what repeats lost news, so a plan for later ends the rest too.
-        period_ticks = np.where(acting | active & self._crowded, self._usual_ticks, self._resting_ticks)
+        period_ticks = where(acting | active & self._crowded, self._usual_ticks, self._resting_ticks)
         return self.serving & (quiet_ticks >= period_ticks * self._wait_share - 0.5)
 
-    def note_sent(self, at: Array, luck: Array) -> None:
-        jitter = _JITTER * (2 * luck - 1) * self._crowded[at]
-        self._wait_share[at] = self._sole_share[at] * (1 + jitter)
+    @inlined
+    def note_sent(self, luck: float) -> None:
+        jitter = _JITTER * (2 * luck - 1) if self._crowded else 0.0
+        self._wait_share = self._sole_share * (1 + jitter)
 
-    def _end_spell(self, at: Array, heard: Array, luck: Array) -> None:
-        self._bridging_spells[at] = np.maximum(self._bridging_spells[at] - 1, 0)
-        leaving = (heard > self._enough[at]) & (self._bridging_spells[at] == 0) & (luck < 0.5)
-        self.serving[at] &= self._surveyed[at] | ~leaving
-        recent, crowded = self._recent[at], self._crowded[at]
-        expected = _USUALLY_DELIVERED * _SPELL_PERIODS / self.delivered[at] * np.maximum(np.bitwise_count(recent), 1)
-        delivered = self._frames[at] / expected
-        change = (delivered.clip(_LEAST_DELIVERED, 1) - self.delivered[at]) * _LEARNING
-        self.delivered[at] += change * (crowded & (recent != 0))
+    @inlined
+    def _end_spell(self, heard: int, luck: float) -> None:
+        self._bridging_spells = max(self._bridging_spells - 1, 0)
+        if heard > self._enough and self._bridging_spells == 0 and luck < 0.5:
+            self.serving &= self._surveyed
+        recent = self._recent
+        if self._crowded and recent:
+            expected = _USUALLY_DELIVERED * _SPELL_PERIODS / self.delivered * np.float32(count_names(recent))
+            self.delivered += (clip(self._frames / expected, _LEAST_DELIVERED, 1) - self.delivered) * _LEARNING
 
-        known, living = self._known[at] | recent, recent | self._earlier[at]
-        bereft = crowded & (np.bitwise_count(known & ~living) > _BEREFT_SHARE * np.bitwise_count(known))
-        self._known[at], self.bereft[at] = np.where(bereft, known & living, known), bereft
-        self._mourning_spells[at] = np.where(bereft, _BRIDGING_SPELLS[1], self._mourning_spells[at] - self.mourns(at))
-        self._earlier[at], self._recent[at], self._spell[at], self._frames[at] = self._recent[at], 0, 0, 0
+        known, living = self._known | recent, recent | self._earlier
+        self.bereft = self._crowded and count_names(known & ~living) > _BEREFT_SHARE * count_names(known)
+        self._known = known & living if self.bereft else known
+        self._mourning_spells = _BRIDGING_SPELLS[1] if self.bereft else max(self._mourning_spells - 1, 0)
+        self._earlier, self._recent, self._spell, self._frames = recent, 0, 0.0, 0

@@ -5,38 +5,49 @@ It says so as it asks, and whoever hears that speaks more often for a while.
 
 import numpy as np
 
-from fairvolt.control.airtime import is_crowded
-from fairvolt.control.rows import RowState
+from fairvolt.compiled import F64, I64, inlined
+from fairvolt.control.airtime import U64, is_crowded
+from fairvolt.control.names import EVERY_NAME, count_names
+from fairvolt.control.rows import LaneState
 from fairvolt.control.rule import Lanes
 from fairvolt.control.settings import NOBODY
-from fairvolt.units import TICKS_PER_S, Array
+from fairvolt.units import TICKS_PER_S
 
 _FEW_SHARE, _FEW_LINKS = 0.4, 4
 _FLOOD_TICKS, _COMPANY_TICKS = 3 * TICKS_PER_S, 60 * TICKS_PER_S
 
 
-class Company(RowState):
-    def __init__(self, lanes: Lanes) -> None:
-        links, count = (lanes.neighbors != NOBODY).sum(axis=1), len(lanes.settings)
+class Company(LaneState):
+    _few: F64
+    _recent: U64  # a bit for each radio that it has heard since the last flood,
+    _earlier: U64  # and in the one before
+    _flood_tick: I64
+    _until_tick: I64
+
+    def start(self, lanes: Lanes) -> None:
+        links = (lanes.neighbors != NOBODY).sum(axis=1)
         self._few = np.minimum(_FEW_SHARE * links, _FEW_LINKS) * ~is_crowded(lanes.settings)
-        self._recent = np.zeros(count, np.uint64)  # a bit for each radio that it has heard since the last flood,
-        self._earlier = ~self._recent  # and in the one before
-        self._flood_tick, self._until_tick = np.zeros((2, count), np.int64)
+        self._earlier = EVERY_NAME
 
-    def hear(self, lane: Array, name_bit: Array) -> None:
-        np.bitwise_or.at(self._recent, lane, name_bit)
+    @inlined
+    def hear(self, name_bit: int) -> None:
+        self._recent |= name_bit
 
-    def note_news(self, at: Array, age_ticks: Array) -> None:
+    @inlined
+    def note_news(self, age_ticks: int) -> None:
         """Every neighbor passes news on, so a flood shows who is left."""
-        at = at[age_ticks[at] > self._flood_tick[at] + _FLOOD_TICKS]
-        self._earlier[at], self._recent[at] = self._recent[at] | self._earlier[at] * (self._flood_tick[at] == 0), 0
-        self._flood_tick[at] = age_ticks[at]
+        if age_ticks > self._flood_tick + _FLOOD_TICKS:
+            self._earlier = self._recent if self._flood_tick else self._recent | self._earlier
+            self._recent, self._flood_tick = 0, age_ticks
 
-    def is_stranded(self, at: Array) -> Array:
-        return np.bitwise_count(self._recent[at] | self._earlier[at]) < self._few[at]
+    @inlined
+    def is_stranded(self) -> bool:
+        return count_names(self._recent | self._earlier) < self._few
 
-    def keep(self, at: Array, age_ticks: Array) -> None:
-        self._until_tick[at] = age_ticks[at] + _COMPANY_TICKS
+    @inlined
+    def keep(self, age_ticks: int) -> None:
+        self._until_tick = age_ticks + _COMPANY_TICKS
 
-    def is_kept(self, age_ticks: Array) -> Array:
+    @inlined
+    def is_kept(self, age_ticks: int) -> bool:
         return age_ticks < self._until_tick

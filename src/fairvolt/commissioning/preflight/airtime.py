@@ -11,8 +11,7 @@ from fairvolt.commissioning.backbones import survey_channel
 from fairvolt.commissioning.preflight.concern import BUSY_RADIO, Concern
 from fairvolt.commissioning.preflight.weather import hardest_moments
 from fairvolt.control.airtime import is_crowded
-from fairvolt.control.beacons import Beacons
-from fairvolt.control.rule import Lanes
+from fairvolt.control.beacons import beacon_slowness
 from fairvolt.control.settings import blank_settings
 from fairvolt.control.steppers.sending import as_zones
 from fairvolt.control.steppers.settings import NO_SECTION
@@ -91,9 +90,8 @@ def _surveyed(scenario: Scenario, channel: Channel) -> Array:
 
 
 def _frames_per_s(settings: Array, talk: _Talk) -> Array:
-    unlinked = Lanes(settings, np.empty((len(settings), 0)), np.ones(len(settings), bool))
     others_per_s = 1 / np.maximum(settings["round_s"] / talk.others_load, 1 / _MOST_OTHERS_PER_S)
-    crowded_per_s = np.where(settings["beacon"], talk.beacon_per_s / Beacons(unlinked).slowness, others_per_s)
+    crowded_per_s = np.where(settings["beacon"], talk.beacon_per_s / beacon_slowness(settings), others_per_s)
     return np.where(is_crowded(settings), crowded_per_s, talk.uncrowded_per_s)
 
 
