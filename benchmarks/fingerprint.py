@@ -14,6 +14,7 @@ import inspect
 import json
 import random
 import sys
+from concurrent.futures import ProcessPoolExecutor
 from contextlib import ExitStack
 from functools import partial
 from unittest.mock import patch
@@ -97,9 +98,10 @@ def main():
     if asked.constants:
         chosen, noticed = random.Random(0).sample(list(constants()), asked.constants), 0
         work = partial(first_to_notice, prints=prints, control=asked.control)
-        for (home, name), scenario in zip(chosen, in_parallel(work, chosen, asked.jobs), strict=True):
-            noticed += scenario is not None
-            print(f"{home.removeprefix(corridor.__name__ + '.')}.{name}: {scenario or 'not noticed'}", flush=True)
+        with ProcessPoolExecutor(asked.jobs, max_tasks_per_child=1) as fresh:  # compiled code keeps its constants
+            for (home, name), scenario in zip(chosen, fresh.map(work, chosen), strict=True):
+                noticed += scenario is not None
+                print(f"{home.removeprefix(corridor.__name__ + '.')}.{name}: {scenario or 'not noticed'}", flush=True)
         print(f"noticed {noticed} of {len(chosen)}")
 
 

@@ -33,10 +33,10 @@ def test_a_radio_that_is_quicker_than_commissioned_does_not_run_zone_time_away()
     host_s = np.where(ring == 0, 3600.0, 0.0)
     clock.tick(host_s)
     for tick in range(1, 300):
-        stamp_s = clock.time_s
+        stamp_s = clock.time_s[:]
         clock.tick(host_s + tick / 10)
         clock.follow(np.r_[ring, ring], np.r_[np.roll(stamp_s, 1), np.roll(stamp_s, -1)])
-    assert np.ptp(clock.time_s) < 0.2 and clock.time_s.max() < 3630 + 12 * 0.9
+    assert np.ptp(clock.time_s[:]) < 0.2 and clock.time_s[:].max() < 3630 + 12 * 0.9
 
 
 def clock_at(host_s):
@@ -62,7 +62,7 @@ def test_no_stamp_sets_a_clock_back_or_breaks_it(stamps_s):
 def test_two_clocks_do_not_drive_each_other_forward():
     clock = Clock(2)
     for tick in range(1000):
-        sent_s = clock.time_s
+        sent_s = clock.time_s[:]
         clock.tick(np.array([0, 3600]) + tick / 10)
-        clock.follow(np.array([0, 1]), sent_s[::-1])
-    np.testing.assert_allclose(clock.time_s, 3699.9, atol=1e-6)
+        clock.follow(np.array([0, 1]), sent_s[::-1].copy())
+    np.testing.assert_allclose(clock.time_s[:], 3699.9, atol=1e-6)

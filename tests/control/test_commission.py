@@ -54,12 +54,13 @@ def test_only_the_nearest_device_carries_a_margin_for_an_unmetered_bus():
 def test_with_its_margins_a_zone_sees_its_worst_bus(devices, weather, ratio, side):
     world = replace(zone(devices), source_pu=1.0 if side == LOW else 1.03, **weather)
     fleet, v_pu = commission(world), voltages_pu(world, ratio)
-    reading, everyone = Reading(Lanes(fleet.settings, fleet.neighbors, np.ones(devices, bool))), np.ones(devices, bool)
+    everyone = np.ones(devices, bool)
+    reading = Reading.of(Lanes(fleet.settings, fleet.neighbors, everyone))
     sun = np.where(world.devices.kind == SOLAR, world.solar, np.nan).astype(np.float32)
     view = View(None, v_pu[world.devices.bus].astype(np.float32), everyone, None, sun, None, None)
-    reading.step(view, np.full(devices, ratio, np.float32))
+    reading.step(view.lanes, np.full(devices, ratio, np.float32))
     worst_pu = (1 - v_pu if side == LOW else v_pu - 1).max()
-    assert worst_pu - 0.0025 < reading.strain_pu[:, side].max() < worst_pu + 0.01  # short by less than the guard
+    assert worst_pu - 0.0025 < reading.strain_pu[:][:, side].max() < worst_pu + 0.01  # short by less than the guard
 
 
 def test_each_radio_knows_its_neighbors_and_its_zones_width():

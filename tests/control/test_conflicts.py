@@ -37,7 +37,7 @@ def sun_and_load_rise(folder, buses, devices, events=""):
 
 def test_a_lane_leans_from_the_middle_to_the_need_of_its_own_side():
     limit = np.float32([[0.3] * 4, [0.1] * 4])  # the low bus needs 0.3, and the high one -0.1
-    np.testing.assert_allclose(choose_ratio(limit + 0.2, limit, np.float32([1, 0.5, 0, -1])), [0.3, 0.15, 0, -0.1])
+    np.testing.assert_allclose(choose_ratio(limit + 0.2, limit, np.float32([1, 0.5, 0, -1]), 0), [0.3, 0.15, 0, -0.1])
 
 
 def test_each_device_sways_the_district_on_its_own_branch_more(tmp_path):

@@ -1,21 +1,26 @@
 """The corridor's droop and fallback, for one controller whose voltage the test dictates."""
 
-from dataclasses import replace
-
 import numpy as np
 import pytest
 from zone_runs import zone
 
 from fairvolt.commissioning.commission import commission
+from fairvolt.compiled import kernel
 from fairvolt.control.reading import Reading
 from fairvolt.control.rule import Lanes, View
 from fairvolt.control.rules import find_rule
-from fairvolt.control.rules.corridor.act.droop import Conduct, Droop, State
-from fairvolt.control.rules.corridor.regulators.terms import terms_for
+from fairvolt.control.rules.corridor.act.droop import EASING, HOLDING, PUSHING, RESTING, Conduct, Droop
+from fairvolt.control.rules.corridor.regulators.terms import Terms
 from fairvolt.control.rules.corridor.sense.values import Voltage
 from fairvolt.errors import InputError
 
 ONE, NO = np.ones(1, np.float32), np.zeros(1, bool)
+
+
+@kernel
+def step(droop, reading, voltage, view, conduct):
+    voltage[0].take(reading[0])
+    droop.step_tile(0, voltage, view, conduct)
 
 
 class Bench:
@@ -24,40 +29,43 @@ class Bench:
         for name, value in {"margin_pu": 0, **settings}.items():
             fleet.settings[name] = value
         lanes = Lanes(fleet.settings, fleet.neighbors, ~NO)
-        self.reading, self.droop, self.silent_s = Reading(lanes), Droop(lanes, terms_for(lanes.settings)), 0.0
+        self.reading, self.droop, self.silent_s = Reading.of(lanes), Droop(1), 0.0
+        self.droop.start(lanes.settings, Terms(lanes.settings))
         self.rng = np.random.default_rng(0)
 
     def hold(self, v_pu, seconds, common=0.0, hearing=True, on_curve=NO):
         """The last ratio and state."""
+        conduct, voltage = Conduct(1), Voltage(1)
+        conduct.start()
+        conduct.common, conduct.on_curve = common, on_curve
         for _ in range(round(10 * seconds)):
             self.silent_s = 0.0 if hearing else self.silent_s + 0.1
             view = View(ONE, ONE * (v_pu + 1e-4 * self.rng.normal()), ~NO, ONE * self.silent_s, ONE, 0 * ONE, None)
-            self.reading.step(view, self.droop.applied)
-            voltage = Voltage.of(self.reading, self.reading.strain_pu)
-            (ratio,) = self.droop.step(voltage, view, common * ONE, replace(Conduct.plain(1), on_curve=on_curve))
-        return ratio, self.droop.state[0]
+            self.reading.step(view.lanes, self.droop.applied[:])
+            step(self.droop, self.reading, voltage, view.lanes, conduct)
+        return self.droop.ratio[0], self.droop.state[0]
 
 
 @pytest.mark.parametrize("v_pu", [0.952, 1.0, 1.048])
 def test_in_band_it_follows_its_group_exactly(v_pu):
-    assert Bench().hold(v_pu, 10, common=0.25) == (0.25, State.RESTING)
+    assert Bench().hold(v_pu, 10, common=0.25) == (0.25, RESTING)
 
 
 @pytest.mark.parametrize(("v_pu", "limit"), [(0.94, 2), (1.06, -2)])
 def test_out_of_band_it_pushes_to_its_limit_then_eases_and_rests(v_pu, limit):
     bench = Bench()
-    assert bench.hold(v_pu, 8) == (limit, State.PUSHING)
+    assert bench.hold(v_pu, 8) == (limit, PUSHING)
     ratio, state = bench.hold(1.0, 1)
-    assert 0 < ratio / limit < 1 and state == State.EASING
-    assert bench.hold(1.0, 5) == (0, State.RESTING)
+    assert 0 < ratio / limit < 1 and state == EASING
+    assert bench.hold(1.0, 5) == (0, RESTING)
 
 
 def test_alone_it_holds_a_push_over_a_little_slack():
     bench = Bench()
     bench.hold(0.948, 7, hearing=False)
     ratio, state = bench.hold(0.953, 5, hearing=False)
-    assert ratio > 1 and state == State.HOLDING
-    assert bench.hold(0.953, 20, hearing=False) == (pytest.approx(ratio, abs=0.01), State.HOLDING)
+    assert ratio > 1 and state == HOLDING
+    assert bench.hold(0.953, 20, hearing=False) == (pytest.approx(ratio, abs=0.01), HOLDING)
 
 
 @pytest.mark.parametrize("v_pu", [0.96, 0.99, 1.035, 1.045])
@@ -100,7 +108,7 @@ def test_when_a_silence_ends_it_eases_from_its_curve_to_a_stale_plan():
     bench = Bench()
     on_curve, _ = bench.hold(0.96, 10, hearing=False)
     assert on_curve > 0.5 and bench.hold(0.96, 0.2)[0] == pytest.approx(on_curve, abs=0.1)
-    assert bench.hold(0.96, 20) == (0, State.RESTING)
+    assert bench.hold(0.96, 20) == (0, RESTING)
 
 
 def test_on_the_curve_a_push_does_not_quicken_while_the_voltage_follows():

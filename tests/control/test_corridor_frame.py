@@ -1,72 +1,64 @@
 """What is said is what is heard, and meanings that share a field never pass for each other."""
 
-from dataclasses import replace
-
 import numpy as np
 import pytest
 
 from fairvolt.control.rule import Heard
 from fairvolt.control.rules.corridor import RULE
-from fairvolt.control.rules.corridor.frame import Speech, decode, encode, name_of
+from fairvolt.control.rules.corridor.frame import Decoder, Speech, name_of
 from fairvolt.control.rules.corridor.plan import MARKS, NEVER, SHAPE, cap_key
-from fairvolt.control.selection import ALL
 from fairvolt.control.settings import NOBODY
 
-YES, WARD = np.ones(1, bool), np.uint32([70_000])
-PLAIN = Speech(
-    stamp_s=np.array([1000.05]),
-    levels=np.arange(np.prod(SHAPE), dtype=np.uint8).reshape(1, *SHAPE),
-    marks=None,
-    caps=None,
-    rating_permille=np.float32([1500]),
-    sun=np.float32([0.25]),
-    v_pu=np.float32([1.0234]),
-    measuring=YES,
-    named=np.array([NOBODY]),
-    retired=~YES,
-    called=np.array([NOBODY]),
-    resuming=~YES,
-    shocked=YES,
-    asks=np.array([1]),
-    corrects=~YES,
-    stranded=~YES,
-    beacon=YES,
-)
+WARD = np.uint32(70_000)
+LEVELS = np.arange(np.prod(SHAPE), dtype=np.uint8).reshape(SHAPE)
+PLAIN = {"stamp_s": 1000.05, "rating_permille": 1500, "sun": 0.25, "v_pu": 1.0234, "named": NOBODY, "called": NOBODY}
+PLAIN |= {"measuring": True, "shocked": True, "asks": 1, "beacon": True}
 
 
-def heard(**changes):
-    return decode(Heard(np.array([0]), encode(replace(PLAIN, **changes), np.zeros(1, RULE.frame_type()))))
+def heard(marks=NEVER, caps=NEVER, **changes):
+    speech, frames = Speech(1), np.zeros(1, RULE.frame_type())
+    speech.plan.levels, speech.plan.marks, speech.plan.caps = LEVELS, marks, caps
+    for name, value in (PLAIN | changes).items():
+        setattr(speech, name, value)
+    speech.encode(frames)
+    return Decoder(1).decode(Heard(np.array([0]), frames)).said
 
 
 def test_a_plain_frame():
-    news = heard()
-    assert (news.levels(ALL) == PLAIN.levels).all() and news.marks(ALL) is None and news.caps(ALL) is None
-    assert [*news.v_pu, *news.sun(ALL), *news.rating_permille(ALL)] == pytest.approx([1.0234, 0.25, 1500])
-    assert news.shocked and news.asks and news.beacon and news.stamp_s == PLAIN.stamp_s
-    assert not (
-        news.resuming or news.retired or news.name or news.called or news.insists or news.corrects or news.stranded
-    )
+    said = heard()
+    assert (said.plan.levels[0] == LEVELS).all() and {*said.plan.marks[0], *said.plan.caps[0]} == {NEVER}
+    assert [said.v_pu[0], said.sun[0], said.rating_permille[0]] == pytest.approx([1.0234, 0.25, 1500])
+    assert said.shocked[0] and said.asks[0] and said.beacon[0] and said.stamp_s[0] == PLAIN["stamp_s"]
+    unsaid = said.resuming, said.retired, said.name, said.called, said.insists, said.corrects, said.stranded
+    assert not any(field[0] for field in unsaid)
 
 
 def test_no_sun_is_not_no_panels():
-    assert heard(sun=np.float32([0])).sun(ALL) == 0
-    assert np.isnan(heard(sun=np.float32([np.nan])).sun(ALL))
+    assert heard(sun=0).sun[0] == 0
+    assert np.isnan(heard(sun=np.nan).sun[0])
 
 
 def test_marks_keep_their_dates():
-    marks = np.array([[9_000, 16_000] + [NEVER] * (MARKS - 2)])
-    assert (heard(marks=marks).marks(ALL) == marks).all()
+    marks = [9_000, 16_000] + [NEVER] * (MARKS - 2)
+    assert heard(marks=marks).plan.marks[0].tolist() == marks
 
 
 def test_a_cap_displaces_only_what_shares_its_side():
-    (key,) = cap_key(np.array([10_030]), np.array([0.4321]))
-    low, high = heard(caps=np.array([[key, NEVER]])), heard(caps=np.array([[NEVER, key]]))
-    assert low.caps(ALL).tolist() == [[key, NEVER]] and high.caps(ALL).tolist() == [[NEVER, key]]
-    assert low.rating_permille(ALL) == 0 and low.sun(ALL) == pytest.approx(0.25)
-    assert high.rating_permille(ALL) == 1500 and np.isnan(high.sun(ALL))
+    key = cap_key(10_030, 0.4321)
+    low, high = heard(caps=[key, NEVER]), heard(caps=[NEVER, key])
+    assert low.plan.caps[0].tolist() == [key, NEVER] and high.plan.caps[0].tolist() == [NEVER, key]
+    assert low.rating_permille[0] == 0 and low.sun[0] == pytest.approx(0.25)
+    assert high.rating_permille[0] == 1500 and np.isnan(high.sun[0])
 
 
 def test_neither_a_name_nor_a_retirement_is_a_voltage():
-    asking, retired = heard(named=WARD, called=WARD), heard(named=WARD, retired=YES)
-    assert (asking.v_pu, asking.name, asking.called) == (0, name_of(WARD), name_of(WARD))
-    assert retired.retired and not (retired.v_pu or retired.name or asking.retired)
+    asking, retired = heard(named=WARD, called=WARD), heard(named=WARD, retired=True)
+    assert (asking.v_pu[0], asking.name[0], asking.called[0]) == (0, name_of(WARD), name_of(WARD))
+    assert retired.retired[0] and not (retired.v_pu[0] or retired.name[0] or asking.retired[0])
+
+
+def test_deliveries_are_sorted_by_lane_and_otherwise_keep_their_order():
+    frames = np.zeros(3, RULE.frame_type())
+    news = Decoder(4).decode(Heard(np.array([3, 1, 3, 1]), frames, np.array([2, 1, 0, 2])))
+    assert (news.lane.tolist(), news.frame.tolist()) == ([1, 1, 3, 3], [1, 2, 2, 0])
+    assert [list(news.of(lane)) for lane in range(4)] == [[], [0, 1], [], [2, 3]]

@@ -5,10 +5,26 @@ import pytest
 from hypothesis import given
 from hypothesis import strategies as st
 
+from fairvolt.compiled import kernel
 from fairvolt.control.frames import FRAME_LIMIT_BYTES
 from fairvolt.control.reading import HIGH, LOW
 from fairvolt.control.rules import find_rule, rule_names
-from fairvolt.control.rules.corridor.plan import KNOTS, MARKS, NEVER, SHAPE, VALUE, Plan, choose_ratio, level, ramp
+from fairvolt.control.rules.corridor.agree.draft import Draft
+from fairvolt.control.rules.corridor.agree.merge import merge
+from fairvolt.control.rules.corridor.frame import News, Said
+from fairvolt.control.rules.corridor.plan import (
+    GUARD,
+    MARKS,
+    NEVER,
+    SHAPE,
+    VALUE,
+    Copy,
+    Plan,
+    choose_ratio,
+    level,
+    ramp,
+    roll,
+)
 
 LANE = np.array([0])
 
@@ -21,17 +37,33 @@ def frames(draw):
     return levels, rng.choice([NEVER, NEVER, 5, 9], (1, MARKS))
 
 
-def merged(*heard):
-    plan = Plan(1)
-    for levels, marks in heard:
-        plan.merge(LANE, levels.copy(), marks.copy())
-    return plan.levels, plan.marks
+@kernel
+def merge_all(drafts: Draft, news: News, scratch: Copy) -> None:
+    merge(drafts[0], news, scratch[0], scratch[1])
+
+
+def merged(*ticks):
+    """Each tick is one frame, or a list of them."""
+    draft = Draft(1)
+    draft.plan.start()
+    draft.plan.slot, draft.timetable.period_s = 0, 5
+    for tick in ticks:
+        heard = tick if isinstance(tick, list) else [tick]
+        said = Said(count := len(heard))
+        said.plan.levels, said.plan.marks = map(np.concatenate, zip(*heard, strict=True))
+        merge_all(draft, News(LANE.repeat(count), np.arange(count), np.array([0, count]), said), Copy(2))
+    return draft.plan.levels[:], draft.plan.marks[:]
 
 
 def rolled(frame, slots):
     levels = frame[0].copy()
-    Plan(1).roll(levels, np.array([slots]))
+    roll(levels[0], slots)
     return levels, frame[1]
+
+
+@kernel
+def claim_now(plans: Plan, wanted: int) -> None:
+    plans[0].claim(LOW, GUARD, 0, wanted)
 
 
 def assert_same(one, other):
@@ -48,9 +80,7 @@ def test_the_merge_ignores_order_grouping_and_repeats(a, b, c):
 
 @given(frames(), frames(), frames())
 def test_frames_that_come_in_one_tick_merge_as_if_one_by_one(a, b, c):
-    plan = Plan(1)
-    plan.merge(LANE.repeat(3), *map(np.concatenate, zip(a, b, c, strict=True)))
-    assert_same((plan.levels, plan.marks), merged(a, b, c))
+    assert_same(merged([a, b, c]), merged(a, b, c))
 
 
 @given(frames(), frames(), st.integers(0, 30))
@@ -67,7 +97,7 @@ def test_a_level_is_the_least_that_meets_a_push(push):
 @given(st.integers(0, 2**32))
 def test_the_ratio_keeps_guards_then_limits_and_pushes_no_side_out_for_the_other(seed):
     limit, guard = np.sort(VALUE[np.random.default_rng(seed).integers(256, size=(2, 2, 500))], axis=0)
-    ratio, slack = choose_ratio(guard, limit), 1e-5
+    ratio, slack = choose_ratio(guard, limit, 0, 0), 1e-5
     roomy, bearable = guard.sum(axis=0) <= 0, limit.sum(axis=0) <= 0
     np.testing.assert_allclose(ratio[roomy], np.clip(0, guard[LOW], -guard[HIGH])[roomy], atol=slack)
     assert ((ratio >= limit[LOW] - slack) & (-ratio >= limit[HIGH] - slack))[bearable].all()
@@ -84,9 +114,8 @@ def test_a_frame_fits_the_radio(rule):
 
 def test_a_fading_need_dwells_at_the_end_of_the_headroom():
     """A slow battery near its floor takes that long to leave its reserve."""
-    plan = Plan(1)
-    plan.claim(np.array([0]), LOW, level(np.float32([[[2] + [-2] * (KNOTS - 1)] * 2])))
-    faded = VALUE[plan.levels[0, LOW, 0]]
+    claim_now(plan := Plan(1), int(level(2)))
+    faded = VALUE[plan.levels[0][LOW, GUARD]]
     assert np.count_nonzero((faded <= 1) & (faded > 0.98)) == 2 and faded[-1] < 0.2
 
 

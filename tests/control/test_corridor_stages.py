@@ -1,38 +1,47 @@
 """The corridor's stages run in one order, keep to their own state, and overwrite nothing that they are handed."""
 
 import ast
-from dataclasses import fields, is_dataclass
 from pathlib import Path
 
 import numpy as np
 import pytest
 from zone_runs import needing, play, zone
 
-from fairvolt.control.rows import RowState
+from fairvolt.compiled import Column, Lane
 from fairvolt.control.rules import corridor
-from fairvolt.control.rules.corridor.claim.drift import Drift
-from fairvolt.control.rules.corridor.frame import PAYLOAD
+from fairvolt.control.rules.corridor.claim.stage import Claim
+from fairvolt.control.rules.corridor.frame import PAYLOAD, News
 from fairvolt.launch.campaign.draw import draw_case
 
 ORDER = ["agree.listen", "act.effort"] + [
     f"{stage}.step" for stage in ("sense", "regulators", "need", "claim", "agree", "act", "speak")
 ]
 STAGES = {call.partition(".")[0] for call in ORDER}
+FILLED_IN = {  # the values that each file makes
+    "frame.py": "news",
+    "agree/stage.py": "self.prior self.agreed",
+    "sense/stage.py": "self._sensed self._sensed.measured",
+    "regulators/stage.py": "self._limits self._limits.heeded",
+    "need/stage.py": "self._own",
+    "claim/stage.py": "self.claimed",
+    "claim/claims.py": "self.claimed",
+    "act/stage.py": "self._effort self._conduct self._action self._action.table",
+    "speak/stage.py": "self.spoken speech",
+}
 ROOT = Path(corridor.__file__).parent
 SOURCES = {path.relative_to(ROOT).as_posix(): ast.parse(path.read_text()) for path in ROOT.rglob("*.py")}
 
 
 def contents(value, path=""):
-    """The bytes of each array within, by its path."""
-    if isinstance(value, np.ndarray):
-        return {path: value.tobytes()}
-    if is_dataclass(value):
-        assert value.__dataclass_params__.frozen, path
-        parts = [(field.name, getattr(value, field.name)) for field in fields(value)]
-    elif isinstance(value, RowState):
-        parts = vars(value).items()
+    """The bytes of each array and field within, by its path."""
+    if isinstance(value, np.ndarray | Column):
+        return {path: value[:].tobytes()}
+    if isinstance(value, Lane):
+        parts = [(name, part) for name, part in vars(value).items() if name != "_place"]
+    elif isinstance(value, tuple):
+        parts = zip(getattr(value, "_fields", range(len(value))), value, strict=True)
     else:
-        parts = enumerate(value) if isinstance(value, tuple) else ()
+        parts = ()
     return {key: data for name, part in parts for key, data in contents(part, f"{path}.{name}").items()}
 
 
@@ -55,8 +64,9 @@ class Watched(corridor.RULE):
         own = (call.partition(".")[0], *["agree.draft"] * (call == "claim.step"))
 
         def watched(*args):
-            before, value = self.state(), method(*args)
-            foreign = [path for path in changes(before, self.state()) if not path.startswith(own)]
+            news = tuple(each for each in args if isinstance(each, News))
+            before, value = self.state() | contents(news), method(*args)
+            foreign = [path for path in changes(before, self.state() | contents(news)) if not path.startswith(own)]
             assert not foreign, f"{call} changed {foreign}"
             self.handed.append((call, value, contents(value, call)))
             return value
@@ -64,7 +74,8 @@ class Watched(corridor.RULE):
         return watched
 
     def step(self, view, heard):
-        self.handed = [("input", (view, heard), contents((view, heard), "input"))]
+        given = view.lanes, heard.lane, heard.index, heard.sent
+        self.handed = [("input", given, contents(given, "input"))]
         decision = super().step(view, heard)
         assert [call for call, *_ in self.handed[1:]] == ORDER
         for call, value, then in self.handed:
@@ -89,7 +100,13 @@ def test_they_do_so_beside_regulators(regulators):
 
 
 def test_a_stage_that_overwrites_the_strain_is_caught(monkeypatch):
-    monkeypatch.setattr(Drift, "step", lambda _, claims: claims.needs.voltage.strain_pu.fill(1))
+    step = Claim.step
+
+    def overwriting(stage, view, news, needs, draft):
+        needs.voltage.strain_pu = 1
+        return step(stage, view, news, needs, draft)
+
+    monkeypatch.setattr(Claim, "step", overwriting)
     with pytest.raises(AssertionError, match="strain_pu"):
         play(zone(10), 2, rule=Watched)
 
@@ -103,9 +120,10 @@ def test_nothing_assigns_to_a_part_of_another_object():
     foreign = []
     for name, node in nodes(ast.Attribute | ast.Subscript):
         target = node
-        while isinstance(target, ast.Subscript) or (isinstance(target, ast.Attribute) and target.attr == "T"):
+        while isinstance(target, ast.Subscript):
             target = target.value
-        is_foreign = isinstance(target, ast.Attribute) and ast.unparse(target.value) != "self"
+        own = ["self", *FILLED_IN.get(name, "").split()]
+        is_foreign = isinstance(target, ast.Attribute) and ast.unparse(target.value) not in own
         if is_foreign and isinstance(node.ctx, ast.Store):
             foreign.append(f"{name}: {ast.unparse(node)}")
     assert not foreign

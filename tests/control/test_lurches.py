@@ -7,7 +7,7 @@ import pytest
 from known_faults import assert_kept
 from zone_runs import EVENING, device_at, needing, play, voltages_pu, zone
 
-from fairvolt.control.rules.corridor.need.lurch import Lurch
+from fairvolt.control.rules.corridor.need.stage import Need
 from fairvolt.signals import Why
 from fairvolt.units import SOLAR
 
@@ -54,13 +54,14 @@ def test_a_sensor_that_jumps_alone_gives_up_its_reflex():
 
 @pytest.mark.parametrize("swing_error", [0.6, 1, 2])
 def test_a_zone_does_not_take_its_own_moves_for_weather(swing_error, monkeypatch):
-    thrown_pu, step = [], Lurch.step
+    thrown_pu, step = [], Need.step
 
-    def watched(lurch, *args):
-        step(lurch, *args)
-        thrown_pu.append(lurch.thrown_pu.max())
+    def watched(stage, *args):
+        needs = step(stage, *args)
+        thrown_pu.append(needs.own.thrown_pu[:].max())
+        return needs
 
-    monkeypatch.setattr(Lurch, "step", watched)
+    monkeypatch.setattr(Need, "step", watched)
     run = play(needing(-0.7, zone(30, swing_error=swing_error, **REAL)), 20)
     assert_kept(run.summary)
     assert np.ptp(run.v_pu.max(axis=1)) > 0.03 and not any(thrown_pu)

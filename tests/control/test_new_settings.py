@@ -92,7 +92,7 @@ def test_a_lane_that_leaves_its_regulator_forgets_that_its_zone_gave_up():
     controllers = Controllers(told(world, regulated=True, behind_regulator=True), find_rule(DEFAULT_RULE))
     controllers._rule._regulators._own_taps.given_up[:] = True
     moved = controllers.with_settings(told(world, slice(4), regulated=True, behind_regulator=True))
-    assert moved._rule._regulators._own_taps.given_up.tolist() == [True] * 4 + [False] * 6
+    assert moved._rule._regulators._own_taps.given_up[:].tolist() == [True] * 4 + [False] * 6
 
 
 def test_ratings_and_links_do_not_change_this_way():

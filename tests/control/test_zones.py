@@ -4,9 +4,9 @@ from dataclasses import replace
 
 import numpy as np
 import pytest
+from without_resets import summary_without_resets
 from zone_runs import device_at, needing, play, zone
 
-from fairvolt.control.rules.corridor.claim.claims import Claims
 from fairvolt.scenario.links import default_links, pieces
 from fairvolt.signals import Why
 
@@ -24,15 +24,13 @@ def test_a_step_is_back_in_band_within_3_s_and_fair_within_15():
     assert 0 < run.summary["recovery_s"] <= 3 and run.summary["time_to_fair_s"] <= 15
 
 
-def test_a_step_that_reverses_the_sign_resets_the_old_plan(monkeypatch):
+def test_a_step_that_reverses_the_sign_resets_the_old_plan():
     world = needing(-0.5, zone(100))
     events = [{"at_s": 20, "kind": kind, "to": to} for kind, to in (("solar", 0), ("load", 1.0), ("source", 0.99))]
     run = play(world, 55, events)
-    monkeypatch.setattr(Claims, "reset", lambda _, at, *__: at[:0])
-    without = play(world, 55, events)
     assert not run.broken and run[24:].in_band
     assert run[26:].common.min() > 0.3
-    assert run.summary["time_to_fair_s"] < without.summary["time_to_fair_s"]
+    assert run.summary["time_to_fair_s"] < summary_without_resets(world, 55, events)["time_to_fair_s"]
 
 
 def test_islands_each_hold_their_own_buses_and_agree_again_when_healed():

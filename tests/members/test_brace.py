@@ -6,7 +6,7 @@ import numpy as np
 import pytest
 from member_feeders import SLOW, feeder, run
 
-from fairvolt.control.rules.corridor.regulators.brace import Brace
+from fairvolt.control.rules.corridor.regulators.stage import Regulators
 from fairvolt.units import STEPPER
 
 WEAK = "edit line.s2 length=20"
@@ -33,8 +33,14 @@ def test_it_does_not_ring_when_the_swing_is_three_times_what_was_commissioned():
 
 @pytest.mark.parametrize(("poll_s", "over_s", "braces"), [(0.1, 0, True), (1, 0, True), (1, 20, False), (5, 20, False)])
 def test_it_answers_a_jump_and_never_a_polled_drift(poll_s, over_s, braces, monkeypatch):
-    pushes, step = [], Brace.step
-    monkeypatch.setattr(Brace, "step", lambda brace, *args: (step(brace, *args), pushes.append(brace.push.max())))
+    pushes, step = [], Regulators.step
+
+    def watched(stage, *args):
+        limits = step(stage, *args)
+        pushes.append(limits.leeway.brace[:].max())
+        return limits
+
+    monkeypatch.setattr(Regulators, "step", watched)
     scenario = replace(feeder(), inverters=replace(feeder().inverters, poll_s=poll_s))
     run(scenario, 40, [{"at_s": 10, "kind": "source", "to": 1.06, "over_s": over_s}])
     assert (max(pushes) > 0) == braces

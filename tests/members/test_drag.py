@@ -6,29 +6,38 @@ import numpy as np
 import pytest
 from member_feeders import run
 
-from fairvolt.control.rule import Lanes
+from fairvolt.compiled import kernel
+from fairvolt.control.reading import LOW
 from fairvolt.control.rules.corridor.act.withholding import Withholding
 from fairvolt.control.rules.corridor.regulators.drag import Drag
-from fairvolt.control.settings import NOBODY, blank_settings
+from fairvolt.control.rules.corridor.regulators.values import Leeway
+from fairvolt.control.rules.corridor.sense.values import Voltage
+from fairvolt.control.settings import blank_settings
 from fairvolt.launch.campaign.draw import draw_case
 from fairvolt.units import TICK_S
 
-ONE, NO_NEWS = np.array([0]), np.zeros((1, 2), np.float32)
-
 
 def drag():
-    settings = blank_settings(1)
+    settings, parts = blank_settings(1), (Drag(1), Withholding(1))
     settings["swing_pu"] = 0.1
-    return Drag(Lanes(settings, np.full((1, 1), NOBODY), np.ones(1, bool))), Withholding(settings)
+    for part in parts:
+        part.start(settings)
+    return parts
 
 
-def follow(lane, v_pu, commons, resuming=False, section_pu=NO_NEWS):
+@kernel
+def step(dragged, withholding, voltage, leeway, section_pu, resuming, common):
+    for side in range(2):
+        dragged[0].allow(leeway[0], side, voltage[0], section_pu[side], resuming, 0.0)
+    return withholding[0].step(common, leeway[0]), dragged[0].step(LOW, voltage[0].strain_pu[LOW])
+
+
+def follow(lane, v_pu, commons, resuming=False, section_pu=(0, 0)):
     """What it follows of each ratio, and whether it then still bears the push."""
-    strain_pu = np.array([[1 - v_pu, v_pu - 1]], np.float32)
-    dragged, withholding = lane
-    leeway = dragged.leeway(ONE, strain_pu, section_pu, np.array([resuming]), brace=0 * strain_pu)
-    steps = [(dragged.step(ONE, strain_pu)[0, 0], withholding.step(np.float32([u]), leeway)[0]) for u in commons]
-    return [ratio for _, ratio in steps], steps[-1][0]
+    voltage, leeway = Voltage(1), Leeway(1)
+    voltage.strain_pu = 1 - v_pu, v_pu - 1
+    steps = [step(*lane, voltage, leeway, np.float32(section_pu), resuming, np.float32(u)) for u in commons]
+    return [ratio for ratio, _ in steps], steps[-1][1]
 
 
 def test_without_room_it_follows_a_sudden_push_at_the_pace_of_its_taps():
@@ -59,7 +68,7 @@ def test_out_of_band_it_takes_no_more_and_soon_stops_bearing():
 
 
 def test_it_takes_no_more_while_another_customer_of_its_section_is_out_of_band():
-    assert follow(drag(), 0.97, [-0.6] * 50, section_pu=np.float32([[0.06, 0]]))[0][-1] == 0
+    assert follow(drag(), 0.97, [-0.6] * 50, section_pu=(0.06, 0))[0][-1] == 0
 
 
 @pytest.mark.parametrize("seed", [120093, 120198])

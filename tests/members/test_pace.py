@@ -8,8 +8,9 @@ from known_faults import assert_kept, still_broken
 from member_feeders import feeder, ganged, run, single_phase
 from zone_runs import play
 
+from fairvolt.compiled import kernel
 from fairvolt.control.reading import HIGH, LOW
-from fairvolt.control.rules.corridor.plan import KNOT, level
+from fairvolt.control.rules.corridor.plan import GUARD, LIMIT, level
 from fairvolt.control.rules.corridor.rule import Corridor
 from fairvolt.opendss.importer import FleetOrder, import_feeder
 from fairvolt.scenario.members import with_regulators
@@ -17,14 +18,22 @@ from fairvolt.scenario.members import with_regulators
 pytest.importorskip("opendssdirect", reason="the extra `opendss` is not installed")
 
 
+@kernel
+def claim(plan, lanes, side, wanted, last_knot):
+    for lane in lanes:
+        for rank in (GUARD, LIMIT):
+            for knot in range(last_knot + 1):
+                plan[lane].claim(side, rank, knot, wanted)
+
+
 def test_a_need_that_the_other_side_held_back_lands_no_faster_than_taps_can_follow(shared, monkeypatch):
     """Repeated restarts have left such a plan: a stale need to absorb, and an objection to it that lapses sooner."""
     step = Corridor.step
 
     def step_with_stale_needs(rule, view, heard):
-        decision, lanes = step(rule, view, heard), np.flatnonzero(rule._sense._age_ticks == 50)
+        decision, lanes = step(rule, view, heard), np.flatnonzero(rule._sense._age_ticks[:] == 50)
         for side, push, last_knot in ((HIGH, 0.26, 5), (LOW, 0.0, 2)):
-            rule._agree.draft.plan.claim(lanes, side, level(np.full((len(lanes), 2, 1), push)) * (last_knot >= KNOT))
+            claim(rule._agree.draft.plan, lanes, side, level(push), last_knot)
         return decision
 
     monkeypatch.setattr(Corridor, "step", step_with_stale_needs)

@@ -9,6 +9,7 @@ from known_faults import assert_kept, assert_mended, still_broken
 from zone_runs import device_at, needing, play, voltages_pu, zone
 
 from fairvolt.commissioning.commission import commission
+from fairvolt.compiled import kernel
 from fairvolt.control.airtime import Budget, Turns, is_crowded
 from fairvolt.control.rule import Heard
 from fairvolt.control.rules.corridor import RULE
@@ -43,19 +44,36 @@ def crowd(count, round_s):
     return settings
 
 
+@kernel
+def speak_if_solvent(budget, load):
+    frames = 0
+    for row in range(len(budget)):
+        budget[row].earn(load)
+        if budget[row].solvent():
+            budget[row].spend()
+            frames += 1
+    return frames
+
+
+@kernel
+def wait_for_turns(turns, waiting):
+    for row in range(len(turns)):
+        turns[row].note(waiting[row])
+        if waiting[row] and turns[row].draw():
+            waiting[row] = False
+
+
 def test_a_crowd_that_always_wants_to_speak_keeps_to_its_load():
-    budget, frames = Budget(crowd(400, 1.5)), []
-    for _ in range(3000):
-        budget.earn(0.03)
-        frames.append(len(at := np.flatnonzero(budget.solvent)))
-        budget.spend(at)
+    (budget := Budget(400)).start(crowd(400, 1.5))
+    frames = [speak_if_solvent(budget, 0.03) for _ in range(3000)]
     assert np.mean(frames[1000:]) * 10 * 1.5 / 400 == pytest.approx(0.03, rel=0.05)
 
 
 def test_few_of_a_crowd_have_the_first_turn_and_all_have_had_one_soon():
-    turns, waiting, left = Turns(crowd(400, 1.5), "test"), np.ones(400, bool), []
+    turns, waiting, left = Turns(400), np.ones(400, bool), []
+    turns.start(crowd(400, 1.5), "test")
     for _ in range(20):
-        waiting &= ~turns.step(waiting)
+        wait_for_turns(turns, waiting)
         left.append(waiting.sum())
     assert left[1] > 380 and left[-1] == 0
 

@@ -3,7 +3,8 @@
 from fairvolt.compiled.arguments import Doubles, Flags, Floats, Indices, array_of
 from fairvolt.compiled.functions import allocating, compiled, inlined, kernel, load_kernels, uncompiled_kernels
 from fairvolt.compiled.lanes import F32, F64, I32, I64, TILE, U8, Column, Flag, Lane, cells, tiles, width
-from fairvolt.compiled.scalars import clip, fmax, fmin, maximum, minimum, where
+from fairvolt.compiled.scalars import clip, double, fmax, fmin, integer, maximum, minimum, single, where
+from fairvolt.compiled.vectors import cells_above, copy_cells, raise_cells
 
 __all__ = [
     "F32",
@@ -22,15 +23,21 @@ __all__ = [
     "allocating",
     "array_of",
     "cells",
+    "cells_above",
     "clip",
     "compiled",
+    "copy_cells",
+    "double",
     "fmax",
     "fmin",
     "inlined",
+    "integer",
     "kernel",
     "load_kernels",
     "maximum",
     "minimum",
+    "raise_cells",
+    "single",
     "tiles",
     "uncompiled_kernels",
     "where",

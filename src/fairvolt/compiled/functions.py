@@ -10,6 +10,7 @@ from numba.core.compiler_lock import global_compiler_lock
 from numba.core.registry import CPUDispatcher
 from numba.core.typing import make_concrete_template, templates
 from numba.core.untyped_passes import IRProcessing
+from numba.extending import register_model
 
 from fairvolt.compiled import arguments
 from fairvolt.compiled.constants import WeakenConstants
@@ -135,6 +136,11 @@ def _traits(values: tuple[Any, ...]) -> tuple[Any, ...]:
 class _Method(types.BoundFunction):
     def get_impl_key(self, signature: Any) -> Any:
         return self.template.key.get_overload(signature.as_function().args)
+
+
+@register_model(_Method)
+def _as_its_owner(manager: Any, method: _Method) -> Any:
+    return manager[method.this]
 
 
 def _method(owner: Any, name: str) -> Any:

@@ -120,7 +120,7 @@ def _cell_address(builder: Any, kind: LaneType, lane: Any, name: str) -> Any:
     return _moved(builder, first, builder.extract_value(lane, 1), field.strides[0])
 
 
-def _tagged(builder: Any, access: Any, tag: str) -> Any:
+def tagged(builder: Any, access: Any, tag: str) -> Any:
     """Tells LLVM that no other field is touched, without which it would not vectorize.
 
     Under a branch it trusts only scopes. So each bit of the tag's hash puts the access in one of two that never meet.
@@ -140,14 +140,14 @@ def _read(context: Any, builder: Any, kind: CellsType, address: Any) -> Any:
         return address
     model = context.data_model_manager[kind.element]
     load = builder.load(builder.bitcast(address, model.get_data_type().as_pointer()))
-    return model.from_data(builder, _tagged(builder, load, kind.tag))
+    return model.from_data(builder, tagged(builder, load, kind.tag))
 
 
 def _write(context: Any, builder: Any, kind: CellsType, address: Any, value: Any, value_type: Any) -> None:
     assert not kind.shape, f"{kind.tag} has several cells: assign each"
     model = context.data_model_manager[kind.element]
     data = model.as_data(builder, context.cast(builder, value, value_type, kind.element))
-    _tagged(builder, builder.store(data, builder.bitcast(address, data.type.as_pointer())), kind.tag)
+    tagged(builder, builder.store(data, builder.bitcast(address, data.type.as_pointer())), kind.tag)
 
 
 @lower_getattr_generic(_StateType)

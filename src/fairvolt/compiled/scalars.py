@@ -12,6 +12,11 @@ from numba.extending import lower_builtin
 
 from fairvolt.compiled.constants import WEAK_INT
 
+# NumPy's own types, under names that a type checker lets pass for `float` and `int`.
+single: Callable[[Any], Any] = np.float32
+double: Callable[[Any], Any] = np.float64
+integer: Callable[[Any], Any] = np.int64
+
 
 def minimum(a: Any, b: Any) -> Any:
     return np.minimum(a, b)

@@ -5,9 +5,11 @@ group that says which; and those bytes. So a field that is not in use is free, a
 """
 
 from collections.abc import Mapping, Sequence
+from typing import Annotated
 
 import numpy as np
 
+from fairvolt.compiled import array_of, kernel
 from fairvolt.control.settings import NOBODY
 from fairvolt.units import Array
 
@@ -33,8 +35,8 @@ class Packing:
 
     def size_bytes(self, frames: Array) -> Array:
         """Of each frame, once packed. Frames may be padded at their ends."""
-        groups = (self._bodies(frames) != 0).view(np.uint64)
-        return _HEAD_BYTES + (np.bitwise_count(groups) + (groups != 0)).sum(axis=1, dtype=np.int32)
+        _count_bytes(self._less_guesses(frames), self._usual, sizes := np.empty(len(frames), np.int32))
+        return sizes
 
     def pack(self, frames: Array) -> list[bytes]:
         packed = []
@@ -50,14 +52,34 @@ class Packing:
         self.add_guesses(frames)
         return frames
 
+    def _less_guesses(self, frames: Array) -> Array:
+        """As rows of bytes."""
+        data = np.ascontiguousarray(frames).view(np.uint8).reshape(len(frames), frames.itemsize)
+        data = data[:, : len(self._usual)].copy()
+        self.subtract_guesses(data.view(self.frame_type)[:, 0])
+        return data
+
     def _bodies(self, frames: Array) -> Array:
         """All after the version, with 0 for each usual byte."""
-        size = len(self._usual)
-        data = np.ascontiguousarray(frames).view(np.uint8).reshape(len(frames), frames.itemsize)[:, :size].copy()
-        self.subtract_guesses(data.view(self.frame_type)[:, 0])
         bodies = np.zeros((len(frames), _MOST_BYTES - 1), np.uint8)
-        bodies[:, : size - 1] = (data ^ self._usual)[:, 1:]
+        bodies[:, : len(self._usual) - 1] = (self._less_guesses(frames) ^ self._usual)[:, 1:]
         return bodies
+
+
+@kernel
+def _count_bytes(
+    data: Annotated[Array, array_of(np.uint8, 2)],
+    usual: Annotated[Array, array_of(np.uint8)],
+    sizes: Annotated[Array, array_of(np.int32)],
+) -> None:
+    for row, frame in enumerate(data):
+        size = _HEAD_BYTES
+        for first in range(1, len(usual), _GROUP_BYTES):
+            unusual = 0
+            for at in range(first, min(first + _GROUP_BYTES, len(usual))):
+                unusual += frame[at] != usual[at]
+            size += unusual + (unusual > 0)
+        sizes[row] = size
 
 
 def _spread(packed: bytes) -> Array:

@@ -3,17 +3,32 @@
 In a crowd only beacons pass news on. Whatever loss can prompt is paid from the budget, in place of later heartbeats.
 """
 
-from dataclasses import dataclass
+from typing import Annotated, Any, NamedTuple
 
 import numpy as np
 
 from fairvolt import chance
-from fairvolt.control.airtime import Budget, Turns, is_crowded, voice_dice
-from fairvolt.control.beacons import Beacons, name_bits
+from fairvolt.compiled import (
+    F32,
+    F64,
+    I32,
+    I64,
+    U8,
+    Flag,
+    array_of,
+    cells,
+    compiled,
+    double,
+    inlined,
+    integer,
+    minimum,
+    where,
+)
+from fairvolt.control.airtime import U64, Budget, Turns, is_crowded, voice_dice
+from fairvolt.control.beacons import Beacons
 from fairvolt.control.company import Company
-from fairvolt.control.rows import RowState
+from fairvolt.control.rows import LaneState
 from fairvolt.control.rule import Lanes
-from fairvolt.control.selection import which
 from fairvolt.control.settings import NOBODY
 from fairvolt.units import TICK_S, TICKS_PER_S, Array
 
@@ -32,166 +47,265 @@ _MOURNING_LAPSE = 2.5
 _BRIDGING_LAPSES = 2.0
 _LONG_AGO_TICKS, _REST_TICKS = 120, 450
 
-
-@dataclass(frozen=True)
-class Motives:
-    """Why each lane may want to speak, besides news and its neighbors' requests."""
-
-    active: Array  # its zone has a plan,
-    acting: Array  # and that matters now
-    unsaid: Array  # it has claimed something that no frame has carried
-    lonesome: Array  # any frame would help it
-    curious: Array  # it needs its own neighbors' frames
-    watching: Array  # it would like to call a neighbor,
-    insisting: Array  # or has to go on calling,
-    alarmed: Array  # and a bus would be out of band if that one were dead
+Links = Annotated[Array, array_of(np.uint32, 2)]  # as `Lanes.neighbors`
 
 
-@dataclass(frozen=True)
-class Voices:
-    """A row for each frame."""
+class Motives(NamedTuple):
+    """Why a lane may want to speak, besides news and its neighbors' requests."""
 
-    lane: Array
-    asks: Array  # how often in a row it has now asked its neighbors to answer; 0 if it does not
-    corrects: Array  # it has heard a neighbor that is behind
-    beacon: Array
-    stranded: Array  # it asks for want of any frame, and has few links left
+    active: bool  # its zone has a plan,
+    acting: bool  # and that matters now
+    unsaid: bool  # it has claimed something that no frame has carried
+    lonesome: bool  # any frame would help it
+    curious: bool  # it needs its own neighbors' frames
+    watching: bool  # it would like to call a neighbor,
+    insisting: bool  # or has to go on calling,
+    alarmed: bool  # and a bus would be out of band if that one were dead
+    hearing: bool  # it has lately heard something, of any zone
 
 
-class Sending(RowState):
-    def __init__(self, lanes: Lanes) -> None:
-        settings, count = lanes.settings, len(lanes.settings)
-        self.beacons, self.company, self._budget = Beacons(lanes), Company(lanes), Budget(settings)
-        self._claiming, self._asking = Turns(settings, "claim"), Turns(settings, "ask")
-        self._crowded, self._dice = is_crowded(settings), voice_dice(settings, "voice")
-        self._thinness = settings["thinness"].astype(np.int32)
-        self._wide = (settings["hops"] * settings["hop_s"] > _WIDE_S) & ~settings["regulated"] & ~self._crowded
-        planned_s = (_PLANNED_GAPS_S / np.maximum(settings["hops"], 1) * ~self._crowded).clip(*_PLANNED_GAP_S)
-        gaps_s = np.c_[planned_s, np.full(count, _URGENT_GAP_S)] * (self.beacons.slowness * ~self._wide)[:, None]
-        self._gap_ticks = np.rint(gaps_s * TICKS_PER_S).astype(np.float32)
-        self._two_frames_ticks = np.rint(np.where(self._wide, _WIDE_TWO_FRAMES_S, _TWO_FRAMES_S) * TICKS_PER_S)
-        self._flight_ticks = np.ceil(1.5 * settings["hop_s"] * TICKS_PER_S).astype(np.int32)
-        retry_s = np.maximum(_RETRY_S, 2 * settings["hop_s"] * self._crowded)  # sooner, it would replace the last try
-        self._retry_ticks = np.rint(retry_s * TICKS_PER_S).astype(np.int32)
+class Voice(NamedTuple):
+    sends: bool
+    asks: int  # how often in a row it has now asked its neighbors to answer; 0 if it does not
+    corrects: bool  # it has heard a neighbor that is behind
+    beacon: bool
+    stranded: bool  # it asks for want of any frame, and has few links left
+
+
+@inlined
+def is_linked(links: Array, device: int) -> bool:
+    """`links` are one lane's."""
+    found = False
+    for link in links:
+        found |= link == device
+    return found
+
+
+class Sending(LaneState):
+    """A lane's tick ends with `watch`, `review`, `prepare`, `decide` if it is `deciding`, and `age`.
+
+    The first, third and last have no branch, so each is quickest in a loop of its own.
+    """
+
+    beacons: Beacons
+    company: Company
+    _budget: Budget
+    _claiming: Turns
+    _asking: Turns
+
+    crowded: Flag
+    _dice: U64
+    _thinness: U8
+    _wide: Flag
+    _gap_ticks: Annotated[Any, cells(np.float32, 2)]  # for planned news, and for urgent
+    _two_frames_ticks: I32
+    _flight_ticks: I32
+    _retry_ticks: I32
+    _answer_odds: F64
+    _probe_odds: F32
+    _peers: F32
+
+    _beat_ticks: I32  # until each of these four is due
+    _ask_ticks: I64
+    _news_ticks: F32
+    _correction_ticks: F32
+    _quiet_ticks: I64
+    _last_gap_ticks: I64
+    _since_news_ticks: I64
+    _has_news: Flag
+    _answering: Flag
+    _repeats: U8
+    _reminders: U8
+    _probes: U8
+    _unanswered: I32
+    _lapses: F32  # frames that were behind, since anyone was heard to correct one
+    _reviewing: Flag  # in this tick: see `Beacons`
+    deciding: Flag  # in this tick
+
+    def start(self, lanes: Lanes) -> None:
+        settings = lanes.settings
+        self.beacons.start(lanes)
+        self.company.start(lanes)
+        self._budget.start(settings)
+        self._claiming.start(settings, "claim")
+        self._asking.start(settings, "ask")
+        self.crowded = crowded = is_crowded(settings)
+        self._dice, self._thinness = voice_dice(settings, "voice"), settings["thinness"]
+        self._wide = wide = (settings["hops"] * settings["hop_s"] > _WIDE_S) & ~settings["regulated"] & ~crowded
+        planned_s = (_PLANNED_GAPS_S / np.maximum(settings["hops"], 1) * ~crowded).clip(*_PLANNED_GAP_S)
+        gaps_s = np.c_[planned_s, np.full(len(self), _URGENT_GAP_S)] * (self.beacons.slowness[:] * ~wide)[:, None]
+        self._gap_ticks = np.rint(gaps_s * TICKS_PER_S)
+        self._two_frames_ticks = np.rint(np.where(wide, _WIDE_TWO_FRAMES_S, _TWO_FRAMES_S) * TICKS_PER_S)
+        self._flight_ticks = np.ceil(1.5 * settings["hop_s"] * TICKS_PER_S)
+        retry_s = np.maximum(_RETRY_S, 2 * settings["hop_s"] * crowded)  # sooner, it would replace the last try
+        self._retry_ticks = np.rint(retry_s * TICKS_PER_S)
         self._answer_odds = _ANSWERS / np.maximum((lanes.neighbors != NOBODY).sum(axis=1), 1)
         self._probe_odds = TICK_S / np.maximum(settings["round_s"] / _ALARMED_LOAD, _PROBE_S)
         self._peers = np.maximum(settings["peers"], 1)
 
-        self._beat_ticks = (chance.uniform(self._dice, 0) * _IDLE_BEAT_S * TICKS_PER_S).astype(np.int32)
-        self._news_ticks, self._correction_ticks = np.full((2, count), np.inf, np.float32)  # until each is due
-        self._quiet_ticks, self._last_gap_ticks, self._since_news_ticks = np.full((3, count), _LONG_AGO_TICKS, np.int64)
-        self._has_news, self._answering = np.zeros((2, count), bool)
-        self._repeats, self._reminders, self._unanswered, self._ask_ticks, self._probes = np.zeros((5, count), np.int64)
-        self._lapses = np.zeros(count, np.float32)  # frames that were behind, since anyone was heard to correct one
+        self._beat_ticks = chance.uniform(self._dice[:], 0) * _IDLE_BEAT_S * TICKS_PER_S
+        self._news_ticks = self._correction_ticks = np.inf
+        self._quiet_ticks = self._last_gap_ticks = self._since_news_ticks = _LONG_AGO_TICKS
 
-    def _passes_on(self, at: Array) -> Array:
-        return ~self._crowded[at] | self.beacons.serving[at]
+    @inlined
+    def _passes_on(self) -> bool:
+        return ~self.crowded | self.beacons.serving
 
-    def hear(self, lane: Array, sender: Array, is_beacon: Array) -> None:
-        self.company.hear(lane, name_bit := name_bits(sender))
-        self.beacons.hear(lane[is_beacon], name_bit[is_beacon])
+    @inlined
+    def hear(self, name_bit: int, is_beacon: bool) -> None:
+        self.company.hear(name_bit)
+        if is_beacon:
+            self.beacons.hear(name_bit)
 
-    def tell(self, at: Array, urgent: Array, age_ticks: Array) -> None:
-        """These lanes have news."""
-        self.company.note_news(at, age_ticks)
-        passing = self._passes_on(at)
-        self._since_news_ticks[at[~passing]] = 0
-        at, urgent = at[passing], urgent[passing]
-        wait_ticks = self._gap_ticks[at, urgent.view(np.uint8)] - self._since_news_ticks[at]
-        self._news_ticks[at] = np.minimum(self._news_ticks[at], wait_ticks)
-        self._has_news[at], self._repeats[at] = True, self._thinness[at]
-        self._reminders[at[urgent & ~self._crowded[at]]] = _REMINDERS
+    @inlined
+    def tell(self, urgent: bool, age_ticks: int) -> None:
+        """It has news."""
+        self.company.note_news(age_ticks)
+        if not self._passes_on():
+            self._since_news_ticks = 0
+            return
+        self._news_ticks = minimum(self._news_ticks, self._gap_ticks[urgent] - self._since_news_ticks)
+        self._has_news, self._repeats = True, self._thinness
+        if urgent and not self.crowded:
+            self._reminders = _REMINDERS
 
-    def correct(self, at: Array, frame_age_ticks: Array, corrected: Array, age_ticks: Array) -> None:
-        """Each lane `at` has heard a frame that is behind, and each lane `corrected` one that puts another right.
+    @compiled
+    def correct(self, frame_age_ticks: float, age_ticks: int) -> None:
+        """Once a tick, for the youngest frame that is behind. It counts if the news had time to reach its sender."""
+        passing = self._passes_on()
+        told_ticks = self._quiet_ticks if passing else self._since_news_ticks - self._flight_ticks
+        if told_ticks > frame_age_ticks + self._flight_ticks:
+            luck = chance.uniform_of(self._dice, age_ticks)
+            if passing:
+                spread_ticks = 1 if self._thinness > 0 or self.crowded else 6
+                self._correction_ticks = minimum(self._correction_ticks, np.floor(luck * spread_ticks))
+            else:
+                self._stand_in(luck)
 
-        The first counts only if the news had time to reach its sender.
-        """
-        passing = self._passes_on(at)
-        told_ticks = np.where(passing, self._quiet_ticks[at], self._since_news_ticks[at] - self._flight_ticks[at])
-        due = told_ticks > frame_age_ticks + self._flight_ticks[at]
-        if len(lanes := at[due & passing]):
-            spread_ticks = np.where((self._thinness[lanes] > 0) | self._crowded[lanes], 1, 6)
-            wait_ticks = np.floor(chance.uniform(self._dice[lanes], age_ticks[lanes]) * spread_ticks)
-            self._correction_ticks[lanes] = np.minimum(self._correction_ticks[lanes], wait_ticks)
-        if len(lanes := at[due & ~passing]):
-            self._stand_in(lanes, age_ticks)
-        self._lapses[corrected] = 0
+    @inlined
+    def note_correction(self) -> None:
+        """After `correct`: it has heard a frame that puts another right."""
+        self._lapses = 0.0
 
-    def _stand_in(self, at: Array, age_ticks: Array) -> None:
+    @inlined
+    def _stand_in(self, luck: float) -> None:
         """For beacons that do not reach the laggard. A lane that has waited for all others is one of few that do."""
-        odds = _ODDS_PER_LAPSE ** (self._lapses[at] - 0.5) / self._peers[at]
-        self._lapses[at] += np.where(self.beacons.mourns(at), _MOURNING_LAPSE, 1) * self.beacons.delivered[at]
-        at = at[chance.uniform(self._dice[at], age_ticks[at]) < odds]
-        self.beacons.bridge(at[self._lapses[at] > _BRIDGING_LAPSES])
-        self._correction_ticks[at], self._lapses[at] = 0, 0
+        odds = _ODDS_PER_LAPSE ** (self._lapses - 0.5) / self._peers
+        self._lapses += double(_MOURNING_LAPSE if self.beacons.mourns() else 1.0) * self.beacons.delivered
+        if luck < odds:
+            if self._lapses > _BRIDGING_LAPSES:
+                self.beacons.bridge()
+            self._correction_ticks = self._lapses = 0.0
 
-    def answer(self, asked: Array, called: Array, age_ticks: Array) -> None:
-        """Some of the lanes that were `asked` do, and all that were `called`."""
-        at = np.r_[asked[chance.uniform(self._dice[asked], age_ticks[asked]) < self._answer_odds[asked]], called]
-        self._answering[at[self._quiet_ticks[at] > 3]] = True
+    @inlined
+    def answer(self, surely: bool, age_ticks: int) -> None:
+        """Some of the lanes that are asked do, and `surely` all that are called."""
+        if self._quiet_ticks > 3 and (surely or chance.uniform_of(self._dice, age_ticks) < self._answer_odds):
+            self._answering = True
 
-    def step(self, age_ticks: Array, hearing: Array, motives: Motives) -> Voices:
-        """`hearing` is True for lanes that have lately heard anything, of any zone."""
-        budget, beacons, quiet_ticks = self._budget, self.beacons, self._quiet_ticks
-        # Far off in a wide zone, others may have been acting for a long time.
-        beaconing = beacons.step(motives.acting | self._wide, motives.active, hearing, quiet_ticks, age_ticks)
-        claiming = self._claiming.step(motives.unsaid & ~beacons.serving & (quiet_ticks >= self._flight_ticks))
-        free = (self._news_ticks <= 0) | beaconing | claiming
+    @inlined
+    def watch(self, motives: Motives) -> None:
+        self._reviewing = self.beacons.watch(self._is_acting(motives), motives.active, motives.hearing)
 
-        usual_load = _LOAD * beacons.delivered**2 / beacons.slowness
-        budget.earn(np.where(motives.alarmed, np.float32(_ALARMED_LOAD), usual_load))
-        self._unanswered *= motives.lonesome | motives.curious
-        may_ask = (self._ask_ticks <= 0) & ~self._has_news
-        # In a crowd the beacons will speak soon enough, and a silence would set all asking at once.
-        wondering = np.where(self._crowded, motives.curious & hearing, motives.curious | motives.lonesome)
-        asking = self._asking.step(may_ask & wondering)
+    @inlined
+    def review(self, age_ticks: int) -> None:
+        if self._reviewing:
+            self.beacons.review(age_ticks)
+            if self.beacons.bereft:
+                self._probes = _PROBES
+
+    @inlined
+    def prepare(self, motives: Motives, age_ticks: int) -> None:
+        """Most lanes have no cause to speak, and are not `deciding`."""
+        usual_load = _LOAD * (self.beacons.delivered * self.beacons.delivered) / self.beacons.slowness
+        self._budget.earn(where(motives.alarmed, _ALARMED_LOAD, usual_load))
+        self._unanswered = where(motives.lonesome | motives.curious, self._unanswered, 0)
+        wondering, claiming = self._wonders(motives), self._has_claim(motives)
+        self._asking.note(wondering)
+        self._claiming.note(claiming)
+        by_chance = wondering | claiming | (self._probes > 0)
+        paying = self._would_pay(motives, age_ticks) & self._budget.solvent()
+        self.deciding = by_chance | paying | self._is_due(motives) | self._answering
+
+    @compiled
+    def decide(self, motives: Motives, age_ticks: int) -> Voice:
+        claiming = self._has_claim(motives) and self._claiming.draw()
+        asking = self._wonders(motives) and self._asking.draw()
+        probing = self._probes > 0 and chance.uniform_of(self._dice, age_ticks + 2**29) < self._probe_odds
+        free = claiming or self._is_due(motives)
+        paid = (asking or probing or self._would_pay(motives, age_ticks)) and self._budget.solvent()
+        # A bridge has no other way across.
+        rested = self._quiet_ticks + self._last_gap_ticks >= self._two_frames_ticks or self._thinness == 2
+        if not (rested and (free or paid or self._answering)):
+            return Voice(False, integer(0), False, False, False)
+        if not free:
+            self._budget.spend()
+        asks = self._ask() if asking else 0
+        stranded = asking and motives.lonesome and self.company.is_stranded()
+        voice = Voice(True, asks, self._correction_ticks < np.inf, self.beacons.serving, stranded)
+        self._note_sent(age_ticks, motives.active)
+        return voice
+
+    @inlined
+    def age(self) -> None:
+        self._lapses *= 1 - TICK_S / _LAPSE_FADE_S
+        self._since_news_ticks += 1
+        self._quiet_ticks += 1
+        self._news_ticks -= 1
+        self._correction_ticks -= 1
+        self._beat_ticks -= 1
+        self._ask_ticks -= 1
+
+    @inlined
+    def _is_due(self, motives: Motives) -> bool:
+        """With a frame that costs nothing."""
+        beaconing = self.beacons.is_due(self._is_acting(motives), motives.active, self._quiet_ticks)
+        return beaconing | (self._news_ticks <= 0)
+
+    @inlined
+    def _is_acting(self, motives: Motives) -> bool:
+        """Far off in a wide zone, others may have been acting for a long time."""
+        return motives.acting | self._wide
+
+    @inlined
+    def _has_claim(self, motives: Motives) -> bool:
+        return motives.unsaid & ~self.beacons.serving & (self._quiet_ticks >= self._flight_ticks)
+
+    @inlined
+    def _wonders(self, motives: Motives) -> bool:
+        """In a crowd the beacons will speak soon enough, and a silence would set all asking at once."""
+        wondering = where(self.crowded, motives.curious & motives.hearing, motives.curious | motives.lonesome)
+        return wondering & (self._ask_ticks <= 0) & ~self._has_news
+
+    @inlined
+    def _would_pay(self, motives: Motives, age_ticks: int) -> bool:
+        """For a call, a heartbeat or a correction."""
         at_rest = (self._since_news_ticks > _REST_TICKS) & ~motives.active & ~motives.alarmed  # heartbeats call too
-        watching = motives.watching & budget.full & ~at_rest
+        watching = motives.watching & self._budget.full() & ~at_rest
         calling = motives.insisting | watching | motives.acting & self.company.is_kept(age_ticks)
-        calling &= quiet_ticks >= self._retry_ticks
-        beating = (self._beat_ticks <= 0) & budget.full
-        self._probes[beacons.bereft] = _PROBES
-        if len(at := which(self._probes)):
-            beating[at] |= chance.uniform(self._dice[at], age_ticks[at] + 2**29) < self._probe_odds[at]
-        paid = (asking | calling | beating | (self._correction_ticks <= 0)) & budget.solvent
+        beating = (self._beat_ticks <= 0) & self._budget.full()
+        return calling & (self._quiet_ticks >= self._retry_ticks) | beating | (self._correction_ticks <= 0)
 
-        at = which(free | paid | self._answering)
-        rested = quiet_ticks[at] + self._last_gap_ticks[at] >= self._two_frames_ticks[at]
-        at = at[rested | (self._thinness[at] == 2)]  # a bridge has no other way across
-        budget.spend(at[~free[at]])
-        stranded = asking[at] & motives.lonesome[at] & self.company.is_stranded(at)
-        voices = Voices(
-            at, self._ask(at, asking[at]), self._correction_ticks[at] < np.inf, beacons.serving[at], stranded
-        )
-        if len(at):
-            self._note_sent(at, age_ticks, motives.active)
-        self._lapses *= np.float32(1 - TICK_S / _LAPSE_FADE_S)
-        for ticks in (self._since_news_ticks, self._quiet_ticks):
-            ticks += 1
-        for due_ticks in (self._news_ticks, self._correction_ticks, self._beat_ticks, self._ask_ticks):
-            due_ticks -= 1
-        return voices
-
-    def _ask(self, at: Array, asking: Array) -> Array:
+    @inlined
+    def _ask(self) -> int:
         """Asking backs off, so that a controller that is cut off, or has a bad sensor, keeps some of its budget."""
-        if len(asks := at[asking]):
-            self._ask_ticks[asks] = self._retry_ticks[asks] << np.minimum(self._unanswered[asks] // 3, 3)
-            self._unanswered[asks] += 1
-        return self._unanswered[at] * asking
+        self._ask_ticks = self._retry_ticks << min(self._unanswered // 3, 3)
+        self._unanswered += 1
+        return integer(self._unanswered)
 
-    def _note_sent(self, at: Array, age_ticks: Array, active: Array) -> None:
-        luck = chance.uniform(self._dice[at], age_ticks[at] + 2**30)
-        beat_s = np.where(active[at], np.take(_BEAT_S, self._thinness[at]), _IDLE_BEAT_S)
-        self._beat_ticks[at] = beat_s * TICKS_PER_S * (0.6 + 0.8 * luck)
-        self.beacons.note_sent(at, luck)
-        self._news_ticks[at] = np.select(
-            [self._repeats[at] > 0, self._reminders[at] > 0],
-            [np.where(self._crowded[at], self._retry_ticks[at], 2), TICKS_PER_S],
-            np.inf,
-        )
-        for left in (self._reminders, self._repeats, self._probes):
-            left[at] = np.maximum(left[at] - 1, 0)
-        self._last_gap_ticks[at], self._quiet_ticks[at], self._correction_ticks[at] = self._quiet_ticks[at], 0, np.inf
-        self._since_news_ticks[at] *= ~self._has_news[at]
-        self._has_news[at] = self._answering[at] = False
+    @inlined
+    def _note_sent(self, age_ticks: int, active: bool) -> None:
+        luck = chance.uniform_of(self._dice, age_ticks + 2**30)
+        beat_s = _BEAT_S[self._thinness] if active else _IDLE_BEAT_S
+        self._beat_ticks = int(beat_s * TICKS_PER_S * (0.6 + 0.8 * luck))
+        self.beacons.note_sent(luck)
+        if self._repeats:
+            self._news_ticks = self._retry_ticks if self.crowded else 2
+        else:
+            self._news_ticks = TICKS_PER_S if self._reminders else np.inf
+        self._reminders, self._repeats = max(self._reminders - 1, 0), max(self._repeats - 1, 0)
+        self._probes = max(self._probes - 1, 0)
+        self._last_gap_ticks, self._quiet_ticks, self._correction_ticks = self._quiet_ticks, 0, np.inf
+        if self._has_news:
+            self._since_news_ticks = 0
+        self._has_news = self._answering = False

@@ -1,40 +1,72 @@
 """Zone time: the host's clock plus an offset agreed over the radio."""
 
+from typing import Annotated
+
 import numpy as np
 
-from fairvolt.control.rows import RowState
-from fairvolt.control.selection import which
+from fairvolt.compiled import F64, Doubles, Flag, Indices, array_of, inlined, kernel, maximum
+from fairvolt.control.rows import LaneState
 from fairvolt.units import TICK_S, Array
 
-TIME_DIGITS = 2  # so that a short stamp tells it exactly
+STEPS_PER_S = 100  # so that a short stamp tells it exactly
 _LEAP_S = 3.0  # a neighbor further ahead has another clock; it has not lived through more of the schedule
 _TOLERANCE_S = 0.15
 _LATEST_S = 1e12
 
 
-class Clock(RowState):
-    """Follows any neighbor that is ahead."""
+class Clock(LaneState):
+    """Follows any neighbor that is ahead. A lane's tick is `read`, then `hear` for each frame, then `catch_up`."""
+
+    _unseen_s: F64
+    _offset_s: F64
+    time_s: F64
+    _heard_s: F64  # the latest time that it knows of
+    leaping: Flag  # that is another clock's
 
     def __init__(self, count: int, least_hop_s: Array | float = 0) -> None:
-        self._unseen_s = np.maximum(least_hop_s - TICK_S, np.zeros(count))
-        self.time_s = np.zeros(count)
-        self._offset_s = np.zeros(count)
+        super().__init__(count)
+        self.start(least_hop_s)
 
-    def tick(self, host_s: Array) -> None:
-        self.time_s = np.round(host_s + self._offset_s, TIME_DIGITS)
+    def start(self, least_hop_s: Array | float) -> None:
+        self._unseen_s = np.maximum(least_hop_s - TICK_S, 0)
 
-    def follow(self, lane: Array, stamp_s: Array) -> tuple[Array, Array]:
-        """Catches up with frames from the future. Returns the lanes that did, and those of them that had to leap."""
-        # A frame is at least a tick old when it is read.
-        ahead = which((stamp_s + TICK_S > self.time_s[lane] + _TOLERANCE_S) & (stamp_s < _LATEST_S))
-        if not len(ahead):
-            return ahead, ahead
-        lane, then_s = lane[ahead], stamp_s[ahead] + TICK_S
-        # It is older on a slow radio. To allow for that at every small step would let a quicker one run the clock away.
-        unseen_s = self._unseen_s[lane]
-        then_s += unseen_s * (then_s > self.time_s[lane] + unseen_s)
-        leaping = np.unique(lane[then_s > self.time_s[lane] + _LEAP_S])
-        before_s = self.time_s[lane]
-        np.maximum.at(self.time_s, lane, np.round(then_s, TIME_DIGITS))
-        self._offset_s[lane] += self.time_s[lane] - before_s
-        return lane, leaping
+    @inlined
+    def read(self, host_s: float) -> None:
+        self.time_s = self._heard_s = _in_steps(host_s + self._offset_s)
+        self.leaping = False
+
+    @inlined
+    def hear(self, stamp_s: float) -> None:
+        then_s = stamp_s + TICK_S  # a frame is at least a tick old when it is read
+        if then_s > self.time_s + _TOLERANCE_S and stamp_s < _LATEST_S:
+            # It is older on a slow radio. To allow for that at every small step would let a quicker one run away.
+            if then_s > self.time_s + self._unseen_s:
+                then_s += self._unseen_s
+            self.leaping |= then_s > self.time_s + _LEAP_S
+            self._heard_s = maximum(self._heard_s, _in_steps(then_s))
+
+    @inlined
+    def catch_up(self) -> bool:
+        """With frames from the future. Says whether there were any."""
+        behind = self._heard_s > self.time_s
+        if behind:
+            self._offset_s += self._heard_s - self.time_s
+            self.time_s = self._heard_s
+        return behind
+
+    @kernel
+    def tick(self, host_s: Doubles) -> None:
+        for row in range(len(self)):
+            self[row].read(host_s[row])
+
+    @kernel
+    def follow(self, lane: Indices, stamp_s: Annotated[Array, array_of(np.float64, order="A")]) -> None:
+        for delivery, row in enumerate(lane):
+            self[row].hear(stamp_s[delivery])
+        for row in lane:
+            self[row].catch_up()
+
+
+@inlined
+def _in_steps(time_s: float) -> float:
+    return np.rint(time_s * STEPS_PER_S) / STEPS_PER_S

@@ -46,7 +46,7 @@ class Averaging(Rule):
         for weight, their_share in zip(self._weight.T, self._their_share.T, strict=True):
             self.share += weight * (their_share - self._told)
 
-        self._droop.reading.step(view, self._droop.applied)
+        self._droop.read(view)
         own = self._demand.step(view, self._droop.reading, self.share)
         self.share += own - self.own
         self.own = own

@@ -22,7 +22,7 @@ class Reporter(RowState):
     def __init__(self, fleet: Fleet) -> None:
         assert fleet.regulating is not None
         count = len(fleet)
-        self.reading = Reading(Lanes(fleet.settings, fleet.neighbors, np.ones(count, bool)))
+        self.reading = Reading.of(Lanes(fleet.settings, fleet.neighbors, np.ones(count, bool)))
         self.own_pu = np.full((count, 2), NOTHING_PU)  # how far its reading is from 1.0 pu, if it trusts it
         self.witnessed_pu = self.own_pu.copy()  # the most that its section's radios have lately shown
         self._allowance_pu = fleet.regulating["allowance_pu"].copy()
@@ -32,19 +32,20 @@ class Reporter(RowState):
         """Every tick. What its inverter has reached counts, whatever the rule; without one, the rule's `ratio` does."""
         head = np.divide(q_kvar, view.reach.kvar, out=ratio.clip(-1, 1), where=view.reach.kvar > 0)
         self._applied = (head.clip(-1, 1) + ratio - ratio.clip(-1, 1)).astype(np.float32)
-        self.reading.step(view, self._applied)
+        self.reading.step(view.lanes, self._applied)
 
     def report(self, passed_s: Array) -> tuple[Array, Array, Array]:
         """Its entries; whether to offer them; and its READ entries as they would be if its neighbors bore them out."""
         reading = self.reading
-        sure = reading.seeing & ~reading.stuck
+        sure = reading.seeing[:] & ~reading.stuck[:]
         self._unsure_s = (self._unsure_s + passed_s) * ~sure
-        self.own_pu = np.where(sure[:, None], (reading.smooth_pu[:, None] - 1) * RAISES, NOTHING_PU)
+        self.own_pu = np.where(sure[:, None], (reading.smooth_pu[:][:, None] - 1) * RAISES, NOTHING_PU)
         self.witnessed_pu = np.maximum(self.witnessed_pu - _WITNESS_DECAY_PU_S * passed_s[:, None], NOTHING_PU)
         # One sensor counts only as far as the wires let it differ from its neighbors.
         doubted_pu = np.maximum(self.own_pu - self.witnessed_pu - self._allowance_pu[:, None], 0)
-        claimed_pu = reading.strain_pu - np.float32(BAND_PU)
-        aid_pu = (reading.swing.voltage_pu(self._applied)[:, None] * -RAISES).clip(0, MOST_AID_PU)
+        claimed_pu = reading.strain_pu[:] - np.float32(BAND_PU)
+        reading.swing.voltages_pu(self._applied, moved_pu := np.empty_like(self._applied))
+        aid_pu = (moved_pu[:, None] * -RAISES).clip(0, MOST_AID_PU)
         entries_pu = np.full((len(sure), ENTRIES), NOTHING_PU)
         entries_pu[:, READ] = claimed_pu - doubted_pu
         entries_pu[:, UNAIDED] = entries_pu[:, READ] + aid_pu

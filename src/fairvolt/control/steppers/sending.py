@@ -1,11 +1,15 @@
 """When a radio sends a section's frame on a shared channel: as if that were a zone, with beacons of its own."""
 
+from typing import Annotated, Any
+
 import numpy as np
 
+from fairvolt.compiled import F64, I64, Doubles, Flags, Indices, array_of, inlined, kernel
 from fairvolt.control.airtime import is_crowded
-from fairvolt.control.rows import RowState
+from fairvolt.control.names import name_bit
+from fairvolt.control.rows import LaneState
 from fairvolt.control.rule import Lanes
-from fairvolt.control.sending import Motives, Sending
+from fairvolt.control.sending import Links, Motives, Sending, is_linked
 from fairvolt.control.settings import Fleet
 from fairvolt.control.steppers.envelope import Envelope
 from fairvolt.control.steppers.settings import NO_SECTION
@@ -29,41 +33,75 @@ def as_zones(settings: Array, lanes: Array) -> Array:
     return settings
 
 
-class ChannelSending(RowState):
+class ChannelSending(LaneState):
+    _sending: Sending
+    _age_ticks: I64
+    _laggard_age_ticks: F64  # of the youngest frame of this tick that is behind
+
     def __init__(self, fleet: Fleet, lanes: Array) -> None:
         """`fleet` has each lane's radio."""
-        self._neighbors, self._age_ticks = fleet.neighbors, np.zeros(len(lanes), np.int64)
-        self._sending = Sending(Lanes(as_zones(fleet.settings, lanes), fleet.neighbors, np.zeros(len(lanes), bool)))
+        super().__init__(len(lanes))
+        self._neighbors, self._laggard_age_ticks = np.ascontiguousarray(fleet.neighbors), np.inf
+        self._sending.start(Lanes(as_zones(fleet.settings, lanes), fleet.neighbors, np.zeros(len(lanes), bool)))
 
     def hear(self, lane: Array, frames: Array, flight_s: Array, behind: Array) -> None:
         """`lane[i]` has heard `frames[i]`, whose sender may be `behind`."""
-        sending, flags = self._sending, frames["flags"]
-        sending.hear(lane, frames["sender"], flags & _BEACON > 0)
-        corrected = lane[(flags & _CORRECTS > 0) & ~behind]
-        sending.correct(lane[behind], flight_s[behind] * TICKS_PER_S, corrected, self._age_ticks)
-        if len(asked := np.flatnonzero(flags & ASKS)):
-            asked = asked[(self._neighbors[lane[asked]] == frames["sender"][asked, None]).any(axis=1)]
-            sending.answer(lane[asked], lane[asked[flags[asked] & INSISTS > 0]], self._age_ticks)
+        self._hear(lane, frames["sender"].copy(), frames["flags"].copy(), flight_s, behind, self._neighbors)
+
+    @kernel
+    def _hear(
+        self,
+        lane: Indices,
+        senders: Annotated[Array, array_of(np.uint32)],
+        flags: Annotated[Array, array_of(np.uint8)],
+        flight_s: Doubles,
+        behind: Flags,
+        links: Links,
+    ) -> None:
+        for i, row in enumerate(lane):
+            own = self[row]
+            own._sending.hear(name_bit(senders[i]), flags[i] & _BEACON > 0)
+            if behind[i]:
+                own._laggard_age_ticks = min(own._laggard_age_ticks, flight_s[i] * TICKS_PER_S)
+            if flags[i] & ASKS and is_linked(links[row], senders[i]):
+                own._sending.answer(flags[i] & INSISTS > 0, own._age_ticks)
+        for i, row in enumerate(lane):
+            own = self[row]
+            if own._laggard_age_ticks < np.inf:
+                own._sending.correct(own._laggard_age_ticks, own._age_ticks)
+                own._laggard_age_ticks = np.inf
+            if flags[i] & _CORRECTS and not behind[i]:
+                own._sending.note_correction()
 
     def step(self, envelope: Envelope, hearing: Array, curious: Array) -> tuple[Array, Array]:
         """The lanes that send now, and their flags."""
-        self._age_ticks += 1
-        self._sending.tell(news_at := envelope.take_news(), np.zeros(len(news_at), bool), self._age_ticks)
-        no = np.zeros(len(hearing), bool)
-        motives = Motives(
-            active=no,
-            acting=no,
-            unsaid=envelope.unsaid > 0,
-            lonesome=no,
-            curious=curious,
-            watching=no,
-            insisting=no,
-            alarmed=curious,
-        )
-        voices = self._sending.step(self._age_ticks, hearing, motives)
-        return voices.lane, asking_flags(voices.asks) + _CORRECTS * voices.corrects + _BEACON * voices.beacon
+        senders, flags = np.empty((2, len(self)), np.intp)
+        count = self._step(envelope.take_news(), envelope.unsaid > 0, hearing, curious, senders, flags)
+        return senders[:count], flags[:count]
+
+    @kernel
+    def _step(
+        self, telling: Indices, unsaid: Flags, hearing: Flags, curious: Flags, at: Indices, flags: Indices
+    ) -> int:
+        for row in telling:
+            self[row]._sending.tell(False, self[row]._age_ticks + 1)
+        count = 0
+        for row in range(len(self)):
+            own, sending = self[row], self[row]._sending
+            own._age_ticks += 1
+            motives = Motives(False, False, unsaid[row], False, curious[row], False, False, curious[row], hearing[row])
+            sending.watch(motives)
+            sending.review(own._age_ticks)
+            sending.prepare(motives, own._age_ticks)
+            if sending.deciding:
+                voice, at[count] = sending.decide(motives, own._age_ticks), row
+                flags[count] = asking_flags(voice.asks) + _CORRECTS * voice.corrects + _BEACON * voice.beacon
+                count += voice.sends
+            sending.age()
+        return count
 
 
-def asking_flags(asks: Array) -> Array:
+@inlined
+def asking_flags(asks: Any) -> Any:
     """For lanes that have now asked so many times in a row."""
     return ASKS * (asks > 0) + INSISTS * (asks > 1)

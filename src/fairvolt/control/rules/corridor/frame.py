@@ -1,16 +1,34 @@
 """The codec. No other module knows the frame's fields, their units, or which meanings share one."""
 
-from dataclasses import dataclass
+from typing import Annotated, Any, NamedTuple
 
 import numpy as np
 
+from fairvolt.compiled import (
+    F32,
+    F64,
+    I64,
+    Flag,
+    Indices,
+    Lane,
+    array_of,
+    cells,
+    clip,
+    fmax,
+    inlined,
+    integer,
+    kernel,
+    minimum,
+    single,
+)
+from fairvolt.control.airtime import U64
+from fairvolt.control.names import name_bit
 from fairvolt.control.packing import Packing
 from fairvolt.control.reading import HIGH, LOW
 from fairvolt.control.rule import FRAME_HEADER, Heard
-from fairvolt.control.rules.corridor.plan import CAP_VALUES, FADED, MARKS, NEVER, SHAPE
-from fairvolt.control.selection import Selection
+from fairvolt.control.rules.corridor.plan import CAP_VALUES, FADED, KNOTS, MARKS, NEVER, SHAPE, Copy, cap_date
 from fairvolt.control.settings import NOBODY
-from fairvolt.control.zone_clock import TIME_DIGITS
+from fairvolt.control.zone_clock import STEPS_PER_S
 from fairvolt.units import TICKS_PER_S, Array
 
 PAYLOAD: list[tuple] = [
@@ -24,163 +42,210 @@ PAYLOAD: list[tuple] = [
     ("levels", "u1", SHAPE),
     ("marks", "<i2", MARKS),  # in ticks from the stamp
 ]
-_NO_DATE = np.iinfo(np.int16).min
-_STAMPS_PER_S, _STAMPS_IN_ERA = 10**TIME_DIGITS, 2**32
+_FRAME = np.dtype(FRAME_HEADER + PAYLOAD)
+_NO_DATE = -(2**15)
+_STAMPS_IN_ERA = 2**32
 _V_STEP_PU = 1e-4
 _RETIRED, _FIRST_NAME = 2**15 - 1, 2**15
 _ASKS, _INSISTS, _CORRECTS, _BEACON, _SHOCKED, _RESUMING, _STRANDED = (1 << bit for bit in range(7))
 _SUN_STEP, _MOST_SUN = 1e-3, 2.0  # counted from 1, since 0 stands for no panels
 _USUAL_PERMILLE, _MOST_PERMILLE = 1000, 2**16 - 1
 
+_Frames = Annotated[Array, array_of(_FRAME)]
+_HeardFrames = Annotated[Array, array_of(_FRAME, read_only=True)]
+_HeardIndices = Annotated[Array, array_of(np.intp, read_only=True)]
+Id = Annotated[Any, cells(np.uint32)]
+_U16 = Annotated[Any, cells(np.uint16)]
+
 
 class _PlanPacking(Packing):
     """A need mostly stays as it was at the knot before, or goes on fading once it has begun to."""
 
     def subtract_guesses(self, frames: Array) -> None:
-        by_knot = np.ascontiguousarray(frames["levels"].T)
-        by_knot[2:] ^= _guess(by_knot[:-2], by_knot[1:-1])
-        by_knot[1] ^= by_knot[0]
-        frames["levels"] = by_knot.T
+        _flip_guesses(frames, False)
 
     def add_guesses(self, frames: Array) -> None:
-        by_knot = frames["levels"].T
-        by_knot[1] ^= by_knot[0]
-        for knot in range(2, len(by_knot)):
-            by_knot[knot] ^= _guess(by_knot[knot - 2], by_knot[knot - 1])
+        _flip_guesses(frames, True)
 
 
-def _guess(earlier: Array, last: Array) -> Array:
-    return np.where(FADED.take(earlier) == last, FADED.take(last), last)
+@kernel
+def _flip_guesses(frames: _Frames, adding: bool) -> None:
+    for frame in frames:
+        for side in range(2):
+            for need in frame["levels"][side]:
+                guess = last = need[0]
+                for knot in range(1, KNOTS):
+                    true = np.uint8(need[knot] ^ guess) if adding else need[knot]
+                    need[knot] ^= guess
+                    guess, last = FADED[true] if FADED[last] == true else true, true
 
 
-PACKING = _PlanPacking(
-    np.dtype(FRAME_HEADER + PAYLOAD), {"caps": (_USUAL_PERMILLE, 0), "cap_dates": _NO_DATE, "marks": _NO_DATE}
-)
+PACKING = _PlanPacking(_FRAME, {"caps": (_USUAL_PERMILLE, 0), "cap_dates": _NO_DATE, "marks": _NO_DATE})
 
 
-def name_of(ids: Array) -> Array:
+@inlined
+def name_of(device: Any) -> Any:
     """Fifteen bits of an id, by which a device is called or spoken of. 0 for NOBODY."""
-    return (_FIRST_NAME + ids % _FIRST_NAME).astype(np.uint16) * (ids != NOBODY)
+    return np.uint16((_FIRST_NAME + device % _FIRST_NAME) * (device != NOBODY))
 
 
-@dataclass(frozen=True)
-class Speech:
-    """What is to be said, with a row for each frame."""
+class Speech(Lane):
+    """What is to be said in a frame."""
 
-    stamp_s: Array
-    levels: Array
-    marks: Array | None  # None if no sender has any
-    caps: Array | None  # likewise
-    rating_permille: Array  # of its first rating, or 0. A low cap displaces it
-    sun: Array  # NaN without panels. A high cap displaces it
-    v_pu: Array
-    measuring: Array  # if not, it gives neither a voltage nor a name
-    named: Array  # the ward that it asks around for or vouches for, or NOBODY. That displaces its voltage
-    retired: Array  # which displaces both
-    called: Array  # the ward that should answer, or NOBODY
-    resuming: Array
-    shocked: Array
-    asks: Array  # these four are as in `Voices`
-    stranded: Array
-    corrects: Array
-    beacon: Array
+    stamp_s: F64
+    plan: Copy
+    rating_permille: F32  # of its first rating, or 0. A low cap displaces it
+    sun: F32  # NaN without panels. A high cap displaces it
+    v_pu: F32
+    measuring: Flag  # if not, it gives neither a voltage nor a name
+    named: Id  # the ward that it asks around for or vouches for, or NOBODY. That displaces its voltage
+    retired: Flag  # which displaces both
+    called: Id  # the ward that should answer, or NOBODY
+    resuming: Flag
+    shocked: Flag
+    asks: I64  # these four are as in `Voice`
+    stranded: Flag
+    corrects: Flag
+    beacon: Flag
 
+    @kernel
+    def encode(self, frames: _Frames) -> None:
+        """Fills in the payload of these blank frames from its first rows."""
+        for row in range(len(frames)):
+            self[row]._encode(frames[row])
 
-@dataclass(frozen=True)
-class News:
-    """What was heard, with a row for each delivery. The bulky and the rare parts are decoded on demand."""
+    @inlined
+    def _encode(self, frame: Any) -> None:
+        tick, stamp = _tick(self.stamp_s), integer(np.rint(self.stamp_s * STEPS_PER_S))
+        frame["era"], frame["stamp"] = stamp // _STAMPS_IN_ERA, stamp % _STAMPS_IN_ERA
+        _copy_levels(frame["levels"], self.plan.levels)
+        for column in range(MARKS):
+            frame["marks"][column] = clip(self.plan.marks[column] - tick, _NO_DATE, -1 - _NO_DATE)
 
-    lane: Array
-    sender: Array
-    stamp_s: Array
-    v_pu: Array  # or 0
-    name: Array  # see `name_of`
-    retired: Array
-    called: Array  # a name too
-    resuming: Array
-    shocked: Array
-    asks: Array
-    insists: Array  # it has asked before
-    stranded: Array
-    corrects: Array
-    beacon: Array
-    _frames: Array
+        frame["caps"][LOW] = minimum(self.rating_permille, _MOST_PERMILLE)
+        frame["caps"][HIGH] = fmax(np.rint(clip(self.sun, 0, _MOST_SUN) / _SUN_STEP) + 1, 0)
+        for side in range(2):
+            key, frame["cap_dates"][side] = self.plan.caps[side], _NO_DATE
+            if key != NEVER:
+                frame["caps"][side], frame["cap_dates"][side] = key % CAP_VALUES, cap_date(key) - tick
 
-    def levels(self, rows: Selection) -> Array:
-        return self._frames["levels"][rows].copy()
-
-    def marks(self, rows: Selection) -> Array | None:
-        """None if none of these frames has any."""
-        ahead_ticks = self._frames["marks"][rows].copy()
-        if not np.count_nonzero(told := ahead_ticks != _NO_DATE):
-            return None
-        return np.where(told, _tick(self.stamp_s[rows]) + ahead_ticks, NEVER)
-
-    def caps(self, rows: Selection) -> Array | None:
-        """None if none of these frames has any."""
-        ahead_ticks = self._frames["cap_dates"][rows]
-        if not np.count_nonzero(told := ahead_ticks != _NO_DATE):
-            return None
-        date = _tick(self.stamp_s[rows]) + ahead_ticks
-        return np.where(told, date * CAP_VALUES + self._frames["caps"][rows], NEVER)
-
-    def rating_permille(self, rows: Selection) -> Array:
-        """0 where none was told."""
-        return self._in_place_of_cap(rows, LOW)
-
-    def sun(self, rows: Selection) -> Array:
-        """NaN where none was told."""
-        steps = self._in_place_of_cap(rows, HIGH)
-        return np.where(steps > 0, (steps - 1) * np.float32(_SUN_STEP), np.nan)
-
-    def _in_place_of_cap(self, rows: Selection, side: int) -> Array:
-        return self._frames["caps"][rows, side] * (self._frames["cap_dates"][rows, side] == _NO_DATE)
+        if self.retired:
+            frame["v"] = _RETIRED
+        elif self.measuring:
+            frame["v"] = name_of(self.named) if self.named != NOBODY else np.rint(self.v_pu / _V_STEP_PU)
+        frame["called"] = name_of(self.called)
+        asking = _ASKS * (self.asks > 0) + _INSISTS * (self.asks > 1) + _STRANDED * self.stranded
+        state = _RESUMING * self.resuming + _SHOCKED * self.shocked + _BEACON * self.beacon
+        frame["flags"] = asking + state + _CORRECTS * self.corrects
 
 
-def decode(heard: Heard) -> News:
-    frames = heard.frames
-    v, flags = frames["v"].copy(), frames["flags"].copy()
-    return News(
-        lane=heard.lane,
-        sender=frames["sender"].copy(),
-        stamp_s=(frames["era"] * float(_STAMPS_IN_ERA) + frames["stamp"]) / _STAMPS_PER_S,
-        v_pu=v * (v < _RETIRED) * np.float32(_V_STEP_PU),
-        name=v * (v >= _FIRST_NAME),
-        retired=v == _RETIRED,
-        called=frames["called"].copy(),
-        resuming=flags & _RESUMING > 0,
-        shocked=flags & _SHOCKED > 0,
-        asks=flags & _ASKS > 0,
-        insists=flags & _INSISTS > 0,
-        corrects=flags & _CORRECTS > 0,
-        stranded=flags & _STRANDED > 0,
-        beacon=flags & _BEACON > 0,
-        _frames=frames,
-    )
+class Said(Lane):
+    """What a frame says."""
+
+    sender: Id
+    sender_name: _U16  # see `name_of`,
+    sender_bit: U64  # and `name_bit`
+    stamp_s: F64
+    plan: Copy
+    capped: Flag  # that has a cap
+    v_pu: F32  # or 0
+    name: _U16
+    retired: Flag
+    called: _U16  # a name too
+    rating_permille: _U16  # 0 if none was told
+    sun: F32  # NaN if none was told
+    resuming: Flag
+    shocked: Flag
+    asks: Flag
+    insists: Flag  # it has asked before
+    stranded: Flag
+    corrects: Flag
+    beacon: Flag
+
+    @inlined
+    def decode(self, frame: Any) -> None:
+        self.sender = sender = frame["sender"]
+        self.sender_name, self.sender_bit = name_of(sender), name_bit(sender)
+        self.stamp_s = (frame["era"] * _STAMPS_IN_ERA + frame["stamp"]) / STEPS_PER_S
+        plan, tick, v, flags = self.plan, _tick(self.stamp_s), frame["v"], frame["flags"]
+        marks, caps = plan.marks, plan.caps
+        _copy_levels(plan.levels, frame["levels"])
+        for column, ahead_ticks in enumerate(frame["marks"]):
+            marks[column] = NEVER if ahead_ticks == _NO_DATE else tick + ahead_ticks
+        for side, ahead_ticks in enumerate(frame["cap_dates"]):
+            caps[side] = NEVER if ahead_ticks == _NO_DATE else (tick + ahead_ticks) * CAP_VALUES + frame["caps"][side]
+        self.capped = caps[LOW] != NEVER or caps[HIGH] != NEVER
+        self.rating_permille = frame["caps"][LOW] if caps[LOW] == NEVER else 0
+        steps = frame["caps"][HIGH]
+        self.sun = single(steps - 1) * _SUN_STEP if steps > 0 and caps[HIGH] == NEVER else np.nan
+
+        self.v_pu = single(v) * _V_STEP_PU if v < _RETIRED else 0.0
+        self.name, self.retired, self.called = v if v >= _FIRST_NAME else 0, v == _RETIRED, frame["called"]
+        self.resuming, self.shocked, self.beacon = flags & _RESUMING, flags & _SHOCKED, flags & _BEACON
+        self.asks, self.insists, self.stranded = flags & _ASKS, flags & _INSISTS, flags & _STRANDED
+        self.corrects = flags & _CORRECTS
 
 
-def encode(speech: Speech, frames: Array) -> Array:
-    """Fills in the payload of these blank frames."""
-    tick = _tick(speech.stamp_s)
-    frames["era"], frames["stamp"] = np.divmod(np.rint(speech.stamp_s * _STAMPS_PER_S).astype(np.int64), _STAMPS_IN_ERA)
-    frames["levels"], frames["called"] = speech.levels, name_of(speech.called)
-    frames["marks"] = _NO_DATE if speech.marks is None else (speech.marks - tick).clip(_NO_DATE, -1 - _NO_DATE)
+class News(NamedTuple):
+    """What was heard. The deliveries are sorted by lane, and a frame is decoded once for all that heard it."""
 
-    frames["cap_dates"] = _NO_DATE
-    frames["caps"][:, LOW] = np.minimum(speech.rating_permille, _MOST_PERMILLE)
-    frames["caps"][:, HIGH] = np.fmax(np.rint(speech.sun.clip(0, _MOST_SUN) / _SUN_STEP) + 1, 0)
-    if speech.caps is not None:
-        (date, steps), capped = np.divmod(speech.caps, CAP_VALUES), speech.caps != NEVER
-        frames["caps"][capped], frames["cap_dates"][capped] = steps[capped], (date - tick)[capped]
+    lane: Indices
+    frame: Indices  # its row in `said`
+    first: Indices  # each lane's first delivery, and last their number
+    said: Said
 
-    v = np.where(speech.named != NOBODY, name_of(speech.named), np.rint(speech.v_pu / _V_STEP_PU))
-    frames["v"] = np.where(speech.retired, _RETIRED, v * speech.measuring)
-    asking = _ASKS * (speech.asks > 0) + _INSISTS * (speech.asks > 1) + _CORRECTS * speech.corrects
-    frames["flags"] = _RESUMING * speech.resuming + _SHOCKED * speech.shocked + _BEACON * speech.beacon + asking
-    frames["flags"][speech.stranded] |= _STRANDED
-    return frames
+    @inlined
+    def of(self, row: int) -> range:
+        """A lane's deliveries."""
+        return range(self.first[row], self.first[row + 1])
+
+    @inlined
+    def reached(self, row: int) -> bool:
+        return self.first[row] < self.first[row + 1]
+
+    @inlined
+    def told(self, delivery: int) -> Said:
+        return self.said[self.frame[delivery]]
 
 
-def _tick(stamp_s: Array) -> Array:
-    """(frames, 1): the tick from which a frame's dates count."""
-    return (stamp_s * TICKS_PER_S).astype(np.int64)[:, None]
+class Decoder:
+    def __init__(self, lanes: int) -> None:
+        self._first, self._said = np.zeros(lanes + 1, np.intp), Said(0)
+
+    def decode(self, heard: Heard) -> News:
+        if len(heard.sent) > len(self._said):
+            self._said = Said(2 * len(heard.sent))
+        count = len(heard.lane)
+        news = News(np.empty(count, np.intp), np.empty(count, np.intp), self._first, self._said)
+        _decode(heard.lane, heard.index, heard.sent, news)
+        return news
+
+
+@kernel
+def _decode(lane: _HeardIndices, index: _HeardIndices, frames: _HeardFrames, news: News) -> None:
+    for row in range(len(frames)):
+        news.said[row].decode(frames[row])
+    first = news.first
+    first[:] = 0
+    for row in lane:
+        first[row] += 1
+    for row in range(1, len(first)):
+        first[row] += first[row - 1]
+    for delivery in range(len(lane) - 1, -1, -1):
+        row = lane[delivery]
+        first[row] = place = first[row] - 1
+        news.lane[place], news.frame[place] = row, index[delivery]
+
+
+@inlined
+def _copy_levels(levels: Any, source: Any) -> None:
+    for side in range(2):
+        for rank in range(2):
+            for knot in range(KNOTS):
+                levels[side, rank, knot] = source[side, rank, knot]
+
+
+@inlined
+def _tick(stamp_s: float) -> int:
+    """From which a frame's dates count."""
+    return integer(stamp_s * TICKS_PER_S)

@@ -16,14 +16,14 @@ _BATTERY_NOTICE_S, _MOST_BATTERY_GUARD_PU = 8.0, 0.01
 def headroom_guard_pu(settings: Array, options: Options, terms: Terms) -> Array:
     """(lanes, side)."""
     wanted_pu = (options.guard_pu + _GUARD_PU_PER_S * answer_s(settings))[:, None]
-    guard_pu = np.minimum(wanted_pu, options.guard_per_swing * settings["swing_pu"][:, [2, 1]], order="F")
-    guard_pu[:, LOW] += terms.sag_guard_pu
+    guard_pu = np.minimum(wanted_pu, options.guard_per_swing * settings["swing_pu"][:, [2, 1]])
+    guard_pu[:, LOW] += terms.sag_guard_pu[:]
     return guard_pu
 
 
 def battery_guard_pu(settings: Array, terms: Terms) -> Array:
     """Batteries spill no sun, so their reserve keeps more of the guard."""
-    more_pu = _GUARD_PU_PER_S * (answer_s(settings) + _BATTERY_NOTICE_S) * terms.guards_with_reserve
+    more_pu = _GUARD_PU_PER_S * (answer_s(settings) + _BATTERY_NOTICE_S) * terms.guards_with_reserve[:]
     return np.minimum(RESERVE_GUARD_PU + more_pu, _MOST_BATTERY_GUARD_PU).astype(np.float32)
 
 

@@ -5,7 +5,8 @@ A pair is held as one complex number, demand real and headroom imaginary, so tha
 
 import numpy as np
 
-from fairvolt.control.reading import DIRECTION, Reading, clip
+from fairvolt.compiled import clip
+from fairvolt.control.reading import DIRECTION, Reading
 from fairvolt.control.rows import RowState
 from fairvolt.control.rule import Lanes, View
 from fairvolt.units import RATIO_LIMIT, TICK_S, Array
@@ -35,9 +36,9 @@ class Demand(RowState):
 
     def step(self, view: View, reading: Reading, share: Array) -> Array:
         """Each lane's own pair, given the share of the group's totals that it holds."""
-        ratio, headroom = quotient(share), np.maximum(share.imag, 0)
+        ratio, headroom, strain_pu = quotient(share), np.maximum(share.imag, 0), reading.strain_pu[:]
         for side, direction in enumerate(DIRECTION):
-            change = (reading.strain_pu[:, side] - self._target_pu) * self._gain
+            change = (strain_pu[:, side] - self._target_pu) * self._gain
             # No windup past the table's end, and no release that would turn its own ratio the other way.
             toward = direction * ratio
             change = clip(change, -np.maximum(toward, 0), np.maximum(RATIO_LIMIT - toward, 0))

@@ -8,7 +8,7 @@ and forgetting a dead link's flow gives each island its own.
 import numpy as np
 
 from fairvolt import chance
-from fairvolt.control.reading import clip
+from fairvolt.compiled import clip
 from fairvolt.control.rule import Decision, Heard, Lanes, Rule, View
 from fairvolt.control.rules.ratio.demand import Demand, plausible, quotient
 from fairvolt.control.rules.ratio.peers import PEER_FIELDS, Peers
@@ -62,7 +62,7 @@ class RatioConsensus(Rule):
 
     def step(self, view: View, heard: Heard) -> Decision:
         self._listen(heard)
-        self._droop.reading.step(view, self._droop.applied)
+        self._droop.read(view)
         self.own = self._demand.step(view, self._droop.reading, self.share)
         common = quotient(self.share)
         senders, frames = self._speak(common)

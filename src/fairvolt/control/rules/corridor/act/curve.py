@@ -2,9 +2,10 @@
 
 import numpy as np
 
+from fairvolt.compiled import F32, Flag, clip, inlined, maximum, where
 from fairvolt.control.droop import PRESSED_PU, SILENCE_S
-from fairvolt.control.reading import BAND_PU, HIGH, clip
-from fairvolt.control.rows import RowState
+from fairvolt.control.reading import BAND_PU, HIGH, LOW, BySide
+from fairvolt.control.rows import LaneState
 from fairvolt.control.rules.corridor.regulators.terms import Terms
 from fairvolt.control.rules.corridor.sense.values import Voltage
 from fairvolt.units import TICK_S, Array
@@ -15,33 +16,48 @@ _PLAY_PU, _SETTLED_S = 0.014, 12.0  # once settled, it does not follow every sma
 _SLOW = 1.39  # the usual inverter's slowness is 1.25
 
 
-class Curve(RowState):
-    def __init__(self, settings: Array, terms: Terms) -> None:
+class Curve(LaneState):
+    slow: Flag
+    foot_pu: F32  # the strain at which it begins
+    _width_pu: F32
+    _near_pu: F32
+    _lag_s: F32
+    _hearing_lag_s: F32  # shorter, or droop would have to do the curve's work
+    _felt_pu: BySide  # the strains that it follows
+
+    def start(self, settings: Array, terms: Terms) -> None:
         slowness = 1 + settings["lag_s"] + settings["dead_s"] + settings["poll_s"] / 2
-        self.slow = slowness > _SLOW
         steady_pu = _WIDTH_PER_SWING * settings["zone_swing_pu"] * slowness
-        self._width_pu = clip(steady_pu, _WIDTH_PU, 2 * _WIDTH_PU)
-        self.foot_pu = _FULL_PU - self._width_pu  # the strain at which it begins
-        self._near_pu = self.foot_pu - terms.sudden_pu
-        self._lag_s = _LAG_S * np.maximum(steady_pu / self._width_pu, 1) ** 2
-        self._felt_pu = np.zeros((len(settings), 2), np.float32)  # the strains that it follows
+        width_pu = clip(steady_pu, _WIDTH_PU, 2 * _WIDTH_PU)
+        self.slow, self._width_pu, self.foot_pu = slowness > _SLOW, width_pu, _FULL_PU - width_pu
+        self._near_pu = _FULL_PU - width_pu - terms.sudden_pu[:]
+        lag_s = _LAG_S * np.maximum(steady_pu / width_pu, 1) ** 2
+        self._lag_s, self._hearing_lag_s = lag_s, lag_s**0.75
 
-    def would_act(self, voltage: Voltage) -> Array:
-        return (np.maximum(*voltage.strain_pu.T) > self._near_pu) | voltage.stuck
+    @inlined
+    def would_act(self, voltage: Voltage) -> bool:
+        return (voltage.worst_pu() > self._near_pu) | voltage.stuck
 
-    def ratio(self, at: Array, strain_pu: Array, silent_s: Array, absorbs: Array, most_absorbed: Array) -> Array:
+    @inlined
+    def ratio(self, voltage: Voltage, silent_s: float, absorbs: bool, most_absorbed: float) -> float:
         """What the curve asks for. It goes past 1, so that a lag reaches 1 in time."""
-        play_pu = _PLAY_PU * (silent_s[:, None] > _SETTLED_S)
-        least_pu = strain_pu - clip(PRESSED_PU - strain_pu, 0, play_pu)
-        self._felt_pu[at] = clip(self._felt_pu[at], least_pu, strain_pu + play_pu)
-        low, high = clip(1 + (self._felt_pu[at].T - _FULL_PU) / self._width_pu[at], 0, 1.5)
-        # In a zone that has given up, every var that is not needed would be answered. A slow lane needs the room.
-        late = clip(1 + (strain_pu[:, HIGH] - BAND_PU) / _WIDTH_PU, 0, 1.5)
-        high = np.where((silent_s > SILENCE_S) | self.slow[at], high, late)
-        return np.maximum(low - high * absorbs, -1.5 * most_absorbed)
+        play_pu = np.float64(where(silent_s > _SETTLED_S, _PLAY_PU, 0.0))
+        low, high = self._feel(LOW, voltage, play_pu), self._feel(HIGH, voltage, play_pu)
+        if not (silent_s > SILENCE_S or self.slow):
+            # In a zone that has given up, every var that is not needed would be answered. A slow lane needs the room.
+            high = clip(1 + (voltage.strain_pu[HIGH] - BAND_PU) / _WIDTH_PU, 0, 1.5)
+        return maximum(low - high * absorbs, -1.5 * most_absorbed)
 
-    def approach(self, at: Array, base: Array, ratio: Array, common: Array, alone: Array) -> Array:
+    @inlined
+    def _feel(self, side: int, voltage: Voltage, play_pu: float) -> float:
+        strain_pu = voltage.strain_pu[side]
+        least_pu = strain_pu - clip(PRESSED_PU - strain_pu, 0, play_pu)
+        self._felt_pu[side] = clip(self._felt_pu[side], least_pu, strain_pu + play_pu)
+        return clip(1 + (self._felt_pu[side] - _FULL_PU) / self._width_pu, 0, 1.5)
+
+    @inlined
+    def approach(self, base: float, ratio: float, common: float, alone: bool) -> float:
         """One tick's move from `base` toward the curve's `ratio`. A lane that hears keeps the common one beside it."""
-        beside_common = np.where(common * ratio < 0, ratio + common, np.where(abs(common) > abs(ratio), common, ratio))
-        lag_s = np.where(alone, self._lag_s[at], self._lag_s[at] ** 0.75)  # or droop has to do the curve's work
-        return clip(base + (np.where(alone, ratio, beside_common) - base) * (TICK_S / lag_s), -1, 1)
+        if not alone:
+            ratio = ratio + common if common * ratio < 0 else where(abs(common) > abs(ratio), common, ratio)
+        return clip(base + (ratio - base) * (TICK_S / where(alone, self._lag_s, self._hearing_lag_s)), -1, 1)

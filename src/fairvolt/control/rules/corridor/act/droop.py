@@ -1,26 +1,21 @@
 """What a controller does by its own voltage: on top of the group's ratio, or of a fixed curve when it is alone."""
 
-from dataclasses import dataclass
-from enum import IntEnum
+from typing import NamedTuple
 
 import numpy as np
 
+from fairvolt.compiled import F32, U8, Flag, Lane, clip, compiled, inlined, maximum, minimum, where, width
 from fairvolt.control.droop import PRESSED_PU, SILENCE_S
 from fairvolt.control.inverter_model import response_s
-from fairvolt.control.reading import BAND_PU, DIRECTION, HIGH, LOW, SMOOTHING_S, clip
-from fairvolt.control.rows import RowState
-from fairvolt.control.rule import Lanes, View
+from fairvolt.control.reading import BAND_PU, DIRECTION, HIGH, LOW, SMOOTHING_S
+from fairvolt.control.rows import LaneState
 from fairvolt.control.rules.corridor.act.curve import Curve
 from fairvolt.control.rules.corridor.act.solo import CREEP_PER_S, MOST_CREEP, Solo
 from fairvolt.control.rules.corridor.act.stillness import Stillness
 from fairvolt.control.rules.corridor.regulators.terms import Terms
 from fairvolt.control.rules.corridor.sense.values import Voltage
-from fairvolt.control.rules.corridor.thresholds import (
-    EDGE_PU,
-    FREE_SPILL,
-    LAPSE_S,
-)
-from fairvolt.control.selection import which
+from fairvolt.control.rules.corridor.thresholds import EDGE_PU, FREE_SPILL, LAPSE_S
+from fairvolt.control.view import LaneView
 from fairvolt.units import KVAR_SHARE, RATIO_LIMIT, TICK_S, Array
 
 _CURVE_TRY_S = 2.0  # alone, the curve gets the first try
@@ -33,187 +28,275 @@ _RINGING_HOLD_PU, _RINGING_CREEP = 0.003, 0.2
 _RINGING_ENDS_S, _RINGING_FADE_S = 18.0, 4.0  # a zone that spills beside members never leaves that much
 _PROGRESS_PU, _QUICK_S = 0.003, 2.0  # in a zone that has given up, where hundreds may push at once
 
-
-class State(IntEnum):
-    RESTING = 0  # no push
-    PUSHING = 1  # from a pressed bus, until that is back at the edge
-    HOLDING = 2
-    EASING = 3  # its bus has slack
+RESTING = 0  # no push
+PUSHING = 1  # from a pressed bus, until that is back at the edge
+HOLDING = 2
+EASING = 3  # its bus has slack
 
 
-@dataclass(frozen=True)
-class Conduct:
+class Conduct(Lane):
     """How the earlier stages want it to droop in this tick."""
 
-    pressed_pu: Array  # here it stops waiting for its zone
-    on_curve: Array  # although it hears its zone
-    spills_first: Array  # it then pushes down only for a bus at the limit, by no curve
-    in_conflict: Array
-    most_absorbed: Array
-    reflex: Array | None = None  # the least ratio that it gives, if not 0
+    common: F32
+    pressed_pu: F32  # here it stops waiting for its zone
+    on_curve: Flag  # although it hears its zone
+    spills_first: Flag  # it then pushes down only for a bus at the limit, by no curve
+    in_conflict: Flag
+    most_absorbed: F32
+    reflex: F32  # the least ratio that it gives, if not 0
 
-    @classmethod
-    def plain(cls, count: int) -> "Conduct":
-        no = np.zeros(count, bool)
-        return cls(np.full(count, PRESSED_PU, np.float32), no, no, no, np.full(count, RATIO_LIMIT, np.float32))
+    def start(self) -> None:
+        """Plain, as for a rule that has no such stages."""
+        self.pressed_pu, self.most_absorbed = PRESSED_PU, RATIO_LIMIT
 
 
-class Droop(RowState):
-    def __init__(self, lanes: Lanes, terms: Terms) -> None:
-        settings, count = lanes.settings, len(lanes.settings)
-        self.applied = np.zeros(count, np.float32)  # the ratio that the ramp limit has let it reach
-        self.push = np.zeros(count, np.float32)  # what it adds to its base
-        self.state = np.zeros(count, np.uint8)
-        self._spill_swing_pu = settings["swing_pu"][:, 0].copy()
-        self._held_alone = settings["held_alone"].copy()
-        self._was_alone = np.zeros(count, bool)  # for more than a lapse
-        self._unheard = np.ones(count, bool)  # since it started, and it has yet to fall back
-        self._left_to_push = terms.left_to_push.copy()
-        self._eased_s, self._rang_s = np.zeros((2, count), np.float32)  # both count down
-        self._held_s = np.zeros(count, np.float32)  # since its push on top of such a spill last grew
-        self._was_out = np.zeros(count, bool)  # since it began to push
-        self._base, self._moved_s, self._left_pu = np.zeros((3, count), np.float32)
-        self._delay_s = response_s(settings) + settings["poll_s"] / 2 + SMOOTHING_S
-        self._swing_pu = settings["swing_pu"][:, 1:3].max(axis=1)
-        self.curve, self._stillness = Curve(settings, terms), Stillness(lanes, terms)
-        self._solo = Solo(self._delay_s, self.curve.slow)
-        self._slew = TICK_S * clip(settings["ramp_kw_s"] / np.maximum(KVAR_SHARE * settings["kva"], 1e-3), 0.02, 2)
+class _Task(NamedTuple):
+    """What a lane's push is for in this tick, and how far it is on its own."""
 
-    def step(self, voltage: Voltage, view: View, common: Array, conduct: Conduct) -> Array:
-        alone, base = view.silent_s > SILENCE_S, common.copy()
-        held = self._held_alone & (view.silent_s > LAPSE_S)
-        most_absorbed = np.where(held, conduct.most_absorbed.clip(0, 1), conduct.most_absorbed)
+    side: int
+    spilling: bool  # it spills first
+    sheds_sun: bool
+    alone: bool
+    long_alone: bool
+    settled: bool
+
+
+class Droop(LaneState):
+    ratio: F32
+    applied: F32  # the ratio that the ramp limit has let it reach
+    push: F32  # what it adds to its base
+    state: U8
+    curve: Curve
+    _stillness: Stillness
+    _solo: Solo
+    _base: F32  # in the last tick,
+    _new_base: F32  # and in this one
+    _spill_swing_pu: F32
+    _swing_pu: F32
+    _delay_s: F32
+    _slew: F32
+    _held_alone: Flag
+    _left_to_push: Flag
+    _was_alone: Flag  # for more than a lapse
+    _unheard: Flag  # since it started, and it has yet to fall back
+    _was_out: Flag  # since it began to push
+    _eased_s: F32  # counts down,
+    _rang_s: F32  # as does this
+    _held_s: F32  # since its push on top of such a spill last grew
+    _moved_s: F32
+    _left_pu: F32
+
+    def start(self, settings: Array, terms: Terms) -> None:
+        self._spill_swing_pu, self._swing_pu = settings["swing_pu"][:, 0], settings["swing_pu"][:, 1:3].max(axis=1)
+        self._held_alone, self._left_to_push, self._unheard = settings["held_alone"], terms.left_to_push, True
+        self._delay_s, self._slew = response_s(settings) + settings["poll_s"] / 2 + SMOOTHING_S, slew(settings)
+        self.curve.start(settings, terms)
+        self._stillness.start(terms)
+        self._solo.start(self._delay_s[:], self.curve.slow[:])
+
+    @compiled
+    def step_tile(self, tile: int, voltage: Voltage, view: LaneView, conduct: Conduct) -> None:
+        """Of a batch. Most tiles have no lane that leaves the common ratio."""
+        lanes, any_falls_back, any_moves = range(width(self, tile)), False, False
+        for i in lanes:
+            any_falls_back |= self[tile, i]._begin(view[tile, i], conduct[tile, i])
+        if any_falls_back:
+            for i in lanes:
+                self[tile, i]._fall_back(voltage[tile, i], view[tile, i], conduct[tile, i])
+        for i in lanes:
+            self[tile, i]._keep_time(voltage[tile, i], view[tile, i], conduct[tile, i])
+            any_moves |= self[tile, i]._may_move(voltage[tile, i], view[tile, i])
+        if any_moves:
+            for i in lanes:
+                if self[tile, i]._may_move(voltage[tile, i], view[tile, i]):
+                    self[tile, i]._move(voltage[tile, i], view[tile, i], conduct[tile, i])
+        for i in lanes:
+            self[tile, i]._end(view[tile, i], conduct[tile, i])
+
+    @inlined
+    def stand_by(self, view: LaneView) -> None:
+        """Before a step that is for the fallback alone, under a rule that droops in its own way while it hears."""
+        self.push *= view.silent_s > SILENCE_S
+
+    @inlined
+    def _begin(self, view: LaneView, conduct: Conduct) -> bool:
+        """Returns whether it may start from anything but the common ratio."""
         self._stillness.hear(view.silent_s == 0)
         self._unheard &= view.silent_s > 0
-        if view.held_ratio is not None and len(at := which(self._unheard & alone & view.resuming)):
-            self._resume(view, at, view.held_ratio[at])
-        if len(at := which(alone | conduct.on_curve)):
-            base[at] = self._follow_curve(voltage, view, at, common[at], conduct, most_absorbed[at])
-        if len(at := which(self._was_alone & ~alone)):
-            self._hand_over(voltage, at, base[at])
+        self._new_base = conduct.common
+        return (view.silent_s > SILENCE_S) | conduct.on_curve | self._was_alone
+
+    @inlined
+    def _fall_back(self, voltage: Voltage, view: LaneView, conduct: Conduct) -> None:
+        alone = view.silent_s > SILENCE_S
+        if self._unheard and alone and view.resuming:
+            self._resume(view)
+        if alone or conduct.on_curve:
+            self._new_base = self._follow_curve(voltage, view, conduct)
+        if self._was_alone and not alone:
+            self._hand_over(voltage)
+
+    @inlined
+    def _keep_time(self, voltage: Voltage, view: LaneView, conduct: Conduct) -> None:
         self._solo.watch(voltage)
         self._was_alone = view.silent_s > LAPSE_S
-        self._eased_s = np.maximum(self._eased_s - TICK_S, 0)
-        self._rang_s = np.maximum(self._rang_s - np.float32(TICK_S) * (self.push == 0), 0)
-        self._rang_s *= self._left_to_push | conduct.in_conflict
-        self._held_s = (self._held_s + TICK_S) * ((self.state >= State.HOLDING) & self._left_to_push & (base < -1))
-        if len(at := which((np.maximum(*voltage.strain_pu.T) > PRESSED_PU) | (self.state != State.RESTING) | alone)):
-            self._move(voltage, view, at, base[at], conduct, most_absorbed[at])
-        self._base, ratio = base, base + self.push
-        if conduct.reflex is not None:
-            reflex = conduct.reflex * (~alone | (conduct.reflex * (1 - view.v_pu) > 0))
-            ratio = np.where(reflex * (reflex - ratio) > 0, reflex, ratio)
-        self.applied += clip(ratio * view.member - self.applied, -self._slew, self._slew)
+        self._eased_s = maximum(self._eased_s - TICK_S, 0)
+        rang_s = maximum(self._rang_s - where(self.push == 0, TICK_S, 0.0), 0)
+        self._rang_s = where(self._left_to_push | conduct.in_conflict, rang_s, 0.0)
+        self._held_s = (self._held_s + TICK_S) * ((self.state >= HOLDING) & self._left_to_push & (self._new_base < -1))
+
+    @inlined
+    def _may_move(self, voltage: Voltage, view: LaneView) -> bool:
+        return (voltage.worst_pu() > PRESSED_PU) | (self.state != RESTING) | (view.silent_s > SILENCE_S)
+
+    @inlined
+    def _end(self, view: LaneView, conduct: Conduct) -> None:
+        ratio = self._new_base + self.push
+        reflex = conduct.reflex * (~(view.silent_s > SILENCE_S) | (conduct.reflex * (1 - view.v_pu) > 0))
+        self.ratio = where(reflex * (reflex - ratio) > 0, reflex, ratio)
+        self.applied += clip(self.ratio * view.member - self.applied, -self._slew, self._slew)
         # What pushes its bus away falls at the ramp limit, and goes on from there once that is over.
-        if len(at := which(self._was_alone & (ratio == 0) & (self.applied != 0))):
-            self._base[at] = clip(self.applied[at], -1, 1)
-        return ratio
+        falling = self._was_alone & (self.ratio == 0) & (self.applied != 0)
+        self._base = where(falling, clip(self.applied, -1, 1), self._new_base)
 
-    def stand_by(self, voltage: Voltage, view: View, ratio: Array) -> Array:
-        """The fallback alone, for a rule that chooses `ratio` in its own way while it hears."""
-        self.push *= view.silent_s > SILENCE_S
-        return self.step(voltage, view, ratio, Conduct.plain(len(ratio)))
+    @inlined
+    def _most_absorbed(self, view: LaneView, conduct: Conduct) -> float:
+        held = self._held_alone & (view.silent_s > LAPSE_S)
+        return where(held, clip(conduct.most_absorbed, 0, 1), conduct.most_absorbed)
 
-    def _resume(self, view: View, at: Array, held: Array) -> None:
+    @inlined
+    def _resume(self, view: LaneView) -> None:
         """It has restarted in a silence, and goes on from the command that it found in force."""
-        self._base[at], self.applied[at], self._unheard[at] = clip(held, -1, 1), held, False
-        self.push[at] = held - self._base[at]
-        self.state[at] = np.where(self.push[at] != 0, State.HOLDING, State.RESTING)
-        self._stillness.resume(view, at)
+        self._base, self.applied, self._unheard = clip(view.held_ratio, -1, 1), view.held_ratio, False
+        self.push = view.held_ratio - self._base
+        self.state = HOLDING if self.push != 0 else RESTING
+        self._stillness.resume(view)
 
-    def _hand_over(self, voltage: Voltage, at: Array, base: Array) -> None:
+    @inlined
+    def _hand_over(self, voltage: Voltage) -> None:
         """Its zone's plan may be as old as the silence. What the curve did beyond it becomes a push, and eases."""
-        before = self._base[at] + self.push[at]
-        strain_pu = voltage.own_strain_pu[at, (before < 0).astype(np.intp)]
-        kept = (before * (before - base) > 0) & (strain_pu > self.curve.foot_pu[at])
-        at = at[kept]
-        self.push[at], self._base[at], self.state[at] = (before - base)[kept], base[kept], State.HOLDING
+        before, base = self._base + self.push, self._new_base
+        if before * (before - base) > 0 and voltage.own_strain_pu[HIGH if before < 0 else LOW] > self.curve.foot_pu:
+            self.push, self._base, self.state = before - base, base, HOLDING
 
-    def _follow_curve(
-        self, voltage: Voltage, view: View, at: Array, common: Array, conduct: Conduct, most_absorbed: Array
-    ) -> Array:
+    @inlined
+    def _follow_curve(self, voltage: Voltage, view: LaneView, conduct: Conduct) -> float:
         """It moves there from what it was doing, and through a lapse only if that does its bus harm."""
-        silent_s, base = view.silent_s[at], self._base[at]
-        if len(deep := which((silent_s >= LAPSE_S) & (abs(base) > 1))):  # the reserve goes only as the bus has slack
-            self.push[at[deep]] += base[deep] - np.sign(base[deep])
-            base[deep], self.state[at[deep]] = np.sign(base[deep]), State.HOLDING
-        alone, lapsing = silent_s > SILENCE_S, (silent_s > SILENCE_S) & (silent_s < LAPSE_S)
-        asked = self.curve.ratio(at, voltage.strain_pu[at], silent_s, ~conduct.spills_first[at], most_absorbed)
-        moved = self.curve.approach(at, base, asked, common, alone)
-        still = self._stillness.step(voltage, view, at, silent_s < LAPSE_S)
-        # Its push goes before its curve, or both would let go of the same slack. Once settled, the curve only rises.
-        pushing = (self.push[at] * base > 0) & (self.state[at] != State.RESTING) & (silent_s > LAPSE_S)
-        still |= (pushing | self._stillness.settled[at]) & (abs(moved) < abs(base))
-        # A slow inverter is long in coming back, so it keeps help that its bus can use through a longer lapse.
-        useful = (voltage.strain_pu[at].max(axis=1) > self.curve.foot_pu[at]) & (abs(base - common) < _KEPT_TO_PLAN)
-        still |= useful & self.curve.slow[at] & alone & (silent_s < 2 * LAPSE_S) & (abs(moved) < abs(base))
-        base = np.where(lapsing | still, base, np.where(~alone & (abs(common) > 1), common, moved))
-        return base * (abs(base) > 0.002) * view.member[at] * (~alone | (base * (1 - view.v_pu[at]) > 0))
+        silent_s, base, common = view.silent_s, self._base, conduct.common
+        if silent_s >= LAPSE_S and abs(base) > 1:  # the reserve goes only as the bus has slack
+            base = clip(base, -1, 1)
+            self.push, self.state = self.push + (self._base - base), HOLDING
+        alone, lapsing = silent_s > SILENCE_S, SILENCE_S < silent_s < LAPSE_S
+        asked = self.curve.ratio(voltage, silent_s, ~conduct.spills_first, self._most_absorbed(view, conduct))
+        moved = self.curve.approach(base, asked, common, alone)
+        still = self._stillness.step(voltage, view, silent_s < LAPSE_S)
+        if abs(moved) < abs(base):
+            # Its push goes before its curve, or both would let go of the same slack. A settled curve only rises.
+            still |= ((self.push * base > 0) & (self.state != RESTING) & (silent_s > LAPSE_S)) | self._stillness.settled
+            # A slow inverter is long in coming back, so it keeps help that its bus can use through a longer lapse.
+            useful = (voltage.worst_pu() > self.curve.foot_pu) & (abs(base - common) < _KEPT_TO_PLAN)
+            still |= useful & self.curve.slow & alone & (silent_s < 2 * LAPSE_S)
+        if not (lapsing or still):
+            base = where(~alone & (abs(common) > 1), common, moved)
+        return base * ((abs(base) > 0.002) & view.member & (~alone | (base * (1 - view.v_pu) > 0)))
 
-    def _move(
-        self, voltage: Voltage, view: View, at: Array, base: Array, conduct: Conduct, most_absorbed: Array
-    ) -> None:
+    @compiled
+    def _move(self, voltage: Voltage, view: LaneView, conduct: Conduct) -> None:
         """It cannot tell whether it pushes alone or with thousands. So it starts at the pace that is safe for all."""
-        silent_s, on_curve, rows = view.silent_s[at], conduct.on_curve[at], np.arange(len(at))
-        alone, long_alone = silent_s > SILENCE_S, silent_s > LAPSE_S
-        # Its push does little for the buses in its care, so it leaves those to its zone for as long as it has one.
-        own_pu = np.minimum(voltage.own_strain_pu[at], voltage.strain_pu[at])
-        cared_pu = np.c_[voltage.limit_strain_pu[at, LOW], voltage.strain_pu[at, HIGH]]
-        strains_pu = np.where(long_alone[:, None], cared_pu, own_pu)
-        strains_pu[:, HIGH] = np.where(conduct.spills_first[at], cared_pu[:, HIGH], strains_pu[:, HIGH])
+        base, alone, long_alone = self._new_base, view.silent_s > SILENCE_S, view.silent_s > LAPSE_S
         # What its base takes over, it need not do as well.
-        push = self.push[at]
-        push = clip(push - (base - self._base[at]), np.minimum(push, 0), np.maximum(push, 0))
-        side = np.where(push == 0, strains_pu[:, HIGH] > strains_pu[:, LOW], push < 0).astype(np.intp)
-        direction, strain_pu = np.take(DIRECTION, side), strains_pu[rows, side]
-        room_pu = EDGE_PU - voltage.strain_pu[at, 1 - side]  # it stops short of its other limit
-        error_pu = np.minimum(strain_pu - EDGE_PU, room_pu - _HOLD_PU)
-        spilling, settled = conduct.spills_first[at] & (side == HIGH), long_alone & self._stillness.settled[at]
-        sheds_sun = (side == HIGH) & (spilling | (base + push < -0.99)) & ~np.isnan(view.sun[at])
-        hold_pu = np.take([_HOLD_PU, _HOLD_PU / 2], side) * (alone | on_curve)
-        calm_s, out_s = self._stillness.calm_s[at] * long_alone, self._moved_s[at] * self._was_out[at]
-        self._solo.note(at, calm_s, settled, out_s, self.state[at] == State.EASING, -error_pu)
-        spill_hold_pu = self._solo.spill_hold_pu(at, base + push, self._spill_swing_pu[at], spilling)
-        hold_pu = np.where(long_alone & sheds_sun, spill_hold_pu, hold_pu)
-        ringing_pu = _RINGING_HOLD_PU * clip((_RINGING_ENDS_S - self._held_s[at]) / _RINGING_FADE_S, 0, 1)
-        hold_pu = np.where(rings := (self._rang_s[at] > 0) & ~alone, np.maximum(hold_pu, ringing_pu), hold_pu)
-        slack_pu = -error_pu - hold_pu - voltage.resolution_pu[at] - _SPILL_HOLD_PU * (spilling & ~alone)
-        pressed_pu = np.select([settled, alone], [_SETTLED_PU, PRESSED_PU], conduct.pressed_pu[at])
-        pushing = error_pu > np.where(self.state[at] == State.PUSHING, 0, pressed_pu - EDGE_PU)
-        # Once it has settled, slack may be its neighbors' doing or a tap's. It then lets go of nothing but sun.
-        easing = (slack_pu > 0) & (alone == long_alone) & (sheds_sun | ~settled)
-        state = np.select([pushing, easing], [State.PUSHING, State.EASING], State.HOLDING)
+        push = clip(self.push - (base - self._base), minimum(self.push, 0), maximum(self.push, 0))
+        side, strain_pu = _side_served(voltage, push, long_alone, conduct.spills_first)
+        room_pu = EDGE_PU - voltage.strain_pu[1 - side]  # it stops short of its other limit
+        error_pu = minimum(strain_pu - EDGE_PU, room_pu - _HOLD_PU)
+        spilling = conduct.spills_first & (side == HIGH)
+        sheds_sun = (side == HIGH) & (spilling | (base + push < -0.99)) & ~np.isnan(view.sun)
+        task = _Task(side, spilling, sheds_sun, alone, long_alone, long_alone & self._stillness.settled)
 
-        left_to_push = (self._left_to_push[at] | conduct.in_conflict[at]) & ~alone
-        self._eased_s[at[(self.state[at] == State.EASING) & left_to_push]] = _REBOUND_S
-        self._rang_s[at[pushing & (self._eased_s[at] > 0)]] = _RINGING_S
+        slack_pu = self._slack_pu(task, voltage, conduct, base + push, error_pu)
+        state = self._next_state(task, conduct, error_pu, slack_pu)
+        pushing = state == PUSHING
+        self._moved_s = (self._moved_s + TICK_S) * (state == self.state)
+        pace = self._pace(task, voltage, conduct, state, where(pushing, error_pu, slack_pu))
+        wanted = abs(push) + clip(pace * TICK_S, -self._slew, self._slew)
 
-        moved_s = self._moved_s[at] = (self._moved_s[at] + TICK_S) * (state == self.state[at])
-        delay_s, way = self._delay_s[at] * (1 + (long_alone | on_curve)), 1.0 * pushing - (state == State.EASING)
-        # While its voltage follows, it is not pushing alone, and to quicken would overshoot.
-        left_pu = np.where(pushing, error_pu, slack_pu)
-        most_left_pu = np.where(moved_s == 0, left_pu, np.maximum(self._left_pu[at], left_pu))
-        working = on_curve & (left_pu < most_left_pu - _PROGRESS_PU)
-        self._left_pu[at] = np.where(working, left_pu, most_left_pu)
-        moved_s = self._moved_s[at] = np.where(working, np.minimum(moved_s, delay_s / 2), moved_s)
-        creep = CREEP_PER_S * clip(moved_s / delay_s - 1, 0, MOST_CREEP)
-        creep *= np.where(on_curve, np.minimum(_QUICK_S / delay_s, 1), 1)
-        creep *= np.where(rings & ~pushing, _RINGING_CREEP, 1)
-        swing_pu = np.where(spilling, self._spill_swing_pu[at], self._swing_pu[at])
-        # A spill can move the voltage far more than vars do.
-        swing_pu = np.maximum(swing_pu, self._spill_swing_pu[at] * (alone & sheds_sun & self.curve.slow[at]))
-        pace = (left_pu / (swing_pu * delay_s) + creep) * np.where(spilling & ~pushing, _SPILL_EASING, 1)
-        solo_pace = self._solo.pace(voltage, at, pushing, way * direction, left_pu, swing_pu, moved_s)
-        pace = way * np.where(long_alone & ~spilling, solo_pace, pace)
-        pace *= ~(long_alone & pushing & (moved_s < _CURVE_TRY_S) & (direction * base < 0.99))
-        push = abs(push) + clip(pace * TICK_S, -self._slew[at], self._slew[at])
-        most = np.where((side == HIGH) & ~spilling, most_absorbed, RATIO_LIMIT) - direction * base
+        direction = DIRECTION[side]
+        most = where((side == HIGH) & ~spilling, self._most_absorbed(view, conduct), RATIO_LIMIT) - direction * base
         # Alone, it spills next to nothing for a bus that has not left the band.
-        self._was_out[at] = pushing & (self._was_out[at] | (strain_pu + voltage.resolution_pu[at] / 2 > BAND_PU))
-        sparing = long_alone & sheds_sun & ~spilling & ~self._was_out[at]
-        most = np.where(sparing, np.minimum(most, np.maximum(abs(self.push[at]), 1 + FREE_SPILL + base)), most)
-        most *= view.member[at] & (~alone | (direction * (1 - view.v_pu[at]) > 0))
+        self._was_out = pushing & (self._was_out | (strain_pu + voltage.resolution_pu / 2 > BAND_PU))
+        sparing = long_alone & sheds_sun & ~spilling & ~self._was_out
+        if sparing:
+            most = minimum(most, maximum(abs(self.push), 1 + FREE_SPILL + base))
+        most *= view.member & (~alone | (direction * (1 - view.v_pu) > 0))
         # It gathers no speed while it may not move, or it would lurch when its bus at last goes out.
-        self._moved_s[at] = np.where(sparing & pushing & (push > most), np.minimum(moved_s, _CURVE_TRY_S), moved_s)
-        self.push[at] = direction * clip(push, 0, np.maximum(most, 0))
-        self.state[at] = state * (pushing | (self.push[at] != 0))
+        if sparing and pushing and wanted > most:
+            self._moved_s = minimum(self._moved_s, _CURVE_TRY_S)
+        self.push = direction * clip(wanted, 0, maximum(most, 0))
+        self.state = state if pushing or self.push != 0 else RESTING
+
+    @inlined
+    def _slack_pu(self, task: _Task, voltage: Voltage, conduct: Conduct, ratio: float, error_pu: float) -> float:
+        """Beyond what it holds over."""
+        calm_s, out_s = self._stillness.calm_s * task.long_alone, self._moved_s * self._was_out
+        self._solo.note(calm_s, task.settled, out_s, self.state == EASING, -error_pu)
+        hold_pu = self._solo.spill_hold_pu(ratio, self._spill_swing_pu, task.spilling)
+        if not (task.long_alone and task.sheds_sun):
+            hold_pu = np.float64(where(task.side == LOW, _HOLD_PU, _HOLD_PU / 2)) * (task.alone | conduct.on_curve)
+        if self._rang_s > 0 and not task.alone:
+            lasting = clip((_RINGING_ENDS_S - self._held_s) / _RINGING_FADE_S, 0, 1)
+            hold_pu = maximum(hold_pu, _RINGING_HOLD_PU * lasting)
+        return -error_pu - hold_pu - voltage.resolution_pu - where(task.spilling & ~task.alone, _SPILL_HOLD_PU, 0.0)
+
+    @inlined
+    def _next_state(self, task: _Task, conduct: Conduct, error_pu: float, slack_pu: float) -> int:
+        pressed_pu = where(task.settled, _SETTLED_PU, where(task.alone, PRESSED_PU, conduct.pressed_pu))
+        if self.state == EASING and (self._left_to_push or conduct.in_conflict) and not task.alone:
+            self._eased_s = _REBOUND_S
+        if error_pu > where(self.state == PUSHING, 0.0, pressed_pu - EDGE_PU):
+            self._rang_s = where(self._eased_s > 0, _RINGING_S, self._rang_s)
+            return PUSHING
+        # Once it has settled, slack may be its neighbors' doing or a tap's. It then lets go of nothing but sun.
+        easing = slack_pu > 0 and task.alone == task.long_alone and (task.sheds_sun or not task.settled)
+        return EASING if easing else HOLDING
+
+    @inlined
+    def _pace(self, task: _Task, voltage: Voltage, conduct: Conduct, state: int, left_pu: float) -> float:
+        """The push that it adds in a second, with `left_pu` to go."""
+        pushing, way = state == PUSHING, where(state == PUSHING, 1, where(state == EASING, -1, 0))
+        delay_s = np.float64(self._delay_s) * where(task.long_alone | conduct.on_curve, 2.0, 1.0)
+        # While its voltage follows, it is not pushing alone, and to quicken would overshoot.
+        self._left_pu, most_left_pu = left_pu, left_pu if self._moved_s == 0 else maximum(self._left_pu, left_pu)
+        if conduct.on_curve and left_pu < most_left_pu - _PROGRESS_PU:
+            self._moved_s = minimum(self._moved_s, delay_s / 2)
+        else:
+            self._left_pu = most_left_pu
+        moved_s, direction = np.float64(self._moved_s), DIRECTION[task.side]
+        if task.long_alone and pushing and moved_s < _CURVE_TRY_S and direction * self._new_base < 0.99:
+            return 0.0
+        swing_pu = where(task.spilling, self._spill_swing_pu, self._swing_pu)
+        if task.alone and task.sheds_sun and self.curve.slow:  # a spill can move the voltage far more than vars do
+            swing_pu = maximum(swing_pu, self._spill_swing_pu)
+        if task.long_alone and not task.spilling:
+            return way * self._solo.pace(voltage, pushing, way * direction, left_pu, swing_pu, moved_s)
+        creep = CREEP_PER_S * clip(moved_s / delay_s - 1, 0, MOST_CREEP)
+        if conduct.on_curve:
+            creep *= minimum(_QUICK_S / delay_s, 1)
+        if self._rang_s > 0 and not (task.alone or pushing):
+            creep *= _RINGING_CREEP
+        return way * ((left_pu / (swing_pu * delay_s) + creep) * where(task.spilling & ~pushing, _SPILL_EASING, 1.0))
+
+
+def slew(settings: Array) -> Array:
+    """The most that the ramp limit lets a ratio move in a tick."""
+    return TICK_S * clip(settings["ramp_kw_s"] / np.maximum(KVAR_SHARE * settings["kva"], 1e-3), 0.02, 2)
+
+
+@inlined
+def _side_served(voltage: Voltage, push: float, long_alone: bool, spills_first: bool) -> tuple[int, float]:
+    """And its strain. A push does little for the buses in its care, so it leaves those to its zone while it has one."""
+    low_pu = minimum(voltage.own_strain_pu[LOW], voltage.strain_pu[LOW])
+    high_pu = minimum(voltage.own_strain_pu[HIGH], voltage.strain_pu[HIGH])
+    low_pu = where(long_alone, voltage.limit_strain_pu[LOW], low_pu)
+    high_pu = where(long_alone | spills_first, voltage.strain_pu[HIGH], high_pu)
+    is_high = where(push == 0, high_pu > low_pu, push < 0)
+    return where(is_high, HIGH, LOW), where(is_high, high_pu, low_pu)

@@ -3,14 +3,13 @@
 That needs no radio, and no count of who is alive. It then only lets go, so it cannot ring. It spills no sun.
 """
 
-import numpy as np
-
-from fairvolt.control.reading import BAND_PU, DIRECTION, HIGH, LOW, clip
-from fairvolt.control.rows import RowState
-from fairvolt.control.rule import View
+from fairvolt.compiled import F32, U8, Flag, clip, inlined, maximum, minimum, where
+from fairvolt.control.reading import BAND_PU, HIGH, LOW, direction_of
+from fairvolt.control.rows import LaneState
 from fairvolt.control.rules.corridor.need.values import Needs
+from fairvolt.control.rules.corridor.sense.values import Voltage
 from fairvolt.control.rules.corridor.thresholds import LAPSE_S
-from fairvolt.control.selection import which
+from fairvolt.control.view import LaneView
 from fairvolt.units import BATTERY, RATIO_LIMIT, TICK_S, Array
 
 _FIRING_PU, _AIM_PU = 0.046, 0.038  # of the far end's strain
@@ -24,63 +23,78 @@ _EASE_S = 2.0
 _TELLING_S = 2.5  # by then its neighbors have read a real shock too
 
 
-class Reflex(RowState):
-    def __init__(self, settings: Array) -> None:
-        count = len(settings)
+class Reflex(LaneState):
+    _far_share: F32
+    _is_battery: Flag
+    _vain: Flag
+    _side: U8
+    _push: F32
+    _most: F32
+    _left_s: F32
+    _before_pu: F32
+
+    def start(self, settings: Array) -> None:
         self._far_share = clip(settings["zone_swing_pu"] / settings["swing_pu"][:, 2], 1, _MOST_FAR_SHARE)
         self._is_battery = settings["kind"] == BATTERY
-        self._vain = np.zeros(count, bool)
-        self._side = np.zeros(count, np.intp)
-        self._push, self._most, self._left_s, self._before_pu = np.zeros((4, count), np.float32)
 
-    def step(self, view: View, needs: Needs) -> Array | None:
-        """The least ratio that each lane gives, or 0. None if no lane has any."""
-        if np.count_nonzero(needs.jump_pu):
-            for side in range(len(DIRECTION)):
-                self._fire(needs, which(needs.jump_pu[:, side] > 0), side)
-        if not len(at := which(self._push > 0)):
-            return None
-        self._let_go(view, needs, at)
-        return np.take(DIRECTION, self._side).astype(np.float32) * self._push
+    @inlined
+    def is_stirred(self, needs: Needs) -> bool:
+        """If not, it need not be stepped."""
+        return (self._push > 0) | (needs.own.jump_pu[LOW] > 0) | (needs.own.jump_pu[HIGH] > 0)
 
-    def in_vain(self) -> Array | None:
-        return self._push * self._vain if np.count_nonzero(self._vain) else None
+    @inlined
+    def step(self, view: LaneView, needs: Needs) -> float:
+        """The least ratio that it gives, or 0."""
+        for side in range(2):
+            if needs.own.jump_pu[side] > 0:
+                self._fire(needs, side)
+        if self._push > 0:
+            self._let_go(view, needs)
+        return direction_of(self._side) * self._push
 
-    def spares_sun(self, needs: Needs) -> Array:
-        """The lanes whose bus may yet come back by the vars that are on their way."""
-        at = which((self._push > 0) & (self._side == HIGH) & (_LASTS_S - self._left_s < 2 * needs.response_s))
-        coming_pu = _SURE_SHARE * (1 - needs.helped(at, HIGH)) * needs.voltage.swing.inject[at]
-        return at[needs.voltage.own_strain_pu[at, HIGH] - coming_pu < BAND_PU]
+    @inlined
+    def in_vain(self) -> float:
+        return self._push * self._vain
 
-    def _fire(self, needs: Needs, at: Array, side: int) -> None:
-        voltage, direction = needs.voltage, DIRECTION[side]
-        self._push[at] *= self._side[at] == side
-        anew = at[self._push[at] == 0]
-        self._side[anew], self._before_pu[anew] = side, voltage.own_strain_pu[anew, side] - needs.thrown_pu[anew, side]
-        at = at[self._far_pu(needs, at) > _FIRING_PU]
-        far_pu = self._far_pu(needs, at)
-        move_pu = np.minimum(_GAIN * (far_pu - _AIM_PU), far_pu + _PAST_PU) / self._far_share[at]
+    @inlined
+    def spares_sun(self, needs: Needs) -> bool:
+        """Its bus may yet come back by the vars that are on their way."""
+        coming_pu = _SURE_SHARE * (1 - needs.helped(HIGH)) * needs.voltage.swing.inject
+        is_young = (self._push > 0) & (self._side == HIGH) & (_LASTS_S - self._left_s < 2 * needs.own.response_s)
+        return is_young & (needs.voltage.own_strain_pu[HIGH] - coming_pu < BAND_PU)
+
+    @inlined
+    def _fire(self, needs: Needs, side: int) -> None:
+        voltage, direction = needs.voltage, direction_of(side)
+        if self._push == 0 or self._side != side:
+            self._push, self._side, self._before_pu = 0.0, side, voltage.own_strain_pu[side] - needs.own.thrown_pu[side]
+        far_pu = self._far_pu(voltage)
+        if far_pu <= _FIRING_PU:
+            return
+        move_pu = minimum(_GAIN * (far_pu - _AIM_PU), far_pu + _PAST_PU) / self._far_share
         # No further than its own buses could bear if the whole zone did the same.
-        move_pu = np.minimum(move_pu, _AIM_PU - voltage.strain_pu[at, 1 - side])
-        moved_pu = voltage.swing.voltage_pu(needs.prior.reached[at], at) + direction * move_pu
+        move_pu = minimum(move_pu, _AIM_PU - voltage.strain_pu[1 - side])
+        moved_pu = voltage.swing.voltage_pu(needs.prior.reached) + direction * move_pu
         # Batteries give double, since only they have power in the dark. Above, that would hide the need for a spill.
-        self._most[at] = most = np.where(self._is_battery[at] & (side == LOW), RATIO_LIMIT, 1)
-        push = direction * voltage.swing.ratio(moved_pu, at) * most
-        self._push[at], self._left_s[at] = clip(push, self._push[at], self._most[at]), _LASTS_S
+        self._most = where(self._is_battery & (side == LOW), RATIO_LIMIT, 1.0)
+        push = direction * voltage.swing.ratio(moved_pu) * self._most
+        self._push, self._left_s = clip(push, self._push, self._most), _LASTS_S
 
-    def _far_pu(self, needs: Needs, at: Array) -> Array:
-        voltage, side = needs.voltage, self._side[at]
-        moved_pu = voltage.own_strain_pu[at, side] - self._before_pu[at]
-        return voltage.strain_pu[at, side] + moved_pu * (self._far_share[at] - 1)
+    @inlined
+    def _far_pu(self, voltage: Voltage) -> float:
+        moved_pu = voltage.own_strain_pu[self._side] - self._before_pu
+        return voltage.strain_pu[self._side] + moved_pu * (self._far_share - 1)
 
-    def _let_go(self, view: View, needs: Needs, at: Array) -> None:
-        self._left_s[at] -= TICK_S
-        far_swing_pu, age_s = needs.voltage.swing.inject[at] * self._far_share[at], _LASTS_S - self._left_s[at]
-        eased = np.maximum(_AIM_PU - self._far_pu(needs, at), 0) / far_swing_pu * (TICK_S / _EASE_S)
-        shared = needs.sensed.since_told_s[at] < age_s + LAPSE_S
-        false = ~shared & (age_s - view.silent_s[at] > _TELLING_S)
-        bearable = needs.voltage.strain_pu[at, 1 - self._side[at]] < _AIM_PU
-        most = self._most[at] * np.maximum(self._left_s[at], 0) / _FADES_S
-        self._push[at] = clip(self._push[at] - eased, 0, most) * (bearable & ~false & view.member[at])
-        near = (self._side[at] == LOW) & (needs.voltage.strain_pu[at, LOW] > _NEAR_PU) & (self._push[at] > 0)
-        self._vain[at] = near & (age_s > 2 * needs.response_s[at] + 1) & shared
+    @inlined
+    def _let_go(self, view: LaneView, needs: Needs) -> None:
+        self._left_s -= TICK_S
+        voltage, age_s = needs.voltage, _LASTS_S - self._left_s
+        far_swing_pu = voltage.swing.inject * self._far_share
+        eased = maximum(_AIM_PU - self._far_pu(voltage), 0) / far_swing_pu * (TICK_S / _EASE_S)
+        shared = needs.sensed.since_told_s < age_s + LAPSE_S
+        false = ~shared & (age_s - view.silent_s > _TELLING_S)
+        bearable = voltage.strain_pu[where(self._side == LOW, HIGH, LOW)] < _AIM_PU
+        most = self._most * maximum(self._left_s, 0) / _FADES_S
+        self._push = clip(self._push - eased, 0, most) * (bearable & ~false & view.member)
+        near = (self._side == LOW) & (voltage.strain_pu[LOW] > _NEAR_PU) & (self._push > 0)
+        self._vain = near & (age_s > 2 * needs.own.response_s + 1) & shared

@@ -5,8 +5,8 @@ It has 10 s to bring its bus back, and soon after that it must hold still. So it
 
 import numpy as np
 
-from fairvolt.control.reading import clip
-from fairvolt.control.rows import RowState
+from fairvolt.compiled import F32, Flag, clip, inlined, maximum, minimum, where
+from fairvolt.control.rows import LaneState
 from fairvolt.control.rules.corridor.sense.values import Voltage
 from fairvolt.units import TICK_S, Array
 
@@ -25,52 +25,63 @@ _OVERSHOOT_PU, _OVERSHOOT_PU_S = 0.005, 0.007  # of a push, and more for each se
 _SHOCK_S = 0.3  # a push that begins so soon answers the weather, and its neighbors' vars have yet to come
 
 
-class Solo(RowState):
-    def __init__(self, delay_s: Array, slow: Array) -> None:
-        self._slow = slow.copy()
-        self._delay_s, self._earlier_pu = delay_s.copy(), np.ones(len(delay_s), np.float32)
-        self._by_spill_pu = np.zeros(len(delay_s), np.float32)
-        self._proven, self._relieved, self._steady = np.zeros((3, len(delay_s)), bool)
+class Solo(LaneState):
+    _slow: Flag
+    _delay_s: F32
+    _earlier_pu: F32
+    _by_spill_pu: F32
+    _proven: Flag
+    _relieved: Flag
+    _steady: Flag
 
+    def start(self, delay_s: Array, slow: Array) -> None:
+        self._delay_s, self._slow, self._earlier_pu = delay_s, slow, 1
+
+    @inlined
     def watch(self, voltage: Voltage) -> None:
-        self._earlier_pu += (voltage.smooth_pu - self._earlier_pu) * np.float32(TICK_S / _TREND_S)
+        self._earlier_pu += (voltage.smooth_pu - self._earlier_pu) * (TICK_S / _TREND_S)
 
+    @inlined
     def pace(
-        self, voltage: Voltage, at: Array, pushing: Array, rising: Array, left_pu: Array, swing_pu: Array, for_s: Array
-    ) -> Array:
+        self, voltage: Voltage, pushing: bool, rising: int, left_pu: float, swing_pu: float, for_s: float
+    ) -> float:
         """In ratio a second, for a move with `left_pu` to go. `rising` is 1 if it raises the voltage, and else -1.
 
         It stops for what is already on its way, whoever has sent that.
         """
-        delay_s, trend_pu_s = self._delay_s[at], rising * (voltage.smooth_pu[at] - self._earlier_pu[at]) / _TREND_S
-        coming_pu = (
-            np.maximum(trend_pu_s, 0) * np.maximum(delay_s - _USUAL_DELAY_S, 0) * np.where(pushing, 1, _EASING_LEAD)
-        )
-        quickens_s = np.minimum(2 * delay_s, _QUICKENS_S)
-        hurried_s = for_s - np.where(pushing, _PUSHES_GENTLY_S, quickens_s)
-        creep = _FIRST_CREEP_PER_S * pushing + CREEP_PER_S * clip(hurried_s / quickens_s, 0, MOST_CREEP)
-        eased = np.where(self._steady[at], creep * _STEADY_CREEP, creep)
-        creep = np.where(pushing, creep, np.where(self._slow[at], np.minimum(creep, _SLOW_CREEP_PER_S), eased))
+        delay_s, trend_pu_s = self._delay_s, rising * (voltage.smooth_pu - self._earlier_pu) / _TREND_S
+        coming_pu = maximum(trend_pu_s, 0) * maximum(delay_s - _USUAL_DELAY_S, 0) * where(pushing, 1.0, _EASING_LEAD)
+        quickens_s = minimum(2 * delay_s, _QUICKENS_S)
+        hurried_s = for_s - where(pushing, _PUSHES_GENTLY_S, quickens_s)
+        creep = CREEP_PER_S * clip(hurried_s / quickens_s, 0, MOST_CREEP)
+        if pushing:
+            creep += _FIRST_CREEP_PER_S
+        elif self._slow:
+            creep = minimum(creep, _SLOW_CREEP_PER_S)
+        elif self._steady:
+            creep *= _STEADY_CREEP
         full = left_pu / (2 * swing_pu * delay_s) + creep
-        return full * np.maximum(1 - coming_pu / np.maximum(left_pu, 1e-6), 0)
+        return full * maximum(1 - coming_pu / maximum(left_pu, 1e-6), 0)
 
-    def note(self, at: Array, calm_s: Array, settled: Array, out_s: Array, easing: Array, slack_pu: Array) -> None:
+    @inlined
+    def note(self, calm_s: float, settled: bool, out_s: float, easing: bool, slack_pu: float) -> None:
         """`calm_s` is since the weather surely moved, and `out_s` for how long it has pushed for a bus that was out.
 
         A bus that goes out with the vars at work proves a spill needed. More slack than any overshoot makes is weather.
         """
         proof = (out_s > 0) & (calm_s - out_s > _SHOCK_S)
-        self._proven[at] = (self._proven[at] | proof) & (calm_s > 0)
-        relieved = slack_pu > _OVERSHOOT_PU + _OVERSHOOT_PU_S * self._delay_s[at]
-        relieved |= settled & (slack_pu > _WIDE_HOLD_PU) & self._slow[at]
-        self._relieved[at] = (self._relieved[at] | relieved) & easing
-        self._steady[at] = (settled | self._proven[at]) & ~self._relieved[at]
-        self._by_spill_pu[at] *= settled & self._steady[at] & self._slow[at]
+        self._proven = (self._proven | proof) & (calm_s > 0)
+        relieved = slack_pu > _OVERSHOOT_PU + _OVERSHOOT_PU_S * self._delay_s
+        relieved |= settled & (slack_pu > _WIDE_HOLD_PU) & self._slow
+        self._relieved = (self._relieved | relieved) & easing
+        self._steady = (settled | self._proven) & ~self._relieved
+        self._by_spill_pu *= settled & self._steady & self._slow
 
-    def spill_hold_pu(self, at: Array, ratio: Array, swing_pu: Array, spills_first: Array) -> Array:
+    @inlined
+    def spill_hold_pu(self, ratio: float, swing_pu: float, spills_first: bool) -> float:
         """It keeps no more slack than its spill would make if the whole zone did the same."""
-        spill = np.where(spills_first, -ratio, -ratio - 1 - _SMALL_SPILL)
-        steady_pu = np.where(spills_first | self._slow[at], _WIDE_HOLD_PU, _STEADY_HOLD_PU)
+        spill = where(spills_first, -ratio, -ratio - 1 - _SMALL_SPILL)
+        steady_pu = where(spills_first | self._slow, _WIDE_HOLD_PU, _STEADY_HOLD_PU)
         # Once settled, a hold that shrank with the spill would turn a little noise into letting go of it all.
-        by_spill_pu = self._by_spill_pu[at] = np.maximum(spill * swing_pu, self._by_spill_pu[at])
-        return np.minimum(by_spill_pu, np.where(self._steady[at], steady_pu, _HOLD_PU))
+        self._by_spill_pu = maximum(spill * swing_pu, self._by_spill_pu)
+        return minimum(np.float64(self._by_spill_pu), where(self._steady, steady_pu, _HOLD_PU))

@@ -1,85 +1,127 @@
 """A lane's own ratio: the common one as far as it can bear it, or its curve, and its droop on top."""
 
+from typing import Annotated
+
 import numpy as np
 
+from fairvolt.compiled import Floats, array_of, inlined, kernel, maximum, minimum, tiles, where, width
 from fairvolt.control.droop import SILENCE_S
-from fairvolt.control.rows import RowState
-from fairvolt.control.rule import Lanes, View
+from fairvolt.control.rows import LaneState
+from fairvolt.control.rule import Lanes
 from fairvolt.control.rules.corridor.act.droop import Conduct, Droop
 from fairvolt.control.rules.corridor.act.reflex import Reflex
-from fairvolt.control.rules.corridor.act.table import Table
 from fairvolt.control.rules.corridor.act.values import Action, Effort
 from fairvolt.control.rules.corridor.act.withholding import Withholding
 from fairvolt.control.rules.corridor.agree.values import Agreed
 from fairvolt.control.rules.corridor.claim.values import Claimed
 from fairvolt.control.rules.corridor.need.values import Needs
 from fairvolt.control.rules.corridor.regulators.terms import Terms
+from fairvolt.control.rules.corridor.regulators.values import Limits
 from fairvolt.control.rules.corridor.thresholds import EDGE_PU
+from fairvolt.control.view import LaneView
 from fairvolt.signals import Why
 from fairvolt.units import BATTERY, Array
 
 _SPILL_PER_VARS = 0.7  # in a trade. By the zone's swing it is 1, but only one branch spills
 _OUTBIDS_PU, _OUTBIDS_S = 0.051, 2.0
 
+_Whys = Annotated[Array, array_of(np.uint8)]
 
-class Act(RowState):
+
+class Act(LaneState):
+    _effort: Effort
+    _action: Action
+    _conduct: Conduct
+    _withholding: Withholding
+    _droop: Droop
+    _reflex: Reflex
+
     def __init__(self, lanes: Lanes, terms: Terms) -> None:
-        swing_pu = lanes.settings["swing_pu"]
-        self._withholding, self._droop = Withholding(lanes.settings), Droop(lanes, terms)
-        self._reflex = Reflex(lanes.settings)
-        self._spill_per_vars = _SPILL_PER_VARS * np.minimum(swing_pu[:, 1] / swing_pu[:, 0], 1)
-        self._is_battery = lanes.settings["kind"] == BATTERY
+        super().__init__(len(settings := lanes.settings))
+        self._withholding.start(settings)
+        self._droop.start(settings, terms)
+        self._reflex.start(settings)
+        swing_pu = settings["swing_pu"]
+        self._action.table.spill_per_vars = _SPILL_PER_VARS * np.minimum(swing_pu[:, 1] / swing_pu[:, 0], 1)
+        self._action.table.is_battery = settings["kind"] == BATTERY
 
     def effort(self) -> Effort:
-        return Effort(self._droop.applied.copy(), self._droop.push.copy(), self._reflex.in_vain())
+        self._take_effort()
+        return self._effort
 
-    def step(self, view: View, needs: Needs, claimed: Claimed, agreed: Agreed) -> Action:
-        voltage, limits = needs.voltage, needs.limits
-        base = agreed.ratio if limits.leeway is None else self._withholding.step(agreed.ratio, limits.leeway)
-        reflex, most_absorbed = self._reflex.step(view, needs), limits.most_absorbed
-        if reflex is not None and len(at := self._reflex.spares_sun(needs)):
-            most_absorbed = most_absorbed.copy()
-            most_absorbed[at] = np.minimum(most_absorbed[at], 1)
-        conduct = Conduct(
-            pressed_pu=_pressed_pu(needs, claimed),
-            on_curve=limits.given_up,
-            spills_first=limits.spills_first,
-            in_conflict=claimed.in_conflict,
-            most_absorbed=most_absorbed,
-            reflex=reflex,
-        )
-        ratio = self._droop.step(voltage, view, base, conduct)
-        table = Table(
-            spills_first=limits.spills_first,
-            light=limits.light,
-            traded=claimed.traded,
-            lean=agreed.lean,
-            spill_per_vars=self._spill_per_vars,
-            is_battery=self._is_battery,
-        )
-        return Action(
-            ratio=ratio,
-            why=_why(view, needs.sensed.doubted, agreed, ratio),
-            table=table,
-            acting=(ratio != 0) | limits.given_up,
-            at_edge=np.maximum(*voltage.strain_pu.T) > EDGE_PU,
-            curve_would_act=self._droop.curve.would_act(voltage),
-        )
+    @kernel
+    def _take_effort(self) -> None:
+        for tile in range(tiles(self)):
+            for i in range(width(self, tile)):
+                self[tile, i]._hand_on_effort()
+
+    @inlined
+    def _hand_on_effort(self) -> None:
+        self._effort.applied, self._effort.push = self._droop.applied, self._droop.push
+        self._effort.vain_reflex = self._reflex.in_vain()
+
+    def step(self, view: LaneView, needs: Needs, claimed: Claimed, agreed: Agreed) -> tuple[Array, Array, Action]:
+        """The `Decision`'s ratio and why, and the rest."""
+        ratio, why = np.empty(len(self), np.float32), np.empty(len(self), np.uint8)
+        self._step(view, needs, claimed, agreed, ratio, why)
+        return ratio, why, self._action
+
+    @kernel
+    def _step(self, view: LaneView, needs: Needs, claimed: Claimed, agreed: Agreed, ratio: Floats, why: _Whys) -> None:
+        for tile in range(tiles(self)):
+            lanes, any_leeway, any_reflex = range(width(self, tile)), False, False
+            for i in lanes:
+                self[tile, i]._choose_conduct(needs.at((tile, i)), claimed[tile, i], agreed[tile, i])
+                any_leeway |= needs.limits[tile, i].has_leeway
+                any_reflex |= self[tile, i]._reflex.is_stirred(needs.at((tile, i)))
+            if any_leeway:
+                for i in lanes:
+                    self[tile, i]._withhold(needs.limits[tile, i])
+            if any_reflex:
+                for i in lanes:
+                    self[tile, i]._add_reflex(view[tile, i], needs.at((tile, i)))
+            self._droop.step_tile(tile, needs.voltage, view, self._conduct)
+            for i in lanes:
+                lane = self[tile, i]
+                lane._hand_on(needs.limits[tile, i], claimed[tile, i], agreed[tile, i])
+                ratio[lane.row] = lane._droop.ratio
+                why[lane.row] = _why(view[tile, i], needs.sensed[tile, i].doubted, agreed[tile, i], lane._droop.ratio)
+
+    @inlined
+    def _choose_conduct(self, needs: Needs, claimed: Claimed, agreed: Agreed) -> None:
+        self._conduct.common, self._conduct.reflex = agreed.ratio, 0.0
+        self._conduct.on_curve, self._conduct.spills_first = needs.limits.given_up, needs.limits.spills_first
+        self._conduct.in_conflict, self._conduct.most_absorbed = claimed.in_conflict, needs.limits.most_absorbed
+        # Where caps have closed a split, a bus at the limit outbids them at once. To droop too would only be unfair.
+        outbids = needs.prior.at_odds & ~claimed.in_conflict & (needs.own.longest_out_s() < _OUTBIDS_S)
+        self._conduct.pressed_pu = maximum(needs.own.pressed_pu, where(outbids, _OUTBIDS_PU, 0.0))
+
+    @inlined
+    def _withhold(self, limits: Limits) -> None:
+        if limits.has_leeway:
+            self._conduct.common = self._withholding.step(self._conduct.common, limits.leeway)
+
+    @inlined
+    def _add_reflex(self, view: LaneView, needs: Needs) -> None:
+        self._conduct.reflex = self._reflex.step(view, needs)
+        if self._reflex.spares_sun(needs):
+            self._conduct.most_absorbed = minimum(self._conduct.most_absorbed, 1)
+
+    @inlined
+    def _hand_on(self, limits: Limits, claimed: Claimed, agreed: Agreed) -> None:
+        self._action.table.spills_first, self._action.table.light = limits.spills_first, limits.light
+        self._action.table.traded, self._action.table.lean = claimed.traded, agreed.lean
+        self._action.acting = (self._droop.ratio != 0) | limits.given_up
+        self._action.at_edge = limits.heeded.worst_pu() > EDGE_PU
+        self._action.curve_would_act = self._droop.curve.would_act(limits.heeded)
 
 
-def _pressed_pu(needs: Needs, claimed: Claimed) -> Array:
-    """Where caps have closed a split, a bus at the limit outbids them at once. To droop too would only be unfair."""
-    if not np.count_nonzero(closed := needs.prior.at_odds & ~claimed.in_conflict):
-        return needs.pressed_pu
-    return np.maximum(needs.pressed_pu, np.float32(_OUTBIDS_PU) * (closed & (needs.out_s.max(axis=1) < _OUTBIDS_S)))
-
-
-def _why(view: View, doubted: Array, agreed: Agreed, ratio: Array) -> Array:
-    why = (agreed.ratio != 0) * np.uint8(Why.FOLLOWING)
-    why[agreed.leading] = Why.LEADING
-    why[agreed.recharging] = Why.RECHARGING
-    why[ratio != agreed.ratio] = Why.DROOP
-    why[agreed.crossed & (agreed.lean != 0)] = Why.CONFLICT
-    why[doubted] = Why.DOUBTED
-    why[(view.silent_s > SILENCE_S) & (ratio != 0)] = Why.FALLBACK
-    return why
+@inlined
+def _why(view: LaneView, doubted: bool, agreed: Agreed, ratio: float) -> int:
+    why = where(agreed.ratio != 0, Why.FOLLOWING.value, Why.IDLE.value)
+    why = where(agreed.leading, Why.LEADING.value, why)
+    why = where(agreed.recharging, Why.RECHARGING.value, why)
+    why = where(ratio != agreed.ratio, Why.DROOP.value, why)
+    why = where(agreed.crossed & (agreed.lean != 0), Why.CONFLICT.value, why)
+    why = where(doubted, Why.DOUBTED.value, why)
+    return where((view.silent_s > SILENCE_S) & (ratio != 0), Why.FALLBACK.value, why)

@@ -5,12 +5,13 @@ So it follows its curve only after what is surely weather, and while a bus in it
 
 import numpy as np
 
+from fairvolt.compiled import F32, F64, Flag, inlined, where
 from fairvolt.control.droop import PRESSED_PU
-from fairvolt.control.rows import RowState
-from fairvolt.control.rule import Lanes, View
+from fairvolt.control.rows import LaneState
 from fairvolt.control.rules.corridor.regulators.terms import Terms
 from fairvolt.control.rules.corridor.sense.values import Voltage
-from fairvolt.units import TICK_S, Array
+from fairvolt.control.view import LaneView
+from fairvolt.units import TICK_S
 
 _FOLLOWS_S = 14.0  # the promise allows 20 s to settle
 _JUMP_PU = 0.0105  # in one reading
@@ -20,36 +21,45 @@ _SUN_CHANGE = 0.02
 _RELIEVED_PU = 0.045
 
 
-class Stillness(RowState):
-    def __init__(self, lanes: Lanes, terms: Terms) -> None:
-        count = len(lanes.settings)
+class Stillness(LaneState):
+    calm_s: F32  # since the weather last stirred it
+    settled: Flag  # it has had its time to follow
+    _stirred_s: F64  # its silence then,
+    _sun: F32  # and its sun
+    _jump_pu: F32
+    _moving_pu_s: F32  # how fast its voltage has lately moved, either way
+    _needy: Flag
+    _resumed: Flag
+
+    def start(self, terms: Terms) -> None:
         self._jump_pu = np.maximum(terms.most_sudden_pu, _JUMP_PU)
-        self._stirred_s, self._sun = np.zeros(count), np.zeros(count, np.float32)  # its silence then, and its sun
-        self._moving_pu_s = np.zeros(count, np.float32)  # how fast its voltage has lately moved, either way
-        self.calm_s = np.zeros(count, np.float32)  # since then
-        self._needy, self.settled = np.zeros((2, count), bool)  # the latter: it has had its time to follow
-        self._resumed = np.zeros(count, bool)
 
-    def resume(self, view: View, at: Array) -> None:
-        """These lanes may have had their time before they restarted, and get no more until the weather moves."""
-        self._resumed[at], self._sun[at] = True, np.nan_to_num(view.sun[at])
-        self._stirred_s[at] = -_FOLLOWS_S
+    @inlined
+    def resume(self, view: LaneView) -> None:
+        """It may have had its time before it restarted, and gets no more until the weather moves."""
+        self._resumed = True
+        self._stir(view, -_FOLLOWS_S)
 
-    def hear(self, hearing: Array) -> None:
+    @inlined
+    def _stir(self, view: LaneView, silent_s: float) -> None:
+        self._stirred_s, self._sun = silent_s, where(np.isnan(view.sun), 0.0, view.sun)
+
+    @inlined
+    def hear(self, hearing: bool) -> None:
         self._resumed &= ~hearing
 
-    def step(self, voltage: Voltage, view: View, at: Array, new: Array) -> Array:
-        """Which of these lanes hold still. For those that are `new`, the silence has only just begun."""
-        stirred = new & ~self._resumed[at] | (abs(view.sun[at] - self._sun[at]) > _SUN_CHANGE)
+    @inlined
+    def step(self, voltage: Voltage, view: LaneView, new: bool) -> bool:
+        """Whether it holds still. If it is `new`, the silence has only just begun."""
         # A polled meter shows its own zone's moves as jumps too, but one after another.
-        step_pu = abs(voltage.step_pu[at])
-        unsure_pu = self._jump_pu[at] + voltage.resolution_pu[at] + 2 * self._moving_pu_s[at] * voltage.poll_s[at]
-        stirred |= step_pu > unsure_pu
-        self._moving_pu_s[at] += (step_pu - self._moving_pu_s[at] * TICK_S) / _MOVING_S
-        lanes = at[stirred]
-        self._stirred_s[lanes], self._sun[lanes] = view.silent_s[lanes], np.nan_to_num(view.sun[lanes])
-        self._needy[at] = voltage.strain_pu[at].max(axis=1) > np.where(self._needy[at], _RELIEVED_PU, PRESSED_PU)
-        self._stirred_s[at] -= TICK_S * (view.silent_s[at] >= _STUCK_S)
-        self.calm_s[at] = view.silent_s[at] - self._stirred_s[at]
-        self.settled[at] = self.calm_s[at] > _FOLLOWS_S
-        return self.settled[at] & ~self._needy[at]
+        step_pu = abs(voltage.step_pu)
+        unsure_pu = self._jump_pu + voltage.resolution_pu + 2 * self._moving_pu_s * voltage.poll_s
+        self._moving_pu_s += (step_pu - self._moving_pu_s * TICK_S) / _MOVING_S
+        if (new and not self._resumed) or abs(view.sun - self._sun) > _SUN_CHANGE or step_pu > unsure_pu:
+            self._stir(view, view.silent_s)
+        self._needy = np.float64(voltage.worst_pu()) > where(self._needy, _RELIEVED_PU, PRESSED_PU)
+        if view.silent_s >= _STUCK_S:
+            self._stirred_s -= TICK_S
+        self.calm_s = view.silent_s - self._stirred_s
+        self.settled = self.calm_s > _FOLLOWS_S
+        return self.settled & ~self._needy

@@ -1,34 +1,27 @@
 """What acting hands on: to the frame and the inverter in this tick, and to the earlier stages in the next."""
 
-from dataclasses import dataclass
-
-import numpy as np
-
-from fairvolt.control.reading import DIRECTION
+from fairvolt.compiled import F32, Flag, Lane, inlined, maximum
+from fairvolt.control.reading import direction_of
 from fairvolt.control.rules.corridor.act.table import Table
-from fairvolt.units import Array
 
 _OWN_SWING_PU = 0.004
 
 
-@dataclass(frozen=True)
-class Effort:
+class Effort(Lane):
     """What a lane is doing as a tick opens."""
 
-    applied: Array  # the ratio that the ramp limit has let it reach
-    push: Array  # what its droop adds
-    vain_reflex: Array | None  # its reflex, where that has had its time and left its bus near the lower limit; else 0
+    applied: F32  # the ratio that the ramp limit has let it reach
+    push: F32  # what its droop adds
+    vain_reflex: F32  # its reflex, where that has had its time and left its bus near the lower limit; else 0
 
-    def own_relief_pu(self, at: Array, side: int) -> Array:
+    @inlined
+    def own_relief_pu(self, side: int) -> float:
         """Roughly what its push does for its own bus and no neighbor's."""
-        return _OWN_SWING_PU * np.maximum(DIRECTION[side] * self.push[at], 0)
+        return _OWN_SWING_PU * maximum(direction_of(side) * self.push, 0)
 
 
-@dataclass(frozen=True)
-class Action:
-    ratio: Array
-    why: Array
+class Action(Lane):
     table: Table
-    acting: Array  # it has a ratio, or follows a curve although it hears
-    at_edge: Array  # a bus in its care is, so it may have to act at any moment
-    curve_would_act: Array  # if it were alone
+    acting: Flag  # it has a ratio, or follows a curve although it hears
+    at_edge: Flag  # a bus in its care is, so it may have to act at any moment
+    curve_would_act: Flag  # if it were alone

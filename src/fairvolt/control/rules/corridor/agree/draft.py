@@ -5,50 +5,55 @@ Each claim must see those before it, so this is the one thing that two stages ch
 
 import numpy as np
 
-from fairvolt.control.reading import clip
-from fairvolt.control.rows import RowState
+from fairvolt.compiled import F32, clip, inlined, maximum, minimum, where
+from fairvolt.control.rows import LaneState
 from fairvolt.control.rule import Lanes
 from fairvolt.control.rules.corridor.agree.caps import Caps
 from fairvolt.control.rules.corridor.agree.timetable import Timetable
 from fairvolt.control.rules.corridor.plan import SPARE_RATIO, Plan, ramp
 from fairvolt.control.rules.corridor.regulators.terms import Terms
-from fairvolt.control.selection import which
-from fairvolt.units import TICK_S, Array
+from fairvolt.units import TICK_S
 
 _ROUNDING = 2 * SPARE_RATIO  # by which a claim may pass the pace
 
 
-class Draft(RowState):
-    def __init__(self, lanes: Lanes, terms: Terms, period_s: float) -> None:
-        count = len(lanes.settings)
-        self.plan, self.caps = Plan(count), Caps(count)
-        self.timetable = Timetable(lanes, terms, period_s)
-        self._ratio_per_s, self._paced = terms.ratio_per_s.copy(), np.isfinite(terms.ratio_per_s)
-        self._deferred, self._ratio = np.zeros((2, count), np.float32)
-        self._revision = -1  # of the plan, when `_ratio` was read from it
+class Draft(LaneState):
+    plan: Plan
+    caps: Caps
+    timetable: Timetable
+    _ratio_per_s: F32
+    _deferred: F32
 
-    def ratio_now(self) -> Array:
-        return self._ratio if self._revision == self.plan.revision else self._note(self._planned_now())
+    def start(self, lanes: Lanes, terms: Terms, period_s: float) -> None:
+        self.plan.start()
+        self.caps.start()
+        self.timetable.start(lanes, terms, period_s)
+        self._ratio_per_s = terms.ratio_per_s[:]
 
-    def keep_pace(self) -> Array:
+    @inlined
+    def ratio_now(self) -> float:
+        return self._less_deferred(self._planned_now())
+
+    @inlined
+    def keep_pace(self) -> float:
         """As each tick opens. Returns `ratio_now`.
 
         A need that the other side has held back would land within one slot once that lets go. All defer it alike.
         """
-        planned = self._planned_now()
-        if len(at := which(self._paced)):
-            rise = np.sign(planned[at]) * (self.plan.ratio[at, 1] - self.plan.ratio[at, 0]) - _ROUNDING
-            excess_per_s = rise / self.timetable.period_s[at] - self._ratio_per_s[at]
-            self._deferred[at] = clip(self._deferred[at] + excess_per_s * TICK_S, 0, abs(planned[at]))
-        return self._note(planned)
+        planned, change = self._planned_now(), self.plan.ratio[1] - self.plan.ratio[0]
+        rise = where(planned < 0, -change, change) - _ROUNDING
+        excess_per_s = rise / self.timetable.period_s - self._ratio_per_s
+        deferred = clip(self._deferred + excess_per_s * TICK_S, 0, abs(planned))
+        self._deferred = where(self._ratio_per_s < np.inf, deferred, self._deferred)
+        return self._less_deferred(planned)
 
-    def _note(self, planned: Array) -> Array:
-        self._ratio, self._revision = planned - clip(planned, -self._deferred, self._deferred), self.plan.revision
-        return self._ratio
+    @inlined
+    def _less_deferred(self, planned: float) -> float:
+        return planned - clip(planned, -self._deferred, self._deferred)
 
-    def _planned_now(self) -> Array:
+    @inlined
+    def _planned_now(self) -> float:
         """A slow inverter is sent the plan early, so that all outputs move together."""
-        ratio, phase = self.plan.ratio, self.timetable.phase + self.timetable.head_start
-        now, then = np.minimum(phase, 1), np.maximum(phase - 1, 0)
-        rests = self.timetable.rests
-        return ramp(ratio[:, 0], ratio[:, 1], now, rests) + (ramp(ratio[:, 1], ratio[:, 2], then, rests) - ratio[:, 1])
+        ratio, phase, rests = self.plan.ratio, self.timetable.phase + self.timetable.head_start, self.timetable.rests
+        now, then = minimum(phase, 1), maximum(phase - 1, 0)
+        return ramp(ratio[0], ratio[1], now, rests) + (ramp(ratio[1], ratio[2], then, rests) - ratio[1])

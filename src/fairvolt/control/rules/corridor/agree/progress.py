@@ -1,9 +1,12 @@
 """A lane's estimate of how far its zone's inverters have followed the common ratio. Needs count from there."""
 
+from typing import Annotated, Any
+
 import numpy as np
 
+from fairvolt.compiled import F32, cells, inlined, where
 from fairvolt.control.inverter_model import response_s
-from fairvolt.control.rows import RowState
+from fairvolt.control.rows import LaneState
 from fairvolt.control.rules.corridor.guard import answer_s
 from fairvolt.control.rules.corridor.thresholds import SPREAD_SHARE
 from fairvolt.units import TICK_S, Array
@@ -12,33 +15,44 @@ _LASTING_S = 8.0
 _STARTING_S = 4.0
 
 
-class Progress(RowState):
-    """`Prior` says what the public arrays mean."""
+class Progress(LaneState):
+    """`Prior` says what the public fields mean."""
 
-    def __init__(self, settings: Array) -> None:
-        count = len(settings)
+    _rate: F32
+    reached: F32
+    lasting: F32
+    fallen: F32
+    calm_s: F32
+    _arriving: Annotated[Any, cells(np.float32, 2)]  # halfway through the inverters, and through them
+    _unspread: F32  # the part of this lane's ratio that the others have yet to hear
+
+    def start(self, settings: Array) -> None:
         self._rate = TICK_S / (response_s(settings) / 2 + TICK_S)
-        self.reached, self.lasting, self.fallen = np.zeros((3, count), np.float32)
-        self._arriving = np.zeros((count, 2), np.float32, order="F")  # halfway through the inverters, and through them
-        self._unspread = np.zeros(count, np.float32)  # the part of this lane's ratio that the others have yet to hear
         # A start is no unplanned move, or shortfalls would count less for a crossing.
-        self.calm_s = np.maximum(answer_s(settings) - _STARTING_S, 0).astype(np.float32)
+        self.calm_s = np.maximum(answer_s(settings) - _STARTING_S, 0)
 
-    def follow(self, common: Array, unplanned: Array, crossing_s: Array, fresh: Array) -> None:
+    @inlined
+    def follow(self, common: float, unplanned: float, crossing_s: float, fresh: bool) -> None:
         """A planned change happens everywhere at once; any other takes time to spread over the zone."""
-        self._unspread += unplanned - self._unspread * (TICK_S / (0.5 + SPREAD_SHARE * crossing_s))
-        self._unspread *= abs(self._unspread) > 1e-4
-        self.calm_s = (self.calm_s + TICK_S) * (abs(unplanned) < 0.01)
+        spread = self._unspread * (TICK_S / (0.5 + SPREAD_SHARE * crossing_s))
+        self._unspread = _if_over(1e-4, self._unspread + (unplanned - spread))
+        self.calm_s = where(abs(unplanned) < 0.01, self.calm_s + TICK_S, 0.0)
         source = common - self._unspread
-        for lagged in self._arriving.T:
-            lagged += (source - lagged) * self._rate
-            lagged *= abs(lagged) > 1e-6  # subnormal numbers are slow
-            source = lagged
-        reached = np.where(fresh, source, self.reached)
+        for stage in range(2):
+            source = _if_over(1e-6, self._arriving[stage] + (source - self._arriving[stage]) * self._rate)
+            self._arriving[stage] = source
+        reached = where(fresh, source, self.reached)
         self.fallen, self.reached = self.reached - reached, reached
-        lasting = self.lasting + (reached - self.lasting) * (TICK_S / _LASTING_S)
-        self.lasting = lasting * (abs(lasting) > 1e-6)
+        self.lasting = _if_over(1e-6, self.lasting + (reached - self.lasting) * (TICK_S / _LASTING_S))
 
-    def resume(self, at: Array, ratio: Array) -> None:
+    @inlined
+    def resume(self, ratio: float) -> None:
         """It has lost track of its zone, and guesses that this is what the others are doing."""
-        self.reached[at], self._arriving[at], self._unspread[at] = ratio, ratio[:, None], 0
+        self.reached = self._arriving[0] = self._arriving[1] = ratio
+        self._unspread = 0.0
+
+
+@inlined
+def _if_over(least: float, value: float) -> float:
+    """Or else 0, since subnormal numbers are slow."""
+    return where(abs(value) > least, value, 0.0)

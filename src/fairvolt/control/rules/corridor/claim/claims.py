@@ -1,81 +1,91 @@
 """How a lane changes the plan: it raises a side's needs, or resets them."""
 
-import numpy as np
+from typing import NamedTuple
 
+from fairvolt.compiled import compiled, inlined, maximum, minimum, single
 from fairvolt.control.reading import LOW
-from fairvolt.control.rows import RowState
-from fairvolt.control.rules.corridor.agree.draft import Draft
+from fairvolt.control.rules.corridor.agree.draft import Caps, Timetable
+from fairvolt.control.rules.corridor.claim.values import Claimed
 from fairvolt.control.rules.corridor.need.values import Needs
-from fairvolt.control.rules.corridor.plan import GUARD, KNOT, LIMIT, NEVER, RESET, VALUE, level
-from fairvolt.control.rules.corridor.thresholds import LAPSE_S
-from fairvolt.control.selection import Selection
-from fairvolt.units import RATIO_LIMIT, TICK_S, Array
+from fairvolt.control.rules.corridor.plan import GUARD, KNOTS, LIMIT, RESET, Plan, level
+from fairvolt.control.rules.corridor.regulators.values import Pushes
+from fairvolt.units import RATIO_LIMIT, TICK_S
 
 _SPARE_SHARE = 0.12  # what a claim on the present has to spare, since a second would come late
 
 
-class Lead(RowState):
-    """A lane's own part in the plan, (lanes, side)."""
+class Claims(NamedTuple):
+    """What every kind of claim works with, for one lane."""
 
-    def __init__(self, count: int) -> None:
-        self.tick = np.full((count, 2), NEVER, order="F")  # when it last made a claim
-        self.level = np.zeros((count, 2), np.uint8, order="F")  # and the most that it has lately claimed
+    needs: Needs
+    plan: Plan
+    timetable: Timetable
+    caps: Caps
+    claimed: Claimed
 
-    def note(self, at: Array, side: int, tick: Array, level: Array) -> None:
-        self.tick[at, side], self.level[at, side] = tick, level
+    @compiled
+    def make(self, side: int, guard: int, limit: int, first: int, last: int) -> None:
+        """These levels, for the knots from `first` to `last`."""
+        assert guard >= limit, "a guard lies inside its limit"
+        for knot in range(first, min(last + 1, KNOTS)):
+            self.plan.claim(side, GUARD, knot, guard)
+            self.plan.claim(side, LIMIT, knot, limit)
+        earlier = self.claimed.led_level[side] if self.made_lately(side) else 0
+        self.claimed.led_tick[side], self.claimed.led_level[side] = self.timetable.tick, max(guard, earlier)
 
-    def forget(self, at: Array) -> None:
-        self.tick[at] = NEVER
-
-
-class Claims:
-    """What every kind of claim works with, for one tick."""
-
-    def __init__(self, needs: Needs, draft: Draft, lead: Lead) -> None:
-        self.needs, self._lead = needs, lead
-        self.plan, self.timetable, self.caps = draft.plan, draft.timetable, draft.caps
-
-    def make(self, at: Array, side: int, levels: Array, first: Array | int, last: Array) -> None:
-        """For the knots from `first` to `last`. `levels` is (lanes, rank, knots or 1)."""
-        if len(at):
-            plan, span = self.plan, (np.reshape(first, (-1, 1)) <= KNOT) & (last[:, None] >= KNOT)
-            plan.claim(at, side, (levels * span[:, None]).astype(np.uint8))
-            earlier = self._lead.level[at, side] * self.made_lately(at, side)
-            self._lead.note(at, side, self.timetable.tick[at], np.maximum(levels[:, GUARD].max(axis=1), earlier))
-
-    def make_now(self, at: Array, side: int, pushes: Array) -> None:
+    @compiled
+    def make_now(self, side: int, pushes: Pushes) -> None:
         """From the present on. Each raise is a flood, so it is made only when it matters."""
-        if not len(at):
-            return
-        levels, guard = self.plan.levels, pushes[:, GUARD].copy()
-        fades_at_once = self.needs.limits.counts_on_taps[at] & (guard > 0)
-        last = np.where(fades_at_once, 1, np.ceil(self.timetable.reachable(at)) + 1)
-        held = VALUE.take(np.where(np.maximum(last - 2, 1)[:, None, None] >= KNOT, levels[at, side], 255).min(axis=2))
-        opposite = VALUE.take(levels[at, 1 - side, GUARD])
-        short = (guard > held[:, GUARD]) | ((opposite[:, 1] >= -RATIO_LIMIT) & (pushes[:, LIMIT] > held[:, LIMIT]))
-        short &= guard > -opposite.max(axis=1).clip(0)
-        spare = _SPARE_SHARE * (guard + _SPARE_SHARE) * ((guard > 0) & self.needs.terms.may_overshoot[at])
-        pushes[:, GUARD] = np.minimum(guard + spare, np.where((guard > 1) & (side == LOW), np.inf, guard.clip(1)))
-        self.make(at[short], side, level(pushes[short])[..., None], 0, last[short])
+        plan, (guard, limit) = self.plan, pushes
+        fades_at_once = self.needs.limits.counts_on_taps and guard > 0
+        last = 1 if fades_at_once else self.timetable.horizon() + 1
+        knots = max(last - 1, 2)
+        opposed = plan.need(1 - side, GUARD, 1) >= -RATIO_LIMIT
+        short = guard > plan.least_needed(side, GUARD, knots) or (
+            opposed and limit > plan.least_needed(side, LIMIT, knots)
+        )
+        if short and guard > -maximum(plan.most_needed(1 - side, GUARD, KNOTS), 0):
+            if guard > 0 and self.needs.terms.may_overshoot:
+                spared = guard + _SPARE_SHARE * (guard + _SPARE_SHARE)
+                guard = spared if guard > 1 and side == LOW else minimum(spared, maximum(guard, 1))
+            self.make(side, level(guard), level(limit), 0, last)
 
-    def guard_now(self, at: Array, side: int, push: Array | float) -> None:
+    @inlined
+    def make_now_as_gained(self, side: int, pushes: Pushes) -> None:
+        """For pushes by `Limits.gain`, which on the low side have single precision."""
+        if side == LOW:
+            self.make_now(side, Pushes(single(pushes.guard), single(pushes.limit)))
+        else:
+            self.make_now(side, pushes)
+
+    @inlined
+    def guard_now(self, side: int, push: float) -> None:
         """A push that any bus of the other side may overrule."""
-        pushes = np.full((len(at), 2), -RATIO_LIMIT, np.float32)
-        pushes[:, GUARD] = push
-        self.make_now(at, side, pushes)
+        self.make_now(side, Pushes(single(push), single(-RATIO_LIMIT)))
 
-    def reset(self, at: Array, side: int, rest_s: float = LAPSE_S) -> Array:
-        """Voids a side's needs, unless the last reset is under a crossing and `rest_s` old. Returns who did."""
-        tick, crossing_s = self.timetable.tick, self.timetable.crossing_s
-        at = at[(tick[at] - self.plan.marks[at, RESET + side]) * TICK_S > crossing_s[at] + rest_s]
-        self.plan.mark(at, RESET + side, tick[at])
-        return at
+    @compiled
+    def reset(self, side: int, rest_s: float) -> bool:
+        """Voids a side's needs, unless the last reset is under a crossing and `rest_s` old. Says whether it did."""
+        rested = self.since_reset_s(side) > self.timetable.crossing_s + rest_s
+        if rested:
+            self.plan.mark(RESET + side, self.timetable.tick)
+        return rested
 
-    def is_leading(self, at: Array, side: int) -> Array:
+    @inlined
+    def since_reset_s(self, side: int) -> float:
+        return (self.timetable.tick - self.plan.marks[RESET + side]) * TICK_S
+
+    @inlined
+    def need_now(self, side: int, release: float) -> Pushes:
+        """What its bus needs by the swing alone, if its slack counts `release` times."""
+        return self.needs.pushes(side, self.needs.helped(side), 1, single(release))
+
+    @inlined
+    def is_leading(self, side: int) -> bool:
         """Its own claim may be the one in force."""
-        return self.made_lately(at, side) & (self._lead.level[at, side] >= self.plan.levels[at, side, GUARD, 1])
+        return self.made_lately(side) and self.claimed.led_level[side] >= self.plan.levels[side, GUARD, 1]
 
-    def made_lately(self, at: Selection, side: int) -> Array:
-        timetable = self.timetable
-        since_s = (timetable.tick[at] - self._lead.tick[:, side][at]) * TICK_S
-        return since_s < timetable.crossing_s[at] + 3 * timetable.period_s[at]
+    @inlined
+    def made_lately(self, side: int) -> bool:
+        since_s = (self.timetable.tick - self.claimed.led_tick[side]) * TICK_S
+        return since_s < self.timetable.crossing_s + 3 * self.timetable.period_s

@@ -1,16 +1,17 @@
 """In a wide zone, a drift can cross the guard before a planned claim lands. A lane that sees one claims ahead of it."""
 
+from typing import Annotated, Any
+
 import numpy as np
 
+from fairvolt.compiled import F32, Flag, cells, clip, compiled, inlined, maximum, minimum, single
 from fairvolt.control.droop import PRESSED_PU
-from fairvolt.control.reading import DIRECTION, LOW, clip
-from fairvolt.control.rows import RowState
-from fairvolt.control.rule import Lanes
+from fairvolt.control.reading import LOW, BySide, direction_of
+from fairvolt.control.rows import LaneState
 from fairvolt.control.rules.corridor.claim.claims import Claims
 from fairvolt.control.rules.corridor.need.values import Needs
-from fairvolt.control.rules.corridor.plan import GUARD, KNOT, KNOTS, SHAPE, VALUE, level
+from fairvolt.control.rules.corridor.plan import GUARD, KNOTS, level
 from fairvolt.control.rules.corridor.regulators.terms import Terms
-from fairvolt.control.selection import at_tick, which
 from fairvolt.units import RATIO_LIMIT, TICK_S, Array
 
 _SAMPLE_TICKS, _SAMPLES = 12, 4
@@ -22,73 +23,100 @@ _SPREAD_SHARE = 0.7  # of a crossing, which is reckoned for a slower flood
 _NEAR_PU = 0.02
 _FIRST_KNOT = 2  # its ramp has yet to begin
 
+_NO_NEED: Any = np.uint8(0)
+_Samples = Annotated[Any, cells(np.float32, 2, _SAMPLES)]
 
-class Drift(RowState):
-    def __init__(self, lanes: Lanes, terms: Terms) -> None:
-        count = len(lanes.settings)
-        self._strain_pu, self._helped_pu = np.zeros((2, count, 2, _SAMPLES), np.float32)
-        self._pu_per_s = np.zeros((count, 2), np.float32)
-        self._slowest_pu_per_s = np.maximum(lanes.settings["noise_pu"], _SLOWEST_PU_PER_S)  # or it may be noise
-        self._since_let_go_s = np.zeros((count, 2), np.float32)
-        self._allowed = terms.claims_for_drift.copy()
 
+class Drift(LaneState):
+    _strain_pu: _Samples
+    _helped_pu: _Samples
+    _pu_per_s: BySide
+    _slowest_pu_per_s: F32
+    _since_let_go_s: BySide
+    _allowed: Flag
+
+    def start(self, settings: Array, terms: Terms) -> None:
+        self._slowest_pu_per_s = np.maximum(settings["noise_pu"], _SLOWEST_PU_PER_S)  # or it may be noise
+        self._allowed = terms.claims_for_drift[:]
+
+    @inlined
     def step(self, claims: Claims) -> None:
+        if claims.needs.sensed.age_ticks % _SAMPLE_TICKS == 0 and self._allowed:
+            self._sample(claims)
+
+    @compiled
+    def _sample(self, claims: Claims) -> None:
         needs = claims.needs
-        if not len(at := which(at_tick(needs.sensed.age_ticks, _SAMPLE_TICKS) & self._allowed)):
-            return
         # A claim on the present looks like a drift while it spreads.
-        calm_s = np.minimum(needs.prior.calm_s[at], needs.sensed.since_shock_s[at])
-        able = needs.able[at] & (calm_s > _SPREAD_SHARE * claims.timetable.crossing_s[at])
-        for side in range(len(DIRECTION)):
-            self._measure(needs, at, side)
-            pu_per_s = self._pu_per_s[at, side]
+        calm = minimum(needs.prior.calm_s, needs.sensed.since_shock_s) > _SPREAD_SHARE * claims.timetable.crossing_s
+        for side in range(2):
+            self._measure(needs, side)
             # While the zone pushes the other way, or far from the limit, it may be a claim that is yet to be heard of.
-            near = (needs.voltage.strain_pu[at, side] > _NEAR_PU) & (needs.helped(at, side) >= 0)
-            drifting = (pu_per_s > self._slowest_pu_per_s[at]) & (pu_per_s < _QUICKEST_PU_PER_S)
-            if len(lanes := at[able & near & drifting]):
-                self._claim(claims, lanes, side)
+            near = needs.voltage.strain_pu[side] > _NEAR_PU and needs.helped(side) >= 0
+            if self._slowest_pu_per_s < self._pu_per_s[side] < _QUICKEST_PU_PER_S and needs.own.able and calm and near:
+                self._claim(claims, side)
 
-    def _measure(self, needs: Needs, at: Array, side: int) -> None:
+    @inlined
+    def _measure(self, needs: Needs, side: int) -> None:
         """The zone's own push can hide a drift, but never counts as one: by a wrong swing, it would feed itself."""
-        strain_pu = np.c_[self._strain_pu[at, side, 1:], needs.voltage.strain_pu[at, side]]
-        helped_pu = DIRECTION[side] * needs.voltage.swing.voltage_pu(needs.prior.reached[at], at)
-        helped_pu = np.c_[self._helped_pu[at, side, 1:], helped_pu]
-        self._strain_pu[at, side], self._helped_pu[at, side] = strain_pu, helped_pu
-        seen = np.maximum(_steady_rise_per_s(strain_pu), self._pu_per_s[at, side])
+        strain_pu, helped_pu, last = self._strain_pu[side], self._helped_pu[side], _SAMPLES - 1
+        for sample in range(last):
+            strain_pu[sample], helped_pu[sample] = strain_pu[sample + 1], helped_pu[sample + 1]
+        strain_pu[last] = needs.voltage.strain_pu[side]
+        helped_pu[last] = direction_of(side) * needs.voltage.swing.voltage_pu(needs.prior.reached)
+        seen = maximum(_steady_rise_per_s(strain_pu, helped_pu, False), self._pu_per_s[side])
         # Nor does its letting go, which shows more and later than a lane may think.
-        holding = helped_pu[:, 0] - helped_pu[:, -1] < _LET_GO_PU
-        since_s = self._since_let_go_s[at, side] = (self._since_let_go_s[at, side] + _SAMPLE_TICKS * TICK_S) * holding
-        seen *= since_s > _RESPONSES * needs.response_s[at]
-        self._pu_per_s[at, side] = np.minimum(seen, _steady_rise_per_s(strain_pu + helped_pu))
+        holding = helped_pu[0] - helped_pu[last] < _LET_GO_PU
+        self._since_let_go_s[side] = (self._since_let_go_s[side] + _SAMPLE_TICKS * TICK_S) * holding
+        seen *= self._since_let_go_s[side] > _RESPONSES * needs.own.response_s
+        self._pu_per_s[side] = minimum(seen, _steady_rise_per_s(strain_pu, helped_pu, True))
 
-    def _claim(self, claims: Claims, at: Array, side: int) -> None:
+    @inlined
+    def _claim(self, claims: Claims, side: int) -> None:
         """Just enough at each knot to stay in band. A ramp so gentle stays fair, although some may hear of it late."""
-        needs, timetable, direction = claims.needs, claims.timetable, DIRECTION[side]
-        last = np.ceil(timetable.reachable(at))
-        ahead_s = (np.minimum(KNOT, last[:, None]) - timetable.phase[at, None]) * timetable.period_s[at, None]
-        strain_pu = needs.unsuspected_pu(at, side)
-        over_pu = (strain_pu - PRESSED_PU)[:, None] + self._pu_per_s[at, side, None] * ahead_s
-        moved_pu = needs.voltage.swing.voltage_pu(needs.prior.reached[at], at)[:, None] + direction * over_pu
-        notice = (ahead_s - timetable.period_s[at, None]) / timetable.notice_s(at)[:, None]
-        bare, spared, roomy = (
-            np.minimum(
-                direction * needs.voltage.swing.ratio(moved_pu + direction * spare_pu, at[:, None]),
-                RATIO_LIMIT if side == LOW else 1,  # no sun is spilled on a forecast
-            )
-            for spare_pu in (_LEAST_SPARE_PU, _SPARE_PU * clip(notice, 0.3, 1), _ROOMY_PU)
-        )
-        held = np.maximum(VALUE.take(claims.plan.levels[at, side, GUARD]), 0)
+        horizon, short = claims.timetable.horizon(), False
+        for knot in range(_FIRST_KNOT, horizon + 1):
+            short |= self._wanted(claims, side, knot)[0]
+        if short:
+            for knot in range(KNOTS - 1, -1, -1):  # backward, since a claim raises the later knots too
+                _, wanted = self._wanted(claims, side, knot)
+                claims.make(side, wanted, _NO_NEED, max(knot, _FIRST_KNOT), min(knot, horizon + 1))
+
+    @compiled
+    def _wanted(self, claims: Claims, side: int, knot: int) -> tuple[bool, int]:
+        """Whether the plan is short at this knot, and the level to claim there."""
+        needs, timetable, pu_per_s = claims.needs, claims.timetable, self._pu_per_s[side]
+        ahead_s = (min(knot, timetable.horizon()) - timetable.phase) * timetable.period_s
+        strain_pu, notice = needs.unsuspected_pu(side), (ahead_s - timetable.period_s) / timetable.notice_s()
+        over_pu = strain_pu - PRESSED_PU + pu_per_s * ahead_s
+        moved_pu = direction_of(side) * needs.voltage.swing.voltage_pu(needs.prior.reached) + over_pu
+        bare = _push_for(needs, side, moved_pu + _LEAST_SPARE_PU)
+        spared = _push_for(needs, side, moved_pu + _SPARE_PU * clip(notice, 0.3, 1))
+        held = maximum(claims.plan.need(side, GUARD, knot), 0)
         # Where all hear in time, room costs only vars. A nearer knot risks fairness, for a drift that may yet stop.
-        soon = PRESSED_PU - strain_pu < _SOON_S * self._pu_per_s[at, side]
-        bare = np.where(notice < 1, bare * soon[:, None], np.maximum(bare, np.minimum(spared, 1)))
-        spared = np.where(notice < 1, spared * (bare > held), np.maximum(spared, np.minimum(roomy, 1)))
-        short = ((bare > held) & (KNOT >= _FIRST_KNOT) & (last[:, None] >= KNOT)).any(axis=1)
-        levels = np.zeros((len(at), SHAPE[1], KNOTS), np.uint8)
-        levels[:, GUARD] = level(spared) * (spared > 0)
-        claims.make(at[short], side, levels[short], _FIRST_KNOT, last[short] + 1)
+        if notice < 1:
+            short = PRESSED_PU - strain_pu < _SOON_S * pu_per_s and bare > held
+            push = spared if short else 0.0
+        else:
+            short = maximum(bare, minimum(spared, 1)) > held
+            push = maximum(spared, minimum(_push_for(needs, side, moved_pu + _ROOMY_PU), 1))
+        return short, level(push) if push > 0 else _NO_NEED
 
 
-def _steady_rise_per_s(samples: Array) -> Array:
-    """0 for a step, which shows in one interval alone."""
-    rises = np.diff(samples) / (_SAMPLE_TICKS * TICK_S)
-    return rises.mean(axis=1) * (rises.min(axis=1) > rises.mean(axis=1) / 2)
+@inlined
+def _push_for(needs: Needs, side: int, moved_pu: float) -> float:
+    """No sun is spilled on a forecast."""
+    push = direction_of(side) * needs.voltage.swing.ratio(direction_of(side) * moved_pu)
+    return minimum(push, RATIO_LIMIT if side == LOW else 1.0)
+
+
+@inlined
+def _steady_rise_per_s(strain_pu: Any, helped_pu: Any, unaided: bool) -> float:
+    """Of its strain, or of what that would be `unaided`. 0 for a step, which shows in one interval alone."""
+    total, least, earlier_pu = single(0), single(np.inf), strain_pu[0] + helped_pu[0] * unaided
+    for sample in range(1, _SAMPLES):
+        later_pu = strain_pu[sample] + helped_pu[sample] * unaided
+        rise = (later_pu - earlier_pu) / (_SAMPLE_TICKS * TICK_S)
+        total, least, earlier_pu = total + rise, minimum(least, rise), later_pu
+    mean = total / (_SAMPLES - 1)
+    return mean * (least > mean / 2)

@@ -4,42 +4,56 @@ Another piece may need help that it cannot ask for, and would otherwise spill su
 headroom, until that claim fades. In a crowd few speak, and deaths seldom part it.
 """
 
+from typing import Annotated
+
 import numpy as np
 
+from fairvolt.compiled import F64, array_of, compiled, double, inlined
 from fairvolt.control.airtime import is_crowded
-from fairvolt.control.reading import DIRECTION
-from fairvolt.control.rows import RowState
+from fairvolt.control.reading import direction_of
+from fairvolt.control.rows import LaneState
 from fairvolt.control.rule import Lanes
 from fairvolt.control.rules.corridor.claim.claims import Claims
 from fairvolt.control.rules.corridor.frame import News
 from fairvolt.control.rules.corridor.regulators.terms import Terms
-from fairvolt.control.selection import which
+from fairvolt.control.rules.corridor.regulators.values import Pushes
 from fairvolt.control.settings import NOBODY
-from fairvolt.units import RATIO_LIMIT, TICK_S
+from fairvolt.units import RATIO_LIMIT, TICK_S, Array
 
 _CALL_S = 3.0  # in which urgent news is sent three times
 _MISSING_SHARE, _LEAST_MISSING = 0.35, 3
 _PUSHING = 0.1
 
+Unheard = Annotated[Array, array_of(bool, 2)]
 
-class RollCall(RowState):
-    def __init__(self, lanes: Lanes, terms: Terms) -> None:
-        self._links = lanes.neighbors.copy()
-        self._unheard = np.zeros(self._links.shape, bool)
-        too_many = np.maximum(_MISSING_SHARE * (self._links != NOBODY).sum(axis=1), _LEAST_MISSING)
-        self._too_many = np.where(terms.calls_roll & ~is_crowded(lanes.settings), too_many, np.inf)
 
-    def step(self, claims: Claims, news: News) -> None:
+class RollCall(LaneState):
+    _too_many: F64
+
+    def start(self, lanes: Lanes, terms: Terms) -> None:
+        self.links, self.unheard = lanes.neighbors.copy(), np.zeros(lanes.neighbors.shape, bool)  # of any width
+        too_many = np.maximum(_MISSING_SHARE * (self.links != NOBODY).sum(axis=1), _LEAST_MISSING)
+        self._too_many = np.where(terms.calls_roll[:] & ~is_crowded(lanes.settings), too_many, np.inf)
+
+    @inlined
+    def step(self, claims: Claims, news: News, links: Array, unheard: Array) -> None:
+        if claims.needs.sensed.since_shock_s < _CALL_S + TICK_S / 2:
+            self._call(claims, news, links[self.row], unheard[self.row])
+
+    @compiled
+    def _call(self, claims: Claims, news: News, links: Array, unheard: Array) -> None:
         needs, plan, since_s = claims.needs, claims.plan, claims.needs.sensed.since_shock_s
-        if not len(at := which(since_s < _CALL_S + TICK_S / 2)):
-            return
-        shocked = at[since_s[at] == 0]
-        self._unheard[shocked] = self._links[shocked] != NOBODY
-        delivery, link = np.nonzero(self._links[news.lane] == news.sender[:, None])
-        self._unheard[news.lane[delivery], link] = False
+        missing = 0
+        for link, neighbor in enumerate(links):
+            if since_s == 0:
+                unheard[link] = neighbor != NOBODY
+            if unheard[link]:
+                for delivery in news.of(self.row):
+                    unheard[link] &= news.told(delivery).sender != neighbor
+            missing += unheard[link]
         # Without urgent news, its neighbors had no reason to speak.
-        at = at[(since_s[at] > _CALL_S - TICK_S / 2) & (needs.prior.calm_s[at] < _CALL_S) & needs.able[at]]
-        at = at[(self._unheard[at].sum(axis=1) >= self._too_many[at]) & ~plan.crossed[at]]
-        for side, direction in enumerate(DIRECTION):
-            lanes = at[direction * plan.ratio[at, 1] > _PUSHING]
-            claims.make_now(lanes, side, np.tile([1.0, -RATIO_LIMIT], (len(lanes), 1)))
+        over = since_s > _CALL_S - TICK_S / 2 and needs.prior.calm_s < _CALL_S
+        if over and missing >= self._too_many and needs.own.able and not plan.crossed:
+            for side in range(2):
+                if direction_of(side) * plan.ratio[1] > _PUSHING:
+                    claims.make_now(side, Pushes(double(1), double(-RATIO_LIMIT)))

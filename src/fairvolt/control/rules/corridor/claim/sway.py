@@ -4,12 +4,14 @@ Two buses of one side may take turns at being the neediest: the zone leans to on
 district that is named for a second time counts from then on, together with the one that is named now.
 """
 
+from typing import Annotated, Any
+
 import numpy as np
 
-from fairvolt.control.reading import HIGH, LOW, clip
-from fairvolt.control.rows import RowState
-from fairvolt.control.rule import Lanes
-from fairvolt.control.rules.corridor.plan import NEVER
+from fairvolt.compiled import F32, cells, clip, compiled, inlined, maximum, minimum
+from fairvolt.control.rows import LaneState
+from fairvolt.control.rules.corridor.claim.claims import Claims
+from fairvolt.control.rules.corridor.plan import NEVER, PLACE
 from fairvolt.control.settings import DISTRICTS
 from fairvolt.units import TICK_S, TICKS_PER_S, Array
 
@@ -17,28 +19,40 @@ _SETTLED_S = 6.0  # until then, many buses name their districts in passing
 _ROOMY_PU, _ROOMY_WIDTH_PU = 0.02, 0.015
 _LEAST_TURN_TICKS, _RECALL_TICKS = TICKS_PER_S, 60 * TICKS_PER_S
 
+_ByDistrict = Annotated[Any, cells(np.float32, DISTRICTS, together=True)]
+_TicksByDistrict = Annotated[Any, cells(np.int64, 2, DISTRICTS, together=True)]
 
-class Sway(RowState):
-    def __init__(self, lanes: Lanes) -> None:
-        self._over_district, self._outswayed = lanes.settings["sway"].copy(), lanes.settings["outswayed"].copy()
-        self._torn_s = np.zeros(len(lanes.settings), np.float32)
-        self._named_tick, self._returned_tick = np.full((2, len(lanes.settings), 2, DISTRICTS), NEVER)
 
-    def step(self, at: Array, district: Array, tick: Array, torn: Array, strain_pu: Array) -> tuple[Array, Array]:
-        """Its greatest sway over the districts that count, and the least by which others outdo it there.
+class Sway(LaneState):
+    _over_district: _ByDistrict
+    _outswayed: _ByDistrict
+    _torn_s: F32
+    _named_tick: _TicksByDistrict
+    _returned_tick: _TicksByDistrict
 
-        Both are (lanes, side), like its strain and the `district` that is named.
-        """
-        self._torn_s[at] = (self._torn_s[at] + TICK_S) * torn
-        settled, named, tick = self._torn_s[at, None] > _SETTLED_S, (at[:, None], [LOW, HIGH], district), tick[:, None]
-        absent_ticks = tick - self._named_tick[named]
-        returns = settled & (absent_ticks > _LEAST_TURN_TICKS) & (absent_ticks < _RECALL_TICKS)
-        self._named_tick[named] = np.where(settled, tick, NEVER)
-        self._returned_tick[named] = np.where(returns, tick, self._returned_tick[named])
-        counts = settled[..., None] & (self._returned_tick[at] > tick[..., None] - _RECALL_TICKS)
-        counts |= district[..., None] == np.arange(DISTRICTS)
-        sway = np.where(counts, self._over_district[at, None], -np.inf).max(axis=2)
+    def start(self, settings: Array) -> None:
+        self._over_district, self._outswayed = settings["sway"], settings["outswayed"]
+        self._named_tick = self._returned_tick = NEVER
+
+    @inlined
+    def time(self, torn: bool) -> None:
+        self._torn_s = self._torn_s + TICK_S if torn else 0.0
+
+    @compiled
+    def over(self, claims: Claims, side: int) -> tuple[float, float]:
+        """Its greatest sway over a side's districts that count, and the least by which others outdo it there."""
+        tick, named = claims.timetable.tick, claims.plan.marks[PLACE + side] % DISTRICTS
+        named_sway, outswayed = self._over_district[named], self._outswayed[named]
+        if self._torn_s <= _SETTLED_S:
+            self._named_tick[side, named] = NEVER
+            return named_sway, outswayed
+        if _LEAST_TURN_TICKS < tick - self._named_tick[side, named] < _RECALL_TICKS:
+            self._returned_tick[side, named] = tick
+        self._named_tick[side, named], sway = tick, named_sway
+        for district in range(DISTRICTS):
+            if self._returned_tick[side, district] > tick - _RECALL_TICKS:
+                sway = maximum(sway, self._over_district[district])
+                outswayed = minimum(outswayed, self._outswayed[district])
         # A lane that has much room shows that the other bus has too.
-        named_sway = self._over_district[at[:, None], district]
-        sway = named_sway + (sway - named_sway) * clip((strain_pu - _ROOMY_PU) / _ROOMY_WIDTH_PU, 0, 1)
-        return sway, np.where(counts, self._outswayed[at, None], np.inf).min(axis=2)
+        strained = clip((claims.needs.voltage.strain_pu[side] - _ROOMY_PU) / _ROOMY_WIDTH_PU, 0, 1)
+        return named_sway + (sway - named_sway) * strained, outswayed

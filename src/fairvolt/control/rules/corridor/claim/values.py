@@ -1,12 +1,16 @@
 """What claiming hands on, beside the claims that it has put into the draft."""
 
-from dataclasses import dataclass
+from typing import Annotated, Any
 
-from fairvolt.units import Array
+import numpy as np
+
+from fairvolt.compiled import F32, Flag, cells
+from fairvolt.control.rows import LaneState
+from fairvolt.control.rules.corridor.plan import Ticks
 
 
-@dataclass(frozen=True)
-class Claimed:
-    led_tick: Array  # (lanes, side): when it last made a claim of its own
-    in_conflict: Array  # its zone's plan may then never take over what its droop pushes
-    traded: Array  # the ratio of vars that the high side gives up for a spill
+class Claimed(LaneState):
+    led_tick: Ticks  # when it last made a claim of its own,
+    led_level: Annotated[Any, cells(np.uint8, 2)]  # and the most that it has lately claimed
+    in_conflict: Flag  # its zone's plan may then never take over what its droop pushes
+    traded: F32  # the ratio of vars that the high side gives up for a spill

@@ -3,18 +3,19 @@
 A slow inverter that waits for the limit is seconds late. A quick one is not, and does without this.
 """
 
+from math import nan
+
 import numpy as np
 
+from fairvolt.compiled import F32, Flag, Floats, clip, inlined, kernel, maximum, minimum, tiles, where, width
 from fairvolt.control.inverter_model import response_s
-from fairvolt.control.reading import DIRECTION, clip
-from fairvolt.control.rows import RowState
+from fairvolt.control.reading import HIGH, LOW, BySide, direction_of
+from fairvolt.control.rows import LaneState
 from fairvolt.control.rules.corridor.regulators.terms import Terms
 from fairvolt.control.rules.corridor.sense.values import Voltage
 from fairvolt.control.rules.corridor.thresholds import QUICK_S, SHOCK_PU
-from fairvolt.control.selection import which
 from fairvolt.units import TICK_S, Array
 
-_TOWARD = -np.array(DIRECTION, np.float32)  # a rise of the voltage, as a strain of each side
 _SAMPLE_S = 0.75  # at least, or noise would hide the rate
 _SLOWEST_PU_PER_S = 0.0015  # the guard and the plan cover a slower move
 _SWINGS = 2.0  # its zone's moves may be this many times what they seem,
@@ -24,52 +25,80 @@ _QUICKENING = 3.0  # a larger rise from one sample to the next is a step, which 
 _SPREADING_S, _MOST_AHEAD_PU = 1.5, 0.03
 
 
-class Lurch(RowState):
-    """`Needs` says what the public arrays mean."""
+class Lurch(LaneState):
+    """`OwnNeeds` says what the public fields mean."""
 
-    def __init__(self, settings: Array, terms: Terms) -> None:
-        count = len(settings)
-        self._response_s, self._noise_pu = response_s(settings), settings["noise_pu"].copy()
-        self._allowed = terms.anticipates & (self._response_s > QUICK_S)
-        self.surely_reached = np.where(self._allowed, 0, np.nan).astype(np.float32)
-        self._was_fresh = np.zeros(count, bool)
-        self._since_s, self._moved_pu = np.zeros((2, count), np.float32)  # since the last sample
-        self._helped_pu = np.zeros((count, 2), np.float32)  # then: by its zone's ratio, and by its own
-        self._expected_pu, self._run_pu, self._pu_per_s = np.zeros((3, count, 2), np.float32)
-        self.ahead_pu, self.thrown_pu, self.jump_pu = np.zeros((3, count, 2), np.float32)
+    allowed: Flag
+    surely_reached: F32
+    ahead_pu: BySide
+    thrown_pu: BySide
+    jump_pu: BySide
+    _response_s: F32
+    _noise_pu: F32
+    _was_fresh: Flag
+    _is_due: Flag  # for a sample
+    _since_s: F32  # since the last one
+    _moved_pu: F32
+    _zone_helped_pu: F32  # then: by its zone's ratio,
+    _own_helped_pu: F32  # and by its own
+    _expected_pu: BySide
+    _run_pu: BySide
+    _pu_per_s: BySide
 
-    def step(self, voltage: Voltage, reached: Array, applied: Array) -> None:
-        if not np.count_nonzero(self._allowed):
-            return
+    def start(self, settings: Array, terms: Terms) -> None:
+        self._response_s, self._noise_pu = response_s(settings), settings["noise_pu"]
+        self.allowed = terms.anticipates[:] & (response_s(settings) > QUICK_S)
+        self.surely_reached = np.where(self.allowed, 0, nan)
+
+    def unshown(self) -> Array:
+        """For each lane, the share of what it expected at its last sample that has yet to show in the coming tick."""
+        self._exponents(exponents := np.empty(len(self), np.float32))
+        return np.exp(exponents, out=exponents)  # NumPy's is vectorized, and Numba's is not
+
+    @kernel
+    def _exponents(self, exponents: Floats) -> None:
+        for tile in range(tiles(self)):
+            for i in range(width(self, tile)):
+                lane = self[tile, i]
+                exponents[lane.row] = -(lane._since_s + TICK_S) / (_SHOWING_RESPONSES * lane._response_s)
+
+    @inlined
+    def watch(self, voltage: Voltage, reached: float) -> None:
         self._since_s += TICK_S
         self._moved_pu += voltage.step_pu
-        self.jump_pu.fill(0)
-        self.surely_reached += (reached - self.surely_reached) * np.float32(TICK_S / _LATE_S)
+        self.jump_pu[LOW] = self.jump_pu[HIGH] = 0.0
+        self.surely_reached += (reached - self.surely_reached) * (TICK_S / _LATE_S)
         self.surely_reached *= abs(self.surely_reached) > 1e-6  # subnormal numbers are slow
         # A reading shows a tick after it came.
         due = (self._was_fresh & (self._since_s > _SAMPLE_S)) | (abs(voltage.step_pu) > SHOCK_PU)
-        self._was_fresh = voltage.fresh.copy()
-        if len(at := which(due & self._allowed)):
-            helped_pu = np.array([voltage.swing.voltage_pu(ratio[at], at) for ratio in (reached, applied)]).T
-            self._follow(voltage, at, self._weather_pu(at, helped_pu))
-            self._since_s[at] = self._moved_pu[at] = 0
+        self._is_due, self._was_fresh = due & self.allowed, voltage.fresh
 
-    def _weather_pu(self, at: Array, helped_pu: Array) -> Array:
-        """The move toward each side since the last sample, less all that control could have done."""
-        own_pu = ((helped_pu - self._helped_pu[at])[..., None] * _TOWARD).max(axis=1).clip(0)
-        left = np.exp(-self._since_s[at] / (_SHOWING_RESPONSES * self._response_s[at]))
-        expected_pu = self._expected_pu[at] * left[:, None] + _SWINGS * own_pu
-        beyond_pu = (self._moved_pu[at, None] * _TOWARD).clip(0) - expected_pu
-        self._helped_pu[at], self._expected_pu[at] = helped_pu, (-beyond_pu).clip(0) * (beyond_pu < -1e-6)
-        return beyond_pu.clip(0)
+    @inlined
+    def sample(self, voltage: Voltage, reached: float, applied: float, unshown: float) -> None:
+        if not self._is_due:
+            return
+        zone_pu, own_pu = voltage.swing.voltage_pu(reached), voltage.swing.voltage_pu(applied)
+        for side in range(2):
+            self._follow(side, voltage, self._weather_pu(side, zone_pu, own_pu, unshown))
+        self._zone_helped_pu, self._own_helped_pu, self._since_s, self._moved_pu = zone_pu, own_pu, 0.0, 0.0
 
-    def _follow(self, voltage: Voltage, at: Array, weather_pu: Array) -> None:
-        since_s, shock_pu = self._since_s[at, None], SHOCK_PU + voltage.resolution_pu[at, None]
-        moving = weather_pu > _SLOWEST_PU_PER_S * since_s + self._noise_pu[at, None]
-        run_pu = self._run_pu[at] = (self._run_pu[at] + weather_pu) * moving
-        pu_per_s = weather_pu / since_s * moving
-        ahead_pu = np.minimum(pu_per_s, _QUICKENING * self._pu_per_s[at]) * (self._response_s[at, None] + _SPREADING_S)
-        self._pu_per_s[at] = pu_per_s
-        self.thrown_pu[at] = run_pu * (run_pu > shock_pu)
-        self.ahead_pu[at] = clip(ahead_pu, 0, _MOST_AHEAD_PU) * (run_pu > shock_pu)
-        self.jump_pu[at] = weather_pu * (weather_pu > shock_pu)
+    @inlined
+    def _weather_pu(self, side: int, zone_pu: float, own_pu: float, unshown: float) -> float:
+        """The move toward this side since the last sample, less all that control could have done."""
+        toward = -direction_of(side)
+        done_pu = maximum((zone_pu - self._zone_helped_pu) * toward, (own_pu - self._own_helped_pu) * toward)
+        expected_pu = self._expected_pu[side] * unshown + _SWINGS * maximum(done_pu, 0)
+        beyond_pu = maximum(self._moved_pu * toward, 0) - expected_pu
+        self._expected_pu[side] = where(beyond_pu < -1e-6, -beyond_pu, 0.0)
+        return maximum(beyond_pu, 0)
+
+    @inlined
+    def _follow(self, side: int, voltage: Voltage, weather_pu: float) -> None:
+        shock_pu = SHOCK_PU + voltage.resolution_pu
+        moving = weather_pu > _SLOWEST_PU_PER_S * self._since_s + self._noise_pu
+        run_pu, pu_per_s = (self._run_pu[side] + weather_pu) * moving, weather_pu / self._since_s * moving
+        ahead_pu = minimum(pu_per_s, _QUICKENING * self._pu_per_s[side]) * (self._response_s + _SPREADING_S)
+        self._run_pu[side], self._pu_per_s[side] = run_pu, pu_per_s
+        self.thrown_pu[side] = run_pu * (run_pu > shock_pu)
+        self.ahead_pu[side] = clip(ahead_pu, 0, _MOST_AHEAD_PU) * (run_pu > shock_pu)
+        self.jump_pu[side] = weather_pu * (weather_pu > shock_pu)

@@ -2,89 +2,103 @@
 
 import numpy as np
 
+from fairvolt.compiled import Floats, clip, inlined, kernel, maximum, minimum, tiles, where, width
 from fairvolt.control.droop import PRESSED_PU, SILENCE_S
 from fairvolt.control.inverter_model import response_s
-from fairvolt.control.reading import clip
-from fairvolt.control.rows import RowState
-from fairvolt.control.rule import Lanes, View
+from fairvolt.control.rows import LaneState
+from fairvolt.control.rule import Lanes
 from fairvolt.control.rules.corridor.act.values import Effort
 from fairvolt.control.rules.corridor.agree.values import Prior
 from fairvolt.control.rules.corridor.guard import battery_guard_pu
 from fairvolt.control.rules.corridor.need.idle_spill import IdleSpill
 from fairvolt.control.rules.corridor.need.lurch import Lurch
-from fairvolt.control.rules.corridor.need.values import DROOPED_S, Needs
+from fairvolt.control.rules.corridor.need.values import DROOPED_S, Needs, OwnNeeds
 from fairvolt.control.rules.corridor.options import Options
 from fairvolt.control.rules.corridor.regulators.terms import Terms
 from fairvolt.control.rules.corridor.regulators.values import Limits
-from fairvolt.control.rules.corridor.sense.values import Sensed
-from fairvolt.control.rules.corridor.thresholds import EDGE_PU, LAPSE_S, QUICK_S, SOLAR_SHARE
+from fairvolt.control.rules.corridor.sense.values import Sensed, Voltage
+from fairvolt.control.rules.corridor.thresholds import EDGE_PU, LAPSE_S, SOLAR_SHARE
+from fairvolt.control.view import LaneView
 from fairvolt.units import SOLAR, TICK_S, Array
 
 _FIRST_TICKS = 2  # before the median of three readings means anything
 _PATIENT_PU, _PATIENCE_S = 0.052, 7.5
 _DROOPED = 0.05  # a mean push by droop that counts
+_NONE_IS_SLOW = np.empty(0, np.float32)
 
 
-class Need(RowState):
+class Need(LaneState):
+    _own: OwnNeeds
+    _idle_spill: IdleSpill
+    _lurch: Lurch
+
     def __init__(self, lanes: Lanes, terms: Terms, guard_pu: Array, options: Options) -> None:
-        settings, count = lanes.settings, len(lanes.settings)
-        self._terms, self._options = terms, options
-        self._idle_spill, self._lurch = IdleSpill(settings, terms), Lurch(settings, terms)
-        self._response_s, self._largest_swing_pu = response_s(settings), settings["swing_pu"].max(axis=1)
-        self._guard_pu, self._battery_guard_pu = guard_pu.copy(order="F"), battery_guard_pu(settings, terms)
-        self._spill_credit = np.where(settings["kind"] == SOLAR, SOLAR_SHARE, SOLAR_SHARE / 2)  # it sees no sun
-        self._spill_credit *= 1 - settings["others_spill_share"]
-        self._ward_is_idle = settings["ward_lacks_curve"] & terms.anticipates & (self._response_s > QUICK_S)
-        self._out_s = np.zeros((count, 2), np.float32, order="F")
-        self._age_s, self._drooped, self._drooping_s = np.zeros((3, count), np.float32)
+        super().__init__(len(settings := lanes.settings))
+        self._idle_spill.start(settings, terms)
+        self._lurch.start(settings, terms)
+        self._terms, self._any_slow = terms, bool(self._lurch.allowed[:].any())
+        self._own.response_s, self._own.largest_swing_pu = response_s(settings), settings["swing_pu"].max(axis=1)
+        self._own.guard_pu, self._own.battery_guard_pu = guard_pu, battery_guard_pu(settings, terms)
+        spill_credit = np.where(settings["kind"] == SOLAR, SOLAR_SHARE, SOLAR_SHARE / 2)  # a battery sees no sun
+        self._own.spill_credit = spill_credit * (1 - settings["others_spill_share"])
+        self._own.ward_is_idle = settings["ward_lacks_curve"] & self._lurch.allowed[:]
+        self._own.surely_reached, self._own.raise_gain = self._lurch.surely_reached, options.raise_gain
 
-    def step(self, view: View, prior: Prior, effort: Effort, sensed: Sensed, limits: Limits) -> Needs:
-        voltage = limits.heeded
+    def step(self, view: LaneView, prior: Prior, effort: Effort, sensed: Sensed, limits: Limits) -> Needs:
+        self._step(view, prior, effort, sensed, limits, self._lurch.unshown() if self._any_slow else _NONE_IS_SLOW)
+        return Needs(limits.heeded, sensed, limits, self._terms, prior, effort, self._own)
+
+    @kernel
+    def _step(
+        self, view: LaneView, prior: Prior, effort: Effort, sensed: Sensed, limits: Limits, unshown: Floats
+    ) -> None:
+        for tile in range(tiles(self)):
+            lanes = range(width(self, tile))
+            for i in lanes:
+                self[tile, i]._idle_spill.step(limits[tile, i].heeded, prior[tile, i].reached)
+            for i in lanes:
+                at = tile, i
+                self[at]._time_spells(view[at], effort[at], sensed[at], limits[at].heeded)
+                self[at]._time_droop(prior[at], effort[at])
+                self[at]._choose_pressed(prior[at], sensed[at], limits[at])
+            if len(unshown):
+                for i in lanes:
+                    self[tile, i]._lurch.watch(limits[tile, i].heeded, prior[tile, i].reached)
+                for i in lanes:
+                    at, lane = (tile, i), self[tile, i]
+                    lane._lurch.sample(limits[at].heeded, prior[at].reached, effort[at].applied, unshown[lane.row])
+                for i in lanes:
+                    self[tile, i]._hand_on_lurch()
+
+    @inlined
+    def _time_spells(self, view: LaneView, effort: Effort, sensed: Sensed, voltage: Voltage) -> None:
         # A lane on the curve would take its own doing, and its neighbors', for weather.
-        able = (sensed.seen_ticks > _FIRST_TICKS) & ((view.silent_s <= SILENCE_S) | (effort.applied == 0))
-        self._age_s += TICK_S
-        self._out_s += np.float32(TICK_S) * (voltage.strain_pu > PRESSED_PU)
-        self._out_s *= (voltage.strain_pu > EDGE_PU) & able[:, None]
-        self._time_droop(prior, effort)
-        self._idle_spill.step(voltage, prior.reached)
-        self._lurch.step(voltage, prior.reached, effort.applied)
-        return Needs(
-            voltage=voltage,
-            sensed=sensed,
-            limits=limits,
-            terms=self._terms,
-            prior=prior,
-            effort=effort,
-            able=able,
-            guard_pu=self._guard_pu,
-            pressed_pu=self._pressed_pu(prior, sensed, limits),
-            out_s=self._out_s,
-            response_s=self._response_s,
-            thrown_pu=self._lurch.thrown_pu,
-            jump_pu=self._lurch.jump_pu,
-            ahead_pu=self._lurch.ahead_pu,
-            idle_spill_s=self._idle_spill.for_s,
-            _surely_reached=self._lurch.surely_reached,
-            _ward_is_idle=self._ward_is_idle,
-            _distrust_s=self._idle_spill.distrust_s,
-            _age_s=self._age_s,
-            _drooped=self._drooped,
-            _drooping_s=self._drooping_s,
-            _battery_guard_pu=self._battery_guard_pu,
-            _largest_swing_pu=self._largest_swing_pu,
-            _spill_credit=self._spill_credit,
-            _raise_gain=self._options.raise_gain,
-        )
+        self._own.able = (sensed.seen_ticks > _FIRST_TICKS) & ((view.silent_s <= SILENCE_S) | (effort.applied == 0))
+        self._own.age_s += TICK_S
+        for side in range(2):
+            out_s = self._own.out_s[side] + where(voltage.strain_pu[side] > PRESSED_PU, TICK_S, 0.0)
+            self._own.out_s[side] = where((voltage.strain_pu[side] > EDGE_PU) & self._own.able, out_s, 0.0)
+        self._own.idle_spill_s, self._own.distrust_s = self._idle_spill.for_s, self._idle_spill.distrust_s
 
+    @inlined
     def _time_droop(self, prior: Prior, effort: Effort) -> None:
-        self._drooped -= clip(prior.fallen, 0, self._drooped)  # the zone has taken that much over
-        self._drooped += (np.maximum(-effort.push, 0) - self._drooped) * (TICK_S / DROOPED_S)
-        self._drooped *= self._drooped > 1e-6
-        self._drooping_s = (self._drooping_s + TICK_S) * (self._drooped > _DROOPED)
+        drooped = self._own.drooped - clip(prior.fallen, 0, self._own.drooped)  # the zone has taken that much over
+        drooped += (maximum(-effort.push, 0) - drooped) * (TICK_S / DROOPED_S)
+        self._own.drooped = drooped * (drooped > 1e-6)
+        self._own.drooping_s = (self._own.drooping_s + TICK_S) * (drooped > _DROOPED)
 
-    def _pressed_pu(self, prior: Prior, sensed: Sensed, limits: Limits) -> Array:
+    @inlined
+    def _choose_pressed(self, prior: Prior, sensed: Sensed, limits: Limits) -> None:
         """In the reserve there is hardly a guard, so a bus that has only just drifted out gives the plan some time."""
-        patient = (abs(prior.reached) > 0.98) & (np.minimum(prior.calm_s, sensed.since_shock_s) > 2 * LAPSE_S)
+        patient = (abs(prior.reached) > 0.98) & (minimum(prior.calm_s, sensed.since_shock_s) > 2 * LAPSE_S)
         patient &= limits.may_wait & ~sensed.covering
-        patient &= np.maximum(*self._out_s.T) < _PATIENCE_S - 2 * self._response_s
-        return np.maximum(np.float32(_PATIENT_PU) * patient, limits.least_pressed_pu)
+        patient &= self._own.longest_out_s() < _PATIENCE_S - 2 * self._own.response_s
+        self._own.pressed_pu = maximum(where(patient, _PATIENT_PU, 0.0), limits.least_pressed_pu)
+
+    @inlined
+    def _hand_on_lurch(self) -> None:
+        lurch = self._lurch
+        self._own.surely_reached = lurch.surely_reached
+        for side in range(2):
+            self._own.thrown_pu[side], self._own.jump_pu[side] = lurch.thrown_pu[side], lurch.jump_pu[side]
+            self._own.ahead_pu[side] = lurch.ahead_pu[side]

@@ -6,11 +6,12 @@ lane says nothing, and itself follows a sudden push only as fast as it has room.
 
 import numpy as np
 
-from fairvolt.control.reading import BAND_PU
-from fairvolt.control.rows import RowState
-from fairvolt.control.rule import Lanes
+from fairvolt.compiled import F32, clip, inlined, maximum
+from fairvolt.control.reading import BAND_PU, BySide
+from fairvolt.control.rows import LaneState
 from fairvolt.control.rules.corridor.regulators.terms import TAPS_PU_S
 from fairvolt.control.rules.corridor.regulators.values import Leeway
+from fairvolt.control.rules.corridor.sense.values import Voltage
 from fairvolt.units import TICK_S, Array
 
 TAPS_AIM_PU = 0.042  # over one tap from the limit, and nearer than member taps keep a bus by themselves
@@ -20,31 +21,37 @@ _ROOM_SHARE = 0.4  # that it takes at a time, since the swing may be underrated 
 _STALE_PU = 0.005  # by which its section's worst may have eased unheard
 
 
-class Drag(RowState):
-    """Arrays are (lanes, side), for the side that is being dragged toward its limit."""
+class Drag(LaneState):
+    """A `side` is the one that is being dragged toward its limit."""
 
-    def __init__(self, lanes: Lanes) -> None:
-        settings, count = lanes.settings, len(lanes.settings)
+    _swing_pu: BySide
+    _out_weight: F32
+    _borne_s: BySide
+
+    def start(self, settings: Array) -> None:
         self._swing_pu = settings["swing_pu"][:, [1, 2]].clip(1e-6)
         # A reset would come too late in a wide zone, and then land on top of the taps.
-        self._out_weight = _BEARS_S / np.maximum(settings["hops"] * settings["hop_s"], _BEARS_OUT_S)[:, None]
-        self._borne_s = np.zeros((count, 2), np.float32)
+        self._out_weight = _BEARS_S / np.maximum(settings["hops"] * settings["hop_s"], _BEARS_OUT_S)
 
-    def step(self, at: Array, strain_pu: Array) -> Array:
+    @inlined
+    def step(self, side: int, strain_pu: float) -> bool:
         """Returns whether it still expects its taps to make room."""
-        weight = self._out_weight[at] * (strain_pu > BAND_PU) + (strain_pu > NEAR_PU) - (strain_pu < TAPS_AIM_PU)
-        borne_s = self._borne_s[at] + TICK_S * weight
-        self._borne_s[at] = borne_s.clip(0, 1.25 * _BEARS_S)
+        weight = self._out_weight * (strain_pu > BAND_PU) + (strain_pu > NEAR_PU) - (strain_pu < TAPS_AIM_PU)
+        borne_s = self._borne_s[side] + TICK_S * weight
+        self._borne_s[side] = clip(borne_s, 0, 1.25 * _BEARS_S)
         return borne_s < _BEARS_S
 
-    def leeway(self, at: Array, strain_pu: Array, section_pu: Array, resuming: Array, brace: Array) -> Leeway:
-        swing_pu, room_pu = self._swing_pu[at], NEAR_PU - np.maximum(strain_pu, section_pu - _STALE_PU)
-        return Leeway(
-            at=at,
-            brace=brace,
-            room=_ROOM_SHARE * room_pu / swing_pu,
+    @inlined
+    def allow(
+        self, leeway: Leeway, side: int, voltage: Voltage, section_pu: float, resuming: bool, brace: float
+    ) -> None:
+        strain_pu, swing_pu = voltage.strain_pu[side], self._swing_pu[side]
+        leeway.allow(
+            side,
+            brace,
+            room=_ROOM_SHARE * (NEAR_PU - maximum(strain_pu, section_pu - _STALE_PU)) / swing_pu,
             # That is a push that it needs, or that it was following until a restart.
-            in_full=(strain_pu[:, ::-1] > TAPS_AIM_PU) | resuming[:, None],
+            in_full=(voltage.strain_pu[1 - side] > TAPS_AIM_PU) | resuming,
             in_band=~((strain_pu > BAND_PU) | (section_pu > BAND_PU)),
             least_per_s=TAPS_PU_S / swing_pu,
         )

@@ -1,17 +1,19 @@
 """What a lane does differently on a feeder whose regulators are members, and so work for it."""
 
+from math import inf
+
 import numpy as np
 
-from fairvolt.control.reading import BAND_PU, DIRECTIONS, HIGH
-from fairvolt.control.rows import RowState
-from fairvolt.control.rule import Lanes, View
+from fairvolt.compiled import F32, Flag, clip, inlined, maximum, where
+from fairvolt.control.reading import BAND_PU, HIGH, LOW, BySide
+from fairvolt.control.rows import LaneState
 from fairvolt.control.rules.corridor.plan import SPARE_RATIO
 from fairvolt.control.rules.corridor.regulators.brace import Brace
 from fairvolt.control.rules.corridor.regulators.drag import NEAR_PU, TAPS_AIM_PU, Drag
 from fairvolt.control.rules.corridor.regulators.terms import TAPS_PU_S
 from fairvolt.control.rules.corridor.regulators.values import Leeway
 from fairvolt.control.rules.corridor.sense.values import Voltage
-from fairvolt.control.selection import which
+from fairvolt.control.view import LaneView
 from fairvolt.units import RATIO_LIMIT, TICK_S, Array
 
 GUARD_PU = 0.014  # two taps, for a bus that the taps cannot help
@@ -25,62 +27,74 @@ _SUDDEN_GUARD_PU = 0.004
 _BEARS_ALL_PU = 5.0  # an aim so far out that no ratio reaches it
 
 
-class BesideMembers(RowState):
-    """`Limits` says what the public arrays mean."""
+class BesideMembers(LaneState):
+    """`Limits` says what the public fields mean. Only lanes behind a member are stepped."""
 
-    def __init__(self, lanes: Lanes) -> None:
-        settings = lanes.settings
-        beside = settings["regulated"] & settings["has_members"]
-        self._behind, above = beside & settings["behind_regulator"], beside & ~settings["behind_regulator"]
-        self.counts_on_taps = self._behind.copy()
-        self._brace, self._drag = Brace(lanes), Drag(lanes)
-        self._waited_s = np.zeros((len(settings), 2), np.float32)
+    counts_on_taps: Flag
+    _brace: Brace
+    _drag: Drag
+    _waited_s: BySide
+    _swing_pu: BySide
+    _tried_s: F32
+
+    def start(self, settings: Array) -> None:
+        self._brace.start(settings)
+        self._drag.start(settings)
         self._swing_pu = settings["swing_pu"][:, [2, 1]].clip(1e-6)
-        self._tried_s = np.where(settings["hops"] * settings["hop_s"] < _NARROW_S, _TRIED_S, np.inf)[:, None]
-        self.sudden_guard = np.where(above[:, None], _SUDDEN_GUARD_PU / self._swing_pu, np.inf)
-        self.braced, self.unbraced = np.zeros((2, len(settings), 2), bool)
+        self._tried_s = np.where(settings["hops"] * settings["hop_s"] < _NARROW_S, _TRIED_S, inf)
 
-    def step(self, at: Array, view: View, voltage: Voltage, reached: Array) -> tuple[Array, Array]:
-        """Returns the least strain that each lane aims for on each side, and the most ratio that it absorbs."""
-        brace, strain_pu, helped = self._brace, voltage.strain_pu[at], DIRECTIONS.T * reached[:, None]
-        section_pu = _section_pu(view, at)
-        brace.step(at, voltage, helped)
-        opposed, arriving, relief_pu = helped < -SPARE_RATIO / 5, brace.is_arriving(at), brace.relief_pu(at)
-
-        worst_pu, waited_s = strain_pu + _BRACE_SHARE * relief_pu, self._waited_s[at]
-        easy = worst_pu < np.where(waited_s < _WAIT_S, TAPS_AIM_PU, _EASY_PU)
-        waited_s += TICK_S * ((worst_pu > NEAR_PU) - _FORGETS * easy)
-        waited_s[(relief_pu > 0) & ~arriving & (strain_pu + section_pu[:, ::-1] > _CRAMPED_PU)] = 2 * _WAIT_S
-        excess_s = (strain_pu - BAND_PU) / TAPS_PU_S  # that the taps would need
-        too_deep = (waited_s > self._tried_s[at]) & (excess_s > np.maximum(_WAIT_S - waited_s, 0))
-        waited_s[too_deep] = np.maximum(waited_s[too_deep], _WAIT_S)
-        patient = self._drag.step(at, strain_pu)
-        self._waited_s[at] = np.where(
-            opposed, _WAIT_S * (~patient & (strain_pu > BAND_PU)), waited_s.clip(0, 2 * _WAIT_S)
-        )
-        counting = self._waited_s[at] < _WAIT_S
-        self.counts_on_taps[at] = counting.all(axis=1)
-        self.braced = self.counts_on_taps[:, None] & (brace.left_s > 0)
-        self.unbraced = self._behind[:, None] & (brace.left_s == 0)
-
-        # Its taps will step away from a push for another section, unless a great shock has made that push stale.
-        shaken = brace.was_shaken(at)
-        unhelped = opposed | ((helped < SPARE_RATIO / 5) & ((strain_pu < TAPS_AIM_PU) | shaken[:, ::-1] & ~shaken))
-        bearing = patient & unhelped & ~(shaken & (relief_pu > BAND_PU))
+    @inlined
+    def step(self, view: LaneView, voltage: Voltage, reached: float, leeway: Leeway) -> tuple[float, float, float]:
+        """Returns the least strain that it aims for on each side, and the most ratio that it absorbs."""
+        self._brace.step(voltage, reached)
+        low_pu = self._least_aim_pu(LOW, view, voltage, reached)
+        high_pu = self._least_aim_pu(HIGH, view, voltage, -reached)
+        self.counts_on_taps = (self._waited_s[LOW] < _WAIT_S) & (self._waited_s[HIGH] < _WAIT_S)
+        for side in range(2):
+            self._drag.allow(leeway, side, voltage, _section_pu(view, side), view.resuming, self._brace.push[side])
         # No reserve is spent before the brace has shown what the vars can do.
-        most_absorbed = np.where(arriving[:, HIGH] & (reached >= -1), 1, RATIO_LIMIT)
-        return np.where(bearing, _BEARS_ALL_PU, TAPS_AIM_PU * counting), most_absorbed
+        return low_pu, high_pu, where(self._brace.is_arriving(HIGH) & (reached >= -1), 1.0, RATIO_LIMIT)
 
-    def leeway(self, view: View, voltage: Voltage) -> Leeway:
-        at = which(self._behind)
-        resuming = np.broadcast_to(view.resuming, view.member.shape)[at]
-        return self._drag.leeway(at, voltage.strain_pu[at], _section_pu(view, at), resuming, self._brace.push[at])
+    @inlined
+    def _least_aim_pu(self, side: int, view: LaneView, voltage: Voltage, helped: float) -> float:
+        brace, strain_pu, opposed = self._brace, voltage.strain_pu[side], helped < -SPARE_RATIO / 5
+        patient = self._drag.step(side, strain_pu)
+        waited_s = self._wait(side, strain_pu, _section_pu(view, 1 - side))
+        self._waited_s[side] = where(opposed, where(~patient & (strain_pu > BAND_PU), _WAIT_S, 0.0), waited_s)
+        # Its taps will step away from a push for another section, unless a great shock has made that push stale.
+        shaken, shaken_back = brace.was_shaken(side), brace.was_shaken(1 - side)
+        unhelped = opposed | ((helped < SPARE_RATIO / 5) & ((strain_pu < TAPS_AIM_PU) | shaken_back & ~shaken))
+        bearing = patient & unhelped & ~(shaken & (brace.relief_pu(side) > BAND_PU))
+        return where(bearing, _BEARS_ALL_PU, where(self._waited_s[side] < _WAIT_S, TAPS_AIM_PU, 0.0))
 
-    def limit(self, most: Array, side: int, helped: Array) -> None:
-        """In place. A full claim for a shock that the brace and the taps are answering would land on top."""
-        if len(at := which(self.braced[:, side])):
-            most[at] = (np.maximum(helped[at], 0) + _HEDGE_PU / self._swing_pu[at, side])[:, None]
+    @inlined
+    def _wait(self, side: int, strain_pu: float, opposite_pu: float) -> float:
+        """For how long it has now waited for the taps. `opposite_pu` is its section's strain on the other side."""
+        relief_pu, waited_s = self._brace.relief_pu(side), self._waited_s[side]
+        worst_pu = strain_pu + _BRACE_SHARE * relief_pu
+        easy = np.float64(worst_pu) < where(waited_s < _WAIT_S, TAPS_AIM_PU, _EASY_PU)
+        waited_s = np.float32(waited_s + TICK_S * (np.float64(worst_pu > NEAR_PU) - where(easy, _FORGETS, 0.0)))
+        cramped = (relief_pu > 0) & ~self._brace.is_arriving(side) & (strain_pu + opposite_pu > _CRAMPED_PU)
+        waited_s = where(cramped, 2 * _WAIT_S, waited_s)
+        excess_s = (strain_pu - BAND_PU) / TAPS_PU_S  # that the taps would need
+        too_deep = (waited_s > self._tried_s) & (excess_s > maximum(_WAIT_S - waited_s, 0))
+        return clip(waited_s, where(too_deep, _WAIT_S, 0.0), 2 * _WAIT_S)
+
+    @inlined
+    def is_bracing(self, side: int) -> bool:
+        return self._brace.left_s[side] > 0
+
+    @inlined
+    def hedge(self, side: int, helped: float) -> float:
+        """The most that it asks for while it is braced. A full claim would land on top of the brace and the taps."""
+        return maximum(helped, 0) + _HEDGE_PU / self._swing_pu[side]
 
 
-def _section_pu(view: View, at: Array) -> Array:
-    return np.zeros((len(at), 2), np.float32) if view.section_strain_pu is None else view.section_strain_pu[at]
+def sudden_guard(settings: Array) -> Array:
+    above = settings["regulated"] & settings["has_members"] & ~settings["behind_regulator"]
+    return np.where(above[:, None], _SUDDEN_GUARD_PU / settings["swing_pu"][:, [2, 1]].clip(1e-6), inf)
+
+
+@inlined
+def _section_pu(view: LaneView, side: int) -> float:
+    return where(view.has_sections, view.section_strain_pu[side], 0.0)

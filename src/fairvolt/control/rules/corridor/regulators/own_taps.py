@@ -4,21 +4,20 @@ A common ratio moves the voltage that the regulator holds. Where that would wind
 each lane follows a curve of its own voltage, which acts mostly at the far roofs, where the regulator does not look.
 """
 
+from math import inf
+from typing import Annotated, Any
+
 import numpy as np
 
-from fairvolt.control.reading import BAND_PU, DIRECTIONS, HIGH, LOW
-from fairvolt.control.rows import RowState
-from fairvolt.control.rule import Lanes, View
+from fairvolt.compiled import F32, F64, Flag, cells, clip, fmax, fmin, inlined, maximum, minimum, where
+from fairvolt.control.reading import BAND_PU, HIGH, LOW, BySide, direction_of
+from fairvolt.control.rows import LaneState
 from fairvolt.control.rules.corridor.agree.values import Prior
-from fairvolt.control.rules.corridor.plan import GUARD, LIMIT, SPARE_RATIO
+from fairvolt.control.rules.corridor.plan import SPARE_RATIO
 from fairvolt.control.rules.corridor.regulators.waiting import can_wait
 from fairvolt.control.rules.corridor.sense.values import Voltage
-from fairvolt.control.rules.corridor.thresholds import (
-    EDGE_PU,
-    GIVEN_UP_S,
-    LAPSE_S,
-)
-from fairvolt.control.selection import which
+from fairvolt.control.rules.corridor.thresholds import EDGE_PU, GIVEN_UP_S, LAPSE_S
+from fairvolt.control.view import LaneView
 from fairvolt.units import RATIO_LIMIT, TICK_S, Array
 
 GUARD_PU = 0.01  # the most that own taps can move a bus without its being a shock
@@ -37,93 +36,116 @@ _DARK_SUN = 0.2  # with less, a roof has too little to spill
 _SPILL_GUARD_PU = 0.002  # so that those near the limit help one that is past it. Twice this in the dark
 
 
-class BesideOwnTaps(RowState):
-    def __init__(self, lanes: Lanes) -> None:
-        settings, count, swing_pu = lanes.settings, len(lanes.settings), lanes.settings["zone_swing_pu"]
+class BesideOwnTaps(LaneState):
+    """`Limits` says what the public fields mean."""
+
+    given_up: Flag
+    giving_up: Flag
+    spills_first: Flag
+    light: F32
+    _can_wind: Flag
+    _overpowers: Flag
+    _vars_backfire: Flag
+    _most_once_given_up: F32
+    _spill_step: F32
+    _most_if_held: F32
+    _held_terms_pu: Annotated[Any, cells(np.float32, 2, 2)]
+    _held_low: Flag
+    _climbed_pu: F32
+    _drift_pu: F32
+    _recall_s: F32
+    _was_fresh: Flag
+    _yielding_ratio: BySide
+    _lasting: F32  # its zone's mean ratio
+    _lasting_s: F64
+    _desperate_s: F32  # counts down, since the curves failed its bus
+
+    def start(self, settings: Array) -> None:
+        swing_pu = settings["zone_swing_pu"]
         # A weaker zone runs out of headroom before the taps are far up, so it can afford to stay fair.
         self._can_wind, self._overpowers = swing_pu > _TAP_RANGE_PU / 2, swing_pu > _TAP_RANGE_PU
         self._most_once_given_up = np.where(self._overpowers, _OWN_BAND_PU / np.maximum(swing_pu, 1e-6), 1)
         self._spill_step = _SPILL_STEP_PU / np.maximum(settings["swing_pu"][:, 0], 1e-6)
-        self._most_if_held = settings["most_absorbed"].copy()
-        self._held_terms_pu = settings["held_strain_pu"].copy()
-        self._climbed_pu, self._drift_pu, self._recall_s = np.zeros((3, count), np.float32)
-        prompt = self._can_wind & can_wait(settings)
-        self._yielding_ratio = (_PROMPT_PU / settings["swing_pu"][:, [2, 1]].clip(1e-6)).clip(0, 1).astype(np.float32)
-        self._yielding_ratio[~prompt] = 1
-        self._lasting = np.zeros(count, np.float32)  # its zone's mean ratio
+        self._most_if_held, self._held_terms_pu = settings["most_absorbed"], settings["held_strain_pu"]
+        prompt = self._can_wind[:] & can_wait(settings)
+        prompt_ratio = (_PROMPT_PU / settings["swing_pu"][:, [2, 1]].clip(1e-6)).clip(0, 1)
+        self._yielding_ratio = np.where(prompt[:, None], prompt_ratio, 1)
         self._lasting_s = np.where(prompt, _PROMPT_S, _LASTING_S)
-        self._desperate_s = np.zeros(count, np.float32)  # counts down, since the curves failed its bus
-        self.light = np.ones(count, np.float32)  # 1 unless its roof is dark
-        self._vars_backfire = settings["vars_backfire"].copy()
-        self._was_fresh, self._held_low, self.given_up, self.spills_first = np.zeros((4, count), bool)
+        self.light, self._vars_backfire = 1, settings["vars_backfire"]
 
-    def step(self, at: Array, view: View, voltage: Voltage, prior: Prior, out_s: Array) -> tuple[Array, Array, Array]:
-        """The least strain that each aims for on each side, the most that it absorbs, and who tell of giving up.
+    @inlined
+    def step(self, view: LaneView, voltage: Voltage, prior: Prior, out_s: float) -> tuple[float, float, float]:
+        """Returns the least strain that it aims for on each side, and the most ratio that it absorbs.
 
         `out_s` is how long its bus has lately been out.
         """
-        reached, left_s = prior.reached[at], prior.given_up_s[at]
-        terms_pu, strain_pu, sun = self._held_terms_pu[at], voltage.strain_pu[at, HIGH], view.sun[at]
-        held_pu = terms_pu[..., 0] + terms_pu[..., 1] * np.fmax(sun[:, None], 0) + voltage.shift_pu[at]
-        self._held_low[at] = held_pu[:, LOW] > EDGE_PU
-        lasting = self._lasting[at] + (reached - self._lasting[at]) * (TICK_S / self._lasting_s[at])
-        self._lasting[at] = lasting * (abs(lasting) > 1e-6)
+        reached, strain_pu = prior.reached, voltage.strain_pu[HIGH]
+        low_pu, high_pu = self._held_pu(LOW, view, voltage), self._held_pu(HIGH, view, voltage)
+        self._held_low = low_pu > EDGE_PU
+        lasting = self._lasting + (reached - self._lasting) * (TICK_S / self._lasting_s)
+        self._lasting = lasting * (abs(lasting) > 1e-6)
 
         # It renews the mark while its curve is at work, or that would let go at once.
-        outmatched = self._overpowers[at] | (self._can_wind[at] & (reached < -1))
-        hopeless = self.given_up[at] | (outmatched & (held_pu[:, HIGH] > EDGE_PU))
-        at_once = self.given_up[at] | self._vars_backfire[at]
-        lost = hopeless & (strain_pu > np.where(at_once, BAND_PU - _OWN_BAND_PU, _LAST_AIM_PU))
-        lost |= self._can_wind[at] & (self._count_climbs(at, voltage, reached) > _LOST_PU)
-        self.given_up[at] = lost | (left_s > 0)
-        self.spills_first[at] = self.given_up[at] & self._vars_backfire[at]
-        self.light[at] = np.fmin(sun / _DARK_SUN, 1).clip(0.01)
+        outmatched = self._overpowers | (self._can_wind & (reached < -1))
+        hopeless = self.given_up | (outmatched & (high_pu > EDGE_PU))
+        at_once = self.given_up | self._vars_backfire
+        lost = hopeless & (np.float64(strain_pu) > where(at_once, BAND_PU - _OWN_BAND_PU, _LAST_AIM_PU))
+        lost |= self._can_wind & (self._count_climbs(voltage, reached) > _LOST_PU)
+        self.given_up, self.giving_up = lost | (prior.given_up_s > 0), lost & (prior.given_up_s < GIVEN_UP_S / 2)
+        self.spills_first = self.given_up & self._vars_backfire
+        self.light = maximum(fmin(view.sun / _DARK_SUN, 1), 0.01)
 
-        failing = (out_s > _DESPERATE_S) & (strain_pu > EDGE_PU) & self.given_up[at] & ~self._vars_backfire[at]
-        self._desperate_s[at] = np.where(failing, _DESPERATE_FOR_S, self._desperate_s[at] - TICK_S)
-        insists = (self._desperate_s[at] > 0) & (self._most_if_held[at] == RATIO_LIMIT)
-        least_pu = np.minimum(held_pu * self.given_up[at, None], np.where(insists, _LAST_AIM_PU, np.inf)[:, None])
-        may_be_held = held_pu[:, HIGH] > EDGE_PU - _OWN_BAND_PU
-        giving_up = at[lost & (left_s < GIVEN_UP_S / 2)]
-        return least_pu, np.where(may_be_held, self._most_if_held[at], RATIO_LIMIT), giving_up
+        failing = (out_s > _DESPERATE_S) & (strain_pu > EDGE_PU) & self.given_up & ~self._vars_backfire
+        self._desperate_s = where(failing, _DESPERATE_FOR_S, self._desperate_s - TICK_S)
+        last_pu = where((self._desperate_s > 0) & (self._most_if_held == RATIO_LIMIT), _LAST_AIM_PU, inf)
+        most_absorbed = where(high_pu > EDGE_PU - _OWN_BAND_PU, self._most_if_held, RATIO_LIMIT)
+        return minimum(low_pu * self.given_up, last_pu), minimum(high_pu * self.given_up, last_pu), most_absorbed
 
-    def spill_guard_pu(self, at: Array, view: View) -> Array:
+    @inlined
+    def _held_pu(self, side: int, view: LaneView, voltage: Voltage) -> float:
+        terms_pu = self._held_terms_pu[side]
+        return terms_pu[0] + terms_pu[1] * fmax(view.sun, 0) + voltage.shift_pu[side]
+
+    @inlined
+    def spill_guard_pu(self, view: LaneView) -> float:
         """What a lane that spills first adds to its high strain."""
-        guarded = self.spills_first[at] & (view.silent_s[at] < LAPSE_S)  # alone, it holds over enough slack
-        return _SPILL_GUARD_PU * (2 - self.light[at]) * guarded
+        guarded = self.spills_first & (view.silent_s < LAPSE_S)  # alone, it holds over enough slack
+        return _SPILL_GUARD_PU * (2 - self.light) * guarded
 
-    def yielded_pu(self, aim_pu: Array) -> Array:
+    @inlined
+    def yielded_pu(self, side: int, aim_pu: float) -> float:
         """The guard shrinks as its zone helps more. The taps answer that help, and a crash would leave them there."""
-        share = (DIRECTIONS * self._lasting).T / self._yielding_ratio
+        share = direction_of(side) * self._lasting / self._yielding_ratio[side]
         spent = (share - _AMPLE_SHARE) / (1 - _AMPLE_SHARE)
-        return aim_pu + np.maximum(_LAST_AIM_PU - aim_pu, 0) * spent.clip(0, 1)
+        return aim_pu + maximum(_LAST_AIM_PU - aim_pu, 0) * clip(spent, 0, 1)
 
-    def _count_climbs(self, at: Array, voltage: Voltage, reached: Array) -> Array:
+    @inlined
+    def _count_climbs(self, voltage: Voltage, reached: float) -> float:
         """How far taps have lifted it against its zone. Under a cloud they count double: they would never come down."""
         absorbing = reached < -SPARE_RATIO
-        needy = absorbing & (voltage.strain_pu[at, HIGH] > BAND_PU - _NEEDY_PU)
-        self._recall_s[at] = np.where(needy, _RECALL_S, self._recall_s[at] - TICK_S)
-        climbed_pu = self._climbed_pu[at] + self._tap_pu(at, voltage) * (2 - absorbing)
-        self._climbed_pu[at] = np.maximum(climbed_pu, 0) * (self._recall_s[at] > 0)
-        return self._climbed_pu[at]
+        needy = absorbing & (voltage.strain_pu[HIGH] > BAND_PU - _NEEDY_PU)
+        self._recall_s = where(needy, _RECALL_S, self._recall_s - TICK_S)
+        climbed_pu = self._climbed_pu + self._tap_pu(voltage) * where(absorbing, 1.0, 2.0)
+        self._climbed_pu = maximum(climbed_pu, 0) * (self._recall_s > 0)
+        return self._climbed_pu
 
-    def _tap_pu(self, at: Array, voltage: Voltage) -> Array:
+    @inlined
+    def _tap_pu(self, voltage: Voltage) -> float:
         """This tick's jump if it is a tap. A polled drift has jumps of that size too, but one after another."""
-        jump_pu, drift_pu = voltage.step_pu[at], self._drift_pu[at]
+        jump_pu, drift_pu = voltage.step_pu, self._drift_pu
         is_tap = (abs(jump_pu) > _LEAST_TAP_PU) & (abs(jump_pu) < _MOST_TAP_PU) & (abs(drift_pu) < abs(jump_pu) / 3)
-        self._drift_pu[at] = np.where(self._was_fresh[at], jump_pu * ~is_tap, drift_pu)
-        self._was_fresh[at] = voltage.fresh[at]  # a new reading shows in `step_pu` one tick later
+        self._drift_pu = where(self._was_fresh, jump_pu * ~is_tap, drift_pu)
+        self._was_fresh = voltage.fresh  # a new reading shows in `step_pu` one tick later
         return jump_pu * is_tap
 
-    def limit(self, most: Array, side: int, helped: Array) -> None:
-        """No battery's reserve goes to a bus that the taps hold low. A zone that has given up keeps no guard.
+    @inlined
+    def limit(self, side: int, most: float, helped: float) -> tuple[float, float]:
+        """What is left of `most` for each rank. No battery's reserve goes to a bus that the taps hold low.
 
-        It shares little else either, unless the curves have failed a bus. `most` is changed in place.
+        A zone that has given up keeps no guard. It shares little else either, unless the curves have failed a bus.
         """
-        if side == LOW and len(at := which(self._held_low)):
-            most[at] = np.minimum(most[at], 1)
-        if side == HIGH and len(at := which(self.given_up)):
-            stepped = np.maximum(helped[at] + self._spill_step[at], 1)
-            shared = np.where(self._desperate_s[at] > 0, stepped, self._most_once_given_up[at])
-            most[at, GUARD], most[at, LIMIT] = 0, np.minimum(most[at, LIMIT], shared)
-            most[at[self.spills_first[at] & (self.light[at] > 0.5)]] = 0
+        most = where((side == LOW) & self._held_low, minimum(most, 1), most)
+        shared = where(self._desperate_s > 0, maximum(helped + self._spill_step, 1), self._most_once_given_up)
+        shared = where(self.spills_first & (self.light > 0.5), 0.0, minimum(most, shared))
+        given_up = (side == HIGH) & self.given_up
+        return where(given_up, 0.0, most), where(given_up, shared, most)

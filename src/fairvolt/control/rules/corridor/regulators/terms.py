@@ -1,9 +1,8 @@
 """What a feeder's regulators and capacitors allow each lane, as far as that follows from its settings alone."""
 
-from dataclasses import dataclass
-
 import numpy as np
 
+from fairvolt.compiled import F32, F64, Flag, Lane
 from fairvolt.control.rules.corridor.thresholds import FREE_SPILL
 from fairvolt.units import Array
 
@@ -14,55 +13,42 @@ _NARROW_S, _SAG_PU_S, _MOST_SAG_PU = 3.3, 0.001, 0.01  # a sag too slow for a sh
 _DROPPED_SPILL = 0.15  # by shares, a spill that taps have made needless would outlast the promise
 
 
-@dataclass(frozen=True)
-class Terms:
+class Terms(Lane):
     # Taps would answer each of these, or take it over.
-    guards_with_reserve: Array
-    claims_for_drift: Array
-    anticipates: Array  # where a jump or a slide will take its zone
-    calls_roll: Array
-    sets_caps: Array
-    trades: Array
-    claims_for_droop: Array  # for the shortfall that its own droop hides
-    may_overshoot: Array  # it claims more than it sees a need for, where a second claim would come late
+    guards_with_reserve: Flag
+    claims_for_drift: Flag
+    anticipates: Flag  # where a jump or a slide will take its zone
+    calls_roll: Flag
+    sets_caps: Flag
+    trades: Flag
+    claims_for_droop: Flag  # for the shortfall that its own droop hides
+    may_overshoot: Flag  # it claims more than it sees a need for, where a second claim would come late
     # A weak lane above own taps soon asks for everything, and the whole zone's help would drag the far end out.
-    helps_spent_side: Array
-    judges_spill: Array  # its swing and its voltage tell whether a spill is needed
-    floods_at_once: Array  # or else its zone's radios keep their gaps: see `sending`
-    recalls_sun: Array  # it reckons its swing partly by the brightest sun of late
-    left_to_push: Array  # its zone waits for the taps, and leaves its bus to its droop
-    sag_guard_pu: Array  # more guard on the low side
-    ratio_per_s: Array  # the fastest that a plan may rise
-    free_spill: Array  # which it may ask for although the vars alone might do
-    dropped_spill: Array  # so much of a needless spill goes at once
-    sudden_pu: Array  # a move that may come at any moment, with no weather
-    most_sudden_pu: Array  # a larger one is surely weather
+    helps_spent_side: Flag
+    judges_spill: Flag  # its swing and its voltage tell whether a spill is needed
+    floods_at_once: Flag  # or else its zone's radios keep their gaps: see `sending`
+    recalls_sun: Flag  # it reckons its swing partly by the brightest sun of late
+    left_to_push: Flag  # its zone waits for the taps, and leaves its bus to its droop
+    sag_guard_pu: F32  # more guard on the low side
+    ratio_per_s: F32  # the fastest that a plan may rise
+    free_spill: F64  # which it may ask for although the vars alone might do
+    dropped_spill: F64  # so much of a needless spill goes at once
+    sudden_pu: F32  # a move that may come at any moment, with no weather
+    most_sudden_pu: F32  # a larger one is surely weather
 
-
-def terms_for(settings: Array) -> Terms:
-    regulated, behind, has_members = settings["regulated"], settings["behind_regulator"], settings["has_members"]
-    no_taps, own_taps = ~regulated, regulated & ~has_members
-    sag_pu = (_SAG_PU_S * (settings["hops"] * settings["hop_s"] - _NARROW_S)).clip(0, _MOST_SAG_PU)
-    taps_ratio_per_s = TAPS_PU_S / settings["zone_swing_pu"].clip(1e-6)
-    return Terms(
-        guards_with_reserve=no_taps,
-        claims_for_drift=no_taps,
-        anticipates=no_taps,
-        calls_roll=no_taps,
-        sets_caps=no_taps,
-        trades=no_taps,
-        claims_for_droop=no_taps,
-        may_overshoot=~behind,
-        helps_spent_side=~own_taps,
-        judges_spill=no_taps,
-        floods_at_once=no_taps,
-        recalls_sun=regulated,
-        left_to_push=has_members,
-        sag_guard_pu=(sag_pu * (behind & ~has_members)).astype(np.float32),
-        ratio_per_s=np.where(regulated & has_members, taps_ratio_per_s, np.float32(np.inf)),
+    def __init__(self, settings: Array) -> None:
+        super().__init__(len(settings))
+        regulated, behind, has_members = settings["regulated"], settings["behind_regulator"], settings["has_members"]
+        no_taps, own_taps = ~regulated, regulated & ~has_members
+        sag_pu = (_SAG_PU_S * (settings["hops"] * settings["hop_s"] - _NARROW_S)).clip(0, _MOST_SAG_PU)
+        taps_ratio_per_s = TAPS_PU_S / settings["zone_swing_pu"].clip(1e-6)
+        self.guards_with_reserve = self.claims_for_drift = self.anticipates = self.calls_roll = no_taps
+        self.sets_caps = self.trades = self.claims_for_droop = self.judges_spill = self.floods_at_once = no_taps
+        self.may_overshoot, self.helps_spent_side = ~behind, ~own_taps
+        self.recalls_sun, self.left_to_push = regulated, has_members
+        self.sag_guard_pu = sag_pu * (behind & ~has_members)
+        self.ratio_per_s = np.where(regulated & has_members, taps_ratio_per_s, np.inf)
         # Own taps may make it needless before it arrives, and beside a held bus no reserve is free.
-        free_spill=FREE_SPILL * ~own_taps,
-        dropped_spill=np.where(regulated, _DROPPED_SPILL, FREE_SPILL),
-        sudden_pu=np.float32(_TWO_TAPS_PU) * regulated,
-        most_sudden_pu=np.float32(STEPPERS_JUMP_PU) * regulated,
-    )
+        self.free_spill = FREE_SPILL * ~own_taps
+        self.dropped_spill = np.where(regulated, _DROPPED_SPILL, FREE_SPILL)
+        self.sudden_pu, self.most_sudden_pu = _TWO_TAPS_PU * regulated, STEPPERS_JUMP_PU * regulated

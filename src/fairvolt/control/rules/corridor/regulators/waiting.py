@@ -1,11 +1,13 @@
 """How long a bus that an own tap has put out waits for the plan. A tap is no shock, so fairness stays due."""
 
+from math import inf
+
 import numpy as np
 
+from fairvolt.compiled import F32, Flag, inlined, minimum, where
 from fairvolt.control.droop import PRESSED_PU
 from fairvolt.control.inverter_model import response_s
-from fairvolt.control.rows import RowState
-from fairvolt.control.rule import Lanes
+from fairvolt.control.rows import LaneState
 from fairvolt.units import TICK_S, Array
 
 _WAITING_PU = 0.058  # short of harm
@@ -19,24 +21,28 @@ def can_wait(settings: Array) -> Array:
     return (settings["hops"] * settings["hop_s"] < _NARROW_S) & (response_s(settings) < _QUICK_S)
 
 
-class Waiting(RowState):
-    def __init__(self, lanes: Lanes) -> None:
-        settings, count = lanes.settings, len(lanes.settings)
-        self._behind_own_taps = settings["behind_regulator"] & ~settings["has_members"]
-        self._can_wait = self._behind_own_taps & can_wait(settings)
-        self._allowed_s = np.maximum(_ALLOWED_S - 2 * response_s(settings), _ALLOWED_S / 2)
-        self._age_s, self.out_lately_s = np.zeros((2, count), np.float32)
-        self.since_s = np.full(count, np.inf, np.float32)  # since it last could wait
-        self.may_wait, self.least_pressed_pu = np.ones(count, bool), np.full(count, PRESSED_PU, np.float32)
+class Waiting(LaneState):
+    """`Limits` says what the public fields mean. Only lanes behind own taps are stepped."""
 
-    def step(self, strain_pu: Array, since_shock_s: Array, fair: Array) -> None:
+    may_wait: Flag
+    least_pressed_pu: F32
+    since_s: F32  # since it last could wait
+    out_lately_s: F32
+    _can_wait: Flag
+    _allowed_s: F32
+    _age_s: F32
+
+    def start(self, settings: Array) -> None:
+        self._can_wait, self.since_s = can_wait(settings), inf
+        self._allowed_s = np.maximum(_ALLOWED_S - 2 * response_s(settings), _ALLOWED_S / 2)
+
+    @inlined
+    def step(self, strain_pu: float, since_shock_s: float, fair: bool) -> None:
         """Short spells add up, so one that has often been out waits for nothing."""
-        strain_pu = np.maximum(*strain_pu.T)
-        self.out_lately_s += np.float32(TICK_S) * ((strain_pu > PRESSED_PU) - self.out_lately_s / _RECALL_S)
+        self.out_lately_s += TICK_S * (np.float32(strain_pu > PRESSED_PU) - self.out_lately_s / _RECALL_S)
         self.out_lately_s *= self.out_lately_s > 1e-3
         self._age_s += TICK_S
-        has_time = self.out_lately_s < self._allowed_s
-        self.may_wait = has_time | ~self._behind_own_taps
-        waiting = self._can_wait & has_time & fair & (np.minimum(since_shock_s, self._age_s) > _SHAKEN_S)
-        self.least_pressed_pu = np.where(waiting, np.float32(_WAITING_PU), np.float32(PRESSED_PU))
-        self.since_s = np.where(waiting & (strain_pu < _WAITING_PU), 0, self.since_s + TICK_S)
+        self.may_wait = self.out_lately_s < self._allowed_s
+        waiting = self._can_wait & self.may_wait & fair & (minimum(since_shock_s, self._age_s) > _SHAKEN_S)
+        self.least_pressed_pu = where(waiting, _WAITING_PU, PRESSED_PU)
+        self.since_s = where(waiting & (strain_pu < _WAITING_PU), 0.0, self.since_s + TICK_S)

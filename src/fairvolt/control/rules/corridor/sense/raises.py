@@ -3,43 +3,47 @@
 So it tells them its rating.
 """
 
+from math import inf
+
 import numpy as np
 
-from fairvolt.control.reading import HIGH
-from fairvolt.control.rows import RowState
-from fairvolt.control.rule import Lanes, View
-from fairvolt.control.rules.corridor.frame import News
-from fairvolt.control.selection import which
-from fairvolt.units import KVAR_SHARE, SOLAR, TICK_S, Array
+from fairvolt.compiled import F32, inlined, maximum, where
+from fairvolt.control.rows import LaneState
+from fairvolt.control.rule import Lanes
+from fairvolt.control.rules.corridor.frame import Said
+from fairvolt.control.view import LaneView
+from fairvolt.units import KVAR_SHARE, SOLAR, TICK_S
 
 _FIRST_PERMILLE = 1000
 _ANNOUNCING_S = 3.0  # its next heartbeat may be 15 s away, or lost
 
 
-class Raises(RowState):
+class Raises(LaneState):
     voided_by = ("ward",)
 
-    def __init__(self, lanes: Lanes) -> None:
-        settings, count = lanes.settings, len(lanes.settings)
+    permille: F32
+    announcing_s: F32  # counts down
+    ward_pu: F32  # what its high ward's raise adds in full sun
+    _step_kvar: F32
+    _ward_sun_pu: F32
+    _told_permille: F32  # by that ward in this tick, or 0
+
+    def start(self, lanes: Lanes) -> None:
+        settings = lanes.settings
         is_roof = lanes.own & (settings["kind"] == SOLAR) & (settings["kva"] > 0)
-        self._step_kvar = np.where(is_roof, KVAR_SHARE * settings["kva"] / _FIRST_PERMILLE, np.inf)
-        self.permille, self._announcing_s = np.full(count, _FIRST_PERMILLE, np.float32), np.zeros(count, np.float32)
-        self._ward, self._ward_sun_pu = settings["ward"][:, HIGH].copy(), settings["ward_sun_pu"].copy()
-        self.ward_pu = np.zeros(count, np.float32)  # what its high ward's raise adds in full sun
+        self._step_kvar = np.where(is_roof, KVAR_SHARE * settings["kva"] / _FIRST_PERMILLE, inf)
+        self.permille, self._ward_sun_pu = _FIRST_PERMILLE, settings["ward_sun_pu"]
 
-    @property
-    def announcing(self) -> Array:
-        return self._announcing_s > 0
+    @inlined
+    def hear_ward(self, said: Said) -> None:
+        """Of several frames in one tick the highest counts, so that their order does not."""
+        self._told_permille = maximum(self._told_permille, np.float32(said.rating_permille))
 
-    def step(self, view: View, news: News) -> None:
-        permille = np.maximum(np.rint(view.reach.kvar / self._step_kvar), _FIRST_PERMILLE)
-        self._announcing_s -= TICK_S
-        if len(at := which((permille != self.permille) & view.member)):
-            self.permille[at], self._announcing_s[at] = permille[at], _ANNOUNCING_S
-
-        from_ward = which(self._ward[news.lane] == news.sender)
-        told = news.rating_permille(from_ward)
-        lane, told = news.lane[from_ward[told > 0]], told[told > 0]
-        # Of several frames in one tick the highest counts, so that their order does not.
-        self.ward_pu[lane] = 0
-        np.maximum.at(self.ward_pu, lane, self._ward_sun_pu[lane] * (told / _FIRST_PERMILLE - 1))
+    @inlined
+    def step(self, view: LaneView) -> None:
+        permille = maximum(np.rint(view.reach.kvar / self._step_kvar), _FIRST_PERMILLE)
+        changed = (permille != self.permille) & view.member
+        self.permille = where(changed, permille, self.permille)
+        self.announcing_s = where(changed, _ANNOUNCING_S, self.announcing_s - TICK_S)
+        ward_pu = maximum(self._ward_sun_pu * (np.float64(self._told_permille) / _FIRST_PERMILLE - 1), 0)
+        self.ward_pu, self._told_permille = where(self._told_permille > 0, np.float32(ward_pu), self.ward_pu), 0.0

@@ -2,12 +2,11 @@
 it has neither, so the margins for low buses are put right here.
 """
 
-import numpy as np
+from math import inf
 
-from fairvolt.control.reading import LOW, Reading, clip
-from fairvolt.control.rows import RowState
-from fairvolt.control.rule import Lanes
-from fairvolt.control.selection import which
+from fairvolt.compiled import F32, Flag, clip, inlined, minimum, where
+from fairvolt.control.reading import LOW, Reading
+from fairvolt.control.rows import LaneState
 from fairvolt.units import TICK_S, Array
 
 _LIFTED_PU, _MOST_UNSEEN_PU = 0.014, 0.008  # what the high branch's sun may add to its voltage, and hide of a margin
@@ -17,30 +16,32 @@ _SHOCK_PU = 0.015  # in one reading: only the weather is so quick
 _SPLIT_S = 5.0  # a reset uncrosses the limits for a moment
 
 
-class SplitMargins(RowState):
+class SplitMargins(LaneState):
     voided_by = ("zone",)
 
-    def __init__(self, lanes: Lanes) -> None:
-        per_strain = lanes.settings["margin_pu"][:, LOW, 1]
-        self._touchy = per_strain > _TOUCHY  # it already overrates in a conflict, so it allows for nothing unseen
-        self._unseen_pu = clip(per_strain * _LIFTED_PU, 0, _MOST_UNSEEN_PU) * ~self._touchy
-        self._touchy_ward = lanes.settings["ward_margin_pu"][:, LOW, 1] > _TOUCHY
-        self._before_pu, self._split_s = np.zeros((2, len(per_strain)), np.float32)
+    _touchy: Flag  # it already overrates in a conflict, so it allows for nothing unseen
+    _touchy_ward: Flag
+    _unseen_pu: F32
+    _before_pu: F32
+    _split_s: F32
 
-    @property
-    def blind_to_ward(self) -> Array:
+    def start(self, settings: Array) -> None:
+        per_strain = settings["margin_pu"][:, LOW, 1]
+        self._touchy = touchy = per_strain > _TOUCHY
+        self._unseen_pu = clip(per_strain * _LIFTED_PU, 0, _MOST_UNSEEN_PU) * ~touchy
+        self._touchy_ward = settings["ward_margin_pu"][:, LOW, 1] > _TOUCHY
+
+    @inlined
+    def is_blind_to_ward(self) -> bool:
         """Its own voltage now tells nothing of its low ward's, which may even be on the high branch."""
         return self._touchy_ward & (self._split_s > 0)
 
-    def correct(self, covered_pu: Array, reading: Reading, at_odds: Array) -> Array:
-        """The strain `covered_pu`, with its low side put right."""
-        corrected_pu = covered_pu.copy(order="F")
-        strain_pu, own_pu = corrected_pu[:, LOW], reading.own_strain_pu[:, LOW]
-        self._split_s -= np.float32(TICK_S)
-        self._split_s[split := which(at_odds)] = _SPLIT_S
-        if len(at := which(self._touchy)):
-            held = (self._split_s[at] > 0) & (abs(reading.step_pu[at]) < _SHOCK_PU)
-            before_pu = self._before_pu[at] = np.where(held, self._before_pu[at], (strain_pu - own_pu)[at])
-            strain_pu[at] = np.minimum(strain_pu[at], own_pu[at] + before_pu + _GROWTH_PU)
-        strain_pu[split] += self._unseen_pu[split]
-        return corrected_pu
+    @inlined
+    def correct(self, low_pu: float, reading: Reading, at_odds: bool) -> float:
+        """That low strain, put right."""
+        own_pu = reading.own_strain_pu[LOW]
+        self._split_s = where(at_odds, _SPLIT_S, self._split_s - TICK_S)
+        held = (self._split_s > 0) & (abs(reading.step_pu) < _SHOCK_PU)
+        self._before_pu = where(self._touchy & ~held, low_pu - own_pu, self._before_pu)
+        most_pu = where(self._touchy, own_pu + self._before_pu + _GROWTH_PU, inf)
+        return minimum(low_pu, most_pu) + self._unseen_pu * at_odds

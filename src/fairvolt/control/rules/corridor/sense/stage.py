@@ -1,98 +1,163 @@
 """From a lane's meter and its neighbors' frames to the strain of the buses in its care."""
 
+from typing import Annotated
+
 import numpy as np
 
-from fairvolt.control.reading import BAND_PU, HIGH, LOW, Reading
-from fairvolt.control.rows import RowState
-from fairvolt.control.rule import Lanes, View
+from fairvolt.compiled import F32, I32, I64, TILE, Flag, array_of, fmax, inlined, kernel, minimum, tiles, where, width
+from fairvolt.control.reading import BAND_PU, HIGH, LOW, BySide, Reading
+from fairvolt.control.rows import LaneState
+from fairvolt.control.rule import Lanes
 from fairvolt.control.rules.corridor.act.values import Effort
 from fairvolt.control.rules.corridor.agree.values import Prior
-from fairvolt.control.rules.corridor.frame import News
+from fairvolt.control.rules.corridor.frame import News, Said
 from fairvolt.control.rules.corridor.regulators.terms import Terms
 from fairvolt.control.rules.corridor.sense.jumps import Jumps
 from fairvolt.control.rules.corridor.sense.raises import Raises
 from fairvolt.control.rules.corridor.sense.reports import Reports
 from fairvolt.control.rules.corridor.sense.split_margins import SplitMargins
 from fairvolt.control.rules.corridor.sense.sun_news import SunNews
-from fairvolt.control.rules.corridor.sense.values import Sensed, Testimony, Voltage
+from fairvolt.control.rules.corridor.sense.values import Sensed
 from fairvolt.control.rules.corridor.sense.wards import Wards
+from fairvolt.control.rules.corridor.speak.values import Spoken
 from fairvolt.control.rules.corridor.thresholds import LAPSE_S
-from fairvolt.control.selection import which
+from fairvolt.control.view import LaneView
 from fairvolt.units import TICK_S, Array
 
 _STUCK_TICKS = 3  # among thousands, some sound meter repeats itself once in every second
 _SUN_MEMORY_S = 1200.0
 
 
-class Sense(RowState):
+class Sense(LaneState):
+    _sensed: Sensed
+    _reading: Reading
+    _reports: Reports
+    _jumps: Jumps
+    _wards: Wards
+    _raises: Raises
+    _split_margins: SplitMargins
+    _sun_news: SunNews
+    _age_ticks: I64
+    _seen_ticks: I64
+    _stuck_ticks: I32
+    _near_pu: BySide
+    _recalls_sun: Flag
+    _brightest: F32
+
     def __init__(self, lanes: Lanes, terms: Terms, guard_pu: Array) -> None:
-        settings, count = lanes.settings, len(lanes.settings)
-        self._reading, self._reports, self._jumps = Reading(lanes), Reports(settings), Jumps(count)
-        self._wards, self._raises = Wards(settings, guard_pu), Raises(lanes)
-        self._split_margins, self._sun_news = SplitMargins(lanes), SunNews(lanes)
-        self._age_ticks, self._seen_ticks, self._stuck_ticks = np.zeros((3, count), np.int64)
-        self._near_pu = BAND_PU - guard_pu
-        self._recalls_sun, self._brightest = terms.recalls_sun.copy(), np.zeros(count, np.float32)
+        super().__init__(len(settings := lanes.settings))
+        self._reading.start(settings)
+        self._reports.start(settings)
+        self._jumps.start()
+        self._wards.start(settings, guard_pu)
+        self._raises.start(lanes)
+        self._split_margins.start(settings)
+        self._sun_news.start(lanes)
+        self._near_pu, self._recalls_sun = BAND_PU - guard_pu, terms.recalls_sun
+        self._any_wants_sun = bool(self._sun_news.wanted[:].any())
 
-    def step(self, view: View, news: News, prior: Prior, effort: Effort, called: Array) -> Sensed:
-        reading, jumps, wards, raises = self._reading, self._jumps, self._wards, self._raises
-        hearing = view.silent_s < LAPSE_S
-        self._age_ticks += 1
-        self._seen_ticks = (self._seen_ticks + 1) * view.member
-        self._read(view, effort.applied, hearing)
+    def step(self, view: LaneView, news: News, prior: Prior, effort: Effort, spoken: Spoken) -> Sensed:
+        self._step(view, news, prior, effort, spoken, self._sun_news.roofs_sun)
+        return self._sensed
 
-        self._reports.hear(news, reading.smooth_pu)
-        shocked = jumps.step(news, reading, view.silent_s)
-        wards.hear(news, reading.smooth_pu, shocked, called)
-        raises.step(view, news)
-        own_sun = self._sun_news.own_sun(view)
-        roofs_sun = self._sun_news.step(view, news, own_sun)
+    def roofs_sun(self) -> Array | None:
+        """For `Decision.sun`. None if no lane needs it."""
+        return self._sun_news.roofs_sun if self._any_wants_sun else None
 
-        blind_below = self._split_margins.blind_to_ward
-        covered_pu = wards.cover(reading, view, effort.applied, prior.calm_s, blind_below, raises.ward_pu)
-        corrected_pu = self._split_margins.correct(covered_pu, reading, prior.at_odds)
-        strain_pu = self._unless_stuck(corrected_pu, hearing)
-        testimony = self._reports.testimony(reading, jumps.unshared_pu)
-        return Sensed(
-            measured=Voltage.of(reading, strain_pu),
-            testimony=testimony,
-            doubted=self._is_doubted(corrected_pu, testimony),
-            age_ticks=self._age_ticks,
-            seen_ticks=self._seen_ticks,
-            since_shock_s=jumps.since_shock_s,
-            since_told_s=jumps.since_told_s,
-            called=wards.called,
-            asks_around=wards.asks_around,
-            checking=wards.checking,
-            alarmed=wards.alarmed,
-            covering=wards.covering,
-            since_return_s=wards.since_return_s,
-            rating_permille=raises.permille,
-            rerated=raises.announcing,
-            own_sun=own_sun,
-            roofs_sun=roofs_sun,
-            asks_for_sun=self._sun_news.asking,
-        )
+    @kernel
+    def _step(
+        self,
+        view: LaneView,
+        news: News,
+        prior: Prior,
+        effort: Effort,
+        spoken: Spoken,
+        roofs_sun: Annotated[Array, array_of(np.float32, 2)],
+    ) -> None:
+        for tile in range(tiles(self)):
+            lanes = range(width(self, tile))
+            for delivery in range(news.first[tile * TILE], news.first[tile * TILE + width(self, tile)]):
+                self[news.lane[delivery]]._hear(news.told(delivery), view[news.lane[delivery]])
+            for i in lanes:
+                self[tile, i]._testify()
+            for i in lanes:
+                self[tile, i]._read(view[tile, i], effort[tile, i].applied)
+            for i in lanes:
+                self[tile, i]._add_margins(view[tile, i], effort[tile, i].applied)
+            for i in lanes:
+                self[tile, i]._reports.step(self[tile, i]._reading.smooth_pu)
+            for i in lanes:
+                self[tile, i]._follow_neighbors(view[tile, i], spoken[tile, i])
+            for i in lanes:
+                if self[tile, i]._sun_news.wanted:
+                    self[tile, i]._sun_news.step(view[tile, i], roofs_sun)
+            for i in lanes:
+                self[tile, i]._testify()
+            for i in lanes:
+                self[tile, i]._sensed.measured.take(self[tile, i]._reading)
+            for i in lanes:
+                self[tile, i]._cover(view[tile, i], prior[tile, i], effort[tile, i].applied)
+            for i in lanes:
+                self[tile, i]._hand_on(view[tile, i])
 
-    def _read(self, view: View, applied: Array, hearing: Array) -> None:
-        reading, guardians = self._reading, self._reading.guardians
-        lone_pu = self._reports.lone_pu(reading, self._jumps.unshared_pu, guardians) * hearing[guardians]
-        reading.step(view, applied, lone_pu)
-        if np.count_nonzero(self._recalls_sun):
-            # Its own roof may be under a cloud while its zone is not. It would then underrate the swing, and ring.
-            self._brightest = np.fmax(self._brightest * np.float32(1 - TICK_S / _SUN_MEMORY_S), view.sun)
-            reading.swing.follow_sun(np.where(self._recalls_sun, (view.sun + self._brightest) / 2, view.sun))
+    @inlined
+    def _hear(self, said: Said, view: LaneView) -> None:
+        self._reports.hear(said)
+        self._jumps.hear(said)
+        self._wards.hear(said)
+        self._sun_news.hear(said, view)
+        if self._wards.is_ward(HIGH, said):
+            self._raises.hear_ward(said)
 
-    def _unless_stuck(self, strain_pu: Array, hearing: Array) -> Array:
-        """With a stuck sensor, the group is the better guide."""
-        self._stuck_ticks = (self._stuck_ticks + 1) * self._reading.stuck
-        trusted_pu = strain_pu.copy(order="F")
-        trusted_pu[which((self._stuck_ticks >= _STUCK_TICKS) & hearing)] = 0
-        return trusted_pu
+    @inlined
+    def _testify(self) -> None:
+        self._sensed.testimony.take(self._reports, self._reading, self._jumps.unshared_pu)
 
-    def _is_doubted(self, strain_pu: Array, testimony: Testimony) -> Array:
-        doubted = np.zeros(len(strain_pu), bool)
-        for side in (LOW, HIGH):
-            if len(near := which(strain_pu[:, side] > self._near_pu[:, side])):
-                doubted[near] |= testimony.doubt_pu(near, side).unusual_pu > 0
-        return doubted
+    @inlined
+    def _read(self, view: LaneView, applied: float) -> None:
+        self._reading.read(view, applied)
+        # Its own roof may be under a cloud while its zone is not. It would then underrate the swing, and ring.
+        self._brightest = fmax(self._brightest * (1 - TICK_S / _SUN_MEMORY_S), view.sun * self._recalls_sun)
+        self._reading.follow_sun(where(self._recalls_sun, (view.sun + self._brightest) / 2, view.sun))
+
+    @inlined
+    def _add_margins(self, view: LaneView, applied: float) -> None:
+        """A part of its voltage may be its own house's or its own sensor's, as the last reading has shown."""
+        testimony, witnessed = self._sensed.testimony, self._reports.reported & (view.silent_s < LAPSE_S)
+        lone_pu = (testimony.doubt_pu(HIGH).unusual_pu - testimony.doubt_pu(LOW).unusual_pu) * witnessed
+        self._reading.add_margins(view.sun, applied, lone_pu)
+
+    @inlined
+    def _follow_neighbors(self, view: LaneView, spoken: Spoken) -> None:
+        shocked = self._jumps.step(self._reading, view.silent_s)
+        self._wards.step(self._reading.smooth_pu, shocked, spoken.called)
+        self._raises.step(view)
+
+    @inlined
+    def _cover(self, view: LaneView, prior: Prior, applied: float) -> None:
+        reading, raised_pu, blind_below = self._reading, self._raises.ward_pu, self._split_margins.is_blind_to_ward()
+        low_pu = self._wards.cover(LOW, reading, view, applied, prior.calm_s, blind_below, raised_pu)
+        high_pu = self._wards.cover(HIGH, reading, view, applied, prior.calm_s, False, raised_pu)
+        low_pu = self._split_margins.correct(low_pu, reading, prior.at_odds)
+        self._sensed.doubted = self._is_doubted(LOW, low_pu) | self._is_doubted(HIGH, high_pu)
+        # With a stuck sensor, the group is the better guide.
+        self._stuck_ticks = where(reading.stuck, minimum(self._stuck_ticks + 1, _STUCK_TICKS), 0)
+        blind = (self._stuck_ticks >= _STUCK_TICKS) & (view.silent_s < LAPSE_S)
+        self._sensed.measured.strain_pu[LOW] = where(blind, 0.0, low_pu)
+        self._sensed.measured.strain_pu[HIGH] = where(blind, 0.0, high_pu)
+
+    @inlined
+    def _is_doubted(self, side: int, strain_pu: float) -> bool:
+        return (strain_pu > self._near_pu[side]) & (self._sensed.testimony.doubt_pu(side).unusual_pu > 0)
+
+    @inlined
+    def _hand_on(self, view: LaneView) -> None:
+        jumps, wards, raises = self._jumps, self._wards, self._raises
+        self._sensed.age_ticks = self._age_ticks = self._age_ticks + 1
+        self._sensed.seen_ticks = self._seen_ticks = where(view.member, self._seen_ticks + 1, 0)
+        self._sensed.since_shock_s, self._sensed.since_told_s = jumps.since_shock_s, jumps.since_told_s
+        self._sensed.called, self._sensed.asks_around = wards.called, wards.asks_around
+        self._sensed.checking, self._sensed.alarmed = wards.checking, wards.alarmed
+        self._sensed.covering, self._sensed.since_return_s = wards.covering, wards.since_return_s
+        self._sensed.rating_permille, self._sensed.rerated = raises.permille, raises.announcing_s > 0
+        self._sensed.own_sun, self._sensed.asks_for_sun = self._sun_news.own_sun(view), self._sun_news.asking

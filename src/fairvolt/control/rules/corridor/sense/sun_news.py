@@ -3,54 +3,70 @@
 A cloud can cover one roof alone, so a roof speaks for no other.
 """
 
+from math import nan
+from typing import Annotated, Any
+
 import numpy as np
 
+from fairvolt.compiled import F32, Flag, cells, inlined, where
 from fairvolt.control.droop import SILENCE_S
-from fairvolt.control.rows import RowState
-from fairvolt.control.rule import Lanes, View
-from fairvolt.control.rules.corridor.frame import News
-from fairvolt.control.selection import which
-from fairvolt.control.settings import NOBODY
+from fairvolt.control.rows import LaneState
+from fairvolt.control.rule import Lanes
+from fairvolt.control.rules.corridor.frame import Said
+from fairvolt.control.settings import NOBODY, TELLING_ROOFS
+from fairvolt.control.view import LaneView
 from fairvolt.units import SOLAR, TICK_S, Array
 
 _LIFE_S = 16.0  # over the longest heartbeat
 _MOVED_PU = 0.004
 
+_ByRoof = Annotated[Any, cells(np.float32, TELLING_ROOFS)]
 
-class SunNews(RowState):
+
+class SunNews(LaneState):
     voided_by = ("next_phase_roofs",)
 
-    def __init__(self, lanes: Lanes) -> None:
+    wanted: Flag
+    asking: Flag  # its voltage has moved since, and perhaps the sun
+    _roofs: Annotated[Any, cells(np.uint32, TELLING_ROOFS, together=True)]
+    _itself: Annotated[Any, cells(bool, TELLING_ROOFS)]
+    _full_kw: F32
+    _heard: _ByRoof
+    _then_pu: _ByRoof
+    _doubted_s: _ByRoof
+    _left_s: _ByRoof
+
+    def start(self, lanes: Lanes) -> None:
         settings = lanes.settings
-        self._roofs = np.where(lanes.own[:, None], settings["next_phase_roofs"], NOBODY)
-        self._wanted, self._itself = (self._roofs != NOBODY).any(axis=1), self._roofs == settings["id"][:, None]
-        self._full_kw = np.where((settings["kind"] == SOLAR) & (settings["kw"] > 0), settings["kw"], np.nan)
-        self._heard = np.full(self._roofs.shape, np.nan, np.float32)
-        self._then_pu, self._doubted_s = np.zeros((2, *self._roofs.shape), np.float32)
-        self._left_s = np.float32(_LIFE_S) * ((self._roofs != NOBODY) & ~self._itself)
-        self.asking = np.zeros(len(settings), bool)  # its voltage has moved since, and perhaps the sun
+        self._roofs = roofs = np.where(lanes.own[:, None], settings["next_phase_roofs"], NOBODY)
+        self._itself = itself = roofs == settings["id"][:, None]
+        self.wanted = (roofs != NOBODY).any(axis=1)
+        self._full_kw = np.where((settings["kind"] == SOLAR) & (settings["kw"] > 0), settings["kw"], nan)
+        self._heard, self._left_s = nan, _LIFE_S * ((roofs != NOBODY) & ~itself)
+        self.roofs_sun = np.full(roofs.shape, nan, np.float32)  # see `Decision.sun`
 
-    def step(self, view: View, news: News, own_sun: Array) -> Array | None:
-        """(lanes, roofs): the sun that each last told, or NaN if that may have changed. None if no lane needs it."""
-        if not len(at := which(self._wanted)):
-            return None
-        rows = which(self._wanted[news.lane])
-        told = news.sun(rows)
-        row, roof = np.nonzero((self._roofs[news.lane[rows]] == news.sender[rows, None]) & ~np.isnan(told[:, None]))
-        lane = news.lane[rows[row]]
-        self._heard[lane, roof], self._then_pu[lane, roof] = told[row], view.v_pu[lane]
-        self._left_s[lane, roof], self._doubted_s[lane, roof] = _LIFE_S, 0
+    @inlined
+    def hear(self, said: Said, view: LaneView) -> None:
+        if self.wanted and not np.isnan(said.sun):
+            for roof in range(TELLING_ROOFS):
+                if self._roofs[roof] == said.sender:
+                    self._heard[roof], self._then_pu[roof] = said.sun, view.v_pu
+                    self._left_s[roof], self._doubted_s[roof] = _LIFE_S, 0.0
 
-        self._left_s[at] -= TICK_S
-        fresh = self._left_s[at] > 0
-        moved = fresh & (abs(view.v_pu[at, None] - self._then_pu[at]) > _MOVED_PU)
-        self._doubted_s[at] += TICK_S * moved
-        self.asking[at] = moved.any(axis=1)
-        trusted = fresh & (self._doubted_s[at] < SILENCE_S) & (view.silent_s[at, None] < SILENCE_S)
-        sun = np.full_like(self._heard, np.nan)
-        sun[at] = np.where(self._itself[at], own_sun[at, None], np.where(trusted, self._heard[at], np.nan))
-        return sun
+    @inlined
+    def step(self, view: LaneView, roofs_sun: Array) -> None:
+        """Fills its row with the sun that each roof last told, or NaN if that may have changed."""
+        self.asking = False
+        for roof in range(TELLING_ROOFS):
+            self._left_s[roof] -= TICK_S
+            fresh = self._left_s[roof] > 0
+            if fresh and abs(view.v_pu - self._then_pu[roof]) > _MOVED_PU:
+                self._doubted_s[roof], self.asking = np.float64(self._doubted_s[roof]) + TICK_S, True
+            trusted = fresh & (self._doubted_s[roof] < SILENCE_S) & (view.silent_s < SILENCE_S)
+            told = where(trusted, self._heard[roof], nan)
+            roofs_sun[self.row, roof] = where(self._itself[roof], self.own_sun(view), told)
 
-    def own_sun(self, view: View) -> Array:
+    @inlined
+    def own_sun(self, view: LaneView) -> float:
         """What it could feed in now, as a share of its rating when it was commissioned."""
-        return np.where(view.member, view.reach.absorb_limit_kw / self._full_kw, np.nan)
+        return where(view.member, view.reach.absorb_limit_kw / self._full_kw, nan)

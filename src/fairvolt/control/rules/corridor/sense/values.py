@@ -1,114 +1,110 @@
 """What sensing hands on."""
 
-from dataclasses import dataclass
-from typing import NamedTuple
+from math import inf
+from typing import Any, NamedTuple
 
 import numpy as np
 
-from fairvolt.control.reading import DIRECTIONS, Reading, Swing
+from fairvolt.compiled import F32, I64, Flag, Lane, inlined, maximum, minimum
+from fairvolt.control.reading import HIGH, LOW, BySide, Reading, Swing, direction_of
+from fairvolt.control.rules.corridor.frame import Id
 from fairvolt.control.rules.corridor.thresholds import LAPSE_S
-from fairvolt.control.selection import Selection, columns
-from fairvolt.units import Array
-
-STRAIN, BEYOND_OWN = 0, 1  # what is kept of a report: its strain, and that less the lane's own at that moment
 
 
-@dataclass(frozen=True)
-class Voltage:
-    """A *strain* is how far a bus is below (LOW) or above (HIGH) 1.0 pu. Strains are (lanes, side)."""
+class Voltage(Lane):
+    """A *strain* is how far a bus is below (LOW) or above (HIGH) 1.0 pu."""
 
-    strain_pu: Array  # of the worst bus in its care
-    limit_strain_pu: Array  # of its unmetered buses, with the margin that they would need at its limit
-    own_strain_pu: Array  # of its own bus alone
-    shift_pu: Array  # which all strains include, so that any band's limit is at `BAND_PU`
-    smooth_pu: Array  # its own voltage
-    step_pu: Array  # and how far that has moved since the last tick
-    seeing: Array
-    stuck: Array
-    fresh: Array  # this tick's reading is a new one
-    poll_s: Array
-    resolution_pu: Array
+    strain_pu: BySide  # of the worst bus in its care
+    limit_strain_pu: BySide  # of its unmetered buses, with the margin that they would need at its limit
+    own_strain_pu: BySide  # of its own bus alone
+    shift_pu: BySide  # which all strains include, so that any band's limit is at `BAND_PU`
+    smooth_pu: F32  # its own voltage
+    step_pu: F32  # and how far that has moved since the last tick
+    seeing: Flag
+    stuck: Flag
+    fresh: Flag  # this tick's reading is a new one
+    poll_s: F32
+    resolution_pu: F32
     swing: Swing
 
-    @classmethod
-    def of(cls, reading: Reading, strain_pu: Array) -> "Voltage":
-        return cls(
-            strain_pu=strain_pu,
-            limit_strain_pu=reading.limit_strain_pu,
-            own_strain_pu=reading.own_strain_pu,
-            shift_pu=reading.shift_pu,
-            smooth_pu=reading.smooth_pu,
-            step_pu=reading.step_pu,
-            seeing=reading.seeing,
-            stuck=reading.stuck,
-            fresh=reading.meter.fresh,
-            poll_s=reading.meter.poll_s,
-            resolution_pu=reading.meter.step_pu,
-            swing=reading.swing,
-        )
+    @inlined
+    def take(self, source: "Reading | Voltage") -> None:
+        for side in range(2):
+            self.strain_pu[side], self.limit_strain_pu[side] = source.strain_pu[side], source.limit_strain_pu[side]
+            self.own_strain_pu[side], self.shift_pu[side] = source.own_strain_pu[side], source.shift_pu[side]
+        self.smooth_pu, self.step_pu = source.smooth_pu, source.step_pu
+        self.seeing, self.stuck, self.fresh = source.seeing, source.stuck, source.fresh
+        self.poll_s, self.resolution_pu = source.poll_s, source.resolution_pu
+        self.swing.take(source.swing)
 
-    def spilled_pu(self, at: Array, push: Array) -> Array:
-        """By how much the reserve lowers each lane's bus at this push."""
-        return self.swing.voltage_pu(-np.ones_like(push), at) - self.swing.voltage_pu(-push, at)
+    @inlined
+    def worst_pu(self) -> float:
+        return maximum(self.strain_pu[LOW], self.strain_pu[HIGH])
+
+    @inlined
+    def spilled_pu(self, push: float) -> float:
+        """By how much the reserve lowers its bus at this push."""
+        return -self.swing.absorb - self.swing.voltage_pu(-push)
 
 
 class Doubt(NamedTuple):
     """Parts of a lane's strain that its neighbors do not bear out. Each includes those before it."""
 
-    impossible_pu: Array  # more than the wires allow: it counts for nothing
-    suspect_pu: Array  # a jump that nobody shares: it counts for the guard only
-    unusual_pu: Array  # more than on a hard day: it does not count for the reserve
+    impossible_pu: float  # more than the wires allow: it counts for nothing
+    suspect_pu: float  # a jump that nobody shares: it counts for the guard only
+    unusual_pu: float  # more than on a hard day: it does not count for the reserve
 
 
-@dataclass(frozen=True)
-class Testimony:
+class Testimony(Lane):
     """A lane's own voltage beside what its neighbors have reported."""
 
-    own_pu: Array
-    resolution_pu: Array
-    jump_pu: Array  # what is left of jumps that no neighbor shared
-    recent_pu: Array  # (lanes, STRAIN or BEYOND_OWN, side): the most that any has reported lately,
-    earlier_pu: Array  # and in the spell before
-    usual_pu: Array  # (lanes, side): its lead over them on a hard day,
-    possible_pu: Array  # and the most that the wires allow
+    lead_pu: BySide  # over the most that any has lately reported,
+    usual_pu: BySide  # that lead on a hard day,
+    possible_pu: BySide  # and the most that the wires allow
+    resolution_pu: F32
+    jump_pu: F32  # what is left of jumps that no neighbor shared
 
-    def doubt_pu(self, at: Selection, side: int | slice, relief_pu: Array | float = 0) -> Doubt:
+    @inlined
+    def take(self, reports: Any, reading: Reading, jump_pu: float) -> None:
+        for side in range(2):
+            self.lead_pu[side] = reports.lead_pu(side, reading.smooth_pu)
+            self.usual_pu[side], self.possible_pu[side] = reports.usual_pu[side], reports.possible_pu[side]
+        self.resolution_pu, self.jump_pu = reading.resolution_pu, jump_pu
+
+    @inlined
+    def doubt_pu(self, side: int, relief_pu: float = 0.0) -> Doubt:
         """`relief_pu` is how much of a lane's lead over its neighbors its own droop hides."""
-        most_pu = np.maximum(columns(self.recent_pu, side, at), columns(self.earlier_pu, side, at))
-        reported_pu, beyond_pu = most_pu[..., STRAIN, :], most_pu[..., BEYOND_OWN, :]
-        # The first shows a jump at once. The second is not fooled by reports left over from a real shock.
-        lead_pu = np.maximum(DIRECTIONS[side] * (1 - self.own_pu[at]) - reported_pu, -beyond_pu)
-        lead_pu += relief_pu - self.resolution_pu[at]
-        impossible_pu = lead_pu * (lead_pu > columns(self.possible_pu, side, at))
-        suspect_pu = np.maximum(impossible_pu, -DIRECTIONS[side] * self.jump_pu[at])
-        return Doubt(impossible_pu, suspect_pu, np.maximum(suspect_pu, lead_pu - columns(self.usual_pu, side, at)))
+        lead_pu = self.lead_pu[side] + (np.float32(relief_pu) - self.resolution_pu)
+        impossible_pu = lead_pu * (lead_pu > self.possible_pu[side])
+        suspect_pu = maximum(impossible_pu, -direction_of(side) * self.jump_pu)
+        return Doubt(impossible_pu, suspect_pu, maximum(suspect_pu, lead_pu - self.usual_pu[side]))
 
 
-@dataclass(frozen=True)
-class Sensed:
+class Sensed(Lane):
     measured: Voltage  # the stages after the regulators go by `Limits.heeded`
     testimony: Testimony
-    doubted: Array  # it is near a limit, and its neighbors do not bear that out
-    age_ticks: Array
-    seen_ticks: Array  # for how long it has been a measuring member
-    since_shock_s: Array  # that it saw itself
-    since_told_s: Array  # of a neighbor's shock
-    called: Array  # the silent ward that it calls, or NOBODY
-    asks_around: Array  # that ward has left so many calls unanswered that others should try
-    checking: Array  # some of those calls are unanswered, but too few to go by
-    alarmed: Array  # and a bus would be out of band if that ward were dead
-    covering: Array  # for a ward that seems dead
-    since_return_s: Array  # of a high ward that had seemed dead
-    rating_permille: Array  # of its first rating
-    rerated: Array  # so lately that its guardians may not know
-    own_sun: Array  # what it could feed in, as a share of its first rating; NaN without panels
-    roofs_sun: Array | None  # see `Decision.sun`
-    asks_for_sun: Array
+    doubted: Flag  # it is near a limit, and its neighbors do not bear that out
+    age_ticks: I64
+    seen_ticks: I64  # for how long it has been a measuring member
+    since_shock_s: F32  # that it saw itself
+    since_told_s: F32  # of a neighbor's shock
+    called: Id  # the silent ward that it calls, or NOBODY
+    asks_around: Flag  # that ward has left so many calls unanswered that others should try
+    checking: Flag  # some of those calls are unanswered, but too few to go by
+    alarmed: Flag  # and a bus would be out of band if that ward were dead
+    covering: Flag  # for a ward that seems dead
+    since_return_s: F32  # of a high ward that had seemed dead
+    rating_permille: F32  # of its first rating
+    rerated: Flag  # so lately that its guardians may not know
+    own_sun: F32  # what it could feed in, as a share of its first rating; NaN without panels
+    asks_for_sun: Flag
 
-    def in_shock(self) -> Array:
+    @inlined
+    def in_shock(self) -> bool:
         """It has just seen one, and so has a neighbor. Nobody need be fair for a while."""
-        return np.maximum(self.since_shock_s, self.since_told_s) < LAPSE_S
+        return maximum(self.since_shock_s, self.since_told_s) < LAPSE_S
 
-    def knows_no_shock(self) -> Array:
+    @inlined
+    def knows_no_shock(self) -> bool:
         """It has neither seen one nor been told of one since it started."""
-        return np.isinf(np.minimum(self.since_shock_s, self.since_told_s))
+        return minimum(self.since_shock_s, self.since_told_s) == inf

@@ -1,116 +1,125 @@
 """Whether a lane's wards are alive, and the strain of their buses while they are not."""
 
+from math import inf
+from typing import Annotated, Any
+
 import numpy as np
 
+from fairvolt.compiled import F32, Flag, cells, clip, inlined, maximum, minimum, where
 from fairvolt.control.airtime import is_crowded
-from fairvolt.control.reading import BAND_PU, DIRECTION, HIGH, LOW, Reading, clip
-from fairvolt.control.rows import RowState
-from fairvolt.control.rule import View
-from fairvolt.control.rules.corridor.frame import News, name_of
+from fairvolt.control.reading import BAND_PU, HIGH, LOW, BySide, FlagBySide, Reading, direction_of, most_ward_margin_pu
+from fairvolt.control.rows import LaneState
+from fairvolt.control.rules.corridor.frame import Id, Said, name_of
 from fairvolt.control.rules.corridor.sense.reports import LEAD_PU
 from fairvolt.control.rules.corridor.thresholds import LAPSE_S
-from fairvolt.control.selection import which
-from fairvolt.control.settings import MOST_WARD_MARGIN_PU, NOBODY
+from fairvolt.control.settings import NOBODY
+from fairvolt.control.view import LaneView
 from fairvolt.units import TICK_S, Array
 
-_APART_PU = (0.04, 0.015)  # a ward that is so much better off than its guardian has other weather, on another branch
+_LOW_APART_PU, _HIGH_APART_PU = 0.04, 0.015  # a ward so much better off has other weather, on another branch
 _CALL_AFTER_S = 2.0  # of a ward's silence
-_DEAD_S = (3.5, 7.5)  # the shorter just after urgent news, where everyone passes that on
+_HASTY_DEAD_S, _DEAD_S = 3.5, 7.5  # the shorter just after urgent news, where everyone passes that on
 _ALARMING_PU = 0.047
 _CALLS = 7  # that go unanswered, before the longer of those counts
 _HASTY_CALLS = (3, 5)  # and before the shorter does in a crowd. To err on the low side costs no sun
 _CALLS_ALONE, _ASKING_CALLS = 4, 16  # between these it asks around, and from then on now and again
 
 
-class Wards(RowState):
-    """`Sensed` says what the public arrays mean."""
+class Wards(LaneState):
+    """`Sensed` says what the public fields mean."""
 
     voided_by = ("ward",)
 
-    def __init__(self, settings: Array, guard_pu: Array) -> None:
-        count = len(settings)
-        self.called = np.full(count, NOBODY)
-        self.covering, self.checking, self.alarmed, self.asks_around = np.zeros((4, count), bool)
-        self.since_return_s = np.full(count, np.inf, np.float32)
-        self._ward = settings["ward"].copy(order="F")
-        self._name = name_of(self._ward)
+    called: Id
+    covering: Flag
+    checking: Flag
+    alarmed: Flag
+    asks_around: Flag
+    since_return_s: F32
+    _ward: Annotated[Any, cells(np.uint32, 2)]
+    _name: Annotated[Any, cells(np.uint16, 2)]
+    _aim_pu: BySide
+    _housemate_help_pu: Annotated[Any, cells(np.float32, 2)]  # for the headroom, and for the reserve
+    _all_speak: Flag
+    _calls: Annotated[Any, cells(np.int32, 2)]  # by anyone, since the ward was last heard of
+    _apart: FlagBySide  # when it was last heard, unless a shock came since
+    _silent_s: BySide
+    # What this tick's frames say of each ward.
+    _is_called: FlagBySide
+    _is_alive: FlagBySide
+    _told_pu: BySide  # or 0
+
+    def start(self, settings: Array, guard_pu: Array) -> None:
+        self.called, self.since_return_s = NOBODY, inf
+        self._ward, self._name = settings["ward"], name_of(settings["ward"])
         self._aim_pu = BAND_PU - guard_pu - LEAD_PU
-        self._housemate_help_pu = settings["housemate_help_pu"].copy()
-        self._is_housemate = np.c_[np.zeros(count, bool), self._housemate_help_pu[:, 0] > 0]
-        self._all_speak = ~is_crowded(settings)
-        self._calls = np.zeros((count, 2), np.int32, order="F")  # by anyone, since the ward was last heard of
-        self._apart = np.zeros((count, 2), bool, order="F")  # when it was last heard, unless a shock came since
-        self._silent_s = np.asfortranarray(np.where(self._ward == NOBODY, -np.inf, 0), np.float32)
+        self._housemate_help_pu, self._all_speak = settings["housemate_help_pu"], ~is_crowded(settings)
+        self._silent_s = np.where(settings["ward"] == NOBODY, -inf, 0)
 
-    def hear(self, news: News, own_pu: Array, shocked: Array, called: Array) -> None:
-        """`called` is whom each lane has just called itself."""
-        self._count_calls(news, called)
-        self._silent_s += TICK_S
-        self.since_return_s += TICK_S
-        for side, direction in enumerate(DIRECTION):
-            at = news.lane[told := which((self._ward[:, side][news.lane] == news.sender) & (news.v_pu > 0))]
-            if side == HIGH:
-                self.since_return_s[at[self._silent_s[at, HIGH] > _DEAD_S[1]]] = 0
-            self._silent_s[at, side] = self._calls[at, side] = 0
-            self._apart[at, side] = direction * (news.v_pu[told] - own_pu[at]) > _APART_PU[side]
-        self._apart[shocked] = False
-        if len(retired := which(news.retired)):
-            self._hear_of_retired(news.lane[retired], news.sender[retired])
-        if len(naming := which(news.name)):
-            vouching = naming[news.called[naming] == 0]
-            self._hear_of_living(news.lane[naming], name_of(news.sender[naming]))
-            self._hear_of_living(news.lane[vouching], news.name[vouching])
+    @inlined
+    def is_ward(self, side: int, said: Said) -> bool:
+        return self._ward[side] == said.sender
 
-    def _count_calls(self, news: News, called: Array) -> None:
-        heard, own = which(news.called), which(called != NOBODY)
-        if len(lane := np.concatenate([news.lane[heard], own])):
-            name = np.concatenate([news.called[heard], name_of(called[own])])
-            row, side = np.nonzero(self._name[lane] == name[:, None])
-            self._calls[lane[row], side] += 1
+    @inlined
+    def hear(self, said: Said) -> None:
+        for side in range(2):
+            if self.is_ward(side, said) and said.v_pu > 0:
+                self._told_pu[side] = said.v_pu
+            if said.called and said.called == self._name[side]:
+                self._is_called[side] = True
+            if said.name and self._name[side] in (said.sender_name, where(said.called, said.sender_name, said.name)):
+                self._is_alive[side] = True  # it names another, or is vouched for
+        # A retired ward's sun lifts no bus any more. Its low buses still need a guardian. A housemate is missed.
+        if said.retired and self.is_ward(HIGH, said) and not self._is_housemate(HIGH):
+            self._is_alive[HIGH] = True
 
-    def _hear_of_living(self, lane: Array, name: Array) -> None:
-        row, side = np.nonzero(self._name[lane] == name[:, None])
-        self._silent_s[lane[row], side] = self._calls[lane[row], side] = 0
+    @inlined
+    def step(self, own_pu: float, shocked: bool, called: int) -> None:
+        """`called` is whom it has just called itself."""
+        is_back = (self._told_pu[HIGH] > 0) & (self._silent_s[HIGH] + TICK_S > _DEAD_S)
+        self.since_return_s = where(is_back, 0.0, self.since_return_s + TICK_S)
+        for side in range(2):
+            has_told = self._told_pu[side] > 0
+            is_called = self._is_called[side] | ((called != NOBODY) & (name_of(called) == self._name[side]))
+            is_alive = has_told | self._is_alive[side]
+            self._calls[side] = where(is_alive, 0, self._calls[side] + is_called)
+            self._silent_s[side] = where(is_alive, 0.0, self._silent_s[side] + TICK_S)
+            better_pu = direction_of(side) * (self._told_pu[side] - own_pu)
+            apart = where(has_told, better_pu > where(side == LOW, _LOW_APART_PU, _HIGH_APART_PU), self._apart[side])
+            self._apart[side] = apart & ~shocked
+            self._told_pu[side], self._is_called[side], self._is_alive[side] = 0.0, False, False
+        self.called = NOBODY
+        self.covering = self.checking = self.alarmed = self.asks_around = False
 
-    def _hear_of_retired(self, lane: Array, sender: Array) -> None:
-        """A retired ward's sun lifts no bus any more. Its low buses still need a guardian. A housemate is missed."""
-        at = lane[(self._ward[lane, HIGH] == sender) & ~self._is_housemate[lane, HIGH]]
-        self._silent_s[at, HIGH] = self._calls[at, HIGH] = 0
-
+    @inlined
     def cover(
-        self, reading: Reading, view: View, applied: Array, calm_s: Array, blind_below: Array, raised_pu: Array
-    ) -> Array:
-        """The reading's strain with the buses of silent wards, but no low ones for lanes that are `blind_below`."""
-        covered_pu = reading.strain_pu.copy(order="F")
-        self.called[:] = NOBODY
-        self.covering[:] = self.checking[:] = self.alarmed[:] = self.asks_around[:] = False
-        for side in (LOW, HIGH):
-            silent_s, aim_pu = self._silent_s[:, side], self._aim_pu[:, side]
-            uncalled = silent_s > LAPSE_S
-            near = reading.strain_pu[:, side] > aim_pu - MOST_WARD_MARGIN_PU[side]
-            near &= ~self._apart[:, side]
-            if side == LOW:
-                near &= ~blind_below
-            if len(at := which(near & (silent_s > _CALL_AFTER_S) & view.member & (view.silent_s < LAPSE_S))):
-                ward_pu = reading.ward_strain_pu(at, side, view.sun, raised_pu)
-                matters = np.where(self._is_housemate[at, side], reading.strain_pu[at, side], ward_pu) > aim_pu[at]
-                at, ward_pu = at[matters], ward_pu[matters]
-                self.called[at], uncalled[at] = self._ward[at, side], False
-                calls = self._calls[at, side]
-                dead = (silent_s[at] > _DEAD_S[1]) & (calls >= _CALLS)
-                had_cause = (calm_s[at] < _DEAD_S[1]) & (self._all_speak[at] | (calls >= _HASTY_CALLS[side]))
-                dead |= had_cause & (silent_s[at] > np.maximum(calm_s[at] * self._all_speak[at], _DEAD_S[0]))
-                self.asks_around[at] = (calls >= _CALLS_ALONE) & ((calls < _ASKING_CALLS) | (calls % _CALLS_ALONE == 0))
-                self.checking[at] = (calls > 0) & (~dead | (calls < _CALLS))
-                self.alarmed[at] = (ward_pu > _ALARMING_PU) & (calls < _ASKING_CALLS)
-                at, ward_pu = at[dead], ward_pu[dead]
-                self.covering[at] = True
-                unaided_pu = reading.strain_pu[at, side] - self._missed_pu(at, applied) * (side == HIGH)
-                covered_pu[at, side] = np.maximum(unaided_pu, ward_pu)
-            silent_s[uncalled] = LAPSE_S  # a longer silence counts only if it was called
-        return covered_pu
+        self, side: int, reading: Reading, view: LaneView, applied: float, calm_s: float, blind: bool, raised_pu: float
+    ) -> float:
+        """The reading's strain with the buses of a silent ward, unless it is `blind` to those."""
+        strain_pu, ward_pu = reading.strain_pu[side], reading.ward_strain_pu(side, view.sun, raised_pu)
+        silent_s, aim_pu, calls = self._silent_s[side], self._aim_pu[side], self._calls[side]
+        calling = (strain_pu > aim_pu - most_ward_margin_pu(side)) & ~self._apart[side] & ~blind
+        calling &= (silent_s > _CALL_AFTER_S) & view.member & (view.silent_s < LAPSE_S)
+        calling &= where(self._is_housemate(side), strain_pu, ward_pu) > aim_pu
+        self.called = where(calling, self._ward[side], self.called)
+        self._silent_s[side] = where(calling, silent_s, minimum(silent_s, LAPSE_S))  # longer only if it was called
 
-    def _missed_pu(self, at: Array, applied: Array) -> Array:
-        """By how much a lane's high margin overrates while its housemate gives no help."""
-        per_head, per_reserve = self._housemate_help_pu[at].T
-        return per_head * clip(-applied[at], -1, 1) + per_reserve * np.maximum(-applied[at] - 1, 0)
+        dead = (silent_s > _DEAD_S) & (calls >= _CALLS)
+        had_cause = (calm_s < _DEAD_S) & (self._all_speak | (calls >= _HASTY_CALLS[side]))
+        dead |= had_cause & (silent_s > maximum(calm_s * self._all_speak, _HASTY_DEAD_S))
+        asks_around = (calls >= _CALLS_ALONE) & ((calls < _ASKING_CALLS) | (calls % _CALLS_ALONE == 0))
+        self.asks_around = where(calling, asks_around, self.asks_around)
+        self.checking = where(calling, (calls > 0) & (~dead | (calls < _CALLS)), self.checking)
+        self.alarmed = where(calling, (ward_pu > _ALARMING_PU) & (calls < _ASKING_CALLS), self.alarmed)
+        self.covering |= calling & dead
+        return where(calling & dead, maximum(strain_pu - self._missed_pu(applied) * (side == HIGH), ward_pu), strain_pu)
+
+    @inlined
+    def _is_housemate(self, side: int) -> bool:
+        return (side == HIGH) & (self._housemate_help_pu[0] > 0)
+
+    @inlined
+    def _missed_pu(self, applied: float) -> float:
+        """By how much its high margin overrates while its housemate gives no help."""
+        per_head, per_reserve = self._housemate_help_pu[0], self._housemate_help_pu[1]
+        return per_head * clip(-applied, -1, 1) + per_reserve * maximum(-applied - 1, 0)

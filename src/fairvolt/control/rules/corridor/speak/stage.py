@@ -1,100 +1,160 @@
 """A lane speaks when it has news, to ask or call, and to a neighbor that asks or is behind."""
 
+from typing import Annotated, Any, NamedTuple
+
 import numpy as np
 
-from fairvolt.control.airtime import is_crowded
+from fairvolt.compiled import Indices, cells, compiled, inlined, kernel, tiles, where, width
 from fairvolt.control.droop import SILENCE_S
-from fairvolt.control.rows import RowState
-from fairvolt.control.rule import Lanes, View
+from fairvolt.control.rows import LaneState
+from fairvolt.control.rule import Lanes
 from fairvolt.control.rules.corridor.act.values import Action
-from fairvolt.control.rules.corridor.agree.values import Agreed, Prior
+from fairvolt.control.rules.corridor.agree.values import Agreed, Prior, Settled
 from fairvolt.control.rules.corridor.frame import News, Speech, name_of
 from fairvolt.control.rules.corridor.sense.values import Sensed
 from fairvolt.control.rules.corridor.speak.unsaid import Unsaid
+from fairvolt.control.rules.corridor.speak.values import Spoken
 from fairvolt.control.rules.corridor.speak.vouching import Vouching
 from fairvolt.control.rules.corridor.thresholds import LAPSE_S
-from fairvolt.control.selection import ALL, columns, which
-from fairvolt.control.sending import Motives, Sending, Voices
+from fairvolt.control.sending import Links, Motives, Sending, is_linked
 from fairvolt.control.settings import NOBODY
+from fairvolt.control.view import LaneView
 from fairvolt.units import Array
 
 _ASK_AFTER_S = 1.3
 
 
-class Speak(RowState):
+class _Known(NamedTuple):
+    """What the earlier stages have handed on, for a batch or for one lane."""
+
+    seen: LaneView
+    sensed: Sensed
+    agreed: Agreed
+    action: Action
+
+    @inlined
+    def at(self, tile: int, i: int) -> "_Known":
+        return _Known(self.seen[tile, i], self.sensed[tile, i], self.agreed[tile, i], self.action[tile, i])
+
+
+class Speak(LaneState):
+    spoken: Spoken
+    _sending: Sending
+    _vouching: Vouching
+    _unsaid: Unsaid
+    _name: Annotated[Any, cells(np.uint16)]
+
     def __init__(self, lanes: Lanes) -> None:
-        settings = lanes.settings
-        self._sending, self._vouching, self._unsaid = Sending(lanes), Vouching(lanes), Unsaid(len(settings))
-        self._name, self._links, self._crowded = name_of(settings["id"]), lanes.neighbors.copy(), is_crowded(settings)
-        self.called = np.full(len(settings), NOBODY)  # in the last tick
+        super().__init__(len(lanes.settings))
+        self._sending.start(lanes)
+        self._vouching.start()
+        self._name, self._links = name_of(lanes.settings["id"]), lanes.neighbors.copy()
+        self.spoken.called, self._speech = NOBODY, Speech(len(self))
 
     def step(
-        self, view: View, news: News, prior: Prior, sensed: Sensed, agreed: Agreed, action: Action
-    ) -> tuple[Array, Speech | None]:
-        """The lanes that send, and what they say."""
-        self._vouching.hear(news, self._sending.beacons.serving & self._crowded)
-        if len(news.lane):
-            self._reply(news, prior, sensed.age_ticks)
-        if len(agreed.telling):
-            self._sending.tell(agreed.telling, agreed.urgent, sensed.age_ticks)
-        if agreed.raised is not None:
-            self._unsaid.roll(prior.rolled)
-            if prior.lacking is not None:
-                self._unsaid.hear(news.lane, prior.lacking)
-            self._unsaid.add(agreed.telling, agreed.raised * self._crowded[agreed.telling])
-        voices = self._sending.step(
-            sensed.age_ticks, view.silent_s < LAPSE_S, self._motives(view, sensed, agreed, action)
-        )
-        self.called[:] = NOBODY
-        return voices.lane, self._speech(voices, view, sensed, agreed) if len(voices.lane) else None
+        self, view: LaneView, news: News, prior: Prior, sensed: Sensed, agreed: Agreed, settled: Settled, action: Action
+    ) -> tuple[Array, Speech]:
+        """The lanes that send, and a row of speech for each."""
+        senders, known = np.empty(len(self), np.intp), _Known(view, sensed, agreed, action)
+        return senders[: self._step(known, news, prior, settled, self._links, senders, self._speech)], self._speech
 
-    def _reply(self, news: News, prior: Prior, age_ticks: Array) -> None:
-        sending, lane = self._sending, news.lane
-        sending.hear(lane, news.sender, news.beacon)
-        asks, calls = which(news.asks), which(news.called == self._name[lane])
-        if len(asks) or len(calls):
-            asks = asks[(self._links[lane[asks]] == news.sender[asks, None]).any(axis=1)]  # all others only overhear it
-            sending.company.keep(lane[asks[news.stranded[asks]]], age_ticks)
-            sending.answer(lane[asks], lane[np.concatenate([calls, asks[news.insists[asks]]])], age_ticks)
-        sending.correct(prior.correcting, prior.frame_age_ticks, lane[news.corrects], age_ticks)
+    @kernel
+    def _step(
+        self, known: _Known, news: News, prior: Prior, settled: Settled, links: Links, senders: Indices, speech: Speech
+    ) -> int:
+        count = 0
+        for tile in range(tiles(self)):
+            for i in range(width(self, tile)):
+                self[tile, i]._take_in(known.at(tile, i), news, prior[tile, i], links)
+            for i in range(width(self, tile)):
+                lane = self[tile, i]
+                lane._sending.watch(lane._motives(known.at(tile, i)))
+            for i in range(width(self, tile)):
+                self[tile, i]._sending.review(known.sensed[tile, i].age_ticks)
+            for i in range(width(self, tile)):
+                self[tile, i]._prepare(known.at(tile, i))
+            for i in range(width(self, tile)):
+                lane = self[tile, i]
+                if lane._sending.deciding and lane._speak(known.at(tile, i), settled[tile, i], speech[count]):
+                    senders[count] = lane.row
+                    count += 1
+            for i in range(width(self, tile)):
+                self[tile, i]._sending.age()
+        return count
 
-    def _motives(self, view: View, sensed: Sensed, agreed: Agreed, action: Action) -> Motives:
-        acting = agreed.acting | action.acting
+    @inlined
+    def _take_in(self, known: _Known, news: News, prior: Prior, links: Links) -> None:
+        """Its neighbors' frames, and its own news."""
+        sending, agreed, age_ticks = self._sending, known.agreed, known.sensed.age_ticks
+        self._vouching.search(news)
+        if prior.rolled:
+            self._unsaid.roll()
+        if news.reached(self.row):
+            self._reply(news, prior, links, age_ticks)
+        if agreed.telling:
+            sending.tell(agreed.urgent, age_ticks)
+            if sending.crowded:
+                self._unsaid.add(agreed.raised)
+
+    @inlined
+    def _reply(self, news: News, prior: Prior, links: Links, age_ticks: int) -> None:
+        sending, corrected = self._sending, False
+        for delivery in news.of(self.row):
+            said = news.told(delivery)
+            self._vouching.hear(said, links[self.row], sending.beacons.serving & sending.crowded)
+            sending.hear(said.sender_bit, said.beacon)
+            corrected |= said.corrects
+            if said.called == self._name:
+                sending.answer(True, age_ticks)
+            if said.asks and is_linked(links[self.row], said.sender):  # all others only overhear it
+                sending.answer(said.insists, age_ticks)
+                if said.stranded:
+                    sending.company.keep(age_ticks)
+        if prior.laggard_age_ticks < np.inf:
+            sending.correct(prior.laggard_age_ticks, age_ticks)
+        if corrected:
+            sending.note_correction()
+        if sending.crowded:
+            self._unsaid.hear(prior.lacking)
+
+    @inlined
+    def _motives(self, known: _Known) -> Motives:
+        view, sensed, agreed, action = known
+        acting, crowded = agreed.acting | action.acting, self._sending.crowded
         # An idle zone is quiet for seconds on end, so a lane asks before its curve would act.
         lonesome = (view.silent_s > _ASK_AFTER_S) & (acting | action.at_edge)
         lonesome |= (view.silent_s > SILENCE_S) & action.curve_would_act
-        pending = sensed.checking | sensed.rerated | self._vouching.busy
+        pending = sensed.checking | sensed.rerated | self._vouching.is_busy()
         return Motives(
             active=agreed.active,
-            acting=acting | action.curve_would_act & self._crowded,  # a crowd does not ask, so its beacons stay awake
-            unsaid=self._unsaid.any,
+            acting=acting | action.curve_would_act & crowded,  # a crowd does not ask, so its beacons stay awake
+            unsaid=self._unsaid.any(),
             lonesome=lonesome | view.resuming,
             curious=sensed.doubted | sensed.asks_for_sun,
             watching=(sensed.called != NOBODY) | sensed.rerated,
-            insisting=np.where(self._crowded, sensed.checking & sensed.alarmed, pending),
+            insisting=where(crowded, sensed.checking & sensed.alarmed, pending),
             alarmed=sensed.alarmed,
+            hearing=view.silent_s < LAPSE_S,
         )
 
-    def _speech(self, voices: Voices, view: View, sensed: Sensed, agreed: Agreed) -> Speech:
-        at = voices.lane
-        self.called[at], named = self._vouching.tell(at, sensed.called[at], sensed.asks_around[at])
-        self._unsaid.clear(at)
-        return Speech(
-            stamp_s=agreed.time_s[at],
-            levels=agreed.levels.take(at, axis=0),
-            marks=None if agreed.marks is None else columns(agreed.marks, ALL, at).T,
-            caps=None if agreed.caps is None else agreed.caps[at],
-            rating_permille=sensed.rating_permille[at] * view.member[at],
-            sun=sensed.own_sun[at],
-            v_pu=sensed.measured.smooth_pu[at],
-            measuring=sensed.measured.seeing[at] & ~sensed.measured.stuck[at],
-            named=named,
-            retired=np.broadcast_to(view.retired, view.member.shape)[at],
-            called=self.called[at],
-            resuming=np.broadcast_to(view.resuming, view.member.shape)[at],
-            shocked=sensed.since_shock_s[at] < LAPSE_S,
-            asks=voices.asks,
-            corrects=voices.corrects,
-            stranded=voices.stranded,
-            beacon=voices.beacon,
-        )
+    @inlined
+    def _prepare(self, known: _Known) -> None:
+        self._sending.prepare(self._motives(known), known.sensed.age_ticks)
+        self.spoken.called = NOBODY
+
+    @compiled
+    def _speak(self, known: _Known, settled: Settled, speech: Speech) -> bool:
+        """If it decides to."""
+        view, sensed, voltage = known.seen, known.sensed, known.sensed.measured
+        voice = self._sending.decide(self._motives(known), sensed.age_ticks)
+        if not voice.sends:
+            return False
+        self._unsaid.clear()
+        self.spoken.called, speech.named = self._vouching.tell(sensed.called, sensed.asks_around)
+        speech.plan.take(settled.plan, settled.caps.key)
+        speech.stamp_s, speech.called = settled.timetable.clock.time_s, self.spoken.called
+        speech.rating_permille, speech.sun = sensed.rating_permille * view.member, sensed.own_sun
+        speech.v_pu, speech.measuring = voltage.smooth_pu, voltage.seeing and not voltage.stuck
+        speech.retired, speech.resuming, speech.shocked = view.retired, view.resuming, sensed.since_shock_s < LAPSE_S
+        _, speech.asks, speech.corrects, speech.beacon, speech.stranded = voice
+        return True

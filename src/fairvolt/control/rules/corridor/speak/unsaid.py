@@ -5,31 +5,35 @@ In a crowd many claim much the same at once. Whoever hears that another has said
 
 import numpy as np
 
-from fairvolt.control.rows import RowState
-from fairvolt.control.rules.corridor.plan import SHAPE, parts
-from fairvolt.units import Array
+from fairvolt.compiled import inlined
+from fairvolt.control.airtime import U64
+from fairvolt.control.rows import LaneState
+from fairvolt.control.rules.corridor.plan import KNOTS, SHAPE
 
-_ALL_NEEDS = parts(np.ones((1, *SHAPE), bool), False, False)
-_LATER_NEEDS = parts(np.indices((1, *SHAPE))[-1] > 0, False, False)
+_ALL_NEEDS = np.uint64(2 ** np.prod(SHAPE) - 1)
+_LATER_NEEDS = _ALL_NEEDS - _ALL_NEEDS // np.uint64(2**KNOTS - 1)  # without the bit of each first knot
 
 
-class Unsaid(RowState):
-    def __init__(self, count: int) -> None:
-        self._parts = np.zeros(count, np.uint64)
+class Unsaid(LaneState):
+    _parts: U64  # see `Copy.lacks`
 
-    @property
-    def any(self) -> Array:
+    @inlined
+    def any(self) -> bool:
         return self._parts != 0
 
-    def add(self, at: Array, raised: Array) -> None:
-        self._parts[at] |= raised
+    @inlined
+    def add(self, raised: int) -> None:
+        self._parts |= raised
 
-    def roll(self, at: Array) -> None:
+    @inlined
+    def roll(self) -> None:
         """By one slot."""
-        self._parts[at] = self._parts[at] & ~_ALL_NEEDS | (self._parts[at] & _LATER_NEEDS) >> 1
+        self._parts = self._parts & ~_ALL_NEEDS | (self._parts & _LATER_NEEDS) >> np.uint64(1)
 
-    def hear(self, lane: Array, lacking: Array) -> None:
-        np.bitwise_and.at(self._parts, lane, lacking)
+    @inlined
+    def hear(self, lacking: int) -> None:
+        self._parts &= lacking
 
-    def clear(self, at: Array) -> None:
-        self._parts[at] = 0
+    @inlined
+    def clear(self) -> None:
+        self._parts = 0

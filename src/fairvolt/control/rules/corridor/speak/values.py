@@ -1,0 +1,8 @@
+"""What speaking hands on to the next tick."""
+
+from fairvolt.control.rows import LaneState
+from fairvolt.control.rules.corridor.frame import Id
+
+
+class Spoken(LaneState):
+    called: Id  # by its frame, or NOBODY
