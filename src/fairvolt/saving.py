@@ -87,6 +87,12 @@ def write_whole(path: Path, content: bytes, secret: bool = False) -> None:
     sync(*path.absolute().parents[:2])  # the folder may be new, too
 
 
+def append_synced(path: Path, content: bytes) -> None:
+    with path.open("ab") as file:
+        file.write(content)
+    sync(path)
+
+
 def wait_to_read_again(path: Path, error: BaseException, tries: int) -> None:
     """A file that cannot be read is not an empty one. The process waits for it, and then exits to be started again."""
     log("store_unreadable", level="error", file=str(path), problem=str(error))

@@ -10,10 +10,11 @@ import ssl
 import threading
 import time
 from abc import ABC, abstractmethod
-from collections.abc import Mapping
+from collections.abc import Iterable, Iterator, Mapping
 from email.message import Message
 from http import HTTPStatus
 from http.server import BaseHTTPRequestHandler
+from itertools import chain
 from typing import Any, ClassVar, NamedTuple
 from urllib.parse import urlsplit
 
@@ -57,7 +58,7 @@ class HttpRequest(NamedTuple):
 
 class HttpResponse(NamedTuple):
     code: int
-    body: bytes
+    body: bytes | Iterator[bytes]  # parts are sent as they come
     content_type: str = "application/json"
     headers: Mapping[str, str] = {}
     is_for_insider: bool = False  # who may keep the connection
@@ -217,7 +218,14 @@ class _Handler(BaseHTTPRequestHandler):
         return HttpRequest(target.path or "/", self.headers, body, target.query, self.client_address[0], is_secure)
 
     def _send(self, response: HttpResponse) -> None:
-        headers = {"Content-Type": response.content_type, "Content-Length": str(len(response.body)), **response.headers}
+        body, headers = response.body, {"Content-Type": response.content_type, **response.headers}
+        parts: Iterable[bytes] = [body] if isinstance(body, bytes) else body
+        self.protocol_version = "HTTP/1.0"
+        if isinstance(body, bytes):
+            headers["Content-Length"] = str(len(body))
+        elif self._is_kept:  # otherwise the end of the connection ends it
+            self.protocol_version, headers["Transfer-Encoding"] = "HTTP/1.1", "chunked"
+            parts = (b"%x\r\n%s\r\n" % (len(part), part) for part in chain(filter(None, body), [b""]))
         headers["X-Content-Type-Options"] = "nosniff"
         if self._is_kept:
             headers["Connection"] = "keep-alive"
@@ -228,6 +236,7 @@ class _Handler(BaseHTTPRequestHandler):
         for name, value in headers.items():
             self.send_header(name, value)
         self.end_headers()
-        unsent = memoryview(b"" if self.command == "HEAD" else response.body)
-        while unsent:  # the time limit is for a stall, not for the whole of a large body
-            unsent = unsent[self.connection.send(unsent) :]
+        for part in [] if self.command == "HEAD" else parts:
+            unsent = memoryview(part)
+            while unsent:  # the time limit is for a stall, not for the whole of a large body
+                unsent = unsent[self.connection.send(unsent) :]

@@ -3,8 +3,8 @@
 import numpy as np
 import pytest
 from drill import village
+from newcomer import plan_join
 
-from fairvolt.cluster.grid_process.install import plan_join
 from fairvolt.control.host_time import HostTime
 from fairvolt.control.rule import Decision, Rule
 from fairvolt.grid.simulator import Grid

@@ -15,11 +15,12 @@ from drill import village
 from hypothesis import given
 from hypothesis import strategies as st
 from member_feeders import feeder
+from newcomer import plan_join
 from real_cluster import until
 
 from fairvolt import saving
 from fairvolt.cluster.grid_process import install
-from fairvolt.cluster.grid_process.install import Company, InstallApi, plan_join
+from fairvolt.cluster.grid_process.install import Company, InstallApi
 from fairvolt.cluster.grid_process.names import NAME, Verdict, digest
 from fairvolt.commissioning.commission import commission
 from fairvolt.control.registry.join import joined
@@ -264,9 +265,9 @@ def test_no_flipped_bit_of_a_seal_passes_for_a_later_format(tmp_path, monkeypatc
         path.write_bytes(sound[:at] + bytes([sound[at] ^ 1 << bit]) + sound[at + 1 :])
         assert read_ledger(path) in ([], [b"100"])
     with monkeypatch.context() as patch:
-        patch.setattr("fairvolt.wire.ledger.FORMAT", 3)
+        patch.setattr("fairvolt.wire.ledger.FORMAT", 4)
         write_ledger(path, [b"100"])
-    with pytest.raises(InputError, match="has format 3"):
+    with pytest.raises(InputError, match="has format 4"):
         read_ledger(path)
 
 

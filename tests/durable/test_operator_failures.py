@@ -23,8 +23,14 @@ NAME = WORLD.devices.name[0]
 class LateCluster:
     """Its clock stands at 0 while the request waits, as it does until the last host has started."""
 
-    def status(self, name):
-        return {"state": "starting", "tick": 0}
+    def known_hosts(self, names):
+        return [0] * len(names)
+
+    def statuses(self, names):
+        return [{name: {"state": "starting", "tick": 0} for name in names}]
+
+    def attempts(self, requests):
+        return [{request["device"]: self.attempt(request) for request in requests}]
 
     def attempt(self, request):
         time.sleep(0.5)

@@ -4,6 +4,7 @@ from dataclasses import replace
 
 import numpy as np
 import pytest
+from newcomer import plan_join
 from one_part import started
 from owned_fleets import tariff_evening, with_programs
 from real_cluster import exit_without_breach, fairvolt, summary_of
@@ -11,7 +12,7 @@ from switched_grids import outage, two_feeders
 from tiny_grids import Driver, event, fitted, tiny
 
 from fairvolt.audit.auditor import Auditor
-from fairvolt.cluster.grid_process.install import plan_join, read_ratings
+from fairvolt.cluster.grid_process.description import read_ratings
 from fairvolt.cluster.prepare_agents import sparing_jobs
 from fairvolt.commissioning.commission import commission
 from fairvolt.control.jobs import Jobs

@@ -2,7 +2,6 @@
 
 from collections.abc import Sequence
 from dataclasses import replace
-from functools import reduce
 
 import numpy as np
 
@@ -70,7 +69,7 @@ def _with_installed(new: Scenario, joins: Sequence[Join], name_of: dict[int, str
         rows[join.name] = len(rows)
         unlisted.append(replace(join, id=rows[join.name], neighbors=[rows[name_of[id_]] for id_ in join.neighbors]))
     by_row = replace(new, devices=replace(new.devices, id=np.arange(len(new.devices), dtype=np.uint32)))
-    grown = reduce(with_device, unlisted, by_row)
+    grown = with_device(by_row, *unlisted)
     return replace(grown, events=grown.events[len(grown.events) - len(new.events) :], installed_ids=())
 
 

@@ -3,7 +3,7 @@
 import shutil
 import time
 from concurrent.futures import ThreadPoolExecutor
-from functools import partial, reduce
+from functools import partial
 from pathlib import Path
 
 import numpy as np
@@ -82,7 +82,7 @@ class Edition:
             joins += [Join.decode(line.encode()) for line in answer["joins"]]
         joins = sorted((join for join in joins if join.id > self._tables.devices.id[-1]), key=lambda join: join.id)
         if has_more := joins != self.joins[self._taken_in :]:
-            self.scenario, self.joins[self._taken_in :] = reduce(with_device, joins, self._tables), joins
+            self.scenario, self.joins[self._taken_in :] = with_device(self._tables, *joins), joins
             self.hosts |= {join.name: join.host for join in joins}
         return has_more
 

@@ -3,23 +3,26 @@
 import queue
 import time
 from collections import deque
-from collections.abc import Callable, Mapping
-from concurrent.futures import Future
+from collections.abc import Callable, Mapping, Sequence
+from concurrent.futures import FIRST_COMPLETED, Future, wait
+from contextlib import suppress
 from http import HTTPStatus
 from typing import TYPE_CHECKING, NamedTuple
 from urllib.parse import unquote
 
 from fairvolt.control.registry.owner import REQUEST_TIMEOUT_TICKS
 from fairvolt.control.registry.records import Request
+from fairvolt.host.admission import Admission
 from fairvolt.host.api_messages import (
     DEVICES_PATH,
     ORDERS_PATH,
     REQUESTS_PATH,
     SWITCHES_PATH,
+    list_field,
     name_field,
     parse_request,
 )
-from fairvolt.host.api_server import Json, JsonServer, Reply, Route, refusal, retry
+from fairvolt.host.api_server import Json, JsonServer, Replies, Reply, Route, refusal, retry
 from fairvolt.host.directory import NotKnownYet
 from fairvolt.host.order_desk import OrderRequest, parse_orders
 from fairvolt.host.switch_desk import SwitchRequest, parse_switch
@@ -37,6 +40,13 @@ _LISTINGS_LIMIT = 4
 _LISTING_SLICE_S = 0.025  # of each tick
 _Question = Request | SwitchRequest | OrderRequest | int
 _CODES = {"refused": HTTPStatus.CONFLICT, "retry": HTTPStatus.SERVICE_UNAVAILABLE}
+_NOT_STEPPING = retry("the host is not stepping its controllers: is the grid simulator running?")
+
+
+class _Asked(NamedTuple):
+    question: _Question | None  # None if this host does not have the device
+    name: str
+    path: str
 
 
 class _Listing(NamedTuple):
@@ -64,6 +74,7 @@ class HostApi:
         self._parsers = {REQUESTS_PATH: parse_request, **(parsers or {})}
         self._asked: queue.Queue[tuple[_Question, Future[Json]]] = queue.Queue(_QUEUE_LIMIT)
         self._listings: deque[_Listing] = deque()
+        self.admission = Admission()
         self._submitted: dict[Request, Future[Json]] = {}
         self._server = JsonServer(address, keys, self._route, pages)
         self.port = self._server.port
@@ -80,14 +91,17 @@ class HostApi:
                 continue
             if isinstance(question, Request):
                 self._submitted[question] = future
-                node.submit(question)
+                self.admission.put(question)
             elif isinstance(question, SwitchRequest):
                 future.set_result(node.take_switch(question, self._names))
             elif isinstance(question, OrderRequest):
                 future.set_result(node.take_orders(question, self._names))
             else:
                 future.set_result(node.status(question))
-        for answer in node.answers():
+        admitted, turned_away = self.admission.take()
+        for request in admitted:
+            node.submit(request)
+        for answer in (*node.answers(), *turned_away):
             self._submitted.pop(answer.request).set_result(node.describe(answer))
         self._list_some(node)
 
@@ -114,42 +128,62 @@ class HostApi:
         except TimeoutError:
             return retry("the host has no time to list its devices")
 
-    def _route(self, path: str, message: Json | None) -> Reply:
+    def _route(self, path: str, message: Json | None) -> Reply | Replies:
         if self._first_route and (reply := self._first_route(path, message)):
             return reply
         if message is None and path == DEVICES_PATH:
             return self._list()
+        if message is not None and path == DEVICES_PATH:
+            return self._ask([self._about(name) for name in list_field(message, "devices", str)])
+        if message is not None and path == REQUESTS_PATH and "requests" in message:
+            return self._ask([self._request(path, each) for each in list_field(message, "requests", dict)])
+        asked: _Asked
         if message is not None and path == ORDERS_PATH:
-            return self._ask(parse_orders(message), "")
-        if message is not None and path == SWITCHES_PATH:
-            return self._ask(parse_switch(message), "")
-        request: Request | None
-        if message is not None and path in self._parsers:
-            name = name_field(message)
-            request = self._parsers[path](message, self._names.get(name, -1))
+            asked = _Asked(parse_orders(message), "", path)
+        elif message is not None and path == SWITCHES_PATH:
+            asked = _Asked(parse_switch(message), "", path)
+        elif message is not None and path in self._parsers:
+            asked = self._request(path, message)
         elif message is None and path.startswith(f"{DEVICES_PATH}/") and path.isascii() and path.isprintable():
-            name, request = unquote(path.removeprefix(f"{DEVICES_PATH}/")), None
+            asked = self._about(unquote(path.removeprefix(f"{DEVICES_PATH}/")))._replace(path=path)
         else:
             return refusal(HTTPStatus.NOT_FOUND, f"there are only POST {REQUESTS_PATH} and GET {DEVICES_PATH}[/NAME]")
-        device = request.device if request else self._names.get(name, -1)
-        if device >= 0:
-            return self._ask(request or device, name)
+        ((_, reply),) = next(self._ask([asked]))
+        return reply
+
+    def _about(self, name: str) -> _Asked:
+        return _Asked(self._names.get(name), name, DEVICES_PATH)
+
+    def _request(self, path: str, message: Json) -> _Asked:
+        request = self._parsers[path](message, self._names.get(name := name_field(message), -1))
+        return _Asked(request if request.device >= 0 else None, name, path)
+
+    def _ask(self, asked: Sequence[_Asked]) -> Replies:
+        until_s, futures = time.monotonic() + WAIT_S, dict[Future[Json], int]()
+        for at, (question, *_) in enumerate(asked):
+            if question is not None:
+                with suppress(queue.Full):
+                    self._asked.put_nowait((question, future := Future[Json]()))
+                    futures[future] = at
+        for at in sorted(set(range(len(asked))).difference(futures.values())):
+            yield [(at, self._elsewhere(asked[at]) if asked[at].question is None else _NOT_STEPPING)]
+        while futures and (done := wait(futures, until_s - time.monotonic(), FIRST_COMPLETED).done):
+            results = [(futures.pop(future), future.result()) for future in done]
+            yield [(at, _reply(asked[at].name, result)) for at, result in results]
+        for future in futures:
+            future.cancel()
+        yield [(at, _NOT_STEPPING) for at in futures.values()]
+
+    def _elsewhere(self, asked: _Asked) -> Reply:
         try:
-            address = self._locate(name)
+            address = self._locate(asked.name)
         except NotKnownYet as reason:
             return retry(str(reason))
-        if address:
-            return Reply(
-                HTTPStatus.TEMPORARY_REDIRECT, {"status": "elsewhere", "host": url(address)}, url(address) + path
-            )
-        return refusal(HTTPStatus.NOT_FOUND, f"there is no device {name!r}")
+        if not address:
+            return refusal(HTTPStatus.NOT_FOUND, f"there is no device {asked.name!r}")
+        host = url(address)
+        return Reply(HTTPStatus.TEMPORARY_REDIRECT, {"status": "elsewhere", "host": host}, host + asked.path)
 
-    def _ask(self, question: _Question, name: str) -> Reply:
-        future: Future[Json] = Future()
-        try:
-            self._asked.put_nowait((question, future))
-            result = future.result(WAIT_S)
-        except (queue.Full, TimeoutError):
-            future.cancel()
-            return retry("the host is not stepping its controllers: is the grid simulator running?")
-        return Reply(_CODES.get(result.get("status", ""), HTTPStatus.OK), {"device": name, **result})
+
+def _reply(name: str, result: Json) -> Reply:
+    return Reply(_CODES.get(result.get("status", ""), HTTPStatus.OK), {"device": name, **result})

@@ -6,9 +6,11 @@ import ssl
 import threading
 import time
 import weakref
-from collections.abc import Callable
-from contextlib import ExitStack, closing, suppress
+from collections.abc import Callable, Iterator
+from contextlib import ExitStack, closing, contextmanager, suppress
 from functools import lru_cache
+from http import HTTPStatus
+from http.client import HTTPResponse
 from typing import Any, NamedTuple
 
 from fairvolt.keys.badge import Secret
@@ -18,6 +20,8 @@ from fairvolt.keys.tls import client_context, holder_and_serial
 from fairvolt.wire.addresses import Address, address_text
 
 _ANSWER_LIMIT_BYTES = 64 << 20
+_READ_BYTES = 1 << 16
+_FAILURES = OSError, http.client.HTTPException, ValueError
 _IDLE_S = 2.0  # a server waits for 3
 _MOST_IDLE = 512
 
@@ -46,27 +50,31 @@ class Access:
         self._lock = threading.Lock()
         weakref.finalize(self, _close_all, self._idle)
 
-    def exchange(self, address: Address, path: str, body: bytes | None, timeout_s: float) -> tuple[int, bytes]:
-        if line := self._idle_line(address):
-            with suppress(ConnectionError, ssl.SSLError):  # it has restarted. Any request may be repeated
-                return self._exchange_on(line, address, path, body, timeout_s)
-        return self._exchange_on(self._new_line(address, timeout_s), address, path, body, timeout_s)
-
-    def _exchange_on(
-        self, line: _Line, address: Address, path: str, body: bytes | None, timeout_s: float
-    ) -> tuple[int, bytes]:
-        connection, machine, serial = line
+    @contextmanager
+    def response(self, address: Address, path: str, body: bytes | None, timeout_s: float) -> Iterator[HTTPResponse]:
+        """Its connection is kept if it is read to its end."""
         with ExitStack() as closer:
-            closer.callback(connection.close)
-            if serial < self.revocations().least(machine.number):
-                raise ConnectionError(f"the credential of {machine.name} there was revoked or rotated out")
-            connection.sock.settimeout(timeout_s)
-            answer = _exchange(connection, _proof(self.token(), machine.name, serial) if self.token else "", path, body)
-            if connection.sock:
+
+            def ask(line: _Line) -> HTTPResponse:
+                connection, machine, serial = line
+                closer.callback(connection.close)
+                if serial < self.revocations().least(machine.number):
+                    raise ConnectionError(f"the credential of {machine.name} there was revoked or rotated out")
+                connection.sock.settimeout(timeout_s)
+                return _ask(connection, _proof(self.token(), machine.name, serial) if self.token else "", path, body)
+
+            response = None
+            if line := self._idle_line(address):
+                with suppress(ConnectionError, ssl.SSLError):  # it has restarted. Any request may be repeated
+                    response = ask(line)
+            if not (line and response):
+                closer.close()
+                response = ask(line := self._new_line(address, timeout_s))
+            yield closer.enter_context(response)
+            if response.isclosed() and line.connection.sock:
                 closer.pop_all()
                 with self._lock:
                     self._idle.append((time.monotonic(), address, line))
-            return answer
 
     def _new_line(self, address: Address, timeout_s: float) -> _Line:
         machine, connection = self._machine_at(address), http.client.HTTPConnection(*address, timeout=timeout_s)
@@ -86,10 +94,8 @@ class Access:
 
 def fetch(address: Address, access: Access | str, path: str, body: bytes | None, timeout_s: float) -> tuple[int, bytes]:
     """`access` may be the one token of an earlier release's folder, which has no TLS. It follows no redirect."""
-    if isinstance(access, Access):
-        return access.exchange(address, path, body, timeout_s)
-    with closing(http.client.HTTPConnection(*address, timeout=timeout_s)) as connection:
-        return _exchange(connection, access, path, body)
+    with _response(address, access, path, body, timeout_s) as response:
+        return response.status, response.read(_ANSWER_LIMIT_BYTES)
 
 
 def call(
@@ -99,15 +105,50 @@ def call(
     try:
         code, text = fetch(address, access, path, None if message is None else json.dumps(message).encode(), timeout_s)
         return code, json.loads(text)
-    except (OSError, http.client.HTTPException, ValueError) as error:
-        return 0, {"status": "retry", "reason": f"no answer from {address_text(address)}: {error}"}
+    except _FAILURES as error:
+        return 0, _no_answer(address, error)
 
 
-def _exchange(connection: http.client.HTTPConnection, token: str, path: str, body: bytes | None) -> tuple[int, bytes]:
+def call_about(
+    count: int, address: Address, access: Access | str, path: str, message: dict[str, Any], timeout_s: float
+) -> Iterator[list[tuple[int, int, dict[str, Any]]]]:
+    """For a message with that many questions: each one's place, code and answer, in groups as they come."""
+    unanswered, code, answer = set(range(count)), 0, _no_answer(address, "it hung up")
+    try:
+        with _response(address, access, path, json.dumps(message).encode(), timeout_s) as response:
+            if response.status != HTTPStatus.OK:
+                code, answer = response.status, json.loads(response.read(_ANSWER_LIMIT_BYTES))
+            unfinished = b""
+            while text := response.read1(_READ_BYTES):
+                *lines, unfinished = (unfinished + text).split(b"\n")
+                answers = [(each.pop("at"), each.pop("code"), each) for each in map(json.loads, lines)]
+                unanswered.difference_update(at for at, *_ in answers)
+                yield answers
+    except _FAILURES as error:
+        answer = _no_answer(address, error)
+    yield [(at, code, answer) for at in unanswered]
+
+
+def _no_answer(address: Address, why: object) -> dict[str, Any]:
+    return {"status": "retry", "reason": f"no answer from {address_text(address)}: {why}"}
+
+
+@contextmanager
+def _response(
+    address: Address, access: Access | str, path: str, body: bytes | None, timeout_s: float
+) -> Iterator[HTTPResponse]:
+    with ExitStack() as held:
+        if isinstance(access, Access):
+            yield held.enter_context(access.response(address, path, body, timeout_s))
+        else:
+            connection = held.enter_context(closing(http.client.HTTPConnection(*address, timeout=timeout_s)))
+            yield held.enter_context(_ask(connection, access, path, body))
+
+
+def _ask(connection: http.client.HTTPConnection, token: str, path: str, body: bytes | None) -> HTTPResponse:
     headers = {"Authorization": f"Bearer {token}", "Content-Type": "application/json", "Connection": "keep-alive"}
     connection.request("GET" if body is None else "POST", path, body, headers)
-    with connection.getresponse() as response:
-        return response.status, response.read(_ANSWER_LIMIT_BYTES)
+    return connection.getresponse()
 
 
 def _close_all(idle: list[tuple[float, Address, _Line]]) -> None:

@@ -34,6 +34,14 @@ def name_field(message: Mapping[str, Any]) -> str:
     return name
 
 
+def list_field(message: Mapping[str, Any], name: str, kind: type) -> list[Any]:
+    """The message's only field."""
+    refuse_unknown_fields(message, {name})
+    if not (isinstance(items := message.get(name), list) and all(isinstance(item, kind) for item in items)):
+        raise InputError(f"`{name}` must be a list of {'objects' if kind is dict else 'names'}")
+    return items
+
+
 def number_field(message: Mapping[str, Any], name: str, most: float) -> float | None:
     value = message.get(name)
     if value is None:

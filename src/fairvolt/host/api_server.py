@@ -4,7 +4,7 @@ import json
 import math
 import ssl
 import time
-from collections.abc import Callable, Mapping
+from collections.abc import Callable, Iterator, Mapping
 from http import HTTPStatus
 from typing import Any, NamedTuple
 
@@ -32,6 +32,9 @@ class Reply(NamedTuple):
 Route = Callable[[str, Json | None], Reply | None]  # None for a path that is not its own
 
 
+Replies = Iterator[list[tuple[int, Reply]]]  # to a list of questions: by their places, in groups as they come
+
+
 def refusal(code: int, reason: str) -> Reply:
     return Reply(code, {"status": "refused", "reason": reason})
 
@@ -49,7 +52,7 @@ class JsonServer(HttpServer):
         self,
         address: tuple[str, int],
         keys: Keyring | str,
-        route: Callable[[str, Json | None], Reply],
+        route: Callable[[str, Json | None], Reply | Replies],
         pages: Mapping[str, Callable[[], str]] | None = None,
     ) -> None:
         if not keys:
@@ -67,9 +70,11 @@ class JsonServer(HttpServer):
         if entry.code != HTTPStatus.OK:
             self._log_denial(entry, about)
             return self.refuse(entry.code, entry.reason)
-        return _encoded(_as_secure(self._reply(request, about), request))._replace(is_for_insider=True)
+        if isinstance(reply := self._reply(request, about), Reply):
+            return _encoded(_as_secure(reply, request))._replace(is_for_insider=True)
+        return HttpResponse(HTTPStatus.OK, _lines(reply, request, about), "application/x-ndjson", is_for_insider=True)
 
-    def _reply(self, request: HttpRequest, about: Json) -> Reply:
+    def _reply(self, request: HttpRequest, about: Json) -> Reply | Replies:
         message = None if request.body is None else request.json_object()
         if request.path == KEYS_PATH and isinstance(self._keys, Keyring):
             log("asked", **about)  # without its secrets
@@ -78,8 +83,8 @@ class JsonServer(HttpServer):
             log("asked", **about)
             return self._route(request.path, None)
         log("asked", **about, body=(request.body or b"").decode())
-        reply = self._route(request.path, message)
-        log("answered", **about, id=str(message.get("id", "")), device=str(message.get("device", "")), code=reply.code)
+        if isinstance(reply := self._route(request.path, message), Reply):
+            log("answered", **about, **{name: str(message.get(name, "")) for name in ("id", "device")}, code=reply.code)
         return reply
 
     def tls(self) -> ssl.SSLContext | None:
@@ -93,6 +98,17 @@ class JsonServer(HttpServer):
         if (now_s := time.monotonic()) - self._stranger_logged_s >= _STRANGERS_GAP_S:
             log("denied", **about, code=entry.code, reason=entry.reason, times=self._strangers)
             self._strangers, self._stranger_logged_s = 0, now_s
+
+
+def _lines(replies: Replies, request: HttpRequest, about: Json) -> Iterator[bytes]:
+    codes: dict[int, int] = {}
+    try:
+        for some in replies:
+            codes |= {at: reply.code for at, reply in some}
+            lines = ({"at": at, "code": reply.code, **_as_secure(reply, request).body} for at, reply in some)
+            yield "".join(json.dumps(line) + "\n" for line in lines).encode()
+    finally:
+        log("answered", **about, codes=[codes.get(at) for at in range(max(codes, default=-1) + 1)])
 
 
 def _as_secure(reply: Reply, request: HttpRequest) -> Reply:

@@ -1,6 +1,7 @@
 """All that a host keeps for its grid processes, so that none of them depends on its own disk alone."""
 
 import math
+from bisect import bisect_left
 from collections.abc import Callable, Sequence
 from pathlib import Path
 
@@ -47,7 +48,7 @@ _REPEATING_GAP_S = 0.2
 _ASKING_GAP_S = 0.05
 _ADVICE_LIFE_S = 3.0
 _STANDSTILL_S = 2.0
-_JOINS_AT_ONCE = 100
+_JOINS_AT_ONCE = 500
 _TURN = 0.618  # the golden ratio spreads its multiples most evenly
 
 
@@ -119,8 +120,10 @@ class GridCopy:
         Nor may its epoch be forgotten then: a proposal made in it would outrank the changes of later runs.
         A grid process that gives up hosts is asked even about the table's record, since it may know of no later one.
         """
-        epochs = self.shown.rows["epoch"][self.shown.rows["device"] == record.device]
-        version = max(record.version, int(epochs[is_for_a_remnant(epochs)].max(initial=0)) * VERSIONS_PER_EPOCH)
+        rows = self.shown.rows
+        at = bisect_left(rows["device"], record.device)
+        epoch = int(rows["epoch"][at]) if at < len(rows) and rows["device"][at] == record.device else 0
+        version = max(record.version, epoch * VERSIONS_PER_EPOCH if is_for_a_remnant(np.asarray(epoch)) else 0)
         unasked = -1 if any(self._sites[grid].may_give_up for grid in self._own_grids) else 0
         if not (is_witnessed := self._witnessed.get(record.device, unasked) >= version):
             self._unwitnessed[record.device] = version
@@ -165,6 +168,15 @@ class GridCopy:
             ):
                 site.told, site.told_s, site.alike = held.tobytes(), now_s, False
                 self._send(grid, Kind.LEDGER_HELD, 0, held)
+
+    @property
+    def awaits_joins(self) -> bool:
+        """More are on their way, and would fit in the next call of `new_joins`."""
+        return any(
+            site.theirs is not None
+            and site.taken < len(site.ledger) < min(site.theirs["count"], site.taken + _JOINS_AT_ONCE)
+            for site in self._sites.values()
+        )
 
     def new_joins(self) -> list[Join]:
         """The next installations, each of them once."""

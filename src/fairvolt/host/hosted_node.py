@@ -140,14 +140,9 @@ class HostedNode:
 
     def join(self, *joins: NewDevice) -> bool:
         """Take in newly installed devices, or the links to them. False if there was nothing new for this node."""
-        fleet, placement, relinked = self.core.following.commissioned, self.placement, list[int]()
-        for join in joins:
-            if grown := joined(fleet, placement, join):
-                fleet, placement, ids = grown
-                relinked += ids
-        if relinked:
-            self._grow(fleet, placement, relinked)
-        return bool(relinked)
+        if grown := joins and joined(self.core.following.commissioned, self.placement, *joins):
+            self._grow(*grown)
+        return bool(grown)
 
     def status(self, device: int) -> dict[str, Any]:
         status = self.core.status(device, self.up_to_date)

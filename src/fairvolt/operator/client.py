@@ -1,18 +1,19 @@
 """The operator's side of the API."""
 
 import time
-from collections.abc import Callable, Mapping
+from collections.abc import Callable, Iterator, Mapping, Sequence
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import suppress
 from http import HTTPStatus
+from itertools import chain
 from pathlib import Path
-from typing import TYPE_CHECKING
+from typing import TYPE_CHECKING, Any
 from urllib.parse import quote
 
 from fairvolt.errors import InputError
 from fairvolt.host.access import persons_access
 from fairvolt.host.api import WAIT_S
-from fairvolt.host.api_client import call
+from fairvolt.host.api_client import call, call_about
 from fairvolt.host.api_messages import DEVICES_PATH, INSTALL_PATH, ORDERS_PATH, REQUESTS_PATH
 from fairvolt.host.directory import Directory, NotKnownYet
 from fairvolt.operator.log import Json
@@ -21,9 +22,13 @@ if TYPE_CHECKING:
     from fairvolt.wire.folder import ClusterFolder
 
 CONCURRENT_REQUESTS = 96
+PAUSE_S = 0.3
 
-_PAUSE_S = 0.3
+_MOST_LOOKUPS = 8  # for more names than that, one list of all that were installed is quicker
 _ORDER_WAIT_S = 1.5  # a host answers between two ticks, and one that hangs must not hold up its zone
+
+
+Answers = dict[str, Json]  # by device
 
 
 class Client:
@@ -83,18 +88,36 @@ class Client:
     def attempt(self, request: Json) -> Json:
         return self.call_host(request["device"], REQUESTS_PATH, request)
 
-    def install(self, device: Json) -> Json:
-        """Have a device that is in no table wired to its bus. The grid process that has the bus does it."""
-        replies = []
-        for address in self._addresses.grids:
-            code, answer = self._call(address, INSTALL_PATH, device)
-            if code == HTTPStatus.OK:
-                self._host_of[device["device"]] = answer["host"]
-                return answer
-            replies.append((code, answer))
-        if not replies:
-            return {"status": "refused", "reason": "a pilot's devices are those that `prepare` was given"}
-        return min(replies, key=lambda reply: reply[0] == HTTPStatus.NOT_FOUND)[1]
+    def install(self, devices: Sequence[Json]) -> list[Json]:
+        """Have devices that are in no table wired to their buses. The grid process that has the bus does it."""
+        if not (grids := self._addresses.grids):
+            reason = "a pilot's devices are those that `prepare` was given"
+            return [{"status": "refused", "reason": reason} for _ in devices]
+
+        def ask(grid: tuple[str, int]) -> list[tuple[int, int, Json]]:
+            groups = call_about(len(devices), grid, self._access, INSTALL_PATH, {"devices": devices}, WAIT_S + 1)
+            return sorted(chain.from_iterable(groups))
+
+        def says_least(reply: tuple[int, int, Json]) -> tuple[bool, bool]:
+            return reply[1] == HTTPStatus.NOT_FOUND, reply[2]["status"] == "retry"
+
+        with ThreadPoolExecutor(len(grids)) as pool:
+            answers = [min(replies, key=says_least)[2] for replies in zip(*pool.map(ask, grids), strict=True)]
+        self._host_of.update((each["device"], each["host"]) for each in answers if each["status"] == "installed")
+        return answers
+
+    def known_hosts(self, names: Sequence[str]) -> list[int | None]:
+        if sum(name not in self._host_of for name in names) > _MOST_LOOKUPS:
+            self._host_of.update(self._installed()[0])
+        return [self._host_of.get(name) for name in names]
+
+    def statuses(self, names: Sequence[str]) -> Iterator[Answers]:
+        """As `status` of each. They must fit one request."""
+        return self._ask_about(dict(zip(names, names, strict=True)), DEVICES_PATH, "devices", self.status)
+
+    def attempts(self, requests: Sequence[Json]) -> Iterator[Answers]:
+        """As `attempt` of each, as the answers come. They are for different devices, and must fit one request."""
+        return self._ask_about({each["device"]: each for each in requests}, REQUESTS_PATH, "requests", self.attempt)
 
     def tell(self, host: int, path: str, message: Json) -> Json:
         return call(self._addresses.hosts[host], self._access, path, message, _ORDER_WAIT_S)[1]
@@ -106,9 +129,7 @@ class Client:
 
     def call_host(self, name: str, path: str, message: Json | None = None) -> Json:
         """The host that has this device."""
-        if self._cluster.placement_written_ns() != self._written_ns:  # as at a handover
-            with suppress(InputError):
-                self._read_folder()
+        self._follow_folder()
         try:
             host = self._directory.host_of(name)
         except NotKnownYet as reason:
@@ -117,16 +138,37 @@ class Client:
             return {"status": "refused", "reason": f"there is no device {name!r}"}
         return self._call(self._addresses.hosts[host], path, message)[1]
 
+    def _follow_folder(self) -> None:
+        if self._cluster.placement_written_ns() != self._written_ns:  # as at a handover
+            with suppress(InputError):
+                self._read_folder()
+
+    def _ask_about(self, asked: dict[str, Any], path: str, key: str, alone: Callable[[Any], Json]) -> Iterator[Answers]:
+        self._follow_folder()
+        by_host: dict[int | None, list[str]] = {}
+        for name in asked:
+            by_host.setdefault(self._host_of.get(name), []).append(name)
+        for host, names in by_host.items():
+            if host is None or len(names) == 1:
+                yield from ({name: alone(asked[name])} for name in names)
+                continue
+            address, message = self._addresses.hosts[host], {key: [asked[name] for name in names]}
+            for answers in call_about(len(names), address, self._access, path, message, WAIT_S + 1):
+                yield {names[at]: self._unredirected(code, answer) for at, code, answer in answers}
+
     def _call(self, address: tuple[str, int], path: str, message: Json | None = None) -> tuple[int, Json]:
         code, answer = call(address, self._access, path, message, WAIT_S + 1)
-        if code == HTTPStatus.TEMPORARY_REDIRECT:
-            status = "retry" if self._cluster.following() else "refused"
-            answer = {"status": status, "reason": f"the cluster's folder is outdated: see {answer['host']}"}
-        return code, answer
+        return code, self._unredirected(code, answer)
+
+    def _unredirected(self, code: int, answer: Json) -> Json:
+        if code != HTTPStatus.TEMPORARY_REDIRECT:
+            return answer
+        status = "retry" if self._cluster.following() else "refused"
+        return {"status": status, "reason": f"the cluster's folder is outdated: see {answer['host']}"}
 
 
 def insist(attempt: Callable[[], Json], deadline_s: float) -> Json:
     """Repeat until the answer is anything but "try again", or the monotonic clock nears the deadline."""
-    while (answer := attempt()).get("status") == "retry" and time.monotonic() + _PAUSE_S < deadline_s:
-        time.sleep(_PAUSE_S)
+    while (answer := attempt()).get("status") == "retry" and time.monotonic() + PAUSE_S < deadline_s:
+        time.sleep(PAUSE_S)
     return answer

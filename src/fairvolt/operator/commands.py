@@ -5,16 +5,16 @@ import json
 import os
 import secrets
 import sys
-import time
 from collections.abc import Callable, Iterable, Iterator, Sequence
 from concurrent.futures import ThreadPoolExecutor
-from contextlib import contextmanager
+from contextlib import closing, contextmanager
+from functools import partial
 from pathlib import Path
 from typing import TYPE_CHECKING
 
 from fairvolt.errors import CutShort, InputError
 from fairvolt.files import refuse_links
-from fairvolt.operator.log import LOG_NAME, Json, append_lines, log_line
+from fairvolt.operator.log import LOG_NAME, Json, append_lines
 
 if TYPE_CHECKING:
     from fairvolt.operator.client import Client
@@ -111,7 +111,9 @@ def cluster_folder(args: argparse.Namespace) -> "ClusterFolder":
 def change(args: argparse.Namespace, kind: str, rows: Sequence[Json], installs: Sequence[Json] = ()) -> int:
     """Send each row as a request of this kind, after installing the devices that are described."""
     from fairvolt.host.api_messages import parse_request
-    from fairvolt.operator.client import insist
+    from fairvolt.operator.bulk import Bulk
+    from fairvolt.operator.settling import settle
+    from fairvolt.wire.service import allow_many_sockets
 
     request_id = secrets.token_hex(8) if args.id is None else args.id
     requests = [{"id": request_id, "kind": kind, **row, **({"reseed": True} if args.reseed else {})} for row in rows]
@@ -124,32 +126,17 @@ def change(args: argparse.Namespace, kind: str, rows: Sequence[Json], installs: 
     record = cluster_path(args).absolute().parent
     log = record / LOG_NAME if (record / "run.json").exists() else None
     refuse_links(record, [LOG_NAME])  # while nothing has been sent
+    allow_many_sockets()
 
-    def settle(request: Json) -> Json:
-        name, deadline_s = request["device"], time.monotonic() + args.timeout
-        if name in described:
-            answer = insist(lambda: client.install(described[name]), deadline_s)
-            if answer["status"] != "installed":
-                return answer
-        state = insist(lambda: client.status(name), deadline_s)
-        if "status" in state:
-            return state
-        if args.id is None and "version" in state:  # only an id that was made here is known to be new
-            request["seen_version"] = state["version"]
-        sent_s, began_s = state["tick"] / 10, time.monotonic()
-        if log:
-            append_lines(log, [log_line(request, sent_s)])
-        answer = insist(lambda: client.attempt(request), deadline_s)
-        if log:
-            # The run's clock may have stood still meanwhile, so the answer's own tick goes first.
-            answered_s = answer["tick"] / 10 if "tick" in answer else sent_s + time.monotonic() - began_s
-            append_lines(log, [log_line(request, answered_s, answer)])
-        return {**answer, "id": request_id}
+    def note(lines: list[Json]) -> None:
+        if log and lines:
+            append_lines(log, lines)
 
+    bulk = Bulk(client, requests, partial(settle, client, args.timeout, args.id is None, note))
     if args.id is None:  # shown first, since a command that is killed can show nothing
         print(f"If this is cut short, repeat it with --id {request_id}", file=sys.stderr, flush=True)
-    with sending(f"Repeat with --id {request_id}"):
-        return report(args, requests, settle, lambda answer: _describe(answer, request_id))
+    with sending(f"Repeat with --id {request_id}"), closing(bulk):
+        return show(args, bulk.answers(described, args.timeout), lambda answer: _describe(answer, request_id))
 
 
 @contextmanager

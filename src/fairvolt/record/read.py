@@ -65,11 +65,11 @@ class Record:
             raise InputError(f"{self.folder / layout.SCENARIO} is missing")
         scenario = load_scenario(self.folder / layout.SCENARIO, any_units=True)
         tables, first_number = self._lines(layout.EVENTS), len(scenario.events)
-        for join in self.joins():
-            try:
-                scenario = with_device(scenario, join)
-            except (ValueError, LookupError, TypeError) as error:
-                raise InputError(f"{self.folder / layout.JOINS}: cannot add {join.name!r}: {error}") from error
+        joins = self.joins()
+        try:
+            scenario = with_device(scenario, *joins)
+        except (ValueError, LookupError, TypeError) as error:
+            raise InputError(f"{self.folder / layout.JOINS}: cannot add its devices: {error!r}") from error
         live = [parse_event(table, scenario, number) for number, table in enumerate(tables, first_number)]
         return replace(scenario, events=tuple(sorted([*scenario.events, *live], key=lambda event: event.tick)))
 

@@ -1,13 +1,15 @@
 """A device that joins a running cluster is, to the grid and the audit, a last row that was absent until then."""
 
 import json
-from dataclasses import asdict, dataclass, field, fields, replace
+from collections.abc import Sequence
+from dataclasses import dataclass, field, fields, replace
 from typing import Any
 
 import numpy as np
 
 from fairvolt.errors import InputError, require_format
 from fairvolt.scenario.model import DEVICE_DEFAULTS, RADIO_KINDS, Devices, Event, Scenario
+from fairvolt.units import Array
 
 JOIN_FORMAT = 1
 
@@ -34,7 +36,7 @@ class Join:
 
     def encode(self) -> bytes:
         """For a ledger."""
-        return _line({"format": JOIN_FORMAT, **asdict(self)})
+        return _line({"format": JOIN_FORMAT, **vars(self)})
 
     def for_record(self) -> bytes:
         """Without what only its controller needs."""
@@ -65,24 +67,44 @@ def read_joins(content: bytes) -> list[Join]:
     return [by_id[id_] for id_ in sorted(by_id)]
 
 
-def with_device(scenario: Scenario, join: Join) -> Scenario:
-    devices, row = scenario.devices, len(scenario.devices)
-    bus = int(np.flatnonzero(scenario.buses.name == join.bus)[0])
-    neighbors = devices.id.searchsorted(join.neighbors)
-    new = {**DEVICE_DEFAULTS, **join.ratings, "id": join.id, "name": join.name, "bus": bus, "kind": join.kind}
-    new["zone"] = devices.zone[neighbors[0]]
+def with_device(scenario: Scenario, *joins: Join) -> Scenario:
+    """With each of them, in ascending order of id. A later one may have an earlier one for its neighbor."""
+    if not joins:
+        return scenario
+    devices, first = scenario.devices, len(scenario.devices)
+    rows, buses = first + np.arange(len(joins)), bus_rows(scenario, [join.bus for join in joins])
+    ids = np.r_[devices.id, [join.id for join in joins]]
+    counts = np.array([len(join.neighbors) for join in joins])
+    neighbors = ids.searchsorted([neighbor for join in joins for neighbor in join.neighbors])
+    added: list[dict[str, Any]] = []
+    for join, bus, nearest in zip(joins, buses, neighbors[counts.cumsum() - counts].tolist(), strict=True):
+        zone = devices.zone[nearest] if nearest < first else added[nearest - first]["zone"]
+        place = {"id": join.id, "name": join.name, "bus": bus, "kind": join.kind, "zone": zone}
+        added.append({**DEVICE_DEFAULTS, **join.ratings, **place})
     columns = {column.name: getattr(devices, column.name) for column in fields(Devices)}
+    columns = {name: np.append(old, np.array([new[name] for new in added], old.dtype)) for name, old in columns.items()}
 
     def extended(event: Event) -> Event:
         """It shares its bus's sun. Hosts know radio events by id, so only those that hit everyone can hit it."""
-        everyone = len(event.devices) == row and event.kind in RADIO_KINDS
-        hit = everyone or (event.kind == "solar" and bus in event.buses)
-        return replace(event, devices=np.append(event.devices, row)) if hit else event
+        if len(event.devices) == first and event.kind in RADIO_KINDS:
+            return replace(event, devices=np.append(event.devices, rows))
+        if event.kind == "solar":
+            return replace(event, devices=np.append(event.devices, rows[np.isin(buses, event.buses)]))
+        return event
 
+    absent, events = Event(0.0, "enroll", buses, rows), scenario.events
+    if events and events[0].kind == "enroll" and not scenario.in_table[events[0].devices].all():
+        absent = replace(absent, buses=np.append(events[0].buses, buses), devices=np.append(events[0].devices, rows))
+        events = events[1:]
     return replace(
         scenario,
-        devices=Devices(**{name: np.append(old, np.array([new[name]], old.dtype)) for name, old in columns.items()}),
-        links=np.r_[scenario.links, np.column_stack([neighbors, np.full(len(neighbors), row)])],
-        events=(Event(0.0, "enroll", np.array([bus]), np.array([row])), *map(extended, scenario.events)),
-        installed_ids=(*scenario.installed_ids, join.id),
+        devices=Devices(**columns),
+        links=np.r_[scenario.links, np.column_stack([neighbors, rows.repeat(counts)])],
+        events=(absent, *map(extended, events)),
+        installed_ids=(*scenario.installed_ids, *(join.id for join in joins)),
     )
+
+
+def bus_rows(scenario: Scenario, names: Sequence[str]) -> Array:
+    row_of = dict(zip(scenario.buses.name.tolist(), range(len(scenario.buses)), strict=True))
+    return np.array([row_of[name] for name in names], np.intp)

@@ -3,20 +3,21 @@
 Each says how many lines it holds, with a checksum of them all. Whoever has those and more sends the rest.
 """
 
-import json
+import re
 import threading
 import zlib
 from collections.abc import Callable, Mapping
 from pathlib import Path
-from typing import NoReturn
+from typing import NamedTuple, NoReturn
 
 import numpy as np
 
 from fairvolt.errors import require_format
-from fairvolt.saving import Saver, log_failure, read_whole, set_aside, write_whole
+from fairvolt.saving import Saver, append_synced, log_failure, read_whole, set_aside, write_whole
 from fairvolt.units import Array
 
-FORMAT = 2  # 1 had no marks
+FORMAT = 3  # 1 had no marks, and 2 had one seal
+_SEAL = re.compile(rb'^\{"format": (\d{1,9}), "crc32": (\d{1,10})\}$', re.MULTILINE)
 MARK = b'{"start":'  # begins a line that is no installation
 _PIECE_BYTES = 256
 HELD = np.dtype(
@@ -34,12 +35,17 @@ HELD = np.dtype(
 PIECE = np.dtype(
     [("before", "<u4"), ("after", "<u4"), ("start", "<u2"), ("length", "<u2"), ("text", f"V{_PIECE_BYTES}")]
 )
-_LINES_AT_ONCE = 100
-_MOST_UNFINISHED = 20 * _LINES_AT_ONCE
+_LINES_AT_ONCE = 40  # they share a socket's buffer with a tick's measurements
+_MOST_UNFINISHED = 2000
 
 
 class Superseded(Exception):
     """This process runs an installation that was never acknowledged, and another has its id. It must start again."""
+
+
+class _End(NamedTuple):
+    size_bytes: int
+    check: int  # of every line before it, seals too
 
 
 class Ledger:
@@ -50,6 +56,7 @@ class Ledger:
         self._path, self._checks = path, [0]
         self._unfinished: dict[int, dict[int, dict[int, bytes]]] = {}  # by the checksums before and after, and start
         self._lock = threading.Lock()
+        self._file_end: _End | None = None  # as this start's last save left it
         for line in read_ledger(path):
             self._add(line)
         self._saver = Saver(self._save, len(self), log_failure, saved)
@@ -141,35 +148,47 @@ class Ledger:
         self.lines.append(line)
 
     def _save(self, count: int) -> None:
-        write_ledger(self._path, self.lines[:count])
+        """Lines are synced before their seal is written, so a seal that is wrong shows damage, and not a power cut."""
+        end, self._file_end = self._file_end, None
+        if not (end and self._path.exists() and self._path.stat().st_size == end.size_bytes):
+            text, seal, end = _sealed(self.lines[:count])
+            write_whole(self._path, text + seal)
+        else:
+            text, seal, end = _sealed(self.lines[self.synced : count], end)
+            append_synced(self._path, text)
+            append_synced(self._path, seal)
+        self._file_end = end
 
 
 def write_ledger(path: Path, lines: list[bytes]) -> None:
-    """The last line of the file vouches for the others."""
-    seal = json.dumps({"format": FORMAT, "crc32": _checksum(FORMAT, lines)}).encode()
-    write_whole(path, b"\n".join([*lines, seal, b""]))
+    text, seal, _ = _sealed(lines)
+    write_whole(path, text + seal)
 
 
-def _checksum(of_format: object, lines: list[bytes]) -> int:
+def _sealed(lines: list[bytes], after: _End | None = None) -> tuple[bytes, bytes, _End]:
+    """Their text, and the seal that vouches for all of the file up to it."""
+    after = after or _End(0, _first_check(FORMAT))
+    text, check = b"\n".join([*lines, b""]), zlib.crc32(b"".join(lines), after.check)
+    seal = b'{"format": %d, "crc32": %d}' % (FORMAT, check)
+    return text, seal + b"\n", _End(after.size_bytes + len(text) + len(seal) + 1, zlib.crc32(seal, check))
+
+
+def _first_check(of_format: int) -> int:
     """It covers the number of any later format, so that a damaged number is not taken for one."""
-    return zlib.crc32(b"".join(lines), 0 if of_format in (1, 2) else zlib.crc32(str(of_format).encode()))
+    return 0 if of_format in (1, 2) else zlib.crc32(b"%d" % of_format)
 
 
 def read_ledger(path: Path) -> list[bytes]:
+    """What follows the last seal was never synced."""
     if (content := read_whole(path)) is None:
         return []
-    *lines, last = content.removesuffix(b"\n").split(b"\n")
-    try:
-        seal = json.loads(last)
-        found = seal["format"]
-        sound = seal["crc32"] == _checksum(found, lines)
-    except (ValueError, KeyError, TypeError):
-        sound = False
-    if not sound:
+    *_, seal = None, *_SEAL.finditer(content)
+    lines = content[: seal.start()].split(b"\n")[:-1] if seal else []
+    if not seal or int(seal[2]) != zlib.crc32(b"".join(lines), _first_check(int(seal[1]))):
         set_aside(path, "its checksum is wrong")
         return []
-    require_format(path, found, 1, FORMAT)
-    return lines
+    require_format(path, int(seal[1]), 1, 2, FORMAT)
+    return [line for line in lines if not _SEAL.match(line)]
 
 
 def write_numbers(path: Path, by_process: Mapping[int, int]) -> None:

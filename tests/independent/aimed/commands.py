@@ -14,7 +14,7 @@ from .stage import until
 EXITS = {"acknowledged": 0, "refused": 1, "retry": 3}
 STOPS = signal.SIGINT, signal.SIGTERM, signal.SIGHUP
 STEP = 0.9
-INSTALLATIONS_LIMIT = 1000
+MANY_INSTALLATIONS = 3001
 
 
 def hear_signals():
@@ -108,8 +108,8 @@ def stopped_commands(stage):
 
 
 def most_installations(stage):
-    """One more than the limit, through a power cut that takes the grid's data."""
-    cluster, names = stage.cluster, [f"new {number}" for number in range(INSTALLATIONS_LIMIT + 1)]
+    """Through a power cut that takes the grid's data."""
+    cluster, names = stage.cluster, [f"new {number}" for number in range(MANY_INSTALLATIONS)]
     words = "enroll", "--csv", write_new_devices(stage, names), "--id", "all", "--timeout", 120
     process = begin(stage, *words)
     time.sleep(stage.chance.uniform(8, 12))
@@ -119,8 +119,7 @@ def most_installations(stage):
     answers = outcome(stage, process)[0]
     taken = [name for name in names if answers[name]["status"] == "acknowledged"]
     rest = [answers[name] for name in {*names}.difference(taken)]
-    right = [answer["status"] for answer in rest] == ["refused"]
-    stage.verdicts.expect("operation", "1,000 installations are taken, and no more", right, f"{len(rest)}: {rest[:2]}")
+    stage.verdicts.expect("operation", "thousands of installations are all taken", not rest, f"{len(rest)}: {rest[:2]}")
     stage.cut_all_power()
     shutil.rmtree(cluster.record)
     stage.restart_all(but={"grid"})

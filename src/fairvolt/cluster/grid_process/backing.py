@@ -44,6 +44,7 @@ class Backing:
         self._ledger, self._hosts, self._send = ledger, set(hosts), send
         self._majority = min(len(hosts) // 2 + 1, len(hosts))
         self._held: dict[int, np.void] = {}
+        self._to_answer: set[int] = set()  # each once for all that has come, since each word asks for more lines
         self._offered = ledger.synced
         self._inherited = len(ledger)  # how many lines are from earlier starts
         self._confirmed = 0  # how many a majority has had
@@ -58,16 +59,21 @@ class Backing:
     def hear(self, datagram: Datagram) -> None:
         host, ledger = datagram.sender, self._ledger
         if datagram.kind == Kind.LEDGER_HELD:
-            self._held[host] = held = rows_of([datagram], HELD)[0]
+            earlier, held = self._held.get(host), rows_of([datagram], HELD)[0]
+            self._held[host] = held
             self.reservation.hear(host, int(held["epochs"]))
-            self._offer(host, held["count"])
+            if earlier is None or held["count"] != earlier["count"] or held == earlier:  # or lines are on their way
+                self._offer(host, held["count"])
             if not self._is_final and ledger.differs_from(held) and self._is_outvoted:
                 self._give_way()
         elif not self._take(rows_of([datagram], PIECE)):
             return
         self.settled = self.settled or self._has_all_acknowledged
         self._count()
-        self.tell(host)
+        if datagram.kind == Kind.LEDGER_HELD:
+            self.tell(host)
+        else:
+            self._to_answer.add(host)
 
     def tell(self, host: int) -> None:
         word = self._ledger.held(self._held.get(host))
@@ -82,6 +88,8 @@ class Backing:
                 self._offer(host, max(held["count"], self._offered))
             self._offered = synced
             self._count()
+        while self._to_answer:
+            self.tell(self._to_answer.pop())
 
     def inherit(self, lines: Sequence[bytes]) -> None:
         """An earlier release's installations, which are in force already. Before this start adds any line."""

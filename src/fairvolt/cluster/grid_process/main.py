@@ -4,9 +4,10 @@ import gc
 import json
 import math
 import os
+import threading
 import time
 from collections.abc import Collection
-from contextlib import ExitStack, suppress
+from contextlib import ExitStack, closing, suppress
 from functools import partial
 from operator import attrgetter
 from pathlib import Path
@@ -23,6 +24,7 @@ from fairvolt.cluster.grid_process.names import NAME
 from fairvolt.cluster.grid_process.order_notes import note_order
 from fairvolt.cluster.grid_process.pace import PACE, Pace
 from fairvolt.cluster.grid_process.part import Part
+from fairvolt.cluster.grid_process.planner import Planner
 from fairvolt.cluster.grid_process.recollection import RECOLLECTED
 from fairvolt.cluster.grid_process.record import (
     close_record,
@@ -62,6 +64,7 @@ _RECORD_BACKLOG_S = 20  # past this the ticks wait for the disk, since a record 
 _MOST_ANSWERS_PER_DEVICE = 32  # between two ticks
 _CATCH_UP_GAP_S = TICK_S / 4  # hosts still get to answer while a grid that was held up makes good the time
 _MOST_LAG_S = 5.0
+_MOST_ROUND_TICKS = 15  # it waits for the rest of a round of installations, since each growth rebuilds the regions
 _END_OF_IDS = 0xFFFF0000  # where those of backup hosts begin
 _GRACE_S = 1.0  # for its hosts to answer once another grid process has begun, and for their disks
 _FROM_HOST = {
@@ -103,6 +106,8 @@ class GridProcess:
         others = {grid_number(other): address for other, address in enumerate(addresses.grids) if other != index}
         self._others = list(others)
         self._pace, self._timing = Pace(self._others), Timing()
+        self._round_ticks, self._is_idle = 0, threading.Event()
+        self._is_idle.set()
         with ExitStack() as self._held:
             self._keyring = keyring = self._held.enter_context(folder.keyring("grid", index, data))
             self._endpoint = Endpoint(grid_number(index), (listen or name, port), keyring or folder.key(), generation)
@@ -157,8 +162,10 @@ class GridProcess:
         ids = range(int(scenario.devices.id[-1]) + 1 + index, _END_OF_IDS, self._plan["grids"])
         self._keepers = keepers_of(holders := holders_of(part, plan["hosts"], plan["spare"], plan["edition"] > 0))
         send = self._endpoint.send
-        company = Company(voters(hosts, self._keepers), self._others, send, self._endpoint.wake)
         keys = self._keyring or folder.token()
+        planner = self._held.enter_context(closing(Planner()))
+        voting, await_idle = voters(hosts, self._keepers), partial(self._is_idle.wait, TICK_S)
+        company = Company(voting, self._others, send, self._endpoint.wake, planner.plan, await_idle)
         with listening(address):
             self._site = InstallApi(address, keys, own, part.hosts_of(own), ids, ledger, placement, company)
         self._held.callback(self._site.close)
@@ -224,7 +231,9 @@ class GridProcess:
                     break
                 self._listen(stepped_s + _CATCH_UP_GAP_S)
                 stepped_s = time.monotonic()
+                self._is_idle.clear()
                 self._step()
+                self._is_idle.set()
             wall_s = time.monotonic() - began_s
             self._part.close()
         has_ended = self._tick >= self._scenario.ticks or (self._scenario.is_endless and stop.asked)
@@ -336,7 +345,8 @@ class GridProcess:
             self._endpoint.send(other, Kind.PACE, 0, self._pace.word(time.monotonic()))
 
     def _install(self) -> dict[int, bool]:
-        if joins := self._site.poll():
+        self._round_ticks = (self._round_ticks + 1) * self._site.is_amid_a_round % _MOST_ROUND_TICKS
+        if joins := [] if self._round_ticks else self._site.poll():
             grown = self._part.grow(joins)
             self._feed.put("joins", joins)
             for number in grown:

@@ -32,8 +32,8 @@ class Verdict(IntEnum):
 
 @dataclass
 class _Question:
-    digest: bytes
-    verdicts: dict[int, int] = field(default_factory=dict)
+    digests: set[bytes]
+    verdicts: dict[tuple[int, bytes], int] = field(default_factory=dict)  # by process and digest
     answered: threading.Event = field(default_factory=threading.Event)
     asked_s: float = -np.inf
 
@@ -47,39 +47,46 @@ class Names:
         self._questions: dict[int, _Question] = {}
 
     @contextmanager
-    def holding(self, name: str, timeout_s: float) -> Iterator[Verdict]:
-        """What the others say. For any thread but the simulator's."""
-        number, question = secrets.randbits(64), _Question(digest(name))
+    def holding(self, names: Sequence[str], timeout_s: float) -> Iterator[list[Verdict]]:
+        """What the others say of each. For any thread but the simulator's."""
+        digests = list(map(digest, names))
+        number, question = secrets.randbits(64), _Question(set(digests))
         self._questions[number] = question
         try:
-            if self._others:
+            if self._others and names:
                 self._wake()
                 question.answered.wait(timeout_s)
-            verdicts = (question.verdicts.get(other, Verdict.UNSURE) for other in self._others)
-            yield Verdict(max(verdicts, default=Verdict.FREE))
+            said = (
+                [question.verdicts.get((other, name), Verdict.UNSURE) for other in self._others] for name in digests
+            )
+            yield [Verdict(max(verdicts, default=Verdict.FREE)) for verdicts in said]
         finally:
             del self._questions[number]
 
     def tend(self, now_s: float) -> None:
         for number, question in list(self._questions.items()):
-            if now_s - question.asked_s >= _ASKING_GAP_S:
+            if not question.answered.is_set() and now_s - question.asked_s >= _ASKING_GAP_S:
                 question.asked_s = now_s
-                for other in set(self._others).difference(question.verdicts):
-                    self._tell(other, number, question.digest, Verdict.ASKED)
+                for other in self._others:
+                    unanswered = (name for name in question.digests if (other, name) not in question.verdicts)
+                    self._tell(other, [(number, name, Verdict.ASKED) for name in unanswered])
 
     def hear(self, datagram: Datagram) -> None:
+        answers = []
         for number, name, verdict in rows_of([datagram], NAME).tolist():
             if verdict == Verdict.ASKED:
                 # In this order, since a name is stored before it is let go.
-                wanted = any(question.digest == name for question in list(self._questions.values()))
-                self._tell(datagram.sender, number, name, max(self._own(name), Verdict.UNSURE * wanted))
+                wanted = any(name in question.digests for question in list(self._questions.values()))
+                answers.append((number, name, max(self._own(name), Verdict.UNSURE * wanted)))
             elif question := self._questions.get(number):
-                question.verdicts[datagram.sender] = verdict
-                if len(question.verdicts) == len(self._others):
+                question.verdicts[datagram.sender, name] = verdict
+                if len(question.verdicts) == len(self._others) * len(question.digests):
                     question.answered.set()
+        self._tell(datagram.sender, answers)
 
-    def _tell(self, other: int, number: int, name: bytes, verdict: int) -> None:
-        self._send(other, Kind.NAME, 0, np.array([(number, name, verdict)], NAME))
+    def _tell(self, other: int, rows: list[tuple[int, bytes, int]]) -> None:
+        if rows:
+            self._send(other, Kind.NAME, 0, np.array(rows, NAME))
 
 
 def digest(name: str) -> bytes:

@@ -5,27 +5,47 @@ from dataclasses import replace
 
 import numpy as np
 
+from fairvolt.cluster.grid_process.description import Description
+from fairvolt.cluster.grid_process.siting import Siting
 from fairvolt.commissioning.commission import commission
 from fairvolt.control.registry.join import OWN_SETTINGS
-from fairvolt.control.settings import Fleet
-from fairvolt.scenario.join import Join
+from fairvolt.control.settings import Fleet, blank_settings
+from fairvolt.errors import InputError
+from fairvolt.scenario.join import Join, with_device
 from fairvolt.scenario.model import Scenario
 from fairvolt.scenario.regions import split
+from fairvolt.units import Array
+
+Planned = tuple[list[bytes], dict[str, str]]  # lines for the ledger, and by name why each other device is refused
+
+
+def plan(scenario: Scenario, hosts: Array, ids: range, described: Sequence[Description]) -> Planned:
+    """Each region is commissioned once, however many it gains."""
+    siting, refusals = Siting(scenario, hosts, described), {}
+    for each in described:
+        try:
+            siting.add(ids[len(siting.joins)], each)
+        except InputError as error:
+            refusals[each.name] = str(error)
+    return [join.encode() for join in commissioned(with_device(scenario, *siting.joins), siting.joins)], refusals
 
 
 def commissioned(scenario: Scenario, joins: Sequence[Join]) -> list[Join]:
     """With their settings. The scenario has these devices."""
     found: dict[int, Join] = {}
     for region in split(scenario):
-        if here := [join for join in joins if join.id in region.devices.id]:
+        ids = set(region.devices.id.tolist())
+        if here := [join for join in joins if join.id in ids]:
             fleet = commission(region)
             found |= {join.id: _with_settings(join, fleet) for join in here}
     return [found[join.id] for join in joins]
 
 
 def _with_settings(join: Join, fleet: Fleet) -> Join:
+    """Those that are blank are left out."""
     row, nearest = fleet.settings["id"].searchsorted([join.id, join.neighbors[0]])
-    settings = {name: fleet.settings[name][row].tolist() for name in OWN_SETTINGS}
+    own, blank = fleet.settings[row], blank_settings(1)[0]
+    settings = {name: own[name].tolist() for name in OWN_SETTINGS if own[name].tobytes() != blank[name].tobytes()}
     if fleet.regulating is None:
         return replace(join, settings=settings)
     sections = [lanes["section"][lanes["inside"]] for lanes in fleet.regulating["lanes"][[row, nearest]]]

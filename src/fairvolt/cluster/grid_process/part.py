@@ -118,16 +118,17 @@ class Part:
 
     def grow(self, joins: Sequence[Join]) -> set[int]:
         """Returns the numbers of the regions that have gained devices."""
-        grown = set()
+        number_of = {id_: n for n, region in self.regions.items() for id_ in region.devices.id.tolist()}
+        gained: dict[int, list[Join]] = {}
         for join in joins:
-            number = next(n for n, region in self.regions.items() if join.neighbors[0] in region.devices.id)
-            self.regions[number] = with_device(self.regions[number], join)
-            self._hosts[number] = np.append(self._hosts[number], join.host)
-            grown.add(number)
-        for number in grown:
+            number_of[join.id] = number = number_of[join.neighbors[0]]
+            gained.setdefault(number, []).append(join)
+        for number, own in gained.items():
+            self.regions[number] = with_device(self.regions[number], *own)
+            self._hosts[number] = np.append(self._hosts[number], [join.host for join in own])
             self._grids[number].grow(self.regions[number])
         self._index()
-        return grown
+        return set(gained)
 
     def own(self, answers: Array, senders: Array) -> Array:
         """Without those that a host gives for another's device."""

@@ -13,7 +13,7 @@ from fairvolt.files import Lock, shorten_list
 from fairvolt.record import layout, rolling
 from fairvolt.record.read import Record
 from fairvolt.record.write import finish_record, start_record
-from fairvolt.saving import write_whole
+from fairvolt.saving import append_synced, write_whole
 from fairvolt.scenario.join import Join, read_joins
 from fairvolt.scenario.model import Scenario
 from fairvolt.units import TICKS_PER_S, Array
@@ -119,6 +119,12 @@ def note_joins(out: Path, joins: Sequence[Join]) -> None:
             finish_record(out, complete=info["complete"], **{_EARLIER_JOINS: [join.id for join in known]})
         by_id = {join.id: join.for_record() + b"\n" for join in (*known, *joins)}
         write_whole(out / layout.JOINS, b"".join(by_id.values()))
+
+
+def note_more_joins(out: Path, joins: Sequence[Join]) -> None:
+    """After `note_joins`, at a cost that does not grow with the list."""
+    with _locked(out):
+        append_synced(out / layout.JOINS, b"".join(join.for_record() + b"\n" for join in joins))
 
 
 def note_writer(out: Path, index: int) -> None:

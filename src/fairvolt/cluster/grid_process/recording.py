@@ -14,7 +14,7 @@ from functools import partial
 from pathlib import Path
 
 from fairvolt.cluster.grid_process.feed import Feed, messages
-from fairvolt.cluster.grid_process.record import note_joins, note_restart, note_running, note_writer
+from fairvolt.cluster.grid_process.record import note_joins, note_more_joins, note_restart, note_running, note_writer
 from fairvolt.cluster.grid_process.record_disk import RecordDisk
 from fairvolt.cluster.grid_process.roller import Roller
 from fairvolt.logs import json_log, log
@@ -57,7 +57,7 @@ def main() -> int:
 
 
 def _serve(brief: Brief, inbox: Iterator[tuple], disk: RecordDisk, watch_fd: int | None = None) -> None:
-    origin_s, operator, watcher = time.monotonic(), None, None
+    origin_s, operator, watcher, has_listed = time.monotonic(), None, None, False
 
     def now_s() -> float:
         return time.monotonic() - origin_s
@@ -95,7 +95,8 @@ def _serve(brief: Brief, inbox: Iterator[tuple], disk: RecordDisk, watch_fd: int
                     if watcher:
                         watcher.put(part, block)
                 case ("joins", joins):
-                    disk.write(note_joins, brief.out, joins)
+                    disk.write(note_more_joins if has_listed else note_joins, brief.out, joins)
+                    has_listed = True
                 case ("restart", tick):
                     disk.write(note_restart, brief.out, brief.index, tick)
                 case ("widen", part, region):

@@ -1,7 +1,6 @@
 """Takes over the installations of a grid process that kept them only in its record, as earlier releases did."""
 
 from collections.abc import Sequence
-from functools import reduce
 from pathlib import Path
 
 import numpy as np
@@ -27,7 +26,7 @@ def lacking_joins(own: Scenario, recorded: Sequence[Join]) -> list[Join]:
         if ids.issuperset(join.neighbors) and join.id > own.devices.id[-1] and join.name not in names:
             ids.add(join.id)
             joins.append(join)
-    return commissioned(reduce(with_device, joins, own), joins) if joins else []
+    return commissioned(with_device(own, *joins), joins) if joins else []
 
 
 def take_over_joins(recorded: Sequence[Join], own: Scenario, saved_ids: Array, ledger: Path) -> None:

@@ -7,6 +7,7 @@ import numpy as np
 
 from fairvolt.control.registry.placement import Placement
 from fairvolt.control.settings import NOBODY, SETTINGS, Fleet, blank_settings
+from fairvolt.units import Array
 
 # The other controllers keep the districts and the survey of the mesh that they were given, so a newcomer shares those.
 _SURVEYED = ("hops", "hop_s", "thinness", "peers", "round_s", "beacons_round_s")
@@ -33,44 +34,52 @@ class NewDevice(Protocol):
     def neighbor_hosts(self) -> list[int]: ...
 
 
-def joined(fleet: Fleet, placement: Placement, join: NewDevice) -> tuple[Fleet, Placement, list[int]] | None:
-    """The batch with the new row and links, and the ids whose links changed. None if it has all that concerns it."""
-    ids = fleet.settings["id"]
-    linking = np.flatnonzero(np.isin(ids, join.neighbors))
-    linking = linking[(fleet.neighbors[linking] != join.id).all(axis=1)]
-    hosting = join.neighbors[0] in ids and join.id not in ids
-    if not hosting and not len(linking):
+def joined(fleet: Fleet, placement: Placement, *joins: NewDevice) -> tuple[Fleet, Placement, list[int]] | None:
+    """The batch with the new rows and links, and the ids whose links changed. None if it has all that concerns it."""
+    # A new row begins as a copy of the nearest device's.
+    model_rows = dict(zip(fleet.settings["id"].tolist(), range(len(fleet)), strict=True))
+    links: dict[int, dict[int, int]] = {}  # by device, the host of each neighbor
+    hosted: list[NewDevice] = []
+    for join in joins:
+        for neighbor in filter(model_rows.__contains__, join.neighbors):
+            own = links.get(neighbor) or _links(fleet, placement, model_rows[neighbor])
+            if join.id not in own:
+                links[neighbor] = own | {join.id: join.host}
+        if join.neighbors[0] in model_rows and join.id not in model_rows:
+            model_rows[join.id] = model_rows[join.neighbors[0]]
+            links[join.id] = dict(zip(join.neighbors, join.neighbor_hosts, strict=True))
+            hosted.append(join)
+    if not links:
         return None
-    links = {int(ids[row]): [*_links(fleet, placement, row), (join.id, join.host)] for row in linking}
-    rows = np.arange(len(fleet))
-    if hosting:
-        links[join.id] = list(zip(join.neighbors, join.neighbor_hosts, strict=True))
-        new = int(ids.searchsorted(join.id))
-        rows = np.insert(rows, new, ids.searchsorted(join.neighbors[0]))
+    ids, rows = np.array(list(model_rows)), np.array(list(model_rows.values()))
+    ids, rows = np.sort(ids), rows[ids.argsort()]
     fleet, placement = fleet.take(rows), placement.take(rows)
-    if hosting:
-        _set_up(fleet, new, join)
+    if hosted:
+        _set_up(fleet, ids, hosted)
 
-    padding = (0, 0), (0, max(0, max(map(len, links.values())) - fleet.neighbors.shape[1]))
+    width = max(fleet.neighbors.shape[1], *map(len, links.values()))
+    padding = (0, 0), (0, width - fleet.neighbors.shape[1])
     neighbors = np.pad(fleet.neighbors, padding, constant_values=NOBODY)
     hosts = np.pad(placement.neighbor_hosts.astype(np.int32), padding, constant_values=-1)
-    for device, ends in links.items():
-        row = fleet.settings["id"].searchsorted(device)
-        neighbors[row], hosts[row] = NOBODY, -1
-        neighbors[row, : len(ends)], hosts[row, : len(ends)] = zip(*sorted(ends), strict=True)
+    ends = np.array([sorted(own.items()) + [(int(NOBODY), -1)] * (width - len(own)) for own in links.values()])
+    relinked = ids.searchsorted(list(links))
+    neighbors[relinked], hosts[relinked] = ends[..., 0], ends[..., 1]
     return replace(fleet, neighbors=neighbors), replace(placement, neighbor_hosts=hosts), [*links]
 
 
-def _set_up(fleet: Fleet, row: int, join: NewDevice) -> None:
-    """The row begins as a copy of the nearest device's."""
-    blank = blank_settings(1)[0]
+def _set_up(fleet: Fleet, ids: Array, joins: list[NewDevice]) -> None:
+    blank, rows = blank_settings(1)[0], ids.searchsorted([join.id for join in joins])
     for name in (*OWN_SETTINGS, *_DUTIES):
-        fleet.settings[name][row] = join.settings.get(name, blank[name])
-    fleet.relays[row] = NOBODY
-    if fleet.regulating is not None and not join.shares_section:
-        fleet.regulating["lanes"]["inside"][row] = False
+        unstated = blank[name].tolist()
+        fleet.settings[name][rows] = [join.settings.get(name, unstated) for join in joins]
+    fleet.relays[rows] = NOBODY
+    if fleet.regulating is not None:
+        inside = fleet.regulating["lanes"]["inside"]
+        for row, join in zip(rows, joins, strict=True):
+            inside[row] = inside[ids.searchsorted(join.neighbors[0])] & join.shares_section
 
 
-def _links(fleet: Fleet, placement: Placement, row: int) -> list[tuple[int, int]]:
-    ends = zip(fleet.neighbors[row].tolist(), placement.neighbor_hosts[row].tolist(), strict=True)
-    return [(device, host) for device, host in ends if device != NOBODY]
+def _links(fleet: Fleet, placement: Placement, row: int) -> dict[int, int]:
+    links = dict(zip(fleet.neighbors[row].tolist(), placement.neighbor_hosts[row].tolist(), strict=True))
+    links.pop(int(NOBODY), None)
+    return links

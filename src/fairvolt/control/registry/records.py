@@ -5,6 +5,7 @@ import struct
 import zlib
 from collections.abc import Container, Iterable
 from dataclasses import dataclass
+from functools import cached_property
 from typing import Literal, NamedTuple, get_args
 
 import numpy as np
@@ -59,25 +60,25 @@ class Request:
     note: bytes = b""  # replaces the engagement's
     engaged: bool | None = None  # with a note: its probe has passed, or it gives up the engagement
 
-    @property
+    @cached_property
     def hash(self) -> bytes:
         """Its name in an engagement, and all that formats before 4 remembered: its id, and 16 bits of what it asks."""
         asks = repr((self.kind, self.scale, self.kva))
         return _digest(self.id, ID_BYTES) + _digest(asks, _HASH_BYTES - ID_BYTES)
 
-    @property
+    @cached_property
     def hashes(self) -> tuple[bytes, ...]:
         """What a record remembers of it: a hash of its id and kind, and one that includes its number if it has one."""
         if self.scale is None and self.kva is None:
             return (_hash_of(self.id, self.kind),)
         return _hash_of(self.id, self.kind), _hash_of(self.id, self.kind, self.scale, self.kva)
 
-    @property
+    @cached_property
     def hashes_of_id(self) -> set[bytes]:
         """A record that has taken any request with this id remembers one of these."""
         return {_hash_of(self.id, kind) for kind in (*get_args(Kind), *get_args(EngagementKind))}
 
-    @property
+    @cached_property
     def refusal_mark(self) -> "Request":
         """A change of nothing, by which a record remembers that it refused this. The id stays free for a correction."""
         return self._mark(self.hashes[-1])
@@ -152,10 +153,9 @@ class Record(NamedTuple):
         hashes = tuple(known[at : at + _HASH_BYTES] for at in range(0, len(known), _HASH_BYTES))
         form, scale, state, anchor_soc, *paging = fields.unpack_from(content)
         page_fill, previous_page = paging or (len(hashes), 0)
-        record = cls(
-            device, version, scale, bool(state & _ENROLLED), anchor_soc, hashes, page_fill, previous_page, form
-        )
-        return record._replace(engagement=engagement, absent=bool(state & _ABSENT), reseeded=bool(state & _RESEEDED))
+        enrolled, absent, reseeded = bool(state & _ENROLLED), bool(state & _ABSENT), bool(state & _RESEEDED)
+        paged = hashes, page_fill, previous_page
+        return cls(device, version, scale, enrolled, anchor_soc, *paged, form, engagement, absent, reseeded)
 
     def has_applied(self, request: Request) -> bool:
         """Lately, or has marked it as refused."""

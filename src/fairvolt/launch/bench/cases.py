@@ -98,6 +98,23 @@ class Bench:
         yield Row("  memory, every process's peak added up", f"{memory_gb:.1f} GB", "8 GB", memory_gb < 8)
         yield from (_traffic_row(found), _audit_row(summary))
 
+    def installations(self) -> Iterator[Row]:
+        found = self._burst("install", 11_400, 4_000)
+        yield Row("enroll --csv of new devices", f"{found['per_s']:.0f} a second", "100", found["per_s"] >= 100)
+        yield from _burst_rows(found)
+
+    def rerating(self) -> Iterator[Row]:
+        found = self._burst("capacity", 150_000, 25_000)
+        measured = f"{found['per_s']:.0f} a second, p99 {found['p99_s']:.2f} s"
+        yield Row("set-capacity --csv", measured, "500, 2 s", found["per_s"] >= 500 and found["p99_s"] <= 2)
+        yield from _burst_rows(found)
+
+    def _burst(self, kind: str, devices: int, count: int) -> dict[str, Any]:
+        from fairvolt.launch.bench.bursts import measure
+
+        seconds = max(round(50 / self.shrink), 10)
+        return measure(self.folder, kind, f"noon:{self._devices(devices)}", self._devices(count), seconds, self.control)
+
     def _devices(self, full: int) -> int:
         return max(round(full / self.shrink), 12)
 
@@ -144,8 +161,11 @@ CASES: dict[str, Callable[[Bench], Iterator[Row]]] = {
     "small-host": Bench.small_host,
     "big-host": Bench.big_host,
     "big-fleet": Bench.big_fleet,
+    "installations": Bench.installations,
+    "rerating": Bench.rerating,
 }
 ABOUT_S = dict.fromkeys(CASES, 220) | {"simulate": 30, "growth": 290, "big-fleet": 300}  # the others keep real time
+ABOUT_S |= {"installations": 100}
 AUDIT = "  audit"
 
 
@@ -158,6 +178,12 @@ def _real_time_rows(what: str, found: dict[str, Any]) -> Iterator[Row]:
     ticks, commands = found["late_tick_share"], found["late_command_share"]
     yield Row(what, f"late: {ticks:.3%} of ticks, {commands:.3%} of commands", "0.1%", max(ticks, commands) < 0.001)
     yield Row(f"  {found['hosts']} hosts and {found['grids']} grid process(es) use", f"{found['cores']:.2f} cores")
+
+
+def _burst_rows(found: dict[str, Any]) -> Iterator[Row]:
+    yield Row("  late commands meanwhile", f"{found['late_share']:.3%}", "0.1%", found["late_share"] < 0.001)
+    yield Row(AUDIT, f"{len(found['wrong'])} answers that the devices contradict", "none", not found["wrong"])
+    yield _audit_row(found["summary"])
 
 
 def _traffic_row(found: dict[str, Any]) -> Row:
