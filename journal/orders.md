@@ -47,3 +47,8 @@ The 22 s include the 13 s for which the dead host can cut a radio off. By defaul
 ## The audit
 
 Orders reach it as events, which every audit already reads and a rolling record keeps. The log of requests would have lost a pause that outlasts its period.
+
+## A reused id
+An order's fact was named by its id alone, so a reserve that reused a pause's id replaced that pause, if only stale machines had answered first. Waiting for enough
+machines to rule that out would hold up a pause while a zone is half down, and letting the earlier order win would lose the later one. Now the kind and the terms are part of the name,
+and of two that differ only in their times the one that ends later wins. Neither takes a byte.

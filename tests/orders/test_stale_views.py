@@ -19,7 +19,7 @@ def reply(bench, message):
     return bench.node.take_orders(parse_orders(message), bench._ids)
 
 
-def after_one_stale_reply(earlier, **fields):
+def after_one_stale_reply(earlier, wait_s=0.4, **fields):
     """At first, only a machine that has missed the `earlier` orders answers."""
     bench = Bench()
     bench.set_clock(NOW_S)
@@ -31,7 +31,7 @@ def after_one_stale_reply(earlier, **fields):
     first = giving.answer
     for _ in range(3):
         giving.take([reply(bench, giving.message)], NOW_S + 1)
-        bench.wait(0.4)
+        bench.wait(wait_s)
     return first, giving.answer, [each.kind for each in bench.orders.in_force(0)]
 
 
@@ -49,9 +49,27 @@ def test_one_machine_cannot_say_that_there_is_no_pause(ends):
     assert (first["status"], answer["status"], answer["silent_machines"], in_force) == ("retry", "acknowledged", 1, [])
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="of two orders with one id, the later one wins")
 def test_another_order_with_its_id_leaves_a_pause_in_force():
-    assert OrderKind.PAUSE in after_one_stale_reply(PAUSED, order="reserve", soc=0.5, id="a")[2]
+    _, answer, in_force = after_one_stale_reply(PAUSED, order="reserve", soc=0.5, id="a")
+    assert (answer["status"], in_force) == ("acknowledged", [OrderKind.PAUSE, OrderKind.RESERVE])
+
+
+@pytest.mark.parametrize("length", [{}, {"for_s": 600}])
+def test_a_shorter_pause_with_its_id_does_not_end_it(length):
+    *_, in_force = after_one_stale_reply([("pause", {"id": "a", **length})], 3, order="pause", id="a", for_s=1)
+    assert in_force == [OrderKind.PAUSE]
+
+
+def test_a_resume_ends_all_orders_that_share_its_id():
+    bench = Bench()
+    bench.set_clock(NOW_S)
+    giving = Giving({"order": "reserve", "soc": 0.5, "id": "a"}, bench._zone, KEY)
+    giving.take([reply(bench, giving.message)], NOW_S)
+    bench.give("pause", id="a")
+    reply(bench, giving.message)
+    bench.wait(1)
+    assert len(bench.orders.in_force(0)) == 2
+    assert bench.give("resume", ends=["a"])["status"] == "acknowledged" and not bench.orders.in_force(0)
 
 
 def test_devices_of_an_earlier_share_lend_their_own_orders_to_one_that_is_installed(tmp_path):

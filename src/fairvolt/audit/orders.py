@@ -31,7 +31,7 @@ class Orders:
     def __init__(self, plant: Plant, tally: Tally) -> None:
         self._plant, self._tally, self._zones = plant, tally, set(np.asarray(possible_zones(plant.scenario)).tolist())
         self._coming: list[Event] = []
-        self._given: dict[tuple[str, int], GivenOrder] = {}
+        self._given: dict[tuple[str, int, str], GivenOrder] = {}
         self._radios: Grouping | None = None
         self._reported_at = np.full(len(plant.scenario.zones), -NEVER)
         self.paused_until = np.full(len(plant.scenario.buses), -1)  # each bus is excused before this tick
@@ -95,10 +95,12 @@ class Orders:
 
     def _begin(self, event: Event) -> None:
         fields = with_id(event)
-        for key in ((fields["zone"], order_id(name)) for name in fields.get("ends", [fields["id"]])):
+        named = [(fields["zone"], order_id(name)) for name in fields.get("ends", [fields["id"]])]
+        terms = str([fields.get(name) for name in ("order", "band_pu", "soc", "member")])  # an id may be reused
+        for key in [key for key in self._given if key[:2] in named] if "ends" in fields else [(*named[0], terms)]:
             if key in self._given and ("ends" in fields or not self._given[key].is_long_over(event.tick)):
                 self._given[key].note(event)
-            elif "ends" not in fields:
+            else:
                 self._given[key] = GivenOrder(event, self._plant.scenario)
 
     def _flag(self, stretch: Stretch, wrong: Array, order: GivenOrder, what: str) -> None:

@@ -87,15 +87,12 @@ class Giving:
         """Those that answered first may have missed an earlier use of its id."""
         own = self.orders[0]
         for held in () if own.ended else orders_in(_held(heard)):
-            if held.id == own.id and held.fact() > own.fact():
-                if held.ended:
-                    raise _Refused(_ENDED)
-                if (held.kind, held.terms) != (own.kind, own.terms):
-                    raise _Refused(_TAKEN)
+            if held.ended and held.fact().key == own.fact().key:
+                raise _Refused(_ENDED)
 
     def _drafted(self, heard: Sequence[Json]) -> list[Fact]:
         held = _held(heard)
-        known, sweep = {order.id: order for order in orders_in(held)}, sweep_of(self.zone.number, held)
+        known, sweep = orders_in(held), sweep_of(self.zone.number, held)
         given_s = max(int(self.now_s), sweep.before_s)
         if self.fields["order"] == "resume":
             end: Json = {"ended": True, "length_ticks": _SPREADING_TICKS * ("via" in self.fields)}
@@ -104,7 +101,7 @@ class Giving:
                 for order in self._named(known)
             ]
             return [order.fact() for order in self.orders]
-        standing = frozenset(order.id for order in known.values() if order.stands(self.now_s))
+        standing = frozenset(order.id for order in known if order.stands(self.now_s))
         self.orders = [self._new(known, len(standing), given_s)]
         sweep = Sweep(self.zone.number, int(self.now_s) - KEPT_S, standing)
         # It voids any old order that it has not seen, so it needs most of the zone, and a clock that they bear out.
@@ -112,9 +109,9 @@ class Giving:
             each["host"] for reply in heard if self._is_on_time(reply) for each in reply["devices"] if each["running"]
         }
         sweeps = 2 * len(hosts) > len(self.zone.hosts) and len(standing) <= MOST_STANDING
-        return [self.orders[0].fact(), *([sweep.fact()] if sweeps and any(map(sweep.voids, known.values())) else [])]
+        return [self.orders[0].fact(), *([sweep.fact()] if sweeps and any(map(sweep.voids, known)) else [])]
 
-    def _new(self, known: Mapping[int, Order], standing: int, given_s: int) -> Order:
+    def _new(self, known: Sequence[Order], standing: int, given_s: int) -> Order:
         fields, kind = self.fields, OrderKind[self.fields["order"].upper()]
         terms = packed(*fields.get("band_pu", [fields.get("soc", 0)]))
         terms = self.zone.ids[fields["member"]] if kind == OrderKind.OPT_OUT else terms
@@ -122,24 +119,27 @@ class Giving:
         length_s = max(fields["for_s"] + begins_s - int(self.now_s), 1) if "for_s" in fields else 0
         length_ticks = round(length_s * TICKS_PER_S)
         order = Order(self.zone.number, order_id(fields["id"]), kind, terms, given_s, length_ticks)
-        if not (earlier := known.get(order.id)):
+        key = order.fact().key
+        namesakes = sorted((each for each in known if each.id == order.id), key=lambda each: each.fact().key == key)
+        if not namesakes:
             if standing >= MOST_STANDING - _ROOM_FOR_PAUSES * (kind != OrderKind.PAUSE):
                 raise _Refused(f"the zone has {standing} orders in force, which is the limit")
             return order
-        if not earlier.stands(self.now_s):
+        if not (earlier := namesakes[-1]).stands(self.now_s):
             raise _Refused(_ENDED)
         is_as_long = self._begins_s is not None or abs(earlier.length_ticks - length_ticks) <= TICKS_PER_S
         if (earlier.kind, earlier.terms) != (kind, terms) or not is_as_long:
             raise _Refused(_TAKEN)
         return earlier
 
-    def _named(self, known: Mapping[int, Order]) -> list[Order]:
-        standing = [order for order in known.values() if order.stands(self.now_s)]
+    def _named(self, known: Sequence[Order]) -> list[Order]:
+        standing = [order for order in known if order.stands(self.now_s)]
         pauses = [order for order in standing if order.kind == OrderKind.PAUSE]
         listed = ", ".join("{order} {id}".format(**order.described()) for order in standing[:MOST_RESUMED]) or "nothing"
-        if unknown := [name for name in self.fields["ends"] if order_id(name) not in known]:
+        ids = {name: order_id(name) for name in self.fields["ends"]}
+        if unknown := [name for name, id_ in ids.items() if all(order.id != id_ for order in known)]:
             raise _NotFound(f"no controller that answers has an order {unknown[0]!r}. In force: {listed}")
-        named = [known[order_id(name)] for name in self.fields["ends"]] or pauses
+        named = [order for id_ in ids.values() for order in known if order.id == id_] or pauses
         if not 0 < len(named) <= MOST_RESUMED:
             raise _NotFound(f"it finds {len(named)} pauses, and can end 1 to {MOST_RESUMED}. In force: {listed}")
         return named

@@ -1,6 +1,8 @@
 """Orders as signed facts. Each fits one letter, with its signature."""
 
+import math
 import struct
+import zlib
 from collections.abc import Mapping
 from contextlib import suppress
 from enum import IntEnum
@@ -13,6 +15,7 @@ from fairvolt.units import TICKS_PER_S
 
 _TERMS = struct.Struct("<BI")
 _ENDED, _LENGTH_BITS = 1 << 63, 30  # of a version: an order's end outranks it, whatever the clocks said
+_ENDLESS = 1 << 62  # of two that differ only in their times, the one that lasts longer wins
 _PER_UNIT = 10_000
 
 
@@ -49,9 +52,10 @@ class Order(NamedTuple):
 
     def fact(self) -> Fact:
         """Unsigned."""
-        version = self.ended * _ENDED | self.given_s << _LENGTH_BITS | self.length_ticks
+        rank = _ENDED if self.ended else _ENDLESS * (not self.length_ticks)
+        version = rank | (self.given_s + _whole_s(self.length_ticks, self.ended)) << _LENGTH_BITS | self.length_ticks
         terms = _TERMS.pack(self.kind, self.terms)
-        return Fact(FactKind.ORDER.value, self.id ^ _salt(self.zone), version, (self.zone,), terms)
+        return Fact(FactKind.ORDER.value, self.id ^ _salt(self.zone, terms), version, (self.zone,), terms)
 
     def described(self) -> dict[str, Any]:
         terms: dict[int, dict] = {OrderKind.BAND: {"band_pu": [*self.band_pu]}, OrderKind.RESERVE: {"soc": self.soc}}
@@ -88,9 +92,9 @@ def order_in(fact: Fact) -> Order | None:
     if fact.kind == FactKind.ORDER:
         with suppress(ValueError, struct.error):
             (kind, terms), (zone,) = _TERMS.unpack(fact.value[:-SIGNATURE_BYTES]), fact.zones
-            given_s, length_ticks = divmod(fact.version % _ENDED, 1 << _LENGTH_BITS)
-            ended = fact.version >= _ENDED
-            return Order(zone, fact.subject ^ _salt(zone), OrderKind(kind), terms, given_s, length_ticks, ended)
+            last_s, length_ticks = divmod(fact.version % _ENDLESS, 1 << _LENGTH_BITS)
+            id_, ended = fact.subject ^ _salt(zone, fact.value[:-SIGNATURE_BYTES]), fact.version >= _ENDED
+            return Order(zone, id_, OrderKind(kind), terms, last_s - _whole_s(length_ticks, ended), length_ticks, ended)
     return None
 
 
@@ -121,6 +125,10 @@ def _sweep_in(fact: Fact) -> Sweep:
     return Sweep(fact.subject, fact.version, frozenset(kept))
 
 
-def _salt(zone: int) -> int:
-    """One id may serve several zones, and a controller may hold the facts of several."""
-    return zone * 0x9E3779B1 % 2**32
+def _whole_s(length_ticks: int, ended: bool) -> int:
+    return 0 if ended else math.ceil(length_ticks / TICKS_PER_S)
+
+
+def _salt(zone: int, terms: bytes) -> int:
+    """One id may serve several zones, or by mistake several orders. None of them may then replace another."""
+    return zlib.crc32(zone.to_bytes(2) + terms)
