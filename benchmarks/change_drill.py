@@ -1,7 +1,8 @@
 """Changes a running fleet of real processes in every way, under clouds and a stream of changes.
 
 It pauses a zone while part of it is down, adds a host, drains another, changes the wires, restarts everything in turn
-and rotates the keys. It exits with 1 if anything acknowledged is lost, or if a spell or a gap in control passes 10 s.
+and rotates the keys. With --homes, agents get a new home and a revoked box in place of hosts.
+It exits with 1 if anything acknowledged is lost, or if a spell or a gap in control passes 10 s.
 """
 
 import argparse
@@ -9,11 +10,12 @@ import subprocess
 import sys
 import threading
 import time
+from dataclasses import replace
 from pathlib import Path
 
 sys.path.insert(0, str(Path(__file__).parents[1] / "tests"))
 
-from changing_fleet import LONGEST_S, Hosts, cloudy_town, rewired
+from changing_fleet import LONGEST_S, Hosts, cloudy_town, longest_of, rewired
 from real_cluster import FAIRVOLT, logged, until
 
 BEGAN_S = time.monotonic()
@@ -58,19 +60,17 @@ def drill_hosts(args):
 
         states = fleet.await_controllers()
         down = states[min(in_zone)]["host"]
-        fleet.stop(f"host-{down}", kills=True)
-        paused_s = states[names[0]]["tick"] / 10
-        fleet.ask(
-            "pause", "--zone", zone, "--id", "crew", "--via", next(n for n in in_zone if states[n]["host"] != down)
-        )
+        paused_s, via = states[names[0]]["tick"] / 10, next(name for name in in_zone if states[name]["host"] != down)
+        fleet.pause_without(f"host-{down}", zone, via)
         say(fleet, f"paused {zone} with host {down} down")
-        fleet.run(f"host-{down}")
         until(lambda: fleet.paused() == in_zone)
 
         fleet.prepare_again(town, "--hosts", args.hosts + 1)
         hand_over(fleet, args.kills)
         say(fleet, "added a host")
         fleet.install("installed-2", town.buses.name[town.devices.bus[-2]])
+        fleet.ask("rotate-keys")
+        say(fleet, "rotated the keys")
         fleet.prepare_again(town, "--drain", 1)
         assert "Host 1," in hand_over(fleet, args.kills)
         until(lambda: logged(fleet.log("host-1"), "drained") and "host-1" not in fleet.names)
@@ -85,17 +85,75 @@ def drill_hosts(args):
         fleet.unwatched.clear()
         fleet.ask("set-capacity", "new-home", "--scale", 0.5)
         fleet.scales["new-home"] = 0.5
-        say(fleet, "changed the wires")
+        fleet.ask("rotate-keys")
+        say(fleet, "changed the wires, and rotated the keys without the drained host")
         time.sleep(10)
         fleet.assert_nothing_lost()
         assert not fleet.paused()
         for name in fleet.names:
             fleet.stop(name)
     spell_s = fleet.longest_spell_s(lambda name, t_s: name in in_zone and paused_s <= t_s <= resumed_s)
-    verdicts, gap_s = dict(fleet.verdicts()), max(fleet.gaps_s.values())
-    print(*(f"{record}: {states}" for record, states in verdicts.items()), sep="\n")
+    broken = {record: states for record, states in fleet.verdicts() if "broken" in states.values()}
+    print(f"records with a broken promise: {broken or 'none'}")
+    return concluded(fleet, spell_s) or bool(broken)
+
+
+def drill_agents(args):
+    from live_street import EngagedBoxes, LivePlant, cloudy_street
+
+    town = cloudy_street(args.homes)
+    fleet = EngagedBoxes(args.out, town, args.seed)
+    with LivePlant(town, fleet.inverters) as plant, fleet:
+        rows, names, zone = list(range(fleet.boxes)), fleet.homes.tolist(), town.zones[0]
+        for row in rows:
+            fleet.run(row)
+        fleet.engage_new(*names[:-1])
+        fleet.await_controllers()
+        fleet.begin_changes(names[:-1])
+        say(fleet, "engaged every box")
+
+        fleet.add_home(town)
+        say(fleet, "added a home, and restarted nobody")
+        plant.begin_clouds()
+        time.sleep(20)
+
+        paused_s = time.monotonic()
+        fleet.pause_without("agent-1", zone, names[0])
+        until(lambda: fleet.paused() == set(names))
+        fleet.ask("rotate-keys")
+        fleet.restart(2, kills=True)
+        assert fleet.paused() == set(names)
+        fleet.ask("resume", "crew", "--zone", zone)
+        resumed_s = time.monotonic()
+        say(fleet, "paused the zone with a box down, rotated the keys, and resumed it")
+
+        town = replace(town, buses=replace(town.buses, r_ohm=town.buses.r_ohm * 1.05))
+        plant.rewire(town)
+        fleet.prepare(town)
+        for row in fleet.dice.sample(range(fleet.boxes), fleet.boxes):
+            fleet.restart(row, kills=bool(args.kills))
+        say(fleet, "changed the wires, and restarted every box in turn")
+
+        fleet.unwatched.add(names[3])
+        fleet.stop("agent-3", kills=True)
+        (fleet.cluster / "agents" / "agent-3-data").rename(args.out / "stolen")
+        fleet.ask("revoke", names[3])
+        fleet.ask("reissue", names[3])
+        fleet.run(3, "--generation", 1)
+        until(lambda: fleet.is_whole(fleet.statuses()[names[3]]))
+        fleet.unwatched.clear()
+        say(fleet, "revoked a box, and replaced it")
+        time.sleep(10)
+        fleet.assert_nothing_lost()
+        assert not fleet.paused()
+    spell_s = longest_of([[t for t in own if not paused_s <= t <= resumed_s] for own in plant.times_out_s.values()])
+    return concluded(fleet, spell_s)
+
+
+def concluded(fleet, spell_s):
+    gap_s = max(fleet.gaps_s.values())
     print(f"{fleet.acknowledged} changes, none lost; longest spell {spell_s:.1f} s; longest gap {gap_s:.1f} s")
-    return max(spell_s, gap_s) > LONGEST_S or any("broken" in states.values() for states in verdicts.values())
+    return max(spell_s, gap_s) > LONGEST_S
 
 
 def main():
@@ -104,12 +162,13 @@ def main():
     parser.add_argument("--devices", type=int, default=600)
     parser.add_argument("--hosts", type=int, default=4)
     parser.add_argument("--grids", type=int, default=1)
+    parser.add_argument("--homes", type=int, help="agents on a street of so many homes, in place of hosts")
     parser.add_argument("--kills", type=int, default=0, help="processes to kill in each handover")
     parser.add_argument("--earlier", metavar="PYTHON", help="begin on the build that this interpreter has")
     parser.add_argument("--seed", type=int, default=0)
     args = parser.parse_args()
     args.out.mkdir(parents=True)
-    return int(drill_hosts(args))
+    return int(drill_agents(args) if args.homes else drill_hosts(args))
 
 
 if __name__ == "__main__":

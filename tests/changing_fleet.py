@@ -6,8 +6,10 @@ import subprocess
 import threading
 import time
 from collections import Counter
+from concurrent.futures import ThreadPoolExecutor
 from contextlib import ExitStack, suppress
 from dataclasses import replace
+from functools import partial
 
 import numpy as np
 import pyarrow.dataset
@@ -15,7 +17,7 @@ from real_cluster import FAIRVOLT, PATIENCE_S, fairvolt, logged, until
 
 from fairvolt.errors import InputError
 from fairvolt.host.changeover import HANDOVER_PATH
-from fairvolt.operator.client import Client, insist
+from fairvolt.operator.client import Client
 from fairvolt.scenario.events import with_events
 from fairvolt.scenario.generate import harrowmere
 from fairvolt.scenario.regions import take
@@ -26,10 +28,13 @@ HAS_CONTROLLER = ("enrolled", "retired", "absent")
 LONGEST_S = 10
 
 
+def clouds():
+    return [{"at_s": 5 + 9 * n, "kind": "solar", "to": (1.0, 0.4)[n % 2], "over_s": 4} for n in range(99)]
+
+
 def cloudy_town(devices, feeders=3, duration_s=900):
-    clouds = [{"at_s": 5 + 9 * n, "kind": "solar", "to": (1.0, 0.4)[n % 2], "over_s": 4} for n in range(99)]
     noon = {"source_pu": 1.03, "solar": 0.4, "load": 0.25, "duration_s": duration_s}
-    return with_events(replace(harrowmere(devices, feeders=feeders), **noon), clouds)
+    return with_events(replace(harrowmere(devices, feeders=feeders), **noon), clouds())
 
 
 def rewired(scenario, name="new-home"):
@@ -45,6 +50,12 @@ def rewired(scenario, name="new-home"):
     everywhere = {"buses": np.arange(len(buses)), "devices": np.arange(len(devices))}
     events = tuple(replace(event, **everywhere) for event in scenario.events)
     return replace(scenario, buses=buses, devices=devices, links=links, events=events)
+
+
+def longest_of(times_out_s):
+    """Of the spells in these lists of times. One ends after 2 s in band."""
+    spells = (np.split(own, np.flatnonzero(np.diff(own) > 2) + 1) for own in map(np.unique, times_out_s))
+    return max((each[-1] - each[0] + 0.1 for own in spells for each in own), default=0)
 
 
 def succeeds(*words):
@@ -156,8 +167,7 @@ class Operated(Supervisor):
         self.keep_doing(self._watch, 0.25)
         self.scales |= dict.fromkeys(names, 1.0)
         for number in range(streams):
-            client, own = Client(ClusterFolder(self.cluster)), names[number::streams]
-            self._streams.append(self.keep_doing(lambda c=client, o=own: self._change(c, o), 0.1, self._enough))
+            self._streams.append(self.keep_doing(partial(self._change, names[number::streams]), 0.1, self._enough))
 
     def assert_nothing_lost(self):
         self._enough.set()
@@ -169,20 +179,36 @@ class Operated(Supervisor):
         assert not wrong, (wrong, self.scales)
         return states
 
-    def paused(self):
-        states = self.await_controllers()
+    def pause_without(self, machine, zone, via):
+        """That machine is killed first, and is started again once the order has spread without it."""
+        command = self.stop(machine, kills=True)
+        with ThreadPoolExecutor() as pool:
+            answer = pool.submit(self.ask, "pause", "--zone", zone, "--id", "crew", "--via", via)
+            until(lambda: len(self.paused(self.statuses())) > 2)
+            self.start(machine, command)
+            assert "acknowledged" in answer.result()
+
+    def paused(self, states=None):
+        states = self.await_controllers() if states is None else states
         return {name for name, state in states.items() if any(o["order"] == "pause" for o in state.get("orders", ()))}
 
-    def _change(self, client, names):
+    def _change(self, names):
         name = self.dice.choice(names)
         scale = 0.97 if self.scales[name] > 0.9 else 1.07
         request = {"id": f"{self.dice.getrandbits(64):x}", "device": name, "kind": "capacity", "scale": scale}
-        while (answer := insist(lambda: client.attempt(request), time.monotonic() + 1))["status"] == "retry":
+        while (answer := self._attempt(request))["status"] == "retry":
             if self._over.wait(0.1):
                 return
         assert answer["status"] == "acknowledged", answer
         self.scales[name] *= scale
         self.acknowledged += 1
+
+    def _attempt(self, request):
+        """With the folder's latest token, as a command does."""
+        with suppress(InputError):
+            if "rotated out" not in (answer := Client(ClusterFolder(self.cluster)).attempt(request)).get("reason", ""):
+                return answer
+        return {"status": "retry"}
 
     def _watch(self):
         for name, state in self.statuses().items():
@@ -253,19 +279,14 @@ class Hosts(Operated):
         return [*sorted(self.record.glob("earlier-records/*")), self.record]
 
     def longest_spell_s(self, is_excused):
-        """At any device, by the records' true voltages. It ends after 2 s in band."""
+        """At any device, by the records' true voltages."""
         ticks = {}
         for record in self.records:
             table = pyarrow.dataset.dataset(record / "devices.parquet").to_table(["t_s", "device", "v_pu"])
             for t_s, name, v_pu in zip(*table.to_pydict().values(), strict=True):
                 if not 0.95 <= v_pu <= 1.05 and not is_excused(name, t_s):
                     ticks.setdefault(name, []).append(t_s)
-        spells = (
-            part
-            for own in map(np.unique, ticks.values())
-            for part in np.split(own, np.flatnonzero(np.diff(own) > 2) + 1)
-        )
-        return max((part[-1] - part[0] + 0.1 for part in spells), default=0)
+        return longest_of(ticks.values())
 
     def verdicts(self):
         for record in self.records:

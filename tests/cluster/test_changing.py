@@ -1,12 +1,16 @@
 """A running cluster is prepared again. benchmarks/change_drill.py does more of this, for longer."""
 
 import math
+import os
 import shutil
 from dataclasses import replace
+from pathlib import Path
 
 from changing_fleet import LONGEST_S, Hosts, cloudy_town, rewired
-from real_cluster import fairvolt, logged, until, watched_machine
+from real_cluster import exit_without_breach, fairvolt, logged, summary_of, until, watched_machine
 
+from fairvolt.cli import main
+from fairvolt.scenario.write import write_scenario
 from fairvolt.wire.folder import ClusterFolder
 
 TOWN = cloudy_town(36)
@@ -56,7 +60,19 @@ def test_new_wires_and_hosts_keep_every_change_order_and_installation(tmp_path):
         assert max(fleet.gaps_s.values()) <= LONGEST_S or not is_quiet()
 
 
-def test_a_handover_outlasts_a_lost_shared_disk_and_a_dead_host(tmp_path):
+def prepare_is_cut_short(fleet, scenario, monkeypatch):
+    def replace_until_the_links(path, target):
+        if target.name == "links.csv":
+            raise KeyboardInterrupt
+        os.replace(path, target)
+
+    write_scenario(scenario, fleet.path / "tables")
+    with monkeypatch.context() as patch:
+        patch.setattr(Path, "replace", replace_until_the_links)
+        assert main(["prepare", str(fleet.path / "tables"), "--out", str(fleet.cluster), "--hosts", "5"]) == 130
+
+
+def test_a_handover_outlasts_a_lost_shared_disk_and_a_dead_host(tmp_path, monkeypatch):
     """Every device moves, and nobody but the old hosts has a record or the pause."""
     town = replace(TOWN, duration_s=math.inf)
     with Hosts(tmp_path, town) as fleet:
@@ -64,6 +80,7 @@ def test_a_handover_outlasts_a_lost_shared_disk_and_a_dead_host(tmp_path):
         fleet.ask("set-capacity", *NAMES, "--scale", 0.5)
         fleet.ask("pause", "--zone", TOWN.zones[0])
         fleet.scales = dict.fromkeys(NAMES, 0.5)
+        prepare_is_cut_short(fleet, rewired(town), monkeypatch)
         fleet.prepare_again(town, "--drain", 0, "--drain", 1, "--drain", 2, "--hosts", 3)
         for name in fleet.names:
             fleet.stop(name, kills=True)
@@ -85,3 +102,6 @@ def test_a_handover_outlasts_a_lost_shared_disk_and_a_dead_host(tmp_path):
         fleet.run("host-4")
         fleet.assert_nothing_lost()
         until(lambda: fleet.paused() == PAUSED)
+        fleet.stop("grid-0")
+    assert fairvolt("check", fleet.record).returncode == exit_without_breach(fleet.record)
+    assert summary_of(fleet.record)["record"]["sound"]

@@ -14,6 +14,7 @@ from fairvolt.agent.controller import AgentNode
 from fairvolt.agent.data_folder import claim_folder, forget_inheritance, owner_of
 from fairvolt.agent.driver import Driver
 from fairvolt.agent.engagement import parse_engagement
+from fairvolt.agent.newcomers import Newcomers
 from fairvolt.agent.settings import AgentSettings
 from fairvolt.agent.state import ReplicatedState
 from fairvolt.compiled import load_kernels
@@ -92,6 +93,7 @@ class AgentProcess:
             self._node = AgentNode(settings, rule, disk, state, self._driver, inherited, secrets.randbits(32))
             self._revocations = keyring and RevocationFacts(self._node.core, keyring)
             self._link = self._new_link(rule, held)
+            self._newcomers = file and Newcomers(file, settings, self._node, self._link.add_neighbor)
             parsers = {
                 ENGAGE_PATH: partial(parse_engagement, "engage"),
                 RELEASE_PATH: partial(parse_engagement, "release"),
@@ -151,6 +153,8 @@ class AgentProcess:
                 self._ask_again()
                 if self._revocations:
                     self._revocations.tend()
+                if self._newcomers:
+                    self._newcomers.tend()
                 displaced = self._is_displaced()
         return displaced
 

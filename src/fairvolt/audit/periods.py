@@ -51,6 +51,8 @@ class RollingRegion:
         self.prefix = layout.region_prefix(region)
         self.detail = record.detail[self.prefix]
         self.end_tick = max((piece.end_tick for piece in self.detail), default=0)
+        # That of a later edition begins where the last one's ended.
+        self.first_tick: int = record.info.get("first_ticks", {}).get(str(record.info["region_grids"][number]), 0)
 
     @cached_property
     def blank(self) -> Findings:
@@ -61,6 +63,7 @@ class RollingRegion:
 
     def periods(self, from_tick: int, until_tick: int) -> Iterator[Period]:
         """Those that the detail holds between these ticks. None runs into another month."""
+        from_tick = max(from_tick, self.first_tick)
         while coming := [piece for piece in self.detail if from_tick < piece.end_tick]:
             if (first_tick := max(from_tick, coming[0].first_tick)) >= until_tick:
                 return

@@ -82,10 +82,10 @@ def _judge(own: RollingRegion, scope: Scope) -> _Region:
                 each for each in fresh if each.findings.ticks > since_tick
             ]
     judged, unix_s = joined(chosen or [Judged(own.blank)]), own.detail[-1].unix_s_at(own.end_tick) if own.detail else 0
-    gaps = Tally()
+    gaps, expected_ticks = Tally(), own.end_tick - max(since_tick, own.first_tick)
     if not (scope.month and before.findings.ticks > judged.findings.ticks):
         _note_end(own, unix_s, gaps)
-    if not scope.month and not judged.findings.record.counts and judged.audited_ticks < own.end_tick - since_tick:
+    if not scope.month and not judged.findings.record.counts and judged.audited_ticks < expected_ticks:
         gaps.add(Breach("ticks missing", since_tick / TICKS_PER_S, "the record no longer holds all of that time"))
     judged = replace(judged, findings=replace(judged.findings, record=merged([judged.findings.record, gaps])))
     never_sent = 0 if scope.month or since_tick else unsent(own.region, [], own.end_tick) - judged.requests["scripted"]

@@ -158,7 +158,7 @@ def _write_shares(
         own_faults = [replace(fault, ids=[hit for hit in fault.ids if hit in ids]) for fault in mishaps]
         share = Share(
             cluster=plan["cluster"],
-            edition=plan.get("edition", 0),
+            stage=(plan.get("edition", 0), plan.get("placement", 0)),
             host=index,
             fleet=own,
             placement=placement.take(rows),

@@ -67,11 +67,11 @@ class Edition:
         """Whether there were any more. From `closing` on, grid processes take none until they run that edition."""
         joins = []
         for index, address in enumerate(self.addresses.grids):
-            answer = insist(partial(self._ask, address, closing), time.monotonic() + _PATIENCE_S)
+            answer = insist(partial(self._ask, address, closing), time.monotonic() + (_PATIENCE_S if closing else 2))
             if "joins" not in answer:
-                raise CutShort(
-                    f"grid process {index} must say what was installed: {answer['reason']}. The folder is as it was. "
-                    f"Run the cluster on it, and prepare again. For another cluster, choose another --out"
+                raise (CutShort if closing else InputError)(
+                    f"{self.folder.path}: holds a cluster, whose grid process {index} must say what was installed: "
+                    f"{answer['reason']}. Run it, and prepare again. For another cluster, choose another --out"
                 )
             if answer["edition"] > self.plan["edition"]:
                 raise InputError(
@@ -147,6 +147,8 @@ def _require_orders_to_hold(scenario: Scenario, earlier: Edition) -> None:
     """An order stays with its zone, where it could no longer be ended for a member or a zone that has left."""
     before = earlier.scenario.devices
     rows = np.flatnonzero(scenario.devices.zone[scenario.devices.id.searchsorted(before.id)] != before.zone)
+    if not len(rows):
+        return
     client, deadline_s = Client(earlier.folder), time.monotonic() + _PATIENCE_S
     with ThreadPoolExecutor(CONCURRENT_REQUESTS) as pool:
         states = pool.map(lambda name: insist(lambda: client.status(name), deadline_s), before.name[rows])

@@ -42,6 +42,10 @@ class BroadcastLink:
         )
         self.peers: list[int] = []
 
+    def add_neighbor(self, number: int, address: object) -> None:
+        self._neighbors.append(number)
+        self._caster.heard_s[number] = float("-inf")
+
     def send(self, tick: int, output: Output) -> None:
         for frame in pack(self._rule, output.frames):
             self._caster.send(Cargo.FRAME, frame)

@@ -23,6 +23,11 @@ class NeighborLink(PeerLink):
         super().__init__(number, endpoint, node, addresses)
         self._rule = rule
 
+    def add_neighbor(self, number: int, address: Address) -> None:
+        """Which the node has joined."""
+        self._addresses = {**self._addresses, number: address}
+        self.relink()
+
     def deliver(self, arrived: Iterable[Datagram]) -> list[Datagram]:
         for datagram in super().deliver(filter(self._is_its_own, arrived)):
             try:

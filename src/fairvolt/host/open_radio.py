@@ -17,10 +17,14 @@ class OpenRadio(DirectRadio):
     def __init__(self, ids: Array, neighbors: Array, frame_type: np.dtype, framing: Framing) -> None:
         super().__init__(ids, neighbors, frame_type)
         self.log.size_bytes, self._overhears = framing.size_bytes, framing.overheard
-        self._neighbors, self._addresses = set(neighbors[0].tolist()), (int(ids[0]), int(NOBODY))
+        self._addresses = int(ids[0]), int(NOBODY)
         self._overheard: list[Array] = []
         self._facts: list[Mail] = []
         self._calls = 0.0
+
+    def relink(self, ids: Array, neighbors: Array) -> None:
+        super().relink(ids, neighbors)
+        self._neighbors = set(neighbors[0].tolist())
 
     def arrive(self, sent_tick: int, frames: Array, mail: Sequence[Mail] = ()) -> None:
         """From neighbors."""

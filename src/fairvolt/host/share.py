@@ -36,7 +36,7 @@ class Share:
     radio_events: list[RadioEvent]
     faults: list[Fault]
     switch_reports: Sequence[SwitchReport] = ()
-    edition: int = 0
+    stage: tuple[int, int] = (0, 0)  # its edition, and the number of its placement
 
 
 def write_share(share: Share, path: Path) -> None:
@@ -47,7 +47,7 @@ def write_share(share: Share, path: Path) -> None:
         "host": share.host,
         "hosts": placement.count,
         "spare": sorted(placement.spare),
-        "edition": share.edition,
+        "stage": share.stage,
         "names": share.names,
         "grids": share.grids,
         "radio": asdict(share.radio),
@@ -88,7 +88,7 @@ def read_share(path: Path) -> Share:
         host=rest["host"],
         fleet=fleet,
         placement=placement,
-        edition=rest.get("edition", 0),
+        stage=tuple(rest.get("stage", (0, 0))),
         names=rest["names"],
         grids=rest["grids"],
         radio=RadioSettings(**rest["radio"] | {"delay_ms": tuple(rest["radio"]["delay_ms"])}),

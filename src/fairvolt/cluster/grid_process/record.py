@@ -136,7 +136,10 @@ def note_writer(out: Path, index: int) -> None:
 
 def note_restart(out: Path, index: int, tick: int) -> None:
     with _locked(out):
-        notes = [*Record(out).info["notes"], f"Grid process {index} started again at {tick / TICKS_PER_S:g} s."]
+        first_ticks = (info := Record(out).info).get("first_ticks", {})
+        if "edition" in info and str(index) not in first_ticks:
+            finish_record(out, complete=False, first_ticks=first_ticks | {str(index): tick})
+        notes = [*info["notes"], f"Grid process {index} started again at {tick / TICKS_PER_S:g} s."]
         finish_record(out, complete=False, grid_restarted=True, notes=notes[-_MOST_NOTES:])
 
 

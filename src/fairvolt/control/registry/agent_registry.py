@@ -197,6 +197,9 @@ class AgentRegistry(Registry):
             is_unconfirmed = not start.trusted and self.recovery.record.version > 0
             self._store.unconfirmed_for[message.device] = is_unconfirmed
             self._store.may_have_twin_for[message.device] = is_unconfirmed and not start.told_of_no_twin
+        elif message.kind == MessageType.CLAIM:  # a newcomer's, for which it never confirms that it has no twin
+            is_changed = self.recovery.record.version > 0
+            self._store.unconfirmed_for[message.device] = self._store.may_have_twin_for[message.device] = is_changed
         if message.kind in (MessageType.FETCH_PAGE, MessageType.PAGE):
             self.recovery.pages.hear(message)
         elif message.kind in _FOR_WITNESSES:

@@ -1,0 +1,37 @@
+"""A running agent takes up the neighbors that its file has gained, so that a new home restarts nobody.
+
+It hears them, and is their witness. They are not its own until its next start, so no majority changes under it.
+"""
+
+from collections.abc import Callable
+from pathlib import Path
+
+from fairvolt.agent.settings import AgentSettings, read_settings
+from fairvolt.errors import InputError
+from fairvolt.host.hosted_node import HostedNode
+from fairvolt.logs import log
+from fairvolt.scenario.join import Join
+from fairvolt.wire.addresses import Address
+
+
+class Newcomers:
+    def __init__(
+        self, path: Path, settings: AgentSettings, node: HostedNode, meet: Callable[[int, Address], None]
+    ) -> None:
+        self._path, self._settings, self._node, self._meet = path, settings, node, meet
+        self._known, self._read_ns = {neighbor.id for neighbor in settings.neighbors}, 0
+
+    def tend(self) -> None:
+        try:
+            if (written_ns := self._path.stat().st_ctime_ns) == self._read_ns:
+                return
+            self._read_ns, later = written_ns, read_settings(self._path)
+        except (OSError, InputError):  # it may be half copied
+            return
+        own = self._settings.id
+        for neighbor in later.neighbors if (later.cluster, later.id) == (self._settings.cluster, own) else ():
+            if neighbor.id not in self._known:
+                self._known.add(neighbor.id)
+                self._node.join(Join(neighbor.id, "", "", 0, {}, [neighbor.id, own], [neighbor.id, own]))
+                self._meet(*neighbor)
+                log("neighbor_added", neighbor=neighbor.id)
