@@ -1,9 +1,10 @@
 import socket
 import time
-from contextlib import suppress
+from contextlib import closing, suppress
 
 import numpy as np
 import pytest
+from cryptography.hazmat.primitives.ciphers.aead import AESGCM
 from hypothesis import given, settings
 from hypothesis import strategies as st
 from real_cluster import metrics_page
@@ -17,14 +18,16 @@ from fairvolt.wire.addresses import LOOPBACK, loopback_addresses, read_addresses
 from fairvolt.wire.channel import Inbound, Outbound, Verdict
 from fairvolt.wire.datagram import MOST_BYTES, Datagram, Kind, Refused, Seal
 from fairvolt.wire.endpoint import Endpoint, rows_of
+from  import generation_bytes
+from fairvolt.wire.seals import LinkSeal
 
 KEY = bytes(range(32))
 ROW = np.dtype([("a", "<u4"), ("b", "<f8")])
 SAMPLE = Datagram(Kind.FRAMES, 1, 2, 3, 4, 5, 1, bytes(12))
 
 
-def opened(data, each_bytes=None):
-    found = Seal(KEY).open(data, len(data) if each_bytes is None else each_bytes)
+def opened(data, each_bytes=None, seal=Seal):
+    found = seal(KEY).open(data, len(data) if each_bytes is None else each_bytes)
     return [str(train) if isinstance(train, Refused) else train for train in found]
 
 
@@ -34,12 +37,35 @@ def test_random_bytes_are_refused(data, each_bytes):
     assert {*opened(data), *opened(data, each_bytes)} <= {"malformed", "forged"}
 
 
-def test_every_flipped_bit_cut_and_extension_is_refused():
-    (data,) = Seal(KEY).close(SAMPLE)
-    assert opened(data) == [SAMPLE]
+@pytest.mark.parametrize("seal", [Seal, LinkSeal])
+def test_every_flipped_bit_cut_and_extension_is_refused(seal):
+    (data,) = seal(KEY).close(sample := SAMPLE._replace(rows=bytes(36)))
+    assert opened(data, seal=seal) == [sample]
     flips = [(int.from_bytes(data) ^ 1 << bit).to_bytes(len(data)) for bit in range(8 * len(data))]
-    for changed in [*flips, *(data[:size] for size in range(len(data))), data + b"\0", *Seal(bytes(32)).close(SAMPLE)]:
-        assert opened(changed) in (["malformed"], ["forged"])
+    for changed in [*flips, *(data[:size] for size in range(len(data))), data + b"\0", *seal(bytes(32)).close(sample)]:
+        assert opened(changed, seal=seal) in (["malformed"], ["forged"])
+
+
+def test_words_that_repeat_a_serial_number_lie_wholly_in_their_nonce():
+    (data,) = LinkSeal(KEY).close(SAMPLE._replace(kind=Kind.DISPLACED, rows=generation_bytes(2**32 - 1)))
+    assert data[-16:] == AESGCM(KEY).encrypt(data[:-16], b"", data[:-16])
+
+
+@pytest.mark.parametrize("is_launched", [True, False])
+def test_only_a_launchers_processes_take_long_datagrams(is_launched):
+    addresses, rows, arrived = loopback_addresses(2, 0).hosts, np.zeros(6000, ROW), []
+    with (
+        closing(Endpoint(0, addresses[0], KEY, is_launched=True)) as sender,
+        closing(Endpoint(1, addresses[1], KEY, is_launched=is_launched)) as receiver,
+    ):
+        sender.add_peer(1, addresses[1], {})
+        receiver.add_peer(0, addresses[0], {Kind.FRAMES: ROW})
+        while not sender.reaches(1):
+            receiver.receive(0.01), sender.receive(0.01), sender.greet_silent()
+        sender.send(1, Kind.FRAMES, 0, rows)
+        while receiver.counts["received"] + receiver.counts["malformed"] < 2:
+            arrived += receiver.receive(0.01)
+    assert [len(each.rows) for each in arrived] == [59_952, 12_048] * is_launched
 
 
 def test_a_forgery_in_a_train_costs_only_its_own_rows():

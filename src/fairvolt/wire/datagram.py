@@ -13,6 +13,7 @@ from typing import NamedTuple
 
 WIRE_VERSION = 1
 MOST_BYTES = 1400
+MOST_BYTES_ON_LOOPBACK = 60_000  # among the processes of one launcher
 KEY_BYTES = 32
 _MAC_BYTES = 16
 _HEADER = struct.Struct("<BBHHQII")
@@ -65,16 +66,21 @@ class Refused(Exception):
 
 
 class Seal:
+    """Under the one key that a cluster of an earlier release shares."""
+
     def __init__(self, key: bytes) -> None:
         self._new_mac = hashlib.blake2b(key=key, digest_size=_MAC_BYTES).copy
+
+    def mac(self, text: bytes) -> bytes:
+        mac = self._new_mac()
+        mac.update(text)
+        return mac.digest()
 
     def close(self, train: Datagram, room_bytes: int = ROOM_BYTES) -> list[bytes]:
         header, rows, closed = _HEADER.pack(WIRE_VERSION, *train[:6]), train.rows, []
         for serial, start in enumerate(range(0, len(rows) or 1, room_bytes), train.serial):
             text = header + _SERIAL.pack(serial) + rows[start : start + room_bytes]
-            mac = self._new_mac()
-            mac.update(text)
-            closed.append(text + mac.digest())
+            closed.append(text + self.mac(text))
         return closed
 
     def open(self, data: bytes, each_bytes: int) -> Iterator[Datagram | Refused]:
@@ -82,12 +88,10 @@ class Seal:
         header, next_serial, parts = b"", -1, list[bytes]()
         for start in range(0, len(data) or 1, each_bytes or 1):
             end = min(start + each_bytes, len(data)) - _MAC_BYTES
-            if not _ROWS_START <= end - start <= MOST_BYTES - _MAC_BYTES:
+            if end - start < _ROWS_START:
                 yield Refused("malformed")
                 continue
-            text, mac = data[start:end], self._new_mac()
-            mac.update(text)
-            if not compare_digest(mac.digest(), data[end : end + _MAC_BYTES]):
+            if not compare_digest(self.mac(text := data[start:end]), data[end : end + _MAC_BYTES]):
                 yield Refused("forged")
                 continue
             (serial,) = _SERIAL.unpack_from(text, _HEADER.size)

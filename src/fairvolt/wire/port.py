@@ -12,7 +12,7 @@ _BUFFER_BYTES = 4 << 20
 _KERNEL_BYTES_PER_DATAGRAM = 2304
 _SHARE_PORT = socket.SO_REUSEADDR if sys.platform == "linux" else socket.SO_REUSEPORT
 _UDP_SEGMENT, _UDP_GRO = 103, 104  # Linux's options to split a buffer into datagrams, and to join them again
-_LONGEST_TRAIN = 46  # datagrams in 64 KiB
+_LONGEST_TRAIN, _TRAIN_BYTES = 46, 65_000
 _NO_TRAINS_HERE = (errno.EIO, errno.EINVAL, errno.EMSGSIZE)
 _NOTE_BYTES = socket.CMSG_SPACE(4)
 
@@ -38,9 +38,9 @@ class Port:
 
     def send(self, sock: socket.socket, datagrams: list[bytes]) -> int:
         """All but the last have one length. Returns how many went."""
-        sent = 0
+        sent, longest = 0, min(_LONGEST_TRAIN, _TRAIN_BYTES // len(datagrams[0]))
         while sent < len(datagrams):
-            train = datagrams[sent : sent + (_LONGEST_TRAIN if self._trains else 1)]
+            train = datagrams[sent : sent + (longest if self._trains else 1)]
             try:
                 sock.sendmsg(train, _split_every(len(train[0])) if len(train) > 1 else [])
                 sent += len(train)

@@ -5,6 +5,8 @@ They agree on it by introductions, which hold a badge and the revocations. Both 
 
 from collections.abc import Iterable, Iterator
 
+from cryptography.hazmat.primitives.ciphers.aead import AESGCM
+
 from fairvolt.keys.badge import NAMELESS_BYTES
 from fairvolt.keys.keyring import Keyring
 from fairvolt.keys.links import Links
@@ -13,6 +15,21 @@ from fairvolt.wire.addresses import MOST_HOSTS
 from fairvolt.wire.datagram import KEY_BYTES, Datagram, Kind, Refused, Seal, bare, from_bare, sender_of
 
 _KIND_AT = 1
+_NONCE_BYTES = 48
+
+
+class LinkSeal(Seal):
+    """AES-GMAC, which processors do ten times as fast as a hash. Two different texts must never share a nonce.
+
+    So the nonce is the start of the text. That is all of a short one, such as an OFFER, which repeats another's serial
+    number. A long one has its sender, its ticket and a serial number of its own there.
+    """
+
+    def __init__(self, key: bytes) -> None:
+        self._encrypt = AESGCM(key).encrypt
+
+    def mac(self, text: bytes) -> bytes:
+        return self._encrypt(text[:_NONCE_BYTES], b"", text)
 
 
 class Seals:
@@ -21,7 +38,7 @@ class Seals:
         self._number = number
         self._shared = Seal(keys) if isinstance(keys, bytes) else None
         if isinstance(keys, Keyring):
-            self._keyring, self._links = keys, Links(keys, lambda secret: Seal(secret[:KEY_BYTES]))
+            self._keyring, self._links = keys, Links(keys, lambda secret: LinkSeal(secret[:KEY_BYTES]))
 
     @property
     def is_shared(self) -> bool:

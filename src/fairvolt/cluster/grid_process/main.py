@@ -110,7 +110,8 @@ class GridProcess:
         self._is_idle.set()
         with ExitStack() as self._held:
             self._keyring = keyring = self._held.enter_context(folder.keyring("grid", index, data))
-            self._endpoint = Endpoint(grid_number(index), (listen or name, port), keyring or folder.key(), generation)
+            keys = keyring or folder.key()
+            self._endpoint = Endpoint(grid_number(index), (listen or name, port), keys, generation, "launched" in plan)
             self._held.callback(self._endpoint.close)
             self._start_recorder(watch_fd)
             self._load(folder.claim_data("grid", index, data), given_up)
