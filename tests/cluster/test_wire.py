@@ -18,7 +18,7 @@ from fairvolt.wire.addresses import LOOPBACK, loopback_addresses, read_addresses
 from fairvolt.wire.channel import Inbound, Outbound, Verdict
 from fairvolt.wire.datagram import MOST_BYTES, Datagram, Kind, Refused, Seal
 from fairvolt.wire.endpoint import Endpoint, rows_of
-from  import generation_bytes
+from fairvolt.wire.generations import Generations
 from fairvolt.wire.seals import LinkSeal
 
 KEY = bytes(range(32))
@@ -47,7 +47,9 @@ def test_every_flipped_bit_cut_and_extension_is_refused(seal):
 
 
 def test_words_that_repeat_a_serial_number_lie_wholly_in_their_nonce():
-    (data,) = LinkSeal(KEY).close(SAMPLE._replace(kind=Kind.DISPLACED, rows=generation_bytes(2**32 - 1)))
+    (generations := Generations(0, 1)).placement = 1
+    greeting = generations.greeting(2**32 - 1)
+    (data,) = LinkSeal(KEY).close(SAMPLE._replace(kind=Kind.DISPLACED, rows=greeting))
     assert data[-16:] == AESGCM(KEY).encrypt(data[:-16], b"", data[:-16])
 
 

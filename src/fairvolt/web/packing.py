@@ -29,6 +29,11 @@ def pack_counts(counts: Array, per_unit: float) -> Packed:
     return {"packed": packed, "shape": counts.shape, "per_unit": per_unit, "bytes": counts.itemsize}
 
 
+def pack_exactly(values: Array) -> Packed:
+    """Of one dimension, for values whose range no count holds."""
+    return pack_counts(values.astype("<f8"), 1)
+
+
 def pack_times(t_s: Array, per_unit: float = 1) -> Packed:
     """Counted from the first, since the ticks of seven years pass 31 bits."""
     origin_s = int(t_s[0]) if len(t_s) and t_s[0] > _LONG_S else 0

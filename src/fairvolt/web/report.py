@@ -22,6 +22,7 @@ from fairvolt.units import TICKS_PER_S, Array
 from fairvolt.web.audited import results_of
 from fairvolt.web.events import events_for_page
 from fairvolt.web.film import Camera, Frame, film_for_page
+from fairvolt.web.packing import pack_exactly
 from fairvolt.web.page import report_page
 from fairvolt.web.requests import requests_for_page
 from fairvolt.web.standing import standing_for_page
@@ -76,7 +77,7 @@ def _data(record: Record, jobs: int | None) -> dict[str, Any]:
         "film": film,
         "toNextFrame": extremes_to_next_frame(world, series, extremes, film["t_s"]),
         "accounts": accounts
-        and {name: (column.astype(float).round(6) + 0).tolist() for name, column in accounts.items()},
+        and {name: pack_exactly(column.astype(float).round(6) + 0) for name, column in accounts.items()},
         "startFrame": _most_stressed(frames),
         "trends": trends_for_page(world, series),
         "standing": standing,

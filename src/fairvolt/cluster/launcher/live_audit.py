@@ -61,6 +61,7 @@ class LiveAudit:
         self._requests: dict[str, list[Mapping[str, Any]]] = defaultdict(list)  # lines, by device
         self._heard: set[tuple[str, str]] = set()  # devices and requests' ids
         self._versions = np.zeros(0, np.uint32)
+        self.starts = 0
         self._begin(region, hosts)
 
     def add(self, event: Event) -> None:
@@ -116,6 +117,7 @@ class LiveAudit:
 
     def _begin(self, region: Scenario, hosts: Array) -> None:
         self.region, self.hosts, self.auditor = region, hosts, Auditor(region, hosts)
+        self.starts += 1
         self._event_numbers = {event.number for event in region.events}
         self._rows = {name: row for row, name in enumerate(region.devices.name)}
         asked, self._asked = self._asked, set()

@@ -7,7 +7,6 @@ import logging
 import os
 import sys
 import threading
-import time
 from collections import deque
 from collections.abc import Callable
 from contextlib import suppress
@@ -29,7 +28,6 @@ from fairvolt.wire.service import Tail
 
 _NICENESS = 10
 _LAST_LOOK_S = 3.0
-_TIDY_EVERY_S = 20.0
 
 _log = logging.getLogger(__name__)
 
@@ -96,20 +94,18 @@ class Watch:
         if sys.platform == "linux":  # where a thread has its own priority
             with suppress(OSError):
                 os.setpriority(os.PRIO_PROCESS, threading.get_native_id(), _NICENESS)
-        tidied_s = time.monotonic()
         try:
             for part, blocks in self._backlog:
                 if self._drained:
                     return
-                if time.monotonic() - tidied_s > _TIDY_EVERY_S:
-                    _give_memory_back()
-                    tidied_s = time.monotonic()
                 self._tell_events()
                 self._tell_requests()
                 audit = self._audits[part]
-                blocks = audit.feed(blocks)
+                starts, blocks = audit.starts, audit.feed(blocks)
                 self.dashboard.grow(part, audit.region, audit.hosts)
                 self.dashboard.show(part, blocks, audit.auditor.findings)
+                if audit.starts > starts:
+                    _give_memory_back()
         except Exception:
             _log.exception("the dashboard has stopped; the run goes on, and is audited at its end")
 

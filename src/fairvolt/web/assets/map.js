@@ -222,7 +222,11 @@ class FeederMap {
     const snap = (length) => Math.round(length * density) / density;
     const side = snap(size);
     pen.fillStyle = color;
-    for (const bus of members) pen.fillRect(snap(this.xs[bus] - side / 2), snap(this.ys[bus] - side / 2), side, side);
+    const drawn = new Set(); // of a large fleet, hundreds fall on one pixel
+    for (const bus of members) {
+      const [x, y] = [snap(this.xs[bus] - side / 2), snap(this.ys[bus] - side / 2)];
+      if (drawn.size < drawn.add(Math.round((x * 2 ** 14 + y) * density)).size) pen.fillRect(x, y, side, side);
+    }
   }
 
   drawCrosses(pen, members, reach) {

@@ -34,6 +34,7 @@ async function inflate(base64) {
 }
 
 async function unpackArray({ packed, shape, per_unit, bytes, origin = 0 }) {
+  if (bytes === 8) return new Float64Array(await inflate(packed));
   const counts = new (bytes === 2 ? Int16Array : Int32Array)(await inflate(packed));
   const columns = shape.at(-1);
   for (let i = columns; i < counts.length; i++) counts[i] += counts[i - columns];
