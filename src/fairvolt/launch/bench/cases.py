@@ -1,30 +1,23 @@
 """The project's speed and size targets, measured. Every run that is timed is also audited."""
 
-import json
-import os
 import subprocess
 import sys
-import time
 from collections.abc import Callable, Iterator
-from contextlib import contextmanager
 from dataclasses import dataclass, replace
 from pathlib import Path
-from typing import Any, NamedTuple
+from typing import TYPE_CHECKING, Any
 
 from fairvolt.errors import InputError
 from fairvolt.launch.bench.figures import figures
+from fairvolt.launch.bench.harness import AUDIT, Row, audit_row, on_cores, summary_of, timed
 from fairvolt.wire.service import usage
 from fairvolt.workers import job_count
 
+if TYPE_CHECKING:
+    from fairvolt.launch.bench.run_cost import RunCost
+
 _FULL_SIZES = (1_140, 11_400, 114_000)
 _HOST_GOAL = 25_000
-
-
-class Row(NamedTuple):
-    what: str
-    measured: str
-    target: str = ""
-    met: bool | None = None
 
 
 @dataclass(frozen=True)
@@ -32,6 +25,7 @@ class Bench:
     folder: Path
     control: str
     shrink: float = 1.0  # divides fleets and real time, to try the benchmark itself
+    devices: int | None = None  # in place of the fleet of a case that runs `noon`
 
     def simulate(self) -> Iterator[Row]:
         devices = self._devices(11_400)
@@ -42,7 +36,32 @@ class Bench:
             yield Row(
                 f"simulate {devices:,} on {cores} core(s)", f"{speed:.1f} times real time, {wall_s:.1f} s", *target
             )
-            yield _audit_row(summary)
+            yield audit_row(summary)
+
+    def noon(self) -> Iterator[Row]:
+        devices = self._noon_devices(11_400)
+        for channel, most_s in (("none", 8.3), ("fsk150", 12.5)):
+            options = "--control", self.control, "--record", "light", "--channel", channel
+            wall_s = timed("simulate", f"noon:{devices}", self.folder, 1, *options).wall_s
+            yield Row(
+                f"simulate noon:{devices} on 1 core, channel {channel}",
+                f"{wall_s:.1f} s",
+                f"{most_s} s",
+                wall_s <= most_s,
+            )
+            yield audit_row(summary_of(self.folder))
+
+    def run_cost(self) -> Iterator[Row]:
+        cost, (*rows, audit) = self._noon_costs(150_000)
+        cores, memory_gb = sum(cost.cores.values()), sum(cost.memory_gb.values())
+        yield from (rows[0], rows[1]._replace(target="4", met=cores <= 4))
+        yield Row("  memory, each shared page once", f"{memory_gb:.2f} GB", "3.9 GB", memory_gb <= 3.9)
+        yield Row("  measurement to command, p99", f"{cost.p99_ms:g} ms", "24 ms", cost.p99_ms <= 24)
+        yield audit
+
+    def utility(self) -> Iterator[Row]:
+        cost, rows = self._noon_costs(750_000, hosts=max(self._noon_devices(750_000) // _HOST_GOAL, 3))
+        yield from (*rows, Row("  memory, each shared page once", f"{sum(cost.memory_gb.values()):.1f} GB"))
 
     def growth(self) -> Iterator[Row]:
         costs = []
@@ -50,7 +69,7 @@ class Bench:
             summary, _, cpu_s, peak_mb = self._simulated(devices, 1, "light")
             costs.append((cpu_s / devices, peak_mb / devices))
             yield Row(f"simulate {devices:,}, light record", f"{cpu_s:.1f} processor s, {peak_mb:.0f} MB")
-            yield _audit_row(summary)
+            yield audit_row(summary)
         time_ratio, memory_ratio = (large / middle for middle, large in zip(*costs[-2:], strict=True))
         measured = f"time {time_ratio:.2f}, memory {memory_ratio:.2f}"
         yield Row(
@@ -63,12 +82,12 @@ class Bench:
         taken_ms = found["latency_ms"]
         what = f"measurement to command, {devices:,} on 4 hosts, one dies"
         yield Row(what, f"p50 {taken_ms['p50']:g} ms, p99 {taken_ms['p99']:g} ms", "p99 20 ms", taken_ms["p99"] <= 20)
-        yield from (_traffic_row(found), _audit_row(summary))
+        yield from (_traffic_row(found), audit_row(summary))
 
     def two_cores(self) -> Iterator[Row]:
         devices = self._devices(11_400)
         summary, found = self._ran(devices, hosts=None, cores=2)
-        yield from (*_real_time_rows(f"run {devices:,} on 2 cores", found), _audit_row(summary))
+        yield from (*_real_time_rows(f"run {devices:,} on 2 cores", found), audit_row(summary))
 
     def big_host(self) -> Iterator[Row]:
         summary, found = self._ran(3 * self._devices(_HOST_GOAL), hosts=3, cores=None)
@@ -78,7 +97,7 @@ class Bench:
             f"a host of {held:,}, busiest second", measured, f"{_HOST_GOAL:,} a core", held / busiest >= _HOST_GOAL
         )
         yield Row("  late commands", f"{found['late_command_share']:.3%}")
-        yield _audit_row(summary)
+        yield audit_row(summary)
 
     def small_host(self) -> Iterator[Row]:
         hosts = max(round(12 / self.shrink), 3)
@@ -88,7 +107,7 @@ class Bench:
         yield Row("a host of 12: processor", f"{cores:.1%} of a core", "3%", cores < 0.03)
         yield Row("a host of 12: memory", f"{peak_mb:.0f} MB", "60 MB", peak_mb < 60)
         yield Row("a host of 12: ready after", f"{ready_s:.2f} s", "1 s", ready_s <= 1)
-        yield _audit_row(summary)
+        yield audit_row(summary)
 
     def big_fleet(self) -> Iterator[Row]:
         devices, cores = self._devices(114_000), min(16, job_count(None))
@@ -96,7 +115,7 @@ class Bench:
         yield from _real_time_rows(f"run {devices:,} on {cores} cores", found)
         memory_gb = (found["memory_mb"] + usage()["peak_mb"]) / 1000
         yield Row("  memory, every process's peak added up", f"{memory_gb:.1f} GB", "8 GB", memory_gb < 8)
-        yield from (_traffic_row(found), _audit_row(summary))
+        yield from (_traffic_row(found), audit_row(summary))
 
     def installations(self) -> Iterator[Row]:
         found = self._burst("install", 11_400, 4_000)
@@ -113,23 +132,33 @@ class Bench:
         from fairvolt.launch.bench.bursts import measure
 
         seconds = max(round(50 / self.shrink), 10)
-        return measure(self.folder, kind, f"noon:{self._devices(devices)}", self._devices(count), seconds, self.control)
+        fleet = self._noon_devices(devices)
+        return measure(self.folder, kind, f"noon:{fleet}", max(count * fleet // devices, 12), seconds, self.control)
 
     def _devices(self, full: int) -> int:
         return max(round(full / self.shrink), 12)
 
     def _simulated(self, devices: int, cores: int, record: str) -> tuple[dict[str, Any], float, float, float]:
         """The whole command in a process of its own: its summary, seconds, processor seconds and peak megabytes."""
-        command = [sys.executable, "-P", "-m", "fairvolt", "simulate", f"cloud:{devices}", "--out", str(self.folder)]
-        command += ["--control", self.control, "--jobs", str(cores), "--record", record]
-        with _on_cores(cores):
-            began_s, child = time.monotonic(), subprocess.Popen(command, stdout=subprocess.DEVNULL)
-        _, status, used = os.wait4(child.pid, 0)
-        wall_s, child.returncode = time.monotonic() - began_s, os.waitstatus_to_exitcode(status)
-        if child.returncode not in (0, 1):
-            raise InputError(f"the simulation of {devices:,} devices failed with status {child.returncode}")
-        peak_mb = used.ru_maxrss * (1024 if sys.platform == "linux" else 1) / 1e6
-        return json.loads((self.folder / "summary.json").read_bytes()), wall_s, used.ru_utime + used.ru_stime, peak_mb
+        cost = timed("simulate", f"cloud:{devices}", self.folder, cores, "--control", self.control, "--record", record)
+        return summary_of(self.folder), *cost
+
+    def _noon_costs(self, full: int, hosts: int | None = None) -> tuple["RunCost", list[Row]]:
+        """With a number of hosts, a tenth of them die at the step."""
+        from fairvolt.launch.bench.run_cost import measure
+
+        if sys.platform != "linux":
+            raise InputError("this case reads its figures from Linux's /proc")
+        devices, seconds = self._noon_devices(full), max(round(60 / self.shrink), 8)
+        options, kills = ["--control", self.control, "--quiet"], -(-(hosts or 0) // 10)
+        options += ["--hosts", str(hosts)] if hosts else []
+        cost = measure(self.folder, f"noon:{devices}", seconds, kills, options, subprocess.DEVNULL)
+        found = cost._asdict() | {"cores": sum(cost.cores.values())}
+        what = f"run noon:{devices}" + f", {kills} of the hosts die" * bool(kills)
+        return cost, [*_real_time_rows(what, found), audit_row(summary_of(self.folder / "record"))]
+
+    def _noon_devices(self, full: int) -> int:
+        return self.devices or self._devices(full)
 
     def _ran(
         self, devices: int, hosts: int | None, cores: int | None, kill: bool = False
@@ -148,30 +177,27 @@ class Bench:
                 [*scenario.events, parse_event(table, scenario, len(scenario.events))], key=lambda e: e.at_s
             )
             scenario = replace(scenario, events=tuple(events))
-        with _on_cores(cores):
+        with on_cores(cores):
             summary = run(scenario, self.folder, Options(self.control, hosts, quiet=True))
         return summary, figures(self.folder / CLUSTER / "logs")
 
 
 CASES: dict[str, Callable[[Bench], Iterator[Row]]] = {
     "simulate": Bench.simulate,
+    "noon": Bench.noon,
     "growth": Bench.growth,
     "latency": Bench.latency,
     "two-cores": Bench.two_cores,
     "small-host": Bench.small_host,
     "big-host": Bench.big_host,
     "big-fleet": Bench.big_fleet,
+    "run-cost": Bench.run_cost,
+    "utility": Bench.utility,
     "installations": Bench.installations,
     "rerating": Bench.rerating,
 }
 ABOUT_S = dict.fromkeys(CASES, 220) | {"simulate": 30, "growth": 290, "big-fleet": 300}  # the others keep real time
-ABOUT_S |= {"installations": 100}
-AUDIT = "  audit"
-
-
-def _audit_row(summary: dict[str, Any]) -> Row:
-    failed = [f"{name} {promise['state']}" for name, promise in summary["promises"].items() if not promise["kept"]]
-    return Row(AUDIT, ", ".join(failed) or "no promise broken", "all kept", not failed)
+ABOUT_S |= {"noon": 25, "run-cost": 130, "utility": 500, "installations": 100}
 
 
 def _real_time_rows(what: str, found: dict[str, Any]) -> Iterator[Row]:
@@ -183,23 +209,9 @@ def _real_time_rows(what: str, found: dict[str, Any]) -> Iterator[Row]:
 def _burst_rows(found: dict[str, Any]) -> Iterator[Row]:
     yield Row("  late commands meanwhile", f"{found['late_share']:.3%}", "0.1%", found["late_share"] < 0.001)
     yield Row(AUDIT, f"{len(found['wrong'])} answers that the devices contradict", "none", not found["wrong"])
-    yield _audit_row(found["summary"])
+    yield audit_row(found["summary"])
 
 
 def _traffic_row(found: dict[str, Any]) -> Row:
     sent, peers = found["host_sent_bytes_per_controller_s"]["median"], found["host_peers"]["max"]
     return Row("  a host sends", f"{sent:.0f} B/s a controller, to {peers} hosts at most")
-
-
-@contextmanager
-def _on_cores(cores: int | None) -> Iterator[None]:
-    """Only Linux can hold processes to some cores."""
-    if cores is None or sys.platform != "linux":
-        yield
-        return
-    allowed = os.sched_getaffinity(0)
-    os.sched_setaffinity(0, sorted(allowed)[-cores:])
-    try:
-        yield
-    finally:
-        os.sched_setaffinity(0, allowed)
