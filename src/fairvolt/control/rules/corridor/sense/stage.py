@@ -4,7 +4,22 @@ from typing import Annotated
 
 import numpy as np
 
-from fairvolt.compiled import F32, I32, I64, TILE, Flag, array_of, fmax, inlined, kernel, minimum, tiles, where, width
+from fairvolt.compiled import (
+    F32,
+    I32,
+    I64,
+    TILE,
+    Flag,
+    array_of,
+    fmax,
+    inlined,
+    kernel,
+    minimum,
+    read_ahead,
+    tiles,
+    where,
+    width,
+)
 from fairvolt.control.reading import BAND_PU, HIGH, LOW, BySide, Reading
 from fairvolt.control.rows import LaneState
 from fairvolt.control.rule import Lanes
@@ -75,6 +90,8 @@ class Sense(LaneState):
         roofs_sun: Annotated[Array, array_of(np.float32, 2)],
     ) -> None:
         for tile in range(tiles(self)):
+            read_ahead(tile, view, prior, effort, self._sensed, self._reading, self._reports, self._jumps, self._wards)
+            read_ahead(tile, self._raises, self._split_margins)
             lanes = range(width(self, tile))
             for delivery in range(news.first[tile * TILE], news.first[tile * TILE + width(self, tile)]):
                 self[news.lane[delivery]]._hear(news.told(delivery), view[news.lane[delivery]])
