@@ -27,6 +27,9 @@ Every promise held in those four runs, one seed each, and signatures would be fa
 the zone believes, so a box can tell the same lies in its own name. So frames keep one shared key, and that is the one secret with which a box can use another's name.
 Letters change records, so they carry a tag for each neighbor that they are for: an answer is as long as before, and a call 8 bytes longer for each neighbor.
 
+`fairvolt pilot noon --channel fsk150`, 32 real agents, once each on a shared machine: 7.0% of the air at the median radio and 8.1% at the worst before this change, and 6.6% and 7.7% after it. So frames
+cost nothing more, and the longer calls are lost in the noise. One box before and two after could not store their probe, and were not engaged.
+
 The frame key must then change at each revocation. A key tree in the fact (RFC 2627) needs 24 log2(N) bytes for each revoked box, so a zone of 4,000 would fill a fact with about ten.
 Instead the operator gives it to the boxes that answer, and neighbors wrap it for the rest. Only a box that has the matching revocations passes it on, or one that had just woken would hand it to the thief.
 Boxes send under the old key for 10 s and take it for 30 s, so nobody is deaf meanwhile. TESLA was not built: it delays each frame, and would be cryptography of our own.
@@ -40,6 +43,9 @@ A grid process has no controller to hold a fact, so introductions carry it too. 
 A machine restored from before a rotation is exactly a thief with an old copy. So a rotation either voids nothing or locks such a machine out.
 I first planned to derive working keys from a lasting one, which every old disk survives, and which heals no leak. Now the new credential goes into both the data and the machine's file, so
 either may be lost or old; if both are, `reissue --send` is the operator's word that it is no thief. Sealing new keys into a fact for absent boxes would let the thief read them, so those keep theirs until the command is repeated.
+
+At first a machine forgot a link's key as soon as either end was renewed. Over 28 rotations in one `run noon:1200` on six hosts, 1,981 datagrams that were under way were refused, and 1.1% of commands were late.
+Now the earlier keys are taken until the next revocations come. Over 29 rotations none was refused and none was late. Both runs kept every promise, and a rotation took 1.5 s.
 
 ## Tokens
 A box that holds only a token's hash still sees the token at the next `status --all`. So a token is a signing key, and the commands send a signature for one machine and one credential.

@@ -49,6 +49,26 @@ def test_a_badge_of_another_machine_or_cluster_gives_no_link(keyring):
         Seals(0, keyring_of(0)).meet(from_bare(Seals(1, keyring).introduction(0, 0)), 0)
 
 
+def test_a_datagram_under_way_outlasts_new_credentials_at_both_ends_until_the_old_are_void():
+    keyrings = keyring_of(0), keyring_of(1)
+    hearer, sender = seals = [Seals(number, keyring) for number, keyring in enumerate(keyrings)]
+
+    def sent():
+        hearer.meet(from_bare(sender.introduction(0, 0)), 0)
+        return sender.of(0).close(Datagram(Kind.MAIL, 1, 0, 1, 0, 1, 1, b"x"))[0]
+
+    sender.meet(from_bare(hearer.introduction(1, 0)), 0)
+    tape = [sent()]
+    for number in (0, 1):
+        keyrings[number].take(credential_of(number, serial=3))
+        seals[number].owed_news([])
+        tape.append(sent())
+    assert {type(each) for data in tape for each in hearer.open(data, len(data))} == {Datagram}
+    keyrings[0].take_revocations(AUTHORITY.signed(Revocations(4, least_of_machines=3)))
+    hearer.owed_news([])
+    assert {type(each) for data in tape for each in hearer.open(data, len(data))} == {Refused}
+
+
 def test_the_longest_revocations_fit_an_introduction():
     longest = Revocations(9, exceptions=dict.fromkeys(range(1, MOST_EXCEPTIONS + 1), 9))
     assert len(Seals(0, keyring_of(0, revocations=longest)).introduction(1, 0)) <= MOST_BYTES

@@ -2,6 +2,7 @@
 
 import time
 from collections.abc import Callable
+from itertools import product
 from typing import Generic, TypeVar
 
 from cryptography.hazmat.primitives.asymmetric.x25519 import X25519PrivateKey, X25519PublicKey
@@ -9,6 +10,7 @@ from cryptography.hazmat.primitives.hashes import SHA256
 from cryptography.hazmat.primitives.kdf.hkdf import HKDF
 
 from fairvolt.keys.badge import Badge, Right, signed_badge
+from fairvolt.keys.credential import Credential
 from fairvolt.keys.keyring import Keyring
 from fairvolt.logs import log
 
@@ -27,11 +29,12 @@ class Links(Generic[Link]):
 
     def __init__(self, keyring: Keyring, make: Callable[[bytes], Link]) -> None:
         self.of: dict[int, Link] = {}  # by number on the wire
+        self.earlier: dict[int, list[Link]] = {}  # for what was under way as either got a new credential
         self.credential = keyring.credential  # that they rest on
         self._keyring, self._make = keyring, make
-        self._badges: dict[int, Badge] = {}
+        self._badges: dict[int, list[Badge]] = {}  # the present one first, as in `_own`
         self._refused: set[Badge] = set()
-        self._own = X25519PrivateKey.from_private_bytes(self.credential.link.private_key)  # loads the library early
+        self._own = [_own(self.credential)]
 
     def meet(self, data: bytes, number: int, heard_s: float) -> bool:
         """Whether this badge gives a new link to that peer, last heard then. Raises ValueError if it is no good."""
@@ -44,24 +47,38 @@ class Links(Generic[Link]):
                 log("peer_refused", level="warning", peer=number, problem="its credential was revoked or rotated out")
             raise Void
         # Anybody can replay a badge, so an earlier one never displaces a link that works.
-        known = self._badges.get(number)
+        known = self._badges[number][0] if number in self._badges else None
         if known and (badge == known or (badge.serial < known.serial and time.monotonic() - heard_s < _SILENCE_S)):
             return False
-        self._agree(badge)
+        self._badges[number] = [badge, known] if known else [badge]
+        self._agree(number)
         return True
 
     def follow(self) -> None:
         """Call it when the keyring has another `credential` than this."""
         before, self.credential = self.credential, self._keyring.credential
-        self._own = X25519PrivateKey.from_private_bytes(self.credential.link.private_key)
-        for number, badge in [*self._badges.items()]:
-            if self._keyring.revocations.voids(badge):
+        voids = self._keyring.revocations.voids
+        if is_renewed := before.serial != self.credential.serial:
+            self._own = [_own(self.credential), self._own[0]]
+        if is_settled := before.revocations != self.credential.revocations:
+            del self._own[1:]
+            self.earlier.clear()
+        for number, badges in [*self._badges.items()]:
+            if is_settled:
+                del badges[1:]
+            if voids(badges[0]):
                 del self._badges[number], self.of[number]
-            elif before.serial != self.credential.serial:
-                self._agree(badge)
+            elif is_renewed:
+                self._agree(number)
 
-    def _agree(self, badge: Badge) -> None:
-        shared = self._own.exchange(X25519PublicKey.from_public_bytes(badge.public_key))
-        both = b"".join(sorted((self.credential.link.badge.encode(), badge.encode())))
-        self.of[badge.holder] = self._make(HKDF(SHA256(), _LINK_BYTES, None, b"link " + both).derive(shared))
-        self._badges[badge.holder] = badge
+    def _agree(self, number: int) -> None:
+        links = []
+        for (own, private_key), badge in product(self._own, self._badges[number]):
+            shared = private_key.exchange(X25519PublicKey.from_public_bytes(badge.public_key))
+            both = b"".join(sorted((own.encode(), badge.encode())))
+            links.append(self._make(HKDF(SHA256(), _LINK_BYTES, None, b"link " + both).derive(shared)))
+        self.of[number], *self.earlier[number] = links
+
+
+def _own(credential: Credential) -> tuple[Badge, X25519PrivateKey]:
+    return credential.link.badge, X25519PrivateKey.from_private_bytes(credential.link.private_key)

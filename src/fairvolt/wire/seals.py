@@ -60,6 +60,8 @@ class Seals:
         elif (sender := sender_of(data)) is None:
             yield Refused("malformed")
         elif seal := self._links.of.get(sender):
+            if earlier := self._links.earlier.get(sender):
+                seal = next((each for each in (seal, *earlier) if _fits(each, data[:each_bytes])), seal)
             for train in seal.open(data, each_bytes):
                 yield train if isinstance(train, Refused) or train.sender == sender else Refused("forged")
         else:
@@ -84,3 +86,7 @@ class Seals:
         # Revocations spread among controllers as a fact, but a grid process has no controller.
         is_for_all = before.serial != self._links.credential.serial or self._number >= MOST_HOSTS
         return [peer for peer in peers if is_for_all or peer >= MOST_HOSTS]
+
+
+def _fits(seal: Seal, datagram: bytes) -> bool:
+    return not isinstance(next(seal.open(datagram, len(datagram))), Refused)
