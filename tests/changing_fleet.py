@@ -55,7 +55,7 @@ def rewired(scenario, name="new-home"):
 def longest_of(times_out_s):
     """Of the spells in these lists of times. One ends after 2 s in band."""
     spells = (np.split(own, np.flatnonzero(np.diff(own) > 2) + 1) for own in map(np.unique, times_out_s))
-    return max((each[-1] - each[0] + 0.1 for own in spells for each in own), default=0)
+    return max((each[-1] - each[0] + 0.1 for own in spells for each in own if len(each)), default=0)
 
 
 def succeeds(*words):

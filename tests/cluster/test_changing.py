@@ -37,8 +37,13 @@ def test_new_wires_and_hosts_keep_every_change_order_and_installation(tmp_path):
         fleet.stop("host-0")
         backup = shutil.copytree(data := fleet.cluster / "data" / "host-0", tmp_path / "backup")
         fleet.run("host-0")
+        hidden = (share := fleet.cluster / "next" / "shares" / "host-2.npz").rename(tmp_path / "not-copied")
         for name in ("grid-0", "host-1", "host-2"):
             fleet.restart(name)
+        early = fairvolt("handover", "--cluster", fleet.cluster, "--timeout", 0)
+        assert early.returncode == 3 and "host 2: its folder lacks" in early.stderr
+        hidden.rename(share)
+        fleet.restart("host-2")
         assert "Host 1," in fleet.ask("handover")
         until(lambda: ("host-1", 0) in fleet.exits)
         assert logged(fleet.log("host-1"), "drained")

@@ -12,6 +12,7 @@ from typing import Any
 
 from fairvolt.errors import InputError
 from fairvolt.host.api_server import Json, Reply, refusal, retry
+from fairvolt.host.share import read_share
 from fairvolt.logs import log
 from fairvolt.wire.folder import ClusterFolder
 from fairvolt.wire.generations import Generations
@@ -48,11 +49,12 @@ class Changeover(Stop):
     def begin(self, migrate: Callable[[Path], None]) -> ClusterFolder:
         """The folder as it is for the placement that is due. `migrate` fits the data to a new one."""
         folder, self._begins_again = self._folder, False
-        plan, following = folder.plan(), folder.following()
+        plan = folder.plan()
         edition, self.taken_up = plan["edition"], TakenUp.read(self.data)
         if not 0 <= self._index < plan[f"{self._role}s"] or not (edition or self.taken_up.edition or self._due):
             return folder
         folder.claim_data(self._role, self._index, self.data)
+        following = self._whole_following()
         self._latest = (following or folder).plan()["placement"]
         due = max(self._due, self.taken_up.placement, plan["placement"])
         if due > self.taken_up.placement:
@@ -68,6 +70,18 @@ class Changeover(Stop):
                 self.note(edition=edition)
             self.taken_up = self.taken_up._replace(edition=edition)
         return following if following and due == self._latest else folder
+
+    def _whole_following(self) -> ClusterFolder | None:
+        """The handover must not begin while a machine lacks a file that it will need."""
+        with suppress(InputError):
+            if (following := self._folder.following()) and following.moves():
+                plan = following.plan()
+                if self._role == "grid":
+                    return following if following.placement() else None
+                stage = plan["edition"], plan["placement"]
+                if self._index in plan["spare"] or read_share(following.share_path(self._index)).stage == stage:
+                    return following
+        return None
 
     def note(self, **news: Any) -> None:
         with self._noting:
@@ -87,7 +101,10 @@ class Changeover(Stop):
         elif message is not None:
             return refusal(HTTPStatus.CONFLICT, "its folder has no such placement")
         stand = {name: getattr(self.taken_up, name) for name in ("edition", "placement", "finished")}
-        return Reply(HTTPStatus.OK, stand | {"awaits": "it is moving" if self.goes_on else self.awaits()})
+        return Reply(
+            HTTPStatus.OK,
+            stand | {"can_take": self._latest, "awaits": "it is moving" if self.goes_on else self.awaits()},
+        )
 
     @property
     def _due(self) -> int:

@@ -12,7 +12,7 @@ from fairvolt.host.changeover import HANDOVER_PATH
 from fairvolt.operator.client import CONCURRENT_REQUESTS
 from fairvolt.operator.log import Json
 from fairvolt.wire import zones
-from fairvolt.wire.folder import ClusterFolder
+from fairvolt.wire.folder import FOLLOWING, ClusterFolder
 
 _TIMEOUT_S = 2.0
 _ROUND_S = 0.2
@@ -58,6 +58,8 @@ class Handover:
             return "it runs on a later folder than this one"
         if stand["edition"] < self.plan["edition"]:
             return "it runs on an earlier folder; copy this one to it, and restart it"
+        if stand["can_take"] < self.plan["placement"]:
+            return f"its folder lacks part of {FOLLOWING}/; copy that to it, and restart it"
         return stand["awaits"] if stand["placement"] < self.plan["placement"] else ""
 
     def _why_not_moved(self, stand: Json) -> str:
