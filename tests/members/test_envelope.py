@@ -3,20 +3,54 @@
 import numpy as np
 import pytest
 
+from fairvolt.compiled import kernel
 from fairvolt.control.frames import FRAME_LIMIT_BYTES
 from fairvolt.control.steppers.envelope import ENTRIES, NOTHING_PU, Envelope, is_known
-from fairvolt.control.steppers.layer import FRAME
+from fairvolt.control.steppers.frames import FRAME
 
 CROSSING_S = 4.0
 
 
 def envelope(lanes):
-    return Envelope(np.full(lanes, CROSSING_S))
+    held = Envelope(lanes)
+    held.start(CROSSING_S)
+    return held
+
+
+@kernel
+def write(held, lanes, frames):
+    for i, lane in enumerate(lanes):
+        held[lane].write(frames[i])
+
+
+@kernel
+def offer(held, own_pu):
+    for lane, own in enumerate(own_pu):
+        held[lane].offer((own, own, own, own, own, own, own, own))
+
+
+@kernel
+def grow_older(held, passed_s):
+    for lane in range(len(held)):
+        held[lane].grow_older(np.float32(passed_s))
+
+
+@kernel
+def merge(held, lanes, frames, flight_s):
+    for i, lane in enumerate(lanes):
+        held[lane].merge(frames[i], flight_s)
+    for lane in lanes:
+        held[lane].settle()
+
+
+@kernel
+def void(held, lane, entry):
+    held[lane].void(entry)
 
 
 def frames_of(held, lanes):
     frames = np.zeros(len(lanes), FRAME)
-    held.write(np.array(lanes), frames)
+    write(held, np.array(lanes), frames)
     return frames
 
 
@@ -24,13 +58,13 @@ def exchange(held, own_pu, seconds):
     """Lanes in a line, each offering its value and telling its two neighbors of any news. Returns the frames sent."""
     lanes, sent = np.arange(len(own_pu)), 0
     for _ in range(round(seconds * 10)):
-        held.offer(lanes, np.repeat(np.float32(own_pu)[:, None], ENTRIES, axis=1))
+        offer(held, np.float32(own_pu))
         senders = np.flatnonzero(held.has_news)
         frames, sent = frames_of(held, senders), sent + len(senders)
-        held.grow_older(np.full(len(lanes), 0.1, np.float32))
+        grow_older(held, 0.1)
         for hearers in (senders - 1, senders + 1):
             real = (hearers >= 0) & (hearers < len(lanes))
-            held.merge(hearers[real], frames[real], np.full(real.sum(), 0.1))
+            merge(held, hearers[real], frames[real], 0.1)
     return sent
 
 
@@ -44,9 +78,10 @@ def test_order_and_repeats_do_not_matter(seed):
     for name, most in (("value", 3000), ("age_ticks", 1200), ("generation", 3)):
         frames[name] = rng.integers(0, most, (12, ENTRIES))
     at_once, shuffled = envelope(1), envelope(1)
-    at_once.merge(np.zeros(12, int), frames, np.zeros(12))
+    at_once.crossing_s = shuffled.crossing_s = 0  # so nothing is young, and kept against a new generation
+    merge(at_once, np.zeros(12, int), frames, 0.0)
     for part in np.array_split(rng.permutation(np.r_[np.arange(12), rng.integers(0, 12, 9)]), 7):
-        shuffled.merge(np.zeros(3, int), frames[part], np.zeros(3))
+        merge(shuffled, np.zeros(3, int), frames[part], 0.0)
     assert frames_of(shuffled, [0]) == frames_of(at_once, [0])
 
 
@@ -68,10 +103,10 @@ def test_a_steady_section_stays_known_and_says_little():
 def test_a_value_whose_device_has_gone_lapses():
     held = envelope(1)
     frame = np.zeros(1, FRAME)
-    held.merge(np.zeros(1, int), frame, np.zeros(1))
-    assert is_known(held.value_pu).all()
+    merge(held, np.zeros(1, int), frame, 0.0)
+    assert is_known(held.value_pu[:]).all()
     exchange(held, [NOTHING_PU], 101)
-    assert not is_known(held.value_pu).any()
+    assert not is_known(held.value_pu[:]).any()
 
 
 def test_a_value_that_falls_as_slowly_as_entries_decay_never_lapses():
@@ -83,12 +118,10 @@ def test_a_value_that_falls_as_slowly_as_entries_decay_never_lapses():
 
 @pytest.mark.parametrize(("age_s", "kept"), [(1, True), (CROSSING_S + 1, False)])
 def test_urgent_news_that_is_still_on_its_way_outlives_a_new_generation(age_s, kept):
-    held, relay = envelope(2), np.array([0])
-    held.offer(relay, np.full((1, ENTRIES), 0.002, np.float32))
-    held.grow_older(np.full(2, age_s, np.float32))
-    held.void(np.array([1]), np.array([0]))
-    young = held.young(relay)
-    held.merge(relay, frames_of(held, [1]), np.array([0.1]))
-    held.offer_again(young)
-    held.merge(np.array([1]), frames_of(held, [0]), np.array([0.1]))
-    assert is_known(held.value_pu[1, 0]) == kept
+    held = envelope(2)
+    offer(held, np.float32([0.002]))
+    grow_older(held, float(age_s))
+    void(held, 1, 0)
+    merge(held, np.array([0]), frames_of(held, [1]), 0.1)
+    merge(held, np.array([1]), frames_of(held, [0]), 0.1)
+    assert is_known(held.value_pu[1][0]) == kept

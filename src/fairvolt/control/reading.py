@@ -77,11 +77,6 @@ class Swing(LaneState):
         head = clip(u, -1, 1)
         return head * where(u > 0, self.inject, self.absorb) + (u - head) * where(u > 0, self.discharge, self.curtail)
 
-    @kernel
-    def voltages_pu(self, u: Floats, out: Floats) -> None:
-        for row in range(len(self)):
-            out[row] = self[row].voltage_pu(u[row])
-
     @inlined
     def ratio(self, moved_pu: float) -> float:
         headroom = where(moved_pu > 0, self.inject, self.absorb)

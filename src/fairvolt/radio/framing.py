@@ -9,7 +9,7 @@ import numpy as np
 from fairvolt.control.packing import Packing
 from fairvolt.control.rule import Rule
 from fairvolt.control.settings import Fleet
-from fairvolt.control.steppers import layer
+from fairvolt.control.steppers import frames as sections
 from fairvolt.units import Array
 
 
@@ -35,5 +35,5 @@ def framing_for(fleet: Fleet, rule: type[Rule]) -> Framing:
 
 
 def _beside_sections(packing: Packing, frames: Array) -> Array:
-    of_section = frames["version"] == layer.FRAME_VERSION
-    return np.where(of_section, layer.PACKING.size_bytes(frames), packing.size_bytes(frames))
+    of_section = frames["version"] == sections.FRAME_VERSION
+    return np.where(of_section, sections.PACKING.size_bytes(frames), packing.size_bytes(frames))

@@ -1,12 +1,31 @@
 """A rule's frames and the sections' share one radio, so both are padded to one size and told apart by their version."""
 
+from typing import Annotated
+
 import numpy as np
 
-from fairvolt.control.frames import Delivery
+from fairvolt.compiled import array_of
+from fairvolt.control.packing import Packing
 from fairvolt.control.rule import FRAME_HEADER, Rule
 from fairvolt.control.settings import Fleet
-from fairvolt.control.steppers.layer import FRAME, FRAME_VERSION
+from fairvolt.control.steppers import envelope, sending
+from fairvolt.control.steppers.envelope import NOTHING_PU, UNIT_PU
 from fairvolt.units import Array
+
+FRAME_VERSION = 0x82  # apart from the rules'
+# Its `zone` counts sections down from the top, so that the radio does not give two frames one fate.
+FRAME = np.dtype(
+    [
+        *FRAME_HEADER,
+        ("stamp_s", "<f8"),  # by the fastest clock that the section has heard of
+        *envelope.FIELDS,
+        ("own", "<i2", (2,)),  # how far below and above 1.0 pu the sender's own reading is
+        *sending.FIELDS,
+    ]
+)
+PACKING = Packing(FRAME, dict.fromkeys(("value", "own"), np.rint(NOTHING_PU / UNIT_PU)))
+
+SectionFrames = Annotated[Array, array_of(FRAME)]
 
 
 def frame_type(fleet: Fleet, rule: type[Rule]) -> np.dtype:
@@ -20,11 +39,6 @@ def frame_type(fleet: Fleet, rule: type[Rule]) -> np.dtype:
 def read_as(frames: Array, own_type: np.dtype) -> Array:
     """Without their padding. Those of the other kind then make no sense."""
     return frames if frames.dtype == own_type else _bytes(frames)[:, : own_type.itemsize].ravel().view(own_type)
-
-
-def of_sections(heard: Delivery) -> tuple[Array, Array]:
-    theirs = (heard.sent["version"] == FRAME_VERSION)[heard.index]
-    return heard.rows[theirs], read_as(heard.sent, FRAME)[heard.index[theirs]]
 
 
 def joined(rule_frames: Array, section_frames: Array, carried_type: np.dtype) -> Array:

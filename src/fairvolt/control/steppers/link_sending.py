@@ -6,9 +6,11 @@ The shared channel's sender did worse here. journal/sections-on-the-channel.md
 import numpy as np
 
 from fairvolt import chance
-from fairvolt.control.rows import RowState
+from fairvolt.compiled import F32, F64, I32, I64, Flag, Flags, Indices, clip, inlined, kernel, minimum
+from fairvolt.control.airtime import U64
+from fairvolt.control.rows import LaneState
 from fairvolt.control.steppers.envelope import Envelope
-from fairvolt.control.steppers.sending import ASKS, INSISTS, asking_flags
+from fairvolt.control.steppers.sending import ASKS, INSISTS, Arrivals, asking_flags
 from fairvolt.units import TICKS_PER_S, Array
 
 _NEVER = 2**30
@@ -23,49 +25,83 @@ _NARROW_HOPS = 17  # across its zone. In a wider one the waits add up, and taps 
 _ANSWERS = 2.5  # that an asker hopes for
 
 
-class LinkSending(RowState):
+class LinkSending(LaneState):
+    _dice: U64
+    _repeats: I32
+    _odds: F64
+    _gap_ticks: I32
+    _draws: I64
+    _budget: F32
+    _due_ticks: I32
+    _repeats_left: I32
+    _quiet_ticks: I32
+    _ask_in_ticks: I32
+    _unanswered: I32
+    _heard_laggard: Flag  # these two for this tick
+    _answer_odds: F64
+
     def __init__(self, names: Array, repeats: Array, links: Array, lanes: Array, hops: Array) -> None:
         """`links` and `lanes` count those of each lane's radio. `hops` is its zone's width."""
-        count = len(names)
-        self._dice = chance.keys(0, "section frames", names)
-        self._repeats = repeats.astype(np.int32)
-        self._odds = np.minimum(_ANSWERS / np.maximum(links, 1), 1)
-        self._gap_ticks = np.minimum(links * lanes // _MESSAGES_PER_TICK, _LONGEST_GAP_TICKS)
-        self._gap_ticks *= hops <= _NARROW_HOPS
-        self._draws = np.ones(count, np.int64)
-        self._budget = (1 - chance.uniform(self._dice, 0) * _FIRST_FRAME_S * _FRAMES_PER_S).astype(np.float32)
-        self._due_ticks = np.full(count, _NEVER, np.int32)
-        self._repeats_left = np.zeros(count, np.int32)
-        self._quiet_ticks = np.full(count, _SETTLED_TICKS, np.int32)
-        self._ask_in_ticks, self._unanswered = np.zeros((2, count), np.int32)
+        super().__init__(len(names))
+        self._dice = dice = chance.keys(0, "section frames", names)
+        self._repeats, self._odds = repeats, np.minimum(_ANSWERS / np.maximum(links, 1), 1)
+        self._gap_ticks = np.minimum(links * lanes // _MESSAGES_PER_TICK, _LONGEST_GAP_TICKS) * (hops <= _NARROW_HOPS)
+        self._budget = 1 - chance.uniform(dice, 0) * _FIRST_FRAME_S * _FRAMES_PER_S
+        self._draws, self._due_ticks, self._quiet_ticks = 1, _NEVER, _SETTLED_TICKS
 
-    def hear(self, lane: Array, frames: Array, flight_s: Array, behind: Array) -> None:
-        at = lane[behind & (self._quiet_ticks[lane] >= _SETTLED_TICKS)]
-        self._perhaps(at, np.where(self._repeats[at] > 0, 1, self._odds[at]))
-        asked = (frames["flags"] & ASKS > 0) & (self._quiet_ticks[lane] > _REPEAT_TICKS)
-        self._perhaps(lane[asked], np.where(frames["flags"][asked] & INSISTS, 1, self._odds[lane[asked]]))
+    @kernel
+    def step(
+        self, heard: Arrivals, envelopes: Envelope, hearing: Flags, curious: Flags, at: Indices, flags: Indices
+    ) -> int:
+        """Writes the lanes that send now and their flags, and counts them."""
+        for i, row in enumerate(heard.lane):
+            self[row]._hear(heard.flags[i], heard.behind[i])
+        count = 0
+        for row in range(len(self)):
+            own = self[row]
+            own._answer()
+            sends, asks = own._decide(envelopes[row].has_news, curious[row])
+            at[count], flags[count] = row, asking_flags(asks)
+            count += sends
+        return count
 
-    def step(self, envelope: Envelope, hearing: Array, curious: Array) -> tuple[Array, Array]:
-        """The lanes that send now, and their flags."""
-        has_news = envelope.has_news
-        self._budget = np.minimum(self._budget + np.float32(_FRAMES_PER_S / TICKS_PER_S), np.float32(_BURST))
+    @inlined
+    def _hear(self, flags: int, behind: bool) -> None:
+        self._heard_laggard |= behind & (self._quiet_ticks >= _SETTLED_TICKS)
+        if flags & ASKS and self._quiet_ticks > _REPEAT_TICKS:
+            self._answer_odds = max(self._answer_odds, 1.0 if flags & INSISTS else self._odds)
+
+    @inlined
+    def _answer(self) -> None:
+        if self._heard_laggard:
+            odds, self._heard_laggard = 1.0 if self._repeats > 0 else self._odds, False
+            self._perhaps(odds)
+        if self._answer_odds > 0:
+            odds, self._answer_odds = self._answer_odds, 0.0
+            self._perhaps(odds)
+
+    @inlined
+    def _perhaps(self, odds: float) -> None:
+        if chance.uniform_of(self._dice, self._draws) < odds:
+            self._due_ticks = 0
+        self._draws += 1
+
+    @inlined
+    def _decide(self, has_news: bool, curious: bool) -> tuple[bool, int]:
+        """Whether it sends, and how often in a row it has then asked."""
+        self._budget = minimum(self._budget + _FRAMES_PER_S / TICKS_PER_S, _BURST)
         self._unanswered *= curious
         self._ask_in_ticks = (self._ask_in_ticks - 1) * (self._unanswered > 0)
-        asking = curious & (self._ask_in_ticks <= 0) & ((self._budget >= 1) | (self._unanswered > 0))
-        telling = has_news & (self._budget >= 1) & (self._quiet_ticks >= self._gap_ticks)
-        at = np.flatnonzero(telling | asking | (self._due_ticks <= 0))
-        asks = at[asking[at]]
-        # Asking backs off, so that a radio that is cut off, or has a bad sensor, does not fill the air.
-        self._ask_in_ticks[asks] = 4 << (self._unanswered[asks] - 2).clip(0, 5)
-        self._unanswered[asks] += 1
-        self._budget[at] -= has_news[at]
-        self._repeats_left[at] = np.where(has_news[at], self._repeats[at], np.maximum(self._repeats_left[at] - 1, 0))
-        self._due_ticks[at] = np.where(self._repeats_left[at] > 0, _REPEAT_TICKS, _NEVER)
-        self._quiet_ticks[at] = 0
+        asking = curious and self._ask_in_ticks <= 0 and (self._budget >= 1 or self._unanswered > 0)
+        if asking:  # it backs off, so that a radio that is cut off, or has a bad sensor, does not fill the air
+            self._ask_in_ticks = 4 << clip(self._unanswered - 2, 0, 5)
+            self._unanswered += 1
+        telling = has_news and self._budget >= 1 and self._quiet_ticks >= self._gap_ticks
+        sends = telling or asking or self._due_ticks <= 0
+        if sends:
+            self._budget -= has_news
+            self._repeats_left = self._repeats if has_news else max(self._repeats_left - 1, 0)
+            self._due_ticks, self._quiet_ticks = _REPEAT_TICKS if self._repeats_left > 0 else _NEVER, 0
         self._due_ticks -= self._due_ticks < _NEVER
         self._quiet_ticks += self._quiet_ticks < _SETTLED_TICKS
-        return at, asking_flags(self._unanswered[at] * asking[at])
-
-    def _perhaps(self, at: Array, odds: Array) -> None:
-        self._due_ticks[at[chance.uniform(self._dice[at], self._draws[at]) < odds]] = 0
-        self._draws[at] += 1
+        return sends, self._unanswered * asking

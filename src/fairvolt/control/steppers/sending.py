@@ -1,6 +1,6 @@
 """When a radio sends a section's frame on a shared channel: as if that were a zone, with beacons of its own."""
 
-from typing import Annotated, Any
+from typing import Annotated, Any, NamedTuple
 
 import numpy as np
 
@@ -20,6 +20,16 @@ FIELDS = [("flags", "u1")]
 ASKS, INSISTS, _CORRECTS, _BEACON = 1, 2, 4, 8
 # Than the survey says: these frames are longer than the rule's, a radio may carry several sections, and taps can wait.
 _DEARER_ROUND, _DEARER_BEACONS = 4, 2
+
+
+class Arrivals(NamedTuple):
+    """A tick's frames, a value for each delivery."""
+
+    lane: Indices
+    sender: Annotated[Array, array_of(np.uint32)]
+    flags: Annotated[Array, array_of(np.uint8)]
+    flight_s: Doubles
+    behind: Flags  # its sender lacks something of note
 
 
 def as_zones(settings: Array, lanes: Array) -> Array:
@@ -44,20 +54,16 @@ class ChannelSending(LaneState):
         self._neighbors, self._laggard_age_ticks = np.ascontiguousarray(fleet.neighbors), np.inf
         self._sending.start(Lanes(as_zones(fleet.settings, lanes), fleet.neighbors, np.zeros(len(lanes), bool)))
 
-    def hear(self, lane: Array, frames: Array, flight_s: Array, behind: Array) -> None:
-        """`lane[i]` has heard `frames[i]`, whose sender may be `behind`."""
-        self._hear(lane, frames["sender"].copy(), frames["flags"].copy(), flight_s, behind, self._neighbors)
+    def step(
+        self, heard: Arrivals, envelopes: Envelope, hearing: Array, curious: Array, at: Array, flags: Array
+    ) -> int:
+        """Writes the lanes that send now and their flags, and counts them."""
+        self._hear(heard, self._neighbors)
+        return self._speak(envelopes, hearing, curious, at, flags)
 
     @kernel
-    def _hear(
-        self,
-        lane: Indices,
-        senders: Annotated[Array, array_of(np.uint32)],
-        flags: Annotated[Array, array_of(np.uint8)],
-        flight_s: Doubles,
-        behind: Flags,
-        links: Links,
-    ) -> None:
+    def _hear(self, heard: Arrivals, links: Links) -> None:
+        lane, senders, flags, flight_s, behind = heard
         for i, row in enumerate(lane):
             own = self[row]
             own._sending.hear(name_bit(senders[i]), flags[i] & _BEACON > 0)
@@ -73,23 +79,18 @@ class ChannelSending(LaneState):
             if flags[i] & _CORRECTS and not behind[i]:
                 own._sending.note_correction()
 
-    def step(self, envelope: Envelope, hearing: Array, curious: Array) -> tuple[Array, Array]:
-        """The lanes that send now, and their flags."""
-        senders, flags = np.empty((2, len(self)), np.intp)
-        count = self._step(envelope.take_news(), envelope.unsaid > 0, hearing, curious, senders, flags)
-        return senders[:count], flags[:count]
-
     @kernel
-    def _step(
-        self, telling: Indices, unsaid: Flags, hearing: Flags, curious: Flags, at: Indices, flags: Indices
-    ) -> int:
-        for row in telling:
-            self[row]._sending.tell(False, self[row]._age_ticks + 1)
+    def _speak(self, envelopes: Envelope, hearing: Flags, curious: Flags, at: Indices, flags: Indices) -> int:
         count = 0
         for row in range(len(self)):
-            own, sending = self[row], self[row]._sending
+            own, sending, held = self[row], self[row]._sending, envelopes[row]
             own._age_ticks += 1
-            motives = Motives(False, False, unsaid[row], False, curious[row], False, False, curious[row], hearing[row])
+            if held.has_news:
+                held.note_told()
+                sending.tell(False, own._age_ticks)
+            motives = Motives(
+                False, False, held.unsaid > 0, False, curious[row], False, False, curious[row], hearing[row]
+            )
             sending.watch(motives)
             sending.review(own._age_ticks)
             sending.prepare(motives, own._age_ticks)
