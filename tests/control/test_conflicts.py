@@ -36,8 +36,9 @@ def sun_and_load_rise(folder, buses, devices, events=""):
 
 
 def test_a_lane_leans_from_the_middle_to_the_need_of_its_own_side():
-    limit = np.float32([[0.3] * 4, [0.1] * 4])  # the low bus needs 0.3, and the high one -0.1
-    np.testing.assert_allclose(choose_ratio(limit + 0.2, limit, np.float32([1, 0.5, 0, -1]), 0), [0.3, 0.15, 0, -0.1])
+    limit = np.float32([0.3, 0.1])  # the low bus needs 0.3, and the high one -0.1
+    ratio = [choose_ratio(limit + 0.2, limit, lean, 0) for lean in (1, 0.5, 0, -1)]
+    np.testing.assert_allclose(ratio, [0.3, 0.15, 0, -0.1])
 
 
 def test_each_device_sways_the_district_on_its_own_branch_more(tmp_path):
@@ -91,6 +92,6 @@ def test_homes_beside_a_hopeless_pump_are_held_as_well_as_by_a_local_curve(tmp_p
 
 
 def test_a_deep_conflict_keeps_as_much_guard_as_it_has_room_for():
-    limit = np.float32([[2] * 3, [0.3] * 3])
-    ratio = choose_ratio(limit + 0.2, limit, np.float32([-1] * 3), np.float32([0, 0.1, 1]))
+    limit = np.float32([2, 0.3])
+    ratio = [choose_ratio(limit + 0.2, limit, -1, room) for room in (0, 0.1, 1)]
     np.testing.assert_allclose(ratio, [-0.3, -0.4, -0.5], atol=1e-6)

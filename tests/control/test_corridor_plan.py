@@ -10,7 +10,7 @@ from fairvolt.control.frames import FRAME_LIMIT_BYTES
 from fairvolt.control.reading import HIGH, LOW
 from fairvolt.control.rules import find_rule, rule_names
 from fairvolt.control.rules.corridor.agree.draft import Draft
-from fairvolt.control.rules.corridor.agree.merge import merge
+from fairvolt.control.rules.corridor.agree.merge import Merger
 from fairvolt.control.rules.corridor.frame import News, Said
 from fairvolt.control.rules.corridor.plan import (
     GUARD,
@@ -18,7 +18,6 @@ from fairvolt.control.rules.corridor.plan import (
     NEVER,
     SHAPE,
     VALUE,
-    Copy,
     Plan,
     choose_ratio,
     level,
@@ -38,8 +37,8 @@ def frames(draw):
 
 
 @kernel
-def merge_all(drafts: Draft, news: News, scratch: Copy) -> None:
-    merge(drafts[0], news, scratch[0], scratch[1])
+def merge_all(drafts: Draft, news: News, merger: Merger) -> None:
+    merger.merge(drafts, news, 0)
 
 
 def merged(*ticks):
@@ -51,7 +50,8 @@ def merged(*ticks):
         heard = tick if isinstance(tick, list) else [tick]
         said = Said(count := len(heard))
         said.plan.levels, said.plan.marks = map(np.concatenate, zip(*heard, strict=True))
-        merge_all(draft, News(LANE.repeat(count), np.arange(count), np.array([0, count]), said), Copy(2))
+        deliveries = LANE.repeat(count), np.arange(count), np.array([0, count])
+        merge_all(draft, News(*deliveries, LANE, np.array([0, 1]), said), Merger())
     return draft.plan.levels[:], draft.plan.marks[:]
 
 
@@ -97,7 +97,7 @@ def test_a_level_is_the_least_that_meets_a_push(push):
 @given(st.integers(0, 2**32))
 def test_the_ratio_keeps_guards_then_limits_and_pushes_no_side_out_for_the_other(seed):
     limit, guard = np.sort(VALUE[np.random.default_rng(seed).integers(256, size=(2, 2, 500))], axis=0)
-    ratio, slack = choose_ratio(guard, limit, 0, 0), 1e-5
+    ratio, slack = np.array([choose_ratio(*needs, 0, 0) for needs in zip(guard.T, limit.T, strict=True)]), 1e-5
     roomy, bearable = guard.sum(axis=0) <= 0, limit.sum(axis=0) <= 0
     np.testing.assert_allclose(ratio[roomy], np.clip(0, guard[LOW], -guard[HIGH])[roomy], atol=slack)
     assert ((ratio >= limit[LOW] - slack) & (-ratio >= limit[HIGH] - slack))[bearable].all()

@@ -71,9 +71,9 @@ class Beacons(LaneState):
         self._earlier, self._spell, self.delivered = EVERY_NAME, -chance.uniform(dice, 0), 1
 
     @inlined
-    def hear(self, name_bit: int) -> None:
-        self._recent |= name_bit
-        self._frames += 1
+    def hear(self, name_bit: int, is_beacon: bool) -> None:
+        self._recent |= name_bit * is_beacon
+        self._frames += is_beacon
 
     @inlined
     def mourns(self) -> bool:

@@ -10,6 +10,7 @@ from typing import Annotated
 import numpy as np
 
 from fairvolt.compiled import array_of, kernel
+from fairvolt.control.names import count_names
 from fairvolt.control.settings import NOBODY
 from fairvolt.units import Array
 
@@ -73,13 +74,11 @@ def _count_bytes(
     sizes: Annotated[Array, array_of(np.int32)],
 ) -> None:
     for row, frame in enumerate(data):
-        size = _HEAD_BYTES
-        for first in range(1, len(usual), _GROUP_BYTES):
-            unusual = 0
-            for at in range(first, min(first + _GROUP_BYTES, len(usual))):
-                unusual += frame[at] != usual[at]
-            size += unusual + (unusual > 0)
-        sizes[row] = size
+        unusual = groups = 0
+        for at in range(1, len(usual)):
+            unusual += frame[at] != usual[at]
+            groups |= (frame[at] != usual[at]) << (at - 1) // _GROUP_BYTES
+        sizes[row] = _HEAD_BYTES + count_names(np.uint64(groups)) + unusual
 
 
 def _spread(packed: bytes) -> Array:

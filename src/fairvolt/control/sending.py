@@ -154,8 +154,7 @@ class Sending(LaneState):
     @inlined
     def hear(self, name_bit: int, is_beacon: bool) -> None:
         self.company.hear(name_bit)
-        if is_beacon:
-            self.beacons.hear(name_bit)
+        self.beacons.hear(name_bit, is_beacon)
 
     @inlined
     def tell(self, urgent: bool, age_ticks: int) -> None:

@@ -8,6 +8,7 @@ from fairvolt.compiled import (
     F32,
     F64,
     I64,
+    TILE,
     Flag,
     Indices,
     Lane,
@@ -192,6 +193,8 @@ class News(NamedTuple):
     lane: Indices
     frame: Indices  # its row in `said`
     first: Indices  # each lane's first delivery, and last their number
+    hearers: Indices  # the lanes that have any,
+    first_hearer: Indices  # and each tile's first of those, and last their number
     said: Said
 
     @inlined
@@ -200,8 +203,14 @@ class News(NamedTuple):
         return range(self.first[row], self.first[row + 1])
 
     @inlined
-    def reached(self, row: int) -> bool:
-        return self.first[row] < self.first[row + 1]
+    def in_tile(self, tile: int) -> range:
+        """Its deliveries. A processor foresees one such loop far better than a short one for each lane."""
+        return range(self.first[tile * TILE], self.first[min((tile + 1) * TILE, len(self.first) - 1)])
+
+    @inlined
+    def hearers_in(self, tile: int) -> range:
+        """Their places in `hearers`."""
+        return range(self.first_hearer[tile], self.first_hearer[tile + 1])
 
     @inlined
     def told(self, delivery: int) -> Said:
@@ -210,13 +219,14 @@ class News(NamedTuple):
 
 class Decoder:
     def __init__(self, lanes: int) -> None:
-        self._first, self._said = np.zeros(lanes + 1, np.intp), Said(0)
+        self._first, self._hearers = np.zeros((2, lanes + 1), np.intp)
+        self._first_hearer, self._said = np.zeros(lanes // TILE + 2, np.intp), Said(0)
 
     def decode(self, heard: Heard) -> News:
         if len(heard.sent) > len(self._said):
             self._said = Said(2 * len(heard.sent))
-        count = len(heard.lane)
-        news = News(np.empty(count, np.intp), np.empty(count, np.intp), self._first, self._said)
+        lane, frame = np.empty_like(heard.lane), np.empty_like(heard.lane)
+        news = News(lane, frame, self._first, self._hearers, self._first_hearer, self._said)
         _decode(heard.lane, heard.index, heard.sent, news)
         return news
 
@@ -229,8 +239,12 @@ def _decode(lane: _HeardIndices, index: _HeardIndices, frames: _HeardFrames, new
     first[:] = 0
     for row in lane:
         first[row] += 1
-    for row in range(1, len(first)):
-        first[row] += first[row - 1]
+    deliveries = hearers = 0
+    for row in range(len(first) - 1):
+        news.hearers[hearers] = row
+        hearers, deliveries = hearers + (first[row] > 0), deliveries + first[row]
+        first[row], news.first_hearer[row // TILE + 1] = deliveries, hearers
+    first[-1] = deliveries
     for delivery in range(len(lane) - 1, -1, -1):
         row = lane[delivery]
         first[row] = place = first[row] - 1

@@ -23,6 +23,7 @@ class Draft(LaneState):
     timetable: Timetable
     _ratio_per_s: F32
     _deferred: F32
+    _opening_ratio: F32
 
     def start(self, lanes: Lanes, terms: Terms, period_s: float) -> None:
         self.plan.start()
@@ -32,6 +33,11 @@ class Draft(LaneState):
 
     @inlined
     def ratio_now(self) -> float:
+        return self.read_ratio() if self.plan.revised else self._opening_ratio
+
+    @inlined
+    def read_ratio(self) -> float:
+        """The same with no branch, for a loop over all lanes."""
         return self._less_deferred(self._planned_now())
 
     @inlined
@@ -45,7 +51,9 @@ class Draft(LaneState):
         excess_per_s = rise / self.timetable.period_s - self._ratio_per_s
         deferred = clip(self._deferred + excess_per_s * TICK_S, 0, abs(planned))
         self._deferred = where(self._ratio_per_s < np.inf, deferred, self._deferred)
-        return self._less_deferred(planned)
+        self._opening_ratio = self._less_deferred(planned)
+        self.plan.note_read()
+        return self._opening_ratio
 
     @inlined
     def _less_deferred(self, planned: float) -> float:

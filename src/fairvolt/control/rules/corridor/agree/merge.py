@@ -1,49 +1,82 @@
-"""Takes a tick's frames into a lane's draft, as if they had all come at once."""
+"""Takes a tick's frames into their lanes' drafts, as if they had all come at once."""
 
 import numpy as np
 
-from fairvolt.compiled import cells_above, copy_cells, double, inlined, integer, raise_cells
+from fairvolt.compiled import F64, TILE, Lane, cells_above, copy_cells, inlined, integer, raise_cells
 from fairvolt.control.rules.corridor.agree.draft import Draft
-from fairvolt.control.rules.corridor.frame import News
-from fairvolt.control.rules.corridor.plan import KNOTS, Copy
+from fairvolt.control.rules.corridor.frame import News, Said
+from fairvolt.control.rules.corridor.plan import KNOTS, Copy, Levels
 from fairvolt.units import TICKS_PER_S
 
 _MARK_LIFE_TICKS = 120 * TICKS_PER_S
 
 
-@inlined
-def merge(draft: Draft, news: News, one: Copy, heard: Copy) -> float:
-    """Returns `Prior.laggard_age_ticks`. `heard` becomes the max of the frames, and `one` is scratch."""
-    plan, caps, timetable = draft.plan, draft.caps, draft.timetable
-    now_s, oldest_s = timetable.clock.time_s, KNOTS * timetable.period_s
-    youngest_s = laggard_s = double(np.inf)
-    heard.clear()
-    for delivery in news.of(draft.row):
-        said = news.told(delivery)
-        age_s = now_s - said.stamp_s
-        if not -1 <= age_s < oldest_s:
-            laggard_s = min(laggard_s, 0.0)
-            continue
-        youngest_s = min(youngest_s, age_s)
-        raise_cells(heard.marks, said.plan.marks)
-        if said.capped and caps.outdate(timetable, said.plan.caps):
-            laggard_s = min(laggard_s, age_s)
-    if youngest_s < np.inf:
-        timetable.time_flight(youngest_s)
-        plan.merge_marks(heard.marks, timetable.tick - _MARK_LIFE_TICKS)
+class Merger(Lane):
+    """For the lanes of one tile at a time."""
 
-    # Levels come second, since any frame's reset voids those of the others.
-    for delivery in news.of(draft.row):
-        said = news.told(delivery)
-        age_s = now_s - said.stamp_s
-        if -1 <= age_s < oldest_s:
-            copy_cells(one.levels, said.plan.levels)
-            plan.align(one.levels, said.plan.marks, plan.slot - integer(np.floor(timetable.place(said.stamp_s))))
-            raise_cells(heard.levels, one.levels)
-            if cells_above(plan.levels, one.levels):
-                laggard_s = min(laggard_s, age_s)
-            if said.capped:
-                raise_cells(heard.caps, said.plan.caps)
-                caps.merge(plan, timetable, said.plan.caps)
-    plan.merge(heard.levels)
-    return laggard_s * TICKS_PER_S
+    heard: Copy  # the max of a lane's frames
+    laggard_s: F64  # the age of the youngest whose sender is behind, or infinity
+    _youngest_s: F64
+    _aligned: Levels
+
+    def __init__(self) -> None:
+        super().__init__(TILE)
+
+    @inlined
+    def merge(self, drafts: Draft, news: News, tile: int) -> None:
+        """Marks come first, since any frame's reset voids the levels of the others."""
+        for hearer in news.hearers_in(tile):
+            self[0, news.hearers[hearer] % TILE]._begin()
+        for delivery in news.in_tile(tile):
+            i = news.lane[delivery] % TILE
+            self[0, i]._hear_dates(drafts[tile, i], news.told(delivery))
+        for hearer in news.hearers_in(tile):
+            i = news.hearers[hearer] % TILE
+            self[0, i]._take_dates(drafts[tile, i])
+        for delivery in news.in_tile(tile):
+            i = news.lane[delivery] % TILE
+            self[0, i]._hear_needs(drafts[tile, i], news.told(delivery))
+        for hearer in news.hearers_in(tile):
+            i = news.hearers[hearer] % TILE
+            drafts[tile, i].plan.merge(self[0, i].heard.levels)
+
+    @inlined
+    def _begin(self) -> None:
+        self.heard.clear()
+        self._youngest_s = self.laggard_s = np.inf
+
+    @inlined
+    def _hear_dates(self, draft: Draft, said: Said) -> None:
+        age_s = draft.timetable.clock.time_s - said.stamp_s
+        if not _is_current(draft, age_s):
+            self.laggard_s = min(self.laggard_s, 0.0)
+            return
+        self._youngest_s = min(self._youngest_s, age_s)
+        raise_cells(self.heard.marks, said.plan.marks)
+        if said.capped and draft.caps.outdate(draft.timetable, said.plan.caps):
+            self.laggard_s = min(self.laggard_s, age_s)
+
+    @inlined
+    def _take_dates(self, draft: Draft) -> None:
+        if self._youngest_s < np.inf:
+            draft.timetable.time_flight(self._youngest_s)
+            draft.plan.merge_marks(self.heard.marks, draft.timetable.tick - _MARK_LIFE_TICKS)
+
+    @inlined
+    def _hear_needs(self, draft: Draft, said: Said) -> None:
+        plan, timetable = draft.plan, draft.timetable
+        age_s = timetable.clock.time_s - said.stamp_s
+        if not _is_current(draft, age_s):
+            return
+        copy_cells(self._aligned, said.plan.levels)
+        plan.align(self._aligned, said.plan.marks, plan.slot - integer(np.floor(timetable.place(said.stamp_s))))
+        raise_cells(self.heard.levels, self._aligned)
+        self.laggard_s = min(self.laggard_s, age_s if cells_above(plan.levels, self._aligned) else np.inf)
+        if said.capped:
+            raise_cells(self.heard.caps, said.plan.caps)
+            draft.caps.merge(plan, timetable, said.plan.caps)
+
+
+@inlined
+def _is_current(draft: Draft, age_s: float) -> bool:
+    return -1 <= age_s < KNOTS * draft.timetable.period_s

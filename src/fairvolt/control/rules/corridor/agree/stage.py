@@ -1,20 +1,22 @@
 """The agreement opens a tick with the neighbors' claims, and closes it after the lane's own."""
 
-from fairvolt.compiled import F32, Flag, inlined, kernel, minimum, tiles, where, width
+import numpy as np
+
+from fairvolt.compiled import F32, TILE, Flag, inlined, kernel, minimum, read_ahead, tiles, where, width
 from fairvolt.control.airtime import is_crowded
 from fairvolt.control.droop import SILENCE_S
 from fairvolt.control.reading import BAND_PU, HIGH, LOW
 from fairvolt.control.rows import LaneState
 from fairvolt.control.rule import Lanes
 from fairvolt.control.rules.corridor.agree.draft import Draft
-from fairvolt.control.rules.corridor.agree.merge import merge
+from fairvolt.control.rules.corridor.agree.merge import Merger
 from fairvolt.control.rules.corridor.agree.progress import Progress
 from fairvolt.control.rules.corridor.agree.values import Agreed, Prior
 from fairvolt.control.rules.corridor.claim.values import Claimed
 from fairvolt.control.rules.corridor.frame import News
 from fairvolt.control.rules.corridor.need.values import Needs
 from fairvolt.control.rules.corridor.options import Options
-from fairvolt.control.rules.corridor.plan import CHARGE, GIVEN_UP, GUARD, LIMIT, RESET, TRADE, Copy, level
+from fairvolt.control.rules.corridor.plan import ALL_PARTS, CHARGE, GIVEN_UP, GUARD, LIMIT, RESET, TRADE, Copy, level
 from fairvolt.control.rules.corridor.regulators.terms import Terms
 from fairvolt.control.rules.corridor.thresholds import SPILL_NOTICE_TICKS, TRADE_FADE_PER_S
 from fairvolt.control.view import LaneView
@@ -40,36 +42,41 @@ class Agree(LaneState):
         super().__init__(len(lanes.settings))
         self.draft.start(lanes, terms, options.period_s)
         self._progress.start(lanes.settings)
-        self._crowded, self._scratch = is_crowded(lanes.settings), Copy(2)
+        self._crowded, self._merger = is_crowded(lanes.settings), Merger()
 
     def listen(self, view: LaneView, news: News) -> Prior:
         """Moves the plan on to the present, and merges the news into it."""
-        self._listen(view, news, self._scratch)
+        self._listen(view, news, self._merger)
         return self.prior
 
     @kernel
-    def _listen(self, view: LaneView, news: News, scratch: Copy) -> None:
+    def _listen(self, view: LaneView, news: News, merger: Merger) -> None:
         for tile in range(tiles(self)):
+            read_ahead(tile, self.draft, self.prior, self._progress)
             for i in range(width(self, tile)):
                 self[tile, i]._read_clock(view[tile, i])
+            for delivery in news.in_tile(tile):
+                self[news.lane[delivery]].draft.timetable.clock.hear(news.told(delivery).stamp_s)
             for i in range(width(self, tile)):
-                self[tile, i]._move_on(news)
+                self[tile, i]._move_on()
             for i in range(width(self, tile)):
                 self[tile, i]._note_prior()
+            merger.merge(self.draft, news, tile)
+            for hearer in news.hearers_in(tile):
+                i = news.hearers[hearer] % TILE
+                self[tile, i]._note_merged(merger[0, i])
             for i in range(width(self, tile)):
-                self[tile, i]._merge(news, scratch[0], scratch[1])
+                self[tile, i]._note_unclaimed()
 
     @inlined
     def _read_clock(self, view: LaneView) -> None:
         self.draft.timetable.read(view.now_s, view.silent_s)
 
     @inlined
-    def _move_on(self, news: News) -> None:
+    def _move_on(self) -> None:
         plan, timetable, slot = self.draft.plan, self.draft.timetable, self.draft.plan.slot
         if timetable.is_ahead_of(plan):
             timetable.move_on(plan)
-        for delivery in news.of(self.row):
-            timetable.clock.hear(news.told(delivery).stamp_s)
         timetable.catch_up(plan)
         self.prior.rolled = plan.slot != slot
 
@@ -82,17 +89,19 @@ class Agree(LaneState):
         self.prior.traded = timetable.left(plan, TRADE, TRADE_FADE_PER_S * TICK_S)
         self.prior.reached, self.prior.lasting = progress.reached, progress.lasting
         self.prior.fallen, self.prior.calm_s = progress.fallen, progress.calm_s
+        self.prior.laggard_age_ticks, self.prior.lacking = np.inf, ALL_PARTS
 
     @inlined
-    def _merge(self, news: News, one: Copy, heard: Copy) -> None:
-        plan, caps = self.draft.plan, self.draft.caps
-        if news.reached(self.row):
-            self.prior.laggard_age_ticks = merge(self.draft, news, one, heard)
-            plan.settle()
-            if self._crowded:
-                self.prior.lacking = heard.lacks(plan, caps.key)
+    def _note_merged(self, merger: Merger) -> None:
+        self.prior.laggard_age_ticks = merger.laggard_s * TICKS_PER_S
+        self.draft.plan.settle()
         if self._crowded:
-            self._unclaimed.take(plan, caps.key)
+            self.prior.lacking = merger.heard.lacks(self.draft.plan, self.draft.caps.key)
+
+    @inlined
+    def _note_unclaimed(self) -> None:
+        if self._crowded:
+            self._unclaimed.take(self.draft.plan, self.draft.caps.key)
 
     def step(self, view: LaneView, needs: Needs, claimed: Claimed) -> Agreed:
         self._step(view, needs, claimed)
@@ -109,7 +118,7 @@ class Agree(LaneState):
     @inlined
     def _read_plan(self, needs: Needs, claimed: Claimed) -> None:
         plan, timetable = self.draft.plan, self.draft.timetable
-        self._common = common = self.draft.ratio_now()
+        self._common = common = self.draft.read_ratio()
         self._progress.follow(common, common - self.prior.ratio, timetable.crossing_s, needs.voltage.fresh)
         # A withdrawn spill ends a moment later, at once for all that have heard by then.
         on_notice = (common <= -1) & (timetable.tick < plan.marks[RESET + HIGH] + SPILL_NOTICE_TICKS)

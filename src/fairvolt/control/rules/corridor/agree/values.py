@@ -21,8 +21,8 @@ class Prior(Lane):
     calm_s: F32  # since the ratio last left its plan
     leaping: Flag  # it has just taken another clock, which voids its dates
     rolled: Flag  # its plan has moved on to another slot
-    laggard_age_ticks: F64  # if it has heard frames: the age of the youngest whose sender is behind, or infinity
-    lacking: U64  # likewise, in a crowd: the parts of its plan that none of them carries. See `Copy.lacks`
+    laggard_age_ticks: F64  # the age of the youngest frame whose sender is behind, or infinity
+    lacking: U64  # in a crowd: the parts of its plan that no frame of this tick carries. See `Copy.lacks`
 
 
 class Agreed(Lane):

@@ -4,13 +4,13 @@ from typing import Annotated, Any, NamedTuple
 
 import numpy as np
 
-from fairvolt.compiled import Indices, cells, compiled, inlined, kernel, tiles, where, width
+from fairvolt.compiled import Flag, Indices, cells, compiled, inlined, kernel, read_ahead, tiles, where, width
 from fairvolt.control.droop import SILENCE_S
 from fairvolt.control.rows import LaneState
 from fairvolt.control.rule import Lanes
 from fairvolt.control.rules.corridor.act.values import Action
 from fairvolt.control.rules.corridor.agree.values import Agreed, Prior, Settled
-from fairvolt.control.rules.corridor.frame import News, Speech, name_of
+from fairvolt.control.rules.corridor.frame import News, Said, Speech, name_of
 from fairvolt.control.rules.corridor.sense.values import Sensed
 from fairvolt.control.rules.corridor.speak.unsaid import Unsaid
 from fairvolt.control.rules.corridor.speak.values import Spoken
@@ -42,6 +42,7 @@ class Speak(LaneState):
     _sending: Sending
     _vouching: Vouching
     _unsaid: Unsaid
+    _corrected: Flag  # in this tick it has heard a frame that puts another right
     _name: Annotated[Any, cells(np.uint16)]
 
     def __init__(self, lanes: Lanes) -> None:
@@ -64,11 +65,16 @@ class Speak(LaneState):
     ) -> int:
         count = 0
         for tile in range(tiles(self)):
+            read_ahead(tile, self, known.agreed)
             for i in range(width(self, tile)):
-                self[tile, i]._take_in(known.at(tile, i), news, prior[tile, i], links)
+                self[tile, i]._vouching.search(news)
+            for delivery in news.in_tile(tile):
+                row = news.lane[delivery]
+                self[row]._hear(news.told(delivery), links, known.sensed[row])
             for i in range(width(self, tile)):
-                lane = self[tile, i]
-                lane._sending.watch(lane._motives(known.at(tile, i)))
+                self[tile, i]._take_in(known.at(tile, i), prior[tile, i])
+            for i in range(width(self, tile)):
+                self[tile, i]._watch(known.at(tile, i), prior[tile, i])
             for i in range(width(self, tile)):
                 self[tile, i]._sending.review(known.sensed[tile, i].age_ticks)
             for i in range(width(self, tile)):
@@ -83,39 +89,37 @@ class Speak(LaneState):
         return count
 
     @inlined
-    def _take_in(self, known: _Known, news: News, prior: Prior, links: Links) -> None:
-        """Its neighbors' frames, and its own news."""
-        sending, agreed, age_ticks = self._sending, known.agreed, known.sensed.age_ticks
-        self._vouching.search(news)
-        if prior.rolled:
-            self._unsaid.roll()
-        if news.reached(self.row):
-            self._reply(news, prior, links, age_ticks)
-        if agreed.telling:
-            sending.tell(agreed.urgent, age_ticks)
-            if sending.crowded:
-                self._unsaid.add(agreed.raised)
+    def _hear(self, said: Said, links: Links, sensed: Sensed) -> None:
+        sending = self._sending
+        sending.hear(said.sender_bit, said.beacon)
+        self._corrected |= said.corrects
+        self._vouching.hear(said, links[self.row], sending.beacons.serving & sending.crowded)
+        if said.called == self._name:
+            sending.answer(True, sensed.age_ticks)
+        if said.asks and is_linked(links[self.row], said.sender):  # all others only overhear it
+            sending.answer(said.insists, sensed.age_ticks)
+            if said.stranded:
+                sending.company.keep(sensed.age_ticks)
 
     @inlined
-    def _reply(self, news: News, prior: Prior, links: Links, age_ticks: int) -> None:
-        sending, corrected = self._sending, False
-        for delivery in news.of(self.row):
-            said = news.told(delivery)
-            self._vouching.hear(said, links[self.row], sending.beacons.serving & sending.crowded)
-            sending.hear(said.sender_bit, said.beacon)
-            corrected |= said.corrects
-            if said.called == self._name:
-                sending.answer(True, age_ticks)
-            if said.asks and is_linked(links[self.row], said.sender):  # all others only overhear it
-                sending.answer(said.insists, age_ticks)
-                if said.stranded:
-                    sending.company.keep(age_ticks)
+    def _take_in(self, known: _Known, prior: Prior) -> None:
+        """That a neighbor is behind, and its own news."""
         if prior.laggard_age_ticks < np.inf:
-            sending.correct(prior.laggard_age_ticks, age_ticks)
-        if corrected:
-            sending.note_correction()
-        if sending.crowded:
-            self._unsaid.hear(prior.lacking)
+            self._sending.correct(prior.laggard_age_ticks, known.sensed.age_ticks)
+        if known.agreed.telling:
+            self._sending.tell(known.agreed.urgent, known.sensed.age_ticks)
+
+    @inlined
+    def _watch(self, known: _Known, prior: Prior) -> None:
+        if self._corrected:
+            self._sending.note_correction()
+        self._corrected = False
+        if prior.rolled:
+            self._unsaid.roll()
+        self._unsaid.hear(prior.lacking)
+        if known.agreed.telling & self._sending.crowded:
+            self._unsaid.add(known.agreed.raised)
+        self._sending.watch(self._motives(known))
 
     @inlined
     def _motives(self, known: _Known) -> Motives:
