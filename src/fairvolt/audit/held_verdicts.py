@@ -23,9 +23,10 @@ class HeldVerdicts:
         buses, holder = stretch.groups.buses(case.group), self._upstream.name(held.terminal[case.buses[0]])
         if self._set_badly(case, held):
             return Verdict(BROKEN, False, "it is on the standby settings that fairvolt left in it", holder=holder)
-        free = buses[held.side[buses] == 0]
         rows, span = stretch.groups.rows(case.group), stretch.outputs.exact
-        ratio = (span.low if side > 0 else -span.high)[at, rows]
+        ratio = span.low[at, rows] if side > 0 else -span.high[at, rows]
+        if ratio.max(initial=0) <= 1 + TOLERANCE:
+            return Verdict(HELD, True, holder=holder)
         # Where kW and kvar disagree, the kW decides.
         headroom_kw = (stretch.outputs.table.inject_kw if side > 0 else stretch.outputs.table.absorb_kw)[at, rows]
         beyond_kw = side * stretch.outputs.kw[side < 0][at, rows] - headroom_kw
@@ -33,7 +34,7 @@ class HeldVerdicts:
         needless_ticks = case.tick - self._reserve_needed_at[rows].max()
         if not spending.any() or needless_ticks < TICKS_PER_S:
             return Verdict(HELD, True, holder=holder)
-        kw = np.zeros(len(self._plant.kind))
+        kw, free = np.zeros(len(self._plant.kind)), buses[held.side[buses] == 0]
         kw[rows] = -side * np.maximum(beyond_kw, 0)
         without_pu = case.v_pu[free] + self._plant.network.response(kw, 0 * kw)[free]
         if case.is_out(without_pu - side * HELD_PU).any():
@@ -45,7 +46,7 @@ class HeldVerdicts:
 
     def _set_badly(self, case: Overdue, held: Held) -> bool:
         """The product's own settings are no excuse, unless the regulator's other customers leave no room for better."""
-        for terminal in filter(self._upstream.on_standby, np.unique(held.terminal[case.buses]).tolist()):
+        for terminal in filter(self._upstream.on_standby, set(held.terminal[case.buses].tolist())):
             section_pu = case.v_pu[(held.terminal == terminal) & self._plant.scenario.buses.watched]
             if not (self._plant.side_of(section_pu + case.side * SHOCK_PU) == -case.side).any():
                 return True

@@ -1,10 +1,14 @@
 """Short spells add up: from 30 s after its zone's last shock, a bus is out of band for at most 10 s in any minute."""
 
+from typing import Annotated
+
 import numpy as np
 
+from fairvolt.array_types import GivenIndices
 from fairvolt.audit.groups import DEADLINE_TICKS
 from fairvolt.audit.roster import NEVER
 from fairvolt.audit.shocks import SETTLE_TICKS
+from fairvolt.compiled import Indices, array_of, kernel
 from fairvolt.units import TICKS_PER_S, Array
 
 MINUTE_TICKS = 60 * TICKS_PER_S
@@ -18,9 +22,24 @@ class ShortSpells:
         self._out_at = np.zeros((len(zone_of_bus), DEADLINE_TICKS), np.uint32)  # a ring of its latest ticks out
 
     def add(self, tick: int, out: Array, last_shock: Array) -> None:
-        count = self._ticks_out[out]
-        cell = out, count % DEADLINE_TICKS
-        first = np.where(count >= DEADLINE_TICKS, self._out_at[cell].astype(np.int64), -NEVER)
-        in_a_calm_minute = (first > tick - MINUTE_TICKS) & (first >= last_shock[self.zone_of_bus[out]] + SETTLE_TICKS)
-        self.over_since[out] = np.where(in_a_calm_minute, first, -NEVER)
-        self._out_at[cell], self._ticks_out[out] = tick, count + 1
+        zone_of_bus, last_shock = np.asarray(self.zone_of_bus, np.intp), np.ascontiguousarray(last_shock, np.intp)
+        _add(tick, out, zone_of_bus, last_shock, self._ticks_out, self._out_at, self.over_since)
+
+
+@kernel
+def _add(
+    tick: int,
+    out: Indices,
+    zone_of_bus: GivenIndices,
+    last_shock: GivenIndices,
+    ticks_out: Indices,
+    out_at: Annotated[Array, array_of(np.uint32, 2)],
+    over_since: Indices,
+) -> None:
+    for bus in out:
+        place = ticks_out[bus] % DEADLINE_TICKS
+        first = np.int64(out_at[bus, place]) if ticks_out[bus] >= DEADLINE_TICKS else -NEVER
+        in_a_calm_minute = first > tick - MINUTE_TICKS and first >= last_shock[zone_of_bus[bus]] + SETTLE_TICKS
+        over_since[bus] = first if in_a_calm_minute else -NEVER
+        out_at[bus, place] = tick
+        ticks_out[bus] += 1

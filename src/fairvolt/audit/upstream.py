@@ -55,11 +55,15 @@ class Upstream:
 
     def on_standby(self, terminal: int) -> bool:
         """Whether its holder is a regulator on settings that fairvolt has left in it."""
+        return bool(self._standby_steppers) and self.holders.stepper_of[terminal] in self._standby_steppers
+
+    @cached_property
+    def _standby_steppers(self) -> set[int]:
         own, network = self._plant.scenario.circuit, self._plant.network
         if own is None or not isinstance(network, UnbalancedNetwork):
-            return False
+            return set()
         regulators = network.circuit.regulators
-        return self.holders.stepper_of[terminal] in regulators["switch"][regulators != own["regulators"]]
+        return set(regulators["switch"][regulators != own["regulators"]].tolist())
 
     def name(self, terminal: int) -> str:
         scenario = self._plant.scenario

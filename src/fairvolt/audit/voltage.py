@@ -2,6 +2,7 @@
 
 from collections import Counter
 from dataclasses import dataclass
+from itertools import pairwise
 
 import numpy as np
 
@@ -84,6 +85,7 @@ class Voltage:
         self._rulings = Rulings()
         self._verdicts: Counter[str] = Counter()
         self._wrong: dict[tuple[int, int, int], Verdict] = {}
+        self._groups_at_limit: dict[int, Array] = {}  # of this stretch, for each way
 
     def forget_extremes(self) -> None:
         self._longest_ticks, self._lowest, self._highest = np.full(3, -1), Extreme(np.inf), Extreme(-np.inf)
@@ -110,14 +112,16 @@ class Voltage:
             return
         self.tally.exercised = True
         self._judge.begin(stretch, columns)
+        self._groups_at_limit = {}
         sides = plant.side_of(voltages.judged_pu.take(columns, axis=1))
         paused_until = self._paused_until[columns]
         for at, tick in enumerate(stretch.ticks.tolist()):
-            out = sides[at] != 0
-            self._sums.add(tick, columns[out & (paused_until <= tick)], last_shock[at])
-            self._advance(stretch, at, columns[out], sides[at, out])
-            self._note_returns(stretch, at, columns[self._open[columns] & ~out])
-            self._close(stretch, at, columns[self._open[columns] & (self._last_out[columns] <= tick - _STAY_TICKS)])
+            if (out := sides[at] != 0).any():
+                self._sums.add(tick, columns[out & (paused_until <= tick)], last_shock[at])
+                self._advance(stretch, at, columns[out], sides[at, out])
+            if len(back := columns[self._open[columns] & ~out]):
+                self._note_returns(stretch, at, back)
+                self._close(stretch, at, back[self._last_out[back] <= tick - _STAY_TICKS])
         self._commands = {t: c for t, c in self._commands.items() if t > stretch.first_tick - _COMMANDS_KEPT_TICKS}
         if stretch.ticks[-1] == self._plant.scenario.ticks - 1:
             self.give_up_on_conflicts(stretch, NEVER, "had not come back at the end")
@@ -154,8 +158,6 @@ class Voltage:
         return Extreme(float(extremes_pu[bus]), self._plant.scenario.buses.name[bus], tick / TICKS_PER_S)
 
     def _advance(self, stretch: Stretch, at: int, out: Array, side: Array) -> None:
-        if not len(out):
-            return
         tick = stretch.first_tick + at
         self._out_ticks += len(out)
         self.buses_out = max(self.buses_out, len(out))
@@ -172,11 +174,7 @@ class Voltage:
             buses = out[side == way]
             if not len(buses):
                 continue
-            groups = stretch.groups
-            at_limit, on_its_way = (
-                np.r_[groups.reduce(np.minimum, span.at_limit(way)[at]), False]
-                for span in (stretch.outputs.arrived, stretch.outputs.arriving)
-            )
+            groups, (at_limit, on_its_way) = stretch.groups, self._at_limit(stretch, way)[:, at].copy()
             self._answered[buses] = on_its_way[groups.of_bus[buses]]
             self._limit_at[buses[at_limit[groups.of_bus[buses]] & (self._limit_at[buses] < 0)]] = tick
             overdue = buses[(self._due_from[buses] <= tick - DEADLINE_TICKS) | (self._sums.over_since[buses] >= 0)]
@@ -187,9 +185,18 @@ class Voltage:
                 at_limit[groups.of_bus[out[side != way]]] = False
                 self._judge_overdue(stretch, at, self._without_the_plain(stretch, at, overdue, at_limit), way)
 
+    def _at_limit(self, stretch: Stretch, way: int) -> Array:
+        """(there and on its way, ticks, groups), with a last column for no group."""
+        if way not in self._groups_at_limit:
+            spans = stretch.outputs.arrived, stretch.outputs.arriving
+            each = stretch.groups.reduce(np.minimum, np.array([span.at_limit(way) for span in spans]))
+            self._groups_at_limit[way] = np.concatenate([each, np.zeros((*each.shape[:2], 1), bool)], axis=2)
+        return self._groups_at_limit[way]
+
     def _note_returns(self, stretch: Stretch, at: int, back: Array) -> None:
         """Control has answered if it holds a bus in, and took no longer than its radio and its inverters need."""
-        back = back[~self._answered[back]]
+        if not len(back := back[~self._answered[back]]):
+            return
         back = back[self._plant.side_of(stretch.voltages.bare_pu[at, back]) == self._side[back]]
         plant, groups, block = self._plant, stretch.groups, stretch.block
         for since in self._commands.keys() & self._due_from[back].tolist():
@@ -206,6 +213,8 @@ class Voltage:
         group = stretch.groups.of_bus[overdue]
         plain = at_limit[group]
         self._short[overdue[plain]] = self._lacking[overdue[plain]] = True
+        if np.count_nonzero(at_limit) <= _MAX_SHORT_LISTED:
+            return overdue
         worst_first = group[plain][
             np.argsort(-abs(stretch.voltages.judged_pu[at, overdue[plain]] - self._plant.middle_pu))
         ]
@@ -225,7 +234,9 @@ class Voltage:
         tick, group_of = stretch.first_tick + at, stretch.groups.of_bus[overdue]
         owner = np.where(group_of < 0, -2 - self._plant.zone_of_bus[overdue], group_of)  # or else its zone
         order = np.lexsort((side * stretch.voltages.judged_pu[at, overdue], owner))
-        for buses in np.split(overdue[order], np.flatnonzero(np.diff(owner[order])) + 1):
+        overdue, owner = overdue[order], owner[order]
+        for first, stop in pairwise([0, *((owner[1:] != owner[:-1]).nonzero()[0] + 1).tolist(), len(owner)]):
+            buses = overdue[first:stop]
             group, since = int(stretch.groups.of_bus[buses[0]]), int(self._due_from[buses].min())
             added_up = tick - since < DEADLINE_TICKS
             elapsed_s = max(tick - since, DEADLINE_TICKS) / TICKS_PER_S
