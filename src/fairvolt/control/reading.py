@@ -172,7 +172,7 @@ class Reading(Meter):
                 lane.read(view[tile, i], applied[lane.row])
             for i in range(width(self, tile)):
                 lane = self[tile, i]
-                lane.add_margins(view[tile, i].sun, applied[lane.row], 0.0)
+                lane.add_margins(view[tile, i].sun, applied[lane.row])
 
     @inlined
     def read(self, view: LaneView, applied: float) -> None:
@@ -197,7 +197,7 @@ class Reading(Meter):
         self.swing.follow_sun(self._curtail_in_full_sun, sun)
 
     @inlined
-    def add_margins(self, sun: float, applied: float, lone_pu: float) -> None:
+    def add_margins(self, sun: float, applied: float, lone_pu: float = 0) -> None:
         """`lone_pu` is the part of its reading that no neighbor shares, and so tells nothing of the load."""
         for side in range(2):
             direction, shift_pu = direction_of(side), self.shift_pu[side]
@@ -205,8 +205,8 @@ class Reading(Meter):
             shared_pu = strain_pu - maximum(-direction * lone_pu, 0)
             margin_pu, limit_margin_pu = _margins_pu(self._margin_terms_pu[side], shared_pu, sun, direction * applied)
             self.own_strain_pu[side] = strain_pu + shift_pu
-            self.strain_pu[side] = strain_pu + maximum(margin_pu, 0) * self.seeing + shift_pu
-            self.limit_strain_pu[side] = strain_pu + maximum(limit_margin_pu, 0) * self.seeing + shift_pu
+            self.strain_pu[side] = single(strain_pu + maximum(margin_pu, 0) * self.seeing) + shift_pu
+            self.limit_strain_pu[side] = single(strain_pu + maximum(limit_margin_pu, 0) * self.seeing) + shift_pu
 
     @inlined
     def _find_stuck(self, repeated: bool, applied: float) -> None:
