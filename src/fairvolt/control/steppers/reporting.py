@@ -58,7 +58,7 @@ class Reporter(LaneState):
     @compiled
     def report(self, passed_s: float, sun: float) -> None:
         reading = self.reading
-        reading.add_margins(sun, self._applied, 0.0)
+        reading.add_margins(sun, self._applied)
         sure, helped_pu = reading.seeing and not reading.stuck, reading.swing.voltage_pu(self._applied)
         self._unsure_s = (self._unsure_s + passed_s) * (not sure)
         self.offering = sure or self._unsure_s > _UNSURE_S
