@@ -10,7 +10,7 @@ from zone_runs import EVENING, NOON, voltages_pu, zone
 
 from fairvolt.commissioning.commission import commission
 from fairvolt.control.reading import HIGH, LOW, Reading
-from fairvolt.control.rule import Lanes, View
+from fairvolt.control.rule import View
 from fairvolt.control.settings import NOBODY
 from fairvolt.scenario.events import with_events
 from fairvolt.scenario.links import graph
@@ -55,7 +55,7 @@ def test_with_its_margins_a_zone_sees_its_worst_bus(devices, weather, ratio, sid
     world = replace(zone(devices), source_pu=1.0 if side == LOW else 1.03, **weather)
     fleet, v_pu = commission(world), voltages_pu(world, ratio)
     everyone = np.ones(devices, bool)
-    reading = Reading.of(Lanes(fleet.settings, fleet.neighbors, everyone))
+    (reading := Reading(devices)).start(fleet.settings)
     sun = np.where(world.devices.kind == SOLAR, world.solar, np.nan).astype(np.float32)
     view = View(None, v_pu[world.devices.bus].astype(np.float32), everyone, None, sun, None, None)
     reading.step(view.lanes, np.full(devices, ratio, np.float32))

@@ -7,7 +7,7 @@ from zone_runs import zone
 from fairvolt.commissioning.commission import commission
 from fairvolt.compiled import kernel
 from fairvolt.control.reading import Reading
-from fairvolt.control.rule import Lanes, View
+from fairvolt.control.rule import View
 from fairvolt.control.rules import find_rule
 from fairvolt.control.rules.corridor.act.droop import EASING, HOLDING, PUSHING, RESTING, Conduct, Droop
 from fairvolt.control.rules.corridor.regulators.terms import Terms
@@ -28,9 +28,9 @@ class Bench:
         fleet = commission(zone(10)).take(np.array([9]))
         for name, value in {"margin_pu": 0, **settings}.items():
             fleet.settings[name] = value
-        lanes = Lanes(fleet.settings, fleet.neighbors, ~NO)
-        self.reading, self.droop, self.silent_s = Reading.of(lanes), Droop(1), 0.0
-        self.droop.start(lanes.settings, Terms(lanes.settings))
+        self.reading, self.droop, self.silent_s = Reading(1), Droop(1), 0.0
+        self.reading.start(fleet.settings)
+        self.droop.start(fleet.settings, Terms(fleet.settings))
         self.rng = np.random.default_rng(0)
 
     def hold(self, v_pu, seconds, common=0.0, hearing=True, on_curve=NO):

@@ -22,7 +22,6 @@ from fairvolt.compiled import (
     width,
 )
 from fairvolt.control.rows import LaneState
-from fairvolt.control.rule import Lanes
 from fairvolt.control.settings import MOST_WARD_MARGIN_PU
 from fairvolt.control.view import LaneView
 from fairvolt.units import TICK_S, Array
@@ -145,13 +144,6 @@ class Reading(Meter):
     _noisy: Flag
     _margin_terms_pu: _MarginTerms  # all 0 for a lane with no unmetered buses in its care
     _ward_terms_pu: _MarginTerms
-
-    @classmethod
-    def of(cls, lanes: Lanes) -> "Reading":
-        """A batch by itself. One that is a part of another is only started."""
-        reading = cls(len(lanes.settings))
-        reading.start(lanes.settings)
-        return reading
 
     def start(self, settings: Array) -> None:
         super().start(settings)
