@@ -4,7 +4,20 @@ from typing import Annotated, NamedTuple
 
 import numpy as np
 
-from fairvolt.compiled import Flags, Floats, array_of, compiled, fmax, fmin, inlined, kernel, tiles, where, width
+from fairvolt.compiled import (
+    Flags,
+    Floats,
+    array_of,
+    compiled,
+    fmax,
+    fmin,
+    inlined,
+    kernel,
+    read_ahead,
+    tiles,
+    where,
+    width,
+)
 from fairvolt.control import guards
 from fairvolt.control.device import Device, Memory, Standing
 from fairvolt.control.droop import SILENCE_S
@@ -64,6 +77,7 @@ def command(
 ) -> None:
     """What few rows do has loops of its own, between those that are vectorized."""
     for tile in range(tiles(devices)):
+        read_ahead(tile, devices, memories.gain, memories.obedience, memories.stopping)
         lanes = range(width(devices, tile))
         for i in lanes:
             _watch(devices[tile, i], memories[tile, i], wanted, fresh)

@@ -4,8 +4,8 @@ from typing import Annotated
 
 import numpy as np
 
-from fairvolt.compiled import Flags, array_of, kernel
-from fairvolt.control.measured import Measurements
+from fairvolt.compiled import Flags, array_of, kernel, tiles, width
+from fairvolt.control.measured import Measured
 from fairvolt.control.rows import RowState
 from fairvolt.signals import CURVE, CURVE_STEP_PU, TAKES_NO_CURVE, Action, carried_curves, curve_digest
 from fairvolt.units import SENSOR, TICKS_PER_S, Array
@@ -22,12 +22,14 @@ class CurveWriter(RowState):
         self._ramp_step = _FULL_STEP * settings["ramp_kw_s"] / TICKS_PER_S
         self._waited_ticks, self._patience_ticks = np.zeros((2, len(settings)), np.int32)
 
-    def step(self, commands: Array, measured: Array, may_write: Array, idle: Array | None = None) -> None:
+    def step(
+        self, commands: Array, measured: Array, seen: Measured, may_write: Array, idle: Array | None = None
+    ) -> None:
         """In place. A curve takes the place of one tick's set-point, unless that is neutral. `idle` rows get none."""
         curve = self._curve if idle is None else self._curve * (idle == 0)
         digest = self._digest if idle is None else curve_digest(curve)
         differs = np.empty(len(digest), bool)
-        if not _compare(measured, digest, self._is_inverter, self._patience_ticks, differs):
+        if not _compare(seen, digest, self._is_inverter, self._patience_ticks, differs):
             return
         if not len(rows := np.flatnonzero(differs & may_write)):
             return
@@ -46,7 +48,7 @@ class CurveWriter(RowState):
 
 @kernel
 def _compare(
-    measured: Measurements,
+    seen: Measured,
     digest: Annotated[Array, array_of(np.uint16)],
     is_inverter: Flags,
     patience_ticks: Annotated[Array, array_of(np.int32)],
@@ -54,11 +56,12 @@ def _compare(
 ) -> bool:
     """Whether any inverter shows another curve than its own."""
     any_differs = False
-    for row in range(len(differs)):
-        shown = measured[row].still_ticks
-        differs[row] = (shown != digest[row]) & (shown != TAKES_NO_CURVE) & is_inverter[row]
-        patience_ticks[row] *= differs[row]
-        any_differs |= differs[row]
+    for tile in range(tiles(seen)):
+        for i in range(width(seen, tile)):
+            row, shown = seen[tile, i].row, seen[tile, i].still_ticks
+            differs[row] = (shown != digest[row]) & (shown != TAKES_NO_CURVE) & is_inverter[row]
+            patience_ticks[row] *= differs[row]
+            any_differs |= differs[row]
     return any_differs
 
 

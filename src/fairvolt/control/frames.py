@@ -12,7 +12,7 @@ from fairvolt.units import Array
 FRAME_LIMIT_BYTES = 99
 MAIL_HEADER_BYTES = 9  # version, sender and addressee
 MAIL_BODY_LIMIT_BYTES = FRAME_LIMIT_BYTES - MAIL_HEADER_BYTES
-_FIRST_BROADCAST = np.uint32(0xFFFF0000)  # no device has such an id, so the lower half of `to` is free for a digest
+FIRST_BROADCAST = np.uint32(0xFFFF0000)  # no device has such an id, so the lower half of `to` is free for a digest
 
 # One field of several frames, where it lies.
 FrameBytes = Annotated[Array, array_of(np.uint8, order="A", read_only=True)]
@@ -22,7 +22,7 @@ Radios = Annotated[Array, array_of(np.uint32, order="A", read_only=True)]
 
 def addressees(frames: Array) -> Array:
     """NOBODY for a broadcast."""
-    return np.where(frames["to"] < _FIRST_BROADCAST, frames["to"], NOBODY)
+    return np.where(frames["to"] < FIRST_BROADCAST, frames["to"], NOBODY)
 
 
 class Mail(NamedTuple):

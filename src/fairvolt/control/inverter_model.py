@@ -34,6 +34,10 @@ def _hurried_lag_s(settings: Array) -> Array:
     return np.minimum(settings["lag_s"], np.maximum(guards.QUICK_LAG_S, _POLLS_TO_FOLLOW * settings["poll_s"]))
 
 
+def is_slow(settings: Array) -> Array:
+    return settings["lag_s"] > _hurried_lag_s(settings)
+
+
 def response_s(settings: Array) -> Array:
     """The mean time from a hurried command to its effect."""
     return np.maximum(settings["poll_s"], TICK_S) / 2 + settings["dead_s"] + _hurried_lag_s(settings)
@@ -61,12 +65,12 @@ class Hurry(LaneState):
 
     @inlined
     def _hurried(self, part: int, wanted: float, in_force: float, may_reverse: bool) -> float:
-        gap, is_slow = self._expected[part] - in_force, self._lag_s > self._quick_s
+        gap, hurries = self._expected[part] - in_force, self._lag_s > self._quick_s
         gap = where(np.isnan(gap), 0.0, gap) * self._decay
         expected = in_force + gap * (abs(gap) > 1e-7)
-        self._expected[part] = where(is_slow, expected, self._expected[part])
+        self._expected[part] = where(hurries, expected, self._expected[part])
         command = guards.hurried(wanted, expected, self._ramp_kw_s, self._lag_s, self._quick_s)
-        return where(is_slow, command * (may_reverse | (command * wanted > 0)), wanted)
+        return where(hurries, command * (may_reverse | (command * wanted > 0)), wanted)
 
 
 class Gain(LaneState):

@@ -14,6 +14,7 @@ from fairvolt.compiled import (
     kernel,
     maximum,
     minimum,
+    read_ahead,
     tiles,
     where,
     width,
@@ -55,6 +56,7 @@ def observe(
 ) -> None:
     """Fills the rows' own lanes of `views`, and the last argument for each battery."""
     for tile in range(tiles(devices)):
+        read_ahead(tile, devices, views, memories.stopping)
         for i in range(width(devices, tile)):
             devices[tile, i].seen.take(measured[devices[tile, i].row])
         if finds_jobs:

@@ -1,11 +1,13 @@
 """The digests that ordinary frames carry, and who asks when they differ."""
 
 from collections.abc import Iterator
+from typing import Annotated
 
 import numpy as np
 
 from fairvolt import chance
-from fairvolt.control.frames import addressees
+from fairvolt.compiled import Flags, Indices, array_of, inlined, kernel
+from fairvolt.control.frames import FIRST_BROADCAST, Delivery, Radios, Zones
 from fairvolt.control.rows import RowState
 from fairvolt.control.settings import NOBODY, Fleet
 from fairvolt.units import Array
@@ -16,12 +18,14 @@ _DOUBT_FACTOR, _MOST_DOUBT = 3.0, 16
 _PATIENCE_TICKS = 8  # before it asks, since a push may be on its way
 _UNSURE = np.uint32(0x5555)  # flips the digest of a radio whose disk may be old
 
+_ByZone = Annotated[Array, array_of(np.uint32, 2)]
+
 
 class Digests:
     """For each row, the zones whose facts it holds, and a digest of each one's."""
 
     def __init__(self, fleet: Fleet, home_zone: Array) -> None:
-        self.zones = np.column_stack([fleet.settings["zone"], home_zone, fleet.relays])
+        self.zones = np.array(np.column_stack([fleet.settings["zone"], home_zone, fleet.relays]), np.uint32, order="C")
         self.values = np.zeros(self.zones.shape, np.uint32)
 
     def go_on_from(self, before: "Digests", rows: Array) -> Array:
@@ -35,19 +39,56 @@ class Digests:
     def zones_of(self, row: int) -> set[int]:
         return set(self.zones[row].tolist())
 
-    def stamp(self, frames: Array, sender_rows: Array, is_unsure: Array | bool) -> None:
-        frames["to"] -= (self._own(sender_rows, frames)[0] ^ _UNSURE * is_unsure) * (frames["to"] == NOBODY)
+    def stamp(self, frames: Array, sender_rows: Array, is_unsure: Array) -> None:
+        _stamp(self.zones, self.values, sender_rows, is_unsure, frames["zone"], frames["to"])
 
-    def compare(self, rows: Array, frames: Array) -> tuple[Array, Array, Array]:
+    def compare(self, heard: Delivery) -> tuple[Array, Array, Array]:
         """For each delivery: whether it bears out its hearer's facts, belies them, and is from one that is unsure."""
-        own, is_followed = self._own(rows, frames)
-        telling, flipped = is_followed & (addressees(frames) == NOBODY), own ^ (NOBODY - frames["to"])
-        same = (flipped == 0) | (is_unsure := flipped == _UNSURE)
-        return telling & same, telling & ~same, is_unsure
+        (agrees, differs, is_unsure), sent = np.empty((3, len(heard.rows)), bool), heard.sent
+        _compare(self.zones, self.values, heard.rows, heard.index, sent["zone"], sent["to"], agrees, differs, is_unsure)
+        return agrees, differs, is_unsure
 
-    def _own(self, rows: Array, frames: Array) -> tuple[Array, Array]:
-        matches = self.zones[rows] == frames["zone"][:, None]
-        return self.values[rows, matches.argmax(axis=1)], matches.any(axis=1)
+
+@inlined
+def _own(zones: Array, values: Array, row: int, zone: int) -> tuple[int, bool]:
+    """That row's digest for a zone, and whether it follows that one."""
+    for column in range(zones.shape[1]):
+        if zones[row, column] == zone:
+            return values[row, column], True
+    return values[row, 0], False
+
+
+@kernel
+def _stamp(
+    zones: _ByZone,
+    values: _ByZone,
+    rows: Indices,
+    is_unsure: Flags,
+    zone: Zones,
+    to: Annotated[Array, array_of(np.uint32, order="A")],
+) -> None:
+    for frame, row in enumerate(rows):
+        if to[frame] == NOBODY:
+            to[frame] -= _own(zones, values, row, zone[frame])[0] ^ _UNSURE * is_unsure[frame]
+
+
+@kernel
+def _compare(
+    zones: _ByZone,
+    values: _ByZone,
+    rows: Indices,
+    index: Indices,
+    zone: Zones,
+    to: Radios,
+    agrees: Flags,
+    differs: Flags,
+    is_unsure: Flags,
+) -> None:
+    for at, row in enumerate(rows):
+        own, is_followed = _own(zones, values, row, zone[index[at]])
+        telling, flipped = is_followed & (to[index[at]] >= FIRST_BROADCAST), own ^ (NOBODY - to[index[at]])
+        is_unsure[at], same = flipped == _UNSURE, (flipped == 0) | (flipped == _UNSURE)
+        agrees[at], differs[at] = telling & same, telling & ~same
 
 
 class Asking(RowState):
@@ -65,9 +106,9 @@ class Asking(RowState):
         self._due_tick[row], self._rest_ticks[row] = 0, _SHORTEST_REST_TICKS
         self._rested_tick[row] = tick + _PATIENCE_TICKS
 
-    def note_same(self, rows: Array, senders: Array, zones: Array) -> None:
-        self._doubt[rows] = 0
-        self._due_tick[rows[(self._whom[rows] == senders) & (self._zone[rows] == zones)]] = 0
+    def note_same(self, heard: Delivery, agrees: Array) -> None:
+        rows, index, sender, zone = heard.rows, heard.index, heard.sent["sender"], heard.sent["zone"]
+        _drop_doubts(self._doubt, self._due_tick, self._whom, self._zone, rows, index, sender, zone, agrees)
 
     def note_different(self, tick: int, rows: Array, frames: Array, hearers: Array) -> None:
         order = np.lexsort((frames["zone"], frames["sender"], rows))
@@ -90,3 +131,22 @@ class Asking(RowState):
         """Each row that asks now, whom, and about which zone."""
         rows = np.flatnonzero((self._due_tick == tick) & running)
         return zip(rows.tolist(), self._whom[rows].tolist(), self._zone[rows].tolist(), strict=True)
+
+
+@kernel
+def _drop_doubts(
+    doubt: Indices,
+    due_tick: Indices,
+    whom: Indices,
+    about: Indices,
+    rows: Indices,
+    index: Indices,
+    sender: Radios,
+    zone: Zones,
+    agrees: Flags,
+) -> None:
+    for at, row in enumerate(rows):
+        if agrees[at]:
+            doubt[row] = 0
+            if whom[row] == sender[index[at]] and about[row] == zone[index[at]]:
+                due_tick[row] = 0

@@ -16,7 +16,7 @@ from fairvolt.control.facts.holder import Holder
 from fairvolt.control.facts.letters import Summary, bucket_of, is_about_facts
 from fairvolt.control.frames import Delivery, Mail, addressees
 from fairvolt.control.registry.records import Entry
-from fairvolt.control.rows import every
+from fairvolt.control.rows import every, whole
 from fairvolt.control.settings import NOBODY, Fleet
 from fairvolt.units import Array
 
@@ -124,19 +124,20 @@ class Facts:
             for row, mail in dict.fromkeys(letters):
                 self._read(row, mail)
         if self._holders or not (every(plain := heard.sent["to"] == NOBODY) or every(plain[heard.index])):
-            self._compare(heard.rows, heard.frames)
-            heard = heard._replace(sent=heard.sent.copy())
+            self._compare(heard)
+            heard = heard._replace(sent=whole(heard.sent).copy().view(heard.sent.dtype))
             heard.sent["to"] = addressees(heard.sent)
             self._see_to_disk(written)
             self._send(running)
         return heard
 
-    def compare(self, rows: Array, frames: Array) -> tuple[Array, Array, Array]:
-        return self._digests.compare(rows, frames)
+    def compare(self, heard: Delivery) -> tuple[Array, Array, Array]:
+        return self._digests.compare(heard)
 
     def stamp(self, frames: Array, sender_rows: Array) -> None:
         if self._holders or self.unsure:
-            self._digests.stamp(frames, sender_rows, bool(self.unsure) and np.isin(frames["sender"], [*self.unsure]))
+            is_unsure = np.isin(frames["sender"], [*self.unsure]) if self.unsure else np.zeros(len(frames), bool)
+            self._digests.stamp(frames, sender_rows, is_unsure)
 
     def take_changed(self, among: Iterable[int] | None = None) -> set[int]:
         """Their frames show the new digests only from now on, when they act on those facts."""
@@ -184,12 +185,12 @@ class Facts:
         for after_ticks in _LINK_PUSH_TICKS * bool(self._has_only_links[row] and fact.kind == FactKind.SWITCH):
             self._pushes[self._tick + after_ticks + is_first].append((holder, fact.key))
 
-    def _compare(self, rows: Array, frames: Array) -> None:
-        agrees, differs, _ = self._digests.compare(rows, frames)
+    def _compare(self, heard: Delivery) -> None:
+        agrees, differs, _ = self._digests.compare(heard)
         if np.count_nonzero(differs):
-            self.differing = np.flatnonzero(differs)
-            self._asking.note_different(self._tick, rows[differs], frames[differs], self._hearers)
-        self._asking.note_same(rows[agrees], frames["sender"][agrees], frames["zone"][agrees])
+            self.differing = at = np.flatnonzero(differs)
+            self._asking.note_different(self._tick, heard.rows[at], heard.sent[heard.index[at]], self._hearers)
+        self._asking.note_same(heard, agrees)
 
     def _summarize(self, holder: Holder, to: int, zone: int, is_reply: bool) -> None:
         self._mail.append(Mail(holder.device, to, Summary(zone, is_reply, holder.buckets(zone)).encode()))

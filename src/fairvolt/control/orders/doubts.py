@@ -42,8 +42,9 @@ class Doubts:
         rows = fleet.settings["id"].searchsorted(np.array([*self.of], np.uint32))
         devices = dict(zip(rows.tolist(), self.of, strict=True))
         own = np.isin(heard.rows, rows)
-        hearers, frames = heard.rows[own], heard.sent[heard.index[own]]
-        agrees, differs, is_unsure = facts.compare(hearers, frames)
+        heard = heard._replace(rows=heard.rows[own], index=heard.index[own])
+        hearers, frames = heard.rows, heard.frames
+        agrees, differs, is_unsure = facts.compare(heard)
         agrees &= frames["zone"] == fleet.settings["zone"][hearers]
         for row, sender, unsure in zip(hearers[agrees], frames["sender"][agrees], is_unsure[agrees], strict=True):
             hosts = placement.neighbor_hosts[row, fleet.neighbors[row] == sender].tolist()

@@ -39,8 +39,9 @@ class Columns(RowState):
         _read_inverters(measured, self.commands, self._soc_per_kwh, soc, inverter_scale)
         return Standing(self.member & running, self.scale, soc, inverter_scale, self.ready & running)
 
-    def set_commands(self, measured: Array, kw: Array, kvar: Array) -> None:
-        _set_commands(self.commands, measured, kw, kvar)
+    def set_commands(self, kw: Array, kvar: Array) -> None:
+        """They answer the measurements that `standing` was given."""
+        _set_commands(self.commands, kw, kvar)
 
 
 @kernel
@@ -63,6 +64,7 @@ def _read_inverters(
 ) -> None:
     for row in range(len(soc)):
         seen, command = measured[row], commands[row]
+        command.tick = seen.tick
         gained = seen.in_kwh * soc_per_kwh[row, 0] - seen.out_kwh * soc_per_kwh[row, 1]
         soc[row] += where(soc_per_kwh[row, 0] != 0, gained, 0.0)
         inverter_scale[row] = where(
@@ -71,7 +73,6 @@ def _read_inverters(
 
 
 @kernel
-def _set_commands(commands: _Commands, measured: Measurements, kw: Floats, kvar: Floats) -> None:
+def _set_commands(commands: _Commands, kw: Floats, kvar: Floats) -> None:
     for row in range(len(commands)):
-        command = commands[row]
-        command.tick, command.kw, command.kvar = measured[row].tick, kw[row], kvar[row]
+        commands[row].kw, commands[row].kvar = kw[row], kvar[row]

@@ -174,10 +174,10 @@ class Registry:
                 self._step_owner(row, device, measured[row] if fresh[row] else None, is_noted)
         return self.columns.standing(measured, running)
 
-    def commands(self, measured: Array, fresh: Array, outcome: Outcome) -> tuple[Array, Array]:
+    def commands(self, fresh: Array, outcome: Outcome) -> tuple[Array, Array]:
         """Last in a tick: a command for every row, and which of them to send."""
         commands = self.columns.commands
-        self.columns.set_commands(measured, outcome.kw, outcome.kvar)
+        self.columns.set_commands(outcome.kw, outcome.kvar)
         wanted = outcome.usable & self.columns.ready
         if not every(self.epochs.held):
             assert self.epochs.held[wanted].all(), "a controller commands without an epoch"
