@@ -35,7 +35,7 @@ def impedance_steps(steps, warm):
             for _ in range(steps):
                 v = v - equations.step(factors, y, v, kva, current)[0]
             last[0] = v if warm else last[0]
-            return np.abs(network._meters.times(v))
+            return np.abs(network._meters.across.times(v))
 
         return solve
 

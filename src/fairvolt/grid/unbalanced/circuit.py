@@ -6,6 +6,7 @@ A row is a line of buses.csv: a place where voltage is read and a device can con
 
 from collections.abc import Mapping
 from dataclasses import MISSING, dataclass, fields
+from functools import cached_property
 
 import numpy as np
 from scipy import sparse
@@ -123,7 +124,8 @@ class Circuit:
     resized_load_own_kvar: Array | None = None  # (loads, KVAR_ROWS): what each draws on those rows, beside that
 
     def arrays(self) -> dict[str, Array]:
-        return {"format": np.array(FORMAT), **{name: array for name, array in vars(self).items() if array is not None}}
+        own = {field.name: getattr(self, field.name) for field in fields(self)}
+        return {"format": np.array(FORMAT), **{name: array for name, array in own.items() if array is not None}}
 
     @classmethod
     def from_arrays(cls, arrays: Mapping[str, Array]) -> "Circuit":
@@ -148,7 +150,7 @@ class Circuit:
         """Each switched element's admittance among its nodes."""
         return self.switch_y[self.neutral_block + positions]
 
-    @property
+    @cached_property
     def neutral_block(self) -> Array:
         """For each stepper, the row of `switch_y` that position 0 has, or would have."""
         lowest, highest = self.switch_range.T

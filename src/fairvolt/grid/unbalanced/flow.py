@@ -36,9 +36,8 @@ class Case(NamedTuple):
     kva: Array  # drawn by each branch
     current: Array  # into each node
 
-    def equals(self, other: "Case") -> bool:
-        same_sources = self.current is other.current or np.array_equal(self.current, other.current)
-        return self.y is other.y and same_sources and not np.count_nonzero(self.kva != other.kva)
+    def has_wires_and_sources_of(self, other: "Case") -> bool:
+        return self.y is other.y and (self.current is other.current or np.array_equal(self.current, other.current))
 
 
 @dataclass(frozen=True)
@@ -61,7 +60,7 @@ class Track:
         if self.went is None:
             return self.v
         kva, v = self.went
-        share = complex(np.vdot(kva, change_kva)).real / (complex(np.vdot(kva, kva)).real + 1e-12)
+        share = float(np.vdot(kva, change_kva).real) / (float(np.vdot(kva, kva).real) + 1e-12)
         return self.v + min(max(share, -1), 1.5) * v
 
 
@@ -80,8 +79,8 @@ class Flow:
     def solve(self, case: Case) -> Array:
         """The node voltages. Neither they nor the case's arrays may be changed afterward."""
         track = self._track_for(case) if self._tracks else Track(case, self.v)
-        if not (self._tracks and track.case.equals(case)):
-            change_kva = case.kva - track.case.kva
+        change_kva = case.kva - track.case.kva
+        if np.count_nonzero(change_kva) or not (self._tracks and track.case.has_wires_and_sources_of(case)):
             v = self._follow(track, track.guess(change_kva), case)
             v = self._creep(track.v, case) if v is None else v
             track.went = (change_kva, v - track.v) if track.case.y is case.y else None

@@ -4,11 +4,14 @@ from collections.abc import Iterable, Sequence
 from copy import copy
 from dataclasses import replace
 from functools import cached_property, partial
-from typing import TypeAlias
+from itertools import product
+from typing import NamedTuple, TypeAlias
 
 import numpy as np
 from scipy import sparse
 
+from fairvolt.array_types import GivenComplexes
+from fairvolt.compiled import Doubles, Indices, kernel
 from fairvolt.errors import InputError
 from fairvolt.grid.network import Rest
 from fairvolt.grid.programs import opening_job_kw
@@ -19,7 +22,7 @@ from fairvolt.grid.unbalanced.equipment import Equipment, Ratings, Stress
 from fairvolt.grid.unbalanced.flow import Case, Flow
 from fairvolt.grid.unbalanced.ideal_regulators import IdealRegulators
 from fairvolt.grid.unbalanced.reduction import reduce
-from fairvolt.grid.unbalanced.rows import RealRows, Rows
+from fairvolt.grid.unbalanced.rows import RealRows, Rows, magnitude_of
 from fairvolt.grid.unbalanced.sections import Sections, centered, find_sections, tap_margin_pu
 from fairvolt.grid.unbalanced.standby import CORNERS, Corner, changed_settings, standby_controls
 from fairvolt.grid.unbalanced.steppers import StepperControls
@@ -35,6 +38,19 @@ Weather: TypeAlias = tuple[Array, Array, Array, Array]  # the arguments of `volt
 MOST_SETTLING_ROUNDS = 100
 _KEPT_ADMITTANCES = 16
 AGAIN = "an imported scenario takes its wires and loads from circuit.npz; change the feeder and import it again"
+
+
+class _Meters(NamedTuple):
+    across: Rows
+    joint: Indices  # buses that only join others
+    joined: RealRows  # the mean that each of those shows
+
+    @kernel
+    def read(self, v: GivenComplexes, v_pu: Doubles) -> None:
+        for bus in range(len(v_pu)):
+            v_pu[bus] = magnitude_of(self.across.row_times(bus, v))
+        for at in range(len(self.joint)):
+            v_pu[self.joint[at]] = self.joined.row_times(at, v_pu)
 
 
 class UnbalancedNetwork:
@@ -55,7 +71,7 @@ class UnbalancedNetwork:
         meters = across(circuit.row_nodes, circuit.row_scale, nodes)[row_of_bus]
         self._joint = np.flatnonzero((circuit.row_nodes[row_of_bus] == GROUND).all(axis=1))
         device_wiring = wiring[devices.bus]
-        self._joint_wiring, self._device_wiring = RealRows.of(wiring[self._joint]), RealRows.of(device_wiring)
+        self._device_wiring = RealRows.of(device_wiring)
         fed = np.unique(device_wiring.indices)
         feed = device_wiring[:, fed].T.tocsr()
 
@@ -65,7 +81,8 @@ class UnbalancedNetwork:
         branches = sparse.vstack([across(loads["nodes"], loads["scale"], nodes), meters[fed]], format="csr")
         kept, y, expand = _reduced(circuit, branches)
         meters = meters @ expand
-        self._meters, self._bus_count = Rows.of(meters), meters.shape[0]
+        self._meters = _Meters(Rows.of(meters), self._joint, RealRows.of(wiring[self._joint]))
+        self._bus_count = meters.shape[0]
         self._place = np.full(nodes + 1, GROUND)
         self._place[kept] = np.arange(len(kept))
         self._ratings, self._expand = Ratings.from_arrays(scenario.circuit), expand
@@ -97,11 +114,9 @@ class UnbalancedNetwork:
     def voltages(self, kw: Array, kvar: Array, load: Array, source_pu: Array) -> Array:
         shape, cases = _cases(kw, kvar, load, source_pu)
         v_pu = np.empty((*shape, self._bus_count))
+        y = self._admittance()
         for index, case in cases:
-            out = v_pu[index]
-            self._meters.magnitudes(self._solve(*self._demand(*case)), out)
-            if len(self._joint):
-                out[self._joint] = self._joint_wiring.times(out)
+            self._meters.read(self._flow.solve(Case(y, *self._demand(*case))), v_pu[index])
         return v_pu
 
     @cached_property
@@ -185,10 +200,10 @@ class UnbalancedNetwork:
     def _admittance(self) -> Rows:
         """With the steppers where they are. The last few are kept, since the audit goes back and forth."""
         positions = np.asarray(self.steppers, np.int16)
-        y = self._admittances.pop(positions.tobytes(), None)
+        y = self._admittances.pop(key := positions.tobytes(), None)
         if len(self._admittances) >= _KEPT_ADMITTANCES:
             del self._admittances[next(iter(self._admittances))]
-        y = self._admittances[positions.tobytes()] = y or self._equations.admittance(self.circuit.blocks(positions))
+        y = self._admittances[key] = y or self._equations.admittance(self.circuit.blocks(positions))
         return y
 
     def _settle(self, kva: Array, current: Array) -> tuple[int, ...]:
@@ -302,6 +317,6 @@ def _cases(*inputs: Array) -> tuple[tuple[int, ...], Iterable[tuple[tuple[int, .
     """The shape of the batch, and its cases in order, so that each solution starts from its neighbor's."""
     if not (shapes := [values.shape[:-1] for values in inputs if values.ndim > 1]):
         return (), [((), inputs)]
-    shape = np.broadcast_shapes(*shapes)
-    whole = [np.broadcast_to(values, (*shape, values.shape[-1])) for values in inputs]
-    return shape, ((index, [values[index] for values in whole]) for index in np.ndindex(shape))
+    shape = np.broadcast_shapes(*shapes) if len(set(shapes)) > 1 else shapes[0]
+    whole = [each if each.shape[:-1] == shape else np.broadcast_to(each, (*shape, each.shape[-1])) for each in inputs]
+    return shape, ((index, [values[index] for values in whole]) for index in product(*map(range, shape)))

@@ -6,7 +6,7 @@ from typing import NamedTuple
 import numpy as np
 from scipy import sparse
 
-from fairvolt.array_types import Complexes, DoubleTable, GivenComplexes, GivenDoubleTable, Uint32s
+from fairvolt.array_types import Complexes, DoubleTable, GivenComplexes, GivenDoubles, GivenDoubleTable, Uint32s
 from fairvolt.compiled import Doubles, inlined, kernel
 from fairvolt.units import Array
 
@@ -47,14 +47,24 @@ class RealRows(NamedTuple):
     def of(cls, matrix: sparse.csr_array) -> "RealRows":
         return cls(matrix.indptr.astype(np.uint32), matrix.indices.astype(np.uint32), matrix.data.astype(float))
 
+    @inlined
+    def row_times(self, row: int, x: Array) -> float:
+        total = 0.0
+        for entry in range(self.start[row], self.start[row + 1]):
+            total += self.value[entry] * x[self.column[entry]]
+        return total
+
     def row(self, row: int, columns: int) -> Array:
         entries = slice(self.start[row], self.start[row + 1])
         return np.bincount(self.column[entries], self.value[entries], columns).astype(float)
 
     def times(self, x: Array) -> Array:
         """Leading axes are batches."""
+        if x.ndim == 1:
+            _real_times(self, np.ascontiguousarray(x, float), product := np.empty(len(self.start) - 1))
+            return product
         cases = np.ascontiguousarray(x, float).reshape(prod(x.shape[:-1]), x.shape[-1])
-        _real_times(self, cases, product := np.empty((len(self.start) - 1, len(cases))))
+        _real_times_each(self, cases, product := np.empty((len(self.start) - 1, len(cases))))
         return product.T.reshape(*x.shape[:-1], len(product))
 
 
@@ -70,10 +80,13 @@ def _times(rows: Rows, v: GivenComplexes, product: Complexes) -> None:
 
 
 @kernel
-def _real_times(rows: RealRows, cases: GivenDoubleTable, product: DoubleTable) -> None:
+def _real_times(rows: RealRows, x: GivenDoubles, product: Doubles) -> None:
+    for row in range(len(product)):
+        product[row] = rows.row_times(row, x)
+
+
+@kernel
+def _real_times_each(rows: RealRows, cases: GivenDoubleTable, product: DoubleTable) -> None:
     for case in range(len(cases)):
         for row in range(len(product)):
-            total = np.float64(0)
-            for entry in range(rows.start[row], rows.start[row + 1]):
-                total += rows.value[entry] * cases[case, rows.column[entry]]
-            product[row, case] = total
+            product[row, case] = rows.row_times(row, cases[case])
