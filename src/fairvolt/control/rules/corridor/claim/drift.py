@@ -40,12 +40,12 @@ class Drift(LaneState):
         self._allowed = terms.claims_for_drift[:]
 
     @inlined
-    def step(self, claims: Claims) -> None:
-        if claims.needs.sensed.age_ticks % _SAMPLE_TICKS == 0 and self._allowed:
-            self._sample(claims)
+    def is_due(self, needs: Needs) -> bool:
+        return self._allowed and needs.sensed.age_ticks % _SAMPLE_TICKS == 0
 
     @compiled
-    def _sample(self, claims: Claims) -> None:
+    def step(self, claims: Claims) -> None:
+        """When it is due."""
         needs = claims.needs
         # A claim on the present looks like a drift while it spreads.
         calm = minimum(needs.prior.calm_s, needs.sensed.since_shock_s) > _SPREAD_SHARE * claims.timetable.crossing_s

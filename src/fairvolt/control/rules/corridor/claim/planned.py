@@ -1,6 +1,10 @@
 """Claims for the first knot that the whole group can move toward together, so that it stays fair."""
 
-from fairvolt.compiled import F32, compiled, inlined, maximum, minimum, single
+from typing import Annotated, Any
+
+import numpy as np
+
+from fairvolt.compiled import F32, cells, inlined, maximum, minimum, single, where
 from fairvolt.control.reading import HIGH, LOW, direction_of
 from fairvolt.control.rows import LaneState
 from fairvolt.control.rules.corridor.claim.claims import Claims
@@ -15,12 +19,23 @@ from fairvolt.units import Array
 _FIRST_TURN = 0.7  # in slots: how long the others leave a renewal to the lane that set the bound,
 _TURN_PER_RATIO = 8.0  # and how much longer for each unit of ratio that they need less
 
+_ByRank = Annotated[Any, cells(np.float64, 2)]
+
 
 class Planning(LaneState):
+    """For one side and then the other: `consider`, `weigh` and `claim`."""
+
     _recharge: Recharge
     _raise_gain: F32
     _spreading_gain: F32
     _release_share: F32
+    # Pushes for that side.
+    _now: F32
+    _planned: F32  # at the horizon,
+    _before: F32  # and a knot earlier
+    _recharging: F32
+    _exact: _ByRank
+    _eased: _ByRank
 
     def start(self, settings: Array, options: Options) -> None:
         self._recharge.start(settings, options)
@@ -28,54 +43,54 @@ class Planning(LaneState):
         self._release_share = options.release_share
 
     @inlined
-    def step(self, claims: Claims, common: float, charge_drift: float) -> None:
-        """For a lane that is able to claim."""
-        plan, far = claims.plan, claims.timetable.horizon()
-        for side in range(2):
-            direction = direction_of(side)
-            recharge = self._recharge.push(claims, side, direction * charge_drift, far)
-            planned = direction * plan.ratio[far]
-            floor = planned - LOOKOUT_RATIO if planned < 0 else maximum(plan.need(side, LIMIT, far), 0)
-            if claims.needs.may_need(side, floor) or claims.made_lately(side) or recharge > 0:
-                self._plan_side(claims, side, far, direction * common, recharge)
+    def consider(self, claims: Claims, side: int, common: float, charge_drift: float) -> bool:
+        """For a lane that is able to claim. Says whether it may have to."""
+        plan, far, direction = claims.plan, claims.timetable.horizon(), direction_of(side)
+        self._recharging = self._recharge.push(claims, side, direction * charge_drift, far)
+        self._now, self._before, self._planned = (
+            direction * common,
+            direction * plan.ratio[far - 1],
+            direction * plan.ratio[far],
+        )
+        floor = self._planned - LOOKOUT_RATIO if self._planned < 0 else maximum(plan.need(side, LIMIT, far), 0)
+        return claims.needs.may_need(side, floor) or claims.made_lately(side) or self._recharging > 0
 
-    @compiled
-    def _plan_side(self, claims: Claims, side: int, far: int, now: float, recharge: float) -> None:
-        needs, plan = claims.needs, claims.plan
-        planned, reached = direction_of(side) * plan.ratio[far], needs.helped(side)
+    @inlined
+    def weigh(self, claims: Claims, side: int) -> None:
+        """What it needs, and the same with only a share of its slack released. Quicker for a tile than for a few."""
+        needs, now, reached = claims.needs, self._now, claims.needs.helped(side)
         # While a claim on the present spreads, its shortfall must not be counted again.
         spreading = needs.prior.calm_s < claims.timetable.notice_s()
         spreading |= needs.voltage.strain_pu[side] > needs.own.pressed_pu
-        if spreading:
-            base, gain, extra_pu = minimum(reached, now), self._spreading_gain, single(0)
-        else:
-            base, gain, extra_pu = reached, self._raise_gain, needs.overdue_pu(side)
-        guard, limit = needs.pushes(side, base, needs.limits.gain(gain), single(1), extra_pu)
-        before = maximum(direction_of(side) * plan.ratio[far - 1], reached)
-        exact = needs.limits.planned(Pushes(maximum(guard, recharge), limit), side, before, claims.timetable.period_s)
+        gain = needs.limits.gain(where(spreading, self._spreading_gain, self._raise_gain))
+        base, extra_pu = where(spreading, minimum(reached, now), reached), where(spreading, 0.0, needs.overdue_pu(side))
+        guard, limit = needs.reckon(side, base, gain, single(1), extra_pu)
+        wanted, before = Pushes(maximum(guard, self._recharging), limit), maximum(self._before, reached)
+        self._exact[GUARD], self._exact[LIMIT] = needs.limits.planned(wanted, side, before, claims.timetable.period_s)
+        release = maximum(needs.limits.least_spill_release * (side == HIGH), self._release_share)
+        base = where(spreading, now, maximum(reached, now))
+        self._eased[GUARD], self._eased[LIMIT] = needs.reckon(side, base, 0, release)
+
+    @inlined
+    def claim(self, claims: Claims, side: int) -> None:
+        needs, now, planned = claims.needs, self._now, self._planned
+        eased = exact = Pushes(self._exact[GUARD], self._exact[LIMIT])
         # A bus that can bear the other side's push stays quiet until that push comes near what it can bear.
         opposed = planned < 0
         if not exact.guard > (planned - LOOKOUT_RATIO if opposed else -maximum(now, 0)):
             return
-        eased = exact
         if not (opposed or needs.limits.counts_on_taps):
-            eased = self._eased(claims, side, exact, now if spreading else maximum(reached, now))
+            binds = claims.plan.levels[1 - side, GUARD, 1] > 0
+            limit = exact.limit if binds else maximum(exact.limit, self._eased[LIMIT])
+            eased = Pushes(maximum(exact.guard, self._eased[GUARD]), limit)
         if not opposed and needs.awaits_reading(side, now):
             eased = Pushes(maximum(eased.guard, now), eased.limit)
         # A spill has just been withdrawn. To plan it again by the swing would void that trial before it shows.
-        if side == HIGH and reached > SPILLING > maximum(now, planned) and needs.has_room():
+        if side == HIGH and needs.helped(side) > SPILLING > maximum(now, planned) and needs.has_room():
             exact, eased = exact.at_most(1 + FREE_SPILL), eased.at_most(1 + FREE_SPILL)
-        spare = minimum(SPARE_RATIO, KEEP_PU / needs.voltage.swing.inject) * (exact.guard > recharge)
+        spare = minimum(SPARE_RATIO, KEEP_PU / needs.voltage.swing.inject) * (exact.guard > self._recharging)
         if opposed or eased.guard > 0:
-            _bid(claims, side, exact, eased, spare, far)
-
-    @inlined
-    def _eased(self, claims: Claims, side: int, exact: Pushes, base: float) -> Pushes:
-        """With only a share of its slack released."""
-        release = maximum(claims.needs.limits.least_spill_release * (side == HIGH), self._release_share)
-        guard, limit = claims.needs.pushes(side, base, 0, release)
-        binds = claims.plan.levels[1 - side, GUARD, 1] > 0
-        return Pushes(maximum(exact.guard, guard), exact.limit if binds else maximum(exact.limit, limit))
+            _bid(claims, side, exact, eased, spare, claims.timetable.horizon())
 
 
 @inlined

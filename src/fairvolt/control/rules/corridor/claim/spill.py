@@ -50,15 +50,25 @@ class Spill(LaneState):
         self._far = self._leased[:] & (settings["swing_pu"][:, 2] > _FAR_SHARE * settings["zone_swing_pu"])
 
     @inlined
+    def watch(self, claims: Claims) -> bool:
+        """Says whether its zone spills."""
+        spilling = claims.plan.ratio[1] < -SPILLING
+        self._peak_pu = maximum(self._peak_pu - _DRIFT_PU, minimum(claims.needs.voltage.strain_pu[HIGH], BAND_PU))
+        self._widest_pu *= spilling
+        return spilling
+
+    @inlined
+    def is_leased(self, claims: Claims) -> bool:
+        return self._leased and claims.plan.levels[HIGH, GUARD, 1] >= _SPILLING_LEVEL
+
+    @inlined
     def step(self, claims: Claims) -> None:
         needs, crossing_s, spilling = claims.needs, claims.timetable.crossing_s, claims.plan.ratio[1] < -SPILLING
-        self._peak_pu = maximum(self._peak_pu - _DRIFT_PU, minimum(needs.voltage.strain_pu[HIGH], BAND_PU))
         if spilling and crossing_s > _WIDE_S and needs.own.able and not needs.limits.keeps_spill:
             self._withdraw(claims)
-        if claims.plan.levels[HIGH, GUARD, 1] >= _SPILLING_LEVEL and self._leased:
+        if self.is_leased(claims):
             self._lease(claims)
         if not spilling:
-            self._widest_pu = 0.0
             return
         if needs.own.idle_spill_s > maximum(_LATEST_S - crossing_s, LAPSE_S) and needs.own.able:
             self._end_overdue(claims)

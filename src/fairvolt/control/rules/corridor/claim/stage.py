@@ -1,7 +1,8 @@
 """The claims of one tick. Each sees what those before it have put into the plan, so their order matters."""
 
-from fairvolt.compiled import inlined, kernel
+from fairvolt.compiled import Flag, compiled, inlined, kernel, tiles, width
 from fairvolt.control.droop import SILENCE_S
+from fairvolt.control.reading import HIGH, LOW
 from fairvolt.control.rows import LaneState
 from fairvolt.control.rule import Lanes
 from fairvolt.control.rules.corridor.agree.draft import Draft
@@ -16,6 +17,7 @@ from fairvolt.control.rules.corridor.claim.urgent import (
     Foresight,
     Pressing,
     claim_anew,
+    is_pressed,
     object_to,
     resume,
     take_over,
@@ -27,7 +29,7 @@ from fairvolt.control.rules.corridor.need.values import Needs
 from fairvolt.control.rules.corridor.options import Options
 from fairvolt.control.rules.corridor.plan import GIVEN_UP, NEVER, SPARE_RATIO
 from fairvolt.control.rules.corridor.regulators.terms import Terms
-from fairvolt.control.rules.corridor.thresholds import GIVEN_UP_S
+from fairvolt.control.rules.corridor.thresholds import GIVEN_UP_S, LAPSE_S
 from fairvolt.control.sending import Links
 from fairvolt.control.view import LaneView
 from fairvolt.units import TICK_S
@@ -47,6 +49,11 @@ class Claim(LaneState):
     _planning: Planning
     _capping: Capping
     _conflict: Conflict
+    # In this tick.
+    _stirred: Flag  # it may have cause to claim the present
+    _surveyed: Flag  # a conflict
+    _plans: Flag
+    _bids: Flag
 
     def __init__(self, lanes: Lanes, terms: Terms, options: Options) -> None:
         super().__init__(len(settings := lanes.settings))
@@ -59,40 +66,81 @@ class Claim(LaneState):
             part.start(settings, terms)
 
     def step(self, view: LaneView, news: News, needs: Needs, draft: Draft) -> Claimed:
-        if self._open(view, news, needs, draft, self._roll_call.links, self._roll_call.unheard):
+        given = view, news, needs, draft, self._roll_call.links, self._roll_call.unheard
+        if self._step(*given, False):
             self._conflict.weigh()
-        self._close(view, needs, draft)
+            self._step(*given, True)
         return self.claimed
 
     @kernel
-    def _open(self, view: LaneView, news: News, needs: Needs, draft: Draft, links: Links, unheard: Unheard) -> bool:
-        """Says whether any lane is in a conflict."""
-        in_conflict = False
-        for row in range(len(self)):
-            lane = self[row]
-            claims = lane._claims(needs.at(row), draft[row])
-            lane._begin(claims)
-            lane._claim_present(claims, view[row], news, links, unheard)
-            lane._drift.step(claims)
-            if lane._conflict.is_open(claims):
-                lane._conflict.survey(claims, lane._capping)
-                in_conflict = True
-        return in_conflict
+    def _step(
+        self, view: LaneView, news: News, needs: Needs, draft: Draft, links: Links, unheard: Unheard, weighed: bool
+    ) -> bool:
+        """A tile with a conflict waits until that is `weighed`. Says whether there is one."""
+        any_waits = False
+        for tile in range(tiles(self)):
+            if not weighed:
+                self._open(tile, view, news, needs, draft, links, unheard)
+            waits = False
+            for i in range(width(self, tile)):
+                waits |= self[tile, i]._surveyed
+            if waits == weighed:
+                self._close(tile, view, needs, draft)
+            any_waits |= waits
+        return any_waits
 
-    @kernel
-    def _close(self, view: LaneView, needs: Needs, draft: Draft) -> None:
-        for row in range(len(self)):
-            lane = self[row]
-            claims = lane._claims(needs.at(row), draft[row])
-            lane._take_sides(claims)
+    @compiled
+    def _open(
+        self, tile: int, view: LaneView, news: News, needs: Needs, draft: Draft, links: Links, unheard: Unheard
+    ) -> None:
+        lanes = range(width(self, tile))
+        for i in lanes:
+            self[tile, i]._begin(self._claims_at((tile, i), needs, draft))
+        for i in lanes:
+            self[tile, i]._watch(self._claims_at((tile, i), needs, draft), view[tile, i])
+        for i in lanes:
+            lane, claims = self[tile, i], self._claims_at((tile, i), needs, draft)
+            if lane._stirred or lane._spill.is_leased(claims):
+                lane._claim_present(claims, view[tile, i], news, links, unheard)
+            claim_anew(claims)
+            if lane._drift.is_due(claims.needs):
+                lane._drift.step(claims)
+            lane._survey(claims)
+
+    @compiled
+    def _close(self, tile: int, view: LaneView, needs: Needs, draft: Draft) -> None:
+        any_plans = False
+        for i in range(width(self, tile)):
+            claims = self._claims_at((tile, i), needs, draft)
+            self[tile, i]._take_sides(claims)
             if claims.needs.own.able:
-                _object(claims, draft[row])
-            if claims.needs.sensed.age_ticks % _PLANNING_TICKS == 0:
-                lane._plan_ahead(claims, view[row], draft[row])
+                _object(claims, draft[tile, i])
+            any_plans |= self[tile, i]._begin_planning(claims)
+        if any_plans:
+            for side in range(2):
+                self._plan_ahead(tile, side, view, needs, draft)
+            for i in range(width(self, tile)):
+                draft[tile, i].plan.settle()
 
     @inlined
-    def _claims(self, needs: Needs, draft: Draft) -> Claims:
-        return Claims(needs, draft.plan, draft.timetable, draft.caps, self.claimed)
+    def _plan_ahead(self, tile: int, side: int, view: LaneView, needs: Needs, draft: Draft) -> None:
+        lanes, any_bids = range(width(self, tile)), False
+        for i in lanes:
+            any_bids |= self[tile, i]._consider(
+                self._claims_at((tile, i), needs, draft), side, view[tile, i], draft[tile, i]
+            )
+        if any_bids:
+            for i in lanes:
+                self[tile, i]._planning.weigh(self._claims_at((tile, i), needs, draft), side)
+            for i in lanes:
+                if self[tile, i]._bids:
+                    self[tile, i]._planning.claim(self._claims_at((tile, i), needs, draft), side)
+
+    @inlined
+    def _claims_at(self, place: tuple[int, int], needs: Needs, draft: Draft) -> Claims:
+        return Claims(
+            needs.at(place), draft.plan[place], draft.timetable[place], draft.caps[place], self.claimed[place]
+        )
 
     @inlined
     def _begin(self, claims: Claims) -> None:
@@ -101,9 +149,16 @@ class Claim(LaneState):
         if claims.needs.limits.giving_up:
             claims.timetable.raise_to(claims.plan, GIVEN_UP, TICK_S, GIVEN_UP_S)
             claims.plan.settle()
-        self.claimed.in_conflict = claims.plan.crossed
 
     @inlined
+    def _watch(self, claims: Claims, view: LaneView) -> None:
+        self.claimed.in_conflict = claims.plan.crossed
+        self._foresight.watch(claims)
+        strained = self._spill.watch(claims) | is_pressed(claims, LOW) | is_pressed(claims, HIGH)
+        shaken = (claims.needs.sensed.since_shock_s < LAPSE_S) | (claims.needs.effort.vain_reflex > 0)
+        self._stirred = strained | shaken | view.resuming | (view.silent_s > LAPSE_S)
+
+    @compiled
     def _claim_present(self, claims: Claims, view: LaneView, news: News, links: Links, unheard: Unheard) -> None:
         if view.resuming:
             resume(claims, news, view.held_ratio)
@@ -113,7 +168,12 @@ class Claim(LaneState):
         self._roll_call.step(claims, news, links, unheard)
         self._spill.step(claims)
         void_stale(claims, view.silent_s)
-        claim_anew(claims)
+
+    @inlined
+    def _survey(self, claims: Claims) -> None:
+        self._surveyed = self._conflict.is_open(claims)
+        if self._surveyed:
+            self._conflict.survey(claims, self._capping)
 
     @inlined
     def _take_sides(self, claims: Claims) -> None:
@@ -124,11 +184,18 @@ class Claim(LaneState):
         claims.plan.settle()
 
     @inlined
-    def _plan_ahead(self, claims: Claims, view: LaneView, draft: Draft) -> None:
-        claims.timetable.follow_radio(claims.plan)
-        if claims.needs.own.able:
-            self._planning.step(claims, draft.ratio_now(), view.charge_drift)
-        claims.plan.settle()
+    def _begin_planning(self, claims: Claims) -> bool:
+        """Says whether that is due."""
+        due = claims.needs.sensed.age_ticks % _PLANNING_TICKS == 0
+        if due:
+            claims.timetable.follow_radio(claims.plan)
+        self._plans = due & claims.needs.own.able
+        return due
+
+    @inlined
+    def _consider(self, claims: Claims, side: int, view: LaneView, draft: Draft) -> bool:
+        self._bids = self._plans and self._planning.consider(claims, side, draft.ratio_now(), view.charge_drift)
+        return self._bids
 
 
 @inlined

@@ -39,15 +39,12 @@ class Pressing(LaneState):
 
     @inlined
     def step(self, claims: Claims) -> None:
-        needs, own = claims.needs, claims.needs.own
-        unbound = needs.sensed.in_shock() | claims.plan.apart
+        needs = claims.needs
         if needs.sensed.since_shock_s == 0:
             for side in range(2):
                 self._places_at_shock[side] = claims.plan.marks[PLACE + side]
         for side in range(2):
-            bearable_pu = where(unbound, BAND_PU - own.guard_pu[side], own.pressed_pu) - own.ahead_pu[side]
-            strained = needs.voltage.strain_pu[side] > bearable_pu and own.able
-            if strained and needs.unsuspected_pu(side) > minimum(bearable_pu, PRESSED_PU):
+            if is_pressed(claims, side):
                 self._press(claims, side)
 
     @compiled
@@ -90,6 +87,15 @@ class Pressing(LaneState):
 
 
 @inlined
+def is_pressed(claims: Claims, side: int) -> bool:
+    needs, own = claims.needs, claims.needs.own
+    unbound = needs.sensed.in_shock() | claims.plan.apart
+    bearable_pu = where(unbound, BAND_PU - own.guard_pu[side], own.pressed_pu) - own.ahead_pu[side]
+    strained = (needs.voltage.strain_pu[side] > bearable_pu) & own.able
+    return strained and needs.unsuspected_pu(side) > minimum(bearable_pu, PRESSED_PU)
+
+
+@inlined
 def _guard_ahead(needs: Needs, side: int) -> float:
     """For where its bus will be when the help comes. A forecast spills no sun, and makes no conflict."""
     guard = needs.pushes(side, needs.helped(side), 1, single(1), needs.own.ahead_pu[side]).guard
@@ -106,13 +112,14 @@ class Foresight(LaneState):
         self._far_share = np.maximum(settings["zone_swing_pu"] / settings["swing_pu"][:, 2], 1)
 
     @inlined
+    def watch(self, claims: Claims) -> None:
+        step_pu = claims.needs.voltage.step_pu
+        is_deep = (step_pu < -_DEEP_SAG_PU) & (claims.timetable.crossing_s > _WIDE_S)
+        self._sag_pu = where(claims.needs.sensed.since_shock_s < LAPSE_S, where(is_deep, -step_pu, self._sag_pu), 0.0)
+
+    @inlined
     def step(self, claims: Claims) -> None:
-        needs, step_pu = claims.needs, claims.needs.voltage.step_pu
-        if not needs.sensed.since_shock_s < LAPSE_S:
-            self._sag_pu = 0.0
-            return
-        if step_pu < -_DEEP_SAG_PU and claims.timetable.crossing_s > _WIDE_S:
-            self._sag_pu = -step_pu
+        needs = claims.needs
         if self._sag_pu > 0 and needs.own.able and needs.sensed.in_shock() and needs.terms.may_overshoot:
             self._answer(claims)
 

@@ -111,6 +111,11 @@ class Needs(NamedTuple):
 
     @compiled
     def pushes(self, side: int, base: float, gain: float, release: float, extra_pu: float = 0) -> Pushes:
+        """`reckon`, for a single lane."""
+        return self.reckon(side, base, gain, release, extra_pu)
+
+    @inlined
+    def reckon(self, side: int, base: float, gain: float, release: float, extra_pu: float = 0) -> Pushes:
         """What its bus needs, if the zone's push is `base` now.
 
         A shortfall counts `gain` times, and slack `release` times. It asks for `extra_pu` on top.
@@ -178,7 +183,7 @@ class Needs(NamedTuple):
         kept_spill = (base - 1) * SOLAR_SHARE * (release < 1) - self.terms.dropped_spill
         return where(credible_pu - credited_pu > PRESSED_PU, inf, 1 + maximum(self.terms.free_spill, kept_spill))
 
-    @compiled
+    @inlined
     def overdue_pu(self, side: int) -> float:
         """A bus that stays out shows that the swing is overrated, or that much of the zone is dead."""
         out_s, shock_s = self.own.out_s[side], minimum(self.sensed.since_shock_s, self.own.age_s)
