@@ -42,3 +42,33 @@ The cost is that all controllers restart at once. A restart of the grid process 
 | 0 to 2, 2 to 4 | 8,991 | no error |
 
 Each of three weaker rules loses a change: two silent hosts, trusting the new tallies at once, and switching drained hosts off before the mark. Six hosts did not finish in 200 s.
+
+## Agents
+
+A pilot could be prepared again already. Two things were missing. Zones took their numbers from the table's order, so new wires could give an order to another zone.
+And a new box needed its neighbors restarted. A running agent now reads new neighbors from its file, hears them and is their witness, but keeps its own witnesses until its next start, so no majority changes.
+It cannot confirm to such a newcomer that it has no twin, so its word counts there as that of a disk which may be old.
+
+## The drill
+
+`benchmarks/change_drill.py`, on a shared machine under load. A gap is the wall time between two `status` answers that show a device's controller, so it includes the drill's own kills and its polling.
+
+| run | changes, none lost | longest spell outside the pause | longest gap |
+|---|---|---|---|
+| 11,400 devices, 4 hosts, `--kills 2` | 303 | 4.6 s | 7.9 s |
+| the same with `--kills 4 --seed 5`, rolled in from the build of "Seal links with AES-GMAC" | 308 | 8.4 s | 8.8 s |
+| 600 devices, 8 hosts, 2 grid processes, `--kills 4 --seed 1`, before there were keys to rotate | 268 | 3.6 s | 7.3 s |
+| 6 agents on OpenDER, `--homes 6 --kills 1` | 80 | none | 8.4 s |
+
+At 11,400 devices a host stepped again 1.9 to 2.1 s after it had left its placement. The agents' street would reach 1.06 pu without control, and standby curves hold it while a box restarts.
+My first drill of agents had a gap of 12.3 s, of the drill's own making: it left a box off for the 6 s in which `pause` waits for the rest of the zone. It now starts the box once the others have the order.
+
+## What I got wrong
+
+- A later edition's record begins at a tick past 0, which the audit took for a hole, so a fleet with no end stayed unproven for good after any change. The record now notes its first tick.
+- `handover` at first only asked for each machine's edition. A host that had not been sent its next share passed, and would have exited at the move.
+
+## Not done
+
+The number of grid processes is fixed, and a device keeps its grid process. A handover places every device anew, so it moves more than it must, and hosts fetch only after control has stopped:
+with years of request ids on the disks that will take longer, which I did not measure.

@@ -1,7 +1,7 @@
 """What lets two releases run side by side in a rolling upgrade.
 
 If this fails, they no longer can: raise `WIRE_VERSION`, and say in the changelog that the wire has changed.
-`benchmarks/change_drill.py --earlier` rolls one build into another.
+Then run this file, which pins the new one. `benchmarks/change_drill.py --earlier` rolls one build into another.
 """
 
 import json
@@ -42,3 +42,7 @@ def todays_wire():
 def test_the_wire_only_gains_kinds():
     released, today = json.loads(RELEASED.read_text()), todays_wire()
     assert {name: today.get(name) for name in released} == released
+
+
+if __name__ == "__main__":
+    RELEASED.write_text(json.dumps(todays_wire(), indent=0) + "\n")
