@@ -9,6 +9,7 @@ from fairvolt.units import Array
 
 Int8s = Annotated[Array, array_of(np.int8)]
 Int16s = Annotated[Array, array_of(np.int16)]
+Int32s = Annotated[Array, array_of(np.int32)]
 Uint8s = Annotated[Array, array_of(np.uint8)]
 Uint16s = Annotated[Array, array_of(np.uint16)]
 Uint32s = Annotated[Array, array_of(np.uint32)]

@@ -9,7 +9,7 @@ import numpy as np
 from fairvolt.array_types import IndexTable, Int16s, Uint8s
 from fairvolt.compiled import Flags, Indices, kernel
 from fairvolt.grid.network import Network
-from fairvolt.grid.terminals import OUT_OF_RANGE, TOO_SOON, Held, Terminals
+from fairvolt.grid.terminals import OUT_OF_RANGE, TOO_SOON, SetPoints, Terminals
 from fairvolt.grid.unbalanced.circuit import Circuit
 from fairvolt.grid.unbalanced.steppers import step_wait_ticks
 from fairvolt.scenario.members import stepper_rows
@@ -55,7 +55,7 @@ def _asked_steps(
     limits: IndexTable,
     still_ticks: Indices,
     positions: Int16s,
-    held: Held,
+    held: SetPoints,
     enrolled: Flags,
     age_ticks: Uint8s,
     refusals: Indices,

@@ -6,7 +6,7 @@ import numpy as np
 
 from fairvolt.array_types import Uint32s, Uint64s
 from fairvolt.compiled import Doubles, Flags, Floats, array_of, inlined, kernel
-from fairvolt.grid.terminals import Held, Plates, Terminals
+from fairvolt.grid.terminals import Plates, SetPoints, Terminals
 from fairvolt.signals import DISCONNECTED, MEASUREMENT, ON_STANDBY, ON_STANDBY_SINCE_START, TAKES_NO_CURVE, curve_digest
 from fairvolt.units import Array
 
@@ -36,7 +36,7 @@ def _fill(
     tick: int,
     readings: Readings,
     ids: Uint32s,
-    held: Held,
+    held: SetPoints,
     latest_epoch: Uint32s,
     curve: Uint64s,
     takes_curve: Flags,

@@ -1,8 +1,12 @@
 """Polled inverters: each renews its readings and takes its set-point on its own beat, then waits to move."""
 
+from typing import Annotated
+
 import numpy as np
 
 from fairvolt import chance
+from fairvolt.array_types import FloatTable
+from fairvolt.compiled import Flags, Floats, Indices, array_of, kernel, where
 from fairvolt.grid import hardware
 from fairvolt.scenario.model import Scenario
 from fairvolt.units import TICKS_PER_S, Array
@@ -25,9 +29,16 @@ class Beats:
         """How long ago each device was last polled; 0 on its beat."""
         return (tick - self.offset_ticks) % self.period_ticks
 
+    def polled(self, tick: int) -> Array:
+        _on_beat(self.offset_ticks, self.period_ticks, tick, polled := np.empty(len(self.period_ticks), bool))
+        return polled
+
 
 class Held:
-    """Values that are renewed on each device's beat, and at once for a device that has none yet."""
+    """Values that are renewed on each device's beat, and at once for a device that has none yet.
+
+    What it returns is valid until the next call.
+    """
 
     def __init__(self, beats: Beats, quantities: int) -> None:
         self._beats = beats
@@ -37,7 +48,9 @@ class Held:
     def at(self, tick: int, *present: Array) -> tuple[Array, ...]:
         if self._beats.every_tick:
             return present
-        self._values = np.where((self._beats.age_ticks(tick) == 0) | self._unread, present, self._values)
+        renewed = self._beats.polled(tick) | self._unread
+        for values, new in zip(self._values, present, strict=True):
+            _renew(values, np.asarray(new, np.float32), renewed)
         self._unread[:] = False
         return tuple(self._values)
 
@@ -52,14 +65,38 @@ class DeadTime:
 
     def followed(self, tick: int, set_point: Array, unpolled: Array) -> Array:
         """The kvar of `unpolled` devices is their own curve's, which waits for no poll."""
-        beats, depth, kvar = self._beats, len(self._waiting), set_point[1]
+        beats, depth, (kw, kvar) = self._beats, len(self._waiting), set_point
         if not beats.every_tick:
-            set_point = self._taken = np.where(beats.age_ticks(tick) == 0, set_point, self._taken)
-            np.copyto(set_point[1], kvar, where=unpolled)
+            _renew(self._taken[0], kw, polled := beats.polled(tick))
+            _renew(self._taken[1], kvar, polled | unpolled)
+            set_point = self._taken
         if depth == 1:
             return set_point
         self._waiting[tick % depth] = set_point
-        return np.take_along_axis(self._waiting, ((tick - beats.dead_ticks) % depth)[None, None], axis=0)[0]
+        _from_the_ring(self._waiting, tick % depth, beats.dead_ticks, followed := np.empty_like(set_point))
+        return followed
+
+
+@kernel
+def _on_beat(offset_ticks: Indices, period_ticks: Indices, tick: int, polled: Flags) -> None:
+    for row in range(len(polled)):  # doubles are exact here, and only their division is vectorized
+        periods = (tick - offset_ticks[row]) / period_ticks[row]
+        polled[row] = periods == np.floor(periods)
+
+
+@kernel
+def _renew(values: Floats, new: Floats, renewed: Flags) -> None:
+    for row in range(len(values)):
+        values[row] = where(renewed[row], new[row], values[row])
+
+
+@kernel
+def _from_the_ring(
+    ring: Annotated[Array, array_of(np.float32, 3)], newest: int, age_ticks: Indices, followed: FloatTable
+) -> None:
+    for row in range(len(age_ticks)):
+        slot = newest - age_ticks[row]  # a negative one counts from the end
+        followed[0, row], followed[1, row] = ring[slot, 0, row], ring[slot, 1, row]
 
 
 def _ticks(seconds: Array) -> Array:

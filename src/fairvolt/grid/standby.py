@@ -7,7 +7,7 @@ import numpy as np
 
 from fairvolt.compiled import Doubles, Flags, Floats, Indices, array_of, clip, compiled, kernel
 from fairvolt.grid import hardware
-from fairvolt.grid.terminals import Held, Terminals
+from fairvolt.grid.terminals import SetPoints, Terminals
 from fairvolt.scenario.model import Scenario
 from fairvolt.signals import CURVE, CURVE_STEP_PU
 from fairvolt.units import KVAR_SHARE, TICK_S, Array
@@ -56,7 +56,7 @@ def _response_shares() -> Array:
 @kernel
 def _follow(
     own: _Followers,
-    held: Held,
+    held: SetPoints,
     curves: _Curves,
     scale: Floats,
     committed_scale: Floats,

@@ -46,7 +46,7 @@ class Plates(NamedTuple):
         return rows[changed]
 
 
-class Held(NamedTuple):
+class SetPoints(NamedTuple):
     """What is left of the last accepted command."""
 
     set_point: FloatTable  # kW and kvar
@@ -69,7 +69,7 @@ class Terminals:
         self.ids = ids.astype(np.uint32)
         epoch, start, version, set_epoch = np.zeros((4, count), np.uint32)
         self.committed = Plates(epoch, start, version, np.ones(count, np.float32), enrolled.copy())
-        self.held = Held(
+        self.held = SetPoints(
             set_point=np.zeros((2, count), np.float32),
             leased=np.zeros(count, bool),
             position=np.zeros(count, np.int8),
@@ -138,7 +138,7 @@ class Terminals:
 def _accept(
     ids: Uint32s,
     plates: Plates,
-    held: Held,
+    held: SetPoints,
     curve: Uint64s,
     takes_curve: Flags,
     commands: _Commands,
@@ -188,7 +188,7 @@ def _accept(
 
 
 @inlined
-def _refusal(plates: Plates, held: Held, row: int, command: Any, now_tick: int) -> int:
+def _refusal(plates: Plates, held: SetPoints, row: int, command: Any, now_tick: int) -> int:
     epoch, cited_tick = command["epoch"], command["tick"]
     if epoch != plates.epoch[row] or command["start"] != plates.start[row] or epoch == 0:
         return _FENCED
@@ -206,7 +206,7 @@ def _carried_curve(kw: Any, kvar: Any) -> Any:
 
 
 @inlined
-def _hold(held: Held, row: int, command: Any, kw: float, kvar: float, now_tick: int) -> None:
+def _hold(held: SetPoints, row: int, command: Any, kw: float, kvar: float, now_tick: int) -> None:
     moved = (kw != held.set_point[0, row]) | (kvar != held.set_point[1, row]) | held.on_standby[row]
     held.echoed_since_tick[row] = max(held.echoed_since_tick[row], moved * (now_tick + 1))
     held.set_point[0, row], held.set_point[1, row] = kw, kvar
@@ -215,7 +215,7 @@ def _hold(held: Held, row: int, command: Any, kw: float, kvar: float, now_tick: 
 
 
 @kernel
-def _expire(held: Held, curve: Uint64s, enrolled: Flags, tick: int, age_ticks: Uint8s) -> None:
+def _expire(held: SetPoints, curve: Uint64s, enrolled: Flags, tick: int, age_ticks: Uint8s) -> None:
     for row in range(len(curve)):
         age_ticks[row] = min(tick - held.cited_tick[row], _OLDEST_TICKS)
         held.on_standby[row] = (age_ticks[row] > COMMAND_LIFE_TICKS) & (curve[row] != 0) & enrolled[row]

@@ -1,9 +1,12 @@
 """Trips on overvoltage or a dead bus, and the return to service, as in IEEE 1547-2018. They go by the true voltage."""
 
 from enum import IntEnum
+from typing import NamedTuple
 
 import numpy as np
 
+from fairvolt.array_types import Int32s, Uint8s
+from fairvolt.compiled import Doubles, Flags, Floats, kernel, minimum
 from fairvolt.grid.live_network import NEVER_DEAD
 from fairvolt.scenario.model import Scenario
 from fairvolt.units import SENSOR, TICK_S, TICKS_PER_S, Array
@@ -19,6 +22,28 @@ class Service(IntEnum):
     REENTERING = 3  # its kW is capped by a ramp
     DEAD_BUS = 4  # gives nothing, and has tripped once its bus is back
     BACKUP = 5  # the same, but its battery carries its home
+
+
+_IN_SERVICE, _CEASED, _TRIPPED, _REENTERING, _DEAD_BUS, _BACKUP = map(int, Service)
+
+
+class _Relays(NamedTuple):
+    service: Uint8s
+    power_share: Floats
+    high_ticks: Int32s
+    severe_ticks: Int32s
+    normal_ticks: Int32s
+
+
+class _Settings(NamedTuple):
+    trip_pu: float
+    severe_pu: float
+    lowest_normal_pu: float
+    highest_normal_pu: float
+    trip_ticks: int
+    reenter_ticks: int
+    rise: float  # of its share, in a tick
+    cease: bool
 
 
 class Trips:
@@ -39,7 +64,7 @@ class Trips:
 
     @property
     def energized(self) -> Array:
-        return (self.service == Service.IN_SERVICE) | (self.service == Service.REENTERING)
+        return (self.service == _IN_SERVICE) | (self.service == _REENTERING)
 
     def follow_outages(self, tick: int, off_grid: Array, restored_tick: Array) -> None:
         """Before this tick's step. Since an outage that ended unseen, the voltage is taken to have been normal."""
@@ -56,23 +81,31 @@ class Trips:
 
     def see(self, v_pu: Array, connected: Array) -> None:
         """This tick's voltage decides the next tick's service."""
-        settings, exposed = self._settings, connected & self._powered
-        high = (v_pu > self._trip_pu) & exposed
-        self._high_ticks = (self._high_ticks + 1) * high
-        self._severe_ticks = (self._severe_ticks + 1) * (high & (v_pu > _SEVERE_PU))
-        tripped = self.service == Service.TRIPPED
-        normal = (v_pu >= LOWEST_TO_REENTER_PU) & (v_pu <= self._highest_to_reenter_pu)
-        self._normal_ticks = (self._normal_ticks + 1) * (normal & tripped)
-        tripped &= self._normal_ticks < _ticks(settings.reenter_s)
-        tripped |= (self._high_ticks >= _ticks(settings.trip_s)) | (self._severe_ticks >= _SEVERE_TICKS)
-        rise = np.float32(TICK_S / max(settings.reenter_ramp_s, TICK_S))
-        off_grid = self.service == Service.DEAD_BUS
-        self.power_share = np.minimum(self.power_share + rise, 1) * ~(tripped | off_grid)
-        self.service = np.select(
-            [off_grid, tripped, high & settings.cease, self.power_share < 1],
-            [Service.DEAD_BUS, Service.TRIPPED, Service.CEASED, Service.REENTERING],
-            Service.IN_SERVICE,
-        ).astype(np.uint8)
+        own, levels_pu = self._settings, (self._trip_pu, _SEVERE_PU, LOWEST_TO_REENTER_PU, self._highest_to_reenter_pu)
+        rounded_pu = np.array(levels_pu, v_pu.dtype).tolist()
+        timing = _ticks(own.trip_s), _ticks(own.reenter_s), TICK_S / max(own.reenter_ramp_s, TICK_S), bool(own.cease)
+        relays = _Relays(self.service, self.power_share, self._high_ticks, self._severe_ticks, self._normal_ticks)
+        _see(relays, _Settings._make([*rounded_pu, *timing]), v_pu.astype(float), connected & self._powered)
+
+
+@kernel
+def _see(relays: _Relays, settings: _Settings, v_pu: Doubles, exposed: Flags) -> None:
+    for row in range(len(v_pu)):
+        high, tripped = exposed[row] & (v_pu[row] > settings.trip_pu), relays.service[row] == _TRIPPED
+        normal = (settings.lowest_normal_pu <= v_pu[row]) & (v_pu[row] <= settings.highest_normal_pu)
+        relays.high_ticks[row] = (relays.high_ticks[row] + 1) * high
+        relays.severe_ticks[row] = (relays.severe_ticks[row] + 1) * (high & (v_pu[row] > settings.severe_pu))
+        relays.normal_ticks[row] = (relays.normal_ticks[row] + 1) * (normal & tripped)
+        tripped &= relays.normal_ticks[row] < settings.reenter_ticks
+        tripped |= (relays.high_ticks[row] >= settings.trip_ticks) | (relays.severe_ticks[row] >= _SEVERE_TICKS)
+        share = minimum(relays.power_share[row] + np.float32(settings.rise), 1.0)
+        if relays.service[row] == _DEAD_BUS:
+            share = 0.0
+        elif tripped:
+            relays.service[row], share = _TRIPPED, 0.0
+        else:
+            relays.service[row] = _CEASED if high & settings.cease else _REENTERING if share < 1 else _IN_SERVICE
+        relays.power_share[row] = share
 
 
 def _ticks(seconds: float) -> int:

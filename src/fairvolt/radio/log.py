@@ -5,7 +5,7 @@ from typing import Annotated
 
 import numpy as np
 
-from fairvolt.array_types import GivenIndices, Uint32s
+from fairvolt.array_types import GivenIndices, Int32s, Uint32s
 from fairvolt.compiled import Indices, array_of, kernel
 from fairvolt.control.frames import MAIL_BODY_LIMIT_BYTES, Mail, addressees
 from fairvolt.control.settings import NOBODY
@@ -18,7 +18,6 @@ _SILENT_TICKS, _MESSAGES, _SENT_BYTES, _TRANSMISSIONS = range(len(_COLUMNS))
 _MOST = tuple(int(np.iinfo(REPORT[name]).max) for name in _COLUMNS)
 
 _Columns = Annotated[Array, array_of(np.int32, 2)]
-_Counts = Annotated[Array, array_of(np.int32)]
 _Reports = Annotated[Array, array_of(REPORT)]
 
 
@@ -71,7 +70,7 @@ class RadioLog:
 
 
 @kernel
-def _count(columns: _Columns, degree: _Counts, rows: GivenIndices, to: Uint32s, size_bytes: _Counts) -> None:
+def _count(columns: _Columns, degree: Int32s, rows: GivenIndices, to: Uint32s, size_bytes: Int32s) -> None:
     for frame in range(len(rows)):
         row = rows[frame]
         columns[_MESSAGES, row] += degree[row] if to[frame] == NOBODY else 1
