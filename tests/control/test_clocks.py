@@ -9,10 +9,29 @@ from hypothesis import strategies as st
 from known_faults import assert_kept
 from zone_runs import device_at, needing, play, zone
 
-from fairvolt.control.zone_clock import Clock
+from fairvolt.compiled import Doubles, Indices, kernel
+from fairvolt.control import zone_clock
 from fairvolt.scenario.model import RadioSettings
 
 LANE = np.array([0])
+
+
+class Clock(zone_clock.Clock):
+    def __init__(self, count, least_hop_s=0):
+        super().__init__(count)
+        self.start(least_hop_s)
+
+    @kernel
+    def tick(self, host_s: Doubles) -> None:
+        for row in range(len(self)):
+            self[row].read(host_s[row])
+
+    @kernel
+    def follow(self, lane: Indices, stamp_s: Doubles) -> None:
+        for delivery, row in enumerate(lane):
+            self[row].hear(stamp_s[delivery])
+        for row in lane:
+            self[row].catch_up()
 
 
 def ramp_with_one_clock_ahead(ahead_s, delay_ms):

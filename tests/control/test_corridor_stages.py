@@ -26,7 +26,7 @@ FILLED_IN = {  # the values that each file makes
     "claim/stage.py": "self.claimed",
     "claim/claims.py": "self.claimed",
     "act/stage.py": "self._effort self._conduct self._action self._action.table",
-    "speak/stage.py": "self.spoken speech",
+    "speak/stage.py": "self.spoken speech speech[frame]",
 }
 ROOT = Path(corridor.__file__).parent
 SOURCES = {path.relative_to(ROOT).as_posix(): ast.parse(path.read_text()) for path in ROOT.rglob("*.py")}

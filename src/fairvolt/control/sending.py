@@ -82,10 +82,7 @@ def is_linked(links: Array, device: int) -> bool:
 
 
 class Sending(LaneState):
-    """A lane's tick ends with `watch`, `review`, `prepare`, `decide` if it is `deciding`, and `age`.
-
-    The first, third and last have no branch, so each is quickest in a loop of its own.
-    """
+    """A lane's tick ends with `watch`, `review` if that says so, `prepare`, `decide` if that says so, and `age`."""
 
     beacons: Beacons
     company: Company
@@ -119,8 +116,6 @@ class Sending(LaneState):
     _probes: U8
     _unanswered: I32
     _lapses: F32  # frames that were behind, since anyone was heard to correct one
-    _reviewing: Flag  # in this tick: see `Beacons`
-    deciding: Flag  # in this tick
 
     def start(self, lanes: Lanes) -> None:
         settings = lanes.settings
@@ -203,19 +198,18 @@ class Sending(LaneState):
             self._answering = True
 
     @inlined
-    def watch(self, motives: Motives) -> None:
-        self._reviewing = self.beacons.watch(self._is_acting(motives), motives.active, motives.hearing)
+    def watch(self, motives: Motives) -> bool:
+        return self.beacons.watch(self._is_acting(motives), motives.active, motives.hearing)
 
     @inlined
     def review(self, age_ticks: int) -> None:
-        if self._reviewing:
-            self.beacons.review(age_ticks)
-            if self.beacons.bereft:
-                self._probes = _PROBES
+        self.beacons.review(age_ticks)
+        if self.beacons.bereft:
+            self._probes = _PROBES
 
     @inlined
-    def prepare(self, motives: Motives, age_ticks: int) -> None:
-        """Most lanes have no cause to speak, and are not `deciding`."""
+    def prepare(self, motives: Motives, age_ticks: int) -> bool:
+        """False for the many lanes that have no cause to speak."""
         usual_load = _LOAD * (self.beacons.delivered * self.beacons.delivered) / self.beacons.slowness
         self._budget.earn(where(motives.alarmed, _ALARMED_LOAD, usual_load))
         self._unanswered = where(motives.lonesome | motives.curious, self._unanswered, 0)
@@ -224,7 +218,7 @@ class Sending(LaneState):
         self._claiming.note(claiming)
         by_chance = wondering | claiming | (self._probes > 0)
         paying = self._would_pay(motives, age_ticks) & self._budget.solvent()
-        self.deciding = by_chance | paying | self._is_due(motives) | self._answering
+        return by_chance | paying | self._is_due(motives) | self._answering
 
     @compiled
     def decide(self, motives: Motives, age_ticks: int) -> Voice:

@@ -1,10 +1,8 @@
 """Zone time: the host's clock plus an offset agreed over the radio."""
 
-from typing import Annotated
-
 import numpy as np
 
-from fairvolt.compiled import F64, Doubles, Flag, Indices, array_of, inlined, kernel, maximum
+from fairvolt.compiled import F64, Flag, inlined, maximum
 from fairvolt.control.rows import LaneState
 from fairvolt.units import TICK_S, Array
 
@@ -22,10 +20,6 @@ class Clock(LaneState):
     time_s: F64
     _heard_s: F64  # the latest time that it knows of
     leaping: Flag  # that is another clock's
-
-    def __init__(self, count: int, least_hop_s: Array | float = 0) -> None:
-        super().__init__(count)
-        self.start(least_hop_s)
 
     def start(self, least_hop_s: Array | float) -> None:
         self._unseen_s = np.maximum(least_hop_s - TICK_S, 0)
@@ -46,25 +40,17 @@ class Clock(LaneState):
             self._heard_s = maximum(self._heard_s, _in_steps(then_s))
 
     @inlined
+    def is_behind(self) -> bool:
+        return self._heard_s > self.time_s
+
+    @inlined
     def catch_up(self) -> bool:
         """With frames from the future. Says whether there were any."""
-        behind = self._heard_s > self.time_s
+        behind = self.is_behind()
         if behind:
             self._offset_s += self._heard_s - self.time_s
             self.time_s = self._heard_s
         return behind
-
-    @kernel
-    def tick(self, host_s: Doubles) -> None:
-        for row in range(len(self)):
-            self[row].read(host_s[row])
-
-    @kernel
-    def follow(self, lane: Indices, stamp_s: Annotated[Array, array_of(np.float64, order="A")]) -> None:
-        for delivery, row in enumerate(lane):
-            self[row].hear(stamp_s[delivery])
-        for row in lane:
-            self[row].catch_up()
 
 
 @inlined

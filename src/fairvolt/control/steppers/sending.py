@@ -91,10 +91,9 @@ class ChannelSending(LaneState):
             motives = Motives(
                 False, False, held.unsaid > 0, False, curious[row], False, False, curious[row], hearing[row]
             )
-            sending.watch(motives)
-            sending.review(own._age_ticks)
-            sending.prepare(motives, own._age_ticks)
-            if sending.deciding:
+            if sending.watch(motives):
+                sending.review(own._age_ticks)
+            if sending.prepare(motives, own._age_ticks):
                 voice, at[count] = sending.decide(motives, own._age_ticks), row
                 flags[count] = asking_flags(voice.asks) + _CORRECTS * voice.corrects + _BEACON * voice.beacon
                 count += voice.sends

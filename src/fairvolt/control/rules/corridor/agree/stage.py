@@ -5,6 +5,7 @@ import numpy as np
 from fairvolt.compiled import F32, TILE, Flag, inlined, kernel, minimum, read_ahead, tiles, where, width
 from fairvolt.control.airtime import is_crowded
 from fairvolt.control.droop import SILENCE_S
+from fairvolt.control.few import NONE, lane_if, next_of
 from fairvolt.control.reading import BAND_PU, HIGH, LOW
 from fairvolt.control.rows import LaneState
 from fairvolt.control.rule import Lanes
@@ -53,12 +54,7 @@ class Agree(LaneState):
     def _listen(self, view: LaneView, news: News, merger: Merger) -> None:
         for tile in range(tiles(self)):
             read_ahead(tile, self.draft, self.prior, self._progress)
-            for i in range(width(self, tile)):
-                self[tile, i]._read_clock(view[tile, i])
-            for delivery in news.in_tile(tile):
-                self[news.lane[delivery]].draft.timetable.clock.hear(news.told(delivery).stamp_s)
-            for i in range(width(self, tile)):
-                self[tile, i]._move_on()
+            self._keep_time(tile, view, news)
             for i in range(width(self, tile)):
                 self[tile, i]._note_prior()
             merger.merge(self.draft, news, tile)
@@ -69,15 +65,27 @@ class Agree(LaneState):
                 self[tile, i]._note_unclaimed()
 
     @inlined
-    def _read_clock(self, view: LaneView) -> None:
-        self.draft.timetable.read(view.now_s, view.silent_s)
+    def _keep_time(self, tile: int, view: LaneView, news: News) -> None:
+        for i in range(width(self, tile)):
+            self.draft.timetable[tile, i].read(view[tile, i].now_s, view[tile, i].silent_s)
+        for delivery in news.in_tile(tile):
+            self.draft.timetable.clock[tile, news.lane[delivery] % TILE].hear(news.told(delivery).stamp_s)
+        few = NONE
+        for i in range(width(self, tile)):
+            few |= lane_if(self[tile, i]._is_due_to_move(), i)
+        while few:
+            i, few = next_of(few)
+            self[tile, i]._move_on()
+
+    @inlined
+    def _is_due_to_move(self) -> bool:
+        self.prior.rolled = False
+        return self.draft.timetable.is_ahead_of(self.draft.plan) | self.draft.timetable.clock.is_behind()
 
     @inlined
     def _move_on(self) -> None:
-        plan, timetable, slot = self.draft.plan, self.draft.timetable, self.draft.plan.slot
-        if timetable.is_ahead_of(plan):
-            timetable.move_on(plan)
-        timetable.catch_up(plan)
+        plan, slot = self.draft.plan, self.draft.plan.slot
+        self.draft.timetable.move_on(plan)
         self.prior.rolled = plan.slot != slot
 
     @inlined

@@ -81,14 +81,11 @@ class Timetable(LaneState):
 
     @inlined
     def move_on(self, plan: Plan) -> None:
+        """By its own clock, and then by the stamps that this has heard."""
         if self._counted_period_s != self.period_s:
             self._counted_period_s = self.period_s
             plan.rename(self._slot)
         plan.advance(self._slot)
-
-    @inlined
-    def catch_up(self, plan: Plan) -> None:
-        """With the stamps that its clock has heard."""
         if self.clock.catch_up():
             self._locate()
             if self.clock.leaping:  # another clock renames the instants and keeps the plan

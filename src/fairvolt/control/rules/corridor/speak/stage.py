@@ -4,8 +4,9 @@ from typing import Annotated, Any, NamedTuple
 
 import numpy as np
 
-from fairvolt.compiled import Flag, Indices, cells, compiled, inlined, kernel, read_ahead, tiles, where, width
+from fairvolt.compiled import TILE, Flag, Indices, cells, compiled, inlined, kernel, read_ahead, tiles, where, width
 from fairvolt.control.droop import SILENCE_S
+from fairvolt.control.few import NONE, lane_if, next_of
 from fairvolt.control.rows import LaneState
 from fairvolt.control.rule import Lanes
 from fairvolt.control.rules.corridor.act.values import Action
@@ -66,27 +67,49 @@ class Speak(LaneState):
         count = 0
         for tile in range(tiles(self)):
             read_ahead(tile, self, known.agreed)
-            for i in range(width(self, tile)):
-                self[tile, i]._vouching.search(news)
-            for delivery in news.in_tile(tile):
-                row = news.lane[delivery]
-                self[row]._hear(news.told(delivery), links, known.sensed[row])
-            for i in range(width(self, tile)):
-                self[tile, i]._take_in(known.at(tile, i), prior[tile, i])
-            for i in range(width(self, tile)):
-                self[tile, i]._watch(known.at(tile, i), prior[tile, i])
-            for i in range(width(self, tile)):
-                self[tile, i]._sending.review(known.sensed[tile, i].age_ticks)
-            for i in range(width(self, tile)):
-                self[tile, i]._prepare(known.at(tile, i))
-            for i in range(width(self, tile)):
-                lane = self[tile, i]
-                if lane._sending.deciding and lane._speak(known.at(tile, i), settled[tile, i], speech[count]):
-                    senders[count] = lane.row
-                    count += 1
+            self._take_in(tile, known, news, prior, links)
+            few = self._prepare_all(tile, known, prior)
+            while few:
+                i, few = next_of(few)
+                senders[count] = self[tile, i].row
+                count += self[tile, i]._speak(known.at(tile, i), speech[count])
             for i in range(width(self, tile)):
                 self[tile, i]._sending.age()
+        for frame in range(count):
+            draft = settled[senders[frame]]
+            speech[frame].plan.take(draft.plan, draft.caps.key)
+            speech[frame].stamp_s = draft.timetable.clock.time_s
         return count
+
+    @inlined
+    def _take_in(self, tile: int, known: _Known, news: News, prior: Prior, links: Links) -> None:
+        """Their neighbors' frames, and their own news."""
+        seeking = moved = NONE
+        for i in range(width(self, tile)):
+            seeking |= lane_if(self[tile, i]._vouching.is_busy(), i)
+            moved |= lane_if((prior[tile, i].laggard_age_ticks < np.inf) | known.agreed[tile, i].telling, i)
+        while seeking:
+            i, seeking = next_of(seeking)
+            self[tile, i]._vouching.search(news)
+        for delivery in news.in_tile(tile):
+            i = news.lane[delivery] % TILE
+            self[tile, i]._hear(news.told(delivery), links, known.sensed[tile, i])
+        while moved:
+            i, moved = next_of(moved)
+            self[tile, i]._note_news(known.at(tile, i), prior[tile, i])
+
+    @inlined
+    def _prepare_all(self, tile: int, known: _Known, prior: Prior) -> int:
+        """Returns the few that may speak."""
+        reviewing = deciding = NONE
+        for i in range(width(self, tile)):
+            reviewing |= lane_if(self[tile, i]._watch(known.at(tile, i), prior[tile, i]), i)
+        while reviewing:
+            i, reviewing = next_of(reviewing)
+            self[tile, i]._sending.review(known.sensed[tile, i].age_ticks)
+        for i in range(width(self, tile)):
+            deciding |= lane_if(self[tile, i]._prepare(known.at(tile, i)), i)
+        return deciding
 
     @inlined
     def _hear(self, said: Said, links: Links, sensed: Sensed) -> None:
@@ -102,15 +125,14 @@ class Speak(LaneState):
                 sending.company.keep(sensed.age_ticks)
 
     @inlined
-    def _take_in(self, known: _Known, prior: Prior) -> None:
-        """That a neighbor is behind, and its own news."""
+    def _note_news(self, known: _Known, prior: Prior) -> None:
         if prior.laggard_age_ticks < np.inf:
             self._sending.correct(prior.laggard_age_ticks, known.sensed.age_ticks)
         if known.agreed.telling:
             self._sending.tell(known.agreed.urgent, known.sensed.age_ticks)
 
     @inlined
-    def _watch(self, known: _Known, prior: Prior) -> None:
+    def _watch(self, known: _Known, prior: Prior) -> bool:
         if self._corrected:
             self._sending.note_correction()
         self._corrected = False
@@ -119,7 +141,7 @@ class Speak(LaneState):
         self._unsaid.hear(prior.lacking)
         if known.agreed.telling & self._sending.crowded:
             self._unsaid.add(known.agreed.raised)
-        self._sending.watch(self._motives(known))
+        return self._sending.watch(self._motives(known))
 
     @inlined
     def _motives(self, known: _Known) -> Motives:
@@ -142,12 +164,12 @@ class Speak(LaneState):
         )
 
     @inlined
-    def _prepare(self, known: _Known) -> None:
-        self._sending.prepare(self._motives(known), known.sensed.age_ticks)
+    def _prepare(self, known: _Known) -> bool:
         self.spoken.called = NOBODY
+        return self._sending.prepare(self._motives(known), known.sensed.age_ticks)
 
     @compiled
-    def _speak(self, known: _Known, settled: Settled, speech: Speech) -> bool:
+    def _speak(self, known: _Known, speech: Speech) -> bool:
         """If it decides to."""
         view, sensed, voltage = known.seen, known.sensed, known.sensed.measured
         voice = self._sending.decide(self._motives(known), sensed.age_ticks)
@@ -155,8 +177,7 @@ class Speak(LaneState):
             return False
         self._unsaid.clear()
         self.spoken.called, speech.named = self._vouching.tell(sensed.called, sensed.asks_around)
-        speech.plan.take(settled.plan, settled.caps.key)
-        speech.stamp_s, speech.called = settled.timetable.clock.time_s, self.spoken.called
+        speech.called = self.spoken.called
         speech.rating_permille, speech.sun = sensed.rating_permille * view.member, sensed.own_sun
         speech.v_pu, speech.measuring = voltage.smooth_pu, voltage.seeing and not voltage.stuck
         speech.retired, speech.resuming, speech.shocked = view.retired, view.resuming, sensed.since_shock_s < LAPSE_S
