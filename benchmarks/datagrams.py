@@ -7,7 +7,6 @@ import hashlib
 import hmac
 import time
 import timeit
-from functools import partial
 from unittest.mock import patch
 
 import numpy as np
@@ -18,7 +17,6 @@ from fairvolt.wire import port
 from fairvolt.wire.addresses import loopback_addresses
 from fairvolt.wire.datagram import MOST_BYTES, Kind
 from fairvolt.wire.endpoint import Endpoint
-from fairvolt.wire.seals import LinkSeal
 
 KEY, ROWS, TICKS = bytes(32), np.zeros(2850, MEASUREMENT), 500
 
@@ -54,6 +52,4 @@ if __name__ == "__main__":
     with patch.object(port, "_kernel_splits_trains", lambda: False):
         print(f"one at a time:  {each_datagram_us():.1f} µs")
     print(f"keyed BLAKE2b:  {mac_us(hashlib.blake2b(key=KEY, digest_size=16)):.1f} µs at each end")
-    gmac_s = timeit.repeat(partial(LinkSeal(KEY).mac, bytes(MOST_BYTES)), number=10_000, repeat=5)
-    print(f"AES-GMAC:       {min(gmac_s) * 100:.1f} µs")
     print(f"HMAC-SHA-256:   {mac_us(hmac.new(KEY, digestmod='sha256')):.1f} µs")

@@ -1,10 +1,10 @@
+import hmac
 import socket
 import time
 from contextlib import closing, suppress
 
 import numpy as np
 import pytest
-from cryptography.hazmat.primitives.ciphers.aead import AESGCM
 from hypothesis import given, settings
 from hypothesis import strategies as st
 from real_cluster import metrics_page
@@ -18,7 +18,6 @@ from fairvolt.wire.addresses import LOOPBACK, loopback_addresses, read_addresses
 from fairvolt.wire.channel import Inbound, Outbound, Verdict
 from fairvolt.wire.datagram import MOST_BYTES, Datagram, Kind, Refused, Seal
 from fairvolt.wire.endpoint import Endpoint, rows_of
-from fairvolt.wire.generations import Generations
 from fairvolt.wire.seals import LinkSeal
 
 KEY = bytes(range(32))
@@ -46,11 +45,9 @@ def test_every_flipped_bit_cut_and_extension_is_refused(seal):
         assert opened(changed, seal=seal) in (["malformed"], ["forged"])
 
 
-def test_words_that_repeat_a_serial_number_lie_wholly_in_their_nonce():
-    (generations := Generations(0, 1)).placement = 1
-    greeting = generations.greeting(2**32 - 1)
-    (data,) = LinkSeal(KEY).close(SAMPLE._replace(kind=Kind.DISPLACED, rows=greeting))
-    assert data[-16:] == AESGCM(KEY).encrypt(data[:-16], b"", data[:-16])
+def test_a_links_mac_is_the_standard_one():
+    (data,) = LinkSeal(KEY).close(SAMPLE)
+    assert data[-16:] == hmac.digest(KEY, data[:-16], "sha256")[:16]
 
 
 @pytest.mark.parametrize("is_launched", [True, False])

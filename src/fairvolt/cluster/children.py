@@ -19,6 +19,8 @@ from collections.abc import Mapping, Sequence
 from contextlib import suppress
 from pathlib import Path
 
+from fairvolt.memory import give_memory_back
+
 Words = Sequence[str | int]  # what follows `python -P`. A number is a file descriptor, which the child is given
 Streams = Mapping[int, int]  # the descriptors that become the child's 0, 1 and 2
 
@@ -98,7 +100,7 @@ def nurse() -> None:
     line, wants_spare = socket.socket(fileno=int(sys.argv[1])), False
     with suppress(Exception):  # a child will meet the same problem, and say so in its log
         wants_spare = pkgutil.resolve_name(sys.argv[2])(Path(sys.argv[3]))
-    gc.collect()
+    give_memory_back()
     gc.freeze()  # or each child's collector would write to every shared page
     while True:
         request = _Request(line)

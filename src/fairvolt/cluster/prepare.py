@@ -10,6 +10,7 @@ from typing import Any
 import numpy as np
 
 from fairvolt import files
+from fairvolt.cluster.grid_process.pace import turn_s
 from fairvolt.commissioning.commission import commission
 from fairvolt.commissioning.placement import STRIPE, place
 from fairvolt.control.registry.placement import Placement
@@ -31,6 +32,7 @@ from fairvolt.wire.folder import FORMAT, ClusterFolder
 from fairvolt.wire.zones import write_zones, zones_of
 
 _DEVICES_PER_HOST = 3_500  # one tick's measurements then fit Linux's default socket buffer
+_PLENTY_OF_HOSTS, _MOST_PER_LAUNCHED_HOST = 32, 6_000  # on one machine: each costs a core 3% whatever its size
 _DEVICES_PER_GRID = 15_000
 _HOSTS_PER_GRID = 300
 
@@ -82,13 +84,15 @@ def write_cluster(
         "hosts": hosts,
         "grids": grids,
         "region_grids": region_grids,
-        **({} if launched_on is None else {"launched": True}),
     }
     host, folder = place(scenario, hosts) if launched_on is None else launched_on, ClusterFolder(path)
+    grid = grids_of_devices(scenario, regions, region_grids)
+    if launched_on is not None:
+        plan |= {"launched": True, "turn_s": turn_s(host, grid)}
     path.mkdir(parents=True, exist_ok=True)
     folder.addresses_path.write_text(addresses.text(), encoding="utf-8")
     write_scenario(scenario, folder.scenario_path)
-    write_placed(scenario, commission(scenario), folder, plan, host, grids_of_devices(scenario, regions, region_grids))
+    write_placed(scenario, commission(scenario), folder, plan, host, grid)
     folder.make_secrets()
     return folder
 
@@ -114,13 +118,18 @@ def write_placed(
     folder.plan_path.write_text(json.dumps(plan) + "\n", encoding="utf-8")
 
 
-def process_counts(scenario: Scenario, regions: int, hosts: int | None, grids: int | None) -> tuple[int, int]:
+def process_counts(
+    scenario: Scenario, regions: int, hosts: int | None, grids: int | None, is_launched: bool = False
+) -> tuple[int, int]:
     devices = len(scenario.devices)
     if not devices:
         raise InputError("the scenario has no devices, so there is nothing for a host to run")
     named = max((host for event in scenario.events for host in event.fields.get("hosts", ())), default=0)
     if hosts is None:
-        hosts = max(STRIPE, math.ceil(devices / _DEVICES_PER_HOST), named + 1)
+        hosts = math.ceil(devices / _DEVICES_PER_HOST)
+        if is_launched:
+            hosts = min(hosts, max(_PLENTY_OF_HOSTS, math.ceil(devices / _MOST_PER_LAUNCHED_HOST)))
+        hosts = max(STRIPE, hosts, named + 1)
     if not 1 <= hosts <= MOST_HOSTS:
         raise InputError(f"hosts: must be from 1 to {MOST_HOSTS:,}, not {hosts}")
     hosts = min(hosts, devices)  # the others would have nothing to run

@@ -15,11 +15,11 @@ WIRE_VERSION = 1
 MOST_BYTES = 1400
 MOST_BYTES_ON_LOOPBACK = 60_000  # among the processes of one launcher
 KEY_BYTES = 32
-_MAC_BYTES = 16
+MAC_BYTES = 16
 _HEADER = struct.Struct("<BBHHQII")
 _SERIAL = struct.Struct("<Q")
 _ROWS_START = _HEADER.size + _SERIAL.size
-ROOM_BYTES = MOST_BYTES - _ROWS_START - _MAC_BYTES
+ROOM_BYTES = MOST_BYTES - _ROWS_START - MAC_BYTES
 
 
 class Kind(IntEnum):
@@ -69,7 +69,7 @@ class Seal:
     """Under the one key that a cluster of an earlier release shares."""
 
     def __init__(self, key: bytes) -> None:
-        self._new_mac = hashlib.blake2b(key=key, digest_size=_MAC_BYTES).copy
+        self._new_mac = hashlib.blake2b(key=key, digest_size=MAC_BYTES).copy
 
     def mac(self, text: bytes) -> bytes:
         mac = self._new_mac()
@@ -87,11 +87,11 @@ class Seal:
         """`data` is one datagram, or several that the kernel joined: all but the last are `each_bytes` long."""
         header, next_serial, parts = b"", -1, list[bytes]()
         for start in range(0, len(data) or 1, each_bytes or 1):
-            end = min(start + each_bytes, len(data)) - _MAC_BYTES
+            end = min(start + each_bytes, len(data)) - MAC_BYTES
             if end - start < _ROWS_START:
                 yield Refused("malformed")
                 continue
-            if not compare_digest(self.mac(text := data[start:end]), data[end : end + _MAC_BYTES]):
+            if not compare_digest(self.mac(text := data[start:end]), data[end : end + MAC_BYTES]):
                 yield Refused("forged")
                 continue
             (serial,) = _SERIAL.unpack_from(text, _HEADER.size)
@@ -107,7 +107,7 @@ class Seal:
 
 def sender_of(data: bytes) -> int | None:
     """As it claims. None if it is too short for a datagram."""
-    return int.from_bytes(data[2:4], "little") if len(data) >= _ROWS_START + _MAC_BYTES else None
+    return int.from_bytes(data[2:4], "little") if len(data) >= _ROWS_START + MAC_BYTES else None
 
 
 def bare(datagram: Datagram) -> bytes:

@@ -9,7 +9,7 @@ import sys
 from fairvolt.wire.addresses import LOOPBACK, Address, family, for_socket, from_socket, listening
 
 _BUFFER_BYTES = 4 << 20
-_KERNEL_BYTES_PER_DATAGRAM = 2304
+_KERNEL_BYTES_PER_DATAGRAM = 904  # beside its own
 _SHARE_PORT = socket.SO_REUSEADDR if sys.platform == "linux" else socket.SO_REUSEPORT
 _UDP_SEGMENT, _UDP_GRO = 103, 104  # Linux's options to split a buffer into datagrams, and to join them again
 _LONGEST_TRAIN, _TRAIN_BYTES = 46, 65_000
@@ -59,8 +59,8 @@ def read(sock: socket.socket) -> tuple[bytes, int, Address]:
     return data, int.from_bytes(notes[0][2], sys.byteorder) if notes else len(data), from_socket(source)
 
 
-def datagrams_held(sock: socket.socket) -> int:
-    return sock.getsockopt(socket.SOL_SOCKET, socket.SO_RCVBUF) // _KERNEL_BYTES_PER_DATAGRAM
+def datagrams_held(sock: socket.socket, each_bytes: int) -> int:
+    return sock.getsockopt(socket.SOL_SOCKET, socket.SO_RCVBUF) // (each_bytes + _KERNEL_BYTES_PER_DATAGRAM)
 
 
 def _split_every(size_bytes: int) -> list[tuple[int, int, bytes]]:

@@ -5,31 +5,29 @@ They agree on it by introductions, which hold a badge and the revocations. Both 
 
 from collections.abc import Iterable, Iterator
 
-from cryptography.hazmat.primitives.ciphers.aead import AESGCM
+from cryptography.hazmat.primitives.hashes import SHA256
+from cryptography.hazmat.primitives.hmac import HMAC
 
 from fairvolt.keys.badge import NAMELESS_BYTES
 from fairvolt.keys.keyring import Keyring
 from fairvolt.keys.links import Links
 from fairvolt.keys.revocations import signed_list
 from fairvolt.wire.addresses import MOST_HOSTS
-from fairvolt.wire.datagram import KEY_BYTES, Datagram, Kind, Refused, Seal, bare, from_bare, sender_of
+from fairvolt.wire.datagram import KEY_BYTES, MAC_BYTES, Datagram, Kind, Refused, Seal, bare, from_bare, sender_of
 
 _KIND_AT = 1
-_NONCE_BYTES = 48
 
 
 class LinkSeal(Seal):
-    """AES-GMAC, which processors do ten times as fast as a hash. Two different texts must never share a nonce.
-
-    So the nonce is the start of the text. That is all of a short one, such as an OFFER, which repeats another's serial
-    number. A long one has its sender, its ticket and a serial number of its own there.
-    """
+    """HMAC-SHA-256, for which most processors have instructions. It needs no nonce."""
 
     def __init__(self, key: bytes) -> None:
-        self._encrypt = AESGCM(key).encrypt
+        self._new_hmac = HMAC(key, SHA256()).copy
 
     def mac(self, text: bytes) -> bytes:
-        return self._encrypt(text[:_NONCE_BYTES], b"", text)
+        mac = self._new_hmac()
+        mac.update(text)
+        return mac.finalize()[:MAC_BYTES]
 
 
 class Seals:

@@ -43,6 +43,7 @@ from fairvolt.errors import InputError
 from fairvolt.host.api_messages import ORDERS_PATH
 from fairvolt.host.changeover import Changeover
 from fairvolt.logs import log
+from fairvolt.memory import give_memory_back
 from fairvolt.precompile import ready_kernels
 from fairvolt.record import layout
 from fairvolt.record.budget import Budget, budget_bytes
@@ -105,7 +106,7 @@ class GridProcess:
         self._numbers = [number for number, grid in enumerate(plan["region_grids"]) if grid == index]
         others = {grid_number(other): address for other, address in enumerate(addresses.grids) if other != index}
         self._others = list(others)
-        self._pace, self._timing = Pace(self._others), Timing()
+        self._pace, self._timing = Pace(self._others, index * plan.get("turn_s", 0)), Timing()
         self._round_ticks, self._is_idle = 0, threading.Event()
         self._is_idle.set()
         with ExitStack() as self._held:
@@ -217,6 +218,7 @@ class GridProcess:
 
     def _serve(self, stop: Stop, wait_s: float) -> int:
         log("ready", hosts=len(self._part.host_rows), first_tick=self._tick, **usage())
+        give_memory_back()
         gc.freeze()  # a full collection would take a tick
         self._held.callback(gc.unfreeze)
         with self._held:

@@ -12,10 +12,23 @@ from fairvolt.units import TICK_S, Array
 
 PACE = np.dtype("<f8")  # seconds into the scenario; NaN from one that is ready to begin
 _CLOSE_ENOUGH_S = 0.002
+_TURN_S, _ALL_TURNS_S, _MOST_WAIT_S = 0.004, 0.08, 0.02
+
+
+def turn_s(host: Array, grid: Array) -> float:
+    """By how much each grid process of one machine steps after the one before, so that hosts do not all step at once.
+
+    A host waits for all the turns that have its devices.
+    """
+    first, last = np.full(host.max() + 1, grid.max()), np.zeros(host.max() + 1, int)
+    np.minimum.at(first, host, grid)
+    np.maximum.at(last, host, grid)
+    return float(min(_TURN_S, _ALL_TURNS_S / (grid.max() + 1), _MOST_WAIT_S / max((last - first).max(), 1)))
 
 
 class Pace:
-    def __init__(self, others: list[int]) -> None:
+    def __init__(self, others: list[int], delay_s: float = 0.0) -> None:
+        self._delay_s = delay_s  # of its ticks, after the common beat
         self.origin_s: float | None = None  # the monotonic time of tick 0
         self._unready = set(others)
 
@@ -33,7 +46,7 @@ class Pace:
 
     def due_s(self, tick: int) -> float:
         assert self.origin_s is not None
-        return self.origin_s + tick * TICK_S
+        return self.origin_s + tick * TICK_S + self._delay_s
 
     def word(self, now_s: float) -> Array:
         return np.array([math.nan if self.origin_s is None else now_s - self.origin_s], PACE)

@@ -28,6 +28,7 @@ from fairvolt.control.rules import find_rule
 from fairvolt.errors import CutShort, InputError
 from fairvolt.host.node_faults import faults
 from fairvolt.host.share import event_entry
+from fairvolt.memory import give_memory_back
 from fairvolt.operator.log import append_lines
 from fairvolt.precompile import ready_kernels
 from fairvolt.progress import shown
@@ -71,7 +72,7 @@ def run(
     """Returns the audit's summary; `announce` gets it while the dashboard is up. Call it from the main thread."""
     began_s = time.monotonic()
     allow_many_sockets()
-    hosts, grids = process_counts(scenario, len(Regions(scenario)), options.hosts, options.grids)
+    hosts, grids = process_counts(scenario, len(Regions(scenario)), options.hosts, options.grids, is_launched=True)
     budget = budget_bytes(scenario, options.record, options.record_gb)
     with ExitStack() as held:
         # A shell starts background jobs with SIGINT ignored.
@@ -86,6 +87,7 @@ def run(
         if options.dashboard_port is not None:  # before an earlier record goes, since the port may be taken
             held.callback(launcher.open_dashboard(options.control, options.dashboard_port, host).close)
         with launched_cluster(claim, scenario, options.control, host, grids, budget) as folder:
+            give_memory_back()
             launcher.see_through(folder)
         if launcher.watch:
             launcher.watch.drain()

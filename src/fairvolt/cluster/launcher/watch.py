@@ -1,7 +1,5 @@
 """Audits a run as it goes, for the dashboard alone. The verdict comes from the record, afterwards."""
 
-import ctypes
-import gc
 import json
 import logging
 import os
@@ -13,11 +11,10 @@ from contextlib import suppress
 from pathlib import Path
 from typing import Any
 
-import pyarrow as pa
-
 from fairvolt.cluster.grid_process.feed import PIPE_BYTES, messages
 from fairvolt.cluster.launcher.backlog import Backlog
 from fairvolt.cluster.launcher.live_audit import LiveAudit, RecordedFleet
+from fairvolt.memory import give_memory_back
 from fairvolt.record import layout
 from fairvolt.scenario.limits import MAX_EVENTS
 from fairvolt.scenario.model import Event, Scenario
@@ -105,7 +102,7 @@ class Watch:
                 self.dashboard.grow(part, audit.region, audit.hosts)
                 self.dashboard.show(part, blocks, audit.auditor.findings)
                 if audit.starts > starts:
-                    _give_memory_back()
+                    give_memory_back()
         except Exception:
             _log.exception("the dashboard has stopped; the run goes on, and is audited at its end")
 
@@ -121,11 +118,3 @@ class Watch:
             for part, event in enumerate(self._regions.share_out(self._events.popleft())):
                 self._audits[part].add(event)
                 self.dashboard.add(part, event)
-
-
-def _give_memory_back() -> None:
-    """An audit that begins again leaves the old one in cycles, and what it has read in the allocators' pools."""
-    gc.collect()
-    pa.default_memory_pool().release_unused()
-    with suppress(AttributeError):  # only glibc has it
-        ctypes.CDLL(None).malloc_trim(0)
