@@ -8,7 +8,8 @@ import numpy as np
 from fairvolt import chance
 from fairvolt.compiled import Indices, array_of, kernel
 from fairvolt.control.airtime import CROWDED_S, is_crowded, voice_dice
-from fairvolt.control.frames import Delivery, Radios, Zones
+from fairvolt.control.frames import Delivery, Zones
+from fairvolt.control.measured import U32s
 from fairvolt.control.settings import Fleet
 from fairvolt.units import TICKS_PER_S, Array
 
@@ -24,14 +25,18 @@ class Census:
     def __init__(self) -> None:
         self._names = np.zeros((0, 2, _WORDS), np.uint64)  # of any zone, and of its own
         self._ticks = 0
+        self._fleet: Fleet | None = None
+        self._zones = np.empty(0, np.uint32)  # of that fleet
 
     def revised(self, fleet: Fleet, heard: Delivery) -> Fleet | None:
         """Takes one tick's frames. Returns new settings, now and then."""
         self._ticks += 1
         if self._names.shape[0] != len(fleet) or self._ticks % _FORGET_TICKS == 1:
             self._names = np.zeros((len(fleet), 2, _WORDS), np.uint64)
-        zones = fleet.settings["zone"]
-        _note_names(self._names, zones, heard.rows, heard.index, heard.sent["sender"], heard.sent["zone"])
+        if fleet is not self._fleet:
+            self._fleet, self._zones = fleet, fleet.settings["zone"].copy()
+        names = chance.bits(heard.sent["sender"].astype(np.uint64), 1)
+        _note_names(self._names, self._zones, heard.rows, heard.index, names, heard.sent["zone"])
         if self._ticks % _COUNT_TICKS:
             return None
         bits = _WORDS * _WORD_BITS
@@ -43,15 +48,14 @@ class Census:
 @kernel
 def _note_names(
     names: Annotated[Array, array_of(np.uint64, 3)],
-    own_zone: Radios,
+    own_zone: U32s,
     rows: Indices,
     index: Indices,
-    sender: Radios,
+    sent: Annotated[Array, array_of(np.uint64)],
     zone: Zones,
 ) -> None:
     for delivery, row in enumerate(rows):
-        frame = index[delivery]
-        name = chance.bits_of(np.uint64(sender[frame]), 1)
+        frame, name = index[delivery], sent[index[delivery]]
         word, bit = name // np.uint64(_WORD_BITS) % np.uint64(_WORDS), np.uint64(1) << name % np.uint64(_WORD_BITS)
         names[row, 0, word] |= bit
         names[row, 1, word] |= bit * np.uint64(zone[frame] == own_zone[row])
