@@ -4,14 +4,15 @@ Its state is built afresh twice, from the old settings and from the new. Where t
 settings, and the new one is taken. Every other value goes on as it is, unless its part is `voided_by` what has changed.
 """
 
-from typing import NamedTuple
+from typing import Any, NamedTuple
 
 import numpy as np
 
-from fairvolt.compiled import Column
-from fairvolt.control.rows import RowState, whole
+from fairvolt.compiled import Column, Lane
+from fairvolt.control.rows import RowState, is_field, whole
 from fairvolt.control.rule import Lanes, Rule
 from fairvolt.control.settings import NOBODY, Fleet
+from fairvolt.control.whole_lanes import cell_groups, copy_lanes, gathered, scatter
 from fairvolt.units import Array
 
 _RECORDED = ("id", "kind", "kva", "kw", "kwh", "soc")  # durable records count from these
@@ -58,17 +59,33 @@ def _carry(running: RowState, first: RowState, new: RowState, whole_match: _Matc
     _carry_parts(running, first, new, _Match(*(column[differs] for column in whole_match)), kept)
 
 
-def _carry_parts(running: RowState, first: RowState, new: RowState, match: _Match, kept: tuple[Array, Array]) -> None:
+def _carry_parts(
+    running: RowState, first: RowState, new: RowState, match: _Match, kept: tuple[Array, Array], is_tiled: bool = False
+) -> None:
+    """A part that `is_tiled` has had its cells carried with those of the whole."""
     for setting in new.voided_by:
         same = ~_rows_differ(match.old_settings[setting], match.settings[setting])
         match = match if same.all() else _Match(*(column[same] for column in match))
+    if isinstance(new, Lane) and not is_tiled:
+        _carry_cells(running, first, new, match, kept)
     for name, fresh in vars(new).items():
         if isinstance(fresh, RowState):
-            _carry_parts(getattr(running, name), getattr(first, name), fresh, match, kept)
-        elif isinstance(fresh, np.ndarray | Column):
+            _carry_parts(getattr(running, name), getattr(first, name), fresh, match, kept, is_field(new, name))
+        elif isinstance(fresh, np.ndarray | Column) and not is_field(new, name):
             follows_settings = _differs(getattr(first, name)[match.old_rows], fresh[match.rows])
             fresh[match.rows] = np.where(follows_settings, fresh[match.rows], getattr(running, name)[match.old_rows])
             fresh[kept[1]] = getattr(running, name)[kept[0]]
+
+
+def _carry_cells(running: Any, first: Any, new: Any, match: _Match, kept: tuple[Array, Array]) -> None:
+    fresh, began, now = gathered(new, match.rows), gathered(first, match.old_rows), gathered(running, match.old_rows)
+    for size, group in cell_groups(new).items():
+        is_taken = fresh[size] != began[size]
+        for setting, cells in group.voided_by.items():
+            is_taken |= _rows_differ(match.old_settings[setting], match.settings[setting])[:, None] & cells
+        fresh[size] = np.where(is_taken, fresh[size], now[size])
+    copy_lanes(running, kept[0], new, kept[1])
+    scatter(new, match.rows, fresh)
 
 
 def _names(lanes: Lanes) -> Array:

@@ -6,9 +6,12 @@ from typing import Any, ClassVar
 import numpy as np
 
 from fairvolt.compiled import Column, Lane
+from fairvolt.compiled.lanes import layout
+from fairvolt.control.whole_lanes import gathered, scatter
 from fairvolt.units import Array
 
 Saved = dict[str, Any]
+_CELLS = "its cells"
 
 
 def whole(rows: Array) -> Array:
@@ -32,13 +35,7 @@ class RowState:
     voided_by: ClassVar[tuple[str, ...]] = ()  # a lane begins this state afresh when one of these settings changes
 
     def save(self, rows: Array) -> Saved:
-        saved: Saved = {}
-        for name, value in vars(self).items():
-            if isinstance(value, RowState):
-                saved[name] = value.save(rows)
-            elif isinstance(value, np.ndarray | Column):
-                saved[name] = value[rows]
-        return saved
+        return _saved(self, rows)
 
     def restore(self, rows: Array, saved: Saved) -> None:
         for name, value in saved.items():
@@ -50,3 +47,29 @@ class RowState:
 
 class LaneState(Lane, RowState):
     """The same, for compiled code."""
+
+    def save(self, rows: Array) -> Saved:
+        return {_CELLS: gathered(self, rows)} | _saved(self, rows)
+
+    def restore(self, rows: Array, saved: Saved) -> None:
+        if _CELLS in saved:
+            scatter(self, rows, saved[_CELLS])
+        super().restore(rows, {name: value for name, value in saved.items() if name != _CELLS})
+
+
+def is_field(state: RowState, name: str) -> bool:
+    """Its cells then lie in the tiles of `state`, and are moved with those."""
+    return isinstance(state, Lane) and name in layout(type(state)).fields
+
+
+def _saved(state: RowState, rows: Array) -> Saved:
+    """All but the cells in its tiles."""
+    saved: Saved = {}
+    for name, value in vars(state).items():
+        if type(value) is Column and is_field(state, name):
+            continue
+        if isinstance(value, RowState):
+            saved[name] = _saved(value, rows) if is_field(state, name) else value.save(rows)
+        elif isinstance(value, np.ndarray | Column):
+            saved[name] = value[rows]
+    return saved
