@@ -17,7 +17,6 @@ from fairvolt.compiled import (
     Flag,
     Floats,
     Indices,
-    allocating,
     cells,
     clip,
     compiled,
@@ -169,11 +168,19 @@ def test_kept_code_is_made_anew_when_a_constant_or_a_function_of_another_file_ch
     assert run(3, "x * GAIN") == ["6.0", "0"]
 
 
+def test_a_script_s_own_lanes_are_kept_too(tmp_path):
+    script = "from fairvolt.compiled import *\nclass Own(Lane):\n x: F32\n@kernel\ndef size(own: Own): return len(own)"
+    (tmp_path / "main.py").write_text(script + "\nprint(size(Own(3)), len(size.stats[1]))")
+    settings = os.environ | {"NUMBA_CACHE_DIR": str(tmp_path)}
+    runs = [subprocess.check_output([sys.executable, "main.py"], cwd=tmp_path, env=settings) for _ in range(2)]
+    assert runs == [b"3 0\n", b"3 1\n"]
+
+
 def test_with_no_place_for_the_cache_it_still_compiles_and_says_once_how_to_keep_it(monkeypatch, caplog):
     monkeypatch.setattr(numba.core.caching.CacheImpl, "_locator_classes", [])
     monkeypatch.setattr(shelf, "folder", shelf.folder.__wrapped__)
     shelf._say_how_to_keep.cache_clear()
-    assert [allocating(function)(3) for function in (lambda x: x + 1, lambda x: x * 2)] == [4, 6]
+    assert [kernel(function)(3) for function in (lambda x: x + 1, lambda x: x * 2)] == [4, 6]
     assert caplog.text.count("NUMBA_CACHE_DIR") == 1
 
 

@@ -1,7 +1,7 @@
 """Python that Numba turns into machine code. docs/compiled.md says how to write it."""
 
 from fairvolt.compiled.arguments import Doubles, Flags, Floats, Indices, array_of
-from fairvolt.compiled.functions import allocating, compiled, inlined, kernel, load_kernels, uncompiled_kernels
+from fairvolt.compiled.functions import compiled, inlined, kernel, load_kernels, uncompiled_kernels
 from fairvolt.compiled.lanes import F32, F64, I32, I64, TILE, U8, Column, Flag, Lane, cells, tiles, width
 from fairvolt.compiled.reading_ahead import read_ahead
 from fairvolt.compiled.scalars import clip, double, fmax, fmin, integer, maximum, minimum, single, where
@@ -21,7 +21,6 @@ __all__ = [
     "Floats",
     "Indices",
     "Lane",
-    "allocating",
     "array_of",
     "cells",
     "cells_above",

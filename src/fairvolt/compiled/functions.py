@@ -1,4 +1,4 @@
-"""The four kinds of compiled function. Any of them may be a method of a `Lane` or of a named tuple."""
+"""The three kinds of compiled function. Any of them may be a method of a `Lane` or of a named tuple."""
 
 from collections.abc import Callable
 from functools import cached_property
@@ -38,11 +38,6 @@ def inlined(function: Function) -> Function:
     return cast(Function, _Inner(function, no_cpython_wrapper=True, forceinline=True))
 
 
-def allocating(function: Function) -> Function:
-    """Plain Numba, for any caller and any types. It may make arrays, but must take none that another kind returns."""
-    return cast(Function, _Function(function, _nrt=True))
-
-
 def load_kernels() -> None:
     """Those of every module imported so far. A process that keeps real time does this before it begins."""
     for each in _kernels:
@@ -66,8 +61,7 @@ class _Pipeline(compiler.CompilerBase):
 class _Function(CPUDispatcher):
     def __init__(self, function: Callable[..., Any], **options: bool) -> None:
         usual = {"nopython": True, "error_model": "numpy", "no_cfunc_wrapper": True, "_nrt": False}
-        pipeline = compiler.Compiler if options.get("_nrt") else _Pipeline
-        super().__init__(function, targetoptions=usual | options, pipeline_class=pipeline)
+        super().__init__(function, targetoptions=usual | options, pipeline_class=_Pipeline)
         self._cache = Shelf(self)
 
     def __reduce__(self) -> str:

@@ -35,6 +35,10 @@ class _StateType(types.Type):
     def key(self) -> Any:
         return self.instance_class
 
+    def __reduce__(self) -> tuple[Any, ...]:
+        """A script's class is pickled whole, and refers back to this."""
+        return type(self), (self.instance_class,)
+
 
 class BatchType(_StateType):
     """Its words: the first tile's address, the bytes from tile to tile, and the number of lanes."""
@@ -68,8 +72,14 @@ class _Words(models.StructModel):
 
 register_model(CellsType)(models.OpaqueModel)
 batch_type: Any = cache(BatchType)
-# A call finds this in C. Numba's `typeof` would take a microsecond for each argument.
-Lane._numba_type_ = property(lambda batch: batch_type(type(batch)))  # type: ignore[attr-defined]
+
+
+def _note_type(state: Any) -> None:
+    """A call finds this in C. Numba's `typeof` would take a microsecond for each argument."""
+    state._numba_type_ = batch_type(state)
+
+
+Lane.__init_subclass__ = classmethod(_note_type)  # type: ignore[method-assign,assignment]
 
 
 @unbox(BatchType)
@@ -81,8 +91,6 @@ def _unbox(kind: BatchType, batch: Any, c: Any) -> NativeValue:
     )
     array = c.context.make_array(_STORAGE)(c.context, c.builder, storage)
     words = [c.builder.gep(array.data, [offset]), c.builder.extract_value(array.strides, 0), count]
-    if c.context.enable_nrt:
-        c.context.nrt.decref(c.builder, _STORAGE, storage)
     c.pyapi.decref(place)
     return NativeValue(cgutils.make_anonymous_struct(c.builder, words))
 

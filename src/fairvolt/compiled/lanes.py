@@ -19,18 +19,15 @@ class Cells(NamedTuple):
     dtype: np.dtype
     shape: tuple[int, ...]
     together: bool
-
-    @property
-    def strides(self) -> tuple[int, ...]:
-        """In bytes: from lane to lane, then along each axis."""
-        step = self.dtype.itemsize * (1 if self.together else TILE)
-        lane = self.dtype.itemsize * (prod(self.shape) if self.together else 1)
-        return lane, *(step * prod(self.shape[axis + 1 :]) for axis in range(len(self.shape)))
+    strides: tuple[int, ...]  # in bytes: from lane to lane, then along each axis
 
 
 def cells(dtype: Any, *shape: int, together: bool = False) -> Cells:
     """For `Annotated[Any, ...]`. Keep a lane's cells `together` if loops run along them, and not across lanes."""
-    return Cells(np.dtype(dtype), shape, together)
+    size = np.dtype(dtype).itemsize
+    lane, step = (size * prod(shape), size) if together else (size, size * TILE)
+    strides = lane, *(step * prod(shape[axis + 1 :]) for axis in range(len(shape)))
+    return Cells(np.dtype(dtype), shape, together, strides)
 
 
 F32 = Annotated[Any, cells(np.float32)]
@@ -86,7 +83,9 @@ class Column:
         return self._tiled()[self._split(rows)]
 
     def __setitem__(self, rows: Any, values: Any) -> None:
-        if isinstance(rows, slice) and rows == slice(None):
+        if isinstance(rows, slice) and len(self) <= TILE:
+            self._tiled()[0, : len(self)][rows] = values
+        elif isinstance(rows, slice) and rows == slice(None):
             tiled = self._tiled()
             padded = np.zeros((len(tiled) * TILE, *self._kind.shape), self._kind.dtype)
             padded[: len(self)] = values
@@ -124,7 +123,7 @@ class Lane:
     def _lay_out(self, place: Place) -> None:
         vars(self)["_place"] = place
         for name, (offset, kind) in layout(type(self)).fields.items():
-            inner = place._replace(offset=place.offset + offset)
+            inner = Place(place.storage, place.offset + offset, place.lanes)
             if isinstance(kind, Cells):
                 vars(self)[name] = Column(inner, kind)
             else:

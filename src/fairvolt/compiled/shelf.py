@@ -12,7 +12,6 @@ from typing import Any
 
 from numba.core.caching import FunctionCache, NullCache
 from numba.core.compiler import CompileResult
-from numba.core.runtime import rtsys
 from numba.core.serialize import dumps
 
 from fairvolt.compiled.recipe import recipe
@@ -52,9 +51,6 @@ class Shelf(NullCache):
         with suppress(OSError, EOFError, pickle.UnpicklingError):
             if self._path:
                 kept = pickle.loads(self._path.read_bytes())
-                if self._function.targetoptions["_nrt"]:
-                    rtsys.initialize(context)
-                    context.refresh()
                 result = CompileResult._rebuild(context, *kept)
                 return result._replace(
                     signature=result.signature.replace(args=signature)
