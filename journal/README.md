@@ -24,6 +24,7 @@ Each entry is as it was written, so its names and figures are those of its commi
 - [Changing a running cluster](changing-a-running-cluster.md)
 - [What the simulated inverter does with odd commands](command-acceptance.md)
 - [How to compile a flat profile](compiled-lanes.md)
+- [Compiling the plan, its merge and its frames](compiled-plan.md)
 - [A power flow that is no longer the bottleneck](compiled-power-flow.md)
 - [Confirmed in `run`](confirmed-in-run.md)
 - [Conflicts](conflicts.md)
