@@ -16,6 +16,7 @@ from numba.extending import (
     lower_getattr_generic,
     models,
     register_model,
+    typeof_impl,
     unbox,
 )
 
@@ -72,6 +73,7 @@ class _Words(models.StructModel):
 
 register_model(CellsType)(models.OpaqueModel)
 batch_type: Any = cache(BatchType)
+typeof_impl.register(Lane)(lambda batch, _: batch_type(type(batch)))  # in a tuple; the default would import in mid-run
 
 
 def _note_type(state: Any) -> None:
