@@ -6,5 +6,5 @@ from fairvolt.scenario.join import Join
 
 
 def plan_join(scenario, hosts, device_id, message):
-    (line,), _ = plan(scenario, hosts, range(device_id, device_id + 1), [read_description(message)])
+    (line,), _ = plan(scenario, hosts, [], range(device_id, device_id + 1), [read_description(message)])
     return Join.decode(line)

@@ -5,9 +5,10 @@ import json
 import math
 import subprocess
 import time
+import weakref
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import closing
-from dataclasses import fields
+from dataclasses import fields, replace
 from functools import reduce
 
 import numpy as np
@@ -21,17 +22,22 @@ from fairvolt.cluster.grid_process.install import Company, InstallApi
 from fairvolt.cluster.grid_process.newcomers import plan
 from fairvolt.cluster.grid_process.planner import Planner
 from fairvolt.commissioning.commission import commission
+from fairvolt.control.growth import overlaid
+from fairvolt.control.node import Node
 from fairvolt.control.registry.join import joined
 from fairvolt.control.registry.placement import Placement
 from fairvolt.control.registry.records import Answer, Record, Request
+from fairvolt.control.rules import find_rule
 from fairvolt.host import admission
 from fairvolt.host.admission import Admission
 from fairvolt.host.api import HostApi
 from fairvolt.host.api_client import call, call_about
 from fairvolt.host.api_messages import INSTALL_PATH, REQUESTS_PATH, answer_message
 from fairvolt.scenario.join import Join, with_device
+from fairvolt.simulation.region_run import RegionRun, VirtualCluster
 from fairvolt.wire.addresses import LOOPBACK
 from fairvolt.wire.ledger import Ledger, read_ledger, write_ledger
+from fairvolt.wire.service import short_collections
 
 WORLD, HOSTS = village(24), np.arange(24) % 3
 BUSES = WORLD.buses.name[WORLD.devices.bus].tolist()
@@ -43,7 +49,7 @@ def roof(number, buses=BUSES):
 
 
 def planned(messages):
-    lines, refusals = plan(WORLD, HOSTS, range(100, 10**6), list(map(read_description, messages)))
+    lines, refusals = plan(WORLD, HOSTS, [], range(100, 10**6), list(map(read_description, messages)))
     assert not refusals
     return list(map(Join.decode, lines))
 
@@ -100,12 +106,37 @@ def test_devices_that_join_together_are_as_if_they_had_joined_in_turn():
         assert joined(grown, placement, *joins) is None
 
 
+@pytest.mark.parametrize("rule", ["corridor", "ratio"])
+def test_a_node_that_grows_between_ticks_keeps_its_state_and_leaves_no_cycles(rule):
+    cluster = VirtualCluster(world := replace(WORLD, source_pu=1.05), rule, HOSTS, 3)
+    node, run, joins = cluster.node, RegionRun(world, cluster, lambda block: None), planned([roof(0)])
+    for _ in range(40):
+        run.step()
+    unlinked, stages = np.setdiff1d(np.arange(24), joins[0].neighbors), node.joining(*joins)
+    for _ in range(2):
+        next(stages)
+        run.step()
+    before, outgrown = node.core.save(unlinked), weakref.ref(node.core._controllers._rule)
+    with short_collections():
+        assert list(stages) == [] and len(node.fleet) == 25 and outgrown() is None
+    assert as_bytes(overlaid(node.core.save(unlinked), before)) == as_bytes(node.core.save(unlinked))
+    fresh = Node(node.fleet, find_rule(rule))
+    assert as_bytes(node.core.save(np.array([24]))) == as_bytes(fresh.save(np.array([24])))
+
+
+def as_bytes(saved):
+    names = saved if isinstance(saved, dict) else saved.dtype.names
+    return saved.tobytes() if names is None else {name: as_bytes(saved[name]) for name in names}
+
+
 def test_a_planner_that_dies_costs_one_try(tmp_path):
     with closing(Planner()) as planner, start(tmp_path / "joins", Company(plan=planner.plan)) as api:
         assert install(api, [roof(0)]) == [200]
         planner._process.kill()
         assert [install(api, [roof(1)]) for _ in range(2)] == [[503], [200]]
-        assert [join.id for join in api.poll()] == [24, 25]
+        assert install(api, [roof(0) | {"device": "beside"}]) == [200]
+        *_, last = joins = api.poll()
+        assert [join.id for join in joins] == [24, 25, 26] and 24 in last.neighbors
 
 
 def appended(path, *lines):
@@ -179,7 +210,7 @@ def test_a_slow_device_holds_up_no_other_answer_of_its_list():
         assert next_codes(1) == {0: 200}
 
 
-@pytest.mark.parametrize(("step_s", "each_tick"), [(0.01, 16), (0.2, 1)])
+@pytest.mark.parametrize(("step_s", "each_tick"), [(0.001, 16), (0.2, 1)])
 def test_a_host_with_long_ticks_begins_few_changes_and_answers_the_rest(monkeypatch, step_s, each_tick):
     monkeypatch.setattr(admission, "_PATIENCE_S", math.inf)
     gate = Admission()

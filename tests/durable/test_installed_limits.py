@@ -10,7 +10,7 @@ from drill import village
 from real_cluster import FAIRVOLT, exit_without_breach, until
 
 from fairvolt.cli import main
-from fairvolt.cluster.grid_process.install import read_ratings
+from fairvolt.cluster.grid_process.description import read_ratings
 from fairvolt.errors import InputError
 from fairvolt.scenario.write import write_scenario
 

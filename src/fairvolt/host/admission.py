@@ -6,7 +6,7 @@ from collections import deque
 
 from fairvolt.control.registry.records import Answer, Request
 
-_LONGEST_STEP_S = 0.07
+_LONGEST_STEP_S = 0.05
 _STEP_S_PER_CHANGE = 0.003  # about what one costs a host, with its neighbors' copies and its first checks
 _LEAST_PER_TICK, _MOST_AT_ONCE = 1, 16
 _SMOOTHING = 0.3

@@ -1,6 +1,6 @@
 """A node joined to a radio and a disk. This is all that a real host needs around the pure step."""
 
-from collections.abc import Callable, Mapping, Sequence
+from collections.abc import Callable, Iterator, Mapping, Sequence
 from typing import Any, Protocol
 
 import numpy as np
@@ -140,9 +140,15 @@ class HostedNode:
 
     def join(self, *joins: NewDevice) -> bool:
         """Take in newly installed devices, or the links to them. False if there was nothing new for this node."""
+        return bool(list(self.joining(*joins)))
+
+    def joining(self, *joins: NewDevice) -> Iterator[None]:
+        """The same in stages, between which the node may be stepped."""
         if grown := joins and joined(self.core.following.commissioned, self.placement, *joins):
+            yield
+            self.core.build_ahead(grown[0])
+            yield
             self._grow(*grown)
-        return bool(grown)
 
     def status(self, device: int) -> dict[str, Any]:
         status = self.core.status(device, self.up_to_date)

@@ -3,7 +3,7 @@
 `simulate` drives one for a whole region; a host process drives one for its share.
 """
 
-from collections.abc import Iterable, Sequence
+from collections.abc import Iterable, Iterator, Sequence
 
 import numpy as np
 
@@ -76,10 +76,10 @@ class ScriptedNode(HostedNode):
         output = super().step(tick, clock_s, measurements)
         return output._replace(host_mail=self._network.passing(tick, output.host_mail)) if output.host_mail else output
 
-    def join(self, *joins: NewDevice) -> bool:
+    def joining(self, *joins: NewDevice) -> Iterator[None]:
         for join in joins:
             self.medium.note_newcomer(join.id, join.neighbors)
-        return super().join(*joins)
+        return super().joining(*joins)
 
     def _grow(self, fleet: Fleet, placement: Placement, relinked: Sequence[int]) -> Array:
         self._thaw()

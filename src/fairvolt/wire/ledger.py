@@ -35,7 +35,7 @@ HELD = np.dtype(
 PIECE = np.dtype(
     [("before", "<u4"), ("after", "<u4"), ("start", "<u2"), ("length", "<u2"), ("text", f"V{_PIECE_BYTES}")]
 )
-_LINES_AT_ONCE = 40  # they share a socket's buffer with a tick's measurements
+LINES_AT_ONCE = 40  # they share a socket's buffer with a tick's measurements
 _MOST_UNFINISHED = 2000
 
 
@@ -116,7 +116,7 @@ class Ledger:
         """Of the first of these lines."""
         rows = [
             (self._checks[at], self._checks[at + 1], start, len(line), line[start : start + _PIECE_BYTES])
-            for at, line in enumerate(self.lines[first : min(end, first + _LINES_AT_ONCE)], first)
+            for at, line in enumerate(self.lines[first : min(end, first + LINES_AT_ONCE)], first)
             for start in range(0, len(line), _PIECE_BYTES)
         ]
         return np.array(rows, PIECE)

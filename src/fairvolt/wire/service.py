@@ -2,6 +2,7 @@
 
 import contextlib
 import ctypes
+import gc
 import os
 import resource
 import signal
@@ -17,6 +18,7 @@ from fairvolt.wire.generations import Generations
 
 RESTART_EXIT = 1
 _FENCED_EXIT = 3
+_YOUNG_COLLECTIONS_FOR_A_FULL = 2000
 
 _PR_SET_PDEATHSIG = 1
 
@@ -105,6 +107,19 @@ def service(leashed: bool, **identity: int) -> Iterator[Stop]:
     allow_many_sockets()
     with json_log(**identity), restart_on_disk_fault():
         yield Stop()
+
+
+@contextlib.contextmanager
+def short_collections() -> Iterator[None]:
+    """A full collection of garbage takes a tick or more. So it leaves out what start-up made, and is made rare."""
+    usual = gc.get_threshold()
+    gc.freeze()
+    gc.set_threshold(*usual[:2], _YOUNG_COLLECTIONS_FOR_A_FULL)
+    try:
+        yield
+    finally:
+        gc.set_threshold(*usual)
+        gc.unfreeze()
 
 
 def allow_many_sockets() -> None:

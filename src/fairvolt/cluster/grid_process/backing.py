@@ -15,7 +15,7 @@ from fairvolt.cluster.grid_process.reservation import Reservation
 from fairvolt.units import Array
 from fairvolt.wire.datagram import Datagram, Kind
 from fairvolt.wire.endpoint import rows_of
-from fairvolt.wire.ledger import HELD, PIECE, Ledger
+from fairvolt.wire.ledger import HELD, LINES_AT_ONCE, PIECE, Ledger
 
 Send = Callable[[int, Kind, int, Array], None]
 
@@ -44,6 +44,7 @@ class Backing:
         self._ledger, self._hosts, self._send = ledger, set(hosts), send
         self._majority = min(len(hosts) // 2 + 1, len(hosts))
         self._held: dict[int, np.void] = {}
+        self._sent: dict[int, int] = {}  # by host: up to which line
         self._to_answer: set[int] = set()  # each once for all that has come, since each word asks for more lines
         self._offered = ledger.synced
         self._inherited = len(ledger)  # how many lines are from earlier starts
@@ -62,8 +63,9 @@ class Backing:
             earlier, held = self._held.get(host), rows_of([datagram], HELD)[0]
             self._held[host] = held
             self.reservation.hear(host, int(held["epochs"]))
-            if earlier is None or held["count"] != earlier["count"] or held == earlier:  # or lines are on their way
-                self._offer(host, held["count"])
+            if earlier is None or held["count"] < earlier["count"] or held == earlier:  # what it was sent is lost
+                self._sent[host] = 0
+            self._offer(host)
             if not self._is_final and ledger.differs_from(held) and self._is_outvoted:
                 self._give_way()
         elif not self._take(rows_of([datagram], PIECE)):
@@ -84,8 +86,8 @@ class Backing:
     def tend(self) -> None:
         """Hands on at once what has just been synced here. What is lost on the way, a host's next word asks for."""
         if (synced := self._ledger.synced) > self._offered:
-            for host, held in self._held.items():
-                self._offer(host, max(held["count"], self._offered))
+            for host in self._held:
+                self._offer(host)
             self._offered = synced
             self._count()
         while self._to_answer:
@@ -155,10 +157,13 @@ class Backing:
     def _agrees(self, held: np.void) -> bool:
         return self._ledger.begins_with(held["count"], held["check"])
 
-    def _offer(self, host: int, first: int) -> None:
-        """Never what a crash could take back here."""
-        if first < self._ledger.synced and self._agrees(self._held[host]):
-            self._send(host, Kind.LEDGER_PIECES, 0, self._ledger.pieces(int(first), self._ledger.synced))
+    def _offer(self, host: int) -> None:
+        """Never what a crash could take back here. A sliding window, since each word of the host's asks for more."""
+        count = int(self._held[host]["count"])
+        first, end = max(count, self._sent[host]), min(count + LINES_AT_ONCE, self._ledger.synced)
+        if first < end and self._agrees(self._held[host]):
+            self._sent[host] = end
+            self._send(host, Kind.LEDGER_PIECES, 0, self._ledger.pieces(first, end))
 
     def _count(self) -> None:
         if self._confirmed < len(self._ledger):

@@ -6,7 +6,7 @@ from typing import NamedTuple
 from fairvolt.errors import InputError
 from fairvolt.host.api_messages import NAME_LIMIT, number_field, refuse_unknown_fields, text_field
 from fairvolt.host.api_server import Json
-from fairvolt.scenario.model import DEVICE_DEFAULTS, DEVICE_LIMITS, Scenario
+from fairvolt.scenario.model import DEVICE_DEFAULTS, DEVICE_LIMITS
 from fairvolt.scenario.tables import DEFAULT_EFFICIENCY, DEVICE_NUMBERS, OWNERS_WORDS, owners_choices
 from fairvolt.units import BATTERY, KINDS, SENSOR
 
@@ -54,18 +54,16 @@ def read_ratings(message: Json) -> tuple[int, dict[str, float]]:
     return kind, ratings | dict.fromkeys(unused, 0.0) | owners_choices(message, kind)
 
 
-def describes(described: Description, scenario: Scenario, row: int, in_table: bool) -> bool:
-    devices, kind, ratings = scenario.devices, described.kind, described.ratings
+def describes(described: Description, known: Description, in_table: bool) -> bool:
+    """`known` has every number of a device, and its zone."""
+    kind, ratings = described.kind, described.ratings
     numbers = DEVICE_NUMBERS if kind == BATTERY else _NEEDED[KINDS[kind]]
     stated = {key: ratings[key] for key in (*numbers, *DEVICE_LIMITS, *OWNERS_WORDS) if key in ratings}
     if not in_table:  # a row of the table may be described without its limits
         stated = {key: DEVICE_DEFAULTS[key] for key in (*DEVICE_LIMITS, *OWNERS_WORDS)} | stated
-    found = {key: float(getattr(devices, key)[row]) for key in stated}
+    pairs = ((known.ratings[key], value) for key, value in stated.items())
     return (
-        all(
-            math.isclose(found[key], value) or (math.isnan(found[key]) and math.isnan(value))
-            for key, value in stated.items()
-        )
-        and (kind, described.bus) == (devices.kind[row], scenario.buses.name[devices.bus[row]])
-        and described.zone in (None, scenario.zones[devices.zone[row]])
+        (kind, described.bus) == (known.kind, known.bus)
+        and described.zone in (None, known.zone)
+        and all(math.isclose(a, b) or (math.isnan(a) and math.isnan(b)) for a, b in pairs)
     )

@@ -2,7 +2,6 @@
 
 import math
 import secrets
-import threading
 from bisect import bisect_right
 from collections.abc import Callable, Collection, Container, Iterable, Sequence
 from dataclasses import dataclass
@@ -10,13 +9,12 @@ from http import HTTPStatus
 from pathlib import Path
 from urllib.parse import unquote
 
-import numpy as np
-
 from fairvolt.cluster.grid_process import newcomers
 from fairvolt.cluster.grid_process.backing import Backing, Send
 from fairvolt.cluster.grid_process.closing import CLOSED, CLOSING_PATH, Closing
 from fairvolt.cluster.grid_process.description import Description, describes, read_description
 from fairvolt.cluster.grid_process.names import Names, Verdict, digest
+from fairvolt.cluster.grid_process.roll import Roll
 from fairvolt.cluster.grid_process.rounds import Rounds
 from fairvolt.cluster.grid_process.upgrade import LAST_OUT, lacking_joins
 from fairvolt.errors import InputError
@@ -49,9 +47,7 @@ class Company:
     send: Send = lambda *_: None
     wake: Callable[[], None] = lambda: None  # has the simulator's loop call `tend` soon
     plan: Callable[..., newcomers.Planned | None] = newcomers.plan
-    await_idle: Callable[[], object] = lambda: (
-        None
-    )  # returns when no tick is under way, which must have the interpreter
+    await_idle: Callable[[], object] = lambda: None  # returns once this tick has been answered
 
 
 class InstallApi:
@@ -70,18 +66,14 @@ class InstallApi:
     ) -> None:
         """`ids` are for this process to give out. `taken` has the names in other parts of the scenario."""
         company = company or Company()
-        self._planned, self._hosts, self._ids, self._log, self._taken = scenario, hosts, ids, log, taken
-        self._table_rows, self._polled = len(scenario.devices), 0
+        self._table, self._hosts, self._ids, self._log, self._taken = scenario, hosts, ids, log, taken
         self.recorded: Sequence[Join] = ()  # by an earlier release, until they have been compared with the hosts'
-        self._joins: list[Join] = []
-        self._ends: list[int] = []  # for each of them, the length of the ledger with it
-        self._lines_read, self._mark_end = 0, math.inf
-        self._numbers: dict[bytes, int] = {}  # its place among them, by the digest of its name
-        self._table = {name: row for row, name in enumerate(scenario.devices.name.tolist())}
+        self._polled, self._mark_end = 0, math.inf
         self._buses = set(scenario.buses.name.tolist())
         self._plan, self._planned_here, self._rounds = company.plan, set[bytes](), Rounds(self._plan_round)
-        self._widening, self._reading = threading.Lock(), threading.Lock()
         self._ledger = Ledger(log, company.wake if company.hosts else lambda: self.backing.tend())
+        self._roll = Roll(scenario, hosts, self._ledger, ids.start)
+        self._stored = self._roll.joins
         self.backing = Backing(self._ledger, company.hosts, company.send)
         self._await_idle = company.await_idle
         self._needs_mark = bool(company.hosts or company.grids)
@@ -96,11 +88,7 @@ class InstallApi:
     @property
     def scenario(self) -> Scenario:
         """With every installation that is stored, or about to be."""
-        with self._widening:
-            if joins := self._stored()[len(self._hosts) - self._table_rows :]:
-                self._planned = with_device(self._planned, *joins)
-                self._hosts = np.append(self._hosts, [join.host for join in joins])
-            return self._planned
+        return with_device(self._table, *self._stored())
 
     def tend(self, now_s: float) -> None:
         if self.recorded and self.backing.settled:
@@ -117,7 +105,7 @@ class InstallApi:
         first, self._polled = self._polled, self.backing.in_force
         if first == self._polled:
             return []
-        return self._stored()[bisect_right(self._ends, first) : bisect_right(self._ends, self._polled)]
+        return self._stored()[bisect_right(self._roll.ends, first) : bisect_right(self._roll.ends, self._polled)]
 
     @property
     def is_amid_a_round(self) -> bool:
@@ -127,32 +115,12 @@ class InstallApi:
 
     def origins(self, joins: Sequence[Join]) -> dict[int, bool]:
         """By id, whether it was installed since this start."""
-        ends = {join.id: self._ends[self._numbers[digest(join.name)]] for join in joins}
+        ends = {join.id: self._roll.end_of(digest(join.name)) or 0 for join in joins}
         return {id_: self._ledger.lines[end - 1] in self._planned_here for id_, end in ends.items()}
 
     def close(self) -> None:
         self._server.close()
         self._ledger.close()
-
-    def _stored(self) -> list[Join]:
-        """The list only grows."""
-        with self._reading:
-            for line in self._ledger.lines[self._lines_read :]:
-                self._lines_read += 1
-                if not line.startswith(MARK) and (join := Join.decode(line)).id >= self._ids.start:  # or in the tables
-                    self._ends.append(self._lines_read)
-                    self._joins.append(join)
-                    self._numbers[digest(join.name)] = len(self._joins) - 1
-            return self._joins
-
-    def _row(self, name: str) -> int | None:
-        """In `scenario`."""
-        self._stored()
-        number = self._numbers.get(digest(name))
-        return self._table.get(name) if number is None else self._table_rows + number
-
-    def _end_of(self, row: int) -> int:
-        return self._ends[row - self._table_rows] if row >= self._table_rows else 0
 
     def _mark(self) -> None:
         """Takes the next place in the ledger, so that no unacknowledged line from a late host or an old disk fits.
@@ -165,9 +133,8 @@ class InstallApi:
 
     def _verdict(self, name: bytes) -> Verdict:
         is_sure = self.backing.safe >= self._mark_end and not self._doubt()
-        self._stored()
-        if name in self._numbers:
-            return Verdict.TAKEN if self._ends[self._numbers[name]] <= self.backing.known else Verdict.UNSURE
+        if end := self._roll.end_of(name):
+            return Verdict.TAKEN if end <= self.backing.known else Verdict.UNSURE
         return Verdict.FREE if is_sure else Verdict.UNSURE
 
     def _doubt(self) -> str:
@@ -205,22 +172,21 @@ class InstallApi:
     def _install(self, messages: Sequence[Json]) -> list[Reply]:
         read = list(map(self._read, messages))
         new = _by_name(each for each in read if isinstance(each, Description))
-        obstacles = self._store([each for each in new.values() if self._row(each.name) is None])
-        rows = {name: row for name in new if (row := self._row(name)) is not None}
-        self.backing.wait_for(max(map(self._end_of, rows.values()), default=0), _PATIENCE_S)
-        self._await_idle()
-        scenario, safe = self.scenario, self.backing.safe
+        obstacles = self._store([each for each in new.values() if each.name not in self._roll])
+        self.backing.wait_for(max((self._roll.end_of(digest(name)) or 0 for name in new), default=0), _PATIENCE_S)
+        safe = self.backing.safe
 
         def answer(described: Description) -> Reply:
             self._await_idle()
-            if (row := rows.get(described.name)) is None:
+            if not (known := self._roll.find(described.name)):
                 return obstacles[described.name] if described == new[described.name] else _UNPLANNED
-            if self._end_of(row) > safe:
+            if known.end > safe:
                 why = self._ledger.problem.strerror if self._ledger.problem else "too few disks have it"
                 return retry(f"cannot store the installation: {why}")
-            if not describes(described, scenario, row, row < self._table_rows):
+            if not describes(described, known.described, in_table=not known.end):
                 return refusal(HTTPStatus.CONFLICT, "a different device already has that name")
-            return Reply(HTTPStatus.OK, {"device": described.name, "status": "installed", **self._place(scenario, row)})
+            place = {"host": known.host, "zone": known.described.zone, "neighbors": known.neighbors}
+            return Reply(HTTPStatus.OK, {"device": described.name, "status": "installed", **place})
 
         return [answer(each) if isinstance(each, Description) else each for each in read]
 
@@ -233,17 +199,6 @@ class InstallApi:
             return read_description(message)
         except InputError as error:
             return refusal(HTTPStatus.BAD_REQUEST, str(error))
-
-    def _place(self, scenario: Scenario, row: int) -> Json:
-        devices, links = scenario.devices, scenario.links
-        if row < self._table_rows:
-            neighbors = links[:, ::-1][links == row]
-        else:
-            neighbors = devices.id.searchsorted(
-                np.array(self._joins[row - self._table_rows].neighbors, devices.id.dtype)
-            )
-        zone = scenario.zones[devices.zone[row]]
-        return {"host": int(self._hosts[row]), "zone": zone, "neighbors": devices.name[neighbors].tolist()}
 
     def _store(self, described: Sequence[Description]) -> dict[str, Reply]:
         """Adds them to the ledger. For each that is then not there, it says why."""
@@ -263,34 +218,36 @@ class InstallApi:
     def _plan_round(self, waiting: Sequence[Description]) -> dict[str, tuple[Description, Reply]]:
         """Of several with one name, it takes the first. Returns those that it turns away."""
         self._await_idle()
-        count, scenario = len(self._ledger), self.scenario
-        new = _by_name(each for each in waiting if self._row(each.name) is None)
+        count, joins = len(self._ledger), self._stored().copy()
+        last_id = joins[-1].id if joins else int(self._table.devices.id[-1])
+        new = _by_name(each for each in waiting if each.name not in self._roll)
         if doubt := self._doubt() or CLOSED * self.closing.is_closed:
             return {name: (each, retry(doubt)) for name, each in new.items()}
-        if not (ids := self._ids[bisect_right(self._ids, max([int(scenario.devices.id[-1]), *self._strangers()])) :]):
+        if not (ids := self._ids[bisect_right(self._ids, max([last_id, *self._strangers()])) :]):
             return {name: (each, _NO_ID) for name, each in new.items()}
-        task = scenario, self._hosts[: len(scenario.devices)], ids, [*new.values()][: len(ids)]
+        task = self._table, self._hosts, joins, ids, [*new.values()][: len(ids)]
         lines, reasons = (new and self._plan(*task)) or ([], {})
         self._planned_here.update(lines)
         for after, line in enumerate(lines, count):
             if not self._ledger.append(line, after):
                 break
+            self._stored()  # line by line, so that no tick has to read them all
+            self._await_idle()
         return {name: (new[name], refusal(HTTPStatus.BAD_REQUEST, reason)) for name, reason in reasons.items()}
 
     def _list(self) -> Reply:
         is_sure, known = not self._doubt(), self.backing.known
         stored = self._stored()
-        hosts = {join.name: join.host for join in stored[: bisect_right(self._ends, known)]}
+        hosts = {join.name: join.host for join in stored[: bisect_right(self._roll.ends, known)]}
         return Reply(HTTPStatus.OK, {"hosts": hosts, "complete": is_sure and len(hosts) == len(stored)})
 
     def _find(self, name: str) -> Reply:
         doubt = self._doubt()
-        if (row := self._row(name)) is None:
+        if not (known := self._roll.find(name)):
             return retry(doubt) if doubt else refusal(HTTPStatus.NOT_FOUND, f"there is no device {name!r}")
-        if self._end_of(row) > self.backing.known:
+        if known.end > self.backing.known:
             return retry("its installation is not stored yet")
-        host = self._hosts[row] if row < self._table_rows else self._joins[row - self._table_rows].host
-        return Reply(HTTPStatus.OK, {"device": name, "status": "installed", "host": int(host)})
+        return Reply(HTTPStatus.OK, {"device": name, "status": "installed", "host": known.host})
 
 
 def _by_name(described: Iterable[Description]) -> dict[str, Description]:

@@ -1,6 +1,5 @@
 """A grid process: steps its regions in real time, and exchanges measurements and commands with their hosts."""
 
-import gc
 import json
 import math
 import os
@@ -57,7 +56,7 @@ from fairvolt.wire.endpoint import DISPLACED_S, Endpoint, rows_of
 from fairvolt.wire.folder import ClusterFolder
 from fairvolt.wire.hearing import UNHEARD, HearingLog
 from fairvolt.wire.ledger import HELD, PIECE, Superseded
-from fairvolt.wire.service import Stop, Tail, give_way, must_restart, usage
+from fairvolt.wire.service import Stop, Tail, give_way, must_restart, short_collections, usage
 
 CUT_SHORT_EXIT = 3
 _RECORDER = "from fairvolt.cluster.grid_process.recording import main; raise SystemExit(main())"
@@ -107,7 +106,8 @@ class GridProcess:
         others = {grid_number(other): address for other, address in enumerate(addresses.grids) if other != index}
         self._others = list(others)
         self._pace, self._timing = Pace(self._others, index * plan.get("turn_s", 0)), Timing()
-        self._round_ticks, self._is_idle = 0, threading.Event()
+        self._round_ticks, self._awaited = 0, set[int]()  # the hosts that answered the last tick, but not this one yet
+        self._is_idle = threading.Event()
         self._is_idle.set()
         with ExitStack() as self._held:
             self._keyring = keyring = self._held.enter_context(folder.keyring("grid", index, data))
@@ -219,8 +219,7 @@ class GridProcess:
     def _serve(self, stop: Stop, wait_s: float) -> int:
         log("ready", hosts=len(self._part.host_rows), first_tick=self._tick, **usage())
         give_memory_back()
-        gc.freeze()  # a full collection would take a tick
-        self._held.callback(gc.unfreeze)
+        self._held.enter_context(short_collections())
         with self._held:
             self._gather(stop, time.monotonic() + wait_s)
             self._require_time_left()
@@ -234,9 +233,7 @@ class GridProcess:
                     break
                 self._listen(stepped_s + _CATCH_UP_GAP_S)
                 stepped_s = time.monotonic()
-                self._is_idle.clear()
                 self._step()
-                self._is_idle.set()
             wall_s = time.monotonic() - began_s
             self._part.close()
         has_ended = self._tick >= self._scenario.ticks or (self._scenario.is_endless and stop.asked)
@@ -315,11 +312,16 @@ class GridProcess:
                 self._answers.append(datagram)
                 self._answer_rows += (rows := len(datagram.rows) // ANSWER.itemsize)
                 self._heard.add(datagram.sender)
+                self._awaited.discard(datagram.sender)
                 self._timing.answered(datagram.tick, rows, now_s)
         self._site.tend(now_s)
+        if not (self._awaited or self._endpoint.has_more()):
+            self._is_idle.set()
 
     def _step(self) -> None:
         part, tick = self._part, self._tick
+        self._is_idle.clear()
+        self._awaited = {datagram.sender for datagram in self._answers}
         for line in self._live_events.lines():
             self._add_event(line)
         arrived = sorted(self._answers, key=attrgetter("sender"))

@@ -19,9 +19,12 @@ from fairvolt.units import Array
 Planned = tuple[list[bytes], dict[str, str]]  # lines for the ledger, and by name why each other device is refused
 
 
-def plan(scenario: Scenario, hosts: Array, ids: range, described: Sequence[Description]) -> Planned:
+def plan(
+    table: Scenario, hosts: Array, earlier: Sequence[Join], ids: range, described: Sequence[Description]
+) -> Planned:
     """Each region is commissioned once, however many it gains."""
-    siting, refusals = Siting(scenario, hosts, described), {}
+    scenario, refusals = with_device(table, *earlier), {}
+    siting = Siting(scenario, np.r_[hosts, np.array([join.host for join in earlier], int)], described)
     for each in described:
         try:
             siting.add(ids[len(siting.joins)], each)

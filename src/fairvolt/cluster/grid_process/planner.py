@@ -4,11 +4,16 @@ import pickle
 import signal
 import subprocess
 import sys
+from collections.abc import Sequence
 from contextlib import suppress
-from typing import Any
+from dataclasses import replace
+from typing import IO, Any
 
 from fairvolt.cluster.grid_process.feed import messages
 from fairvolt.cluster.grid_process.newcomers import Planned, plan
+from fairvolt.scenario.join import Join
+from fairvolt.scenario.model import Scenario
+from fairvolt.units import Array
 
 _MAIN = "import os; os.nice(10); from fairvolt.cluster.grid_process.planner import main; main()"
 
@@ -18,16 +23,19 @@ class Planner:
 
     def __init__(self) -> None:
         self._process: subprocess.Popen[bytes] | None = None
+        self._told = 0  # how many of the earlier installations it knows
 
-    def plan(self, *task: Any) -> Planned | None:
-        """As `newcomers.plan`. None if the process has died."""
-        pipe = subprocess.PIPE
+    def plan(self, table: Scenario, hosts: Array, earlier: Sequence[Join], *task: Any) -> Planned | None:
+        """As `newcomers.plan`, always for the same table. None if the process has died."""
         try:
-            process = self._process or subprocess.Popen([sys.executable, "-P", "-c", _MAIN], stdin=pipe, stdout=pipe)
-            self._process = process
-            assert process.stdin and process.stdout
-            pickle.dump(task, process.stdin, protocol=5)
-            process.stdin.flush()
+            if not (process := self._process):
+                command = [sys.executable, "-P", "-c", _MAIN]
+                self._process = process = subprocess.Popen(command, stdin=subprocess.PIPE, stdout=subprocess.PIPE)
+                self._told = 0
+                _send(process.stdin, table, hosts)
+            _send(process.stdin, [replace(join, settings={}) for join in earlier[self._told :]], *task)
+            self._told = len(earlier)
+            assert process.stdout
             planned: Planned = pickle.load(process.stdout)
         except (OSError, EOFError, ValueError, pickle.UnpicklingError):
             self.close()
@@ -45,6 +53,14 @@ def main() -> None:
     for number in (signal.SIGTERM, signal.SIGINT, signal.SIGHUP):
         signal.signal(number, signal.SIG_IGN)
     signal.signal(signal.SIGPIPE, signal.SIG_DFL)
-    for task in messages(sys.stdin.buffer):
-        pickle.dump(plan(*task), sys.stdout.buffer)
-        sys.stdout.buffer.flush()
+    inbox, earlier = messages(sys.stdin.buffer), list[Join]()
+    for table, hosts in inbox:
+        for joins, *task in inbox:
+            earlier += joins
+            _send(sys.stdout.buffer, *plan(table, hosts, earlier, *task))
+
+
+def _send(pipe: IO[bytes] | None, *message: Any) -> None:
+    assert pipe
+    pickle.dump(message, pipe, protocol=5)
+    pipe.flush()
