@@ -5,7 +5,8 @@ from typing import Any
 
 import numpy as np
 
-from fairvolt.compiled import inlined
+from fairvolt.array_types import GivenIndices
+from fairvolt.compiled import Indices, inlined, kernel
 from fairvolt.units import Array
 
 UNKNOWN = -1
@@ -26,12 +27,22 @@ def row_of(ids: Array, device: int, last_row: int) -> int:
     return low if low < len(ids) and ids[low] == device else UNKNOWN
 
 
+def rows_of(ids: Array, wanted: Array) -> Array:
+    """`row_of` for each."""
+    _look_up(np.ascontiguousarray(ids, np.intp), rows := wanted.astype(np.intp))
+    return rows
+
+
+@kernel
+def _look_up(ids: GivenIndices, wanted: Indices) -> None:
+    row = UNKNOWN
+    for at in range(len(wanted)):
+        wanted[at] = row = row_of(ids, wanted[at], row)
+
+
 def addressed(ids: Array, messages: Array) -> Iterator[tuple[Array, Array]]:
     """The messages in their order of arrival, as turns of (rows, messages) in which no row comes twice."""
-    if not len(ids):
-        return
-    rows = np.minimum(np.searchsorted(ids, messages["device"]), len(ids) - 1)
-    known = ids[rows] == messages["device"]
+    known = (rows := rows_of(ids, messages["device"])) != UNKNOWN
     if not known.all():
         rows, messages = rows[known], messages[known]
     while len(rows):

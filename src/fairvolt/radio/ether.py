@@ -4,6 +4,7 @@ from typing import NamedTuple
 
 import numpy as np
 
+from fairvolt.grid.addressing import UNKNOWN, rows_of
 from fairvolt.radio.access import TRANSMISSION, Access
 from fairvolt.radio.places import Places
 from fairvolt.radio.reception import Reception
@@ -34,16 +35,17 @@ class Ether:
         ended = np.flatnonzero(~under_way & (aired["end_s"] > self._now_s))
         ended = ended[aired["ticket"][ended].argsort()]
         ended_tickets = aired["ticket"][ended]
-        over = np.r_[ended_tickets, dropped]
+        over = np.concatenate([ended_tickets, dropped])
         self._aired = aired[aired["end_s"] > aired["start_s"][under_way].min(initial=until_s)]
         self._now_s = until_s
 
         # The copies of a ticket mostly come together, so they are sorted out span by span.
         first = np.flatnonzero(np.r_[copies.shape[1] > 0, copies[0, 1:] != copies[0, :-1]])
         count, ticket = np.diff(first, append=copies.shape[1]), copies[0, first]
-        waits, due = ~np.isin(ticket, over), np.flatnonzero(np.isin(ticket, ended_tickets))
+        end = rows_of(ended_tickets, ticket)
+        waits, due = (end == UNKNOWN) & (rows_of(np.sort(dropped), ticket) == UNKNOWN), np.flatnonzero(end != UNKNOWN)
         self._copies = take_spans(copies, first[waits], count[waits])
-        wanted = ended[ended_tickets.searchsorted(ticket[due])]
+        wanted = ended[end[due]]
         order = wanted.argsort(kind="stable")
         tickets, places, labels = take_spans(copies, first[due[order]], count[due[order]])
         heard = np.flatnonzero(self._reception.understood(aired, wanted[order].repeat(count[due[order]]), places))

@@ -51,7 +51,7 @@ class Fates:
     ) -> None:
         row, slot = np.nonzero(neighbors != NOBODY)
         self.names, first = np.unique(link_names(neighbors[row, slot], ids[row]), return_index=True)
-        self.row: Array = row[first]  # that hears each link
+        self.row: Array = row[first].astype(np.uint32)  # that hears each link
         src, dst = neighbors[self.row, slot[first]], ids[self.row]
         senders, first = np.unique(src.astype(np.uint32), return_index=True)
         self.states = LinkStates(src, dst, radio, events, seed)
@@ -106,7 +106,7 @@ def _toss(
 ) -> int:
     """Fills `out` with the rows of `Copies`, and returns their number. Duplicates wait in its second half."""
     live = 0
-    for message in range(len(spans)):  # a loop this short lets many keys be on their way from memory at once
+    for message in range(len(spans)):
         for link in range(spans[message, 0], spans[message, 1]):
             out[0, live], out[1, live], out[2, live] = message, link, links.keys[link]
             live += up[link]

@@ -11,7 +11,7 @@ from typing import NamedTuple
 
 import numpy as np
 
-from fairvolt.array_types import GivenFlags
+from fairvolt.array_types import GivenFlags, Uint32s
 from fairvolt.compiled import Flags, Indices, kernel
 from fairvolt.control.frames import MAIL_BODY_LIMIT_BYTES, Delivery, Mail, addressees
 from fairvolt.control.settings import NOBODY
@@ -190,7 +190,7 @@ def _land(
     link: Indices,
     message: Indices,
     first_index: int,
-    row_of_link: Indices,
+    row_of_link: Uint32s,
     listening: GivenFlags,
     up: Flags,
     rows: Indices,

@@ -4,25 +4,24 @@ import numpy as np
 
 from fairvolt.array_types import GivenComplexes
 from fairvolt.compiled import Indices, kernel
+from fairvolt.grid.addressing import UNKNOWN, rows_of
 from fairvolt.radio.spans import spans
 from fairvolt.units import Array
-
-UNKNOWN = -1
 
 
 class Places:
     def __init__(self, ids: Array, place_m: Array) -> None:
         self.at_m, place, self._count = np.unique(place_m, return_inverse=True, return_counts=True)  # west to east
         self._by_place, self._first = place.argsort(kind="stable"), self._count.cumsum() - self._count
-        self._of_id: dict[int, int] = dict(zip(ids.tolist(), place.tolist(), strict=True))
+        self._ids, self._of_id = ids.astype(np.intp)[ids.argsort()], np.append(place[ids.argsort()], UNKNOWN)
 
     def of(self, ids: Array) -> Array:
         """Each radio's index in `at_m`, or UNKNOWN."""
-        return np.array([self._of_id.get(radio, UNKNOWN) for radio in ids.tolist()], np.intp)
+        return self._of_id[rows_of(self._ids, ids)]
 
     def radios(self) -> tuple[Array, Array]:
         """Their ids, place after place, and where each place's begin, with one more for the end."""
-        ids, place = np.array(list(self._of_id.items()), np.intp).reshape(-1, 2).T
+        ids, place = self._ids, self._of_id[:-1]
         order = place.argsort(kind="stable")
         return ids[order], place[order].searchsorted(np.arange(len(self.at_m) + 1))
 
@@ -32,8 +31,10 @@ class Places:
 
     def add(self, radio: int, beside: int) -> None:
         """A radio whose place is not known takes that of another, if that one's is."""
-        if beside in self._of_id:
-            self._of_id.setdefault(radio, self._of_id[beside])
+        own, other = self.of(np.array([radio, beside]))
+        if own == UNKNOWN and other != UNKNOWN:
+            at = self._ids.searchsorted(radio)
+            self._ids, self._of_id = np.insert(self._ids, at, radio), np.insert(self._of_id, at, other)
 
     def pairs_within(self, radius_m: float, places: Array | slice = slice(None)) -> tuple[Array, Array]:
         """For each of these places in turn, those around it and itself; but first where each one's begin, and end."""

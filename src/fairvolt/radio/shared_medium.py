@@ -10,17 +10,17 @@ from dataclasses import dataclass
 import numpy as np
 
 from fairvolt import chance
-from fairvolt.array_types import IndexTable
+from fairvolt.array_types import IndexTable, Uint32s
 from fairvolt.compiled import Flags, Indices, kernel
 from fairvolt.control.facts.letters import is_about_facts
 from fairvolt.control.frames import Delivery
 from fairvolt.control.registry.transport import calls_in
+from fairvolt.grid.addressing import UNKNOWN
 from fairvolt.radio.access import NO_TOPIC, OFFER
 from fairvolt.radio.ether import Ether
 from fairvolt.radio.framing import PLAIN, Framing
 from fairvolt.radio.links import RadioEvent, link_names
 from fairvolt.radio.medium import Cargo, Flight, Medium
-from fairvolt.radio.places import UNKNOWN
 from fairvolt.radio.surroundings import Surroundings
 from fairvolt.scenario.model import RadioSettings
 from fairvolt.units import TICK_S, Array
@@ -164,7 +164,7 @@ def _await(
     message: Indices,
     link: Indices,
     first_ticket: int,
-    row_of_link: Indices,
+    row_of_link: Uint32s,
     place_of_row: Indices,
     is_listed: Flags,
     of_frames: bool,
