@@ -20,7 +20,7 @@ STAGES = {call.partition(".")[0] for call in ORDER}
 FILLED_IN = {  # the values that each file makes
     "frame.py": "news",
     "agree/stage.py": "self.prior self.agreed",
-    "sense/stage.py": "self._sensed self._sensed.measured",
+    "sense/stage.py": "self._sensed self._sensed.measured self._sensed.testimony",
     "regulators/stage.py": "self._limits self._limits.heeded",
     "need/stage.py": "self._own",
     "claim/stage.py": "self.claimed",

@@ -31,7 +31,7 @@ def test_a_need_that_the_other_side_held_back_lands_no_faster_than_taps_can_foll
     step = Corridor.step
 
     def step_with_stale_needs(rule, view, heard):
-        decision, lanes = step(rule, view, heard), np.flatnonzero(rule._sense._age_ticks[:] == 50)
+        decision, lanes = step(rule, view, heard), np.flatnonzero(rule._sense._sensed.age_ticks[:] == 50)
         for side, push, last_knot in ((HIGH, 0.26, 5), (LOW, 0.0, 2)):
             claim(rule._agree.draft.plan, lanes, side, level(push), last_knot)
         return decision

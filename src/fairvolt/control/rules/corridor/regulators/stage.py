@@ -6,7 +6,7 @@ import numpy as np
 
 from fairvolt.compiled import F32, Flag, inlined, kernel, maximum, minimum, tiles, where, width
 from fairvolt.control.droop import PRESSED_PU
-from fairvolt.control.reading import BAND_PU, HIGH, LOW, BySide, direction_of
+from fairvolt.control.reading import BAND_PU, HIGH, LOW, BySide, Reading, direction_of
 from fairvolt.control.rows import LaneState
 from fairvolt.control.rule import Lanes
 from fairvolt.control.rules.corridor.agree.values import Prior
@@ -17,7 +17,7 @@ from fairvolt.control.rules.corridor.regulators.spills import SpillBounds
 from fairvolt.control.rules.corridor.regulators.terms import Terms
 from fairvolt.control.rules.corridor.regulators.values import Limits
 from fairvolt.control.rules.corridor.regulators.waiting import Waiting
-from fairvolt.control.rules.corridor.sense.values import Sensed, Voltage
+from fairvolt.control.rules.corridor.sense.values import Sensed
 from fairvolt.control.view import LaneView
 from fairvolt.units import RATIO_LIMIT, TICK_S, Array
 
@@ -100,7 +100,7 @@ class Regulators(LaneState):
                 self[tile, i]._bound(HIGH, prior[tile, i].reached)
 
     @inlined
-    def _heed(self, measured: Voltage) -> None:
+    def _heed(self, measured: Reading) -> None:
         """Without a high strain that nothing in the zone can move, and with less of one that little can."""
         self._limits.heeded.take(measured)
         high_pu = where(self._held_by_source, -BAND_PU, measured.strain_pu[HIGH])

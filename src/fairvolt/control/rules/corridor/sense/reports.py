@@ -6,7 +6,7 @@ from typing import Annotated, Any
 import numpy as np
 
 from fairvolt.compiled import I32, Flag, cells, inlined, maximum, minimum, where
-from fairvolt.control.reading import HIGH, LOW, BySide, direction_of
+from fairvolt.control.reading import HIGH, LOW, direction_of
 from fairvolt.control.rows import LaneState
 from fairvolt.control.rules.corridor.frame import Said
 from fairvolt.units import Array
@@ -20,13 +20,18 @@ _STRAIN, _BEYOND_OWN = 0, 1  # what is kept of a report: its strain, and that le
 _Kept = Annotated[Any, cells(np.float32, 2, 2)]  # by those two, and by side
 
 
-class Reports(LaneState):
-    """`Testimony` says what the public fields mean."""
+def leads_pu(settings: Array) -> tuple[Array, Array]:
+    """`Testimony`'s usual and possible ones."""
+    usual_pu = settings["lead_pu"] + LEAD_PU
+    # Solar is spilled only where a second device is high too, unless none could be.
+    high_pu = usual_pu[:, HIGH]
+    high_pu[np.isfinite(high_pu) & (high_pu > _MOST_LEAD_PU)] = _MOST_LEAD_PU
+    return usual_pu, np.maximum(settings["allowance_pu"][:, None] + LEAD_PU, usual_pu)
 
+
+class Reports(LaneState):
     voided_by = ("zone",)
 
-    usual_pu: BySide
-    possible_pu: BySide
     reported: Flag  # ever
     _heard_pu: Annotated[Any, cells(np.float32, 2, together=True)]  # the lowest and the highest in this tick
     _recent_pu: _Kept  # the most that any has reported lately,
@@ -35,11 +40,6 @@ class Reports(LaneState):
     _left_ticks: I32
 
     def start(self, settings: Array) -> None:
-        usual_pu = settings["lead_pu"] + LEAD_PU
-        # Solar is spilled only where a second device is high too, unless none could be.
-        high_pu = usual_pu[:, HIGH]
-        high_pu[np.isfinite(high_pu) & (high_pu > _MOST_LEAD_PU)] = _MOST_LEAD_PU
-        self.usual_pu, self.possible_pu = usual_pu, np.maximum(settings["allowance_pu"][:, None] + LEAD_PU, usual_pu)
         self._heard_pu, self._recent_pu = (inf, -inf), _NO_REPORT
         self._spell_ticks = (settings["round_s"] * _TICKS_PER_ROUND_S).clip(*_REPORT_TICKS)
         self._left_ticks = _REPORT_TICKS[0] // 2

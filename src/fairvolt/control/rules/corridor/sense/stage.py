@@ -7,7 +7,6 @@ import numpy as np
 from fairvolt.compiled import (
     F32,
     I32,
-    I64,
     TILE,
     Flag,
     array_of,
@@ -20,7 +19,7 @@ from fairvolt.compiled import (
     where,
     width,
 )
-from fairvolt.control.reading import BAND_PU, HIGH, LOW, BySide, Reading
+from fairvolt.control.reading import BAND_PU, HIGH, LOW, BySide
 from fairvolt.control.rows import LaneState
 from fairvolt.control.rule import Lanes
 from fairvolt.control.rules.corridor.act.values import Effort
@@ -29,7 +28,7 @@ from fairvolt.control.rules.corridor.frame import News, Said
 from fairvolt.control.rules.corridor.regulators.terms import Terms
 from fairvolt.control.rules.corridor.sense.jumps import Jumps
 from fairvolt.control.rules.corridor.sense.raises import Raises
-from fairvolt.control.rules.corridor.sense.reports import Reports
+from fairvolt.control.rules.corridor.sense.reports import Reports, leads_pu
 from fairvolt.control.rules.corridor.sense.split_margins import SplitMargins
 from fairvolt.control.rules.corridor.sense.sun_news import SunNews
 from fairvolt.control.rules.corridor.sense.values import Sensed
@@ -45,15 +44,12 @@ _SUN_MEMORY_S = 1200.0
 
 class Sense(LaneState):
     _sensed: Sensed
-    _reading: Reading
     _reports: Reports
     _jumps: Jumps
     _wards: Wards
     _raises: Raises
     _split_margins: SplitMargins
     _sun_news: SunNews
-    _age_ticks: I64
-    _seen_ticks: I64
     _stuck_ticks: I32
     _near_pu: BySide
     _recalls_sun: Flag
@@ -61,8 +57,9 @@ class Sense(LaneState):
 
     def __init__(self, lanes: Lanes, terms: Terms, guard_pu: Array) -> None:
         super().__init__(len(settings := lanes.settings))
-        self._reading.start(settings)
+        self._sensed.measured.start(settings)
         self._reports.start(settings)
+        self._sensed.testimony.usual_pu, self._sensed.testimony.possible_pu = leads_pu(settings)
         self._jumps.start()
         self._wards.start(settings, guard_pu)
         self._raises.start(lanes)
@@ -90,7 +87,7 @@ class Sense(LaneState):
         roofs_sun: Annotated[Array, array_of(np.float32, 2)],
     ) -> None:
         for tile in range(tiles(self)):
-            read_ahead(tile, view, prior, effort, self._sensed, self._reading, self._reports, self._jumps, self._wards)
+            read_ahead(tile, view, prior, effort, self._sensed, self._reports, self._jumps, self._wards)
             read_ahead(tile, self._raises, self._split_margins)
             lanes = range(width(self, tile))
             for delivery in range(news.first[tile * TILE], news.first[tile * TILE + width(self, tile)]):
@@ -102,7 +99,7 @@ class Sense(LaneState):
             for i in lanes:
                 self[tile, i]._add_margins(view[tile, i], effort[tile, i].applied)
             for i in lanes:
-                self[tile, i]._reports.step(self[tile, i]._reading.smooth_pu)
+                self[tile, i]._reports.step(self[tile, i]._sensed.measured.smooth_pu)
             for i in lanes:
                 self[tile, i]._follow_neighbors(view[tile, i], spoken[tile, i])
             for i in lanes:
@@ -110,8 +107,6 @@ class Sense(LaneState):
                     self[tile, i]._sun_news.step(view[tile, i], roofs_sun)
             for i in lanes:
                 self[tile, i]._testify()
-            for i in lanes:
-                self[tile, i]._sensed.measured.take(self[tile, i]._reading)
             for i in lanes:
                 self[tile, i]._cover(view[tile, i], prior[tile, i], effort[tile, i].applied)
             for i in lanes:
@@ -128,31 +123,35 @@ class Sense(LaneState):
 
     @inlined
     def _testify(self) -> None:
-        self._sensed.testimony.take(self._reports, self._reading, self._jumps.unshared_pu)
+        self._sensed.testimony.take(self._reports, self._sensed.measured, self._jumps.unshared_pu)
 
     @inlined
     def _read(self, view: LaneView, applied: float) -> None:
-        self._reading.read(view, applied)
+        self._sensed.measured.read(view, applied)
         # Its own roof may be under a cloud while its zone is not. It would then underrate the swing, and ring.
         self._brightest = fmax(self._brightest * (1 - TICK_S / _SUN_MEMORY_S), view.sun * self._recalls_sun)
-        self._reading.follow_sun(where(self._recalls_sun, (view.sun + self._brightest) / 2, view.sun))
+        self._sensed.measured.follow_sun(where(self._recalls_sun, (view.sun + self._brightest) / 2, view.sun))
 
     @inlined
     def _add_margins(self, view: LaneView, applied: float) -> None:
         """A part of its voltage may be its own house's or its own sensor's, as the last reading has shown."""
         testimony, witnessed = self._sensed.testimony, self._reports.reported & (view.silent_s < LAPSE_S)
         lone_pu = (testimony.doubt_pu(HIGH).unusual_pu - testimony.doubt_pu(LOW).unusual_pu) * witnessed
-        self._reading.add_margins(view.sun, applied, lone_pu)
+        self._sensed.measured.add_margins(view.sun, applied, lone_pu)
 
     @inlined
     def _follow_neighbors(self, view: LaneView, spoken: Spoken) -> None:
-        shocked = self._jumps.step(self._reading, view.silent_s)
-        self._wards.step(self._reading.smooth_pu, shocked, spoken.called)
+        shocked = self._jumps.step(self._sensed.measured, view.silent_s)
+        self._wards.step(self._sensed.measured.smooth_pu, shocked, spoken.called)
         self._raises.step(view)
 
     @inlined
     def _cover(self, view: LaneView, prior: Prior, applied: float) -> None:
-        reading, raised_pu, blind_below = self._reading, self._raises.ward_pu, self._split_margins.is_blind_to_ward()
+        reading, raised_pu, blind_below = (
+            self._sensed.measured,
+            self._raises.ward_pu,
+            self._split_margins.is_blind_to_ward(),
+        )
         low_pu = self._wards.cover(LOW, reading, view, applied, prior.calm_s, blind_below, raised_pu)
         high_pu = self._wards.cover(HIGH, reading, view, applied, prior.calm_s, False, raised_pu)
         low_pu = self._split_margins.correct(low_pu, reading, prior.at_odds)
@@ -170,8 +169,8 @@ class Sense(LaneState):
     @inlined
     def _hand_on(self, view: LaneView) -> None:
         jumps, wards, raises = self._jumps, self._wards, self._raises
-        self._sensed.age_ticks = self._age_ticks = self._age_ticks + 1
-        self._sensed.seen_ticks = self._seen_ticks = where(view.member, self._seen_ticks + 1, 0)
+        self._sensed.age_ticks += 1
+        self._sensed.seen_ticks = where(view.member, self._sensed.seen_ticks + 1, 0)
         self._sensed.since_shock_s, self._sensed.since_told_s = jumps.since_shock_s, jumps.since_told_s
         self._sensed.called, self._sensed.asks_around = wards.called, wards.asks_around
         self._sensed.checking, self._sensed.alarmed = wards.checking, wards.alarmed

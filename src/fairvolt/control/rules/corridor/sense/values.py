@@ -7,6 +7,7 @@ import numpy as np
 
 from fairvolt.compiled import F32, I64, Flag, Lane, inlined, maximum, minimum
 from fairvolt.control.reading import HIGH, LOW, BySide, Reading, Swing, direction_of
+from fairvolt.control.rows import LaneState
 from fairvolt.control.rules.corridor.frame import Id
 from fairvolt.control.rules.corridor.thresholds import LAPSE_S
 
@@ -28,7 +29,7 @@ class Voltage(Lane):
     swing: Swing
 
     @inlined
-    def take(self, source: "Reading | Voltage") -> None:
+    def take(self, source: Reading) -> None:
         for side in range(2):
             self.strain_pu[side], self.limit_strain_pu[side] = source.strain_pu[side], source.limit_strain_pu[side]
             self.own_strain_pu[side], self.shift_pu[side] = source.own_strain_pu[side], source.shift_pu[side]
@@ -68,7 +69,6 @@ class Testimony(Lane):
     def take(self, reports: Any, reading: Reading, jump_pu: float) -> None:
         for side in range(2):
             self.lead_pu[side] = reports.lead_pu(side, reading.smooth_pu)
-            self.usual_pu[side], self.possible_pu[side] = reports.usual_pu[side], reports.possible_pu[side]
         self.resolution_pu, self.jump_pu = reading.resolution_pu, jump_pu
 
     @inlined
@@ -80,8 +80,8 @@ class Testimony(Lane):
         return Doubt(impossible_pu, suspect_pu, maximum(suspect_pu, lead_pu - self.usual_pu[side]))
 
 
-class Sensed(Lane):
-    measured: Voltage  # the stages after the regulators go by `Limits.heeded`
+class Sensed(LaneState):
+    measured: Reading  # with the buses of dead wards. The stages after the regulators go by `Limits.heeded`
     testimony: Testimony
     doubted: Flag  # it is near a limit, and its neighbors do not bear that out
     age_ticks: I64
