@@ -25,6 +25,7 @@ Each entry is as it was written, so its names and figures are those of its commi
 - [What the simulated inverter does with odd commands](command-acceptance.md)
 - [How to compile a flat profile](compiled-lanes.md)
 - [Compiling the plan, its merge and its frames](compiled-plan.md)
+- [Sensing, needs and acting as compiled lanes](compiled-sensing-and-acting.md)
 - [A power flow that is no longer the bottleneck](compiled-power-flow.md)
 - [The grid and the radio, compiled](compiled-world.md)
 - [Confirmed in `run`](confirmed-in-run.md)
