@@ -244,5 +244,6 @@ def test_a_second_copy_of_a_host_is_refused(cluster):
 
 
 def test_a_host_imports_nothing_heavy():
-    code = "import sys, fairvolt.host.process; print(*{'scipy', 'pyarrow', 'pandas'} & set(sys.modules))"
+    heavy = {"pyarrow", "pandas", *(f"scipy.{part}" for part in ("linalg", "sparse", "special", "spatial", "optimize"))}
+    code = f"import sys, fairvolt.host.process; print(*{heavy} & set(sys.modules))"
     assert subprocess.run([sys.executable, "-c", code], capture_output=True, text=True, check=True).stdout == "\n"

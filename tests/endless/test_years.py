@@ -11,6 +11,7 @@ from member_feeders import feeder
 from rolling_runs import TEN_YEARS_S, RollingRun, disk_bytes, endless, states
 
 from fairvolt.audit.check import check
+from fairvolt.compiled import Column
 from fairvolt.scenario.earshot import with_channel
 from fairvolt.scenario.events import with_events
 
@@ -74,7 +75,8 @@ def counters(run):
     return {
         (id(holder), name): (holder, np.array(value, float))
         for holder, name, value in parts(run.runs)
-        if isinstance(name, str) and isinstance(value, int | float | np.ndarray) and np.array(value).dtype.kind in "iuf"
+        if isinstance(name, str) and isinstance(value, int | float | np.ndarray | Column)
+        if np.array(value).dtype.kind in "iuf"
     }
 
 
@@ -94,12 +96,16 @@ def age(run, now_s):
         if not (counts := counts & (abs(third) < 1e5)).any():  # a clock has the run's time already
             continue
         older = third + step.round() * TEN_YEARS_S / 15
+        if isinstance(column := values, Column):
+            values = column[:]
         if not isinstance(values, np.ndarray):
             holder[key[1]] = type(values)(older)
         elif values.dtype.kind == "f":  # a single stands still once a step is under its precision
             values[counts] = older[counts].clip(-(2**21), 2**21) if values.itemsize == 4 else older[counts]
         else:
             values[counts] = older[counts].clip(np.iinfo(values.dtype).min + 5, np.iinfo(values.dtype).max - 5)
+        if isinstance(column, Column):
+            column[:] = values
         aged[key] = counts, step
     after = counters(run.run(now_s + 1))
     return {

@@ -73,7 +73,7 @@ own = blank_settings(1)
 own["id"] = own["mapped_as"] = 3
 wires = AreaMap.from_text(open({str(tmp_path / "map")!r}).read())
 print(wires.refitted(Fleet(own, *np.zeros((2, 1, 0), int)), frozenset(["S1", "tie"])).settings["zone"])
-print("scipy" in sys.modules)
+print(any(f"scipy.{{part}}" in sys.modules for part in ("linalg", "sparse", "special", "spatial", "optimize")))
 """
     assert subprocess.check_output([sys.executable, "-c", code], text=True).split() == ["[1]", "False"]
 

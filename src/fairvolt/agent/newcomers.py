@@ -4,14 +4,27 @@ It hears them, and is their witness. They are not its own until its next start, 
 """
 
 from collections.abc import Callable
+from dataclasses import dataclass, field
 from pathlib import Path
+from typing import Any
 
 from fairvolt.agent.settings import AgentSettings, read_settings
 from fairvolt.errors import InputError
 from fairvolt.host.hosted_node import HostedNode
 from fairvolt.logs import log
-from fairvolt.scenario.join import Join
 from fairvolt.wire.addresses import Address
+
+
+@dataclass(frozen=True)
+class _Neighbor:
+    """A `NewDevice` that is its own host."""
+
+    id: int
+    host: int
+    neighbors: list[int]
+    neighbor_hosts: list[int]
+    settings: dict[str, Any] = field(default_factory=dict)
+    shares_section: bool = True
 
 
 class Newcomers:
@@ -32,6 +45,6 @@ class Newcomers:
         for neighbor in later.neighbors if (later.cluster, later.id) == (self._settings.cluster, own) else ():
             if neighbor.id not in self._known:
                 self._known.add(neighbor.id)
-                self._node.join(Join(neighbor.id, "", "", 0, {}, [neighbor.id, own], [neighbor.id, own]))
+                self._node.join(_Neighbor(neighbor.id, neighbor.id, [neighbor.id, own], [neighbor.id, own]))
                 self._meet(*neighbor)
                 log("neighbor_added", neighbor=neighbor.id)
