@@ -26,6 +26,7 @@ Each entry is as it was written, so its names and figures are those of its commi
 - [How to compile a flat profile](compiled-lanes.md)
 - [Compiling the plan, its merge and its frames](compiled-plan.md)
 - [Sensing, needs and acting as compiled lanes](compiled-sensing-and-acting.md)
+- [The tick around the rule](compiled-controllers.md)
 - [A power flow that is no longer the bottleneck](compiled-power-flow.md)
 - [The grid and the radio, compiled](compiled-world.md)
 - [Confirmed in `run`](confirmed-in-run.md)

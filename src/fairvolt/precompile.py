@@ -1,5 +1,8 @@
 """The first use of an installation compiles its kernels. That is a minute or two of work, so cores share it."""
 
+import multiprocessing
+import resource
+import sys
 from contextlib import closing
 
 from fairvolt.compiled import load_kernels, uncompiled_kernels
@@ -7,6 +10,7 @@ from fairvolt.progress import Progress
 from fairvolt.workers import job_count, on_demand
 
 _MOST_JOBS = 8  # each takes up to 400 MB
+_MOST_GROWTH_KB = 100_000  # the compiler gives nothing back
 
 
 def precompile(jobs: int | None = None) -> None:
@@ -23,3 +27,21 @@ def ready_kernels() -> None:
     """For a process that is about to keep real time."""
     precompile()
     load_kernels()
+
+
+def ready_kernels_frugally() -> None:
+    """The same on a small box: one process at a time compiles, and makes way for another once it has grown."""
+    left = None
+    while sys.platform == "linux" and (missing := len(uncompiled_kernels())) and missing != left:
+        left, compiler = missing, multiprocessing.get_context("fork").Process(target=_compile_some, daemon=True)
+        compiler.start()
+        compiler.join()
+    load_kernels()
+
+
+def _compile_some() -> None:
+    most_kb = resource.getrusage(resource.RUSAGE_SELF).ru_maxrss + _MOST_GROWTH_KB
+    for each in uncompiled_kernels():
+        each.load()
+        if resource.getrusage(resource.RUSAGE_SELF).ru_maxrss > most_kb:
+            return

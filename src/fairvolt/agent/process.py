@@ -17,7 +17,6 @@ from fairvolt.agent.engagement import parse_engagement
 from fairvolt.agent.newcomers import Newcomers
 from fairvolt.agent.settings import AgentSettings
 from fairvolt.agent.state import ReplicatedState
-from fairvolt.compiled import load_kernels
 from fairvolt.control.node import Output
 from fairvolt.control.registry.recovery import Inheritance
 from fairvolt.control.rule import Rule
@@ -34,6 +33,7 @@ from fairvolt.host.store_sqlite import SqliteDisk
 from fairvolt.host.zone_watch import ZoneWatch
 from fairvolt.keys.keyring import Keyring
 from fairvolt.logs import log
+from fairvolt.precompile import ready_kernels_frugally
 from fairvolt.units import TICK_S, TICKS_PER_S
 from fairvolt.wire.addresses import LOOPBACK, listening
 from fairvolt.wire.endpoint import Endpoint
@@ -66,7 +66,7 @@ class AgentProcess:
         """
         logging.getLogger("pymodbus").setLevel(logging.CRITICAL)  # the driver logs each problem once
         rule = find_rule(settings.control, data.parent)
-        load_kernels()
+        ready_kernels_frugally()
         self._settings, self._trace_port, self._steps = settings, trace_port, StepTimes()
         self._turned_away_ticks, self._missing = 0, set[int]()
         self._clock_offset_s = time.time() - time.monotonic()
