@@ -19,8 +19,8 @@ The two main kernels take 38 ns a lane from a warm cache, and took 190 from a co
 
 The last three were measured only together. The census adds 0.6 s on a shared channel. It added 1.0 while it hashed a name for each delivery, and read each row's zone from its 532 bytes of settings.
 
-Both targets are missed. `noon` is at 2.4 times its roofline, and a sixth of that is `Stopping`, which every lane holds though a fifth are batteries. A batch of batteries alone would save most of that, but its lanes would
-no longer be rows. At 150 devices the kernels' own work is about 30 µs; the rest is some twenty calls and the Python between them, of which no line has 2%.
+Both targets are missed. `noon` is at 2.4 times its roofline, and a fifth of its bytes are `Stopping`, which every lane holds though a fifth are batteries. A batch of batteries alone would save most of those, but its lanes would
+no longer be rows; it was not built. At 150 devices the kernels' own work is about 30 µs; the rest is some twenty calls and the Python between them, of which no line has 2%.
 
 ## The same bits
 
@@ -30,6 +30,8 @@ no longer be rows. At 150 devices the kernels' own work is about 30 µs; the res
 - A regulator's worst reading now never lies under -0.3 pu. It could only on a dead bus, where every comparison with it comes out the same.
 
 ## What went wrong
+
+Splitting `Stopping`, so that each kernel sweeps only its half, gained nothing: 2.09 and 1.94 s beside 1.90 and 1.95 ("Keep a battery's lag apart from its stopping, so that each kernel reads less").
 
 Saving and carrying state took a NumPy call for each field, and a field in tiles costs several times what an array does. No fingerprint shows that; a profile of a switching did.
 
@@ -42,7 +44,7 @@ Saving and carrying state took a NumPy call for each field, and a field in tiles
 
 ## Memory
 
-A device's state is still 5.5 kB, from 6.0: the rule now shares its batch's settings unless it has relays. Two thirds are the rule's own.
+A device's state is still 5.6 kB, from 6.0: the rule now shares its batch's settings unless it has relays. Two thirds are the rule's own.
 
-An agent takes 197 MB, of which 110 are private. Compiling in its own process took it to 640 MB, and the compiler gives nothing back. So a child compiles until it has grown by 100 MB, and then the next.
+An agent takes 202 MB, of which 110 are private, and took 57. Compiling in its own process took it to 640 MB, and the compiler gives nothing back. So a child compiles until it has grown by 100 MB, and then the next.
 That takes 80 s in place of 76. The largest child, which compiles the claim, reaches 374 MB, beside a parent with 60 MB of its own.

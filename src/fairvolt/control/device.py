@@ -15,7 +15,7 @@ from fairvolt.control.next_phase import NextPhase
 from fairvolt.control.resumption import Resumption
 from fairvolt.control.rows import LaneState
 from fairvolt.control.rule import Rule
-from fairvolt.control.stopping import LagWatch, Stopping
+from fairvolt.control.stopping import Stopping
 from fairvolt.units import BATTERY, SOLAR, TICK_S, Array
 
 
@@ -88,7 +88,6 @@ class Memory(LaneState):
     resumption: Resumption
     first_command: FirstCommand
     curtailment: Curtailment
-    lag_watch: LagWatch
     stopping: Stopping
     jobs: Jobs
     next_phase: NextPhase
@@ -100,6 +99,5 @@ class Memory(LaneState):
             part.start(settings)
         self.gain.start(settings, meter_share)
         self.obedience.start(settings, meter_share)
-        self.lag_watch.start(settings)
         self.resumption.start()
         self.curve_writer = CurveWriter(settings, has_curves=bool(rule.payload))  # a rival with no radio has none

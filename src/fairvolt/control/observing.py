@@ -56,7 +56,7 @@ def observe(
 ) -> None:
     """Fills the rows' own lanes of `views`, and the last argument for each battery."""
     for tile in range(tiles(devices)):
-        read_ahead(tile, devices, views, memories.lag_watch)
+        read_ahead(tile, devices, views, memories.stopping)
         for i in range(width(devices, tile)):
             devices[tile, i].seen.take(measured[devices[tile, i].row])
         if finds_jobs:
@@ -73,11 +73,10 @@ def observe(
             if view.resuming:
                 view.held_ratio = held_ratio(view.reach, device.seen.cmd_kw, device.seen.cmd_kvar)
             if device.kind == BATTERY:
-                slower_s = memory.lag_watch.slower_s(device.seen, asked)
+                memory.stopping.watch(device.seen, asked)
                 if finds_jobs and memory.jobs.has_job:
-                    slower_s = memory.lag_watch.beside_job_s(memory.jobs.lag_s())
-                memory.stopping.slower_s = slower_s
-                slowest_log_decay[device.row] = memory.lag_watch.slowest_log_decay(slower_s)
+                    memory.stopping.allow_for_job(memory.jobs.lag_s())
+                slowest_log_decay[device.row] = memory.stopping.slowest_log_decay()
 
 
 @inlined

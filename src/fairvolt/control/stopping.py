@@ -21,59 +21,51 @@ _HIDDEN_LAG_S = 8.0  # a job hides its battery's lag, which may be this much lon
 _UNFADING = np.float64(math.exp(2 / 8))
 
 
-class LagWatch(LaneState):
-    """Whether a battery may be slower than recorded."""
+class Stopping(LaneState):
+    """It aims a little inside: right on the limit, one missed tick would leave no safe command within a ramp's step.
+
+    A tick is `watch`, perhaps `allow_for_job`, `follow` and `bounded`.
+    """
 
     exact_lag: ExactLag
     _seen_lag: SeenLag
-    _lag_s: F32
-    _delay_s: F32
-
-    def start(self, settings: Array) -> None:
-        self._lag_s, self._delay_s = settings["lag_s"], delay_s(settings)
-        self.exact_lag.start(settings)
-        self._seen_lag.start(delay_s(settings), settings["kw"])
-
-    @inlined
-    def slower_s(self, seen: Measured, asked: Asked) -> float:
-        """Every tick. If so, the lag and delay to allow for; else 0."""
-        exact_s = self.exact_lag.lag_s
-        seen_s, slower = exact_s + self._delay_s, exact_s > self._lag_s * (1 + 2 * SAME_LAG)
-        if np.isnan(exact_s):
-            self.exact_lag.step(asked, seen.tick, seen.cmd_kw, seen.p_kw)
-            seen_s = self._seen_lag.step(seen)
-            slower = seen_s > self._lag_s + self._delay_s + TICK_S
-        return minimum(_SEEN_LAG_MARGIN * seen_s, guards.MOST_LAG_ERROR * self._lag_s) * slower
-
-    @inlined
-    def beside_job_s(self, job_lag_s: float) -> float:
-        return maximum(self._lag_s + _HIDDEN_LAG_S, _SEEN_LAG_MARGIN * job_lag_s) + self._delay_s
-
-    @inlined
-    def slowest_log_decay(self, slower_s: float) -> float:
-        return log_decay(maximum(slower_s, self._lag_s))
-
-
-class Stopping(LaneState):
-    """It aims a little inside: right on the limit, one missed tick would leave no safe command within a ramp's step."""
-
-    slower_s: F32  # from its `LagWatch`
     _uncapped: UncappedFlow
     _efficiency: F64
     _spare_kwh: F64
     _ramp_kw_s: F32
     _lag_s: F32
     _delay_s: F32
+    _slower_s: F32  # the lag and delay to allow for, if it may be slower than recorded; else 0
     _recent_kw: Pair  # for each way
 
     def start(self, settings: Array) -> None:
         self._efficiency, self._spare_kwh = settings["efficiency"], settings["kwh"] * _MOST_SPARE
         self._ramp_kw_s, self._lag_s, self._delay_s = settings["ramp_kw_s"], settings["lag_s"], delay_s(settings)
+        self.exact_lag.start(settings)
+        self._seen_lag.start(delay_s(settings), settings["kw"])
         self._uncapped.start(settings)
 
     @inlined
+    def watch(self, seen: Measured, asked: Asked) -> None:
+        exact_s = self.exact_lag.lag_s
+        seen_s, slower = exact_s + self._delay_s, exact_s > self._lag_s * (1 + 2 * SAME_LAG)
+        if np.isnan(exact_s):
+            self.exact_lag.step(asked, seen.tick, seen.cmd_kw, seen.p_kw)
+            seen_s = self._seen_lag.step(seen)
+            slower = seen_s > self._lag_s + self._delay_s + TICK_S
+        self._slower_s = minimum(_SEEN_LAG_MARGIN * seen_s, guards.MOST_LAG_ERROR * self._lag_s) * slower
+
+    @inlined
+    def allow_for_job(self, job_lag_s: float) -> None:
+        self._slower_s = maximum(self._lag_s + _HIDDEN_LAG_S, _SEEN_LAG_MARGIN * job_lag_s) + self._delay_s
+
+    @inlined
+    def slowest_log_decay(self) -> float:
+        return log_decay(maximum(self._slower_s, self._lag_s))
+
+    @inlined
     def follow(self, seen: Measured, falling: float) -> None:
-        """Every tick, before `bounded`. `falling` is `expm1(LagWatch.slowest_log_decay(...))`."""
+        """`falling` is `expm1(slowest_log_decay())`."""
         self._uncapped.step(seen, falling)
         # The commands of the last two delays may not show in the reading yet. This bounds them all.
         fade = 1 - TICK_S / (8 * self._delay_s + TICK_S)
@@ -99,7 +91,7 @@ class Stopping(LaneState):
     def _fitting_kw(self, room_kwh: float, uncapped_kw: float, flowing_kw: float) -> tuple[float, float]:
         lag_s, held_s, ramp_kw_s = self._lag_s + self._delay_s, self._delay_s, self._ramp_kw_s
         # One that is slower than recorded has more under way, which counts as a greater flow.
-        under_way_kws = self.slower_s * uncapped_kw + (held_s + TICK_S) * flowing_kw
+        under_way_kws = self._slower_s * uncapped_kw + (held_s + TICK_S) * flowing_kw
         flow_kw = maximum(flowing_kw, under_way_kws / (lag_s + TICK_S))
         after_lapse_kw = guards.stoppable_kw(room_kwh, flow_kw, ramp_kw_s, lag_s, held_s + _LAPSE_S)
         less_spare_kw = guards.stoppable_kw(room_kwh - self._spare_kwh, flow_kw, ramp_kw_s, lag_s, held_s)
