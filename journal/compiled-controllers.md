@@ -15,11 +15,11 @@ The two main kernels take 38 ns a lane from a warm cache, and took 190 from a co
 |---|---|---|
 | NumPy | about 7 | 1,200 in the members' layer alone |
 | two kernels around the rule, `observing` and `commanding`; the registry's quiet path; the members' layer | 3.3 | 300 to 320 |
-| each tile read ahead in order; no hurry in a batch without a slow inverter; a command's tick noted while its measurement is in the cache | 1.9 to 2.0 | 200 to 310 |
+| each tile read ahead in order; no hurry in a batch without a slow inverter; a command's tick noted while its measurement is in the cache | 1.8 to 2.5 | 200 to 340 |
 
 The last three were measured only together. The census adds 0.6 s on a shared channel. It added 1.0 while it hashed a name for each delivery, and read each row's zone from its 532 bytes of settings.
 
-Both targets are missed. `noon` is at 2.4 times its roofline, and a fifth of its bytes are `Stopping`, which every lane holds though a fifth are batteries. A batch of batteries alone would save most of those, but its lanes would
+Both targets are missed. `noon` is at two to three times its roofline, and a fifth of its bytes are `Stopping`, which every lane holds though a fifth are batteries. A batch of batteries alone would save most of those, but its lanes would
 no longer be rows; it was not built. At 150 devices the kernels' own work is about 30 µs; the rest is some twenty calls and the Python between them, of which no line has 2%.
 
 ## The same bits
