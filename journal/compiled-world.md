@@ -32,6 +32,9 @@ Inside `simulate noon` the grid takes about 100 ns for each device and tick, and
 - **The audit** recomputed each group's limits and each regulator's settings at every tick of a standing spell. With that mended and the lighter flow, such a tick went from 1.0 to 1.1 ms to 0.6 to 0.75, in six alternating runs.
 - **`hosting` needed no new algorithm.** With control compiled too, it took 113 s where 3a68a72 took 475, in single runs with the source at 1.03 pu. On the IEEE 34 three rules take 87 trials of 400 to 2,100 ticks, and 0.15 s each to set up. A failing trial already ends at its first limit, and the answer is the first limit met, so no smaller size can be skipped.
 
+A whole day of the IEEE 34 with 150 devices and members took 17 minutes in one run on the busy machine, where 10 is the aim. At its quickest a tick is 0.21 ms of grid, radio and loop and 0.28 of control;
+the audit adds 0.15 to 0.75. A quarter of the audit is power flows, and the rest is NumPy calls for each second, spread over some thirty files.
+
 ## What failed
 
 - Plain NumPy was already near the memory's limit on the radio without a channel. The first scalar loop was no faster. Our guess was that each message waited for its own cache miss, but neither a short first loop that only loads keys (kept, since it also drops the links that are down) nor a third pass that only compacts gained anything that could be measured.
