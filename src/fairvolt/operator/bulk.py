@@ -12,8 +12,8 @@ from fairvolt.host.api_server import BODY_LIMIT_BYTES
 from fairvolt.operator.client import Answers, Client, insist
 from fairvolt.operator.log import Json
 
-_AT_ONCE, _AT_ONCE_FOR_A_HOST = 800, 96  # a change takes about a second
-_PARCEL = 24  # requests for one host
+_AT_ONCE, _AT_ONCE_FOR_A_HOST = 720, 80  # a change takes about a second
+_PARCEL = 16  # requests for one host, which begins that many in a tick
 _INSTALLERS = 16
 _LEARNING_S = 0.6
 _ROOM_BYTES = BODY_LIMIT_BYTES - len('{"requests": []}')

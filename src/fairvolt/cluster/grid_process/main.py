@@ -48,6 +48,7 @@ from fairvolt.record import layout
 from fairvolt.record.budget import Budget, budget_bytes
 from fairvolt.record.read import Record
 from fairvolt.scenario.events import parse_event
+from fairvolt.scenario.join import Join
 from fairvolt.units import TICK_S, TICKS_PER_S
 from fairvolt.wire.addresses import grid_number, listening
 from fairvolt.wire.answers import ANSWER
@@ -107,6 +108,7 @@ class GridProcess:
         self._others = list(others)
         self._pace, self._timing = Pace(self._others, index * plan.get("turn_s", 0)), Timing()
         self._round_ticks, self._awaited = 0, set[int]()  # the hosts that answered the last tick, but not this one yet
+        self._arriving: list[Join] = []
         self._is_idle = threading.Event()
         self._is_idle.set()
         with ExitStack() as self._held:
@@ -351,7 +353,11 @@ class GridProcess:
 
     def _install(self) -> dict[int, bool]:
         self._round_ticks = (self._round_ticks + 1) * self._site.is_amid_a_round % _MOST_ROUND_TICKS
-        if joins := [] if self._round_ticks else self._site.poll():
+        joins, self._arriving = self._arriving + ([] if self._round_ticks else self._site.poll()), []
+        if joins and all(self._site.origins(joins).values()):  # no host has run these, so a region a tick will do
+            joins, *later = self._part.by_region(joins).values()
+            self._arriving = [join for own in later for join in own]
+        if joins:
             grown = self._part.grow(joins)
             self._feed.put("joins", joins)
             for number in grown:

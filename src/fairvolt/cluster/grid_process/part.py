@@ -116,13 +116,17 @@ class Part:
         for grid in self._grids.values():
             grid.skip_to(tick)
 
-    def grow(self, joins: Sequence[Join]) -> set[int]:
-        """Returns the numbers of the regions that have gained devices."""
+    def by_region(self, joins: Sequence[Join]) -> dict[int, list[Join]]:
         number_of = {id_: n for n, region in self.regions.items() for id_ in region.devices.id.tolist()}
         gained: dict[int, list[Join]] = {}
         for join in joins:
             number_of[join.id] = number = number_of[join.neighbors[0]]
             gained.setdefault(number, []).append(join)
+        return gained
+
+    def grow(self, joins: Sequence[Join]) -> set[int]:
+        """Returns the numbers of the regions that have gained devices."""
+        gained = self.by_region(joins)
         for number, own in gained.items():
             self.regions[number] = with_device(self.regions[number], *own)
             self._hosts[number] = np.append(self._hosts[number], [join.host for join in own])

@@ -37,6 +37,7 @@ _FAIRVOLT = [sys.executable, "-P", "-m", "fairvolt"]
 _BEFORE_S, _AFTER_S, _PATIENCE_S = 6, 14, 30
 _BUSY_DEVICES, _CLIENTS_OF_EACH, _BUSY_SCALE, _BUSY_ID = 4, 6, 0.999, "busy"
 _BUSY_HOMES = 400
+_LONGEST_BUSY_S = 300  # one that gave up could not tell whether its change counts
 
 
 def measure(folder: Path, kind: str, scenario: str, count: int, most_s: int, control: str, audits: bool = True) -> Json:
@@ -114,7 +115,7 @@ def _burst(out: Path, words: list[str], most_s: int, rows: list[Json], busy: lis
         "busy_changes": busy_changes.total(),
         "late_share": counts["late_commands"] / max(counts["commands"], 1),
         "late_tick_share": counts["late_ticks"] / max(counts["ticks"], 1),
-        "wrong": [name for name, row in wanted.items() if not _shows(states.get(name, {}), row)],
+        "wrong": [(row, states.get(name)) for name, row in wanted.items() if not _shows(states.get(name, {}), row)],
     }
 
 
@@ -125,7 +126,7 @@ def _keep_busy(out: Path, client: Client, over: threading.Event, number: int, na
         request = {"id": f"{_BUSY_ID}-{number}-{count}", "device": name, "kind": "capacity", "scale": _BUSY_SCALE}
         tick = insist(partial(client.status, name), time.monotonic() + _PATIENCE_S).get("tick", 0)
         append_lines(out / LOG_NAME, [log_line(request, tick / TICKS_PER_S)])
-        answer = insist(partial(client.attempt, request), time.monotonic() + _PATIENCE_S)
+        answer = insist(partial(client.attempt, request), time.monotonic() + _LONGEST_BUSY_S)
         append_lines(out / LOG_NAME, [log_line(request, (answer.get("tick") or tick) / TICKS_PER_S, answer)])
         taken += [name] * (answer["status"] == "acknowledged")
     return taken
