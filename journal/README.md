@@ -84,6 +84,7 @@ Each entry is as it was written, so its names and figures are those of its commi
 - [Batteries over hours](recharge.md)
 - [How the record is stored](record-layout.md)
 - [Sustained changes](registry-load.md)
+- [Installations and changes in bulk](changes-in-bulk.md)
 - [The schedule rule on a feeder with regulators](regulated-feeders.md)
 - [Knowing a repeat after many changes](request-ids.md)
 - [Who gives way: the zone, or the taps](room-from-taps.md)
