@@ -180,16 +180,22 @@ class Operated(Supervisor):
         return states
 
     def pause_without(self, machine, zone, via):
-        """That machine is killed first, and is started again once the order has spread without it."""
+        """That machine is killed first, and is started again once three others have the order, or all in the zone."""
+
+        def machines(is_counted):
+            return {state["host"] for state in self.statuses().values() if is_counted(state)}
+
         command = self.stop(machine, kills=True)
+        home = self.statuses()[via]["home_zone"]
+        needed = min(3, len(machines(lambda state: state.get("home_zone") == home)))
         with ThreadPoolExecutor() as pool:
             answer = pool.submit(self.ask, "pause", "--zone", zone, "--id", "crew", "--via", via)
-            until(lambda: len(self.paused(self.statuses())) > 2)
+            until(lambda: len(machines(lambda state: state.get("orders"))) >= needed)
             self.start(machine, command)
             assert "acknowledged" in answer.result()
 
-    def paused(self, states=None):
-        states = self.await_controllers() if states is None else states
+    def paused(self):
+        states = self.await_controllers()
         return {name for name, state in states.items() if any(o["order"] == "pause" for o in state.get("orders", ()))}
 
     def _change(self, names):

@@ -10,12 +10,14 @@ from fairvolt.cluster.continued_scenario import continued
 from fairvolt.cluster.grid_process.part import Part
 from fairvolt.cluster.grid_process.rewired_memory import rearranged
 from fairvolt.cluster.new_hosts import next_addresses, placed_anew
+from fairvolt.cluster.prepare import prepare
 from fairvolt.control.facts.fact import Fact, FactKind
 from fairvolt.control.registry.placement import Placement, backup_holder
 from fairvolt.control.registry.records import Entry, Record
 from fairvolt.errors import InputError
 from fairvolt.host.holdings import due_to, merge_into
 from fairvolt.host.store_file import read_store
+from fairvolt.scenario import line_switches
 from fairvolt.scenario.events import with_events
 from fairvolt.scenario.join import Join, with_device
 from fairvolt.scenario.load import load_scenario
@@ -69,6 +71,23 @@ EARLIER_EVENT = [{"at_s": 1, "kind": "load", "to": 1}, {"at_s": 50, "kind": "ret
 def test_tables_that_would_undo_a_change_are_refused(tables, problem):
     with pytest.raises(InputError, match=problem):
         continued(tables, with_device(RETIRES, JOIN), [JOIN])
+
+
+def test_an_installed_device_is_not_left_in_the_zone_of_a_neighbor_that_moves():
+    devices = replace(TOWN.devices, zone=TOWN.devices.zone.copy(), bus=TOWN.devices.bus.copy())
+    devices.zone[7], devices.bus[7] = devices.zone[-1], devices.bus[-1]
+    with pytest.raises(InputError, match=r"'installed' was installed beside .* Give it a row"):
+        continued(replace(TOWN, devices=devices), with_device(TOWN, JOIN), [JOIN])
+    everyone_moves = replace(TOWN, zones=tuple(f"new-{zone}" for zone in TOWN.zones))
+    later = continued(everyone_moves, with_device(TOWN, JOIN), [JOIN])
+    assert later.zones[later.devices.zone[-1]] == everyone_moves.zones[TOWN.devices.zone[7]]
+
+
+def test_a_table_that_copying_has_left_from_an_earlier_edition_is_named(tmp_path):
+    folder = prepare(TOWN, tmp_path / "cluster", "corridor")
+    assert not folder.scenario_edit()
+    (folder.scenario_path / line_switches.FILE).write_text("switch,a,b\n")
+    assert f"{line_switches.FILE}: is no part of this edition" in folder.scenario_edit()
 
 
 def test_hosts_keep_their_numbers_and_a_drained_one_is_nobodys_backup(tmp_path):

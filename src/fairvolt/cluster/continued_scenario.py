@@ -6,6 +6,7 @@ from dataclasses import replace
 import numpy as np
 
 from fairvolt.errors import InputError
+from fairvolt.grid.distance import nearest_device
 from fairvolt.scenario.join import Join, with_device
 from fairvolt.scenario.limits import NEVER_S
 from fairvolt.scenario.model import Event, Scenario
@@ -28,7 +29,13 @@ def continued(new: Scenario, earlier: Scenario, joins: Sequence[Join]) -> Scenar
         )
     if new.regulators.control != earlier.regulators.control:
         raise InputError(f"regulators: this cluster's are {earlier.regulators.control!r}, and its frames rest on that")
+    unlisted = installed - set(new.devices.name.tolist())
     new = _with_installed(new, joins, name_of)
+    if strayed := sorted(_among_another_zone(new, unlisted) - _among_another_zone(earlier, unlisted)):
+        raise InputError(
+            f"{strayed[0]!r} was installed beside devices that are now of another zone than its bus. "
+            "Give it a row in devices.csv, and links if you list them"
+        )
     ids = np.array([earlier.devices.id[known[name]] if name in known else -1 for name in new.devices.name], np.int64)
     ids[ids < 0] = int(earlier.devices.id.max()) + 1 + np.arange(np.count_nonzero(ids < 0))
     new = _by_id(with_zones_of(new, earlier.zones), ids)
@@ -71,6 +78,14 @@ def _with_installed(new: Scenario, joins: Sequence[Join], name_of: dict[int, str
     by_row = replace(new, devices=replace(new.devices, id=np.arange(len(new.devices), dtype=np.uint32)))
     grown = with_device(by_row, *unlisted)
     return replace(grown, events=grown.events[len(grown.events) - len(new.events) :], installed_ids=())
+
+
+def _among_another_zone(scenario: Scenario, names: set[str]) -> set[str]:
+    """Those of them whose electrically nearest other device is not of their zone."""
+    devices = scenario.devices
+    is_named = np.array([name in names for name in devices.name.tolist()])
+    nearest = nearest_device(scenario, ~is_named)[devices.bus]
+    return set(devices.name[is_named & ((nearest < 0) | (devices.zone[nearest] != devices.zone))].tolist())
 
 
 def _by_id(scenario: Scenario, ids: np.ndarray) -> Scenario:

@@ -25,7 +25,7 @@ from fairvolt.scenario.load import load_scenario
 from fairvolt.scenario.model import Scenario
 from fairvolt.scenario.regions import split
 from fairvolt.scenario.write import write_scenario
-from fairvolt.units import Array
+from fairvolt.units import TICKS_PER_S, Array
 from fairvolt.wire import zones
 from fairvolt.wire.addresses import Address, Addresses
 from fairvolt.wire.folder import EDITIONS_FORMAT, FOLLOWING, ClusterFolder
@@ -61,6 +61,7 @@ class Edition:
         self.joins = read_joins(saved.read_bytes()) if (saved := basis.path / _INSTALLED).exists() else []
         self._taken_in = len(self.joins)
         self.number: int = self.plan["edition"]  # the highest that was ever begun
+        self.tick = 0  # the latest that a grid process has reached
         self._placed_path = placed.placed_path
 
     def ask_for_installations(self, closing: int = 0) -> bool:
@@ -73,12 +74,12 @@ class Edition:
                     f"{self.folder.path}: holds a cluster, whose grid process {index} must say what was installed: "
                     f"{answer['reason']}. Run it, and prepare again. For another cluster, choose another --out"
                 )
-            if answer["edition"] > self.plan["edition"]:
+            if answer["edition"] > self.plan["edition"] or answer["edition"] in self.plan["passed_over"]:
                 raise InputError(
-                    f"{self.folder.path}: the cluster runs on a later folder, so prepare that one again. "
+                    f"{self.folder.path}: the cluster runs on another copy of this folder, so prepare that one again. "
                     f"If it is this one, a `prepare` was killed at its very end: remove {_UNFINISHED} from it"
                 )
-            self.number = max(self.number, answer["closed_until"])
+            self.number, self.tick = max(self.number, answer["closed_until"]), max(self.tick, answer["tick"])
             joins += [Join.decode(line.encode()) for line in answer["joins"]]
         joins = sorted((join for join in joins if join.id > self._tables.devices.id[-1]), key=lambda join: join.id)
         if has_more := joins != self.joins[self._taken_in :]:
@@ -106,8 +107,9 @@ class Edition:
 def prepare_again(new: Scenario, earlier: Edition, addresses: Addresses) -> ClusterFolder:
     """`addresses` are the earlier ones, with any more after them, and with those that are to be drained as spare."""
     folder = earlier.folder
-    if len(addresses.hosts) > folder.plan()["hosts"] and not folder.keys.is_shared:
-        folder.operator_key()  # for the new hosts' credentials
+    added = addresses.serving.keys() - earlier.addresses.serving.keys()
+    if added and not folder.keys.is_shared:
+        folder.operator_key()  # for their credentials
     with files.Claim(folder.path, _WRITTEN, set_aside=_WRITTEN) as claim:
         earlier.ask_for_installations()
         scenario, grid = _checked(new, earlier, addresses)
@@ -117,10 +119,13 @@ def prepare_again(new: Scenario, earlier: Edition, addresses: Addresses) -> Clus
         with claim.replacing() as draft:
             _write(ClusterFolder(draft), scenario, grid, earlier, addresses, number)
             kept = earlier.keep_basis()
+        for machine in folder.machines():
+            if machine.role == "host" and machine.place in added:  # one that was drained has missed rotations
+                folder.keys.credential_path(machine).unlink(missing_ok=True)
+        folder.make_secrets()
         kept.rename(gone := files.draft_in(folder.path))
         files.sync(folder.path)
         shutil.rmtree(gone)
-    folder.make_secrets()
     return folder
 
 
@@ -129,6 +134,11 @@ def _checked(new: Scenario, earlier: Edition, addresses: Addresses) -> tuple[Sce
     scenario, hosts = continued(new, earlier.scenario, earlier.joins), len(addresses.hosts) - len(addresses.spare)
     if not 1 <= hosts <= len(scenario.devices):
         raise InputError(f"hosts: must be from 1 to {len(scenario.devices):,}, not {hosts}")
+    if scenario.ticks <= earlier.tick:
+        raise InputError(
+            f"duration_s: counts from the cluster's first start, which was {earlier.tick // TICKS_PER_S:,} s ago. "
+            "Give more than that, or inf"
+        )
     grid = np.full(len(scenario.devices), -1)
     before = grids_of_devices(earlier.scenario, split(earlier.scenario), earlier.plan["region_grids"])
     grid[scenario.devices.id.searchsorted(earlier.scenario.devices.id)] = before
@@ -172,6 +182,8 @@ def _write(
     firsts = scenario.devices.id.searchsorted([region.devices.id[0] for region in split(scenario)])
     plan = earlier.plan | {"format": EDITIONS_FORMAT, "edition": number, "hosts": len(addresses.hosts)}
     plan |= {"region_grids": grid[firsts].tolist(), "last_id": int(scenario.devices.id[-1])}
+    # Those of a `prepare` that was killed, or that ran in another copy of the folder.
+    plan["passed_over"] = [*earlier.plan["passed_over"], *range(earlier.plan["edition"] + 1, number)]
     present = as_present(scenario)
     fleet = commission(present)
     fleet.settings["enrolled"] = scenario.enrolled_at_start
@@ -180,5 +192,5 @@ def _write(
     if (staying := sorted(set(range(plan["hosts"])) - addresses.spare)) != np.unique(host).tolist():
         moves = Moves(scenario.devices.id, host, placed_anew(present, host, staying))
         following = ClusterFolder(folder.path, is_following=True)
-        write_placed(scenario, fleet, following, plan | {"placement": plan["placement"] + 1}, moves.after, grid)
+        write_placed(scenario, fleet, following, plan | {"placement": number}, moves.after, grid)
         moves.write(following.moves_path)

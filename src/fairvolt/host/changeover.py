@@ -26,7 +26,7 @@ class Changeover(Stop):
     """As a `Stop`, it is also `asked` when the process must begin again."""
 
     def __init__(self, folder: ClusterFolder, role: str, index: int, data: Path | None, stop: Stop) -> None:
-        self._folder, self._role, self._index, self._stop = folder, role, index, stop
+        self.folder, self._role, self._index, self._stop = folder, role, index, stop
         self.data = data or folder.data_path(role, index)
         self.taken_up = TakenUp()
         self.generations = Generations(index, 0)  # the running process's, which hears of a later placement
@@ -48,7 +48,7 @@ class Changeover(Stop):
 
     def begin(self, migrate: Callable[[Path], None]) -> ClusterFolder:
         """The folder as it is for the placement that is due. `migrate` fits the data to a new one."""
-        folder, self._begins_again = self._folder, False
+        folder, self._begins_again = self.folder, False
         plan = folder.plan()
         edition, self.taken_up = plan["edition"], TakenUp.read(self.data)
         if not 0 <= self._index < plan[f"{self._role}s"] or not (edition or self.taken_up.edition or self._due):
@@ -60,8 +60,12 @@ class Changeover(Stop):
         if due > self.taken_up.placement:
             self.note(placement=due, fetched=())
             log("placement_changed", placement=due)
-        if edition < self.taken_up.edition or due > self._latest:
-            raise InputError(f"{folder.path}: the cluster has been prepared again since; copy its latest folder here")
+        is_forked = self._role == "grid" and self.taken_up.edition in plan["passed_over"]  # it may have given out ids
+        if edition < self.taken_up.edition or is_forked or due not in (plan["placement"], self._latest):
+            raise InputError(
+                f"{folder.path}: the cluster runs on an edition that this folder knows nothing of. "
+                "Copy here the operator's folder from which that was prepared, with its next/"
+            )
         if due > self.taken_up.migrated:
             migrate(self.data)
             self.note(migrated=due)
@@ -74,7 +78,7 @@ class Changeover(Stop):
     def _whole_following(self) -> ClusterFolder | None:
         """The handover must not begin while a machine lacks a file that it will need."""
         with suppress(InputError):
-            if (following := self._folder.following()) and following.moves():
+            if (following := self.folder.following()) and following.moves():
                 plan = following.plan()
                 if self._role == "grid":
                     return following if following.placement() else None
@@ -91,15 +95,22 @@ class Changeover(Stop):
     def route(self, path: str, message: Json | None) -> Reply | None:
         if path != HANDOVER_PATH:
             return None
-        if message and message.get("move_to") == self._latest:
-            self._ordered = self._latest
-        elif message and message.get("finished") == self.taken_up.placement:
-            try:
+        try:
+            if message is None:
+                return self._stand()
+            if message.get("move_to") == self._latest:
+                self._ordered = self._latest
+            elif message.get("finished") == self.taken_up.placement:
                 self.note(finished=self.taken_up.placement)
-            except OSError as error:
-                return retry(f"cannot write to its disk: {error.strerror}")
-        elif message is not None:
-            return refusal(HTTPStatus.CONFLICT, "its folder has no such placement")
+            elif message.get("get_ready"):  # on a full disk it would stop, and could not begin again
+                self.note()
+            else:
+                return refusal(HTTPStatus.CONFLICT, "its folder has no such placement")
+        except OSError as error:
+            return retry(f"cannot write to its disk: {error.strerror}")
+        return self._stand()
+
+    def _stand(self) -> Reply:
         stand = {name: getattr(self.taken_up, name) for name in ("edition", "placement", "finished")}
         return Reply(
             HTTPStatus.OK,

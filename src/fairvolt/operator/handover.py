@@ -44,7 +44,7 @@ class Handover:
     def carry_out(self, deadline_s: float) -> None:
         placement = self.plan["placement"]
         if not self.is_finished():
-            self._until(deadline_s, self._everyone, None, self._why_not_ready)
+            self._until(deadline_s, self._everyone, {"get_ready": True}, self._why_not_ready)
             self._ask(self._everyone, {"move_to": placement})
             self._until(deadline_s, self._staying, {"move_to": placement}, self._why_not_moved, self._switch_folder)
         if self._following:

@@ -26,6 +26,7 @@ from fairvolt.wire.moves import Moves
 FORMAT, EDITIONS_FORMAT = 1, 2  # a release that knows no editions must not run one that was prepared again
 FOLLOWING = "next"  # has the placement that a handover brings in
 PRIVATE_KEY, PUBLIC_KEY = "operator-key", "operator-key.pub"
+_OPTIONAL_TABLES = "switches.csv", "circuit.npz"  # of a scenario: they count if they are there
 
 
 class ClusterFolder:
@@ -53,7 +54,7 @@ class ClusterFolder:
             raise InputError(f"{self.plan_path}: cannot be read ({error}); `fairvolt prepare` writes it") from error
         require_format(self.plan_path, found, FORMAT, EDITIONS_FORMAT)
         return (
-            {"edition": 0, "placement": 0, "spare": [], "last_id": -1}
+            {"edition": 0, "placement": 0, "spare": [], "last_id": -1, "passed_over": []}
             | plan
             | {"control": stored_rule(plan["control"])}
         )
@@ -100,7 +101,11 @@ class ClusterFolder:
 
     def scenario_edit(self) -> str:
         """What to tell a user who has edited the scenario since `prepare`, if one has."""
-        for name, digest in self.plan().get("scenario_digests", {}).items():
+        digests = self.plan().get("scenario_digests", {})
+        for name in _OPTIONAL_TABLES if digests else ():
+            if name not in digests and (path := self.scenario_path / name).exists():
+                return f"{path}: is no part of this edition, and may be left from an earlier one; remove it"
+        for name, digest in digests.items():
             if self.scenario_path.is_dir() and _digest(path := self.scenario_path / name) != digest:
                 return (
                     f"{path}: is unreadable or was edited after `fairvolt prepare`, and the hosts' shares are of the "

@@ -10,7 +10,7 @@ FILE_NAME = "taken-up.jsonl"
 
 
 class TakenUp(NamedTuple):
-    """Each `prepare` makes an edition. One that adds or drains hosts also makes a placement. Both count from 0."""
+    """Each `prepare` makes an edition. One that adds or drains hosts also makes a placement, of the same number."""
 
     edition: int = 0
     placement: int = 0  # it never again runs under an earlier one

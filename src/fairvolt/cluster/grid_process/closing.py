@@ -11,7 +11,10 @@ from fairvolt.scenario.join import Join
 from fairvolt.wire.ledger import MARK, Ledger
 
 CLOSING_PATH = "/v1/closing"
-CLOSED = "the cluster has been prepared again, and installations wait until it runs on that; see `fairvolt handover`"
+CLOSED = (
+    "the cluster has been prepared again, and installations wait until it runs on that; see `fairvolt handover`. "
+    "If that `prepare` was cut short or its folder was dropped, prepare again"
+)
 
 _LINE = MARK + b'"closed","until_edition":'
 _PATIENCE_S = 1.5
@@ -20,6 +23,7 @@ _PATIENCE_S = 1.5
 class Closing:
     def __init__(self, ledger: Ledger, backing: Backing, joins: Callable[[], Sequence[Join]], doubt: Callable[[], str]):
         self.edition, self.awaits_handover = 0, False
+        self.tick: Callable[[], int] = lambda: 0
         self._ledger, self._backing, self._joins, self._doubt = ledger, backing, joins, doubt
         self._until = self._lines_read = 0
 
@@ -36,7 +40,8 @@ class Closing:
         joins = [join.for_record().decode() for join in self._joins()]
         if not self._backing.wait_for(len(self._ledger), _PATIENCE_S):
             return retry("too few of its hosts have stored its installations")
-        return Reply(HTTPStatus.OK, {"edition": self.edition, "closed_until": self._closed_until(), "joins": joins})
+        stand = {"edition": self.edition, "closed_until": self._closed_until(), "tick": self.tick()}
+        return Reply(HTTPStatus.OK, stand | {"joins": joins})
 
     def _closed_until(self) -> int:
         first, count = self._lines_read, len(self._ledger)

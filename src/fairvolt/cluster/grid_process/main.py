@@ -175,6 +175,7 @@ class GridProcess:
         self._held.callback(self._site.close)
         self._site.recorded = recorded
         self._site.closing.edition, self._site.closing.awaits_handover = plan["edition"], bool(folder.following())
+        self._site.closing.tick = lambda: self._tick
         self._site.other_posts[ORDERS_PATH] = partial(note_order, out, scenario)
         self._install()
         recorded_ticks = recorded_end_tick(out, list(part.regions.values()))

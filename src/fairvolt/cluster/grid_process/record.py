@@ -48,7 +48,7 @@ def open_record(
     with _locked(out):
         with suppress(InputError):
             if Record(out).info.get("cluster") == plan["cluster"]:
-                carry_events(out, scenario, plan["cluster"])
+                carry_events(out, scenario, plan)
                 return Lock(out)
         if _has_changes_of_an_unfinished_run(out):
             raise InputError(
@@ -58,7 +58,7 @@ def open_record(
             )
         kind = "light" if budget_bytes else "full"
         lock = start_record(out, scenario, kind, placement=host, mode="run", **run_info(plan, budget_bytes))
-        carry_events(out, scenario, plan["cluster"])
+        carry_events(out, scenario, plan)
         return lock
 
 

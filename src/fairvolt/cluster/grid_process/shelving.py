@@ -1,5 +1,6 @@
 """A record is of one set of tables and hosts. When those change it moves into a subfolder, and the next one begins."""
 
+import itertools
 import json
 import time
 from contextlib import suppress
@@ -28,7 +29,7 @@ def stage_of(about: dict[str, Any]) -> tuple[int, int]:
 def shelve_earlier(out: Path, plan: dict[str, Any]) -> None:
     """It goes on where a killed one has stopped."""
     until_s = time.monotonic() + _PATIENCE_S
-    while (stage := _stage_in(out, plan["cluster"])) not in (None, stage_of(plan)):
+    while (stage := stage_in(out, plan["cluster"])) not in (None, stage_of(plan)):
         try:
             claim = files.Claim(out, ())
         except InputError as error:
@@ -37,18 +38,27 @@ def shelve_earlier(out: Path, plan: dict[str, Any]) -> None:
             time.sleep(0.1)
             continue
         with claim, files.writing_to(out):
-            if stage == _stage_in(out, plan["cluster"]):
-                (shelf := out / SHELF / "edition-{}.{}".format(*stage)).mkdir(parents=True, exist_ok=True)
+            if stage == stage_in(out, plan["cluster"]):
+                names = [name for name in _NAMES if (out / name).exists()]
+                (shelf := _shelf_with_room(out, stage, names)).mkdir(parents=True, exist_ok=True)
                 (shelf / files.LIST).write_bytes((out / files.LIST).read_bytes())
-                for name in filter(lambda name: (out / name).exists(), _NAMES):
+                for name in names:
                     (out / name).rename(shelf / name)
                 files.sync(shelf, shelf.parent, out)
 
 
-def carry_events(out: Path, scenario: Scenario, cluster: str) -> None:
+def _shelf_with_room(out: Path, stage: tuple[int, int], names: list[str]) -> Path:
+    """After a restore from backup, a stage may come again."""
+    first = out / SHELF / "edition-{}.{}".format(*stage)
+    shelves = itertools.chain([first], (first.with_name(f"{first.name}-{number}") for number in itertools.count(2)))
+    return next(shelf for shelf in shelves if not any((shelf / name).exists() for name in names))
+
+
+def carry_events(out: Path, scenario: Scenario, plan: dict[str, Any]) -> None:
     """The orders and the weather that were added to the last record, as far as they fit the new tables."""
-    shelves = {stage: path for path in out.glob(f"{SHELF}/*") if (stage := _stage_in(path, cluster))}
-    if not shelves or (out / layout.EVENTS).exists() or not (last := shelves[max(shelves)] / layout.EVENTS).exists():
+    stages = ((stage_in(path, plan["cluster"]), path) for path in out.glob(f"{SHELF}/*"))
+    shelves = [(stage, path) for stage, path in stages if stage and stage <= stage_of(plan)]
+    if not shelves or (out / layout.EVENTS).exists() or not (last := max(shelves)[1] / layout.EVENTS).exists():
         return
     kept = []
     for line in last.read_bytes().splitlines():
@@ -58,7 +68,7 @@ def carry_events(out: Path, scenario: Scenario, cluster: str) -> None:
         write_whole(out / layout.EVENTS, b"".join(kept))
 
 
-def _stage_in(folder: Path, cluster: str) -> tuple[int, int] | None:
+def stage_in(folder: Path, cluster: str) -> tuple[int, int] | None:
     with suppress(OSError, ValueError, AttributeError):
         if (info := json.loads((folder / layout.INFO).read_bytes())).get("cluster") == cluster:
             return stage_of(info)
