@@ -41,7 +41,7 @@ Installations on Harrowmere, by `benchmarks/change_bursts.py` on 5 or 6 cores of
 | changes a second on Harrowmere's 4 hosts; 99th percentile | 94; 1.2 s | 262; 1.4 s; none late |
 | the same for 30,000 devices, which saturate 6 cores | | 337; 6.1 s; 0.097% late |
 
-Saturated cores still miss 0.1% during installations. The hosts of a team rebuild in the same ticks, and the checks that follow a change are not paced, only its start.
+Saturated cores still miss 0.1% during installations. The hosts of a team rebuild in the same ticks, and the checks that follow a change are not paced, only its start. Spreading a host's stages over random ticks, with a lower floor for changes, gave 6.5% at 48 a second, and was dropped.
 
 On `fsk150`, in virtual time, 2,850 devices that were re-rated at once were all acknowledged in 2.5 s: mail keeps its budget, and the backup hosts' copies count after 1 s.
 So the channel adds 0.6 s to the median and sets no rate. The worst place's load rose from 14% to 73% for 10 s, and was back at 19% after 80 s.
