@@ -4,9 +4,11 @@ from typing import Annotated, NamedTuple
 
 import numpy as np
 
-from fairvolt.compiled import array_of
+from fairvolt.array_types import GivenIndices
+from fairvolt.compiled import array_of, kernel
 from fairvolt.control.rows import every, whole
 from fairvolt.control.settings import NOBODY
+from fairvolt.errors import InputError
 from fairvolt.units import Array
 
 FRAME_LIMIT_BYTES = 99
@@ -56,6 +58,15 @@ class Delivery(NamedTuple):
         """A copy for each delivery."""
         return whole(self.sent).take(self.index).view(self.sent.dtype)
 
+    def check(self, rows: int) -> None:
+        """Compiled code takes its indices on trust."""
+        is_whole = self.rows.dtype == self.index.dtype == np.intp and len(self.hearing) == rows
+        if not (is_whole and _point_within(self.rows, rows, self.index, len(self.sent))):
+            raise InputError(
+                f"a delivery needs `rows` below {rows} and as many of `index` below {len(self.sent)}, "
+                "both as np.intp, and `hearing` for each row"
+            )
+
     def to_rows(self, listening: Array) -> "Delivery":
         """Without what reached the other rows."""
         if every(listening) or not (self.hearing & ~listening).any():
@@ -63,3 +74,13 @@ class Delivery(NamedTuple):
         kept = listening[self.rows]
         mail = [(row, letter) for row, letter in self.mail if listening[row]]
         return Delivery(self.rows[kept], self.sent, self.index[kept], mail, self.hearing & listening, self.calls)
+
+
+@kernel
+def _point_within(rows: GivenIndices, row_count: int, index: GivenIndices, frame_count: int) -> bool:
+    if len(rows) != len(index):
+        return False
+    within = True
+    for at in range(len(rows)):
+        within &= (rows[at] >= 0) & (rows[at] < row_count) & (index[at] >= 0) & (index[at] < frame_count)
+    return within

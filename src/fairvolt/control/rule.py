@@ -68,6 +68,8 @@ class Rule(RowState, ABC):
 
     spares_next_phase: ClassVar[bool] = False  # a device holds back before it pulls another phase out of band
 
+    shares_settings: ClassVar[bool] = False  # it never writes to them, which saves a copy of 0.5 kB a lane
+
     def __init__(self, lanes: Lanes) -> None:
         self.lanes = lanes
         self._blank = np.zeros(len(lanes.settings), self.frame_type())

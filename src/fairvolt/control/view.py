@@ -2,7 +2,7 @@
 
 from dataclasses import dataclass, fields
 from functools import cached_property
-from typing import Annotated, Any
+from typing import Annotated, Any, Self
 
 import numpy as np
 
@@ -93,9 +93,13 @@ class LazyView(View):
     section_strain_pu = _copied_if("has_sections", "section_strain_pu")
 
     @classmethod
-    def of(cls, lanes: LaneView) -> View:
+    def of(cls, lanes: LaneView) -> Self:
         vars(view := object.__new__(cls))["lanes"] = lanes
         return view
+
+    def copy_all(self) -> None:
+        for field in fields(self):
+            getattr(self, field.name)
 
     @cached_property
     def reach(self) -> Reach:  # type: ignore[override]

@@ -11,6 +11,7 @@ from fairvolt.control.rules.corridor.regulators.terms import Terms
 from fairvolt.control.rules.corridor.thresholds import LAPSE_S
 from fairvolt.control.settings import NOBODY
 from fairvolt.control.zone_clock import Clock
+from fairvolt.errors import InputError
 from fairvolt.units import TICK_S, TICKS_PER_S
 
 _RESEND_S = 1.2  # even the narrowest zone may lose a frame, or some of its radios
@@ -56,6 +57,8 @@ class Timetable(LaneState):
         self.head_start = ((response_s(settings) - _QUICK_S) / self.period_s[:]).clip(0, 1)
         self.rests = self.period_s[:] > _SHORTEST_PERIOD_S * 2  # a shorter slot has no time for it
         self._stagger, self._hearing_s = settings["zone"] * _GOLDEN % 1, np.inf
+        if not ((crossing_s - self._saved_s[:]) / self.period_s[:] + self.head_start[:] > 0).all():  # or no knot fits
+            raise InputError("a controller's hop_s, least_hop_s, lag_s, poll_s and dead_s must be numbers of seconds")
 
     @inlined
     def place(self, time_s: float) -> float:
