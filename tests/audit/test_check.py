@@ -5,6 +5,7 @@ import os
 import shutil
 import subprocess
 import sys
+from dataclasses import replace
 
 import pandas as pd
 import pytest
@@ -12,7 +13,9 @@ from audit_runs import EVERY_DEVICE, feeder, load, play, steps
 from tiny_grids import event
 
 from fairvolt import files
+from fairvolt.audit.auditor import Auditor
 from fairvolt.cli import main
+from fairvolt.errors import InputError
 from fairvolt.record.write import Recorder, finish_record, start_record
 
 PROMISES = ["safety", "voltage", "fairness", "durability", "fallback"]
@@ -164,3 +167,17 @@ def test_an_earlier_request_that_changed_nothing_does_not_end_that_excuse(tmp_pa
     commits = steps((10, (0, 1001, 1, True)), (35, (0, 1002, 1, False)))
     write(tmp_path, line, play(line, ratio=ratio, commit=commits), "run")
     assert check(tmp_path)[0] == 0
+
+
+def test_a_device_that_was_added_to_the_records_scenario_is_refused(record, capsys):
+    devices = pd.read_csv(path := record / "scenario/devices.csv")
+    pd.concat([devices, devices[-1:].assign(device="later")]).to_csv(path, index=False)
+    assert main(["check", str(record)]) == 2
+    assert "does not fit its scenario" in capsys.readouterr().err
+
+
+@pytest.mark.parametrize("name", ["sun_kw", "transmissions", "silent_ticks", "job_kw"])
+def test_a_column_that_is_too_narrow_is_refused(name):
+    block = play(scenario := feeder())
+    with pytest.raises(InputError, match=name):
+        Auditor(scenario).feed(replace(block, **{name: getattr(block, name)[:, 1:]}))

@@ -6,6 +6,7 @@ from typing import Annotated
 import numpy as np
 
 from fairvolt.compiled import array_of, kernel
+from fairvolt.errors import InputError
 from fairvolt.grid.block import Block
 from fairvolt.record.layout import PUBLIC_COLUMNS, SIGNAL_COLUMNS
 from fairvolt.units import Array
@@ -19,11 +20,16 @@ NewTruths = Annotated[Array, array_of(bool, 2)]
 Ticks = Annotated[Array, array_of(np.int64)]  # one for each device
 
 
-def laid_out(block: Block) -> Block:
+def laid_out(block: Block, devices: int, steppers: int) -> Block:
+    """Compiled code takes their sizes on trust."""
     columns: dict = {
         name: np.ascontiguousarray(getattr(block, name), dtype)
         for name, dtype in (PUBLIC_COLUMNS | SIGNAL_COLUMNS).items()
     }
+    others = {"steppers": (len(block), steppers), "lag_s": (len(block),)}
+    for name, column in columns.items():
+        if column.shape != (shape := others.get(name, (len(block), devices))):
+            raise InputError(f"the record does not fit its scenario: `{name}` has shape {column.shape}, not {shape}")
     return replace(block, **columns)
 
 
