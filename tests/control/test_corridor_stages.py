@@ -1,6 +1,7 @@
 """The corridor's stages run in one order, keep to their own state, and overwrite nothing that they are handed."""
 
 import ast
+from dataclasses import is_dataclass
 from pathlib import Path
 
 import numpy as np
@@ -8,6 +9,7 @@ import pytest
 from zone_runs import needing, play, zone
 
 from fairvolt.compiled import Column, Lane
+from fairvolt.control.rows import RowState
 from fairvolt.control.rules import corridor
 from fairvolt.control.rules.corridor.claim.stage import Claim
 from fairvolt.control.rules.corridor.frame import PAYLOAD, News
@@ -41,6 +43,7 @@ def contents(value, path=""):
     elif isinstance(value, tuple):
         parts = zip(getattr(value, "_fields", range(len(value))), value, strict=True)
     else:
+        assert not (is_dataclass(value) or isinstance(value, RowState | list | dict)), f"{path} would go unwatched"
         parts = ()
     return {key: data for name, part in parts for key, data in contents(part, f"{path}.{name}").items()}
 
@@ -69,6 +72,7 @@ class Watched(corridor.RULE):
             foreign = [path for path in changes(before, self.state() | contents(news)) if not path.startswith(own)]
             assert not foreign, f"{call} changed {foreign}"
             self.handed.append((call, value, contents(value, call)))
+            assert self.handed[-1][2], f"nothing that {call} hands on is watched"
             return value
 
         return watched
