@@ -6,8 +6,8 @@ from pathlib import Path
 import fairvolt
 
 LAYERS = """
-    version errors units signals files memory logs saving compiled array_types
-    chance table workers progress precompile serving
+    version errors units signals files memory logs saving progress compiled array_types
+    chance table workers precompile serving
     scenario grid record opendss control radio keys
     audit commissioning wire host operator agent web simulation cluster launch
     api cli __init__ __main__

@@ -1,11 +1,16 @@
 """The first use of an installation compiles its kernels. That is a minute or two of work, so cores share it."""
 
 import multiprocessing
+import os
 import resource
+import signal
 import sys
-from contextlib import closing
+import threading
+from collections.abc import Iterator
+from contextlib import ExitStack, closing, contextmanager
 
 from fairvolt.compiled import load_kernels, uncompiled_kernels
+from fairvolt.logs import log
 from fairvolt.progress import Progress
 from fairvolt.workers import job_count, on_demand
 
@@ -25,23 +30,36 @@ def precompile(jobs: int | None = None) -> None:
 
 def ready_kernels() -> None:
     """For a process that is about to keep real time."""
-    precompile()
-    load_kernels()
+    with _compiling():
+        precompile()
+        load_kernels()
 
 
 def ready_kernels_frugally() -> None:
     """The same on a small box: one process at a time compiles, and makes way for another once it has grown."""
     left = None
-    while sys.platform == "linux" and (missing := len(uncompiled_kernels())) and missing != left:
-        left, compiler = missing, multiprocessing.get_context("fork").Process(target=_compile_some, daemon=True)
-        compiler.start()
-        compiler.join()
-    load_kernels()
+    with _compiling():
+        while sys.platform == "linux" and (missing := len(uncompiled_kernels())) and missing != left:
+            left, compiler = missing, multiprocessing.get_context("fork").Process(target=_compile_some, daemon=True)
+            compiler.start()
+            compiler.join()
+        load_kernels()
+
+
+@contextmanager
+def _compiling() -> Iterator[None]:
+    """A service says why it is slow to start. It holds nothing yet, so a signal may end it at once."""
+    with ExitStack() as held:
+        if missing := uncompiled_kernels():
+            for number in (signal.SIGTERM, signal.SIGINT) * (threading.current_thread() is threading.main_thread()):
+                held.callback(signal.signal, number, signal.signal(number, signal.SIG_DFL))
+            log("compiling", kernels=len(missing), advice="only this once, for a minute or two")
+        yield
 
 
 def _compile_some() -> None:
-    most_kb = resource.getrusage(resource.RUSAGE_SELF).ru_maxrss + _MOST_GROWTH_KB
+    most_kb, parent = resource.getrusage(resource.RUSAGE_SELF).ru_maxrss + _MOST_GROWTH_KB, os.getppid()
     for each in uncompiled_kernels():
         each.load()
-        if resource.getrusage(resource.RUSAGE_SELF).ru_maxrss > most_kb:
+        if resource.getrusage(resource.RUSAGE_SELF).ru_maxrss > most_kb or os.getppid() != parent:
             return

@@ -17,6 +17,7 @@ _LOG_GROWTH = 0.1
 
 _shown = False
 _open: list["Progress"] = []
+_said: set[str] = set()
 
 
 @contextmanager
@@ -34,6 +35,13 @@ def advance(amount: float) -> None:
     """Counts toward the innermost Progress, if there is one."""
     if _open:
         _open[-1].advance(amount)
+
+
+def say_once(text: str) -> None:
+    """Why work may seem to stand still. Forked workers say it too, unless their parent already has."""
+    if _shown and text not in _said:
+        _said.add(text)
+        _write(f"\r{text}\x1b[K\n" if os.isatty(_STDERR) else text + "\n")
 
 
 class Progress:

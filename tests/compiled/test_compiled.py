@@ -168,6 +168,17 @@ def test_kept_code_is_made_anew_when_a_constant_or_a_function_of_another_file_ch
     assert run(3, "x * GAIN") == ["6.0", "0"]
 
 
+def test_kept_code_with_a_flipped_bit_is_made_anew(tmp_path):
+    script = "from fairvolt.compiled import *\n@kernel\ndef scaled(x: float): return x * 3.7\nprint(scaled(1.0))"
+    (tmp_path / "main.py").write_text(script)
+    settings = os.environ | {"NUMBA_CACHE_DIR": str(tmp_path)}
+    assert subprocess.check_output([sys.executable, "main.py"], cwd=tmp_path, env=settings) == b"3.7\n"
+    (kept,), gain = tmp_path.rglob("scaled-*"), np.float64(3.7).tobytes()
+    assert gain in kept.read_bytes()
+    kept.write_bytes(kept.read_bytes().replace(gain, np.float64(-3.7).tobytes()))
+    assert subprocess.check_output([sys.executable, "main.py"], cwd=tmp_path, env=settings) == b"3.7\n"
+
+
 def test_a_script_s_own_lanes_are_kept_too(tmp_path):
     script = "from fairvolt.compiled import *\nclass Own(Lane):\n x: F32\n@kernel\ndef size(own: Own): return len(own)"
     (tmp_path / "main.py").write_text(script + "\nprint(size(Own(3)), len(size.stats[1]))")

@@ -16,6 +16,7 @@ from fairvolt.compiled import arguments
 from fairvolt.compiled.constants import WeakenConstants
 from fairvolt.compiled.lane_types import BatchType, LaneType
 from fairvolt.compiled.shelf import Shelf
+from fairvolt.progress import say_once
 
 Function = TypeVar("Function", bound=Callable[..., Any])
 _kernels: list["_Kernel"] = []
@@ -112,6 +113,8 @@ class _Kernel(_Function):
     def _compile_for_args(self, *values: Any, **keywords: Any) -> Any:
         if self._signature is None:
             return super()._compile_for_args(*values, **keywords)
+        if self.is_missing():
+            say_once("Compiling, only this once. It may take a minute or two.")
         self.load()
         return self
 

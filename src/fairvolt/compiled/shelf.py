@@ -4,6 +4,7 @@ import fcntl
 import logging
 import multiprocessing
 import pickle
+import zlib
 from collections.abc import Iterator
 from contextlib import ExitStack, contextmanager, suppress
 from functools import cache
@@ -16,6 +17,8 @@ from numba.core.serialize import dumps
 
 from fairvolt.compiled.recipe import recipe
 from fairvolt.saving import write_whole
+
+_SEAL_BYTES = 4
 
 
 class Shelf(NullCache):
@@ -48,22 +51,31 @@ class Shelf(NullCache):
         return self._paths.get(signature)
 
     def load_overload(self, signature: Any, context: Any) -> Any:
-        with suppress(OSError, EOFError, pickle.UnpicklingError):
-            if self._path:
-                kept = pickle.loads(self._path.read_bytes())
-                result = CompileResult._rebuild(context, *kept)
-                return result._replace(
-                    signature=result.signature.replace(args=signature)
-                )  # a script's classes are copies
-        return None
+        if not (self._path and (kept := _read(self._path))):
+            return None
+        result = CompileResult._rebuild(context, *pickle.loads(kept))
+        return result._replace(signature=result.signature.replace(args=signature))  # a script's classes are copies
 
     def save_overload(self, signature: Any, result: Any) -> None:
         assert not result.library.has_dynamic_globals, "pass a large table as an argument"
         try:
             if self._path:
-                write_whole(self._path, dumps(result._reduce()))
+                write_whole(self._path, _sealed(dumps(result._reduce())))
         except OSError:
             _say_how_to_keep()
+
+
+def _sealed(content: bytes) -> bytes:
+    return zlib.crc32(content).to_bytes(_SEAL_BYTES) + content
+
+
+def _read(path: Path) -> bytes | None:
+    """None unless it is whole: one flipped bit of machine code may give wrong commands."""
+    with suppress(OSError):
+        sealed = path.read_bytes()
+        if _sealed(content := sealed[_SEAL_BYTES:]) == sealed:
+            return content
+    return None
 
 
 @cache
@@ -82,6 +94,6 @@ def folder() -> Path | None:
 def _say_how_to_keep() -> None:
     if multiprocessing.parent_process() is None:  # not once more from each worker
         logging.getLogger(__name__).warning(
-            "Each process compiles anew, since Numba can write neither beside fairvolt nor in your home. "
-            "To keep the result, set NUMBA_CACHE_DIR to a folder that you may write"
+            "Each process compiles anew, since its machine code cannot be saved beside fairvolt or in your home. "
+            "To keep it, set NUMBA_CACHE_DIR to a folder that you may write, with 100 MB free"
         )
