@@ -116,6 +116,8 @@ Each entry is as it was written, so its names and figures are those of its commi
 - [Wide zones](wide-zones.md)
 - [The wire between processes](wire.md)
 - [Zone time](zone-time.md)
+- [A shorter manual, and the figures that left it](shorter-manual.md)
+- [Every allowance of the two judges](audit-allowances.md)
 
 ## Bugs
 

@@ -10,7 +10,7 @@ The schedules gave bad disks to one box alone, so they never tried it.
 
 ## Fix
 Each answer names the witness's start, and says whether it is blank, unproven or caught up (`witnesses.py`). A poll counts only those that know
-(`polls.py`), and the owner admits and briefs each new start (`briefing.py`). [The manual](../docs/agent-durability.md#whose-word-counts) has the rule.
+(`polls.py`), and the owner admits and briefs each new start (`briefing.py`). [The manual](../docs/durability.md#on-agents) has the rule.
 
 | option | |
 |---|---|
