@@ -3,6 +3,7 @@
 It pauses a zone while part of it is down, adds a host, drains another, changes the wires, restarts everything in turn
 and rotates the keys. With --homes, agents get a new home and a revoked box in place of hosts.
 It exits with 1 if anything acknowledged is lost, or if a spell or a gap in control passes 10 s.
+Spells are in the grid's time, which stands still while a grid process is down. Gaps are in wall time.
 """
 
 import argparse
@@ -10,6 +11,7 @@ import subprocess
 import sys
 import threading
 import time
+from collections import Counter
 from dataclasses import replace
 from pathlib import Path
 
@@ -93,9 +95,11 @@ def drill_hosts(args):
         for name in fleet.names:
             fleet.stop(name)
     spell_s = fleet.longest_spell_s(lambda name, t_s: name in in_zone and paused_s <= t_s <= resumed_s)
-    broken = {record: states for record, states in fleet.verdicts() if "broken" in states.values()}
-    print(f"records with a broken promise: {broken or 'none'}")
-    return concluded(fleet, spell_s) or bool(broken)
+    summaries = list(fleet.summaries())
+    states = Counter(promise["state"] for summary in summaries for promise in summary["promises"].values())
+    audited_s = max(summary["recovery_with_capacity_s"] for summary in summaries)
+    print(f"promises of {len(summaries)} records: {dict(states)}; the audit's longest spell, at any bus: {audited_s} s")
+    return concluded(fleet, max(spell_s, audited_s)) or "broken" in states
 
 
 def drill_agents(args):

@@ -22,6 +22,7 @@ Each entry is as it was written, so its names and figures are those of its commi
 - [Causes of breaches in the campaign](campaign-seeds.md)
 - [The central controller of `compare`](central-bound.md)
 - [Changing a running cluster](changing-a-running-cluster.md)
+- [What failed once machines shared no folder](changing-on-separate-machines.md)
 - [What the simulated inverter does with odd commands](command-acceptance.md)
 - [How to compile a flat profile](compiled-lanes.md)
 - [Compiling the plan, its merge and its frames](compiled-plan.md)

@@ -1,6 +1,5 @@
 """Real hosts under a supervisor, with an operator who keeps changing devices and notes what was acknowledged."""
 
-import json
 import random
 import subprocess
 import threading
@@ -13,7 +12,7 @@ from functools import partial
 
 import numpy as np
 import pyarrow.dataset
-from real_cluster import FAIRVOLT, PATIENCE_S, fairvolt, logged, until
+from real_cluster import FAIRVOLT, PATIENCE_S, fairvolt, logged, summary_of, until
 
 from fairvolt.errors import InputError
 from fairvolt.host.changeover import HANDOVER_PATH
@@ -294,8 +293,7 @@ class Hosts(Operated):
                     ticks.setdefault(name, []).append(t_s)
         return longest_of(ticks.values())
 
-    def verdicts(self):
+    def summaries(self):
         for record in self.records:
             assert fairvolt("check", record, "--jobs", 1).returncode in (0, 1, 2)
-            promises = json.loads((record / "summary.json").read_bytes())["promises"]
-            yield record.name, {name: promise["state"] for name, promise in promises.items()}
+            yield summary_of(record)

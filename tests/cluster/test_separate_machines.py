@@ -7,6 +7,7 @@ from signal import SIGCONT, SIGSTOP
 
 import pytest
 from changing_fleet import cloudy_town, succeeds
+from known_faults import assert_mended, still_broken
 from real_cluster import fairvolt, logged, until
 from separate_machines import Machines
 
@@ -133,3 +134,13 @@ def test_a_drained_host_comes_back_after_a_rotation(fleet):
     fleet.ask("handover")
     assert {state["host"] for state in fleet.assert_nothing_lost().values()} == {0, 1, 2}
     until(lambda: not fleet.paused())
+
+
+@still_broken("only a running grid process can say what was installed, and at its end it exits")
+def test_a_cluster_that_has_ended_is_prepared_again(tmp_path):
+    with Machines(tmp_path, replace(with_events(TOWN, []), duration_s=1)) as fleet:
+        until(lambda: ("grid-0", 0) in fleet.exits)
+        write_scenario(TOWN, tmp_path / "tables")
+        done = fairvolt("prepare", tmp_path / "tables", "--out", fleet.cluster)
+    assert done.returncode == 0 or "must say what was installed" in done.stderr
+    assert_mended(done.returncode == 0, done.stderr)

@@ -1,0 +1,35 @@
+# What failed once machines shared no folder
+
+[Changing a running cluster](changing-a-running-cluster.md) was drilled in one shared folder. A second reader gave each machine only the files that the manual names,
+and its own `--data` and record (`tests/separate_machines.py`). Times are from a shared machine, with 36 devices.
+
+## Seen on real processes
+
+| what happened | cause | mend |
+|---|---|---|
+| Two copies of the folder were each prepared again. After a handover of the first, machines took the second's placement without fetching anything, and `handover` said that a host with live devices might be switched off | Placements counted up from the folder's last, so both were number 1 | A placement has the number of its edition, which the grid processes give out once. A grid process also refuses an edition that has passed over its own, since both may have given out one id |
+| A grid process on empty data exited with 2 at every start | Its own folder still began with the old placement. It shelved its record, began another, heard of the handover, and found the shelf's name taken | It reads the placement from its record |
+| So did one that was prepared again after all machines had been restored | The same shelf's name | A stage that comes again gets the next free name |
+| One full disk left every device without a controller until there was room | `handover` asked nobody to write before all had stopped | Each machine first writes to its disk |
+| With one host dead in a handover, the other hosts' devices stood still too | The grid process waited `--wait-s`, 60 s, as at a first start | It waits 2 s. With a host frozen, and only the other hosts told to move, they stepped again after 8.7 s |
+| Tables with a `duration_s` that was over ended the cluster for good | The grid process refused them and the earlier edition too, and `prepare` needs it running | `prepare` refuses them |
+
+## Found by reading, and then shown by a test
+
+- A `prepare` that was killed before it wrote a new host's credential could not be repeated.
+- A drained host that was added again after a rotation kept a void credential.
+- An installed device took the zone of its first neighbor, even if new wires had moved that one to another feeder. A pause of its own feeder would have missed it.
+- `rsync` leaves a table that the next edition lacks, and the grid process would have run the last edition's switches.
+- The manual's `rsync` copied no `next/`, and miscounted the hosts after a drained one.
+
+## What held
+
+A folder and data of 3a68a72 went through an upgrade, two handovers, `split-key` and a rotation. So did orders while devices changed zones, 600 installations cut in two by `prepare` with hosts that span two grid processes,
+two `handover` commands at once, and a host or the grid process frozen and then wiped in mid-handover. Five agents in their own folders took a new home, and went back to a backup together.
+
+## What the drill's spell does not show
+
+- The grid's clock stands still while a grid process is down, so a handover's seconds without commands are in the gap, and in no spell. Ticks that a restart skips can split a spell.
+- It looked only at devices' buses. It now takes the audit's longest spell at any bus too.
+- Every record of the drill has a restart, so the audit mostly says "unproven". That no promise is broken there is no proof that all were kept.
+- Standby curves alone hold the agents' street, so its spell says little about control.
