@@ -409,70 +409,3 @@ A "held" does not deny the known issues, most of which no run here meets.
 
 On the balanced campaign seeds 950000 to 950299, at commit `f3983a8`, this check and the audit agree on which promises are broken in 299 of 300, and on the spells and voltages in all.
 The audit calls 13 broken. In the one that differs, 950217, the check allows a battery's lag less time after a silence. [The journal](two-judges.md) has each difference so far.
-
-## Speed on one machine
-
-Single runs of commit 39095b7, on an idle virtual machine with 8 AMD EPYC cores, Linux and Python 3.11. Every audit passed.
-
-| case | what | measured | target |
-|---|---|---|---|
-| `two-cores` | 11,400 controllers on 2 cores | no late tick or command; uses 0.32 cores | real time |
-| `latency` | measurement to command, 11,400 on 4 hosts, one of which dies | median 8.5 ms, 99th percentile 14.8 ms | 20 ms |
-| `big-host` | a host of 25,000 in its busiest second | 43% of a core, which is 58,000 a core | 25,000 a core |
-| `small-host` | a host of 12 | 2.9% of a core, 46 MB, ready in 0.25 s | 3%, 60 MB, 1 s |
-| `big-fleet` | 114,000 controllers, 33 hosts, 8 grid processes, on the 8 cores | no late tick, 0.020% late commands; 3.6 cores, 8.0 GB | 0.1% late on 16 cores; under 8 GB, missed |
-| `latency`, `big-fleet` | what a host sends, at 11,400 and at 114,000 | 745 and 735 B/s a controller, to 3 and at most 7 hosts | no growth |
-| `growth` | `simulate` of 1,140, 11,400 and 114,000 on one core, light record | 4.1, 15.3 and 185 s; 240, 455 and 824 MB | the largest costs at most 1.2 times the middle one for each device: 1.21 in time, missed |
-
-Latency runs from before a tick's physics until the grid process has read the command. A tick is late if it begins 50 ms after
-its time, and a command if it arrives after the next tick. Memory is the sum of every process's peak, without the workers of
-the final audit.
-
-`fairvolt run cloud --hosts 1000` kept real time on an idle 32-core machine in one run older than commit 870f34c and the rule `corridor`, with no late tick, 0.05% of commands late and no promise broken.
-It used 25 cores; the processes' peaks sum to 47 GB, and the 99th percentile of latency was 87 ms.
-
-**Each command.**
-
-Wall seconds with start-up on `cloud` (11,400 devices, 200 s), held to that many cores by `taskset`, at the same commit on the same kind of machine:
-the median and range of three runs. [The journal](simulate-speed.md#each-command-against-the-first-release) has the first release's times.
-
-| command | cores | seconds | target |
-|---|---|---|---|
-| `simulate cloud` | 1 | 17.6 (17.2 to 19.8) | 10, missed |
-| `simulate cloud` | 4 | 7.9 (7.8 to 9.2) | |
-| `compare cloud` | 4 | 32.6 (31.4 to 33.0) | 15, missed |
-| `compare cloud` | 8 | 24.8 (23.7 to 25.8) | |
-| `check` | 4 | 2.4 (2.1 to 2.4) | |
-| `report` | 4 | 1.9 (1.8 to 2.0) | |
-| `prepare cloud` | 4 | 1.6 | |
-| `validate cloud` | 4 | 1.3 (1.2 to 1.3) | |
-| `simulate` on the IEEE 8500 instead: 3,000 devices, 180 s of broken cloud, light record | 4 | 14.0 (13.1 to 14.1) | 5.4, missed |
-| the same with member regulators | 4 | 17.9 (17.6 to 18.1) | |
-
-## Separate machines
-
-Virtual machines with one AMD EPYC core for each host and four for each grid process, joined by tunnels with an MTU of 1,500.
-The tunnels use the machines' own cores, and their processors differ by up to a factor of two. Latency is that of the slowest grid process.
-
-These are single runs of `cloud-and-step` under `corridor`. [The journal](real-time.md#the-first-drills-on-separate-machines) has earlier drills.
-
-| | 100 machines, commit 39095b7 | 1,000 machines, commit 928262f |
-|---|---|---|
-| hosts, grid processes | 96, 4 | 996, 4 |
-| safety, durability, fallback, no harm | kept | kept |
-| voltage | **broken** in one zone of 36, which had 55% of its controllers dead or cut off: after 10 s three buses were still out, by up to 0.0031 pu | kept |
-| fairness | kept | **broken**, for 12 group-ticks: one group at 163 s and one at 241 s, first by a spread of 0.056 and 0.053 where 0.04 is allowed |
-| longest spell out of band | 15.3 s | 1.6 s |
-| solar curtailed | 11.0 kWh of 4,021 | 4.2 kWh of 4,028 |
-| messages, of naive: mean and worst second | 7.0%, 34.6% | 6.7%, 21.7% |
-| ticks that a grid process began late; commands older than a tick | 0; 0.014% | 0; 0.013% |
-| latency, median and 99th percentile | 8, 14 ms | 18, 32 ms |
-| a host process, median: share of a core, memory | 3.3%, 48 MB | not measured |
-
-On 1,000 machines the cuts and heals took up to 30 s to reach every machine, and the dead hosts were back at 254 s. Durability was exercised by restarts only: no operator made a request.
-
-On one machine, at d3fe06e with seed 201, 96 hosts and 4 grid processes took 6.0 of 12 cores, kept real time, and kept all six promises. The longest spell was 1.7 s, 4.2 kWh were curtailed,
-and messages were 7.8% of naive. That is one run, and no operator made a request in it.
-
-On 96 hosts the verdict depends on which are struck. `python benchmarks/field_drill.py simulate --draws 40 --first-seed 201` runs the drill in virtual time:
-at e7c67e5, 39 of the 40 draws keep every promise. In seed 201 one group is unfair for one tick. The run on 100 machines is older than the roll call. [The journal](real-time.md#a-zone-that-lost-half-its-controllers) has the cause.
