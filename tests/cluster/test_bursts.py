@@ -36,7 +36,7 @@ from fairvolt.host.api_messages import INSTALL_PATH, REQUESTS_PATH, answer_messa
 from fairvolt.scenario.join import Join, with_device
 from fairvolt.simulation.region_run import RegionRun, VirtualCluster
 from fairvolt.wire.addresses import LOOPBACK
-from fairvolt.wire.ledger import Ledger, read_ledger, write_ledger
+from fairvolt.wire.ledger import Ledger, read_ledger
 from fairvolt.wire.service import short_collections
 
 WORLD, HOSTS = village(24), np.arange(24) % 3
@@ -166,12 +166,26 @@ def test_damage_before_the_last_seal_of_an_appended_ledger_is_never_believed(tmp
         assert read_ledger(path) == []
 
 
+def test_a_line_break_more_or_less_gives_no_line_that_was_never_written(tmp_path):
+    *_, sound = appended(path := tmp_path / "joins", *(lines := [b"one", b"two", b"three"]))
+    for at in range(len(sound)):
+        for damaged in (sound[:at] + b"\n" + sound[at:], sound[:at] + sound[at + 1 :]):
+            path.write_bytes(damaged)
+            assert read_ledger(path) in ([], lines[:2], lines)
+
+
+def test_a_damaged_last_seal_leaves_an_old_ledger_and_a_warning(tmp_path, monkeypatch):
+    *_, sound = appended(path := tmp_path / "joins", b"one", b"two")
+    monkeypatch.setattr("fairvolt.wire.ledger.log", lambda event, **_: events.append(event))
+    events = []
+    assert read_ledger(path) == [b"one", b"two"] and not events
+    path.write_bytes(sound[:-2] + b"?\n")
+    assert read_ledger(path) == [b"one"] and events == ["unsealed_end"]
+
+
 @pytest.mark.parametrize("earlier", [1, 2])
-def test_a_ledger_of_an_earlier_format_goes_on(tmp_path, monkeypatch, earlier):
-    with monkeypatch.context() as patch:
-        patch.setattr("fairvolt.wire.ledger.FORMAT", earlier)
-        write_ledger(path := tmp_path / "joins", [b"one"])
-    assert path.read_bytes() == b'one\n{"format": %d, "crc32": 2053932785}\n' % earlier
+def test_a_ledger_of_an_earlier_format_goes_on(tmp_path, earlier):
+    (path := tmp_path / "joins").write_bytes(b'one\n{"format": %d, "crc32": 2053932785}\n' % earlier)
     list(appended(path, b"two", b"three"))
     assert read_ledger(path) == [b"one", b"two", b"three"]
 

@@ -13,11 +13,12 @@ from typing import NamedTuple, NoReturn
 import numpy as np
 
 from fairvolt.errors import require_format
+from fairvolt.logs import log
 from fairvolt.saving import Saver, append_synced, log_failure, read_whole, set_aside, write_whole
 from fairvolt.units import Array
 
 FORMAT = 3  # 1 had no marks, and 2 had one seal
-_SEAL = re.compile(rb'^\{"format": (\d{1,9}), "crc32": (\d{1,10})\}$', re.MULTILINE)
+_SEAL = re.compile(rb'^\{"format": (\d{1,9}), "crc32": (\d{1,10})(?:, "bytes": (\d{1,15}))?\}$', re.MULTILINE)
 MARK = b'{"start":'  # begins a line that is no installation
 _PIECE_BYTES = 256
 HELD = np.dtype(
@@ -166,11 +167,15 @@ def write_ledger(path: Path, lines: list[bytes]) -> None:
 
 
 def _sealed(lines: list[bytes], after: _End | None = None) -> tuple[bytes, bytes, _End]:
-    """Their text, and the seal that vouches for all of the file up to it."""
+    """Their text, and the seal that vouches for all of the file up to it.
+
+    The checksum must stay one that earlier releases can verify. It leaves out the ends of lines, so the size has them.
+    """
     after = after or _End(0, _first_check(FORMAT))
     text, check = b"\n".join([*lines, b""]), zlib.crc32(b"".join(lines), after.check)
-    seal = b'{"format": %d, "crc32": %d}' % (FORMAT, check)
-    return text, seal + b"\n", _End(after.size_bytes + len(text) + len(seal) + 1, zlib.crc32(seal, check))
+    size_bytes = after.size_bytes + len(text)
+    seal = b'{"format": %d, "crc32": %d, "bytes": %d}' % (FORMAT, check, size_bytes)
+    return text, seal + b"\n", _End(size_bytes + len(seal) + 1, zlib.crc32(seal, check))
 
 
 def _first_check(of_format: int) -> int:
@@ -179,16 +184,23 @@ def _first_check(of_format: int) -> int:
 
 
 def read_ledger(path: Path) -> list[bytes]:
-    """What follows the last seal was never synced."""
+    """What follows the last seal was never synced, or its own seal is damaged. The disk then counts as an old one."""
     if (content := read_whole(path)) is None:
         return []
     *_, seal = None, *_SEAL.finditer(content)
     lines = content[: seal.start()].split(b"\n")[:-1] if seal else []
-    if not seal or int(seal[2]) != zlib.crc32(b"".join(lines), _first_check(int(seal[1]))):
+    if not (seal and _vouches(seal, lines)):
         set_aside(path, "its checksum is wrong")
         return []
     require_format(path, int(seal[1]), 1, 2, FORMAT)
+    if unsealed := content[seal.end() + 1 :]:
+        log("unsealed_end", level="warning", file=str(path), left_out_bytes=len(unsealed))
     return [line for line in lines if not _SEAL.match(line)]
+
+
+def _vouches(seal: re.Match[bytes], lines: list[bytes]) -> bool:
+    found, check, size_bytes = map(int, seal.groups(seal.start()))
+    return size_bytes == seal.start() and check == zlib.crc32(b"".join(lines), _first_check(found))
 
 
 def write_numbers(path: Path, by_process: Mapping[int, int]) -> None:
