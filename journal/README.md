@@ -30,6 +30,7 @@ Each entry is as it was written, so its names and figures are those of its commi
 - [The tick around the rule](compiled-controllers.md)
 - [A power flow that is no longer the bottleneck](compiled-power-flow.md)
 - [The grid and the radio, compiled](compiled-world.md)
+- [Trying to break the compiled code](compiled-second-reading.md)
 - [Confirmed in `run`](confirmed-in-run.md)
 - [Conflicts](conflicts.md)
 - [Corridor consensus: the successor to `schedule`](corridor-consensus.md)
