@@ -33,3 +33,9 @@ two `handover` commands at once, and a host or the grid process frozen and then 
 - It looked only at devices' buses. It now takes the audit's longest spell at any bus too.
 - Every record of the drill has a restart, so the audit mostly says "unproven". That no promise is broken there is no proof that all were kept.
 - Standby curves alone hold the agents' street, so its spell says little about control.
+
+## The agents' gap
+
+`--homes 6 --kills 1 --seed 3` failed, with a gap of 11.0 s at a plain restart. The gap goes by `status`, which says `recovering` until a box has its copies of its neighbors' records.
+Under the drill's stream of changes that took 1 to 8 s, though a box already acts meanwhile. A second run of that seed also watched the inverters: its longest gap was 8.6 s,
+and no inverter was without a command for over 2.6 s. The drill's measure is unchanged, so it can fail again. Why one neighbor's briefing takes so long is not known; its radio budget is a guess.
