@@ -14,7 +14,7 @@ class LocalState:
     def __init__(self):
         self.now = State()
 
-    def save(self, **changes):
+    def save(self, waits_on=None, /, **changes):
         """Through the record's own encoding."""
         state = replace(self.now, **changes)
         assert len(state.note()) <= NOTE_LIMIT_BYTES

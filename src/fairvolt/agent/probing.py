@@ -3,7 +3,7 @@
 import contextlib
 import time
 from collections.abc import Callable
-from typing import Protocol
+from typing import Any, Protocol
 
 from fairvolt.agent.custody import SHOWS_SERIAL, before_a_probe
 from fairvolt.agent.fitness import obstacles
@@ -19,6 +19,7 @@ from fairvolt.agent.standby_probe import StandbyProbe
 from fairvolt.agent.state import ReplicatedState
 from fairvolt.agent.unit import Unit
 from fairvolt.agent.var_sign import meter_habit
+from fairvolt.control.registry.floor import round_of_turns_s
 from fairvolt.logs import log
 from fairvolt.units import TICK_S
 
@@ -82,18 +83,18 @@ class Probing:
             raise Unfit("; ".join(reasons))
         found = before_a_probe(self._unit, self._state.now, seen) | {"revert_s": self._settings.inverter.revert_s}
         if not controls.points:
-            self._state.save(**found)
+            self._save(**found)
             return Probed(1, False, [], "it is a sensor")
         if oversized := ratings.oversized(allowed.scale):
             raise Unfit(f"{oversized}: correct that with `set-capacity`")
 
         def attempt() -> Probed:
             probe = StandbyProbe(
-                self._settings, self._unit, allowed.scale, self._poll, self._state, self._asker.standby
+                self._settings, self._unit, allowed.scale, self._poll, self._state, self._save, self._asker.standby
             )
             trial_kw = probe.plan(may_charge=not inverter.barred_from_grid)
             found["to_restore"] = self._state.now.to_restore or found["to_restore"]
-            self._state.save(**found, habits=[])  # each time, since a box that has been replaced meanwhile cannot
+            self._save(**found, habits=[])  # each time, since a box that has been replaced meanwhile cannot
             return probe.run(trial_kw, alone)
 
         probed = self._despite_stalls(attempt)
@@ -105,6 +106,16 @@ class Probing:
             meter_habit(access.meter_var_sign),
         ]
         return probed._replace(habits=habits + [SHOWS_SERIAL] * inverter.identity.shows_serial)
+
+    def _save(self, **changes: Any) -> None:
+        """On a shared channel, every box in range may have its turn first."""
+        until_s = time.monotonic() + round_of_turns_s(self._settings.controller[0])
+
+        def waits_on() -> bool:
+            self._keep_silent(0)
+            return time.monotonic() < until_s
+
+        self._state.save(waits_on, **changes)
 
     def _despite_stalls(self, attempt: Callable[[], Probed]) -> Probed:
         """What a probe saw across a stall says nothing of the inverter. Settings that it made are not written again."""

@@ -41,17 +41,18 @@ class StandbyProbe(Probe):
         scale: float,
         poll: Callable[[float], Reading],
         state: ReplicatedState,
+        save: Callable[..., None],
         standby: Standby,
     ) -> None:
         super().__init__(settings, unit.controls, unit.ratings, scale, poll)
-        self._unit, self._state, self._standby = unit, state, standby
+        self._unit, self._state, self._save, self._standby = unit, state, save, standby
         self._answer_s = float(self._own["dead_s"] + _ANSWERING_LAGS * self._own["lag_s"])
 
     def run(self, kw: float, alone: bool) -> Probed:
         unit, state = self._unit, self._state
         if state.now.lasting:  # an earlier attempt's
             put_back(unit, state.now)
-            state.save(to_restore=state.now.with_lasting({}))
+            self._save(to_restore=state.now.with_lasting({}))
         no_curve = self._curve_obstacle()
         if unit.curve and not no_curve:
             self._take_curve(unit.curve)
@@ -73,7 +74,7 @@ class StandbyProbe(Probe):
 
     def _note(self, entries: dict[Point, list[Any] | None]) -> None:
         lasting = {point: entry for point, entry in (self._state.now.lasting | entries).items() if entry}
-        self._state.save(to_restore=self._state.now.with_lasting(lasting))
+        self._save(to_restore=self._state.now.with_lasting(lasting))
         self._resume()
 
     def _resume(self, silent_s: float = 0) -> None:

@@ -7,7 +7,7 @@ import secrets
 import time
 import zlib
 from collections.abc import Callable
-from concurrent.futures import Future
+from concurrent.futures import Future, wait
 from dataclasses import asdict, dataclass, field, replace
 from typing import Any, TypedDict
 
@@ -106,14 +106,16 @@ class ReplicatedState:
         """To the inverter. It runs out by itself, so a thawed driver cannot get ahead of the control loop."""
         return self._clock() < self.write_until_s
 
-    def save(self, **changes: Any) -> None:
-        """`now` changes once most neighbors have synced it. Raises OSError."""
+    def save(self, waits_on: Callable[[], bool] = bool, /, **changes: Any) -> None:
+        """`now` changes once most neighbors have synced it. Raises OSError, unless it `waits_on` for that."""
         saved = self.begin_saving(**changes)
         try:
-            saved.result(_SAVE_S)
-        except TimeoutError:
-            if saved.cancel():
-                raise TimeoutError("too few of its neighbors have stored it") from None
+            while wait([saved], _SAVE_S).not_done and waits_on():
+                pass
+        finally:
+            is_given_up = saved.cancel()
+        if is_given_up:
+            raise TimeoutError("too few of its neighbors have stored it")
 
     def save_in_background(self, **changes: Any) -> Future[None]:
         """Any later save cancels it, since a repeat of it would undo that one."""

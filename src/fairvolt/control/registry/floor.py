@@ -44,6 +44,11 @@ class _Caller:
     called_ticks: dict[int, int] = field(default_factory=dict)  # by topic, in this turn
 
 
+def round_of_turns_s(own: np.void) -> float:
+    """For a whole turn by each radio in range of one with these settings. 0 if they share no channel."""
+    return _TURN_CALLS * float(own["radios_in_range"] * own["call_gap_s"])
+
+
 class Floor:
     def __init__(self, settings: Array, before: "Floor | None" = None) -> None:
         """It goes on from `before`, which had fewer rows."""
