@@ -55,6 +55,14 @@ def test_an_inverter_without_curves_stays_paused_through_a_lost_disk():
     assert run.breaches == []
 
 
+def test_controllers_that_were_commissioned_without_curves_take_none_for_the_sign_of_a_pause(monkeypatch):
+    monkeypatch.setattr("fairvolt.commissioning.commission.commission_curves", lambda settings: None)
+    silence = {"at_s": 24, "kind": "silence", "devices": NAMES[-3:]}
+    run = Ordered(sunny(32, order(2, "reserve", soc=0.3), silence, crash(25, NAMES, 1)))
+    assert not run.column("curve", 0, 32).any()
+    assert run.acting(26.5, 27.5)[:-3].any() and not (run.column("why", 26, 32) == Why.WAITING)[25:].any()
+
+
 @still_broken("nothing outside its disk shows that such an inverter was paused")
 def test_an_inverter_without_curves_stays_paused_through_a_lost_disk_while_it_hears_nobody():
     assert_kept(

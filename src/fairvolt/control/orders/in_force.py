@@ -151,11 +151,14 @@ class Orders:
             self._starting.clear()
             return
         rows = _rows(fleet, self._starting)
-        seen, kind = measured[rows[fresh[rows]]], fleet.settings["kind"][rows[fresh[rows]]]
+        rows = rows[fresh[rows]]
+        seen, kind = measured[rows], fleet.settings["kind"][rows]
         self._starting.difference_update(seen["device"].tolist())
         may_have_idled = (seen["epoch"] > 0) & (seen["cmd_kw"] == 0) & (seen["cmd_kvar"] == 0)
-        lacks_curve = (kind < SENSOR) & (seen["still_ticks"] == NO_CURVE) & (seen["epoch"] > 0)
-        shows_nothing = (kind == STEPPER) | ((kind < SENSOR) & (seen["still_ticks"] == TAKES_NO_CURVE))
+        # An earlier release commissioned no curves.
+        gets_curve = fleet.settings["curve_kva_share"][rows].any(1) & (seen["still_ticks"] != TAKES_NO_CURVE)
+        lacks_curve = (kind < SENSOR) & gets_curve & (seen["still_ticks"] == NO_CURVE) & (seen["epoch"] > 0)
+        shows_nothing = (kind == STEPPER) | ((kind < SENSOR) & ~gets_curve)
         for at in np.flatnonzero(lacks_curve | (may_have_idled & shows_nothing)):
             self._doubts.begin(int(seen["device"][at]), has_grounds=bool(lacks_curve[at]))
 
