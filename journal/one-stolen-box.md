@@ -53,5 +53,18 @@ Client certificates would do the same, but break every script that sends a beare
 
 Wrong guess: I took a TLS handshake for 1 ms. With OpenSSL 3.0 a first call, with its context, costs 8.1 ms at both ends against 0.9 ms for plain HTTP. Connections are therefore kept, and a later call costs 0.5 ms.
 
+## Two folders
+A tester's drills with two operators found three ways to lose a revocation or a machine. Each now has a test in `keys/test_two_folders.py`.
+
+- **A rotation undid an acknowledged revocation.** Its serial number was known only to its own folder, so a revocation from another, in the same second or on a slower clock, did not cover it, and the thief got a
+  credential that counted. Now a rotation first spreads the version that will be its serial. It thus sees any revocation that came before, and one that comes after sees it, and raises itself.
+- **A rotation shut out a replacement** that the other folder had issued, since its own file still showed that machine as revoked. One that answers with a credential that counts is now current.
+- **A rotation shut out a host that the other folder had added.** The handover then began, and no host commanded while they waited for it. Machines now name the numbers that they know of, and a folder that lacks one rotates nothing.
+
+A command whose token was rotated out between two attempts said "refused", which means that nothing changed. It now says "not acknowledged".
+
+The boxes that `fsk150` did not engage had nothing to do with keys. Eight probes began at once, each store of a record takes a turn on the channel, and a probe gave its save 10 s; the logs show saves of 9 s that passed
+beside the two that failed. A probe now waits for as long as a turn of every radio in range takes.
+
 ## Left open
 The registry trusts holders not to lie. A tag by a record's owner would stop false records, but a record's summary has no room for one, and a false word that a box was replaced would still stop it.

@@ -431,7 +431,7 @@ def test_nothing_is_handed_back_while_the_engagement_may_yet_be_stored(box):
     box = box(SOLAR_ROW, Quirks())
     save, timers_s = box.state.save, []
 
-    def time_out_twice(**changes):
+    def time_out_twice(*_, **changes):
         if changes.get("engaged") and len(timers_s) < 2:
             timers_s.append(box.server.get(*TIMER))
             raise TimeoutError("too few of its neighbors have stored it")

@@ -229,6 +229,14 @@ def test_an_agent_that_is_started_away_from_its_data_says_where_that_is(site):
         claim_folder(site / "another" / "agents" / "agent-0-data", owner_of(settings_in(site / "another", 0)))
 
 
+@pytest.mark.parametrize("out", ["pilot", "another"])
+def test_credentials_and_tokens_outlast_preparing_again(site, out):
+    assert prepare(site, "pilot") == 0
+    before = settings_in(site / "pilot", 0).credential, (site / "pilot" / "token").read_text()
+    assert prepare(site, out) == 0
+    assert before[0] and (settings_in(site / out, 0).credential, (site / out / "token").read_text()) == before
+
+
 def test_boxes_that_have_all_moved_are_known_by_their_inverters(site):
     table = site / "boxes.csv"
     table.write_text(re.sub(r":\d+,", lambda port: f":{int(port[0][1:-1]) + 1},", table.read_text()))

@@ -4,60 +4,24 @@ import logging
 import shutil
 import socket
 import ssl
-from contextlib import ExitStack, closing
+from contextlib import closing
 from email.message import Message
 from itertools import count
+from pathlib import Path
 
 import pytest
-from credentials import keyring_of, share_one_key
+from credentials import credential_of, keyring_of, share_one_key
+from cryptography import x509
 
-from fairvolt.cli import main
-from fairvolt.host.access import machines_access, persons_access
+from fairvolt.errors import InputError
+from fairvolt.host.access import machines_access
 from fairvolt.host.api_client import call
 from fairvolt.host.api_gate import judge
 from fairvolt.host.api_server import JsonServer, Reply
 from fairvolt.keys import credential_file, store
 from fairvolt.operator import keeping_keys
+from fairvolt.operator.client import Client
 from fairvolt.serving import HttpRequest
-from fairvolt.wire.folder import ClusterFolder
-
-
-class Machines(ExitStack):
-    """Each runs from a copy of the folder."""
-
-    def __init__(self, path):
-        super().__init__()
-        self.folder, self.keyrings, self._running = ClusterFolder(path / "cluster"), {}, {}
-        assert main(["prepare", "noon:60", "--out", str(self.folder.path), "--hosts", "4"]) == 0
-        self.theirs = ClusterFolder(shutil.copytree(self.folder.path, path / "theirs"))
-        self.all = self.folder.machines()
-        for machine in self.all:
-            self.start(machine)
-
-    def start(self, machine):
-        self.stop(machine)
-        held = self._running[machine] = self.enter_context(ExitStack())
-        self.keyrings[machine] = keyring = held.enter_context(self.theirs.keyring(machine.role, machine.place))
-        held.enter_context(closing(JsonServer(machine.address, keyring, lambda *_: Reply(200, {}))))
-
-    def stop(self, machine):
-        self._running.pop(machine, ExitStack()).close()
-
-    def do(self, *words):
-        return main([*map(str, words), "--cluster", str(self.folder.path)])
-
-    def access(self, token=None):
-        return persons_access(self.folder, self.folder.addresses(), token and self.folder.path / token)
-
-    def codes(self, access, message=None):
-        return {call(machine.address, access, "/v1/requests", message, 30)[0] for machine in self._running}
-
-
-@pytest.fixture
-def machines(tmp_path, monkeypatch):
-    monkeypatch.setattr(keeping_keys, "_ROUND_S", 0.005)
-    with Machines(tmp_path) as machines:
-        yield machines
 
 
 def test_a_read_only_token_and_a_hosts_own_change_nothing(machines):
@@ -227,3 +191,28 @@ def test_an_earlier_releases_folder_keeps_its_key_until_that_is_split(machines):
     for machine in machines.all:
         machines.start(machine)
     assert (machines.codes(shared_token), machines.codes(machines.access(), {})) == ({401}, {200})
+
+
+def test_a_read_only_token_reads_many_devices_at_once(machines):
+    assert call(machines.all[0].address, machines.access("read-token"), "/v1/devices", {"devices": []}, 30)[0] == 200
+
+
+def test_a_certificate_counts_on_a_machine_that_boots_in_1970(machines):
+    own = x509.load_der_x509_certificate(machines.keyrings[machines.all[0]].credential.certificate)
+    for each in (own, x509.load_der_x509_certificate(machines.folder.keys.authority_certificate())):
+        assert each.not_valid_before_utc.timestamp() < 0
+
+
+def test_a_host_refuses_its_namesakes_credential_from_another_cluster(machines):
+    machines.theirs.keys.write_credential(machines.all[0], credential_of(0))
+    with pytest.raises(InputError, match="another cluster"):
+        machines.start(machines.all[0])
+
+
+def test_a_request_that_may_have_taken_effect_is_not_called_refused_after_a_rotation(machines, tmp_path):
+    copy = Path(shutil.copy(machines.folder.path / "token", tmp_path))
+    request, client = {"id": "a", "device": min(machines.folder.placement())}, Client(machines.folder, copy)
+    client.attempt(request)
+    assert machines.do("rotate-keys") == 0
+    assert client.attempt(request)["status"] == "retry"
+    assert Client(machines.folder, copy).attempt(request)["status"] == "refused"

@@ -85,7 +85,7 @@ def test_a_refused_command_leaves_no_folder(scenario, tmp_path, verb):
 def test_a_finished_run_leaves_no_secret_and_can_be_replaced(scenario, record):
     for _ in range(2):
         assert command("run", scenario, "--out", record, "--quiet", "--no-dashboard") == exit_without_breach(record)
-        secrets = {"key", "token", "read-token", "credentials", "credential"}
+        secrets = {"key", "token", "read-token", "operator-key", "credentials", "credential"}
         assert secrets.isdisjoint(path.name for path in record.rglob("*"))
     assert set(Record(record).hosts()) == {0, 1, 2}
     assert command("simulate", scenario, "--out", record) == 0

@@ -84,6 +84,7 @@ class AgentProcess:
             self._data, self._has_inheritance = data, inherited != Inheritance()
             self._endpoint.generations.keep_in(data)
             if keyring:
+                keyring.peers.update(number for number, _ in settings.neighbors)
                 keyring.keep_in(data)
                 held.callback(keyring.close)
             inherited = inherited.in_generation(self._endpoint.generations.own)

@@ -25,6 +25,8 @@ def main(args: argparse.Namespace) -> int:
                 said = f"key {_since(state['saved_serial'])}" + "; lacks the latest revocations" * lags
             elif keeper.is_revoked(machine):
                 said, lags = "revoked", False
+            elif keeper.shows_void_credential(machine):
+                said, lags = f"shut out, since its credential is void: {key_commands.LET_IN}", True
             else:
                 said, lags = state.get("reason", "no answer"), True
             print(harmless(f"{label}: {said}"))

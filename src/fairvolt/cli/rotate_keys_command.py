@@ -12,13 +12,21 @@ def configure(parser: argparse.ArgumentParser) -> None:
 
 def main(args: argparse.Namespace) -> int:
     deadline_s = key_commands.deadline_s(args)
-    with key_commands.keeper(args) as keeper, sending("Repeat it"):
-        behind = keeper.rotate()
-        spread = keeper.spread(deadline_s)
+    with key_commands.keeper(args) as keeper:
+        keeper.require_every_machine()
+        with sending("Repeat it"):
+            behind = keeper.rotate()
+            spread = keeper.spread(deadline_s)
+    void = [*filter(keeper.shows_void_credential, behind)]
+    spread = spread._replace(missed=[machine for machine in spread.missed if machine not in void])
     code = key_commands.report(args, spread, "the folder has new tokens, and all others are void")
-    if behind:
-        print(f"  These keep their earlier keys: {key_commands.listed(args, behind)}")
+    if void:
+        print(f"  These are shut out, since their credentials are void: {key_commands.listed(args, void)}")
+        print(f"  For each, {key_commands.LET_IN}.")
+    if silent := [machine for machine in behind if machine not in void]:
+        print(f"  These keep their earlier keys: {key_commands.listed(args, silent)}")
         print("  Repeat this once they answer, or revoke those that are gone for good.")
+    if behind:
         return key_commands.NOT_DONE
     print("  Every machine has a new key, and its earlier ones are void.")
     return code

@@ -19,6 +19,8 @@ from fairvolt.keys.revocations import Revocations
 from fairvolt.keys.tls import client_context, holder_and_serial
 from fairvolt.wire.addresses import Address, address_text
 
+IS_VOID = "was revoked or rotated out"
+
 _ANSWER_LIMIT_BYTES = 64 << 20
 _READ_BYTES = 1 << 16
 _FAILURES = OSError, http.client.HTTPException, ValueError
@@ -59,7 +61,7 @@ class Access:
                 connection, machine, serial = line
                 closer.callback(connection.close)
                 if serial < self.revocations().least(machine.number):
-                    raise ConnectionError(f"the credential of {machine.name} there was revoked or rotated out")
+                    raise ConnectionError(f"the credential of {machine.name} there {IS_VOID}")
                 connection.sock.settimeout(timeout_s)
                 return _ask(connection, _proof(self.token(), machine.name, serial) if self.token else "", path, body)
 

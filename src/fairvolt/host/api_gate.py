@@ -5,7 +5,7 @@ from http import HTTPStatus
 from typing import Any, NamedTuple
 
 from fairvolt.errors import InputError
-from fairvolt.host.api_messages import refuse_unknown_fields
+from fairvolt.host.api_messages import DEVICES_PATH, refuse_unknown_fields
 from fairvolt.keys.badge import Right, bearer_of
 from fairvolt.keys.credential import credential_in
 from fairvolt.keys.frame_key import signed_frame_key
@@ -34,7 +34,8 @@ def judge(request: HttpRequest, keys: Keyring | str) -> Entry:
         return Entry(None, HTTPStatus.UNAUTHORIZED, _NO_TOKEN)
     if keys.revocations.voids(badge):
         return Entry(badge.name, HTTPStatus.UNAUTHORIZED, f"the token of {badge.name} was revoked or rotated out")
-    needed, verb = (Right.READ, "read") if request.body is None else (Right.CHANGE, "change")
+    only_reads = request.body is None or request.path == DEVICES_PATH
+    needed, verb = (Right.READ, "read") if only_reads else (Right.CHANGE, "change")
     if badge.right < needed:
         return Entry(badge.name, HTTPStatus.FORBIDDEN, f"the token of {badge.name} may {verb} nothing")
     return Entry(badge.name)
@@ -59,4 +60,5 @@ def answer_keys(keyring: Keyring, message: dict[str, Any] | None) -> dict[str, A
         "revocations_before": own.revocations.encode().hex(),
         "saved_revocations": saved.revocations.version,
         "saved_serial": saved.serial,
+        "peers": [*keyring.peers],
     }

@@ -20,7 +20,7 @@ from fairvolt.keys.revocations import Revocations
 from fairvolt.keys.tls import ANY_MACHINE, certificate_number
 
 # Nothing expires: a box may boot with no clock, and a fleet must outlast an operator who forgets to renew.
-_VALID = datetime.datetime(1970, 1, 2), datetime.datetime(9999, 12, 31, 23, 59, 59)
+_VALID = datetime.datetime(1950, 1, 1), datetime.datetime(9999, 12, 31, 23, 59, 59)
 _ISSUER = x509.Name([x509.NameAttribute(x509.NameOID.COMMON_NAME, "fairvolt operator")])
 
 

@@ -24,6 +24,7 @@ class Keyring:
         self.credential = self._first = credential
         self.revocations = revocations_in(credential.revocations)
         self.serials = frozenset([credential.serial])  # that it has had since its start
+        self.peers: set[int] = set()  # numbers that it knows to be in use
         self.tls: ssl.SSLContext = server_context(credential)
         self._source, self._lock = source, threading.Lock()
         self._saver: Saver[Credential] | None = None

@@ -52,6 +52,7 @@ class Links(Generic[Link]):
             return False
         self._badges[number] = [badge, known] if known else [badge]
         self._agree(number)
+        self._keyring.peers.add(number)
         return True
 
     def follow(self) -> None:

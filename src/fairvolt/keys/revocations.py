@@ -2,7 +2,7 @@
 
 import struct
 import time
-from collections.abc import Mapping
+from collections.abc import Iterable, Mapping
 from dataclasses import dataclass, field, replace
 
 from fairvolt.control.facts.fact import Fact, FactKind, decoded
@@ -36,6 +36,10 @@ class Revocations:
     def advanced(self) -> "Revocations":
         """Its version is a serial number that was never issued, even if this list is from an old backup."""
         return replace(self, version=max(self.version + 1, FIRST_SERIAL + 1, int(time.time())))
+
+    def without(self, holders: Iterable[int]) -> "Revocations":
+        later = self.advanced()
+        return replace(later, exceptions={**later.exceptions, **dict.fromkeys(holders, later.version)})
 
     def merged(self, other: "Revocations") -> "Revocations":
         """It voids what either does."""

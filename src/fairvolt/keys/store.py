@@ -40,6 +40,8 @@ class KeyStore:
     def credential(self, machine: Machine) -> Credential:
         if (credential := read_credential(path := self.credential_path(machine))).name != machine.name:
             raise InputError(f"{path}: holds the credential of {credential.name}")
+        if not machine.is_box and credential.authority not in self.authority_certificate():
+            raise InputError(f"{path}: is of another cluster than {self.authority_path}")
         return credential
 
     def write_credential(self, machine: Machine, credential: Credential) -> None:

@@ -37,6 +37,7 @@ class Client:
     def __init__(self, cluster: "ClusterFolder", token_path: Path | None = None) -> None:
         self._cluster, self._token_path = cluster, token_path
         self._read_folder()
+        self._may_have_changed = False  # some call was not turned away for its token
         self.listed_all = True  # the last `all_statuses` knew what is installed on the hosts that did not answer
 
     def _read_folder(self) -> None:
@@ -96,7 +97,7 @@ class Client:
 
         def ask(grid: tuple[str, int]) -> list[tuple[int, int, Json]]:
             groups = call_about(len(devices), grid, self._access, INSTALL_PATH, {"devices": devices}, WAIT_S + 1)
-            return sorted(chain.from_iterable(groups))
+            return sorted((at, code, self._understood(code, answer)) for at, code, answer in chain(*groups))
 
         def says_least(reply: tuple[int, int, Json]) -> tuple[bool, bool]:
             return reply[1] == HTTPStatus.NOT_FOUND, reply[2]["status"] == "retry"
@@ -120,7 +121,7 @@ class Client:
         return self._ask_about({each["device"]: each for each in requests}, REQUESTS_PATH, "requests", self.attempt)
 
     def tell(self, host: int, path: str, message: Json) -> Json:
-        return call(self._addresses.hosts[host], self._access, path, message, _ORDER_WAIT_S)[1]
+        return self._understood(*call(self._addresses.hosts[host], self._access, path, message, _ORDER_WAIT_S))
 
     def record_order(self, event: Json) -> bool:
         """Whether every grid process has it in its record."""
@@ -154,13 +155,16 @@ class Client:
                 continue
             address, message = self._addresses.hosts[host], {key: [asked[name] for name in names]}
             for answers in call_about(len(names), address, self._access, path, message, WAIT_S + 1):
-                yield {names[at]: self._unredirected(code, answer) for at, code, answer in answers}
+                yield {names[at]: self._understood(code, answer) for at, code, answer in answers}
 
     def _call(self, address: tuple[str, int], path: str, message: Json | None = None) -> tuple[int, Json]:
         code, answer = call(address, self._access, path, message, WAIT_S + 1)
-        return code, self._unredirected(code, answer)
+        return code, self._understood(code, answer)
 
-    def _unredirected(self, code: int, answer: Json) -> Json:
+    def _understood(self, code: int, answer: Json) -> Json:
+        self._may_have_changed |= code != HTTPStatus.UNAUTHORIZED
+        if code == HTTPStatus.UNAUTHORIZED and self._may_have_changed:  # a rotation came between two attempts
+            return answer | {"status": "retry"}
         if code != HTTPStatus.TEMPORARY_REDIRECT:
             return answer
         status = "retry" if self._cluster.following() else "refused"

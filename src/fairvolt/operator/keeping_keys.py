@@ -9,13 +9,13 @@ from typing import NamedTuple
 
 from fairvolt.control.registry.placement import OTHER_COPIES
 from fairvolt.errors import InputError
-from fairvolt.host.api_client import Access, call
+from fairvolt.host.api_client import IS_VOID, Access, call
 from fairvolt.host.api_messages import KEYS_PATH
 from fairvolt.keys.authority import Authority
 from fairvolt.keys.badge import FIRST_PERSON, Badge, Right, person
 from fairvolt.keys.credential import Credential
 from fairvolt.keys.machine import Machine
-from fairvolt.keys.revocations import MOST_EXCEPTIONS, Revocations, revocations_in, signed_list
+from fairvolt.keys.revocations import FIRST_SERIAL, MOST_EXCEPTIONS, Revocations, revocations_in, signed_list
 from fairvolt.keys.store import USUAL_TOKENS, token_in
 from fairvolt.operator.client import CONCURRENT_REQUESTS
 from fairvolt.operator.log import Json
@@ -50,11 +50,29 @@ class KeyKeeper:
         )
         self.states: dict[Machine, Json] = {machine: {"status": "retry"} for machine in self.machines}
         self.states |= self._ask([each for each in self.machines if each.number not in shunned], lambda _: None)
+        bases = folder.plan().get("bases", {})  # also of boxes that were left out since
         drained = {*folder.plan()["spare"]} & {*(folder.following() or folder).plan()["spare"]}
         self._gone = {
             each for each in self.machines if each.number in drained and self.states[each]["status"] != "heard"
         }
+        self._known = {*(each.number for each in self.machines), *(each["id"] for each in bases.values())}
+        self._revoked: dict[int, int] = {}  # by this command, and with which version at first
+        self._catch_up()
+
+    def _catch_up(self) -> None:
+        before = self.revocations
         self._learn(self.states.values())
+        if self.revocations != before:  # some may have answered with a credential that is void
+            self.states |= self._ask(self._heard(), lambda _: None)
+        for machine in filter(self.is_revoked, self._heard()):  # then it was reissued from another folder
+            with suppress(InputError):
+                self.reissue(machine)
+
+    def _heard(self) -> list[Machine]:
+        return [machine for machine, state in self.states.items() if state["status"] == "heard"]
+
+    def shows_void_credential(self, machine: Machine) -> bool:
+        return str(self.states[machine].get("reason")).endswith(IS_VOID)
 
     def is_revoked(self, machine: Machine) -> bool:
         """And not reissued since, as far as the folder shows. One that is drained and off counts as revoked."""
@@ -73,19 +91,20 @@ class KeyKeeper:
     def token(self, name: str) -> Badge:
         return token_in(self.store.token_path(name), self._authority.public_key).badge
 
-    def revoke(self, holders: Iterable[int]) -> None:
+    def revoke(self, holders: Collection[int]) -> None:
         """In the folder; see `spread`."""
-        later = self.revocations.advanced()
-        exceptions = {**later.exceptions, **dict.fromkeys(holders, later.version)}
-        if len(exceptions) > MOST_EXCEPTIONS:
+        if len((later := self.revocations.without(holders)).exceptions) > MOST_EXCEPTIONS:
             raise InputError(f"at most {MOST_EXCEPTIONS} can be revoked or behind: `fairvolt rotate-keys` makes room")
-        self._keep(replace(later, exceptions=exceptions))
+        self._revoked = dict.fromkeys(holders, later.version)
+        self._keep(later)
 
     def rotate(self) -> list[Machine]:
         """Returns the machines whose earlier credentials will still count after `spread`."""
-        before, current = self.revocations, [machine for machine in self.machines if not self.is_revoked(machine)]
-        self._keep(before.advanced())  # first, so that any later revocation covers this serial number
-        serial = self.revocations.version
+        # Announced first, so a revocation from any folder is either seen here, or covers this serial number.
+        self._keep(self.revocations.advanced())
+        self.spread(0)
+        before, serial = self.revocations, self.revocations.version
+        current = self._current()
         renewed = self._hand_over({each: self._authority.credential(each, serial, before) for each in current})
         behind = [machine for machine in current if machine not in renewed]
         later = replace(self.revocations.advanced(), least_of_people=serial)
@@ -96,14 +115,12 @@ class KeyKeeper:
         else:
             of_machines = {holder: least for holder, least in later.exceptions.items() if holder < FIRST_PERSON}
             later, behind = replace(later, exceptions=of_machines), current
-        for machine in current:
-            if self.store.credential_path(machine).exists():
-                self.store.write_credential(machine, self._authority.credential(machine, serial, later))
         for name in self.store.token_names():
             with suppress(InputError):
                 if not before.voids(badge := self.token(name)):
                     self.store.write_token(self._authority.token(badge.name, Right(badge.right), serial))
         time.sleep(_ROUND_S)  # a command that runs meanwhile reads its token again
+        self._write_credentials(current, serial, later)
         self._keep(later)
         return behind
 
@@ -129,7 +146,7 @@ class KeyKeeper:
 
     def spread(self, deadline_s: float) -> Spread:
         """To every machine that answers, until enough have saved the revocations. The rest get them from those."""
-        current = [machine for machine in self.machines if not self.is_revoked(machine)]
+        current = self._current()
         needed = min(1 + OTHER_COPIES, sum(machine.role != "grid" for machine in current) or 1)
         while True:
             sent = self.revocations
@@ -140,6 +157,15 @@ class KeyKeeper:
             if self.revocations == sent and (len(saved) >= needed or time.monotonic() > deadline_s):
                 return Spread(len(saved), needed, [machine for machine in current if machine not in saved])
             time.sleep(_ROUND_S)
+
+    def require_every_machine(self) -> None:
+        """A rotation would shut out one that was added from another folder."""
+        for machine, state in self.states.items():
+            if unknown := {*state.get("peers", ())} - self._known:
+                raise InputError(
+                    f"{self.store.path}: is outdated, since {machine.name} knows of a machine {min(unknown)} that it "
+                    "lacks. Rotate from the folder that was last prepared"
+                )
 
     def _hand_over(self, credentials: dict[Machine, Credential]) -> set[Machine]:
         serial = max((credential.serial for credential in credentials.values()), default=0)
@@ -154,7 +180,7 @@ class KeyKeeper:
                 each: answer for each, answer in self._ask(machines, message).items() if answer["status"] == "heard"
             }
             self._learn(answers.values())
-            saved |= {machine for machine, answer in answers.items() if answer.get(f"saved_{what}") == least}
+            saved |= {machine for machine, answer in answers.items() if answer.get(f"saved_{what}", 0) >= least}
             machines, until_s = [*(answers.keys() - saved)], until_s or time.monotonic() + _SAVING_S
             time.sleep(_ROUND_S * bool(machines))
         return saved
@@ -175,17 +201,34 @@ class KeyKeeper:
             if merged != self.revocations or is_rival:
                 self._follow_rotation(merged)
                 self._keep(theirs if merged == theirs and not is_rival else merged.advanced())
+            self._outrank(theirs)
+
+    def _outrank(self, theirs: Revocations) -> None:
+        """A list that was made unaware of this revocation may announce a rotation, with its version as the serial."""
+        unaware = [holder for holder, version in self._revoked.items() if theirs.exceptions.get(holder, 0) < version]
+        if holders := [holder for holder in unaware if self.revocations.least(holder) <= theirs.version]:
+            self._keep(self.revocations.without(holders))
 
     def _follow_rotation(self, later: Revocations) -> None:
         """If the folder missed one, its files would otherwise show every machine as revoked."""
-        for machine in self.machines if later.least_of_machines > self.revocations.least_of_machines else ():
-            if not self.is_revoked(machine) and self.store.credential_path(machine).exists():
-                self.store.write_credential(
-                    machine, self._authority.credential(machine, later.least_of_machines, later)
-                )
+        if later.least_of_machines > self.revocations.least_of_machines:
+            self._write_credentials(self._current(), later.least_of_machines, later)
         for name, (_, right) in USUAL_TOKENS.items():
             if later.least_of_people > self.revocations.least(person(name)):
                 self.store.write_token(self._authority.token(name, right, later.least_of_people))
+
+    def _write_credentials(self, current: list[Machine], serial: int, later: Revocations) -> None:
+        """After a rotation, only a void credential in the folder still shows that a machine was revoked."""
+        counts = set(current)
+        for machine in self.machines:
+            has_file = self.store.credential_path(machine).exists()
+            if has_file and machine in counts:
+                self.store.write_credential(machine, self._authority.credential(machine, serial, later))
+            elif not (has_file or machine in counts or machine.is_box):
+                self.store.write_credential(machine, self._authority.credential(machine, FIRST_SERIAL - 1, later))
+
+    def _current(self) -> list[Machine]:
+        return [machine for machine in self.machines if not self.is_revoked(machine)]
 
     def _revocations_in(self, answer: Json) -> Revocations | None:
         with suppress(ValueError):

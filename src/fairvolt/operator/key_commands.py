@@ -17,6 +17,7 @@ if TYPE_CHECKING:
     from fairvolt.wire.folder import ClusterFolder
 
 NOT_DONE = EXIT_CODES["retry"]
+LET_IN = "`reissue --send` if it is surely yours, or else `revoke`"
 _NAMES_SHOWN = 20
 
 
@@ -72,5 +73,5 @@ def report(args: argparse.Namespace, spread: "Spread", what: str) -> int:
     else:
         print(f"not acknowledged: only {spread.disks} of the {spread.needed} disks that it needs hold it. Repeat it")
     if spread.missed:
-        print(f"  No answer, so they learn it from their peers: {listed(args, spread.missed)}")
+        print(f"  No answer or a full disk, so they learn it from their peers: {listed(args, spread.missed)}")
     return 0 if spread.is_acknowledged else NOT_DONE

@@ -132,6 +132,7 @@ class ClusterFolder:
             return
         machine = next(each for each in self.machines() if (each.role, each.place) == (role, index))
         with closing(Keyring(self.keys.credential(machine), self.keys.credential_path(machine))) as keyring:
+            keyring.peers.add(self.plan()["hosts"] - 1)  # one that is to be added is nobody's peer yet
             keyring.keep_in(self.claim_data(role, index, data))
             yield keyring
 

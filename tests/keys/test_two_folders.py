@@ -1,0 +1,101 @@
+"""Two operators, each with a copy of the folder that knows nothing of what the other does."""
+
+import json
+import shutil
+
+import pytest
+from known_faults import assert_mended, still_broken
+
+from fairvolt.keys.authority import Authority
+from fairvolt.keys.keyring import Keyring
+from fairvolt.keys.machine import Machine
+from fairvolt.keys.revocations import Revocations
+from fairvolt.operator.keeping_keys import KeyKeeper
+from fairvolt.wire.datagram import from_bare
+from fairvolt.wire.folder import ClusterFolder
+from fairvolt.wire.seals import Seals
+
+
+@pytest.fixture
+def other(machines, tmp_path):
+    return ClusterFolder(shutil.copytree(machines.folder.path, tmp_path / "other"))
+
+
+def keeper(folder, *shunned):
+    return KeyKeeper(folder, Authority(folder.operator_key()), shunned)
+
+
+def shut_out(machines):
+    """By name, as the first machine has it."""
+    voids = machines.keyrings[machines.all[0]].revocations.voids
+    return [each.name for each, keyring in machines.keyrings.items() if voids(keyring.credential.link.badge)]
+
+
+@pytest.mark.parametrize("revokes_first", [True, False])
+def test_a_rotation_undoes_no_revocation_that_is_given_meanwhile(machines, other, revokes_first, monkeypatch):
+    monkeypatch.setattr("fairvolt.keys.revocations.time", type("Stopped", (), {"time": lambda: 1000}))
+    rotating, revoking = keeper(other), keeper(machines.folder, 2)
+
+    def revoke():
+        revoking.revoke([2])
+        assert revoking.spread(0).is_acknowledged
+
+    def rotate():
+        rotating.rotate()
+        assert rotating.spread(0).is_acknowledged
+
+    for step in (revoke, rotate) if revokes_first else (rotate, revoke):
+        step()
+    assert shut_out(machines) == ["host-2"]
+    assert machines.do("rotate-keys", folder=other.path) == machines.do("rotate-keys") == 0
+    assert shut_out(machines) == ["host-2"]
+
+
+def test_a_rotation_shuts_out_no_replacement_that_the_other_has_issued(machines, other):
+    assert machines.do("revoke", "host-2") == machines.do("reissue", "host-2", "--send") == 0
+    assert machines.do("rotate-keys", folder=other.path) == 0
+    assert shut_out(machines) == []
+
+
+def test_a_folder_that_lacks_a_machine_rotates_nothing(machines, other, capsys):
+    added = Authority(other.operator_key()).credential(Machine("host", 4, 4, ("127.0.0.1", 1)), 1, Revocations())
+    first = machines.keyrings[machines.all[0]]
+    Seals(0, first).meet(from_bare(Seals(4, Keyring(added)).introduction(0, 0)), 0)
+    assert machines.do("rotate-keys", folder=other.path) == 2 and "outdated" in capsys.readouterr().err
+    assert not first.revocations.voids(added.link.badge)
+
+
+def test_nor_does_one_that_lacks_a_host_which_is_yet_to_start(machines, other):
+    later = machines.theirs
+    later.plan_path.write_text(json.dumps(later.plan() | {"hosts": 5}))
+    later.addresses_path.write_text(later.addresses_path.read_text() + "host 127.0.0.1:1\n")
+    machines.start(machines.all[0])
+    assert machines.do("rotate-keys", folder=other.path) == 2
+
+
+def test_a_folder_without_credentials_remembers_a_revoked_host_through_rotations(machines, other):
+    shutil.rmtree(other.path / "credentials")
+    for words in (["revoke", "host-2"], ["rotate-keys"], ["rotate-keys"], ["keys"]):
+        assert machines.do(*words, folder=other.path) == 0
+    assert shut_out(machines) == ["host-2"]
+
+
+def restore_whole(machines, other):
+    assert machines.do("rotate-keys") == 0
+    machines.theirs = other
+    machines.start(machines.all[2])
+
+
+def test_a_machine_with_a_void_credential_is_named_with_its_cure(machines, other, capsys):
+    restore_whole(machines, other)
+    for command in ("keys", "rotate-keys"):
+        capsys.readouterr()
+        assert machines.do(command) == 3
+        assert "reissue --send" in (said := capsys.readouterr().out) and "keep their" not in said
+    assert machines.do("reissue", "host-2", "--send") == 0 and shut_out(machines) == []
+
+
+@still_broken("a machine that is restored whole cannot be told from a thief with an old copy")
+def test_a_machine_that_is_restored_whole_from_before_a_rotation_is_let_in(machines, other):
+    restore_whole(machines, other)
+    assert_mended(not shut_out(machines), shut_out(machines))
