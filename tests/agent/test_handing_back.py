@@ -234,7 +234,7 @@ def test_a_release_stops_a_twin_that_never_sees_its_command_end(box):
     box.state.now, fetch, write = twin_state.now, twin.registers.fetch, twin.registers.write
     begun = threading.Event()
 
-    def cut_off(**_):
+    def cut_off(*_, **__):
         raise TimeoutError
 
     def miss_the_gap(points):
@@ -265,7 +265,7 @@ def test_a_twin_that_still_probes_commands_nothing_once_its_replacement_has_hand
     box.as_found, twin, twin_state = box.server.settings(), box.driver, box.state
     await_beat, handed_back = twin._pace.await_beat, []
 
-    def cut_off(**_):
+    def cut_off(*_, **__):
         raise TimeoutError
 
     def be_replaced(*after_s):
@@ -287,7 +287,7 @@ def test_a_twin_that_cannot_store_that_it_has_handed_back_leaves_its_replacement
     box = driven(box, SOLAR_ROW, Quirks())
     twin, tries = box.driver, []
 
-    def cut_off(**changes):
+    def cut_off(*_, **changes):
         tries.append(changes)
         raise TimeoutError
 

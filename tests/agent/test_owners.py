@@ -165,7 +165,7 @@ def test_a_release_stops_a_twin_that_commands_only_vars(box):
     twin, twin_state, box.state = box.driver, box.state, LocalState()
     box.state.now = twin_state.now
 
-    def cut_off(**_):
+    def cut_off(*_, **__):
         twin_state.may_write = False
         raise TimeoutError
 

@@ -7,9 +7,9 @@ import pytest
 
 pytest.importorskip("pymodbus", reason="needs fairvolt[sunspec]")
 
-from fairvolt.agent import state as states  # noqa: E402
-from fairvolt.agent.probing import Cancelled, Probing  # noqa: E402
-from fairvolt.control.registry.records import Answer  # noqa: E402
+from fairvolt.agent import state as states
+from fairvolt.agent.probing import Cancelled, Probing
+from fairvolt.control.registry.records import Answer
 
 
 def saving(monkeypatch, call_gap_s, stored_at_look, released_at_look=None):

@@ -101,7 +101,7 @@ def test_what_an_installer_sets_meanwhile_is_neither_overwritten_nor_put_back(bo
 def test_a_box_that_can_note_nothing_writes_no_setting_and_acknowledges_no_cut(box):
     box = engaged(box, MODERN)
 
-    def cut_off(**_):
+    def cut_off(*_, **__):
         raise TimeoutError
 
     writes, box.state.save, box.driver.allowed = box.server.setting_writes, cut_off, Allowed(0.5, True)
