@@ -4,6 +4,7 @@ import argparse
 from pathlib import Path
 
 from fairvolt.cli.process_options import add_control_option, add_parts_option, add_scenario_options, chosen_scenario
+from fairvolt.memory import rare_collections
 
 
 def configure(parser: argparse.ArgumentParser) -> None:
@@ -24,6 +25,7 @@ def configure(parser: argparse.ArgumentParser) -> None:
     add_parts_option(parser)
 
 
+@rare_collections()
 def main(args: argparse.Namespace) -> int:
     from fairvolt.audit.summary import exit_code, print_table
     from fairvolt.simulation.simulate import simulate
