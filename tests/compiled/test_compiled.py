@@ -17,6 +17,7 @@ from fairvolt.compiled import (
     Flag,
     Floats,
     Indices,
+    array_of,
     cells,
     clip,
     compiled,
@@ -117,7 +118,7 @@ def test_a_copy_goes_on_by_itself_and_rows_can_be_restored(copied):
 
 
 def test_an_argument_of_another_type_is_refused_and_not_compiled_for():
-    with pytest.raises(TypeError, match="No matching definition"):
+    with pytest.raises(TypeError, match=r"Sense.step needs array\(float32, 1d, C\)"):
         Sense(3).step(np.zeros(3))
 
 
@@ -209,5 +210,28 @@ def test_a_tuple_is_refused_for_any_part_of_another_type_although_a_sound_one_ca
     rows = np.arange(4)
     assert count_picked(Picked(rows, Meter(3))) == 7
     for parts in ((rows[::2], Meter(3)), (rows * 1.0, Meter(3)), (rows[None], Meter(3)), (rows, Sense(3))):
-        with pytest.raises(TypeError, match="No matching definition"):
+        with pytest.raises(TypeError, match="count_picked needs"):
             count_picked(Picked(*parts))
+
+
+PAIR = np.dtype([("kw", "<f4"), ("kvar", "<f4")])
+
+
+@kernel
+def swap(pairs: Annotated[Any, array_of(PAIR)], picked: Picked) -> None:
+    for pair in pairs:
+        pair.kw, pair.kvar = pair.kvar, pair.kw
+
+
+def test_an_array_that_only_has_the_right_size_or_may_not_be_written_is_refused():
+    picked, pairs = Picked(np.arange(4), Meter(3)), np.array([(1, 2)], PAIR.descr)
+    swap(pairs, picked)
+    assert pairs.tolist() == [(2, 1)]
+    others = pairs.view("f8"), pairs.view([("kvar", "<f4"), ("kw", "<f4")]), pairs.view(PAIR.newbyteorder())
+    for other in (*others, np.frombuffer(pairs.tobytes(), PAIR), pairs.tolist(), None):
+        with pytest.raises(TypeError, match="swap needs"):
+            swap(other, picked)
+    for arguments in ((pairs, tuple(picked)), (pairs, picked._replace(meter=object.__new__(Meter))), (pairs,)):
+        with pytest.raises(TypeError, match="swap"):
+            swap(*arguments)
+    assert pairs.tolist() == [(2, 1)]

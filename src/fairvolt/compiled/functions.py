@@ -1,30 +1,32 @@
 """The three kinds of compiled function. Any of them may be a method of a `Lane` or of a named tuple."""
 
 from collections.abc import Callable
-from functools import cached_property
+from functools import cached_property, partial
+from operator import attrgetter
 from typing import Any, TypeVar, cast
 
-import numpy as np
 from numba.core import compiler, sigutils, types
 from numba.core.compiler_lock import global_compiler_lock
+from numba.core.errors import TypingError
 from numba.core.registry import CPUDispatcher
+from numba.core.typed_passes import NativeLowering
 from numba.core.typing import make_concrete_template, templates
 from numba.core.untyped_passes import IRProcessing
 from numba.extending import register_model
 
 from fairvolt.compiled import arguments
 from fairvolt.compiled.constants import WeakenConstants
+from fairvolt.compiled.entry import CheckedLowering, references
 from fairvolt.compiled.lane_types import BatchType, LaneType
 from fairvolt.compiled.shelf import Shelf
 from fairvolt.progress import say_once
 
 Function = TypeVar("Function", bound=Callable[..., Any])
 _kernels: list["_Kernel"] = []
-_tuple_types: dict[tuple[Any, ...], Any] = {}
 
 
 def kernel(function: Function) -> Function:
-    """Python calls it. It allocates nothing, and no array that it writes may overlap another argument."""
+    """Only Python calls it. It allocates nothing, and no array that it writes may overlap another argument."""
     _kernels.append(made := _Kernel(function))
     return cast(Function, made)
 
@@ -55,6 +57,7 @@ class _Pipeline(compiler.CompilerBase):
         self.state.flags.noalias = not self.state.flags.no_cpython_wrapper
         passes = compiler.DefaultPassBuilder.define_nopython_pipeline(self.state)
         passes.add_pass_after(WeakenConstants, IRProcessing)
+        passes.passes = [(CheckedLowering if each is NativeLowering else each, name) for each, name in passes.passes]
         passes.finalize()
         return [passes]
 
@@ -102,32 +105,23 @@ class _Kernel(_Function):
             self.compile(self._signature)
             self.disable_compile()
 
-    def typeof_pyval(self, value: Any) -> Any:
-        """Numba asks at each call with a tuple that holds a batch, and would take ten microseconds for each array."""
-        if not isinstance(value, tuple):
-            return super().typeof_pyval(value)
-        if (kind := _tuple_types.get(traits := _traits(value))) is None:
-            kind = _tuple_types[traits] = super().typeof_pyval(value)
-        return kind
-
-    def _compile_for_args(self, *values: Any, **keywords: Any) -> Any:
+    @cached_property
+    def _entry(self) -> Callable[..., Any]:
         if self._signature is None:
-            return super()._compile_for_args(*values, **keywords)
+            return partial(CPUDispatcher.__call__, self)
         if self.is_missing():
             say_once("Compiling, only this once. It may take a minute or two.")
         self.load()
-        return self
+        return self.overloads[self._signature].entry_point
 
+    __call__ = property(attrgetter("_entry"))  # so that no frame of Python lies between
 
-def _traits(values: tuple[Any, ...]) -> tuple[Any, ...]:
-    """All that a tuple's type depends on."""
-    traits: list[Any] = [type(values)]
-    for value in values:
-        if isinstance(value, np.ndarray):
-            traits.append((value.dtype, value.ndim, value.flags.num))
-        else:
-            traits.append(_traits(value) if isinstance(value, tuple) else type(value))
-    return tuple(traits)
+    def add_overload(self, result: Any) -> None:
+        result.environment.consts[:] = references(result.signature.args)
+        super().add_overload(result)
+
+    def get_call_template(self, kinds: Any, keywords: Any) -> Any:
+        raise TypingError(f"only Python can call the kernel {self.py_func.__qualname__}")
 
 
 class _Method(types.BoundFunction):

@@ -10,21 +10,12 @@ from numba import from_dtype
 from numba.core import cgutils, types
 from numba.core.imputils import lower_setattr_generic
 from numba.core.typing import templates
-from numba.extending import (
-    NativeValue,
-    lower_builtin,
-    lower_getattr_generic,
-    models,
-    register_model,
-    typeof_impl,
-    unbox,
-)
+from numba.extending import lower_builtin, lower_getattr_generic, models, register_model, typeof_impl
 
 from fairvolt.compiled.lanes import TILE, Cells, Lane, layout, tiles, width
 
 _WORD = ir.IntType(64)
 _SCOPE_BITS = 16
-_STORAGE = types.Array(types.uint8, 2, "C")
 
 
 class _StateType(types.Type):
@@ -73,28 +64,7 @@ class _Words(models.StructModel):
 
 register_model(CellsType)(models.OpaqueModel)
 batch_type: Any = cache(BatchType)
-typeof_impl.register(Lane)(lambda batch, _: batch_type(type(batch)))  # in a tuple; the default would import in mid-run
-
-
-def _note_type(state: Any) -> None:
-    """A call finds this in C. Numba's `typeof` would take a microsecond for each argument."""
-    state._numba_type_ = batch_type(state)
-
-
-Lane.__init_subclass__ = classmethod(_note_type)  # type: ignore[method-assign,assignment]
-
-
-@unbox(BatchType)
-def _unbox(kind: BatchType, batch: Any, c: Any) -> NativeValue:
-    place = c.pyapi.object_getattr_string(batch, "_place")
-    storage, offset, count = (
-        c.unbox(each, c.pyapi.tuple_getitem(place, index)).value
-        for index, each in enumerate((_STORAGE, types.intp, types.intp))
-    )
-    array = c.context.make_array(_STORAGE)(c.context, c.builder, storage)
-    words = [c.builder.gep(array.data, [offset]), c.builder.extract_value(array.strides, 0), count]
-    c.pyapi.decref(place)
-    return NativeValue(cgutils.make_anonymous_struct(c.builder, words))
+typeof_impl.register(Lane)(lambda batch, _: batch_type(type(batch)))
 
 
 def _field(kind: _StateType, name: str) -> tuple[int, Any]:

@@ -39,9 +39,8 @@ class _Parts:
         self._functions: set[Any] = set()
 
     def methods_to_add(self) -> list[Any]:
-        names = (name for owner in self._classes for name in sorted(self._names.intersection(dir(owner))))
-        found = (getattr(owner, name, None) for name in dict.fromkeys(names) for owner in self._classes)
-        return [each for each in found if hasattr(each, "py_func") and each not in self._functions]
+        found = (method for owner in self._classes for name, method in _methods_of(owner) if name in self._names)
+        return [each for each in found if each not in self._functions]
 
     def add(self, value: Any) -> None:
         if hasattr(value, "py_func"):
@@ -88,6 +87,11 @@ class _Parts:
         used += [vars(module)[name] for module in own_modules for name in names if name in vars(module)]
         closure = (cell.cell_contents for cell in function.__closure__ or ())
         self.add((function.__code__, function.__defaults__, *used, *closure))
+
+
+@cache
+def _methods_of(owner: type) -> list[tuple[str, Any]]:
+    return [(name, each) for name in dir(owner) if hasattr(each := getattr(owner, name, None), "py_func")]
 
 
 def _names_in(code: CodeType) -> Iterator[str]:

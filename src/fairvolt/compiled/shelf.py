@@ -11,6 +11,7 @@ from functools import cache
 from pathlib import Path
 from typing import Any
 
+from llvmlite.binding import parse_assembly
 from numba.core.caching import FunctionCache, NullCache
 from numba.core.compiler import CompileResult
 from numba.core.serialize import dumps
@@ -60,7 +61,8 @@ class Shelf(NullCache):
         assert not result.library.has_dynamic_globals, "pass a large table as an argument"
         try:
             if self._path:
-                write_whole(self._path, _sealed(dumps(result._reduce())))
+                is_kernel = "no_cpython_wrapper" not in self._function.targetoptions
+                write_whole(self._path, _sealed(dumps(_kept_of(result, is_kernel))))
         except OSError:
             _say_how_to_keep()
 
@@ -76,6 +78,15 @@ def _read(path: Path) -> bytes | None:
         if _sealed(content := sealed[_SEAL_BYTES:]) == sealed:
             return content
     return None
+
+
+def _kept_of(result: CompileResult, is_kernel: bool) -> tuple[Any, ...]:
+    """Nothing is linked to a kernel, so a mere name stands for its bitcode, which is slow to read and large to hold."""
+    (name, form, (machine_code, bitcode)), *rest = result._reduce()
+    if is_kernel:
+        names = result.fndesc.llvm_cpython_wrapper_name, result.fndesc.llvm_func_name
+        bitcode = parse_assembly("".join(f'@"{each}" = global i8 0\n' for each in names)).as_bitcode()
+    return (name, form, (machine_code, bitcode)), *rest
 
 
 @cache
