@@ -235,3 +235,20 @@ def test_an_array_that_only_has_the_right_size_or_may_not_be_written_is_refused(
         with pytest.raises(TypeError, match="swap"):
             swap(*arguments)
     assert pairs.tolist() == [(2, 1)]
+
+
+@pytest.mark.skipif(numba.version_info.short < (0, 62), reason="its LLVM writes pointers in an earlier way")
+def test_a_vectorized_loop_prefetches_the_next_tile(monkeypatch):
+    """They are put into LLVM's text, whose form a later version may change without any other sign."""
+    monkeypatch.setattr(shelf, "folder", lambda: None)
+
+    @kernel
+    def smooth(meters: Meter, v_pu: Floats) -> None:
+        for tile in range(tiles(meters)):
+            for i in range(width(meters, tile)):
+                meters[tile, i].smooth_pu += v_pu[meters[tile, i].row]
+
+    smooth(meters := Meter(200), v_pu := np.arange(200, dtype=np.float32))
+    assert (meters.smooth_pu[:] == v_pu).all()
+    (text,) = smooth.inspect_llvm().values()
+    assert "call void @llvm.prefetch" in text and " x float>" in text

@@ -3,7 +3,6 @@
 from fairvolt.compiled.arguments import Doubles, Flags, Floats, Indices, array_of
 from fairvolt.compiled.functions import compiled, inlined, kernel, load_kernels, uncompiled_kernels
 from fairvolt.compiled.lanes import F32, F64, I32, I64, TILE, U8, Column, Flag, Lane, cells, tiles, width
-from fairvolt.compiled.reading_ahead import read_ahead
 from fairvolt.compiled.scalars import clip, double, fmax, fmin, integer, maximum, minimum, single, where
 from fairvolt.compiled.vectors import cells_above, copy_cells, raise_cells
 
@@ -37,7 +36,6 @@ __all__ = [
     "maximum",
     "minimum",
     "raise_cells",
-    "read_ahead",
     "single",
     "tiles",
     "uncompiled_kernels",

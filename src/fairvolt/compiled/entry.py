@@ -2,10 +2,12 @@
 
 import sys
 from collections.abc import Iterator, Sequence
+from functools import partial
 from typing import Any
 
 import numpy as np
 from llvmlite import ir
+from llvmlite.binding import parse_assembly
 from numba.core import cgutils, types
 from numba.core.callwrapper import PyCallWrapper
 from numba.core.compiler_machinery import register_pass
@@ -15,6 +17,8 @@ from numba.core.typed_passes import NativeLowering
 from numba.np.numpy_support import as_dtype
 
 from fairvolt.compiled.lane_types import BatchType
+from fairvolt.compiled.lanes import TILE
+from fairvolt.compiled.prefetching import with_prefetches
 
 _PLACE = sys.intern("_place")
 _INT = ir.IntType(32)
@@ -24,30 +28,36 @@ _ORDER_FLAGS, _WRITEABLE = {"A": 0, "C": 0x1, "F": 0x2}, 0x400
 
 def references(signature: Sequence[Any]) -> list[Any]:
     """The objects that machine code compares with. It finds them among its environment's constants."""
-    return list(dict.fromkeys([_PLACE, np.ndarray, *_references(signature)]))
+    dtypes = [as_dtype(kind.dtype) for kind in _parts(signature) if isinstance(kind, types.Array)]
+    classes = [kind.instance_class for kind in _parts(signature) if isinstance(kind, BatchType | types.BaseNamedTuple)]
+    return list(dict.fromkeys([_PLACE, np.ndarray, *dtypes, *classes]))
 
 
-def _references(kinds: Sequence[Any]) -> Iterator[Any]:
+def _strides(described: Any) -> dict[type, str]:
+    """For each batch that a kernel is given, the name of a global that `with_prefetches` can read."""
+    batches = [kind.instance_class for kind in _parts(described.argtypes) if isinstance(kind, BatchType)]
+    return {batch: f"stride{at}.{described.llvm_func_name}" for at, batch in enumerate(batches)}
+
+
+def _parts(kinds: Sequence[Any]) -> Iterator[Any]:
     for kind in kinds:
-        if isinstance(kind, types.Array):
-            yield as_dtype(kind.dtype)
-        if isinstance(kind, BatchType | types.BaseNamedTuple):
-            yield kind.instance_class
+        yield kind
         if isinstance(kind, types.BaseTuple):
-            yield from _references(kind.types)
+            yield from _parts(kind.types)
 
 
 class _Checking(PythonAPI):
     constants: Any
     places: dict[Any, int]
     kernel_name: str
+    strides: dict[type, str]
 
     def to_native_value(self, kind: Any, value: Any) -> NativeValue:
         if isinstance(kind, types.Array):
             self._check_array(kind, value)
         elif isinstance(kind, BatchType | types.BaseNamedTuple):
             self._require(self.builder.icmp_unsigned("==", self.get_type(value), self._find(kind.instance_class)), kind)
-        return self._batch(value) if isinstance(kind, BatchType) else super().to_native_value(kind, value)
+        return self._batch(kind, value) if isinstance(kind, BatchType) else super().to_native_value(kind, value)
 
     def _check_array(self, kind: types.Array, array: Any) -> None:
         builder = self.builder
@@ -58,15 +68,22 @@ class _Checking(PythonAPI):
         wanted = _INT(_ORDER_FLAGS[kind.layout] | _WRITEABLE * kind.mutable)
         self._require(builder.and_(fits, builder.icmp_signed("==", builder.and_(flags, wanted), wanted)), kind)
 
-    def _batch(self, batch: Any) -> NativeValue:
+    def _batch(self, kind: BatchType, batch: Any) -> NativeValue:
         place = self.object_getattr(batch, self._find(_PLACE))
         self._require(cgutils.is_not_null(self.builder, place), "a batch that has been laid out")
         storage, *numbers = (self.tuple_getitem(place, index) for index in range(3))
         offset, count = map(self.number_as_ssize_t, numbers)
         address = self.builder.gep(self._field(storage, "data"), [offset])
-        words = [address, self.builder.load(self._field(storage, "strides")), count]
+        tile_bytes = self.builder.load(self._field(storage, "strides"))
         self.decref(place)
-        return NativeValue(cgutils.make_anonymous_struct(self.builder, words))
+        self._note_stride(self.strides[kind.instance_class], tile_bytes, count)
+        return NativeValue(cgutils.make_anonymous_struct(self.builder, [address, tile_bytes, count]))
+
+    def _note_stride(self, name: str, tile_bytes: Any, count: Any) -> None:
+        stride = self.module.globals.get(name) or ir.GlobalVariable(self.module, self.py_ssize_t, name)
+        stride.initializer = none = self.py_ssize_t(0)
+        has_next_tile = self.builder.icmp_signed(">", count, self.py_ssize_t(TILE))
+        self.builder.store(self.builder.select(has_next_tile, tile_bytes, none), stride)
 
     def _field(self, array: Any, name: str) -> Any:
         head, sizes = ir.ArrayType(ir.IntType(8), object.__basicsize__), self.py_ssize_t.as_pointer()
@@ -92,6 +109,7 @@ class _Wrapper(PyCallWrapper):
         api = _Checking(self.context, builder)
         api.constants, api.kernel_name = self.get_env(api, builder).env_body.consts, self.fndesc.qualname
         api.places = {each: at for at, each in enumerate(references(self.fndesc.argtypes))}
+        api.strides = _strides(self.fndesc)
         super().build_wrapper(api, builder, *parameters)
 
 
@@ -103,6 +121,13 @@ class _Lower(Lower):
         function = ir.Function(module, kind, described.llvm_func_name)
         _Wrapper(self.context, module, function, described, self.env, self.call_helper, release_gil).build()
         self.library.add_ir_module(module)
+        if strides := _strides(described):
+            self.library._optimize_final_module = partial(_optimize_and_prefetch, self.library, strides)
+
+
+def _optimize_and_prefetch(library: Any, strides: dict[type, str]) -> None:
+    type(library)._optimize_final_module(library)
+    library._final_module = parse_assembly(with_prefetches(str(library._final_module), strides))
 
 
 @register_pass(mutates_CFG=True, analysis_only=False)

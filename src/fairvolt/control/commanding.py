@@ -13,7 +13,6 @@ from fairvolt.compiled import (
     fmin,
     inlined,
     kernel,
-    read_ahead,
     tiles,
     where,
     width,
@@ -77,7 +76,6 @@ def command(
 ) -> None:
     """What few rows do has loops of its own, between those that are vectorized."""
     for tile in range(tiles(devices)):
-        read_ahead(tile, devices, memories.gain, memories.obedience, memories.stopping)
         lanes = range(width(devices, tile))
         for i in lanes:
             _watch(devices[tile, i], memories[tile, i], wanted, fresh)

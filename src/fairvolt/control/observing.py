@@ -14,7 +14,6 @@ from fairvolt.compiled import (
     kernel,
     maximum,
     minimum,
-    read_ahead,
     tiles,
     where,
     width,
@@ -56,7 +55,6 @@ def observe(
 ) -> None:
     """Fills the rows' own lanes of `views`, and the last argument for each battery."""
     for tile in range(tiles(devices)):
-        read_ahead(tile, devices, views, memories.stopping)
         for i in range(width(devices, tile)):
             devices[tile, i].seen.take(measured[devices[tile, i].row])
         if finds_jobs:

@@ -2,7 +2,7 @@
 
 import numpy as np
 
-from fairvolt.compiled import F32, TILE, Flag, inlined, kernel, minimum, read_ahead, tiles, where, width
+from fairvolt.compiled import F32, TILE, Flag, inlined, kernel, minimum, tiles, where, width
 from fairvolt.control.airtime import is_crowded
 from fairvolt.control.droop import SILENCE_S
 from fairvolt.control.few import NONE, lane_if, next_of
@@ -53,7 +53,6 @@ class Agree(LaneState):
     @kernel
     def _listen(self, view: LaneView, news: News, merger: Merger) -> None:
         for tile in range(tiles(self)):
-            read_ahead(tile, self.draft, self.prior, self._progress)
             self._keep_time(tile, view, news)
             for i in range(width(self, tile)):
                 self[tile, i]._note_prior()

@@ -14,7 +14,6 @@ from fairvolt.compiled import (
     inlined,
     kernel,
     minimum,
-    read_ahead,
     tiles,
     where,
     width,
@@ -87,8 +86,6 @@ class Sense(LaneState):
         roofs_sun: Annotated[Array, array_of(np.float32, 2)],
     ) -> None:
         for tile in range(tiles(self)):
-            read_ahead(tile, view, prior, effort, self._sensed, self._reports, self._jumps, self._wards)
-            read_ahead(tile, self._raises, self._split_margins)
             lanes = range(width(self, tile))
             for delivery in range(news.first[tile * TILE], news.first[tile * TILE + width(self, tile)]):
                 self[news.lane[delivery]]._hear(news.told(delivery), view[news.lane[delivery]])

@@ -4,7 +4,7 @@ from typing import Annotated, Any, NamedTuple
 
 import numpy as np
 
-from fairvolt.compiled import TILE, Flag, Indices, cells, compiled, inlined, kernel, read_ahead, tiles, where, width
+from fairvolt.compiled import TILE, Flag, Indices, cells, compiled, inlined, kernel, tiles, where, width
 from fairvolt.control.droop import SILENCE_S
 from fairvolt.control.few import NONE, lane_if, next_of
 from fairvolt.control.rows import LaneState
@@ -66,7 +66,6 @@ class Speak(LaneState):
     ) -> int:
         count = 0
         for tile in range(tiles(self)):
-            read_ahead(tile, self, known.agreed)
             self._take_in(tile, known, news, prior, links)
             few = self._prepare_all(tile, known, prior)
             while few:
