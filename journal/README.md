@@ -408,6 +408,7 @@ Each entry is as it was written, so its names and figures are those of its commi
 - [A stale reading convicted a sound inverter](stale-reading-convicts.md)
 - [A seal outlived what it vouched for](stale-seal.md)
 - [`report` said "kept" where `check` said broken](stale-verdict-after-copy.md)
+- [A stalled host taken for a killed one](a-stalled-host-taken-for-a-killed-one.md)
 - [An inverter that had stopped for 12 s was asked for no vars for 10 minutes](standby-called-disobedience.md)
 - [Standby held upstream](standby-held-upstream.md)
 - [A process that started before its machine had its address was never restarted](start-before-the-address.md)

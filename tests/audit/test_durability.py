@@ -136,6 +136,24 @@ def test_every_controller_of_a_killed_host_needs_a_higher_epoch():
         assert set(auditor.findings().promises["durability"].counts) == rules
 
 
+@pytest.mark.parametrize(("restarts", "rules"), [(1, set()), (0, {"epoch reused"})])
+@pytest.mark.parametrize(
+    ("lag_s", "down", "back_s"),
+    [
+        pytest.param(3, [(2, 6), (7, 8.5)], 6, id="a host that is back stalls, behind a grid process that lags"),
+        pytest.param(4.5, [(0.5, 4.5)], 4.5, id="the lag is longer than the kill"),
+        pytest.param(0, [(5, 6.5), (7, 9)], 9, id="a host stalls before a kill that is late"),
+    ],
+)
+def test_a_kill_keeps_the_time_of_the_wall_clock(lag_s, down, back_s, restarts, rules):
+    line = feeder(event(5, "kill", devices=range(4), hosts=[1], down_s=4.0), duration_s=12)
+    spells = steps(*(step for from_s, to_s in down for step in ((from_s, [1, 0, 0, 0]), (to_s, 0))))
+    block = play(line, down=spells, epoch=steps((back_s, [restarts, 0, 0, 0])))
+    auditor = Auditor(line, hosts=np.array([1, 0, 0, 2]))
+    auditor.feed(replace(block, lag_s=np.full(120, lag_s, np.float32)))
+    assert set(auditor.findings().promises["durability"].counts) == rules
+
+
 @pytest.mark.parametrize(
     ("lost", "also", "rules"),
     [([0], [], {"record lost"}), ([0, 1, 2], [], set()), ([0], [event(6, "partition", devices=[0])], set())],

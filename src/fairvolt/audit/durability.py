@@ -116,19 +116,26 @@ class Durability:
             # A real host may act on the event a little late.
             down_ticks = max(round(event.fields["down_s"] * TICKS_PER_S), TICKS_PER_S)
             self._new_epoch_from[event.devices] = event.tick + down_ticks
-        # A real kill keeps the wall clock's time, so it counts only where the record shows the controller down.
-        last = stretch.ticks[-1]
-        self._kills = [event for event in self._kills if last <= event.tick + event.fields["down_s"] * TICKS_PER_S]
-        for event in self._kills:
-            if event.tick <= last:
-                down = event.devices[~stretch.block.running[-1, event.devices] & ~stretch.accepted[-1, event.devices]]
-                self._old_epoch[down], self._new_epoch_from[down] = epoch[-1, down], last + 1
+        self._follow_kills(stretch)
         if self._new_epoch_from.min(initial=NEVER) <= stretch.ticks[-1]:
             back = stretch.accepted & (stretch.ticks[:, None] >= self._new_epoch_from)
             reused = back & (epoch <= self._old_epoch)
             self._flag("epoch reused", reused, stretch, lambda t, d: f"restarted, yet commands in epoch {epoch[t, d]}")
             self._new_epoch_from[back.any(axis=0)] = NEVER
         self.tally.exercised |= self.restarts > 0
+
+    def _follow_kills(self, stretch: Stretch) -> None:
+        """A real kill keeps the wall clock's time, so it counts only where the record shows the controller down.
+
+        An overloaded host looks dead too: before a kill that is late, and after its restart.
+        """
+        block, last = stretch.block, stretch.ticks[-1]
+        on_the_wall = last + block.lag_s[-1] * TICKS_PER_S
+        self._kills = [event for event in self._kills if on_the_wall <= _end_of(event)]
+        for event in self._kills:
+            if event.tick <= on_the_wall:
+                down = event.devices[~block.running[-1, event.devices] & ~stretch.accepted[-1, event.devices]]
+                self._old_epoch[down], self._new_epoch_from[down] = block.epoch[-1, down], max(_end_of(event), last + 1)
 
     def _check_estimates(self, stretch: Stretch) -> None:
         block, rows = stretch.block, self._plant.batteries
@@ -222,6 +229,10 @@ def _fill_errors(
             late_by = abs(soc - answered[d]) * maximum(np.float32(age_ticks[at, d]) - 1, 0)
             error = maximum(minimum(abs(estimate - soc), abs(estimate - answered[d])) - late_by, 0)
             errors[at, column] = error * (running[at, d] & accepted[at, d] & ~stale)
+
+
+def _end_of(kill: Event) -> int:
+    return kill.tick + round(kill.fields["down_s"] * TICKS_PER_S)
 
 
 def _may_be_over(crash: Event, stretch: Stretch) -> Array:
