@@ -66,6 +66,10 @@ def measure(
         to_s, (cpu_s, memory_gb) = time.monotonic(), _look(run.pid)
         last, most = last | cpu_s, max(most, memory_gb, key=lambda each: sum(each.values()))
     code, cores = run.wait(), defaultdict[str, float](float)
+    if to_s == from_s:
+        raise InputError(
+            f"a run of {seconds:g} s was over before its processes had been measured twice; make it longer"
+        )
     for process, used_s in last.items():
         cores[process[0]] += (used_s - first.get(process, 0)) / (to_s - from_s)
     grids = _logged(record, "finished", "stopped")
