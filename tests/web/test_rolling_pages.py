@@ -39,6 +39,6 @@ def test_the_dashboard_begins_afresh_each_hour(old, visit):
             dashboard.show(0, audit.feed([block]), audit.auditor.findings)
         until(lambda: page.get_attribute("body", "data-drawn-at") == f"{TEN_YEARS_S + 24}.9")
         assert " of " not in text(page, "#clock") and "broken" in text(page, "main")
-        assert audit.auditor.findings().series.t_s[0] == TEN_YEARS_S - 140
+        assert audit.auditor.findings().series.t_s[0] == TEN_YEARS_S - 120
     finally:
         dashboard.close()

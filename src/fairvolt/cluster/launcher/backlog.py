@@ -8,10 +8,9 @@ from fairvolt.grid.block import Block
 from fairvolt.record.write import PIECE_TICKS
 
 
-def forget_recorded(blocks: deque[Block]) -> None:
-    """Keeps only those that the record may not hold yet."""
-    while blocks[0].first_tick + len(blocks[0]) < blocks[-1].first_tick - PIECE_TICKS:
-        blocks.popleft()
+def is_recorded(block: Block, latest: Block) -> bool:
+    """Whether the record is sure to hold a block by the time that `latest` arrives."""
+    return block.first_tick + len(block) < latest.first_tick - PIECE_TICKS
 
 
 class Backlog:
@@ -21,8 +20,9 @@ class Backlog:
 
     def put(self, part: int, block: Block) -> None:
         with self._changed:
-            self._waiting[part].append(block)
-            forget_recorded(self._waiting[part])
+            (waiting := self._waiting[part]).append(block)
+            while is_recorded(waiting[0], block):
+                waiting.popleft()
             self._changed.notify()
 
     def close(self) -> None:

@@ -1,6 +1,6 @@
 """The audit of one region while it runs. It learns what the final audit will: events, requests and new devices."""
 
-from collections import defaultdict, deque
+from collections import defaultdict
 from collections.abc import Iterator, Mapping, Sequence
 from dataclasses import replace
 from itertools import chain
@@ -12,7 +12,7 @@ import numpy as np
 from fairvolt.audit.asked import Asked, asked_by_hand, asked_unlogged
 from fairvolt.audit.auditor import Auditor
 from fairvolt.audit.summary import exit_code, summarize
-from fairvolt.cluster.launcher.backlog import forget_recorded
+from fairvolt.cluster.launcher.backlog import is_recorded
 from fairvolt.grid.block import Block
 from fairvolt.record import layout
 from fairvolt.record.read import Record, with_late_joiners
@@ -44,6 +44,7 @@ class LiveAudit:
     """An auditor can neither take in a device nor revise the past, so for those it begins again from the record.
 
     If that `rolls`, it begins from the detail that is left, and also each hour, so that it does not grow.
+    An installation closes the record's open piece. For any other new start it goes on until that piece has closed.
     """
 
     def __init__(
@@ -56,7 +57,8 @@ class LiveAudit:
         recorded: RecordedFleet | None = None,
     ) -> None:
         self._out, self._part, self._rolls, self._fleet = out, part, rolls, recorded or RecordedFleet(out)
-        self._recent: deque[Block] = deque()  # those that the record may not hold yet
+        self._recent: list[Block] = []  # the last that were fed, or all since a new start became due
+        self._is_start_due = False
         self._asked: set[Asked] = set()
         self._requests: dict[str, list[Mapping[str, Any]]] = defaultdict(list)  # lines, by device
         self._heard: set[tuple[str, str]] = set()  # devices and requests' ids
@@ -82,12 +84,13 @@ class LiveAudit:
         """Reads any that were left out from the record. Returns them as wide as `region`, which may have grown."""
         next_tick = self._recent[-1].first_tick + len(self._recent[-1]) if self._recent else 0
         missed = range(next_tick, blocks[0].first_tick)
-        if len(missed):
+        if len(missed) or not self._is_start_due:
             self._recent.clear()
         self._recent += blocks
-        forget_recorded(self._recent)
         is_new_hour = self._rolls and blocks[-1].first_tick // SHOWN_TICKS > max(next_tick - 1, 0) // SHOWN_TICKS
-        if blocks[-1].version.shape[1] > len(self.region.devices) or is_new_hour:
+        self._is_start_due |= is_new_hour
+        has_grown = blocks[-1].version.shape[1] > len(self.region.devices)
+        if has_grown or (self._is_start_due and (missed or is_recorded(self._recent[0], blocks[-1]))):
             self._begin_again()
         else:
             for block in chain(self._recorded(missed) if missed else (), self._widened(blocks)):
@@ -113,11 +116,11 @@ class LiveAudit:
         requests = [line for name in changed for line in self._requests.get(name, ())]
         summary = summarize([found], requests, {"mode": "run", "live": True})
         if self._ask(asked_unlogged(summary["requests"]["unlogged"])) and exit_code(summary) == 1:
-            self._begin_again()
+            self._is_start_due = True
 
     def _begin(self, region: Scenario, hosts: Array) -> None:
         self.region, self.hosts, self.auditor = region, hosts, Auditor(region, hosts)
-        self.starts += 1
+        self.starts, self._is_start_due = self.starts + 1, False
         self._event_numbers = {event.number for event in region.events}
         self._rows = {name: row for row, name in enumerate(region.devices.name)}
         asked, self._asked = self._asked, set()
