@@ -71,6 +71,7 @@ def main(argv: Sequence[str] | None = None) -> int:
     try:
         with native_exit_becomes(CUT_SHORT), progress.shown():
             args = _parsed(list(sys.argv[1:] if argv is None else argv))
+            args.owns_process = argv is None
             with native_exit_becomes(crashed := _code_for_a_crash(args)):
                 return args.main(args)
     except InputError as error:

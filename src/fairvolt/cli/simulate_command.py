@@ -1,6 +1,7 @@
 """fairvolt simulate"""
 
 import argparse
+import gc
 from pathlib import Path
 
 from fairvolt.cli.process_options import add_control_option, add_parts_option, add_scenario_options, chosen_scenario
@@ -30,6 +31,8 @@ def main(args: argparse.Namespace) -> int:
     from fairvolt.audit.summary import exit_code, print_table
     from fairvolt.simulation.simulate import simulate
 
+    if args.owns_process:  # or Python takes our modules apart as it exits. A user's rule is imported later
+        gc.freeze()
     scenario = chosen_scenario(args)
     summary = simulate(scenario, args.out, args.control, None, args.hosts, args.jobs, args.record, parts=args.parts)
     print_table(summary)
