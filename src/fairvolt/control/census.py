@@ -23,7 +23,7 @@ _CANDIDATES = 20  # of a crowd, that stay beacons if they were. A survey of link
 
 class Census:
     def __init__(self) -> None:
-        self._names = np.zeros((0, 2, _WORDS), np.uint64)  # of any zone, and of its own
+        self._names = np.zeros((0, _WORDS, 2), np.uint64)  # of any zone, and beside it of its own
         self._ticks = 0
         self._fleet: Fleet | None = None
         self._zones = np.empty(0, np.uint32)  # of that fleet
@@ -32,7 +32,7 @@ class Census:
         """Takes one tick's frames. Returns new settings, now and then."""
         self._ticks += 1
         if self._names.shape[0] != len(fleet) or self._ticks % _FORGET_TICKS == 1:
-            self._names = np.zeros((len(fleet), 2, _WORDS), np.uint64)
+            self._names = np.zeros((len(fleet), _WORDS, 2), np.uint64)
         if fleet is not self._fleet:
             self._fleet, self._zones = fleet, fleet.settings["zone"].copy()
         names = chance.bits(heard.sent["sender"].astype(np.uint64), 1)
@@ -40,7 +40,7 @@ class Census:
         if self._ticks % _COUNT_TICKS:
             return None
         bits = _WORDS * _WORD_BITS
-        radios, peers = -bits * np.log1p(np.bitwise_count(self._names).sum(axis=2).T / -(bits + 1))
+        radios, peers = -bits * np.log1p(np.bitwise_count(self._names).sum(axis=1).T / -(bits + 1))
         outgrown = radios * _FRAME_S > _OUTGROWN * np.maximum(fleet.settings["round_s"], CROWDED_S)
         return _among(fleet, at, radios[at], peers[at]) if len(at := np.flatnonzero(outgrown)) else None
 
@@ -54,11 +54,12 @@ def _note_names(
     sent: Annotated[Array, array_of(np.uint64)],
     zone: Zones,
 ) -> None:
-    for delivery, row in enumerate(rows):
-        frame, name = index[delivery], sent[index[delivery]]
+    for delivery in range(len(rows)):
+        row, frame = np.uint64(rows[delivery]), np.uint64(index[delivery])  # unsigned, so that no index is wrapped
+        name = sent[frame]
         word, bit = name // np.uint64(_WORD_BITS) % np.uint64(_WORDS), np.uint64(1) << name % np.uint64(_WORD_BITS)
-        names[row, 0, word] |= bit
-        names[row, 1, word] |= bit * np.uint64(zone[frame] == own_zone[row])
+        names[row, word, 0] |= bit
+        names[row, word, 1] |= bit * np.uint64(zone[frame] == own_zone[row])
 
 
 def _among(fleet: Fleet, at: Array, radios: Array, peers: Array) -> Fleet:

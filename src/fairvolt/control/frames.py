@@ -24,7 +24,9 @@ Radios = Annotated[Array, array_of(np.uint32, order="A", read_only=True)]
 
 def addressees(frames: Array) -> Array:
     """NOBODY for a broadcast."""
-    return np.where(frames["to"] < FIRST_BROADCAST, frames["to"], NOBODY)
+    to = frames["to"].copy()  # NumPy is slow on a field that is not aligned
+    to[to >= FIRST_BROADCAST] = NOBODY
+    return to
 
 
 class Mail(NamedTuple):
