@@ -3,9 +3,11 @@ from dataclasses import replace
 import numpy as np
 import pytest
 
+from fairvolt.commissioning.commission import commission
 from fairvolt.commissioning.placement import place
 from fairvolt.commissioning.radio import beacons
 from fairvolt.record import first_placement
+from fairvolt.scenario.earshot import with_channel
 from fairvolt.scenario.links import graph, pieces
 from fairvolt.scenario.load import load_scenario
 from fairvolt.scenario.regions import split
@@ -86,3 +88,12 @@ def test_a_zone_spans_as_many_hosts_when_its_source_fills_only_a_few(harrowmere,
     np.add.at(held, (zone, host), 1)
     on_its_three_fullest = np.sort(held)[:, -3:].sum(axis=1) / held.sum(axis=1)
     assert on_its_three_fullest.max() < 0.6
+
+
+@pytest.mark.parametrize("channel", ["none", "fsk150"])
+@pytest.mark.parametrize("misplaced", [False, True])
+def test_commissioned_settings_change_no_beacon_of_a_placement(channel, misplaced):
+    world = with_channel(load_scenario("noon:600"), channel)
+    if misplaced:
+        world = replace(world, devices=replace(world.devices, recorded_bus=world.devices.bus[::-1].copy()))
+    assert (beacons(world, commission(world).settings) == beacons(world)).all()

@@ -62,10 +62,10 @@ def _streets(scenario: Scenario, tree: Tree, company: Array) -> csr_array:
     return costs + costs.T
 
 
-def beacons_apart(scenario: Scenario) -> csr_array:
+def beacons_apart(scenario: Scenario, commissioned: Array | None = None) -> csr_array:
     """The beacons that one radio hears."""
     hearer, sender = np.r_[scenario.links, scenario.links[:, ::-1]].T
-    heard = beacons(scenario)[sender]
+    heard = beacons(scenario, commissioned)[sender]
     return _BEACON_COST * _within(_sets(hearer[heard], sender[heard], len(scenario.devices)))
 
 

@@ -31,8 +31,8 @@ _MESH_TESTS = 12  # with more hosts than `_LOSSES` each test loses others, so th
 _TURNS, _OFFERS = 16, 12
 
 
-def place(scenario: Scenario, hosts: int) -> Array:
-    """The host of each device. Loads differ by at most one."""
+def place(scenario: Scenario, hosts: int, commissioned: Array | None = None) -> Array:
+    """The host of each device. Loads differ by at most one. Its `commissioned` settings only save time."""
     if hosts < 1:
         raise InputError(f"hosts: need at least 1, not {hosts}")
     count = len(scenario.devices)
@@ -41,7 +41,7 @@ def place(scenario: Scenario, hosts: int) -> Array:
         return np.zeros(count, np.int32)
     mesh, rng = graph(scenario.links, count), np.random.default_rng(0)
     seating = _Seating(_patches(scenario, mesh, hosts), hosts, rng)
-    seating.add(sensors_apart(scenario) + beacons_apart(scenario))
+    seating.add(sensors_apart(scenario) + beacons_apart(scenario, commissioned))
     seating.trade(np.arange(count))
     around, disks = (mesh + eye_array(count)).tocsr(), min(hosts, STRIPE)
     lanes = lane_links(scenario)

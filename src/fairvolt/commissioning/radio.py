@@ -56,8 +56,10 @@ def survey_radio(scenario: Scenario, settings: Array, ends: Array, relay_rows: A
     settings["sole_link"] |= own_zone @ (own_zone.sum(axis=1) == 1) > 0
 
 
-def beacons(scenario: Scenario) -> Array:
-    """Whether the survey makes each radio a beacon."""
+def beacons(scenario: Scenario, commissioned: Array | None = None) -> Array:
+    """Whether the survey makes each radio a beacon. Settings that were `commissioned` may save doing it again."""
+    if commissioned is not None and (scenario.devices.recorded_bus < 0).all():
+        return commissioned["beacon"].astype(bool)
     settings = blank_settings(len(scenario.devices))
     survey_radio(scenario, settings, np.r_[scenario.links, scenario.links[:, ::-1]], *relay_lanes(scenario))
     return settings["beacon"].astype(bool)

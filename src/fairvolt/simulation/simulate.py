@@ -108,10 +108,10 @@ def simulate_all(orders: Sequence[Order], jobs: int | None = None) -> list[dict[
 def _run(orders: Sequence[Order], claims: list[files.Claim], jobs: int) -> list[list[list[Result]]]:
     # Orders differ in cost, so several are cut finer than one would be.
     pieces = jobs if jobs == 1 or len(orders) == 1 else math.ceil(2 * jobs / len(orders))
-    placements = [place(order.scenario, order.hosts) for order in orders]
     # Commissioned once, so that not even rounding depends on who shares a process.
     scenarios = {id(order.scenario): order.scenario for order in orders}
     fleets = {key: commission(scenario) for key, scenario in scenarios.items()}
+    placements = [place(order.scenario, order.hosts, fleets[id(order.scenario)].settings) for order in orders]
     teams = [
         _teams(order, fleets[id(order.scenario)], host, pieces if len(order.parts) == 1 else 1)
         for order, host in zip(orders, placements, strict=True)
