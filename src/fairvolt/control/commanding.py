@@ -59,7 +59,6 @@ class Traits(NamedTuple):
     hurries: bool
     spares_next_phase: bool
     finds_jobs: bool
-    any_delayed: bool  # some battery is slow to take its commands
 
 
 @kernel
@@ -105,7 +104,7 @@ def command(
         for i in lanes:
             device = devices[tile, i]
             if device.kind == BATTERY:
-                _leave_room_to_stop(device, memories[tile, i], falling[device.row], traits.any_delayed)
+                _leave_room_to_stop(device, memories[tile, i], falling[device.row])
         for i in lanes:
             _ramp(devices[tile, i], memories[tile, i], wanted, fresh, out)
         for i in lanes:
@@ -168,11 +167,9 @@ def _keep_to_rating(device: Device, reach: LaneReach) -> None:
 
 
 @inlined
-def _leave_room_to_stop(device: Device, memory: Memory, falling: float, any_delayed: bool) -> None:
+def _leave_room_to_stop(device: Device, memory: Memory, falling: float) -> None:
     memory.stopping.follow(device.seen, falling)
-    device.kw, device.least_kw, device.most_kw = memory.stopping.bounded(
-        device.kw, device.above_kwh, device.below_kwh, any_delayed
-    )
+    device.kw, device.least_kw, device.most_kw = memory.stopping.bounded(device.kw, device.above_kwh, device.below_kwh)
 
 
 @inlined

@@ -4,7 +4,7 @@ import math
 
 import numpy as np
 
-from fairvolt.compiled import F32, F64, inlined, maximum, minimum
+from fairvolt.compiled import F32, F64, inlined, maximum, minimum, where
 from fairvolt.control import guards
 from fairvolt.control.exact_lag import SAME_LAG, Asked, ExactLag
 from fairvolt.control.inverter_model import delay_s
@@ -18,7 +18,7 @@ _LAPSE_S = 1.5  # without a command, after which a battery near its edge can sti
 _MOST_SPARE = np.float32(0.0005)  # of its capacity, kept in hand for such a lapse
 _SEEN_LAG_MARGIN = 1.5
 _HIDDEN_LAG_S = 8.0  # a job hides its battery's lag, which may be this much longer than recorded
-_UNFADING = np.float64(math.exp(2 / 8))
+_UNFADING = math.exp(2 / 8)
 
 
 class Stopping(LaneState):
@@ -73,19 +73,17 @@ class Stopping(LaneState):
             self._recent_kw[way] = maximum(self._recent_kw[way] * fade, toward(way, seen.cmd_kw))
 
     @inlined
-    def bounded(self, kw: float, above_kwh: float, below_kwh: float, any_delayed: bool) -> tuple[float, float, float]:
+    def bounded(self, kw: float, above_kwh: float, below_kwh: float) -> tuple[float, float, float]:
         """What it should aim for in place of `kw`; and the least and the most that it may be asked."""
-        most_in_kw, aim_in_kw = self._limits_kw(TAKING, below_kwh / self._efficiency, any_delayed)
-        most_out_kw, aim_out_kw = self._limits_kw(GIVING, above_kwh * self._efficiency, any_delayed)
+        most_in_kw, aim_in_kw = self._limits_kw(TAKING, below_kwh / self._efficiency)
+        most_out_kw, aim_out_kw = self._limits_kw(GIVING, above_kwh * self._efficiency)
         return minimum(maximum(kw, -aim_in_kw), aim_out_kw), -most_in_kw, most_out_kw
 
     @inlined
-    def _limits_kw(self, way: int, room_kwh: float, any_delayed: bool) -> tuple[float, float]:
+    def _limits_kw(self, way: int, room_kwh: float) -> tuple[float, float]:
         flowing_kw = self._uncapped.flow_kw[way]
-        if any_delayed:
-            unshown_kw = _UNFADING * self._recent_kw[way] * (self._delay_s > 0)
-            return self._fitting_kw(room_kwh, flowing_kw, maximum(flowing_kw, unshown_kw))
-        return self._fitting_kw(room_kwh, flowing_kw, flowing_kw)
+        unshown_kw = where(self._delay_s > 0, _UNFADING * self._recent_kw[way], flowing_kw)
+        return self._fitting_kw(room_kwh, flowing_kw, maximum(flowing_kw, unshown_kw))
 
     @inlined
     def _fitting_kw(self, room_kwh: float, uncapped_kw: float, flowing_kw: float) -> tuple[float, float]:

@@ -36,7 +36,8 @@ class SpillBounds(LaneState):
     _belied_s: F32  # counts down
 
     def start(self, settings: Array) -> None:
-        self._regulated, self._has_members = regulated, has_members = settings["regulated"], settings["has_members"]
+        regulated, has_members = settings["regulated"], settings["has_members"]
+        self._regulated, self._has_members = regulated, regulated & has_members
         self._own_taps, self.feeble = regulated & ~has_members, regulated & (settings["swing_pu"][:, 0] < _FEEBLE_PU)
         _, per_strain, _, per_head, per_reserve = settings["margin_pu"][:, HIGH].T
         lowered_pu = settings["swing_pu"][:, :2].sum(axis=1) * (1 + per_strain) - per_head - per_reserve
@@ -59,7 +60,7 @@ class SpillBounds(LaneState):
     @inlined
     def weigh_others(self, voltage: Voltage, covering: bool, felt: float) -> None:
         """Beside own taps, no sun goes for an unmetered bus that the source holds, or for a doubted ward alone."""
-        self._covered_s = (self._covered_s + TICK_S) * covering
+        self._covered_s = (self._covered_s + TICK_S) * (covering & self._own_taps)
         self.doubts_ward = self._covered_s > _COVERED_S
         own_pu, by_spill_pu = voltage.own_strain_pu[HIGH], _ISLAND_SHARE * voltage.spilled_pu(maximum(-felt, 1))
         in_vain = self._cares_for_held | (self.doubts_ward & (own_pu + by_spill_pu < PRESSED_PU))
