@@ -97,6 +97,14 @@ def test_a_command_at_the_limit_counts_while_a_slow_inverter_follows():
     assert state(audit(feeder(load(1, 4.5), duration_s=16, lag_s=4), ratio=steps((1, 2))), "voltage") == "excused"
 
 
+def test_a_shortage_ends_no_sooner_than_outputs_follow_the_limit_that_was_commanded_in_it():
+    def slow(*events):
+        return audit(feeder(*events, duration_s=30, lag_s=8), ratio=steps((9, 2)))
+
+    assert verdicts(slow(load(1, 4.5), load(13, 3.2))) == {("short of capacity", True)}
+    assert broken(slow(load(1, 3.2)), "voltage") == {"late"}
+
+
 def test_a_battery_held_by_its_floor_counts_as_at_its_limit():
     ratio = steps((1, [1, 2, 1, 2]))
     assert (

@@ -27,6 +27,7 @@ class Overdue:
     commands_then: tuple[Array, Array] | None  # every device's kW and kvar at that time, if still known
     owed_since: Array  # for every bus, the tick since which it has been in a conflict that the group could ease, or -1
     added_up: bool  # no one spell is overdue, only their sum
+    was_short: bool  # all of them have been found short of capacity in their present spells
 
     @property
     def must_come_back(self) -> bool:

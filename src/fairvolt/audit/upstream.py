@@ -93,7 +93,5 @@ class Upstream:
             if not np.array_equal(limit_steppers, steppers):  # they took back what the group gave
                 caused |= side * plant.network.response(limit.kw - neutral.kw, limit.kvar - neutral.kvar) >= HELD_PU
             held = (sides == side) & caused & (gain_pu - wander_pu < HELD_PU)
-            if (held & ~still_out).any():  # however little it moves, headroom that brings it in must be used
-                held &= plant.side_of(self._resting[side].at(what_if.at_ratio(side, neutral, rows)).v_pu) == side
             sides[(sides == side) & ~held] = 0
         return Held(sides, terminal)

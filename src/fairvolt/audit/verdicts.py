@@ -88,8 +88,9 @@ class Judge:
                 if precision == Precision.STRETCH:
                     self._waiting.add((case.group, side))
                 return verdict
-        # A bus that the limit itself would bring in waits only for devices that a worse bus has sent there.
-        if short.any() and not len(behind):
+        # A bus that the limit itself would bring in waits only for devices that a worse bus, or its own shortage,
+        # has sent there. Outputs lag behind a limit that moves.
+        if (short.any() or case.was_short) and not len(behind):
             return Verdict(SHORT, True)
         lone = self._lone_witness(case, devices)
         if lone is not None:

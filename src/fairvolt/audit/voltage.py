@@ -242,7 +242,8 @@ class Voltage:
             elapsed_s = max(tick - since, DEADLINE_TICKS) / TICKS_PER_S
             calm_s = (tick - self._shocks.of_bus[buses].max(initial=0)) / TICKS_PER_S
             then = None if added_up else self._commands.get(since)
-            case = Overdue(stretch, at, group, side, buses, elapsed_s, calm_s, then, self._fixable_at, added_up)
+            past = self._fixable_at, added_up, bool(self._short[buses].all())
+            case = Overdue(stretch, at, group, side, buses, elapsed_s, calm_s, then, *past)
             # After many breaches only the counts are at stake, so a wrong verdict stands for a few seconds.
             verdict = given or self._wrong.get((group, case.zone, side))
             if verdict is None and len(self._wrong) >= _MAX_CASES_ONCE_BROKEN:
