@@ -1,6 +1,6 @@
 """Beside regulators a lane's swing says little about a spill. This bounds what sun is spilled for, and for how long."""
 
-from fairvolt.compiled import F32, Flag, inlined, maximum, where
+from fairvolt.compiled import F32, Flag, clip, inlined, maximum, where
 from fairvolt.control.droop import PRESSED_PU
 from fairvolt.control.reading import BAND_PU, HIGH, Reading
 from fairvolt.control.rows import LaneState
@@ -49,16 +49,15 @@ class SpillBounds(LaneState):
     def forgone_pu(self, measured: Reading, reached: float) -> float:
         """The room that a feeble lane does without. In a spill beside members, it keeps what a little sun buys."""
         room_pu = FREE_SPILL * measured.swing.curtail + measured.resolution_pu + self._noise_pu
-        inside = (measured.strain_pu[HIGH] < BAND_PU) & (reached < -1) & self._has_members
+        inside = clip((BAND_PU - measured.strain_pu[HIGH]) / room_pu, 0, 1) * ((reached < -1) & self._has_members)
         return where(self._feeble, BAND_PU - PRESSED_PU + maximum(PRESSED_PU - EDGE_PU - room_pu, 0) * inside, 0.0)
 
     @inlined
     def weigh_spill(self, high_pu: float, prior: Prior, felt: float) -> None:
         # Beside members, a bus that goes out as its zone lets go of a spill has underrated what that spill does.
         belied = (prior.reached < -SPILLING) & (prior.reached > felt + SPARE_RATIO) & self._has_members
-        # A feeble one rides so near its limit that this tells nothing, and that a sudden drop would take it out.
-        self._belied_s = where(belied & (high_pu > PRESSED_PU) & ~self._feeble, _BELIED_S, self._belied_s - TICK_S)
-        self.swings = where((self._belied_s > 0) | (self._feeble & self._has_members), _BELIED_SWINGS, 1.0)
+        self._belied_s = where(belied & (high_pu > PRESSED_PU), _BELIED_S, self._belied_s - TICK_S)
+        self.swings = where(self._belied_s > 0, _BELIED_SWINGS, 1.0)
         # It lets go of twice its slack, or a spill that a tap or a cloud has made needless would outlast the promise.
         slack_pu = maximum(EDGE_PU - high_pu, 0) * (self._belied_s <= 0)
         spilling = self._regulated & (prior.reached < -1)
