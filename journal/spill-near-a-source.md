@@ -36,3 +36,24 @@ On fresh seeds there was no harm, but 4 of 10 in broken cloud and 1 of 10 at noo
 With members the spill is 9% of the sun in broken cloud and 13% at noon. A common ratio cannot spill much less: the bus rides within 0.001 pu of its limit.
 With own regulators it is 5% in broken cloud, probably because the other zones then absorb too. To ask them for that would be a consensus across zones, and was not tried.
 `ieee1547` spills next to nothing, and leaves those customers out of band throughout. The cure is a lower source.
+
+## In the weaker sun of a whole day
+
+A day with members had 24 needless spills. In weak sun all of the zone's spill moves bus 808 by 0.003 pu, so the 0.0007 pu between the aim and the limit cost a quarter of the sun.
+Five percent is then 0.00015 pu, less than the sensor's noise. And a bus that stays out for 4 s asks for 0.003 pu more, which is all of the sun.
+
+Each run is six minutes of broken cloud between 9 and 14 h, with members. Runs that broke a promise:
+
+| | 36 seeds that we worked on: harm, voltage, fairness | 48 fresh ones | kWh curtailed in those |
+|---|---|---|---|
+| before | 5, 0, 0 | 9, 0, 0 | 125 |
+| **In a spill, keep only the room that 2.5% of the sun buys, plus the noise** | 4, 0, 0 | 7, 0, 1 | 113 |
+| and never take the swing for belied | 0, 10, 1 | | |
+| and never drop a spill at once | 4, 1, 1 | 5, 5, 2 | 109 |
+| that, with the room given up as a step ("Try never dropping a feeble lane's spill at once") | 3, 0, 2 | 4, 4, 1 | 106 |
+| that, with the reading smoothed over 3 s | 1, 3, 2 | | |
+| and less haste in a long spell | 1, 4, 2 | | |
+| and a third of the noise as room | 0, 6, 5 | | |
+
+The first cut the needless spills of all 84 from 29 to 19. Every further step traded harm for a bus that is out too often, so none was taken, and the issue stays open.
+With real meters the first changes next to nothing: 12 of the 36 do harm and 28 are unfair, with it or without. Beside own regulators it put the bus out too often in 12 against 8, so it is for members alone.

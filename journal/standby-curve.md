@@ -44,3 +44,6 @@ a spill that was too large seems needed, and stays. Hurrying for every ward also
 
 **A wrong guess.** A curve takes the place of one set-point, which seemed free. But an inverter that ramps at its limit never makes up that tick, and four tests that only just passed failed.
 The curve now waits for the ramp to end. Three more failed by the tiny difference that was left: see [spills that only just ended](spills-that-only-just-ended.md).
+
+**Ending that spill by its lease.** In three traced runs the spill came just as the vars would have done, and settled at 40 to 56% with 0.005 pu of room. It moved the bus by about a quarter of its swing, so the room seemed worth one level.
+"Try ending a hurried spill that showed far less than its swing" let the lease lapse there. Of seeds 101 to 112 it curtailed 81 kWh in place of 117, but the same four did harm, nine became unfair and one was late. It was removed.
