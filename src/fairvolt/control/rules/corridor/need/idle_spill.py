@@ -4,19 +4,17 @@ from math import inf
 
 import numpy as np
 
-from fairvolt.compiled import F32, Flag, inlined, maximum, where
+from fairvolt.compiled import F32, inlined, maximum, where
 from fairvolt.control.droop import PRESSED_PU
-from fairvolt.control.inverter_model import response_s
 from fairvolt.control.reading import HIGH
 from fairvolt.control.rows import LaneState
 from fairvolt.control.rules.corridor.regulators.terms import Terms
 from fairvolt.control.rules.corridor.sense.values import Voltage
-from fairvolt.control.rules.corridor.thresholds import QUICK_S, SOLAR_SHARE, SPILLING
+from fairvolt.control.rules.corridor.thresholds import SOLAR_SHARE, SPILLING
 from fairvolt.units import TICK_S, Array
 
 _SETTLED_S = 4.0  # until then, it may be reckoning with a change that has yet to arrive
 _RECALL_S, _DISTRUST_S = 30.0, 600.0
-_HURRIED_S = 15.0
 _RELIEF_PU = 0.008
 _DROOP_S, _LAGS = 1.5, 3.0  # for so long after its bus was out, a fall may be the answer to that
 
@@ -26,8 +24,6 @@ class IdleSpill(LaneState):
 
     for_s: F32  # for how long it has seemed needless, by a swing that it trusts
     distrust_s: F32
-    unspilled_pu: F32  # its strain as the spill began, if a shock had just hurried that; else inf
-    _is_slow: Flag
     _arriving_s: F32
     _enough: F32  # the push that would do, as it last reckoned
     _least_pu: F32
@@ -38,12 +34,9 @@ class IdleSpill(LaneState):
     def start(self, settings: Array, terms: Terms) -> None:
         arriving_s = _DROOP_S + _LAGS * (settings["lag_s"] + settings["dead_s"])
         self._arriving_s = np.where(terms.judges_spill, arriving_s, inf)
-        self._is_slow, self.unspilled_pu = terms.judges_spill[:] & (response_s(settings) > QUICK_S), inf
 
     @inlined
-    def step(self, voltage: Voltage, reached: float, since_shock_s: float) -> None:
-        if reached > -SPILLING:
-            self.unspilled_pu = where(self._is_slow & (since_shock_s < _HURRIED_S), voltage.strain_pu[HIGH], inf)
+    def step(self, voltage: Voltage, reached: float) -> None:
         if not ((reached < -SPILLING) | (self._recall_s > 0) | (self.distrust_s > 0)):
             return
         swing, push, strain_pu = voltage.swing, -reached, voltage.strain_pu[HIGH]

@@ -55,8 +55,7 @@ class Need(LaneState):
         for tile in range(tiles(self)):
             lanes = range(width(self, tile))
             for i in lanes:
-                at = tile, i
-                self[at]._idle_spill.step(limits[at].heeded, prior[at].reached, sensed[at].since_shock_s)
+                self[tile, i]._idle_spill.step(limits[tile, i].heeded, prior[tile, i].reached)
             for i in lanes:
                 at = tile, i
                 self[at]._time_spells(view[at], effort[at], sensed[at], limits[at].heeded)
@@ -80,7 +79,6 @@ class Need(LaneState):
             out_s = self._own.out_s[side] + where(voltage.strain_pu[side] > PRESSED_PU, TICK_S, 0.0)
             self._own.out_s[side] = where((voltage.strain_pu[side] > EDGE_PU) & self._own.able, out_s, 0.0)
         self._own.idle_spill_s, self._own.distrust_s = self._idle_spill.for_s, self._idle_spill.distrust_s
-        self._own.unspilled_pu = self._idle_spill.unspilled_pu
 
     @inlined
     def _time_droop(self, prior: Prior, effort: Effort) -> None:

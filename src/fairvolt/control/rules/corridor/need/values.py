@@ -40,7 +40,6 @@ _LET_GO = 0.01
 _ROOM_PU = 0.003
 _OUTWEIGHED_PU = 0.02  # the most doubt that a long spell overrules
 _LIKELY_SOLAR_SHARE = 0.85
-_SPILLS_PART = 0.5  # of a fall that came as slow vars were still arriving
 _NEARLY_ALL_TRADED = 1.5
 
 
@@ -60,7 +59,6 @@ class OwnNeeds(LaneState):
     ward_is_idle: Flag  # when dead, and the lane so slow that it has time for only one more try
     idle_spill_s: F32  # for how long its zone's spill has seemed needless, by a swing that it trusts
     distrust_s: F32  # for how much longer it does not
-    unspilled_pu: F32  # its high strain as the spill began, if a shock had just hurried that; else inf
     age_s: F32
     drooped: F32  # its own mean push down,
     drooping_s: F32  # and for how long
@@ -222,10 +220,7 @@ class Needs(NamedTuple):
         """By a wary reckoning, and by twice the swing once that has been belied."""
         swings = double(where(self.own.distrust_s > 0, 2.0, _LIKELY_SOLAR_SHARE))
         by_spill_pu = maximum(self.voltage.spilled_pu(self.helped(HIGH)), 0)
-        # Where much of the zone is dead, a spill does far less than its swing. It cannot have done more than showed.
-        shown_pu = _SPILLS_PART * (self.own.unspilled_pu - self.voltage.strain_pu[HIGH])
-        overrated = self.has_room() & (self.own.distrust_s <= 0) & (shown_pu > 0) & (4 * shown_pu < by_spill_pu)
-        return self.voltage.strain_pu[HIGH] + where(overrated, shown_pu, swings * by_spill_pu) < PRESSED_PU
+        return self.voltage.strain_pu[HIGH] + swings * by_spill_pu < PRESSED_PU
 
     @inlined
     def awaits_reading(self, side: int, push: float) -> bool:

@@ -1,13 +1,13 @@
 """Beside regulators a lane's swing says little about a spill. This bounds what sun is spilled for, and for how long."""
 
-from fairvolt.compiled import F32, Flag, clip, inlined, maximum, where
+from fairvolt.compiled import F32, Flag, inlined, maximum, where
 from fairvolt.control.droop import PRESSED_PU
-from fairvolt.control.reading import BAND_PU, HIGH, Reading
+from fairvolt.control.reading import HIGH
 from fairvolt.control.rows import LaneState
 from fairvolt.control.rules.corridor.agree.values import Prior
 from fairvolt.control.rules.corridor.plan import SPARE_RATIO
 from fairvolt.control.rules.corridor.sense.values import Voltage
-from fairvolt.control.rules.corridor.thresholds import EDGE_PU, FREE_SPILL, SOLAR_SHARE, SPILLING
+from fairvolt.control.rules.corridor.thresholds import EDGE_PU, SOLAR_SHARE, SPILLING
 from fairvolt.units import RATIO_LIMIT, TICK_S, Array
 
 _FEEBLE_PU = 0.02  # of swing for all of the sun. Near a source, room is so dear that a lane keeps less
@@ -21,14 +21,13 @@ _BELIED_S, _BELIED_SWINGS = 600.0, 3.0
 class SpillBounds(LaneState):
     """`Limits` says what the public fields mean."""
 
+    feeble: Flag
     aim_pu: F32
     unspilled_pu: F32
     least_release: F32
     swings: F32
     keeps_spill: Flag
     doubts_ward: Flag
-    _feeble: Flag
-    _noise_pu: F32
     _regulated: Flag
     _has_members: Flag
     _own_taps: Flag
@@ -39,18 +38,10 @@ class SpillBounds(LaneState):
     def start(self, settings: Array) -> None:
         regulated, has_members = settings["regulated"], settings["has_members"]
         self._regulated, self._has_members = regulated, regulated & has_members
-        self._own_taps, self._feeble = regulated & ~has_members, regulated & (settings["swing_pu"][:, 0] < _FEEBLE_PU)
-        self._noise_pu = settings["noise_pu"]
+        self._own_taps, self.feeble = regulated & ~has_members, regulated & (settings["swing_pu"][:, 0] < _FEEBLE_PU)
         _, per_strain, _, per_head, per_reserve = settings["margin_pu"][:, HIGH].T
         lowered_pu = settings["swing_pu"][:, :2].sum(axis=1) * (1 + per_strain) - per_head - per_reserve
         self._cares_for_held, self.swings = ~settings["behind_regulator"] & (lowered_pu < _HELD_PU), 1
-
-    @inlined
-    def forgone_pu(self, measured: Reading, reached: float) -> float:
-        """The room that a feeble lane does without. In a spill beside members, it keeps what a little sun buys."""
-        room_pu = FREE_SPILL * measured.swing.curtail + measured.resolution_pu + self._noise_pu
-        inside = clip((BAND_PU - measured.strain_pu[HIGH]) / room_pu, 0, 1) * ((reached < -1) & self._has_members)
-        return where(self._feeble, BAND_PU - PRESSED_PU + maximum(PRESSED_PU - EDGE_PU - room_pu, 0) * inside, 0.0)
 
     @inlined
     def weigh_spill(self, high_pu: float, prior: Prior, felt: float) -> None:
@@ -62,7 +53,7 @@ class SpillBounds(LaneState):
         slack_pu = maximum(EDGE_PU - high_pu, 0) * (self._belied_s <= 0)
         spilling = self._regulated & (prior.reached < -1)
         self.aim_pu = (EDGE_PU + slack_pu) * spilling
-        self.least_release = where(spilling & self._feeble & self._own_taps, _FEEBLE_RELEASE, 0.0)
+        self.least_release = where(spilling & self.feeble & self._own_taps, _FEEBLE_RELEASE, 0.0)
         # Whoever once asked for everything seems to lead, although others may still be short of capacity.
         self.keeps_spill = self._own_taps & (prior.next_ratio < SPARE_RATIO - RATIO_LIMIT)
 

@@ -81,7 +81,7 @@ class Regulators(LaneState):
         for tile in range(tiles(self)):
             lanes = range(width(self, tile))
             for i in lanes:
-                self[tile, i]._heed(sensed[tile, i].measured, prior[tile, i].reached)
+                self[tile, i]._heed(sensed[tile, i].measured)
             if not any_regulated:
                 continue
             for i in lanes:
@@ -100,11 +100,11 @@ class Regulators(LaneState):
                 self[tile, i]._bound(HIGH, prior[tile, i].reached)
 
     @inlined
-    def _heed(self, measured: Reading, reached: float) -> None:
+    def _heed(self, measured: Reading) -> None:
         """Without a high strain that nothing in the zone can move, and with less of one that little can."""
         self._limits.heeded.take(measured)
         high_pu = where(self._held_by_source, -BAND_PU, measured.strain_pu[HIGH])
-        self._limits.heeded.strain_pu[HIGH] = high_pu - self._spills.forgone_pu(measured, reached)
+        self._limits.heeded.strain_pu[HIGH] = high_pu - where(self._spills.feeble, BAND_PU - PRESSED_PU, 0.0)
         self._limits.heeded.limit_strain_pu[HIGH] = where(
             self._held_by_source, -BAND_PU, measured.limit_strain_pu[HIGH]
         )
