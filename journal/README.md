@@ -136,6 +136,7 @@ Each entry is as it was written, so its names and figures are those of its commi
 - [Another description was answered "installed"](another-description-called-installed.md)
 - [A battery took another roof's sun for that of its own service](another-roofs-sun.md)
 - [Answers about switches and orders that were not true](answers-about-facts.md)
+- [A controller's answer depended on its batch](answers-by-batch.md)
 - [A backup from while a grid process caught up lost a change](backup-from-while-it-caught-up.md)
 - [Band without one pu](band-without-one-pu.md)
 - [Blamed as it was enrolled](blamed-as-it-enrolled.md)
@@ -415,6 +416,7 @@ Each entry is as it was written, so its names and figures are those of its commi
 - [A host's store kept its format when its records changed](store-format-not-raised.md)
 - [A damaged store passed for a new one, and stayed read-only](store-that-stayed-read-only.md)
 - [`Solve snap` stopped an import](stray-word-after-solve.md)
+- [Two verdicts of "late" that the promises do not give](stricter-than-promised.md)
 - [A stuck meter that is polled](stuck-meter-unfair.md)
 - [Sun step at the limit](sun-step-at-the-limit.md)
 - [A swing across the five minutes](swing-across-five-minutes.md)

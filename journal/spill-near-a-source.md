@@ -47,7 +47,7 @@ Each run is six minutes of broken cloud between 9 and 14 h, with members. Runs t
 | | 36 seeds that we worked on: harm, voltage, fairness | 48 fresh ones | kWh curtailed in those |
 |---|---|---|---|
 | before | 5, 0, 0 | 9, 0, 0 | 125 |
-| **In a spill, keep only the room that 2.5% of the sun buys, plus the noise** | 4, 0, 0 | 7, 0, 1 | 113 |
+| In a spill, keep only the room that 2.5% of the sun buys, plus the noise ("Keep less room in a spill for a bus near a source") | 4, 0, 0 | 7, 0, 1 | 113 |
 | and never take the swing for belied | 0, 10, 1 | | |
 | and never drop a spill at once | 4, 1, 1 | 5, 5, 2 | 109 |
 | that, with the room given up as a step ("Try never dropping a feeble lane's spill at once") | 3, 0, 2 | 4, 4, 1 | 106 |
@@ -55,5 +55,6 @@ Each run is six minutes of broken cloud between 9 and 14 h, with members. Runs t
 | and less haste in a long spell | 1, 4, 2 | | |
 | and a third of the noise as room | 0, 6, 5 | | |
 
-The first cut the needless spills of all 84 from 29 to 19. Every further step traded harm for a bus that is out too often, so none was taken, and the issue stays open.
-With real meters the first changes next to nothing: 12 of the 36 do harm and 28 are unfair, with it or without. Beside own regulators it put the bus out too often in 12 against 8, so it is for members alone.
+The first cut the needless spills of all 84 from 29 to 19. But it left a bus out too often in campaign seed 470206, and the window that had shown the harm had two spills for one.
+Every further step traded more harm for a bus that is out too often. None was kept, and the issue stays open.
+With real meters the first changes next to nothing: 12 of the 36 do harm and 28 are unfair, with it or without. Beside own regulators it put the bus out too often in 12 against 8.

@@ -71,7 +71,7 @@ def test_a_bus_that_vars_would_move_is_not_held_even_at_night(feeder, source_pu)
     assert state(audit(scenario, ratio=steps((0, np.sign(1 - source_pu)))), "voltage") == "kept"
 
 
-def test_a_bus_that_hardly_moves_is_held_although_headroom_would_just_bring_it_in(feeder):
+def test_a_source_holds_a_bus_that_hardly_moves_although_headroom_would_just_bring_it_in(feeder):
     scenario = feeder(1.051, solar=0.0, source_mva=80, load_kw=1)
     idle = audit(scenario)
     assert (state(idle, "voltage"), {each["verdict"] for each in idle["verdicts"]}) == ("excused", {"held upstream"})

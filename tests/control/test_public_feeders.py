@@ -1,4 +1,4 @@
-"""The public feeders, with their regulators on their own settings."""
+"""The public feeders, with their regulators on their own settings unless a test makes them members."""
 
 from dataclasses import replace
 
@@ -55,3 +55,11 @@ def test_a_zone_that_is_short_of_capacity_stays_at_its_limit(shared):
     world = public_feeder(shared, "epri-ckt7/Master_ckt7.dss", 350, 120, 1)
     world = replace(world, solar=1.0, load=0.2, source_pu=world.source_pu + 0.03)
     assert_kept(play(world, 15, [], every_ticks=10).summary)
+
+
+@still_broken("the room that a lane keeps near a source costs a quarter of a weak sun")
+def test_the_ieee_34_spills_nothing_needlessly_in_weak_sun(shared):
+    world = public_feeder(shared, IEEE_34, 120, 30, 1)
+    world = replace(world, solar=0.63, load=0.3, regulators=replace(world.regulators, control="member"))
+    run = play(world, 100, [{"at_s": 10, "kind": "solar", "to": 0.43, "over_s": 90}], every_ticks=10)
+    assert_kept(run.summary, "harm: needless curtailment", most=1)

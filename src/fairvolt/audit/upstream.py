@@ -93,5 +93,9 @@ class Upstream:
             if not np.array_equal(limit_steppers, steppers):  # they took back what the group gave
                 caused |= side * plant.network.response(limit.kw - neutral.kw, limit.kvar - neutral.kvar) >= HELD_PU
             held = (sides == side) & caused & (gain_pu - wander_pu < HELD_PU)
+            # A regulator may rest anywhere in its band, so its setting holds no bus that headroom brings in.
+            if (freed := held & ~still_out & (self.holders.stepper_of[terminal] != SOURCE)).any():
+                headroom_pu = self._resting[side].at(what_if.at_ratio(side, neutral, rows)).v_pu
+                held &= ~freed | (plant.side_of(headroom_pu) == side)
             sides[(sides == side) & ~held] = 0
         return Held(sides, terminal)
