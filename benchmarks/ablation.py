@@ -1,6 +1,6 @@
 """What each mechanism of the default rule is worth: campaigns with one switched off, paired with the whole rule's.
 
-python benchmarks/ablation.py [MECHANISM ...] [--first SEED] [--count N] [--jobs N]
+python benchmarks/ablation.py [MECHANISM ...] [--first SEED] [--count N] [--with TRAIT] [--jobs N]
 """
 
 import importlib
@@ -80,10 +80,10 @@ def switch_off(target, stand_in):
 
 def campaign(task):
     """Compiled code cannot be changed once it is loaded, so each needs a process of its own."""
-    mechanism, family, seeds = task
+    mechanism, family, seeds, traits = task
     if mechanism:
         switch_off(*MECHANISMS[mechanism][1:])
-    wishes = Wishes(left_out=("big-zone",) if family in PLAIN else ("large-feeder",))
+    wishes = Wishes(traits, ("big-zone",) if family in PLAIN else ("large-feeder",))
     outcomes = [run_seed(seed, DEFAULT_RULE, family, wishes=wishes) for seed in seeds]
     assert not (errors := [each.error for each in outcomes if each.error]), errors[0]
     return outcomes
@@ -112,12 +112,16 @@ if __name__ == "__main__":
     parser.add_argument("mechanisms", nargs="*", default=list(MECHANISMS), metavar="MECHANISM")
     parser.add_argument("--first", type=int, default=810_001)
     parser.add_argument("--count", type=int, default=80, help="seeds of each of two families")
+    parser.add_argument("--with", dest="traits", action="append", default=[], metavar="TRAIT")
     asked = parser.parse_args()
     seeds = range(asked.first, asked.first + asked.count)
     cases = [(name, family) for name in asked.mechanisms for family in MECHANISMS[name][0]]
     cases = [*dict.fromkeys((None, family) for _, family in cases), *cases]
     with ProcessPoolExecutor(asked.jobs, max_tasks_per_child=1) as pool:
-        runs, rows = dict(zip(cases, pool.map(campaign, [(*case, seeds) for case in cases]), strict=True)), []
+        runs, rows = (
+            dict(zip(cases, pool.map(campaign, [(*case, seeds, tuple(asked.traits)) for case in cases]), strict=True)),
+            [],
+        )
     for name in asked.mechanisms:
         whole, without = (
             [run for family in MECHANISMS[name][0] for run in runs[each, family]] for each in (None, name)

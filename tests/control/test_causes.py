@@ -72,6 +72,11 @@ def test_a_mended_cause_breaks_nothing(cause):
     assert_kept(run_seed(MENDED[cause], DEFAULT_RULE, "brief").summary)
 
 
+def test_a_plan_that_the_weather_reversed_in_a_silence_is_void_when_that_ends():
+    wishes = Wishes(("silent-zone", "reversals"), ("big-zone",))
+    assert_kept(run_seed(820045, DEFAULT_RULE, "hardware", wishes=wishes).summary)
+
+
 def test_no_trade_is_made_for_a_low_bus_that_lies_far_below_its_neighbors():
     world = draw_case(450050, "brief").scenario
     for seed in (world.seed, 1, 2, 3):
