@@ -5,10 +5,12 @@ Each entry is as it was written, so its names and figures are those of its commi
 ## Decisions and studies
 
 - [A record that rolls, and an audit that follows it](a-record-that-rolls.md)
+- [A whole utility on one machine](a-utility-on-one-machine.md)
 - [Epochs and versions without an inverter that keeps them](agent-fencing.md)
 - [Agents recover through a majority of their neighbors](agent-witnesses.md)
 - [Agents on a network with broadcast](agents-broadcast.md)
 - [Answering a tap at an agreed instant: tried, and not taken](appointments.md)
+- [Every allowance of the two judges](audit-allowances.md)
 - [Attacking the audit](audit-attack.md)
 - [Excuses that passed failing runs](audit-excuses.md)
 - [The audit on another core](audit-on-another-core.md)
@@ -21,16 +23,17 @@ Each entry is as it was written, so its names and figures are those of its commi
 - [Generating hard scenarios](campaign-generator.md)
 - [Causes of breaches in the campaign](campaign-seeds.md)
 - [The central controller of `compare`](central-bound.md)
+- [Installations and changes in bulk](changes-in-bulk.md)
 - [Changing a running cluster](changing-a-running-cluster.md)
 - [What failed once machines shared no folder](changing-on-separate-machines.md)
 - [What the simulated inverter does with odd commands](command-acceptance.md)
+- [The tick around the rule](compiled-controllers.md)
 - [How to compile a flat profile](compiled-lanes.md)
 - [Compiling the plan, its merge and its frames](compiled-plan.md)
-- [Sensing, needs and acting as compiled lanes](compiled-sensing-and-acting.md)
-- [The tick around the rule](compiled-controllers.md)
 - [A power flow that is no longer the bottleneck](compiled-power-flow.md)
-- [The grid and the radio, compiled](compiled-world.md)
 - [Trying to break the compiled code](compiled-second-reading.md)
+- [Sensing, needs and acting as compiled lanes](compiled-sensing-and-acting.md)
+- [The grid and the radio, compiled](compiled-world.md)
 - [Confirmed in `run`](confirmed-in-run.md)
 - [Conflicts](conflicts.md)
 - [Corridor consensus: the successor to `schedule`](corridor-consensus.md)
@@ -83,11 +86,9 @@ Each entry is as it was written, so its names and figures are those of its commi
 - [Driving inverters that people own](real-makes.md)
 - [Learning real partitions from what was heard](real-partitions.md)
 - [Keeping real time](real-time.md)
-- [A whole utility on one machine](a-utility-on-one-machine.md)
 - [Batteries over hours](recharge.md)
 - [How the record is stored](record-layout.md)
 - [Sustained changes](registry-load.md)
-- [Installations and changes in bulk](changes-in-bulk.md)
 - [The schedule rule on a feeder with regulators](regulated-feeders.md)
 - [Knowing a repeat after many changes](request-ids.md)
 - [Who gives way: the zone, or the taps](room-from-taps.md)
@@ -100,6 +101,7 @@ Each entry is as it was written, so its names and figures are those of its commi
 - [Naming the setting that makes a feeder unholdable](settings-advice.md)
 - [Settings are owed to a unit, not forgotten](settings-owed.md)
 - [The shared channel](shared-channel.md)
+- [A shorter manual, and the figures that left it](shorter-manual.md)
 - [The speed of `simulate`](simulate-speed.md)
 - [Making the simulated hardware honest](simulated-hardware.md)
 - [Slack in place of cleverness](slack.md)
@@ -115,15 +117,15 @@ Each entry is as it was written, so its names and figures are those of its commi
 - [Whose file is it?](users-files.md)
 - [`VarSetPri` was never set](var-priority.md)
 - [Covering for the dead](wards.md)
+- [What each mechanism of the rule is worth](what-each-mechanism-is-worth.md)
 - [A zone spans ten hosts](wide-teams.md)
 - [Wide zones](wide-zones.md)
 - [The wire between processes](wire.md)
 - [Zone time](zone-time.md)
-- [A shorter manual, and the figures that left it](shorter-manual.md)
-- [Every allowance of the two judges](audit-allowances.md)
 
 ## Bugs
 
+- [A stalled host taken for a killed one](a-stalled-host-taken-for-a-killed-one.md)
 - [Account misses other leg](account-misses-other-leg.md)
 - [An added inverter was not judged](added-inverter-not-judged.md)
 - [The advised `poll_s` was too short for a GEN24 hybrid](advised-poll-too-short.md)
@@ -409,7 +411,6 @@ Each entry is as it was written, so its names and figures are those of its commi
 - [A stale reading convicted a sound inverter](stale-reading-convicts.md)
 - [A seal outlived what it vouched for](stale-seal.md)
 - [`report` said "kept" where `check` said broken](stale-verdict-after-copy.md)
-- [A stalled host taken for a killed one](a-stalled-host-taken-for-a-killed-one.md)
 - [An inverter that had stopped for 12 s was asked for no vars for 10 minutes](standby-called-disobedience.md)
 - [Standby held upstream](standby-held-upstream.md)
 - [A process that started before its machine had its address was never restarted](start-before-the-address.md)

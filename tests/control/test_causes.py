@@ -77,6 +77,12 @@ def test_a_plan_that_the_weather_reversed_in_a_silence_is_void_when_that_ends():
     assert_kept(run_seed(820045, DEFAULT_RULE, "hardware", wishes=wishes).summary)
 
 
+def test_a_lane_under_its_own_cloud_goes_by_the_brightest_sun_of_late():
+    pytest.importorskip("opendssdirect", reason="the extra `opendss` is not installed")
+    wishes = Wishes(("patchy-clouds", "much-solar"), ("large-feeder",))
+    assert_kept(run_seed(850008, DEFAULT_RULE, "feeders", wishes=wishes).summary)
+
+
 def test_no_trade_is_made_for_a_low_bus_that_lies_far_below_its_neighbors():
     world = draw_case(450050, "brief").scenario
     for seed in (world.seed, 1, 2, 3):

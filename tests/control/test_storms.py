@@ -35,6 +35,11 @@ def test_dead_roofs_with_no_curve_come_back_in_time(storm):
     assert_kept(storm("mostly-dead", 105, 75, lacking=0.3))
 
 
+def test_a_reflex_that_few_share_is_claimed_for_the_zone(storm):
+    assert_kept(summary := storm("blink", 20, 150))
+    assert summary["recovery_with_capacity_s"] <= 5
+
+
 def test_a_quick_reversal_teaches_no_inverter_a_false_gain(storm):
     assert_kept(storm("pumps", 207, 65))
 
