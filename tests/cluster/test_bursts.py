@@ -4,12 +4,14 @@ import csv
 import json
 import math
 import subprocess
+import threading
 import time
 import weakref
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import closing
 from dataclasses import fields, replace
 from functools import reduce
+from types import SimpleNamespace
 
 import numpy as np
 import pytest
@@ -33,6 +35,9 @@ from fairvolt.host.admission import Admission
 from fairvolt.host.api import HostApi
 from fairvolt.host.api_client import call, call_about
 from fairvolt.host.api_messages import INSTALL_PATH, REQUESTS_PATH, answer_message
+from fairvolt.host.intake import Intake
+from fairvolt.host.leeway import Leeway
+from fairvolt.operator import bulk
 from fairvolt.scenario.join import Join, with_device
 from fairvolt.simulation.region_run import RegionRun, VirtualCluster
 from fairvolt.wire.addresses import LOOPBACK
@@ -70,6 +75,12 @@ def test_each_of_a_list_of_installations_gets_its_own_answer(tmp_path):
         assert install(api, devices) == install(api, devices) == [200, 404, 400, 400, 400, 409, 200, 409, 200]
         assert [(join.id, join.name) for join in api.poll()] == [(24, "new0"), (25, "new9")]
         assert call((LOOPBACK, api.port), "token", INSTALL_PATH, {"devices": [3]}, 60)[0] == 400
+
+
+def test_a_name_that_is_twice_in_a_list_is_not_told_to_try_again_for_ever(tmp_path):
+    with start(tmp_path / "joins") as api:
+        assert install(api, [roof(0) | {"kva": 5000, "kw": 5000}, roof(0)]) == [400, 409]
+        assert install(api, [roof(0)]) == [200]
 
 
 def test_a_thousand_is_no_limit_and_one_busy_bus_gives_no_radio_too_many_links(tmp_path):
@@ -224,17 +235,75 @@ def test_a_slow_device_holds_up_no_other_answer_of_its_list():
         assert next_codes(1) == {0: 200}
 
 
-@pytest.mark.parametrize(("step_s", "each_tick"), [(0.001, 16), (0.2, 1)])
-def test_a_host_with_long_ticks_begins_few_changes_and_answers_the_rest(monkeypatch, step_s, each_tick):
+@pytest.mark.parametrize(("leeway", "in_two_ticks"), [(0.98, 32), (-1, 2)])
+def test_a_host_with_long_ticks_begins_few_changes_and_answers_the_rest(monkeypatch, leeway, in_two_ticks):
     monkeypatch.setattr(admission, "_PATIENCE_S", math.inf)
     gate = Admission()
     for device in range(400):
         gate.put(Request("a", device, "enroll"))
-    begun = [gate.note_step(step_s) or gate.take()[0] for _ in range(20)]
-    assert len(begun[-1]) == each_tick
+    begun = [gate.note_step(leeway) or gate.take()[0] for _ in range(20)]
+    assert len(begun[0]) <= 8 and len(begun[-2] + begun[-1]) == in_two_ticks
     monkeypatch.setattr(admission, "_PATIENCE_S", -1)
     (late := Admission()).put(Request("a", 0, "enroll"))
     assert [answer.status for answer in late.take()[1]] == ["retry"]
+
+
+def test_a_quick_step_that_had_to_wait_for_a_core_leaves_no_leeway():
+    leeway, shares = Leeway(), []
+    for tick, wait_s in enumerate([0, 0, 0.07, *[0] * 20]):
+        leeway.note_step(tick, began_s := 500 + tick / 10 + wait_s, began_s + 0.005)
+        shares.append(leeway.share)
+    assert (shares[1], shares[2], shares[-1]) == pytest.approx((0.9, -0.5, 0.9), abs=0.01)
+    leeway.note_step(23, 600, 600.005)
+    assert leeway.share == pytest.approx(0.9, abs=0.01)
+
+
+def ticks_of_growth(host, leeway, is_catching_up=False):
+    """In which a host works on one round of installations."""
+    rounds, ticks = [planned([roof(0)])], []
+
+    def joining(*_):
+        for stage in range(3):
+            ticks.append(tick)
+            yield from [None] * (stage < 2)
+
+    copy = SimpleNamespace(new_joins=lambda: rounds and rounds.pop(), awaits_joins=False, is_catching_up=is_catching_up)
+    node = SimpleNamespace(joining=joining, core=SimpleNamespace(following=SimpleNamespace(commissioned=None)))
+    intake = Intake(copy, node, None)
+    for tick in range(60):
+        intake.tend(tick + host, leeway)
+        assert ("new0" in intake.coming) == (len(ticks) < 3)
+    return ticks
+
+
+def test_hosts_that_are_short_of_time_grow_in_turn_unless_devices_lack_a_controller():
+    assert ticks_of_growth(0, 0.9) == ticks_of_growth(1, 0.9) == ticks_of_growth(2, -1, True) == [1, 2, 3]
+    assert len({tick for host in range(4) for tick in ticks_of_growth(host, 0.2)}) == 12
+    *_, put_off, last = ticks_of_growth(0, -1)
+    assert last - put_off > 10
+
+
+@pytest.mark.parametrize("stuck_s", [math.inf, 0])
+def test_installing_waits_for_enrolling_but_not_for_a_dead_host(monkeypatch, stuck_s):
+    monkeypatch.setattr(bulk, "_MOST_AHEAD", 50)
+    monkeypatch.setattr(bulk, "_STUCK_S", stuck_s)
+    monkeypatch.setattr(bulk, "_LEARNING_S", 0.01)
+    devices, installed, is_up = {each["device"]: each for each in map(roof, range(300))}, [], threading.Event()
+
+    def settle(parcel):
+        is_up.wait(PATIENCE_S)
+        yield {each["device"]: {"status": "acknowledged"} for each in parcel}
+
+    client = SimpleNamespace(known_hosts=lambda names: [0] * len(names))
+    client.install = lambda some: installed.extend(some) or [{"status": "installed"}] * len(some)
+    with closing(bulk.Bulk(client, [*devices.values()], settle)) as sending:
+        answers = sending.answers(devices, PATIENCE_S)
+        until(lambda: len(installed) >= (50 if stuck_s else 300))
+        time.sleep(0.3)
+        ahead = len(installed)
+        is_up.set()
+        assert [name for name, _ in answers] == [*devices]
+    assert ahead < 100 if stuck_s else ahead == 300
 
 
 def burst(fleet, command, rows, kills):

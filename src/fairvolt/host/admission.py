@@ -6,10 +6,9 @@ from collections import deque
 
 from fairvolt.control.registry.records import Answer, Request
 
-_LONGEST_STEP_S = 0.05
-_STEP_S_PER_CHANGE = 0.003  # about what one costs a host, with its neighbors' copies and its first checks
-_LEAST_PER_TICK, _MOST_AT_ONCE = 1, 16
-_SMOOTHING = 0.3
+_LEAST_PER_TICK, _FIRST_PER_TICK, _MOST_PER_TICK = 1, 2, 16
+_AFTER_A_REST = 8
+_IDLE_FADING = 0.02
 _PATIENCE_S = 0.8  # the change must still have its time before the API gives up
 _NO_TIME = "its host has no time for more changes just now"
 
@@ -17,13 +16,18 @@ _NO_TIME = "its host has no time for more changes just now"
 class Admission:
     def __init__(self) -> None:
         self._waiting: deque[tuple[Request, float]] = deque()
-        self._room, self._step_s = math.inf, 0.0  # there is no limit until a step is noted
+        self._room, self._per_tick = math.inf, float(_FIRST_PER_TICK)  # there is no limit until a step is noted
 
-    def note_step(self, step_s: float) -> None:
-        """By the clock on the wall, so a wait for a core counts too."""
-        self._step_s += (step_s - self._step_s) * _SMOOTHING
-        affordable = max((_LONGEST_STEP_S - self._step_s) / _STEP_S_PER_CHANGE, _LEAST_PER_TICK)
-        self._room = min(self._room + affordable, _MOST_AT_ONCE)
+    def note_step(self, leeway: float) -> None:
+        """A change's cost shows only over the next second, so the rate rises slowly and falls fast, as TCP's does."""
+        if leeway < 0:
+            self._per_tick *= 1 + leeway / 2
+        elif self._waiting:
+            self._per_tick += leeway**2
+        else:
+            self._per_tick += (_FIRST_PER_TICK - self._per_tick) * _IDLE_FADING
+        self._per_tick = min(max(self._per_tick, _LEAST_PER_TICK), _MOST_PER_TICK)
+        self._room = min(self._room + self._per_tick, max(self._per_tick + 1, _AFTER_A_REST))
 
     def put(self, request: Request) -> None:
         self._waiting.append((request, time.monotonic() + _PATIENCE_S))

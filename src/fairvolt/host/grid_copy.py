@@ -64,6 +64,7 @@ class _Site:
         self.theirs: np.void | None = None  # the grid process's last word on its own
         self.may_give_up = True  # until this start of the grid process has said that it does not
         self.taken = 0
+        self.missed = math.inf  # how many lines the grid process had when this start first heard it
         self.told, self.told_s, self.alike = b"", -math.inf, False
         self.reminded_s, self.reminders = -math.inf, 0
 
@@ -171,12 +172,13 @@ class GridCopy:
 
     @property
     def awaits_joins(self) -> bool:
-        """More are on their way, and would fit in the next call of `new_joins`."""
-        return any(
-            site.theirs is not None
-            and site.taken < len(site.ledger) < min(site.theirs["count"], site.taken + _JOINS_AT_ONCE)
-            for site in self._sites.values()
-        )
+        """More are on their way."""
+        return any(site.theirs is not None and site.taken < site.theirs["count"] for site in self._sites.values())
+
+    @property
+    def is_catching_up(self) -> bool:
+        """`new_joins` has some from before this start. Those devices may be enrolled, and have no controller."""
+        return any(site.taken < min(len(site.ledger), site.missed) for site in self._sites.values())
 
     def new_joins(self) -> list[Join]:
         """The next installations, each of them once."""
@@ -208,6 +210,8 @@ class GridCopy:
 
     def _compare(self, grid: int, site: _Site, theirs: np.void) -> None:
         ledger, count, site.theirs = site.ledger, int(theirs["count"]), theirs
+        if theirs["settled"]:
+            site.missed = min(site.missed, count)
         if theirs["epochs"] > site.epochs:
             site.epochs = int(theirs["epochs"])
             site.epochs_saver.offer(site.epochs)

@@ -15,7 +15,9 @@ from fairvolt.operator.log import Json
 _AT_ONCE, _AT_ONCE_FOR_A_HOST = 720, 80  # a change takes about a second
 _PARCEL = 16  # requests for one host, which begins that many in a tick
 _INSTALLERS = 16
-_LEARNING_S = 0.6
+_MOST_AHEAD = 750  # installed but not enrolled: about 5 s of them where cores are ample
+_STUCK_S = 20  # one that takes longer, as on a dead host, holds up no others
+_LEARNING_S, _LOOKING_GAP_S = 0.6, 0.05
 _ROOM_BYTES = BODY_LIMIT_BYTES - len('{"requests": []}')
 _SEEN_VERSION = {"seen_version": 2**32}
 
@@ -31,6 +33,8 @@ class Bulk:
         self._senders, self._installers = ThreadPoolExecutor(_AT_ONCE), ThreadPoolExecutor(_INSTALLERS)
         self._lock, self._under_way = threading.Lock(), Counter[int | None]()  # by host
         self._installed: deque[str] = deque()
+        self._ahead: list[tuple[float, Future[Json]]] = []  # since when
+        self._in_line, self._closed = threading.Lock(), threading.Event()
         self._parcels: dict[int | None, deque[list[Json]]] = {}  # the host whose turn it is comes first
 
     def answers(self, described: Mapping[str, Json], timeout_s: float) -> Iterator[tuple[str, Json]]:
@@ -42,6 +46,7 @@ class Bulk:
         return ((name, answer.result()) for name, answer in self._answers.items())
 
     def close(self) -> None:
+        self._closed.set()
         for pool in (self._installers, self._senders):
             pool.shutdown(wait=False, cancel_futures=True)
 
@@ -55,6 +60,8 @@ class Bulk:
                 del left[name]
             return {"status": "retry"} if any(answers[name]["status"] == "retry" for name in left) else {}
 
+        if not self._await_room([self._answers[name] for name in left]):
+            return
         try:
             insist(attempt, time.monotonic() + timeout_s)
             for name in left:
@@ -62,6 +69,17 @@ class Bulk:
         except Exception as error:
             for name in left:
                 self._answers[name].set_exception(error)
+
+    def _await_room(self, answers: list[Future[Json]]) -> bool:
+        """Installing keeps pace with enrolling, which waits for the hosts' leeway. False if it is closed meanwhile."""
+        with self._in_line:
+            while len(self._ahead) >= _MOST_AHEAD and not self._closed.wait(_LOOKING_GAP_S):
+                stuck_s = time.monotonic() - _STUCK_S
+                self._ahead = [
+                    (since_s, each) for since_s, each in self._ahead if since_s > stuck_s and not each.done()
+                ]
+            self._ahead += [(time.monotonic(), each) for each in answers]
+        return not self._closed.is_set()
 
     def _queue_installed(self, installing: list[Future[None]]) -> None:
         """In full parcels, and once their hosts will have heard of them."""

@@ -6,7 +6,7 @@ Each says how many lines it holds, with a checksum of them all. Whoever has thos
 import re
 import threading
 import zlib
-from collections.abc import Callable, Mapping
+from collections.abc import Callable, Iterable, Mapping
 from pathlib import Path
 from typing import NamedTuple, NoReturn
 
@@ -75,11 +75,21 @@ class Ledger:
 
     def append(self, line: bytes, after: int) -> bool:
         """Only if the ledger still has that many lines."""
-        with self._lock:
-            if fits := after == len(self):
+        return self.extend([line], after)
+
+    def extend(self, lines: Iterable[bytes], after: int) -> bool:
+        """As `append` of each, and whether any fitted. One save takes all, since each has every process speak."""
+        count = after
+        for line in lines:
+            with self._lock:
+                if count != len(self):
+                    break
                 self._add(line)
+            count += 1
+        if has_grown := count > after:
+            with self._lock:
                 self._saver.offer(len(self))
-        return fits
+        return has_grown
 
     def held(self, theirs: np.void | None = None) -> Array:
         """Only the longer of two ledgers can tell that they differ, so it answers `theirs` with that."""
@@ -128,16 +138,13 @@ class Ledger:
             self._unfinished.clear()
         for before, after, start, length, text in pieces.tolist():
             self._unfinished.setdefault(before, {}).setdefault(after, {})[start] = text[: length - start]
-        grown = False
-        while line := self._next_line(count := len(self)):
-            grown |= self.append(line, count)
-        return grown
+        return self.extend(iter(self._next_line, None), len(self))
 
     def close(self) -> None:
         self._saver.close()
 
-    def _next_line(self, count: int) -> bytes | None:
-        before = self._checks[count]
+    def _next_line(self) -> bytes | None:
+        before = self._checks[-1]
         for after, parts in self._unfinished.get(before, {}).items():
             if zlib.crc32(line := b"".join(parts[start] for start in sorted(parts)), before) == after:
                 del self._unfinished[before]

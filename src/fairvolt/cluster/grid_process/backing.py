@@ -49,7 +49,7 @@ class Backing:
         self._offered = ledger.synced
         self._inherited = len(ledger)  # how many lines are from earlier starts
         self._confirmed = 0  # how many a majority has had
-        self._change = threading.Condition()
+        self._change, self._announced = threading.Condition(), 0
 
     def has_all_of(self, host: int) -> bool:
         return host in self._held and self._agrees(self._held[host])
@@ -169,5 +169,7 @@ class Backing:
         if self._confirmed < len(self._ledger):
             self._confirmed = max(self._confirmed, self.safe)
             self.in_force = max(self.in_force, self._confirmed)
-        with self._change:
-            self._change.notify_all()
+        if (safe := self.safe) != self._announced:  # each waiter that wakes takes the interpreter from the ticks
+            self._announced = safe
+            with self._change:
+                self._change.notify_all()

@@ -3,7 +3,7 @@
 import math
 import secrets
 from bisect import bisect_right
-from collections.abc import Callable, Collection, Container, Iterable, Sequence
+from collections.abc import Callable, Collection, Container, Iterable, Iterator, Sequence
 from dataclasses import dataclass
 from http import HTTPStatus
 from pathlib import Path
@@ -35,6 +35,7 @@ _BY_VERDICT = {
     Verdict.UNSURE: retry("another grid process cannot say yet whether that name is free"),
 }
 _NO_ID = refusal(HTTPStatus.CONFLICT, "no id is left above the last `fleet_row` of devices.csv")
+_TWICE = refusal(HTTPStatus.CONFLICT, "its list has a different device of that name before it")
 _UNPLANNED = retry("it could not be planned just now")
 
 
@@ -179,7 +180,7 @@ class InstallApi:
         def answer(described: Description) -> Reply:
             self._await_idle()
             if not (known := self._roll.find(described.name)):
-                return obstacles[described.name] if described == new[described.name] else _UNPLANNED
+                return obstacles[described.name] if described == new[described.name] else _TWICE
             if known.end > safe:
                 why = self._ledger.problem.strerror if self._ledger.problem else "too few disks have it"
                 return retry(f"cannot store the installation: {why}")
@@ -228,12 +229,14 @@ class InstallApi:
         task = self._table, self._hosts, joins, ids, [*new.values()][: len(ids)]
         lines, reasons = (new and self._plan(*task)) or ([], {})
         self._planned_here.update(lines)
-        for after, line in enumerate(lines, count):
-            if not self._ledger.append(line, after):
-                break
+        self._ledger.extend(self._between_ticks(lines), count)
+        return {name: (new[name], refusal(HTTPStatus.BAD_REQUEST, reason)) for name, reason in reasons.items()}
+
+    def _between_ticks(self, lines: Sequence[bytes]) -> Iterator[bytes]:
+        for line in lines:
+            yield line
             self._stored()  # line by line, so that no tick has to read them all
             self._await_idle()
-        return {name: (new[name], refusal(HTTPStatus.BAD_REQUEST, reason)) for name, reason in reasons.items()}
 
     def _list(self) -> Reply:
         is_sure, known = not self._doubt(), self.backing.known
