@@ -41,10 +41,37 @@ Installations on Harrowmere, by `benchmarks/change_bursts.py` on 5 or 6 cores of
 | changes a second on Harrowmere's 4 hosts; 99th percentile | 94; 1.2 s | 262; 1.4 s; none late |
 | the same for 30,000 devices, which saturate 6 cores | | 337; 6.1 s; 0.097% late |
 
-Saturated cores still miss 0.1% during installations. The hosts of a team rebuild in the same ticks, and the checks that follow a change are not paced, only its start. Spreading a host's stages over random ticks, with a lower floor for changes, gave 6.5% at 48 a second, and was dropped.
+Saturated cores missed 0.1% by far during installations, until [they waited](#saturated-cores). The hosts of a team rebuild in the same ticks, and the checks that follow a change are not paced, only its start. Spreading a host's stages over random ticks, with a lower floor for changes, gave 6.5% at 48 a second, and was dropped.
 
 On `fsk150`, in virtual time, 2,850 devices that were re-rated at once were all acknowledged in 2.5 s: mail keeps its budget, and the backup hosts' copies count after 1 s.
 So the channel adds 0.6 s to the median and sets no rate. The worst place's load rose from 14% to 73% for 10 s, and was back at 19% after 80 s.
+
+## Saturated cores
+A trace of each tick on 2 cores showed what was late. A host's step takes 8 ms of processor, and each of its three stages of growth 15 to 30. All four hosts and the grid process grew in the same ticks.
+Admission went by the step's own length, which hides the wait for a core, and a change's cost comes up to a second after its start. And installing ran at 200 a second, far ahead of enrolling.
+
+Harrowmere on 2 cores, in single runs of 15 to 25 s. The machine was busy, and from the fifth row on other work shared those cores, so small differences are chance.
+
+| | a second | late commands |
+|---|---|---|
+| before | 64, 45, 66 | 11.4%, 10.5%, 11.0% |
+| leeway counts from the grid's beat; the rate of changes rises slowly and falls fast; hosts grow in turn | 39, 31 | 2.5%, 0.5% |
+| installing leads enrolling by 150 and the last 8 s of answers | 31 | 0.5% |
+| one save for a round | 22 | 3.0% |
+| no lookup for a name that is on its way to this host | 28 | 0.2% |
+| without the lead | 22, 32 | 2.1%, 1.8% |
+| a fixed lead of 750, and at least one change a tick | 26, 31, 31 | 1.4%, 0.3%, 0.7% |
+| **an idle host's rate follows its leeway; a lead of 900** | 30, 42 | 1.5%, 0.6% |
+
+On 6 cores that makes 132 installations a second, and 245 changes with a 99th percentile of 1.5 s, against 248 and 1.4 s before. None was late. The lead of 150 gave 101 there, and a rate that always began at 2 a tick gave a 99th percentile of 2.9 s.
+A wiped host among 10,391 installed devices has them back in 7 s, where it took 25, since it now grows by more than 500 at once.
+
+0.1% is still missed. The grid process grows whatever the leeway, a host waits only 1 s for it, and a stage cannot be split. I blamed the ledger's window for the bursts that came with growing in turn.
+They were lookups: each name that a host had not yet taken in cost a call to the grid process.
+
+## A wrong final state that was none
+With 16 clients for each of four devices, on 2 cores, 26 changes were given up after 30 s. Ten of them had taken effect, as "not acknowledged" allows, so the benchmark found all four ratings too low.
+Repeating the 26 brought each device to exactly its number of requests, and no acknowledgment was out of order. The benchmark's clients now wait for 300 s.
 
 ## Wrong guesses
 - I blamed the size of a rebuild, and it was their number. The ledger's window of lines arrived tick by tick, so a round made ten.
@@ -56,4 +83,5 @@ So the channel adds 0.6 s to the median and sets no rate. The worst place's load
 ## A ledger that appends
 Lines are synced, and then a seal over the whole file. So a power cut leaves lines with no seal, which were never acknowledged, and a wrong seal still means damage.
 With one sync, a power cut could have written a seal before its lines on every disk at once, and all would have been set aside.
-A last seal that is damaged beyond recognition looks like an old disk, which the protocol allows for.
+A last seal that is damaged beyond recognition looks like an old disk, which the protocol allows for. It is logged as `unsealed_end`.
+The checksum leaves out line breaks, so one more or less gave lines that were never written. A seal now has the size too. A file of format 1 or 2 is open to that until it is next saved.

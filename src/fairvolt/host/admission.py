@@ -6,9 +6,9 @@ from collections import deque
 
 from fairvolt.control.registry.records import Answer, Request
 
-_LEAST_PER_TICK, _FIRST_PER_TICK, _MOST_PER_TICK = 1, 2, 16
+_LEAST_PER_TICK, _MOST_PER_TICK = 1, 16
 _AFTER_A_REST = 8
-_IDLE_FADING = 0.02
+_IDLE_FADING = 0.05
 _PATIENCE_S = 0.8  # the change must still have its time before the API gives up
 _NO_TIME = "its host has no time for more changes just now"
 
@@ -16,7 +16,7 @@ _NO_TIME = "its host has no time for more changes just now"
 class Admission:
     def __init__(self) -> None:
         self._waiting: deque[tuple[Request, float]] = deque()
-        self._room, self._per_tick = math.inf, float(_FIRST_PER_TICK)  # there is no limit until a step is noted
+        self._room, self._per_tick = math.inf, float(_LEAST_PER_TICK)  # there is no limit until a step is noted
 
     def note_step(self, leeway: float) -> None:
         """A change's cost shows only over the next second, so the rate rises slowly and falls fast, as TCP's does."""
@@ -25,7 +25,7 @@ class Admission:
         elif self._waiting:
             self._per_tick += leeway**2
         else:
-            self._per_tick += (_FIRST_PER_TICK - self._per_tick) * _IDLE_FADING
+            self._per_tick += (_MOST_PER_TICK * leeway**3 - self._per_tick) * _IDLE_FADING
         self._per_tick = min(max(self._per_tick, _LEAST_PER_TICK), _MOST_PER_TICK)
         self._room = min(self._room + self._per_tick, max(self._per_tick + 1, _AFTER_A_REST))
 

@@ -15,8 +15,8 @@ from fairvolt.operator.log import Json
 _AT_ONCE, _AT_ONCE_FOR_A_HOST = 720, 80  # a change takes about a second
 _PARCEL = 16  # requests for one host, which begins that many in a tick
 _INSTALLERS = 16
-_MOST_AHEAD = 750  # installed but not enrolled: about 5 s of them where cores are ample
-_STUCK_S = 20  # one that takes longer, as on a dead host, holds up no others
+_MOST_AHEAD = 900  # installed but not enrolled: about 6 s of them where cores are ample
+_STUCK_S = 25  # one that takes longer, as on a dead host, holds up no others
 _LEARNING_S, _LOOKING_GAP_S = 0.6, 0.05
 _ROOM_BYTES = BODY_LIMIT_BYTES - len('{"requests": []}')
 _SEEN_VERSION = {"seen_version": 2**32}
