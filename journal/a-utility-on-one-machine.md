@@ -83,7 +83,34 @@ and the allocators kept what had been read. With the hour shortened to 30 s on `
 
 A real hour was not run again.
 
+## The launcher's memory at 150,000
+
+The live audit kept the last 11 s of blocks, in case it had to begin again before the record held them. But an installation closes the record's open piece, so that start needs none.
+The other two, a new hour and a change that no log announced, can wait: the audit keeps blocks only from then on, and begins again once the piece has closed.
+The price is that a false breach from an unlogged change stays on the dashboard up to about 12 s longer. The verdict comes from the record, and is untouched.
+
+On the same kind of quiet machine, with 32 hosts and 10 grid processes. The cores fell by other changes between the two commits, and 3a68a72 ran once, between our two runs:
+
+| | 3a68a72 | 6cb0fb9 | d0f471c, two runs | ratio to 3a68a72 |
+|---|---|---|---|---|
+| the launcher, GB | 3.0 | 3.4 | 2.08, 2.07 | 0.69 |
+| hosts, grid processes, recorders, GB | 2.45, 3.33, 1.54 | 4.4 in all | 2.5, 1.0, 0.65 | |
+| all, GB | 10.3 | 7.8 | 6.26, 6.27 | 0.61 |
+| cores | 12.3 | 7.8 | 6.35, 6.54 | 0.52 |
+| 99th percentile, ms | 75.5 | 64 | 53, 53 | 0.70 |
+
+What gave nothing, in single runs of 30,000 devices on a shared machine:
+
+| attempt | result |
+|---|---|
+| Suspecting the film and the copies of the scenario | The cameras take 0.5 kB a device and the scenario with its regions 1.0, against 9 for the audits, by `tracemalloc` at 22,800 |
+| Arrow on the system's allocator | 1.52 GB against 1.54 |
+| That, with one arena in glibc | 1.49 GB |
+| Looking for a hot spot in the loops outside `Node.step` | Most samples lie in the calls that wait and send. Sealing has 4% of a host's and of a grid process's, and the zones' metrics 2% of a host's. Nothing was changed |
+
+Re-rating 30,000 of 150,000 devices took 46 s, where 3a68a72 did 5,542 in 60 s, but 0.21% of commands were late meanwhile. I did not trace those.
+
 ## What is left
 
 - Teams of ten to twenty hosts span four or five grid processes, so every tick has hundreds of small messages. One compiled call that seals and sends all of a process's messages would take most of the Python out of that.
-- The live audit could wait for the record in place of keeping its own blocks, at the price of a dashboard that stands still for 10 s after an installation.
+- The live audits still take about 8 kB a device, in many small parts. The largest is the 11 s of each bus's voltage by which shocks are found, at a seventh.
