@@ -27,7 +27,7 @@ All figures are from a shared AMD EPYC, at a load of 10 to 50. Every command, fr
 An agent's cold compiling went from 82 to 90 s of CPU, and its largest child from 362 to 373 MB, in one run each.
 
 `read_ahead` had only gathered the wait in one place: the core still did nothing meanwhile. A prefetch beside each access asks for just the lines that are used, a tile early, and at the pace of the work.
-In the source it would keep the loop from being vectorized, so it is put into LLVM's optimized text. That needs Numba 0.62; an earlier one goes without.
+In the source it would keep the loop from being vectorized, so it is put into LLVM's optimized text. That needs Numba 0.62, which is now the lowest: 0.60 turned out to make invalid code of the claims.
 
 ## What failed, or was left
 

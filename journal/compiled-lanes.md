@@ -61,3 +61,9 @@ It was as flat: its largest line had 10%. One region of `noon`, replayed, with e
 
 About half of what is left is the fixed cost of some 1,500 NumPy calls for each second and region. Judging several seconds at once would halve that, but moves verdicts.
 A block has 80 bytes for a device and tick, which one core could read in about 5 ns.
+
+## Where it ended
+
+With the whole tick compiled, `simulate noon` takes 0.56 of 3a68a72's time on an idle machine, and not a third ([figures](../docs/benchmarks.md#each-command)).
+The made-up stage above misled us: it fits a core's cache, and the fleet's 64 MB do not. Small fleets, which do, gained most: the rule's tick on 150 devices fell from 2.95 to 0.18 ms.
+Stepping one region at a time, in batches of 3,000 or 6,000, gained nothing on a busy machine (16.4 to 17.5 s against 14.9 and 17.0). Fusing the stages, and a smaller state, are still untried.
