@@ -87,6 +87,7 @@ Each entry is as it was written, so its names and figures are those of its commi
 - [Driving inverters that people own](real-makes.md)
 - [Learning real partitions from what was heard](real-partitions.md)
 - [Keeping real time](real-time.md)
+- [Real losses of power](real-power-loss.md)
 - [Batteries over hours](recharge.md)
 - [How the record is stored](record-layout.md)
 - [Sustained changes](registry-load.md)
