@@ -6,7 +6,7 @@ from types import SimpleNamespace
 import pytest
 
 from fairvolt.errors import InputError
-from fairvolt.record.size import require_room
+from fairvolt.record.size import require_budget, require_room
 from fairvolt.scenario.load import load_scenario
 
 
@@ -27,3 +27,11 @@ def test_a_light_record_is_advised_only_if_it_fits(tmp_path, monkeypatch, free_m
     else:
         with pytest.raises(InputError, match="10 MB free; free some room"):
             require_room(tmp_path, scenario, "light")
+
+
+def test_a_short_run_needs_less_room_than_its_budget(tmp_path, monkeypatch):
+    monkeypatch.setattr("shutil.disk_usage", lambda _: SimpleNamespace(free=100e6))
+    require_budget(tmp_path, replace(load_scenario("small"), duration_s=360), 10**9)
+    for duration_s, size in (3600, "156 MB"), (float("inf"), "1.0 GB"):
+        with pytest.raises(InputError, match=f"may take {size}"):
+            require_budget(tmp_path, replace(load_scenario("small"), duration_s=duration_s), 10**9)

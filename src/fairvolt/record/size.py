@@ -35,10 +35,12 @@ def require_room(out: Path, scenario: Scenario, kind: str, records: int = 1) -> 
     )
 
 
-def require_budget(out: Path, budget_bytes: int) -> None:
-    if (free := shutil.disk_usage(out).free) < budget_bytes:
+def require_budget(out: Path, scenario: Scenario, budget_bytes: int) -> None:
+    """A short run cannot fill its budget, even if every tick lies around a breach."""
+    needed = min(budget_bytes, len(scenario.devices) * scenario.duration_s * sum(_BYTES_PER_DEVICE_S.values()))
+    if (free := shutil.disk_usage(out).free) < needed:
         raise InputError(
-            f"{out}: the record may take {_size(budget_bytes)}, and the disk has {_size(free)} free; "
+            f"{out}: the record may take {_size(needed)}, and the disk has {_size(free)} free; "
             "free some room, or give a smaller --record-gb"
         )
 

@@ -69,7 +69,7 @@ def starting_record(
         raise InputError(f"a record is 'full' or 'light', not {record!r}")
     if "budget_bytes" in info:
         files.refuse_links(claim.folder, rolling.FOLDERS)
-        require_budget(claim.folder, info["budget_bytes"])
+        require_budget(claim.folder, scenario, info["budget_bytes"])
     else:
         require_room(claim.folder, scenario, record)
     with claim.replacing() as draft:
