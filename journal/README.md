@@ -312,6 +312,7 @@ Each entry is as it was written, so its names and figures are those of its commi
 - [A rule's own silence excused it](own-silence-excuses-voltage.md)
 - [A test of own taps hid two breaches](own-taps-test-hides-breaches.md)
 - [Small untruths on the pages](pages-small-untruths.md)
+- [An acknowledged pause or reserve lapsed](pause-lapses.md)
 - [One name stopped every process](peer-name-stops-host.md)
 - [The pilot's cases stalled each other](pilot-cases-stall-each-other.md)
 - [The pilot lost its ports while it waited](pilot-ports-taken.md)

@@ -14,6 +14,7 @@ from fairvolt.simulation.region_run import RegionRun, VirtualCluster
 NOON = load_scenario("noon:60")
 ZONE, NAMES = NOON.zones[0], NOON.devices.name.tolist()
 SUN = {"at_s": 1, "kind": "solar", "to": 1.0}
+EVENING = {"at_s": 1.1, "kind": "solar", "to": 0}, {"at_s": 1.1, "kind": "source", "to": 0.958}
 
 
 def order(at_s, kind, zone=ZONE, **fields):

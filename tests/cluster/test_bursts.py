@@ -204,6 +204,8 @@ def test_a_ledger_of_an_earlier_format_goes_on(tmp_path, earlier):
 class SlowAndQuick:
     """A node whose device 0 answers only when it is let."""
 
+    up_to_date = True
+
     describe = staticmethod(answer_message)
 
     def __init__(self):

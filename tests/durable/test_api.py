@@ -5,6 +5,7 @@ import json
 import socket
 import threading
 import time
+from concurrent.futures import ThreadPoolExecutor, wait
 from contextlib import ExitStack, closing, suppress
 
 import numpy as np
@@ -220,3 +221,15 @@ def test_an_installation_is_made_once_and_outlasts_a_restart(site):
 @given(st.dictionaries(st.sampled_from([*SOLAR, "zone", "soc", "kwh"]), values, max_size=2), st.uuids())
 def test_fuzzed_installations_are_answered(site, change, name):
     assert call(site.port, "/v1/installations", SOLAR | {"device": str(name)} | change)[0] in (200, 400, 404, 409)
+
+
+def test_a_host_without_its_grid_process_says_so_however_often_it_is_asked():
+    node = VirtualCluster(WORLD, "none", HOSTS, 3).node
+    node.up_to_date = False
+    with closing(HostApi(("127.0.0.1", 0), TOKEN, {NAME: 0}, {}.get)) as host, ThreadPoolExecutor(1) as pool:
+        host.admission.note_step(1.0)
+        for _ in range(20):
+            asked = pool.submit(call, host.port, "/v1/requests", {"id": "a", "device": NAME, "kind": "retire"})
+            while not wait([asked], 0.002).done:
+                host.exchange(node)
+            assert "no current measurements" in asked.result()[1]["reason"]

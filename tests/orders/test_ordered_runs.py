@@ -4,9 +4,9 @@ from dataclasses import replace
 
 import numpy as np
 import pytest
-from known_faults import assert_kept, assert_mended, still_broken
+from known_faults import assert_kept, still_broken
 from member_feeders import feeder
-from ordered_zones import NAMES, NOON, Ordered, crash, order, sunny
+from ordered_zones import EVENING, NAMES, NOON, Ordered, crash, order, sunny
 from switched_grids import HEAD, OTHER, TAIL, transfer, two_feeders
 
 from fairvolt.scenario.events import with_events
@@ -14,7 +14,6 @@ from fairvolt.signals import Why
 from fairvolt.units import BATTERY, COMMAND_LIFE_TICKS, STEPPER
 
 BATTERIES = NOON.devices.kind == BATTERY
-EVENING = {"at_s": 1.1, "kind": "solar", "to": 0}, {"at_s": 1.1, "kind": "source", "to": 0.958}
 
 
 def test_a_pause_keeps_cuts_takes_curves_off_and_ends_only_by_name():
@@ -68,14 +67,6 @@ def test_an_inverter_without_curves_stays_paused_through_a_lost_disk_while_it_he
     assert_kept(
         without_curves({"at_s": 24, "kind": "silence", "devices": NAMES[-3:]}).summary, "durability: order not obeyed"
     )
-
-
-@still_broken("nothing outside its disk shows that a controller had a reserve or a band")
-def test_a_reserve_holds_through_a_lost_disk_while_it_hears_nobody():
-    faults = {"at_s": 24, "kind": "silence", "devices": NAMES[-20:]}, crash(25, NAMES[-20:], 1, "lost")
-    low = {"at_s": 25, "kind": "source", "to": 0.9}
-    run = Ordered(sunny(45, *EVENING, order(10, "reserve", soc=1.0), *faults, low))
-    assert_mended(not (most_kw := run.column("cmd_kw", 25, 45).max()), most_kw)
 
 
 def test_those_that_were_down_are_named_and_take_the_pause_from_their_neighbors():

@@ -100,6 +100,9 @@ class AreaMap:
         place = np.minimum(devices.id.searchsorted(ids), len(devices) - 1)
         return (devices.id[place] == ids) & (devices.zone[place] == zones) & (self._study(moved).zone[place] != zones)
 
+    def zone_of(self, moved: frozenset[str], device: int) -> int | None:
+        return next(iter(self._study(moved).zone[self.scenario.devices.id == device].tolist()), None)
+
     def refitted(self, fleet: Fleet, moved: frozenset[str]) -> Fleet:
         study = self._study(moved)
         settings, place = fleet.settings.copy(), self.scenario.devices.id.searchsorted(fleet.settings["mapped_as"])

@@ -17,7 +17,7 @@ _FULL_STEP = 0.9  # of the ramp limit
 class CurveWriter(RowState):
     def __init__(self, settings: Array, has_curves: bool) -> None:
         """Without `has_curves`, it takes off any curve that it finds."""
-        self._curve = _packed(settings) * has_curves
+        self._curve = packed_curves(settings) * has_curves
         self._digest, self._is_inverter = curve_digest(self._curve), settings["kind"] < SENSOR
         self._ramp_step = _FULL_STEP * settings["ramp_kw_s"] / TICKS_PER_S
         self._waited_ticks, self._patience_ticks = np.zeros((2, len(settings)), np.int32)
@@ -65,7 +65,7 @@ def _compare(
     return any_differs
 
 
-def _packed(settings: Array) -> Array:
+def packed_curves(settings: Array) -> Array:
     curves = np.zeros(len(settings), CURVE)
     curves["dead_band"] = np.rint(settings["curve_dead_band_pu"] / CURVE_STEP_PU)
     curves["slope"] = np.rint(settings["curve_slope_pu"] / CURVE_STEP_PU)

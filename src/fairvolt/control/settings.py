@@ -124,6 +124,9 @@ class WireMap(Protocol):
     @property
     def checks(self) -> Array: ...  # of `switch_check.CHECK`
     def is_closed(self, moved: frozenset[str], switch: str) -> bool: ...
+    def zone_of(self, moved: frozenset[str], device: int) -> int | None:
+        """None for a device that is not on the map."""
+
     def have_left(self, moved: frozenset[str], ids: Array, zones: Array) -> Array:
         """Whether each of these devices was commissioned in that zone, and is now in another."""
 

@@ -91,7 +91,8 @@ class HostApi:
                 continue
             if isinstance(question, Request):
                 self._submitted[question] = future
-                self.admission.put(question)
+                # A host that does not step earns no room, and the node has the true reason for that.
+                (self.admission.put if node.up_to_date else node.submit)(question)
             elif isinstance(question, SwitchRequest):
                 future.set_result(node.take_switch(question, self._names))
             elif isinstance(question, OrderRequest):

@@ -1,16 +1,19 @@
-"""A controller that starts cannot tell an old disk. If it may have been paused, it idles until others bear it out."""
+"""A controller that has just started, or has been switched into a zone, may lack orders until others bear it out."""
 
-from collections.abc import Iterable
+from collections import ChainMap
+from collections.abc import Iterable, Mapping
 from dataclasses import dataclass, field
+from typing import Any
 
 import numpy as np
 
 from fairvolt.control.droop import SILENCE_S
 from fairvolt.control.facts.gossip import Facts
+from fairvolt.control.following import Following
 from fairvolt.control.frames import Delivery
 from fairvolt.control.registry.placement import OTHER_COPIES, Placement
 from fairvolt.control.settings import NOBODY, Fleet
-from fairvolt.units import TICKS_PER_S
+from fairvolt.units import TICKS_PER_S, Array
 
 _UNCONTESTED_TICKS = 25 * TICKS_PER_S  # two heartbeats of an idle zone
 _SHARED_TICKS = 5 * TICKS_PER_S  # for news to reach those that have only each other's word
@@ -18,47 +21,119 @@ _BRIEF_TICKS = round(SILENCE_S * TICKS_PER_S)
 
 
 @dataclass
-class _Doubt:
+class _Start:
+    """Its disk may be old."""
+
     has_grounds: bool
-    ticks: int = 0  # since it heard its first neighbor; without grounds, since it started
+    idles: bool  # or else it only keeps its charge
+    ticks: int = 0  # since the first word from another disk; without grounds, since it started
+    has_outside_word: bool = False
     agreeing_hosts: set[int] = field(default_factory=set)
     sure_hosts: set[int] = field(default_factory=set)  # those of them that have no doubt themselves
 
+    def ends(self, other_hosts: frozenset[int], is_hearing: bool) -> bool:
+        """Call it each tick."""
+        self.ticks += bool(
+            self.ticks or self.has_outside_word or not self.has_grounds or (is_hearing and not other_hosts)
+        )
+        needed = min(OTHER_COPIES if self.has_grounds else 1, len(other_hosts))
+        witnesses = self.agreeing_hosts if self.ticks >= _SHARED_TICKS else self.sure_hosts
+        is_borne_out = bool(witnesses) and len(witnesses & other_hosts) >= needed
+        return is_borne_out or self.ticks >= (_UNCONTESTED_TICKS if self.has_grounds else _BRIEF_TICKS)
+
+
+@dataclass
+class _Move:
+    """It keeps to the orders of the zone that it has left, since the new one may well have the same."""
+
+    left_zone: int
+    ticks: int = 0  # since one of its new zone first agreed
+    is_borne_out: bool = False
+
+    def ends(self) -> bool:
+        """Call it each tick."""
+        self.ticks += bool(self.ticks)
+        return self.is_borne_out or self.ticks >= _UNCONTESTED_TICKS
+
 
 class Doubts:
-    def __init__(self) -> None:
-        self.of: dict[int, _Doubt] = {}  # by device
+    """All by device."""
 
-    def begin(self, device: int, has_grounds: bool) -> None:
+    def __init__(self, following: Following) -> None:
+        self._following = following
+        self.starts: dict[int, _Start] = {}
+        self.moves: dict[int, _Move] = {}
+        self.devices: Mapping[int, Any] = ChainMap[int, Any](self.starts, self.moves)
+        self._vouched_for: set[int] = set()  # by another disk, so they can pass that on to their own host's
+
+    def begin(self, device: int, has_grounds: bool, idles: bool = True) -> None:
         """Without grounds, nothing outside its disk could have shown a pause. It then waits only until its fallback."""
-        self.of[device] = _Doubt(has_grounds)
+        self.starts[device] = _Start(has_grounds, idles)
+        self._vouched_for.discard(device)
+
+    def note_move(self, device: int, left_zone: int) -> None:
+        self.moves[device] = _Move(left_zone)
+
+    def forget(self, device: int) -> None:
+        self.starts.pop(device, None)
+        self.moves.pop(device, None)
 
     def note_news(self, devices: Iterable[int]) -> None:
         """Their facts have changed, and perhaps their zone."""
-        for device in self.of.keys() & devices:
-            self.begin(device, self.of[device].has_grounds)
+        for device in self.starts.keys() & devices:
+            self.begin(device, self.starts[device].has_grounds, self.starts[device].idles)
+        for device in self.moves.keys() & devices:
+            self.note_move(device, self.moves[device].left_zone)
 
-    def step(self, heard: Delivery, facts: Facts, fleet: Fleet, placement: Placement) -> None:
-        rows = fleet.settings["id"].searchsorted(np.array([*self.of], np.uint32))
-        devices = dict(zip(rows.tolist(), self.of, strict=True))
+    def step(self, heard: Delivery, facts: Facts, fleet: Fleet, placement: Placement) -> set[int]:
+        """Returns those of whom a doubt has ended."""
+        rows = fleet.settings["id"].searchsorted(np.array([*self.devices], np.uint32))
+        devices, ended = dict(zip(rows.tolist(), self.devices, strict=True)), set()
         own = np.isin(heard.rows, rows)
-        heard = heard._replace(rows=heard.rows[own], index=heard.index[own])
-        hearers, frames = heard.rows, heard.frames
-        agrees, differs, is_unsure = facts.compare(heard)
-        agrees &= frames["zone"] == fleet.settings["zone"][hearers]
-        for row, sender, unsure in zip(hearers[agrees], frames["sender"][agrees], is_unsure[agrees], strict=True):
-            hosts = placement.neighbor_hosts[row, fleet.neighbors[row] == sender].tolist()
-            self.of[devices[row]].agreeing_hosts.update(hosts)
-            self.of[devices[row]].sure_hosts.update(() if unsure else hosts)
-        for row in hearers[differs].tolist():
-            self.begin(devices[row], has_grounds=True)
+        self._listen(heard._replace(rows=heard.rows[own], index=heard.index[own]), devices, facts, fleet, placement)
         for row, device in devices.items():
-            doubt, others = self.of[device], placement.other_neighbor_hosts(row)
-            doubt.ticks += bool(doubt.ticks or heard.hearing[row] or not doubt.has_grounds)
-            needed = min(OTHER_COPIES if doubt.has_grounds else 1, len(others))
-            witnesses = doubt.agreeing_hosts if doubt.ticks >= _SHARED_TICKS else doubt.sure_hosts
-            is_borne_out = bool(witnesses) and len(witnesses & others) >= needed
-            is_uncontested = doubt.ticks >= (_UNCONTESTED_TICKS if doubt.has_grounds else _BRIEF_TICKS)
+            start, move, is_settled = self.starts.get(device), self.moves.get(device), device not in facts.changed
             has_nobody = not np.count_nonzero(fleet.neighbors[row] != NOBODY)
-            if (is_borne_out or is_uncontested or has_nobody) and device not in facts.changed:
-                del self.of[device]
+            is_over = start and (start.ends(placement.other_neighbor_hosts(row), heard.hearing[row]) or has_nobody)
+            if is_over and is_settled:
+                del self.starts[device]
+                ended.add(device)
+            if move and move.ends() and is_settled:
+                del self.moves[device]
+                ended.add(device)
+            if start and start.has_outside_word and device not in self.starts:
+                self._vouched_for.add(device)
+        return ended
+
+    def _listen(
+        self, heard: Delivery, devices: Mapping[int, int], facts: Facts, fleet: Fleet, placement: Placement
+    ) -> None:
+        agrees, differs, is_unsure = facts.compare(heard)
+        in_zone = heard.frames["zone"] == (zones := fleet.settings["zone"])[heard.rows]
+        rows, senders, is_unsure = (each[agrees & in_zone] for each in (heard.rows, heard.frames["sender"], is_unsure))
+        on_own_disk = _share_a_host(rows, senders, fleet, placement)
+        for row, sender, unsure, is_own in zip(rows.tolist(), senders.tolist(), is_unsure, on_own_disk, strict=True):
+            if start := self.starts.get(devices[row]):
+                hosts = placement.neighbor_hosts[row, fleet.neighbors[row] == sender].tolist()
+                start.agreeing_hosts.update(hosts)
+                start.sure_hosts.update(() if unsure else hosts)
+                start.has_outside_word |= not is_own or sender in self._vouched_for
+            if move := self.moves.get(devices[row]):
+                move.ticks = max(move.ticks, 1)
+                move.is_borne_out = move.is_borne_out or (not unsure and self._is_of(zones[row], sender, devices[row]))
+        for row, is_of_its_zone in zip(heard.rows[differs].tolist(), in_zone[differs], strict=True):
+            if start := self.starts.get(devices[row]):
+                self.begin(devices[row], True, start.idles)
+            if is_of_its_zone and (move := self.moves.get(devices[row])):
+                self.note_move(devices[row], move.left_zone)
+
+    def _is_of(self, zone: int, sender: int, hearer: int) -> bool:
+        """A radio that only relays for that zone may be just as new to it."""
+        wires = self._following.map_of(hearer)
+        return bool(wires and wires.zone_of(self._following.moved(hearer), sender) == zone)
+
+
+def _share_a_host(rows: Array, senders: Array, fleet: Fleet, placement: Placement) -> Array:
+    ids = fleet.settings["id"]
+    theirs = np.minimum(ids.searchsorted(senders), len(ids) - 1)
+    return (ids[theirs] == senders) & (placement.hosts[theirs] == placement.hosts[rows])

@@ -7,11 +7,13 @@ from typing import Any
 
 import numpy as np
 
+from fairvolt.control.curve_writer import packed_curves
 from fairvolt.control.facts.fact import Fact
 from fairvolt.control.facts.gossip import Facts
+from fairvolt.control.following import Following
 from fairvolt.control.frames import Delivery
 from fairvolt.control.orders.doubts import Doubts
-from fairvolt.control.orders.order import Order, OrderKind, is_swept, latest_order, needs_signature, orders_in
+from fairvolt.control.orders.order import Order, OrderKind, is_swept, latest_order, needs_signature, orders_in, packed
 from fairvolt.control.orders.signatures import is_signed
 from fairvolt.control.registry.placement import Placement
 from fairvolt.control.settings import Fleet
@@ -21,24 +23,28 @@ from fairvolt.units import BATTERY, SENSOR, STEPPER, TICKS_PER_S, Array
 NO_CURVE = int(curve_digest(np.zeros(1, np.uint64))[0])
 
 _CLOCK_STEP_S = 1.0
+_SLOWEST_CURVE_TICKS = 90 * TICKS_PER_S  # by IEEE 1547
+_UNKNOWN_RESERVE = Order(-1, 0, OrderKind.RESERVE, packed(1), 0)
 
 
 class Orders:
-    def __init__(self, facts: Facts, sets_curves: bool) -> None:
+    def __init__(self, facts: Facts, following: Following, sets_curves: bool) -> None:
         self.public_key = b""  # the operator's; without it no order is taken
         self.reads_curves = sets_curves  # an inverter that lacks its curve then shows that it was paused
         self.is_busy = False  # until it is, `step` has nothing to do
         self.idle: Array | None = None  # for each row, why it must stay neutral, or 0; None if no row must
         self.blind: Array | None = None  # the rows whose voltage is to move nobody
         self._blind_until: dict[int, int] = {}  # by device
-        self._facts, self._doubts = facts, Doubts()
-        facts.admits, facts.is_void, facts.unsure = self.admits, is_swept, self._doubts.of
+        self._facts, self._doubts = facts, Doubts(following)
+        facts.admits, facts.is_void, facts.unsure = self.admits, is_swept, self._doubts.devices
         facts.most_urgent = latest_order
         self._end_ticks: dict[int, dict[Order, float]] = {}  # by device, of all the orders that concern it
         self._in_force: dict[int, list[Order]] = {}
+        self._zones: dict[int, int] = {}  # of those that have orders in force, at their last review
         self._next_end_tick = math.inf
         self._stale: set[int] = set()
         self._starting: set[int] = set()
+        self._limits: dict[int, set[Order]] = {}
         self._limited: set[int] = set()  # whose settings are not as commissioned
         self._tick, self._clock_lead_s = 0, 0.0
 
@@ -65,9 +71,10 @@ class Orders:
         self.is_busy |= bool(devices)
 
     def start(self, devices: Collection[int]) -> None:
-        for device in devices if self._end_ticks or self._doubts.of else ():
+        for device in devices if self._end_ticks or self._doubts.devices else ():
             self._end_ticks.pop(device, None)
-            self._doubts.of.pop(device, None)
+            self._zones.pop(device, None)
+            self._doubts.forget(device)
             self._stale.add(device)
         self._starting.update(devices)
         self.is_busy = True
@@ -84,7 +91,8 @@ class Orders:
         kinds = {order.kind for order in self.in_force(device)}
         if OrderKind.PAUSE in kinds:
             return Why.PAUSED
-        return Why.OPTED_OUT if OrderKind.OPT_OUT in kinds else Why.WAITING * (device in self._doubts.of)
+        doubt = self._doubts.starts.get(device)
+        return Why.OPTED_OUT if OrderKind.OPT_OUT in kinds else Why.WAITING * bool(doubt and doubt.idles)
 
     def described(self, device: int) -> dict[str, Any]:
         left_s = {order: (tick - self._tick) / TICKS_PER_S for order, tick in self._end_ticks.get(device, {}).items()}
@@ -104,20 +112,20 @@ class Orders:
         if tick >= self._next_end_tick:
             self._next_end_tick = math.inf
             self._stale.update(self._in_force)
-        if self._stale or self._doubts.of or self._blind_until:
+        if self._stale or self._doubts.devices or self._blind_until:
             self._blind_until = {device: until for device, until in self._blind_until.items() if until > tick}
-            if self._doubts.of:
-                self._doubts.step(heard, self._facts, fleet, placement)
+            if self._doubts.devices:
+                self._stale |= self._doubts.step(heard, self._facts, fleet, placement)
             stale, self._stale = sorted(self._stale), set()
             own = fleet.settings[_rows(fleet, stale)]
             for device, zone, crossing_s in zip(stale, own["zone"].tolist(), own["hops"] * own["hop_s"], strict=True):
                 moves_limits |= self._review(device, zone, round(crossing_s * TICKS_PER_S))
             self.lay_out(fleet)
-        self.is_busy = bool(self._starting or self._in_force or self._doubts.of or self._blind_until)
+        self.is_busy = bool(self._starting or self._in_force or self._doubts.devices or self._blind_until)
         return moves_limits
 
     def lay_out(self, fleet: Fleet) -> None:
-        idle, devices = np.zeros(len(fleet), np.uint8), [*self._in_force, *self._doubts.of]
+        idle, devices = np.zeros(len(fleet), np.uint8), [*self._in_force, *self._doubts.starts]
         idle[_rows(fleet, devices)] = [self.why_idle(device) for device in devices]
         blind = idle == Why.PAUSED
         blind[_rows(fleet, self._blind_until)] = True
@@ -131,19 +139,21 @@ class Orders:
 
     def limited(self, fleet: Fleet, commissioned: Fleet) -> Fleet:
         """With the narrowest of the bands and the highest of the reserves."""
-        limits = {device: own for device, orders in self._in_force.items() if (own := _limits(orders))}
+        limits = self._limits
         devices, self._limited = sorted(self._limited | limits.keys()), set(limits)
         if not devices:
             return fleet
         settings, rows = fleet.settings.copy(), _rows(fleet, devices)
-        for name in ("band_pu", "soc_reserve", "soc_target"):
+        for name in ("band_pu", "soc_reserve", "soc_target", "curve_response_s"):
             settings[name][rows] = commissioned.settings[name][rows]
         for order in set().union(*limits.values()):
             rows = _rows(fleet, [device for device, own in limits.items() if order in own])
             if order.kind == OrderKind.BAND:
                 settings["band_pu"][rows] = settings["band_pu"][rows].clip(*order.band_pu)
             else:
-                _keep_reserve(settings, rows[settings["kind"][rows] == BATTERY], order.soc)
+                _keep_reserve(settings, rows := rows[settings["kind"][rows] == BATTERY], order)
+                if self.reads_curves:
+                    settings["curve_response_s"][rows] = _marked(commissioned.settings[rows])["curve_response_s"]
         return replace(fleet, settings=settings)
 
     def _see_inverters(self, fleet: Fleet, measured: Array, fresh: Array) -> None:
@@ -152,15 +162,31 @@ class Orders:
             return
         rows = _rows(fleet, self._starting)
         rows = rows[fresh[rows]]
-        seen, kind = measured[rows], fleet.settings["kind"][rows]
+        seen, own = measured[rows], fleet.settings[rows]
+        kind = own["kind"]
         self._starting.difference_update(seen["device"].tolist())
         may_have_idled = (seen["epoch"] > 0) & (seen["cmd_kw"] == 0) & (seen["cmd_kvar"] == 0)
         # An earlier release commissioned no curves.
-        gets_curve = fleet.settings["curve_kva_share"][rows].any(1) & (seen["still_ticks"] != TAKES_NO_CURVE)
+        gets_curve = own["curve_kva_share"].any(1) & (seen["still_ticks"] != TAKES_NO_CURVE)
         lacks_curve = (kind < SENSOR) & gets_curve & (seen["still_ticks"] == NO_CURVE) & (seen["epoch"] > 0)
         shows_nothing = (kind == STEPPER) | ((kind < SENSOR) & ~gets_curve)
         for at in np.flatnonzero(lacks_curve | (may_have_idled & shows_nothing)):
             self._doubts.begin(int(seen["device"][at]), has_grounds=bool(lacks_curve[at]))
+        had_reserve = gets_curve & (seen["still_ticks"] == curve_digest(packed_curves(_marked(own))))
+        for device in seen["device"][had_reserve & (kind == BATTERY)].tolist():
+            self._doubts.begin(device, has_grounds=True, idles=False)
+            self._stale.add(device)
+        is_new = (own["mapped_as"] != own["id"]) & (seen["epoch"] == 0)
+        for device, nearest in own[is_new][["id", "mapped_as"]].tolist():
+            self._install(device, nearest)
+
+    def _install(self, device: int, nearest: int) -> None:
+        """Its installer copies the nearest controller's facts. Only now is it in the zone that those have put it in."""
+        for fact in self._facts.held_by(nearest).values():
+            self._facts.give([device], fact)
+        if doubt := self._doubts.starts.get(nearest):
+            self._doubts.begin(device, doubt.has_grounds, doubt.idles)
+            self._stale.add(device)
 
     def _review(self, device: int, zone: int, crossing_ticks: int) -> bool:
         """Returns whether its limits have changed."""
@@ -173,17 +199,32 @@ class Orders:
             if order.ended and order.length_ticks and order.id in pauses:
                 # The first to resume would claim far too much, since the rest of the zone does not follow yet.
                 self._blind_until[device] = self._tick + min(order.length_ticks, crossing_ticks)
+        if (left := self._zones.pop(device, zone)) != zone:
+            self._doubts.note_move(device, left)
+        zones = zone, move.left_zone if (move := self._doubts.moves.get(device)) else zone
         end_ticks = {
             order: known[order] if order in known else self._end_tick(order)
             for order in held
-            if not order.ended and (order.terms == device if order.kind == OrderKind.OPT_OUT else order.zone == zone)
+            if not order.ended and (order.terms == device if order.kind == OrderKind.OPT_OUT else order.zone in zones)
         }
         if end_ticks:
             self._end_ticks[device] = end_ticks
         if standing := {order: tick for order, tick in end_ticks.items() if tick > self._tick}:
-            self._in_force[device] = list(standing)
+            self._in_force[device], self._zones[device] = list(standing), zone
             self._next_end_tick = min(self._next_end_tick, *standing.values())
-        return _limits(before) != _limits(standing)
+        if all(order.zone == zone or order.kind == OrderKind.OPT_OUT for order in standing):
+            self._doubts.moves.pop(device, None)
+        return self._note_limits(device, standing)
+
+    def _note_limits(self, device: int, standing: Collection[Order]) -> bool:
+        limits = {order for order in standing if order.kind in (OrderKind.BAND, OrderKind.RESERVE)}
+        knows_reserve = any(order.kind == OrderKind.RESERVE for order in limits)
+        if (doubt := self._doubts.starts.get(device)) and not (doubt.idles or knows_reserve):
+            limits.add(_UNKNOWN_RESERVE)
+        limits_before = self._limits.pop(device, set())
+        if limits:
+            self._limits[device] = limits
+        return limits != limits_before
 
     def _end_tick(self, order: Order) -> float:
         """A clock that is behind adds no more than the order's length."""
@@ -196,12 +237,16 @@ def _rows(fleet: Fleet, devices: Collection[int]) -> Array:
     return fleet.settings["id"].searchsorted(np.fromiter(devices, np.uint32, len(devices)))
 
 
-def _limits(orders: Collection[Order]) -> set[Order]:
-    return {order for order in orders if order.kind in (OrderKind.BAND, OrderKind.RESERVE)}
+def _marked(settings: Array) -> Array:
+    """A standby curve whose response is a tick off shows a controller on an old disk that its battery had a reserve."""
+    marked, ticks = settings.copy(), np.rint(settings["curve_response_s"] * TICKS_PER_S)
+    marked["curve_response_s"] = np.where(ticks < _SLOWEST_CURVE_TICKS, ticks + (ticks > 0), ticks - 1) / TICKS_PER_S
+    return marked
 
 
-def _keep_reserve(settings: Array, rows: Array, soc: float) -> None:
+def _keep_reserve(settings: Array, rows: Array, order: Order) -> None:
     own = settings[rows]
-    reserve, target = np.minimum(soc, own["soc_max"]), own["soc_target"]
+    reserve, target = np.minimum(order.soc, own["soc_max"]), own["soc_target"]
     settings["soc_reserve"][rows] = np.maximum(own["soc_reserve"], reserve)
-    settings["soc_target"][rows] = np.where(np.where(np.isnan(target), own["soc"], target) < reserve, reserve, target)
+    charges = (np.where(np.isnan(target), own["soc"], target) < reserve) & (order is not _UNKNOWN_RESERVE)
+    settings["soc_target"][rows] = np.where(charges, reserve, target)

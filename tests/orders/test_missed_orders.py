@@ -1,0 +1,95 @@
+"""Controllers that cannot know all of their zone's orders yet: after a lost disk, a switching or their installation."""
+
+from types import SimpleNamespace
+
+import numpy as np
+import pytest
+from known_faults import assert_mended, still_broken
+from ordered_zones import EVENING, NAMES, NOON, Ordered, crash, order, sunny
+from switched_grids import TAIL, transfer, two_feeders
+
+from fairvolt.commissioning.placement import place
+from fairvolt.signals import Why
+from fairvolt.simulation.region_run import RegionRun, VirtualCluster
+from fairvolt.units import BATTERY
+
+FAR, MOVED = NAMES[-20:], two_feeders().devices.name[TAIL].tolist()
+DEAF, SAG = {"at_s": 24, "kind": "silence", "devices": FAR}, {"at_s": 25, "kind": "source", "to": 0.9}
+FAR_BATTERIES = np.isin(NAMES, FAR) & (NOON.devices.kind == BATTERY)
+
+
+@pytest.mark.parametrize("disk", ["old", "lost"])
+def test_controllers_that_share_a_disk_cannot_talk_each_other_out_of_a_pause(disk):
+    own = NOON.devices.name[place(NOON, 4) == 1].tolist()
+    faults = {"at_s": 24, "kind": "partition", "devices": own}, crash(25, own, 1, disk), {"at_s": 60, "kind": "heal"}
+    run = Ordered(sunny(72, order(10, "pause", for_s=55), *faults))
+    assert not run.acting(18, 65).any()
+    assert run.acting(71, 72).all()
+    assert run.breaches == []
+
+
+def test_a_section_that_is_switched_between_two_paused_zones_stays_paused():
+    pauses = [order(3, "pause", zone) for zone in two_feeders().zones[:2]]
+    run = Ordered(two_feeders(*pauses, *transfer(10), duration_s=45), hosts=3)
+    assert (run.column("why", 6, 45) == Why.PAUSED).all()
+    assert not run.column("curve", 6, 45).any()
+
+
+def test_a_moved_section_that_hears_nobody_of_its_new_zone_is_resumed_with_its_old_one():
+    zone = two_feeders().zones[0]
+    orders = order(3, "pause", zone, id="a"), order(20, "resume", zone, ends=["a"])
+    run = Ordered(two_feeders(*orders, {"at_s": 9, "kind": "silence", "devices": MOVED}, *transfer(10), duration_s=25))
+    assert (run.column("why", 6, 20)[:, TAIL] == Why.PAUSED).all()
+    assert (run.column("why", 22, 25) != Why.PAUSED).all()
+
+
+@pytest.mark.parametrize(
+    ("zone", "events", "why"),
+    [
+        (1, transfer(1), Why.PAUSED),
+        (
+            0,
+            [{"at_s": 8, "kind": "silence"}, crash(9, MOVED, 1, "lost")],
+            Why.WAITING,
+        ),
+    ],
+    ids=["switched", "in doubt"],
+)
+def test_a_device_that_is_installed_during_a_pause_is_idle_like_the_nearest(zone, events, why):
+    scenario = two_feeders(order(5, "pause", two_feeders().zones[zone]), *events)
+    run = RegionRun(scenario, VirtualCluster(scenario, "corridor", np.arange(6) % 3, 3), lambda block: None)
+    for _ in range(120):
+        run.step()
+    links = {"neighbors": [2, 3], "neighbor_hosts": [2, 0], "shares_section": False}
+    run.control.node.join(SimpleNamespace(id=6, host=2, settings={"id": 6, "swing_pu": [0.01] * 4}, **links))
+    for _ in range(5):
+        measured = run.grid.step()[[*range(6), 2]]
+        measured["device"][6], measured["epoch"][6] = 6, 0
+        run.control.step(run.grid.tick, measured)
+    assert run.control.node.core.orders.why_idle(6) == why
+
+
+@pytest.mark.parametrize("disk", ["old", "lost"])
+def test_a_reserve_holds_through_a_lost_disk_while_it_hears_nobody(disk):
+    run = Ordered(sunny(45, *EVENING, order(10, "reserve", soc=1.0), DEAF, crash(25, FAR, 1, disk), SAG))
+    assert not run.column("cmd_kw", 25, 45).max()
+    assert (run.column("cmd_kvar", 44, 45) > 0).all()
+
+
+@pytest.mark.parametrize(("reserve", "disk"), [({"soc": 0.25}, "kept"), ({"soc": 1.0, "for_s": 8}, "lost")])
+def test_a_battery_that_restarts_in_silence_gives_what_no_reserve_withholds(reserve, disk):
+    run = Ordered(sunny(45, *EVENING, order(10, "reserve", **reserve), DEAF, crash(25, FAR, 1, disk), SAG))
+    assert (run.column("cmd_kw", 44, 45)[:, FAR_BATTERIES] > 0).all()
+
+
+@still_broken("its inverter shows that it had a reserve, but not how high")
+def test_the_higher_of_two_reserves_holds_through_an_old_disk_while_it_hears_nobody():
+    orders = order(2, "reserve", soc=0.25), order(15, "reserve", soc=1.0)
+    run = Ordered(sunny(50, *EVENING, *orders, DEAF, SAG, crash(36, FAR, 1, "old")))
+    assert_mended(not (most_kw := run.column("cmd_kw", 25, 50).max()), most_kw)
+
+
+@still_broken("nothing outside its disk shows that a controller had a band")
+def test_a_band_holds_through_a_lost_disk_while_it_hears_nobody():
+    run = Ordered(sunny(30, order(10, "band", band_pu=[0.97, 1.03]), DEAF, crash(25, FAR, 1, "lost")))
+    assert_mended((top_pu := run.cluster.node.fleet.settings["band_pu"].max()) < 1.04, top_pu)
