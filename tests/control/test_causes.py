@@ -83,11 +83,10 @@ def test_a_lane_under_its_own_cloud_goes_by_the_brightest_sun_of_late():
     assert_kept(run_seed(850008, DEFAULT_RULE, "feeders", wishes=wishes).summary)
 
 
-@still_broken("a restarted battery takes a little of an earlier command's tail for its job")
 def test_a_restarted_battery_with_a_job_ramps_from_its_output():
-    summary = run_seed(880012, DEFAULT_RULE, "hardware", wishes=Wishes(("programs",))).summary
-    assert summary["promises"]["safety"]["counts"] in ({}, {"ramp after restart": 1})
-    assert_kept(summary, "safety: ramp after restart", "fairness: unfair")
+    promises = run_seed(880012, DEFAULT_RULE, "hardware", wishes=Wishes(("programs",))).summary["promises"]
+    assert all(breach["out_of_reach"] for breach in promises.pop("fairness")["breaches"])  # news takes 67 s to cross
+    assert all(promise["kept"] for promise in promises.values())
 
 
 def test_no_trade_is_made_for_a_low_bus_that_lies_far_below_its_neighbors():

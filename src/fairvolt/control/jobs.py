@@ -8,6 +8,7 @@ from fairvolt.compiled import F32, F64, I32, Flag, Floats, array_of, compiled, i
 from fairvolt.control.exact_lag import Asked, ExactLag
 from fairvolt.control.measured import Measurements
 from fairvolt.control.rows import LaneState
+from fairvolt.signals import ON_STANDBY
 from fairvolt.units import TICK_S, TICKS_PER_S, Array
 
 _SETTLED_KW = 1e-7
@@ -61,7 +62,8 @@ class Jobs(LaneState):
         for row in range(len(self)):
             lane, seen = self[row], measured[row]
             if lane.has_job and seen.tick != lane._tick:
-                if np.isnan(lane._of_vars.lag_s):
+                # A curve's vars wait for no poll, so they would show too short a lag.
+                if np.isnan(lane._of_vars.lag_s) and seen.position < ON_STANDBY:
                     lane._of_vars.step(asked, seen.tick, seen.cmd_kvar, seen.q_kvar)
                 log_decay[row] = -TICK_S / maximum(lane.lag_s(), 1e-9)
 
@@ -76,9 +78,12 @@ class Jobs(LaneState):
     def _follow_one(self, tick: int, read_kw: float, asked_kw: float, taken_kw: Array, decay: float) -> None:
         is_lost = abs(tick - self._tick) > _LONGEST_GAP_TICKS
         if is_lost:
-            self._added_kw, self.tail_kw, self._faded_kw = asked_kw, self._widest_tail_kw, np.inf
-            self._watched_from = tick + (np.float64(self._poll_ticks) + self._dead_ticks - 1)
-        polled = read_kw != self._read_kw or abs(tick - self._polled_tick) >= self._poll_ticks
+            self._added_kw = asked_kw
+            self._doubt_commands_until(tick + np.float64(self._poll_ticks) - 1)
+        moved, is_due = read_kw != self._read_kw, abs(tick - self._polled_tick) >= self._poll_ticks
+        if moved and not (is_due or is_lost):  # a steady output hid the polls, and it guessed them wrong
+            self._doubt_commands_until(np.float64(tick))
+        polled = moved or is_due
         for age in range(len(taken_kw) - 1, 0, -1):
             taken_kw[age] = asked_kw if is_lost else taken_kw[age - 1]
         if polled or is_lost:
@@ -89,8 +94,14 @@ class Jobs(LaneState):
         if polled:
             if self.tail_kw != 0 and self._watched_from <= self._polled_tick < tick:
                 self._narrow_tail(tick, read_kw)
+            if not moved:  # this poll is a guess, and so is what the commands have done since the last
+                self.tail_kw = maximum(self.tail_kw, abs(self._added_kw - self.shown_kw))
             self._polled_tick, self.shown_kw = tick, self._added_kw
         self._tick, self._read_kw, self.kw = tick, read_kw, read_kw - self.shown_kw
+
+    @inlined
+    def _doubt_commands_until(self, tick: float) -> None:
+        self.tail_kw, self._faded_kw, self._watched_from = self._widest_tail_kw, np.inf, tick + self._dead_ticks
 
     @compiled
     def _narrow_tail(self, tick: int, read_kw: float) -> None:

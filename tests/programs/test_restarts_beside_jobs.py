@@ -1,0 +1,39 @@
+"""A battery with a job ramps from its output after a restart, whatever its hardware and its time down."""
+
+from dataclasses import replace
+
+import numpy as np
+import pandas as pd
+import pytest
+from owned_fleets import with_programs
+from tiny_grids import event, fitted
+
+from fairvolt.scenario.generate import Feeder, lay_out
+from fairvolt.simulation.simulate import simulate
+
+
+def restarts(seed):
+    """A zone works against its source. Each battery is of its own make, and crashes at its own time."""
+    rng = np.random.default_rng(seed)
+    world = with_programs(replace(lay_out([Feeder(100, 100, 14, 2)], rng), seed=seed))
+    rows, count = np.flatnonzero(world.has_job), len(world.devices)
+    events = [event(0, "program", devices=[row], to=rng.uniform(-1, 1)) for row in rows[::2]]
+    for row, at_s in zip(rows, np.sort(rng.uniform(5, 25, len(rows))).round(1), strict=True):
+        events.append(event(at_s, "crash", devices=[row], down_s=0.1 * 100 ** rng.random(), disk="kept"))
+    weather = {"source_pu": rng.choice([0.94, 0.97, 1.04, 1.06]), "solar": rng.random(), "load": rng.uniform(0.2, 1.5)}
+    makes = {
+        "poll_s": rng.choice([0.1, 0.2, 0.5, 1, 2, 3], count),
+        "dead_s": rng.choice([0, 0.1, 0.3, 0.5, 1, 2], count),
+        "lag_s": 0.1 * 60 ** rng.random(count),
+        "ramp_kw_s": 0.3 * 20 ** rng.random(count),
+        "takes_curve": 1.0 * (rng.random(count) < 0.7),
+    }
+    return fitted(replace(world, duration_s=70.0, events=tuple(events), **weather), makes)
+
+
+@pytest.mark.parametrize("seed", [3, 4, 47, 57])
+def test_restarts_of_any_make_are_safe(tmp_path, seed):
+    safety = simulate(world := restarts(seed), tmp_path, jobs=1)["promises"]["safety"]
+    assert safety["kept"], safety["breaches"]
+    epochs = pd.read_parquet(tmp_path / "devices.parquet", columns=["device", "epoch"]).query("epoch > 1")
+    assert set(epochs.device) == set(world.devices.name[world.has_job])
