@@ -5,6 +5,7 @@ The month's file is written last, and whole. A process that is killed before tha
 
 from collections.abc import Iterable
 from dataclasses import replace
+from functools import partial
 from pathlib import Path
 
 from fairvolt import files
@@ -17,19 +18,30 @@ from fairvolt.record.read import Record
 from fairvolt.record.rolling_write import LightRecorder
 from fairvolt.saving import set_aside
 from fairvolt.units import TICKS_PER_S
+from fairvolt.workers import in_parallel
 
 _KEPT_AFTER_TICKS = 30 * TICKS_PER_S
 
 
-def seal(folder: Path, numbers: Iterable[int] | None = None, last_tick: int | None = None, warns: bool = True) -> None:
+def seal(
+    folder: Path,
+    numbers: Iterable[int] | None = None,
+    last_tick: int | None = None,
+    warns: bool = True,
+    jobs: int | None = 1,
+) -> None:
     """The periods of these regions, or of all, that are over. With `last_tick`, the run has stopped there."""
-    record, months = Record(folder), set[str]()
+    record = Record(folder)
     regions = [RollingRegion(record, number) for number in range(len(record.regions()))]
-    for own in regions if numbers is None else [regions[number] for number in numbers]:
-        with rolling.region_locked(folder, own.prefix, writing=True):
-            months |= _seal_region(own, last_tick, warns)
-    for month in months:
+    chosen = regions if numbers is None else [regions[number] for number in numbers]
+    largest_first = sorted(chosen, key=lambda own: -len(own.region.devices))
+    for month in set[str]().union(*in_parallel(partial(_seal_locked, last_tick, warns), largest_first, jobs)):
         _write_accounts(folder, regions, month)
+
+
+def _seal_locked(last_tick: int | None, warns: bool, own: RollingRegion) -> set[str]:
+    with rolling.region_locked(own.record.folder, own.prefix, writing=True):
+        return _seal_region(own, last_tick, warns)
 
 
 def _seal_region(own: RollingRegion, last_tick: int | None, warns: bool) -> set[str]:

@@ -96,7 +96,7 @@ def run(
         launcher.progress.say("Auditing the record.")
         with shown(not options.quiet), Record(out).progress("Auditing"):
             if budget:
-                seal(out, last_tick=scenario.ticks, warns=False)
+                seal(out, last_tick=scenario.ticks, warns=False, jobs=None)
             summary = check(out)
         claim.close()
         announce(summary)
