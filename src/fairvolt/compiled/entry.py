@@ -122,10 +122,14 @@ class _Lower(Lower):
         _Wrapper(self.context, module, function, described, self.env, self.call_helper, release_gil).build()
         self.library.add_ir_module(module)
         if strides := _strides(described):
-            self.library._optimize_final_module = partial(_optimize_and_prefetch, self.library, strides)
+            entries = described.llvm_func_name, described.llvm_cpython_wrapper_name
+            self.library._optimize_final_module = partial(_optimize_and_prefetch, self.library, entries, strides)
 
 
-def _optimize_and_prefetch(library: Any, strides: dict[type, str]) -> None:
+def _optimize_and_prefetch(library: Any, entries: Sequence[str], strides: dict[type, str]) -> None:
+    for function in library._final_module.functions:
+        if not function.is_declaration and function.name not in entries:
+            function.linkage = "internal"  # or another kernel's copy, with its strides, might be linked in its place
     type(library)._optimize_final_module(library)
     library._final_module = parse_assembly(with_prefetches(str(library._final_module), strides))
 

@@ -49,11 +49,13 @@ def _common(context: Any, numbers: tuple[Any, ...]) -> Any:
 
 
 def _pick(builder: Any, kind: Any, comparison: str, a: Any, b: Any, keeps_nan: bool) -> Any:
-    if isinstance(kind, types.Float):
-        tested = a if keeps_nan else b
-        first = builder.or_(builder.fcmp_ordered(comparison, a, b), builder.fcmp_unordered("uno", tested, tested))
-    else:
+    """Only `b` is tested for NaN. That is mostly a constant, which leaves one instruction."""
+    if not isinstance(kind, types.Float):
         first = (builder.icmp_signed if getattr(kind, "signed", False) else builder.icmp_unsigned)(comparison, a, b)
+    elif keeps_nan:
+        first = builder.and_(builder.fcmp_unordered(comparison, a, b), builder.fcmp_ordered("ord", b, b))
+    else:
+        first = builder.or_(builder.fcmp_ordered(comparison, a, b), builder.fcmp_unordered("uno", b, b))
     return builder.select(first, a, b)
 
 
