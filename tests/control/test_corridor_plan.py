@@ -50,8 +50,9 @@ def merged(*ticks):
         heard = tick if isinstance(tick, list) else [tick]
         said = Said(count := len(heard))
         said.plan.levels, said.plan.marks = map(np.concatenate, zip(*heard, strict=True))
-        deliveries = LANE.repeat(count), np.arange(count), np.array([0, count])
-        merge_all(draft, News(*deliveries, LANE, np.array([0, 1]), said), Merger())
+        said.marked = (said.plan.marks[:] != NEVER) @ (1 << np.arange(MARKS))
+        deliveries = LANE.repeat(count), np.arange(count), [0, count]
+        merge_all(draft, News(*map(np.uint32, deliveries), said), Merger())
     return draft.plan.levels[:], draft.plan.marks[:]
 
 

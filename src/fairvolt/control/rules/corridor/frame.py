@@ -10,7 +10,6 @@ from fairvolt.compiled import (
     I64,
     TILE,
     Flag,
-    Indices,
     Lane,
     array_of,
     cells,
@@ -23,6 +22,8 @@ from fairvolt.compiled import (
     single,
 )
 from fairvolt.control.airtime import U64
+from fairvolt.control.few import NONE, lane_if
+from fairvolt.control.measured import U32s
 from fairvolt.control.names import name_bit
 from fairvolt.control.packing import Packing
 from fairvolt.control.reading import HIGH, LOW
@@ -148,7 +149,8 @@ class Said(Lane):
     sender_bit: U64  # and `name_bit`
     stamp_s: F64
     plan: Copy
-    capped: Flag  # that has a cap
+    marked: U64  # a bit for each column in which that has a mark
+    capped: Flag  # it has a cap
     v_pu: F32  # or 0
     name: _U16
     retired: Flag
@@ -169,10 +171,11 @@ class Said(Lane):
         self.sender_name, self.sender_bit = name_of(sender), name_bit(sender)
         self.stamp_s = (frame["era"] * _STAMPS_IN_ERA + frame["stamp"]) / STEPS_PER_S
         plan, tick, v, flags = self.plan, _tick(self.stamp_s), frame["v"], frame["flags"]
-        marks, caps = plan.marks, plan.caps
+        marks, caps, self.marked = plan.marks, plan.caps, NONE
         _copy_levels(plan.levels, frame["levels"])
         for column, ahead_ticks in enumerate(frame["marks"]):
             marks[column] = NEVER if ahead_ticks == _NO_DATE else tick + ahead_ticks
+            self.marked |= lane_if(ahead_ticks != _NO_DATE, column)
         for side, ahead_ticks in enumerate(frame["cap_dates"]):
             caps[side] = NEVER if ahead_ticks == _NO_DATE else (tick + ahead_ticks) * CAP_VALUES + frame["caps"][side]
         self.capped = caps[LOW] != NEVER or caps[HIGH] != NEVER
@@ -190,11 +193,9 @@ class Said(Lane):
 class News(NamedTuple):
     """What was heard. The deliveries are sorted by lane, and a frame is decoded once for all that heard it."""
 
-    lane: Indices
-    frame: Indices  # its row in `said`
-    first: Indices  # each lane's first delivery, and last their number
-    hearers: Indices  # the lanes that have any,
-    first_hearer: Indices  # and each tile's first of those, and last their number
+    lane: U32s
+    frame: U32s  # its row in `said`
+    first: U32s  # each lane's first delivery, and last their number
     said: Said
 
     @inlined
@@ -208,9 +209,8 @@ class News(NamedTuple):
         return range(self.first[tile * TILE], self.first[min((tile + 1) * TILE, len(self.first) - 1)])
 
     @inlined
-    def hearers_in(self, tile: int) -> range:
-        """Their places in `hearers`."""
-        return range(self.first_hearer[tile], self.first_hearer[tile + 1])
+    def has_reached(self, row: int) -> bool:
+        return self.first[row + 1] > self.first[row]
 
     @inlined
     def told(self, delivery: int) -> Said:
@@ -219,14 +219,13 @@ class News(NamedTuple):
 
 class Decoder:
     def __init__(self, lanes: int) -> None:
-        self._first, self._hearers = np.zeros((2, lanes + 1), np.intp)
-        self._first_hearer, self._said = np.zeros(lanes // TILE + 2, np.intp), Said(0)
+        self._first, self._said = np.zeros(lanes + 1, np.uint32), Said(0)
 
     def decode(self, heard: Heard) -> News:
         if len(heard.sent) > len(self._said):
             self._said = Said(2 * len(heard.sent))
-        lane, frame = np.empty_like(heard.lane), np.empty_like(heard.lane)
-        news = News(lane, frame, self._first, self._hearers, self._first_hearer, self._said)
+        lane, frame = np.empty(len(heard.lane), np.uint32), np.empty(len(heard.lane), np.uint32)
+        news = News(lane, frame, self._first, self._said)
         _decode(heard.lane, heard.index, heard.sent, news)
         return news
 
@@ -238,15 +237,12 @@ def _decode(lane: _HeardIndices, index: _HeardIndices, frames: _HeardFrames, new
     first = news.first
     first[:] = 0
     for row in lane:
-        first[row] += 1
-    deliveries = hearers = 0
-    for row in range(len(first) - 1):
-        news.hearers[hearers] = row
-        hearers, deliveries = hearers + (first[row] > 0), deliveries + first[row]
-        first[row], news.first_hearer[row // TILE + 1] = deliveries, hearers
-    first[-1] = deliveries
+        first[np.uint64(row)] += 1
+    deliveries = 0
+    for row in range(len(first)):
+        first[row] = deliveries = deliveries + first[row]
     for delivery in range(len(lane) - 1, -1, -1):
-        row = lane[delivery]
+        row = np.uint64(lane[delivery])
         first[row] = place = first[row] - 1
         news.lane[place], news.frame[place] = row, index[delivery]
 

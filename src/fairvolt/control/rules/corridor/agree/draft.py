@@ -5,7 +5,7 @@ Each claim must see those before it, so this is the one thing that two stages ch
 
 import numpy as np
 
-from fairvolt.compiled import F32, clip, inlined, maximum, minimum, where
+from fairvolt.compiled import F32, clip, compiled, inlined, maximum, minimum, where
 from fairvolt.control.rows import LaneState
 from fairvolt.control.rule import Lanes
 from fairvolt.control.rules.corridor.agree.caps import Caps
@@ -23,7 +23,7 @@ class Draft(LaneState):
     timetable: Timetable
     _ratio_per_s: F32
     _deferred: F32
-    _opening_ratio: F32
+    _ratio_now: F32
 
     def start(self, lanes: Lanes, terms: Terms, period_s: float) -> None:
         self.plan.start()
@@ -33,12 +33,14 @@ class Draft(LaneState):
 
     @inlined
     def ratio_now(self) -> float:
-        return self.read_ratio() if self.plan.revised else self._opening_ratio
+        return self._ratio_now
 
-    @inlined
-    def read_ratio(self) -> float:
-        """The same with no branch, for a loop over all lanes."""
-        return self._less_deferred(self._planned_now())
+    @compiled
+    def settle(self) -> None:
+        """Lets the ratios follow whatever has changed."""
+        self.plan.settle()
+        if self.plan.revised:
+            self._read(self._planned_now())
 
     @inlined
     def keep_pace(self) -> float:
@@ -51,13 +53,13 @@ class Draft(LaneState):
         excess_per_s = rise / self.timetable.period_s - self._ratio_per_s
         deferred = clip(self._deferred + excess_per_s * TICK_S, 0, abs(planned))
         self._deferred = where(self._ratio_per_s < np.inf, deferred, self._deferred)
-        self._opening_ratio = self._less_deferred(planned)
-        self.plan.note_read()
-        return self._opening_ratio
+        self._read(planned)
+        return self._ratio_now
 
     @inlined
-    def _less_deferred(self, planned: float) -> float:
-        return planned - clip(planned, -self._deferred, self._deferred)
+    def _read(self, planned: float) -> None:
+        self._ratio_now = planned - clip(planned, -self._deferred, self._deferred)
+        self.plan.note_read()
 
     @inlined
     def _planned_now(self) -> float:

@@ -1,7 +1,5 @@
 """The agreement opens a tick with the neighbors' claims, and closes it after the lane's own."""
 
-import numpy as np
-
 from fairvolt.compiled import F32, TILE, Flag, inlined, kernel, minimum, tiles, where, width
 from fairvolt.control.airtime import is_crowded
 from fairvolt.control.droop import SILENCE_S
@@ -17,8 +15,9 @@ from fairvolt.control.rules.corridor.claim.values import Claimed
 from fairvolt.control.rules.corridor.frame import News
 from fairvolt.control.rules.corridor.need.values import Needs
 from fairvolt.control.rules.corridor.options import Options
-from fairvolt.control.rules.corridor.plan import ALL_PARTS, CHARGE, GIVEN_UP, GUARD, LIMIT, RESET, TRADE, Copy, level
+from fairvolt.control.rules.corridor.plan import ALL_PARTS, CHARGE, GIVEN_UP, LIMIT, NO_PARTS, RESET, TRADE, level
 from fairvolt.control.rules.corridor.regulators.terms import Terms
+from fairvolt.control.rules.corridor.speak.values import Spoken
 from fairvolt.control.rules.corridor.thresholds import SPILL_NOTICE_TICKS, TRADE_FADE_PER_S
 from fairvolt.control.view import LaneView
 from fairvolt.units import TICK_S, TICKS_PER_S
@@ -34,10 +33,8 @@ class Agree(LaneState):
     prior: Prior
     agreed: Agreed
     _progress: Progress
-    _common: F32
     _last_ratio: F32
     _crowded: Flag
-    _unclaimed: Copy  # in a crowd: the draft before this tick's claims
 
     def __init__(self, lanes: Lanes, terms: Terms, options: Options) -> None:
         super().__init__(len(lanes.settings))
@@ -45,23 +42,24 @@ class Agree(LaneState):
         self._progress.start(lanes.settings)
         self._crowded, self._merger = is_crowded(lanes.settings), Merger()
 
-    def listen(self, view: LaneView, news: News) -> Prior:
+    def listen(self, view: LaneView, news: News, spoken: Spoken) -> Prior:
         """Moves the plan on to the present, and merges the news into it."""
-        self._listen(view, news, self._merger)
+        self._listen(view, news, spoken, self._merger)
         return self.prior
 
     @kernel
-    def _listen(self, view: LaneView, news: News, merger: Merger) -> None:
+    def _listen(self, view: LaneView, news: News, spoken: Spoken, merger: Merger) -> None:
         for tile in range(tiles(self)):
             self._keep_time(tile, view, news)
             for i in range(width(self, tile)):
                 self[tile, i]._note_prior()
             merger.merge(self.draft, news, tile)
-            for hearer in news.hearers_in(tile):
-                i = news.hearers[hearer] % TILE
-                self[tile, i]._note_merged(merger[0, i])
+            few = NONE
             for i in range(width(self, tile)):
-                self[tile, i]._note_unclaimed()
+                few |= lane_if(self[tile, i]._note_merged(merger[0, i], news, spoken[tile, i]), i)
+            while few:
+                i, few = next_of(few)
+                self[tile, i]._take_in(merger[0], news, spoken[tile, i])
 
     @inlined
     def _keep_time(self, tile: int, view: LaneView, news: News) -> None:
@@ -96,19 +94,20 @@ class Agree(LaneState):
         self.prior.traded = timetable.left(plan, TRADE, TRADE_FADE_PER_S * TICK_S)
         self.prior.reached, self.prior.lasting = progress.reached, progress.lasting
         self.prior.fallen, self.prior.calm_s = progress.fallen, progress.calm_s
-        self.prior.laggard_age_ticks, self.prior.lacking = np.inf, ALL_PARTS
 
     @inlined
-    def _note_merged(self, merger: Merger) -> None:
-        self.prior.laggard_age_ticks = merger.laggard_s * TICKS_PER_S
-        self.draft.plan.settle()
-        if self._crowded:
-            self.prior.lacking = merger.heard.lacks(self.draft.plan, self.draft.caps.key)
+    def _note_merged(self, merger: Merger, news: News, spoken: Spoken) -> bool:
+        """Says whether it has more to `_take_in`."""
+        self.prior.laggard_age_ticks, self.prior.lacking = merger.laggard_s * TICKS_PER_S, ALL_PARTS
+        self.draft.plan.open_to_claims()
+        self.draft.caps.open_to_claims()
+        return news.has_reached(self.row) & (self.draft.plan.is_unsettled() | spoken.unsaid)
 
     @inlined
-    def _note_unclaimed(self) -> None:
-        if self._crowded:
-            self._unclaimed.take(self.draft.plan, self.draft.caps.key)
+    def _take_in(self, merger: Merger, news: News, spoken: Spoken) -> None:
+        self.draft.settle()
+        if self._crowded & spoken.unsaid:
+            self.prior.lacking = merger.uncarried(self.draft, news)
 
     def step(self, view: LaneView, needs: Needs, claimed: Claimed) -> Agreed:
         self._step(view, needs, claimed)
@@ -117,15 +116,18 @@ class Agree(LaneState):
     @kernel
     def _step(self, view: LaneView, needs: Needs, claimed: Claimed) -> None:
         for tile in range(tiles(self)):
+            few = NONE
             for i in range(width(self, tile)):
                 self[tile, i]._read_plan(needs.at((tile, i)), claimed[tile, i])
-            for i in range(width(self, tile)):
+                few |= lane_if(self[tile, i]._must_look_closer(view[tile, i]), i)
+            while few:
+                i, few = next_of(few)
                 self[tile, i]._look_closer(view[tile, i], needs.at((tile, i)))
 
     @inlined
     def _read_plan(self, needs: Needs, claimed: Claimed) -> None:
         plan, timetable = self.draft.plan, self.draft.timetable
-        self._common = common = self.draft.read_ratio()
+        common = self.draft.ratio_now()
         self._progress.follow(common, common - self.prior.ratio, timetable.crossing_s, needs.voltage.fresh)
         # A withdrawn spill ends a moment later, at once for all that have heard by then.
         on_notice = (common <= -1) & (timetable.tick < plan.marks[RESET + HIGH] + SPILL_NOTICE_TICKS)
@@ -135,10 +137,16 @@ class Agree(LaneState):
         low_mark, high_mark = plan.marks[CHARGE + LOW], plan.marks[CHARGE + HIGH]
         self.agreed.recharging = (ratio > 0) & (low_mark > high_mark) | (ratio < 0) & (high_mark > low_mark)
         soon = (plan.ratio[2] != 0) & ((1 - timetable.phase) * timetable.period_s < SILENCE_S)
-        self.agreed.acting = (plan.ratio[0] != 0) | (plan.ratio[1] != 0) | plan.at_odds | soon
+        walled_in = (plan.next_guard[LOW] > 0) & (plan.next_guard[HIGH] > 0)
+        self.agreed.acting = (plan.ratio[0] != 0) | (plan.ratio[1] != 0) | plan.at_odds | soon | walled_in
         self.agreed.lean, self.agreed.crossed, self.agreed.active = plan.lean, plan.crossed, plan.active
-        self.agreed.telling, self.agreed.urgent = plan.untold, plan.urgent
+        self.agreed.telling, self.agreed.urgent, self.agreed.raised = plan.untold, plan.urgent, NO_PARTS
         plan.note_told()
+
+    @inlined
+    def _must_look_closer(self, view: LaneView) -> bool:
+        has_claimed = self.draft.plan.is_claimed | self.draft.caps.is_claimed
+        return self.agreed.recharging | self._crowded & has_claimed | view.resuming
 
     @inlined
     def _look_closer(self, view: LaneView, needs: Needs) -> None:
@@ -146,10 +154,8 @@ class Agree(LaneState):
         plan, agreed = self.draft.plan, self.agreed
         if agreed.recharging:
             self.agreed.recharging = plan.levels[agreed.ratio < 0, LIMIT, 1] < _NO_PUSH
-        if not agreed.acting:  # it may be walled in
-            self.agreed.acting = plan.levels[LOW, GUARD, 1] > 0 and plan.levels[HIGH, GUARD, 1] > 0
-        if self._crowded and agreed.telling:
-            self.agreed.raised = self._unclaimed.lacks(plan, self.draft.caps.key)
+        if self._crowded:
+            self.agreed.raised = plan.claimed_parts() | self.draft.caps.claimed_parts()
         if view.resuming:
             self._trust_output(view.held_ratio, needs)
 
@@ -160,5 +166,5 @@ class Agree(LaneState):
         After a shock the zone may have reversed meanwhile, and to count from that output would spill sun.
         """
         calm = needs.sensed.knows_no_shock() and needs.voltage.worst_pu() < BAND_PU
-        if needs.sensed.seen_ticks == 1 or (calm and abs(self._common - held_ratio) < _AGREEING_RATIO):
+        if needs.sensed.seen_ticks == 1 or (calm and abs(self.draft.ratio_now() - held_ratio) < _AGREEING_RATIO):
             self._progress.resume(held_ratio)

@@ -111,12 +111,15 @@ class Timetable(LaneState):
         self._timed_hop_s += (minimum(youngest_s, 3 * self._timed_hop_s) - self._timed_hop_s) * _FLIGHT_MEMORY
 
     @inlined
-    def follow_radio(self, plan: Plan) -> None:
-        """A lane whose frames take much longer than its zone allows for says so, and all look further ahead."""
+    def follow_radio(self, plan: Plan) -> bool:
+        """All look further ahead on a slow radio. Says whether its own frames take much longer still."""
         hop_s = self._usual_hop_s + self.left(plan, SLOW, _HOP_FADE * TICK_S)
         self.crossing_s = _RESEND_S + self._hops * hop_s
-        if self._timed_hop_s > _SLOWER_BY * hop_s + TICK_S / 2:
-            self.raise_to(plan, SLOW, _HOP_FADE * TICK_S, self._timed_hop_s - self._usual_hop_s)
+        return self._timed_hop_s > _SLOWER_BY * hop_s + TICK_S / 2
+
+    @inlined
+    def tell_of_slow_radio(self, plan: Plan) -> None:
+        self.raise_to(plan, SLOW, _HOP_FADE * TICK_S, self._timed_hop_s - self._usual_hop_s)
 
     @compiled
     def skipped_knots(self) -> int:

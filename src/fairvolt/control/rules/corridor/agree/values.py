@@ -22,7 +22,7 @@ class Prior(Lane):
     leaping: Flag  # it has just taken another clock, which voids its dates
     rolled: Flag  # its plan has moved on to another slot
     laggard_age_ticks: F64  # the age of the youngest frame whose sender is behind, or infinity
-    lacking: U64  # in a crowd: the parts of its plan that no frame of this tick carries. See `Copy.lacks`
+    lacking: U64  # if it has unsaid claims: the parts of its plan that no frame of this tick carries. See `Copy.lacks`
 
 
 class Agreed(Lane):

@@ -68,6 +68,11 @@ class Capping(LaneState):
         return claims.caps.key[side] == self._written[side] and self._written[side] != NEVER
 
     @inlined
+    def is_busy(self, claims: Claims) -> bool:
+        """Or else `step` has nothing to do."""
+        return claims.plan.at_odds | claims.caps.capped | (self._at_odds_s != 0)
+
+    @inlined
     def step(self, claims: Claims, torn: bool) -> None:
         plan, caps = claims.plan, claims.caps
         self._at_odds_s = self._at_odds_s + TICK_S if plan.at_odds and self._allowed else 0.0

@@ -6,7 +6,7 @@ import numpy as np
 
 from fairvolt.compiled import F32, Flag, cells, clip, compiled, inlined, maximum, minimum, single
 from fairvolt.control.droop import PRESSED_PU
-from fairvolt.control.reading import LOW, BySide, direction_of
+from fairvolt.control.reading import HIGH, LOW, BySide, FlagBySide, direction_of
 from fairvolt.control.rows import LaneState
 from fairvolt.control.rules.corridor.claim.claims import Claims
 from fairvolt.control.rules.corridor.need.values import Needs
@@ -28,32 +28,53 @@ _Samples = Annotated[Any, cells(np.float32, 2, _SAMPLES)]
 
 
 class Drift(LaneState):
+    """A tick is `watch`, `sample` if that says so, and `step` if one `is_seen`."""
+
     _strain_pu: _Samples
     _helped_pu: _Samples
     _pu_per_s: BySide
     _slowest_pu_per_s: F32
     _since_let_go_s: BySide
     _allowed: Flag
+    _is_due: Flag  # for a sample, in this tick
+    _is_seen: FlagBySide
 
     def start(self, settings: Array, terms: Terms) -> None:
         self._slowest_pu_per_s = np.maximum(settings["noise_pu"], _SLOWEST_PU_PER_S)  # or it may be noise
         self._allowed = terms.claims_for_drift[:]
 
     @inlined
-    def is_due(self, needs: Needs) -> bool:
-        return self._allowed and needs.sensed.age_ticks % _SAMPLE_TICKS == 0
+    def watch(self, needs: Needs) -> bool:
+        self._is_seen[LOW] = self._is_seen[HIGH] = False
+        samples = needs.sensed.age_ticks / _SAMPLE_TICKS  # no vector instruction finds a remainder
+        self._is_due = self._allowed & (samples == np.floor(samples))
+        return self._is_due
+
+    @inlined
+    def sample(self, claims: Claims) -> None:
+        if self._is_due:
+            self._look(claims, LOW)
+            self._look(claims, HIGH)
+
+    @inlined
+    def _look(self, claims: Claims, side: int) -> None:
+        needs = claims.needs
+        self._measure(needs, side)
+        # A claim on the present looks like a drift while it spreads.
+        calm = minimum(needs.prior.calm_s, needs.sensed.since_shock_s) > _SPREAD_SHARE * claims.timetable.crossing_s
+        # While the zone pushes the other way, or far from the limit, it may be a claim that is yet to be heard of.
+        near = (needs.voltage.strain_pu[side] > _NEAR_PU) & (needs.helped(side) >= 0)
+        drifts = (self._slowest_pu_per_s < self._pu_per_s[side]) & (self._pu_per_s[side] < _QUICKEST_PU_PER_S)
+        self._is_seen[side] = drifts & needs.own.able & calm & near
+
+    @inlined
+    def is_seen(self) -> bool:
+        return self._is_seen[LOW] | self._is_seen[HIGH]
 
     @compiled
     def step(self, claims: Claims) -> None:
-        """When it is due."""
-        needs = claims.needs
-        # A claim on the present looks like a drift while it spreads.
-        calm = minimum(needs.prior.calm_s, needs.sensed.since_shock_s) > _SPREAD_SHARE * claims.timetable.crossing_s
         for side in range(2):
-            self._measure(needs, side)
-            # While the zone pushes the other way, or far from the limit, it may be a claim that is yet to be heard of.
-            near = needs.voltage.strain_pu[side] > _NEAR_PU and needs.helped(side) >= 0
-            if self._slowest_pu_per_s < self._pu_per_s[side] < _QUICKEST_PU_PER_S and needs.own.able and calm and near:
+            if self._is_seen[side]:
                 self._claim(claims, side)
 
     @inlined

@@ -4,14 +4,15 @@ from typing import Annotated, Any
 
 import numpy as np
 
-from fairvolt.compiled import F32, cells, inlined, maximum, minimum, single, where
-from fairvolt.control.reading import HIGH, LOW, direction_of
+from fairvolt.compiled import F32, U8, cells, inlined, integer, maximum, minimum, single, where
+from fairvolt.control.reading import HIGH, LOW, BySide, direction_of
 from fairvolt.control.rows import LaneState
+from fairvolt.control.rules.corridor.agree.draft import Timetable
 from fairvolt.control.rules.corridor.claim.claims import Claims
-from fairvolt.control.rules.corridor.claim.recharge import LOOKOUT_RATIO, Recharge
+from fairvolt.control.rules.corridor.claim.recharge import LOOKOUT_RATIO, Recharge, is_off_target
 from fairvolt.control.rules.corridor.need.values import KEEP_PU
 from fairvolt.control.rules.corridor.options import Options
-from fairvolt.control.rules.corridor.plan import GUARD, LIMIT, SPARE_RATIO, level
+from fairvolt.control.rules.corridor.plan import GUARD, LIMIT, SPARE_RATIO, Plan, level
 from fairvolt.control.rules.corridor.regulators.values import Pushes
 from fairvolt.control.rules.corridor.thresholds import FREE_SPILL, SPILLING
 from fairvolt.units import Array
@@ -23,12 +24,16 @@ _ByRank = Annotated[Any, cells(np.float64, 2)]
 
 
 class Planning(LaneState):
-    """For one side and then the other: `consider`, `weigh` and `claim`."""
+    """Its methods are called in their order, from `begin` on for one side and then the other."""
 
     _recharge: Recharge
     _raise_gain: F32
     _spreading_gain: F32
     _release_share: F32
+    _horizon: U8
+    _far_ratio: F32  # there,
+    _earlier_ratio: F32  # and a knot before
+    _far_need: BySide  # at the limit
     # Pushes for that side.
     _now: F32
     _planned: F32  # at the horizon,
@@ -43,17 +48,34 @@ class Planning(LaneState):
         self._release_share = options.release_share
 
     @inlined
-    def consider(self, claims: Claims, side: int, common: float, charge_drift: float) -> bool:
-        """For a lane that is able to claim. Says whether it may have to."""
-        plan, far, direction = claims.plan, claims.timetable.horizon(), direction_of(side)
-        self._recharging = self._recharge.push(claims, side, direction * charge_drift, far)
-        self._now, self._before, self._planned = (
-            direction * common,
-            direction * plan.ratio[far - 1],
-            direction * plan.ratio[far],
-        )
-        floor = self._planned - LOOKOUT_RATIO if self._planned < 0 else maximum(plan.need(side, LIMIT, far), 0)
-        return claims.needs.may_need(side, floor) or claims.made_lately(side) or self._recharging > 0
+    def find_horizon(self, timetable: Timetable) -> None:
+        self._horizon = timetable.horizon()
+
+    @inlined
+    def look_ahead(self, plan: Plan) -> None:
+        """Each lane has a knot of its own, which would keep the other loops from being vectorized."""
+        far = self._horizon
+        self._earlier_ratio, self._far_ratio = plan.ratio[far - 1], plan.ratio[far]
+        self._far_need[LOW], self._far_need[HIGH] = plan.need(LOW, LIMIT, far), plan.need(HIGH, LIMIT, far)
+
+    @inlined
+    def begin(self, side: int, charge_drift: float) -> bool:
+        """Says whether it may want to `recharge`."""
+        self._recharging = -np.inf
+        return is_off_target(direction_of(side) * charge_drift)
+
+    @inlined
+    def recharge(self, claims: Claims, side: int, charge_drift: float) -> None:
+        self._recharging = self._recharge.push(claims, side, direction_of(side) * charge_drift, self._horizon)
+
+    @inlined
+    def consider(self, claims: Claims, side: int, common: float) -> bool:
+        """Says whether it may have to claim."""
+        direction = direction_of(side)
+        self._now, self._before = direction * common, direction * self._earlier_ratio
+        self._planned = planned = direction * self._far_ratio
+        floor = where(planned < 0, planned - LOOKOUT_RATIO, maximum(self._far_need[side], 0))
+        return claims.needs.may_need(side, floor) | claims.made_lately(side) | (self._recharging > 0)
 
     @inlined
     def weigh(self, claims: Claims, side: int) -> None:
@@ -72,13 +94,14 @@ class Planning(LaneState):
         self._eased[GUARD], self._eased[LIMIT] = needs.reckon(side, base, 0, release)
 
     @inlined
+    def has_need(self) -> bool:
+        """A bus that can bear the other side's push stays quiet until that push comes near what it can bear."""
+        return self._exact[GUARD] > where(self._planned < 0, self._planned - LOOKOUT_RATIO, -maximum(self._now, 0))
+
+    @inlined
     def claim(self, claims: Claims, side: int) -> None:
-        needs, now, planned = claims.needs, self._now, self._planned
+        needs, now, planned, opposed = claims.needs, self._now, self._planned, self._planned < 0
         eased = exact = Pushes(self._exact[GUARD], self._exact[LIMIT])
-        # A bus that can bear the other side's push stays quiet until that push comes near what it can bear.
-        opposed = planned < 0
-        if not exact.guard > (planned - LOOKOUT_RATIO if opposed else -maximum(now, 0)):
-            return
         if not (opposed or needs.limits.counts_on_taps):
             binds = claims.plan.levels[1 - side, GUARD, 1] > 0
             limit = exact.limit if binds else maximum(exact.limit, self._eased[LIMIT])
@@ -90,7 +113,7 @@ class Planning(LaneState):
             exact, eased = exact.at_most(1 + FREE_SPILL), eased.at_most(1 + FREE_SPILL)
         spare = minimum(SPARE_RATIO, KEEP_PU / needs.voltage.swing.inject) * (exact.guard > self._recharging)
         if opposed or eased.guard > 0:
-            _bid(claims, side, exact, eased, spare, claims.timetable.horizon())
+            _bid(claims, side, exact, eased, spare, integer(self._horizon))
 
 
 @inlined

@@ -2,7 +2,7 @@
 
 import numpy as np
 
-from fairvolt.compiled import F32, compiled, inlined, minimum, single
+from fairvolt.compiled import F32, compiled, inlined, minimum
 from fairvolt.control.rows import LaneState
 from fairvolt.control.rules.corridor.claim.claims import Claims
 from fairvolt.control.rules.corridor.options import Options
@@ -16,6 +16,11 @@ _RECHARGE_GAIN = 25.0  # a gentler one saves nothing, since the vars for each kW
 _CHARGE_FADE_PER_S = 0.0002  # slow enough for rare renewals, and quick enough to fit a frame
 
 
+@inlined
+def is_off_target(drift: float) -> bool:
+    return drift > _RECHARGE_DEADBAND
+
+
 class Recharge(LaneState):
     _most: F32
     _harmless: F32
@@ -26,13 +31,9 @@ class Recharge(LaneState):
         # A whole level, since a claim is rounded up to one.
         self._harmless = VALUE[VALUE.searchsorted(harmless, "right") - 1].clip(VALUE[VALUE > 0].min())
 
-    @inlined
+    @compiled
     def push(self, claims: Claims, side: int, drift: float, far: int) -> float:
         """The battery furthest from its target asks for a gentle push, while the opposite ones are nearer theirs."""
-        return single(self._push(claims, side, drift, far) if drift > _RECHARGE_DEADBAND else -np.inf)
-
-    @compiled
-    def _push(self, claims: Claims, side: int, drift: float, far: int) -> float:
         needs, plan, timetable, fade = claims.needs, claims.plan, claims.timetable, _CHARGE_FADE_PER_S * TICK_S
         if drift > timetable.left(plan, CHARGE + side, fade):
             timetable.raise_to(plan, CHARGE + side, fade, drift + _RECHARGE_DEADBAND / 2)

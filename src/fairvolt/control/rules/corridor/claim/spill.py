@@ -58,6 +58,11 @@ class Spill(LaneState):
         return spilling
 
     @inlined
+    def may_be_leased(self, claims: Claims) -> bool:
+        """For a loop over all lanes."""
+        return self._leased & ((claims.plan.next_guard[HIGH] >= _SPILLING_LEVEL) | claims.plan.is_unsettled())
+
+    @inlined
     def is_leased(self, claims: Claims) -> bool:
         return self._leased and claims.plan.levels[HIGH, GUARD, 1] >= _SPILLING_LEVEL
 

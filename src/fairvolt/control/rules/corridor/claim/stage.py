@@ -2,6 +2,7 @@
 
 from fairvolt.compiled import Flag, compiled, inlined, kernel, tiles, width
 from fairvolt.control.droop import SILENCE_S
+from fairvolt.control.few import NONE, lane_if, next_of
 from fairvolt.control.reading import HIGH, LOW
 from fairvolt.control.rows import LaneState
 from fairvolt.control.rule import Lanes
@@ -18,6 +19,7 @@ from fairvolt.control.rules.corridor.claim.urgent import (
     Pressing,
     claim_anew,
     is_pressed,
+    is_pushed_toward_limit,
     object_to,
     resume,
     take_over,
@@ -51,6 +53,7 @@ class Claim(LaneState):
     _conflict: Conflict
     # In this tick.
     _stirred: Flag  # it may have cause to claim the present
+    _is_busy: Flag  # or any other claim that `_open` makes
     _surveyed: Flag  # a conflict
     _plans: Flag
     _bids: Flag
@@ -93,48 +96,85 @@ class Claim(LaneState):
     def _open(
         self, tile: int, view: LaneView, news: News, needs: Needs, draft: Draft, links: Links, unheard: Unheard
     ) -> None:
-        lanes = range(width(self, tile))
+        lanes, few, any_samples = range(width(self, tile)), NONE, False
         for i in lanes:
-            self[tile, i]._begin(self._claims_at((tile, i), needs, draft))
+            few |= lane_if(needs.prior[tile, i].leaping | needs.limits[tile, i].giving_up, i)
+            any_samples |= self[tile, i]._drift.watch(needs.at((tile, i)))
+        while few:
+            i, few = next_of(few)
+            self[tile, i]._begin(needs.at((tile, i)), draft[tile, i])
+        if any_samples:
+            for i in lanes:
+                self[tile, i]._drift.sample(self._claims_at((tile, i), needs, draft))
         for i in lanes:
             self[tile, i]._watch(self._claims_at((tile, i), needs, draft), view[tile, i])
         for i in lanes:
+            few |= lane_if(self[tile, i]._is_busy, i)
+        while few:
+            i, few = next_of(few)
             lane, claims = self[tile, i], self._claims_at((tile, i), needs, draft)
             if lane._stirred or lane._spill.is_leased(claims):
                 lane._claim_present(claims, view[tile, i], news, links, unheard)
             claim_anew(claims)
-            if lane._drift.is_due(claims.needs):
+            if lane._drift.is_seen():
                 lane._drift.step(claims)
             lane._survey(claims)
 
     @compiled
     def _close(self, tile: int, view: LaneView, needs: Needs, draft: Draft) -> None:
-        any_plans = False
-        for i in range(width(self, tile)):
+        lanes, few, any_plans = range(width(self, tile)), NONE, False
+        for i in lanes:
+            claims = self._claims_at((tile, i), needs, draft)
+            few |= lane_if(self[tile, i]._may_take_sides(claims) | _has_cause_to_object(claims, draft[tile, i]), i)
+            any_plans |= _is_due_to_plan(claims.needs)
+        while few:
+            i, few = next_of(few)
             claims = self._claims_at((tile, i), needs, draft)
             self[tile, i]._take_sides(claims)
-            if claims.needs.own.able:
-                _object(claims, draft[tile, i])
-            any_plans |= self[tile, i]._begin_planning(claims)
+            draft[tile, i].settle()
+            if _has_cause_to_object(claims, draft[tile, i]):
+                object_to(claims, draft[tile, i].ratio_now())
+                draft[tile, i].settle()
         if any_plans:
-            for side in range(2):
-                self._plan_ahead(tile, side, view, needs, draft)
-            for i in range(width(self, tile)):
-                draft[tile, i].plan.settle()
+            self._plan(tile, view, needs, draft)
+
+    @inlined
+    def _plan(self, tile: int, view: LaneView, needs: Needs, draft: Draft) -> None:
+        lanes, few = range(width(self, tile)), NONE
+        for i in lanes:
+            few |= lane_if(self[tile, i]._begin_planning(self._claims_at((tile, i), needs, draft)), i)
+        while few:
+            i, few = next_of(few)
+            draft[tile, i].timetable.tell_of_slow_radio(draft[tile, i].plan)
+        for i in lanes:
+            self[tile, i]._planning.look_ahead(draft[tile, i].plan)
+        for side in range(2):
+            self._plan_ahead(tile, side, view, needs, draft)
+        for i in lanes:
+            few |= lane_if(draft[tile, i].plan.is_unsettled(), i)
+        while few:
+            i, few = next_of(few)
+            draft[tile, i].settle()
 
     @inlined
     def _plan_ahead(self, tile: int, side: int, view: LaneView, needs: Needs, draft: Draft) -> None:
-        lanes, any_bids = range(width(self, tile)), False
+        lanes, few, any_bids = range(width(self, tile)), NONE, False
         for i in lanes:
-            any_bids |= self[tile, i]._consider(
-                self._claims_at((tile, i), needs, draft), side, view[tile, i], draft[tile, i]
-            )
-        if any_bids:
-            for i in lanes:
-                self[tile, i]._planning.weigh(self._claims_at((tile, i), needs, draft), side)
-            for i in lanes:
-                if self[tile, i]._bids:
-                    self[tile, i]._planning.claim(self._claims_at((tile, i), needs, draft), side)
+            few |= lane_if(self[tile, i]._planning.begin(side, view[tile, i].charge_drift) & self[tile, i]._plans, i)
+        while few:
+            i, few = next_of(few)
+            self[tile, i]._planning.recharge(self._claims_at((tile, i), needs, draft), side, view[tile, i].charge_drift)
+        for i in lanes:
+            any_bids |= self[tile, i]._consider(self._claims_at((tile, i), needs, draft), side, draft[tile, i])
+        if not any_bids:
+            return
+        for i in lanes:
+            self[tile, i]._planning.weigh(self._claims_at((tile, i), needs, draft), side)
+        for i in lanes:
+            few |= lane_if(self[tile, i]._bids & self[tile, i]._planning.has_need(), i)
+        while few:
+            i, few = next_of(few)
+            self[tile, i]._planning.claim(self._claims_at((tile, i), needs, draft), side)
 
     @inlined
     def _claims_at(self, place: tuple[int, int], needs: Needs, draft: Draft) -> Claims:
@@ -143,12 +183,12 @@ class Claim(LaneState):
         )
 
     @inlined
-    def _begin(self, claims: Claims) -> None:
-        if claims.needs.prior.leaping:
+    def _begin(self, needs: Needs, draft: Draft) -> None:
+        if needs.prior.leaping:
             self.claimed.led_tick[0] = self.claimed.led_tick[1] = NEVER
-        if claims.needs.limits.giving_up:
-            claims.timetable.raise_to(claims.plan, GIVEN_UP, TICK_S, GIVEN_UP_S)
-            claims.plan.settle()
+        if needs.limits.giving_up:
+            draft.timetable.raise_to(draft.plan, GIVEN_UP, TICK_S, GIVEN_UP_S)
+            draft.settle()
 
     @inlined
     def _watch(self, claims: Claims, view: LaneView) -> None:
@@ -157,6 +197,8 @@ class Claim(LaneState):
         strained = self._spill.watch(claims) | is_pressed(claims, LOW) | is_pressed(claims, HIGH)
         shaken = (claims.needs.sensed.since_shock_s < LAPSE_S) | (claims.needs.effort.vain_reflex > 0)
         self._stirred = strained | shaken | view.resuming | (view.silent_s > LAPSE_S)
+        is_busy = self._stirred | self._spill.may_be_leased(claims) | claims.needs.own.able & claims.plan.is_voided()
+        self._is_busy, self._surveyed = is_busy | self._drift.is_seen() | self._conflict.is_open(claims), False
 
     @compiled
     def _claim_present(self, claims: Claims, view: LaneView, news: News, links: Links, unheard: Unheard) -> None:
@@ -176,32 +218,39 @@ class Claim(LaneState):
             self._conflict.survey(claims, self._capping)
 
     @inlined
+    def _may_take_sides(self, claims: Claims) -> bool:
+        return self._conflict.is_open(claims) | self._capping.is_busy(claims) | claims.plan.is_unsettled()
+
+    @inlined
     def _take_sides(self, claims: Claims) -> None:
         if self._conflict.is_open(claims):
             self._conflict.lean(claims)
             self.claimed.traded = self._conflict.trade.vars
         self._capping.step(claims, self._conflict.torn)
-        claims.plan.settle()
 
     @inlined
     def _begin_planning(self, claims: Claims) -> bool:
-        """Says whether that is due."""
-        due = claims.needs.sensed.age_ticks % _PLANNING_TICKS == 0
-        if due:
-            claims.timetable.follow_radio(claims.plan)
+        """Says whether it has a slow radio to tell of."""
+        due = _is_due_to_plan(claims.needs)
+        is_slow = due and claims.timetable.follow_radio(claims.plan)
         self._plans = due & claims.needs.own.able
-        return due
+        self._planning.find_horizon(claims.timetable)
+        return is_slow
 
     @inlined
-    def _consider(self, claims: Claims, side: int, view: LaneView, draft: Draft) -> bool:
-        self._bids = self._plans and self._planning.consider(claims, side, draft.ratio_now(), view.charge_drift)
+    def _consider(self, claims: Claims, side: int, draft: Draft) -> bool:
+        self._bids = self._plans & self._planning.consider(claims, side, draft.ratio_now())
         return self._bids
 
 
 @inlined
-def _object(claims: Claims, draft: Draft) -> None:
+def _is_due_to_plan(needs: Needs) -> bool:
+    return needs.sensed.age_ticks % _PLANNING_TICKS == 0
+
+
+@inlined
+def _has_cause_to_object(claims: Claims, draft: Draft) -> bool:
     """What a bus can bear shows better and better as an unplanned change arrives."""
-    prior, common = claims.needs.prior, draft.ratio_now()
-    if abs(common - prior.ratio) > SPARE_RATIO or prior.calm_s < SILENCE_S:
-        object_to(claims, common)
-        claims.plan.settle()
+    needs, common = claims.needs, draft.ratio_now()
+    is_unplanned = (abs(common - needs.prior.ratio) > SPARE_RATIO) | (needs.prior.calm_s < SILENCE_S)
+    return needs.own.able & is_unplanned & is_pushed_toward_limit(needs, common)

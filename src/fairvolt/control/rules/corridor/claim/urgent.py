@@ -204,13 +204,18 @@ def _claim_anew(claims: Claims, side: int) -> None:
 
 
 @inlined
+def is_pushed_toward_limit(needs: Needs, common: float) -> bool:
+    strain_pu = needs.voltage.strain_pu
+    return (common < 0) & (strain_pu[LOW] > _TELLING_PU) | (common > 0) & (strain_pu[HIGH] > _TELLING_PU)
+
+
+@inlined
 def object_to(claims: Claims, common: float) -> None:
-    """The ratio has just left its plan. A bus that it would push out says at once what it can bear."""
+    """The ratio has just left its plan. A bus that `is_pushed_toward_limit` says at once what it can bear."""
     side = LOW if common < 0 else HIGH
-    if abs(common) > 0 and claims.needs.voltage.strain_pu[side] > _TELLING_PU:
-        # A side that asks for everything will take all that it is offered, and no offer ends that conflict.
-        # Otherwise, in a wide zone, much of the change has come before the news of it.
-        insatiable = claims.plan.need(1 - side, LIMIT, 0) >= RATIO_LIMIT
-        pushes = claims.need_now(side, 1.0 if insatiable else 1.25 + claims.timetable.crossing_s / 10)
-        if pushes.limit > -abs(common):
-            claims.make_now(side, pushes)
+    # A side that asks for everything will take all that it is offered, and no offer ends that conflict.
+    # Otherwise, in a wide zone, much of the change has come before the news of it.
+    insatiable = claims.plan.need(1 - side, LIMIT, 0) >= RATIO_LIMIT
+    pushes = claims.need_now(side, 1.0 if insatiable else 1.25 + claims.timetable.crossing_s / 10)
+    if pushes.limit > -abs(common):
+        claims.make_now(side, pushes)

@@ -36,8 +36,12 @@ class IdleSpill(LaneState):
         self._arriving_s = np.where(terms.judges_spill, arriving_s, inf)
 
     @inlined
+    def is_busy(self, reached: float) -> bool:
+        return (reached < -SPILLING) | (self._recall_s > 0) | (self.distrust_s > 0)
+
+    @inlined
     def step(self, voltage: Voltage, reached: float) -> None:
-        if not ((reached < -SPILLING) | (self._recall_s > 0) | (self.distrust_s > 0)):
+        if not self.is_busy(reached):
             return
         swing, push, strain_pu = voltage.swing, -reached, voltage.strain_pu[HIGH]
         by_spill_pu = voltage.spilled_pu(push)

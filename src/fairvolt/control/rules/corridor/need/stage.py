@@ -53,9 +53,12 @@ class Need(LaneState):
         self, view: LaneView, prior: Prior, effort: Effort, sensed: Sensed, limits: Limits, unshown: Floats
     ) -> None:
         for tile in range(tiles(self)):
-            lanes = range(width(self, tile))
+            lanes, any_spill = range(width(self, tile)), False
             for i in lanes:
-                self[tile, i]._idle_spill.step(limits[tile, i].heeded, prior[tile, i].reached)
+                any_spill |= self[tile, i]._idle_spill.is_busy(prior[tile, i].reached)
+            if any_spill:
+                for i in lanes:
+                    self[tile, i]._idle_spill.step(limits[tile, i].heeded, prior[tile, i].reached)
             for i in lanes:
                 at = tile, i
                 self[at]._time_spells(view[at], effort[at], sensed[at], limits[at].heeded)

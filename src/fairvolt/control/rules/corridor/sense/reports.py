@@ -33,7 +33,7 @@ class Reports(LaneState):
     voided_by = ("zone",)
 
     reported: Flag  # ever
-    _heard_pu: Annotated[Any, cells(np.float32, 2, together=True)]  # the lowest and the highest in this tick
+    _heard_pu: Annotated[Any, cells(np.float32, 2)]  # the lowest and the highest in this tick
     _recent_pu: _Kept  # the most that any has reported lately,
     _earlier_pu: _Kept  # and in the spell before. At first none bears anything out
     _spell_ticks: I32

@@ -18,6 +18,7 @@ from fairvolt.compiled import (
     where,
     width,
 )
+from fairvolt.control.few import NONE, lane_if, next_of
 from fairvolt.control.reading import BAND_PU, HIGH, LOW, BySide
 from fairvolt.control.rows import LaneState
 from fairvolt.control.rule import Lanes
@@ -86,9 +87,10 @@ class Sense(LaneState):
         roofs_sun: Annotated[Array, array_of(np.float32, 2)],
     ) -> None:
         for tile in range(tiles(self)):
-            lanes = range(width(self, tile))
-            for delivery in range(news.first[tile * TILE], news.first[tile * TILE + width(self, tile)]):
-                self[news.lane[delivery]]._hear(news.told(delivery), view[news.lane[delivery]])
+            lanes, few = range(width(self, tile)), NONE
+            for delivery in news.in_tile(tile):
+                i = news.lane[delivery] % TILE
+                self[tile, i]._hear(news.told(delivery), view[tile, i])
             for i in lanes:
                 self[tile, i]._testify()
             for i in lanes:
@@ -100,8 +102,10 @@ class Sense(LaneState):
             for i in lanes:
                 self[tile, i]._follow_neighbors(view[tile, i], spoken[tile, i])
             for i in lanes:
-                if self[tile, i]._sun_news.wanted:
-                    self[tile, i]._sun_news.step(view[tile, i], roofs_sun)
+                few |= lane_if(self[tile, i]._sun_news.wanted, i)
+            while few:
+                i, few = next_of(few)
+                self[tile, i]._sun_news.step(view[tile, i], roofs_sun)
             for i in lanes:
                 self[tile, i]._testify()
             for i in lanes:

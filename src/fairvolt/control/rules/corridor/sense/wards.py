@@ -62,6 +62,8 @@ class Wards(LaneState):
 
     @inlined
     def hear(self, said: Said) -> None:
+        if not (self.is_ward(LOW, said) | self.is_ward(HIGH, said) | (said.called | said.name != 0)):
+            return
         for side in range(2):
             if self.is_ward(side, said) and said.v_pu > 0:
                 self._told_pu[side] = said.v_pu

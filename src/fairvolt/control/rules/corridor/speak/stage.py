@@ -112,9 +112,14 @@ class Speak(LaneState):
 
     @inlined
     def _hear(self, said: Said, links: Links, sensed: Sensed) -> None:
-        sending = self._sending
-        sending.hear(said.sender_bit, said.beacon)
+        self._sending.hear(said.sender_bit, said.beacon)
         self._corrected |= said.corrects
+        if (said.called != 0) | said.asks:
+            self._hear_request(said, links, sensed)
+
+    @inlined
+    def _hear_request(self, said: Said, links: Links, sensed: Sensed) -> None:
+        sending = self._sending
         self._vouching.hear(said, links[self.row], sending.beacons.serving & sending.crowded)
         if said.called == self._name:
             sending.answer(True, sensed.age_ticks)
@@ -164,7 +169,7 @@ class Speak(LaneState):
 
     @inlined
     def _prepare(self, known: _Known) -> bool:
-        self.spoken.called = NOBODY
+        self.spoken.called, self.spoken.unsaid = NOBODY, self._unsaid.any()
         return self._sending.prepare(self._motives(known), known.sensed.age_ticks)
 
     @compiled
