@@ -10,6 +10,7 @@ from fairvolt.compiled import Indices, array_of, kernel
 from fairvolt.control.airtime import CROWDED_S, is_crowded, voice_dice
 from fairvolt.control.frames import Delivery, Zones
 from fairvolt.control.measured import U32s
+from fairvolt.control.rows import copied
 from fairvolt.control.settings import Fleet
 from fairvolt.units import TICKS_PER_S, Array
 
@@ -63,7 +64,7 @@ def _note_names(
 
 
 def _among(fleet: Fleet, at: Array, radios: Array, peers: Array) -> Fleet:
-    settings = fleet.settings.copy()
+    settings = copied(fleet.settings)
     was_crowded = is_crowded(settings)[at]
     by_lot = chance.uniform(voice_dice(settings[at], "census"), 0) * peers < _CANDIDATES
     settings["beacon"][at] &= was_crowded | by_lot

@@ -66,6 +66,7 @@ class Device(Lane):
         self.has_panels = np.where((settings["kind"] == SOLAR) & (settings["kw"] > 0), 1, np.nan)
         self.mid_band_pu = settings["band_pu"].mean(axis=1)
         self.soc_target = np.where(np.isnan(settings["soc_target"]), settings["soc"], settings["soc_target"])
+        self.follow_owners(settings, False, 0.0, np.inf, False)
 
     def follow_owners(
         self, settings: Array, has_job: Array | bool, floor: Array | float, ceiling: Array | float, vars_first: bool

@@ -8,6 +8,7 @@ import numpy as np
 
 from fairvolt.control.facts.fact import Fact, Key
 from fairvolt.control.frames import Delivery
+from fairvolt.control.rows import copied, differing
 from fairvolt.control.settings import NOBODY, Fleet, WireMap
 from fairvolt.units import Array
 
@@ -33,7 +34,7 @@ class Following:
             return None
         self._moved |= news
         fleet = self._refit(present, news)
-        same = fleet.settings.tobytes() == present.settings.tobytes() and np.array_equal(fleet.relays, present.relays)
+        same = not differing(fleet.settings, present.settings).any() and np.array_equal(fleet.relays, present.relays)
         return None if same else fleet
 
     def without_strays(self, heard: Delivery, differing: Array) -> Delivery:
@@ -53,7 +54,7 @@ class Following:
         return self._refit(commissioned, self._moved) if self._moved else commissioned
 
     def _refit(self, fleet: Fleet, devices: Iterable[int]) -> Fleet:
-        alike, settings, relays = defaultdict(list), fleet.settings.copy(), fleet.relays.copy()
+        alike, settings, relays = defaultdict(list), copied(fleet.settings), fleet.relays.copy()
         for device in sorted(devices):
             alike[self.map_of(device), self._moved[device]].append(device)
         for (wires, moved), ids in alike.items():

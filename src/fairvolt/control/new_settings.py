@@ -9,54 +9,88 @@ from typing import Any, NamedTuple
 import numpy as np
 
 from fairvolt.compiled import Column, Lane
-from fairvolt.control.rows import RowState, is_field, whole
-from fairvolt.control.rule import Lanes, Rule
+from fairvolt.control.rows import RowState, differing, is_field, taken
+from fairvolt.control.rule import Lanes
 from fairvolt.control.settings import NOBODY, Fleet
-from fairvolt.control.whole_lanes import cell_groups, copy_lanes, gathered, scatter
+from fairvolt.control.whole_lanes import cell_groups, copy_lanes, gathered, replace_lanes, scatter
 from fairvolt.units import Array
 
 _RECORDED = ("id", "kind", "kva", "kw", "kwh", "soc")  # durable records count from these
 
 
-class _Match(NamedTuple):
-    """The rows that go on: where they were and are, and their settings before and after."""
+class Built(NamedTuple):
+    state: RowState
+    lanes: Lanes  # for which it was
 
-    old_rows: Array
+
+class _Match(NamedTuple):
+    """The lanes that go on with other settings: where they are in each state, and those settings before and after."""
+
+    running_rows: Array
+    first_rows: Array
     rows: Array
     old_settings: Array
     settings: Array
 
 
 def changed_rows(old: Fleet, new: Fleet) -> Array:
-    """Refuses what new settings cannot bring."""
+    """Whether each has other settings. Refuses what those cannot bring."""
     if not np.array_equal(old.neighbors, new.neighbors):
         raise ValueError("new settings must be for the same devices, with the same links")
+    changed = differing(old.settings, new.settings)
     for name in _RECORDED:
-        if _differs(old.settings[name], new.settings[name]).any():
+        if _differs(old.settings[name][changed], new.settings[name][changed]).any():
             raise ValueError(f"new settings cannot change a device's {name}")
-    changed = _rows_differ(old.settings, new.settings)
-    if old.regulating is None or new.regulating is None:
-        return changed
-    return changed | (old.regulating.dtype != new.regulating.dtype or _rows_differ(old.regulating, new.regulating))
+    return changed
 
 
-def carry_rule(running: Rule, first: Rule, new: Rule) -> None:
-    """Lets `new` go on from `running`, which began as `first`. A relay's lane for another zone is a new one."""
-    _, old_rows, rows = np.intersect1d(_names(running.lanes), _names(new.lanes), return_indices=True)
-    _carry(running, first, new, _Match(old_rows, rows, running.lanes.settings[old_rows], new.lanes.settings[rows]))
+def changed_roles(old: Fleet, new: Fleet) -> Array | bool:
+    """The same for their parts in the members' layer."""
+    assert old.regulating is not None and new.regulating is not None
+    return old.regulating.dtype != new.regulating.dtype or _rows_differ(old.regulating, new.regulating)
 
 
-def carry_rows(running: RowState, first: RowState, new: RowState, old_fleet: Fleet, fleet: Fleet) -> None:
-    """The same, for state that has a row for each controller."""
-    rows = np.arange(len(fleet))
-    _carry(running, first, new, _Match(rows, rows, old_fleet.settings, fleet.settings))
+def carry(running: Built, first: Built, new: Built) -> None:
+    """Lets `new` go on from `running`. Lanes with other settings began as in `first`, and the rest are only copied.
+
+    A relay's lane for another zone is a new one.
+    """
+    names, running_rows, rows = np.intersect1d(_names(running.lanes), _names(new.lanes), True, True)
+    _, at, first_rows = np.intersect1d(names, _names(first.lanes), True, True)
+    settings = taken(first.lanes.settings, first_rows), taken(new.lanes.settings, rows[at])
+    match = _Match(running_rows[at], first_rows, rows[at], *settings)
+    _carry_parts(running.state, first.state, new.state, match, (np.delete(running_rows, at), np.delete(rows, at)))
 
 
-def _carry(running: RowState, first: RowState, new: RowState, whole_match: _Match) -> None:
-    """Most rows keep their settings, and are only copied."""
-    differs = whole(whole_match.old_settings) != whole(whole_match.settings)
-    kept = whole_match.old_rows[~differs], whole_match.rows[~differs]
-    _carry_parts(running, first, new, _Match(*(column[differs] for column in whole_match)), kept)
+def are_alike(first: RowState, new: RowState) -> bool:
+    """In what holds for a whole batch, such as the width of a table or whether any lane needs some step."""
+    return all(
+        are_alike(getattr(first, name), part)
+        if isinstance(part, RowState)
+        else _trait(getattr(first, name)) == _trait(part)
+        for name, part in vars(new).items()
+        if type(part) is not Column
+    )
+
+
+def _trait(part: Any) -> Any:
+    return part.shape if isinstance(part, np.ndarray) else part if np.isscalar(part) else None
+
+
+def implant(running: Any, count: int, rows: Array, new: Any) -> None:
+    """All lanes of `new` take the place of those `rows`, of `count`."""
+    if isinstance(new, Lane) and (len(running), len(new)) == (count, len(rows)):
+        replace_lanes(running, rows, new)
+    _implant_others(running, count, rows, new)
+
+
+def _implant_others(running: Any, count: int, rows: Array, new: Any) -> None:
+    """All but the cells in its tiles."""
+    for name, part in vars(new).items():
+        if isinstance(part, RowState | Lane):
+            (_implant_others if is_field(new, name) else implant)(getattr(running, name), count, rows, part)
+        elif isinstance(part, np.ndarray):
+            getattr(running, name)[rows, *map(slice, part.shape[1:])] = part
 
 
 def _carry_parts(
@@ -65,26 +99,38 @@ def _carry_parts(
     """A part that `is_tiled` has had its cells carried with those of the whole."""
     for setting in new.voided_by:
         same = ~_rows_differ(match.old_settings[setting], match.settings[setting])
-        match = match if same.all() else _Match(*(column[same] for column in match))
+        match = match if same.all() else _Match(*(taken(column, same) for column in match))
     if isinstance(new, Lane) and not is_tiled:
         _carry_cells(running, first, new, match, kept)
     for name, fresh in vars(new).items():
         if isinstance(fresh, RowState):
             _carry_parts(getattr(running, name), getattr(first, name), fresh, match, kept, is_field(new, name))
         elif isinstance(fresh, np.ndarray | Column) and not is_field(new, name):
-            follows_settings = _differs(getattr(first, name)[match.old_rows], fresh[match.rows])
-            fresh[match.rows] = np.where(follows_settings, fresh[match.rows], getattr(running, name)[match.old_rows])
-            fresh[kept[1]] = getattr(running, name)[kept[0]]
+            values = fresh[match.rows]
+            began = _laid_over(values, getattr(first, name)[match.first_rows])
+            now = _laid_over(values, getattr(running, name)[match.running_rows])
+            fresh[match.rows] = np.where(_differs(began, values), values, now)
+            if len(kept[0]):
+                fresh[kept[1]] = getattr(running, name)[kept[0]]
+
+
+def _laid_over(values: Array, others: Array) -> Array:
+    """A table is as wide as its batch's widest row needs."""
+    values, shared = values.copy(), tuple(map(slice, map(min, values.shape, others.shape)))
+    values[shared] = others[shared]
+    return values
 
 
 def _carry_cells(running: Any, first: Any, new: Any, match: _Match, kept: tuple[Array, Array]) -> None:
-    fresh, began, now = gathered(new, match.rows), gathered(first, match.old_rows), gathered(running, match.old_rows)
+    fresh, began = gathered(new, match.rows), gathered(first, match.first_rows)
+    now = gathered(running, match.running_rows)
     for size, group in cell_groups(new).items():
         is_taken = fresh[size] != began[size]
         for setting, cells in group.voided_by.items():
             is_taken |= _rows_differ(match.old_settings[setting], match.settings[setting])[:, None] & cells
         fresh[size] = np.where(is_taken, fresh[size], now[size])
-    copy_lanes(running, kept[0], new, kept[1])
+    if len(kept[0]):
+        copy_lanes(running, kept[0], new, kept[1])
     scatter(new, match.rows, fresh)
 
 

@@ -1,6 +1,7 @@
 """Saving and restoring some rows of a batch, which is how a single controller freezes or starts afresh."""
 
 from functools import cache
+from math import gcd
 from typing import Any, ClassVar
 
 import numpy as np
@@ -17,6 +18,21 @@ _CELLS = "its cells"
 def whole(rows: Array) -> Array:
     """A view of structured rows that NumPy copies whole, not field by field."""
     return rows.view(_bytes_type(rows.itemsize))
+
+
+def taken(rows: Array, at: Any) -> Array:
+    """As `rows[at]`, which for structured rows takes ten times as long."""
+    return whole(rows)[at].view(rows.dtype)
+
+
+def copied(rows: Array) -> Array:
+    return whole(rows).copy().view(rows.dtype)
+
+
+def differing(rows: Array, others: Array) -> Array:
+    """Whether each structured row has other bytes."""
+    word = np.dtype((f"u{gcd(rows.itemsize, 8)}", (rows.itemsize // gcd(rows.itemsize, 8),)))
+    return np.asarray((whole(rows).view(word) != whole(others).view(word)).any(axis=1))
 
 
 @cache

@@ -70,6 +70,8 @@ class Rule(RowState, ABC):
 
     shares_settings: ClassVar[bool] = False  # it never writes to them, which saves a copy of 0.5 kB a lane
 
+    refits_in_place: ClassVar[bool] = False  # new settings for a few lanes need no new batch: see `new_settings`
+
     def __init__(self, lanes: Lanes) -> None:
         self.lanes = lanes
         self._blank = np.zeros(len(lanes.settings), self.frame_type())

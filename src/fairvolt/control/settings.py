@@ -7,6 +7,7 @@ from typing import Protocol
 import numpy as np
 
 from fairvolt.control.facts.fact import Fact, Key
+from fairvolt.control.rows import taken
 from fairvolt.units import RATIO_LIMIT, V_HIGH_PU, V_LOW_PU, Array
 
 NOBODY = np.uint32(0xFFFFFFFF)
@@ -161,7 +162,7 @@ class Fleet:
         return len(self.settings)
 
     def take(self, rows: Array) -> "Fleet":
-        regulating = None if self.regulating is None else self.regulating[rows]
+        regulating = None if self.regulating is None else taken(self.regulating, rows)
         zones = set(self.settings["zone"][rows].tolist()) if self.maps else set()
         maps = tuple(each for each in self.maps if not zones.isdisjoint(each.zones.tolist()))
-        return Fleet(self.settings[rows], self.neighbors[rows], self.relays[rows], regulating, maps)
+        return Fleet(taken(self.settings, rows), self.neighbors[rows], self.relays[rows], regulating, maps)

@@ -20,25 +20,27 @@ class Group(NamedTuple):
     voided_by: dict[str, Array]  # for each setting, whether a change of it voids each cell
 
 
-def _fields(state: type, at: int = 0, voided_by: tuple[str, ...] = ()) -> Iterator[tuple[int, Cells, tuple[str, ...]]]:
+def _fields(
+    state: type, only_state: bool = True, at: int = 0, voided_by: tuple[str, ...] = ()
+) -> Iterator[tuple[int, Cells, tuple[str, ...]]]:
     """Each with its offset. A part that is a plain `Lane` holds no state."""
     voided_by += getattr(state, "voided_by", ())
     for offset, kind in layout(state).fields.values():
         if isinstance(kind, Cells):
             yield at + offset, kind, voided_by
-        elif hasattr(kind, "voided_by"):
-            yield from _fields(kind, at + offset, voided_by)
+        elif hasattr(kind, "voided_by") or not only_state:
+            yield from _fields(kind, only_state, at + offset, voided_by)
 
 
-def cell_groups(batch: Any) -> dict[int, Group]:
+def cell_groups(batch: Any, only_state: bool = True) -> dict[int, Group]:
     """By size."""
-    return _cell_groups(batch.__class__)
+    return _cell_groups(batch.__class__, only_state)
 
 
 @cache
-def _cell_groups(state: type) -> dict[int, Group]:
+def _cell_groups(state: type, only_state: bool) -> dict[int, Group]:
     found: dict[int, list[tuple[int, int, tuple[str, ...]]]] = {}
-    for offset, kind, voided_by in _fields(state):
+    for offset, kind, voided_by in _fields(state, only_state):
         size, count = kind.dtype.itemsize, prod(kind.shape)
         step, gap = (count, 1) if kind.together else (1, TILE)
         found.setdefault(size, []).extend((offset // size + cell * gap, step, voided_by) for cell in range(count))
@@ -59,6 +61,13 @@ def gathered(batch: Lane, rows: Array) -> dict[int, Array]:
 def scatter(batch: Lane, rows: Array, cells: dict[int, Array]) -> None:
     for size, flat, index in _places(batch, rows):
         flat[index] = cells[size]
+
+
+def replace_lanes(batch: Lane, rows: Array, source: Lane) -> None:
+    """By all of the source's, also in the parts that hold no state."""
+    places = _places(batch, rows, only_state=False), _places(source, np.arange(len(source)), only_state=False)
+    for (_, ours, index), (_, theirs, their_index) in zip(*places, strict=True):
+        ours[index] = theirs.take(their_index)
 
 
 def copy_lanes(source: Any, source_rows: Array, batch: Any, rows: Array) -> None:
@@ -83,9 +92,9 @@ def _spans(state: type) -> list[tuple[int, int]]:
     return spans
 
 
-def _places(batch: Lane, rows: Array) -> Iterator[tuple[int, Array, Array]]:
+def _places(batch: Lane, rows: Array, only_state: bool = True) -> Iterator[tuple[int, Array, Array]]:
     storage, offset, count = vars(batch)["_place"]
     tile, lane = np.divmod(np.arange(count)[rows][:, None], TILE)
     start = tile * storage.shape[1] + offset
-    for size, group in cell_groups(batch).items():
+    for size, group in cell_groups(batch, only_state).items():
         yield size, storage.reshape(-1).view(f"u{size}"), start // size + group.first + lane * group.step

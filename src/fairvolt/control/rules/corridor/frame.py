@@ -242,9 +242,9 @@ def _decode(lane: _HeardIndices, index: _HeardIndices, frames: _HeardFrames, new
     for row in range(len(first)):
         first[row] = deliveries = deliveries + first[row]
     for delivery in range(len(lane) - 1, -1, -1):
-        row = np.uint64(lane[delivery])
-        first[row] = place = first[row] - 1
-        news.lane[place], news.frame[place] = row, index[delivery]
+        hearer = np.uint64(lane[delivery])  # unsigned, so that no index is wrapped
+        first[hearer] = place = first[hearer] - 1
+        news.lane[place], news.frame[place] = hearer, index[delivery]
 
 
 @inlined
