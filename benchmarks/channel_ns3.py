@@ -56,9 +56,9 @@ def delivered_by_ours(channel, place_m, radio, at_s, in_range, rng):
     ether, delivered = Ether(channel, places), 0
     for tick in range(int(10 * at_s.max()) + 50):
         due = offers[(10 * at_s).astype(int) == tick]
-        frame, hearer = in_range[due["radio"]].nonzero()
-        copies = np.stack([due["ticket"][frame], places.of(hearer), hearer])
-        delivered += len(ether.run((tick + 1) / 10, due, copies).tickets)
+        outcome = ether.run((tick + 1) / 10, due)
+        frame, hearer = in_range[radio[outcome.tickets]].nonzero()
+        delivered += outcome.senders.understood(outcome.ended[frame], places.of(hearer)).sum()
     return delivered
 
 

@@ -23,6 +23,7 @@ GivenUint32s = Annotated[Array, array_of(np.uint32, read_only=True)]
 GivenComplexes = Annotated[Array, array_of(complex, read_only=True)]
 
 FloatTable = Annotated[Array, array_of(np.float32, 2)]
+FlagTable = Annotated[Array, array_of(bool, 2)]
 DoubleTable = Annotated[Array, array_of(np.float64, 2)]
 IndexTable = Annotated[Array, array_of(np.intp, 2)]
 GivenDoubleTable = Annotated[Array, array_of(np.float64, 2, read_only=True)]

@@ -29,13 +29,22 @@ def _mix(x: Any) -> Any:
 
 def keys(seed: int, purpose: str, ids: Array) -> Array:
     """One independent stream for each id."""
-    salt = ((seed << 32) + zlib.crc32(purpose.encode())) * _GOLDEN & _MASK
-    return _mix(_mix(ids.astype(np.uint64) + np.uint64(1)) ^ np.uint64(salt))
+    return key_of(np.uint64(salt(seed, purpose) & _MASK), ids)
+
+
+def salt(seed: int, purpose: str) -> int:
+    """With a sign, as a kernel takes it."""
+    return (((seed << 32) + zlib.crc32(purpose.encode())) * _GOLDEN + 2**63 & _MASK) - 2**63
+
+
+@inlined
+def key_of(salt: Any, id_: Any) -> Any:
+    return _mix(_mix(np.uint64(id_) + np.uint64(1)) ^ np.uint64(salt))
 
 
 @inlined
 def bits_of(stream: Any, draw: Any) -> Any:
-    """64 random bits: the draw with that number. This and `uniform_of` are for compiled code."""
+    """64 random bits: the draw with that number. This, `key_of` and `uniform_of` are for compiled code."""
     return _mix(stream + np.uint64(draw) * _STEP)
 
 

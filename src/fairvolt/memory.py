@@ -7,6 +7,8 @@ from collections.abc import Iterator
 from contextlib import contextmanager, suppress
 
 _YOUNG_OBJECTS = 100_000
+_HEAP_BYTES, _PIECE_BYTES = 2**29, 2**24
+_M_TRIM_THRESHOLD, _M_MMAP_THRESHOLD = -1, -3
 
 
 def give_memory_back() -> None:
@@ -26,3 +28,14 @@ def rare_collections() -> Iterator[None]:
         yield
     finally:
         gc.set_threshold(*usual)
+
+
+def keep_heap_on_huge_pages() -> None:
+    """For a process that only works in virtual time. It gives nothing back from then on. journal/the-world-again.md"""
+    import numpy as np
+
+    with suppress(AttributeError, MemoryError):  # only glibc has it
+        ctypes.CDLL(None).mallopt(_M_TRIM_THRESHOLD, 2 * _HEAP_BYTES)
+        ctypes.CDLL(None).mallopt(_M_MMAP_THRESHOLD, 2 * _PIECE_BYTES)
+        # NumPy asks for huge pages for each large array. These are never touched, and leave that advice behind.
+        [np.empty(_PIECE_BYTES, np.uint8) for _ in range(_HEAP_BYTES // _PIECE_BYTES)]

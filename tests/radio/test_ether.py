@@ -38,7 +38,10 @@ def heard_by_the_first(channel, place_m, radio, at_s):
     places = placed(place_m)
     ether, (hearer,), heard = Ether(channel, places), places.of(np.array([0])), []
     for until_s, due in by_tick(offered(places, radio, at_s)):
-        heard += ether.run(until_s, due, np.stack(np.broadcast_arrays(due["ticket"], hearer, 0))).tickets.tolist()
+        outcome = ether.run(until_s, due)
+        heard += outcome.tickets[
+            outcome.senders.understood(outcome.ended, np.full(len(outcome.ended), hearer))
+        ].tolist()
     return heard
 
 
@@ -85,10 +88,10 @@ def test_a_queue_sends_in_order_and_drops_what_does_not_fit():
     assert heard_by_the_first(CHANNELS["fsk150"], [0, 100], [1] * 20, [0.01] * 20) == list(range(16))
 
 
-def busy_town(channel):
+def busy_town(channel, sides_m=(9000, 2000j)):
     """Its places, offers of many lengths, and what was sent."""
     rng = np.random.default_rng(3)
-    places, at_s = placed(rng.random((60, 2)) @ [9000, 2000j]), np.sort(rng.random(1200)) * 1.5
+    places, at_s = placed(rng.random((60, 2)) @ sides_m), np.sort(rng.random(1200)) * 1.5
     offers = offered(places, rng.integers(60, size=1200), at_s, channel.airtime_s(rng.integers(9, 100, 1200)))
     access = Access(channel, places)
     return places, offers, np.concatenate([access.run(due, until_s)[0] for until_s, due in by_tick(offers, 200)])
@@ -130,14 +133,15 @@ def test_steps_and_ticks_change_no_start(name):
     assert dict(zip(sent["ticket"], sent["start_s"], strict=True)) == pytest.approx(one_by_one(channel, places, offers))
 
 
-def test_reception_counts_every_overlap_within_reach():
+@pytest.mark.parametrize("sides_m", [(9000, 2000j), (-9000, 9000j)])
+def test_reception_counts_every_overlap_within_reach(sides_m):
     channel = CHANNELS["halow"]
-    places, _, sent = busy_town(channel)
+    places, _, sent = busy_town(channel, sides_m)
     away = np.maximum(abs(places.at_m[sent["place"], None] - places.at_m) / channel.range_m, 0.01)
     power = away**-3.5 * (away <= 2.5)
     overlap = (sent["start_s"] < sent["end_s"][:, None]) & (sent["end_s"] > sent["start_s"][:, None])
     clear = power >= 10 * ((overlap & ~np.eye(len(sent), dtype=bool)) @ power + 0.05)
-    understood = Reception(channel, places).understood(sent, *np.nonzero(away <= 1))
+    understood = Reception(channel, places).of(sent).understood(*np.nonzero(away <= 1))
     assert 0.1 < understood.mean() < 0.9
     assert (understood == clear[away <= 1]).all()
 

@@ -18,7 +18,7 @@ from fairvolt.commissioning.radio import beacons
 from fairvolt.control.settings import NOBODY
 from fairvolt.grid.distance import allowance_pu
 from fairvolt.host.share import entry_event, event_entry
-from fairvolt.radio.fates import Fates
+from fairvolt.radio.fates import Fates, Headers
 from fairvolt.radio.links import radio_events
 from fairvolt.scenario.generate import harrowmere
 from fairvolt.scenario.links import default_links, hops_across, installed_links, pieces, relay_lanes
@@ -164,9 +164,8 @@ def test_long_links_lose_more_on_any_host():
         events = [entry_event(json.loads(json.dumps(event_entry(event)))) for event in share]
         fates = Fates(devices.id[[row]], devices.id[[[0]]], radio, events, 1)
         sent = np.arange(5000)
-        assert len(
-            fates.copies(5, *np.array([0 * sent + devices.id[0], 0 * sent + NOBODY, sent], np.uint32)).link
-        ) / 5000 == pytest.approx(expected, abs=0.02)
+        copies, _ = fates.copies(5, Headers(*np.array([0 * sent + devices.id[0], 0 * sent + NOBODY, sent], np.uint32)))
+        assert len(copies) / 5000 == pytest.approx(expected, abs=0.02)
 
 
 def test_crossing_times_are_given_with_what_a_range_would_buy():

@@ -5,21 +5,11 @@ from typing import NamedTuple
 import numpy as np
 from scipy.sparse import csr_array
 
-from fairvolt.audit.columns import (
-    Bytes,
-    Reals,
-    Truths,
-    one_row_if_steady,
-)
+from fairvolt.audit.columns import Bytes, Reals, Truths, one_row_if_steady
 from fairvolt.audit.plant import Plant, Ratings
 from fairvolt.audit.purchases import Purchases
 from fairvolt.audit.stretch import Stretch
-from fairvolt.compiled import (
-    Floats,
-    kernel,
-    minimum,
-    where,
-)
+from fairvolt.compiled import Floats, kernel, minimum, where
 from fairvolt.grid.homes import buses_of_devices
 from fairvolt.grid.trips import Service
 from fairvolt.scenario.model import Scenario

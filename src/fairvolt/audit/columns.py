@@ -15,9 +15,6 @@ Reals = Annotated[Array, array_of(np.float32, 2, read_only=True)]
 Truths = Annotated[Array, array_of(bool, 2, read_only=True)]
 Bytes = Annotated[Array, array_of(np.uint8, 2, read_only=True)]
 Counts = Annotated[Array, array_of(np.uint16, 2, read_only=True)]
-NewReals = Annotated[Array, array_of(np.float32, 2)]
-NewTruths = Annotated[Array, array_of(bool, 2)]
-Ticks = Annotated[Array, array_of(np.int64)]  # one for each device
 
 
 def laid_out(block: Block, devices: int, steppers: int) -> Block:

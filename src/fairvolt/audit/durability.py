@@ -6,13 +6,8 @@ from dataclasses import dataclass, replace
 
 import numpy as np
 
-from fairvolt.audit.columns import (
-    Bytes,
-    NewReals,
-    Reals,
-    Truths,
-    one_row_if_steady,
-)
+from fairvolt.array_types import FloatTable
+from fairvolt.audit.columns import Bytes, Reals, Truths, one_row_if_steady
 from fairvolt.audit.groups import Groups
 from fairvolt.audit.plant import CHARGE_ERROR, Plant
 from fairvolt.audit.ratio_table import VAR_SHARE
@@ -20,12 +15,7 @@ from fairvolt.audit.roster import NEVER
 from fairvolt.audit.safety import past_rating
 from fairvolt.audit.stretch import LATE_AGE_TICKS, Stretch
 from fairvolt.audit.tally import Breach, Tally
-from fairvolt.compiled import (
-    Indices,
-    kernel,
-    maximum,
-    minimum,
-)
+from fairvolt.compiled import Indices, kernel, maximum, minimum
 from fairvolt.scenario.links import relay_lanes
 from fairvolt.scenario.model import Event
 from fairvolt.scenario.switchgear import power_cuts
@@ -215,7 +205,7 @@ def _fill_errors(
     earlier_age_ticks: Bytes,
     running: Truths,
     accepted: Truths,
-    errors: NewReals,
+    errors: FloatTable,
 ) -> None:
     for at in range(len(errors)):
         # An estimate answers the tick before its row, and a tiny battery moves by more than the tolerance in one.

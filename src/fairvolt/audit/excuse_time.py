@@ -2,19 +2,10 @@
 
 import numpy as np
 
-from fairvolt.audit.columns import (
-    Reals,
-)
+from fairvolt.audit.columns import Reals
 from fairvolt.audit.plant import EXCUSE_TICKS, SILENT_TICKS, Plant
 from fairvolt.audit.roster import Standing
-from fairvolt.compiled import (
-    Flags,
-    Floats,
-    kernel,
-    maximum,
-    minimum,
-    where,
-)
+from fairvolt.compiled import Flags, Floats, kernel, maximum, minimum, where
 from fairvolt.grid.block import Block
 from fairvolt.units import TICKS_PER_S, Array
 

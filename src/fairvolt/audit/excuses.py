@@ -4,7 +4,8 @@ from typing import NamedTuple
 
 import numpy as np
 
-from fairvolt.audit.columns import NewTruths, Ticks, Truths
+from fairvolt.array_types import FlagTable
+from fairvolt.audit.columns import Truths
 from fairvolt.audit.plant import EXCUSE_TICKS, Plant
 from fairvolt.audit.ratios import LATE_TICKS, TOLERANCE, Span
 from fairvolt.audit.roster import NEVER, RequestExcuse
@@ -14,22 +15,22 @@ from fairvolt.units import TICKS_PER_S, Array
 
 
 class Excused(NamedTuple):
-    any_reason: NewTruths
-    silence: NewTruths  # silent, or not yet back from it
+    any_reason: FlagTable
+    silence: FlagTable  # silent, or not yet back from it
 
 
 class _Terms(NamedTuple):
-    excuse_ticks: Ticks
+    excuse_ticks: Indices
     stay_ticks: Doubles
-    restart_until: Ticks
+    restart_until: Indices
     asked: Flags
 
 
 class _Clocks(NamedTuple):
-    caused_at: Ticks
-    last_away: Ticks
+    caused_at: Indices
+    last_away: Indices
     by_silence: Flags
-    used_ticks: Ticks
+    used_ticks: Indices
 
 
 class Excuses:

@@ -5,12 +5,7 @@ Nor does an inverter on its standby curve.
 
 import numpy as np
 
-from fairvolt.audit.columns import (
-    Bytes,
-    Counts,
-    Ticks,
-    Truths,
-)
+from fairvolt.audit.columns import Bytes, Counts, Truths
 from fairvolt.audit.hunting import Hunting
 from fairvolt.audit.plant import SILENT_TICKS, Plant
 from fairvolt.audit.ratios import FULL_RAMP, table_kw
@@ -18,10 +13,7 @@ from fairvolt.audit.standby import Following
 from fairvolt.audit.stretch import Stretch
 from fairvolt.audit.swings import Swings
 from fairvolt.audit.tally import Tally
-from fairvolt.compiled import (
-    kernel,
-    where,
-)
+from fairvolt.compiled import Indices, kernel, where
 from fairvolt.units import COMMAND_LIFE_TICKS, TICK_S, TICKS_PER_S, Array
 
 _REACTION_STEPS = 2  # a reading reaches the inverter as a command a tick later, or two
@@ -124,7 +116,7 @@ class _Direction:
 
 @kernel
 def _note_lateness(
-    accepted: Truths, age_ticks: Bytes, silent_ticks: Counts, earlier: Counts, late_ticks: Ticks
+    accepted: Truths, age_ticks: Bytes, silent_ticks: Counts, earlier: Counts, late_ticks: Indices
 ) -> None:
     for at in range(len(accepted)):
         was_silent = silent_ticks[at - 1] if at else earlier[-1]

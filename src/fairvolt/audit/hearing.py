@@ -9,14 +9,8 @@ from typing import Any, NamedTuple
 import numpy as np
 from scipy.sparse import csr_array
 
-from fairvolt.audit.columns import (
-    Bytes,
-    Ticks,
-)
-from fairvolt.compiled import (
-    kernel,
-    where,
-)
+from fairvolt.audit.columns import Bytes
+from fairvolt.compiled import Indices, kernel, where
 from fairvolt.errors import InputError, require_format
 from fairvolt.grid.block import Block
 from fairvolt.scenario.model import Scenario
@@ -129,7 +123,7 @@ class Talk:
 
 
 @kernel
-def _note_sending(transmissions: Bytes, first_tick: int, last_sent: Ticks) -> None:
+def _note_sending(transmissions: Bytes, first_tick: int, last_sent: Indices) -> None:
     for at in range(len(transmissions)):
         for d in range(len(last_sent)):
             last_sent[d] = where(transmissions[at, d] > 0, first_tick + at, last_sent[d])

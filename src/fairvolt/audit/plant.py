@@ -7,10 +7,7 @@ import numpy as np
 
 from fairvolt.audit.ratio_table import VAR_SHARE, Charge, Table
 from fairvolt.audit.territory import Territory
-from fairvolt.compiled import (
-    Flags,
-    Floats,
-)
+from fairvolt.compiled import Flags, Floats
 from fairvolt.grid import hardware
 from fairvolt.grid.live_wires import LiveWires
 from fairvolt.grid.network import Network, build_network

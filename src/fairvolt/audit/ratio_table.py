@@ -6,17 +6,9 @@ from typing import Any, NamedTuple, Protocol
 
 import numpy as np
 
-from fairvolt.audit.columns import (
-    NewReals,
-    Reals,
-)
-from fairvolt.compiled import (
-    Floats,
-    clip,
-    inlined,
-    kernel,
-    minimum,
-)
+from fairvolt.array_types import FloatTable
+from fairvolt.audit.columns import Reals
+from fairvolt.compiled import Floats, clip, inlined, kernel, minimum
 from fairvolt.units import Array
 
 VAR_SHARE = 0.44  # of kva
@@ -83,10 +75,10 @@ def _fill_corners(
     soc: Reals,
     sun_kw: Reals,
     job_kw: Reals,
-    inject_kw: NewReals,
-    inject_limit_kw: NewReals,
-    absorb_kw: NewReals,
-    absorb_limit_kw: NewReals,
+    inject_kw: FloatTable,
+    inject_limit_kw: FloatTable,
+    absorb_kw: FloatTable,
+    absorb_limit_kw: FloatTable,
 ) -> None:
     for at in range(len(soc)):
         # A term that is the same at every tick has one row.

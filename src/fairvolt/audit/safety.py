@@ -5,22 +5,15 @@ from dataclasses import replace
 
 import numpy as np
 
-from fairvolt.audit.columns import (
-    NewTruths,
-    Reals,
-)
+from fairvolt.array_types import FlagTable
+from fairvolt.audit.columns import Reals
 from fairvolt.audit.plant import Plant, Ratings
 from fairvolt.audit.ratio_table import VAR_SHARE
 from fairvolt.audit.ratios import table_kw
 from fairvolt.audit.standby import check_curves
 from fairvolt.audit.stretch import NO_COMMAND_AGE, Stretch
 from fairvolt.audit.tally import Tally
-from fairvolt.compiled import (
-    inlined,
-    kernel,
-    maximum,
-    where,
-)
+from fairvolt.compiled import inlined, kernel, maximum, where
 from fairvolt.grid.trips import Service
 from fairvolt.units import COMMAND_LIFE_TICKS, TICKS_PER_S, Array
 
@@ -42,7 +35,7 @@ def _is_past_rating(ratings: Ratings, d: int, kw: float, kvar: float, scale: flo
 
 
 @kernel
-def _find_past_rating(ratings: Ratings, kw: Reals, kvar: Reals, scales: Reals, wrong: NewTruths) -> None:
+def _find_past_rating(ratings: Ratings, kw: Reals, kvar: Reals, scales: Reals, wrong: FlagTable) -> None:
     for at in range(len(kw)):
         scale = scales[min(at, len(scales) - 1)]
         for d in range(len(scale)):
@@ -51,7 +44,7 @@ def _find_past_rating(ratings: Ratings, kw: Reals, kvar: Reals, scales: Reals, w
 
 @kernel
 def _find_commands_past_rating(
-    ratings: Ratings, cmd_kw: Reals, cmd_kvar: Reals, scales: Reals, sun_kw: Reals, wrong: NewTruths
+    ratings: Ratings, cmd_kw: Reals, cmd_kvar: Reals, scales: Reals, sun_kw: Reals, wrong: FlagTable
 ) -> None:
     """Solar's command is what it curtails: never more than its panels can give."""
     for at in range(len(cmd_kw)):

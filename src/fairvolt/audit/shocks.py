@@ -2,25 +2,13 @@
 
 import numpy as np
 
-from fairvolt.audit.columns import (
-    NewReals,
-    NewTruths,
-    Reals,
-    Ticks,
-)
+from fairvolt.array_types import FlagTable, FloatTable
+from fairvolt.audit.columns import Reals
 from fairvolt.audit.groups import DEADLINE_TICKS
 from fairvolt.audit.plant import ROUNDING_PU, Plant
 from fairvolt.audit.roster import NEVER
 from fairvolt.audit.stretch import Stretch
-from fairvolt.compiled import (
-    Flags,
-    Floats,
-    Indices,
-    kernel,
-    maximum,
-    minimum,
-    where,
-)
+from fairvolt.compiled import Flags, Floats, Indices, kernel, maximum, minimum, where
 from fairvolt.units import TICKS_PER_S, Array
 
 SHOCK_PU = 0.01
@@ -72,7 +60,7 @@ class Shocks:
 
 @kernel
 def _note(
-    bare_pu: Reals, first_tick: int, history_pu: NewReals, least_pu: NewReals, most_pu: NewReals, may_have: Flags
+    bare_pu: Reals, first_tick: int, history_pu: FloatTable, least_pu: FloatTable, most_pu: FloatTable, may_have: Flags
 ) -> None:
     """Keeps the rings up. Only a bus that has moved, and is far from an extreme that is kept, may have a shock."""
     second, buses = first_tick // TICKS_PER_S % len(least_pu), len(may_have)
@@ -100,7 +88,7 @@ def _note(
 
 @kernel
 def _search(
-    history_pu: Reals, buses: Indices, first_tick: int, measured_from: Ticks, series: Floats, shocked: NewTruths
+    history_pu: Reals, buses: Indices, first_tick: int, measured_from: Indices, series: Floats, shocked: FlagTable
 ) -> None:
     """Each bus's last 10 s, at each tick. `measured_from` is kept up."""
     window, shock_pu = DEADLINE_TICKS, np.float64(SHOCK_PU + ROUNDING_PU)

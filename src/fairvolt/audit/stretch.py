@@ -5,10 +5,7 @@ from functools import cached_property
 
 import numpy as np
 
-from fairvolt.audit.columns import (
-    Reals,
-    one_row_if_steady,
-)
+from fairvolt.audit.columns import Reals, one_row_if_steady
 from fairvolt.audit.delays import Delayed
 from fairvolt.audit.groups import Groups
 from fairvolt.audit.hearing import Talking
@@ -16,12 +13,7 @@ from fairvolt.audit.plant import SILENT_TICKS, Plant, Point
 from fairvolt.audit.ratios import Outputs
 from fairvolt.audit.regulating import commanded
 from fairvolt.audit.roster import Standing
-from fairvolt.compiled import (
-    Flags,
-    Floats,
-    kernel,
-    maximum,
-)
+from fairvolt.compiled import Flags, Floats, kernel, maximum
 from fairvolt.grid.block import Block
 from fairvolt.units import COMMAND_LIFE_TICKS, TICKS_PER_S, Array
 

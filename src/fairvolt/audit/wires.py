@@ -4,9 +4,7 @@ from itertools import pairwise
 
 import numpy as np
 
-from fairvolt.audit.columns import (
-    one_row_if_steady,
-)
+from fairvolt.audit.columns import one_row_if_steady
 from fairvolt.audit.plant import Plant
 from fairvolt.audit.regulating import commanded
 from fairvolt.audit.stretch import Sky, Voltages, cut

@@ -5,7 +5,7 @@ import gc
 from pathlib import Path
 
 from fairvolt.cli.process_options import add_control_option, add_parts_option, add_scenario_options, chosen_scenario
-from fairvolt.memory import rare_collections
+from fairvolt.memory import keep_heap_on_huge_pages, rare_collections
 
 
 def configure(parser: argparse.ArgumentParser) -> None:
@@ -33,6 +33,7 @@ def main(args: argparse.Namespace) -> int:
 
     if args.owns_process:  # or Python takes our modules apart as it exits. A user's rule is imported later
         gc.freeze()
+        keep_heap_on_huge_pages()
     scenario = chosen_scenario(args)
     summary = simulate(scenario, args.out, args.control, None, args.hosts, args.jobs, args.record, parts=args.parts)
     print_table(summary)

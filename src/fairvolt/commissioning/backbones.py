@@ -6,11 +6,13 @@ from scipy.sparse.csgraph import connected_components
 from scipy.spatial import KDTree
 
 from fairvolt import chance
+from fairvolt.array_types import Int32s
+from fairvolt.compiled import Doubles, Flags, Indices, kernel
 from fairvolt.control.airtime import is_crowded
 from fairvolt.control.settings import USUAL_FRAME_BYTES
 from fairvolt.scenario.channels import Channel
 from fairvolt.scenario.earshot import Earshot, has_radio
-from fairvolt.scenario.graphs import highest_of_each
+from fairvolt.scenario.graphs import highest_of_each, simple_graph
 from fairvolt.scenario.model import Scenario
 from fairvolt.units import SOLAR, STEPPER, Array
 
@@ -23,7 +25,7 @@ def survey_channel(
 ) -> sp.csr_array:
     """Fills in `settings`. Returns the links between lanes: those that are `listed`, and those that are overheard."""
     links, chosen = plan_backbones(scenario, channel, listed, lane_row, lane_zone)
-    earshot, radios, devices = Earshot(scenario, channel), has_radio(scenario).astype(float), scenario.devices
+    earshot, radios, devices = Earshot(scenario, channel), has_radio(scenario).astype(int), scenario.devices
     settings["peers"] = links.sum(axis=1)[: len(devices)].clip(max=np.iinfo(np.uint16).max)
     settings["round_s"] = earshot.asked_s(USUAL_FRAME_BYTES * radios, radios)
 
@@ -31,7 +33,7 @@ def survey_channel(
     settings["beacon"] &= is_crowded(settings) & (radios > 0)
     settings["sole_link"][lane_row[_spans_gap(scenario, channel, links, lane_row, lane_zone)]] = True
     settings["sole_link"] &= settings["beacon"]
-    beacons = settings["beacon"].astype(float)
+    beacons = settings["beacon"].astype(int)
     settings["beacons_round_s"] = earshot.asked_s(USUAL_FRAME_BYTES * beacons, beacons)
     return links
 
@@ -58,10 +60,9 @@ def _spans_gap(scenario: Scenario, channel: Channel, links: sp.csr_array, lane_r
 
 def _in_earshot(scenario: Scenario, range_m: float, lane_row: Array, lane_zone: Array) -> sp.csr_array:
     """Joins the lanes of one zone that lie so near each other."""
-    lanes = np.flatnonzero((has_radio(scenario) & (scenario.devices.kind != STEPPER))[lane_row]).astype(np.int32)
+    lanes = np.flatnonzero((has_radio(scenario) & (scenario.devices.kind != STEPPER))[lane_row])
     places_m = np.c_[scenario.device_places_m[lane_row], 2.0 * range_m * lane_zone][lanes]
-    a, b = lanes[KDTree(places_m).query_pairs(range_m, output_type="ndarray")].T
-    return sp.csr_array((np.ones(2 * len(a)), (np.r_[a, b], np.r_[b, a])), shape=(len(lane_row),) * 2)
+    return simple_graph(lanes[KDTree(places_m).query_pairs(range_m, output_type="ndarray")], len(lane_row))
 
 
 def _backbones(links: sp.csr_array, sure: sp.csr_array, present: Array, steady: Array, ids: Array) -> Array:
@@ -80,12 +81,27 @@ def _grown(links: sp.csr_array, sure: sp.csr_array, worth: Array, given: Array) 
     """In each piece from one lane on, by whichever neighbor reaches the most that are left, or is `given`."""
     _, piece = connected_components(links, directed=False)
     chosen, reached, surely = np.zeros((3, len(piece)), bool)
+    unreached, unsure = (np.diff(each.indptr).astype(float) for each in (links, sure))  # of each lane's neighbors
     while not surely.all():
-        gain = sure @ ~surely + _LAST_RESORT * (links @ ~reached) + ~surely
+        gain = unsure + _LAST_RESORT * unreached + ~surely
         merit = (gain * worth + (given & ~chosen) / _SHUNNED) * (
             np.where(surely, 1, _LAST_RESORT * reached) if chosen.any() else 1
         )
         best = highest_of_each(piece, merit)
         best = best[merit[best] > 0]
-        chosen[best] = reached[best] = surely[best] = reached[links[best].indices] = surely[sure[best].indices] = True
+        chosen[best] = True
+        for graph, covered, left in ((links, reached, unreached), (sure, surely, unsure)):
+            _cover(np.asarray(graph.indptr, np.int32), np.asarray(graph.indices, np.int32), best, covered, left)
     return chosen | given
+
+
+@kernel
+def _cover(first: Int32s, others: Int32s, chosen: Indices, covered: Flags, left: Doubles) -> None:
+    """These lanes and their neighbors. `left` counts each lane's neighbors that are not covered."""
+    for center in chosen:
+        for at in range(first[center], first[center + 1] + 1):
+            lane = others[at] if at < first[center + 1] else center
+            if not covered[lane]:
+                covered[lane] = True
+                for other in others[first[lane] : first[lane + 1]]:
+                    left[other] -= 1

@@ -5,7 +5,9 @@ import scipy.sparse as sp
 from scipy.sparse.csgraph import connected_components, dijkstra
 
 from fairvolt import chance
+from fairvolt.array_types import Int32s, Uint8s
 from fairvolt.commissioning.backbones import survey_channel
+from fairvolt.compiled import Indices, kernel
 from fairvolt.control.airtime import is_crowded
 from fairvolt.control.beacons import beacon_slowness
 from fairvolt.control.settings import blank_settings
@@ -103,17 +105,30 @@ def _beacons(links: sp.csr_array, ids: Array, heard: Array, chosen: Array) -> Ar
 
 def _thinness(lanes: sp.csr_array) -> Array:
     """2 at a link with no detour of up to four hops, 1 at a link with few, else 0."""
-    two_hops = lanes @ lanes
-    links = sp.triu((two_hops + lanes).multiply(lanes)).tocoo()
-    suspect = links.data <= 2
-    a, b, common = links.row[suspect], links.col[suspect], links.data[suspect] - 1
-    near = (lanes + sp.eye_array(lanes.shape[0], format="csr")).astype(bool)
-    second = two_hops.astype(bool) > near
-    detours = 3 * common + second[a].multiply(second[b]).sum(axis=1)
+    first, others, shared = lanes.indptr.astype(np.int32), lanes.indices.astype(np.int32), np.zeros(lanes.nnz, np.uint8)
+    _count_shared_neighbors(first, others, np.full(lanes.shape[0], -1), shared)
+    suspects = np.flatnonzero(shared < 2)
+    a, b = first.searchsorted(suspects, "right") - 1, others[suspects]
+    near = lanes.astype(bool) + sp.eye_array(lanes.shape[0], dtype=bool, format="csr")
+    beyond_a, beyond_b = ((lanes[end] @ lanes).astype(bool) > near[end] for end in (a, b))
+    detours = 3 * shared[suspects] + beyond_a.multiply(beyond_b).sum(axis=1)
     thinness = np.zeros(lanes.shape[0], np.uint8)
     for end in (a, b):
         np.maximum.at(thinness, end, (detours <= 4).astype(np.uint8) + (detours == 0))
     return thinness
+
+
+@kernel
+def _count_shared_neighbors(first: Int32s, others: Int32s, heard_by: Indices, shared: Uint8s) -> None:
+    """For each link, up to 2."""
+    for lane in range(len(heard_by)):
+        for other in others[first[lane] : first[lane + 1]]:
+            heard_by[other] = lane
+        for link in range(first[lane], first[lane + 1]):
+            for third in others[first[others[link]] : first[others[link] + 1]]:
+                shared[link] += heard_by[third] == lane
+                if shared[link] == 2:
+                    break
 
 
 def _lane_graph(count: int, ends: Array, lane_row: Array, lane_zone: Array) -> sp.csr_array:

@@ -7,7 +7,7 @@ import numpy as np
 
 from fairvolt.commissioning.districts import commission_districts
 from fairvolt.commissioning.margins import commission_margins, commission_wards
-from fairvolt.grid.distance import allowance_pu
+from fairvolt.grid.distance import allowance_pu, nth_least
 from fairvolt.grid.network import Network
 from fairvolt.scenario.model import Scenario
 from fairvolt.table import reach
@@ -83,12 +83,11 @@ def _leads(links: Array, own: Array) -> Array:
     """For each device and side, the most by which it leads its third-nearest neighbor in voltage, on the hard days."""
     row, other = np.r_[links, links[:, ::-1]].T
     count = np.bincount(row, minlength=len(own))
-    chosen = (np.cumsum(count) - count + np.minimum(count, _WITNESSES) - 1)[count > 0]
     leads = np.where(count[:, None] > 0, 0, [np.inf, np.inf])  # a neighbor beyond a regulator bears out nothing
     for side, days in enumerate(_HARD_DAYS):
         for strain in days @ own[:, side].T:
             lead = strain[row] - strain[other]
-            leads[count > 0, side] = np.maximum(leads[count > 0, side], lead[np.lexsort((lead, row))][chosen])
+            leads[:, side] = np.maximum(leads[:, side], nth_least(lead, row, len(own), _WITNESSES))
     return leads
 
 

@@ -20,11 +20,17 @@ def row_of(ids: Array, device: int, last_row: int) -> int:
     guess: Any = last_row + np.int64(device) - np.int64(ids[last_row]) if last_row != UNKNOWN else UNKNOWN
     if 0 <= guess < len(ids) and ids[guess] == device:
         return guess
-    low, high = 0, len(ids)
-    while low < high:
-        middle = (low + high) >> 1
-        low, high = (middle + 1, high) if ids[middle] < device else (low, middle)
-    return low if low < len(ids) and ids[low] == device else UNKNOWN
+    row = count_below(ids, device)
+    return row if row < len(ids) and ids[row] == device else UNKNOWN
+
+
+@inlined
+def count_below(ascending: Array, value: Any) -> int:
+    below, left = 0, len(ascending)
+    while left:
+        half = left >> 1
+        below, left = below + (left - half) * (ascending[np.uint64(below + half)] < value), half
+    return below
 
 
 def rows_of(ids: Array, wanted: Array) -> Array:

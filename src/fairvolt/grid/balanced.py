@@ -5,14 +5,14 @@ are solved with it.
 """
 
 from math import prod
-from typing import NamedTuple
+from typing import Annotated, NamedTuple
 
 import numpy as np
 
-from fairvolt.array_types import DoubleTable, GivenDoubleTable, IndexTable, Uint32s
-from fairvolt.compiled import Doubles, Indices, inlined, kernel
+from fairvolt.array_types import DoubleTable, GivenDoubleTable, Uint32s
+from fairvolt.compiled import Indices, array_of, kernel
 from fairvolt.grid.network import Rest
-from fairvolt.grid.tree import Tree
+from fairvolt.grid.tree import Tree, prefix_sums
 from fairvolt.scenario.model import Buses, Scenario
 from fairvolt.units import Array
 
@@ -26,12 +26,56 @@ def branch_pu(buses: Buses) -> tuple[Array, Array]:
     return buses.r_ohm * base, buses.x_ohm * base
 
 
-class _Wires(NamedTuple):
-    parent: Uint32s  # a source is its own
-    downward: Uint32s  # the buses that have others below them, each after its parent
-    leaves: Uint32s  # most buses are homes, with nothing below them
-    pu_per_kw_step: Doubles
-    pu_per_kvar_step: Doubles
+# Each bus comes after its parent. A source's parent is one past the last bus.
+_BRANCH = np.dtype(
+    [("bus", "u4"), ("parent", "u4"), ("first", "u4"), ("stop", "u4"), ("pu_per_step", "f8", 2)], align=True
+)
+
+
+class _Sites(NamedTuple):
+    """Things that each sit on one bus. Those below a branch are `order[first:stop]`."""
+
+    order: Uint32s
+    branches: Annotated[Array, array_of(_BRANCH)]
+
+    @classmethod
+    def on(cls, bus: Array, buses: Buses, tree: Tree) -> "_Sites":
+        order, branches = tree.place[bus].argsort(kind="stable"), np.empty(len(buses), _BRANCH)
+        before = prefix_sums(np.bincount(tree.place[bus], minlength=len(buses)), np.intp)
+        branches["bus"], branches["parent"] = tree.bus, buses.parent[tree.bus] % (len(buses) + 1)
+        branches["first"], branches["stop"] = before[:-1], before[tree.end]
+        branches["pu_per_step"] = np.column_stack(branch_pu(buses))[tree.bus] / _STEPS_PER_KW
+        return cls(order.astype(np.uint32), branches)
+
+    def rise_pu(self, kw: Array, kvar: Array) -> Array:
+        if kw.shape != kvar.shape:
+            kw, kvar = np.broadcast_arrays(kw, kvar)
+        batch, cases, sites, buses = kw.shape[:-1], prod(kw.shape[:-1]), len(self.order), len(self.branches)
+        kw, kvar = (np.ascontiguousarray(power, float).reshape(cases, sites) for power in (kw, kvar))
+        rise_pu = np.empty((cases, buses))
+        self._sum(kw, kvar, np.empty(2 * sites + 2, np.intp), np.empty(buses + 1, np.intp), rise_pu)
+        return rise_pu.reshape(*batch, buses)
+
+    @kernel
+    def _sum(
+        self, kw: GivenDoubleTable, kvar: GivenDoubleTable, sums: Indices, path: Indices, rise_pu: DoubleTable
+    ) -> None:
+        """Tables have a row for each case. `sums` is room for prefix sums, and `path` for the rise at each bus."""
+        kw_before, kvar_before = sums[: len(sums) // 2], sums[len(sums) // 2 :]
+        kw_before[0] = kvar_before[0] = path[-1] = 0
+        for case in range(len(kw)):
+            kw_steps = kvar_steps = 0
+            for at in range(len(self.order)):
+                kw_steps += int(kw[case, self.order[at]] * _STEPS_PER_KW)
+                kvar_steps += int(kvar[case, self.order[at]] * _STEPS_PER_KW)
+                kw_before[at + 1], kvar_before[at + 1] = kw_steps, kvar_steps
+            for at in range(len(self.branches)):
+                branch = self.branches[at]
+                bus, first, stop, above = branch["bus"], branch["first"], branch["stop"], path[branch["parent"]]
+                own_pu = branch["pu_per_step"][0] * (kw_before[stop] - kw_before[first])
+                own_pu += branch["pu_per_step"][1] * (kvar_before[stop] - kvar_before[first])
+                path[bus] = above + int(own_pu * _STEPS_PER_PU)
+                rise_pu[case, bus] = own_pu + above * (1 / _STEPS_PER_PU)
 
 
 class BalancedNetwork:
@@ -42,13 +86,10 @@ class BalancedNetwork:
         self._dead = np.empty(0, int) if dead is None else np.flatnonzero(dead)
         self.steppers = np.empty(0, np.int16)
         self._buses = buses = scenario.buses
-        self._tree = tree = Tree(buses.parent)
+        tree = Tree(buses.parent)
         self._source = tree.bus[tree.root][tree.place]
-        self._device_bus, self._every_bus = scenario.devices.bus.astype(np.intp), np.arange(len(buses))
-        parent = np.where(buses.parent < 0, self._every_bus, buses.parent).astype(np.uint32)
-        in_trunk = np.isin(self._every_bus, parent)
-        order = tree.bus[in_trunk[tree.bus]].astype(np.uint32), np.flatnonzero(~in_trunk).astype(np.uint32)
-        self._wires = _Wires(parent, *order, *(rise / _STEPS_PER_KW for rise in branch_pu(buses)))
+        self._device_bus = scenario.devices.bus.astype(np.intp)
+        self._devices, self._loads = (_Sites.on(bus, buses, tree) for bus in (self._device_bus, np.arange(len(buses))))
         self._unpowered: tuple[Array, Array, Array] | None = None
 
     def voltages(self, kw: Array, kvar: Array, load: Array, source_pu: Array) -> Array:
@@ -58,7 +99,7 @@ class BalancedNetwork:
         return Rest(self.voltages(kw, kvar, load, source_pu), self.steppers)
 
     def response(self, kw: Array, kvar: Array) -> Array:
-        return self._rise(self._device_bus, kw, kvar)
+        return self._devices.rise_pu(kw, kvar)
 
     def held_response(self, kw: Array, kvar: Array) -> Array:
         return self.response(kw, kvar)
@@ -67,11 +108,9 @@ class BalancedNetwork:
         return np.zeros(len(self._buses))
 
     def sensitivity(self, bus: int) -> tuple[Array, Array]:
-        place = self._tree.place
-        on_path = (place <= place[bus]) & (self._tree.end[place] > place[bus])
-        per_mw = np.stack([self._wires.pu_per_kw_step, self._wires.pu_per_kvar_step]) * (1000 * _STEPS_PER_KW * on_path)
-        _sum_from_source(self._wires, per_mw, np.empty(len(place), np.intp))
-        per_kw, per_kvar = self.at_devices(per_mw) / 1000
+        kw, kvar = np.zeros((2, 2, len(self._buses)))
+        kw[0, bus] = kvar[1, bus] = 1000
+        per_kw, per_kvar = self.at_devices(self._loads.rise_pu(kw, kvar)) / 1000
         return per_kw, per_kvar
 
     def at_devices(self, v_pu: Array) -> Array:
@@ -80,63 +119,13 @@ class BalancedNetwork:
     def advance(self, leased: Array | None = None, by: Array | None = None) -> None:
         """A balanced network has no steppers."""
 
-    def _rise(self, bus: Array, kw: Array, kvar: Array) -> Array:
-        """For things that each sit on one `bus`."""
-        if kw.shape != kvar.shape:
-            kw, kvar = np.broadcast_arrays(kw, kvar)
-        batch, cases, buses = kw.shape[:-1], prod(kw.shape[:-1]), len(self._every_bus)
-        kw, kvar = (np.ascontiguousarray(power, float).reshape(cases, len(bus)) for power in (kw, kvar))
-        rise = np.empty((cases, buses))
-        _rise_over_branches(self._wires, bus, kw, kvar, np.empty((buses, 2), np.intp), rise)
-        _sum_from_source(self._wires, rise, np.empty(buses, np.intp))
-        return rise.reshape(*batch, buses)
-
     def _without_devices(self, load: Array, source_pu: Array) -> Array:
         # Weather hands out the same read-only arrays for as long as nothing moves.
         if self._unpowered is not None and self._unpowered[0] is load and self._unpowered[1] is source_pu:
             return self._unpowered[2]
-        fall = self._rise(self._every_bus, load * self._buses.load_kw, load * self._buses.load_kvar)
+        fall = self._loads.rise_pu(load * self._buses.load_kw, load * self._buses.load_kvar)
         v_pu = source_pu.take(self._source, axis=-1) - fall
         v_pu[..., self._dead] = 0
         if all(given.flags.owndata and not given.flags.writeable for given in (load, source_pu)):
             self._unpowered = load, source_pu, v_pu
         return v_pu
-
-
-@kernel
-def _rise_over_branches(
-    wires: _Wires, bus_of: Indices, kw: GivenDoubleTable, kvar: GivenDoubleTable, flow: IndexTable, rise_pu: DoubleTable
-) -> None:
-    """Tables have a row for each case. `flow` is room for what is injected at and below each bus."""
-    for case in range(len(kw)):
-        for bus in range(len(flow)):
-            flow[bus, 0] = flow[bus, 1] = 0
-        for at in range(len(bus_of)):
-            flow[bus_of[at], 0] += int(kw[case, at] * _STEPS_PER_KW)
-            flow[bus_of[at], 1] += int(kvar[case, at] * _STEPS_PER_KW)
-        for at in range(len(wires.leaves)):
-            rise_pu[case, wires.leaves[at]] = _passed_up(wires, flow, wires.leaves[at])
-        for at in range(len(wires.downward) - 1, -1, -1):
-            rise_pu[case, wires.downward[at]] = _passed_up(wires, flow, wires.downward[at])
-
-
-@inlined
-def _passed_up(wires: _Wires, flow: Array, bus: int) -> float:
-    kw_steps, kvar_steps = flow[bus, 0], flow[bus, 1]
-    flow[wires.parent[bus], 0] += kw_steps
-    flow[wires.parent[bus], 1] += kvar_steps
-    return wires.pu_per_kw_step[bus] * kw_steps + wires.pu_per_kvar_step[bus] * kvar_steps
-
-
-@kernel
-def _sum_from_source(wires: _Wires, rise_pu: DoubleTable, steps: Indices) -> None:
-    """The rise over each bus's own branch becomes that over its whole path."""
-    for case in range(len(rise_pu)):
-        for at in range(len(wires.downward)):
-            bus = wires.downward[at]
-            above = steps[wires.parent[bus]] if wires.parent[bus] != bus else 0
-            steps[bus] = above + int(rise_pu[case, bus] * _STEPS_PER_PU)
-            rise_pu[case, bus] += above * (1 / _STEPS_PER_PU)
-        for at in range(len(wires.leaves)):
-            bus = wires.leaves[at]
-            rise_pu[case, bus] += steps[wires.parent[bus]] * (1 / _STEPS_PER_PU)

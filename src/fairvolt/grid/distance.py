@@ -2,6 +2,8 @@
 
 import numpy as np
 
+from fairvolt.array_types import DoubleTable
+from fairvolt.compiled import Doubles, Indices, kernel
 from fairvolt.grid.balanced import branch_pu
 from fairvolt.grid.tree import Tree
 from fairvolt.scenario.model import Scenario
@@ -46,17 +48,25 @@ def allowance_pu(scenario: Scenario) -> Array:
     That is the bound for its third-nearest neighbor, or the farthest of fewer; infinite if it has none.
     """
     devices, tree = scenario.devices, Tree(scenario.buses.parent)
-    allowance = np.full(len(devices), np.inf)
     a, b = scenario.links[devices.zone[scenario.links[:, 0]] == devices.zone[scenario.links[:, 1]]].T
     from_source = np.r_[tree.above(largest_drop_pu(scenario, tree)), 0]
     place_a, place_b = tree.place[devices.bus[a]], tree.place[devices.bus[b]]
     apart = from_source[place_a] + from_source[place_b] - 2 * from_source[_common_ancestor(tree, place_a, place_b)]
-    row, apart = np.r_[a, b], np.r_[apart, apart]
-    apart = apart[np.lexsort((apart, row))]
-    count = np.bincount(row, minlength=len(devices))
-    chosen = np.cumsum(count) - count + np.minimum(count, _WITNESS_RANK) - 1
-    allowance[count > 0] = np.maximum(apart[chosen[count > 0]], _LEAST_ALLOWANCE_PU)
-    return allowance
+    return np.maximum(nth_least(np.r_[apart, apart], np.r_[a, b], len(devices), _WITNESS_RANK), _LEAST_ALLOWANCE_PU)
+
+
+def nth_least(values: Array, row: Array, rows: int, n: int) -> Array:
+    """Of each row's values, or the greatest of fewer; infinite if it has none."""
+    _keep_least(values.astype(float), row.astype(np.intp), least := np.full((rows, n), np.inf))
+    return least[np.arange(rows), np.minimum(np.bincount(row, minlength=rows), n) - 1]
+
+
+@kernel
+def _keep_least(values: Doubles, row: Indices, least: DoubleTable) -> None:
+    for at, value in enumerate(values):
+        own = least[row[at]]
+        for rank in range(len(own)):
+            own[rank], value = min(own[rank], value), max(own[rank], value)
 
 
 def shared_path(tree: Tree, length: Array, bus_a: Array, bus_b: Array) -> Array:
@@ -78,12 +88,24 @@ def largest_drop_pu(scenario: Scenario, tree: Tree) -> Array:
 
 def _common_ancestor(tree: Tree, a: Array, b: Array) -> Array:
     """The lowest place above both of each pair of places; -1 if they have different sources."""
-    first, last = np.minimum(a, b), np.maximum(a, b)
-    end = np.r_[tree.end, len(tree.end)]  # place -1 is above everything
-    jumps = [np.r_[tree.parent, -1]]
-    while (jumps[-1] >= 0).any():
-        jumps.append(jumps[-1][jumps[-1]])
-    climber = first
-    for jump in reversed(jumps):
-        climber = np.where(end[jump[climber]] <= last, jump[climber], climber)
-    return np.where(end[first] > last, first, jumps[0][climber])
+    # Each place also has a long jump upward, as in a skew-binary list, so that any climb takes few steps.
+    jump, depth, found = (
+        np.full(len(tree.end) + 1, -1),
+        np.zeros(len(tree.end) + 1, np.intp),
+        np.minimum(a, b, order="C"),
+    )
+    above_all = np.r_[tree.parent, -1], np.r_[tree.end, len(tree.end)]  # place -1
+    _climb(*above_all, jump, depth, np.maximum(a, b).ravel(), found.reshape(-1))
+    return found
+
+
+@kernel
+def _climb(parent: Indices, end: Indices, jump: Indices, depth: Indices, last: Indices, found: Indices) -> None:
+    for place in range(len(parent) - 1):
+        above = parent[place]
+        is_even = depth[above] - depth[jump[above]] == depth[jump[above]] - depth[jump[jump[above]]]
+        jump[place], depth[place] = jump[jump[above]] if is_even else above, depth[above] + 1
+    for at, place in enumerate(found):
+        while end[place] <= last[at]:
+            place = jump[place] if end[jump[place]] <= last[at] else parent[place]
+        found[at] = place

@@ -1,57 +1,58 @@
-"""One shared channel: frames are offered, and some of their copies come out later. It knows no links and no loss."""
+"""One shared channel: frames are offered, and some of them are heard later. It knows no links and no loss."""
 
 from typing import NamedTuple
 
 import numpy as np
 
-from fairvolt.grid.addressing import UNKNOWN, rows_of
+from fairvolt.compiled import Indices, kernel
 from fairvolt.radio.access import TRANSMISSION, Access
+from fairvolt.radio.contention import Transmissions
 from fairvolt.radio.places import Places
-from fairvolt.radio.reception import Reception
-from fairvolt.radio.spans import take_spans
+from fairvolt.radio.reception import Reception, Senders
 from fairvolt.scenario.channels import Channel
 from fairvolt.units import Array
 
 
 class Outcome(NamedTuple):
-    tickets: Array  # of each copy that was understood, in the order of their starts
-    labels: Array
-    over: Array  # the tickets of which nothing more will come
+    senders: Senders  # which can tell where each is understood
+    ended: Indices  # those of `senders.aired` that have just ended
+    dropped: Indices  # the tickets that will never be sent
+
+    @property
+    def tickets(self) -> Array:
+        """Of those that have ended."""
+        return self.senders.aired["ticket"][self.ended]
 
 
 class Ether:
     def __init__(self, channel: Channel, places: Places) -> None:
         self._access, self._reception = Access(channel, places), Reception(channel, places)
-        self.counts = self._access.counts
-        self._now_s = -np.inf
-        self._aired = np.empty(0, TRANSMISSION)  # those under way, and those that they overlap
-        self._copies = np.empty((3, 0), np.intp)
+        self._now_s, self._aired = -np.inf, np.empty(0, TRANSMISSION)
 
-    def run(self, until_s: float, offers: Array, *awaited: Array) -> Outcome:
-        """`awaited` has a column for each radio that awaits one of the OFFERs: the ticket, its place and any label."""
+    def run(self, until_s: float, offers: Array) -> Outcome:
         sent, dropped = self._access.run(offers, until_s)
-        aired, copies = np.concatenate([self._aired, sent]), np.ascontiguousarray(np.hstack([self._copies, *awaited]))
-        under_way = aired["end_s"] > until_s
-        ended = np.flatnonzero(~under_way & (aired["end_s"] > self._now_s))
-        ended = ended[aired["ticket"][ended].argsort()]
-        ended_tickets = aired["ticket"][ended]
-        over = np.concatenate([ended_tickets, dropped])
-        self._aired = aired[aired["end_s"] > aired["start_s"][under_way].min(initial=until_s)]
-        self._now_s = until_s
+        most = len(self._aired) + len(sent)
+        aired, ended = np.empty(most, TRANSMISSION), np.empty(most, np.intp)
+        count, endings = _renew(self._aired, sent, self._now_s, until_s, aired, ended)
+        self._now_s, self._aired = until_s, aired[:count]
+        return Outcome(self._reception.of(self._aired), ended[:endings], dropped)
 
-        # The copies of a ticket mostly come together, so they are sorted out span by span.
-        first = np.flatnonzero(np.r_[copies.shape[1] > 0, copies[0, 1:] != copies[0, :-1]])
-        count, ticket = np.diff(first, append=copies.shape[1]), copies[0, first]
-        end = rows_of(ended_tickets, ticket)
-        waits, due = (end == UNKNOWN) & (rows_of(np.sort(dropped), ticket) == UNKNOWN), np.flatnonzero(end != UNKNOWN)
-        self._copies = take_spans(copies, first[waits], count[waits])
-        wanted = ended[end[due]]
-        order = wanted.argsort(kind="stable")
-        tickets, places, labels = take_spans(copies, first[due[order]], count[due[order]])
-        heard = np.flatnonzero(self._reception.understood(aired, wanted[order].repeat(count[due[order]]), places))
-        return Outcome(tickets.take(heard), labels.take(heard), over)
 
-    def relabel(self, remains: Array, label: Array) -> None:
-        """Both have a value for each present label. Copies whose label does not remain are forgotten."""
-        self._copies = self._copies[:, remains[self._copies[2]]]
-        self._copies[2] = label[self._copies[2]]
+@kernel
+def _renew(
+    earlier: Transmissions, sent: Transmissions, from_s: float, until_s: float, aired: Transmissions, ended: Indices
+) -> tuple[int, int]:
+    """`aired` gets those that were under way, those that they overlap, and the new ones. Returns both counts."""
+    since_s, count, endings = from_s, 0, 0
+    for each in earlier:
+        if each["end_s"] > from_s:
+            since_s = min(since_s, each["start_s"])
+    for each in earlier:
+        if each["end_s"] > since_s:
+            aired[count], count = each, count + 1
+    for each in sent:
+        aired[count], count = each, count + 1
+    for at in range(count):
+        if from_s < aired[at]["end_s"] <= until_s:
+            ended[endings], endings = at, endings + 1
+    return count, endings

@@ -2,16 +2,16 @@
 
 from collections.abc import Iterable
 from itertools import pairwise
-from typing import Any, NamedTuple
+from typing import Annotated, Any, NamedTuple
 
 import numpy as np
 
 from fairvolt import chance
-from fairvolt.array_types import GivenUint32s, IndexTable, Uint32s, Uint64s
-from fairvolt.compiled import Flags, Indices, clip, compiled, inlined, kernel
+from fairvolt.array_types import IndexTable, Uint32s, Uint64s
+from fairvolt.compiled import Flags, Indices, array_of, clip, compiled, double, inlined, kernel
 from fairvolt.control.settings import NOBODY
 from fairvolt.grid.addressing import UNKNOWN, row_of
-from fairvolt.radio.links import LinkSettings, LinkStates, RadioEvent, both_ways_names, link_names
+from fairvolt.radio.links import LinkSettings, LinkStates, RadioEvent, link_names
 from fairvolt.scenario.model import RadioSettings
 from fairvolt.units import TICK_S, TICKS_PER_S, Array
 
@@ -23,6 +23,16 @@ _LONGEST_DELAY_TICKS = 2**16 - 1
 _SLOTS_IN_ERA = np.array([2, 3, 3, 3, 4, 4, 5, 5, 6, 7, 8, 9, 11, 14, 20, 36])
 _MEAN_SLOTS = float(_SLOTS_IN_ERA.mean())
 
+# A message on its way over one link, to that link's row. The die is for its delay.
+COPY = np.dtype([(name, "u4") for name in ("message", "link", "row", "die")], align=True)
+Copies = Annotated[Array, array_of(COPY)]
+
+
+class Headers(NamedTuple):
+    sender: Uint32s
+    to: Uint32s
+    tag: Uint32s  # tells messages apart
+
 
 class _Links(NamedTuple):
     """Links are in the order of their senders, and then of their hearers."""
@@ -31,16 +41,6 @@ class _Links(NamedTuple):
     first: Indices  # for each sender, and one more for the end
     hearer: Uint32s
     keys: Uint64s
-    fade_keys: Uint64s
-
-
-class Copies(NamedTuple):
-    """Those that get through: first each one's own, and then the duplicates."""
-
-    message: Array
-    link: Array
-    die: Array  # for its delay
-    strangers: int  # messages with no link into the batch
 
 
 class Fates:
@@ -49,44 +49,52 @@ class Fates:
     def __init__(
         self, ids: Array, neighbors: Array, radio: RadioSettings, events: Iterable[RadioEvent], seed: int
     ) -> None:
-        row, slot = np.nonzero(neighbors != NOBODY)
-        self.names, first = np.unique(link_names(neighbors[row, slot], ids[row]), return_index=True)
-        self.row: Array = row[first].astype(np.uint32)  # that hears each link
-        src, dst = neighbors[self.row, slot[first]], ids[self.row]
-        senders, first = np.unique(src.astype(np.uint32), return_index=True)
-        self.states = LinkStates(src, dst, radio, events, seed)
-        keys = chance.keys(seed, "message", self.names), chance.keys(seed, "fade", both_ways_names(src, dst))
-        self._links = _Links(senders, np.append(first, len(src)), dst.astype(np.uint32), *keys)
+        is_link = neighbors != NOBODY
+        # Rows ascend with their ids, so these sort as the links' names do.
+        pairs = np.sort(link_names(neighbors[is_link], np.arange(len(ids)).repeat(is_link.sum(axis=1))))
+        pairs = np.delete(pairs, np.flatnonzero(pairs[1:] == pairs[:-1]))
+        self.row: Array = pairs.astype(np.uint32)  # that hears each link
+        src, dst = (pairs >> np.uint64(32)).astype(np.uint32), ids.astype(np.uint32).take(self.row)
+        self.names, self.states = link_names(src, dst), LinkStates(src, dst, radio, events, seed)
+        first = np.flatnonzero(np.r_[len(src) > 0, src[1:] != src[:-1]])
+        self._links = _Links(src[first], np.append(first, len(src)), dst, chance.keys(seed, "message", self.names))
 
-    def copies(self, tick: int, sender: Array, to: Array, tag: Array) -> Copies:
-        """Of messages with these headers, all uint32. Tags tell messages apart."""
-        up, spans = self.states.up(tick), np.empty((len(sender), 2), np.intp)
-        crossings, strangers = _find_links(self._links, np.ascontiguousarray(sender), to, spans)
-        room = np.empty((3, 2 * crossings + 1), np.intp)
-        count = _toss(self._links, self.states.settings(), up, tick, spans, tag, crossings, room)
-        return Copies(room[0, :count], room[1, :count], room[2, :count], strangers)
+    def copies(self, tick: int, headers: Headers) -> tuple[Array, int]:
+        """Those that get through, by message and with the duplicates last; and how many messages have no link."""
+        up, spans = self.states.up(tick), np.empty((len(headers.to), 2), np.intp)
+        crossings, strangers = _find_links(self._links, headers, spans)
+        copies, dice, rows = np.empty(2 * crossings, COPY), np.empty(crossings, np.intp), np.empty(crossings, np.uint32)
+        _roll(self._links.keys, self.row, tick, spans, headers.tag, dice, rows)
+        count = _toss(self.states.settings(), self.states.all_up, up, tick, spans, dice, rows, copies)
+        return copies[:count], strangers
 
-    def by_delay(self, copies: Copies) -> list[tuple[int, Array, Array]]:
-        """Each delay in ticks, with its copies' links and messages."""
-        count = len(copies.link)
-        if not count:
+    def by_delay(self, copies: Array) -> list[tuple[int, Array]]:
+        """Each delay in ticks, with its copies."""
+        if not len(copies):
             return []
-        least, most = _to_delays(self.states.settings(), copies.link, copies.die)
-        link, message, stops = np.empty(count, np.intp), np.empty(count, np.intp), np.zeros(most - least + 2, np.intp)
-        _group(copies.die, least, copies.link, copies.message, stops, link, message)
+        least, most = _find_delays(self.states.settings(), copies, delays := np.empty(len(copies), np.intp))
+        grouped, stops = np.empty(len(copies), COPY), np.zeros(most - least + 2, np.intp)
+        _group(copies, delays, least, stops, grouped)
         spans = enumerate(pairwise([0, *stops[:-1].tolist()]), least)
-        return [(ticks, link[start:stop], message[start:stop]) for ticks, (start, stop) in spans if start < stop]
+        return [(ticks, grouped[start:stop]) for ticks, (start, stop) in spans if start < stop]
+
+    def relinked(self, copies: Array, remains: Array, moved: Array) -> Array:
+        """Copies from before a change. For each link of then: whether it is still there, and where."""
+        copies = copies[remains[copies["link"]]]
+        copies["link"] = moved[copies["link"]]
+        copies["row"] = self.row[copies["link"]]
+        return copies
 
 
 @kernel
-def _find_links(links: _Links, sender: GivenUint32s, to: GivenUint32s, spans: IndexTable) -> tuple[int, int]:
+def _find_links(links: _Links, headers: Headers, spans: IndexTable) -> tuple[int, int]:
     """Gives each message its span of links. Returns their sum, and how many messages have none."""
     crossings, strangers, at = 0, 0, UNKNOWN
-    for message in range(len(sender)):
-        at = row_of(links.senders, sender[message], at)
+    for message in range(len(spans)):
+        at = row_of(links.senders, headers.sender[message], at)
         first, stop = (0, 0) if at == UNKNOWN else (links.first[at], links.first[at + 1])
-        if to[message] != NOBODY:
-            own = row_of(links.hearer[first:stop], to[message], UNKNOWN)
+        if headers.to[message] != NOBODY:
+            own = row_of(links.hearer[first:stop], headers.to[message], UNKNOWN)
             first, stop = (0, 0) if own == UNKNOWN else (first + own, first + own + 1)
         spans[message, 0], spans[message, 1] = first, stop
         crossings, strangers = crossings + stop - first, strangers + (first == stop)
@@ -94,48 +102,57 @@ def _find_links(links: _Links, sender: GivenUint32s, to: GivenUint32s, spans: In
 
 
 @kernel
+def _roll(
+    keys: Uint64s, row_of_link: Uint32s, tick: int, spans: IndexTable, tag: Uint32s, dice: Indices, rows: Uint32s
+) -> None:
+    """Fills the last two, for each crossing. The loop is short, so that many cache misses overlap."""
+    crossing = np.uint64(0)
+    for message in range(len(spans)):
+        draw = np.int64(tag[message]) << 32 | tick
+        for link in range(np.uint64(spans[message, 0]), np.uint64(spans[message, 1])):
+            dice[crossing], rows[crossing] = chance.bits_of(keys[link], draw), row_of_link[link]
+            crossing += np.uint64(1)
+
+
+@kernel
 def _toss(
-    links: _Links,
     settings: LinkSettings,
+    all_up: bool,
     up: Flags,
     tick: int,
     spans: IndexTable,
-    tag: GivenUint32s,
-    crossings: int,
-    out: IndexTable,
+    rolled: Indices,
+    rows: Uint32s,
+    copies: Copies,
 ) -> int:
-    """Fills `out` with the rows of `Copies`, and returns their number. Duplicates wait in its second half."""
-    live = 0
+    """Returns how many `copies` get through. Duplicates wait in its second half."""
+    crossing, count, end_of_duplicates = np.uint64(0), np.uint64(0), len(rolled)
     for message in range(len(spans)):
-        for link in range(spans[message, 0], spans[message, 1]):
-            out[0, live], out[1, live], out[2, live] = message, link, links.keys[link]
-            live += up[link]
-    count, end_of_duplicates = 0, crossings
-    for at in range(live):
-        message, link = out[0, at], out[1, at]
-        dice = np.int64(chance.bits_of(np.uint64(out[2, at]), np.int64(tag[message]) << 32 | tick))
-        loss, burst_s = _of(settings.loss, link), _of(settings.burst_s, link)
-        lost = (
-            _is_faded(links.fade_keys[link], tick, loss, burst_s) if burst_s > 0 else _die(dice, 0) < loss * _DIE_FACES
-        )
-        out[0, count], out[1, count], out[2, count] = message, link, _die(dice, 2)
-        count += not lost  # a lost one is written over, since no branch on chance can be foreseen
-        if _die(dice, 1) < _of(settings.duplicate, link) * _DIE_FACES and not lost:
-            out[0, end_of_duplicates], out[1, end_of_duplicates], out[2, end_of_duplicates] = (
-                message,
-                link,
-                _die(dice, 3),
-            )
-            end_of_duplicates += 1
-    for at in range(crossings, end_of_duplicates):
-        out[0, count], out[1, count], out[2, count] = out[0, at], out[1, at], out[2, at]
-        count += 1
-    return count
+        for link in range(np.uint64(spans[message, 0]), np.uint64(spans[message, 1])):
+            dice, row, loss = rolled[crossing], rows[crossing], _of(settings.loss, link)
+            lost = _die(dice, 0) < loss * _DIE_FACES
+            if len(settings.fade_keys) and _of(settings.burst_s, link) > 0:
+                lost = _is_faded(settings.fade_keys[link], tick, loss, _of(settings.burst_s, link))
+            passes = (all_up or up[link]) & (not lost)
+            if (_die(dice, 1) < _of(settings.duplicate, link) * _DIE_FACES) & passes:
+                _put(copies[end_of_duplicates], message, link, row, _die(dice, 3))
+                end_of_duplicates += 1
+            # A lost one is written over, since no branch on chance can be foreseen.
+            _put(copies[count], message, link, row, _die(dice, 2))
+            count, crossing = count + np.uint64(passes), crossing + np.uint64(1)
+    for at in range(len(rolled), end_of_duplicates):
+        copies[count], count = copies[at], count + np.uint64(1)
+    return int(count)
+
+
+@inlined
+def _put(copy: Any, message: int, link: int, row: int, die: int) -> None:
+    copy["message"], copy["link"], copy["row"], copy["die"] = message, link, row, die
 
 
 @inlined
 def _of(setting: Array, link: int) -> float:
-    return setting[np.uint64(min(link, len(setting) - 1))]
+    return setting[link] if len(setting) > 1 else setting[0]
 
 
 @inlined
@@ -154,26 +171,25 @@ def _is_faded(key: Any, tick: int, loss: float, burst_s: float) -> bool:
 
 
 @kernel
-def _to_delays(settings: LinkSettings, link: Indices, die: Indices) -> tuple[int, int]:
-    """Each die becomes a delay in ticks. Returns the least and the most."""
+def _find_delays(settings: LinkSettings, copies: Copies, delays: Indices) -> tuple[int, int]:
+    """In ticks. Returns the least and the most."""
     shortest, longest = _LONGEST_DELAY_TICKS, 1
-    for copy in range(len(link)):
-        least, most = _of(settings.least_delay_ms, link[copy]), _of(settings.most_delay_ms, link[copy])
-        ticks = np.ceil((die[copy] + 0.5) * ((most - least) / _TICK_MS / _DIE_FACES) + least / _TICK_MS)
-        die[copy] = int(clip(ticks, 1, _LONGEST_DELAY_TICKS))
-        shortest, longest = min(shortest, die[copy]), max(longest, die[copy])
+    for at in range(len(copies)):
+        link, die = copies[at]["link"], double(copies[at]["die"])
+        least, most = _of(settings.least_delay_ms, link), _of(settings.most_delay_ms, link)
+        ticks = np.ceil((die + 0.5) * ((most - least) / _TICK_MS / _DIE_FACES) + least / _TICK_MS)
+        delays[at] = int(clip(ticks, 1, _LONGEST_DELAY_TICKS))
+        shortest, longest = min(shortest, delays[at]), max(longest, delays[at])
     return shortest, longest
 
 
 @kernel
-def _group(
-    delay: Indices, least: int, link: Indices, message: Indices, stops: Indices, links: Indices, messages: Indices
-) -> None:
+def _group(copies: Copies, delays: Indices, least: int, stops: Indices, grouped: Copies) -> None:
     """A stable sort by counting. `stops` comes as zeros."""
-    for copy in range(len(delay)):
-        stops[delay[copy] - least + 1] += 1
+    for delay in delays:
+        stops[delay - least + 1] += 1
     for group in range(1, len(stops)):
         stops[group] += stops[group - 1]
-    for copy in range(len(delay)):
-        at = stops[delay[copy] - least]
-        links[at], messages[at], stops[delay[copy] - least] = link[copy], message[copy], at + 1
+    for at, delay in enumerate(delays):
+        grouped[stops[delay - least]] = copies[at]
+        stops[delay - least] += 1

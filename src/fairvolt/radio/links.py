@@ -6,11 +6,13 @@ So a restarted host and the audit agree on every link without exchanging a word.
 import bisect
 from collections.abc import Iterable, Mapping
 from dataclasses import dataclass, field, replace
+from functools import cached_property
 from typing import Any, NamedTuple
 
 import numpy as np
 
 from fairvolt import chance
+from fairvolt.array_types import Uint64s
 from fairvolt.compiled import Doubles
 from fairvolt.scenario.model import RADIO_KINDS, Event, RadioSettings, Scenario
 from fairvolt.units import TICKS_PER_S, Array
@@ -80,6 +82,24 @@ class LinkSettings(NamedTuple):
     duplicate: Doubles
     least_delay_ms: Doubles
     most_delay_ms: Doubles
+    fade_keys: Uint64s  # none unless a link fades
+
+
+class _Churn:
+    """Each link tosses for an outage every 30 s, at its own phase, so a tick touches only a 300th of the links."""
+
+    def __init__(self, keys: Array) -> None:
+        self._keys, self._phase = keys, (keys % np.uint64(CHURN_TICKS)).astype(np.int16)
+        self._by_phase = np.argsort(self._phase, kind="stable")
+        self._phase_starts = np.searchsorted(self._phase[self._by_phase], np.arange(CHURN_TICKS + 1))
+
+    def tossing_at(self, tick: int) -> Array:
+        phase = tick % CHURN_TICKS
+        return self._by_phase[self._phase_starts[phase] : self._phase_starts[phase + 1]]
+
+    def tosses(self, links: Array | slice, tick: int) -> Array:
+        period = (tick + CHURN_TICKS - self._phase[links].astype(np.int64)) // CHURN_TICKS
+        return chance.uniform(self._keys[links], period)
 
 
 class LinkStates:
@@ -93,15 +113,10 @@ class LinkStates:
     def __init__(
         self, src_ids: Array, dst_ids: Array, radio: RadioSettings, events: Iterable[RadioEvent], seed: int
     ) -> None:
-        self._src, self._dst, self._radio = src_ids, dst_ids, radio
+        self._src, self._dst, self._radio, self._seed = src_ids, dst_ids, radio, seed
         overruled = {"delay_ms": radio.idle_delay_ms, "duplicate": 0} if radio.channel else {}
         self._set_by_channel = _link_settings(overruled)
         self.events = sorted((event for event in events if event.kind in RADIO_KINDS), key=lambda event: event.tick)
-        # Each link tosses for an outage every 30 s, at its own phase, so a tick touches only a 300th of the links.
-        self._churn_keys = chance.keys(seed, "churn", both_ways_names(src_ids, dst_ids))
-        self._phase = (self._churn_keys % np.uint64(CHURN_TICKS)).astype(np.int16)
-        self._by_phase = np.argsort(self._phase, kind="stable")
-        self._phase_starts = np.searchsorted(self._phase[self._by_phase], np.arange(CHURN_TICKS + 1))
         self._up = np.ones(len(src_ids), bool)
         self.all_up = True
         self._rewind()
@@ -130,8 +145,7 @@ class LinkStates:
             self._refresh(slice(None), tick)
         elif self._churning:
             for passed in range(min(tick, self._tick) + 1, max(tick, self._tick) + 1):
-                phase = passed % CHURN_TICKS
-                self._refresh(self._by_phase[self._phase_starts[phase] : self._phase_starts[phase + 1]], tick)
+                self._refresh(self._churn.tossing_at(passed), tick)
         self._tick = tick
         return self._up
 
@@ -146,10 +160,15 @@ class LinkStates:
     def settings(self) -> LinkSettings:
         """At the tick last asked for."""
         if self._gathered is None:
-            self._gathered = LinkSettings(
-                *(np.array(self.setting(name, slice(None)), float, ndmin=1) for name in LinkSettings._fields)
-            )
+            own = [np.array(self.setting(name, slice(None)), float, ndmin=1) for name in LinkSettings._fields[:-1]]
+            fading = slice(None if np.any(self._settings["burst_s"]) else 0)
+            fade_keys = chance.keys(self._seed, "fade", both_ways_names(self._src[fading], self._dst[fading]))
+            self._gathered = LinkSettings._make([*own, fade_keys])
         return self._gathered
+
+    @cached_property
+    def _churn(self) -> _Churn:
+        return _Churn(chance.keys(self._seed, "churn", both_ways_names(self._src, self._dst)))
 
     def _rewind(self) -> None:
         self._gathered = None
@@ -190,9 +209,7 @@ class LinkStates:
     def _refresh(self, links: Array | slice, tick: int) -> None:
         up = ~self._cut[links] & (self.setting("loss", links) < 1)
         if self._churning:
-            period = (tick + CHURN_TICKS - self._phase[links].astype(np.int64)) // CHURN_TICKS
-            toss = chance.uniform(self._churn_keys[links], period)
-            up &= toss >= self.setting("churn_per_min", links) / _CHURN_PERIODS_PER_MIN
+            up &= self._churn.tosses(links, tick) >= self.setting("churn_per_min", links) / _CHURN_PERIODS_PER_MIN
         if (up != self._up[links]).any():
             self._up = self._up.copy()
             self._up[links] = up

@@ -11,11 +11,11 @@ from typing import NamedTuple
 
 import numpy as np
 
-from fairvolt.array_types import GivenFlags, Uint32s
+from fairvolt.array_types import GivenFlags
 from fairvolt.compiled import Flags, Indices, kernel
-from fairvolt.control.frames import MAIL_BODY_LIMIT_BYTES, Delivery, Mail, addressees
+from fairvolt.control.frames import FIRST_BROADCAST, MAIL_BODY_LIMIT_BYTES, Delivery, Mail, Radios, Zones
 from fairvolt.control.settings import NOBODY
-from fairvolt.radio.fates import Fates
+from fairvolt.radio.fates import Copies, Fates, Headers
 from fairvolt.radio.framing import PLAIN, Framing
 from fairvolt.radio.links import RadioEvent, radio_event, radio_events
 from fairvolt.radio.log import RadioLog
@@ -35,10 +35,9 @@ Cargo = Array | list[Mail]
 
 
 class Flight(NamedTuple):
-    """Copies that land on one tick: `cargo[message[i]]` over `link[i]`."""
+    """Copies of the cargo's messages that land on one tick."""
 
-    link: Array
-    message: Array
+    copies: Array
     cargo: Cargo
 
 
@@ -107,21 +106,22 @@ class Medium:
         self._launch_waiting(tick)
         up, hearing = self._fates.states.up(tick), np.zeros(len(self._ids), bool)
         flights = [flight for due in sorted(self._flights) if due <= tick for flight in self._flights.pop(due)]
-        copies = sum([len(flight.link) for flight in flights])
-        self._flight_count -= copies
-        rows, index, heard = np.empty(copies, np.intp), np.empty(copies, np.intp), 0
+        count = sum([len(flight.copies) for flight in flights])
+        self._flight_count -= count
+        rows, index, heard = np.empty(count, np.intp), np.empty(count, np.intp), 0
         sent, sent_count = [self._no_frames], 0
         mail: list[tuple[int, Mail]] = []
-        for link, message, cargo in flights:
+        for copies, cargo in flights:
             if isinstance(cargo, list):
-                reached = listening[self._fates.row[link]] & up[link]
-                own_rows = self._fates.row[link[reached]]
-                mail += zip(own_rows.tolist(), [cargo[at] for at in message[reached]], strict=True)
-                hearing[own_rows] = True
+                reached = copies[listening[copies["row"]] & up[copies["link"]]]
+                mail += zip(reached["row"].tolist(), [cargo[at] for at in reached["message"].tolist()], strict=True)
+                hearing[reached["row"]] = True
                 continue
-            if len(message) < len(cargo):  # so that a long spread of delays does not hand on each frame many times
-                message, cargo = np.arange(len(message)), cargo.take(message)
-            heard = _land(link, message, sent_count, self._fates.row, listening, up, rows, index, heard, hearing)
+            if len(copies) < len(cargo):  # so that a long spread of delays does not hand on each frame many times
+                cargo, copies["message"] = cargo.take(copies["message"]), np.arange(len(copies))
+            heard += _land(
+                copies, sent_count, listening, self._fates.states.all_up, up, rows[heard:], index[heard:], hearing
+            )
             sent.append(cargo)
             sent_count += len(cargo)
         self.log.hear(hearing)
@@ -135,10 +135,9 @@ class Medium:
     def _follow_links(self, remains: Array, moved: Array) -> None:
         """For each link before a change: whether it is still there, and where."""
         for flights in self._flights.values():
-            for index, (link, message, cargo) in enumerate(flights):
-                kept = remains[link]
-                flights[index] = Flight(moved[link[kept]], message[kept], cargo)
-                self._flight_count -= int((~kept).sum())
+            for index, (copies, cargo) in enumerate(flights):
+                flights[index] = Flight(kept := self._fates.relinked(copies, remains, moved), cargo)
+                self._flight_count -= len(copies) - len(kept)
 
     def _begin(self, tick: int) -> None:
         if tick == self._tick:
@@ -166,43 +165,50 @@ class Medium:
         if parts:
             raw = parts[0] if len(parts) == 1 else np.concatenate(parts)
             frames = raw.view(self._frame_type)
-            to = addressees(frames)
-            self._fly(sent_tick, frames["sender"], to, frames["zone"].astype(np.uint32) << 1 | (to != NOBODY), raw)
+            sender, to, tag = np.empty((3, len(frames)), np.uint32)
+            _read_headers(frames["sender"], frames["to"], frames["zone"], headers := Headers(sender, to, tag))
+            self._fly(sent_tick, headers, raw)
         if mail:
-            headers = [(sender, to, zlib.crc32(body) | _MAIL_TAG) for sender, to, body in mail]
-            sender, to, tag = np.array(headers, np.uint32).T.copy()
-            self._fly(sent_tick, sender, to, tag, mail)
+            of_letters = [(sender, to, zlib.crc32(body) | _MAIL_TAG) for sender, to, body in mail]
+            self._fly(sent_tick, Headers(*np.array(of_letters, np.uint32).T.copy()), mail)
 
-    def _fly(self, sent_tick: int, sender: Array, to: Array, tag: Array, cargo: Cargo) -> None:
-        copies = self._fates.copies(sent_tick, sender, to, tag)
-        if copies.strangers:
-            self.dropped["stranger"] += copies.strangers
-        if self._flight_count + len(copies.link) > self._room * IN_FLIGHT_PER_LINK:
-            self.dropped["overflow"] += len(copies.link)
+    def _fly(self, sent_tick: int, headers: Headers, cargo: Cargo) -> None:
+        copies, strangers = self._fates.copies(sent_tick, headers)
+        if strangers:
+            self.dropped["stranger"] += strangers
+        if self._flight_count + len(copies) > self._room * IN_FLIGHT_PER_LINK:
+            self.dropped["overflow"] += len(copies)
             return
-        self._flight_count += len(copies.link)
-        for ticks, link, message in self._fates.by_delay(copies):
-            self._flights[sent_tick + ticks].append(Flight(link, message, cargo))
+        self._flight_count += len(copies)
+        for ticks, delayed in self._fates.by_delay(copies):
+            self._flights[sent_tick + ticks].append(Flight(delayed, cargo))
+
+
+@kernel
+def _read_headers(sender: Radios, to: Radios, zone: Zones, headers: Headers) -> None:
+    for at in range(len(sender)):
+        is_addressed = to[at] < FIRST_BROADCAST
+        headers.sender[at], headers.to[at] = sender[at], to[at] if is_addressed else NOBODY
+        headers.tag[at] = np.int64(zone[at]) << 1 | is_addressed
 
 
 @kernel
 def _land(
-    link: Indices,
-    message: Indices,
+    copies: Copies,
     first_index: int,
-    row_of_link: Uint32s,
     listening: GivenFlags,
+    all_up: bool,
     up: Flags,
     rows: Indices,
     index: Indices,
-    heard: int,
     hearing: Flags,
 ) -> int:
-    """Appends a flight's deliveries to the first `heard` of `rows` and `index`, and returns how many there then are."""
-    for copy in range(len(link)):
-        row = row_of_link[link[copy]]
-        if listening[row] and up[link[copy]]:
-            rows[heard], index[heard], hearing[row] = row, first_index + message[copy], True
+    """Begins `rows` and `index` with a flight's deliveries, and returns their number."""
+    heard = 0
+    for at in range(len(copies)):
+        copy, row = copies[at], copies[at]["row"]
+        if listening[row] and (all_up or up[copy["link"]]):
+            rows[heard], index[heard], hearing[row] = row, first_index + copy["message"], True
             heard += 1
     return heard
 

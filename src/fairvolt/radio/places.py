@@ -61,7 +61,8 @@ def _look_around(
     for center in range(len(centers_m)):
         for place in range(west[center], east[center]):
             away_m = at_m[place] - centers_m[center]
-            if abs(away_m.imag) <= radius_m and abs(away_m) <= radius_m:
+            squared = away_m.real**2 + away_m.imag**2  # `abs` is slow, so it decides only at the very edge
+            if squared <= 1.001 * radius_m**2 and (squared < 0.999 * radius_m**2 or abs(away_m) <= radius_m):
                 if len(around):
                     around[found] = place
                 found += 1

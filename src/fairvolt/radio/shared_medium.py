@@ -10,28 +10,32 @@ from dataclasses import dataclass
 import numpy as np
 
 from fairvolt import chance
-from fairvolt.array_types import IndexTable, Uint32s
-from fairvolt.compiled import Flags, Indices, kernel
+from fairvolt.compiled import Doubles, Flags, Indices, kernel
 from fairvolt.control.facts.letters import is_about_facts
-from fairvolt.control.frames import Delivery
+from fairvolt.control.frames import Delivery, Mail
 from fairvolt.control.registry.transport import calls_in
-from fairvolt.grid.addressing import UNKNOWN
+from fairvolt.control.settings import NOBODY
+from fairvolt.grid.addressing import UNKNOWN, count_below
 from fairvolt.radio.access import NO_TOPIC, OFFER
-from fairvolt.radio.ether import Ether
+from fairvolt.radio.ether import Ether, Outcome
+from fairvolt.radio.fates import COPY, Copies, Headers
 from fairvolt.radio.framing import PLAIN, Framing
 from fairvolt.radio.links import RadioEvent, link_names
 from fairvolt.radio.medium import Cargo, Flight, Medium
+from fairvolt.radio.queues import Offers
 from fairvolt.radio.surroundings import Surroundings
 from fairvolt.scenario.model import RadioSettings
 from fairvolt.units import TICK_S, Array
 
 _MESSAGE_BITS = 24  # of a ticket; above them is the number of its cargo
+_NO_OFFERS = np.empty(0, OFFER)
 
 
 @dataclass
 class _Held:
     cargo: Cargo
-    unfinished: int
+    copies: Array
+    unfinished: int  # messages
 
 
 class SharedMedium(Medium):
@@ -50,7 +54,7 @@ class SharedMedium(Medium):
         assert radio.shared
         self._channel, self._framing = radio.shared, framing
         self._surroundings = Surroundings(events, self._channel)
-        self._cargoes = 0
+        self._cargoes, self._salt = 0, chance.salt(seed, "access")
         super().__init__(ids, neighbors, radio, events, seed, frame_type, framing)
         self._clear_the_air()
 
@@ -79,10 +83,9 @@ class SharedMedium(Medium):
         super().relink(ids, neighbors)
 
     def _clear_the_air(self) -> None:
-        self.ether, self._aired_tick = Ether(self._channel, self._surroundings.places), 0
+        self._ether, self._aired_tick = Ether(self._channel, self._surroundings.places), 0
         self._held: dict[int, _Held] = {}
         self._offers: list[Array] = []
-        self._copies: list[Array] = []
         self._would_hear = np.zeros(len(self._ids), bool)
         self._calls: list[Array] = []
 
@@ -90,47 +93,38 @@ class SharedMedium(Medium):
         self._surroundings.place_by_links(ids, neighbors)
         heard = np.c_[neighbors, self._surroundings.in_range(ids)] if self._framing.overheard else neighbors
         super()._connect(ids, heard, events)
-        self._is_listed = np.ones(len(self._fates.names), bool)
-        if self._framing.overheard:
-            self._is_listed = np.isin(self._fates.names, link_names(neighbors, ids[:, None]))
+        self._is_listed = np.zeros(len(self._fates.names), bool)
+        listed = np.sort(link_names(neighbors, ids[:, None])[neighbors != NOBODY])
+        self._is_listed[self._fates.names.searchsorted(listed)] = True
         self._room += len(self._surroundings.places.at_m)
 
     def _follow_links(self, remains: Array, moved: Array) -> None:
         super()._follow_links(remains, moved)
-        self.ether.relabel(remains, moved)
-        for at, (tickets, places, links) in enumerate(self._copies):
-            self._copies[at] = np.array([tickets, places, moved[links]])[:, remains[links]]
+        for held in self._held.values():
+            held.copies = self._fates.relinked(held.copies, remains, moved)
 
-    def _fly(self, sent_tick: int, sender: Array, to: Array, tag: Array, cargo: Cargo) -> None:
-        offers = self._offered(sent_tick, sender, to, tag, cargo)
-        placed = offers["place"] != UNKNOWN
-        if strangers := len(placed) - int(np.count_nonzero(placed)):
-            self.dropped["stranger"] += strangers
-        if strangers == len(placed):
+    def _fly(self, sent_tick: int, headers: Headers, cargo: Cargo) -> None:
+        offers = self._offered(sent_tick, headers, cargo)
+        if len(offers) < len(cargo):
+            self.dropped["stranger"] += len(cargo) - len(offers)
+        if not len(offers):
             return
-        message, link, *_ = self._fates.copies(sent_tick, sender, to, tag)
-        self._offers.append(offers[placed])
-        self._copies.append(copies := np.empty((3, len(link)), np.intp))
-        hearers = self._fates.row, self._surroundings.of_row, self._is_listed, not isinstance(cargo, list)
-        _await(message, link, self._cargoes << _MESSAGE_BITS, *hearers, self._would_hear, copies)
-        self._held[self._cargoes] = _Held(cargo, len(placed) - strangers)
+        copies, _ = self._fates.copies(sent_tick, headers)
+        _await(copies, self._is_listed, not isinstance(cargo, list), self._would_hear)
+        self._offers.append(offers)
+        self._held[self._cargoes] = _Held(cargo, copies, len(offers))
         self._cargoes += 1
 
-    def _offered(self, sent_tick: int, sender: Array, to: Array, tag: Array, cargo: Cargo) -> Array:
-        offers, topic = np.empty(len(sender), OFFER), link_names(tag, to)
+    def _offered(self, sent_tick: int, headers: Headers, cargo: Cargo) -> Array:
+        """Those whose senders' places are known."""
         if isinstance(cargo, list):
-            size_bytes, offers["topic"] = np.array([letter.size_bytes for letter in cargo]), NO_TOPIC
+            size_bytes, has_topics = np.array([letter.size_bytes for letter in cargo]), False
         else:
-            size_bytes = self._framing.size_bytes(cargo.view(self._frame_type))
-            offers["topic"] = topic if self._framing.latest_only else NO_TOPIC
-        # Real boxes do not tick together. What another host has sent too late for its own tick takes this one's air.
-        streams = chance.keys(self._seed, "access", sender)
-        offers["at_s"] = (max(sent_tick, self._aired_tick) + chance.uniform(streams, sent_tick)) * TICK_S
-        offers["dice"] = chance.bits(chance.bits(streams, sent_tick), topic)
-        offers["radio"], offers["place"] = sender, self._surroundings.places.of(sender)
-        offers["ticket"] = (self._cargoes << _MESSAGE_BITS) + np.arange(len(sender))
-        offers["airtime_s"] = self._channel.airtime_s(size_bytes)
-        return offers
+            size_bytes, has_topics = self._framing.size_bytes(cargo.view(self._frame_type)), self._framing.latest_only
+        # What another host has sent too late for its own tick takes this one's air.
+        ticks, offers = (sent_tick, max(sent_tick, self._aired_tick)), np.empty(len(cargo), OFFER)
+        of_each = self._surroundings.places.of(headers.sender), self._channel.airtime_s(size_bytes)
+        return offers[: _offer(headers, *of_each, has_topics, self._salt, *ticks, self._cargoes, offers)]
 
     def _launch_waiting(self, tick: int) -> None:
         super()._launch_waiting(tick)
@@ -139,44 +133,80 @@ class SharedMedium(Medium):
         self._aired_tick = tick
         if not self._held:
             return
-        offers, copies = np.concatenate([np.empty(0, OFFER), *self._offers]), self._copies
-        self._offers, self._copies = [], []
-        tickets, links, over = self.ether.run(tick * TICK_S, offers, *copies)
-        cargoes = tickets >> _MESSAGE_BITS
-        self._flight_count += len(links)
-        for each, count in zip(*np.unique(over >> _MESSAGE_BITS, return_counts=True), strict=True):
-            held, own = self._held[each], np.flatnonzero(cargoes == each)
-            link, message = links.take(own), tickets.take(own) - (each << _MESSAGE_BITS)
-            if isinstance(held.cargo, list):  # strangers take each other's facts, and only count their calls
-                calls = np.array([calls_in(letter) for letter in held.cargo], float)
-                self._calls.append(np.bincount(self._fates.row[link], calls[message], len(self._ids)))
-                of_facts = np.array([is_about_facts(letter.body) for letter in held.cargo])
-                taken = self._is_listed[link] | of_facts[message]
-                link, message = link[taken], message[taken]
-            self._flights[tick].append(Flight(link, message, held.cargo))
-            held.unfinished -= count
+        offers, self._offers = self._offers or [_NO_OFFERS], []
+        outcome = self._ether.run(tick * TICK_S, offers[0] if len(offers) == 1 else np.concatenate(offers, dtype=OFFER))
+        for number, held in list(self._held.items()):
+            most = len(held.copies)
+            places, clear, heard = np.empty(most, np.intp), np.empty(most, bool), np.empty(most, COPY)
+            finished, count = _receive(outcome, number, held.copies, self._surroundings.of_row, places, clear, heard)
+            if finished:
+                heard = self._taken(heard[:count], held.cargo) if isinstance(held.cargo, list) else heard[:count]
+                self._flights[tick].append(Flight(heard, held.cargo))
+                self._flight_count += len(heard)
+                held.unfinished -= finished
             if not held.unfinished:
-                del self._held[each]
+                del self._held[number]
+
+    def _taken(self, heard: Array, mail: list[Mail]) -> Array:
+        """Strangers take each other's facts, and only count their calls."""
+        calls = np.array([calls_in(letter) for letter in mail], float)
+        self._calls.append(np.bincount(heard["row"], calls[heard["message"]], len(self._ids)))
+        of_facts = np.array([is_about_facts(letter.body) for letter in mail])
+        return heard[self._is_listed[heard["link"]] | of_facts[heard["message"]]]
 
 
 @kernel
-def _await(
-    message: Indices,
-    link: Indices,
-    first_ticket: int,
-    row_of_link: Uint32s,
-    place_of_row: Indices,
-    is_listed: Flags,
-    of_frames: bool,
-    would_hear: Flags,
-    copies: IndexTable,
-) -> None:
-    """Fills `copies` for the ether, with links as their labels."""
-    for copy in range(len(link)):
-        row = row_of_link[link[copy]]
-        copies[0, copy], copies[1, copy], copies[2, copy] = first_ticket + message[copy], place_of_row[row], link[copy]
-        if of_frames or is_listed[link[copy]]:
-            would_hear[row] = True
+def _offer(
+    headers: Headers,
+    place: Indices,
+    airtime_s: Doubles,
+    has_topics: bool,
+    salt: int,
+    sent_tick: int,
+    ready_tick: int,
+    cargo: int,
+    offers: Offers,
+) -> int:
+    count = 0
+    for message in range(len(place)):
+        if place[message] != UNKNOWN:
+            offer, stream, count = offers[count], chance.key_of(salt, headers.sender[message]), count + 1
+            topic = np.int64(headers.tag[message]) << 32 | np.int64(headers.to[message])
+            offer["at_s"] = (ready_tick + chance.uniform_of(stream, sent_tick)) * TICK_S  # no two boxes tick together
+            offer["dice"] = chance.bits_of(chance.bits_of(stream, sent_tick), topic)
+            offer["radio"], offer["ticket"] = headers.sender[message], (cargo << _MESSAGE_BITS) + message
+            offer["place"], offer["airtime_s"] = place[message], airtime_s[message]
+            offer["topic"] = topic if has_topics else NO_TOPIC
+    return count
+
+
+@kernel
+def _await(copies: Copies, is_listed: Flags, of_frames: bool, would_hear: Flags) -> None:
+    for at in range(len(copies)):
+        if of_frames or is_listed[copies[at]["link"]]:
+            would_hear[copies[at]["row"]] = True
+
+
+@kernel
+def _receive(
+    outcome: Outcome, cargo: int, copies: Copies, place_of_row: Indices, places: Indices, clear: Flags, heard: Copies
+) -> tuple[int, int]:
+    """Returns how many of that cargo's messages are finished, and how many of their copies were `heard`."""
+    finished = count = 0
+    for ticket in outcome.dropped:
+        finished += ticket >> _MESSAGE_BITS == cargo
+    for own in outcome.ended:
+        ticket = outcome.senders.aired[own]["ticket"]
+        if ticket >> _MESSAGE_BITS != cargo:
+            continue
+        message, hearers, finished = ticket - (cargo << _MESSAGE_BITS), 0, finished + 1
+        awaited = copies[count_below(copies["message"], message) :]  # in order, since a channel duplicates nothing
+        while hearers < len(awaited) and awaited[hearers]["message"] == message:
+            places[hearers], hearers = place_of_row[awaited[hearers]["row"]], hearers + 1
+        outcome.senders.listen(own, places[:hearers], clear)
+        for hearer in range(hearers):
+            heard[count], count = awaited[hearer], count + clear[hearer]
+    return finished, count
 
 
 def medium_for(radio: RadioSettings) -> type[Medium]:

@@ -1,6 +1,7 @@
 """Which radios of a scenario share their air."""
 
 from dataclasses import replace
+from functools import cached_property
 
 import numpy as np
 from scipy.sparse import csr_array
@@ -8,6 +9,7 @@ from scipy.spatial import KDTree
 
 from fairvolt.errors import InputError
 from fairvolt.scenario.channels import CHANNELS, Channel
+from fairvolt.scenario.graphs import neighbors, simple_graph
 from fairvolt.scenario.model import Scenario, enrolled_later
 from fairvolt.units import Array
 
@@ -43,13 +45,31 @@ def pairs_in_range(scenario: Scenario, range_m: float) -> Array:
 
 class Earshot:
     def __init__(self, scenario: Scenario, channel: Channel) -> None:
-        (a, b), own = pairs_in_range(scenario, channel.range_m).T, np.arange(len(scenario.devices))
-        ends = np.r_[a, b, own].astype(np.int32), np.r_[b, a, own].astype(np.int32)
-        self._channel, self._in_range = channel, csr_array((np.ones(len(ends[0])), ends), shape=(len(own), len(own)))
+        self._scenario, self._channel, self._count = scenario, channel, len(scenario.devices)
 
     def summed(self, values: Array) -> Array:
         """At each device, over all in its range and itself."""
-        return self._in_range @ values
+        if values.dtype.kind == "f":
+            return self._in_range @ values
+        return self._run_ends @ np.concatenate([[0], values.cumsum(dtype=float)])
+
+    @cached_property
+    def _in_range(self) -> csr_array:
+        return simple_graph(self._pairs(), self._count)
+
+    @cached_property
+    def _run_ends(self) -> csr_array:
+        """Neighbors mostly have consecutive rows. Whole numbers add exactly, so a run needs just two prefix sums."""
+        first, others = neighbors(self._pairs(), self._count)
+        begins = np.r_[True, others[1:] != others[:-1] + 1, True][: len(others) + 1]
+        begins[first] = True
+        runs = np.flatnonzero(begins)
+        ends, signs = np.c_[others[runs[:-1]], others[runs[1:] - 1] + 1].ravel(), np.tile([-1.0, 1.0], len(runs) - 1)
+        return csr_array((signs, ends, 2 * runs.searchsorted(first).astype(np.int32)), (self._count, self._count + 1))
+
+    def _pairs(self) -> Array:
+        own = np.arange(self._count)
+        return np.r_[pairs_in_range(self._scenario, self._channel.range_m), np.c_[own, own]]
 
     def asked_s(self, sent_bytes: Array, frames: Array) -> Array:
         """At each device, for how long all that was sent in its range would fill the channel, closed times included."""
@@ -74,7 +94,8 @@ def sources_in_reach(scenario: Scenario, source: Array) -> Array:
         return np.empty((0, 2), int)
     buses, side_m = scenario.buses, channel.reach_m / _SQUARES_IN_REACH
     peopled = np.isin(source, source[scenario.devices.bus])
-    squares = np.unique(np.c_[buses.x_m // side_m, buses.y_m // side_m, source][peopled], axis=0)
+    squares = np.c_[buses.x_m // side_m, buses.y_m // side_m, source][peopled]
+    squares = np.unique(squares[np.diff(squares, axis=0, prepend=np.inf).any(axis=1)], axis=0)
     near = KDTree(squares[:, :2]).query_pairs(_SQUARES_IN_REACH + np.sqrt(2), output_type="ndarray")
     pairs = squares[:, 2].astype(int)[near]
     return pairs[pairs[:, 0] != pairs[:, 1]]

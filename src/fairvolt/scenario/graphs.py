@@ -8,6 +8,8 @@ from scipy.sparse.csgraph import connected_components, dijkstra, minimum_spannin
 from scipy.spatial import Delaunay, KDTree
 
 from fairvolt import chance
+from fairvolt.array_types import GivenIndices, Int32s
+from fairvolt.compiled import kernel
 from fairvolt.units import Array
 
 _TIE_BREAK_M = 1e-4
@@ -17,6 +19,44 @@ def graph(links: Array, size: int) -> csr_array:
     """The adjacency matrix, both ways."""
     both = np.concatenate([links, links[:, ::-1]]).astype(np.int32)
     return coo_array((np.ones(len(both)), tuple(both.T)), shape=(size, size)).tocsr()
+
+
+def neighbors(links: Array, size: int) -> tuple[Array, Array]:
+    """Where each node's neighbors begin, with one more for the end; and those, each once and in ascending order."""
+    first, unsorted, ordered = (
+        np.zeros(size + 1, np.int32),
+        np.empty(links.size, np.int32),
+        np.empty(links.size, np.int32),
+    )
+    _list_neighbors(np.ascontiguousarray(links, np.intp).ravel(), first, np.empty(size, np.int32), unsorted, ordered)
+    return first, ordered[: first[-1]]
+
+
+def simple_graph(links: Array, size: int) -> csr_array:
+    """As `graph`, but a repeated link counts once."""
+    first, others = neighbors(links, size)
+    return csr_array((np.ones(len(others)), others, first), shape=(size, size))
+
+
+@kernel
+def _list_neighbors(ends: GivenIndices, first: Int32s, stop: Int32s, unsorted: Int32s, ordered: Int32s) -> None:
+    """Two sorts by counting: each node in turn adds itself to its neighbors' lists."""
+    for node in ends:
+        first[node + 1] += 1
+    for node in range(len(stop)):
+        stop[node], first[node + 1] = first[node], first[node] + first[node + 1]
+    for end, node in enumerate(ends):
+        unsorted[stop[node]], stop[node] = ends[end ^ 1], stop[node] + 1
+    for node in range(len(stop)):
+        stop[node] = first[node]
+    for node in range(len(stop)):
+        for other in unsorted[first[node] : first[node + 1]]:
+            ordered[stop[other]], stop[other] = node, stop[other] + 1
+    count = start = 0
+    for node in range(len(stop)):
+        for other in ordered[start : stop[node]]:
+            ordered[count], count = other, count + (count == first[node] or other != ordered[count - 1])
+        start, first[node + 1] = stop[node], count
 
 
 def pieces(links: Array, size: int) -> Array:

@@ -60,7 +60,8 @@ class Checkpoints:
         with suppress(OSError):
             self._folder.mkdir(parents=True, exist_ok=True)
             try:
-                draft.write_bytes(self._seal(data) + data)
+                with draft.open("wb") as file:
+                    file.writelines([self._seal(data), data])
                 draft.replace(self._folder / f"{_fingerprint(key)}.piece")
             finally:
                 draft.unlink(missing_ok=True)

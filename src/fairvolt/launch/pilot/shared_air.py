@@ -28,7 +28,7 @@ class SharedAir(Air):
         assert scenario.radio.shared
         self._channel, rows = scenario.radio.shared, np.arange(len(scenario.devices))
         places = Places(rows, scenario.device_places_m @ [1, 1j])
-        self._ether, self._place = Ether(self._channel, places), places.of(rows).tolist()
+        self._ether, self._place = Ether(self._channel, places), places.of(rows)
         self._linked = _ends(scenario.links, agents)
         self._hearers = _ends(np.r_[scenario.links, pairs_in_range(scenario, self._channel.range_m)], agents)
         self._takers = self._hearers if overhears else self._linked  # of each one's frames
@@ -36,10 +36,9 @@ class SharedAir(Air):
         self._sockets = {row: Group(address, LOOPBACK) for row, address in self.groups.items()}
         for row, group in self._sockets.items():
             self._loop.add_reader(group.socket, self._take, row)
-        self._datagrams: dict[int, bytes] = {}  # by ticket
+        self._datagrams: dict[int, tuple[bytes, Array]] = {}  # by ticket, with the rows that await it
         self._last_ticket = 0
         self._offers: list[tuple[float, ...]] = []
-        self._copies: list[tuple[int, int, int]] = []
         self._would_hear: set[int] = set()
         self._sent = np.zeros((2, len(rows)), int)  # bytes and datagrams, in this tick
         self._idle_silent_ticks = np.zeros(len(rows), int)
@@ -66,7 +65,7 @@ class SharedAir(Air):
 
     def _offer(self, cast: Cast, data: bytes) -> None:
         ticket = self._last_ticket = self._last_ticket + 1
-        self._datagrams[ticket], sender = data, cast.sender
+        sender = cast.sender
         self._sent[:, sender] += len(data), 1
         at_s = self._loop.time() + self._random.uniform(0, TICK_S)  # real boxes do not tick together, as these do
         airtime_s, dice = self._channel.airtime_s(len(data)), self._random.getrandbits(64)
@@ -74,7 +73,7 @@ class SharedAir(Air):
         hearers = self._hearers[sender] - self.silenced
         self.sent, self.lost = self.sent + len(hearers), self.lost + len(hearers)  # until they are delivered
         reached = {row for row in hearers if self._random.random() >= self._radio.loss}
-        self._copies += [(ticket, self._place[row], row) for row in reached]
+        self._datagrams[ticket] = data, np.fromiter(reached, int)
         self._would_hear |= reached & self._meant_for(cast)
 
     def _meant_for(self, cast: Cast) -> set[int]:
@@ -84,12 +83,13 @@ class SharedAir(Air):
 
     def _turn(self) -> None:
         self._timer = self._loop.call_later(_TURN_S, self._turn)
-        offers, copies = np.array(self._offers, OFFER), np.array(self._copies, np.int64).reshape(-1, 3).T
-        self._offers, self._copies = [], []
-        tickets, hearers, over = self._ether.run(self._loop.time(), offers, copies)
-        for ticket, hearer in zip(tickets.tolist(), hearers.tolist(), strict=True):
-            self.lost -= self._sockets[hearer].send(self._datagrams[ticket])
-        for ticket in over.tolist():
+        offers, self._offers = np.array(self._offers, OFFER), []
+        outcome = self._ether.run(self._loop.time(), offers)
+        for ended, ticket in zip(outcome.ended, outcome.tickets.tolist(), strict=True):
+            data, rows = self._datagrams.pop(ticket)
+            for hearer in rows[outcome.senders.understood(np.full(len(rows), ended), self._place[rows])].tolist():
+                self.lost -= self._sockets[hearer].send(data)
+        for ticket in outcome.dropped.tolist():
             del self._datagrams[ticket]
 
 
