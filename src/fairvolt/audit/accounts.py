@@ -5,11 +5,12 @@ from typing import NamedTuple
 import numpy as np
 from scipy.sparse import csr_array
 
-from fairvolt.audit.columns import Bytes, Reals, Truths, one_row_if_steady
+from fairvolt.array_types import Uint16s, Uint32s
+from fairvolt.audit.columns import Bytes, Reals, Truths
 from fairvolt.audit.plant import Plant, Ratings
 from fairvolt.audit.purchases import Purchases
 from fairvolt.audit.stretch import Stretch
-from fairvolt.compiled import Floats, kernel, minimum, where
+from fairvolt.compiled import Doubles, Floats, Indices, kernel, minimum, single, where
 from fairvolt.grid.homes import buses_of_devices
 from fairvolt.grid.trips import Service
 from fairvolt.scenario.model import Scenario
@@ -17,54 +18,45 @@ from fairvolt.units import TICK_S, Array
 
 _TICK_H = TICK_S / 3600
 _IN_SERVICE = Service.IN_SERVICE.value
-_SUMS = (
-    "sun_kwh",
-    "curtailed_kwh",
-    "tripped_kwh",
-    "kvarh",
-    "battery_kwh",
-    "out_of_band_s",
-    "driven_in_vain_s",
-    "derated_kwh",
-    "bought_kwh",
-)
+_ENERGIES = ("sun_kwh", "curtailed_kwh", "tripped_kwh", "kvarh", "battery_kwh")  # as in _Totals
+_SUMS = (*_ENERGIES, "out_of_band_s", "driven_in_vain_s", "derated_kwh", "bought_kwh")
 
 
 class Accounts:
     lasting = ("_was_enrolled",)
 
     def __init__(self, plant: Plant) -> None:
-        self._plant, self._buses_of_device = plant, _buses_of_devices(plant.scenario)
+        self._plant = plant
+        self.note_customers()
         self._sums = {name: np.zeros(len(plant.kind)) for name in _SUMS}
         self._trips, self._trips_by_control = np.zeros((2, len(plant.kind)), int)
         self._purchases = Purchases(plant)
         self._was_enrolled = plant.scenario.enrolled_at_start.copy()
 
     def note_customers(self) -> None:
-        self._buses_of_device = _buses_of_devices(self._plant.scenario)
+        device, bus = _buses_of_devices(self._plant.scenario).nonzero()
+        self._buses_of_device = device.searchsorted(np.arange(len(self._plant.kind) + 1)), bus.astype(np.uint32)
 
     def feed(self, stretch: Stretch) -> None:
         plant, block, sums = self._plant, stretch.block, self._sums
         totals = _Totals(*np.zeros((len(_Totals._fields), len(plant.kind)), np.float32))
         outputs = block.p_kw, block.q_kvar, block.sun_kw, block.job_kw
         _add_up(plant.ratings, plant.has_jobs, block.scale, block.enrolled, block.service, *outputs, totals)
-        if block.service.any():
-            sums["tripped_kwh"] += totals.tripped_kw * _TICK_H
+        if "service" in stretch.changes:
             self._count_trips(stretch)
-        sums["sun_kwh"] += totals.sun_kw * _TICK_H
-        sums["curtailed_kwh"] += totals.curtailed_kw * _TICK_H
+        for name, total_kw in zip(_ENERGIES, totals, strict=False):
+            _add_energy(total_kw, sums[name])
         self._was_enrolled |= block.enrolled[0]
-        if (stretch.scale < 1).any() or (self._was_enrolled & ~one_row_if_steady(block.enrolled)).any():
+        if np.count_nonzero((stretch.scale < 1) | self._was_enrolled & ~stretch.changes.rows("enrolled")):
             derated_kw = plant.derated_kw(np.array([sky[0] for sky in stretch.skies]), block.scale, block.enrolled)
             sums["derated_kwh"] += derated_kw.sum(axis=0) * self._was_enrolled * _TICK_H
-        sums["kvarh"] += totals.kvar * _TICK_H
-        sums["battery_kwh"] += totals.moved_kw * plant.is_battery * _TICK_H
         means_kw = totals.curtailed_kw / len(block), totals.added_kw / len(block) * plant.is_battery
         sums["bought_kwh"] += self._purchases.feed(stretch, *means_kw) * len(block) * _TICK_H
-        if plant.excess_pu(stretch.voltages.judged_pu) > 0:
-            out = self._buses_of_device @ abs(plant.side_of(stretch.voltages.judged_pu)).T
-            sums["out_of_band_s"] += np.count_nonzero(out.T * plant.connected(block.enrolled), axis=0) * TICK_S
-        if (useless := plant.useful_kvar == 0).any():
+        if stretch.voltages.any_out or (plant.scenario.circuit is None and not plant.scenario.buses.watched.all()):
+            band_pu, room = (plant.low_pu, plant.high_pu), np.zeros(len(plant.dead), np.uint16)
+            shown = stretch.voltages.judged_pu, plant.connected(block.enrolled)
+            _add_time_out(*self._buses_of_device, *shown, *band_pu, room, sums["out_of_band_s"])
+        if np.count_nonzero(useless := plant.useful_kvar == 0):
             sums["driven_in_vain_s"] += np.count_nonzero(block.cmd_kvar, axis=0) * useless * TICK_S
 
     def columns(self) -> dict[str, Array]:
@@ -94,8 +86,8 @@ class _Totals(NamedTuple):
     curtailed_kw: Floats
     tripped_kw: Floats
     kvar: Floats
+    battery_kw: Floats  # either way
     added_kw: Floats
-    moved_kw: Floats
 
 
 @kernel
@@ -121,7 +113,37 @@ def _add_up(
             totals.tripped_kw[d] += lost_kw * ~in_service
             totals.kvar[d] += abs(q_kvar[at, d])
             totals.added_kw[d] += added_kw
-            totals.moved_kw[d] += abs(added_kw)
+            totals.battery_kw[d] += abs(added_kw) * ratings.is_battery[d]
+
+
+@kernel
+def _add_energy(total_kw: Floats, kwh: Doubles) -> None:
+    for d in range(len(kwh)):
+        kwh[d] += total_kw[d] * _TICK_H
+
+
+@kernel
+def _add_time_out(
+    first: Indices,
+    buses: Uint32s,
+    v_pu: Reals,
+    connected: Truths,
+    low_pu: float,
+    high_pu: float,
+    out_at: Uint16s,
+    out_s: Doubles,
+) -> None:
+    """`first` says where each device's `buses` begin. `out_at` comes as zeros, and gets a bit for each tick."""
+    for at in range(len(v_pu)):
+        for bus in range(len(out_at)):
+            out_at[bus] |= ((v_pu[at, bus] < single(low_pu)) | (v_pu[at, bus] > single(high_pu))) << at
+    for d in range(len(out_s)):
+        own_at = ticks = 0
+        for bus in buses[first[d] : first[d + 1]]:
+            own_at |= out_at[bus]
+        for at in range(len(v_pu) if own_at else 0):
+            ticks += own_at >> at & connected[at, d]
+        out_s[d] += ticks * TICK_S
 
 
 def _buses_of_devices(scenario: Scenario) -> csr_array:

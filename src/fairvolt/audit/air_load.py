@@ -4,7 +4,6 @@ from collections.abc import Sequence
 
 import numpy as np
 
-from fairvolt.grid.block import Block
 from fairvolt.scenario.earshot import Earshot, has_radio
 from fairvolt.scenario.model import Scenario
 from fairvolt.units import TICKS_PER_S, Array
@@ -19,13 +18,13 @@ class AirLoad:
         self._second = 0
         self.asked_s = np.zeros((2, len(self._radios)))  # in all, and in the worst second
 
-    def feed(self, block: Block) -> None:
-        """A block lies within one second."""
+    def feed(self, tick: int, frames: Array, sent_bytes: Array) -> None:
+        """What each device has sent from this tick on, within its second."""
         if not self._earshot:
             return
-        if (second := block.first_tick // TICKS_PER_S) != self._second:
+        if (second := tick // TICKS_PER_S) != self._second:
             self._second, self._this_second_s[:] = second, 0
-        asked_s = self._earshot.asked_s(block.sent_bytes.sum(axis=0), block.transmissions.sum(axis=0))[self._radios]
+        asked_s = self._earshot.asked_s(sent_bytes, frames)[self._radios]
         self._this_second_s += asked_s
         self.asked_s[0] += asked_s
         self.asked_s[1] = np.maximum(self.asked_s[1], self._this_second_s)

@@ -32,9 +32,11 @@ class Answerable:
         groups, standing, tick = stretch.groups, stretch.standing, stretch.ticks[-1]
         silent_ticks = stretch.block.silent_ticks.max(axis=0)
         lapse = (silent_ticks >= SILENT_TICKS) & (silent_ticks <= min(_LONGEST_LAPSE_TICKS, stretch.first_tick - 3))
-        astray = lapse & stretch.talking.lately & stretch.talking.missed & (groups.spread(groups.size, 0) > 1)
+        if np.count_nonzero(lapse):
+            astray = lapse & stretch.talking.lately & stretch.talking.missed & (groups.spread(groups.size, 0) > 1)
+            self._astray_at[astray] = stretch.first_tick
         # A stretch is up to a second, and the cause may have ended at its start.
-        self._astray_at[astray] = self._rerated_at[stretch.changed("scale")] = stretch.first_tick
+        self._rerated_at[stretch.changed("scale")] = stretch.first_tick
         self._rerated_at[self._plant.knocked_out(stretch.earlier.service[-1]) & stretch.able[-1]] = stretch.first_tick
         self._enrolled_at[stretch.changed("enrolled")] = stretch.first_tick
         for side, opposed_at in self._opposed_at.items():
@@ -58,8 +60,9 @@ class Answerable:
         alive = ~stretch.just_stopped[case.at]
         bound = self._grouping.long_with(case.buses[0], tick, stretch.excuse_ticks) & rated & alive
         rows = devices[(bound & (stretch.standing.back_at < over_if_before))[devices]]
-        informed = np.isin(rows, case.seeing(rows)) | (self._astray_at < over_if_before)[rows]
-        heeding = rows[informed & (self._opposed_at[case.side] < over_if_before)[rows]]
+        informed = self._astray_at < over_if_before
+        informed[case.seeing(rows[~informed[rows]])] = True
+        heeding = rows[(informed & (self._opposed_at[case.side] < over_if_before))[rows]]
         # Excuses that follow each other must not leave a bus with nobody to answer for it, or only now and then.
         longest_ticks = max(DEADLINE_TICKS, stretch.excuse_ticks[devices].max())
         overdue_since = tick - round(case.elapsed_s * TICKS_PER_S) + DEADLINE_TICKS

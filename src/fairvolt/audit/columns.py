@@ -5,7 +5,7 @@ from typing import Annotated
 
 import numpy as np
 
-from fairvolt.compiled import array_of, kernel
+from fairvolt.compiled import array_of, compiled, kernel
 from fairvolt.errors import InputError
 from fairvolt.grid.block import Block
 from fairvolt.record.layout import PUBLIC_COLUMNS, SIGNAL_COLUMNS
@@ -15,6 +15,7 @@ Reals = Annotated[Array, array_of(np.float32, 2, read_only=True)]
 Truths = Annotated[Array, array_of(bool, 2, read_only=True)]
 Bytes = Annotated[Array, array_of(np.uint8, 2, read_only=True)]
 Counts = Annotated[Array, array_of(np.uint16, 2, read_only=True)]
+Numbers = Annotated[Array, array_of(np.uint32, 2, read_only=True)]
 
 
 def laid_out(block: Block, devices: int, steppers: int) -> Block:
@@ -36,13 +37,19 @@ def reals(*columns: Array) -> list[Array]:
 
 def one_row_if_steady(column: Array) -> Array:
     """Ratings seldom change, and a single row makes all that is worked out from them ten times cheaper."""
-    return column[:1] if _is_steady(np.ascontiguousarray(column).view(np.uint8)) else column
+    return column[:1] if len(column) < 2 or _is_steady(np.ascontiguousarray(column).view(np.uint8)) else column
 
 
 @kernel
 def _is_steady(column: Bytes) -> bool:
-    differs = False
-    for at in range(1, len(column)):
-        for byte in range(column.shape[1]):
-            differs |= column[at, byte] != column[0, byte]
-    return not differs
+    return not differs(column[1:], column[0])
+
+
+@compiled
+def differs(column: Array, row: Array) -> bool:
+    """At any tick."""
+    found = False
+    for at in range(len(column)):
+        for d in range(len(row)):
+            found |= column[at, d] != row[d]
+    return found

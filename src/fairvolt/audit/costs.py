@@ -1,15 +1,19 @@
 """What a run cost: messages, the least effort and tap operations."""
 
 from dataclasses import dataclass, replace
+from typing import Annotated
 
 import numpy as np
 
+from fairvolt.array_types import IndexTable
 from fairvolt.audit.air_load import AirLoad
+from fairvolt.audit.columns import Bytes, Counts
 from fairvolt.audit.least import LeastRatio
 from fairvolt.audit.plant import Plant, Point
 from fairvolt.audit.real_time import RealTime
 from fairvolt.audit.stretch import Stretch
 from fairvolt.audit.upstream import Resting, Upstream
+from fairvolt.compiled import array_of, kernel, maximum
 from fairvolt.units import TICK_S, TICKS_PER_S, Array
 
 NAIVE_PER_DEVICE_S = 80
@@ -58,14 +62,12 @@ class Costs:
     def feed(self, stretch: Stretch) -> None:
         plant, block, member = self._plant, stretch.block, stretch.groups.member
         if len(self._messages):
-            self._messages[stretch.ticks] = block.messages.sum(axis=1, dtype=np.uint32)
+            self._messages[stretch.ticks] = stretch.messages
         if stretch.first_tick % TICKS_PER_S == 0:
             self._this_second[:] = 0
-        sent = np.stack([column.sum(axis=0, dtype=np.uint32) for column in (block.transmissions, block.sent_bytes)])
-        self._this_second += sent
-        self._radio[:, 0] += sent
-        np.maximum(self._radio[:, 1], self._this_second, out=self._radio[:, 1])
-        self._air.feed(block)
+        sent = np.zeros(self._this_second.shape, np.uint32)
+        _count_sent(block.transmissions, block.sent_bytes, sent, self._this_second, self._radio)
+        self._air.feed(block.first_tick, *sent)
 
         if stretch.first_tick % self._least_every_ticks == 0:
             self._solve_least(stretch, len(stretch) // 2)
@@ -76,7 +78,8 @@ class Costs:
             self._absent += int(
                 np.count_nonzero(block.enrolled[0] & ~member & ~plant.is_stepper & ~plant.off_grid)
             ) * len(stretch)
-        self._taps += int(abs(block.steppers - stretch.before("steppers")).sum())
+        if block.steppers.size:
+            self._taps += int(abs(block.steppers - stretch.before("steppers")).sum())
 
     def spent(self, ticks: int, real_time: RealTime) -> Spent:
         return Spent(
@@ -129,3 +132,23 @@ class Costs:
         efficiency = np.maximum(devices.efficiency, 1e-9)
         drain = np.where(kw > 0, battery_kw / efficiency, battery_kw * efficiency) / np.maximum(plant.kwh, 1e-9)
         self._least_power = np.array([abs(kvar).sum(), abs(battery_kw).sum(), curtailed_kw.sum()], float), drain
+
+
+@kernel
+def _count_sent(
+    frames: Bytes,
+    sent_bytes: Counts,
+    sent: Annotated[Array, array_of(np.uint32, 2)],
+    this_second: IndexTable,
+    radio: Annotated[Array, array_of(np.intp, 3)],
+) -> None:
+    """The first axis of the last three is frames and bytes. `sent` comes as zeros."""
+    for at in range(len(frames)):
+        for d in range(sent.shape[1]):
+            sent[0, d] += frames[at, d]
+            sent[1, d] += sent_bytes[at, d]
+    for kind in range(len(sent)):
+        for d in range(sent.shape[1]):
+            this_second[kind, d] += sent[kind, d]
+            radio[kind, 0, d] += sent[kind, d]
+            radio[kind, 1, d] = maximum(radio[kind, 1, d], this_second[kind, d])

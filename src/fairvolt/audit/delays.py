@@ -1,11 +1,15 @@
 """What polling and dead time keep from an inverter, and from its controller."""
 
-from dataclasses import dataclass
+from dataclasses import dataclass, replace
 
 import numpy as np
 
+from fairvolt.array_types import FloatTable
+from fairvolt.audit.columns import Reals
 from fairvolt.audit.plant import Plant
+from fairvolt.compiled import Indices, kernel
 from fairvolt.grid.block import Block
+from fairvolt.grid.polling import Beats
 from fairvolt.units import Array
 
 _COLUMNS = ("cmd_kw", "cmd_kvar", "sun_kw", "p_kw", "q_kvar")
@@ -18,9 +22,15 @@ class Delayed:
     coming_kw: Array  # how far its command has moved within its delay, and may not have reached it
     coming_kvar: Array
     sun_kw: Array  # before that delay
-    polled_sun_kw: Array  # these three as its controller saw them a tick ago
-    polled_kw: Array
-    polled_kvar: Array
+    _history: Array  # _COLUMNS, up to the last of these ticks
+    _beats: Beats
+
+    def polled(self, block: Block) -> Block:
+        """With the sun and the output as each controller saw them a tick ago."""
+        at = np.arange(len(block))[:, None] - 1
+        then = at - len(block) - self._beats.age_ticks(block.first_tick + at)
+        sun_kw, p_kw, q_kvar = np.take_along_axis(self._history[2:], then[None], axis=1)
+        return replace(block, sun_kw=sun_kw, p_kw=p_kw, q_kvar=q_kvar)
 
 
 class Delays:
@@ -33,15 +43,18 @@ class Delays:
         """None if every inverter answers at once."""
         if self._depth == 1:
             return None
-        columns = np.concatenate([self._past, [getattr(block, name) for name in _COLUMNS]], axis=1)
-        self._past = columns[:, -self._depth :]
-        at = np.arange(len(block))[:, None]
+        history = np.empty((len(_COLUMNS), self._depth + len(block), self._past.shape[2]), np.float32)
+        for whole, past, name in zip(history, self._past, _COLUMNS, strict=True):
+            whole[: self._depth], whole[self._depth :] = past, getattr(block, name)
+        self._past = history[:, -self._depth :]
+        kw, kvar, sun_kw = delayed = np.empty((3, *block.cmd_kw.shape), np.float32)
+        for whole, then in zip(history, delayed, strict=False):
+            _look_back(whole, self._plant.delay_ticks, then)
+        return Delayed(block.cmd_kw - kw, block.cmd_kvar - kvar, sun_kw, history, self._plant.beats)
 
-        def ago(ticks: Array, which: slice) -> Array:
-            return np.take_along_axis(columns[which], (self._depth + at - ticks)[None], axis=1)
 
-        kw, kvar, sun_kw = ago(self._plant.delay_ticks, slice(3))
-        polled_sun_kw, polled_kw, polled_kvar = ago(
-            1 + self._plant.beats.age_ticks(block.first_tick + at - 1), slice(2, 5)
-        )
-        return Delayed(block.cmd_kw - kw, block.cmd_kvar - kvar, sun_kw, polled_sun_kw, polled_kw, polled_kvar)
+@kernel
+def _look_back(history: Reals, delay_ticks: Indices, then: FloatTable) -> None:
+    for at in range(len(then)):
+        for d in range(len(delay_ticks)):
+            then[at, d] = history[np.uint64(len(history) - len(then) + at - delay_ticks[d]), d]

@@ -7,7 +7,7 @@ from dataclasses import dataclass, replace
 import numpy as np
 
 from fairvolt.array_types import FloatTable
-from fairvolt.audit.columns import Bytes, Reals, Truths, one_row_if_steady
+from fairvolt.audit.columns import Bytes, Reals, Truths
 from fairvolt.audit.groups import Groups
 from fairvolt.audit.plant import CHARGE_ERROR, Plant
 from fairvolt.audit.ratio_table import VAR_SHARE
@@ -90,11 +90,10 @@ class Durability:
         self.tally.flag(rule, wrong, self._plant.scenario, stretch.first_tick, detail)
 
     def _check_epochs(self, stretch: Stretch) -> None:
-        if (
-            fenced := one_row_if_steady(stretch.block.epoch) < self._epoch_shown
-        ).any():  # the tick before shows nothing across a break
+        fenced = stretch.changes.rows("epoch") < self._epoch_shown  # the tick before shows nothing across a break
+        if np.count_nonzero(fenced):
             self._flag("epoch fell", fenced & stretch.accepted, stretch, lambda t, d: "it commands in an earlier epoch")
-        if not (self._crashes or self._kills or (self._new_epoch_from < NEVER).any() or stretch.changed("epoch").any()):
+        if not (self._crashes or self._kills or "epoch" in stretch.changes or (self._new_epoch_from < NEVER).any()):
             return
         epoch, before = stretch.block.epoch, stretch.before("epoch")
         if (epoch != before).any():
@@ -163,11 +162,15 @@ class Durability:
         old = earlier.version[-1], earlier.scale[-1], earlier.enrolled[-1]
         if (unseen_from := self._unseen_from) is not None:
             old = self._last_shown
-        self._unseen_from, self._last_shown = None, (block.version[-1], block.scale[-1], block.enrolled[-1])
-        changed = np.any(
-            [(one_row_if_steady(new) != was).any(axis=0) for new, was in zip(columns, old, strict=False)], axis=0
+        self._unseen_from, self._last_shown = (
+            None,
+            (block.version[-1].copy(), block.scale[-1].copy(), block.enrolled[-1].copy()),
         )
-        for row in np.flatnonzero(changed | (~block.enrolled[0] & (stretch.first_tick == 0))).tolist():
+        changed = ~block.enrolled[0] & (stretch.first_tick == 0)
+        for name, was in zip(("version", "scale", "enrolled"), old, strict=True):
+            if name in stretch.changes or unseen_from is not None:
+                changed |= (getattr(block, name) != was).any(axis=0)
+        for row in changed.nonzero()[0].tolist():
             states = self._states.setdefault(row, [State(0, *(column[row].item() for column in old))])
             for at, tick in enumerate(stretch.ticks.tolist()):
                 new, last = State(tick, *(column[at, row].item() for column in columns)), states[-1]
@@ -176,7 +179,7 @@ class Durability:
         if not self._states:
             return
         outside = past_rating(self._plant, block.p_kw, block.q_kvar, block.scale)
-        for at, row in zip(*np.nonzero(outside), strict=True):
+        for at, row in zip(*np.divmod(np.flatnonzero(outside), len(changed)), strict=True):
             states, tick = self._states.get(row, []), int(stretch.ticks[at])
             place = sum(state.tick <= tick for state in states) - 1
             if states:

@@ -2,10 +2,10 @@
 
 import numpy as np
 
-from fairvolt.audit.columns import Reals
-from fairvolt.audit.plant import EXCUSE_TICKS, SILENT_TICKS, Plant
+from fairvolt.audit.columns import Bytes, Counts, Reals
+from fairvolt.audit.plant import EXCUSE_TICKS, LAGS_TO_SETTLE, SILENT_TICKS, Pace, Plant
 from fairvolt.audit.roster import Standing
-from fairvolt.compiled import Flags, Floats, kernel, maximum, minimum, where
+from fairvolt.compiled import Flags, Floats, Indices, kernel, maximum, minimum, where
 from fairvolt.grid.block import Block
 from fairvolt.units import TICKS_PER_S, Array
 
@@ -24,17 +24,36 @@ class ExcuseTime:
 
     def follow(self, block: Block, earlier: Block, standing: Standing) -> None:
         old, self._standing = self._standing or standing, standing
-        caused = (block.service[-1] != 0) | standing.faulty | (block.scale[-1] != earlier.scale[-1])
-        if self._silence_excuses:
-            caused |= block.silent_ticks[-1] >= SILENT_TICKS
+        caused = standing.faulty
         if standing is not old:
-            caused |= (standing.back_at != old.back_at) | (standing.asked_at > old.asked_at)
+            caused = caused | (standing.back_at != old.back_at) | (standing.asked_at > old.asked_at)
+        shown = block.service, block.silent_ticks, block.scale, earlier.scale
+        _add_causes(*shown, self._silence_excuses, caused := caused.copy())
         _widen(block.cmd_kw, earlier.cmd_kw, caused, self._least[0], self._most[0])
         _widen(block.cmd_kvar, earlier.cmd_kvar, caused, self._least[1], self._most[1])
 
     def ticks(self, block: Block) -> Array:
-        settle_s = self._plant.settle_s(np.maximum(block.scale[-1], 1), np.add(*(self._most - self._least)))
-        return EXCUSE_TICKS + np.ceil(settle_s * TICKS_PER_S - 1e-3).astype(np.int64)
+        _count_ticks(
+            self._plant.pace, block.scale, self._least, self._most, ticks := np.empty(len(self._plant.kind), int)
+        )
+        return ticks
+
+
+@kernel
+def _add_causes(
+    service: Bytes, silent_ticks: Counts, scale: Reals, earlier_scale: Reals, by_silence: bool, caused: Flags
+) -> None:
+    for d in range(len(caused)):
+        caused[d] |= (service[-1, d] != 0) | (scale[-1, d] != earlier_scale[-1, d])
+        caused[d] |= by_silence & (silent_ticks[-1, d] >= SILENT_TICKS)
+
+
+@kernel
+def _count_ticks(pace: Pace, scale: Reals, least: Reals, most: Reals, ticks: Indices) -> None:
+    for d in range(len(ticks)):
+        way_kw = (most[0, d] - least[0, d]) + (most[1, d] - least[1, d])
+        settle_s = pace.settle_s(d, maximum(scale[-1, d], 1), way_kw, LAGS_TO_SETTLE)
+        ticks[d] = EXCUSE_TICKS + int(np.ceil(settle_s * TICKS_PER_S - 1e-3))
 
 
 @kernel

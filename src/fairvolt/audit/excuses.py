@@ -7,10 +7,11 @@ import numpy as np
 from fairvolt.array_types import FlagTable
 from fairvolt.audit.columns import Truths
 from fairvolt.audit.plant import EXCUSE_TICKS, Plant
-from fairvolt.audit.ratios import LATE_TICKS, TOLERANCE, Span
+from fairvolt.audit.ratio_table import TOLERANCE
+from fairvolt.audit.ratios import LATE_TICKS, Span
 from fairvolt.audit.roster import NEVER, RequestExcuse
 from fairvolt.audit.stretch import Stretch
-from fairvolt.compiled import Doubles, Flags, Indices, kernel
+from fairvolt.compiled import Doubles, Flags, Indices, inlined, kernel, maximum, where
 from fairvolt.units import TICKS_PER_S, Array
 
 
@@ -22,8 +23,15 @@ class Excused(NamedTuple):
 class _Terms(NamedTuple):
     excuse_ticks: Indices
     stay_ticks: Doubles
-    restart_until: Indices
+    joined_at: Indices
+    back_at: Indices
     asked: Flags
+
+    @inlined
+    def restart_until(self, d: int) -> int:
+        """A restarted device joins with its first command, but its excuse runs from its start."""
+        restarted = self.joined_at[d] - self.back_at[d] <= EXCUSE_TICKS + 1
+        return where(restarted, self.back_at[d], self.joined_at[d]) + self.excuse_ticks[d]
 
 
 class _Clocks(NamedTuple):
@@ -56,21 +64,19 @@ class Excuses:
 
     def feed(self, stretch: Stretch, span: Span, doubted: Array) -> Excused | None:
         groups, scale, standing = stretch.groups, stretch.block.scale, stretch.standing
-        silent = stretch.silent & stretch.talking.lately if stretch.silent.any() else stretch.silent
+        silent = stretch.silent & stretch.talking.lately if stretch.any_silent else stretch.silent
         cause = silent | (stretch.misled | doubted) | ~stretch.able
-        if stretch.changed("scale").any():
+        if "scale" in stretch.changes:
             cause |= scale != stretch.before("scale")
-        excuse_ticks = stretch.excuse_ticks
-        asked = self._requests.pending(standing) & (self._requests.used_ticks < excuse_ticks)
-        # A restarted device joins with its first command, but its excuse runs from its start.
-        restarted = self._joined_at - standing.back_at <= EXCUSE_TICKS + 1
-        restart_until = np.where(restarted, standing.back_at, self._joined_at) + excuse_ticks
-        busy = groups.spread(groups.reduce(np.maximum, stretch.active), False)
-        self.note_idle(stretch, ~busy)
-        stopped = stretch.just_stopped
-        running_on = np.maximum(self._caused_at + excuse_ticks, restart_until) >= stretch.first_tick
-        rows = np.flatnonzero(busy & ((cause | stopped).any(axis=0) | asked | running_on))
-        if not len(rows):
+        busy, stopped = groups.spread(groups.reduce(np.maximum, stretch.active), False), stretch.just_stopped
+        if not busy.all():
+            self.note_idle(stretch, ~busy)
+        clocks = _Clocks(self._caused_at, self._last_away, self._by_silence, self._requests.used_ticks)
+        terms = _Terms(
+            stretch.excuse_ticks, self._stay_ticks, self._joined_at, standing.back_at, self._requests.pending(standing)
+        )
+        _find_candidates(stretch.first_tick, cause, stopped, terms, clocks, may_be_excused := np.empty(len(busy), bool))
+        if not len(rows := (busy & may_be_excused).nonzero()[0]):
             return None
         group = groups.label[rows]
         low, high = span.low.copy(), span.high.copy()
@@ -82,10 +88,20 @@ class Excuses:
         apart |= (others_low == -2) & (others_high == 2) & ((own_low > 0) | (own_high < 0))
 
         excused = Excused(*np.zeros((2, *cause.shape), bool))
-        clocks = _Clocks(self._caused_at, self._last_away, self._by_silence, self._requests.used_ticks)
-        terms = _Terms(excuse_ticks, self._stay_ticks, restart_until, asked)
         _follow(rows, stretch.first_tick, cause, silent, stopped, np.ascontiguousarray(apart), terms, clocks, excused)
         return excused
+
+
+@kernel
+def _find_candidates(
+    first_tick: int, cause: Truths, stopped: Truths, terms: _Terms, clocks: _Clocks, found: Flags
+) -> None:
+    for d in range(len(found)):
+        running_on = maximum(clocks.caused_at[d] + terms.excuse_ticks[d], terms.restart_until(d)) >= first_tick
+        found[d] = running_on | terms.asked[d] & (clocks.used_ticks[d] < terms.excuse_ticks[d])
+    for at in range(len(cause)):
+        for d in range(len(found)):
+            found[d] |= cause[at, d] | stopped[at, d]
 
 
 @kernel
@@ -113,4 +129,4 @@ def _follow(
                 clocks.last_away[d], out.silence[at, d] = tick, clocks.by_silence[d]
             requested = terms.asked[d] and clocks.used_ticks[d] < terms.excuse_ticks[d]
             clocks.used_ticks[d] += requested and apart[at, column] and not excused
-            out.any_reason[at, d] = excused or requested or stopped[at, d] or tick <= terms.restart_until[d]
+            out.any_reason[at, d] = excused or requested or stopped[at, d] or tick <= terms.restart_until(d)

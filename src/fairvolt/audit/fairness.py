@@ -3,19 +3,24 @@
 from collections import Counter
 from copy import deepcopy
 from dataclasses import dataclass
+from typing import Annotated, NamedTuple
 
 import numpy as np
 
+from fairvolt.array_types import IndexTable
+from fairvolt.audit.columns import Truths
 from fairvolt.audit.excuses import Excused, Excuses
 from fairvolt.audit.groups import DEADLINE_TICKS, Groups
 from fairvolt.audit.plant import EXCUSE_TICKS, Plant
 from fairvolt.audit.prospects import Prospects
 from fairvolt.audit.ramps import Ramps
-from fairvolt.audit.ratios import TOLERANCE, Span
+from fairvolt.audit.ratio_table import TOLERANCE
+from fairvolt.audit.ratios import Span
 from fairvolt.audit.roster import NEVER
 from fairvolt.audit.shocks import SETTLE_TICKS
 from fairvolt.audit.stretch import Stretch
 from fairvolt.audit.tally import Breach, Tally, names
+from fairvolt.compiled import Flags, Indices, array_of, kernel
 from fairvolt.units import TICKS_PER_S, Array
 
 _WIDTH = 2 * TOLERANCE
@@ -49,7 +54,7 @@ class Fairness:
         self.tally, self._prospects = Tally(), prospects
         self._plant, self._groups, self._excuses = plant, groups, Excuses(plant)
         self._clocks = np.zeros(0, _CLOCKS)
-        self._powered = np.zeros(0, int)
+        self._powered = self._powered_in_company = np.zeros(0, int)
         self._misled, self._ramps = np.zeros(len(plant.kind), bool), Ramps(plant)
         self._in_conflict_kw = np.zeros((2, len(plant.kind)), np.float32)  # and kvar: its commands when last in one
         zones = len(plant.scenario.zones)
@@ -62,42 +67,38 @@ class Fairness:
 
     def feed(self, stretch: Stretch, last_shock: Array, doubted: Array) -> Array:
         """(ticks, groups): whether each is fair, with nothing excused."""
-        groups, ticks = stretch.groups, stretch.ticks[:, None]
+        groups = stretch.groups
         if groups is not self._groups:
             self._regroup(groups, stretch.first_tick)
         if stretch.first_tick - groups.tick >= TICKS_PER_S and self._measured is not groups:
             self._measure_crossing(groups)
         clocks = self._clocks
-        if (newly := stretch.misled & ~self._misled).any():
+        if np.count_nonzero(newly := stretch.misled & ~self._misled):
             clocks["misled"][groups.reduce(np.maximum, newly)] = stretch.first_tick
         self._misled = (self._misled | newly) & stretch.standing.faulty
-        since = np.maximum(last_shock[:, groups.zone], clocks["since"])
+        since = np.maximum(last_shock.take(groups.zone, axis=1), clocks["since"])
         due = self._due(stretch, since)
         fair = np.ones(since.shape, bool)
         if stretch.active.any():
             span = stretch.outputs.exact
             low, high = bounds(groups, span)
             fair = low - high <= _WIDTH
-            excused = self._excuses.feed(stretch, span if fair.all() else stretch.outputs.settled, doubted)
-            if not fair.all():
+            all_fair = np.count_nonzero(fair) == fair.size
+            excused = self._excuses.feed(stretch, span if all_fair else stretch.outputs.settled, doubted)
+            if not all_fair:
                 bound = groups.spread(due, False)
                 span = self._ramps.credited(stretch, bound if excused is None else bound & ~excused.any_reason)
                 fair = np.subtract(*bounds(groups, span)) <= _WIDTH
-            self._judge(stretch, since, fair, _not_zero(low, high), excused, span)
+            self._judge(stretch, since, due, fair, _not_zero(low, high), excused, span)
         else:
             self._excuses.note_idle(stretch)
 
-        last_fair = np.maximum.accumulate(np.where(fair, ticks, clocks["last_fair"]))
-        # Unfairness that begins long after any disturbance is timed from its own start.
-        origin = np.where(last_fair + 1 - since < SETTLE_TICKS, since, last_fair + 1)
-        np.maximum.at(self._ticks_to_fair, groups.zone, ((ticks + 1 - origin) * ~fair).max(axis=0))
-        np.add.at(self._group_ticks, groups.zone, len(stretch))
-        np.add.at(self._fair_ticks, groups.zone, fair.sum(axis=0))
-        clocks["since"], clocks["last_fair"] = since[-1], last_fair[-1]
-        self._unfair_now = np.bincount(groups.zone, ~fair[-1], len(self._unfair_now)) > 0
-        self._overdue_now = np.bincount(groups.zone, ~fair[-1] & due[-1], len(self._unfair_now)) > 0
-        self._counts["due"] += int((due * groups.size).sum())
-        self._counts["in_a_group"] += len(stretch) * int(groups.size.sum())
+        self._unfair_now[:] = self._overdue_now[:] = False
+        zones = _Zones(self._ticks_to_fair, self._group_ticks, self._fair_ticks, self._unfair_now, self._overdue_now)
+        of_groups = groups.zone.astype(np.intp), groups.size, clocks
+        due_ticks, member_ticks = _count(*of_groups, stretch.first_tick, since, due, fair, zones)
+        self._counts["due"] += due_ticks
+        self._counts["in_a_group"] += member_ticks
         return fair
 
     def forget_extremes(self) -> None:
@@ -123,6 +124,7 @@ class Fairness:
         put_off = churned & (tick - clocks["first_churn"] <= SETTLE_TICKS)
         clocks["since"][put_off], clocks["last_fair"][put_off] = tick, tick - 1
         self._groups, self._powered = groups, groups.reduce(np.add, (self._plant.kva > 0).astype(int))
+        self._powered_in_company = self._powered * (groups.size > 1)
 
     def _measure_crossing(self, groups: Groups) -> None:
         """A zone's crossing time is that of the largest group that it has had."""
@@ -133,11 +135,16 @@ class Fairness:
                 self._largest[zone], self._crossing_s[zone] = groups.size[group], groups.crossing_s[group]
 
     def _judge(
-        self, stretch: Stretch, since: Array, fair: Array, acting: Array, excused: Excused | None, credited: Span
+        self,
+        stretch: Stretch,
+        since: Array,
+        due: Array,
+        fair: Array,
+        acting: Array,
+        excused: Excused | None,
+        credited: Span,
     ) -> None:
-        groups = stretch.groups
-        due, unfair = self._due(stretch, since), ~fair
-        bound = np.broadcast_to(self._powered, due.shape)
+        groups, bound = stretch.groups, self._powered
         if excused is not None:
             powered = self._plant.kva > 0
             away = groups.reduce(np.add, (excused.any_reason & powered).view(np.uint8).astype(np.int32))
@@ -149,9 +156,9 @@ class Fairness:
             self._counts["silent"] += int(silent[due].sum())
             self._counts["silent_at_any_time"] += int(silent.sum())
             self._counts["excused_device_ticks"] += int(away[due & acting].sum())
-        self._counts["acting"] += int((acting * self._powered * (groups.size > 1)).sum())
-        self.tally.exercised |= bool((due & acting & (bound > 1)).any())
-        if not (due & unfair).any():
+        self._counts["acting"] += int((acting * self._powered_in_company).sum())
+        self.tally.exercised = self.tally.exercised or bool((due & acting & (bound > 1)).any())
+        if not np.count_nonzero(due & ~fair):
             return
         span = credited if excused is None else credited.without(excused.any_reason)
         wrong = due & (np.subtract(*bounds(groups, span)) > _WIDTH)
@@ -202,6 +209,46 @@ class Fairness:
                 )
                 t_s = int(stretch.ticks[at]) / TICKS_PER_S
                 self.tally.show(Breach("unfair", t_s, detail, zone, title, devices, (), crossing_s, reason))
+
+
+class _Zones(NamedTuple):
+    """As in `Shares`."""
+
+    ticks_to_fair: Indices
+    group_ticks: Indices
+    fair_group_ticks: Indices
+    unfair_now: Flags
+    overdue_now: Flags
+
+
+@kernel
+def _count(
+    zone_of: Indices,
+    size: Indices,
+    clocks: Annotated[Array, array_of(_CLOCKS)],
+    first_tick: int,
+    since: IndexTable,
+    due: Truths,
+    fair: Truths,
+    zones: _Zones,
+) -> tuple[int, int]:
+    """Returns the device-ticks for which fairness was due, and all in any group."""
+    due_ticks = member_ticks = 0
+    for group, zone in enumerate(zone_of):
+        own = clocks[group]
+        for at in range(len(fair)):
+            own["since"], due_ticks = since[at, group], due_ticks + due[at, group] * size[group]
+            if fair[at, group]:
+                own["last_fair"] = max(own["last_fair"], first_tick + at) if at else first_tick
+                zones.fair_group_ticks[zone] += 1
+            else:  # unfairness that begins long after any disturbance is timed from its own start
+                origin = own["since"] if own["last_fair"] + 1 - own["since"] < SETTLE_TICKS else own["last_fair"] + 1
+                zones.ticks_to_fair[zone] = max(zones.ticks_to_fair[zone], first_tick + at + 1 - origin)
+        zones.group_ticks[zone] += len(fair)
+        zones.unfair_now[zone] |= ~fair[-1, group]
+        zones.overdue_now[zone] |= ~fair[-1, group] & due[-1, group]
+        member_ticks += len(fair) * size[group]
+    return due_ticks, member_ticks
 
 
 def _commands(stretch: Stretch, at: int, rows: Array) -> Array:

@@ -3,17 +3,21 @@
 Nor does an inverter on its standby curve.
 """
 
+from typing import Annotated, NamedTuple
+
 import numpy as np
 
-from fairvolt.audit.columns import Bytes, Counts, Truths
+from fairvolt.array_types import FlagTable
+from fairvolt.audit.columns import Bytes, Counts, Reals, Truths
 from fairvolt.audit.hunting import Hunting
-from fairvolt.audit.plant import SILENT_TICKS, Plant
+from fairvolt.audit.plant import SILENT_TICKS, Plant, Ratings
 from fairvolt.audit.ratios import FULL_RAMP, table_kw
 from fairvolt.audit.standby import Following
 from fairvolt.audit.stretch import Stretch
 from fairvolt.audit.swings import Swings
 from fairvolt.audit.tally import Tally
-from fairvolt.compiled import Indices, kernel, where
+from fairvolt.compiled import Flags, Floats, Indices, array_of, inlined, kernel, maximum, minimum, single, where
+from fairvolt.grid.block import Block
 from fairvolt.units import COMMAND_LIFE_TICKS, TICK_S, TICKS_PER_S, Array
 
 _REACTION_STEPS = 2  # a reading reaches the inverter as a command a tick later, or two
@@ -28,9 +32,9 @@ class Fallback:
         self._following, self._hunting = Following(plant, safety, self.tally), Hunting(plant, self.tally)
 
     def feed(self, stretch: Stretch) -> None:
-        silent, groups = stretch.silent.any(axis=0), stretch.groups
-        rows = np.flatnonzero(silent & stretch.active)
-        if not self.tally.exercised and silent.any():
+        silent, groups = stretch.silent.any(axis=0) if stretch.any_silent else stretch.silent[0], stretch.groups
+        (rows,) = (silent & stretch.active).nonzero()
+        if not self.tally.exercised and stretch.any_silent:
             cut_off = silent & (groups.spread(groups.size, 0) == 1) & (self._plant.kva > 0)
             self.tally.exercised = bool(len(rows) or cut_off.any())
         self._direction.feed(stretch, rows)
@@ -64,54 +68,98 @@ class _Direction:
             return
         self._carried[rows] = True
         plant, block, earlier = self._plant, stretch.block, stretch.earlier
-        read_pu = stretch.before("read_pu")[:, rows]
-        v_pu = np.where(stretch.standing.faulty[rows], read_pu, stretch.before("v_pu")[:, rows])
-        doubt_pu = plant.doubt_pu
-        sides = np.stack([np.minimum(v_pu, read_pu) > 1 + doubt_pu, np.maximum(v_pu, read_pu) < 1 - doubt_pu], axis=1)
-        alone = stretch.silent[:, rows] & (block.silent_ticks[:, rows] >= SILENT_TICKS + self._heard_late_ticks[rows])
-        alone &= ~stretch.on_standby[:, rows]
-        barred = (sides & alone[:, None])[:, :, None]
-
-        def ways(kw: Array, kvar: Array) -> Array:
-            upward = np.stack([kw[:, rows], kvar[:, rows]], axis=1)
-            return np.maximum(np.stack([upward, -upward], axis=1), 0)
-
-        command, output = ways(block.cmd_kw, block.cmd_kvar), ways(stretch.outputs.kw[1], block.q_kvar)
-        # Panels that give nothing may be curtailed by more than the sun shows, and that fades with the lag too.
-        hidden = ways(-plant.kw * (plant.is_solar & (block.p_kw <= 0)), 0 * block.q_kvar)
-        step = plant.step_kw[rows]
-        steps = step * (stretch.accepted[:, rows] | (block.command_age_ticks[:, rows] > COMMAND_LIFE_TICKS))
-        last_command = ways(earlier.cmd_kw[-1:], earlier.cmd_kvar[-1:])[0] + _REACTION_STEPS * step
-        last_output = ways(table_kw(plant, earlier)[1][-1:], earlier.q_kvar[-1:])[0] + hidden[0]
-        command_cap, output_cap = np.where(carried, self._caps[..., rows], np.stack([last_command, last_output]))
-        wrong = np.zeros((len(stretch), len(rows)), bool)
-        rounding, slack = 10 * plant.rounding_kw[rows], _OUTPUT_SLACK * plant.kva[rows]
         # An inverter that is delayed, or does not do as told, is judged by its command alone.
         wayward = (plant.delay_ticks > 0) | (plant.kvar_gain != plant.useful_kvar) | ~stretch.able.all(axis=0)
-        slack[wayward[rows]] = np.inf
-        for at in range(len(stretch)):
-            command_cap = np.where(
-                barred[at], np.maximum(command_cap - steps[at], 0), command[at] + _REACTION_STEPS * step
-            )
-            output_cap = np.where(
-                barred[at], output_cap + self._follows[rows] * (command_cap - output_cap), output[at] + hidden[at]
-            )
-            wrong[at] = ((command[at] > command_cap + rounding) | (output[at] > output_cap + slack)).any(axis=(0, 1))
-        self._caps[..., rows] = command_cap, output_cap
-        # The envelope leaves time to react, but the command that answers the very tick of the deadline needs none.
-        due = (block.silent_ticks[:, rows] == SILENT_TICKS) & (block.command_age_ticks[:, rows] == 1)
-        if due.any():
-            retreat = np.maximum(ways(stretch.before("cmd_kw"), stretch.before("cmd_kvar")) - FULL_RAMP * step, 0)
-            wrong |= due & (barred & (command > retreat + rounding)).any(axis=(1, 2))
+        alone = stretch.silent & ~stretch.on_standby
+        own = _Envelopes(
+            self._caps, self._follows, self._heard_late_ticks, wayward, stretch.standing.faulty, plant.doubt_pu
+        )
+        now, before = _Shown.of(block, stretch.outputs.kw[1]), _Shown.of(earlier, table_kw(plant, earlier)[1])
+        wrong = np.zeros((len(stretch), len(rows)), bool)
+        _find_pushes(own, plant.ratings, now, before, alone, stretch.accepted, rows, carried, wrong)
 
         def detail(at: int, column: int) -> str:
             cell = at, rows[column]
+            v_pu = stretch.before("read_pu" if stretch.standing.faulty[rows[column]] else "v_pu")
             return (
-                f"silent for {block.silent_ticks[cell] / TICKS_PER_S} s at {v_pu[at, column]:.4f} pu, it commands"
+                f"silent for {block.silent_ticks[cell] / TICKS_PER_S} s at {v_pu[cell]:.4f} pu, it commands"
                 f" {block.cmd_kw[cell]:.3f} kW, {block.cmd_kvar[cell]:.3f} kvar and gives {block.q_kvar[cell]:.3f} kvar"
             )
 
         self._tally.flag("pushes away", wrong, plant.scenario, stretch.first_tick, detail, rows)
+
+
+class _Envelopes(NamedTuple):
+    caps: Annotated[Array, array_of(np.float32, 4)]
+    follows: Floats
+    heard_late_ticks: Indices
+    wayward: Flags
+    faulty: Flags
+    doubt_pu: float
+
+
+class _Shown(NamedTuple):
+    kw: Reals  # in the table's terms
+    p_kw: Reals
+    q_kvar: Reals
+    cmd_kw: Reals
+    cmd_kvar: Reals
+    v_pu: Reals
+    read_pu: Reals
+    silent_ticks: Counts
+    command_age_ticks: Bytes
+
+    @classmethod
+    def of(cls, block: Block, kw: Array) -> "_Shown":
+        return cls(kw, *(getattr(block, name) for name in cls._fields[1:]))
+
+    @inlined
+    def pushes(self, at: int, d: int, side: int, of_vars: int) -> tuple[float, float]:
+        """How far its command and its output go up, or on side 1 down."""
+        command, output = (self.cmd_kvar, self.q_kvar) if of_vars else (self.cmd_kw, self.kw)
+        return maximum(single(1 - 2 * side) * command[at, d], 0), maximum(single(1 - 2 * side) * output[at, d], 0)
+
+
+@kernel
+def _find_pushes(
+    own: _Envelopes,
+    ratings: Ratings,
+    now: _Shown,
+    earlier: _Shown,
+    alone: Truths,
+    accepted: Truths,
+    rows: Indices,
+    carried: Flags,
+    wrong: FlagTable,
+) -> None:
+    for column, d in enumerate(rows):
+        step, rounding = ratings.step_kw[d], 10 * ratings.rounding_kw[d]
+        slack = where(own.wayward[d], single(np.inf), _OUTPUT_SLACK * ratings.kva[d])
+        for at in range(len(wrong)):
+            before, silent_ticks, age_ticks = (
+                now if at else earlier,
+                now.silent_ticks[at, d],
+                now.command_age_ticks[at, d],
+            )
+            read_pu = before.read_pu[at - 1, d]
+            v_pu = read_pu if own.faulty[d] else before.v_pu[at - 1, d]
+            sides = minimum(v_pu, read_pu) > single(1 + own.doubt_pu), maximum(v_pu, read_pu) < single(1 - own.doubt_pu)
+            for side, of_vars in ((0, 0), (0, 1), (1, 0), (1, 1)):
+                (command, output), caps = now.pushes(at, d, side, of_vars), own.caps[:, side, of_vars, d]
+                last_command, last_output = before.pushes(at - 1, d, side, of_vars)
+                # Panels that give nothing may be curtailed by more than the sun shows, and that fades with the lag too.
+                hidden = where((side > of_vars) & ratings.is_solar[d] & (now.p_kw[at, d] <= 0), ratings.kw[d], 0)
+                if not (at or carried[column]):
+                    caps[0], caps[1] = last_command + _REACTION_STEPS * step, last_output + hidden
+                if sides[side] and alone[at, d] and silent_ticks >= SILENT_TICKS + own.heard_late_ticks[d]:
+                    caps[0] = maximum(caps[0] - where(accepted[at, d] | (age_ticks > COMMAND_LIFE_TICKS), step, 0), 0)
+                    caps[1] += own.follows[d] * (caps[0] - caps[1])
+                    # The envelope leaves time to react, but the command that answers the very deadline needs none.
+                    if silent_ticks == SILENT_TICKS and age_ticks == 1:
+                        wrong[at, column] |= command > maximum(last_command - FULL_RAMP * step, 0) + rounding
+                else:
+                    caps[0], caps[1] = command + _REACTION_STEPS * step, output + hidden
+                wrong[at, column] |= (command > caps[0] + rounding) | (output > caps[1] + slack)
 
 
 @kernel

@@ -2,15 +2,19 @@
 
 from collections import deque
 from dataclasses import replace
+from typing import Any
 
 import numpy as np
 
+from fairvolt.array_types import FloatTable
+from fairvolt.audit.columns import Bytes, Reals, Truths
 from fairvolt.audit.groups import DEADLINE_TICKS, Groups, Partition
-from fairvolt.audit.plant import WELL_INSIDE_PU, Plant, Point
+from fairvolt.audit.plant import WELL_INSIDE_PU, Plant, Point, Ratings
 from fairvolt.audit.recharge import Recharges
 from fairvolt.audit.stretch import Stretch
 from fairvolt.audit.tally import Breach, Tally, names
 from fairvolt.audit.upstream import Upstream
+from fairvolt.compiled import Flags, inlined, kernel, minimum
 from fairvolt.units import TICKS_PER_S, Array
 
 PUSHED_PU = 0.01
@@ -29,7 +33,8 @@ class Harm:
 
     def feed(self, stretch: Stretch, last_weather_shock: Array) -> None:
         self.tally.exercised |= stretch.commanded
-        self._check_pushed(stretch, last_weather_shock)
+        if stretch.voltages.any_out:
+            self._check_pushed(stretch, last_weather_shock)
         self._spills.feed(stretch)
         self._recharges.feed(stretch)
 
@@ -72,10 +77,11 @@ class _Spills:
         groups, last_tick = self._parts(stretch.groups), stretch.ticks[-1]
         spilling = np.zeros((1, len(groups)), bool)
         if stretch.active.any():
-            could_kw, sound_solar = self._could_kw(stretch), self._plant.is_solar & ~self._misled(stretch)
-            sound_solar = sound_solar & (stretch.block.service == 0)
-            spilled_kw = groups.reduce(np.add, (could_kw - stretch.block.p_kw) * sound_solar)
-            spilling = spilled_kw > SPILLED_SHARE * groups.reduce(np.add, could_kw) + 1e-3
+            block, both_kw = stretch.block, np.empty((2, *stretch.block.p_kw.shape), np.float32)
+            shown = block.sun_kw, block.scale, block.enrolled, block.service, block.p_kw
+            _fill_spills(self._plant.ratings, *shown, self._misled(stretch), *both_kw)
+            could_kw, spilled_kw = groups.reduce(np.add, both_kw)
+            spilling = spilled_kw > SPILLED_SHARE * could_kw + 1e-3
         if not spilling.any():
             self._last_right[:] = last_tick
             self._recent.clear()
@@ -119,9 +125,8 @@ class _Spills:
         return tick
 
     def _could_kw(self, stretch: Stretch) -> Array:
-        """What each solar inverter would give if it were neutral."""
         plant, block = self._plant, stretch.block
-        return plant.neutral_kw(block.sun_kw, stretch.scale) * (plant.is_solar & block.enrolled & (block.service == 0))
+        return _could_kw(block.sun_kw, plant.kva * stretch.scale, plant.is_solar, block.enrolled, block.service)
 
     def _misled(self, stretch: Stretch) -> Array:
         """One that would falsely read high without the spill must do as one that alone sees a high bus."""
@@ -173,3 +178,28 @@ class _Spills:
         if helped.any():
             helped &= self._upstream.held(stretch, at, rows, uncurtailed, stretch.commanded_steppers[at]).side != side
         return helped
+
+
+@inlined
+def _could_kw(sun_kw: Any, kva: Any, is_solar: Any, enrolled: Any, service: Any) -> Any:
+    """What a solar inverter would give if it were neutral."""
+    return minimum(sun_kw, kva) * (is_solar & enrolled & (service == 0))
+
+
+@kernel
+def _fill_spills(
+    ratings: Ratings,
+    sun_kw: Reals,
+    scale: Reals,
+    enrolled: Truths,
+    service: Bytes,
+    p_kw: Reals,
+    misled: Flags,
+    could_kw: FloatTable,
+    spilled_kw: FloatTable,
+) -> None:
+    for at in range(len(p_kw)):
+        for d in range(len(misled)):
+            kva, is_solar = ratings.kva[d] * scale[at, d], ratings.is_solar[d]
+            could_kw[at, d] = kw = _could_kw(sun_kw[at, d], kva, is_solar, enrolled[at, d], service[at, d])
+            spilled_kw[at, d] = (kw - p_kw[at, d]) * (is_solar & ~misled[d] & (service[at, d] == 0))

@@ -112,7 +112,7 @@ class Talk:
     """Silence excuses a device whose neighbors' frames were lost, and not a rule that has stopped sending any."""
 
     def __init__(self, scenario: Scenario) -> None:
-        count, (a, b) = len(scenario.devices), scenario.links.T
+        count, (a, b) = len(scenario.devices), scenario.links.T.astype(np.int32)
         self._neighbors = csr_array((np.ones(2 * len(a), np.float32), (np.r_[a, b], np.r_[b, a])), (count, count))
         self._last_sent = np.zeros(count, np.int64)
 

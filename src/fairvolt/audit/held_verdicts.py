@@ -5,7 +5,7 @@ import numpy as np
 from fairvolt.audit.groups import DEADLINE_TICKS
 from fairvolt.audit.overdue import BROKEN, HELD, Overdue, Verdict
 from fairvolt.audit.plant import Plant
-from fairvolt.audit.ratios import TOLERANCE
+from fairvolt.audit.ratio_table import TOLERANCE
 from fairvolt.audit.roster import NEVER
 from fairvolt.audit.shocks import SHOCK_PU
 from fairvolt.audit.upstream import HELD_PU, Held, Upstream

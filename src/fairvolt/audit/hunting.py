@@ -26,8 +26,10 @@ class Hunting:
 
     def feed(self, stretch: Stretch) -> None:
         plant, block = self._plant, stretch.block
-        alone = np.all(stretch.on_standby, axis=0)
-        if not alone.any() or stretch.grid_restarts.any():
+        if (
+            not (stretch.any_on_standby and (alone := np.all(stretch.on_standby, axis=0)).any())
+            or stretch.grid_restarts.any()
+        ):
             self._still_ticks[:] = 0
             return
         furthest_pu = (_WAYS * self._by_all_else_pu(stretch, alone)[:, None]).max(axis=0)
@@ -35,6 +37,9 @@ class Hunting:
         still = alone & (self._furthest_pu.sum(axis=0) < STEADY_PU) & ~_is_upset(stretch)
         watched = still & (self._still_ticks >= _SETTLE_TICKS + plant.delay_ticks)
         self._still_ticks = (self._still_ticks + len(stretch)) * still
+        if not watched.any():
+            self._turned_at[:], self._moved[:] = np.inf, 0
+            return
 
         ways = _WAYS * (block.q_kvar / np.maximum(VAR_SHARE * plant.kva * stretch.scale, 1e-6))[:, None]
         turned_at = np.minimum(self._turned_at, np.minimum.accumulate(ways))

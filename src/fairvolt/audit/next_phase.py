@@ -8,8 +8,8 @@ import numpy as np
 from fairvolt.audit.conflicts import CLOSE_PU
 from fairvolt.audit.harm import PUSHED_PU
 from fairvolt.audit.plant import EXCUSE_TICKS, SILENT_TICKS, Plant
-from fairvolt.audit.ratio_table import VAR_SHARE
-from fairvolt.audit.ratios import TOLERANCE, table_kw
+from fairvolt.audit.ratio_table import TOLERANCE, VAR_SHARE
+from fairvolt.audit.ratios import table_kw
 from fairvolt.audit.roster import NEVER
 from fairvolt.audit.stretch import Voltages
 from fairvolt.grid.block import Block

@@ -17,12 +17,12 @@ class Outages:
     def feed(self, stretch: Stretch) -> None:
         plant, block = self._plant, stretch.block
         self.dead_bus_ticks += int(np.count_nonzero(plant.dead)) * len(block)
-        if not plant.off_grid.any():
+        if not np.count_nonzero(plant.off_grid):
             self._off_ticks[:] = 0
             return
         off_ticks = (self._off_ticks + np.arange(1, len(block) + 1)[:, None]) * plant.off_grid
         self._off_ticks = off_ticks[-1]
-        excuse_ticks = EXCUSE_TICKS + plant.settle_s(block.scale) * TICKS_PER_S
+        excuse_ticks = EXCUSE_TICKS + plant.settle_s(stretch.scale) * TICKS_PER_S
         commanded = np.maximum(abs(block.cmd_kw), abs(block.cmd_kvar)) > plant.rounding_kw
 
         def detail(at: int, row: int) -> str:

@@ -1,13 +1,13 @@
 """The facts about a region that every rule needs, in single precision like the record. Only its wires change."""
 
 from dataclasses import dataclass, replace
-from typing import NamedTuple
+from typing import Any, NamedTuple
 
 import numpy as np
 
 from fairvolt.audit.ratio_table import VAR_SHARE, Charge, Table
 from fairvolt.audit.territory import Territory
-from fairvolt.compiled import Flags, Floats
+from fairvolt.compiled import Doubles, Flags, Floats, inlined, minimum, single
 from fairvolt.grid import hardware
 from fairvolt.grid.live_wires import LiveWires
 from fairvolt.grid.network import Network, build_network
@@ -23,7 +23,7 @@ CHARGE_ERROR = 0.001  # of capacity: how far a controller's estimate may be off
 SILENT_TICKS = 2 * TICKS_PER_S
 EXCUSE_TICKS = 3 * TICKS_PER_S  # and the time that a device's ramp and lag need
 
-_LAGS_TO_SETTLE = 4  # to within 2%
+LAGS_TO_SETTLE = 4  # to within 2%
 _NOISE_MULTIPLE = 5
 
 
@@ -46,6 +46,30 @@ class Ratings(NamedTuple):
     rounding_kw: Floats
     is_solar: Flags
     always_connected: Flags
+    is_battery: Flags
+    has_job: Flags
+    step_kw: Floats
+
+
+class Vars(NamedTuple):
+    """As in `KvarLimits`."""
+
+    gain: Floats
+    inject_kvar: Floats
+    absorb_kvar: Floats
+    fades: Flags
+
+
+class Pace(NamedTuple):
+    span_kw: Doubles  # from one limit to the other
+    ramp_kw_s: Floats
+    lag_s: Floats
+    delay_s: Doubles
+
+    @inlined
+    def settle_s(self, rows: Any, scale: Any, way_kw: Any, lags: int) -> Any:
+        ramp_s = minimum(self.span_kw[rows] * scale, way_kw) / self.ramp_kw_s[rows]
+        return ramp_s + single(lags) * self.lag_s[rows] + self.delay_s[rows]
 
 
 class Plant:
@@ -77,11 +101,16 @@ class Plant:
         self.own_lag_s, self.beats = hardware.lag_s(scenario).astype(np.float32), Beats(scenario)
         self.delay_ticks = self.beats.period_ticks - 1 + self.beats.dead_ticks  # that polling and dead time can add
         self.kvar_gain, self.kvar_limits = devices.kvar_gain.astype(np.float32), hardware.KvarLimits(scenario)
+        limits = self.kvar_limits
+        self.vars = Vars(self.kvar_gain, limits.inject_kvar, limits.absorb_kvar, limits.fades)
         self.useful_kvar = np.clip(self.kvar_gain, 0, 1)  # the share of the table's vars that it can give
         own_limits = np.isfinite([devices.kvar_inject, devices.kvar_absorb]).any()
         self.limits_kvar = bool(own_limits or scenario.inverters.vars_fade)
         self._always_connected = ~devices.takes_part
-        self.ratings = Ratings(self.kva, self.kw, self.rounding_kw, self.is_solar, self._always_connected)
+        kinds = self.is_solar, self._always_connected, self.is_battery, self.has_job
+        self.ratings = Ratings(self.kva, self.kw, self.rounding_kw, *kinds, self.step_kw)
+        span_kw = np.maximum(2 * VAR_SHARE * self.kva, self.kw * (1 + self.is_battery))
+        self.pace = Pace(span_kw, np.maximum(self.ramp_kw_s, 1e-6), self.own_lag_s, self.delay_ticks * TICK_S)
         self.dead = np.zeros(len(scenario.buses), bool)
         self.off_grid = self._had_outage = np.zeros(len(devices), bool)
 
@@ -105,7 +134,7 @@ class Plant:
 
     def side_of(self, v_pu: Array) -> Array:
         """The way that each voltage must go to be in band."""
-        return (v_pu < self.low_pu).astype(np.int8) - (v_pu > self.high_pu)
+        return (v_pu < self.low_pu).view(np.int8) - (v_pu > self.high_pu).view(np.int8)
 
     def excess_pu(self, v_pu: Array) -> float:
         """How far the worst of these lies outside the band; negative if all are inside."""
@@ -145,10 +174,9 @@ class Plant:
         whole_kw = np.minimum(self.scenario.devices.sun_kw(sun), self.kva)
         return whole_kw * np.maximum(1 - scale * self.connected(enrolled), 0)
 
-    def settle_s(self, scale: Array, way_kw: Array | float = np.inf, lags: int = _LAGS_TO_SETTLE) -> Array:
+    def settle_s(self, scale: Array, way_kw: Array | float = np.inf, lags: int = LAGS_TO_SETTLE) -> Array:
         """The time that each inverter needs to go this far, or else from one limit to the other."""
-        span_kw = np.minimum(np.maximum(2 * VAR_SHARE * self.kva, self.kw * (1 + self.is_battery)) * scale, way_kw)
-        return span_kw / np.maximum(self.ramp_kw_s, 1e-6) + lags * self.own_lag_s + self.delay_ticks * TICK_S
+        return self.pace.settle_s(slice(None), scale, way_kw, lags)
 
     @property
     def nearest(self) -> Array:

@@ -2,8 +2,10 @@
 
 import numpy as np
 
+from fairvolt.array_types import DoubleTable
 from fairvolt.audit.plant import Plant
 from fairvolt.audit.stretch import Stretch
+from fairvolt.compiled import Doubles, Indices, kernel, maximum
 from fairvolt.grid.homes import Homes
 from fairvolt.grid.programs import Programs
 from fairvolt.units import TICK_S, Array
@@ -24,14 +26,10 @@ class Purchases:
         block, homes, at = stretch.block, self._homes, len(stretch) // 2
         if self._programs:
             added_kw = added_kw + self._job_beyond_alone_kw(self._programs, stretch, at, added_kw)
-        drawn_kw = homes.load_kw(stretch.skies[at][1]) - homes.total(block.p_kw.mean(axis=0))
+        drawn_kw = homes.load_kw(stretch.skies[at][1]) - homes.total(np.add.reduce(block.p_kw) / len(block))
         bought_kw = np.zeros(len(drawn_kw))
         for own_kw in (added_kw, -curtailed_kw):
-            if own_kw.any():
-                else_kw = drawn_kw + homes.total(own_kw)
-                share = abs(own_kw) / np.maximum(homes.total(abs(own_kw)), 1e-12)
-                bought_kw += (np.maximum(drawn_kw, 0) - np.maximum(else_kw, 0)) * share
-                drawn_kw = else_kw
+            _buy(homes.of_device, np.asarray(own_kw, float), np.zeros((len(drawn_kw), 2)), drawn_kw, bought_kw)
         return bought_kw
 
     def _job_beyond_alone_kw(self, programs: Programs, stretch: Stretch, at: int, added_kw: Array) -> Array:
@@ -46,3 +44,15 @@ class Purchases:
         soc_per_kw = len(stretch) * TICK_S / 3600 / np.maximum(plant.kwh, 1e-9) * plant.has_job
         self._gained_soc += (drained_alone_kw - drained_kw) * soc_per_kw
         return now_kw - alone_kw
+
+
+@kernel
+def _buy(home: Indices, own_kw: Doubles, total_kw: DoubleTable, drawn_kw: Doubles, bought_kw: Doubles) -> None:
+    """`drawn_kw` becomes what each home would draw without `own_kw`. `total_kw` comes as zeros."""
+    for d in range(len(home)):
+        total_kw[home[d], 0] += own_kw[d]
+        total_kw[home[d], 1] += abs(own_kw[d])
+    for d in range(len(home)):
+        else_kw, share = drawn_kw[d] + total_kw[home[d], 0], abs(own_kw[d]) / maximum(total_kw[home[d], 1], 1e-12)
+        bought_kw[d] += (maximum(drawn_kw[d], 0) - maximum(else_kw, 0)) * share
+        drawn_kw[d] = else_kw

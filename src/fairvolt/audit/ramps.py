@@ -3,7 +3,8 @@
 import numpy as np
 
 from fairvolt.audit.plant import Plant
-from fairvolt.audit.ratios import TOLERANCE, Span
+from fairvolt.audit.ratio_table import TOLERANCE
+from fairvolt.audit.ratios import Span
 from fairvolt.audit.roster import NEVER
 from fairvolt.audit.shocks import SETTLE_TICKS
 from fairvolt.audit.stretch import Stretch

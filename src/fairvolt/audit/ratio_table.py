@@ -2,16 +2,19 @@
 
 import math
 from dataclasses import dataclass
+from functools import cached_property
 from typing import Any, NamedTuple, Protocol
 
 import numpy as np
 
 from fairvolt.array_types import FloatTable
-from fairvolt.audit.columns import Reals
-from fairvolt.compiled import Floats, clip, inlined, kernel, minimum
+from fairvolt.audit.columns import Reals, reals
+from fairvolt.compiled import Floats, clip, inlined, kernel, maximum, minimum, where
 from fairvolt.units import Array
 
 VAR_SHARE = 0.44  # of kva
+TOLERANCE = 0.02
+TINY = np.float32(1e-9)
 _WATT_SHARE = math.sqrt(1 - VAR_SHARE * VAR_SHARE)
 _HOURS_OF_HEADROOM = 2
 
@@ -27,6 +30,31 @@ class Charge(NamedTuple):
     floor: Floats
     ceiling: Floats
     kwh: Floats
+
+
+class Corners(NamedTuple):
+    """A table's kW, for compiled code."""
+
+    inject_kw: Reals
+    inject_limit_kw: Reals
+    absorb_kw: Reals
+    absorb_limit_kw: Reals
+
+    @inlined
+    def kw(self, at: int, d: int, u: float) -> float:
+        return _kw(
+            self.inject_kw[at, d], self.inject_limit_kw[at, d], self.absorb_kw[at, d], self.absorb_limit_kw[at, d], u
+        )
+
+    @inlined
+    def ratio(self, at: int, d: int, kw: float) -> float:
+        headroom_kw = maximum(where(kw > 0, self.inject_kw[at, d], self.absorb_kw[at, d]), TINY)
+        reserve_kw = maximum(
+            where(kw > 0, self.inject_limit_kw[at, d], self.absorb_limit_kw[at, d]) - headroom_kw, TINY
+        )
+        within_kw = minimum(abs(kw), headroom_kw)
+        size = within_kw / headroom_kw + (abs(kw) - within_kw) / reserve_kw
+        return where(kw > 0, size, -size)
 
 
 @dataclass(frozen=True)
@@ -52,11 +80,19 @@ class Table:
         return cls(VAR_SHARE * kva, *_corners(*charge, *given))
 
     def power(self, u: Array | float) -> tuple[Array, Array]:
-        size, injects = np.abs(u), np.greater(u, 0)
-        headroom_kw = np.where(injects, self.inject_kw, -self.absorb_kw)
-        limit_kw = np.where(injects, self.inject_limit_kw, -self.absorb_limit_kw)
-        within = np.minimum(size, 1)
-        return within * headroom_kw + (size - within) * (limit_kw - headroom_kw), np.sign(u) * within * self.kvar
+        kw = _kw(self.inject_kw, self.inject_limit_kw, self.absorb_kw, self.absorb_limit_kw, u)
+        return kw, np.sign(u) * np.minimum(np.abs(u), 1) * self.kvar
+
+    @cached_property
+    def corners(self) -> Corners:
+        return Corners._make(reals(self.inject_kw, self.inject_limit_kw, self.absorb_kw, self.absorb_limit_kw))
+
+
+@inlined
+def _kw(inject_kw: Any, inject_limit_kw: Any, absorb_kw: Any, absorb_limit_kw: Any, u: Any) -> Any:
+    headroom_kw, limit_kw = where(u > 0, inject_kw, -absorb_kw), where(u > 0, inject_limit_kw, -absorb_limit_kw)
+    within = minimum(np.abs(u), 1)
+    return within * headroom_kw + (np.abs(u) - within) * (limit_kw - headroom_kw)
 
 
 @inlined

@@ -42,18 +42,22 @@ class RealTime:
 
     def feed(self, stretch: Stretch) -> None:
         block, member, tick = stretch.block, stretch.groups.member, stretch.first_tick
-        late, stalled = (block.command_age_ticks > 1) & member, self._stalled_ticks(stretch)
-        late &= ~self._left_to_curves(stretch)
+        late, stalled = np.zeros((0, 0), bool), self._stalled_ticks(stretch)
+        if stretch.oldest_command_ticks > 1:
+            late = (block.command_age_ticks > 1) & member & ~self._left_to_curves(stretch)
+        else:
+            self._waited_at[:] = -NEVER
         count = int(np.count_nonzero(late)) + stalled
         self.commands_due += int(np.count_nonzero(member)) * len(stretch) + stalled
         self.commands_late += count
-        self.late_ticks += len(stretch) if stalled else int(np.count_nonzero(late.any(axis=1)))
         self._recent.append((tick, count))
         while self._recent[0][0] <= tick - DEADLINE_TICKS:
             self._recent.popleft()
-        expected = max(int(np.count_nonzero(block.enrolled[0] & ~self._plant.is_stepper)), 1) * DEADLINE_TICKS
-        if count and sum(each for _, each in self._recent) > _MOST_LATE_SHARE * expected:
-            self._flag(tick, "hosts", f"over {_MOST_LATE_SHARE:.0%} of the commands of 10 s were late")
+        if count:
+            self.late_ticks += len(stretch) if stalled else int(np.count_nonzero(late.any(axis=1)))
+            expected = max(int(np.count_nonzero(block.enrolled[0] & ~self._plant.is_stepper)), 1) * DEADLINE_TICKS
+            if sum(each for _, each in self._recent) > _MOST_LATE_SHARE * expected:
+                self._flag(tick, "hosts", f"over {_MOST_LATE_SHARE:.0%} of the commands of 10 s were late")
         if block.lag_s.max() > _LONGEST_LAG_S:
             self._flag(tick, "grid", f"the grid simulator was over {_LONGEST_LAG_S:g} s behind the clock")
 

@@ -2,9 +2,12 @@
 
 import numpy as np
 
+from fairvolt.array_types import GivenFlags, IndexTable
+from fairvolt.audit.columns import Reals
 from fairvolt.audit.plant import Plant
 from fairvolt.audit.stretch import Stretch
 from fairvolt.audit.tally import Breach, Tally, names
+from fairvolt.compiled import kernel, single
 from fairvolt.units import TICKS_PER_S, Array
 
 _NEAR_PU = 0.03  # the widest guard: a zone may rightly push for a bus that would be this near its limit,
@@ -23,9 +26,10 @@ class Recharges:
         if self._right_until is None:  # what came before a later part of a run is not known
             until = stretch.first_tick + _LETTING_GO_TICKS if stretch.first_tick else -1
             self._right_until = np.full((len(_WAYS), len(plant.scenario.buses)), until)
-        bare_pu = voltages.bare_pu[-1]
-        near = np.array([bare_pu < plant.low_pu + _NEAR_PU, bare_pu > plant.high_pu - _NEAR_PU])
-        self._right_until[near & plant.scenario.buses.watched] = stretch.ticks[-1] + _LETTING_GO_TICKS
+        near_pu, until = (plant.low_pu + _NEAR_PU, plant.high_pu - _NEAR_PU), int(stretch.ticks[-1]) + _LETTING_GO_TICKS
+        _note_near(voltages.bare_pu, plant.scenario.buses.watched, *near_pu, until, self._right_until)
+        if not voltages.any_out:
+            return
         out_pu = voltages.highest_pu - plant.high_pu, plant.low_pu - voltages.lowest_pu
         for way, right_until, beyond_pu in zip(_WAYS, self._right_until, out_pu, strict=True):
             if (far_out := beyond_pu > self._allowed_pu).any():
@@ -63,3 +67,14 @@ class Recharges:
         t_s, title = stretch.ticks[at].item() / TICKS_PER_S, scenario.zones[zone]
         worst = names(scenario.buses.name, buses[[v_pu[at].argmax()]])
         self._tally.add(Breach("widened by recharging", t_s, detail, title, title, buses=worst), ticks)
+
+
+@kernel
+def _note_near(
+    bare_pu: Reals, watched: GivenFlags, low_pu: float, high_pu: float, tick: int, until: IndexTable
+) -> None:
+    for bus in range(len(watched)):
+        if watched[bus] & (bare_pu[-1, bus] < single(low_pu)):
+            until[0, bus] = tick
+        if watched[bus] & (bare_pu[-1, bus] > single(high_pu)):
+            until[1, bus] = tick

@@ -1,5 +1,7 @@
 """Member regulators and capacitors: when a controller has them, and promise 1 for the steps that it makes."""
 
+from dataclasses import replace
+
 import numpy as np
 
 from fairvolt.audit.plant import SILENT_TICKS, Plant
@@ -34,20 +36,20 @@ class Regulating:
             self._after_opening_s[circuit.capacitors["switch"]] = circuit.capacitors["dead_s"]
         self._stepped_at, self._opened_at = np.full((2, self._range.shape[1]), -NEVER)
 
-    def in_range(self, block: Block) -> Array:
-        """The positions, with any that does not exist flagged and put at the end of its range."""
+    def in_range(self, block: Block) -> Block:
+        """Any position that does not exist is flagged, and put at the end of its range."""
+        if not np.count_nonzero((block.steppers < self._range[0]) | (block.steppers > self._range[1])):
+            return block
         positions = np.clip(block.steppers, *self._range).astype(block.steppers.dtype)
         for at, stepper in np.argwhere(positions != block.steppers)[:1]:
             tally = self._safety if len(self._plant.stepper_rows) else self._record
             self._flag(tally, "tap range", block.first_tick + at, stepper, f"it is at {block.steppers[at, stepper]}")
-        return positions
+        return replace(block, steppers=positions)
 
     def feed(self, block: Block, earlier: Block) -> None:
-        if not len(self._plant.stepper_rows):
+        if not (len(self._plant.stepper_rows) and np.count_nonzero(block.steppers != earlier.steppers[-1])):
             return
         steps = np.diff(block.steppers, axis=0, prepend=earlier.steppers[-1:])
-        if not steps.any():
-            return
         by_controller = np.concatenate([commanded(self._plant, earlier)[-1:], commanded(self._plant, block)])
         for at, stepper in np.argwhere(steps).tolist():
             tick, step = block.first_tick + at, int(steps[at, stepper])

@@ -2,10 +2,12 @@
 
 from collections import Counter
 from dataclasses import dataclass, replace
+from typing import Annotated
 
 import numpy as np
 
 from fairvolt.audit.overdue import CONFLICT
+from fairvolt.compiled import Flags, Floats, Indices, array_of, kernel
 from fairvolt.units import Array
 
 _MAX_OF_A_KIND = 200  # right ones, and wrong ones
@@ -14,13 +16,14 @@ _JOINED_WITHIN_S = 2.0
 
 # A bus at its furthest out of band. One that is not yet overdue may be so later, and then this counts too.
 _WORST = np.dtype([("bus", int), ("v_pu", float), ("t_s", float), ("overdue", bool)])
+_Worsts = Annotated[Array, array_of(_WORST)]
+_GivenWorsts = Annotated[Array, array_of(_WORST, read_only=True)]
 
 
 def out_of_band(buses: Array, v_pu: Array, t_s: float, overdue: Array) -> Array:
     """For `Ruling.out`, at one tick. `buses` ascend and include the `overdue`; `v_pu` is of every bus."""
-    out = np.zeros(len(buses), _WORST)
-    out["bus"], out["v_pu"], out["t_s"] = buses, v_pu[buses], t_s
-    out["overdue"][buses.searchsorted(overdue)] = True
+    out = np.empty(len(buses), _WORST)
+    _note(buses, v_pu, t_s, overdue, np.zeros(len(v_pu), bool), out)
     return out
 
 
@@ -77,12 +80,30 @@ class Rulings:
 
 
 def _worst_of_both(old: Array, new: Array, way: int) -> Array:
-    at = old["bus"].searchsorted(new["bus"])
-    fresh = old["bus"].take(at, mode="clip") != new["bus"]
-    out = np.insert(old, at[fresh], new[fresh]) if fresh.any() else old.copy()
-    at = out["bus"].searchsorted(new["bus"])
-    worse = way * new["v_pu"] > way * out["v_pu"][at]
-    for column in ("v_pu", "t_s"):
-        out[column][at[worse]] = new[column][worse]
-    out["overdue"][at] |= new["overdue"]
-    return out
+    both = np.empty(len(old) + len(new), _WORST)
+    return both[: _merge(old, new, way, both)]
+
+
+@kernel
+def _note(buses: Indices, v_pu: Floats, t_s: float, overdue: Indices, is_overdue: Flags, out: _Worsts) -> None:
+    for bus in overdue:
+        is_overdue[bus] = True
+    for at, bus in enumerate(buses):
+        out[at]["bus"], out[at]["v_pu"], out[at]["t_s"], out[at]["overdue"] = bus, v_pu[bus], t_s, is_overdue[bus]
+
+
+@kernel
+def _merge(old: _GivenWorsts, new: _GivenWorsts, way: int, both: _Worsts) -> int:
+    kept = count = 0
+    for each in new:
+        while kept < len(old) and old[kept]["bus"] < each["bus"]:
+            both[count], kept, count = old[kept], kept + 1, count + 1
+        both[count] = each
+        if kept < len(old) and old[kept]["bus"] == each["bus"]:
+            if not way * each["v_pu"] > way * old[kept]["v_pu"]:
+                both[count] = old[kept]
+            both[count]["overdue"], kept = old[kept]["overdue"] | each["overdue"], kept + 1
+        count += 1
+    for each in old[kept:]:
+        both[count], count = each, count + 1
+    return count

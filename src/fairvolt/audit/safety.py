@@ -1,19 +1,18 @@
 """Promise 1: every command is inside the rating and the ramp limit, and no charge passes its floor or ceiling."""
 
 from collections.abc import Callable
-from dataclasses import replace
 
 import numpy as np
 
-from fairvolt.array_types import FlagTable
-from fairvolt.audit.columns import Reals
+from fairvolt.array_types import FlagTable, FloatTable
+from fairvolt.audit.columns import Bytes, Reals, Truths
 from fairvolt.audit.plant import Plant, Ratings
 from fairvolt.audit.ratio_table import VAR_SHARE
 from fairvolt.audit.ratios import table_kw
 from fairvolt.audit.standby import check_curves
 from fairvolt.audit.stretch import NO_COMMAND_AGE, Stretch
 from fairvolt.audit.tally import Tally
-from fairvolt.compiled import inlined, kernel, maximum, where
+from fairvolt.compiled import Flags, Floats, Indices, inlined, kernel, maximum, single, where
 from fairvolt.grid.trips import Service
 from fairvolt.units import COMMAND_LIFE_TICKS, TICKS_PER_S, Array
 
@@ -76,6 +75,7 @@ class Safety:
         rows = plant.batteries
         soc = plant.scenario.devices.soc[rows].astype(np.float32)
         self._floor, self._ceiling = np.minimum(plant.soc_min[rows], soc), np.maximum(plant.soc_max[rows], soc)
+        self._range = plant.soc_min[rows], plant.soc_max[rows]
         self._largest_scale = np.ones(len(plant.kind), np.float32)
         self._last_accepted = np.full(len(plant.kind), -1, np.int64)
 
@@ -96,7 +96,7 @@ class Safety:
         kw, kvar = block.cmd_kw, block.cmd_kvar
         wrong = np.empty(kw.shape, bool)
         _find_commands_past_rating(plant.ratings, kw, kvar, block.scale, block.sun_kw, wrong)
-        if plant.scenario.devices.vars_only.any():
+        if np.count_nonzero(plant.scenario.devices.vars_only):
             self._flag(
                 "kW from vars only",
                 plant.scenario.devices.vars_only & (abs(kw) > plant.rounding_kw),
@@ -123,28 +123,21 @@ class Safety:
 
     def _check_ramp(self, stretch: Stretch) -> None:
         plant, block = self._plant, stretch.block
-        age, restarted = block.command_age_ticks, block.epoch != stretch.before("epoch")
-        steps: Array | int = 1
-        if age.max(initial=0) > 1 or (self._last_accepted < stretch.first_tick - 1).any():
-            ticks = stretch.ticks[:, None]
-            last = np.maximum.accumulate(np.vstack([self._last_accepted, np.where(stretch.accepted, ticks, -1)]))
-            self._last_accepted = last[-1]
-            # Once a command has expired the set-point moves every tick, so no waiting time is left to count.
-            waited = stretch.accepted & (stretch.before("command_age_ticks") <= COMMAND_LIFE_TICKS)
-            steps = np.where(waited, ticks - last[:-1], 1).astype(np.float32)
+        restarted = block.epoch != stretch.before("epoch") if "epoch" in stretch.changes else np.zeros((1, 1), bool)
+        if stretch.oldest_command_ticks > 1 or np.count_nonzero(self._last_accepted < stretch.first_tick - 1):
+            ages, allowed = (block.command_age_ticks, stretch.earlier.command_age_ticks), np.empty_like(block.cmd_kw)
+            _allow_for_waits(plant.ratings, stretch.accepted, *ages, stretch.first_tick, self._last_accepted, allowed)
         else:
-            self._last_accepted[:] = stretch.ticks[-1]
-        allowed = plant.step_kw * steps + plant.rounding_kw
+            self._last_accepted[:], allowed = stretch.ticks[-1], (plant.step_kw + plant.rounding_kw)[None]
         moving = stretch.commanded or stretch.earlier.cmd_kw[-1].any() or stretch.earlier.cmd_kvar[-1].any()
         if moving:
-            expired = age > COMMAND_LIFE_TICKS + 1
-            self._check_axis(stretch, "cmd_kw", allowed, restarted, expired, "kW")
+            self._check_axis(stretch, "cmd_kw", allowed, restarted, np.zeros((1, 1), bool), "kW")
             unramped = restarted
-            if stretch.on_standby.any():
+            if stretch.any_on_standby and "scale" in stretch.changes:
                 # A curve is in shares of the rating, which a grid process may learn of late.
                 unramped = restarted | (stretch.on_standby & (block.scale < stretch.before("scale")))
-            self._check_axis(stretch, "cmd_kvar", allowed, unramped, expired & ~stretch.on_standby, "kvar")
-        if restarted.any():
+            self._check_axis(stretch, "cmd_kvar", allowed, unramped, stretch.on_standby, "kvar")
+        if "epoch" in stretch.changes:
             least_kw, most_kw = (
                 np.concatenate([old[-1:], new[:-1]])
                 for old, new in zip(table_kw(plant, stretch.earlier), stretch.outputs.kw, strict=True)
@@ -156,7 +149,7 @@ class Safety:
             least_kvar = most_kvar = stretch.before("q_kvar")
             if seen := stretch.delayed:
                 # A polled controller knows the output only as of its last poll.
-                polled = replace(block, p_kw=seen.polled_kw, q_kvar=seen.polled_kvar, sun_kw=seen.polled_sun_kw)
+                polled = seen.polled(block)
                 polled_least_kw, polled_most_kw = table_kw(plant, polled)
                 least_kw, most_kw = np.minimum(least_kw, polled_least_kw), np.maximum(most_kw, polled_most_kw)
                 least_kvar, most_kvar = np.minimum(least_kvar, polled.q_kvar), np.maximum(most_kvar, polled.q_kvar)
@@ -171,24 +164,22 @@ class Safety:
             self._check_resumed(stretch, restarted, block.cmd_kvar, least_kvar, most_kvar, "kvar")
 
     def _check_axis(
-        self, stretch: Stretch, name: str, allowed: Array, unramped: Array, expired: Array, unit: str
+        self, stretch: Stretch, name: str, allowed: Array, unramped: Array, by_curve: Array, unit: str
     ) -> None:
         plant, age = self._plant, stretch.block.command_age_ticks
-        new, old = getattr(stretch.block, name), stretch.before(name)
+        new = getattr(stretch.block, name)
 
         def detail(t: int, d: int) -> str:
-            limit = np.broadcast_to(allowed, new.shape)[t, d]
+            old, limit = stretch.before(name), np.broadcast_to(allowed, new.shape)[t, d]
             return f"command went from {old[t, d]:.4f} to {new[t, d]:.4f} {unit}; the ramp allows {limit:.4f}"
 
-        wrong = abs(new - old) > allowed
-        if wrong.any():
+        wrong, stuck = np.empty(new.shape, bool), np.empty(new.shape, bool)
+        if _find_wrong_steps(plant.ratings, new, getattr(stretch.earlier, name), allowed, age, wrong, stuck):
             # A restarted grid simulator holds no command at all, which is no controller's doing.
             self._flag("ramp", wrong & ~unramped & ~((age == NO_COMMAND_AGE) & (new == 0)), stretch, detail)
-        if expired.any():
-            stuck = abs(new) > np.maximum(abs(old) - plant.step_kw, 0) + plant.rounding_kw
             self._flag(
                 "expiry",
-                stuck & expired,
+                stuck & ~by_curve,
                 stretch,
                 lambda t, d: f"{new[t, d]:.4f} {unit} still held {age[t, d] / 10} s after its measurement",
             )
@@ -209,14 +200,15 @@ class Safety:
 
     def _check_charge(self, stretch: Stretch) -> None:
         plant, rows = self._plant, self._plant.batteries
-        soc, soc_min, soc_max = stretch.block.soc.take(rows, axis=1), plant.soc_min[rows], plant.soc_max[rows]
-        if (soc >= soc_min).all() and (soc <= soc_max).all():
+        soc_min, soc_max = self._range
+        if _are_within(stretch.block.soc, plant.is_battery, plant.soc_min, plant.soc_max):
             self._floor, self._ceiling = soc_min, soc_max
             return
+        soc = stretch.block.soc.take(rows, axis=1)
         # A battery that starts outside its range may not fall back from the best that it has reached.
         floor = np.minimum(np.fmax.accumulate(np.vstack([self._floor, soc])), soc_min)
         ceiling = np.maximum(np.fmin.accumulate(np.vstack([self._ceiling, soc])), soc_max)
-        if (in_backup := (stretch.block.service[:, rows] == Service.BACKUP).any(axis=0)).any():
+        if (in_backup := (stretch.block.service[:, rows] == Service.BACKUP.value).any(axis=0)).any():
             # That is what its owner's reserve is for.
             spent_to = np.maximum(soc.min(axis=0), plant.scenario.devices.soc_min[rows].astype(np.float32))
             floor = np.where(in_backup, np.minimum(floor, spent_to), floor)
@@ -229,3 +221,47 @@ class Safety:
             lambda t, b: f"charge of {soc[t, b]:.7f} outside {floor[t, b]:.7f} to {ceiling[t, b]:.7f}",
             rows,
         )
+
+
+@kernel
+def _allow_for_waits(
+    ratings: Ratings,
+    accepted: Truths,
+    age_ticks: Bytes,
+    earlier: Bytes,
+    first_tick: int,
+    last: Indices,
+    allowed: FloatTable,
+) -> None:
+    """`last` has the tick of each one's last accepted command, and is kept up."""
+    for at in range(len(allowed)):
+        tick, old_age_ticks = first_tick + at, age_ticks[at - 1] if at else earlier[-1]
+        for d in range(len(last)):
+            # Once a command has expired the set-point moves every tick, so no waiting time is left to count.
+            steps = where(accepted[at, d] & (old_age_ticks[d] <= COMMAND_LIFE_TICKS), tick - last[d], 1)
+            allowed[at, d] = ratings.step_kw[d] * single(steps) + ratings.rounding_kw[d]
+            last[d] = where(accepted[at, d], maximum(last[d], tick), last[d])
+
+
+@kernel
+def _find_wrong_steps(
+    ratings: Ratings, new: Reals, earlier: Reals, allowed: Reals, age_ticks: Bytes, too_far: FlagTable, stuck: FlagTable
+) -> bool:
+    found = False
+    for at in range(len(new)):
+        old, most = new[at - 1] if at else earlier[-1], allowed[min(at, len(allowed) - 1)]
+        for d in range(len(old)):
+            left = maximum(abs(old[d]) - ratings.step_kw[d], 0) + ratings.rounding_kw[d]
+            too_far[at, d] = abs(new[at, d] - old[d]) > most[d]
+            stuck[at, d] = (abs(new[at, d]) > left) & (age_ticks[at, d] > COMMAND_LIFE_TICKS + 1)
+            found |= too_far[at, d] | stuck[at, d]
+    return found
+
+
+@kernel
+def _are_within(soc: Reals, is_battery: Flags, soc_min: Floats, soc_max: Floats) -> bool:
+    within = True
+    for at in range(len(soc)):
+        for d in range(len(is_battery)):
+            within &= ~is_battery[d] | (soc[at, d] >= soc_min[d]) & (soc[at, d] <= soc_max[d])
+    return within

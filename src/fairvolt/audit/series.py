@@ -55,6 +55,19 @@ class Series:
     group_history: tuple[Array, Array]  # ticks, and each device's group from then on; thinned when long
 
 
+class _Roll:
+    """The groups that are listed, zone after zone and the largest first."""
+
+    def __init__(self, groups: Groups, zones: Array, ids: Array) -> None:
+        self.groups, self.zone = groups, zones.searchsorted(groups.zone)
+        order = np.lexsort((-groups.size, self.zone))
+        rank = np.arange(len(order)) - self.zone[order].searchsorted(self.zone[order])
+        self.largest, self.listed = order[rank == 0], order[rank < _GROUPS_PER_ZONE]
+        self.islands, self.table = np.bincount(self.zone, minlength=len(zones)), np.zeros(len(self.listed), GROUP)
+        self.table["zone"], self.table["size"] = self.zone[self.listed], groups.size[self.listed]
+        self.table["first_device"] = ids[groups.first[self.listed]]
+
+
 class SeriesBuilder:
     _v_min: Array
     _v_max: Array
@@ -72,6 +85,7 @@ class SeriesBuilder:
         self._rows = defaultdict[str, bytearray](bytearray)  # an array for each second would take five times as much
         self._history: list[tuple[int, Array]] = []
         self._shown: Groups | None = None
+        self._roll: _Roll | None = None
         self._begin_second()
 
     def note_customers(self) -> None:
@@ -87,15 +101,17 @@ class SeriesBuilder:
 
     def feed(self, stretch: Stretch, fair: Array, buses_out: int) -> None:
         groups, voltages = stretch.groups, stretch.voltages
-        zone = np.searchsorted(self._zones, groups.zone)
-        np.fmin.at(self._v_min, self._charted, self._by_feeder.reduce(np.minimum, voltages.lowest_pu))
-        np.fmax.at(self._v_max, self._charted, self._by_feeder.reduce(np.maximum, voltages.highest_pu))
-        self._fair += np.bincount(zone, fair.sum(axis=0), len(self._zones))
-        self._group_ticks += np.bincount(zone, minlength=len(self._zones)) * len(stretch)
-        self._messages[stretch.ticks % TICKS_PER_S] = stretch.block.messages.sum(axis=1, dtype=np.uint32)
+        if self._roll is None or groups is not self._roll.groups:
+            self._roll = _Roll(groups, self._zones, self._plant.scenario.devices.id)
+        charted, by_feeder = self._charted, self._by_feeder
+        self._v_min[charted] = np.fmin(self._v_min[charted], by_feeder.reduce(np.minimum, voltages.lowest_pu))
+        self._v_max[charted] = np.fmax(self._v_max[charted], by_feeder.reduce(np.maximum, voltages.highest_pu))
+        self._fair += np.bincount(self._roll.zone, fair.sum(axis=0), len(self._zones))
+        self._group_ticks += self._roll.islands * len(stretch)
+        self._messages[stretch.first_tick % TICKS_PER_S :][: len(stretch)] = stretch.messages
         self._buses_out = max(self._buses_out, buses_out)
         if (stretch.ticks[-1] + 1) % TICKS_PER_S == 0:
-            self._end_second(stretch, zone)
+            self._end_second(stretch, self._roll)
             self._begin_second()
 
     def series(self) -> Series:
@@ -126,30 +142,25 @@ class SeriesBuilder:
         self._fair, self._group_ticks = np.zeros((2, len(self._zones)))
         self._messages, self._buses_out = np.zeros(TICKS_PER_S, int), 0
 
-    def _end_second(self, stretch: Stretch, zone: Array) -> None:
+    def _end_second(self, stretch: Stretch, roll: _Roll) -> None:
         groups, second = stretch.groups, stretch.first_tick // TICKS_PER_S
-        low, high = np.zeros((2, len(groups)))
+        low = high = np.zeros(len(groups), np.float32)
         if stretch.active.any():
             span = stretch.outputs.exact
             low, high = bounds(groups, Span(span.low[-1], span.high[-1]))
-        table = np.zeros(len(groups), GROUP)
-        table["t_s"], table["zone"], table["size"] = second, zone, groups.size
-        table["first_device"] = self._plant.scenario.devices.id[groups.first]
-        table["ratio"], table["spread"] = nearest_zero(low, high), np.maximum(low - high, 0)
-        table = table[np.lexsort((-groups.size, zone))]
-        rank = np.arange(len(table)) - np.searchsorted(table["zone"], table["zone"])
+        ratio, spread, table = nearest_zero(low, high), np.maximum(low - high, 0), roll.table
+        table["t_s"], table["ratio"], table["spread"] = second, ratio[roll.listed], spread[roll.listed]
 
         by_zone = dict(zip(_BY_ZONE, np.full((len(_BY_ZONE), len(self._zones)), np.nan, np.float32), strict=True))
-        by_zone["ratio"][table["zone"][rank == 0]] = table["ratio"][rank == 0]
-        np.fmax.at(by_zone["spread"], table["zone"], table["spread"])
-        by_zone["islands"][:] = np.bincount(zone, minlength=len(self._zones))
+        by_zone["ratio"][roll.zone[roll.largest]], by_zone["islands"][:] = ratio[roll.largest], roll.islands
+        np.fmax.at(by_zone["spread"], roll.zone, spread)
         np.divide(self._fair, self._group_ticks, out=by_zone["fair"], where=self._group_ticks > 0)
-        soc = stretch.block.soc[-1, self._plant.batteries]
+        soc = stretch.block.soc[-1].take(self._plant.batteries)
         by_zone["soc_min"][self._charged] = self._by_zone.reduce(np.minimum, soc)
         by_zone["soc_mean"][self._charged] = self._by_zone.reduce(np.add, soc) / self._by_zone.size
         by_zone["soc_max"][self._charged] = self._by_zone.reduce(np.maximum, soc)
         row = {"t_s": second, "v_min_pu": self._v_min, "v_max_pu": self._v_max, "messages": self._messages}
-        row |= {"out_of_band_buses": self._buses_out, "groups": table[rank < _GROUPS_PER_ZONE]}
+        row |= {"out_of_band_buses": self._buses_out, "groups": table}
         for name, value in (row | by_zone).items():
             self._rows[name] += np.asarray(value, _ROW_TYPES[name]).tobytes()
         if groups is not self._shown:

@@ -3,12 +3,12 @@
 import numpy as np
 
 from fairvolt.array_types import FlagTable, FloatTable
-from fairvolt.audit.columns import Reals
+from fairvolt.audit.columns import Reals, differs
 from fairvolt.audit.groups import DEADLINE_TICKS
 from fairvolt.audit.plant import ROUNDING_PU, Plant
 from fairvolt.audit.roster import NEVER
 from fairvolt.audit.stretch import Stretch
-from fairvolt.compiled import Flags, Floats, Indices, kernel, maximum, minimum, where
+from fairvolt.compiled import Flags, Floats, Indices, double, kernel, maximum, minimum, where
 from fairvolt.units import TICKS_PER_S, Array
 
 SHOCK_PU = 0.01
@@ -29,7 +29,7 @@ class Shocks:
         # The least and most of each second that the history touches.
         self._least_pu, self._most_pu = np.empty((2, _KEPT_S + 1, buses), np.float32)
         self._latest = np.full(len(plant.scenario.zones) + 1, -NEVER)
-        self._next_tick = -1
+        self._next_tick, self._still_ticks = -1, 0
         self.note_wires(plant, self._latest)
 
     def note_wires(self, plant: Plant, switched_at: Array) -> None:
@@ -44,18 +44,28 @@ class Shocks:
         if stretch.first_tick != self._next_tick:
             self._history[:] = self._least_pu[:] = self._most_pu[:] = bare[0]
         self._next_tick = stretch.first_tick + len(stretch)
+        latest = self._latest[None].repeat(len(stretch), axis=0)
+        moves = _moves(bare, self._history[(stretch.first_tick - 1) % _KEPT_TICKS])
+        self._still_ticks = 0 if moves else self._still_ticks + len(stretch)
+        if self._still_ticks > _KEPT_TICKS + 3 * TICKS_PER_S:  # the rings hold nothing else by now
+            return latest
         may_have = np.empty(bare.shape[1], bool)
         _note(bare, stretch.first_tick, self._history, self._least_pu, self._most_pu, may_have)
-        latest = self._latest[None].repeat(len(stretch), axis=0)
         if not len(buses := np.flatnonzero(may_have)):
             return latest
         at_bus = np.zeros((len(stretch), len(buses)), bool)
-        _search(self._history, buses, stretch.first_tick, self._from, np.empty(_KEPT_TICKS, np.float32), at_bus)
+        least_pu, most_pu = (np.full(len(may_have), none, np.float32) for none in (np.inf, -np.inf))
+        _search(self._history, buses, stretch.first_tick, self._from, least_pu, most_pu, at_bus)
         for at in np.flatnonzero(at_bus.any(axis=1)):
             self.of_bus[buses[at_bus[at]]] = tick = stretch.ticks[at]
             latest[at:, self._zone[self.of_bus[self._bus] == tick]] = tick
         self._latest = latest[-1]
         return latest
+
+
+@kernel
+def _moves(bare_pu: Reals, was_pu: Floats) -> bool:
+    return differs(bare_pu, was_pu)
 
 
 @kernel
@@ -88,23 +98,33 @@ def _note(
 
 @kernel
 def _search(
-    history_pu: Reals, buses: Indices, first_tick: int, measured_from: Indices, series: Floats, shocked: FlagTable
+    history_pu: Reals,
+    buses: Indices,
+    first_tick: int,
+    measured_from: Indices,
+    least_pu: Floats,
+    most_pu: Floats,
+    shocked: FlagTable,
 ) -> None:
-    """Each bus's last 10 s, at each tick. `measured_from` is kept up."""
-    window, shock_pu = DEADLINE_TICKS, np.float64(SHOCK_PU + ROUNDING_PU)
-    oldest = first_tick - window
+    """Each bus's last 10 s, at each tick. `measured_from` is kept up, and the extremes come as those of nothing."""
+    shock_pu = double(SHOCK_PU + ROUNDING_PU)
+    for tick in range(first_tick - DEADLINE_TICKS, first_tick):
+        then_pu = history_pu[tick % _KEPT_TICKS]
+        for bus in range(len(least_pu)):
+            counts, v_pu = tick > measured_from[bus], then_pu[bus]
+            least_pu[bus] = where(counts & (v_pu < least_pu[bus]), v_pu, least_pu[bus])
+            most_pu[bus] = where(counts & (v_pu > most_pu[bus]), v_pu, most_pu[bus])
     for column, bus in enumerate(buses):
-        start = max(measured_from[bus] + 1 - oldest, 0)
-        slot, least, most = (oldest + start) % _KEPT_TICKS, np.float64(np.inf), np.float64(-np.inf)
-        for now in range(start, window + len(shocked)):
-            series[now] = v_pu = history_pu[slot, bus]
-            slot = slot + 1 if slot + 1 < _KEPT_TICKS else 0
+        least, most = double(least_pu[bus]), double(most_pu[bus])
+        for tick in range(max(first_tick, measured_from[bus] + 1), first_tick + len(shocked)):
+            slot = tick % _KEPT_TICKS  # a negative one counts from the end
+            v_pu = history_pu[slot, bus]
             # The extremes may lie too far back, so they only say when a search is needless.
-            if now >= window and max(v_pu - least, most - v_pu) > shock_pu and v_pu != series[now - 1]:
-                least, most = np.float64(np.inf), np.float64(-np.inf)
-                for then in range(now - 1, max(now - window, start) - 1, -1):
-                    if abs(series[then] - v_pu) > shock_pu:
-                        shocked[now - window, column], measured_from[bus], start = True, oldest + then, then + 1
+            if max(v_pu - least, most - v_pu) > shock_pu and v_pu != history_pu[slot - 1, bus]:
+                least, most = double(np.inf), double(-np.inf)
+                for back in range(1, min(DEADLINE_TICKS + 1, tick - measured_from[bus])):
+                    if abs(history_pu[slot - back, bus] - v_pu) > shock_pu:
+                        shocked[tick - first_tick, column], measured_from[bus] = True, tick - back
                         break
-                    least, most = min(least, series[then]), max(most, series[then])
+                    least, most = min(least, history_pu[slot - back, bus]), max(most, history_pu[slot - back, bus])
             least, most = min(least, v_pu), max(most, v_pu)

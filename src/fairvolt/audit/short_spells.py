@@ -1,5 +1,6 @@
 """Short spells add up: from 30 s after its zone's last shock, a bus is out of band for at most 10 s in any minute."""
 
+from functools import cached_property
 from typing import Annotated
 
 import numpy as np
@@ -19,17 +20,22 @@ class ShortSpells:
         self.zone_of_bus = zone_of_bus
         self.over_since = np.full(len(zone_of_bus), -NEVER)  # for one that is out too long: when that sum began
         self._ticks_out = np.zeros(len(zone_of_bus), np.int64)
-        self._out_at = np.zeros((len(zone_of_bus), DEADLINE_TICKS), np.uint32)  # a ring of its latest ticks out
 
-    def add(self, tick: int, out: Array, last_shock: Array) -> None:
+    def add(self, tick: int, out: Array, paused_until: Array, last_shock: Array) -> None:
         zone_of_bus, last_shock = np.asarray(self.zone_of_bus, np.intp), np.ascontiguousarray(last_shock, np.intp)
-        _add(tick, out, zone_of_bus, last_shock, self._ticks_out, self._out_at, self.over_since)
+        _add(tick, out, paused_until, zone_of_bus, last_shock, self._ticks_out, self._out_at, self.over_since)
+
+    @cached_property
+    def _out_at(self) -> Array:
+        """For each bus, a ring of its latest ticks out."""
+        return np.zeros((len(self.zone_of_bus), DEADLINE_TICKS), np.uint32)
 
 
 @kernel
 def _add(
     tick: int,
     out: Indices,
+    paused_until: Indices,
     zone_of_bus: GivenIndices,
     last_shock: GivenIndices,
     ticks_out: Indices,
@@ -37,6 +43,8 @@ def _add(
     over_since: Indices,
 ) -> None:
     for bus in out:
+        if paused_until[bus] > tick:
+            continue
         place = ticks_out[bus] % DEADLINE_TICKS
         first = np.int64(out_at[bus, place]) if ticks_out[bus] >= DEADLINE_TICKS else -NEVER
         in_a_calm_minute = first > tick - MINUTE_TICKS and first >= last_shock[zone_of_bus[bus]] + SETTLE_TICKS

@@ -14,6 +14,8 @@ class Solitude:
 
     def feed(self, stretch: Stretch) -> Array:
         """For each device, whether it is silent, or was and may only have stopped or restarted since."""
+        if not (stretch.any_silent or np.count_nonzero(self._alone)):
+            return self._alone
         silent, block = stretch.silent.all(axis=0), stretch.block
         if (self._alone & ~silent).any():
             self._frames += (block.silent_ticks < np.maximum(stretch.before("silent_ticks"), 1)).sum(axis=0)

@@ -1,11 +1,16 @@
 """An inverter on its standby curve: it was rightly given one, keeps to it, and never pushes away from 1.0 pu."""
 
+from typing import Annotated, NamedTuple
+
 import numpy as np
 
-from fairvolt.audit.plant import Plant
+from fairvolt.array_types import DoubleTable, IndexTable
+from fairvolt.audit.columns import Reals, Truths
+from fairvolt.audit.plant import Plant, Ratings
 from fairvolt.audit.ratio_table import VAR_SHARE
 from fairvolt.audit.stretch import Stretch
 from fairvolt.audit.tally import Tally
+from fairvolt.compiled import Doubles, Flags, Indices, array_of, clip, double, kernel, maximum, single
 from fairvolt.grid import hardware
 from fairvolt.signals import CURVE, CURVE_STEP_PU
 from fairvolt.units import TICK_S, Array
@@ -20,7 +25,7 @@ _LAGS_TO_FADE = 6
 def check_curves(stretch: Stretch, tally: Tally) -> None:
     """Only a running controller sets a curve, only in an inverter that takes one, and only as the standard allows."""
     plant, block = stretch.plant, stretch.block
-    if not (stretch.follows_break or stretch.changed("curve").any()):
+    if not (stretch.follows_break or "curve" in stretch.changes):
         return
     curve, held = np.ascontiguousarray(block.curve).view(CURVE), block.curve != 0
     unlawful = np.zeros(held.shape, bool)
@@ -42,17 +47,18 @@ class Following:
         self._plant, self._safety, self._fallback = plant, safety, fallback
         count = len(plant.kind)
         self._follows = -np.expm1(-TICK_S / np.maximum(plant.own_lag_s.astype(float), 1e-9))
+        self._fading_ticks = plant.delay_ticks + _LAGS_TO_FADE * plant.own_lag_s / TICK_S + 1
         self._standby_ticks = np.zeros(count, np.int64)
         # Both are (injecting and absorbing, devices).
         self._lagged_kvar = np.zeros((2, count))  # the most that its set-points so far can leave of the output
         self._unasked_ticks = np.zeros((2, count), np.int64)  # since its set-point last went that way
 
     def feed(self, stretch: Stretch) -> None:
-        on_standby = stretch.on_standby.any(axis=0)
-        self._standby_ticks *= on_standby
-        if not len(rows := np.flatnonzero(on_standby)):
+        if not stretch.any_on_standby:
+            self._standby_ticks[:] = 0
             return
-        plant, block = self._plant, stretch.block
+        self._standby_ticks *= (on_standby := stretch.on_standby.any(axis=0))
+        plant, block, rows = self._plant, stretch.block, np.flatnonzero(on_standby)
         self._fallback.exercised |= bool(block.cmd_kvar[stretch.on_standby].any())
         # A faulty sensor misleads the curve too, so either voltage will do.
         seen_pu = np.array([stretch.before(name)[:, rows] for name in ("v_pu", "read_pu")], float)
@@ -81,30 +87,82 @@ class Following:
         may_idle = (block.service[:, rows] != 0) | (stretch.standing.asked_at[rows] >= 0)
         wanted = np.where(may_idle[:, None], np.maximum(wanted, 0), wanted)
         closes = np.minimum(1 - 0.1 ** (1 / np.maximum(curve["response_ticks"], 1)), follows)
-        new, old, output = (
-            _WAYS * column[:, None, rows] for column in (block.cmd_kvar, stretch.before("cmd_kvar"), block.q_kvar)
+        afresh = stretch.grid_restarts | (stretch.follows_break & (stretch.ticks == stretch.first_tick))
+        shown = _Shown(
+            stretch.on_standby, afresh, block.scale, block.cmd_kvar, stretch.before("cmd_kvar"), block.q_kvar
         )
-        mode_change_ticks = plant.scenario.inverters.mode_change_s / 0.9 / TICK_S
-        fading_ticks = plant.delay_ticks[rows] + _LAGS_TO_FADE * plant.own_lag_s[rows] / TICK_S + 1
-        ticks, lagged, unasked = self._standby_ticks[rows], self._lagged_kvar[:, rows], self._unasked_ticks[:, rows]
-        wrong = np.zeros((2, *wanted.shape), bool)
-        for at, on_standby in enumerate(stretch.on_standby[:, rows]):
-            ticks, full_kvar = (ticks + 1) * on_standby, VAR_SHARE * kva[at]
-            if stretch.grid_restarts[at] or (stretch.follows_break and not at):
-                ticks, lagged, unasked = 1 * on_standby, np.array([full_kvar, full_kvar]), 0 * unasked
-                continue
-            held = old[at].clip(-full_kvar, full_kvar)
-            lagged = np.where(ticks == 1, held, lagged.clip(-full_kvar, full_kvar))
-            pace = np.where(ticks < mode_change_ticks + 1, full_kvar / max(mode_change_ticks, 1e-9), np.inf)
-            slowest = lagged + np.maximum(closes[at] * (wanted[at] - lagged), -pace) / follows
-            most = np.maximum(np.maximum(slowest, wanted[at]), held - plant.step_kw[rows])
-            unasked = (unasked + 1) * (on_standby & (new[at] <= _SET_POINT_SLACK * kva[at]))
-            wrong[0, at] = on_standby & (new[at] > most + _SET_POINT_SLACK * plant.kva[rows])
-            gives = output[at] > _OUTPUT_SLACK * np.maximum(kva[at], plant.kva[rows])
-            wrong[1, at] = gives & (unasked > fading_ticks)
-            lagged = lagged + follows * (new[at] - lagged)
-        self._standby_ticks[rows], self._lagged_kvar[:, rows], self._unasked_ticks[:, rows] = ticks, lagged, unasked
+        own = _Followers(self._follows, self._fading_ticks, self._standby_ticks, self._lagged_kvar, self._unasked_ticks)
+        aims, wrong = (
+            (np.ascontiguousarray(each, float) for each in (wanted, closes)),
+            np.zeros((2, *wanted.shape), bool),
+        )
+        _follow(
+            own,
+            plant.ratings,
+            shown,
+            rows,
+            _Aims._make([*aims, plant.scenario.inverters.mode_change_s / 0.9 / TICK_S]),
+            wrong,
+        )
         return wrong
+
+
+class _Followers(NamedTuple):
+    follows: Doubles
+    fading_ticks: Doubles
+    standby_ticks: Indices
+    lagged_kvar: DoubleTable
+    unasked_ticks: IndexTable
+
+
+class _Shown(NamedTuple):
+    on_standby: Truths
+    afresh: Flags  # for each tick: nothing is known of the one before
+    scale: Reals
+    cmd_kvar: Reals
+    last_cmd_kvar: Reals
+    q_kvar: Reals
+
+
+class _Aims(NamedTuple):
+    """Their last axis has the rows that are judged."""
+
+    wanted_kvar: Annotated[Array, array_of(float, 3)]
+    closes: DoubleTable  # the share of its way that the output goes in a tick
+    mode_change_ticks: float
+
+
+@kernel
+def _follow(
+    own: _Followers,
+    ratings: Ratings,
+    shown: _Shown,
+    rows: Indices,
+    aims: _Aims,
+    wrong: Annotated[Array, array_of(bool, 4)],
+) -> None:
+    for at, afresh in enumerate(shown.afresh):
+        for column, d in enumerate(rows):
+            on_standby, kva = shown.on_standby[at, d], ratings.kva[d] * shown.scale[at, d]
+            own.standby_ticks[d] = ticks = (1 if afresh else own.standby_ticks[d] + 1) * on_standby
+            full_kvar = VAR_SHARE * kva
+            pace = (
+                full_kvar / single(max(aims.mode_change_ticks, 1e-9)) if ticks < aims.mode_change_ticks + 1 else np.inf
+            )
+            for side in range(2):
+                if afresh:
+                    own.lagged_kvar[side, d], own.unasked_ticks[side, d] = full_kvar, 0
+                    continue
+                way, wanted = double(1 - 2 * side), aims.wanted_kvar[at, side, column]
+                new, held = way * shown.cmd_kvar[at, d], clip(way * shown.last_cmd_kvar[at, d], -full_kvar, full_kvar)
+                lagged = held if ticks == 1 else clip(own.lagged_kvar[side, d], -full_kvar, full_kvar)
+                slowest = lagged + maximum(aims.closes[at, column] * (wanted - lagged), -pace) / own.follows[d]
+                most = maximum(maximum(slowest, wanted), held - ratings.step_kw[d])
+                unasked = (own.unasked_ticks[side, d] + 1) * (on_standby & (new <= _SET_POINT_SLACK * kva))
+                gives = way * shown.q_kvar[at, d] > _OUTPUT_SLACK * maximum(kva, ratings.kva[d])
+                wrong[0, at, side, column] = on_standby & (new > most + _SET_POINT_SLACK * ratings.kva[d])
+                wrong[1, at, side, column] = gives & (unasked > own.fading_ticks[d])
+                own.lagged_kvar[side, d], own.unasked_ticks[side, d] = lagged + own.follows[d] * (new - lagged), unasked
 
 
 def _curve_share(curve: Array, v_pu: Array) -> Array:

@@ -2,10 +2,12 @@
 
 from dataclasses import dataclass, fields
 from functools import cached_property
+from operator import attrgetter
 
 import numpy as np
 
-from fairvolt.audit.columns import Reals, one_row_if_steady
+from fairvolt.audit.changes import Changes
+from fairvolt.audit.columns import Counts, Reals
 from fairvolt.audit.delays import Delayed
 from fairvolt.audit.groups import Groups
 from fairvolt.audit.hearing import Talking
@@ -13,13 +15,14 @@ from fairvolt.audit.plant import SILENT_TICKS, Plant, Point
 from fairvolt.audit.ratios import Outputs
 from fairvolt.audit.regulating import commanded
 from fairvolt.audit.roster import Standing
-from fairvolt.compiled import Flags, Floats, kernel, maximum
+from fairvolt.compiled import Flags, Floats, Indices, kernel, maximum
 from fairvolt.grid.block import Block
 from fairvolt.units import COMMAND_LIFE_TICKS, TICKS_PER_S, Array
 
 COLUMNS = [column.name for column in fields(Block) if column.name != "first_tick"]
 NO_COMMAND_AGE = 255
 LATE_AGE_TICKS = 2
+_columns_of = attrgetter(*COLUMNS)
 
 Sky = tuple[Array, Array, Array]  # the sun's share, the load multiplier and source_pu
 
@@ -27,7 +30,11 @@ Sky = tuple[Array, Array, Array]  # the sun's share, the load multiplier and sou
 def cut(block: Block, start: int, stop: int) -> Block:
     if start == 0 and stop == len(block):
         return block
-    return Block(block.first_tick + start, **{name: getattr(block, name)[start:stop] for name in COLUMNS})
+    return Block(block.first_tick + start, *[column[start:stop] for column in _columns_of(block)])
+
+
+def copied(block: Block) -> Block:
+    return Block(block.first_tick, *[column.copy() for column in _columns_of(block)])
 
 
 def on_standby(block: Block) -> Array:
@@ -52,6 +59,7 @@ class Voltages:
     earlier_bare_pu: Array  # (buses,) at the tick before
     lowest_pu: Array  # (buses,) of `judged_pu`; the band's middle where the band does not apply
     highest_pu: Array
+    any_out: bool  # of band, among those two
 
 
 @dataclass(frozen=True)
@@ -59,6 +67,7 @@ class Stretch:
     plant: Plant
     block: Block
     earlier: Block  # at least the tick before
+    changes: Changes
     groups: Groups
     standing: Standing
     skies: list[Sky]
@@ -70,7 +79,7 @@ class Stretch:
     known_job_kw: Array | None = None  # as `KnownJobs` gives it
 
     def __len__(self) -> int:
-        return len(self.block)
+        return len(self.skies)
 
     @property
     def first_tick(self) -> int:
@@ -82,7 +91,17 @@ class Stretch:
 
     @cached_property
     def scale(self) -> Array:
-        return one_row_if_steady(self.block.scale)
+        return self.changes.rows("scale")
+
+    @cached_property
+    def oldest_command_ticks(self) -> int:
+        return int(self.block.command_age_ticks.max(initial=0))
+
+    @cached_property
+    def messages(self) -> Array:
+        """For each tick."""
+        _sum_rows(self.block.messages, sums := np.empty(len(self), np.intp))
+        return sums
 
     @cached_property
     def outputs(self) -> Outputs:
@@ -109,7 +128,7 @@ class Stretch:
     @cached_property
     def commanded(self) -> bool:
         """Whether any command is not neutral."""
-        return bool((self.block.cmd_kvar != 0).any() or (self.block.cmd_kw != 0).any())
+        return _any_but_zero(self.block.cmd_kvar) or _any_but_zero(self.block.cmd_kw)
 
     @cached_property
     def active(self) -> Array:
@@ -121,6 +140,14 @@ class Stretch:
     @cached_property
     def silent(self) -> Array:
         return (self.block.silent_ticks >= SILENT_TICKS) & self.groups.member
+
+    @cached_property
+    def any_silent(self) -> bool:
+        return bool(np.count_nonzero(self.silent))
+
+    @cached_property
+    def any_on_standby(self) -> bool:
+        return self.oldest_command_ticks > COMMAND_LIFE_TICKS and bool(np.count_nonzero(self.on_standby))
 
     @cached_property
     def on_standby(self) -> Array:
@@ -148,6 +175,8 @@ class Stretch:
         expired, since any other would prolong it.
         """
         age_ticks, kw = self.block.command_age_ticks, self.block.cmd_kw
+        if self.oldest_command_ticks <= LATE_AGE_TICKS:
+            return np.zeros(kw.shape, bool)
         stopped = (age_ticks > LATE_AGE_TICKS) & (age_ticks <= TICKS_PER_S)
         if (lapsing := (age_ticks > TICKS_PER_S) & (kw != 0)).any():
             plant, soc = self.plant, self.block.soc
@@ -159,7 +188,7 @@ class Stretch:
     def misled(self) -> Array:
         """For each device, whether a fault takes its reading further from the truth than a sound sensor's strays."""
         plant, faulty = self.plant, self.standing.faulty
-        if not faulty.any():
+        if not np.count_nonzero(faulty):
             return faulty
         error_pu = abs(self.block.read_pu - self.block.v_pu).max(axis=0)
         return faulty & (error_pu > plant.doubt_pu + plant.scenario.inverters.step_pu / 2)
@@ -169,7 +198,7 @@ class Stretch:
 
         A reading asks if it is out of band, or would be at the voltages `unaided_pu`: by default, without control.
         """
-        if not self.misled.any():
+        if not np.count_nonzero(self.misled):
             return self.misled
         plant, block = self.plant, self.block
         unaided_pu = plant.network.at_devices(self.voltages.bare_pu) if unaided_pu is None else unaided_pu
@@ -192,8 +221,10 @@ class Stretch:
         return Point(block.p_kw[at].copy(), block.q_kvar[at].copy(), *self.skies[at][1:], block.steppers[at])
 
     def changed(self, name: str) -> Array:
-        """For each device, whether a column of the record differs from the tick before these."""
-        return (one_row_if_steady(getattr(self.block, name)) != getattr(self.earlier, name)[-1]).any(axis=0)
+        """For each device, whether one of the columns of `Changes` differs from the tick before these."""
+        if name not in self.changes:
+            return np.zeros(len(self.plant.kind), bool)
+        return (getattr(self.block, name) != getattr(self.earlier, name)[-1]).any(axis=0)
 
     def before(self, name: str) -> Array:
         """A column of the record, a tick earlier."""
@@ -206,3 +237,20 @@ def _find_active(rounding_kw: Floats, cmd_kw: Reals, cmd_kvar: Reals, kw: Reals,
         for d in range(len(active)):
             gives = maximum(abs(kw[at, d]), abs(kvar[at, d])) > 10 * rounding_kw[d]
             active[d] |= gives | (cmd_kw[at, d] != 0) | (cmd_kvar[at, d] != 0)
+
+
+@kernel
+def _any_but_zero(column: Reals) -> bool:
+    found = False
+    for at in range(len(column)):
+        for d in range(0 if found else column.shape[1]):
+            found |= column[at, d] != 0
+    return found
+
+
+@kernel
+def _sum_rows(counts: Counts, sums: Indices) -> None:
+    for at in range(len(counts)):
+        sums[at] = 0
+        for d in range(counts.shape[1]):
+            sums[at] += counts[at, d]

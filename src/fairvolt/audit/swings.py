@@ -30,7 +30,8 @@ class Swings:
         self._excused_at, self._eased_at, self._sun_stepped_at = np.full((3, count), -NEVER)
         self._answered = np.full(count, -1)  # when the request was made whose excuse it has used
         self._sun_kw = np.zeros((2, count), np.float32)  # least and most, while its steps excuse
-        self._bare_pu = np.full((count, 2, _STEADY_S), np.nan, np.float32)  # least and most, by second
+        self._bare_pu = np.empty((0, 2, _STEADY_S), np.float32)  # least and most by second, of those ever alone
+        self._ring_of = np.full(count, -1)
         self._last_bare_pu = np.full(count, np.nan, np.float32)
         self._watching, self._flagged, self._faulty, self._misled = np.zeros((4, count), bool)
         self._covered = np.zeros((2, 2, count), np.float32)  # (up and down, kW and kvar): its furthest commands
@@ -44,7 +45,7 @@ class Swings:
         self._excuse_time.follow(stretch.block, stretch.earlier, stretch.standing)
         reading_jumps = (faulty != self._faulty) & (stretch.misled | self._misled)
         self._faulty, self._misled = faulty, stretch.misled
-        if not alone.any():
+        if not np.count_nonzero(alone):
             self._steady_since[:], self._watching[:], self._last_bare_pu[:] = stretch.ticks[-1] + 1, False, np.nan
             return
         bare_pu = plant.network.at_devices(stretch.voltages.uncontrolled_pu)
@@ -149,13 +150,18 @@ class Swings:
 
     def _unsteady(self, stretch: Stretch, bare_pu: Array, rows: Array) -> Array:
         """Those of the rows whose weather has moved within the last minute, counted from its last disturbance."""
-        ring, slot, own_pu = self._bare_pu, stretch.first_tick // TICKS_PER_S % _STEADY_S, bare_pu[:, rows]
-        ring[rows[self._steady_since[rows] >= stretch.first_tick]] = np.nan
+        if len(new := rows[self._ring_of[rows] < 0]):
+            self._ring_of[new] = len(self._bare_pu) + np.arange(len(new))
+            self._bare_pu = np.concatenate([self._bare_pu, np.full((len(new), 2, _STEADY_S), np.nan, np.float32)])
+        slot, own_pu = stretch.first_tick // TICKS_PER_S % _STEADY_S, bare_pu[:, rows]
+        ring = self._bare_pu[self._ring_of[rows]]
+        ring[self._steady_since[rows] >= stretch.first_tick] = np.nan
         if stretch.first_tick % TICKS_PER_S == 0:
-            ring[rows, :, slot] = np.nan
-        ring[rows, 0, slot] = np.fmin(ring[rows, 0, slot], own_pu.min(axis=0))
-        ring[rows, 1, slot] = np.fmax(ring[rows, 1, slot], own_pu.max(axis=0))
-        moved_pu = np.fmax.reduce(ring[rows, 1], axis=1) - np.fmin.reduce(ring[rows, 0], axis=1)
+            ring[..., slot] = np.nan
+        ring[:, 0, slot] = np.fmin(ring[:, 0, slot], own_pu.min(axis=0))
+        ring[:, 1, slot] = np.fmax(ring[:, 1, slot], own_pu.max(axis=0))
+        self._bare_pu[self._ring_of[rows]] = ring
+        moved_pu = np.fmax.reduce(ring[:, 1], axis=1) - np.fmin.reduce(ring[:, 0], axis=1)
         stepped_pu = abs(self._last_bare_pu[rows] - own_pu[0])
         return rows[np.fmax(moved_pu, stepped_pu) >= STEADY_PU]
 

@@ -72,9 +72,9 @@ class Tally:
         rows: Array | None = None,
     ) -> None:
         """Count the (ticks, devices) that are `wrong`. `rows` names the columns if they are not all devices."""
-        if not wrong.any():
+        if not (times := int(np.count_nonzero(wrong))):
             return
-        self.count(rule, int(np.count_nonzero(wrong)))
+        self.count(rule, times)
         columns = np.flatnonzero(wrong.any(axis=0))
         for tick, column in sorted(zip(wrong[:, columns].argmax(axis=0), columns, strict=True))[:EXAMPLES_PER_RULE]:
             row = column if rows is None else rows[column]

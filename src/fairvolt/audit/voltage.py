@@ -7,7 +7,7 @@ from itertools import pairwise
 import numpy as np
 
 from fairvolt.audit.elsewhere import Elsewhere, Enough
-from fairvolt.audit.groups import DEADLINE_TICKS, Grouping
+from fairvolt.audit.groups import DEADLINE_TICKS, Grouping, Groups
 from fairvolt.audit.held_buses import NONE_HELD_TICKS
 from fairvolt.audit.overdue import BROKEN, CONFLICT, HELD, PAUSED, SHORT, UNCORROBORATED, UNDECIDED, Overdue, Verdict
 from fairvolt.audit.plant import EXCUSE_TICKS, Plant
@@ -16,12 +16,12 @@ from fairvolt.audit.roster import NEVER
 from fairvolt.audit.rulings import Ruling, Rulings, out_of_band
 from fairvolt.audit.shocks import Shocks
 from fairvolt.audit.short_spells import MINUTE_TICKS, ShortSpells
+from fairvolt.audit.spell_clocks import STAY_TICKS, SpellClocks, history_of
 from fairvolt.audit.stretch import Stretch
 from fairvolt.audit.tally import Breach, Tally, counted, names
 from fairvolt.audit.verdicts import Judge
 from fairvolt.units import TICKS_PER_S, Array
 
-_STAY_TICKS = 2 * TICKS_PER_S
 _COME_BACK_TICKS = 20 * TICKS_PER_S
 _COMMANDS_KEPT_TICKS = 60 * TICKS_PER_S
 _EXACT_BREACHES = 200
@@ -100,35 +100,44 @@ class Voltage:
         self._began_at, self._last_tick = min(self._began_at, stretch.first_tick), int(stretch.ticks[-1])
         self._lowest = self._further(self._lowest, stretch, voltages.lowest_pu, -1)
         self._highest = self._further(self._highest, stretch, voltages.highest_pu, 1)
-        self.doubted, self.buses_out = np.zeros_like(self.doubted), 0
+        self.doubted, self.buses_out = np.zeros(len(self.doubted), bool), 0
         if stretch.first_tick % _REEXAMINE_TICKS == 0 or stretch.first_tick == stretch.groups.tick:
             self._wrong = {}
-        columns = np.flatnonzero(
-            self._open | (voltages.lowest_pu < plant.low_pu) | (voltages.highest_pu > plant.high_pu)
-        )
         if not self.tally.exercised:
             self.tally.exercised = bool((plant.side_of(voltages.bare_pu) * plant.scenario.buses.watched).any())
-        if not len(columns):
+        if not (voltages.any_out or np.count_nonzero(self._open)):
             return
+        (columns,) = (
+            self._open | (voltages.lowest_pu < plant.low_pu) | (voltages.highest_pu > plant.high_pu)
+        ).nonzero()
         self.tally.exercised = True
         self._judge.begin(stretch, columns)
         self._groups_at_limit = {}
         sides = plant.side_of(voltages.judged_pu.take(columns, axis=1))
-        paused_until = self._paused_until[columns]
+        times = self._start, self._due_from, self._last_out, self._first_until, self._limit_at
+        clocks = SpellClocks(self._open, self._side, self._answered, *times, self._shocks.of_bus, self._sums.over_since)
+        low, high, inside = np.empty((3, len(columns)), np.intp)
         for at, tick in enumerate(stretch.ticks.tolist()):
-            if (out := sides[at] != 0).any():
-                self._sums.add(tick, columns[out & (paused_until <= tick)], last_shock[at])
-                self._advance(stretch, at, columns[out], sides[at, out])
-            if len(back := columns[self._open[columns] & ~out]):
+            lows, highs, insides, falls_due = clocks.advance(
+                tick, self._began_at, columns, sides[at], low, high, inside
+            )
+            self._out_ticks, self.buses_out = self._out_ticks + lows + highs, max(self.buses_out, lows + highs)
+            if falls_due:
+                self._commands[tick] = stretch.block.cmd_kw[at].copy(), stretch.block.cmd_kvar[at].copy()
+            for way, out, opposite in ((1, low[:lows], high[:highs]), (-1, high[:highs], low[:lows])):
+                if len(out):
+                    self._sums.add(tick, out, self._paused_until, last_shock[at])
+                    self._judge_side(stretch, at, clocks, way, out, opposite)
+            if len(back := inside[:insides]):
                 self._note_returns(stretch, at, back)
-                self._close(stretch, at, back[self._last_out[back] <= tick - _STAY_TICKS])
+                self._close(stretch, at, back[self._last_out[back] <= tick - STAY_TICKS])
         self._commands = {t: c for t, c in self._commands.items() if t > stretch.first_tick - _COMMANDS_KEPT_TICKS}
         if stretch.ticks[-1] == self._plant.scenario.ticks - 1:
-            self.give_up_on_conflicts(stretch, NEVER, "had not come back at the end")
+            self.give_up_on_conflicts(stretch.groups, NEVER, "had not come back at the end")
 
-    def give_up_on_conflicts(self, stretch: Stretch, owed_before_tick: int, how: str) -> None:
+    def give_up_on_conflicts(self, groups: Groups, owed_before_tick: int, how: str) -> None:
         owed = self._open & (self._fixable_at >= 0) & (self._fixable_at < owed_before_tick)
-        self._never_back(stretch, np.flatnonzero(owed), how)
+        self._never_back(groups, np.flatnonzero(owed), how)
 
     def spells(self) -> Spells:
         longest, with_capacity, to_limit = (self._longest_with(np.flatnonzero(self._open)) / TICKS_PER_S).tolist()
@@ -149,41 +158,28 @@ class Voltage:
         )
 
     def _further(self, old: Extreme, stretch: Stretch, extremes_pu: Array, way: int) -> Extreme:
-        if not len(watched := np.flatnonzero(self._plant.scenario.buses.watched)):
+        watched = self._plant.scenario.buses.watched
+        if not len(further := ((extremes_pu > old.v_pu if way > 0 else extremes_pu < old.v_pu) & watched).nonzero()[0]):
             return old
-        bus = watched[(way * extremes_pu[watched]).argmax()]
-        if way * extremes_pu[bus] <= way * old.v_pu:
-            return old
+        bus = further[(way * extremes_pu[further]).argmax()]
         tick = stretch.first_tick + int((way * stretch.voltages.judged_pu[:, bus]).argmax())
         return Extreme(float(extremes_pu[bus]), self._plant.scenario.buses.name[bus], tick / TICKS_PER_S)
 
-    def _advance(self, stretch: Stretch, at: int, out: Array, side: Array) -> None:
-        tick = stretch.first_tick + at
-        self._out_ticks += len(out)
-        self.buses_out = max(self.buses_out, len(out))
-        new = ~self._open[out]
-        # A shock that throws a bus across the band starts a new deadline, if no group could have ended its spell first.
-        shocked = self._shocks.of_bus[out] > np.maximum(self._due_from[out], tick - _STAY_TICKS)
-        thrown = shocked & (self._side[out] != side) & self._answered[out]
-        if (new | thrown).any():
-            self._start[out[new]], self._due_from[out[new | thrown]] = tick, tick
-            self._commands[tick] = stretch.block.cmd_kw[at].copy(), stretch.block.cmd_kvar[at].copy()
-        self._open[out], self._side[out], self._last_out[out] = True, side, tick
-        self._first_until[out[self._start[out] < self._began_at + _STAY_TICKS]] = tick
-        for way in (1, -1):
-            buses = out[side == way]
-            if not len(buses):
-                continue
-            groups, (at_limit, on_its_way) = stretch.groups, self._at_limit(stretch, way)[:, at].copy()
-            self._answered[buses] = on_its_way[groups.of_bus[buses]]
-            self._limit_at[buses[at_limit[groups.of_bus[buses]] & (self._limit_at[buses] < 0)]] = tick
-            overdue = buses[(self._due_from[buses] <= tick - DEADLINE_TICKS) | (self._sums.over_since[buses] >= 0)]
-            if len(overdue) and (paused := self._paused_until[overdue] > tick).any():
-                self._judge_overdue(stretch, at, overdue[paused], way, Verdict(PAUSED, True))
-                overdue = overdue[~paused]
-            if len(overdue):
-                at_limit[groups.of_bus[out[side != way]]] = False
-                self._judge_overdue(stretch, at, self._without_the_plain(stretch, at, overdue, at_limit), way)
+    def _judge_side(
+        self, stretch: Stretch, at: int, clocks: SpellClocks, way: int, out: Array, opposite: Array
+    ) -> None:
+        tick, of_bus, limits = stretch.first_tick + at, stretch.groups.of_bus, self._at_limit(stretch, way)
+        at_limit, overdue = limits[0, at].copy(), np.empty(len(out), np.intp)
+        if not len(overdue := overdue[: clocks.find_overdue(tick, out, of_bus, at_limit, limits[1, at], overdue)]):
+            return
+        if np.count_nonzero(paused := self._paused_until[overdue] > tick):
+            self._judge_overdue(stretch, at, overdue[paused], way, Verdict(PAUSED, True))
+            overdue = overdue[~paused]
+        if len(overdue):
+            if np.count_nonzero(at_limit):
+                at_limit[of_bus[opposite]] = False
+                overdue = self._without_the_plain(stretch, at, overdue, at_limit)
+            self._judge_overdue(stretch, at, overdue, way)
 
     def _at_limit(self, stretch: Stretch, way: int) -> Array:
         """(there and on its way, ticks, groups), with a last column for no group."""
@@ -237,12 +233,13 @@ class Voltage:
         overdue, owner = overdue[order], owner[order]
         for first, stop in pairwise([0, *((owner[1:] != owner[:-1]).nonzero()[0] + 1).tolist(), len(owner)]):
             buses = overdue[first:stop]
-            group, since = int(stretch.groups.of_bus[buses[0]]), int(self._due_from[buses].min())
+            group = int(stretch.groups.of_bus[buses[0]])
+            since, shocked_at, all_short = history_of(buses, self._due_from, self._shocks.of_bus, self._short)
             added_up = tick - since < DEADLINE_TICKS
             elapsed_s = max(tick - since, DEADLINE_TICKS) / TICKS_PER_S
-            calm_s = (tick - self._shocks.of_bus[buses].max(initial=0)) / TICKS_PER_S
+            calm_s = np.float64(tick - shocked_at) / TICKS_PER_S
             then = None if added_up else self._commands.get(since)
-            past = self._fixable_at, added_up, bool(self._short[buses].all())
+            past = self._fixable_at, added_up, all_short
             case = Overdue(stretch, at, group, side, buses, elapsed_s, calm_s, then, *past)
             # After many breaches only the counts are at stake, so a wrong verdict stands for a few seconds.
             verdict = given or self._wrong.get((group, case.zone, side))
@@ -270,11 +267,12 @@ class Voltage:
         zone, group = groups.title(case.group) if case.group >= 0 else ((*scenario.zones, "")[case.zone], "")
         worst_pu, t_s = float(case.v_pu[buses[0]]), tick / TICKS_PER_S
         bus_names = names(scenario.buses.name, buses)
-        self._short[buses] |= verdict.name == SHORT
+        if verdict.name == SHORT:
+            self._short[buses] = self._lacking[buses] = True
         if verdict.name == PAUSED:
             self._fixable_at[buses] = -1
-        beyond_help = verdict.name in (CONFLICT, HELD, PAUSED) and verdict.right is True
-        self._lacking[buses] |= (verdict.name == SHORT) | (beyond_help & (self._fixable_at[buses] < 0))
+        if verdict.name in (CONFLICT, HELD, PAUSED) and verdict.right is True:  # beyond help
+            self._lacking[buses[self._fixable_at[buses] < 0]] = True
         if verdict.name == UNCORROBORATED:
             self.doubted[verdict.devices] = True
         if verdict.name == UNDECIDED:
@@ -295,8 +293,8 @@ class Voltage:
                 self.tally.show(
                     Breach(rule, t_s, detail, *who, crossing_s, verdict.out_of_reach, len(buses), len(rows))
                 )
-        right = verdict.right is not False
-        self._answered[buses] |= right
+        if right := verdict.right is not False:
+            self._answered[buses] = True
         self._verdicts[verdict.name] += 1
         enough = self._elsewhere.enough(case) if right and verdict.name in (SHORT, HELD) else Enough()
         near = groups.buses(case.group) if case.group >= 0 else np.sort(buses)
@@ -317,7 +315,9 @@ class Voltage:
             if group < 0 or not self._prospects.conflict(
                 stretch, at, stretch.groups.rows(group), stretch.groups.buses(group)
             ):
-                self._never_back(stretch, slow[stretch.groups.of_bus[slow] == group], "came back only when it passed")
+                self._never_back(
+                    stretch.groups, slow[stretch.groups.of_bus[slow] == group], "came back only when it passed"
+                )
         returned = ended[
             (self._fixable_at[ended] >= 0) & (self._returned_at[ended] <= stretch.first_tick - MINUTE_TICKS)
         ]
@@ -326,8 +326,7 @@ class Voltage:
         self._open[ended] = self._lacking[ended] = self._short[ended] = False
         self._limit_at[ended] = self._fixable_at[ended] = -1
 
-    def _never_back(self, stretch: Stretch, buses: Array, how: str) -> None:
-        groups = stretch.groups
+    def _never_back(self, groups: Groups, buses: Array, how: str) -> None:
         for group in np.unique(groups.of_bus[buses]) if len(buses) else ():
             own = buses[groups.of_bus[buses] == group]
             zone, title = groups.title(group) if group >= 0 else ("", "")

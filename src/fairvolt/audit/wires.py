@@ -1,14 +1,19 @@
 """Every bus's voltage, worked out again from the recorded outputs and the scenario's weather."""
 
+from functools import cache
 from itertools import pairwise
+from operator import is_
 
 import numpy as np
 
-from fairvolt.audit.columns import one_row_if_steady
+from fairvolt.array_types import GivenFlags
+from fairvolt.audit.changes import Changes
+from fairvolt.audit.columns import Reals, one_row_if_steady
 from fairvolt.audit.plant import Plant
 from fairvolt.audit.regulating import commanded
 from fairvolt.audit.stretch import Sky, Voltages, cut
 from fairvolt.audit.tally import Tally
+from fairvolt.compiled import Floats, kernel, maximum, minimum, single, where
 from fairvolt.grid.block import Block
 from fairvolt.grid.network import build_network
 from fairvolt.grid.unbalanced.circuit import Circuit
@@ -39,35 +44,36 @@ class Wires:
         self._replay = self._network = self._plant.network
         self._last_bare = None
 
-    def solve(self, block: Block, earlier: Block, skies: list[Sky]) -> Voltages:
+    def solve(self, block: Block, earlier: Block, changes: Changes, skies: list[Sky]) -> Voltages:
         plant, earlier_bare = self._plant, self._last_bare[3] if self._last_bare else None
-        switched = np.flatnonzero((block.steppers[1:] != block.steppers[:-1]).any(axis=1)) + 1
+        switched = [at for at, (old, new) in enumerate(pairwise(block.steppers.tolist()), 1) if old != new]
         solved, bare = np.empty((2, len(block), len(plant.scenario.buses)), np.float32)
         weather = np.empty_like(bare) if block.steppers.size else bare
         uncontrolled = np.empty_like(bare) if block.steppers.size else bare
-        by_controller = np.concatenate([commanded(plant, earlier)[-1:], commanded(plant, block)])
+        rerated = "scale" in changes or "enrolled" in changes or "service" in changes
         for start, stop in pairwise([0, *switched, len(block)]):
             ticks = slice(start, stop)
-            self._note_steps(cut(block, start, start + 1), skies[start], by_controller[start])
+            if self._last_bare and self._last_bare[2].tolist() != block.steppers[start].tolist():
+                by_controller = commanded(plant, block if start else earlier)[start - 1]
+                self._note_steps(cut(block, start, start + 1), skies[start], self._last_bare[2], by_controller)
             self._replay.steppers = self._network.steppers = block.steppers[start].copy()
             _, load, source_pu = _stacked(skies[ticks])
             solved[ticks] = self._replay.voltages(block.p_kw[ticks], block.q_kvar[ticks], load, source_pu)
-            bare[ticks] = self._bare(cut(block, start, stop), skies[ticks])
+            bare[ticks] = self._bare(cut(block, start, stop), skies[ticks], rerated)
             for less_steps, stepped_pu in zip((uncontrolled, weather), self._stepped_pu, strict=True):
                 if less_steps is not bare:
                     less_steps[ticks] = bare[ticks] - stepped_pu
         judged, watched = self._with_recorded(block, solved), plant.scenario.buses.watched
-        if plant.dead.any():  # such a bus is not out of band, and asks for nothing
+        if np.count_nonzero(plant.dead):  # such a bus is not out of band, and asks for nothing
             for v_pu in (solved, judged, bare):
                 v_pu[:, plant.dead] = plant.middle_pu
-        lowest, highest = (np.where(watched, extreme(axis=0), plant.middle_pu) for extreme in (judged.min, judged.max))
+        lowest, highest = judged[0].copy(), judged[0].copy()
+        any_out = _find_extremes(judged, watched, plant.low_pu, plant.middle_pu, plant.high_pu, lowest, highest)
         earlier_bare = bare[0] if earlier_bare is None else earlier_bare
-        return Voltages(solved, judged, bare, uncontrolled, weather, earlier_bare, lowest, highest)
+        return Voltages(solved, judged, bare, uncontrolled, weather, earlier_bare, lowest, highest, any_out)
 
-    def _note_steps(self, tick: Block, sky: Sky, by_controller: Array) -> None:
-        if self._last_bare is None or np.array_equal(self._last_bare[2], tick.steppers[0]):
-            return
-        old, new, bare_pu = self._last_bare[2], tick.steppers[0], []
+    def _note_steps(self, tick: Block, sky: Sky, old: Array, by_controller: Array) -> None:
+        new, bare_pu = tick.steppers[0], []
         by_weather = self._asked_by_weather(tick, sky, old, (new - old) * ~by_controller)
         for steppers in (old, np.where(by_weather, old, new), new):
             self._network.steppers = steppers.copy()
@@ -86,17 +92,23 @@ class Wires:
         self._left_alone = at_rest, reached + steps * asked
         return asked
 
-    def _bare(self, block: Block, skies: list[Sky]) -> Array:
+    def _bare(self, block: Block, skies: list[Sky], rerated: bool = False) -> Array:
         """An inverter that is out of service stays so, as the steppers stay where they are."""
-        plant, last, in_service = self._plant, self._last_bare, not block.service.any()
-        scale = one_row_if_steady(block.scale * plant.connected(block.enrolled) * (block.service == 0))
+        plant, last, rows = self._plant, self._last_bare, slice(None if rerated else 1)
+        in_service = not np.count_nonzero(block.service[rows])
+        scale = one_row_if_steady(
+            block.scale[rows] * (plant.connected(block.enrolled[rows]) & (block.service[rows] == 0))
+        )
         steady = len(scale) == 1 and in_service
         if plant.has_jobs:
-            steady, self._last_job_kw = steady and bool((block.job_kw == self._last_job_kw).all()), block.job_kw[-1]
-        if last and steady and np.array_equal(scale[0], last[1]):
-            same_sky = all(new is old for sky in skies for new, old in zip(sky, last[0], strict=True))
-            if same_sky and np.array_equal(self._network.steppers, last[2]):
-                return last[3]
+            steady, self._last_job_kw = (
+                steady and bool((block.job_kw == self._last_job_kw).all()),
+                block.job_kw[-1].copy(),
+            )
+        # The weather never hands out an array again once it has moved on.
+        same_sky = last and all(map(is_, skies[-1], last[0])) and self._network.steppers.tolist() == last[2].tolist()
+        if last and steady and same_sky and not np.count_nonzero(scale[0] != last[1]):
+            return last[3]
         sun, load, source_pu = _stacked(skies)
         kw = np.minimum(plant.scenario.devices.sun_kw(sun).astype(np.float32), plant.kva) * scale
         if not in_service:
@@ -107,18 +119,18 @@ class Wires:
             # Voltage is linear in the weather, or within a second as good as linear.
             ends = [values[[0, -1]] if values.ndim > 1 else values for values in (kw, 0 * kw, load, source_pu)]
             first, final = self._network.voltages(*ends).astype(np.float32)
-            bare = first + np.linspace(0, 1, len(skies), dtype=np.float32)[:, None] * (final - first)
+            bare = first + _shares_of_the_way(len(skies)) * (final - first)
         else:
             bare = self._network.voltages(kw, np.zeros_like(kw), load, source_pu)
-        self._last_bare = skies[-1], scale[-1], self._network.steppers, bare[-1]
+        self._last_bare = skies[-1], scale[-1], self._network.steppers, bare[-1].copy()
         return bare
 
     def _with_recorded(self, block: Block, solved: Array) -> Array:
         seen = self._network.at_devices(solved)
-        differs = ~(abs(block.v_pu - seen) <= self._agreement_pu)
+        if (agrees := abs(block.v_pu - seen) <= self._agreement_pu).all():
+            return solved
         # A device that is absent measures nothing, and its rows may have been filled in.
-        differs &= self._plant.connected(block.enrolled)
-        if not differs.any():
+        if not (differs := ~agrees & self._plant.connected(block.enrolled)).any():
             return solved
         self._record.flag(
             "voltage disagrees",
@@ -143,10 +155,34 @@ class Wires:
 def _stacked(skies: list[Sky]) -> Sky:
     """Each quantity with a row for each tick, or as one row if it does not move."""
     sun, load, source_pu = (
-        ticks[0] if all(tick is ticks[0] for tick in ticks) else np.stack(ticks) for ticks in zip(*skies, strict=True)
+        ticks[0] if ticks[-1] is ticks[0] else np.array(ticks) for ticks in zip(*skies, strict=True)
     )
     return sun, load, source_pu
 
 
 def _straight(values: Array, rounding: float) -> bool:
-    return values.ndim == 1 or len(values) == 1 or abs(np.diff(values, 2, axis=0)).max(initial=0) <= rounding
+    if values.ndim == 1 or len(values) == 1:
+        return True
+    steps = values[1:] - values[:-1]
+    return abs(steps[1:] - steps[:-1]).max(initial=0) <= rounding
+
+
+@cache
+def _shares_of_the_way(ticks: int) -> Array:
+    return np.linspace(0, 1, ticks, dtype=np.float32)[:, None]
+
+
+@kernel
+def _find_extremes(
+    v_pu: Reals, watched: GivenFlags, low_pu: float, middle_pu: float, high_pu: float, lowest: Floats, highest: Floats
+) -> bool:
+    """The last two come as the first tick. Returns whether any is out of band."""
+    for at in range(1, len(v_pu)):
+        for bus in range(len(watched)):
+            lowest[bus], highest[bus] = minimum(lowest[bus], v_pu[at, bus]), maximum(highest[bus], v_pu[at, bus])
+    any_out = False
+    for bus in range(len(watched)):
+        lowest[bus] = where(watched[bus], lowest[bus], single(middle_pu))
+        highest[bus] = where(watched[bus], highest[bus], single(middle_pu))
+        any_out |= (lowest[bus] < single(low_pu)) | (highest[bus] > single(high_pu))
+    return any_out

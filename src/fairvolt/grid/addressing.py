@@ -1,6 +1,6 @@
 """Which row a message is for. Ids ascend, and messages for other devices are left out."""
 
-from collections.abc import Iterator
+from collections.abc import Callable, Iterator
 from typing import Any
 
 import numpy as np
@@ -10,12 +10,13 @@ from fairvolt.compiled import Indices, inlined, kernel
 from fairvolt.units import Array
 
 UNKNOWN = -1
+unsigned: Callable[[int], Any] = np.uint64  # such an index is never checked for counting from the end
 
 
 @inlined
 def row_of(ids: Array, device: int, last_row: int) -> int:
     """Or UNKNOWN. Messages mostly come in the order of the rows, and ids mostly have no gaps."""
-    if last_row + 1 < len(ids) and ids[last_row + 1] == device:
+    if last_row + 1 < len(ids) and ids[unsigned(last_row + 1)] == device:
         return last_row + 1
     guess: Any = last_row + np.int64(device) - np.int64(ids[last_row]) if last_row != UNKNOWN else UNKNOWN
     if 0 <= guess < len(ids) and ids[guess] == device:
@@ -29,7 +30,7 @@ def count_below(ascending: Array, value: Any) -> int:
     below, left = 0, len(ascending)
     while left:
         half = left >> 1
-        below, left = below + (left - half) * (ascending[np.uint64(below + half)] < value), half
+        below, left = below + (left - half) * (ascending[unsigned(below + half)] < value), half
     return below
 
 

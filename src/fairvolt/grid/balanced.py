@@ -13,6 +13,7 @@ from fairvolt.array_types import DoubleTable, GivenDoubleTable, Uint32s
 from fairvolt.compiled import Indices, array_of, kernel
 from fairvolt.grid.network import Rest
 from fairvolt.grid.tree import Tree, prefix_sums
+from fairvolt.grid.weather import is_frozen
 from fairvolt.scenario.model import Buses, Scenario
 from fairvolt.units import Array
 
@@ -120,12 +121,11 @@ class BalancedNetwork:
         """A balanced network has no steppers."""
 
     def _without_devices(self, load: Array, source_pu: Array) -> Array:
-        # Weather hands out the same read-only arrays for as long as nothing moves.
         if self._unpowered is not None and self._unpowered[0] is load and self._unpowered[1] is source_pu:
             return self._unpowered[2]
         fall = self._loads.rise_pu(load * self._buses.load_kw, load * self._buses.load_kvar)
         v_pu = source_pu.take(self._source, axis=-1) - fall
         v_pu[..., self._dead] = 0
-        if all(given.flags.owndata and not given.flags.writeable for given in (load, source_pu)):
+        if is_frozen(load) and is_frozen(source_pu):
             self._unpowered = load, source_pu, v_pu
         return v_pu

@@ -3,6 +3,7 @@
 import numpy as np
 from scipy.sparse import csr_array, eye_array
 
+from fairvolt.grid.weather import is_frozen
 from fairvolt.scenario.links import pieces
 from fairvolt.scenario.model import Scenario
 from fairvolt.units import Array
@@ -19,10 +20,14 @@ class Homes:
         self._of_bus = lived_in.searchsorted(piece[self._buses])
         self._fixed_kw = _fixed_load_kw(scenario)[self._buses]
         self._moving_kw = scenario.buses.load_kw[self._buses] - self._fixed_kw
+        self._latest: tuple[Array, Array] | None = None
 
     def load_kw(self, load: Array) -> Array:
         """For each device, its home's load at nominal voltage. `load` is each bus's multiplier."""
-        return np.bincount(self._of_bus, load[self._buses] * self._moving_kw + self._fixed_kw)[self.of_device]
+        if self._latest is None or load is not self._latest[0] or not is_frozen(load):
+            of_homes_kw = np.bincount(self._of_bus, load.take(self._buses) * self._moving_kw + self._fixed_kw)
+            self._latest = load, of_homes_kw.take(self.of_device)
+        return self._latest[1]
 
     def total(self, values: Array) -> Array:
         """For each device, the sum over its home's devices."""

@@ -24,14 +24,17 @@ class Beats:
         share = chance.uniform(chance.keys(scenario.seed, "poll beat", devices.id), 0)
         self.offset_ticks = (share * self.period_ticks).astype(np.int64)
         self.every_tick = bool((self.period_ticks == 1).all())
+        self._polled = 0, self.offset_ticks == 0
 
     def age_ticks(self, tick: int | Array) -> Array:
         """How long ago each device was last polled; 0 on its beat."""
         return (tick - self.offset_ticks) % self.period_ticks
 
     def polled(self, tick: int) -> Array:
-        _on_beat(self.offset_ticks, self.period_ticks, tick, polled := np.empty(len(self.period_ticks), bool))
-        return polled
+        if tick != self._polled[0]:
+            self._polled = tick, np.empty(len(self.period_ticks), bool)
+            _on_beat(self.offset_ticks, self.period_ticks, *self._polled)
+        return self._polled[1]
 
 
 class Held:

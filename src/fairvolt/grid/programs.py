@@ -1,7 +1,11 @@
 """The jobs that owners give their batteries: self-consumption or a schedule, between the reserve and the ceiling."""
 
+from typing import Any, NamedTuple
+
 import numpy as np
 
+from fairvolt.array_types import DoubleTable, GivenDoubles, Uint32s
+from fairvolt.compiled import Doubles, Flags, clip, inlined, kernel, maximum, minimum
 from fairvolt.grid import hardware
 from fairvolt.grid.homes import Homes
 from fairvolt.grid.weather import Schedules, opening_weather, with_only_profiles
@@ -24,35 +28,79 @@ def taper_s(scenario: Scenario) -> Array:
     return np.maximum(_STOPS_IN_A_TAPER * (COMMAND_LIFE_TICKS * TICK_S + delay_s + ramp_s / 2), _LEAST_TAPER_S)
 
 
+class Tapers(NamedTuple):
+    floor: Doubles
+    ceiling: Doubles
+    in_kw_per_soc: Doubles
+    out_kw_per_soc: Doubles
+
+    @inlined
+    def within(self, rows: Any, wanted_kw: Any, soc: Any, added_kw: Any) -> Any:
+        """The job makes way for what a command adds. It does not hold that command back."""
+        out_kw = (soc - self.floor[rows]) * self.out_kw_per_soc[rows]
+        in_kw = (self.ceiling[rows] - soc) * self.in_kw_per_soc[rows]
+        out_kw = maximum(out_kw * (out_kw > _TRICKLE_KW) - maximum(added_kw, 0), 0)
+        in_kw = maximum(in_kw * (in_kw > _TRICKLE_KW) + minimum(added_kw, 0), 0)
+        return clip(wanted_kw, -in_kw, out_kw)
+
+
+class _Owners(NamedTuple):
+    rows: Uint32s  # the devices of the homes that have a job
+    home: Uint32s
+    kw: Doubles
+    kva: Doubles
+    consumes: Flags
+
+    @kernel
+    def want(
+        self,
+        load_kw: GivenDoubles,
+        sun_kw: GivenDoubles,
+        scale: GivenDoubles,
+        share: GivenDoubles,
+        scheduled: GivenDoubles,
+        home_kw: DoubleTable,
+        wanted_kw: Doubles,
+    ) -> None:
+        """The last two come as zeros. `home_kw` is room for each home's sun, and its consuming batteries' ratings."""
+        for row in self.rows:
+            home_kw[self.home[row], 0] += minimum(sun_kw[row], self.kva[row] * scale[row])
+            home_kw[self.home[row], 1] += minimum(self.kw[row], self.kva[row]) * scale[row] * self.consumes[row]
+        for row in self.rows:
+            home, rated_kw = self.home[row], minimum(self.kw[row], self.kva[row]) * scale[row]
+            own_kw = (
+                (load_kw[row] - home_kw[home, 0]) * (rated_kw * self.consumes[row]) / maximum(home_kw[home, 1], 1e-9)
+            )
+            both_kw = own_kw * (1 - scheduled[row]) + share[row] * self.kw[row] * scale[row]
+            wanted_kw[row] = clip(both_kw, -rated_kw, rated_kw)
+
+
 class Programs:
     """A job follows from the present weather and charge alone, so there is nothing to store. Ticks must not fall."""
 
     def __init__(self, scenario: Scenario) -> None:
         devices, has_job = scenario.devices, scenario.has_job
         self._scenario, self._homes, self._schedules = scenario, Homes(scenario), Schedules(scenario)
-        self._kw, self._kva = devices.kw * has_job, devices.kva
-        self._rated_kw = np.minimum(self._kw, devices.kva)
-        self._consumes = devices.program == SELF_CONSUMPTION
-        self._floor, self._ceiling = devices.soc_floor, devices.soc_max
+        rows, home = (
+            np.flatnonzero(self._homes.total(has_job)).astype(np.uint32),
+            self._homes.of_device.astype(np.uint32),
+        )
+        kw, kva = np.array([devices.kw * has_job, devices.kva], float)
+        self._owners = _Owners(rows, home, kw, kva, devices.program == SELF_CONSUMPTION)
         kw_per_soc = devices.kwh * 3600 / taper_s(scenario) * has_job
         efficiency = np.where(has_job, devices.efficiency, 1)
-        self._in_per_soc, self._out_per_soc = kw_per_soc / efficiency, kw_per_soc * efficiency
+        tapers = devices.soc_floor, devices.soc_max, kw_per_soc / efficiency, kw_per_soc * efficiency
+        self.tapers = Tapers(*np.array(tapers, float))
 
     def wanted_kw(self, tick: int, sun_kw: Array, load: Array, scale: Array) -> Array:
         """Whatever the charge. `sun_kw` is before any curtailment, and `scale` is 0 off the grid."""
-        rated_kw = self._rated_kw * scale
-        consuming_kw = rated_kw * self._consumes
-        lacking_kw = self._homes.load_kw(load) - self._homes.total(np.minimum(sun_kw, self._kva * scale))
-        own_kw = lacking_kw * consuming_kw / np.maximum(self._homes.total(consuming_kw), 1e-9)
-        share, scheduled = self._schedules.at(tick)
-        return np.clip(own_kw * (1 - scheduled) + share * self._kw * scale, -rated_kw, rated_kw)
+        given = self._homes.load_kw(load), np.ascontiguousarray(sun_kw, float), np.ascontiguousarray(scale, float)
+        home_kw, wanted_kw = np.zeros((len(scale), 2)), np.zeros(len(scale))
+        self._owners.want(*given, *self._schedules.at(tick), home_kw, wanted_kw)
+        return wanted_kw
 
     def within_charge(self, wanted_kw: Array, soc: Array, added_kw: Array | float = 0.0) -> Array:
-        """The job makes way for what a command adds. It does not hold that command back."""
-        out_kw, in_kw = (soc - self._floor) * self._out_per_soc, (self._ceiling - soc) * self._in_per_soc
-        out_kw = np.maximum(out_kw * (out_kw > _TRICKLE_KW) - np.maximum(added_kw, 0), 0)
-        in_kw = np.maximum(in_kw * (in_kw > _TRICKLE_KW) + np.minimum(added_kw, 0), 0)
-        return np.clip(wanted_kw, -in_kw, out_kw)
+        return self.tapers.within(slice(None), wanted_kw, soc, added_kw)
 
     def at_first_charge_kw(self, tick: int, sun: Array, load: Array) -> Array:
         """With the table's devices as they start."""

@@ -6,14 +6,14 @@ import numpy as np
 
 from fairvolt.array_types import GivenUint32s, Uint8s, Uint16s, Uint32s
 from fairvolt.compiled import Floats, Indices, array_of, kernel
-from fairvolt.grid.addressing import UNKNOWN, row_of
+from fairvolt.grid.addressing import UNKNOWN, row_of, unsigned
 from fairvolt.signals import REPORT
 from fairvolt.units import Array
 
 _RUNNING_TICKS = 5
 _UNCITED = np.empty(0, np.uint32)
 
-_Reports = Annotated[Array, array_of(REPORT, read_only=True)]
+_Reports = Annotated[Array, array_of(REPORT, order="A", read_only=True)]
 
 
 class _Latest(NamedTuple):
@@ -44,7 +44,7 @@ class Reports:
         """`cited_ticks` has that of the command beside each report, where a network may have reordered them."""
         cited_ticks = _UNCITED if cited_ticks is None else np.ascontiguousarray(cited_ticks, np.uint32)
         own = self._ids, self._latest, self._counts, self._shown_tick, self._cited_tick
-        _accept(*own, np.ascontiguousarray(reports, REPORT), cited_ticks, now_tick)
+        _accept(*own, np.asarray(reports, REPORT), cited_ticks, now_tick)
 
     def take(self, tick: int) -> dict[str, Array]:
         """This tick's columns of a Block, valid until the next report. The counts start again."""
@@ -67,12 +67,13 @@ def _accept(
     cited_ticks: GivenUint32s,
     now_tick: int,
 ) -> None:
-    row = UNKNOWN
+    found = UNKNOWN
     for at in range(len(reports)):
         report = reports[at]
-        row = row_of(ids, report["device"], row)
-        if row == UNKNOWN:
+        found = row_of(ids, report["device"], found)
+        if found == UNKNOWN:
             continue
+        row = unsigned(found)
         shown_tick[row] = now_tick + 1
         counts.messages[row] = min(np.int64(counts.messages[row] + report["messages"]), 0xFFFF)
         counts.sent_bytes[row] = min(np.int64(counts.sent_bytes[row] + report["sent_bytes"]), 0xFFFF)

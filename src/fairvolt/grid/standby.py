@@ -65,9 +65,11 @@ def _follow(
     response_shares: Doubles,
     pace: float,
 ) -> None:
+    any_on_standby = False
     for row in range(len(scale)):
         own.standby_ticks[row] = (own.standby_ticks[row] + 1) * held.on_standby[row]
-    for row in range(len(scale)):
+        any_on_standby |= held.on_standby[row]
+    for row in range(len(scale) if any_on_standby else 0):
         if not held.on_standby[row]:
             continue
         kva = own.kva[row] * min(committed_scale[row], scale[row])  # a cut that waits for the disk counts already

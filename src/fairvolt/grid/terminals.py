@@ -7,7 +7,7 @@ import numpy as np
 
 from fairvolt.array_types import FloatTable, Int8s, Uint8s, Uint32s, Uint64s
 from fairvolt.compiled import Flags, Floats, Indices, array_of, clip, compiled, inlined, kernel
-from fairvolt.grid.addressing import UNKNOWN, row_of
+from fairvolt.grid.addressing import UNKNOWN, row_of, unsigned
 from fairvolt.grid.inverters import ABSURD_KW
 from fairvolt.signals import COMMAND, Action
 from fairvolt.units import COMMAND_LIFE_TICKS, TICK_S, Array
@@ -21,7 +21,7 @@ REFUSALS = ("start", "fenced", "reordered", "stale", "outdated", "malformed", "o
 _NOT_NEXT, _FENCED, _REORDERED, _STALE, _OUTDATED, _MALFORMED, OUT_OF_RANGE, TOO_SOON = range(len(REFUSALS))
 _ACCEPTED = -1
 
-_Commands = Annotated[Array, array_of(COMMAND, read_only=True)]
+_Commands = Annotated[Array, array_of(COMMAND, order="A", read_only=True)]
 
 
 class Plates(NamedTuple):
@@ -91,7 +91,7 @@ class Terminals:
 
     def accept(self, commands: Array, now_tick: int) -> None:
         """`now_tick` is that of the latest measurement."""
-        commands, curves = np.ascontiguousarray(commands, COMMAND), (self.curve, self.takes_curve)
+        commands, curves = np.asarray(commands, COMMAND), (self.curve, self.takes_curve)
         self.commits += _accept(self.ids, self.committed, self.held, *curves, commands, now_tick, self.refusals)
 
     def expire(self, tick: int, enrolled: Array) -> Array:
@@ -146,12 +146,13 @@ def _accept(
     refusals: Indices,
 ) -> int:
     """Returns the number of commits."""
-    commits, row = 0, UNKNOWN
+    commits, found = 0, UNKNOWN
     for at in range(len(commands)):
         command = commands[at]
-        row, action = row_of(ids, command["device"], row), command["action"]
-        if row == UNKNOWN:
+        found, action = row_of(ids, command["device"], found), command["action"]
+        if found == UNKNOWN:
             continue
+        row = unsigned(found)
         if action == _START and command["epoch"] == plates.epoch[row] + 1:
             plates.epoch[row], plates.start[row] = command["epoch"], command["start"]
             commits += 1
@@ -216,10 +217,13 @@ def _hold(held: SetPoints, row: int, command: Any, kw: float, kvar: float, now_t
 
 @kernel
 def _expire(held: SetPoints, curve: Uint64s, enrolled: Flags, tick: int, age_ticks: Uint8s) -> None:
+    any_held = False
     for row in range(len(curve)):
         age_ticks[row] = min(tick - held.cited_tick[row], _OLDEST_TICKS)
         held.on_standby[row] = (age_ticks[row] > COMMAND_LIFE_TICKS) & (curve[row] != 0) & enrolled[row]
-    for row in range(len(curve)):
+        has_kvar = (held.set_point[1, row] != 0) & ~held.on_standby[row]
+        any_held |= (age_ticks[row] > COMMAND_LIFE_TICKS) & ((held.set_point[0, row] != 0) | has_kvar)
+    for row in range(len(curve) if any_held else 0):
         if age_ticks[row] <= COMMAND_LIFE_TICKS:
             continue
         kw, kvar, step = held.set_point[0, row], held.set_point[1, row], held.ramp_step[row]

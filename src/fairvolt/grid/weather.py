@@ -163,6 +163,11 @@ class Weather:
         return np.flatnonzero(np.isin(source, source[event.buses]))
 
 
+def is_frozen(values: Array) -> bool:
+    """As the weather's are, so that what is worked out from them can be kept."""
+    return values.flags.owndata and not values.flags.writeable
+
+
 class Schedules:
     """What events of kind `program` ask of the batteries."""
 
