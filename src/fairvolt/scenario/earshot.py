@@ -1,15 +1,15 @@
 """Which radios of a scenario share their air."""
 
 from dataclasses import replace
-from functools import cached_property
 
 import numpy as np
-from scipy.sparse import csr_array
 from scipy.spatial import KDTree
 
+from fairvolt.array_types import Int32s
+from fairvolt.compiled import Doubles, kernel
 from fairvolt.errors import InputError
 from fairvolt.scenario.channels import CHANNELS, Channel
-from fairvolt.scenario.graphs import neighbors, simple_graph
+from fairvolt.scenario.graphs import neighbors
 from fairvolt.scenario.model import Scenario, enrolled_later
 from fairvolt.units import Array
 
@@ -45,35 +45,26 @@ def pairs_in_range(scenario: Scenario, range_m: float) -> Array:
 
 class Earshot:
     def __init__(self, scenario: Scenario, channel: Channel) -> None:
-        self._scenario, self._channel, self._count = scenario, channel, len(scenario.devices)
+        own = np.arange(len(scenario.devices))
+        pairs = np.r_[pairs_in_range(scenario, channel.range_m), np.c_[own, own]]
+        self._channel, self._in_range = channel, neighbors(pairs, len(own))
 
     def summed(self, values: Array) -> Array:
         """At each device, over all in its range and itself."""
-        if values.dtype.kind == "f":
-            return self._in_range @ values
-        return self._run_ends @ np.concatenate([[0], values.cumsum(dtype=float)])
-
-    @cached_property
-    def _in_range(self) -> csr_array:
-        return simple_graph(self._pairs(), self._count)
-
-    @cached_property
-    def _run_ends(self) -> csr_array:
-        """Neighbors mostly have consecutive rows. Whole numbers add exactly, so a run needs just two prefix sums."""
-        first, others = neighbors(self._pairs(), self._count)
-        begins = np.r_[True, others[1:] != others[:-1] + 1, True][: len(others) + 1]
-        begins[first] = True
-        runs = np.flatnonzero(begins)
-        ends, signs = np.c_[others[runs[:-1]], others[runs[1:] - 1] + 1].ravel(), np.tile([-1.0, 1.0], len(runs) - 1)
-        return csr_array((signs, ends, 2 * runs.searchsorted(first).astype(np.int32)), (self._count, self._count + 1))
-
-    def _pairs(self) -> Array:
-        own = np.arange(self._count)
-        return np.r_[pairs_in_range(self._scenario, self._channel.range_m), np.c_[own, own]]
+        _spread(*self._in_range, values.astype(float), sums := np.zeros(len(values)))
+        return sums
 
     def asked_s(self, sent_bytes: Array, frames: Array) -> Array:
         """At each device, for how long all that was sent in its range would fill the channel, closed times included."""
         return self._channel.airtime_s(self.summed(sent_bytes), self.summed(frames)) / self._channel.open_share
+
+
+@kernel
+def _spread(first: Int32s, hearers: Int32s, values: Doubles, sums: Doubles) -> None:
+    for sender, value in enumerate(values):
+        if value:  # in any one second, most send nothing
+            for hearer in hearers[first[sender] : first[sender + 1]]:
+                sums[np.uint32(hearer)] += value
 
 
 def ids_in_reach(scenario: Scenario, rows: Array) -> Array:
