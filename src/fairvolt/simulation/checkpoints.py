@@ -78,7 +78,8 @@ class Checkpoints:
         return {path.relative_to(top.parent).as_posix(): path.stat().st_size for top, path in found}
 
     def _seal(self, data: bytes | memoryview) -> bytes:
-        return hmac.digest(self._secret + str(self.fingerprint).encode(), data, "sha256")
+        # `hmac.digest` takes no more than 2 GiB.
+        return hmac.new(self._secret + str(self.fingerprint).encode(), data, "sha256").digest()
 
     def _paths(self) -> list[Path]:
         return sorted(self._folder.glob("*.piece")) if self._folder else []

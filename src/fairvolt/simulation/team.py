@@ -27,7 +27,7 @@ from fairvolt.simulation.snapshots import frozen, thawed
 from fairvolt.units import BATTERY, Array
 from fairvolt.workers import piped
 
-KEEP_EVERY_S = 30.0  # on the clock, at the next end of a piece of the record
+KEEP_EVERY_S = 30.0  # on the clock, at the next end of a piece of the record; more rarely if it takes over 1 s
 _PIECE_BLOCKS = 10
 
 _log = logging.getLogger(__name__)
@@ -87,17 +87,17 @@ def run_part(team: Team, part: Part, origin: Origin, core_to_spare: bool) -> Res
 
 def _step(team: Team, part: Part, origin: Origin, sink: Callable[[Block | Reached], None]) -> list[dict[str, Any]]:
     run: RegionRun = thawed(origin.run, sink) if isinstance(origin, Reached) else _warmed_up(team, part, origin, sink)
-    kept_s = time.monotonic()
+    due_s = time.monotonic() + KEEP_EVERY_S
     for until_tick in range(run.grid.tick + 1 + team.piece_ticks, part.stop, team.piece_ticks):
         run.run(until_tick)
-        if time.monotonic() - kept_s >= KEEP_EVERY_S:
+        if (began_s := time.monotonic()) >= due_s:
             try:
                 snapshot = frozen(run, sink)
             except Exception as error:  # a user's rule may hold anything
                 _log.warning("This run could not go on after an interrupt, since its state cannot be saved: %s", error)
                 break
             sink(Reached(until_tick, snapshot))
-            kept_s = time.monotonic()
+            due_s = (now_s := time.monotonic()) + KEEP_EVERY_S * max(now_s - began_s, 1)
     run.run(part.stop)
     return run.control.requests()
 
