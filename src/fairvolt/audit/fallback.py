@@ -16,7 +16,7 @@ from fairvolt.audit.standby import Following
 from fairvolt.audit.stretch import Stretch
 from fairvolt.audit.swings import Swings
 from fairvolt.audit.tally import Tally
-from fairvolt.compiled import Flags, Floats, Indices, array_of, inlined, kernel, maximum, minimum, single, where
+from fairvolt.compiled import Flags, Floats, Indices, array_of, kernel, maximum, minimum, single, where
 from fairvolt.grid.block import Block
 from fairvolt.units import COMMAND_LIFE_TICKS, TICK_S, TICKS_PER_S, Array
 
@@ -62,8 +62,7 @@ class _Direction:
         )
 
     def feed(self, stretch: Stretch, rows: Array) -> None:
-        carried = self._carried[rows]
-        self._carried[:] = False
+        carried, self._carried = self._carried, np.zeros(len(self._carried), bool)
         if not len(rows):
             return
         self._carried[rows] = True
@@ -71,12 +70,11 @@ class _Direction:
         # An inverter that is delayed, or does not do as told, is judged by its command alone.
         wayward = (plant.delay_ticks > 0) | (plant.kvar_gain != plant.useful_kvar) | ~stretch.able.all(axis=0)
         alone = stretch.silent & ~stretch.on_standby
-        own = _Envelopes(
-            self._caps, self._follows, self._heard_late_ticks, wayward, stretch.standing.faulty, plant.doubt_pu
-        )
+        of_each = self._follows, self._heard_late_ticks, wayward, stretch.standing.faulty
+        own = _Envelopes(self._caps[0], self._caps[1], *of_each, plant.doubt_pu)
         now, before = _Shown.of(block, stretch.outputs.kw[1]), _Shown.of(earlier, table_kw(plant, earlier)[1])
-        wrong = np.zeros((len(stretch), len(rows)), bool)
-        _find_pushes(own, plant.ratings, now, before, alone, stretch.accepted, rows, carried, wrong)
+        wrong, barred = np.zeros(alone.shape, bool), np.empty((2, len(carried)), bool)
+        _find_pushes(own, plant.ratings, now, before, alone, stretch.accepted, carried, barred, wrong)
 
         def detail(at: int, column: int) -> str:
             cell = at, rows[column]
@@ -86,11 +84,12 @@ class _Direction:
                 f" {block.cmd_kw[cell]:.3f} kW, {block.cmd_kvar[cell]:.3f} kvar and gives {block.q_kvar[cell]:.3f} kvar"
             )
 
-        self._tally.flag("pushes away", wrong, plant.scenario, stretch.first_tick, detail, rows)
+        self._tally.flag("pushes away", wrong.take(rows, axis=1), plant.scenario, stretch.first_tick, detail, rows)
 
 
 class _Envelopes(NamedTuple):
-    caps: Annotated[Array, array_of(np.float32, 4)]
+    command_caps: Annotated[Array, array_of(np.float32, 3)]
+    output_caps: Annotated[Array, array_of(np.float32, 3)]
     follows: Floats
     heard_late_ticks: Indices
     wayward: Flags
@@ -113,12 +112,6 @@ class _Shown(NamedTuple):
     def of(cls, block: Block, kw: Array) -> "_Shown":
         return cls(kw, *(getattr(block, name) for name in cls._fields[1:]))
 
-    @inlined
-    def pushes(self, at: int, d: int, side: int, of_vars: int) -> tuple[float, float]:
-        """How far its command and its output go up, or on side 1 down."""
-        command, output = (self.cmd_kvar, self.q_kvar) if of_vars else (self.cmd_kw, self.kw)
-        return maximum(single(1 - 2 * side) * command[at, d], 0), maximum(single(1 - 2 * side) * output[at, d], 0)
-
 
 @kernel
 def _find_pushes(
@@ -128,38 +121,49 @@ def _find_pushes(
     earlier: _Shown,
     alone: Truths,
     accepted: Truths,
-    rows: Indices,
     carried: Flags,
+    barred: FlagTable,
     wrong: FlagTable,
 ) -> None:
-    for column, d in enumerate(rows):
-        step, rounding = ratings.step_kw[d], 10 * ratings.rounding_kw[d]
-        slack = where(own.wayward[d], single(np.inf), _OUTPUT_SLACK * ratings.kva[d])
-        for at in range(len(wrong)):
-            before, silent_ticks, age_ticks = (
-                now if at else earlier,
-                now.silent_ticks[at, d],
-                now.command_age_ticks[at, d],
-            )
+    """`barred` is room for whether each device may not push up, and down."""
+    for at in range(len(wrong)):
+        before = now if at else earlier
+        for d in range(len(carried)):
             read_pu = before.read_pu[at - 1, d]
-            v_pu = read_pu if own.faulty[d] else before.v_pu[at - 1, d]
-            sides = minimum(v_pu, read_pu) > single(1 + own.doubt_pu), maximum(v_pu, read_pu) < single(1 - own.doubt_pu)
-            for side, of_vars in ((0, 0), (0, 1), (1, 0), (1, 1)):
-                (command, output), caps = now.pushes(at, d, side, of_vars), own.caps[:, side, of_vars, d]
-                last_command, last_output = before.pushes(at - 1, d, side, of_vars)
+            v_pu = where(own.faulty[d], read_pu, before.v_pu[at - 1, d])
+            is_due = alone[at, d] & (now.silent_ticks[at, d] >= SILENT_TICKS + own.heard_late_ticks[d])
+            barred[0, d] = is_due & (minimum(v_pu, read_pu) > single(1 + own.doubt_pu))
+            barred[1, d] = is_due & (maximum(v_pu, read_pu) < single(1 - own.doubt_pu))
+        for side, of_vars in np.ndindex((2, 2)):
+            way, command_cap, output_cap = (
+                single(1 - 2 * side),
+                own.command_caps[side, of_vars],
+                own.output_caps[side, of_vars],
+            )
+            commands, outputs = (now.cmd_kvar, now.q_kvar) if of_vars else (now.cmd_kw, now.kw)
+            last_commands, last_outputs = (before.cmd_kvar, before.q_kvar) if of_vars else (before.cmd_kw, before.kw)
+            for d in range(len(carried)):
+                step, rounding, age_ticks = (
+                    ratings.step_kw[d],
+                    10 * ratings.rounding_kw[d],
+                    now.command_age_ticks[at, d],
+                )
+                command, output = maximum(way * commands[at, d], 0), maximum(way * outputs[at, d], 0)
+                last_command, goes_on = maximum(way * last_commands[at - 1, d], 0), carried[d] | (at > 0)
                 # Panels that give nothing may be curtailed by more than the sun shows, and that fades with the lag too.
                 hidden = where((side > of_vars) & ratings.is_solar[d] & (now.p_kw[at, d] <= 0), ratings.kw[d], 0)
-                if not (at or carried[column]):
-                    caps[0], caps[1] = last_command + _REACTION_STEPS * step, last_output + hidden
-                if sides[side] and alone[at, d] and silent_ticks >= SILENT_TICKS + own.heard_late_ticks[d]:
-                    caps[0] = maximum(caps[0] - where(accepted[at, d] | (age_ticks > COMMAND_LIFE_TICKS), step, 0), 0)
-                    caps[1] += own.follows[d] * (caps[0] - caps[1])
-                    # The envelope leaves time to react, but the command that answers the very deadline needs none.
-                    if silent_ticks == SILENT_TICKS and age_ticks == 1:
-                        wrong[at, column] |= command > maximum(last_command - FULL_RAMP * step, 0) + rounding
-                else:
-                    caps[0], caps[1] = command + _REACTION_STEPS * step, output + hidden
-                wrong[at, column] |= (command > caps[0] + rounding) | (output > caps[1] + slack)
+
+                cap = where(goes_on, command_cap[d], last_command + _REACTION_STEPS * step)
+                cap = maximum(cap - where(accepted[at, d] | (age_ticks > COMMAND_LIFE_TICKS), step, 0), 0)
+                command_cap[d] = where(barred[side, d], cap, command + _REACTION_STEPS * step)
+                cap = where(goes_on, output_cap[d], maximum(way * last_outputs[at - 1, d], 0) + hidden)
+                output_cap[d] = where(barred[side, d], cap + own.follows[d] * (command_cap[d] - cap), output + hidden)
+
+                # The envelope leaves time to react, but the command that answers the very deadline needs none.
+                is_due = barred[side, d] & (now.silent_ticks[at, d] == SILENT_TICKS) & (age_ticks == 1)
+                stays = is_due & (command > maximum(last_command - FULL_RAMP * step, 0) + rounding)
+                gives = ~own.wayward[d] & (output > output_cap[d] + _OUTPUT_SLACK * ratings.kva[d])
+                wrong[at, d] |= stays | gives | (command > command_cap[d] + rounding)
 
 
 @kernel

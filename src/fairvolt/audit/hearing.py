@@ -7,12 +7,13 @@ from functools import cached_property
 from typing import Any, NamedTuple
 
 import numpy as np
-from scipy.sparse import csr_array
 
+from fairvolt.array_types import Int32s
 from fairvolt.audit.columns import Bytes
-from fairvolt.compiled import Indices, kernel, where
+from fairvolt.compiled import Flags, Indices, kernel, where
 from fairvolt.errors import InputError, require_format
 from fairvolt.grid.block import Block
+from fairvolt.scenario.graphs import neighbors
 from fairvolt.scenario.model import Scenario
 from fairvolt.units import TICKS_PER_S, Array
 
@@ -89,7 +90,7 @@ class HostCuts:
 class Talking:
     """What each device's neighbors did around one block. Few blocks have a silence that asks."""
 
-    neighbors: csr_array
+    neighbors: tuple[Array, Array]
     block: Block
     sent_before: Array  # the last tick at which each sent a frame, before the block
     sent_by_end: Array
@@ -97,24 +98,26 @@ class Talking:
     @cached_property
     def lately(self) -> Array:
         """For each device, whether any of its neighbors has sent a frame in the last 10 s."""
-        talks = self.block.first_tick - self.sent_by_end <= _STOPPED_TALKING_TICKS
-        return self.neighbors @ talks.astype(np.float32) > 0
+        return self._any_after(self.sent_by_end, np.full(len(self.sent_by_end), _STOPPED_TALKING_TICKS + 1))
 
     @cached_property
     def missed(self) -> Array:
         """For each device, whether a neighbor has sent in its silence and before this block."""
-        heard_at = self.block.first_tick - self.block.silent_ticks[0].astype(np.int64)
-        hearer, sender = self.neighbors.nonzero()
-        return np.bincount(hearer[self.sent_before[sender] > heard_at[hearer]], minlength=len(heard_at)) > 0
+        return self._any_after(self.sent_before, self.block.silent_ticks[0].astype(np.int64))
+
+    def _any_after(self, sent_at: Array, ago_ticks: Array) -> Array:
+        _find_senders(
+            *self.neighbors, sent_at, self.block.first_tick - ago_ticks, found := np.zeros(len(sent_at), bool)
+        )
+        return found
 
 
 class Talk:
     """Silence excuses a device whose neighbors' frames were lost, and not a rule that has stopped sending any."""
 
     def __init__(self, scenario: Scenario) -> None:
-        count, (a, b) = len(scenario.devices), scenario.links.T.astype(np.int32)
-        self._neighbors = csr_array((np.ones(2 * len(a), np.float32), (np.r_[a, b], np.r_[b, a])), (count, count))
-        self._last_sent = np.zeros(count, np.int64)
+        count = len(scenario.devices)
+        self._neighbors, self._last_sent = neighbors(scenario.links, count), np.zeros(count, np.int64)
 
     def feed(self, block: Block) -> Talking:
         before, self._last_sent = self._last_sent, self._last_sent.copy()
@@ -127,3 +130,12 @@ def _note_sending(transmissions: Bytes, first_tick: int, last_sent: Indices) -> 
     for at in range(len(transmissions)):
         for d in range(len(last_sent)):
             last_sent[d] = where(transmissions[at, d] > 0, first_tick + at, last_sent[d])
+
+
+@kernel
+def _find_senders(first: Int32s, others: Int32s, sent_at: Indices, after: Indices, found: Flags) -> None:
+    for d in range(len(found)):
+        for other in others[first[d] : first[d + 1]]:
+            if sent_at[other] > after[d]:
+                found[d] = True
+                break

@@ -1,5 +1,7 @@
 """Which buses are held upstream as a group sees them, solved again only when that may have changed."""
 
+import numpy as np
+
 from fairvolt.audit.plant import Plant
 from fairvolt.audit.stretch import Stretch
 from fairvolt.audit.upstream import HELD_PU, Held, Upstream
@@ -19,7 +21,7 @@ class HeldBuses:
         """None if no bus is held."""
         if stretch.plant.scenario.circuit is None:  # nothing to solve, so nothing to keep
             held = self.upstream.held(stretch, at, rows, stretch.point(at))
-            return held if held.side.any() else None
+            return held if np.count_nonzero(held.side) else None
         tick = stretch.first_tick + at
         if stretch is not self._stretch:
             self._forget_the_outdated(stretch)
@@ -28,13 +30,13 @@ class HeldBuses:
             held = self.upstream.held(stretch, at, rows, stretch.point(at), stretch.commanded_steppers[at])
             self._known[key] = tick, stretch.voltages.bare_pu[at].copy(), held
         held = self._known[key][2]
-        return held if held.side.any() else None
+        return held if np.count_nonzero(held.side) else None
 
     def _forget_the_outdated(self, stretch: Stretch) -> None:
         self._stretch = stretch
         self._known = {
             key: (tick, bare_pu, held)
             for key, (tick, bare_pu, held) in self._known.items()
-            if stretch.first_tick - tick < (KEPT_TICKS if held.side.any() else NONE_HELD_TICKS)
+            if stretch.first_tick - tick < (KEPT_TICKS if np.count_nonzero(held.side) else NONE_HELD_TICKS)
             and (abs(stretch.voltages.bare_pu[-1] - bare_pu)[held.side != 0] < HELD_PU / 2).all()
         }

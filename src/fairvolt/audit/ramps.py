@@ -1,17 +1,22 @@
 """The credit that fairness gives a device at full ramp. It is for catching up, so the same ground earns it once."""
 
+from typing import Annotated
+
 import numpy as np
 
+from fairvolt.array_types import FloatTable, IndexTable
+from fairvolt.audit.columns import Reals, Truths
 from fairvolt.audit.plant import Plant
 from fairvolt.audit.ratio_table import TOLERANCE
 from fairvolt.audit.ratios import Span
 from fairvolt.audit.roster import NEVER
 from fairvolt.audit.shocks import SETTLE_TICKS
 from fairvolt.audit.stretch import Stretch
+from fairvolt.compiled import Floats, array_of, kernel, single, where
 from fairvolt.units import Array
 
 _WIDTH = 2 * TOLERANCE
-_WAYS = np.array([[1], [-1]], np.float32)
+_Ways = Annotated[Array, array_of(bool, 3)]  # (ticks, up and down, devices)
 
 
 class Ramps:
@@ -37,11 +42,38 @@ class Ramps:
         unfair = groups.spread(highest - lowest > _WIDTH, False) & bound
         # A higher ratio never asks for less of either, so the sum of kW and kvar tells where a command is.
         place, last_place = block.cmd_kw + block.cmd_kvar, stretch.before("cmd_kw") + stretch.before("cmd_kvar")
-        again = np.zeros_like(needed)
-        for at, tick in enumerate(stretch.ticks.tolist()):
-            self._needed_at[:, ~unfair[at]] = -NEVER
-            lately = tick - self._needed_at < SETTLE_TICKS
-            again[at] = needed[at] & lately & (_WAYS * last_place[at] < self._reached - self._rounding_kw)
-            self._reached = np.where(needed[at] & ~again[at], _WAYS * place[at], self._reached)
-            self._needed_at[needed[at]] = tick
+        again = np.empty(needed.shape, bool)
+        _note_needs(
+            self._reached,
+            self._needed_at,
+            self._rounding_kw,
+            stretch.first_tick,
+            unfair,
+            place,
+            last_place,
+            needed,
+            again,
+        )
         return Span(np.where(again[:, 1], settled.low, moving.low), np.where(again[:, 0], settled.high, moving.high))
+
+
+@kernel
+def _note_needs(
+    reached: FloatTable,
+    needed_at: IndexTable,
+    rounding_kw: Floats,
+    first_tick: int,
+    unfair: Truths,
+    place: Reals,
+    last_place: Reals,
+    needed: _Ways,
+    again: _Ways,
+) -> None:
+    for at, side in np.ndindex(needed.shape[:2]):
+        tick, way = first_tick + at, single(1 - 2 * side)
+        for d in range(len(rounding_kw)):
+            last_tick, needs = where(unfair[at, d], needed_at[side, d], -NEVER), needed[at, side, d]
+            is_old_ground = way * last_place[at, d] < reached[side, d] - rounding_kw[d]
+            again[at, side, d] = needs & (tick - last_tick < SETTLE_TICKS) & is_old_ground
+            reached[side, d] = where(needs & ~again[at, side, d], way * place[at, d], reached[side, d])
+            needed_at[side, d] = where(needs, tick, last_tick)

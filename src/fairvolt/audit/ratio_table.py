@@ -47,11 +47,16 @@ class Corners(NamedTuple):
         )
 
     @inlined
+    def on_side_of(self, at: int, d: int, kw: float) -> tuple[float, float]:
+        """At a ratio of ±1 and ±2."""
+        limit_kw = where(kw > 0, self.inject_limit_kw[at, d], self.absorb_limit_kw[at, d])
+        return where(kw > 0, self.inject_kw[at, d], self.absorb_kw[at, d]), limit_kw
+
+    @inlined
     def ratio(self, at: int, d: int, kw: float) -> float:
-        headroom_kw = maximum(where(kw > 0, self.inject_kw[at, d], self.absorb_kw[at, d]), TINY)
-        reserve_kw = maximum(
-            where(kw > 0, self.inject_limit_kw[at, d], self.absorb_limit_kw[at, d]) - headroom_kw, TINY
-        )
+        headroom_kw, limit_kw = self.on_side_of(at, d, kw)
+        headroom_kw = maximum(headroom_kw, TINY)
+        reserve_kw = maximum(limit_kw - headroom_kw, TINY)
         within_kw = minimum(abs(kw), headroom_kw)
         size = within_kw / headroom_kw + (abs(kw) - within_kw) / reserve_kw
         return where(kw > 0, size, -size)

@@ -1,15 +1,21 @@
 """Promise 5's second half: in steady weather a silent device's ratio stays within 0.05, from 20 s on."""
 
+from typing import Annotated, NamedTuple
+
 import numpy as np
 
+from fairvolt.array_types import FloatTable
+from fairvolt.audit.columns import Reals, reals
 from fairvolt.audit.excuse_time import ExcuseTime
 from fairvolt.audit.forced_moves import STEADY_PU, ForcedMoves
 from fairvolt.audit.plant import Plant
+from fairvolt.audit.ratio_table import Corners
 from fairvolt.audit.ratios import FULL_RAMP, table_kw
 from fairvolt.audit.roster import NEVER
 from fairvolt.audit.solitude import Solitude
 from fairvolt.audit.stretch import Stretch
 from fairvolt.audit.tally import Tally
+from fairvolt.compiled import Floats, Indices, array_of, clip, double, kernel, maximum, minimum, single
 from fairvolt.units import TICKS_PER_S, Array
 
 _STEADY_S = 60
@@ -19,6 +25,33 @@ _SWING = 0.05
 _SUN_STEP = 0.01  # of kw; the lag then shows as a change in the share that is curtailed
 _LEAST_SEGMENT = 0.05  # of kw: a narrower part of the table would turn watts into swings
 _WAYS = np.array([1, -1], np.float32)[:, None, None]
+
+
+_Cubes = Annotated[Array, array_of(np.float32, 3)]
+
+
+class _Moves(NamedTuple):
+    """As in `Swings`. What they say of a device that is not watched means nothing."""
+
+    least: _Cubes  # it comes as a copy of `base`
+    base: _Cubes
+    strayed: _Cubes
+    turned_at: _Cubes
+    moved: _Cubes
+    unforced: Annotated[Array, array_of(float, 3)]  # how far it gets from `base`
+
+    @kernel
+    def follow(self, ratio: _Cubes, forced_to: FloatTable) -> None:
+        for at, side, kind in np.ndindex((len(ratio), 2, 2)):
+            least, base, strayed = self.least[side, kind], self.base[side, kind], self.strayed[side, kind]
+            turned_at, moved, unforced = self.turned_at[side, kind], self.moved[side, kind], self.unforced[side, kind]
+            for d in range(len(base)):
+                now = single(1 - 2 * side) * ratio[at, kind, d]
+                least[d], turned_at[d] = minimum(least[d], now), minimum(turned_at[d], now)
+                base[d] = maximum(least[d], minimum(now, forced_to[side, d]))
+                unforced[d] = maximum(unforced[d], double(now) - base[d])
+                strayed[d] = maximum(strayed[d], minimum(now - base[d], now) * (now < _SWING))
+                moved[d] = maximum(moved[d], now - turned_at[d])
 
 
 class Swings:
@@ -80,15 +113,19 @@ class Swings:
         np.maximum(self._covered, new, out=self._covered)
 
     def _judge(self, stretch: Stretch, rows: Array, new: Array) -> None:
-        ratio = _ratios(stretch)[..., rows] if stretch.active.any() else np.zeros((1, 2, len(rows)), np.float32)
-        forced_to = self._forced.feed(stretch, self._watching, new)[:, None, rows]
-        ways = _WAYS * ratio[:, None]
+        ratio = _ratios(stretch) if stretch.active.any() else np.zeros((1, 2, len(new)), np.float32)
+        forced_to = self._forced.feed(stretch, self._watching, new).astype(np.float32)
         self._allow_for_charge(stretch)
-        base = np.minimum(self._base[..., rows], np.minimum.accumulate(ways))
-        base = np.maximum(base, np.minimum(ways, forced_to))
-        self._base[..., rows] = base[-1]
-        unforced = np.maximum((ways - base).max(axis=0), self._across_neutral(rows, ways, base))
-        rise, fall = np.maximum(unforced, self._to_and_fro(stretch, rows, ways)).max(axis=1)
+        answering = self._forced.stirred_at + stretch.excuse_ticks > stretch.first_tick
+        self._turned_at[..., answering], self._moved[..., answering] = np.inf, 0
+        moves = _Moves(
+            self._base.copy(), self._base, self._strayed, self._turned_at, self._moved, np.zeros(self._base.shape)
+        )
+        moves.follow(ratio, forced_to)
+        # It may be forced back to neutral from either side, but not to leave it. So the two ways add up.
+        unforced = np.maximum(moves.unforced, self._strayed.sum(axis=0))
+        # While nothing else moves, no promise can force it there and back.
+        rise, fall = np.maximum(unforced, self._moved.min(axis=0) * ~answering).max(axis=1).take(rows, axis=1)
         least_kw, most_kw = self._sun_kw[:, rows]
         wrong = np.maximum(rise, fall) >= _SWING + 2 * (most_kw - least_kw) / np.maximum(least_kw, 1e-6)
         self._flagged[rows] = wrong
@@ -113,7 +150,7 @@ class Swings:
         was, now = (
             abs(table_kw(self._plant, each)[1][-1]) + abs(each.q_kvar[-1]) for each in (stretch.earlier, stretch.block)
         )
-        regained = (abs(ratio) - np.minimum.accumulate(abs(ratio))).max(axis=(0, 1))
+        regained = (abs(ratio) - np.minimum.accumulate(abs(ratio))).max(axis=(0, 1))[rows]
         eases = moved & (now < was)[rows] & (regained < _SWING)
         unused = asked_at != self._answered[rows]
         at_once = moved & unused & (asked_at + excuse_ticks >= stretch.first_tick)
@@ -133,37 +170,16 @@ class Swings:
         self._base += creep
         self._turned_at += creep
 
-    def _across_neutral(self, rows: Array, ways: Array, base: Array) -> Array:
-        """It may be forced back to neutral from either side, but not to leave it. So the two ways add up."""
-        strayed = (np.minimum(ways - base, ways) * (ways < _SWING)).max(axis=0)
-        self._strayed[..., rows] = np.maximum(self._strayed[..., rows], strayed)
-        return self._strayed[..., rows].sum(axis=0)
-
-    def _to_and_fro(self, stretch: Stretch, rows: Array, ways: Array) -> Array:
-        """How far it has gone both ways. While nothing else moves, no promise can force it there and back."""
-        answering = self._forced.stirred_at + stretch.excuse_ticks > stretch.first_tick
-        self._turned_at[..., answering], self._moved[..., answering] = np.inf, 0
-        turned_at = np.minimum(self._turned_at[..., rows], np.minimum.accumulate(ways))
-        self._turned_at[..., rows] = turned_at[-1]
-        self._moved[..., rows] = np.maximum(self._moved[..., rows], (ways - turned_at).max(axis=0))
-        return self._moved[..., rows].min(axis=0) * ~answering[rows]
-
     def _unsteady(self, stretch: Stretch, bare_pu: Array, rows: Array) -> Array:
         """Those of the rows whose weather has moved within the last minute, counted from its last disturbance."""
         if len(new := rows[self._ring_of[rows] < 0]):
             self._ring_of[new] = len(self._bare_pu) + np.arange(len(new))
-            self._bare_pu = np.concatenate([self._bare_pu, np.full((len(new), 2, _STEADY_S), np.nan, np.float32)])
-        slot, own_pu = stretch.first_tick // TICKS_PER_S % _STEADY_S, bare_pu[:, rows]
-        ring = self._bare_pu[self._ring_of[rows]]
-        ring[self._steady_since[rows] >= stretch.first_tick] = np.nan
-        if stretch.first_tick % TICKS_PER_S == 0:
-            ring[..., slot] = np.nan
-        ring[:, 0, slot] = np.fmin(ring[:, 0, slot], own_pu.min(axis=0))
-        ring[:, 1, slot] = np.fmax(ring[:, 1, slot], own_pu.max(axis=0))
-        self._bare_pu[self._ring_of[rows]] = ring
-        moved_pu = np.fmax.reduce(ring[:, 1], axis=1) - np.fmin.reduce(ring[:, 0], axis=1)
-        stepped_pu = abs(self._last_bare_pu[rows] - own_pu[0])
-        return rows[np.fmax(moved_pu, stepped_pu) >= STEADY_PU]
+            nothing = np.full((len(new), 2, _STEADY_S), np.inf * _WAYS[:, 0], np.float32)
+            self._bare_pu = np.concatenate([self._bare_pu, nothing])
+        least_pu, most_pu, moved_pu = reals(bare_pu.min(axis=0), bare_pu.max(axis=0), np.zeros(len(rows)))
+        own = self._bare_pu, self._ring_of, self._steady_since
+        _note_weather(*own, rows, stretch.first_tick, least_pu, most_pu, moved_pu)
+        return rows[np.fmax(moved_pu, abs(self._last_bare_pu - bare_pu[0])[rows]) >= STEADY_PU]
 
     def _drifting(self, stretch: Stretch, bare_pu: Array) -> Array:
         """For each device, whether its weather is on its way to move too far within the minute."""
@@ -212,11 +228,44 @@ def _least_kw(stretch: Stretch) -> Array:
 
 def _ratios(stretch: Stretch) -> Array:
     """(ticks, 2, devices): the ratio by kvar and reserve, and by a battery's kW. Both are smooth off the table too."""
-    table, kw = stretch.outputs.table, stretch.outputs.kw[1]
-    head_kw = np.where(kw > 0, table.inject_kw, table.absorb_kw)
-    limit_kw = np.where(kw > 0, table.inject_limit_kw, table.absorb_limit_kw)
-    least_kw = _least_kw(stretch)
-    within_kw = np.clip(kw, -head_kw, head_kw)
-    reserve = (kw - within_kw) / np.maximum(limit_kw - head_kw, least_kw)
-    by_kvar = stretch.block.q_kvar / np.maximum(table.kvar, np.float32(1e-6))
-    return np.stack([by_kvar + reserve, within_kw / np.maximum(head_kw, least_kw)], axis=1)
+    outputs, ratios = stretch.outputs, np.empty((len(stretch), 2, len(stretch.plant.kind)), np.float32)
+    _fill_ratios(
+        outputs.table.corners, outputs.table.kvar, _least_kw(stretch), outputs.kw[1], stretch.block.q_kvar, ratios
+    )
+    return ratios
+
+
+@kernel
+def _fill_ratios(table: Corners, full_kvar: Reals, least_kw: Reals, kws: Reals, kvar: Reals, ratios: _Cubes) -> None:
+    for at in range(len(ratios)):
+        full, least = full_kvar[min(at, len(full_kvar) - 1)], least_kw[min(at, len(least_kw) - 1)]
+        for d in range(len(full)):
+            head_kw, limit_kw = table.on_side_of(at, d, kws[at, d])
+            within_kw = clip(kws[at, d], -head_kw, head_kw)
+            reserve = (kws[at, d] - within_kw) / maximum(limit_kw - head_kw, least[d])
+            ratios[at, 0, d] = kvar[at, d] / maximum(full[d], 1e-6) + reserve
+            ratios[at, 1, d] = within_kw / maximum(head_kw, least[d])
+
+
+@kernel
+def _note_weather(
+    rings_pu: _Cubes,
+    ring_of: Indices,
+    steady_since: Indices,
+    rows: Indices,
+    tick: int,
+    least_pu: Floats,
+    most_pu: Floats,
+    moved_pu: Floats,
+) -> None:
+    slot = tick // TICKS_PER_S % _STEADY_S
+    for column, d in enumerate(rows):
+        least, most, lowest, highest = rings_pu[ring_of[d], 0], rings_pu[ring_of[d], 1], least_pu[d], most_pu[d]
+        if steady_since[d] >= tick:
+            least[:], most[:] = np.inf, -np.inf
+        if tick % TICKS_PER_S:
+            lowest, highest = min(least[slot], lowest), max(most[slot], highest)
+        least[slot], most[slot] = lowest, highest
+        for second in range(_STEADY_S):
+            lowest, highest = min(lowest, least[second]), max(highest, most[second])
+        moved_pu[column] = highest - lowest

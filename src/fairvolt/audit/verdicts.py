@@ -55,10 +55,10 @@ class Judge:
         if held is None:
             return [(case, self._verdict(case, buses, precision))]
         is_held, found = held.side[case.buses] == case.side, []
-        if is_held.any():
-            part = replace(case, buses=case.buses[is_held])
+        if count := np.count_nonzero(is_held):
+            part = case if count == len(is_held) else replace(case, buses=case.buses[is_held])
             found.append((part, self._held.verdict(part, held)))
-        if not is_held.all():
+        if count < len(is_held):
             part = replace(case, buses=case.buses[~is_held])
             # One that is held only without control, and is now in band, still limits what the group may do.
             judged = buses[(held.side[buses] == 0) | (held.side[buses] != self._plant.side_of(case.v_pu[buses]))]

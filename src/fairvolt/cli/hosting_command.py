@@ -5,6 +5,7 @@ import sys
 from pathlib import Path
 
 from fairvolt.cli.process_options import add_study_options, chosen_scenario
+from fairvolt.memory import keep_heap_on_huge_pages, rare_collections
 
 
 def configure(parser: argparse.ArgumentParser) -> None:
@@ -21,6 +22,7 @@ def configure(parser: argparse.ArgumentParser) -> None:
     add("--master", type=Path, metavar="FILE", help="the feeder's OpenDSS master file, if it has moved")
 
 
+@rare_collections()
 def main(args: argparse.Namespace) -> int:
     from fairvolt import files
     from fairvolt.launch.hosting.limits import Limits
@@ -29,6 +31,8 @@ def main(args: argparse.Namespace) -> int:
     from fairvolt.launch.hosting.table import leading, table_text
 
     limits = Limits(args.curtailed, args.loading, args.customer_loss, args.time_out_s, args.peak_pu)
+    if args.owns_process:
+        keep_heap_on_huge_pages()
     scenario, rules = chosen_scenario(args), args.rules or USUAL_RULES
     with files.Claim(args.out, FILES) as claim:
         print("Simulating about 20 sizes for each row and case, each until it has settled...", file=sys.stderr)

@@ -1,9 +1,9 @@
 """The first beacons on a shared channel: two connected dominating sets, which share as few radios as they can."""
 
 import numpy as np
+import scipy
 import scipy.sparse as sp
 from scipy.sparse.csgraph import connected_components
-from scipy.spatial import KDTree
 
 from fairvolt import chance
 from fairvolt.array_types import Int32s
@@ -62,7 +62,9 @@ def _in_earshot(scenario: Scenario, range_m: float, lane_row: Array, lane_zone: 
     """Joins the lanes of one zone that lie so near each other."""
     lanes = np.flatnonzero((has_radio(scenario) & (scenario.devices.kind != STEPPER))[lane_row])
     places_m = np.c_[scenario.device_places_m[lane_row], 2.0 * range_m * lane_zone][lanes]
-    return simple_graph(lanes[KDTree(places_m).query_pairs(range_m, output_type="ndarray")], len(lane_row))
+    return simple_graph(
+        lanes[scipy.spatial.KDTree(places_m).query_pairs(range_m, output_type="ndarray")], len(lane_row)
+    )
 
 
 def _backbones(links: sp.csr_array, sure: sp.csr_array, present: Array, steady: Array, ids: Array) -> Array:

@@ -3,7 +3,7 @@
 from dataclasses import replace
 
 import numpy as np
-from scipy.spatial import KDTree
+import scipy
 
 from fairvolt import chance
 from fairvolt.scenario.model import Scenario
@@ -43,7 +43,7 @@ def with_wrong_phases(scenario: Scenario, share: float) -> Scenario:
         others = np.unique(devices.bus[buses.feeder[devices.bus] != feeder])
         moved = chosen & (buses.feeder[devices.bus] == feeder)
         if len(others):
-            bus[moved] = others[KDTree(places[others]).query(places[devices.bus[moved]])[1]]
+            bus[moved] = others[scipy.spatial.KDTree(places[others]).query(places[devices.bus[moved]])[1]]
     newly_wrong = (bus != devices.bus) & (devices.recorded_bus < 0)
     recorded_bus = np.where(newly_wrong, devices.bus, devices.recorded_bus)
     return replace(scenario, devices=replace(devices, bus=bus, recorded_bus=recorded_bus))

@@ -7,7 +7,7 @@ Call `deliver` each tick, and `arrive` whenever traffic comes, this host's own t
 import zlib
 from collections import Counter, defaultdict
 from collections.abc import Iterable, Sequence
-from typing import NamedTuple
+from typing import Any, NamedTuple
 
 import numpy as np
 
@@ -58,7 +58,6 @@ class Medium:
         self.log.size_bytes = framing.size_bytes
         self._radio, self._seed, self._frame_type = radio, seed, frame_type
         self._raw_type = np.dtype((np.void, frame_type.itemsize))  # NumPy copies these whole, not field by field
-        self._no_frames = np.empty(0, self._raw_type)
         self._tick: int | None = None
         self._waiting: dict[int, tuple[list[Array], list[Mail]]] = defaultdict(_nothing_waiting)
         self._flights: dict[int, list[Flight]] = defaultdict(list)
@@ -98,7 +97,7 @@ class Medium:
             waiting_frames, waiting_mail = self._waiting[int(sent_tick)]
             waiting_mail += letters
             if len(frames):
-                waiting_frames.append(frames.view(self._raw_type))
+                waiting_frames.append(np.ascontiguousarray(frames.view(self._raw_type)))
 
     def deliver(self, tick: int, listening: Array) -> Delivery:
         """All that is due by this tick, once. A row that is not listening loses its share."""
@@ -109,7 +108,8 @@ class Medium:
         count = sum([len(flight.copies) for flight in flights])
         self._flight_count -= count
         rows, index, heard = np.empty(count, np.intp), np.empty(count, np.intp), 0
-        sent, sent_count = [self._no_frames], 0
+        sent: list[Any] = []
+        sent_count = 0
         mail: list[tuple[int, Mail]] = []
         for copies, cargo in flights:
             if isinstance(cargo, list):
@@ -125,7 +125,8 @@ class Medium:
             sent.append(cargo)
             sent_count += len(cargo)
         self.log.hear(hearing)
-        return Delivery(rows[:heard], np.concatenate(sent).view(self._frame_type), index[:heard], sorted(mail), hearing)
+        frames = np.frombuffer(bytearray().join(sent), self._frame_type)  # NumPy is slow to join a type of our own
+        return Delivery(rows[:heard], frames, index[:heard], sorted(mail), hearing)
 
     def _connect(self, ids: Array, neighbors: Array, events: Iterable[RadioEvent]) -> None:
         self._ids = ids

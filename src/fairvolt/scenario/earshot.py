@@ -3,7 +3,7 @@
 from dataclasses import replace
 
 import numpy as np
-from scipy.spatial import KDTree
+import scipy
 
 from fairvolt.array_types import Int32s
 from fairvolt.compiled import Doubles, kernel
@@ -25,7 +25,7 @@ def with_channel(scenario: Scenario, name: str | None) -> Scenario:
         raise InputError(f"channel: must be one of none, {', '.join(CHANNELS)}, not {name!r}")
     scenario = replace(scenario, radio=replace(scenario.radio, channel="" if name == "none" else name))
     if channel := scenario.radio.shared:
-        tree = KDTree(scenario.device_places_m)
+        tree = scipy.spatial.KDTree(scenario.device_places_m)
         if tree.count_neighbors(tree, channel.range_m) - tree.n > 2 * MAX_PAIRS_IN_RANGE:
             raise InputError(
                 f"{scenario.name}, channel: more than the limit of {MAX_PAIRS_IN_RANGE:,} pairs of radios lie within "
@@ -40,7 +40,7 @@ def has_radio(scenario: Scenario) -> Array:
 
 def pairs_in_range(scenario: Scenario, range_m: float) -> Array:
     """Rows of devices, each pair once."""
-    return KDTree(scenario.device_places_m).query_pairs(range_m, output_type="ndarray")
+    return scipy.spatial.KDTree(scenario.device_places_m).query_pairs(range_m, output_type="ndarray")
 
 
 class Earshot:
@@ -72,7 +72,7 @@ def ids_in_reach(scenario: Scenario, rows: Array) -> Array:
     if not (channel := scenario.radio.shared):
         return scenario.devices.id[:0]
     places_m = scenario.device_places_m
-    away_m, _ = KDTree(places_m[rows]).query(places_m, distance_upper_bound=channel.reach_m + 1)
+    away_m, _ = scipy.spatial.KDTree(places_m[rows]).query(places_m, distance_upper_bound=channel.reach_m + 1)
     return scenario.devices.id[np.isfinite(away_m)]
 
 
@@ -87,6 +87,6 @@ def sources_in_reach(scenario: Scenario, source: Array) -> Array:
     peopled = np.isin(source, source[scenario.devices.bus])
     squares = np.c_[buses.x_m // side_m, buses.y_m // side_m, source][peopled]
     squares = np.unique(squares[np.diff(squares, axis=0, prepend=np.inf).any(axis=1)], axis=0)
-    near = KDTree(squares[:, :2]).query_pairs(_SQUARES_IN_REACH + np.sqrt(2), output_type="ndarray")
+    near = scipy.spatial.KDTree(squares[:, :2]).query_pairs(_SQUARES_IN_REACH + np.sqrt(2), output_type="ndarray")
     pairs = squares[:, 2].astype(int)[near]
     return pairs[pairs[:, 0] != pairs[:, 1]]

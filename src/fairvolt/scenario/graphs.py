@@ -3,9 +3,9 @@
 from itertools import combinations
 
 import numpy as np
+import scipy
 from scipy.sparse import coo_array, csr_array
 from scipy.sparse.csgraph import connected_components, dijkstra, minimum_spanning_tree
-from scipy.spatial import Delaunay, KDTree
 
 from fairvolt import chance
 from fairvolt.array_types import GivenIndices, Int32s
@@ -96,7 +96,7 @@ def untied(points: Array) -> Array:
 def nearest_pairs(points: Array, neighbors: int) -> Array:
     size, apart = len(points), untied(points)
     count = min(neighbors, size - 1)
-    nearest = KDTree(apart).query(apart, k=count + 1)[1].reshape(size, -1)[:, 1:]
+    nearest = scipy.spatial.KDTree(apart).query(apart, k=count + 1)[1].reshape(size, -1)[:, 1:]
     return np.column_stack([np.repeat(np.arange(size), count), nearest.ravel()])
 
 
@@ -108,7 +108,7 @@ def spanning_candidates(points: Array) -> Array:
     if len(spots) < 5:
         pairs = np.array(list(combinations(range(len(spots)), 2)), int).reshape(-1, 2)
     else:
-        pairs = Delaunay(spots, qhull_options="QJ Qbb").simplices[:, [0, 1, 1, 2, 2, 0]].reshape(-1, 2)
+        pairs = scipy.spatial.Delaunay(spots, qhull_options="QJ Qbb").simplices[:, [0, 1, 1, 2, 2, 0]].reshape(-1, 2)
     return np.concatenate([chain, first[pairs]])
 
 

@@ -4,8 +4,8 @@ from collections.abc import Callable, Iterable
 from dataclasses import replace
 
 import numpy as np
+import scipy
 from scipy.sparse.csgraph import dijkstra
-from scipy.spatial import KDTree
 
 from fairvolt.scenario.graphs import (
     bridges,
@@ -46,7 +46,7 @@ def long_range_links(buses: Buses, devices: Devices, range_m: float, rng: np.ran
 
 
 def _drawn_in_range(points: Array, range_m: float, picks: int, rng: np.random.Generator) -> Array:
-    tree = KDTree(points)
+    tree = scipy.spatial.KDTree(points)
     reached = (tree.query_ball_point(point, range_m, return_sorted=True) for point in points)
     picked = [np.take(near, rng.integers(len(near), size=picks)) for near in reached]
     return np.column_stack([np.repeat(np.arange(len(points)), picks), np.concatenate(picked)])

@@ -4,7 +4,7 @@ from dataclasses import replace
 from typing import Any
 
 import numpy as np
-from scipy.spatial import KDTree
+import scipy
 
 from fairvolt.scenario.events import with_events
 from fairvolt.scenario.generate import PRIMARY_KV, TRUNK_OHM_KM, Feeder, lay_out, share_out, thinness
@@ -124,7 +124,7 @@ def _with_outages(world: Scenario, feeders: list[Feeder], rng: np.random.Generat
 
 def _nearest_pair(world: Scenario, some: Array, others: Array) -> tuple[float, int, int]:
     places_m = [np.c_[world.buses.x_m[each], world.buses.y_m[each]] for each in (some, others)]
-    apart_m, nearest = KDTree(places_m[0]).query(places_m[1])
+    apart_m, nearest = scipy.spatial.KDTree(places_m[0]).query(places_m[1])
     return apart_m.min(), some[nearest[apart_m.argmin()]], others[apart_m.argmin()]
 
 
