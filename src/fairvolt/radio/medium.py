@@ -78,7 +78,8 @@ class Medium:
         old_names = self._fates.names
         self._connect(ids, neighbors, self._fates.states.events)
         self.log = self.log.relinked(ids, neighbors)
-        self._follow_links(np.isin(old_names, self._fates.names), self._fates.names.searchsorted(old_names))
+        moved, ends = (self._fates.names.searchsorted(old_names, side) for side in ("left", "right"))
+        self._follow_links(ends > moved, moved)
 
     def arrive(self, sent_tick: int, frames: Array, mail: Sequence[Mail] = ()) -> None:
         """Take traffic from any host. `frames` must not be written to afterwards."""
