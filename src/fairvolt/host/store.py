@@ -4,6 +4,7 @@ import zlib
 from abc import ABC, abstractmethod
 from collections import deque
 from collections.abc import Iterable, Sequence
+from functools import lru_cache
 
 from fairvolt.control.registry.records import Entry
 from fairvolt.units import TICKS_PER_S
@@ -11,6 +12,12 @@ from fairvolt.units import TICKS_PER_S
 OLD_DISK_TICKS = 30 * TICKS_PER_S
 
 Written = tuple[Entry, bool]  # and whether it was synced
+
+
+@lru_cache(2048)
+def _shared(device: int, version: int, body: bytes | None) -> tuple[tuple[int, int], bytes | None]:
+    """Many controllers of a host store a record within a second or two. They then hold the same objects."""
+    return (device, version), body
 
 
 class Disk(ABC):
@@ -22,7 +29,7 @@ class Disk(ABC):
         self._undo: deque[tuple[int, Entry]] = deque()  # what each recent write replaced
         self._blank = blank
         self._wiped: dict[int, bool] = {}
-        for entry in stored:
+        for entry in sorted(stored, key=lambda entry: entry[1:3]):
             self._apply(entry)
 
     @abstractmethod
@@ -40,8 +47,10 @@ class Disk(ABC):
         """The image of these holders has been put back or erased."""
 
     def poll(self, tick: int) -> list[Written]:
-        finished = self._finished(tick)
-        for entry, synced in finished:
+        finished = []
+        for entry, synced in self._finished(tick):
+            key, body = _shared(*entry[1:])
+            finished.append((Entry(entry.holder, *key, body), synced))
             if synced:
                 self._land(tick, entry)
             else:
@@ -88,9 +97,10 @@ class Disk(ABC):
     def _apply(self, entry: Entry) -> Entry:
         """Returns what it replaced."""
         held = self._image.setdefault(entry.holder, {})
-        replaced = held.pop((entry.device, entry.version), None)
-        if entry.body is not None:
-            held[entry.device, entry.version] = entry.body
+        key, body = _shared(*entry[1:])
+        replaced = held.pop(key, None)
+        if body is not None:
+            held[key] = body
         return entry._replace(body=replaced)
 
 

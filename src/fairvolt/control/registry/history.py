@@ -4,13 +4,37 @@ A record that has 63 or 64 hashes since the previous page is a page: it is never
 So the pages are copied like any record, and a controller that lacks one asks for it like any record.
 """
 
+from array import array
+from bisect import bisect_left
 from itertools import chain
 
-from fairvolt.control.registry.records import ID_BYTES, NEW_ENGAGEMENT, PAGES_LIMIT, Record, Request
+import numpy as np
+
+from fairvolt.control.registry.records import HASH_BYTES, ID_BYTES, NEW_ENGAGEMENT, PAGES_LIMIT, Record, Request
 from fairvolt.control.registry.replication import OwnerContext, Search
 from fairvolt.control.registry.transport import Message
 
 _SEARCH_TICKS = 100
+
+
+class _Hashes:
+    """Those of pages are sorted numbers, since there may be 32,768 for each device."""
+
+    def __init__(self) -> None:
+        self.latest: tuple[bytes, ...] = ()  # of the record in force
+        self._paged = array("Q")
+
+    def add_paged(self, joined: bytes) -> None:
+        both = np.concatenate([np.frombuffer(self._paged, np.uint64), np.frombuffer(joined, ">u8")])
+        self._paged = array("Q", np.sort(both).tobytes())
+
+    def __contains__(self, beginning: object) -> bool:
+        assert isinstance(beginning, bytes)
+        at = bisect_left(self._paged, int.from_bytes(beginning.ljust(HASH_BYTES, b"\0")))
+        if at < len(self._paged) and self._paged[at].to_bytes(HASH_BYTES).startswith(beginning):
+            return True
+        is_whole = len(beginning) == HASH_BYTES
+        return beginning in (self.latest if is_whole else [known[: len(beginning)] for known in self.latest])
 
 
 class History:
@@ -20,19 +44,16 @@ class History:
         self.reseeded_at = 0  # those up to this one were given up by an operator
         self._context = context
         self.pages: list[int] = []  # versions, newest first
-        self._hashes: set[bytes] = set()  # of the pages, and of the record in force
-        self._old_ids: set[bytes] = set()  # how they begin, which before format 4 was the hash of the id
+        self._hashes = _Hashes()
         self._followed: Record | None = None
         self._newest: tuple[int, int] | None = None
 
     def follow(self, record: Record) -> None:
         """`record` is in force. Read whatever pages it points to."""
         if self._newest != (newest := (record.previous_page, record.forgot_up_to)):
-            self._newest, self._followed, self._hashes, self._old_ids, self.pages = newest, None, set(), set(), []
+            self._newest, self._hashes, self.pages = newest, _Hashes(), []
             self._read_from(record)
-        if record is not self._followed:
-            self._remember(record)
-            self._followed = record
+        self._followed, self._hashes.latest = record, record.request_hashes
 
     def search_again(self) -> None:
         if self.unknown_up_to and not self.search:
@@ -53,7 +74,8 @@ class History:
         return False
 
     def knows_id(self, request: Request) -> bool:
-        return request.hash[:ID_BYTES] in self._old_ids or not self._hashes.isdisjoint(request.hashes_of_id)
+        """Before format 4, a request's hash began with that of its id."""
+        return any(each in self._hashes for each in (request.hash[:ID_BYTES], *request.hashes_of_id))
 
     def hear(self, found: Message) -> None:
         if self.search:
@@ -67,26 +89,24 @@ class History:
             if search.age_ticks > _SEARCH_TICKS and search.denied:
                 self.search = None
         elif self._context.save(page, committed=0):
-            self._add(page)
+            self._add([page])
             self._read_from(page)
 
     def _read_from(self, record: Record) -> None:
-        self.search = None
-        while record.previous_page and not record.reseeded and len(self.pages) < PAGES_LIMIT:
+        self.search, found = None, list[Record]()
+        while record.previous_page and not record.reseeded and len(self.pages) + len(found) < PAGES_LIMIT:
             if not (page := self._stored(record.previous_page)):
                 self.search = Search(self._context, record.previous_page, urgent=False)
                 break
-            self._add(record := page)
+            found.append(record := page)
+        if found:
+            self._add(found)
         lacking = record.previous_page or record.forgot_up_to
         self.unknown_up_to, self.reseeded_at = (0, lacking) if record.reseeded else (lacking, 0)
 
-    def _add(self, page: Record) -> None:
-        self.pages.append(page.version)
-        self._remember(page)
-
-    def _remember(self, record: Record) -> None:
-        self._hashes.update(record.request_hashes)
-        self._old_ids.update(known[:ID_BYTES] for known in record.request_hashes)
+    def _add(self, pages: list[Record]) -> None:
+        self.pages += [page.version for page in pages]
+        self._hashes.add_paged(b"".join(chain.from_iterable(page.request_hashes for page in pages)))
 
     def _stored(self, version: int) -> Record | None:
         return self._context.stored(version)

@@ -37,9 +37,9 @@ _ENROLLED, _ABSENT, _RESEEDED = 1, 2, 4  # bits of one byte
 _PAGE_FILL = REMEMBERED_REQUESTS - 1  # from here on, the next request's hashes might not fit
 _ENGAGEMENT = struct.Struct("<?BH")  # after `asked_by` and the note, with their lengths
 _CHECK = struct.Struct("<I")
-_HASH_BYTES = 8
+HASH_BYTES = 8
 _SUMMARY_HASHES = 4
-RECORD_LIMIT_BYTES = _FIELDS[RECORD_FORMAT].size + REMEMBERED_REQUESTS * _HASH_BYTES + _CHECK.size
+RECORD_LIMIT_BYTES = _FIELDS[RECORD_FORMAT].size + REMEMBERED_REQUESTS * HASH_BYTES + _CHECK.size
 
 Kind = Literal["enroll", "retire", "capacity"]
 EngagementKind = Literal["engage", "release", "note"]  # only agents take these
@@ -64,7 +64,7 @@ class Request:
     def hash(self) -> bytes:
         """Its name in an engagement, and all that formats before 4 remembered: its id, and 16 bits of what it asks."""
         asks = repr((self.kind, self.scale, self.kva))
-        return _digest(self.id, ID_BYTES) + _digest(asks, _HASH_BYTES - ID_BYTES)
+        return _digest(self.id, ID_BYTES) + _digest(asks, HASH_BYTES - ID_BYTES)
 
     @cached_property
     def hashes(self) -> tuple[bytes, ...]:
@@ -150,7 +150,7 @@ class Record(NamedTuple):
         if not fields or len(content) < fields.size or check != _check(device, version, content):
             return None
         known, engagement = _parts(content)
-        hashes = tuple(known[at : at + _HASH_BYTES] for at in range(0, len(known), _HASH_BYTES))
+        hashes = tuple(known[at : at + HASH_BYTES] for at in range(0, len(known), HASH_BYTES))
         form, scale, state, anchor_soc, *paging = fields.unpack_from(content)
         page_fill, previous_page = paging or (len(hashes), 0)
         enrolled, absent, reseeded = bool(state & _ENROLLED), bool(state & _ABSENT), bool(state & _RESEEDED)
@@ -237,8 +237,8 @@ def completed(device: int, version: int, summary: bytes, earlier: Iterable[bytes
     for body in earlier:
         known, engagement = _parts(body[: -_CHECK.size])
         tail = engagement.encode() if engagement else b""
-        for repeated in range(0, len(latest) + 1, _HASH_BYTES):
-            content = head + (known + latest[repeated:])[-REMEMBERED_REQUESTS * _HASH_BYTES :] + tail
+        for repeated in range(0, len(latest) + 1, HASH_BYTES):
+            content = head + (known + latest[repeated:])[-REMEMBERED_REQUESTS * HASH_BYTES :] + tail
             if known.endswith(latest[:repeated]) and _check(device, version, content) == check:
                 return content + check
     return None
@@ -257,11 +257,11 @@ def _parts(content: bytes) -> tuple[bytes, Engagement | None]:
 
 def _page_fill(body: bytes) -> int:
     fields = _FIELDS[body[0]]
-    return fields.unpack_from(body)[4] if body[0] > 1 else (len(body) - fields.size) // _HASH_BYTES
+    return fields.unpack_from(body)[4] if body[0] > 1 else (len(body) - fields.size) // HASH_BYTES
 
 
 def _hash_of(*fields: object) -> bytes:
-    return _digest(repr(fields), _HASH_BYTES)
+    return _digest(repr(fields), HASH_BYTES)
 
 
 def _digest(text: str, size: int) -> bytes:

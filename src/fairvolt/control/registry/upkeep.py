@@ -8,6 +8,7 @@ from fairvolt.control.registry.transport import Message
 
 _CHECK_TICKS = 115
 _PAGES_GAP_TICKS = 300  # a device that is changed often is checked often, but its pages stay as they are
+_PAGES_PER_GAP = 2  # more pages make the gap longer, so that years of changes add no traffic
 _PAGES_AT_ONCE = 8  # over the hosts' network
 
 
@@ -36,7 +37,8 @@ class Upkeep:
             self._record = Replication(self._context, record, record.version, urgent)
 
     def check_pages(self, tick: int) -> None:
-        if self.pages_in_doubt or (tick - self._began_tick >= _PAGES_GAP_TICKS and not self._pages_left):
+        gap_ticks = _PAGES_GAP_TICKS * max(len(self._checked) / _PAGES_PER_GAP, 1)
+        if self.pages_in_doubt or (tick - self._began_tick >= gap_ticks and not self._pages_left):
             self._checked, self._began_tick, self.pages_in_doubt = set(), tick, False
 
     def drop_record(self) -> None:
