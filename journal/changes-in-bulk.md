@@ -84,4 +84,4 @@ Repeating the 26 brought each device to exactly its number of requests, and no a
 Lines are synced, and then a seal over the whole file. So a power cut leaves lines with no seal, which were never acknowledged, and a wrong seal still means damage.
 With one sync, a power cut could have written a seal before its lines on every disk at once, and all would have been set aside.
 A last seal that is damaged beyond recognition looks like an old disk, which the protocol allows for. It is logged as `unsealed_end`.
-The checksum leaves out line breaks, so one more or less gave lines that were never written. A seal now has the size too. A file of format 1 or 2 is open to that until it is next saved.
+The checksum leaves out line breaks, so one more or less gave lines that were never written. A seal now has the size too. A file of format 1 or 2 has no size, so its lines must have the shapes that were written then.

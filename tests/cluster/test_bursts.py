@@ -7,6 +7,7 @@ import subprocess
 import threading
 import time
 import weakref
+import zlib
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import closing
 from dataclasses import fields, replace
@@ -199,6 +200,18 @@ def test_a_ledger_of_an_earlier_format_goes_on(tmp_path, earlier):
     (path := tmp_path / "joins").write_bytes(b'one\n{"format": %d, "crc32": 2053932785}\n' % earlier)
     list(appended(path, b"two", b"three"))
     assert read_ledger(path) == [b"one", b"two", b"three"]
+
+
+@pytest.mark.parametrize("earlier", [1, 2])
+@pytest.mark.parametrize("lines", [[b"1200"], [b"0 3004", b"12 17"], [b'{"start":"ab"}', b'{"id":7,"of":{"a":1}}']])
+def test_a_line_break_more_or_less_shows_in_an_earlier_format_too(tmp_path, earlier, lines):
+    seal = b'{"format": %d, "crc32": %d}' % (earlier, zlib.crc32(b"".join(lines)))
+    (path := tmp_path / "ledger").write_bytes(sound := b"\n".join([*lines, seal, b""]))
+    assert read_ledger(path) == lines
+    for at in range(len(sound)):
+        for damaged in (sound[:at] + b"\n" + sound[at:], sound[:at] + sound[at + 1 :]):
+            path.write_bytes(damaged)
+            assert read_ledger(path) in ([], lines)
 
 
 class SlowAndQuick:

@@ -3,6 +3,7 @@
 Each says how many lines it holds, with a checksum of them all. Whoever has those and more sends the rest.
 """
 
+import json
 import re
 import threading
 import zlib
@@ -207,7 +208,18 @@ def read_ledger(path: Path) -> list[bytes]:
 
 def _vouches(seal: re.Match[bytes], lines: list[bytes]) -> bool:
     found, check, size_bytes = map(int, seal.groups(seal.start()))
-    return size_bytes == seal.start() and check == zlib.crc32(b"".join(lines), _first_check(found))
+    has_its_breaks = size_bytes == seal.start() and (found not in (1, 2) or _are_whole(lines))
+    return has_its_breaks and check == zlib.crc32(b"".join(lines), _first_check(found))
+
+
+def _are_whole(lines: list[bytes]) -> bool:
+    """Seals had no size while a ledger held one word, pairs of numbers, or JSON objects."""
+    if re.fullmatch(rb"\w+\n|(\d+ \d+\n)*", b"\n".join([*lines, b""])):
+        return True
+    try:
+        return all(isinstance(json.loads(line), dict) for line in lines)
+    except ValueError:
+        return False
 
 
 def write_numbers(path: Path, by_process: Mapping[int, int]) -> None:
