@@ -10,7 +10,7 @@ import time
 from collections.abc import Iterable, Iterator
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import closing
-from functools import lru_cache
+from functools import lru_cache, partial
 from http import HTTPStatus
 from pathlib import Path
 
@@ -80,14 +80,15 @@ class Holdings:
         self._folder, self._index, self._changeover = folder, index, changeover
         self._moves = None if self._is_over else folder.moves()
         self._lacking: set[int] = set()
-        self._closed = threading.Event()
+        self._closed, self._is_refused = threading.Event(), False
         if self._moves:
             self._hosts = (addresses := folder.addresses()).hosts
             self._due_to, self._reading = lru_cache(_AT_ONCE)(self._listed), secrets.token_hex(8)
             self._has_read = threading.Event()
             address = own_address((listen or self._hosts[index][0], self._hosts[index][1]))
+            self._access_by = partial(machines_access, folder, addresses)
             with folder.keyring("host", index, changeover.data) as keyring:
-                self._access = machines_access(folder, addresses, keyring)
+                self._access = self._access_by(keyring)
                 with listening(address):
                     server = JsonServer(address, keyring or folder.token(), self._route_at_first)
                 with closing(server):
@@ -163,9 +164,14 @@ class Holdings:
 
     def _page(self, source: int, first: int) -> Json:
         path = f"{_PATH}/{self._changeover.taken_up.placement}/{self._index}/{first}"
-        return call(self._hosts[source], self._access, path, None, _TIMEOUT_S)[1]
+        code, page = call(self._hosts[source], self._access, path, None, _TIMEOUT_S)
+        self._is_refused |= code == HTTPStatus.UNAUTHORIZED
+        return page
 
     def _watch_for_sources(self) -> None:
         while not self._closed.wait(1) and not self._is_over:
+            if self._is_refused:  # the running host may have saved a later credential
+                with self._folder.keyring("host", self._index, self._changeover.data) as keyring:
+                    self._access, self._is_refused = self._access_by(keyring), False
             if any("status" not in self._page(source, 0) for source in self._lacking) and not self._closed.is_set():
                 self._changeover.begin_again()

@@ -7,7 +7,7 @@ from concurrent.futures import ThreadPoolExecutor
 
 from fairvolt import files
 from fairvolt.host.access import persons_access
-from fairvolt.host.api_client import call
+from fairvolt.host.api_client import Access, call
 from fairvolt.host.changeover import HANDOVER_PATH
 from fairvolt.operator.client import CONCURRENT_REQUESTS
 from fairvolt.operator.log import Json
@@ -24,9 +24,9 @@ class Unfinished(Exception):
 
 
 class Handover:
-    def __init__(self, folder: ClusterFolder) -> None:
+    def __init__(self, folder: ClusterFolder, access: Access | None = None) -> None:
         self._folder, addresses = folder, folder.addresses()
-        self._access = persons_access(folder, addresses)
+        self._access = access or persons_access(folder, addresses)
         self._following = folder.following()
         self.plan = (self._following or folder).plan()
         moves = self._following.moves() if self._following else None
@@ -44,7 +44,7 @@ class Handover:
     def carry_out(self, deadline_s: float) -> None:
         placement = self.plan["placement"]
         if not self.is_finished():
-            self._until(deadline_s, self._everyone, {"get_ready": True}, self._why_not_ready)
+            self._until(deadline_s, self._everyone, {"get_ready": True}, self._why_not_ready, self._switch_folder)
             self._ask(self._everyone, {"move_to": placement})
             self._until(deadline_s, self._staying, {"move_to": placement}, self._why_not_moved, self._switch_folder)
         if self._following:

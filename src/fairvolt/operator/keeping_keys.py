@@ -18,6 +18,7 @@ from fairvolt.keys.machine import Machine
 from fairvolt.keys.revocations import FIRST_SERIAL, MOST_EXCEPTIONS, Revocations, revocations_in, signed_list
 from fairvolt.keys.store import USUAL_TOKENS, token_in
 from fairvolt.operator.client import CONCURRENT_REQUESTS
+from fairvolt.operator.handover import Handover
 from fairvolt.operator.log import Json
 from fairvolt.wire.folder import ClusterFolder
 
@@ -55,6 +56,8 @@ class KeyKeeper:
         self._gone = {
             each for each in self.machines if each.number in drained and self.states[each]["status"] != "heard"
         }
+        if self._gone and not (handover := Handover(folder, self._access)).is_finished():
+            self._gone = {each for each in self._gone if each.number not in handover.drained}  # others fetch from them
         self._known = {*(each.number for each in self.machines), *(each["id"] for each in bases.values())}
         self._revoked: dict[int, int] = {}  # by this command, and with which version at first
         self._catch_up()
