@@ -7,7 +7,6 @@ from signal import SIGCONT, SIGSTOP
 
 import pytest
 from changing_fleet import cloudy_town, succeeds
-from known_faults import assert_mended, still_broken
 from real_cluster import fairvolt, logged, until
 from separate_machines import Machines
 
@@ -136,11 +135,63 @@ def test_a_drained_host_comes_back_after_a_rotation(fleet):
     until(lambda: not fleet.paused())
 
 
-@still_broken("only a running grid process can say what was installed, and at its end it exits")
-def test_a_cluster_that_has_ended_is_prepared_again(tmp_path):
-    with Machines(tmp_path, replace(with_events(TOWN, []), duration_s=1)) as fleet:
-        until(lambda: ("grid-0", 0) in fleet.exits)
-        write_scenario(TOWN, tmp_path / "tables")
-        done = fairvolt("prepare", tmp_path / "tables", "--out", fleet.cluster)
-    assert done.returncode == 0 or "must say what was installed" in done.stderr
-    assert_mended(done.returncode == 0, done.stderr)
+def test_keys_rotate_in_a_handover_while_the_host_that_is_drained_is_down(fleet):
+    fleet.prepare_again(TOWN, "--drain", 1, "--hosts", 3)
+    fleet.restart(*fleet.names)
+    fleet.run_until_ready("host-3")
+    fleet.stop("host-1", kills=True)
+    assert all(map(fleet.tell_to_move, (0, 2, 3)))
+    until(lambda: logged(fleet.log("host-3"), "stepping"))
+    assert fairvolt("handover", "--cluster", fleet.cluster, "--timeout", 0).returncode == 3
+    assert "keep their earlier keys: host-1" in fairvolt("rotate-keys", "--cluster", fleet.cluster).stdout
+
+    fleet.run("host-1", copies=False)
+    assert "Host 1," in fleet.ask("handover")
+    fleet.assert_nothing_lost()
+    until(lambda: fleet.paused() == PAUSED)
+
+
+def test_a_new_host_that_is_revoked_in_a_handover_is_as_a_dead_one(fleet):
+    fleet.ask("set-capacity", *NAMES, "--scale", 0.5)
+    fleet.scales |= dict.fromkeys(NAMES, 0.5)
+    fleet.prepare_again(TOWN, "--hosts", 4)
+    fleet.restart(*fleet.names)
+    fleet.run_until_ready("host-3")
+    fleet.ask("revoke", "host-3")
+    assert all(map(fleet.tell_to_move, (0, 1, 2)))
+    until(lambda: logged(fleet.log("grid-0"), "placement_changed"))
+    early = fairvolt("handover", "--cluster", fleet.cluster, "--timeout", 0)
+    assert early.returncode == 3 and "host-3 there was revoked" in early.stderr
+    others = [name for name, host in ClusterFolder(fleet.cluster).following().placement().items() if host != 3]
+    fleet.ask("set-capacity", *others, "--scale", 0.5)
+    fleet.scales |= dict.fromkeys(others, 0.25)
+
+    fleet.ask("reissue", "host-3", "--send")
+    fleet.ask("handover")
+    fleet.assert_nothing_lost()
+    until(lambda: fleet.paused() == PAUSED)
+
+
+def test_a_cluster_that_has_ended_is_prepared_again(fleet):
+    """Its end even comes before a handover."""
+    fleet.ask("set-capacity", NAMES[0], "--scale", 0.5)
+    fleet.scales[NAMES[0]] = 0.5
+    end_s = fleet.statuses()[NAMES[0]]["tick"] // 10 + 12
+    fleet.prepare_again(replace(with_events(TOWN, []), duration_s=end_s), "--hosts", 4)
+    fleet.stop("grid-0")
+    fleet.run("grid-0")
+    until(lambda: ("grid-0", 0) in fleet.exits)
+    info = (fleet.records[-1] / "run.json").read_text()
+
+    for name in fleet.names:
+        fleet.stop(name)
+    fleet.start_missing()
+    until(lambda: logged(fleet.log("grid-0"), "has_ended"))
+    fleet.ask("handover")
+    fleet.prepare_again(TOWN)
+    fleet.restart(*fleet.names)
+    fleet.ask("handover")
+    fleet.install("installed-later", BUS)
+    fleet.assert_nothing_lost()
+    assert fleet.paused() == PAUSED
+    assert (fleet.records[-3] / "run.json").read_text() == info

@@ -72,7 +72,8 @@ class Edition:
             if "joins" not in answer:
                 raise (CutShort if closing else InputError)(
                     f"{self.folder.path}: holds a cluster, whose grid process {index} must say what was installed: "
-                    f"{answer['reason']}. Run it, and prepare again. For another cluster, choose another --out"
+                    f"{answer['reason']}. Start it and its hosts, even if it has ended, and prepare again. "
+                    "For another cluster, choose another --out"
                 )
             if answer["edition"] > self.plan["edition"] or answer["edition"] in self.plan["passed_over"]:
                 raise InputError(

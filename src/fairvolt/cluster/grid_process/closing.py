@@ -15,6 +15,10 @@ CLOSED = (
     "the cluster has been prepared again, and installations wait until it runs on that; see `fairvolt handover`. "
     "If that `prepare` was cut short or its folder was dropped, prepare again"
 )
+ENDED = (
+    "this cluster has run its scenario to the end, so this process only waits for `fairvolt prepare`. Give that the "
+    "same --out and a longer `duration_s` to go on with every change, or another --out for a new cluster"
+)
 
 _LINE = MARK + b'"closed","until_edition":'
 _PATIENCE_S = 1.5

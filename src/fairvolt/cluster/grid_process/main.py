@@ -15,6 +15,7 @@ import numpy as np
 
 from fairvolt.cluster.children import start_helper
 from fairvolt.cluster.grid_process.backing import Replaced, voters
+from fairvolt.cluster.grid_process.closing import ENDED
 from fairvolt.cluster.grid_process.feed import Feed
 from fairvolt.cluster.grid_process.holders import holders_of, keepers_of
 from fairvolt.cluster.grid_process.install import Company, InstallApi
@@ -149,7 +150,6 @@ class GridProcess:
         self._scenario = scenario = regions.scenario
         asked_bytes = budget_bytes(scenario, *self._record_options)
         self._state = state = InverterState(data)
-        self._require_time_left()
         self._part = part = Part(
             scenario, host, self._numbers, lambda *sunk: self._feed.put("block", *sunk), self._tick, regions
         )
@@ -202,10 +202,6 @@ class GridProcess:
         """The next one."""
         return self._state.tick
 
-    def _require_time_left(self) -> None:
-        if self._tick >= self._scenario.ticks:
-            raise InputError(f"{self._folder.path}: this cluster has run its scenario to the end; prepare a new one")
-
     def take_part_in(self, changeover: Changeover) -> None:
         changeover.generations, changeover.awaits = self._endpoint.generations, self._recollection.handover_wait
         self._site.first_route = changeover.route
@@ -225,7 +221,8 @@ class GridProcess:
         self._held.enter_context(short_collections())
         with self._held:
             self._gather(stop, time.monotonic() + wait_s)
-            self._require_time_left()
+            if self._tick >= self._scenario.ticks:
+                return self._await_next_edition(stop)
             self._first_tick = self._tick
             if self._tick:
                 self._feed.put("restart", self._tick)
@@ -250,6 +247,19 @@ class GridProcess:
         if self._tick < self._scenario.ticks and not stop.asked:
             return must_restart(BrokenPipeError("the process that writes its record has died"))
         return 0 if whole else CUT_SHORT_EXIT
+
+    def _await_next_edition(self, stop: Stop) -> int:
+        """Only a grid process, with its hosts, can tell `prepare` what was installed."""
+        log("has_ended", level="warning", advice=ENDED)
+        self._feed.put("ended")
+        self._recollection.begin()  # the end may have come before a handover
+        while not stop.asked:
+            self._endpoint.greet_silent()
+            until_s = time.monotonic() + TICK_S
+            while time.monotonic() < until_s:
+                self._receive(until_s)
+            self._catch_up()
+        return 0
 
     def log_verdict(self) -> None:
         """On its own regions, once it has stopped, if its record rolls."""

@@ -158,13 +158,17 @@ class Recollection:
     def _has_caught_up(self) -> bool:
         return self._has_begun and self.has_reserved and not (self.provisional or _UNDECIDED in self._since_tick)
 
+    def begin(self) -> None:
+        """The hosts have had their time to answer."""
+        self._is_due |= not self._has_begun
+        self._has_begun = True
+
     def may_show(self, measured: Array, tick: int, saved_tick: int) -> Array:
         """For each of this tick's measurements. A controller asks for the epoch after the one that it is shown.
 
         What came from copies is saved first. After another crash, a host that had seen a measurement would be believed.
         """
-        self._is_due |= not self._has_begun
-        self._has_begun = True
+        self.begin()
         self._reservation.stay_ahead_of(int(measured["epoch"].max()))
         self._since_tick[self._since_tick == _NEXT_TICK] = tick
         self._epochs = measured["epoch"]

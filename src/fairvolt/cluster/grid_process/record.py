@@ -130,7 +130,7 @@ def note_more_joins(out: Path, joins: Sequence[Join]) -> None:
 def note_writer(out: Path, index: int) -> None:
     """So that one that dies before its first piece is not taken for one that writes elsewhere."""
     with _locked(out):
-        if (info := Record(out).info)["grids"] > 1:
+        if (info := Record(out).info)["grids"] > 1 and index not in info.get("ended_grids", ()):
             finish_record(out, complete=False, written_by_grids=sorted({index, *info.get("written_by_grids", ())}))
 
 

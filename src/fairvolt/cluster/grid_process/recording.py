@@ -99,6 +99,8 @@ def _serve(brief: Brief, inbox: Iterator[tuple], disk: RecordDisk, watch_fd: int
                     has_listed = True
                 case ("restart", tick):
                     disk.write(note_restart, brief.out, brief.index, tick)
+                case ("ended",) if roller:
+                    disk.write(note_running, brief.out, brief.index, False)
                 case ("widen", part, region):
                     disk.write(recorders[part].widen, region)
                 case ("hearing", line):
