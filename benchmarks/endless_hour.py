@@ -1,4 +1,7 @@
-"""Runs Harrowmere with no end in real time, under clouds and a stream of changes, and follows its memory and disk."""
+"""Runs Harrowmere with no end in real time, under clouds and a stream of changes, and follows its memory and disk.
+
+It exits with 1 if any of them is over 5% larger in the last quarter than in the second, and else as `run` does.
+"""
 
 import argparse
 import math
@@ -9,6 +12,8 @@ import time
 from collections import Counter
 from contextlib import suppress
 from dataclasses import replace
+from functools import reduce
+from operator import or_
 from pathlib import Path
 
 from fairvolt.record.rolling import size_bytes
@@ -24,6 +29,7 @@ _ROLES = {
     "fairvolt grid": "grid",
     "fairvolt run": "launcher",
 }
+_FLAT = 1.05
 _ROW_S = 240  # a roll
 _CHANGES_EVERY_S, _CHANGED = 60, 20
 
@@ -44,7 +50,7 @@ def resident_mb(pid: int) -> Counter[str]:
 def main() -> int:
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("out", type=Path, help="a new folder")
-    parser.add_argument("--minutes", type=float, default=60)
+    parser.add_argument("--minutes", type=float, default=68, help="the dashboard begins afresh after 60")
     parser.add_argument("--scenario", default="cloud")
     parser.add_argument("--record-gb", default="1.8", help="near the least, so that it fills in a quarter of an hour")
     args = parser.parse_args()
@@ -57,7 +63,7 @@ def main() -> int:
     run = subprocess.Popen(
         [*_FAIRVOLT, "run", args.out / "scenario", "--out", record, "--record-gb", args.record_gb, "--quiet"]
     )
-    columns, began_s, most, rows, changes = ["disk", *_ROLES.values()], time.monotonic(), Counter[str](), 0, []
+    columns, began_s, most, rows, changes = ["disk", *_ROLES.values()], time.monotonic(), Counter[str](), [], []
     print("The most of each 4 minutes, in MB:\nminute", *(f"{name:>9}" for name in columns), flush=True)
     try:
         while (now_s := time.monotonic() - began_s) < 60 * args.minutes + 5 and run.poll() is None:
@@ -69,12 +75,17 @@ def main() -> int:
                 changes.append(
                     subprocess.Popen([*_FAIRVOLT, *words], stdout=subprocess.DEVNULL, stderr=subprocess.DEVNULL)
                 )
-            if now_s // _ROW_S > rows:
+            if now_s // _ROW_S > len(rows):
                 print(f"{now_s / 60:6.0f}", *(f"{most[name]:9}" for name in columns), flush=True)
-                most, rows = Counter(), rows + 1
+                most, rows = Counter(), [*rows, most]
     finally:
         run.terminate()
-    return run.wait()
+    code, quarter = run.wait(), max(len(rows) // 4, 1)
+    second, last = (reduce(or_, some, Counter[str]()) for some in (rows[: 2 * quarter][-quarter:], rows[-quarter:]))
+    grown = [name for name in columns if last[name] > _FLAT * second[name]]
+    done = sum(change.wait() == 0 for change in changes[:-1])
+    print(f"{done} of {len(changes[:-1])} rounds of changes were acknowledged. Grown: {', '.join(grown) or 'nothing'}")
+    return 1 if grown else code
 
 
 if __name__ == "__main__":

@@ -16,7 +16,8 @@ from fairvolt.cluster.launcher.backlog import is_recorded
 from fairvolt.grid.block import Block
 from fairvolt.record import layout
 from fairvolt.record.read import Record, with_late_joiners
-from fairvolt.record.rolling import SHOWN_TICKS, lead_in
+from fairvolt.record.rolling import LEAD_IN_TICKS, SHOWN_TICKS, lead_in
+from fairvolt.record.write import PIECE_TICKS
 from fairvolt.scenario.model import Event, Scenario
 from fairvolt.units import TICKS_PER_S, Array
 
@@ -87,8 +88,7 @@ class LiveAudit:
         if len(missed) or not self._is_start_due:
             self._recent.clear()
         self._recent += blocks
-        is_new_hour = self._rolls and blocks[-1].first_tick // SHOWN_TICKS > max(next_tick - 1, 0) // SHOWN_TICKS
-        self._is_start_due |= is_new_hour
+        self._is_start_due |= self._rolls and self._hour(blocks[-1].first_tick) > self._hour(next_tick - 1)
         has_grown = blocks[-1].version.shape[1] > len(self.region.devices)
         if has_grown or (self._is_start_due and (missed or is_recorded(self._recent[0], blocks[-1]))):
             self._begin_again()
@@ -97,6 +97,10 @@ class LiveAudit:
                 self.auditor.feed(block)
         self._excuse_unlogged(blocks[-1].version[-1])
         return self._widened(blocks)
+
+    def _hour(self, tick: int) -> int:
+        """Regions take turns to begin one, since each holds a piece's blocks meanwhile."""
+        return max(tick - self._part * PIECE_TICKS % LEAD_IN_TICKS, 0) // SHOWN_TICKS
 
     def _recorded(self, ticks: range) -> Iterator[Block]:
         record = Record(self._out)
