@@ -195,3 +195,21 @@ def test_an_answer_that_was_made_before_a_lease_does_not_call_a_cut_in_force():
     street.run_until(lambda: answers, 5)
     assert box.driver.writing
     assert not answers[0].get("in_force")
+
+
+def test_a_box_catches_up_soon_though_changes_have_spent_a_neighbors_radio():
+    street = engaged(count=5)
+
+    def keep_changing():
+        street.serving[0].node._state.begin_saving(no_curve=street.random.randbytes(400).hex())
+        street.after(20, keep_changing)
+
+    keep_changing()
+    street.run(20)
+    for device in (1, 2, 3, 4):
+        street.kill(device)
+        version = street.status(0)["version"]
+        street.run_until(lambda version=version: street.status(0)["version"] > version, 30)
+        street.start(device)
+        street.step()
+        street.run_until(lambda device=device: "version" in street.status(device), 3)

@@ -20,6 +20,7 @@ class Briefing:
         self._pupils: set[tuple[int, int]] = set()  # the starts that were admitted before that record was chosen
         self._held: dict[tuple[int, int], int] = {}  # the version that each has named
         self._began_tick = self._next_copy_tick = 0
+        self._has_copied = False  # the first copy may overdraw the radio's budget, which changes keep empty
 
     def stop(self) -> None:
         """Its own epoch is in doubt."""
@@ -57,6 +58,7 @@ class Briefing:
         # Later changes count only what these very starts store, so they need not chase them.
         if not (self._record and pupils <= self._pupils):
             self._record, self._pupils, self._held, self._began_tick = record, pupils, {}, tick
+            self._has_copied = False
         record, age_ticks, context = self._record, tick - self._began_tick, self._context
         if age_ticks % (_TRY_TICKS + _REST_TICKS) >= _TRY_TICKS:
             return
@@ -65,15 +67,13 @@ class Briefing:
             self._send(
                 tick, last_word(record, [key[1] for key in sorted(pupils, key=lambda key: (key in lacking, key))])
             )
-        if (
-            lacking
-            and tick >= self._next_copy_tick
-            and not context.transport.ticks_until_room_for_change(context.device)
-        ):
+        must_wait = self._has_copied and context.transport.ticks_until_room_for_change(context.device)
+        if lacking and tick >= self._next_copy_tick and not must_wait:
             self._next_copy_tick = tick + _COPY_GAP_TICKS
-            self._send(tick, Message(MessageType.STORE, record.device, record.version, body=record.encode()))
+            copy = Message(MessageType.STORE, record.device, record.version, body=record.encode())
+            self._has_copied |= self._send(tick, copy)
 
-    def _send(self, tick: int, message: Message) -> None:
+    def _send(self, tick: int, message: Message) -> bool:
         host = self._context.host
         message = message._replace(host=host, served_host=host, round=tick % 256)
-        self._context.transport.send(message.device, message, Rank.BRIEFING)
+        return self._context.transport.send(message.device, message, Rank.BRIEFING)
