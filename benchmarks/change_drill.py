@@ -7,9 +7,7 @@ Spells are in the grid's time, which stands still while a grid process is down. 
 """
 
 import argparse
-import subprocess
 import sys
-import threading
 import time
 from collections import Counter
 from dataclasses import replace
@@ -18,6 +16,8 @@ from pathlib import Path
 sys.path.insert(0, str(Path(__file__).parents[1] / "tests"))
 
 from changing_fleet import LONGEST_S, Hosts, cloudy_town, longest_of, rewired
+from drill_kills import Killer
+from drill_spells import spell_bound_s
 from real_cluster import FAIRVOLT, logged, until
 
 BEGAN_S = time.monotonic()
@@ -31,18 +31,15 @@ def say(fleet, step):
     )
 
 
-def hand_over(fleet, kills):
-    """With `kills`, the command and that many other processes die at moments that are drawn."""
+def begin_kills(fleet, args):
+    if args.kills:
+        fleet.succeeds = Killer(fleet, args.kills, args.seed)
+        fleet.grid_options = "--wait-s", 3  # it may start while the pause's host is down
+
+
+def hand_over(fleet):
     fleet.start_missing()
     fleet.restart_in_turn()
-    if kills:
-        with subprocess.Popen(
-            [*FAIRVOLT, "handover", "--cluster", fleet.cluster], stdout=subprocess.DEVNULL
-        ) as command:
-            threading.Timer(fleet.dice.uniform(0.3, 4), command.kill).start()
-            for _ in range(kills):
-                time.sleep(fleet.dice.uniform(0, 4 / kills))
-                fleet.kill(fleet.dice.choice(fleet.names))
     said = fleet.ask("handover")
     fleet.await_controllers()
     return said
@@ -55,6 +52,7 @@ def drill_hosts(args):
     with Hosts(args.out, town, args.hosts, args.grids, args.seed, program) as fleet:
         fleet.await_controllers()
         fleet.begin_changes(fleet.dice.sample(names, min(len(names), 60)))
+        begin_kills(fleet, args)
         fleet.install("installed-1", town.buses.name[town.devices.bus[-1]])
         fleet.program = FAIRVOLT
         fleet.restart_in_turn()
@@ -68,13 +66,13 @@ def drill_hosts(args):
         until(lambda: fleet.paused() == in_zone)
 
         fleet.prepare_again(town, "--hosts", args.hosts + 1)
-        hand_over(fleet, args.kills)
+        hand_over(fleet)
         say(fleet, "added a host")
         fleet.install("installed-2", town.buses.name[town.devices.bus[-2]])
         fleet.ask("rotate-keys")
         say(fleet, "rotated the keys")
         fleet.prepare_again(town, "--drain", 1)
-        assert "Host 1," in hand_over(fleet, args.kills)
+        assert "Host 1," in hand_over(fleet)
         until(lambda: logged(fleet.log("host-1"), "drained") and "host-1" not in fleet.names)
         say(fleet, "drained host 1")
         assert fleet.paused() == in_zone
@@ -83,9 +81,9 @@ def drill_hosts(args):
 
         fleet.unwatched.add("new-home")
         fleet.prepare_again(rewired(town))
-        hand_over(fleet, args.kills)
+        hand_over(fleet)
         fleet.unwatched.clear()
-        fleet.ask("set-capacity", "new-home", "--scale", 0.5)
+        fleet.ask("set-capacity", "new-home", "--scale", 0.5, "--id", "halve")
         fleet.scales["new-home"] = 0.5
         fleet.ask("rotate-keys")
         say(fleet, "changed the wires, and rotated the keys without the drained host")
@@ -94,12 +92,11 @@ def drill_hosts(args):
         assert not fleet.paused()
         for name in fleet.names:
             fleet.stop(name)
-    spell_s = fleet.longest_spell_s(lambda name, t_s: name in in_zone and paused_s <= t_s <= resumed_s)
+    spell_s = spell_bound_s(fleet.records, zone, paused_s, resumed_s)
     summaries = list(fleet.summaries())
     states = Counter(promise["state"] for summary in summaries for promise in summary["promises"].values())
-    audited_s = max(summary["recovery_with_capacity_s"] for summary in summaries)
-    print(f"promises of {len(summaries)} records: {dict(states)}; the audit's longest spell, at any bus: {audited_s} s")
-    return concluded(fleet, max(spell_s, audited_s)) or "broken" in states
+    print(f"promises of {len(summaries)} records: {dict(states)}")
+    return concluded(fleet, spell_s) or "broken" in states
 
 
 def drill_agents(args):
@@ -115,6 +112,7 @@ def drill_agents(args):
         fleet.await_controllers()
         fleet.begin_changes(names[:-1])
         say(fleet, "engaged every box")
+        begin_kills(fleet, args)
 
         fleet.add_home(town)
         say(fleet, "added a home, and restarted nobody")
@@ -157,6 +155,8 @@ def drill_agents(args):
 def concluded(fleet, spell_s):
     gap_s = max(fleet.gaps_s.values())
     print(f"{fleet.acknowledged} changes, none lost; longest spell {spell_s:.1f} s; longest gap {gap_s:.1f} s")
+    if isinstance(fleet.succeeds, Killer):
+        print(f"killed: {fleet.succeeds}")
     return max(spell_s, gap_s) > LONGEST_S
 
 
@@ -167,7 +167,7 @@ def main():
     parser.add_argument("--hosts", type=int, default=4)
     parser.add_argument("--grids", type=int, default=1)
     parser.add_argument("--homes", type=int, help="agents on a street of so many homes, in place of hosts")
-    parser.add_argument("--kills", type=int, default=0, help="processes to kill in each handover")
+    parser.add_argument("--kills", type=int, default=0, help="processes to kill during each command, besides itself")
     parser.add_argument("--earlier", metavar="PYTHON", help="begin on the build that this interpreter has")
     parser.add_argument("--seed", type=int, default=0)
     args = parser.parse_args()

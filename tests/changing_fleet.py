@@ -28,7 +28,9 @@ LONGEST_S = 10
 
 
 def clouds():
-    return [{"at_s": 5 + 9 * n, "kind": "solar", "to": (1.0, 0.4)[n % 2], "over_s": 4} for n in range(99)]
+    """The sun stays out for so long that only control can end a spell in time."""
+    turns = [(at_s + after_s, to) for at_s in range(5, 860, 30) for after_s, to in ((0, 1.0), (21, 0.4))]
+    return [{"at_s": at_s, "kind": "solar", "to": to, "over_s": 4} for at_s, to in turns]
 
 
 def cloudy_town(devices, feeders=3, duration_s=900):
@@ -141,11 +143,12 @@ class Operated(Supervisor):
         super().__init__(path)
         self.cluster, self.dice = path / "cluster", random.Random(seed)
         self.scales, self.acknowledged, self.gaps_s = {}, 0, Counter()
+        self.succeeds = succeeds  # runs each of the operator's commands
         self.unwatched = set()  # devices that are not meant to have a controller just now
         self._seen_s, self._streams, self._enough = {}, [], threading.Event()
 
     def ask(self, *words):
-        return succeeds(*words, "--cluster", self.cluster)
+        return self.succeeds(*words, "--cluster", self.cluster)
 
     def statuses(self):
         with suppress(InputError):  # while `prepare` replaces its files
@@ -227,7 +230,7 @@ class Hosts(Operated):
     def __init__(self, path, scenario=None, hosts=3, grids=1, seed=0, program=FAIRVOLT):
         """Without a scenario, the cluster's folder is there already."""
         super().__init__(path, seed)
-        self.record, self.program = path / "record", program
+        self.record, self.program, self.grid_options = path / "record", program, ()
         if scenario:
             write_scenario(scenario, path / "tables")
             words = "prepare", path / "tables", "--out", self.cluster, "--hosts", hosts, "--grids", grids
@@ -247,7 +250,7 @@ class Hosts(Operated):
 
     def run(self, name):
         role, index = name.split("-")
-        record = ("--out", self.record) * (role == "grid")
+        record = ("--out", self.record, *self.grid_options) * (role == "grid")
         self.start(name, [*self.program, role, self.cluster, "--index", index, *record])
 
     def restart(self, *names):
@@ -267,7 +270,7 @@ class Hosts(Operated):
 
     def prepare_again(self, scenario, *options):
         write_scenario(scenario, self.path / "tables")
-        return succeeds("prepare", self.path / "tables", "--out", self.cluster, *options)
+        return self.succeeds("prepare", self.path / "tables", "--out", self.cluster, *options)
 
     def tell_to_move(self, host):
         folder = ClusterFolder(self.cluster)
@@ -276,7 +279,7 @@ class Hosts(Operated):
 
     def install(self, name, bus):
         self.ask("enroll", name, "--bus", bus, "--kind", "solar", "--kva", 5, "--kw", 5, "--ramp-kw-s", 5)
-        self.ask("set-capacity", name, "--scale", 0.5)
+        self.ask("set-capacity", name, "--scale", 0.5, "--id", "halve")
         self.scales[name] = 0.5
 
     @property

@@ -3,7 +3,7 @@
 from dataclasses import replace
 
 import numpy as np
-from changing_fleet import Operated, succeeds
+from changing_fleet import Operated
 from real_cluster import FAIRVOLT, logged, until
 
 from fairvolt.scenario.write import write_scenario
@@ -28,7 +28,7 @@ class Boxes(Operated):
             self.homes[has_box], map(address_text, self.addresses), map(address_text, self.inverters), strict=False
         )
         boxes.write_text("\n".join(["device,agent,inverter", *map(",".join, rows)]))
-        succeeds("prepare", tables, "--agents", boxes, "--out", self.cluster, *options)
+        self.succeeds("prepare", tables, "--agents", boxes, "--out", self.cluster, *options)
 
     def run(self, row, *options):
         self.start(f"agent-{row}", [*FAIRVOLT, "agent", self.cluster / "agents" / f"agent-{row}.toml", *options])
