@@ -49,6 +49,7 @@ Each entry is as it was written, so its names and figures are those of its commi
 - [One way to tell a zone a fact](facts.md)
 - [The cost of a tick](fixed-costs.md)
 - [Controllers follow the switches](following-switches.md)
+- [Switching imported feeders](switching-feeders.md)
 - [A generation number settles which machine is the replacement](generations-on-the-wire.md)
 - [What a restarted grid process remembers](grid-restarts.md)
 - [Hardening the schedule rule](hardening.md)

@@ -56,6 +56,9 @@ class Action(IntEnum):
     CURVE_AND_NEUTRAL = 4  # also a SET of no kW and no kvar
 
 
+# The wires that a lease is meant for. A regulator ignores one for the others, whose steps would go the wrong way.
+FED_AS_USUAL, FED_FROM_BEHIND = 1, 2
+
 COMMAND = np.dtype(
     [
         ("device", "<u4"),

@@ -12,8 +12,8 @@ from switched_grids import TAIL, chain, closes, opens, transfer, two_feeders
 
 from fairvolt.agent.settings import read_settings
 from fairvolt.cluster.prepare_agents import prepare_agents, site
-from fairvolt.commissioning.area_map import AreaMap
 from fairvolt.commissioning.commission import commission
+from fairvolt.commissioning.map_text import read_map
 from fairvolt.commissioning.preflight.transfers import Transfers
 from fairvolt.errors import InputError
 from fairvolt.grid.live_wires import live_wires
@@ -41,7 +41,7 @@ def zones_at(scenario, *times_s):
 def test_a_map_gives_the_settings_of_a_fresh_commissioning_for_any_switch_states():
     world = chain(6)
     own = commission(world).take(rows := np.flatnonzero(world.devices.zone == 2))
-    wires, switchgear, tried = AreaMap.from_text(own.maps[0].text()), Switchgear(world), 0
+    wires, switchgear, tried = read_map(own.maps[0].text()), Switchgear(world), 0
     names = ["breaker3", "S2", "S3", "tie2", "tie3", "breaker4", "tie4"]
     for moved in (frozenset(each) for count in (1, 2, 4) for each in itertools.combinations(names, count)):
         switchgear.closed = world.line_switches.normally_closed ^ np.isin(world.line_switches.name, list(moved))
@@ -68,10 +68,11 @@ def test_a_host_works_out_settings_without_scipy(tmp_path):
     (tmp_path / "map").write_text(commission(two_feeders()).maps[0].text())
     code = f"""
 import sys, numpy as np, fairvolt.host.process
-from fairvolt.commissioning.area_map import AreaMap, Fleet, blank_settings
+from fairvolt.commissioning.area_map import Fleet, blank_settings
+from fairvolt.commissioning.map_text import read_map
 own = blank_settings(1)
 own["id"] = own["mapped_as"] = 3
-wires = AreaMap.from_text(open({str(tmp_path / "map")!r}).read())
+wires = read_map(open({str(tmp_path / "map")!r}).read())
 print(wires.refitted(Fleet(own, *np.zeros((2, 1, 0), int)), frozenset(["S1", "tie"])).settings["zone"])
 print(any(f"scipy.{{part}}" in sys.modules for part in ("linalg", "sparse", "special", "spatial", "optimize")))
 """

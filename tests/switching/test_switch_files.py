@@ -70,9 +70,9 @@ def test_a_run_that_has_begun_takes_no_switching():
         parse_event(opens(5, "S1"), two_feeders(), 0)
 
 
-def test_an_imported_feeder_takes_no_switches(tmp_path):
+def test_an_imported_feeder_takes_no_table_of_switches(tmp_path):
     np.savez(tmp_path / "circuit.npz", format=2)
-    assert any("only a balanced grid can be switched" in problem for problem in problems_of(tmp_path, TABLE))
+    assert any("has the switches of its OpenDSS files" in problem for problem in problems_of(tmp_path, TABLE))
 
 
 def test_switches_load_with_no_channel(tmp_path):

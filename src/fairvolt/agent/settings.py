@@ -208,9 +208,9 @@ def _secrets(top: _Table, device: int) -> dict[str, Any]:
 
 
 def _wire_map(table: _Table) -> WireMap:
-    from fairvolt.commissioning.area_map import AreaMap  # most boxes have no use for it
+    from fairvolt.commissioning.map_text import read_map  # most boxes have no use for it
 
-    return AreaMap.from_text(table.take("map", str))
+    return read_map(table.take("map", str))
 
 
 def _controller_row(table: _Table) -> Array:

@@ -33,6 +33,8 @@ class HeldBuses:
         return held if np.count_nonzero(held.side) else None
 
     def _forget_the_outdated(self, stretch: Stretch) -> None:
+        if self._stretch and self._stretch.plant is not stretch.plant:  # a switch has moved
+            self._known = {}
         self._stretch = stretch
         self._known = {
             key: (tick, bare_pu, held)

@@ -30,9 +30,8 @@ class Loading:
     """Looks at the last tick of each second, since what a rating guards against is heat."""
 
     def __init__(self, plant: Plant) -> None:
-        self._network = cast("UnbalancedNetwork", plant.network)
         self._imported = plant.scenario.circuit is not None
-        self._equipment = self._network.equipment if self._imported else None
+        self._equipment = cast("UnbalancedNetwork", plant.network).equipment if self._imported else None
         count = len(self._equipment.name) if self._equipment else 0
         self._losses_kwh, self._peak = 0.0, np.zeros(count)
         self._peak_tick, self._overloaded_ticks = np.zeros((2, count), np.int64)
@@ -40,9 +39,9 @@ class Loading:
     def feed(self, stretch: Stretch) -> None:
         if not self._equipment:
             return
-        block = stretch.block
-        self._network.steppers = block.steppers[-1].copy()
-        losses_kw, loading = self._network.stress(block.p_kw[-1], block.q_kvar[-1], *stretch.skies[-1][1:])
+        block, network = stretch.block, cast("UnbalancedNetwork", stretch.plant.network)
+        network.steppers = block.steppers[-1].copy()
+        losses_kw, loading = network.stress(block.p_kw[-1], block.q_kvar[-1], *stretch.skies[-1][1:])
         self._losses_kwh += losses_kw * len(block) * TICK_S / 3600
         self._peak_tick[loading > self._peak] = block.first_tick + len(block) - 1
         self._peak = np.maximum(self._peak, loading)

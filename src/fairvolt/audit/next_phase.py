@@ -45,14 +45,16 @@ class NextPhases:
     def __init__(self, plant: Plant) -> None:
         scenario, devices = plant.scenario, plant.scenario.devices
         self._plant, self._service, self._full_sun_kw = plant, services(scenario.buses), devices.sun_kw(1.0)
-        phased = scenario.circuit is not None
-        self._buses = np.flatnonzero(
-            scenario.buses.watched & np.isin(self._service, self._service[devices.bus]) & phased
-        )
-        self._pullers: dict[int, _Pullers] = {}
+        self.note_wires()
         self._mesh = pieces(scenario.links, len(devices))  # no news leaves one
         self._recent_suns: deque[tuple[int, Array]] = deque()
         self._held_at, self._held_kvar = np.full(len(devices), -NEVER), np.zeros(len(devices), np.float32)
+
+    def note_wires(self) -> None:
+        scenario = self._plant.scenario
+        has_device = np.isin(self._service, self._service[scenario.devices.bus])
+        self._buses = np.flatnonzero(scenario.buses.watched & has_device & (scenario.circuit is not None))
+        self._pullers: dict[int, _Pullers] = {}
 
     def feed(self, block: Block, voltages: Voltages, excuse_ticks: Array) -> Array | None:
         """(ticks, devices): whether a device is held. Once it is freed it has an excuse's time, if it gives no less."""

@@ -35,6 +35,9 @@ class Rewiring:
             self._operate(self.next_tick)
         return self.snapshot is not before
 
+    def note_customers(self) -> None:
+        self.plant.scenario.buses.watched[:] = self._tables.scenario.buses.watched & ~self.plant.dead
+
     def _operate(self, tick: int) -> None:
         live, switches = self._live, self._tables.scenario.line_switches
         was_closed, old = live.switchgear.closed.copy(), self.snapshot

@@ -4,6 +4,7 @@ from functools import cached_property
 
 import numpy as np
 
+from fairvolt.audit.holders import Holders
 from fairvolt.grid.distance import nearest_device
 from fairvolt.scenario.model import Scenario
 from fairvolt.scenario.supplies import supplies
@@ -28,6 +29,10 @@ class Territory:
     @cached_property
     def supply_of_bus(self) -> Array:
         return supplies(self._scenario.buses, self._scenario.devices, self._scenario.circuit)
+
+    @cached_property
+    def holders(self) -> Holders:
+        return Holders(self._scenario)
 
     def nearest(self, present: Array) -> Array:
         """Each bus's nearest present device of its own zone; -1 if there is none on its wires."""

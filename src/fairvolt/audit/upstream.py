@@ -29,10 +29,12 @@ class Resting:
     """Brings the steppers to rest, unless an earlier answer lies so near that it serves."""
 
     def __init__(self, plant: Plant) -> None:
-        self._network = plant.network
+        self._plant, self._network = plant, plant.network
         self._last: tuple[Point, Rest] | None = None
 
     def at(self, point: Point) -> Rest:
+        if self._network is not self._plant.network:
+            self._network, self._last = self._plant.network, None
         if self._last is not None:
             old, rest = self._last
             if all(np.array_equal(getattr(point, n), getattr(old, n)) for n in ("steppers", "load", "source_pu")):
@@ -49,9 +51,9 @@ class Upstream:
         self._plant = plant
         self._resting = {int(ratio): Resting(plant) for ratio in CORNERS}
 
-    @cached_property
+    @property
     def holders(self) -> Holders:
-        return Holders(self._plant.scenario)
+        return self._plant.territory.holders
 
     def on_standby(self, terminal: int) -> bool:
         """Whether its holder is a regulator on settings that fairvolt has left in it."""

@@ -26,14 +26,12 @@ _SEVERAL_SOLUTIONS = ". This feeder's loads jump at some voltage, so both may be
 
 class Wires:
     def __init__(self, plant: Plant, record: Tally) -> None:
-        self._plant, self._network, self._record = plant, plant.network, record
+        self._plant, self._record = plant, record
         self._agreement_pu = _BALANCED_AGREEMENT_PU if plant.scenario.circuit is None else _UNBALANCED_AGREEMENT_PU
         self._has_several_solutions = bool(
             plant.scenario.circuit and Circuit.from_arrays(plant.scenario.circuit).has_jumping_loads
         )
-        # Which one is found depends on the cases solved before, so the run's ticks get a solver that sees no others.
-        self._replay = build_network(plant.scenario) if self._has_several_solutions else plant.network
-        self._last_bare: tuple[Sky, Array, Array, Array] | None = None
+        self.note_wires()
         self._last_job_kw = np.zeros(len(plant.kind), np.float32)
         # The sums of the steps that steppers have made: by control's doing, and in all.
         self._stepped_pu = np.zeros((2, len(plant.scenario.buses)), np.float32)
@@ -41,8 +39,10 @@ class Wires:
         self._left_alone: tuple[Array, Array] | None = None
 
     def note_wires(self) -> None:
-        self._replay = self._network = self._plant.network
-        self._last_bare = None
+        self._network = self._plant.network
+        # The solution depends on the cases solved before, so the run's ticks get a solver that sees no others.
+        self._replay = build_network(self._plant.scenario) if self._has_several_solutions else self._network
+        self._last_bare: tuple[Sky, Array, Array, Array] | None = None
 
     def solve(self, block: Block, earlier: Block, changes: Changes, skies: list[Sky]) -> Voltages:
         plant, earlier_bare = self._plant, self._last_bare[3] if self._last_bare else None

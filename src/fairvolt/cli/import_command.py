@@ -51,6 +51,15 @@ def configure(parser: argparse.ArgumentParser) -> None:
         metavar="NAME",
         help="treat these generators or negative loads as solar inverters; * matches anything",
     )
+    # Lets events close such a tie. Off because only the user knows where it ends. journal/switching-feeders.md
+    parser.add_argument(
+        "--tie",
+        nargs="+",
+        action="extend",
+        default=[],
+        metavar="LINE=BUS",
+        help="a line that the files end on a dummy bus is an open tie to this bus, as in Sw7=300",
+    )
     parser.add_argument(
         "--day",
         type=int,
@@ -115,7 +124,7 @@ def _import(args: argparse.Namespace, draft: Path) -> tuple["Imported", Scenario
 
     order = FleetOrder(args.solar, args.batteries, args.solar_kw, args.seed, args.place_at == "all")
     try:
-        imported = import_feeder(args.master, order, args.coordinates, args.as_solar, args.day)
+        imported = import_feeder(args.master, order, args.coordinates, args.as_solar, args.day, args.tie)
     except OSError as error:  # or it would pass for a failure to write
         raise InputError(str(error)) from None
     scenario = replace(imported.scenario, regulators=RegulatorSettings(args.regulators))

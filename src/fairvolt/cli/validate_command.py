@@ -1,6 +1,7 @@
 """fairvolt validate"""
 
 import argparse
+from dataclasses import replace
 from typing import TYPE_CHECKING
 
 from fairvolt.cli.channel_option import add_channel_option
@@ -35,7 +36,8 @@ def main(args: argparse.Namespace) -> int:
     from fairvolt.commissioning.preflight.crossing import crossing_lines
     from fairvolt.commissioning.preflight.transfers import Transfers
     from fairvolt.scenario.earshot import with_channel
-    from fairvolt.scenario.load import load_scenario
+    from fairvolt.scenario.feeder_switches import with_feeder_switches
+    from fairvolt.scenario.load import as_if_loaded, load_scenario
     from fairvolt.units import KINDS, STEPPER
 
     scenario = with_channel(load_scenario(args.scenario), args.channel)
@@ -50,8 +52,8 @@ def main(args: argparse.Namespace) -> int:
     print(f"  buses {len(scenario.buses):,}, radio links {len(scenario.links):,}, events {len(scenario.events):,}")
     for line in crossing_lines(scenario, None if args.all else _SHOWN_OF_A_TOPIC):
         print(f"  {line}")
-    if len(scenario.line_switches):
-        transfers = Transfers(scenario)
+    if len((switched := with_feeder_switches(scenario)).line_switches):
+        transfers = Transfers(scenario if switched is scenario else as_if_loaded(replace(switched, as_loaded=scenario)))
         print(f"  {transfers}")
         concerns += transfers.concerns()
     if air:

@@ -6,10 +6,10 @@ Hosts and agents import this, so it needs only NumPy.
 import base64
 import io
 import zlib
-from collections.abc import Mapping
+from collections.abc import Mapping, Sequence
 from dataclasses import dataclass, field, fields, replace
 from functools import cached_property
-from typing import Any
+from typing import Any, ClassVar
 
 import numpy as np
 
@@ -21,12 +21,12 @@ from fairvolt.grid.balanced import BalancedNetwork
 from fairvolt.grid.live_tree import LiveWires, rewired
 from fairvolt.scenario.model import Buses, Devices, InverterSettings, LineSwitches, Scenario
 from fairvolt.scenario.tree import feeder_heads, sums_along, tops
-from fairvolt.units import Array
+from fairvolt.units import STEPPER, Array
 
 OPEN, CLOSED = b"\0", b"\1"
 
-_OF_THE_PLACE = ["zone", "swing_pu", "zone_swing_pu", "district", "sway", "outswayed"]
-_OF_THE_DEVICE = [
+OF_THE_PLACE = ["zone", "swing_pu", "zone_swing_pu", "district", "sway", "outswayed"]
+OF_THE_DEVICE = [
     "margin_pu",
     "ward",
     "ward_margin_pu",
@@ -38,7 +38,6 @@ _OF_THE_DEVICE = [
 ]
 _STUDIES_KEPT = 3  # while news spreads, the rows of a batch know different parts of it
 _TABLES = {"buses": Buses, "devices": Devices, "line_switches": LineSwitches}
-_ARRAYS = ("zones", "concerns", "tie_zone", "guardians", "checks")
 
 
 def switch_key(name: str) -> Key:
@@ -55,7 +54,10 @@ class AreaMap:
     tie_zone: Array  # for each bus at the end of a tie, the zone of what it would feed
     guardians: Array  # (among the enrolled, or all; within its switches, or anywhere; bus): a device's row, or -1
     checks: Array
-    _studies: dict[frozenset[str], "_Study"] = field(default_factory=dict, init=False)
+    _studies: dict[frozenset[str], "Study"] = field(default_factory=dict, init=False)
+
+    of_the_place: ClassVar[Sequence[str]] = OF_THE_PLACE
+    of_the_device: ClassVar[Sequence[str]] = OF_THE_DEVICE
 
     @cached_property
     def switches(self) -> list[str]:
@@ -71,7 +73,13 @@ class AreaMap:
         return frozenset(name for key, fact in facts.items() if (name := self._abnormal.get((key, fact.value))))
 
     def wires(self, moved: frozenset[str]) -> LiveWires:
-        return rewired(self.scenario, self._closed(moved), self.tie_zone.item)
+        return rewired(self.scenario, self._closed(moved), self.zone_fed_from)
+
+    def zone_fed_from(self, bus: int) -> Array | int:
+        return int(self.tie_zone[bus])
+
+    def new_study(self, moved: frozenset[str]) -> "Study":
+        return Study(self, moved)
 
     def is_closed(self, moved: frozenset[str], switch: str) -> bool:
         return bool(self._closed(moved)[self.switches.index(switch)])
@@ -89,8 +97,8 @@ class AreaMap:
             live.dead[end], np.nan, found_pu[:, devices.bus[devices.id.searchsorted(witnesses)]] - found_pu[:, end]
         )
 
-    def _study(self, moved: frozenset[str]) -> "_Study":
-        study = self._studies[moved] = self._studies.pop(moved) if moved in self._studies else _Study(self, moved)
+    def _study(self, moved: frozenset[str]) -> "Study":
+        study = self._studies[moved] = self._studies.pop(moved) if moved in self._studies else self.new_study(moved)
         if len(self._studies) > _STUDIES_KEPT:
             del self._studies[next(iter(self._studies))]
         return study
@@ -108,14 +116,15 @@ class AreaMap:
         settings, place = fleet.settings.copy(), self.scenario.devices.id.searchsorted(fleet.settings["mapped_as"])
         if (touched := study.touched[place]).any():
             is_mapped = settings["mapped_as"] == settings["id"]
-            for names, rows in ((_OF_THE_PLACE, touched), (_OF_THE_DEVICE, touched & is_mapped)):
+            for names, rows in ((self.of_the_place, touched), (self.of_the_device, touched & is_mapped)):
                 for name in names:
                     settings[name][rows] = study.settings[name][place[rows]]
-        return replace(fleet, settings=settings, relays=study.relays(fleet, settings["zone"]))
+        relays = study.relays(fleet, settings["zone"])
+        return replace(fleet, settings=settings, relays=relays, regulating=study.regulating(fleet, place))
 
     def text(self) -> str:
         scenario, data = self.scenario, io.BytesIO()
-        arrays: dict[str, Any] = {name: getattr(self, name) for name in _ARRAYS} | {"links": scenario.links}
+        arrays: dict[str, Any] = {name: getattr(self, name) for name in self._arrays()} | {"links": scenario.links}
         arrays["numbers"] = np.array(
             [scenario.source_pu, scenario.load, scenario.inverters.swing_error, len(scenario.zones)]
         )
@@ -126,12 +135,11 @@ class AreaMap:
         return base64.b64encode(zlib.compress(data.getvalue(), 1)).decode()
 
     @classmethod
-    def from_text(cls, text: str) -> "AreaMap":
-        """Raises ValueError if it is damaged."""
-        try:
-            saved = dict(np.load(io.BytesIO(zlib.decompress(base64.b64decode(text)))))
-        except (zlib.error, ValueError) as error:
-            raise ValueError("its map of the wires is damaged") from error
+    def _arrays(cls) -> list[str]:
+        return [each.name for each in fields(cls)[1:] if each.init]
+
+    @classmethod
+    def from_arrays(cls, saved: Mapping[str, Array]) -> "AreaMap":
         tables: dict[str, Any] = {
             table: kind(**{each.name: saved[key] for each in fields(kind) if (key := f"{table}.{each.name}") in saved})
             for table, kind in _TABLES.items()
@@ -142,7 +150,7 @@ class AreaMap:
             "links": saved["links"],
             "inverters": InverterSettings(swing_error=swing_error),
         }
-        return cls(Scenario("", 0, 0, source_pu, 0, load, **tables), *(saved[name] for name in _ARRAYS))
+        return cls(Scenario("", 0, 0, source_pu, 0, load, **tables), *(saved[name] for name in cls._arrays()))
 
     def _closed(self, moved: frozenset[str]) -> Array:
         return self.scenario.line_switches.normally_closed ^ np.array([name in moved for name in self.switches])
@@ -154,7 +162,7 @@ class AreaMap:
         return {(switch_key(name), OPEN if normally_closed else CLOSED): name for name, normally_closed in each}
 
 
-class _Study:
+class Study:
     """A map with some switches moved."""
 
     def __init__(self, area_map: AreaMap, moved: frozenset[str]) -> None:
@@ -177,11 +185,15 @@ class _Study:
         study_care(live, network, settings, responses, np.zeros(len(settings), int), self._guardians)
         return settings
 
+    def regulating(self, fleet: Fleet, place: Array) -> Array | None:
+        return fleet.regulating
+
     def relays(self, fleet: Fleet, own_zone: Array) -> Array:
         """The zones that they were commissioned to relay, and those that their neighbors now have."""
-        ids = self._map.scenario.devices.id
+        ids, has_zone = self._map.scenario.devices.id, self._map.scenario.devices.kind != STEPPER
         place = np.minimum(ids.searchsorted(fleet.neighbors), len(ids) - 1)
-        zones = np.c_[fleet.relays, np.where(ids[place] == fleet.neighbors, self.zone[place], NOBODY)]
+        heard = (ids[place] == fleet.neighbors) & has_zone[place] & (fleet.settings["kind"] != STEPPER)[:, None]
+        zones = np.c_[fleet.relays, np.where(heard, self.zone[place], NOBODY)]
         rows, slots = np.nonzero((zones != NOBODY) & (zones != own_zone[:, None]))
         return padded(len(fleet), *np.unique(np.c_[rows, zones[rows, slots]], axis=0).T)
 

@@ -18,9 +18,9 @@ from fairvolt.grid.live_wires import zone_of_bus
 from fairvolt.scenario.generate import stack
 from fairvolt.scenario.graphs import pieces
 from fairvolt.scenario.line_switches import named_feeder_heads
-from fairvolt.scenario.model import Devices, Scenario
+from fairvolt.scenario.model import Devices, LineSwitches, Scenario
 from fairvolt.scenario.regions import subset, take
-from fairvolt.scenario.tree import tops
+from fairvolt.scenario.tree import tops, with_paths
 from fairvolt.units import SENSOR, SOLAR, Array
 
 _LUMP_ID = NOBODY - 1
@@ -41,9 +41,7 @@ def wire_maps(scenario: Scenario) -> tuple[AreaMap, ...]:
             zones = np.unique(devices.zone[area[devices.bus] == home])
             drafts.append((np.flatnonzero(shown), own, zones))
             concerned.append(np.c_[own.repeat(len(zones)), np.tile(zones, len(own))])
-    concerns, nameless = padded(len(switches), *np.concatenate(concerned).T), _for_boxes(scenario)
-    if concerns.shape[1] > MOST_ZONES:
-        raise InputError(f"switches.csv: a switch concerns {concerns.shape[1]:,} zones, and the limit is {MOST_ZONES}")
+    concerns, nameless = padded(len(switches), *np.concatenate(concerned).T), for_boxes(scenario)
     return tuple(_map(cut_out(nameless, buses), zones, concerns[own], tie_zone[buses]) for buses, own, zones in drafts)
 
 
@@ -60,16 +58,7 @@ def _shown(parent: Array, area: Array, home: int, ties: Array) -> Array:
     return with_paths(parent, shown)
 
 
-def with_paths(parent: Array, shown: Array) -> Array:
-    """Adds the buses between those and their sources."""
-    climbing = parent[shown]
-    while len(climbing := climbing[(climbing >= 0) & ~shown[climbing]]):
-        shown[climbing] = True
-        climbing = parent[climbing]
-    return shown
-
-
-def _for_boxes(scenario: Scenario) -> Scenario:
+def for_boxes(scenario: Scenario) -> Scenario:
     """Without its events, and without the names of other people's homes."""
     buses, devices = scenario.buses, scenario.devices
     blank = np.full(max(len(buses), len(devices)), "")
@@ -119,10 +108,17 @@ def _lumped(devices: Devices, joint: Array, zone: int) -> Devices:
     )
 
 
-def _map(part: Scenario, zones: Array, concerns: Array, tie_zone: Array) -> AreaMap:
-    buses, switches = part.buses, part.line_switches
+def require_tellable(switches: LineSwitches, concerns: Array) -> None:
+    """The state of each must fit in a fact of its own."""
+    if concerns.shape[1] > MOST_ZONES:
+        raise InputError(f"switches.csv: a switch concerns {concerns.shape[1]:,} zones, and the limit is {MOST_ZONES}")
     if clashing := {*switches.name} - {*{switch_key(name): name for name in switches.name}.values()}:
         raise InputError(f"switches.csv: {min(clashing)!r} has the same checksum as a switch near it; rename it")
+
+
+def _map(part: Scenario, zones: Array, concerns: Array, tie_zone: Array) -> AreaMap:
+    buses, switches = part.buses, part.line_switches
+    require_tellable(switches, concerns)
     whole, cut = np.tile(np.hypot(buses.r_ohm, buses.x_ohm), (2, 1))
     cut[switches.branches(buses.parent)[switches.normally_closed]] = np.inf
     crews = part.devices.takes_part, part.devices.id != _LUMP_ID

@@ -3,6 +3,7 @@
 It reads the scenario's tables and its opening state, never its weather or faults.
 """
 
+from dataclasses import replace
 from functools import partial
 
 import numpy as np
@@ -10,6 +11,7 @@ import numpy as np
 from fairvolt.commissioning.alone import held_alone
 from fairvolt.commissioning.areas import wire_maps
 from fairvolt.commissioning.curves import commission_curves
+from fairvolt.commissioning.feeder_transfers import with_feeder_map
 from fairvolt.commissioning.holding import study_holding
 from fairvolt.commissioning.mail import commission_mail
 from fairvolt.commissioning.mistakes import as_recorded, miscount_hops
@@ -55,7 +57,10 @@ def commission(scenario: Scenario) -> Fleet:
         settings["hops"][devices.kind == STEPPER] = settings["hops"].max()  # a stepper may serve every zone
         miscount_hops(scenario, settings)
     neighbors = padded(len(devices), ends[:, 0], devices.id[ends[:, 1]])
-    return Fleet(settings, neighbors, padded(len(devices), relay_rows, relay_zones), regulating, wire_maps(scenario))
+    fleet = Fleet(settings, neighbors, padded(len(devices), relay_rows, relay_zones), regulating)
+    if scenario.circuit is not None and len(scenario.line_switches) and len(devices):
+        return with_feeder_map(fleet, scenario, commission)
+    return replace(fleet, maps=wire_maps(scenario))
 
 
 def _study_wires(scenario: Scenario, network: Network, settings: Array) -> None:

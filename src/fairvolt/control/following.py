@@ -35,6 +35,8 @@ class Following:
         self._moved |= news
         fleet = self._refit(present, news)
         same = not differing(fleet.settings, present.settings).any() and np.array_equal(fleet.relays, present.relays)
+        if fleet.regulating is not None and present.regulating is not None:
+            same &= not differing(fleet.regulating, present.regulating).any()
         return None if same else fleet
 
     def without_strays(self, heard: Delivery, differing: Array) -> Delivery:
@@ -55,6 +57,7 @@ class Following:
 
     def _refit(self, fleet: Fleet, devices: Iterable[int]) -> Fleet:
         alike, settings, relays = defaultdict(list), copied(fleet.settings), fleet.relays.copy()
+        regulating = None if fleet.regulating is None else copied(fleet.regulating)
         for device in sorted(devices):
             alike[self.map_of(device), self._moved[device]].append(device)
         for (wires, moved), ids in alike.items():
@@ -64,4 +67,6 @@ class Following:
                 relays = np.pad(relays, ((0, 0), (0, lacking)), constant_values=NOBODY)
             settings[rows], relays[rows] = own.settings, NOBODY
             relays[rows, : own.relays.shape[1]] = own.relays
-        return replace(fleet, settings=settings, relays=relays)
+            if regulating is not None:
+                regulating[rows] = own.regulating
+        return replace(fleet, settings=settings, relays=relays, regulating=regulating)

@@ -1,8 +1,11 @@
 """Batteries that carry their homes while the bus is dead."""
 
+from functools import cached_property
+
 import numpy as np
 
 from fairvolt.grid import hardware
+from fairvolt.grid.homes import Homes
 from fairvolt.scenario.model import Scenario
 from fairvolt.units import BATTERY, COMMAND_LIFE_TICKS, TICK_S, Array
 
@@ -11,10 +14,10 @@ _EMPTY_KWH = 1e-9
 
 
 class Backup:
-    """A bus's batteries share its load by their ratings. That is the inverters' own doing, so they guard the floor."""
+    """A home's batteries share its load by their ratings. That is the inverters' own doing, so they guard the floor."""
 
     def __init__(self, scenario: Scenario) -> None:
-        self._devices, self._load_kw = scenario.devices, scenario.buses.load_kw
+        self._scenario, self._devices = scenario, scenario.devices
         self._rated_kw = np.minimum(self._devices.kw, self._devices.kva) * (self._devices.kind == BATTERY)
         delay_s = hardware.poll_s(scenario) + hardware.dead_s(scenario) + hardware.lag_s(scenario)
         self._command_s = COMMAND_LIFE_TICKS * TICK_S + delay_s
@@ -27,6 +30,9 @@ class Backup:
         kept_kwh = rated_kw * (self._command_s + ramp_s / 2) / 3600
         left_kwh = np.maximum((soc - devices.soc_min) * devices.kwh * devices.efficiency - kept_kwh, 0)
         rated_kw = rated_kw * (left_kwh > _EMPTY_KWH)
-        together_kw = np.bincount(devices.bus, rated_kw, len(load))
-        share = np.clip(load * self._load_kw / np.maximum(together_kw, 1e-9), 0, 1)
-        return np.minimum(rated_kw * share[devices.bus] * _TICK_H, left_kwh)
+        share = np.clip(self._homes.load_kw(load) / np.maximum(self._homes.total(rated_kw), 1e-9), 0, 1)
+        return np.minimum(rated_kw * share * _TICK_H, left_kwh)
+
+    @cached_property
+    def _homes(self) -> Homes:
+        return Homes(self._scenario)

@@ -10,6 +10,8 @@ from fairvolt.scenario.model import NO_LINE_SWITCHES, Scenario
 from fairvolt.scenario.tree import sums_along, tops
 from fairvolt.units import Array
 
+ZoneOfBus = Callable[[int], Array | int]  # of what it feeds over a tie: one for all devices, or one for each
+
 
 @dataclass(frozen=True)
 class LiveWires:
@@ -22,7 +24,7 @@ class LiveWires:
         return self.dead[self.scenario.devices.bus]
 
 
-def rewired(scenario: Scenario, closed: Array, zone_of_bus: Callable[[int], int]) -> LiveWires:
+def rewired(scenario: Scenario, closed: Array, zone_of_bus: ZoneOfBus) -> LiveWires:
     """`zone_of_bus` is asked about the ends of ties. A tie that would make a loop counts as open."""
     buses, switches = scenario.buses, scenario.line_switches
     conducts = buses.parent >= 0
@@ -66,11 +68,11 @@ def _fed_over_ties(parent: Array, is_source: Array, ties: Array) -> tuple[Array,
     return np.where(fed[top], parent, -1), ~fed[top]
 
 
-def _zones(scenario: Scenario, parent: Array, behind_tie: Array, zone_of_bus: Callable[[int], int]) -> Array:
+def _zones(scenario: Scenario, parent: Array, behind_tie: Array, zone_of_bus: ZoneOfBus) -> Array:
     """A device that is fed over ties has the zone of the bus in front of the first. A dead one keeps its own."""
     heads = behind_tie & (sums_along(parent, behind_tie) == 1)
     head_of_device = tops(np.where(heads, -1, parent))[scenario.devices.bus]
     zone = scenario.devices.zone.copy()
     for head in np.flatnonzero(heads):
-        zone[head_of_device == head] = zone_of_bus(parent[head])
+        np.copyto(zone, zone_of_bus(parent[head]), "unsafe", where=head_of_device == head)
     return zone

@@ -50,7 +50,7 @@ class SetPoints(NamedTuple):
     """What is left of the last accepted command."""
 
     set_point: FloatTable  # kW and kvar
-    leased: Flags  # for steppers
+    leased: Uint8s  # for steppers
     position: Int8s
     epoch: Uint32s
     cited_tick: Indices
@@ -71,7 +71,7 @@ class Terminals:
         self.committed = Plates(epoch, start, version, np.ones(count, np.float32), enrolled.copy())
         self.held = SetPoints(
             set_point=np.zeros((2, count), np.float32),
-            leased=np.zeros(count, bool),
+            leased=np.zeros(count, np.uint8),
             position=np.zeros(count, np.int8),
             epoch=set_epoch,
             cited_tick=np.full(count, _NEVER),
@@ -211,7 +211,7 @@ def _hold(held: SetPoints, row: int, command: Any, kw: float, kvar: float, now_t
     moved = (kw != held.set_point[0, row]) | (kvar != held.set_point[1, row]) | held.on_standby[row]
     held.echoed_since_tick[row] = max(held.echoed_since_tick[row], moved * (now_tick + 1))
     held.set_point[0, row], held.set_point[1, row] = kw, kvar
-    held.leased[row], held.position[row] = command["leased"] != 0, command["position"]
+    held.leased[row], held.position[row] = command["leased"], command["position"]
     held.cited_tick[row], held.epoch[row] = command["tick"], command["epoch"]
 
 

@@ -55,7 +55,7 @@ class ScriptedNode(HostedNode):
         self.medium = medium_for(radio)(core.ids, fleet.neighbors, radio, radio_events, seed, core.frame_type, framing)
         super().__init__(core, self.medium, disk, nonce)
         self._agenda = Agenda(faults)
-        self._switch_radios = SwitchRadios(switch_reports if rule.payload else ())
+        self._switch_radios = SwitchRadios(switch_reports if rule.payload or fleet.regulating is not None else ())
         self._network = ScriptedNetwork(radio_events)
         self._faulted = _Faulted(len(fleet))
         self._frozen: tuple[Array, Saved] | None = None

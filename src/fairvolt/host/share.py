@@ -10,7 +10,7 @@ from typing import Any
 
 import numpy as np
 
-from fairvolt.commissioning.area_map import AreaMap
+from fairvolt.commissioning.map_text import read_map
 from fairvolt.control.registry.placement import Placement
 from fairvolt.control.settings import Fleet, blank_settings
 from fairvolt.control.steppers.settings import regulating_type
@@ -76,7 +76,7 @@ def read_share(path: Path) -> Share:
             blank["mapped_as"] = stored["id"]
             settings = _filled(blank, stored)
             regulating = _current_regulating(saved["switching"]) if "switching" in saved else None
-            maps = tuple(map(AreaMap.from_text, rest.get("maps", ())))
+            maps = tuple(map(read_map, rest.get("maps", ())))
             fleet = Fleet(settings, saved["neighbors"], saved["relays"], regulating, maps)
             hosts, spare = np.full(len(fleet), rest["host"]), frozenset(rest.get("spare", ()))
             placement = Placement(hosts, saved["neighbor_hosts"], rest["hosts"], spare=spare)

@@ -29,8 +29,8 @@ def switch_reports(scenario: "Scenario") -> list[SwitchReport]:
     switchgear, beside, reports = Switchgear(scenario), RadiosBeside(scenario), []
     for event in switchgear.reported:
         name, tick = event.fields["switch"], event.tick + round(event.fields["reported_after_s"] * TICKS_PER_S)
-        ends = scenario.line_switches.ends[switchgear.row_of[name]]
-        hearers = {device for bus in ends for device in scenario.devices.id[beside.rows(bus)].tolist()}
+        ends = scenario.line_switches.ends[switchgear.rows_of[name]].ravel()
+        hearers = {device for bus in ends for device in scenario.devices.id[beside.hearers(bus)].tolist()}
         reports.append(SwitchReport(tick, event.tick, name, event.kind == "close", sorted(hearers)))
     return sorted(reports)
 

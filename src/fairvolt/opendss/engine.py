@@ -111,10 +111,10 @@ class Engine:
         self.dss.Solution.SolveDirect()  # or what it strayed to would spoil the next case
         raise NoSolution(f"{self.master}: OpenDSS finds no solution in {ITERATIONS} iterations")
 
-    def build_matrix(self) -> None:
-        """As a solution would, with room for the voltages."""
+    def build_matrix(self, with_voltages: bool = True) -> None:
+        """As a solution would, which also makes room for the voltages."""
         try:
-            self.dss.Solution.BuildYMatrix(_WHOLE_MATRIX, True)
+            self.dss.Solution.BuildYMatrix(_WHOLE_MATRIX, with_voltages)
         except self._errors as error:
             raise InputError(f"OpenDSS says: {self.stage.as_users(str(error))}") from None
 

@@ -10,6 +10,7 @@ from fairvolt.opendss.engine import ITERATIONS, Element, Engine
 from fairvolt.opendss.plain_loads import make_plain
 from fairvolt.opendss.script import Script
 from fairvolt.opendss.syntax import joined, quoted
+from fairvolt.opendss.ties import end_ties
 from fairvolt.units import KW_SHARE
 
 CONTROL_ITERATIONS = 200
@@ -21,10 +22,12 @@ COORDINATE_FILE = re.compile(r"coord|busxy|[_-]xy\b", re.I)
 class Feeder(Engine):
     """`notes` collects, as sentences, whatever the import changes or leaves out, and `warnings` likely mistakes.
 
-    Generators and negative loads whose names match a pattern of `as_solar` become PVSystems.
+    Generators and negative loads whose names match a pattern of `as_solar` become PVSystems. `ties` go to `end_ties`.
     """
 
-    def __init__(self, master: Path, coordinates: Path | None = None, as_solar: Sequence[str] = ()) -> None:
+    def __init__(
+        self, master: Path, coordinates: Path | None = None, as_solar: Sequence[str] = (), ties: Sequence[str] = ()
+    ) -> None:
         for path in filter(None, (master, coordinates)):
             if not path.is_file():
                 raise InputError(f"{path}: there is no such file")
@@ -51,6 +54,7 @@ class Feeder(Engine):
             "Not in the folder where OpenDSS looks, so taken from beside the script or the master file",
             list(dict.fromkeys(self.stage.found_elsewhere)),
         )
+        end_ties(self, ties)
         for pattern in as_solar:
             self._turn_into_solar(pattern.lower())
         if script.ends_in_direct_mode:  # which takes loads for admittances, and ignores multipliers and controls

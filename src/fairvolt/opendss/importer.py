@@ -15,11 +15,12 @@ from fairvolt.opendss.feeder import LEAST_SOURCE_PU, Feeder
 from fairvolt.opendss.fleet import HOME_SOLAR_KW, as_devices, own_units, seeded_units
 from fairvolt.opendss.homes import lumped
 from fairvolt.opendss.layout import place_rows
+from fairvolt.opendss.line_switches import read_line_switches
 from fairvolt.opendss.loads import Loads, read_loads
 from fairvolt.opendss.rows import Rows
 from fairvolt.opendss.shapes import MIDSUMMER, DayProfile, read_load_profiles, read_source_profiles
 from fairvolt.opendss.steppers import Steppers
-from fairvolt.opendss.tree import grow_tree
+from fairvolt.opendss.tree import Tree, grow_tree
 from fairvolt.opendss.twin import Opened
 from fairvolt.opendss.wires import Wires, entries
 from fairvolt.scenario import limits
@@ -58,11 +59,12 @@ def import_feeder(
     coordinates: Path | None = None,
     as_solar: Sequence[str] = (),
     day_of_year: int = MIDSUMMER,
+    ties: Sequence[str] = (),
 ) -> Imported:
     """It counts 60 toward the progress of a command."""
     if order.solar + order.batteries > limits.MAX_DEVICES:
         raise InputError(f"--solar and --batteries add up to more than the limit of {limits.MAX_DEVICES:,} devices")
-    feeder = Feeder(master, coordinates, as_solar)
+    feeder = Feeder(master, coordinates, as_solar, ties)
     progress.advance(15)
     wires = Wires(feeder)
     progress.advance(15)
@@ -94,9 +96,12 @@ def import_feeder(
         curves=loads.curves,
         **steppers.arrays(),
         as_solar=np.array(feeder.as_solar, str),
+        ties=np.array(ties, str),
     )
-    _name_the_rest(feeder)
-    buses = _buses(feeder, wires, rows, loads.branches)
+    tree = grow_tree(wires, rows)
+    switches = read_line_switches(feeder, wires, rows, tree)
+    _name_the_rest(feeder, {f"line.{name}" for name in switches.get("line_switch_name", ())})
+    buses = _buses(feeder, wires, rows, tree, loads.branches)
     progress.advance(15)
     demand_kw = _home_demand_kw(feeder, wires, rows, loads, order)
     units += seeded_units(demand_kw, order.solar, order.batteries, order.solar_kw, order.seed)
@@ -115,7 +120,7 @@ def import_feeder(
         devices=devices,
         zones=zones,
         links=default_links(buses, devices),
-        circuit=circuit.arrays() | ratings.arrays() | day_loads,
+        circuit=circuit.arrays() | ratings.arrays() | day_loads | switches,
     )
     _, drawn_kw = loads.drawn_kw(wires.pu)
     load_kw = loads.branches["kva"].real.clip(min=0).sum()
@@ -186,7 +191,7 @@ def _fixed_currents(feeder: Feeder, wires: Wires) -> Array:
     return current[:-1]
 
 
-def _name_the_rest(feeder: Feeder) -> None:
+def _name_the_rest(feeder: Feeder, switches: set[str]) -> None:
     controls = feeder.classes("TControlClass")
     idle = [element.name for element in feeder.elements(*(kind for kind in controls if kind not in _MODELLED))]
     feeder.note("These controls do not act; switches stay as they are", idle)
@@ -194,11 +199,12 @@ def _name_the_rest(feeder: Feeder) -> None:
     feeder.note("Faults are in place for the whole run", [element.name for element in feeder.elements("fault")])
     kinds = [*feeder.classes("TPDClass"), *feeder.classes("TPCClass"), *controls]
     disabled = [element.name for element in feeder.elements(*kinds, enabled=False)]
-    feeder.note("Disabled, so left out", [name for name in disabled if name not in feeder.as_solar])
+    feeder.note(
+        "Disabled, so left out", [name for name in disabled if name not in feeder.as_solar and name not in switches]
+    )
 
 
-def _buses(feeder: Feeder, wires: Wires, rows: Rows, loads: Array) -> Buses:
-    tree = grow_tree(wires, rows)
+def _buses(feeder: Feeder, wires: Wires, rows: Rows, tree: Tree, loads: Array) -> Buses:
     points = place_rows(
         feeder, wires.bus_name[wires.bus[[row.node for row in rows.all]]].astype(object), tree, wires.lengths_are_stated
     )

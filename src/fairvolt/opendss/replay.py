@@ -7,7 +7,7 @@ from typing import Any
 import numpy as np
 
 from fairvolt.errors import InputError
-from fairvolt.grid.unbalanced.network import UnbalancedNetwork
+from fairvolt.grid.live_network import LiveNetwork
 from fairvolt.grid.weather import Weather
 from fairvolt.opendss.accuracy import TOLERANCE_PU
 from fairvolt.opendss.engine import NoSolution
@@ -50,9 +50,9 @@ def replay(folder: Path, master: Path | None = None, every_ticks: int = TICKS_PE
     record = Record(folder)
     scenario = record.scenario
     twin = Twin(scenario, master, raised=_raised(record))
-    network, weather = UnbalancedNetwork(scenario), Weather(scenario)
-    watched = scenario.buses.watched
-    at_devices, at_customers, regulating = WorstError(), WorstError(), StepperCount(len(network.steppers))
+    live, weather = LiveNetwork(scenario), Weather(scenario)
+    customers = scenario.buses.watched
+    at_devices, at_customers, regulating = WorstError(), WorstError(), StepperCount(len(live.network.steppers))
     ticks, ours_out, theirs_out, lowest, highest = [], [], [], np.inf, 0.0
     unsolved = 0
     for block in record.blocks(record.regions()[0]):
@@ -61,6 +61,8 @@ def replay(folder: Path, master: Path | None = None, every_ticks: int = TICKS_PE
             tick = block.first_tick + at
             sun, load, source_pu = weather.at(tick)
             state = block.p_kw[at].astype(float), block.q_kvar[at].astype(float), load, source_pu
+            network, watched = live.at(tick), live.wires.scenario.buses.watched
+            twin.set_switches(live.switchgear.closed)
             network.steppers = block.steppers[at]
             ours = network.voltages(*state)
             try:
@@ -70,11 +72,11 @@ def replay(folder: Path, master: Path | None = None, every_ticks: int = TICKS_PE
                 continue
             theirs = twin.solution_near(ours)
             at_devices.see(block.v_pu[at] - network.at_devices(theirs), scenario.devices.name, tick)
-            at_customers.see((ours - theirs)[watched], scenario.buses.name[watched], tick)
+            at_customers.see((ours - theirs)[customers], scenario.buses.name[customers], tick)
             ticks.append(tick)
             ours_out.append(out_of_band(ours[watched], scenario.band_pu))
             theirs_out.append(out_of_band(theirs[watched], scenario.band_pu))
-            lowest, highest = min(lowest, theirs[watched].min()), max(highest, theirs[watched].max())
+            lowest, highest = theirs[watched].min(initial=lowest), theirs[watched].max(initial=highest)
     if not ticks:
         raise InputError(f"{folder}: the record holds no instant that OpenDSS can solve")
     lasting_s = np.diff(ticks, append=max(record.info.get("ticks", 0), ticks[-1] + 1)) / TICKS_PER_S

@@ -25,6 +25,7 @@ class Tree:
     phase: Array  # letters
     length_m: Array  # of the line from the parent; 0 if unknown
     order: Array  # parents before children
+    conductors: list[tuple[int, int]]  # every pair of rows that a part joins, both ways, in the tree or not
 
 
 class Step(NamedTuple):
@@ -110,7 +111,8 @@ def grow_tree(wires: Wires, rows: Rows) -> Tree:
         nodes = [node for member in left.members for node in rows.all[member].pair if node in rows.of_node]
         parent[index] = rows.of_node[left.node]
         phase[index] = "".join(sorted({phase[rows.of_node[node]] for node in nodes}))
-    return Tree(parent, z_pu, phase, length_m, np.array(order))
+    conductors = [(rows.of_node[node], rows.of_node[step.node]) for node, own in steps.items() for step in own]
+    return Tree(parent, z_pu, phase, length_m, np.array(order), conductors)
 
 
 def _is_source(part: Part) -> bool:

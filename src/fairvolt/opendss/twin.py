@@ -37,8 +37,9 @@ class Twin:
             raise InputError(f"scenario {scenario.name!r} was not imported from OpenDSS")
         self.circuit = circuit = Circuit.from_arrays(scenario.circuit)
         as_solar = [] if circuit.as_solar is None else circuit.as_solar.tolist()
+        ties = [] if circuit.ties is None else circuit.ties.tolist()
         if opened is None:
-            feeder = Feeder(master or Path(str(circuit.master)), as_solar=as_solar)
+            feeder = Feeder(master or Path(str(circuit.master)), as_solar=as_solar, ties=ties)
             opened = feeder, (wires := Wires(feeder)), Steppers(feeder, wires)
         feeder, wires, steppers = opened
         self.feeder, self._steppers = feeder, steppers.all
@@ -46,6 +47,7 @@ class Twin:
         if set(wires.name) != set(circuit.node_name) or names != circuit.switch_name.tolist():
             raise InputError(f"{feeder.master}: this is not the feeder from which the scenario was imported")
         self._positions: Array | None = None
+        self._switches, self._closed = scenario.line_switches, scenario.line_switches.normally_closed
         self._rows = circuit_rows(circuit, scenario.buses)
         self._meters = across(circuit.row_nodes, circuit.row_scale, len(wires))
         self._wiring = circuit.wiring()
@@ -91,8 +93,8 @@ class Twin:
             return first
         assert self._place is not None
         node = self.circuit.row_nodes[self._rows]
-        single = (node[:, 0] != GROUND) & ~np.isin(node[:, 1], node[:, 0][node[:, 0] != GROUND])
-        self.feeder.live_volts()[self._place[node[single, 0]]] *= (v_pu / first)[single]
+        single = (node[:, 0] != GROUND) & ~np.isin(node[:, 1], node[:, 0][node[:, 0] != GROUND]) & (first > 0)
+        self.feeder.live_volts()[self._place[node[single, 0]]] *= v_pu[single] / first[single]
         try:
             self.feeder.solve()
         except NoSolution:
@@ -116,6 +118,15 @@ class Twin:
             if self._positions is None or positions[index] != self._positions[index]:
                 stepper.move(self.feeder, int(positions[index]))
         self._positions = positions.copy()
+
+    def set_switches(self, closed: Array) -> None:
+        moved = closed != self._closed
+        for name, closes in dict(zip(self._switches.name[moved], closed[moved], strict=True)).items():
+            line, self._place = self.feeder.in_command(f"line.{name}"), None
+            self.feeder.command(f"enable {line}")
+            for end in (1, 2):
+                self.feeder.command(f"{'close' if closes else 'open'} {line} {end}")
+        self._closed = closed.copy()
 
     def stepper_positions(self) -> Array:
         """Where OpenDSS's own controls have put them, if they are on."""

@@ -9,6 +9,7 @@ import numpy as np
 
 from fairvolt.errors import InputError
 from fairvolt.scenario import keys, limits
+from fairvolt.scenario.feeder_switches import with_operated_switches
 from fairvolt.scenario.model import SWITCHGEAR_KINDS, Event, Scenario
 from fairvolt.scenario.order_events import ORDER_KEYS, check_orders, needed_keys
 from fairvolt.scenario.problems import Problems
@@ -75,7 +76,7 @@ def with_events(scenario: Scenario, tables: Sequence[Mapping[str, Any]]) -> Scen
         list(tables), Selector(scenario.buses, scenario.devices), scenario.name, (), problems, RunClock()
     )
     problems.raise_any()
-    scenario = replace(scenario, events=events)
+    scenario = with_operated_switches(replace(scenario, events=events))
     check_switchgear(scenario, scenario.name)
     check_orders(scenario, events, scenario.name)
     return scenario

@@ -18,8 +18,8 @@ _OPEN_KVA = 1.0  # some feeders write an open switch as a huge impedance
 
 def with_inverters_watched(buses: Buses, devices: Devices, circuit: Arrays) -> Buses:
     """The band applies at every inverter, also at one that was put into devices.csv where there is no customer."""
-    bus_of_row = _bus_of_row(buses, circuit)
-    on, carrier = bus_of_row[circuit["wires"]].T
+    bus = bus_of_row(buses, circuit)
+    on, carrier = bus[circuit["wires"]].T
     has_inverter = np.isin(on, devices.bus[np.isin(devices.kind, (SOLAR, BATTERY))]) & (carrier >= 0)
     unseen = has_inverter & ~np.isin(on, on[buses.watched[carrier]])
     return replace(buses, watched=buses.watched | np.isin(np.arange(len(buses)), carrier[unseen]))
@@ -59,16 +59,16 @@ def with_shaped_loads(buses: Buses, circuit: Arrays) -> tuple[Buses, dict[str, A
         arrays[name.replace("day_", "resized_")] = arrays.pop(name)
     if "day_kvar_row" in arrays:
         buses, arrays = _with_rows_beside(buses, arrays, arrays.pop("day_kvar_row"), arrays.pop("day_kvar_row_name"))
-    more_kva, bus_of_row = np.zeros(len(buses), complex), _bus_of_row(buses, arrays)
-    np.add.at(more_kva, bus_of_row[loads["row"]], loads["kva"])
-    np.subtract.at(more_kva, bus_of_row[shipped["row"]], shipped["kva"])
+    more_kva, bus = np.zeros(len(buses), complex), bus_of_row(buses, arrays)
+    np.add.at(more_kva, bus[loads["row"]], loads["kva"])
+    np.subtract.at(more_kva, bus[shipped["row"]], shipped["kva"])
     load_kw, load_kvar = (buses.load_kw + more_kva.real).round(4), (buses.load_kvar + more_kva.imag).round(4)
     return replace(buses, load_kw=load_kw, load_kvar=load_kvar), arrays | {"loads": loads}
 
 
 def _with_rows_beside(buses: Buses, circuit: Arrays, rows: Array, names: Array) -> tuple[Buses, dict[str, Array]]:
     """New buses on the very nodes of these rows, with no load and no customer."""
-    beside, new_rows = _bus_of_row(buses, circuit)[rows], len(circuit["row_name"]) + np.arange(len(rows))
+    beside, new_rows = bus_of_row(buses, circuit)[rows], len(circuit["row_name"]) + np.arange(len(rows))
     new = {column: values[beside] for column, values in vars(buses).items()} | {"name": names, "parent": beside}
     new |= {column: np.zeros_like(new[column]) for column in ("r_ohm", "x_ohm", "load_kw", "load_kvar", "watched")}
     more = {name: circuit[name][rows] for name in ("row_nodes", "row_scale")}
@@ -79,7 +79,7 @@ def _with_rows_beside(buses: Buses, circuit: Arrays, rows: Array, names: Array) 
     )
 
 
-def _bus_of_row(buses: Buses, circuit: Arrays) -> Array:
+def bus_of_row(buses: Buses, circuit: Arrays) -> Array:
     """-1 for one that was taken out of buses.csv, which the network refuses."""
     bus_of = rows_by_name(buses.name)
     return np.array([bus_of.get(name, -1) for name in circuit["row_name"].tolist()], int)

@@ -11,7 +11,7 @@ from fairvolt.scenario.model import Buses, LineSwitches, Scenario
 from fairvolt.scenario.problems import Problems, quoted
 from fairvolt.scenario.tables import rows_by_name
 from fairvolt.scenario.tree import feeder_heads, sums_along, sums_below, tops
-from fairvolt.units import Array
+from fairvolt.units import STEPPER, Array
 
 FILE = "switches.csv"
 
@@ -76,7 +76,7 @@ def spare_zones(scenario: Scenario) -> list[str]:
     tie_ends = np.unique(switches.ends[~switches.normally_closed]).tolist()
     if not tie_ends:
         return []
-    source, sites = tops(buses.parent), scenario.devices.bus[scenario.in_table]
+    source, sites = tops(buses.parent), scenario.devices.bus[scenario.in_table & (scenario.devices.kind != STEPPER)]
     peopled = set(zip(source[sites].tolist(), buses.feeder[sites], strict=True))
     return [spare_zone(buses, source, bus) for bus in tie_ends if (source[bus], buses.feeder[bus]) not in peopled]
 

@@ -17,6 +17,7 @@ from fairvolt.scenario.channels import CHANNELS
 from fairvolt.scenario.day import SKIES, Day, with_day
 from fairvolt.scenario.earshot import with_channel
 from fairvolt.scenario.events import parse_events
+from fairvolt.scenario.feeder_switches import with_operated_switches
 from fairvolt.scenario.imported import WIRING, with_inverters_watched, with_shaped_loads
 from fairvolt.scenario.links import installed_links
 from fairvolt.scenario.members import with_regulators, with_stepper_rows
@@ -186,7 +187,7 @@ def _load_folder(path: Path, any_units: bool) -> Scenario:
     with problems.collecting():
         if buses is not None and (table := _file(folder, line_switches.FILE)).exists():
             if circuit is not None:
-                raise InputError(f"{table}: only a balanced grid can be switched, and this is an imported feeder")
+                raise InputError(f"{table}: an imported feeder has the switches of its OpenDSS files; remove this one")
             settings["line_switches"] = line_switches.read_line_switches(table, buses, problems)
     selector = None if buses is None or devices is None else Selector(buses, devices)
     with problems.collecting():
@@ -205,6 +206,7 @@ def _load_folder(path: Path, any_units: bool) -> Scenario:
     scenario = Scenario(
         **settings, buses=buses, devices=devices, zones=zones, links=links, events=events, circuit=circuit
     )
+    scenario = with_operated_switches(scenario)
     check_switchgear(scenario, str(path))
     check_orders(scenario, events, str(path))
     scenario = line_switches.with_spare_zones(scenario if is_listed else with_tie_links(scenario))
@@ -220,7 +222,8 @@ def as_if_loaded(scenario: Scenario) -> Scenario:
     """A program has replaced some settings. What loading works out from those follows, unless the links were listed."""
 
     def shaping(each: Scenario) -> tuple[object, ...]:
-        return each.radio.neighbors, each.radio.range_m, each.devices.takes_part.tolist(), each.devices.zone.tolist()
+        fleet = each.devices.takes_part.tolist(), each.devices.zone.tolist()
+        return each.radio.neighbors, each.radio.range_m, *fleet, len(each.line_switches)
 
     def linked(each: Scenario) -> Scenario:
         links = _drawn_links(each.buses, each.devices, each.radio, each.events, each.name)
@@ -229,6 +232,7 @@ def as_if_loaded(scenario: Scenario) -> Scenario:
     def pairs(each: Scenario) -> set[frozenset[int]]:
         return set(map(frozenset, each.links.tolist()))
 
+    scenario = with_operated_switches(scenario)
     check_switchgear(scenario, scenario.name)
     devices, zones = parted_by_supply(scenario.buses, scenario.devices, scenario.zones, scenario.circuit)
     scenario = line_switches.with_spare_zones(replace(scenario, devices=devices, zones=zones))

@@ -94,6 +94,11 @@ def load_side_buses(buses: Buses, circuit: Mapping[str, Array]) -> Array:
     return on_stepper & on_stepper[:, buses.parent] & (buses.parent >= 0) & (place != place[buses.parent])
 
 
+def fed_from_behind(tables: Buses, live: Buses, circuit: Mapping[str, Array]) -> Array:
+    """For each stepper, whether switching has turned it round."""
+    return load_side_buses(tables, circuit) @ (live.parent[tables.parent] == np.arange(len(tables)))
+
+
 def _buses_on_steppers(buses: Buses, circuit: Mapping[str, Array]) -> Array:
     """(steppers, buses)"""
     node_of = dict(zip(circuit["row_name"].tolist(), circuit["row_nodes"][:, 0].tolist(), strict=True))

@@ -101,7 +101,10 @@ class Devices:
 
 @dataclass(frozen=True)
 class LineSwitches:
-    """One that is normally closed lies on the branch between its buses. The others are ties, with these ohms."""
+    """One that is normally closed lies on the branch between its buses. The others are ties, with these ohms.
+
+    On an imported feeder a switch has a row for each phase, all of one name.
+    """
 
     name: Array
     a: Array  # row in `buses`

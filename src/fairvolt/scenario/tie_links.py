@@ -9,7 +9,8 @@ from fairvolt.scenario.earshot import has_radio
 from fairvolt.scenario.graphs import each_once
 from fairvolt.scenario.line_switches import named_feeder_heads, segment_heads
 from fairvolt.scenario.model import Scenario
-from fairvolt.units import Array
+from fairvolt.scenario.supplies import supplies
+from fairvolt.units import STEPPER, Array
 
 _BESIDE = 8
 _LINKS_EACH = 2
@@ -21,20 +22,41 @@ class RadiosBeside:
 
     def rows(self, bus: int) -> Array:
         """A few of its feeder: first those that no switch can part from it, and of those the nearest."""
-        buses, (rows, sites) = self._scenario.buses, self._radios
-        head, segment = self._labels
-        rows, sites = rows[on_feeder := head[sites] == head[bus]], sites[on_feeder]
+        return self._nearest(bus, self._feeder[self._radios[1]] == self._feeder[bus])
+
+    def hearers(self, bus: int) -> Array:
+        """Of a switch there. On an imported feeder each phase has a mesh of its own, and all must know."""
+        if self._scenario.circuit is None:
+            return self.rows(bus)
+        (rows, sites), supply = self._radios, self._supply
+        zone = self._scenario.devices.zone[rows]
+        zones = np.unique(zone[supply[sites] == supply[bus]])
+        return np.concatenate([rows[:0], *(self._nearest(bus, zone == each) for each in zones)])
+
+    def _nearest(self, bus: int, among: Array) -> Array:
+        buses, segment, (rows, sites) = self._scenario.buses, self._segment, (each[among] for each in self._radios)
         apart_m = np.hypot(buses.x_m[sites] - buses.x_m[bus], buses.y_m[sites] - buses.y_m[bus])
         return rows[np.lexsort((apart_m, segment[sites] != segment[bus]))[:_BESIDE]]
 
     @cached_property
     def _radios(self) -> tuple[Array, Array]:
-        rows = np.flatnonzero(has_radio(self._scenario))
+        rows = np.flatnonzero(has_radio(self._scenario) & (self._scenario.devices.kind != STEPPER))
         return rows, self._scenario.devices.bus[rows]
 
     @cached_property
-    def _labels(self) -> tuple[Array, Array]:
-        return named_feeder_heads(self._scenario), segment_heads(self._scenario)
+    def _feeder(self) -> Array:
+        if self._scenario.circuit is None:
+            return named_feeder_heads(self._scenario)
+        phases, phase = np.unique(self._scenario.buses.feeder, return_inverse=True)
+        return self._supply * len(phases) + phase
+
+    @cached_property
+    def _supply(self) -> Array:
+        return supplies(self._scenario.buses, self._scenario.devices, self._scenario.circuit)
+
+    @cached_property
+    def _segment(self) -> Array:
+        return segment_heads(self._scenario)
 
 
 def with_tie_links(scenario: Scenario) -> Scenario:

@@ -46,6 +46,15 @@ def sums_along(parent: Array, values: Array) -> Array:
     return sums
 
 
+def with_paths(parent: Array, shown: Array) -> Array:
+    """Adds the buses between those and their sources."""
+    climbing = parent[shown]
+    while len(climbing := climbing[(climbing >= 0) & ~shown[climbing]]):
+        shown[climbing] = True
+        climbing = parent[climbing]
+    return shown
+
+
 def _doubling_steps(parent: Array) -> Iterator[tuple[Array, Array]]:
     """The buses that have an ancestor 1, 2, 4, ... steps up, and that ancestor."""
     above, rows = parent.copy(), np.flatnonzero(parent >= 0)

@@ -108,7 +108,7 @@ def write_tables(scenario: Scenario, folder: Path) -> None:
 
 def _write_line_switches(scenario: Scenario, path: Path) -> None:
     switches, bus_name = scenario.line_switches, scenario.buses.name
-    if not len(switches):
+    if not len(switches) or scenario.circuit is not None:
         path.unlink(missing_ok=True)
         return
     columns = {"switch": switches.name, "a": bus_name[switches.a], "b": bus_name[switches.b]}

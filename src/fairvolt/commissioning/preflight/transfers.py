@@ -7,16 +7,19 @@ import numpy as np
 
 from fairvolt.audit.mesh import Mesh
 from fairvolt.audit.plant import Plant
-from fairvolt.commissioning.areas import areas, cut_out, with_paths
+from fairvolt.commissioning.areas import areas, cut_out
 from fairvolt.commissioning.preflight.concern import REENTRY, TRANSFER, Concern
 from fairvolt.commissioning.preflight.weather import ends_of_a_day, moments_of
 from fairvolt.grid.live_wires import live_wires
+from fairvolt.grid.network import NoPowerFlow
 from fairvolt.grid.trips import LOWEST_TO_REENTER_PU
+from fairvolt.grid.unbalanced.circuit import LOCKED_NEUTRAL
 from fairvolt.progress import Progress
 from fairvolt.scenario.earshot import has_radio
 from fairvolt.scenario.model import Scenario
 from fairvolt.scenario.problems import quoted
-from fairvolt.scenario.tree import sums_along
+from fairvolt.scenario.switchgear import single_transfers
+from fairvolt.scenario.tree import sums_along, with_paths
 from fairvolt.units import RATIO_LIMIT, Array
 
 _QUICK_REENTRY_S, _QUICK_RAMP_S = 15, 30
@@ -31,28 +34,30 @@ class Transfers:
         switches, area = scenario.line_switches, areas(scenario)
         steady = replace(scenario, devices=replace(scenario.devices, takes_part=has_radio(scenario)), events=())
         steady = replace(steady, radio=replace(scenario.radio, churn_per_min=0))
-        ties = np.flatnonzero(~switches.normally_closed)
+        ties = dict.fromkeys(switches.name[~switches.normally_closed])
         with Progress("checking transfers", len(ties)) as progress:
             for tie in ties:
-                shown = with_paths(scenario.buses.parent, np.isin(area, area[switches.ends[tie]]))
-                self._check(cut_out(steady, np.flatnonzero(shown)), switches.name[tie])
+                shown = with_paths(scenario.buses.parent, np.isin(area, area[switches.ends[switches.name == tie]]))
+                self._check(steady if scenario.circuit else cut_out(steady, np.flatnonzero(shown)), tie)
                 progress.advance()
 
     def __str__(self) -> str:
-        switches = len(self._scenario.line_switches)
+        switches = len(set(self._scenario.line_switches.name))
         return f"line switches {switches:,}, single transfers {self._count:,}, with a warning {len(self._found):,}"
 
     def concerns(self) -> list[Concern]:
         return [*sorted(self._found, key=lambda concern: -concern.severity), *_reentry(self._scenario)]
 
     def _check(self, part: Scenario, tie: str) -> None:
-        switches, parent = part.line_switches, part.buses.parent
-        is_tie = switches.name == tie
-        one, other = (with_paths(parent, np.arange(len(parent)) == end) for end in switches.ends[is_tie][0])
-        short_pu, islands = _at_limits(part)[0], _islands(part)
-        for opened in switches.name[switches.normally_closed & (one ^ other)[switches.branches(parent)]]:
-            live = live_wires(part, switches.normally_closed ^ is_tie ^ (switches.name == opened)).scenario
-            (beyond_pu, v_pu, whens), texts = _at_limits(live), []
+        switches, short_pu, islands = part.line_switches, _at_limits(part)[0], _islands(part)
+        for (_, opened), closed in single_transfers(part, {tie, *switches.name[switches.normally_closed]}):
+            self._count += 1
+            live, about = live_wires(part, closed).scenario, f"{quoted(tie)} closed and {quoted(opened)} open"
+            try:
+                (beyond_pu, v_pu, whens), texts = _at_limits(live), []
+            except NoPowerFlow:
+                self._found.append(Concern(TRANSFER, about, "the voltage collapses", 1.0))
+                continue
             beyond_pu *= beyond_pu > short_pu + _WORSE_PU * (short_pu > 0)
             if beyond_pu.any():
                 at, bus = np.unravel_index(beyond_pu.argmax(), beyond_pu.shape)
@@ -60,17 +65,25 @@ class Transfers:
                 texts.append(f"{whens[at]}, {reading} with every device of both feeders at its limit")
             if _islands(live) > islands:
                 texts.append("some devices cannot reach the rest of their zone by radio; add links across the tie")
-            about = f"{quoted(tie)} closed and {quoted(opened)} open"
+            if locked := _locked_regulators(live):
+                texts.append(f"fed from behind with no reverse settings, so to be locked at neutral: {locked}")
             self._found += [Concern(TRANSFER, about, "; ".join(texts), float(beyond_pu.max()))] * bool(texts)
-            self._count += 1
 
 
 def _at_limits(scenario: Scenario) -> tuple[Array, Array, list[str]]:
     """For noon and evening: how far each bus stays out of band, its voltage, and the words for that weather."""
     noon, evening = ends_of_a_day(plant := Plant(scenario))
-    high_pu, low_pu = v_pu = np.array([noon.voltages(-RATIO_LIMIT), evening.voltages(RATIO_LIMIT)])
+    cases = noon.case(-RATIO_LIMIT), evening.case(RATIO_LIMIT)
+    high_pu, low_pu = v_pu = np.array([plant.network.at_rest(*case).v_pu for case in cases])
     beyond_pu = np.maximum([high_pu - plant.high_pu, plant.low_pu - low_pu], 0) * scenario.buses.watched
     return beyond_pu, v_pu, [noon.when, evening.when]
+
+
+def _locked_regulators(live: Scenario) -> str:
+    if live.circuit is None:
+        return ""
+    regulators = live.circuit["regulators"]
+    return ", ".join(live.circuit["switch_name"][regulators["switch"][regulators["in_reverse"] == LOCKED_NEUTRAL]])
 
 
 def _islands(scenario: Scenario) -> int:
@@ -87,7 +100,7 @@ def _reentry(scenario: Scenario) -> Iterator[Concern]:
     in_service, lowest = ~may_go_dark[scenario.devices.bus], []
     for moment in (*moments_of(plant), *ends_of_a_day(plant)):
         kw, kvar, *weather = moment.case(RATIO_LIMIT)
-        v_pu = plant.network.voltages(kw * in_service, kvar * in_service, *weather)
+        v_pu = plant.network.at_rest(kw * in_service, kvar * in_service, *weather).v_pu
         v_pu = np.where(may_go_dark & buses.watched, v_pu, np.inf)
         lowest.append((float(v_pu.min()), moment.when, buses.name[v_pu.argmin()]))
     least_pu, when, bus = min(lowest)

@@ -17,6 +17,7 @@ from fairvolt.control.steppers.sending import Arrivals, ChannelSending
 from fairvolt.control.steppers.settings import NO_SECTION
 from fairvolt.control.steppers.stepping import Section, Stepping
 from fairvolt.control.view import LaneView
+from fairvolt.signals import FED_AS_USUAL, FED_FROM_BEHIND
 from fairvolt.units import STEPPER, Array
 
 _STRIDE_TICKS = 3  # between decisions
@@ -41,6 +42,7 @@ class StepperLayer:
         self._envelopes, self._wishes = Envelope(len(lanes)), Wishes(len(lanes))
         self._envelopes.start(lanes["crossing_s"])
         self._sending = _sending(fleet.take(self._lane_row), lanes)
+        self._fed = np.where(fleet.regulating["fed_from_behind"], FED_FROM_BEHIND, FED_AS_USUAL).astype(np.uint8)
         own = fleet.regulating[self.is_stepper]
         self._steppers, self._sections = Stepping(own), Section(own)
         self._hearing, self._curious = np.zeros((2, len(lanes)), bool)
@@ -77,7 +79,7 @@ class StepperLayer:
         frames, rows = np.empty(count, FRAME), np.empty(count, np.intp)
         if count:
             tick.write(roles, radios, envelopes, self._senders, self._flags, frames, rows)
-        return Regulating(leased, position, rows, frames)
+        return Regulating(leased * self._fed, position, rows, frames)
 
     def _parts(self, rows: Array) -> dict[str, tuple[RowState, Array]]:
         chosen = np.isin(np.arange(len(self.is_stepper)), rows)

@@ -38,6 +38,7 @@ def regulating_type(most_lanes: int) -> np.dtype:
             ("allowance_pu", "<f4"),  # how far its voltage can lie beyond those of its section's radios in range
             # The rest is for a stepper.
             ("takes_lease", "?"),  # False if nothing tells it of its customers: its own control then does better
+            ("fed_from_behind", "?"),  # as these settings take it to be
             ("is_capacitor", "?"),
             ("range", "<i2", 2),
             ("wait_ticks", "<i4", 2),  # before a step up, and before a step down

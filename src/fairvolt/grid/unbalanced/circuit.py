@@ -42,7 +42,8 @@ SENSE = [
 ]
 
 # In reverse flow a regulator may hold the same side as before, hold the other side, or go to its neutral tap.
-SAME_SIDE, OTHER_SIDE, NEUTRAL = range(3)
+# Line switches can leave it locked at that tap, or without power, whatever the flow.
+SAME_SIDE, OTHER_SIDE, NEUTRAL, LOCKED_NEUTRAL, UNPOWERED = range(5)
 REGULATOR = np.dtype(
     [
         *SENSE,
@@ -118,6 +119,7 @@ class Circuit:
     source_name: Array | None = None  # for each entry of `source_node`
     source_pu: Array | None = None  # while the scenario's `source_pu` is the first one's
     as_solar: Array | None = None  # generators and negative loads that were imported as solar
+    ties: Array | None = None  # as given to `--tie`
     # Only where a day's shapes need loads of other sizes than the feeder's.
     resized_load_name: Array | None = None
     resized_load_kva: Array | None = None  # as the feeder's script would give it

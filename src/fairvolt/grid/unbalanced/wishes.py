@@ -15,11 +15,13 @@ from fairvolt.grid.unbalanced.circuit import (
     CAPACITOR,
     GROUND,
     HIGHEST,
+    LOCKED_NEUTRAL,
     LOWEST,
     MEAN,
     NEUTRAL,
     OTHER_SIDE,
     REGULATOR,
+    UNPOWERED,
 )
 from fairvolt.units import Array
 
@@ -83,7 +85,9 @@ def tap_wish(
     for conductor in range(control["terminal"][0], control["terminal"][1]):
         back_kw += (_at(v, nodes[conductor]) * _current(block[conductor], nodes, v).conjugate()).real
     turning = (-back_kw if way else back_kw) > control["reverse_kw"]
-    if way and control["in_reverse"] == NEUTRAL:
+    if control["in_reverse"] == UNPOWERED:
+        return 0.0, control["delay_s"], False
+    if control["in_reverse"] == LOCKED_NEUTRAL or (way and control["in_reverse"] == NEUTRAL):
         return float(-at), control["tap_delay_s"], turning
 
     seen_v, terminal_v = _sensed_v(control, block, nodes, v, way)

@@ -1,0 +1,28 @@
+"""An imported feeder's line switches, from its circuit.npz. Each has a row for each of its phases."""
+
+from dataclasses import replace
+
+import numpy as np
+
+from fairvolt.scenario.imported import bus_of_row
+from fairvolt.scenario.line_switches import with_spare_zones
+from fairvolt.scenario.model import SWITCHGEAR_KINDS, LineSwitches, Scenario
+
+
+def with_operated_switches(scenario: Scenario) -> Scenario:
+    """A feeder that no event switches goes without them, and so without links across ties and maps."""
+    is_switched = any(event.kind in SWITCHGEAR_KINDS for event in scenario.events)
+    return with_feeder_switches(scenario) if is_switched else scenario
+
+
+def with_feeder_switches(scenario: Scenario) -> Scenario:
+    circuit, buses = scenario.circuit, scenario.buses
+    if circuit is None or "line_switch_name" not in circuit or len(scenario.line_switches):
+        return scenario
+    switch, rows = circuit["line_switch_poles"][:, 0], circuit["line_switch_poles"][:, 1:].T
+    a, b = bus_of_row(buses, circuit)[rows]
+    near, far = (circuit["line_switch_nodes"][switch] == circuit["row_nodes"][rows, :1]).argmax(axis=2)
+    ohm = -1000 * buses.kv[a] ** 2 / circuit["line_switch_y"][switch, near, far]
+    name, closed = circuit["line_switch_name"].astype(object)[switch], circuit["line_switch_closed"][switch]
+    switches = LineSwitches(name, a, b, closed, *np.where(closed, 0, [ohm.real, ohm.imag]))
+    return with_spare_zones(replace(scenario, line_switches=switches))
