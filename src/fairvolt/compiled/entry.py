@@ -22,6 +22,7 @@ from fairvolt.compiled.prefetching import with_prefetches
 
 _PLACE = sys.intern("_place")
 _INT = ir.IntType(32)
+_EQUAL = _INT(2)
 _ARRAY_FIELDS = ("data", "nd", "dimensions", "strides", "base", "descr", "flags")  # of NumPy's C interface
 _ORDER_FLAGS, _WRITEABLE = {"A": 0, "C": 0x1, "F": 0x2}, 0x400
 
@@ -62,11 +63,20 @@ class _Checking(PythonAPI):
     def _check_array(self, kind: types.Array, array: Any) -> None:
         builder = self.builder
         self._require(self._holds("PyType_IsSubtype", self.get_type(array), self._find(np.ndarray)), kind)
-        dtypes, flags = (self._field(array, "descr"), self._find(as_dtype(kind.dtype))), self._field(array, "flags")
-        fits = self._holds("PyObject_RichCompareBool", *dtypes, _INT(2))  # for equality
+        fits, flags = self._has_dtype(array, as_dtype(kind.dtype)), self._field(array, "flags")
         fits = builder.and_(fits, builder.icmp_signed("==", self._field(array, "nd"), _INT(kind.ndim)))
         wanted = _INT(_ORDER_FLAGS[kind.layout] | _WRITEABLE * kind.mutable)
         self._require(builder.and_(fits, builder.icmp_signed("==", builder.and_(flags, wanted), wanted)), kind)
+
+    def _has_dtype(self, array: Any, dtype: np.dtype) -> Any:
+        """An equal one becomes the reference, since two structured ones are compared field by field."""
+        given = self._field(array, "descr")
+        with self.builder.if_then(
+            is_equal := self._holds("PyObject_RichCompareBool", given, self._find(dtype), _EQUAL)
+        ):
+            self.incref(given)
+            self.list_setitem(self.constants, self.py_ssize_t(self.places[dtype]), given)
+        return is_equal
 
     def _batch(self, kind: BatchType, batch: Any) -> NativeValue:
         place = self.object_getattr(batch, self._find(_PLACE))

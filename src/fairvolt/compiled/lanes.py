@@ -6,10 +6,11 @@ from Python; `lane_types.py` has the one from compiled code.
 
 from functools import cache
 from math import prod
-from typing import Annotated, Any, NamedTuple, Self, get_type_hints
+from typing import Annotated, Any, ClassVar, NamedTuple, Self, get_type_hints
 
 import numpy as np
 
+from fairvolt.compiled.storage import zeroed_lines
 from fairvolt.units import Array
 
 TILE = 64
@@ -52,11 +53,14 @@ def _layout(state: type) -> Layout:
     fields: dict[str, tuple[int, Cells | type[Lane]]] = {}
     size = 0
     for name, hint in get_type_hints(state, include_extras=True).items():
-        if isinstance(hint, type) and issubclass(hint, Lane):
-            fields[name], size = (size, hint), size + layout(hint).tile_bytes
-        elif isinstance(kind := getattr(hint, "__metadata__", [None])[0], Cells):
-            fields[name], size = (size, kind), size + TILE * kind.dtype.itemsize * prod(kind.shape)
+        kind = getattr(hint, "__metadata__", [hint])[0]
+        if isinstance(kind, Cells) or (isinstance(kind, type) and issubclass(kind, Lane)):
+            fields[name], size = (size, kind), size + bytes_in_tile(kind)
     return Layout(fields, size)
+
+
+def bytes_in_tile(kind: "Cells | type[Lane]") -> int:
+    return TILE * kind.dtype.itemsize * prod(kind.shape) if isinstance(kind, Cells) else layout(kind).tile_bytes
 
 
 class Place(NamedTuple):
@@ -113,12 +117,11 @@ class Lane:
     """
 
     row: int  # of a lane in its batch, in compiled code
+    is_streamed: ClassVar[bool] = True  # from memory in each tick. A batch that stays in the cache needs no prefetches
 
     def __init__(self, count: int) -> None:
         shape = max(-(-count // TILE), 1), max(layout(type(self)).tile_bytes, TILE)
-        spare = np.zeros(prod(shape) + TILE, np.uint8)
-        start = -spare.ctypes.data % TILE  # at a line of the cache
-        self._lay_out(Place(spare[start : start + prod(shape)].reshape(shape), 0, count))
+        self._lay_out(Place(zeroed_lines(prod(shape)).reshape(shape), 0, count))
 
     def _lay_out(self, place: Place) -> None:
         vars(self)["_place"] = place

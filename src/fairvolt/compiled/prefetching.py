@@ -6,8 +6,14 @@ So they are added to LLVM's text once it has been optimized. They are only hints
 
 import re
 from collections.abc import Iterator
+from typing import Any
 
-from fairvolt.compiled.lanes import Cells, layout
+from llvmlite import ir
+from numba.core import cgutils, types
+from numba.extending import intrinsic
+
+from fairvolt.compiled.lanes import Cells, bytes_in_tile, layout
+from fairvolt.compiled.storage import LINE_BYTES
 
 _FIELD = re.compile(r'^(!\d+) = !\{!"(<class .+>)\.\w+"', re.MULTILINE)  # see `tagged`
 _TAG = re.compile(r"^(!\d+) = !\{(!\d+), \2, i64 0\}", re.MULTILINE)
@@ -15,9 +21,30 @@ _ACCESS = re.compile(r' (?:load|store|call) .*?ptr (?:\w+ \d* ?)*(%[-\w.$]+|%"[^
 _PREFETCH = "void @llvm.prefetch.p0"
 
 
-def with_prefetches(text: str, strides: dict[type, str]) -> str:
+def _prefetch(_: Any, batch: Any, tile: Any, names: Any) -> Any:
+    """`prefetch(batch, tile, "name another")` asks for all of those fields, which no loop over all lanes reads."""
+    fields = map(layout(batch.instance_class).fields.__getitem__, names.literal_value.split())
+    lines = [at for offset, kind in fields for at in range(offset, offset + bytes_in_tile(kind), LINE_BYTES)]
+
+    def lower(context: Any, builder: Any, _: Any, values: Any) -> None:
+        address, tile_bytes, _ = cgutils.unpack_tuple(builder, values[0], 3)
+        start, hints = builder.gep(address, [builder.mul(values[1], tile_bytes)]), [*map(cgutils.int32_t, (0, 2, 1))]
+        kind = ir.FunctionType(ir.VoidType(), [each.type for each in (start, *hints)])
+        function = cgutils.get_or_insert_function(builder.module, kind, "llvm.prefetch.p0")
+        for at in lines:
+            builder.call(function, [builder.gep(start, [cgutils.intp_t(at)]), *hints])
+
+    return types.none(batch, types.intp, names), lower
+
+
+prefetch: Any = intrinsic(prefer_literal=True)(_prefetch)
+
+
+def with_prefetches(text: str, strides: dict[Any, str]) -> str:
     """`strides` names, for each batch, the global that holds its bytes from tile to tile."""
-    stride_of = {str(part): name for batch, name in reversed(strides.items()) for part in _parts(batch)}
+    stride_of = {
+        str(part): name for batch, name in reversed(strides.items()) if batch.is_streamed for part in _parts(batch)
+    }
     owner_of = dict(_FIELD.findall(text))
     by_tag = {tag: stride_of.get(owner_of.get(field, "")) for tag, field in _TAG.findall(text)}
     lines: list[str] = []
@@ -30,11 +57,11 @@ def with_prefetches(text: str, strides: dict[type, str]) -> str:
             lines += (
                 f'  %stride.{at} = load i64, ptr @"{stride}", !invariant.load !{{}}',
                 f"  %ahead.{at} = getelementptr i8, ptr {address}, i64 %stride.{at}",
-                f"  call {_PREFETCH}(ptr %ahead.{at}, i32 0, i32 2, i32 1)",  # to read, into the second level, as data
+                f"  call {_PREFETCH}(ptr %ahead.{at}, i32 0, i32 3, i32 1)",  # to read, into the first level, as data
             )
         lines.append(line)
     text = "\n".join(lines)
-    return f"{text}\ndeclare {_PREFETCH}(ptr, i32, i32, i32)" if _PREFETCH in text else text
+    return f"{text}\ndeclare {_PREFETCH}(ptr, i32, i32, i32)" if f"declare {_PREFETCH}" not in text else text
 
 
 def _parts(batch: type) -> Iterator[type]:

@@ -11,23 +11,38 @@ from numba.extending import intrinsic
 from fairvolt.compiled.lane_types import CellsType, tagged
 
 
+def _as_cells(kind: Any) -> CellsType:
+    """A record's field of several cells serves too."""
+    return kind if isinstance(kind, CellsType) else CellsType(kind.dtype, kind.shape, kind.strides, "")
+
+
+def _address(context: Any, builder: Any, kind: Any, value: Any) -> Any:
+    return value if isinstance(kind, CellsType) else context.make_array(kind)(context, builder, value).data
+
+
+def _as_field(builder: Any, access: Any, kind: CellsType) -> Any:
+    return tagged(builder, access, kind.tag) if kind.tag else access
+
+
 def _of_two_fields(result: Any) -> Callable[[Callable[..., Any]], Any]:
     """`build` gets both as vectors, and where the first holds more. With no result, its value replaces the first."""
 
     def define(build: Callable[..., Any]) -> Any:
-        def typed(_: Any, one: CellsType, other: CellsType) -> Any:
-            count, element = prod(one.shape), one.element
-            assert (element, one.shape, one.strides) == (other.element, other.shape, other.strides) and count <= 64
-            assert one.strides[-1] * 8 == element.bitwidth, "its cells must lie together"
+        def typed(_: Any, one: Any, other: Any) -> Any:
+            ours, theirs = _as_cells(one), _as_cells(other)
+            count, element = prod(ours.shape), ours.element
+            assert (element, ours.shape, ours.strides) == (theirs.element, theirs.shape, theirs.strides) and count <= 64
+            assert ours.strides[-1] * 8 == element.bitwidth, "its cells must lie together"
 
-            def lower(context: Any, builder: Any, _: Any, addresses: Any) -> Any:
+            def lower(context: Any, builder: Any, _: Any, values: Any) -> Any:
                 pointer = ir.VectorType(ir.IntType(element.bitwidth), count).as_pointer()
-                first, second = (builder.bitcast(address, pointer) for address in addresses)
-                a = tagged(builder, builder.load(first, align=1), one.tag)
-                b = tagged(builder, builder.load(second, align=1), other.tag)
+                first = builder.bitcast(_address(context, builder, one, values[0]), pointer)
+                second = builder.bitcast(_address(context, builder, other, values[1]), pointer)
+                a = _as_field(builder, builder.load(first, align=1), ours)
+                b = _as_field(builder, builder.load(second, align=1), theirs)
                 more = (builder.icmp_signed if element.signed else builder.icmp_unsigned)(">", a, b)
                 if result == types.none:
-                    tagged(builder, builder.store(build(builder, a, b, more), first, align=1), one.tag)
+                    _as_field(builder, builder.store(build(builder, a, b, more), first, align=1), ours)
                     return context.get_dummy_value()
                 return build(builder, a, b, more)
 

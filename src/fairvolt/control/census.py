@@ -8,8 +8,9 @@ import numpy as np
 from fairvolt import chance
 from fairvolt.compiled import Indices, array_of, kernel
 from fairvolt.control.airtime import CROWDED_S, is_crowded, voice_dice
-from fairvolt.control.frames import Delivery, Zones
+from fairvolt.control.frames import Delivery, Radios, Zones
 from fairvolt.control.measured import U32s
+from fairvolt.control.names import count_names
 from fairvolt.control.rows import copied
 from fairvolt.control.settings import Fleet
 from fairvolt.units import TICKS_PER_S, Array
@@ -18,13 +19,15 @@ _FRAME_S = 0.0037  # a usual frame at 150 kbit/s
 _OUTGROWN = 1.5
 _COUNT_TICKS, _FORGET_TICKS = 5 * TICKS_PER_S, 600 * TICKS_PER_S
 _WORDS, _WORD_BITS = 8, 64  # a bit for each name, as in linear counting
+_BITS = _WORDS * _WORD_BITS
 _BEACONS = 6  # that a radio usually hears of each zone
 _CANDIDATES = 20  # of a crowd, that stay beacons if they were. A survey of links makes a quarter beacons
 
 
 class Census:
     def __init__(self) -> None:
-        self._names = np.zeros((0, _WORDS, 2), np.uint64)  # of any zone, and beside it of its own
+        self._names = np.zeros((0, 2, _WORDS), np.uint64)  # of other zones, and of its own
+        self._unnoted: list[Array] = []  # bits of that table, which in each single tick would come from memory
         self._ticks = 0
         self._fleet: Fleet | None = None
         self._zones = np.empty(0, np.uint32)  # of that fleet
@@ -33,34 +36,40 @@ class Census:
         """Takes one tick's frames. Returns new settings, now and then."""
         self._ticks += 1
         if self._names.shape[0] != len(fleet) or self._ticks % _FORGET_TICKS == 1:
-            self._names = np.zeros((len(fleet), _WORDS, 2), np.uint64)
+            self._names, self._unnoted = np.zeros((len(fleet), 2, _WORDS), np.uint64), []
         if fleet is not self._fleet:
             self._fleet, self._zones = fleet, fleet.settings["zone"].copy()
-        names = chance.bits(heard.sent["sender"].astype(np.uint64), 1)
-        _note_names(self._names, self._zones, heard.rows, heard.index, names, heard.sent["zone"])
+        self._unnoted.append(bits := np.empty(len(heard.rows), np.uint32))
+        _find_bits(self._zones, heard.rows, heard.index, heard.sent["sender"], heard.sent["zone"], bits)
         if self._ticks % _COUNT_TICKS:
             return None
-        bits = _WORDS * _WORD_BITS
-        radios, peers = -bits * np.log1p(np.bitwise_count(self._names).sum(axis=1).T / -(bits + 1))
+        _count(self._names, np.concatenate(self._unnoted), counts := np.empty((2, len(fleet))))
+        self._unnoted = []
+        radios, peers = -_BITS * np.log1p(counts / -(_BITS + 1))
         outgrown = radios * _FRAME_S > _OUTGROWN * np.maximum(fleet.settings["round_s"], CROWDED_S)
         return _among(fleet, at, radios[at], peers[at]) if len(at := np.flatnonzero(outgrown)) else None
 
 
 @kernel
-def _note_names(
-    names: Annotated[Array, array_of(np.uint64, 3)],
-    own_zone: U32s,
-    rows: Indices,
-    index: Indices,
-    sent: Annotated[Array, array_of(np.uint64)],
-    zone: Zones,
-) -> None:
+def _find_bits(own_zone: U32s, rows: Indices, index: Indices, sender: Radios, zone: Zones, bits: U32s) -> None:
     for delivery in range(len(rows)):
-        row, frame = np.uint64(rows[delivery]), np.uint64(index[delivery])  # unsigned, so that no index is wrapped
-        name = sent[frame]
-        word, bit = name // np.uint64(_WORD_BITS) % np.uint64(_WORDS), np.uint64(1) << name % np.uint64(_WORD_BITS)
-        names[row, word, 0] |= bit
-        names[row, word, 1] |= bit * np.uint64(zone[frame] == own_zone[row])
+        row, frame = rows[delivery], np.uint64(index[delivery])  # unsigned, so that no index is wrapped
+        name = np.int64(chance.bits_of(np.uint64(sender[frame]), 1) % np.uint64(_BITS))
+        bits[delivery] = (2 * row + (zone[frame] == own_zone[np.uint64(row)])) * _BITS + name
+
+
+@kernel
+def _count(
+    names: Annotated[Array, array_of(np.uint64, 3)], bits: U32s, counts: Annotated[Array, array_of(np.float64, 2)]
+) -> None:
+    for bit in bits:
+        names.flat[bit // _WORD_BITS] |= np.uint64(1) << np.uint64(bit % _WORD_BITS)
+    for row in range(len(names)):
+        radios = peers = 0
+        for word in range(_WORDS):
+            radios += count_names(names[row, 0, word] | names[row, 1, word])
+            peers += count_names(names[row, 1, word])
+        counts[0, row], counts[1, row] = radios, peers
 
 
 def _among(fleet: Fleet, at: Array, radios: Array, peers: Array) -> Fleet:

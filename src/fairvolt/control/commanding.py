@@ -20,6 +20,7 @@ from fairvolt.compiled import (
 from fairvolt.control import guards
 from fairvolt.control.device import Device, Memory, Standing
 from fairvolt.control.droop import SILENCE_S
+from fairvolt.control.few import NONE, lane_if, next_of
 from fairvolt.control.view import LaneView
 from fairvolt.signals import ON_STANDBY_SINCE_START, Why
 from fairvolt.table import LaneReach
@@ -75,10 +76,13 @@ def command(
 ) -> None:
     """What few rows do has loops of its own, between those that are vectorized."""
     for tile in range(tiles(devices)):
-        lanes = range(width(devices, tile))
+        lanes, few = range(width(devices, tile)), NONE
         for i in lanes:
             _watch(devices[tile, i], memories[tile, i], wanted, fresh)
         for i in lanes:
+            few |= lane_if(memories[tile, i].next_phase.pulls | memories[tile, i].gain.is_off(devices[tile, i].seen), i)
+        while few:
+            i, few = next_of(few)
             device, memory = devices[tile, i], memories[tile, i]
             if traits.spares_next_phase & memory.next_phase.pulls:
                 _spare_next_phase(device, memory, wanted.ratio[device.row], wanted.sun[device.row])
@@ -92,6 +96,10 @@ def command(
                 may_reverse = memory.silent_s < _SOON_ALONE_S
                 device.kw, device.kvar = memory.hurry.step(device.kw, device.kvar, device.seen, may_reverse)
         for i in lanes:
+            few |= lane_if(_is_held_back(devices[tile, i], memories[tile, i]), i)
+        starting = few
+        while few:
+            i, few = next_of(few)
             device, memory = devices[tile, i], memories[tile, i]
             if memory.resumption.may_hold():
                 _hold_on(device, memory, wanted.ratio[device.row], wanted.why[device.row])
@@ -107,7 +115,8 @@ def command(
                 _leave_room_to_stop(device, memories[tile, i], falling[device.row])
         for i in lanes:
             _ramp(devices[tile, i], memories[tile, i], wanted, fresh, out)
-        for i in lanes:
+        while starting:
+            i, starting = next_of(starting)
             device, row = devices[tile, i], devices[tile, i].row
             if device.is_new:
                 usable = _give_first(device, memories[tile, i], fresh[row], standing.commanding[row], traits.finds_jobs)
@@ -128,6 +137,11 @@ def _watch(device: Device, memory: Memory, wanted: Wanted, fresh: Array) -> None
 def _spare_next_phase(device: Device, memory: Memory, ratio: float, sun: Array) -> None:
     share = memory.next_phase.share(device.kw, device.kvar, ratio, sun, memory.silent_s > SILENCE_S, device.seen)
     device.kw, device.kvar = device.kw * share, device.kvar * share
+
+
+@inlined
+def _is_held_back(device: Device, memory: Memory) -> bool:
+    return memory.resumption.may_hold() | memory.obedience.given_up | (not memory.first_command.is_settled(device.seen))
 
 
 @inlined

@@ -17,7 +17,7 @@ _BRIEF_POLLS = 0.2  # a shorter lag is over before the next reading, and within 
 _BISECTIONS = 26
 _ASKED = np.dtype([("tick", "<f8"), ("kw", "<f4")], align=True)
 
-Asked = Annotated[Array, array_of(_ASKED, 2)]
+Asked = Annotated[Array, array_of(_ASKED, 2, "F")]
 
 
 class ExactLag(LaneState):
@@ -42,7 +42,7 @@ class ExactLag(LaneState):
         dead_ticks = np.rint(settings["dead_s"] * TICKS_PER_S).astype(int)
         polls, self._older_ticks = np.divmod(dead_ticks - 1, poll_ticks)
         self._older_age = older_age = (polls + 2) * poll_ticks
-        self.asked = np.zeros((len(settings), older_age.max(initial=0) + 1), _ASKED)  # a ring for each lane
+        self.asked = np.zeros((len(settings), older_age.max(initial=0) + 1), _ASKED, "F")  # rings, tick by tick
         self.asked["tick"] = -np.inf
 
     @inlined

@@ -20,6 +20,7 @@ from fairvolt.compiled import (
 )
 from fairvolt.control.device import Device, Memory, Standing
 from fairvolt.control.exact_lag import Asked
+from fairvolt.control.few import NONE, lane_if, next_of
 from fairvolt.control.measured import Measurements
 from fairvolt.control.resumption import held_ratio
 from fairvolt.control.view import LaneView
@@ -66,7 +67,11 @@ def observe(
             _keep_time(devices[tile, i], memories[tile, i], views[tile, i], tick, standing)
         for i in range(width(devices, tile)):
             _fill_view(devices[tile, i], views[tile, i], tick, standing)
+        few = NONE
         for i in range(width(devices, tile)):
+            few |= lane_if(views[tile, i].resuming | (devices[tile, i].kind == BATTERY), i)
+        while few:
+            i, few = next_of(few)
             device, memory, view = devices[tile, i], memories[tile, i], views[tile, i]
             if view.resuming:
                 view.held_ratio = held_ratio(view.reach, device.seen.cmd_kw, device.seen.cmd_kvar)

@@ -74,9 +74,10 @@ class Rule(RowState, ABC):
 
     def __init__(self, lanes: Lanes) -> None:
         self.lanes = lanes
-        self._blank = np.zeros(len(lanes.settings), self.frame_type())
-        self._blank["version"], self._blank["to"] = FRAME_VERSION, NOBODY
-        self._blank["sender"], self._blank["zone"] = lanes.settings["id"], lanes.settings["zone"]
+        self._frame_type, self._header = self.frame_type(), np.zeros(len(lanes.settings), FRAME_HEADER)
+        self._header["version"], self._header["to"] = FRAME_VERSION, NOBODY
+        self._header["sender"], self._header["zone"] = lanes.settings["id"], lanes.settings["zone"]
+        self._header = whole(self._header)
 
     @classmethod
     def frame_type(cls) -> np.dtype:
@@ -84,7 +85,9 @@ class Rule(RowState, ABC):
 
     def blank_frames(self, senders: Array) -> Array:
         """Broadcast frames from these lanes, for the rule to fill in."""
-        return whole(self._blank).take(senders).view(self._blank.dtype)
+        frames = np.zeros(len(senders), self._frame_type)
+        np.ndarray(len(frames), self._header.dtype, frames, 0, frames.strides)[:] = self._header.take(senders)
+        return frames
 
     @abstractmethod
     def step(self, view: View, heard: Heard) -> Decision: ...

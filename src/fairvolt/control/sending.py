@@ -22,6 +22,7 @@ from fairvolt.compiled import (
     inlined,
     integer,
     minimum,
+    prefetch,
     where,
 )
 from fairvolt.control.airtime import U64, Budget, Turns, is_crowded, voice_dice
@@ -141,6 +142,12 @@ class Sending(LaneState):
         self._beat_ticks = chance.uniform(self._dice[:], 0) * _IDLE_BEAT_S * TICKS_PER_S
         self._news_ticks = self._correction_ticks = np.inf
         self._quiet_ticks = self._last_gap_ticks = self._since_news_ticks = _LONG_AGO_TICKS
+
+    @inlined
+    def expect(self, tile: int) -> None:
+        """Of a batch: asks early for what only those few lanes need that hear or speak."""
+        prefetch(self, tile, "company _dice _thinness _gap_ticks _two_frames_ticks _last_gap_ticks _repeats _reminders")
+        self.beacons.expect(tile)
 
     @inlined
     def _passes_on(self) -> bool:

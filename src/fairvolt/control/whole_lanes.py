@@ -8,7 +8,7 @@ from typing import Any, NamedTuple
 import numpy as np
 
 from fairvolt.compiled import TILE, Lane
-from fairvolt.compiled.lanes import Cells, layout
+from fairvolt.compiled.lanes import Cells, bytes_in_tile, layout
 from fairvolt.units import Array
 
 
@@ -88,7 +88,7 @@ def _spans(state: type) -> list[tuple[int, int]]:
     spans: list[tuple[int, int]] = []
     for offset, kind, _ in _fields(state):
         start = spans.pop()[0] if spans and spans[-1][1] == offset else offset
-        spans.append((start, offset + TILE * kind.dtype.itemsize * prod(kind.shape)))
+        spans.append((start, offset + bytes_in_tile(kind)))
     return spans
 
 

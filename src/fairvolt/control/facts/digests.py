@@ -6,7 +6,7 @@ from typing import Annotated
 import numpy as np
 
 from fairvolt import chance
-from fairvolt.compiled import Flags, Indices, array_of, inlined, kernel
+from fairvolt.compiled import Flags, Indices, array_of, inlined, kernel, where
 from fairvolt.control.frames import FIRST_BROADCAST, Delivery, Radios, Zones
 from fairvolt.control.rows import RowState
 from fairvolt.control.settings import NOBODY, Fleet
@@ -52,10 +52,11 @@ class Digests:
 @inlined
 def _own(zones: Array, values: Array, row: int, zone: int) -> tuple[int, bool]:
     """That row's digest for a zone, and whether it follows that one."""
-    for column in range(zones.shape[1]):
-        if zones[row, column] == zone:
-            return values[row, column], True
-    return values[row, 0], False
+    own, is_followed = values[row, 0], False
+    for column in range(zones.shape[1]):  # without a branch, so that the waits for several rows overlap
+        is_first = (zones[row, column] == zone) & (not is_followed)
+        own, is_followed = where(is_first, values[row, column], own), is_followed | is_first
+    return own, is_followed
 
 
 @kernel

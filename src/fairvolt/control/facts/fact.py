@@ -54,7 +54,7 @@ class Fact(NamedTuple):
         return head + struct.pack(f"<{len(self.zones)}H", *self.zones) + self.value
 
     def entry(self, holder: int) -> Entry:
-        return Entry(holder, _FIRST_ON_DISK + self.kind, self.subject, _STORED_FORMAT + self.encode() + self.mark)
+        return Entry(holder, _FIRST_ON_DISK + self.kind, self.subject, _stored(self))
 
 
 def decoded(data: bytes) -> Iterator[Fact]:
@@ -81,3 +81,8 @@ def stored_fact(entry: Entry) -> Fact | None:
 @lru_cache(maxsize=4096)
 def _mark(fact: Fact) -> bytes:
     return hashlib.blake2b(fact.encode(), digest_size=MARK_BYTES).digest()
+
+
+@lru_cache(maxsize=256)
+def _stored(fact: Fact) -> bytes:
+    return _STORED_FORMAT + fact.encode() + fact.mark

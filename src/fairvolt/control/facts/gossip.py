@@ -160,8 +160,8 @@ class Facts:
         if summary := Summary.decode(mail.body):
             self._answer(row, mail.sender, summary)
         for fact in holder.reader.facts_in(mail.body):
-            if fact == holder.facts.get(fact.key):
-                holder.note_told(fact.key)
+            if fact == holder.facts.get(key := fact.key):
+                holder.note_told(key)
             else:
                 self._learn(row, fact)
 
@@ -236,7 +236,7 @@ class Facts:
         self._digests.values[row] = [self._holder(row).digest(zone) for zone in self._digests.zones[row].tolist()]
 
     def _holder(self, row: int) -> Holder:
-        if (device := int(self._ids[row])) not in self._holders:
+        if (device := self._ids.item(row)) not in self._holders:
             self._holders[device] = Holder(device)
         return self._holders[device]
 

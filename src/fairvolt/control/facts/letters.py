@@ -1,7 +1,8 @@
 """The bodies of the mail that carries facts."""
 
 import struct
-from collections.abc import Iterable
+from collections.abc import Iterable, Sequence
+from functools import lru_cache
 from typing import NamedTuple
 
 from fairvolt.control.facts.fact import MARK_BYTES, Fact, decoded
@@ -64,15 +65,20 @@ def first_letters(facts: Iterable[Fact]) -> tuple[list[bytes], list[Fact]]:
     return [body] if taken else [], taken
 
 
+@lru_cache(maxsize=1024)  # a whole crowd hears each letter
+def _whole_facts_in(body: bytes) -> list[Fact]:
+    return list(decoded(body[1:]))
+
+
 class Reader:
     """Parts are named by their fact's content, so those of different senders and repeats fit together."""
 
     def __init__(self) -> None:
         self._unfinished: dict[bytes, dict[int, bytes]] = {}
 
-    def facts_in(self, body: bytes) -> list[Fact]:
+    def facts_in(self, body: bytes) -> Sequence[Fact]:
         if body[:1] == _FACTS:
-            return list(decoded(body[1:]))
+            return _whole_facts_in(body)
         if body[:1] != _PART or len(body) < _PART_HEAD.size:
             return []
         _, mark, index, count = _PART_HEAD.unpack_from(body)

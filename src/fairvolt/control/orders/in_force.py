@@ -16,6 +16,7 @@ from fairvolt.control.orders.doubts import Doubts
 from fairvolt.control.orders.order import Order, OrderKind, is_swept, latest_order, needs_signature, orders_in, packed
 from fairvolt.control.orders.signatures import is_signed
 from fairvolt.control.registry.placement import Placement
+from fairvolt.control.rows import copied
 from fairvolt.control.settings import Fleet
 from fairvolt.signals import TAKES_NO_CURVE, Action, Why, curve_digest
 from fairvolt.units import BATTERY, SENSOR, STEPPER, TICKS_PER_S, Array
@@ -143,7 +144,7 @@ class Orders:
         devices, self._limited = sorted(self._limited | limits.keys()), set(limits)
         if not devices:
             return fleet
-        settings, rows = fleet.settings.copy(), _rows(fleet, devices)
+        settings, rows = copied(fleet.settings), _rows(fleet, devices)
         for name in ("band_pu", "soc_reserve", "soc_target", "curve_response_s"):
             settings[name][rows] = commissioned.settings[name][rows]
         for order in set().union(*limits.values()):
@@ -239,7 +240,7 @@ def _rows(fleet: Fleet, devices: Collection[int]) -> Array:
 
 def _marked(settings: Array) -> Array:
     """A standby curve whose response is a tick off shows a controller on an old disk that its battery had a reserve."""
-    marked, ticks = settings.copy(), np.rint(settings["curve_response_s"] * TICKS_PER_S)
+    marked, ticks = copied(settings), np.rint(settings["curve_response_s"] * TICKS_PER_S)
     marked["curve_response_s"] = np.where(ticks < _SLOWEST_CURVE_TICKS, ticks + (ticks > 0), ticks - 1) / TICKS_PER_S
     return marked
 

@@ -7,7 +7,7 @@ import numpy as np
 from fairvolt.compiled import Doubles, Flags, Floats, Indices, array_of, kernel, where
 from fairvolt.control.device import Standing
 from fairvolt.control.measured import Measurements, U32s
-from fairvolt.control.rows import RowState
+from fairvolt.control.rows import RowState, copied
 from fairvolt.signals import COMMAND
 from fairvolt.units import BATTERY, Array
 
@@ -39,9 +39,10 @@ class Columns(RowState):
         _read_inverters(measured, self.commands, self._soc_per_kwh, soc, inverter_scale)
         return Standing(self.member & running, self.scale, soc, inverter_scale, self.ready & running)
 
-    def set_commands(self, kw: Array, kvar: Array) -> None:
-        """They answer the measurements that `standing` was given."""
-        _set_commands(self.commands, kw, kvar)
+    def issue(self, kw: Array, kvar: Array) -> Array:
+        """New commands, which answer the measurements that `standing` was given."""
+        _set_power(commands := copied(self.commands), kw, kvar)
+        return commands
 
 
 @kernel
@@ -73,6 +74,6 @@ def _read_inverters(
 
 
 @kernel
-def _set_commands(commands: _Commands, kw: Floats, kvar: Floats) -> None:
+def _set_power(commands: _Commands, kw: Floats, kvar: Floats) -> None:
     for row in range(len(commands)):
         commands[row].kw, commands[row].kvar = kw[row], kvar[row]

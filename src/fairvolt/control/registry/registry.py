@@ -176,15 +176,13 @@ class Registry:
 
     def commands(self, fresh: Array, outcome: Outcome) -> tuple[Array, Array]:
         """Last in a tick: a command for every row, and which of them to send."""
-        commands = self.columns.commands
-        self.columns.set_commands(outcome.kw, outcome.kvar)
         wanted = outcome.usable & self.columns.ready
         if not every(self.epochs.held):
             assert self.epochs.held[wanted].all(), "a controller commands without an epoch"
             asking = fresh & ~self.epochs.held & ~self.epochs.fenced & (self.epochs.epoch > 0)
             self._stamp(np.flatnonzero(asking), Action.START)
             wanted |= asking
-        return commands, wanted & fresh
+        return self.columns.issue(outcome.kw, outcome.kvar), wanted & fresh
 
     def _stamp(self, rows: Array, action: Action) -> None:
         commands = self.columns.commands

@@ -38,7 +38,9 @@ def frame_type(fleet: Fleet, rule: type[Rule]) -> np.dtype:
 
 def read_as(frames: Array, own_type: np.dtype) -> Array:
     """Without their padding. Those of the other kind then make no sense."""
-    return frames if frames.dtype == own_type else _bytes(frames)[:, : own_type.itemsize].ravel().view(own_type)
+    if frames.itemsize == own_type.itemsize:
+        return frames.view(own_type)
+    return _bytes(frames)[:, : own_type.itemsize].ravel().view(own_type)
 
 
 def joined(rule_frames: Array, section_frames: Array, carried_type: np.dtype) -> Array:

@@ -4,8 +4,9 @@ from typing import Annotated, Any, NamedTuple
 
 import numpy as np
 
-from fairvolt.compiled import F64, I64, Doubles, Flags, Indices, array_of, inlined, kernel
+from fairvolt.compiled import F64, I64, Doubles, Flags, Indices, array_of, inlined, kernel, tiles, width
 from fairvolt.control.airtime import is_crowded
+from fairvolt.control.few import NONE, lane_if, next_of
 from fairvolt.control.names import name_bit
 from fairvolt.control.rows import LaneState
 from fairvolt.control.rule import Lanes
@@ -82,23 +83,39 @@ class ChannelSending(LaneState):
     @kernel
     def _speak(self, envelopes: Envelope, hearing: Flags, curious: Flags, at: Indices, flags: Indices) -> int:
         count = 0
-        for row in range(len(self)):
-            own, sending, held = self[row], self[row]._sending, envelopes[row]
-            own._age_ticks += 1
-            if held.has_news:
-                held.note_told()
-                sending.tell(False, own._age_ticks)
-            motives = Motives(
-                False, False, held.unsaid > 0, False, curious[row], False, False, curious[row], hearing[row]
-            )
-            if sending.watch(motives):
-                sending.review(own._age_ticks)
-            if sending.prepare(motives, own._age_ticks):
-                voice, at[count] = sending.decide(motives, own._age_ticks), row
+        for tile in range(tiles(self)):
+            lanes, few = range(width(self, tile)), NONE
+            for i in lanes:
+                self[tile, i]._age_ticks += 1
+                few |= lane_if(envelopes[tile, i].has_news, i)
+            while few:
+                i, few = next_of(few)
+                envelopes[tile, i].note_told()
+                self[tile, i]._sending.tell(False, self[tile, i]._age_ticks)
+            for i in lanes:
+                few |= lane_if(self[tile, i]._sending.watch(_motives(envelopes[tile, i], hearing, curious)), i)
+            while few:
+                i, few = next_of(few)
+                self[tile, i]._sending.review(self[tile, i]._age_ticks)
+            for i in lanes:
+                own = self[tile, i]
+                few |= lane_if(own._sending.prepare(_motives(envelopes[tile, i], hearing, curious), own._age_ticks), i)
+            while few:
+                i, few = next_of(few)
+                own = self[tile, i]
+                voice = own._sending.decide(_motives(envelopes[tile, i], hearing, curious), own._age_ticks)
                 flags[count] = asking_flags(voice.asks) + _CORRECTS * voice.corrects + _BEACON * voice.beacon
+                at[count] = own.row
                 count += voice.sends
-            sending.age()
+            for i in lanes:
+                self[tile, i]._sending.age()
         return count
+
+
+@inlined
+def _motives(held: Envelope, hearing: Array, curious: Array) -> Motives:
+    row = held.row
+    return Motives(False, False, held.unsaid > 0, False, curious[row], False, False, curious[row], hearing[row])
 
 
 @inlined

@@ -14,6 +14,7 @@ from fairvolt.compiled import (
     array_of,
     cells,
     clip,
+    copy_cells,
     fmax,
     inlined,
     integer,
@@ -94,6 +95,8 @@ def name_of(device: Any) -> Any:
 class Speech(Lane):
     """What is to be said in a frame."""
 
+    is_streamed = False
+
     stamp_s: F64
     plan: Copy
     rating_permille: F32  # of its first rating, or 0. A low cap displaces it
@@ -120,7 +123,7 @@ class Speech(Lane):
     def _encode(self, frame: Any) -> None:
         tick, stamp = _tick(self.stamp_s), integer(np.rint(self.stamp_s * STEPS_PER_S))
         frame["era"], frame["stamp"] = stamp // _STAMPS_IN_ERA, stamp % _STAMPS_IN_ERA
-        _copy_levels(frame["levels"], self.plan.levels)
+        copy_cells(frame["levels"], self.plan.levels)
         for column in range(MARKS):
             frame["marks"][column] = clip(self.plan.marks[column] - tick, _NO_DATE, -1 - _NO_DATE)
 
@@ -143,6 +146,8 @@ class Speech(Lane):
 
 class Said(Lane):
     """What a frame says."""
+
+    is_streamed = False
 
     sender: Id
     sender_name: _U16  # see `name_of`,
@@ -172,7 +177,7 @@ class Said(Lane):
         self.stamp_s = (frame["era"] * _STAMPS_IN_ERA + frame["stamp"]) / STEPS_PER_S
         plan, tick, v, flags = self.plan, _tick(self.stamp_s), frame["v"], frame["flags"]
         marks, caps, self.marked = plan.marks, plan.caps, NONE
-        _copy_levels(plan.levels, frame["levels"])
+        copy_cells(plan.levels, frame["levels"])
         for column, ahead_ticks in enumerate(frame["marks"]):
             marks[column] = NEVER if ahead_ticks == _NO_DATE else tick + ahead_ticks
             self.marked |= lane_if(ahead_ticks != _NO_DATE, column)
@@ -245,14 +250,6 @@ def _decode(lane: _HeardIndices, index: _HeardIndices, frames: _HeardFrames, new
         hearer = np.uint64(lane[delivery])  # unsigned, so that no index is wrapped
         first[hearer] = place = first[hearer] - 1
         news.lane[place], news.frame[place] = hearer, index[delivery]
-
-
-@inlined
-def _copy_levels(levels: Any, source: Any) -> None:
-    for side in range(2):
-        for rank in range(2):
-            for knot in range(KNOTS):
-                levels[side, rank, knot] = source[side, rank, knot]
 
 
 @inlined

@@ -1,6 +1,6 @@
 """The agreement opens a tick with the neighbors' claims, and closes it after the lane's own."""
 
-from fairvolt.compiled import F32, TILE, Flag, inlined, kernel, minimum, tiles, where, width
+from fairvolt.compiled import F32, TILE, Flag, inlined, kernel, minimum, prefetch, tiles, where, width
 from fairvolt.control.airtime import is_crowded
 from fairvolt.control.droop import SILENCE_S
 from fairvolt.control.few import NONE, lane_if, next_of
@@ -53,6 +53,7 @@ class Agree(LaneState):
             self._keep_time(tile, view, news)
             for i in range(width(self, tile)):
                 self[tile, i]._note_prior()
+            prefetch(self.draft.plan, tile + 1, "levels")
             merger.merge(self.draft, news, tile)
             few = NONE
             for i in range(width(self, tile)):

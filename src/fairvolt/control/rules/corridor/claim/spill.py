@@ -64,7 +64,7 @@ class Spill(LaneState):
 
     @inlined
     def is_leased(self, claims: Claims) -> bool:
-        return self._leased and claims.plan.levels[HIGH, GUARD, 1] >= _SPILLING_LEVEL
+        return self.may_be_leased(claims) and claims.plan.levels[HIGH, GUARD, 1] >= _SPILLING_LEVEL
 
     @inlined
     def step(self, claims: Claims) -> None:

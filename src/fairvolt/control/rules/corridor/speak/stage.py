@@ -66,6 +66,7 @@ class Speak(LaneState):
     ) -> int:
         count = 0
         for tile in range(tiles(self)):
+            self._sending.expect(tile + 1)
             self._take_in(tile, known, news, prior, links)
             few = self._prepare_all(tile, known, prior)
             while few:
