@@ -6,7 +6,7 @@ from Python; `lane_types.py` has the one from compiled code.
 
 from functools import cache
 from math import prod
-from typing import Annotated, Any, ClassVar, NamedTuple, Self, get_type_hints
+from typing import Annotated, Any, NamedTuple, Self, get_type_hints
 
 import numpy as np
 
@@ -117,7 +117,6 @@ class Lane:
     """
 
     row: int  # of a lane in its batch, in compiled code
-    is_streamed: ClassVar[bool] = True  # from memory in each tick. A batch that stays in the cache needs no prefetches
 
     def __init__(self, count: int) -> None:
         shape = max(-(-count // TILE), 1), max(layout(type(self)).tile_bytes, TILE)

@@ -12,41 +12,38 @@ from llvmlite import ir
 from numba.core import cgutils, types
 from numba.extending import intrinsic
 
-from fairvolt.compiled.lanes import Cells, bytes_in_tile, layout
-from fairvolt.compiled.storage import LINE_BYTES
+from fairvolt.compiled.lane_types import cell_address
+from fairvolt.compiled.lanes import Cells, layout
 
 _FIELD = re.compile(r'^(!\d+) = !\{!"(<class .+>)\.\w+"', re.MULTILINE)  # see `tagged`
 _TAG = re.compile(r"^(!\d+) = !\{(!\d+), \2, i64 0\}", re.MULTILINE)
 _ACCESS = re.compile(r' (?:load|store|call) .*?ptr (?:\w+ \d* ?)*(%[-\w.$]+|%"[^"]+").*!tbaa (!\d+)')
-_PREFETCH = "void @llvm.prefetch.p0"
+_INTRINSIC = "llvm.prefetch.p0"
+_PREFETCH = f"void @{_INTRINSIC}"
+_HINTS = 0, 3, 1  # to read, into the first level, as data
 
 
-def _prefetch(_: Any, batch: Any, tile: Any, names: Any) -> Any:
-    """`prefetch(batch, tile, "name another")` asks for all of those fields, which no loop over all lanes reads."""
-    fields = map(layout(batch.instance_class).fields.__getitem__, names.literal_value.split())
-    lines = [at for offset, kind in fields for at in range(offset, offset + bytes_in_tile(kind), LINE_BYTES)]
+def _prefetch(_: Any, lane: Any, names: Any) -> Any:
+    """`prefetch(lane, "name another")` asks early for those fields. Of more than two dozen at once, some are lost."""
 
     def lower(context: Any, builder: Any, _: Any, values: Any) -> None:
-        address, tile_bytes, _ = cgutils.unpack_tuple(builder, values[0], 3)
-        start, hints = builder.gep(address, [builder.mul(values[1], tile_bytes)]), [*map(cgutils.int32_t, (0, 2, 1))]
-        kind = ir.FunctionType(ir.VoidType(), [each.type for each in (start, *hints)])
-        function = cgutils.get_or_insert_function(builder.module, kind, "llvm.prefetch.p0")
-        for at in lines:
-            builder.call(function, [builder.gep(start, [cgutils.intp_t(at)]), *hints])
+        for name in names.literal_value.split():
+            given = cell_address(builder, lane, values[0], name), *map(cgutils.int32_t, _HINTS)
+            kind = ir.FunctionType(ir.VoidType(), [each.type for each in given])
+            builder.call(cgutils.get_or_insert_function(builder.module, kind, _INTRINSIC), given)
 
-    return types.none(batch, types.intp, names), lower
+    return types.none(lane, names), lower
 
 
 prefetch: Any = intrinsic(prefer_literal=True)(_prefetch)
 
 
-def with_prefetches(text: str, strides: dict[Any, str]) -> str:
+def with_prefetches(text: str, strides: dict[type, str]) -> str:
     """`strides` names, for each batch, the global that holds its bytes from tile to tile."""
-    stride_of = {
-        str(part): name for batch, name in reversed(strides.items()) if batch.is_streamed for part in _parts(batch)
-    }
+    stride_of = {str(part): name for batch, name in reversed(strides.items()) for part in _parts(batch)}
     owner_of = dict(_FIELD.findall(text))
     by_tag = {tag: stride_of.get(owner_of.get(field, "")) for tag, field in _TAG.findall(text)}
+    hints = ", ".join(f"i32 {hint}" for hint in _HINTS)
     lines: list[str] = []
     asked: set[str] = set()
     for at, line in enumerate(text.splitlines()):
@@ -57,7 +54,7 @@ def with_prefetches(text: str, strides: dict[Any, str]) -> str:
             lines += (
                 f'  %stride.{at} = load i64, ptr @"{stride}", !invariant.load !{{}}',
                 f"  %ahead.{at} = getelementptr i8, ptr {address}, i64 %stride.{at}",
-                f"  call {_PREFETCH}(ptr %ahead.{at}, i32 0, i32 3, i32 1)",  # to read, into the first level, as data
+                f"  call {_PREFETCH}(ptr %ahead.{at}, {hints})",
             )
         lines.append(line)
     text = "\n".join(lines)

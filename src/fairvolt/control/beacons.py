@@ -71,8 +71,8 @@ class Beacons(LaneState):
         self._earlier, self._spell, self.delivered = EVERY_NAME, -chance.uniform(dice, 0), 1
 
     @inlined
-    def expect(self, tile: int) -> None:
-        prefetch(self, tile, "_dice _surveyed _sole_share _frames _bridging_spells _mourning_spells _known")
+    def expect_review(self) -> None:
+        prefetch(self, "_dice _frames _bridging_spells _mourning_spells _known")
 
     @inlined
     def hear(self, name_bit: int, is_beacon: bool) -> None:

@@ -144,10 +144,8 @@ class Sending(LaneState):
         self._quiet_ticks = self._last_gap_ticks = self._since_news_ticks = _LONG_AGO_TICKS
 
     @inlined
-    def expect(self, tile: int) -> None:
-        """Of a batch: asks early for what only those few lanes need that hear or speak."""
-        prefetch(self, tile, "company _dice _thinness _gap_ticks _two_frames_ticks _last_gap_ticks _repeats _reminders")
-        self.beacons.expect(tile)
+    def expect_to_decide(self) -> None:
+        prefetch(self, "_dice _thinness _two_frames_ticks _last_gap_ticks _repeats _reminders")
 
     @inlined
     def _passes_on(self) -> bool:
@@ -200,9 +198,12 @@ class Sending(LaneState):
 
     @inlined
     def answer(self, surely: bool, age_ticks: int) -> None:
+        self._answering |= self.would_answer(surely, age_ticks)
+
+    @inlined
+    def would_answer(self, surely: bool, age_ticks: int) -> bool:
         """Some of the lanes that are asked do, and `surely` all that are called."""
-        if self._quiet_ticks > 3 and (surely or chance.uniform_of(self._dice, age_ticks) < self._answer_odds):
-            self._answering = True
+        return self._quiet_ticks > 3 and (surely or chance.uniform_of(self._dice, age_ticks) < self._answer_odds)
 
     @inlined
     def watch(self, motives: Motives) -> bool:

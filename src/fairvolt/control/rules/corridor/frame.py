@@ -95,8 +95,6 @@ def name_of(device: Any) -> Any:
 class Speech(Lane):
     """What is to be said in a frame."""
 
-    is_streamed = False
-
     stamp_s: F64
     plan: Copy
     rating_permille: F32  # of its first rating, or 0. A low cap displaces it
@@ -146,8 +144,6 @@ class Speech(Lane):
 
 class Said(Lane):
     """What a frame says."""
-
-    is_streamed = False
 
     sender: Id
     sender_name: _U16  # see `name_of`,

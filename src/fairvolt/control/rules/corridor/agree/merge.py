@@ -15,8 +15,6 @@ _MARK_LIFE_TICKS = 120 * TICKS_PER_S
 class Merger(Lane):
     """For the lanes of one tile at a time."""
 
-    is_streamed = False
-
     laggard_s: F64  # the age of the youngest frame whose sender is behind, or infinity
     _youngest_s: F64
     _news: Levels  # the max of the frames that hold any; all 0 between two merges

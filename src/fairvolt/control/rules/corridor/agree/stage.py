@@ -53,7 +53,6 @@ class Agree(LaneState):
             self._keep_time(tile, view, news)
             for i in range(width(self, tile)):
                 self[tile, i]._note_prior()
-            prefetch(self.draft.plan, tile + 1, "levels")
             merger.merge(self.draft, news, tile)
             few = NONE
             for i in range(width(self, tile)):
@@ -67,7 +66,10 @@ class Agree(LaneState):
         for i in range(width(self, tile)):
             self.draft.timetable[tile, i].read(view[tile, i].now_s, view[tile, i].silent_s)
         for delivery in news.in_tile(tile):
-            self.draft.timetable.clock[tile, news.lane[delivery] % TILE].hear(news.told(delivery).stamp_s)
+            draft, said = self.draft[tile, news.lane[delivery] % TILE], news.told(delivery)
+            draft.timetable.clock.hear(said.stamp_s)
+            prefetch(draft.plan, "levels")
+            prefetch(said.plan, "levels")
         few = NONE
         for i in range(width(self, tile)):
             few |= lane_if(self[tile, i]._is_due_to_move(), i)

@@ -1,6 +1,6 @@
 """The claims of one tick. Each sees what those before it have put into the plan, so their order matters."""
 
-from fairvolt.compiled import Flag, compiled, inlined, kernel, prefetch, tiles, width
+from fairvolt.compiled import Flag, compiled, inlined, kernel, tiles, width
 from fairvolt.control.droop import SILENCE_S
 from fairvolt.control.few import NONE, lane_if, next_of
 from fairvolt.control.reading import HIGH, LOW
@@ -148,7 +148,6 @@ class Claim(LaneState):
             draft[tile, i].timetable.tell_of_slow_radio(draft[tile, i].plan)
         for i in lanes:
             self[tile, i]._planning.look_ahead(draft[tile, i].plan)
-        prefetch(draft.plan, tile + 1, "levels ratio")
         for side in range(2):
             self._plan_ahead(tile, side, view, needs, draft)
         for i in lanes:

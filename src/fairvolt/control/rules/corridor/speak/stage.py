@@ -66,9 +66,11 @@ class Speak(LaneState):
     ) -> int:
         count = 0
         for tile in range(tiles(self)):
-            self._sending.expect(tile + 1)
             self._take_in(tile, known, news, prior, links)
-            few = self._prepare_all(tile, known, prior)
+            soon = few = self._prepare_all(tile, known, prior)
+            while soon:
+                i, soon = next_of(soon)
+                self[tile, i]._sending.expect_to_decide()
             while few:
                 i, few = next_of(few)
                 senders[count] = self[tile, i].row
@@ -104,6 +106,10 @@ class Speak(LaneState):
         reviewing = deciding = NONE
         for i in range(width(self, tile)):
             reviewing |= lane_if(self[tile, i]._watch(known.at(tile, i), prior[tile, i]), i)
+        soon = reviewing
+        while soon:
+            i, soon = next_of(soon)
+            self[tile, i]._sending.beacons.expect_review()
         while reviewing:
             i, reviewing = next_of(reviewing)
             self[tile, i]._sending.review(known.sensed[tile, i].age_ticks)
@@ -124,7 +130,8 @@ class Speak(LaneState):
         self._vouching.hear(said, links[self.row], sending.beacons.serving & sending.crowded)
         if said.called == self._name:
             sending.answer(True, sensed.age_ticks)
-        if said.asks and is_linked(links[self.row], said.sender):  # all others only overhear it
+        may_matter = said.asks and (said.stranded or sending.would_answer(said.insists, sensed.age_ticks))
+        if may_matter and is_linked(links[self.row], said.sender):  # all others only overhear it
             sending.answer(said.insists, sensed.age_ticks)
             if said.stranded:
                 sending.company.keep(sensed.age_ticks)
