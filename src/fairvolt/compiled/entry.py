@@ -71,9 +71,8 @@ class _Checking(PythonAPI):
     def _has_dtype(self, array: Any, dtype: np.dtype) -> Any:
         """An equal one becomes the reference, since two structured ones are compared field by field."""
         given = self._field(array, "descr")
-        with self.builder.if_then(
-            is_equal := self._holds("PyObject_RichCompareBool", given, self._find(dtype), _EQUAL)
-        ):
+        is_equal = self._holds("PyObject_RichCompareBool", given, self._find(dtype), _EQUAL)
+        with self.builder.if_then(is_equal):
             self.incref(given)
             self.list_setitem(self.constants, self.py_ssize_t(self.places[dtype]), given)
         return is_equal

@@ -93,7 +93,7 @@ def _moved(builder: Any, address: Any, count: Any, step: Any = 1) -> Any:
     return builder.gep(address, [builder.mul(count, step, flags=["nsw"])], inbounds=True)
 
 
-def cell_address(builder: Any, kind: LaneType, lane: Any, name: str) -> Any:
+def _cell_address(builder: Any, kind: LaneType, lane: Any, name: str) -> Any:
     offset, field = layout(kind.instance_class).fields[name]
     assert isinstance(field, Cells)
     first = _moved(builder, builder.extract_value(lane, 0), offset)
@@ -136,14 +136,14 @@ def _get(context: Any, builder: Any, kind: Any, value: Any, name: str) -> Any:
         return builder.extract_value(value, 2)
     offset, field = _field(kind, name)
     if isinstance(field, CellsType):
-        return _read(context, builder, field, cell_address(builder, kind, value, name))
+        return _read(context, builder, field, _cell_address(builder, kind, value, name))
     return builder.insert_value(value, _moved(builder, builder.extract_value(value, 0), offset), 0)
 
 
 @lower_setattr_generic(LaneType)
 def _set(context: Any, builder: Any, signature: Any, values: Any, name: str) -> None:
     kind, value_type = signature.args
-    address = cell_address(builder, kind, values[0], name)
+    address = _cell_address(builder, kind, values[0], name)
     _write(context, builder, _field(kind, name)[1], address, values[1], value_type)
 
 

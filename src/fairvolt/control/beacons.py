@@ -3,7 +3,7 @@
 import numpy as np
 
 from fairvolt import chance
-from fairvolt.compiled import F32, I32, Flag, clip, compiled, inlined, prefetch, where
+from fairvolt.compiled import F32, I32, Flag, clip, compiled, inlined, where
 from fairvolt.control.airtime import U64, is_crowded, voice_dice
 from fairvolt.control.names import EVERY_NAME, count_names
 from fairvolt.control.rows import LaneState
@@ -69,10 +69,6 @@ class Beacons(LaneState):
         self._resting_ticks = np.where(crowded, slowness * _RESTING_PERIOD_S * TICKS_PER_S, np.inf)
         self._sole_share = self._wait_share = np.where(settings["sole_link"], _SOLE_PERIOD_S / _PERIOD_S, 1)
         self._earlier, self._spell, self.delivered = EVERY_NAME, -chance.uniform(dice, 0), 1
-
-    @inlined
-    def expect_review(self) -> None:
-        prefetch(self, "_dice _frames _bridging_spells _mourning_spells _known")
 
     @inlined
     def hear(self, name_bit: int, is_beacon: bool) -> None:

@@ -22,7 +22,6 @@ from fairvolt.compiled import (
     inlined,
     integer,
     minimum,
-    prefetch,
     where,
 )
 from fairvolt.control.airtime import U64, Budget, Turns, is_crowded, voice_dice
@@ -142,10 +141,6 @@ class Sending(LaneState):
         self._beat_ticks = chance.uniform(self._dice[:], 0) * _IDLE_BEAT_S * TICKS_PER_S
         self._news_ticks = self._correction_ticks = np.inf
         self._quiet_ticks = self._last_gap_ticks = self._since_news_ticks = _LONG_AGO_TICKS
-
-    @inlined
-    def expect_to_decide(self) -> None:
-        prefetch(self, "_dice _thinness _two_frames_ticks _last_gap_ticks _repeats _reminders")
 
     @inlined
     def _passes_on(self) -> bool:

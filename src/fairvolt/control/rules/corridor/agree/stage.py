@@ -1,6 +1,6 @@
 """The agreement opens a tick with the neighbors' claims, and closes it after the lane's own."""
 
-from fairvolt.compiled import F32, TILE, Flag, inlined, kernel, minimum, prefetch, tiles, where, width
+from fairvolt.compiled import F32, TILE, Flag, inlined, kernel, minimum, tiles, where, width
 from fairvolt.control.airtime import is_crowded
 from fairvolt.control.droop import SILENCE_S
 from fairvolt.control.few import NONE, lane_if, next_of
@@ -66,10 +66,7 @@ class Agree(LaneState):
         for i in range(width(self, tile)):
             self.draft.timetable[tile, i].read(view[tile, i].now_s, view[tile, i].silent_s)
         for delivery in news.in_tile(tile):
-            draft, said = self.draft[tile, news.lane[delivery] % TILE], news.told(delivery)
-            draft.timetable.clock.hear(said.stamp_s)
-            prefetch(draft.plan, "levels")
-            prefetch(said.plan, "levels")
+            self.draft.timetable.clock[tile, news.lane[delivery] % TILE].hear(news.told(delivery).stamp_s)
         few = NONE
         for i in range(width(self, tile)):
             few |= lane_if(self[tile, i]._is_due_to_move(), i)

@@ -67,10 +67,7 @@ class Speak(LaneState):
         count = 0
         for tile in range(tiles(self)):
             self._take_in(tile, known, news, prior, links)
-            soon = few = self._prepare_all(tile, known, prior)
-            while soon:
-                i, soon = next_of(soon)
-                self[tile, i]._sending.expect_to_decide()
+            few = self._prepare_all(tile, known, prior)
             while few:
                 i, few = next_of(few)
                 senders[count] = self[tile, i].row
@@ -106,10 +103,6 @@ class Speak(LaneState):
         reviewing = deciding = NONE
         for i in range(width(self, tile)):
             reviewing |= lane_if(self[tile, i]._watch(known.at(tile, i), prior[tile, i]), i)
-        soon = reviewing
-        while soon:
-            i, soon = next_of(soon)
-            self[tile, i]._sending.beacons.expect_review()
         while reviewing:
             i, reviewing = next_of(reviewing)
             self[tile, i]._sending.review(known.sensed[tile, i].age_ticks)
