@@ -1,6 +1,5 @@
 """A kernel checks its own arguments, in machine code. Numba's dispatcher took longer than a small batch's work."""
 
-import sys
 from collections.abc import Iterator, Sequence
 from functools import partial
 from typing import Any
@@ -20,7 +19,6 @@ from fairvolt.compiled.lane_types import BatchType
 from fairvolt.compiled.lanes import TILE
 from fairvolt.compiled.prefetching import with_prefetches
 
-_PLACE = sys.intern("_place")
 _INT = ir.IntType(32)
 _EQUAL = _INT(2)
 _ARRAY_FIELDS = ("data", "nd", "dimensions", "strides", "base", "descr", "flags")  # of NumPy's C interface
@@ -31,7 +29,7 @@ def references(signature: Sequence[Any]) -> list[Any]:
     """The objects that machine code compares with. It finds them among its environment's constants."""
     dtypes = [as_dtype(kind.dtype) for kind in _parts(signature) if isinstance(kind, types.Array)]
     classes = [kind.instance_class for kind in _parts(signature) if isinstance(kind, BatchType | types.BaseNamedTuple)]
-    return list(dict.fromkeys([_PLACE, np.ndarray, *dtypes, *classes]))
+    return list(dict.fromkeys([np.ndarray, *dtypes, *classes]))
 
 
 def _strides(described: Any) -> dict[type, str]:
@@ -78,13 +76,12 @@ class _Checking(PythonAPI):
         return is_equal
 
     def _batch(self, kind: BatchType, batch: Any) -> NativeValue:
-        place = self.object_getattr(batch, self._find(_PLACE))
+        place = self._pointer(batch, object.__basicsize__)
         self._require(cgutils.is_not_null(self.builder, place), "a batch that has been laid out")
         storage, *numbers = (self.tuple_getitem(place, index) for index in range(3))
-        offset, count = map(self.number_as_ssize_t, numbers)
+        offset, count = map(self.long_as_longlong, numbers)
         address = self.builder.gep(self._field(storage, "data"), [offset])
         tile_bytes = self.builder.load(self._field(storage, "strides"))
-        self.decref(place)
         self._note_stride(self.strides[kind.instance_class], tile_bytes, count)
         return NativeValue(cgutils.make_anonymous_struct(self.builder, [address, tile_bytes, count]))
 
@@ -99,6 +96,9 @@ class _Checking(PythonAPI):
         fields = ir.LiteralStructType([head, self.voidptr, _INT, sizes, sizes, self.pyobj, self.pyobj, _INT])
         start = self.builder.bitcast(array, fields.as_pointer())
         return self.builder.load(cgutils.gep_inbounds(self.builder, start, 0, 1 + _ARRAY_FIELDS.index(name)))
+
+    def _pointer(self, owner: Any, at_byte: int) -> Any:
+        return self.builder.load(cgutils.pointer_add(self.builder, owner, at_byte, self.pyobj.as_pointer()))
 
     def _find(self, reference: Any) -> Any:
         return self.list_getitem(self.constants, self.places[reference])

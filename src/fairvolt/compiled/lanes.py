@@ -116,6 +116,9 @@ class Lane:
     assigning to it fills it. A kernel takes a lane as `batch[tile, i]` or `batch[row]`, and a part as `batch.name`.
     """
 
+    __slots__ = ("__dict__", "__weakref__", "_place")  # a kernel finds the last right after the object's head
+
+    _place: Place
     row: int  # of a lane in its batch, in compiled code
 
     def __init__(self, count: int) -> None:
@@ -123,7 +126,7 @@ class Lane:
         self._lay_out(Place(zeroed_lines(prod(shape)).reshape(shape), 0, count))
 
     def _lay_out(self, place: Place) -> None:
-        vars(self)["_place"] = place
+        self._place = place
         for name, (offset, kind) in layout(type(self)).fields.items():
             inner = Place(place.storage, place.offset + offset, place.lanes)
             if isinstance(kind, Cells):
@@ -136,10 +139,10 @@ class Lane:
         if name in layout(type(self)).fields:
             getattr(self, name)[:] = value
         else:
-            vars(self)[name] = value
+            super().__setattr__(name, value)
 
     def __len__(self) -> int:
-        return vars(self)["_place"].lanes
+        return self._place.lanes
 
     def __bool__(self) -> bool:
         return True

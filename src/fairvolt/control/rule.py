@@ -2,7 +2,7 @@
 
 from abc import ABC, abstractmethod
 from dataclasses import dataclass, field
-from functools import cached_property
+from functools import cache, cached_property
 from typing import ClassVar
 
 import numpy as np
@@ -80,6 +80,7 @@ class Rule(RowState, ABC):
         self._header = whole(self._header)
 
     @classmethod
+    @cache
     def frame_type(cls) -> np.dtype:
         return np.dtype(FRAME_HEADER + cls.payload)
 

@@ -74,7 +74,7 @@ def copy_lanes(source: Any, source_rows: Array, batch: Any, rows: Array) -> None
     """Most keep their places, so all is copied as it lies, and the others are put right afterwards."""
     others, moved = np.delete(np.arange(len(batch)), rows), rows != source_rows
     as_they_were = gathered(batch, others)
-    (theirs, their_offset, _), (ours, offset, _) = vars(source)["_place"], vars(batch)["_place"]
+    (theirs, their_offset, _), (ours, offset, _) = source._place, batch._place
     shared = min(len(theirs), len(ours))
     for start, stop in _spans(batch.__class__):
         ours[:shared, offset + start : offset + stop] = theirs[:shared, their_offset + start : their_offset + stop]
@@ -93,7 +93,7 @@ def _spans(state: type) -> list[tuple[int, int]]:
 
 
 def _places(batch: Lane, rows: Array, only_state: bool = True) -> Iterator[tuple[int, Array, Array]]:
-    storage, offset, count = vars(batch)["_place"]
+    storage, offset, count = batch._place
     tile, lane = np.divmod(np.arange(count)[rows][:, None], TILE)
     start = tile * storage.shape[1] + offset
     for size, group in cell_groups(batch, only_state).items():

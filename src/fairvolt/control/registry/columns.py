@@ -4,9 +4,9 @@ from typing import Annotated
 
 import numpy as np
 
-from fairvolt.compiled import Doubles, Flags, Floats, Indices, array_of, kernel, where
+from fairvolt.compiled import Doubles, Floats, array_of, kernel, where
 from fairvolt.control.device import Standing
-from fairvolt.control.measured import Measurements, U32s
+from fairvolt.control.measured import Measurements
 from fairvolt.control.rows import RowState, copied
 from fairvolt.signals import COMMAND
 from fairvolt.units import BATTERY, Array
@@ -31,8 +31,7 @@ class Columns(RowState):
 
     def behind(self, measured: Array, fresh: Array, held: Array) -> list[int]:
         """The rows that hold an epoch, and whose inverters have just shown a later version."""
-        rows = np.empty(len(fresh), np.intp)
-        return rows[: _find_behind(measured, self.version, fresh, held, rows)].tolist()
+        return np.flatnonzero((measured["version"] > self.version) & fresh & held).tolist()
 
     def standing(self, measured: Array, running: Array) -> Standing:
         soc, inverter_scale = self.anchor_soc.copy(), np.empty(len(running), np.float32)
@@ -43,16 +42,6 @@ class Columns(RowState):
         """New commands, which answer the measurements that `standing` was given."""
         _set_power(commands := copied(self.commands), kw, kvar)
         return commands
-
-
-@kernel
-def _find_behind(measured: Measurements, version: U32s, fresh: Flags, held: Flags, rows: Indices) -> int:
-    count = 0
-    for row in range(len(fresh)):
-        if measured[row].version > version[row] and fresh[row] and held[row]:
-            rows[count] = row
-            count += 1
-    return count
 
 
 @kernel

@@ -35,12 +35,14 @@ class Epochs(RowState):
         self.epoch[rows] = 0
         self.held[rows] = self.fenced[rows] = False
 
+    def are_echoed(self, measured: Array, fresh: Array, version: Array) -> bool:
+        """The usual case: every fresh measurement shows the epoch held, and no version later than these."""
+        return _are_echoed(measured, fresh, self.epoch, self.nonce, self.held, version)
+
     def observe(self, measured: Array, fresh: Array) -> EpochChanges | None:
-        """None in the usual case, where every fresh measurement echoes the epoch held."""
-        echoed = np.empty(len(fresh), bool)
-        if not _find_echoes(measured, fresh, self.epoch, self.nonce, self.held, echoed):
+        echoed = (measured["epoch"] == self.epoch) & (measured["start"] == self.nonce)
+        if not len(rows := np.flatnonzero(fresh & ~(echoed & self.held))):
             return None
-        rows = np.flatnonzero(fresh & ~(echoed & self.held))
         seen, held = measured["epoch"][rows], self.held[rows]
         granted = ~held & echoed[rows] & (seen > self._spent[rows])
         # The inverter has forgotten this start's epoch, or has skipped some without granting any.
@@ -55,10 +57,10 @@ class Epochs(RowState):
 
 
 @kernel
-def _find_echoes(measured: Measurements, fresh: Flags, epoch: U32s, nonce: U32s, held: Flags, echoed: Flags) -> bool:
-    """Whether any is unusual."""
-    any_unusual = False
+def _are_echoed(measured: Measurements, fresh: Flags, epoch: U32s, nonce: U32s, held: Flags, version: U32s) -> bool:
     for row in range(len(fresh)):
-        echoed[row] = (measured[row].epoch == epoch[row]) & (measured[row].start == nonce[row])
-        any_unusual |= fresh[row] & ~(echoed[row] & held[row])
-    return any_unusual
+        seen = measured[row]
+        is_usual = held[row] and seen.epoch == epoch[row] and seen.start == nonce[row] and seen.version <= version[row]
+        if fresh[row] and not is_usual:
+            return False
+    return True

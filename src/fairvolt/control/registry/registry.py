@@ -128,6 +128,8 @@ class Registry:
     def see(self, tick: int, measured: Array, fresh: Array) -> None:
         """First in a tick. `fresh` is False for rows that are not running."""
         self._tick = tick
+        if self.epochs.are_echoed(measured, fresh, self.columns.version):
+            return
         if changes := self.epochs.observe(measured, fresh):
             self._release(changes.lost, "a later start of this controller has taken over")
             self._begin(changes.granted, measured)

@@ -39,7 +39,7 @@ def frame_type(fleet: Fleet, rule: type[Rule]) -> np.dtype:
 def read_as(frames: Array, own_type: np.dtype) -> Array:
     """Without their padding. Those of the other kind then make no sense."""
     if frames.itemsize == own_type.itemsize:
-        return frames.view(own_type)
+        return frames if frames.dtype is own_type else frames.view(own_type)
     return _bytes(frames)[:, : own_type.itemsize].ravel().view(own_type)
 
 
