@@ -15,7 +15,7 @@ from fairvolt.opendss.twin import Twin
 from fairvolt.scenario.events import with_events
 from fairvolt.scenario.write import write_scenario
 
-TRANSFER = closes(1, "tie"), opens(1, "s1")
+TRANSFER = closes(1, "Line.Tie"), opens(1, "S1")
 ON_A_DUMMY = "new line.Tie bus1=e2 bus2=W4_OPEN switch=yes"
 BEHIND_S1 = """
 new transformer.plant buses=[w4 low] conns=[delta delta] kvs=[12.47 0.48] kvas=[300 300]

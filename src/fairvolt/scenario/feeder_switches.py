@@ -6,13 +6,21 @@ import numpy as np
 
 from fairvolt.scenario.imported import bus_of_row
 from fairvolt.scenario.line_switches import with_spare_zones
-from fairvolt.scenario.model import SWITCHGEAR_KINDS, LineSwitches, Scenario
+from fairvolt.scenario.model import SWITCHGEAR_KINDS, Event, LineSwitches, Scenario
 
 
 def with_operated_switches(scenario: Scenario) -> Scenario:
     """A feeder that no event switches goes without them, and so without links across ties and maps."""
-    is_switched = any(event.kind in SWITCHGEAR_KINDS for event in scenario.events)
-    return with_feeder_switches(scenario) if is_switched else scenario
+    if scenario.circuit is None or not any(event.kind in SWITCHGEAR_KINDS for event in scenario.events):
+        return scenario
+    return with_feeder_switches(replace(scenario, events=tuple(map(_with_plain_name, scenario.events))))
+
+
+def _with_plain_name(event: Event) -> Event:
+    """To OpenDSS, `Line.Sw7` is `sw7`."""
+    if event.kind not in SWITCHGEAR_KINDS:
+        return event
+    return replace(event, fields={**event.fields, "switch": event.fields["switch"].lower().removeprefix("line.")})
 
 
 def with_feeder_switches(scenario: Scenario) -> Scenario:

@@ -1,0 +1,94 @@
+"""The campaign's switchings on balanced grids, with real meters: promises, news, fairness, spells and effort.
+
+A transfer is also held against a run that had the new wires from the start, from 30 s after the switching.
+"""
+
+import argparse
+from concurrent.futures import ProcessPoolExecutor
+from dataclasses import replace
+from functools import partial
+
+import numpy as np
+
+from fairvolt.audit.auditor import Auditor
+from fairvolt.audit.summary import summarize
+from fairvolt.commissioning.placement import place
+from fairvolt.control.rules import DEFAULT_RULE
+from fairvolt.grid.live_network import LiveNetwork
+from fairvolt.launch.campaign.draw import draw_case
+from fairvolt.launch.campaign.traits import SWITCHINGS, Wishes
+from fairvolt.scenario.earshot import with_channel
+from fairvolt.scenario.model import SWITCHGEAR_KINDS
+from fairvolt.simulation.region_run import RegionRun, VirtualCluster
+from fairvolt.units import SOLAR, TICKS_PER_S
+
+REAL_METERS = {"lag_s": 2.2, "poll_s": 1.0, "dead_s": 0.5, "step_pu": 0.00042}
+
+
+def run(scenario, since_tick):
+    """Its summary; its kvar, spill and sun from that tick; and when all who kept running knew of two moves."""
+    hosts, blocks, known_tick = place(scenario, 3), [], np.inf
+    cluster, auditor = VirtualCluster(scenario, DEFAULT_RULE, hosts, 3), Auditor(scenario, hosts=hosts)
+    region, node, steady = RegionRun(scenario, cluster, blocks.append), cluster.node.core, scenario.enrolled_at_start
+    for tick in range(scenario.ticks):
+        region.step()
+        steady &= node.running
+        if tick < known_tick and all(len(node.following.moved(each)) == 2 for each in node.ids[steady].tolist()):
+            known_tick = tick
+    region.grid.close()
+    for block in blocks:
+        auditor.feed(block)
+    info = {"name": scenario.name, "control": DEFAULT_RULE, "ticks": scenario.ticks, "mode": "simulate"}
+    kvar, kw, sun_kw = (
+        np.concatenate([getattr(each, name) for each in blocks])[since_tick:] for name in ("q_kvar", "cmd_kw", "sun_kw")
+    )
+    spent = abs(kvar).sum(), -kw[:, scenario.devices.kind == SOLAR].sum(), sun_kw.sum()
+    return summarize([auditor.findings()], cluster.requests(), info), spent, known_tick if steady.any() else None
+
+
+def targets(channel, seed):
+    plot = SWITCHINGS[seed % len(SWITCHINGS)]
+    scenario = draw_case(seed, "brief", wishes=Wishes((plot,), ("big-zone",))).scenario
+    scenario = with_channel(replace(scenario, inverters=replace(scenario.inverters, **REAL_METERS)), channel)
+    tick = (live := LiveNetwork(scenario)).switchgear.coming[0].tick
+    summary, (kvar, spill, sun), known_tick = run(scenario, since_tick := tick + 30 * TICKS_PER_S)
+    broken = [f"{name}: {rule}" for name, promise in summary["promises"].items() for rule in promise["counts"]]
+    met = {
+        "no promise is broken": not broken,
+        "fair in 30 s": summary["time_to_fair_s"] is not None and summary["time_to_fair_s"] <= 30,
+    }
+    if not any(verdict["right"] for verdict in summary["verdicts"]):
+        met["spells are under 5 s, where no verdict excuses one"] = summary["recovery_s"] < 5
+    if plot in ("transfer", "there-and-back") and known_tick is not None:
+        met["all who kept running know in 10 s"] = known_tick <= tick + 10 * TICKS_PER_S
+    if plot == "transfer":
+        live.follow(tick)
+        events = tuple(event for event in scenario.events if event.kind not in SWITCHGEAR_KINDS)
+        _, (due_kvar, due_spill, _), _ = run(replace(live.wires.scenario, events=events), since_tick)
+        met["at most 10% more kvarh"] = kvar <= 1.1 * due_kvar
+        met["at most 10% more spill, or 0.5% of the sun"] = spill <= max(1.1 * due_spill, due_spill + 0.005 * sun)
+    print(
+        seed,
+        plot,
+        summary["recovery_s"],
+        summary["time_to_fair_s"],
+        broken,
+        [name for name in met if not met[name]],
+        flush=True,
+    )
+    return met
+
+
+if __name__ == "__main__":
+    parser = argparse.ArgumentParser(description=__doc__)
+    parser.add_argument("--first", type=int, default=43001)
+    parser.add_argument("--count", type=int, default=50)
+    parser.add_argument("--channel", default="none")
+    parser.add_argument("--jobs", type=int, default=3)
+    args = parser.parse_args()
+    print("seed, plot, longest spell, time to fair, breaches, targets missed")
+    with ProcessPoolExecutor(args.jobs) as pool:
+        results = list(pool.map(partial(targets, args.channel), range(args.first, args.first + args.count)))
+    for target in dict.fromkeys(name for met in results for name in met):
+        judged = [met[target] for met in results if target in met]
+        print(f"{target}: {sum(judged)} of {len(judged)}")
