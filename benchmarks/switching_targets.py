@@ -30,6 +30,7 @@ def run(scenario, since_tick):
     hosts, blocks, known_tick = place(scenario, 3), [], np.inf
     cluster, auditor = VirtualCluster(scenario, DEFAULT_RULE, hosts, 3), Auditor(scenario, hosts=hosts)
     region, node, steady = RegionRun(scenario, cluster, blocks.append), cluster.node.core, scenario.enrolled_at_start
+    steady &= [node.following.map_of(each) is not None for each in node.ids.tolist()]
     for tick in range(scenario.ticks):
         region.step()
         steady &= node.running
