@@ -29,3 +29,10 @@ A section keeps its number from table to table, since radios do not change in th
 It stepped the wrong way: to its last tap, and 0.88 pu, on the tests' two feeders. `compare` showed it, since rules with no radio were told of no switch; they are now, where there are members.
 Silent switches did the same (first row). So a lease now says which way its settings take the regulator to be fed, and the regulator ignores one that does not fit.
 That assumes what the lock at neutral does: the crew, or the regulator itself, knows its source side.
+The two silent spells fell from 100 s to 6 s, and their highest voltage from 1.11 to 1.05 pu. Both runs still break no harm.
+
+## What still breaks
+Of 96 runs on fresh seeds, 16 have a breach, and 14 of those have own regulators. The commonest is an unfair phase A once Sw7 feeds the section behind Sw5: it then spans 0.952 to 1.048 pu, and the rule takes that for a conflict.
+A transfer at 0 s was unfair in 4 of 4 runs too, so it lies in the rule on those wires, and not in following them.
+
+In `run`, with three hosts, members and `fsk150`, one host was killed at a transfer that feeds three regulators from behind, and an outage and a back-feed followed. No promise was broken, and the longest spell was 2.9 s (one run, on a shared machine).
