@@ -30,6 +30,17 @@ def rare_collections() -> Iterator[None]:
         gc.set_threshold(*usual)
 
 
+@contextmanager
+def lasting_imports() -> Iterator[None]:
+    """Python would search them for garbage as they are made, and take them apart as it exits."""
+    gc.disable()
+    try:
+        yield
+    finally:
+        gc.freeze()
+        gc.enable()
+
+
 def keep_heap_on_huge_pages() -> None:
     """For a process that only works in virtual time. It gives nothing back from then on. journal/the-world-again.md"""
     import numpy as np

@@ -58,7 +58,8 @@ class Shocks:
         _search(self._history, buses, stretch.first_tick, self._from, least_pu, most_pu, at_bus)
         for at in np.flatnonzero(at_bus.any(axis=1)):
             self.of_bus[buses[at_bus[at]]] = tick = stretch.ticks[at]
-            latest[at:, self._zone[self.of_bus[self._bus] == tick]] = tick
+            latest[at, self._zone[self.of_bus.take(self._bus) == tick]] = tick
+            latest[at:] = latest[at]
         self._latest = latest[-1]
         return latest
 

@@ -1,11 +1,11 @@
 """fairvolt simulate"""
 
 import argparse
-import gc
+from contextlib import nullcontext
 from pathlib import Path
 
 from fairvolt.cli.process_options import add_control_option, add_parts_option, add_scenario_options, chosen_scenario
-from fairvolt.memory import keep_heap_on_huge_pages, rare_collections
+from fairvolt.memory import keep_heap_on_huge_pages, lasting_imports, rare_collections
 
 
 def configure(parser: argparse.ArgumentParser) -> None:
@@ -28,11 +28,11 @@ def configure(parser: argparse.ArgumentParser) -> None:
 
 @rare_collections()
 def main(args: argparse.Namespace) -> int:
-    from fairvolt.audit.summary import exit_code, print_table
-    from fairvolt.simulation.simulate import simulate
+    with lasting_imports() if args.owns_process else nullcontext():  # a user's rule is imported later
+        from fairvolt.audit.summary import exit_code, print_table
+        from fairvolt.simulation.simulate import simulate
 
-    if args.owns_process:  # or Python takes our modules apart as it exits. A user's rule is imported later
-        gc.freeze()
+    if args.owns_process:
         keep_heap_on_huge_pages()
     scenario = chosen_scenario(args)
     summary = simulate(scenario, args.out, args.control, None, args.hosts, args.jobs, args.record, parts=args.parts)

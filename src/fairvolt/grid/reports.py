@@ -48,7 +48,7 @@ class Reports:
 
     def take(self, tick: int) -> dict[str, Array]:
         """This tick's columns of a Block, valid until the next report. The counts start again."""
-        counts, self._counts = self._counts, self._zeros(_Counts)
+        counts, self._counts = self._counts, _Counts._make([np.zeros(len(each), each.dtype) for each in self._counts])
         self._cited_tick.fill(0)
         return {**self._latest._asdict(), **counts._asdict(), "running": self._shown_tick > tick - _RUNNING_TICKS}
 

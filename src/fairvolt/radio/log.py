@@ -6,7 +6,7 @@ from typing import Annotated
 import numpy as np
 
 from fairvolt.array_types import GivenIndices, Int32s, Uint32s
-from fairvolt.compiled import Indices, array_of, kernel
+from fairvolt.compiled import array_of, kernel
 from fairvolt.control.frames import MAIL_BODY_LIMIT_BYTES, Mail, addressees
 from fairvolt.control.settings import NOBODY
 from fairvolt.radio.framing import PLAIN
@@ -24,7 +24,7 @@ _Reports = Annotated[Array, array_of(REPORT)]
 class RadioLog:
     def __init__(self, ids: Array, neighbors: Array) -> None:
         self._columns = np.zeros((len(_COLUMNS), len(ids)), np.int32)
-        self._every_row = np.arange(len(ids))
+        self._every_row = np.arange(len(ids), dtype=np.uint32)
         self.silent_ticks, self.messages, self.sent_bytes, self.transmissions = self._columns
         self._ids, self._degree = ids, (neighbors != NOBODY).sum(axis=1, dtype=np.int32)
         self._tick: int | None = None
@@ -79,7 +79,7 @@ def _count(columns: _Columns, degree: Int32s, rows: GivenIndices, to: Uint32s, s
 
 
 @kernel
-def _fill(columns: _Columns, rows: Indices, reports: _Reports) -> None:
+def _fill(columns: _Columns, rows: Uint32s, reports: _Reports) -> None:
     for column in range(len(columns)):
         for row in range(columns.shape[1]):
             columns[column, row] = min(columns[column, row], _MOST[column])
