@@ -75,7 +75,6 @@ class Safety:
         rows = plant.batteries
         soc = plant.scenario.devices.soc[rows].astype(np.float32)
         self._floor, self._ceiling = np.minimum(plant.soc_min[rows], soc), np.maximum(plant.soc_max[rows], soc)
-        self._range = plant.soc_min[rows], plant.soc_max[rows]
         self._largest_scale = np.ones(len(plant.kind), np.float32)
         self._last_accepted = np.full(len(plant.kind), -1, np.int64)
 
@@ -199,20 +198,20 @@ class Safety:
         )
 
     def _check_charge(self, stretch: Stretch) -> None:
-        plant, rows = self._plant, self._plant.batteries
-        soc_min, soc_max = self._range
-        if _are_within(stretch.block.soc, plant.is_battery, plant.soc_min, plant.soc_max):
-            self._floor, self._ceiling = soc_min, soc_max
+        plant, outside, old = self._plant, np.zeros(len(self._plant.kind), bool), (self._floor, self._ceiling)
+        _find_outside(stretch.block.soc, plant.soc_min, plant.soc_max, outside)
+        self._floor, self._ceiling = plant.soc_min.take(plant.batteries), plant.soc_max.take(plant.batteries)
+        if not len(own := outside.take(plant.batteries).nonzero()[0]):
             return
-        soc = stretch.block.soc.take(rows, axis=1)
+        soc = stretch.block.soc.take(rows := plant.batteries[own], axis=1)
         # A battery that starts outside its range may not fall back from the best that it has reached.
-        floor = np.minimum(np.fmax.accumulate(np.vstack([self._floor, soc])), soc_min)
-        ceiling = np.maximum(np.fmin.accumulate(np.vstack([self._ceiling, soc])), soc_max)
+        floor = np.minimum(np.fmax.accumulate(np.vstack([old[0][own], soc])), plant.soc_min[rows])
+        ceiling = np.maximum(np.fmin.accumulate(np.vstack([old[1][own], soc])), plant.soc_max[rows])
         if (in_backup := (stretch.block.service[:, rows] == Service.BACKUP.value).any(axis=0)).any():
             # That is what its owner's reserve is for.
             spent_to = np.maximum(soc.min(axis=0), plant.scenario.devices.soc_min[rows].astype(np.float32))
             floor = np.where(in_backup, np.minimum(floor, spent_to), floor)
-        self._floor, self._ceiling = floor[-1], ceiling[-1]
+        self._floor[own], self._ceiling[own] = floor[-1], ceiling[-1]
         self.tally.flag(
             "charge",
             ~((soc >= floor[:-1] - _SOC_ROUNDING) & (soc <= ceiling[:-1] + _SOC_ROUNDING)),
@@ -259,9 +258,7 @@ def _find_wrong_steps(
 
 
 @kernel
-def _are_within(soc: Reals, is_battery: Flags, soc_min: Floats, soc_max: Floats) -> bool:
-    within = True
+def _find_outside(soc: Reals, soc_min: Floats, soc_max: Floats, outside: Flags) -> None:
     for at in range(len(soc)):
-        for d in range(len(is_battery)):
-            within &= ~is_battery[d] | (soc[at, d] >= soc_min[d]) & (soc[at, d] <= soc_max[d])
-    return within
+        for d in range(len(outside)):
+            outside[d] |= ~((soc[at, d] >= soc_min[d]) & (soc[at, d] <= soc_max[d]))

@@ -1,13 +1,14 @@
 """What a batch of controllers knows of the radios around it: their places, and their hosts."""
 
 from collections.abc import Iterable
+from typing import Annotated
 
 import numpy as np
 
+from fairvolt.compiled import Indices, array_of, kernel
 from fairvolt.control.settings import NOBODY
 from fairvolt.radio.links import HOSTS, PLACES, RadioEvent
 from fairvolt.radio.places import Places
-from fairvolt.radio.spans import spans
 from fairvolt.scenario.channels import Channel
 from fairvolt.units import Array
 
@@ -34,16 +35,9 @@ class Surroundings:
 
     def in_range(self, ids: Array) -> Array:
         """A row of other radios' ids for each of the batch's, padded with NOBODY."""
-        (radios, first_radio), (first, near) = (
-            self.places.radios(),
-            self.places.pairs_within(self._channel.range_m, self.of_row),
-        )
-        pair, entry = spans(first_radio[near], np.diff(first_radio)[near])
-        row, radio = np.arange(len(ids)).repeat(np.diff(first))[pair], radios[entry]
-        row, radio = row[radio != ids[row]], radio[radio != ids[row]]
-        count = np.bincount(row, minlength=len(ids))
-        table = np.full((len(ids), count.max(initial=0)), NOBODY, np.uint32)
-        table[np.arange(table.shape[1]) < count[:, None]] = radio
+        around = *self.places.radios(), *self.places.pairs_within(self._channel.range_m, self.of_row)
+        most = _list_others(ids.astype(np.intp), *around, np.empty((len(ids), 0), np.uint32))
+        _list_others(ids.astype(np.intp), *around, table := np.full((len(ids), most), NOBODY, np.uint32))
         return table
 
     def hosts_in_reach(self) -> Array:
@@ -54,3 +48,26 @@ class Surroundings:
             self._hosts_around[place] = np.unique(self._hosts[self.places.listed_at(near)])
         hosts = [self._hosts_around[place] for place in self.of_row.tolist()]
         return np.c_[np.arange(len(hosts)).repeat(list(map(len, hosts))), np.concatenate(hosts)]
+
+
+@kernel
+def _list_others(
+    ids: Indices,
+    radios: Indices,
+    first_radio: Indices,
+    first: Indices,
+    near: Indices,
+    table: Annotated[Array, array_of(np.uint32, 2)],
+) -> int:
+    """As far as `table` has room. Returns the most that any row has."""
+    most = 0
+    for row in range(len(ids)):
+        count = 0
+        for place in near[first[row] : first[row + 1]]:
+            for at in range(first_radio[place], first_radio[place + 1]):
+                if radios[at] != ids[row]:
+                    if count < table.shape[1]:
+                        table[row, count] = radios[at]
+                    count += 1
+        most = max(most, count)
+    return most

@@ -23,10 +23,14 @@ def thawed(data: bytes, sink: object = None) -> Any:
     """This can run any code, so `data` must be our own."""
 
     class Thawer(pickle.Unpickler):
-        def persistent_load(self, _: Any) -> object:
-            return sink
+        def find_class(self, module: str, name: str) -> Any:
+            return (lambda: sink) if (found := super().find_class(module, name)) is _Sink else found
 
     return Thawer(io.BytesIO(data)).load()
+
+
+class _Sink:
+    """Stands for the one that was left out."""
 
 
 class _Freezer(pickle.Pickler):
@@ -37,10 +41,9 @@ class _Freezer(pickle.Pickler):
         self._sink = sink
         self._memories: dict[int, tuple[Array, Array]] = {}  # by its id: an array that owns memory, and those bytes
 
-    def persistent_id(self, part: object) -> str | None:
-        return "sink" if part is self._sink and part is not None else None
-
     def reducer_override(self, part: Any) -> Any:
+        if part is self._sink:
+            return _Sink, ()
         if isinstance(part, type) and issubclass(part, Rule) and not _is_importable(part):  # as one with options
             own = {name: value for name, value in vars(part).items() if name not in _OF_EVERY_RULE}
             return type(part), (part.__name__, part.__bases__, {}), (None, own)
