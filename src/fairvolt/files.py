@@ -21,7 +21,7 @@ from collections.abc import Iterable, Iterator, Sequence
 from contextlib import contextmanager, suppress
 from fnmatch import fnmatchcase
 from pathlib import Path
-from typing import Any, Self
+from typing import Any, BinaryIO, Self
 
 from fairvolt.errors import InputError
 
@@ -247,7 +247,7 @@ def publish(folder: Path, draft: Path, path: Path, kind: str = "") -> None:
     """Lists a finished draft as `path`, which lies in or under a claimed folder, and gives it that name."""
     _append(folder, [_line(folder, path, draft, kind)])
     if path.exists():  # or a power cut could leave neither the old file nor the new
-        sync(draft)
+        sync(draft, folder / LIST)
     draft.replace(path)
 
 
@@ -259,6 +259,12 @@ def sync(*paths: Path) -> None:
             os.fsync(handle)
         finally:
             os.close(handle)
+
+
+def on_a_new_line(file: BinaryIO, text: bytes) -> bytes:
+    """What to append, since a power cut may have torn the file's last line."""
+    is_torn = text and (size := file.tell()) and os.pread(file.fileno(), 1, size - 1) != b"\n"
+    return b"\n" + text if is_torn else text
 
 
 def note_sources(folder: Path, name: str, sources: Iterable[str]) -> None:
@@ -397,8 +403,8 @@ def _encoded(lines: Iterable[dict[str, Any]]) -> bytes:
 
 
 def _append(folder: Path, lines: Iterable[dict[str, Any]]) -> None:
-    with open(folder / LIST, "ab", opener=_open_list) as file:
-        file.write(_encoded(lines))
+    with open(folder / LIST, "a+b", opener=_open_list) as file:
+        file.write(on_a_new_line(file, _encoded(lines)))
 
 
 def _open_list(path: Path | str, flags: int) -> int:

@@ -7,7 +7,7 @@ from collections.abc import Iterable, Mapping
 from pathlib import Path
 from typing import Any
 
-from fairvolt.files import refuse_links
+from fairvolt.files import on_a_new_line, refuse_links
 
 LOG_FORMAT = 1
 LOG_NAME = "requests.jsonl"
@@ -25,9 +25,7 @@ def append_lines(path: Path, lines: Iterable[Json]) -> None:
     """One appending write, so that several operators can share the file."""
     refuse_links(path.parent, [path.name])
     with open(path, "a+b", buffering=0) as file:
-        text = "".join(json.dumps(line) + "\n" for line in lines).encode()
-        if text and (size := file.tell()) and os.pread(file.fileno(), 1, size - 1) != b"\n":  # torn by a power cut
-            text = b"\n" + text
+        text = on_a_new_line(file, "".join(json.dumps(line) + "\n" for line in lines).encode())
         if (written := file.write(text)) < len(text):  # the next line would be glued to this half
             file.truncate(file.tell() - written)
             raise OSError(errno.ENOSPC, os.strerror(errno.ENOSPC), str(path))

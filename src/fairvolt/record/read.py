@@ -269,7 +269,7 @@ class Record:
         lines = path.read_bytes().split(b"\n") if path.exists() else []
         if not self.info.get("complete"):
             lines = lines[:-1]  # a killed writer may have left half a line
-        if self.rolls:
+        if self.rolls or self.info.get("grid_restarted"):
             return _sound_lines(lines)
         return [_parsed(line, f"{path}, line {number}") for number, line in enumerate(lines, 1) if line.strip()]
 

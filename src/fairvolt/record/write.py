@@ -117,8 +117,8 @@ def keep_summary(out: Path | str, summary: Mapping[str, Any]) -> None:
 
 
 def append_event(out: Path | str, table: Mapping[str, Any]) -> None:
-    with (Path(out) / layout.EVENTS).open("a", encoding="utf-8") as file:
-        file.write(json.dumps(table) + "\n")
+    with (Path(out) / layout.EVENTS).open("a+b") as file:
+        file.write(files.on_a_new_line(file, f"{json.dumps(table)}\n".encode()))
 
 
 def _as_json(content: Mapping[str, Any]) -> str:
@@ -149,11 +149,19 @@ class Recorder:
     """A sink for one region's blocks. `part` tells writers of one region apart; their ticks must not overlap.
 
     A writer that is killed loses the piece that it had open: at most `piece_ticks`, rounded up to whole blocks.
+    So does one that loses power, if it `syncs`. A simulation need not, since it can be run again.
     """
 
     def __init__(
-        self, out: Path | str, region: Scenario, part: int = 0, light: bool = False, piece_ticks: int = PIECE_TICKS
+        self,
+        out: Path | str,
+        region: Scenario,
+        part: int = 0,
+        light: bool = False,
+        piece_ticks: int = PIECE_TICKS,
+        syncs: bool = True,
     ) -> None:
+        self._syncs = syncs
         self._out, self._part, self._piece_ticks = Path(out), part, piece_ticks
         self._every_ticks = layout.LIGHT_EVERY_TICKS if light else 1
         self._prefix = layout.region_prefix(region)
@@ -190,7 +198,9 @@ class Recorder:
             piece, self._piece = self._piece, None
             try:
                 self._write_group(piece)
-                self._publish(piece.close(), piece.first_tick, self._end_tick)
+                drafts = piece.close()
+                files.sync(*drafts * self._syncs)
+                self._publish(drafts, piece.first_tick, self._end_tick)
             except OSError:
                 self._piece = piece
                 self.abandon()

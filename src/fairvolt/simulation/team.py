@@ -127,7 +127,9 @@ class _Judge:
 
     def __init__(self, team: Team, part: Part, origin: Origin) -> None:
         self._team, self._part, regions = team, part, team.regions
-        self._recorders = [Recorder(team.out, each, light=team.light, piece_ticks=team.piece_ticks) for each in regions]
+        self._recorders = [
+            Recorder(team.out, each, light=team.light, piece_ticks=team.piece_ticks, syncs=False) for each in regions
+        ]
         self._shares = [np.searchsorted(team.whole.devices.id, region.devices.id) for region in regions]
         self._is_battery = team.whole.devices.kind == BATTERY
         self._at_seam: list[Findings] = []
