@@ -29,13 +29,15 @@ def made_up(gain, seen, kvar):
     return gain[0].made_up(kvar[0])
 
 
-def given_after_a_step(meter, first, then, first_limit=1.0, meter_share=0.0, lift_tick=600):
+def given_after_a_step(meter, first, then, first_limit=1.0, meter_share=0.0, lift_tick=600, fades=False):
     """The share of its vars that a sound inverter gives at each tick, after a minute at `first`."""
     settings = commission(zone(4, poll_s=1.0, dead_s=0.5, lag_s=LAG_S)).settings[:1]
     gain = started(Gain, settings, meter_share)
     measured, most_kvar = np.zeros(1, MEASUREMENT), KVAR_SHARE * settings["kva"]
     measured["sun_kw"], written, given = settings["kw"], 0.0, [0.0]
     for tick in range(lift_tick + 300):
+        if fades:
+            measured["sun_kw"] = 0.2 * first_limit * settings["kva"] if tick < lift_tick else settings["kw"]
         kvar = made_up(gain, as_lanes(measured), most_kvar * np.float32(first if tick < lift_tick else then))
         measured["cmd_kvar"] = np.clip(kvar, -most_kvar, most_kvar)
         if tick % 10 == 0:
@@ -73,3 +75,8 @@ def test_nor_does_one_whose_limit_lifts_just_as_it_is_asked_for_more():
     most = given_after_a_step(lambda share: share, 0.6, 0.4, 0.3, lift_tick=120).max()
     assert most <= 1
     assert_mended(most < 0.42, most)
+
+
+@pytest.mark.parametrize("lift_tick", [120, 150, 180])
+def test_vars_that_fade_in_a_low_sun_do_not_pass_for_a_weak_inverter(lift_tick):
+    assert given_after_a_step(lambda share: share, 0.55, -0.5, 0.45, lift_tick=lift_tick, fades=True).min() > -0.52

@@ -148,6 +148,7 @@ class Gain(LaneState):
         due &= share > 1 or drift * abs(asked) < maximum(room_kvar, self._slack_kvar)
         # One that is held by its own limits, or is off, shows nothing of its gain. A low sun may be such a limit.
         due &= asked < self._most_kvar[0] and -asked < self._most_kvar[1]
+        due &= not self._has_faded(seen)
         most_error = np.float64(_MOST_GAIN_ERROR if seen.sun_kw > self._least_sun_kw else _LOW_SUN_GAIN_ERROR)
         error += self._off_kvar(given)
         is_limited = self._is_limited(asked, given, error, room_kvar)
@@ -156,6 +157,12 @@ class Gain(LaneState):
             error *= not is_limited
             self._last_asked, self._last_given, self._most_error_kvar = asked, given, _REACH * abs(error)
             self._gain = clip(1 + error / asked, 1 - _MOST_GAIN_ERROR, 1 + _MOST_GAIN_ERROR)
+
+    @inlined
+    def _has_faded(self, seen: Measured) -> bool:
+        """It gives just the vars that IEEE 1547 asks of it in so low a sun."""
+        faded_kvar = KVAR_SHARE * seen.sun_kw / _LOW_SUN
+        return (seen.sun_kw <= self._least_sun_kw) & (abs(abs(seen.q_kvar) - faded_kvar) <= self._slack_kvar)
 
     @inlined
     def _is_limited(self, asked: float, given: float, error: float, room_kvar: float) -> bool:

@@ -24,7 +24,7 @@ _METERS = InverterSettings(
 )
 _RADIO = RadioSettings(channel="fsk150", range_m=1500.0)
 _ENTERS_S, _CROSSING_S, _STRIPS = 30, 90, 18
-_DEVICES_PER_HOST = 3_500
+_DEVICES_PER_HOST = 3_500  # its own, so that the storm stays the same if the default of `run` moves
 _LONGEST_TIE_M = 1_200
 
 
