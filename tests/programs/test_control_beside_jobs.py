@@ -12,6 +12,8 @@ from switched_grids import outage, two_feeders
 from tiny_grids import Driver, event, fitted, tiny
 
 from fairvolt.audit.auditor import Auditor
+from fairvolt.audit.plant import Plant
+from fairvolt.audit.ratios import Outputs
 from fairvolt.cluster.grid_process.description import read_ratings
 from fairvolt.cluster.prepare_agents import sparing_jobs
 from fairvolt.commissioning.commission import commission
@@ -257,3 +259,16 @@ def test_the_campaigns_trait_adds_programs_and_nothing_else(tmp_path, family, se
     assert case.traits == (*plain.traits, "programs")
     assert case.scenario.has_job.any() and not plain.scenario.has_job.any()
     assert all(each["kept"] for each in simulate(case.scenario, tmp_path, jobs=1)["promises"].values())
+
+
+@pytest.mark.parametrize(("short_kw", "counts"), [(1e-5, True), (0.05, False)])
+def test_a_command_is_at_a_limit_beside_a_steady_job_only_within_rounding(short_kw, counts):
+    world = evening()
+    earlier, now = (run(replace(world, duration_s=0.5, events=()), "none") for _ in range(2))
+    limit_kw = Outputs(Plant(world), now, earlier).table.corners.inject_limit_kw
+    big = Plant(fitted(world, {"kwh": 1000 * world.devices.kwh}))  # so that its table is flat from 1 to 2
+    full_kvar, rising = 0.44 * world.devices.kva.astype("f4"), np.linspace(0.1, 0.5, 5, dtype="f4")[:, None]
+    now.cmd_kw[:], now.cmd_kvar[:] = limit_kw - short_kw, full_kvar
+    now.p_kw[:], now.q_kvar[:] = now.job_kw + rising * limit_kw, rising * full_kvar
+    has_room = world.has_job & (world.devices.soc > world.devices.soc_reserve + 0.05) & (limit_kw[0] > 0.5)
+    assert has_room.any() and (Outputs(big, now, earlier).arriving.at_limit(1)[:, has_room] == counts).all()
