@@ -39,7 +39,7 @@ def contents(value, path=""):
     if isinstance(value, np.ndarray | Column):
         return {path: value[:].tobytes()}
     if isinstance(value, Lane):
-        parts = [(name, part) for name, part in vars(value).items() if name != "_place"]
+        parts = vars(value).items()
     elif isinstance(value, tuple):
         parts = zip(getattr(value, "_fields", range(len(value))), value, strict=True)
     else:

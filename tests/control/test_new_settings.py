@@ -55,6 +55,26 @@ def test_nor_do_they_beside_member_regulators():
     np.testing.assert_array_equal(again.v_pu, play(world, 15, events).v_pu)
 
 
+@pytest.mark.parametrize("change", [{"zone": 1}, {"band_pu": (0.97, 1.05), "hops": 25}, {"round_s": 0.3, "peers": 30}])
+def test_rows_that_are_refitted_in_place_go_on_as_in_a_new_batch(change, monkeypatch):
+    """Another row is polled more slowly, so the batch's tables are wider than those rows need."""
+    world = needing(0.5, zone(80))
+    before, after = told(world), told(world, slice(50, 75), **change)
+    before.settings["poll_s"][0] = after.settings["poll_s"][0] = 1
+    options = {"fleet": before, "events": [{"at_s": 7, "kind": "source", "to": 0.96}]}
+    in_place = play_with_change(world, 12, 6, after, **options).q_kvar
+    monkeypatch.setattr(find_rule(DEFAULT_RULE), "refits_in_place", False)
+    np.testing.assert_array_equal(in_place, play_with_change(world, 12, 6, after, **options).q_kvar)
+    assert (in_place != play(world, 12, **options).q_kvar).any()
+
+
+def test_a_batch_is_built_anew_only_for_what_concerns_all_its_rows():
+    world = zone(10)
+    controllers = Controllers(commission(world), find_rule(DEFAULT_RULE))
+    assert controllers.with_settings(told(world, slice(4), zone=1)) is controllers
+    assert controllers.with_settings(told(world, slice(4), regulated=True)) is not controllers
+
+
 def test_a_narrower_band_is_held_from_then_on():
     world = needing(0.2, zone(30))
     run = play_with_change(world, 35, 15, told(world, band_pu=(0.975, 1.05)))

@@ -15,6 +15,8 @@ from numba.core import types
 
 from fairvolt.compiled.lanes import Lane, layout
 
+_OWN_TEXT = {int, float, bool, str, type(None)}  # most parts, and quick to tell
+
 
 def recipe(function: Any, signature: tuple[Any, ...], machine: Any) -> str:
     parts = _Parts()
@@ -43,8 +45,12 @@ class _Parts:
         return [each for each in found if each not in self._functions]
 
     def add(self, value: Any) -> None:
-        if hasattr(value, "py_func"):
+        if type(value) in _OWN_TEXT:
+            self.texts.append(value)
+        elif hasattr(value, "py_func"):
             self._add_function(value)
+        elif isinstance(value, type):
+            self._add_class(value)
         elif isinstance(value, tuple | frozenset):
             self.add(type(value))
             for each in value:
@@ -52,8 +58,6 @@ class _Parts:
         elif isinstance(value, types.Type):
             self.texts.append(value.name)
             self.add((getattr(value, "instance_class", None), *getattr(value, "types", ())))
-        elif isinstance(value, type):
-            self._add_class(value)
         elif isinstance(value, np.ndarray):
             self.texts.append((value.dtype, value.shape, value.tobytes()))
         elif isinstance(value, CodeType):
@@ -69,8 +73,9 @@ class _Parts:
         if owner in self._classes:
             return
         self._classes.append(owner)
-        if issubclass(owner, Lane):
-            self.add(tuple(layout(owner).fields.items()))
+        if Lane in owner.__mro__:
+            self.texts.append(_layout_text(owner))
+            self.add(tuple(kind for _, kind in layout(owner).fields.values() if isinstance(kind, type)))
         elif issubclass(owner, Enum):
             self.add(tuple(owner))
 
@@ -87,6 +92,11 @@ class _Parts:
         used += [vars(module)[name] for module in own_modules for name in names if name in vars(module)]
         closure = (cell.cell_contents for cell in function.__closure__ or ())
         self.add((function.__code__, function.__defaults__, *used, *closure))
+
+
+@cache
+def _layout_text(owner: type) -> str:
+    return repr(layout(owner))
 
 
 @cache

@@ -81,12 +81,16 @@ def _read(path: Path) -> bytes | None:
 
 
 def _kept_of(result: CompileResult, is_kernel: bool) -> tuple[Any, ...]:
-    """Nothing is linked to a kernel, so a mere name stands for its bitcode, which is slow to read and large to hold."""
-    (name, form, (machine_code, bitcode)), *rest = result._reduce()
+    """Nothing is linked to a kernel, so a mere name stands for its bitcode, which is slow to read and large to hold.
+
+    Numba's own helpers need no environment, and to restore theirs would import SciPy's linear algebra.
+    """
+    (name, form, (machine_code, bitcode)), *rest, environments = result._reduce()
+    needed = tuple(each for each in environments if not each.globals["__name__"].startswith("numba."))
     if is_kernel:
         names = result.fndesc.llvm_cpython_wrapper_name, result.fndesc.llvm_func_name
         bitcode = parse_assembly("".join(f'@"{each}" = global i8 0\n' for each in names)).as_bitcode()
-    return (name, form, (machine_code, bitcode)), *rest
+    return (name, form, (machine_code, bitcode)), *rest, needed
 
 
 @cache

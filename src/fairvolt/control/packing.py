@@ -11,6 +11,7 @@ import numpy as np
 
 from fairvolt.compiled import array_of, kernel
 from fairvolt.control.names import count_names
+from fairvolt.control.rows import bytes_of
 from fairvolt.control.settings import NOBODY
 from fairvolt.units import Array
 
@@ -55,9 +56,8 @@ class Packing:
 
     def _less_guesses(self, frames: Array) -> Array:
         """As rows of bytes."""
-        data = np.ascontiguousarray(frames).view(np.uint8).reshape(len(frames), frames.itemsize)
-        data = data[:, : len(self._usual)].copy()
-        self.subtract_guesses(data.view(self.frame_type)[:, 0])
+        data = bytes_of(frames)[:, : len(self._usual)].copy()
+        self.subtract_guesses(np.frombuffer(data, self.frame_type, len(data)))
         return data
 
     def _bodies(self, frames: Array) -> Array:

@@ -26,7 +26,12 @@ def taken(rows: Array, at: Any) -> Array:
 
 
 def copied(rows: Array) -> Array:
-    return whole(rows).copy().view(rows.dtype)
+    return np.frombuffer(whole(rows).copy(), rows.dtype)
+
+
+def bytes_of(rows: Array) -> Array:
+    """With a row for each. `view` would first check their fields, in Python."""
+    return np.ndarray((len(rows), rows.itemsize), np.uint8, np.ascontiguousarray(rows))
 
 
 def differing(rows: Array, others: Array) -> Array:

@@ -6,7 +6,7 @@ from typing import Annotated
 import numpy as np
 
 from fairvolt import chance
-from fairvolt.compiled import Flags, Indices, array_of, inlined, kernel, where
+from fairvolt.compiled import Flags, Indices, array_of, inlined, kernel
 from fairvolt.control.frames import FIRST_BROADCAST, Delivery, Radios, Zones
 from fairvolt.control.rows import RowState
 from fairvolt.control.settings import NOBODY, Fleet
@@ -18,15 +18,16 @@ _DOUBT_FACTOR, _MOST_DOUBT = 3.0, 16
 _PATIENCE_TICKS = 8  # before it asks, since a push may be on its way
 _UNSURE = np.uint32(0x5555)  # flips the digest of a radio whose disk may be old
 
-_ByZone = Annotated[Array, array_of(np.uint32, 2)]
+_ByZone = Annotated[Array, array_of(np.uint32, 2, "F")]
 
 
 class Digests:
     """For each row, the zones whose facts it holds, and a digest of each one's."""
 
     def __init__(self, fleet: Fleet, home_zone: Array) -> None:
-        self.zones = np.array(np.column_stack([fleet.settings["zone"], home_zone, fleet.relays]), np.uint32, order="C")
-        self.values = np.zeros(self.zones.shape, np.uint32)
+        self.zones = np.array(np.column_stack([fleet.settings["zone"], home_zone, fleet.relays]), np.uint32, order="F")
+        self.values = np.zeros_like(self.zones)
+        self._has_several = ((self.zones != self.zones[:, :1]) & (self.zones != NOBODY)).any(axis=1)
 
     def go_on_from(self, before: "Digests", rows: Array) -> Array:
         """`rows` has where its rows are now. Returns whether each row has other zones, and needs new digests."""
@@ -40,29 +41,41 @@ class Digests:
         return set(self.zones[row].tolist())
 
     def stamp(self, frames: Array, sender_rows: Array, is_unsure: Array) -> None:
-        _stamp(self.zones, self.values, sender_rows, is_unsure, frames["zone"], frames["to"])
+        _stamp(self.zones, self.values, self._has_several, sender_rows, is_unsure, frames["zone"], frames["to"])
 
     def compare(self, heard: Delivery) -> tuple[Array, Array, Array]:
         """For each delivery: whether it bears out its hearer's facts, belies them, and is from one that is unsure."""
         (agrees, differs, is_unsure), sent = np.empty((3, len(heard.rows)), bool), heard.sent
-        _compare(self.zones, self.values, heard.rows, heard.index, sent["zone"], sent["to"], agrees, differs, is_unsure)
+        _compare(
+            self.zones,
+            self.values,
+            self._has_several,
+            heard.rows,
+            heard.index,
+            sent["zone"],
+            sent["to"],
+            agrees,
+            differs,
+            is_unsure,
+        )
         return agrees, differs, is_unsure
 
 
 @inlined
-def _own(zones: Array, values: Array, row: int, zone: int) -> tuple[int, bool]:
+def _own(zones: Array, values: Array, has_several: Array, row: int, zone: int) -> tuple[int, bool]:
     """That row's digest for a zone, and whether it follows that one."""
-    own, is_followed = values[row, 0], False
-    for column in range(zones.shape[1]):  # without a branch, so that the waits for several rows overlap
-        is_first = (zones[row, column] == zone) & (not is_followed)
-        own, is_followed = where(is_first, values[row, column], own), is_followed | is_first
-    return own, is_followed
+    if has_several[row]:
+        for column in range(zones.shape[1]):
+            if zones[row, column] == zone:
+                return values[row, column], True
+    return values[row, 0], zones[row, 0] == zone
 
 
 @kernel
 def _stamp(
     zones: _ByZone,
     values: _ByZone,
+    has_several: Flags,
     rows: Indices,
     is_unsure: Flags,
     zone: Zones,
@@ -70,13 +83,14 @@ def _stamp(
 ) -> None:
     for frame, row in enumerate(rows):
         if to[frame] == NOBODY:
-            to[frame] -= _own(zones, values, row, zone[frame])[0] ^ _UNSURE * is_unsure[frame]
+            to[frame] -= _own(zones, values, has_several, row, zone[frame])[0] ^ _UNSURE * is_unsure[frame]
 
 
 @kernel
 def _compare(
     zones: _ByZone,
     values: _ByZone,
+    has_several: Flags,
     rows: Indices,
     index: Indices,
     zone: Zones,
@@ -86,7 +100,7 @@ def _compare(
     is_unsure: Flags,
 ) -> None:
     for at, row in enumerate(rows):
-        own, is_followed = _own(zones, values, row, zone[index[at]])
+        own, is_followed = _own(zones, values, has_several, row, zone[index[at]])
         telling, flipped = is_followed & (to[index[at]] >= FIRST_BROADCAST), own ^ (NOBODY - to[index[at]])
         is_unsure[at], same = flipped == _UNSURE, (flipped == 0) | (flipped == _UNSURE)
         agrees[at], differs[at] = telling & same, telling & ~same

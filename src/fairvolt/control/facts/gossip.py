@@ -16,7 +16,7 @@ from fairvolt.control.facts.holder import Holder
 from fairvolt.control.facts.letters import Summary, bucket_of, is_about_facts
 from fairvolt.control.frames import Delivery, Mail, addressees
 from fairvolt.control.registry.records import Entry
-from fairvolt.control.rows import every, whole
+from fairvolt.control.rows import copied, every
 from fairvolt.control.settings import NOBODY, Fleet
 from fairvolt.units import Array
 
@@ -125,7 +125,7 @@ class Facts:
                 self._read(row, mail)
         if self._holders or not (every(plain := heard.sent["to"] == NOBODY) or every(plain[heard.index])):
             self._compare(heard)
-            heard = heard._replace(sent=whole(heard.sent).copy().view(heard.sent.dtype))
+            heard = heard._replace(sent=copied(heard.sent))
             heard.sent["to"] = addressees(heard.sent)
             self._see_to_disk(written)
             self._send(running)

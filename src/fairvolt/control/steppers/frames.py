@@ -4,8 +4,9 @@ from typing import Annotated
 
 import numpy as np
 
-from fairvolt.compiled import array_of
+from fairvolt.compiled import Flags, Indices, array_of, kernel
 from fairvolt.control.packing import Packing
+from fairvolt.control.rows import bytes_of
 from fairvolt.control.rule import FRAME_HEADER, Rule
 from fairvolt.control.settings import Fleet
 from fairvolt.control.steppers import envelope, sending
@@ -38,17 +39,37 @@ def frame_type(fleet: Fleet, rule: type[Rule]) -> np.dtype:
 
 def read_as(frames: Array, own_type: np.dtype) -> Array:
     """Without their padding. Those of the other kind then make no sense."""
-    if frames.itemsize == own_type.itemsize:
-        return frames if frames.dtype is own_type else frames.view(own_type)
-    return _bytes(frames)[:, : own_type.itemsize].ravel().view(own_type)
+    if frames.dtype is own_type:
+        return frames
+    return np.frombuffer(bytes_of(frames)[:, : own_type.itemsize].ravel(), own_type)
 
 
-def joined(rule_frames: Array, section_frames: Array, carried_type: np.dtype) -> Array:
-    data = np.zeros((len(rule_frames) + len(section_frames), carried_type.itemsize), np.uint8)
-    data[: len(rule_frames), : rule_frames.itemsize] = _bytes(rule_frames)
-    data[len(rule_frames) :, : FRAME.itemsize] = _bytes(section_frames)
-    return data.ravel().view(carried_type)
+def joined(
+    of_rule: tuple[Array, Array], of_sections: tuple[Array, Array], is_stepper: Array, carried_type: np.dtype
+) -> tuple[Array, Array]:
+    """Each pair has senders' rows and their frames. A stepper takes no part in the rule."""
+    (rule_rows, rule_frames), (section_rows, section_frames) = of_rule, of_sections
+    rows = np.empty(len(rule_rows) + len(section_rows), np.intp)
+    data = np.zeros((len(rows), carried_type.itemsize), np.uint8)
+    count = _append(rows, data, 0, rule_rows, bytes_of(rule_frames), is_stepper, False)
+    count = _append(rows, data, count, section_rows, bytes_of(section_frames), is_stepper, True)
+    return rows[:count], np.frombuffer(data, carried_type, count)
 
 
-def _bytes(frames: Array) -> Array:
-    return np.ascontiguousarray(frames).view(np.uint8).reshape(len(frames), frames.itemsize)
+@kernel
+def _append(
+    rows: Indices,
+    data: Annotated[Array, array_of(np.uint8, 2)],
+    count: int,
+    more_rows: Indices,
+    more_data: Annotated[Array, array_of(np.uint8, 2, read_only=True)],
+    is_stepper: Flags,
+    with_steppers: bool,
+) -> int:
+    for at, row in enumerate(more_rows):
+        if with_steppers or not is_stepper[row]:
+            rows[count], target = row, data[count]
+            for byte in range(more_data.shape[1]):
+                target[byte] = more_data[at, byte]
+            count += 1
+    return count
