@@ -39,7 +39,7 @@ Its commands took 15 min 29 s on 16 cores at 8667c1b, over the fifteen that it i
 - With the rewritten rule (6ec18bc) the same hours broke the harm promise serially and kept it in parts, with a quarter of the curtailment. The scout gives a wind-up of taps a fifteenth of its time.
   A label does not mend a wrong verdict, so with own controls the default is serial, and the 8500's day gains its speed only with `--parts`.
 - Faults and requests would need the registry's state carried too, so such runs stay serial.
-- 28 parts on 16 cores are two waves behind the scout, and keep 11.5 cores busy. The [figures](../docs/days.md) are short of what 16 would give.
+- 28 parts on 16 cores are two waves behind the scout, and keep 11.5 cores busy. The [figures](../docs/record.md#a-day-in-parts) are short of what 16 would give.
 
 ## Taps that remember
 

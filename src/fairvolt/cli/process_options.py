@@ -103,8 +103,8 @@ def _add_scenario(parser: argparse.ArgumentParser) -> None:
 
 
 def add_parts_option(parser: argparse.ArgumentParser) -> None:
-    # Gains time: `day:small` in 28 parts on 16 cores took about 170 s, against about 18.5 min serially at b27fd7b
-    # (docs/days.md). Off because a seam can change a verdict: 0.9 s out of band where the truth was 159 s. Use it for a
+    # Gains time: `day:small` in 28 parts on 16 cores took about 170 s, against about 18.5 min serially at b27fd7b.
+    # Off because a seam can change a verdict: 0.9 s out of band where the truth was 159 s. Use it for a
     # rough first look at a day. journal/day-in-parts-default.md
     parser.add_argument(
         "--parts",
