@@ -21,6 +21,7 @@ from fairvolt.scenario.write import write_scenario
 from fairvolt.units import TICKS_PER_S, Array
 
 PIECE_TICKS = 10 * TICKS_PER_S
+_LIGHT_GROUP_ROWS = 100_000  # each group of rows costs a millisecond, however small it is
 
 _PUBLIC_SCHEMA = pa.schema(
     [
@@ -167,7 +168,7 @@ class Recorder:
         self._prefix = layout.region_prefix(region)
         self._piece: _Piece | None = None
         self._waiting: list[tuple[Array, dict[str, Array]]] = []
-        self._group_ticks, self._end_tick = 1, 0
+        self._group_ticks, self._end_tick = _LIGHT_GROUP_ROWS // (len(region.devices) + 1) if light else 1, 0
         self.widen(region)
 
     def __call__(self, block: Block) -> None:
@@ -177,8 +178,9 @@ class Recorder:
             return
         if self._piece is None:
             self._piece = _Piece(self._out, block.first_tick)
+        may_wait = self._group_ticks > 1 or None  # a view would keep its whole block alive meanwhile
         columns = {
-            name: np.ascontiguousarray(getattr(block, name)[kept], kind).ravel()
+            name: np.array(getattr(block, name)[kept], kind, copy=may_wait).ravel()
             for name, kind in (layout.PUBLIC_COLUMNS | layout.SIGNAL_COLUMNS).items()
         }
         self._waiting.append((ticks, columns))
