@@ -124,5 +124,5 @@ def chosen_scenario(args: argparse.Namespace) -> "Scenario":
     from fairvolt.simulation.options import varied
 
     scenario = varied(load_scenario(args.scenario), args.seed, args.regulators, args.channel)
-    warn(scenario)
+    warn(scenario, getattr(args, "jobs", None))
     return scenario

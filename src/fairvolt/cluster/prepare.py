@@ -4,8 +4,10 @@ import json
 import math
 import secrets
 from dataclasses import replace
+from functools import partial
+from operator import call
 from pathlib import Path
-from typing import Any
+from typing import Any, NamedTuple
 
 import numpy as np
 
@@ -30,11 +32,23 @@ from fairvolt.units import Array
 from fairvolt.wire.addresses import MOST_HOSTS, Addresses, loopback_addresses
 from fairvolt.wire.folder import FORMAT, ClusterFolder
 from fairvolt.wire.zones import write_zones, zones_of
+from fairvolt.workers import in_parallel, job_count
 
 _DEVICES_PER_HOST = 3_500  # one tick's measurements then fit Linux's default socket buffer
 _PLENTY_OF_HOSTS, _MOST_PER_LAUNCHED_HOST = 32, 6_000  # on one machine: each costs a core 3% whatever its size
 _DEVICES_PER_GRID = 15_000
 _HOSTS_PER_GRID = 300
+_DEVICES_PER_JOB = 5_000  # fewer do not repay a process
+
+
+class Placed(NamedTuple):
+    fleet: Fleet
+    host: Array  # for each device
+
+
+def placed(scenario: Scenario, hosts: int) -> Placed:
+    studies: list[Any] = [partial(commission, scenario), partial(place, scenario, hosts)]
+    return Placed(*in_parallel(call, studies, _jobs(scenario)))
 
 
 def prepare(
@@ -59,9 +73,9 @@ def write_cluster(
     hosts: int | None,
     grids: int | None,
     addresses: Addresses | None,
-    launched_on: Array | None = None,
+    launched: Placed | None = None,
 ) -> ClusterFolder:
-    """`launched_on` is the placement of a launcher, which runs every process itself."""
+    """`launched` comes from a launcher, which runs every process itself."""
     rule = find_rule(control)
     regions = split(scenario)
     if addresses and addresses.spare:
@@ -85,14 +99,14 @@ def write_cluster(
         "grids": grids,
         "region_grids": region_grids,
     }
-    host, folder = place(scenario, hosts) if launched_on is None else launched_on, ClusterFolder(path)
+    (fleet, host), folder = launched or placed(scenario, hosts), ClusterFolder(path)
     grid = grids_of_devices(scenario, regions, region_grids)
-    if launched_on is not None:
+    if launched:
         plan |= {"launched": True, "turn_s": turn_s(host, grid)}
     path.mkdir(parents=True, exist_ok=True)
     folder.addresses_path.write_text(addresses.text(), encoding="utf-8")
     write_scenario(scenario, folder.scenario_path)
-    write_placed(scenario, commission(scenario), folder, plan, host, grid)
+    write_placed(scenario, fleet, folder, plan, host, grid)
     folder.make_secrets()
     return folder
 
@@ -159,7 +173,8 @@ def _write_shares(
 ) -> None:
     placement = replace(Placement.of(fleet, host, plan["hosts"]), spare=frozenset(plan["spare"]))
     on_air, mishaps, reports = radio_events(scenario, host), faults(scenario), switch_reports(scenario)
-    for rows in rows_of_each(host):
+
+    def write(rows: Array) -> None:
         own, index = fleet.take(rows), int(host[rows[0]])
         in_range = np.union1d(own.settings["id"], own.neighbors[own.neighbors != NOBODY])
         in_range = np.union1d(in_range, ids_in_reach(scenario, rows))
@@ -179,3 +194,9 @@ def _write_shares(
             switch_reports=[report for report in reports if not ids.isdisjoint(report.hearers)],
         )
         write_share(share, folder.share_path(index))
+
+    list(in_parallel(write, list(rows_of_each(host)), _jobs(scenario)))
+
+
+def _jobs(scenario: Scenario) -> int:
+    return min(job_count(None), math.ceil(len(scenario.devices) / _DEVICES_PER_JOB))

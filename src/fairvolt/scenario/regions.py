@@ -1,9 +1,9 @@
 """A scenario as parts that cannot affect each other, so that each can be run and judged alone."""
 
-from collections.abc import Iterator
+from collections.abc import Iterator, Sequence
 from dataclasses import fields, replace
 from functools import cached_property
-from typing import TypeVar
+from typing import NamedTuple, TypeVar
 
 import numpy as np
 
@@ -14,6 +14,20 @@ from fairvolt.scenario.tree import tops
 from fairvolt.units import Array
 
 Columns = TypeVar("Columns", Buses, Devices, LineSwitches)
+
+_NO_ROWS = np.empty(0, int)
+
+
+class _SharedEvent(NamedTuple):
+    elsewhere: Event  # as every region has it that it does not hit
+    buses: dict[int, Array]  # by region
+    devices: dict[int, Array]
+
+    def in_region(self, number: int) -> Event:
+        if number not in self.buses and number not in self.devices:
+            return self.elsewhere
+        buses, devices = self.buses.get(number, _NO_ROWS), self.devices.get(number, _NO_ROWS)
+        return replace(self.elsewhere, buses=buses, devices=devices)
 
 
 class Regions:
@@ -52,20 +66,24 @@ class Regions:
             devices=replace(devices, bus=new(devices.bus), recorded_bus=new(devices.recorded_bus)),
             links=self._new_device[scenario.links[self._link_rows[number]]],
             line_switches=replace(switches, a=new(switches.a), b=new(switches.b)),
-            events=tuple(each[number] for each in self._events),
+            events=tuple(each.in_region(number) for each in self._events),
         )
 
     def share_out(self, event: Event) -> list[Event]:
         """An event of the whole scenario, as each region has it."""
         if self._is_whole:
             return [event]
-        buses = self._by_region(self._new_bus[event.buses], self._of_bus[event.buses])
-        devices = self._by_region(self._new_device[event.devices], self.of_device[event.devices])
-        return [replace(event, buses=own[0], devices=own[1]) for own in zip(buses, devices, strict=True)]
+        return list(map(self._shared([event])[0].in_region, range(len(self))))
 
     @cached_property
-    def _events(self) -> list[list[Event]]:
-        return list(map(self.share_out, self.scenario.events))
+    def _events(self) -> list[_SharedEvent]:
+        return self._shared(self.scenario.events)
+
+    def _shared(self, events: Sequence[Event]) -> list[_SharedEvent]:
+        buses = _hits([event.buses for event in events], self._of_bus, self._new_bus)
+        devices = _hits([event.devices for event in events], self.of_device, self._new_device)
+        elsewhere = (replace(event, buses=_NO_ROWS, devices=_NO_ROWS) for event in events)
+        return list(map(_SharedEvent, elsewhere, buses, devices))
 
     @cached_property
     def _link_rows(self) -> list[Array]:
@@ -84,6 +102,16 @@ def split(scenario: Scenario) -> list[Scenario]:
 
 def subset(scenario: Scenario, bus_rows: Array) -> Scenario:
     return Regions(scenario, [bus_rows])[0]
+
+
+def _hits(selections: list[Array], region: Array, place: Array) -> list[dict[int, Array]]:
+    """Each one's rows, by the regions that it hits. Events with no selector share one array, as do their parts."""
+    found = {}
+    for key, rows in {id(rows): rows for rows in selections}.items():
+        rows = rows[region[rows] >= 0]
+        groups = rows_of_each(region[rows])
+        found[key] = {int(region[rows[own[0]]]): place[rows[own]] for own in groups}
+    return [found[id(rows)] for rows in selections]
 
 
 def _independent_buses(scenario: Scenario) -> list[Array]:

@@ -7,7 +7,7 @@ from typing import Any
 
 from fairvolt import files
 from fairvolt.cluster.grid_process.record import run_info
-from fairvolt.cluster.prepare import write_cluster
+from fairvolt.cluster.prepare import Placed, write_cluster
 from fairvolt.grid import nameplates
 from fairvolt.host.grid_copy import SITE_FILES
 from fairvolt.host.store_file import FILE_NAME, PARTS
@@ -16,7 +16,6 @@ from fairvolt.keys.store import CREDENTIALS, REVOCATIONS, TOKENS
 from fairvolt.record import layout
 from fairvolt.record.write import starting_record
 from fairvolt.scenario.model import Scenario
-from fairvolt.units import Array
 from fairvolt.wire.folder import PRIVATE_KEY, ClusterFolder
 
 _SECRETS = ("token", "read-token", PRIVATE_KEY, CREDENTIALS, TOKENS)
@@ -25,14 +24,15 @@ _STORED = (*(FILE_NAME + part for part in PARTS), nameplates.FILE_NAME, layout.J
 
 @contextmanager
 def launched_cluster(
-    claim: files.Claim, scenario: Scenario, control: str, host: Array, grids: int, budget_bytes: int | None = None
+    claim: files.Claim, scenario: Scenario, control: str, placed: Placed, grids: int, budget_bytes: int | None = None
 ) -> Iterator[ClusterFolder]:
     """Starts the record. People share records, so the cluster's secrets last only as long as it runs."""
     info: dict[str, Any] = {"mode": "run", "budget_bytes": budget_bytes} if budget_bytes else {"mode": "run"}
-    hosts = int(host.max()) + 1
-    with starting_record(claim, scenario, "light" if budget_bytes else "full", host, info) as draft:
-        plan = write_cluster(scenario, draft / layout.CLUSTER, control, hosts, grids, None, host).plan()
+    hosts = int(placed.host.max()) + 1
+    with starting_record(claim, scenario, "light" if budget_bytes else "full", placed.host, info) as draft:
+        plan = write_cluster(scenario, draft / layout.CLUSTER, control, hosts, grids, None, placed).plan()
         info |= run_info(plan, budget_bytes)
+    del placed  # only the hosts need its settings
     folder = ClusterFolder(claim.folder / layout.CLUSTER)
     # This waits until its input closes, so the secrets also go if the launcher is killed.
     script = f'read _; cd "$0" && rm -rf -- "$@" data/*/{keyring.FILE_NAME} data/*/.{keyring.FILE_NAME}.draft'

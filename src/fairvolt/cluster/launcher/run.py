@@ -22,8 +22,7 @@ from fairvolt.audit.sealing import seal
 from fairvolt.cluster.launcher.folder import launched_cluster
 from fairvolt.cluster.launcher.processes import Death, Processes
 from fairvolt.cluster.launcher.progress import Progress
-from fairvolt.cluster.prepare import process_counts
-from fairvolt.commissioning.placement import place
+from fairvolt.cluster.prepare import placed, process_counts
 from fairvolt.control.rules import find_rule
 from fairvolt.errors import CutShort, InputError
 from fairvolt.host.node_faults import faults
@@ -82,11 +81,12 @@ def run(
                 held.callback(signal.signal, number, signal.signal(number, lambda number, _: sys.exit(128 + number)))
         _precompile(options)
         claim = held.enter_context(claim_record(out, with_cluster=True))
-        host = place(scenario, hosts)
+        fleet = placed(scenario, hosts)
         launcher = _Launcher(scenario, out, hosts, Progress(scenario, options.quiet), budget)
         if options.dashboard_port is not None:  # before an earlier record goes, since the port may be taken
-            held.callback(launcher.open_dashboard(options.control, options.dashboard_port, host).close)
-        with launched_cluster(claim, scenario, options.control, host, grids, budget) as folder:
+            held.callback(launcher.open_dashboard(options.control, options.dashboard_port, fleet.host).close)
+        with launched_cluster(claim, scenario, options.control, fleet, grids, budget) as folder:
+            del fleet
             give_memory_back()
             launcher.see_through(folder)
         if launcher.watch:

@@ -35,6 +35,7 @@ from fairvolt.scenario.plausibility import doubts
 from fairvolt.scenario.problems import quoted
 from fairvolt.scenario.supplies import PARTED
 from fairvolt.units import KVAR_SHARE, STEPPER, TICK_S, Array
+from fairvolt.workers import in_parallel
 
 _VOLTAGE_DEADLINE_S = DEADLINE_TICKS * TICK_S
 _FAIRNESS_DEADLINE_S = 30
@@ -46,13 +47,17 @@ _MOST_ZONES_NAMED = 3
 _DEVICES_IN_A_STUDY = 12_000  # each of its zones costs a pass over all of them
 
 
-def preflight(scenario: Scenario) -> list[Concern]:
+def preflight(scenario: Scenario, jobs: int | None = 1) -> list[Concern]:
     """The worst concern of each topic in each zone, by topic and then worst first."""
     plant = Plant(scenario)
     found = [Concern(PARTED_ZONE if why == PARTED else DOUBTFUL_UNIT, about, why) for about, why in doubts(scenario)]
     found += [*_idle_events(scenario), *_idle_members(plant)]
-    for part in bundled_regions(scenario, _DEVICES_IN_A_STUDY):
-        found += _Study(plant if part is scenario else Plant(part)).concerns()
+
+    def study(part: Scenario) -> list[Concern]:
+        return list(_Study(plant if part is scenario else Plant(part)).concerns())
+
+    for concerns in in_parallel(study, bundled_regions(scenario, _DEVICES_IN_A_STUDY), jobs):
+        found += concerns
     if scenario.circuit is not None:
         from fairvolt.commissioning.preflight.held import AtRest  # loads the compiled power flow
 
@@ -75,9 +80,9 @@ def describe(concerns: list[Concern], most_of_a_topic: int) -> Iterator[str]:
             )
 
 
-def warn(scenario: Scenario) -> None:
+def warn(scenario: Scenario, jobs: int | None = 1) -> None:
     """Before a run: a line on stderr for the worst concern of each topic."""
-    for line in describe(preflight(scenario), 1):
+    for line in describe(preflight(scenario, jobs), 1):
         advice = "; `fairvolt validate` looks for settings that work" * line.startswith(SETTING)
         print(f"warning: {line}{advice}", file=sys.stderr)
 
