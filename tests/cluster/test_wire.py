@@ -18,7 +18,7 @@ from fairvolt.wire.addresses import LOOPBACK, loopback_addresses, read_addresses
 from fairvolt.wire.channel import Inbound, Outbound, Verdict
 from fairvolt.wire.datagram import MOST_BYTES, Datagram, Kind, Refused, Seal
 from fairvolt.wire.endpoint import Endpoint, rows_of
-from fairvolt.wire.seals import LinkSeal
+from fairvolt.wire.seals import LinkSeal, LoopbackSeal
 
 KEY = bytes(range(32))
 ROW = np.dtype([("a", "<u4"), ("b", "<f8")])
@@ -36,7 +36,7 @@ def test_random_bytes_are_refused(data, each_bytes):
     assert {*opened(data), *opened(data, each_bytes)} <= {"malformed", "forged"}
 
 
-@pytest.mark.parametrize("seal", [Seal, LinkSeal])
+@pytest.mark.parametrize("seal", [Seal, LinkSeal, LoopbackSeal])
 def test_every_flipped_bit_cut_and_extension_is_refused(seal):
     (data,) = seal(KEY).close(sample := SAMPLE._replace(rows=bytes(36)))
     assert opened(data, seal=seal) == [sample]
@@ -48,6 +48,10 @@ def test_every_flipped_bit_cut_and_extension_is_refused(seal):
 def test_a_links_mac_is_the_standard_one():
     (data,) = LinkSeal(KEY).close(SAMPLE)
     assert data[-16:] == hmac.digest(KEY, data[:-16], "sha256")[:16]
+
+
+def test_no_nonce_comes_twice_even_from_twins_that_send_the_same():
+    assert len({LoopbackSeal(KEY).close(SAMPLE)[0][-28:-16] for _ in range(100)}) == 100
 
 
 @pytest.mark.parametrize("is_launched", [True, False])

@@ -62,11 +62,22 @@ class _Site:
         self.epochs_saver = Saver(lambda epochs: write_ledger(path, [b"%d" % epochs]), self.epochs, log_failure, saved)
         self.tallies = Tallies(tallies, saved)
         self.theirs: np.void | None = None  # the grid process's last word on its own
+        self.words = 0  # how many of those it has heard
         self.may_give_up = True  # until this start of the grid process has said that it does not
         self.taken = 0
         self.missed = math.inf  # how many lines the grid process had when this start first heard it
         self.told, self.told_s, self.alike = b"", -math.inf, False
         self.reminded_s, self.reminders = -math.inf, 0
+        self._held: tuple[object, bytes] = None, b""
+
+    def held(self) -> bytes:
+        """A row of HELD. It is asked for in every turn, and seldom changes."""
+        basis = len(self.ledger), self.ledger.synced, self.epochs_saver.saved, self.words
+        if basis != self._held[0]:
+            held = self.ledger.held(self.theirs)
+            held["epochs"] = self.epochs_saver.saved
+            self._held = basis, held.tobytes()
+        return self._held[1]
 
 
 class GridCopy:
@@ -162,13 +173,10 @@ class GridCopy:
         for grid, site in self._sites.items():
             if len(tallies := site.tallies.answer()):
                 self._send(grid, Kind.TALLIES, 0, tallies)
-            held = site.ledger.held(site.theirs)
-            held["epochs"] = site.epochs_saver.saved
-            if held.tobytes() != site.told or now_s - site.told_s >= (
-                _TELLING_GAP_S if site.alike else _REPEATING_GAP_S
-            ):
-                site.told, site.told_s, site.alike = held.tobytes(), now_s, False
-                self._send(grid, Kind.LEDGER_HELD, 0, held)
+            gap_s = _TELLING_GAP_S if site.alike else _REPEATING_GAP_S
+            if (held := site.held()) != site.told or now_s - site.told_s >= gap_s:
+                site.told, site.told_s, site.alike = held, now_s, False
+                self._send(grid, Kind.LEDGER_HELD, 0, np.frombuffer(held, HELD))
 
     @property
     def awaits_joins(self) -> bool:
@@ -210,6 +218,7 @@ class GridCopy:
 
     def _compare(self, grid: int, site: _Site, theirs: np.void) -> None:
         ledger, count, site.theirs = site.ledger, int(theirs["count"]), theirs
+        site.words += 1
         if theirs["settled"]:
             site.missed = min(site.missed, count)
         if theirs["epochs"] > site.epochs:

@@ -10,6 +10,8 @@ from fairvolt.units import Array
 from fairvolt.wire.ledger import read_numbers, write_numbers
 from fairvolt.wire.recall import TALLY
 
+_NONE = np.zeros(0, TALLY)
+
 
 class Tallies:
     def __init__(self, path: Path, saved: Callable[[], None]) -> None:
@@ -30,7 +32,7 @@ class Tallies:
         if (saved := self._saver.saved) is not self._answered:
             self._asked.update(host for host, _ in saved.items() - self._answered.items())
         asked, self._asked, self._answered = self._asked, set(), saved
-        return np.array([(host, saved.get(host, 0)) for host in sorted(asked)], TALLY)
+        return np.array([(host, saved.get(host, 0)) for host in sorted(asked)], TALLY) if asked else _NONE
 
     def close(self) -> None:
         self._saver.close()

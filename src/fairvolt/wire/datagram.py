@@ -6,20 +6,20 @@ train stands alone, so losing one loses only its own rows.
 
 import hashlib
 import struct
-from collections.abc import Iterator
+from collections.abc import Iterator, Sequence
 from enum import IntEnum
 from hmac import compare_digest
 from typing import NamedTuple
 
 WIRE_VERSION = 1
 MOST_BYTES = 1400
-MOST_BYTES_ON_LOOPBACK = 60_000  # among the processes of one launcher
+MOST_BYTES_ON_LOOPBACK = 60_012  # among the processes of one launcher
 KEY_BYTES = 32
 MAC_BYTES = 16
 _HEADER = struct.Struct("<BBHHQII")
 _SERIAL = struct.Struct("<Q")
 _ROWS_START = _HEADER.size + _SERIAL.size
-ROOM_BYTES = MOST_BYTES - _ROWS_START - MAC_BYTES
+ROOM_BYTES, ROOM_BYTES_ON_LOOPBACK = MOST_BYTES - _ROWS_START - MAC_BYTES, 59_954
 
 
 class Kind(IntEnum):
@@ -68,16 +68,21 @@ class Refused(Exception):
 class Seal:
     """Under the one key that a cluster of an earlier release shares."""
 
+    mac_bytes = MAC_BYTES
+
     def __init__(self, key: bytes) -> None:
         self._new_mac = hashlib.blake2b(key=key, digest_size=MAC_BYTES).copy
 
-    def mac(self, text: bytes) -> bytes:
+    def mac(self, text: bytes | memoryview) -> bytes:
         mac = self._new_mac()
         mac.update(text)
         return mac.digest()
 
+    def is_authentic(self, text: memoryview, mac: bytes) -> bool:
+        return compare_digest(self.mac(text), mac)
+
     def close(self, train: Datagram, room_bytes: int = ROOM_BYTES) -> list[bytes]:
-        header, rows, closed = _HEADER.pack(WIRE_VERSION, *train[:6]), train.rows, []
+        header, rows, closed = _HEADER.pack(WIRE_VERSION, *train[:6]), memoryview(train.rows), []
         for serial, start in enumerate(range(0, len(rows) or 1, room_bytes), train.serial):
             text = header + _SERIAL.pack(serial) + rows[start : start + room_bytes]
             closed.append(text + self.mac(text))
@@ -85,20 +90,21 @@ class Seal:
 
     def open(self, data: bytes, each_bytes: int) -> Iterator[Datagram | Refused]:
         """`data` is one datagram, or several that the kernel joined: all but the last are `each_bytes` long."""
-        header, next_serial, parts = b"", -1, list[bytes]()
+        header, next_serial, parts = b"", -1, list[memoryview]()
+        view, mac_bytes = memoryview(data), self.mac_bytes
         for start in range(0, len(data) or 1, each_bytes or 1):
-            end = min(start + each_bytes, len(data)) - MAC_BYTES
+            end = min(start + each_bytes, len(data)) - mac_bytes
             if end - start < _ROWS_START:
                 yield Refused("malformed")
                 continue
-            if not compare_digest(self.mac(text := data[start:end]), data[end : end + MAC_BYTES]):
+            if not self.is_authentic(text := view[start:end], data[end : end + mac_bytes]):
                 yield Refused("forged")
                 continue
             (serial,) = _SERIAL.unpack_from(text, _HEADER.size)
-            if serial != next_serial or not text.startswith(header):
+            if serial != next_serial or not data.startswith(header, start):
                 if parts:
                     yield _train(header, next_serial, parts)
-                header, parts = text[: _HEADER.size], []
+                header, parts = data[start : start + _HEADER.size], []
             parts.append(text[_ROWS_START:])
             next_serial = serial + 1
         if parts:
@@ -119,7 +125,7 @@ def from_bare(data: bytes) -> Datagram | Refused:
     return _train(data[: _HEADER.size], 1, [data[_HEADER.size :]]) if len(data) > _HEADER.size else Refused("malformed")
 
 
-def _train(header: bytes, next_serial: int, parts: list[bytes]) -> Datagram | Refused:
+def _train(header: bytes, next_serial: int, parts: Sequence[bytes | memoryview]) -> Datagram | Refused:
     version, kind, sender, receiver, ticket, tick, total_rows = _HEADER.unpack(header)
     if version != WIRE_VERSION:
         return Refused("other_version")

@@ -110,6 +110,7 @@ class GridProcess:
         self._pace, self._timing = Pace(self._others, index * plan.get("turn_s", 0)), Timing()
         self._round_ticks, self._awaited = 0, set[int]()  # the hosts that answered the last tick, but not this one yet
         self._arriving: list[Join] = []
+        self._blocks: list[tuple] = []  # each with its region's number
         self._is_idle = threading.Event()
         self._is_idle.set()
         with ExitStack() as self._held:
@@ -151,7 +152,7 @@ class GridProcess:
         asked_bytes = budget_bytes(scenario, *self._record_options)
         self._state = state = InverterState(data)
         self._part = part = Part(
-            scenario, host, self._numbers, lambda *sunk: self._feed.put("block", *sunk), self._tick, regions
+            scenario, host, self._numbers, lambda *sunk: self._blocks.append(sunk), self._tick, regions
         )
         own, address, hosts = part.as_scenario(), self._endpoint.address, list(part.host_rows)
         recorded = earlier_joins(out, self._plan["cluster"], state.predates_ledger)
@@ -160,7 +161,7 @@ class GridProcess:
             take_over_joins(recorded, own, state.found.nameplates["device"], ledger)
         self._held.enter_context(open_record(out, scenario, self._plan, host, asked_bytes))
         self._budget = self._budget_of(asked_bytes)
-        operating = (scenario, folder) if index == 0 else None
+        operating = (None if "launched" in plan else scenario, folder) if index == 0 else None
         self._feed.put(Brief(index, out, dict(part.regions), operating, self._budget))
 
         ids = range(int(scenario.devices.id[-1]) + 1 + index, _END_OF_IDS, self._plan["grids"])
@@ -236,6 +237,7 @@ class GridProcess:
                 self._step()
             wall_s = time.monotonic() - began_s
             self._part.close()
+            self._record_blocks()
         has_ended = self._tick >= self._scenario.ticks or (self._scenario.is_endless and stop.asked)
         if (whole := has_ended and self._recorder.returncode == 0) and not self._budget:
             close_record(self._out, self._index, self._tick, wall_s)
@@ -345,10 +347,16 @@ class GridProcess:
         self._timing.tick(tick, due_s, now_s)
         for host, rows in self._state.step(now_s - due_s):
             self._endpoint.send(host, Kind.MEASUREMENTS, tick, rows)
+        self._record_blocks()
         if self._catch_up():
             self._feed.put("restart", self._tick)
         if tick == self._first_tick or self._tick % TICKS_PER_S == 0:
             self._report()
+
+    def _record_blocks(self) -> None:
+        """Not from within a step, whose measurements would wait for the feed's thread."""
+        while self._blocks:
+            self._feed.put("block", *self._blocks.pop(0))
 
     def _report(self) -> None:
         self._tell_pace()
@@ -370,6 +378,7 @@ class GridProcess:
             self._arriving = [join for own in later for join in own]
         if joins:
             grown = self._part.grow(joins)
+            self._record_blocks()
             self._feed.put("joins", joins)
             for number in grown:
                 self._feed.put("widen", number, self._part.regions[number])
@@ -407,6 +416,7 @@ class GridProcess:
             beat_tick = min(tick + int(lag_s / TICK_S), self._scenario.ticks - 1)
             self._state.skip_to(beat_tick - beat_tick % TICKS_PER_S)
         if skips := self._tick > tick:
+            self._record_blocks()
             self._hearing = HearingLog(resumed=True)
             self._pace.skip_to(self._tick, time.monotonic())
         return skips

@@ -169,9 +169,9 @@ class Recollection:
         What came from copies is saved first. After another crash, a host that had seen a measurement would be believed.
         """
         self.begin()
-        self._reservation.stay_ahead_of(int(measured["epoch"].max()))
+        self._epochs = measured["epoch"].astype(np.int64)
+        self._reservation.stay_ahead_of(int(self._epochs.max()))
         self._since_tick[self._since_tick == _NEXT_TICK] = tick
-        self._epochs = measured["epoch"]
         for host in list(self._stopping):
             own = measured[self._part.host_rows[host]]
             if not (own["cmd_kw"].any() or own["cmd_kvar"][own["position"] < ON_STANDBY].any()):

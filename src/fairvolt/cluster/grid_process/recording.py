@@ -17,6 +17,7 @@ from fairvolt.cluster.grid_process.feed import Feed, messages
 from fairvolt.cluster.grid_process.record import note_joins, note_more_joins, note_restart, note_running, note_writer
 from fairvolt.cluster.grid_process.record_disk import RecordDisk
 from fairvolt.cluster.grid_process.roller import Roller
+from fairvolt.cluster.grid_process.whole_fleet import whole_fleet
 from fairvolt.logs import json_log, log
 from fairvolt.operator.log import Json, append_lines
 from fairvolt.operator.scripted import HttpOperator
@@ -37,7 +38,7 @@ class Brief:
     index: int
     out: Path
     regions: dict[int, Scenario]
-    operating: tuple[Scenario, ClusterFolder] | None
+    operating: tuple[Scenario | None, ClusterFolder] | None  # under a launcher it has inherited the scenario
     budget: Budget | None = None  # of a record that rolls
 
 
@@ -110,7 +111,9 @@ def _serve(brief: Brief, inbox: Iterator[tuple], disk: RecordDisk, watch_fd: int
                 case ("origin", seconds, moved):
                     origin_s = seconds
                     if brief.operating and not operator:
-                        operator = HttpOperator(*brief.operating, log_request, now_s)
+                        scenario, folder = brief.operating
+                        scenario = scenario or whole_fleet(folder).regions.scenario
+                        operator = HttpOperator(scenario, folder, log_request, now_s)
                         held.callback(operator.close)
                     if operator:
                         operator.client.follow(moved)
