@@ -16,6 +16,7 @@ from numba.core.typed_passes import NativeLowering
 from numba.np.numpy_support import as_dtype
 
 from fairvolt.compiled.lane_types import BatchType
+from fairvolt.compiled.lanes import TILE
 from fairvolt.compiled.prefetching import with_prefetches
 
 _INT = ir.IntType(32)
@@ -31,6 +32,12 @@ def references(signature: Sequence[Any]) -> list[Any]:
     return list(dict.fromkeys([np.ndarray, *dtypes, *classes]))
 
 
+def _strides(described: Any) -> dict[type, str]:
+    """For each batch that a kernel is given, the name of a global that `with_prefetches` can read."""
+    batches = [kind.instance_class for kind in _parts(described.argtypes) if isinstance(kind, BatchType)]
+    return {batch: f"stride{at}.{described.llvm_func_name}" for at, batch in enumerate(batches)}
+
+
 def _parts(kinds: Sequence[Any]) -> Iterator[Any]:
     for kind in kinds:
         yield kind
@@ -42,6 +49,7 @@ class _Checking(PythonAPI):
     constants: Any
     places: dict[Any, int]
     kernel_name: str
+    strides: dict[type, str]
 
     def to_native_value(self, kind: Any, value: Any) -> NativeValue:
         if isinstance(kind, types.Array):
@@ -74,7 +82,14 @@ class _Checking(PythonAPI):
         offset, count = map(self.long_as_longlong, numbers)
         address = self.builder.gep(self._field(storage, "data"), [offset])
         tile_bytes = self.builder.load(self._field(storage, "strides"))
+        self._note_stride(self.strides[kind.instance_class], tile_bytes, count)
         return NativeValue(cgutils.make_anonymous_struct(self.builder, [address, tile_bytes, count]))
+
+    def _note_stride(self, name: str, tile_bytes: Any, count: Any) -> None:
+        stride = self.module.globals.get(name) or ir.GlobalVariable(self.module, self.py_ssize_t, name)
+        stride.initializer = none = self.py_ssize_t(0)
+        has_next_tile = self.builder.icmp_signed(">", count, self.py_ssize_t(TILE))
+        self.builder.store(self.builder.select(has_next_tile, tile_bytes, none), stride)
 
     def _field(self, array: Any, name: str) -> Any:
         head, sizes = ir.ArrayType(ir.IntType(8), object.__basicsize__), self.py_ssize_t.as_pointer()
@@ -103,6 +118,7 @@ class _Wrapper(PyCallWrapper):
         api = _Checking(self.context, builder)
         api.constants, api.kernel_name = self.get_env(api, builder).env_body.consts, self.fndesc.qualname
         api.places = {each: at for at, each in enumerate(references(self.fndesc.argtypes))}
+        api.strides = _strides(self.fndesc)
         super().build_wrapper(api, builder, *parameters)
 
 
@@ -114,17 +130,17 @@ class _Lower(Lower):
         function = ir.Function(module, kind, described.llvm_func_name)
         _Wrapper(self.context, module, function, described, self.env, self.call_helper, release_gil).build()
         self.library.add_ir_module(module)
-        if batches := [kind.instance_class for kind in _parts(described.argtypes) if isinstance(kind, BatchType)]:
+        if strides := _strides(described):
             entries = described.llvm_func_name, described.llvm_cpython_wrapper_name
-            self.library._optimize_final_module = partial(_optimize_and_prefetch, self.library, entries, batches)
+            self.library._optimize_final_module = partial(_optimize_and_prefetch, self.library, entries, strides)
 
 
-def _optimize_and_prefetch(library: Any, entries: Sequence[str], batches: Sequence[type]) -> None:
+def _optimize_and_prefetch(library: Any, entries: Sequence[str], strides: dict[type, str]) -> None:
     for function in library._final_module.functions:
         if not function.is_declaration and function.name not in entries:
             function.linkage = "internal"  # or another kernel's copy, with its strides, might be linked in its place
     type(library)._optimize_final_module(library)
-    library._final_module = parse_assembly(with_prefetches(str(library._final_module), batches))
+    library._final_module = parse_assembly(with_prefetches(str(library._final_module), strides))
 
 
 @register_pass(mutates_CFG=True, analysis_only=False)

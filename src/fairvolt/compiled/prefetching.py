@@ -5,9 +5,9 @@ So they are added to LLVM's text once it has been optimized. They are only hints
 """
 
 import re
-from collections.abc import Iterator, Sequence
+from collections.abc import Iterator
 
-from fairvolt.compiled.lanes import Cells, Lane, layout
+from fairvolt.compiled.lanes import Cells, layout
 
 _FIELD = re.compile(r'^(!\d+) = !\{!"(<class .+>)\.\w+"', re.MULTILINE)  # see `tagged`
 _TAG = re.compile(r"^(!\d+) = !\{(!\d+), \2, i64 0\}", re.MULTILINE)
@@ -17,9 +17,9 @@ _AHEAD_BYTES = 512  # in a plain array
 _PREFETCH = "void @llvm.prefetch.p0"
 
 
-def with_prefetches(text: str, batches: Sequence[type]) -> str:
-    """`batches` are those that the kernel is given."""
-    stride_of = {str(part): layout(_whole(batch)).tile_bytes for batch in reversed(batches) for part in _parts(batch)}
+def with_prefetches(text: str, strides: dict[type, str]) -> str:
+    """`strides` names, for each batch, the global that holds its bytes from tile to tile."""
+    stride_of = {str(part): name for batch, name in reversed(strides.items()) for part in _parts(batch)}
     owner_of = dict(_FIELD.findall(text))
     by_tag = {tag: stride_of.get(owner_of.get(field, "")) for tag, field in _TAG.findall(text)}
     lines: list[str] = []
@@ -29,7 +29,8 @@ def with_prefetches(text: str, batches: Sequence[type]) -> str:
             asked.clear()
         elif (access := _ACCESS.search(line)) and (stride := by_tag.get(access[2])) and access[1] not in asked:
             asked.add(address := access[1])
-            lines += _prefetch(at, address, stride)
+            lines.append(f'  %stride.{at} = load i64, ptr @"{stride}", !invariant.load !{{}}')
+            lines += _prefetch(at, address, f"%stride.{at}")
         elif not access and (in_array := _VECTOR_ACCESS.search(line)):
             lines += _prefetch(at, in_array[1], _AHEAD_BYTES)
         lines.append(line)
@@ -37,7 +38,7 @@ def with_prefetches(text: str, batches: Sequence[type]) -> str:
     return f"{text}\ndeclare {_PREFETCH}(ptr, i32, i32, i32)" if _PREFETCH in text else text
 
 
-def _prefetch(at: int, address: str, ahead_bytes: int) -> tuple[str, str]:
+def _prefetch(at: int, address: str, ahead_bytes: int | str) -> tuple[str, str]:
     return (
         f"  %ahead.{at} = getelementptr i8, ptr {address}, i64 {ahead_bytes}",
         f"  call {_PREFETCH}(ptr %ahead.{at}, i32 0, i32 3, i32 1)",  # to read, into the first level, as data
@@ -49,14 +50,3 @@ def _parts(batch: type) -> Iterator[type]:
     for _, kind in layout(batch).fields.values():
         if not isinstance(kind, Cells):
             yield from _parts(kind)
-
-
-def _whole(part: type) -> type:
-    """The largest class of which it is a part, since it most likely lies in the tiles of that one."""
-    return max((each for each in _kinds_of(Lane) if part in _parts(each)), key=lambda each: layout(each).tile_bytes)
-
-
-def _kinds_of(base: type) -> Iterator[type]:
-    for kind in base.__subclasses__():
-        yield kind
-        yield from _kinds_of(kind)
