@@ -34,6 +34,7 @@ Each entry is as it was written, so its names and figures are those of its commi
 - [The grid and the radio, compiled](compiled-world.md)
 - [The world around the controllers, once more](the-world-again.md)
 - [What was left after compiling: calls, waiting for memory, and housekeeping](compiled-calls-and-prefetching.md)
+- [Halving control's tick](control-speed.md)
 - [Trying to break the compiled code](compiled-second-reading.md)
 - [Sensing, needs and acting as compiled lanes](compiled-sensing-and-acting.md)
 - [Confirmed in `run`](confirmed-in-run.md)

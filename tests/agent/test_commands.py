@@ -256,7 +256,7 @@ def test_a_device_without_a_box_is_refused(tmp_path, capsys):
 
 def test_an_agent_loads_no_scenario_simulator_or_radio_model():
     script = "import sys, fairvolt.cli.agent_command, fairvolt.agent.process as p; from fairvolt.control import rules"
-    script += "; p.find_rule(rules.DEFAULT_RULE); print(*sys.modules)"
+    script += "; p.find_rule(rules.DEFAULT_RULE); p.ready_kernels_frugally(); print(*sys.modules)"
     loaded = subprocess.run([sys.executable, "-c", script], capture_output=True, text=True, check=True).stdout.split()
     assert {"fairvolt.scenario", "fairvolt.grid", "fairvolt.radio.medium"}.isdisjoint(loaded)
     assert {"scipy.linalg", "scipy.sparse", "scipy.special", "pandas", "pyarrow"}.isdisjoint(loaded)

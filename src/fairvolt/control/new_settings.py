@@ -1,6 +1,6 @@
 """How a running controller takes new settings, without any part of it having code for that.
 
-Its state is built afresh twice, from the old settings and from the new. Where the two differ, a value follows from the
+Its lanes are built afresh twice, from the old settings and from the new. Where the two differ, a value follows from the
 settings, and the new one is taken. Every other value goes on as it is, unless its part is `voided_by` what has changed.
 """
 
