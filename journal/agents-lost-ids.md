@@ -1,6 +1,6 @@
 # An agent forgot the ids of requests
 
-A tester of the agents found these, with real processes. In the first two, the repeat of an old `release` undid a later `engage`, and with it a cut.
+A test of the agents found these, with real processes. In the first two, the repeat of an old `release` undid a later `engage`, and with it a cut.
 
 **A release that got 503.** It is obeyed at once. What was stored afterwards had its effect, but not its id. Now the next proposal is always the release itself, and other changes wait behind it.
 Putting both requests into one version would not do: the first might complete a page, which would then never be stored.

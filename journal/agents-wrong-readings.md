@@ -1,6 +1,6 @@
 # An agent showed what its inverter did not
 
-A tester of the agents found all three.
+A test of the agents found all three.
 
 | how it showed | cause | fix |
 |---|---|---|

@@ -1,6 +1,6 @@
 # A box that was left out for a while came back unchecked
 
-**How it showed.** A tester of the operator's tools suspected it. A box was taken out of the table, and later added with another rating. `prepare` accepted that, though its cut is a share of the old rating. An installer's edits were gone too.
+**How it showed.** A review of the operator's tools suggested it. A box was taken out of the table, and later added with another rating. `prepare` accepted that, though its cut is a share of the old rating. An installer's edits were gone too.
 
 **Cause.** Its settings file was all that `prepare` knew of it, and went when it was left out.
 

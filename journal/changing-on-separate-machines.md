@@ -1,6 +1,6 @@
 # What failed once machines shared no folder
 
-[Changing a running cluster](changing-a-running-cluster.md) was drilled in one shared folder. A second reader gave each machine only the files that the manual names,
+[Changing a running cluster](changing-a-running-cluster.md) was drilled in one shared folder. A later drill gave each machine only the files that the manual names,
 and its own `--data` and record (`tests/separate_machines.py`). Times are from a shared machine, with 36 devices.
 
 ## Seen on real processes

@@ -1,6 +1,6 @@
 # A cloud passed for an obeyed limit
 
-**How it showed.** A tester of the agents engaged a GEN24 while the sun faded. A later cut to 1.5 kW was called in force under a cloud, and the roof then gave 4.5 kW for 33 s.
+**How it showed.** A test of the agents engaged a GEN24 while the sun faded. A later cut to 1.5 kW was called in force under a cloud, and the roof then gave 4.5 kW for 33 s.
 
 **Cause.** The probe lowers the limit without an edge, and took a falling output for obedience. It also took any move after the lapse for the return, even one further down. So it never learned that this inverter needs an edge.
 
@@ -9,7 +9,7 @@ Asking the output to dwell at the limit was not built: a cloud can dwell too.
 
 **Cost.** A roof's probe takes two more steps of its output, and one more off and on. It is refused if the sun falls by over 4% of the rating meanwhile, and says so.
 
-**A tester of that fix found more.**
+**A test of that fix found more.**
 
 | fault | fix |
 |---|---|
@@ -25,7 +25,7 @@ The last costs that roof's curtailment, which is an expected failure: safety com
 It now keeps one limit too, if its nameplate would let it pass that rating at any vars. That costs all its curtailment, which is an expected failure, and up to a tenth of its listed kVA in full sun, as room for vars.
 The limit is also worked out for no vars: a roof whose kW alone is listed lower needs none at full vars.
 
-**A tester of those fixes found more again.**
+**A test of those fixes found more again.**
 
 | fault | fix |
 |---|---|
@@ -34,6 +34,6 @@ The limit is also worked out for no vars: a roof whose kW alone is listed lower 
 | A cut that met a curtailment was acknowledged while the limit still climbed to it, with an edge at each poll. | It counts as written only after the climb, so its answer comes that much later. One write would break the ramp. |
 | A further cut lifts the earlier one for a moment, and so does each trim for a meter that reads high. | See `edges-for-a-trim.md`: the trims are mended, and the further cut cannot be. |
 
-**An `engage` in an outage killed the agent,** for the same tester. The probe's discovery failed after emptying the map, and the next poll used the earlier one. A discovery now forgets that first.
+**An `engage` in an outage killed the agent,** in the same test. The probe's discovery failed after emptying the map, and the next poll used the earlier one. A discovery now forgets that first.
 
 **Tests.** `tests/agent/test_probe_upsets.py`.

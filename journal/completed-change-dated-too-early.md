@@ -6,7 +6,7 @@
 
 **Fix.** A start that takes a change from copies skips the second that was not saved.
 
-**On lost or old data** a tester of the hosts saw it again: the start went on from the beginning of the last second that a host had saved, with all that the hosts gave back. Now it goes on after that second, and 5 s later still if it takes a change from copies, since a host saves only that often. That costs up to 6 s of the scenario. See `tests/cluster/test_replayed_ticks.py`.
+**On lost or old data** a test of the hosts saw it again: the start went on from the beginning of the last second that a host had saved, with all that the hosts gave back. Now it goes on after that second, and 5 s later still if it takes a change from copies, since a host saves only that often. That costs up to 6 s of the scenario. See `tests/cluster/test_replayed_ticks.py`.
 
 **Left.** Other starts still repeat that second, as documented.
 

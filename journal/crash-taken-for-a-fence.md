@@ -8,6 +8,6 @@
 
 **Test.** The last in `tests/durable/test_agent_upgrade.py`.
 
-**A crash at start-up still exited with 3,** and so did any crash of a host or a grid process; found by reading that fix, and by a tester of the tools, who refused two running hosts memory. Only the agent's loop had been covered.
+**A crash at start-up still exited with 3,** and so did any crash of a host or a grid process; found by reading that fix, and by a test of the tools, which refused two running hosts memory. Only the agent's loop had been covered.
 The command line now gives 1 for every crash of those three commands, also for lack of memory or an exit in native code. `agent --check` keeps 3, since its 1 is a verdict.
 The test is `tests/launch/test_crash_codes.py`.

@@ -8,9 +8,9 @@
 
 **Fix.** The exception is gone. Every host waits for the same witnesses, and it keeps its epochs only if all its holders have answered.
 
-**Under `--give-up`** a second tester still lost the change, also after its holders were back. No design has it while they are away, nor once a quorum without them has built on the old record. But hosts that are no quorum now go on in a remnant's epochs, and begin no change until a quorum has told all that it has. If a returning host exposes a loss, the host that lacks it is decided again. The first attempt did that at once, and a controller then ramped from a command past the cut; so its commands lapse first.
+**Under `--give-up`** a second test still lost the change, also after its holders were back. No design has it while they are away, nor once a quorum without them has built on the old record. But hosts that are no quorum now go on in a remnant's epochs, and begin no change until a quorum has told all that it has. If a returning host exposes a loss, the host that lacks it is decided again. The first attempt did that at once, and a controller then ramped from a command past the cut; so its commands lapse first.
 
-**Beside a quorum** that goes on, the drop was for good after any change on that host, which raised its tally past the absent witnesses'. Pinning that showed it to be needless. The grid process now saves the tallies with which it went on, and holds a returning witness's first word against those. Random schedules broke the first attempt twice. It took a dropped proposal that had been erased since, and the device waited for that record for good; so it forgets the copies of running devices. And after a crash it took a tally that it had itself told the witness for a loss; so it tells none until the return is saved, which takes up to a second. A tester of the fixes then found returned witnesses told nothing for as long as the host that they had exposed was down, so changes elsewhere waited. That host is now saved in their place. See `tests/cluster/test_giving_up.py`.
+**Beside a quorum** that goes on, the drop was for good after any change on that host, which raised its tally past the absent witnesses'. Pinning that showed it to be needless. The grid process now saves the tallies with which it went on, and holds a returning witness's first word against those. Random schedules broke the first attempt twice. It took a dropped proposal that had been erased since, and the device waited for that record for good; so it forgets the copies of running devices. And after a crash it took a tally that it had itself told the witness for a loss; so it tells none until the return is saved, which takes up to a second. A test of the fixes then found returned witnesses told nothing for as long as the host that they had exposed was down, so changes elsewhere waited. That host is now saved in their place. See `tests/cluster/test_giving_up.py`.
 
 If that very device was changed, two acknowledged records have one parent, and no design can keep both in their order: the later was answered with a rating that lacks the earlier. Nor can it wait, since old data looks like sound data. The same holds where the only note of the giving up is lost with the grid process's data again. While an earlier start's absentees are away, those of a later one are not saved: their tallies may rightly be past the saved ones, and to keep a set for each start has no bound. Both are expected failures. The second lost the change only when the earlier absentee, one of its holders, returned on an empty disk; with sound disks it came back in all of 18 schedules, at the latest with that host.
 

@@ -1,6 +1,6 @@
 # One folder for a grid process's data and its record lost installations at an upgrade
 
-**How it showed.** A tester of the tools gave one folder as `--data` and `--out`, as earlier releases allowed, upgraded, and restarted the grid process before its hosts were up. It exited with 2, and the installation was left only in a file that was set aside.
+**How it showed.** A test of the tools gave one folder as `--data` and `--out`, as earlier releases allowed, upgraded, and restarted the grid process before its hosts were up. It exited with 2, and the installation was left only in a file that was set aside.
 
 **Cause.** The sealed ledger and the record's plain copy were both `joins.jsonl`. Each was taken for a damaged one of the other.
 

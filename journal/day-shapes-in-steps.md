@@ -1,6 +1,6 @@
 # `day/` smoothed a shape of steps, and exempted loads from a year's multiplier
 
-**How it showed.** A tester of the operator's tools found `day/` 0.007 pu off with `interpolation=edge`, and 0.010 pu off for an `exempt` load with a yearly shape.
+**How it showed.** A test of the operator's tools found `day/` 0.007 pu off with `interpolation=edge`, and 0.010 pu off for an `exempt` load with a yearly shape.
 
 **Cause.** Every shape was interpolated. And OpenDSS exempts a load in its daily solution, but not in its yearly one.
 

@@ -1,6 +1,6 @@
 # A dead host's retired roofs fed the grid after the grid process lost its data
 
-**How it showed.** A tester of the hosts retired one roof and cut another, killed their host, and started the grid process on empty data. The record showed both at their full rating until the end.
+**How it showed.** A test of the hosts retired one roof and cut another, killed their host, and started the grid process on empty data. The record showed both at their full rating until the end.
 
 **Cause.** Copies were only looked at for a host that had answered. Nobody commands the others' inverters, but a roof runs by itself.
 

@@ -1,6 +1,6 @@
 # Deadlines ran on through a hole in the record
 
-**How it showed.** A tester of the hosts' fixes killed a grid process with its recorder. Two seconds after the restart, `check` called both zones unfair. I then found that two short spells on either side of a hole counted as one long one.
+**How it showed.** A test of the hosts' fixes killed a grid process with its recorder. Two seconds after the restart, `check` called both zones unfair. I then found that two short spells on either side of a hole counted as one long one.
 
 **Cause.** The audit emptied its groups at a hole, but no judge ever saw them empty, so each kept its clocks.
 

@@ -1,6 +1,6 @@
 # A trim freed a GEN24 from its cut
 
-**How it showed.** Two testers of the agents ran real agents on model GEN24s. With one cut to 2.5 kW and a meter 1.5% high, a roof gave 4.5 kW for 14 to 29 s, and later lost a quarter of its allowed kW.
+**How it showed.** Two tests of the agents ran real agents on model GEN24s. With one cut to 2.5 kW and a meter 1.5% high, a roof gave 4.5 kW for 14 to 29 s, and later lost a quarter of its allowed kW.
 A cut that ended a curtailment got one more edge on 9 of 12 roofs, 12 to 30 s after its acknowledgment.
 
 **Cause.** Such a roof takes a limit only between an off and an on, which frees it. The trim for a meter moved the limit with the vars, took each leap for a meter's error, and gave that back later. Each move was an edge.
@@ -12,7 +12,7 @@ A first command goes to the kept limit at once, since no limit holds the output 
 
 **Cost.** 5% of the allowed kW of such a roof while it is cut or listed lower: 2.36 kW for 2.49 at a cut to half. A cut's answer comes a lag and a poll later. An inverter that truly gives 5 to 15% over its limit there stays up to 5% of its kVA past the cut.
 
-**Measured** with the testers' scripts. The high meter: no edge after the acknowledgment. The curtailment: none on 8 of 8 roofs. One of those passed its cut all the same, as its command lapsed on an overloaded core.
+**Measured** with those tests. The high meter: no edge after the acknowledgment. The curtailment: none on 8 of 8 roofs. One of those passed its cut all the same, as its command lapsed on an overloaded core.
 
 **A change of the cut itself cannot be mended.** The inverter holds the old limit until its enable goes from 0 to 1, and it has no limit while that is 0. One register holds the enable, so no request can carry both.
 

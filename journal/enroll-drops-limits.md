@@ -1,6 +1,6 @@
 # `enroll --csv` dropped a new device's limits
 
-**How it showed.** A tester of the operator's tools enrolled a roof with `kw_max = 2` and `kvar_absorb = 0.2`. It was acknowledged, and driven at 5 kW and 2.4 kvar.
+**How it showed.** A test of the operator's tools enrolled a roof with `kw_max = 2` and `kvar_absorb = 0.2`. It was acknowledged, and driven at 5 kW and 2.4 kvar.
 
 **Cause.** The command read only the common columns, and passed over the rest. An installation had no fields for them.
 

@@ -1,6 +1,6 @@
 # An import kept the faults that a fault study takes away
 
-**How it showed.** A tester of the operator's tools held an import against plain OpenDSS: 0.098 pu off after `solve mode=faultstudy`.
+**How it showed.** A test of the operator's tools held an import against plain OpenDSS: 0.098 pu off after `solve mode=faultstudy`.
 
 **Cause.** That study is skipped, but in OpenDSS it leaves every `Fault` disabled.
 

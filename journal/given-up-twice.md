@@ -1,6 +1,6 @@
 # Holders that were given up a second time lost a cut for good
 
-**How it showed.** A tester of the latest fixes found it on five real hosts. The holders of a cut were given up after a shared disk was lost. They returned while the device's host was down,
+**How it showed.** A test of the latest fixes found it on five real hosts. The holders of a cut were given up after a shared disk was lost. They returned while the device's host was down,
 were given up again, and the grid process restarted. When all were back, the cut was gone.
 
 **Cause.** A regression of c723ecd. Returned witnesses are told the later tally, so the list of exposed hosts is then the only trace of the loss.

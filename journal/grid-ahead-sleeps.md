@@ -1,6 +1,6 @@
 # The grid process that was ahead commanded nothing after a power cut
 
-**How it showed.** A tester of the hosts let one of two grid processes stay down for 40 s, and then cut the power. The other started, and sent no measurement for 40 s.
+**How it showed.** A test of the hosts let one of two grid processes stay down for 40 s, and then cut the power. The other started, and sent no measurement for 40 s.
 
 **Cause.** A process that had no beat yet took any that it heard, even one behind its own tick, and then waited for that tick to come.
 

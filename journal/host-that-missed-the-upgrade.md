@@ -1,6 +1,6 @@
 # A host that missed an upgrade loses its changes with the grid process's data
 
-**How it showed.** A tester of the fixes upgraded from 00ae572 with one host of three dead, and later lost the grid process's data. A retired roof of that host gave 6.8 kW. When the host returned on empty data the roof was enrolled for good, though another host held its retirement.
+**How it showed.** A test of the fixes upgraded from 00ae572 with one host of three dead, and later lost the grid process's data. A retired roof of that host gave 6.8 kW. When the host returned on empty data the roof was enrolled for good, though another host held its retirement.
 
 **Cause.** No tally covers that host's changes, and only the grid process's own data says so. The other hosts stop saying that they were upgraded at their first measurement. So the next start takes a tally of 0 for proof that nothing is missing, and drops each copy that the empty host lacks.
 

@@ -1,6 +1,6 @@
 # A feeder with no customer took 571,974 kW
 
-**How it showed.** A tester of the operator's tools set `customer` to 0 in every row of the starter. `hosting` answered with the top of its search, at a peak of `-inf` pu.
+**How it showed.** A test of the operator's tools set `customer` to 0 in every row of the starter. `hosting` answered with the top of its search, at a peak of `-inf` pu.
 
 **Cause.** The band applies only at customers, so nothing ever bound.
 

@@ -9,5 +9,5 @@ A new serial number that was not UTF-8 passed for the old one, and such text mad
 
 **Tests.** `tests/agent/test_identity.py`.
 
-**A blank firmware version or make** still passed for new firmware; a tester of the clients found it. The roof was handed back, and went from its cut of 2.5 kW to 4.5 kW for good.
+**A blank firmware version or make** still passed for new firmware; a test of the clients found it. The roof was handed back, and went from its cut of 2.5 kW to 4.5 kW for good.
 Only a missing model or serial number had counted. Now any missing field does, and so does a version of zeros. Firmware that drops its version for good is not driven until it is released and engaged.

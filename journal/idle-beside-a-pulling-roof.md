@@ -1,6 +1,6 @@
 # A battery that gave nothing passed, because a roof pulled the next phase
 
-**How it showed.** A tester of [the audit's allowance for an unheard roof](another-roofs-sun.md) let a battery idle beside a shop of 70 kW, with all three phases in band. The audit counted it as at its limit.
+**How it showed.** A test of [the audit's allowance for an unheard roof](another-roofs-sun.md) let a battery idle beside a shop of 70 kW, with all three phases in band. The audit counted it as at its limit.
 
 **Cause.** The audit asked whether the customer was 0.005 pu lower than without control, whoever had done that. The roof's vars did 0.008 pu. The unheard sun only widened the hole: with the sun known, 98 kW in the dark passed too.
 
@@ -19,8 +19,8 @@ Only where others take all of it may the device idle.
 
 **Cost.** Where others pull, less is kept in hand against a wrong estimate: 30% of what they leave, where it was up to 0.003 pu. The pulled customer is a little longer out of band, by up to 1.1 bus-seconds of 49 on those streets. The lowest voltage is the same in each.
 
-**What got worse.** A tester found that a roof beside the battery whose rating is raised by half now puts the customer 0.0001 pu past promise 6's line. The old margin covered that up to a raise of 1.6, though not of 2.
-The battery takes the roof at its commissioned rating. It was the only new harm in that tester's 263 random streets, and one went away, so the change stays and this is pinned.
+**What got worse.** A test found that a roof beside the battery whose rating is raised by half now puts the customer 0.0001 pu past promise 6's line. The old margin covered that up to a raise of 1.6, though not of 2.
+The battery takes the roof at its commissioned rating. It was the only new harm in that test's 263 random streets, and one went away, so the change stays and this is pinned.
 
 **What failed.** To ask that of each device alone. Where a battery and a small roof hold back by the same share, the roof was blamed although the two used 70% of the margin. So the others count as adding that share too.
 

@@ -7,6 +7,6 @@
 **Fix.** It is still one excuse for each request, but it may wait for a move that gives less.
 
 **What failed.** To let it wait for any move. An earlier test rightly calls a late move away from neutral a breach: no request forces that.
-My first fix then left the device unwatched for the whole excuse, and a tester had a swing to neutral and back pass under a request that never arrived. A late excuse now covers only the way toward neutral.
+My first fix then left the device unwatched for the whole excuse, and a test had a swing to neutral and back pass under a request that never arrived. A late excuse now covers only the way toward neutral.
 
 **Test.** `test_an_open_request_may_reach_it_late_but_excuses_only_one_move` in `tests/audit/test_fallback.py`.

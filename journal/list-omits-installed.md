@@ -1,6 +1,6 @@
 # `status --all` left out an installed device, and exited with 0
 
-**How it showed.** A tester of the agents restarted a host on an empty disk while the grid process was frozen.
+**How it showed.** A test of the agents restarted a host on an empty disk while the grid process was frozen.
 
 **Cause.** A host lists the names that it knows, and learns of installations from its grid process.
 

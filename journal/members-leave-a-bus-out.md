@@ -52,7 +52,7 @@ On 40 fresh seeds of `feeders+hardware` from 840000 the same six broke, one of t
 
 ## Two fixes that were undone
 
-Both were in 77ed77f. A tester who tried to break them found that each tapped customers out of band for good, who had been in band before. `test_limits.py` now has both cases, and the old faults as expected failures.
+Both were in 77ed77f. A test that tried to break them found that each tapped customers out of band for good, who had been in band before. `test_limits.py` now has both cases, and the old faults as expected failures.
 
 **Standby settings for a section with no device, or a lone sensor.** They held a long section that had fallen to 0.889 pu, and held a slow rise of a lone customer's load.
 But the six corners scale every load alike, and a ganged control senses one phase. As that phase unloaded, its compensation tapped the others down to 0.940 pu, where the own settings left 0.966. With no device, that control is always in charge.

@@ -1,6 +1,6 @@
 # A battery pushed the next phase out once that phase's roof was retired
 
-**How it showed.** A tester of [the hold for the next phase](another-roofs-sun.md) retired a shop's roof. Its customer fell to 0.939 pu, and would have been at 0.954 with no control. A cut to a fifth does the same. A later tester's random streets showed it for a roof whose controller is down: from 2.5 s after the crash until its vars are back, at 0.9399 pu for 0.9502.
+**How it showed.** A test of [the hold for the next phase](another-roofs-sun.md) retired a shop's roof. Its customer fell to 0.939 pu, and would have been at 0.954 with no control. A cut to a fifth does the same. A later test's random streets showed it for a roof whose controller is down: from 2.5 s after the crash until its vars are back, at 0.9399 pu for 0.9502.
 
 **Cause.** The battery allows for any sun on a roof that it cannot hear, but counts on that roof's vars, here 0.007 pu. The roof is in another zone, with no link to it.
 

@@ -54,7 +54,7 @@ Client certificates would do the same, but break every script that sends a beare
 Wrong guess: I took a TLS handshake for 1 ms. With OpenSSL 3.0 a first call, with its context, costs 8.1 ms at both ends against 0.9 ms for plain HTTP. Connections are therefore kept, and a later call costs 0.5 ms.
 
 ## Two folders
-A tester's drills with two operators found three ways to lose a revocation or a machine. Each now has a test in `keys/test_two_folders.py`.
+A test's drills with two operators found three ways to lose a revocation or a machine. Each now has a test in `keys/test_two_folders.py`.
 
 - **A rotation undid an acknowledged revocation.** Its serial number was known only to its own folder, so a revocation from another, in the same second or on a slower clock, did not cover it, and the thief got a
   credential that counted. Now a rotation first spreads the version that will be its serial. It thus sees any revocation that came before, and one that comes after sees it, and raises itself.

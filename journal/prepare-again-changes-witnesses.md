@@ -1,6 +1,6 @@
 # Preparing again could replace all of a box's witnesses
 
-**How it showed.** A tester of the operator's tools found it, with real agents. Five boxes acknowledged a cut and a retirement, and one lost its disk.
+**How it showed.** A test of the operator's tools found it, with real agents. Five boxes acknowledged a cut and a retirement, and one lost its disk.
 The pilot was then grown to twenty. That box's replacement was enrolled at its full rating, while four running boxes held its record.
 
 **Cause.** `prepare` draws the links anew among those that take part. The box got eight new neighbors, which all had nothing, so it started from its settings.

@@ -1,6 +1,6 @@
 # Preparing again missed a changed rating, and dropped a revert time and the rule
 
-**How it showed.** A tester of the operator's tools held "Preparing again" against the program. With the boxes' files moved away, a doubled rating was accepted, and an acknowledged 5 kVA became 10.
+**How it showed.** A test of the operator's tools held "Preparing again" against the program. With the boxes' files moved away, a doubled rating was accepted, and an acknowledged 5 kVA became 10.
 An installer's `revert_s = 2` became 3, and boxes prepared with `--control ieee1547` went back to the default rule.
 
 **Cause.** Ratings were compared only with files that were still there. The longer of two revert times won, in case polls had slowed. `--control` had its default whatever the folder said.

@@ -1,6 +1,6 @@
 # One read error kept a host or grid process down for good
 
-**How it showed.** A tester of the hosts made one read of `inverters.npz` or a ledger fail at a start. The process exited with 2, which a supervisor does not restart.
+**How it showed.** A test of the hosts made one read of `inverters.npz` or a ledger fail at a start. The process exited with 2, which a supervisor does not restart.
 
 **Cause.** Those readers called an `OSError` bad input. Only the store of records waited for its file.
 

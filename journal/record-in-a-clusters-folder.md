@@ -1,6 +1,6 @@
 # A record replaced a prepared cluster's scenario
 
-**How it showed.** A tester of the operator's tools suspected it. `simulate noon:20 --out` the folder of a cluster of `noon:12` replaced all four files of its `scenario/`.
+**How it showed.** A review of the operator's tools suggested it. `simulate noon:20 --out` the folder of a cluster of `noon:12` replaced all four files of its `scenario/`.
 
 **Cause.** fairvolt had written those files, so it took them for an earlier record's.
 

@@ -1,6 +1,6 @@
 # Redirects named a moved host's old address
 
-**How it showed.** A tester of the hosts moved one to a new port. The others followed it over UDP, but redirected to the old port, and the scenario's requests never reached it. After a grid process had moved, unknown names got 503 for good.
+**How it showed.** A test of the hosts moved one to a new port. The others followed it over UDP, but redirected to the old port, and the scenario's requests never reached it. After a grid process had moved, unknown names got 503 for good.
 
 **Cause.** Only the endpoint learned of the move.
 

@@ -1,6 +1,6 @@
 # A refused installation was accepted when it was repeated
 
-**How it showed.** A tester of the hosts filled the grid's disk. One `barn` got 503 and another 409. After a restart the second got 200.
+**How it showed.** A test of the hosts filled the grid's disk. One `barn` got 503 and another 409. After a restart the second got 200.
 
 **Cause.** A name counted as taken from the moment that it was in memory, also toward other grid processes.
 

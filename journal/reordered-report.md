@@ -1,6 +1,6 @@
 # A reordered datagram was a breach of durability
 
-**How it showed.** A tester of the hosts restarted them while 30% of datagrams came 120 ms late. The audit said "no charge estimate" six times in 21 restarts.
+**How it showed.** A test of the hosts restarted them while 30% of datagrams came 120 ms late. The audit said "no charge estimate" six times in 21 restarts.
 
 **Cause.** The grid process recorded the report that arrived last, and the newest command. So a controller's first command stood beside the report from the tick before, when it still waited and had no estimate.
 

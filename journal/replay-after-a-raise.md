@@ -1,6 +1,6 @@
 # `replay` rejected a right record after an operator had raised a rating
 
-**How it showed.** A tester of the clients ran `set-capacity --scale 1.5` on one of a feeder's own PVSystems during `run`. `replay` then found an error of 0.016 pu.
+**How it showed.** A test of the clients ran `set-capacity --scale 1.5` on one of a feeder's own PVSystems during `run`. `replay` then found an error of 0.016 pu.
 
 **Cause.** A generator stands in for an inverter that has outgrown its files, but only the scenario's events were searched for those.
 

@@ -1,6 +1,6 @@
 # A run that went on kept the report of its interrupted half
 
-**How it showed.** A tester of the operator's tools made a report of a killed `simulate`, and let it finish. The page still said "unproven", beside a summary that said "kept".
+**How it showed.** A test of the operator's tools made a report of a killed `simulate`, and let it finish. The page still said "unproven", beside a summary that said "kept".
 
 **Cause.** Only a new start removed what had been worked out from the record.
 

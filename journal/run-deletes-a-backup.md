@@ -1,6 +1,6 @@
 # `run` deleted a backup that was made while the run before it went on
 
-**How it showed.** A tester of the operator's tools packed a host's folder into `cluster/data/backup.tgz` during a run. The next `run` removed it without a word.
+**How it showed.** A test of the operator's tools packed a host's folder into `cluster/data/backup.tgz` during a run. The next `run` removed it without a word.
 
 **Cause.** At its end a run listed everything under `cluster/data` as its own.
 

@@ -1,6 +1,6 @@
 # A `Run` mixed two runs
 
-**How it showed.** A tester of the operator's tools simulated two rules into one folder. The first `Run` gave its own summary, and the second's voltages.
+**How it showed.** A test of the operator's tools simulated two rules into one folder. The first `Run` gave its own summary, and the second's voltages.
 
 **Cause.** It keeps its summary and series, and reads the rest from disk when asked.
 

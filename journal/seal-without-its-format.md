@@ -1,6 +1,6 @@
 # One flipped bit in a ledger's format stopped its host for good
 
-**How it showed.** A tester of the hosts turned the 2 in the seal of `epochs-0.jsonl` into a 3. The host exited with 2, which nothing restarts.
+**How it showed.** A test of the hosts turned the 2 in the seal of `epochs-0.jsonl` into a 3. The host exited with 2, which nothing restarts.
 
 **Cause.** The checksum did not cover that number.
 

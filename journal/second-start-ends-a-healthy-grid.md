@@ -1,6 +1,6 @@
 # A second start that reached one host of five ended the healthy grid process
 
-**How it showed.** A tester of the fixes started a second grid process on the small side of a partition. The first exited with 3, and the second had no quorum, so nobody commanded.
+**How it showed.** A test of the fixes started a second grid process on the small side of a partition. The first exited with 3, and the second had no quorum, so nobody commanded.
 
 **Cause.** The fix for [a whole machine that wakes](woken-grid-twin.md) let any one host that had left decide.
 

@@ -2,7 +2,9 @@
 
 The manual had grown to 75,000 words, and a newcomer could not tell what to do from how it works inside. We kept what a user acts on: commands, options, formats,
 limits and one current figure for each claim. Thresholds of the default rule and the catalog of drills are now left to the code, which names and explains them.
-[The audit's rarer allowances](audit-allowances.md) have their own entry. The tables below were measured at earlier commits, and are kept as they stood.
+[The audit's rarer allowances](audit-allowances.md) have their own entry. A second cut, from 55,000 words at 3a68a72, merged known issues that share a cause or a symptom. It left options to `--help`, warnings and alerts to their own texts, and each mechanism to its file's first lines.
+
+The tables below were measured at earlier commits, and are kept as they stood.
 
 ## Member regulators with real meters, and own regulators
 

@@ -1,6 +1,6 @@
 # A process that started before its machine had its address was never restarted
 
-**How it showed.** A tester of the tools started a host, a grid process and an agent with the interface down. Each exited with 2, which the documented unit does not restart.
+**How it showed.** A test of the tools started a host, a grid process and an agent with the interface down. Each exited with 2, which the documented unit does not restart.
 
 **Cause.** Every failure to listen counted as bad input.
 
@@ -9,4 +9,4 @@
 **Test.** `tests/cluster/test_early_boot.py`.
 
 An `OSError` in a host or grid process that was already running gave 2 as well, which reading the code showed. It now logs `must_restart` and gives 1.
-A tester of the fixes killed a grid process's recorder, which ended it with 3. That gives 1 too: see the last test of `tests/cluster/test_grid_data.py`.
+A test of the fixes killed a grid process's recorder, which ended it with 3. That gives 1 too: see the last test of `tests/cluster/test_grid_data.py`.

@@ -23,7 +23,7 @@ Playwright's event loop stayed open until pytest ended, so a later `asyncio.run`
 
 Both keep their limits. Only if the run lost real time, and a witness outside fairvolt shows a busy machine, do they make their other checks and then skip, saying so.
 A first witness, an idle thread alone, missed hosts that waited for a core, so it also reads the kernel's counts. Those are of the whole machine, so beside other work a process that blocks gives a skip and no failure.
-A first version passed in silence and allowed for lag in a limit; a second reader turned it down.
+A first version passed in silence and allowed for lag in a limit; a review turned it down.
 
 ## Left as it is
 With freezes of 1.6 s every 10 s, the probes of a rehearsal in `tests/agent/test_rig.py` gave up after three tries, as they should, and the test failed. It passes with freezes of 0.7 s.

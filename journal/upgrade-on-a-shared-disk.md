@@ -6,9 +6,9 @@
 
 **Fix.** After an upgrade, a device of which its host has noted nothing needs one holder fewer. If only its own host has the change, it waits for a silent holder.
 
-**Cost.** A request from the earlier release's last epoch that reached one holder, and was never answered, now takes effect. That is so on sound data too, which looks like a backup: a tester of the fixes saw a retired roof come back enrolled. It is open, and `test_a_start_on_sound_disks_revives_no_dropped_request` is its expected failure.
+**Cost.** A request from the earlier release's last epoch that reached one holder, and was never answered, now takes effect. That is so on sound data too, which looks like a backup: a test of the fixes saw a retired roof come back enrolled. It is open, and `test_a_start_on_sound_disks_revives_no_dropped_request` is its expected failure.
 
-**What it broke.** A tester of the fixes damaged one host's `inverters.npz`, in a cluster that was never upgraded, and a dropped `enroll` took effect. Such a host passes for upgraded. Where the tallies vouch for it, all the copies are needed again: `test_a_host_that_has_only_lost_its_notes_revives_no_dropped_request`.
+**What it broke.** A test of the fixes damaged one host's `inverters.npz`, in a cluster that was never upgraded, and a dropped `enroll` took effect. Such a host passes for upgraded. Where the tallies vouch for it, all the copies are needed again: `test_a_host_that_has_only_lost_its_notes_revives_no_dropped_request`.
 
 **Option that lost.** To take the host's own newest copy always would commit a record that no other disk has.
 

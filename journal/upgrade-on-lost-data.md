@@ -1,6 +1,6 @@
 # An upgrade on lost, damaged or old grid data lost installations and gave ids and epochs again
 
-**How it showed.** A tester of the operator's tools upgraded from 00ae572 with a truncated `inverters.npz`. An installed device was unknown, the next one got its id, and after a power cut its cut too. Epoch 1 was granted again, so with the right data put back every host was fenced. A backup from before the upgrade was refused, although the hosts had everything.
+**How it showed.** A test of the operator's tools upgraded from 00ae572 with a truncated `inverters.npz`. An installed device was unknown, the next one got its id, and after a power cut its cut too. Epoch 1 was granted again, so with the right data put back every host was fenced. A backup from before the upgrade was refused, although the hosts had everything.
 
 **Cause.** The record's installations were read only if the grid's own data showed an earlier release, and before any host was asked. Earlier releases reserved no epochs, and no reservation was taken for no run.
 

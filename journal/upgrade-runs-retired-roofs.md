@@ -1,6 +1,6 @@
 # At an upgrade on lost grid data, retired roofs fed the grid while a host was down
 
-**How it showed.** A tester of the fixes upgraded from 00ae572 on empty grid data with one host down. A retired roof gave 6.78 kW until that host returned.
+**How it showed.** A test of the fixes upgraded from 00ae572 on empty grid data with one host down. A retired roof gave 6.78 kW until that host returned.
 
 **Cause.** Waiting inverters obeyed the newest copies only where a tally showed a loss, and earlier releases kept none. Reading the code showed a second way: data counted as lost only while it was empty, so one start that no host came to hid the loss.
 

@@ -1,6 +1,6 @@
 # The upgrade step for hosts lost their changes
 
-**How it showed.** A tester of the tools followed the changelog's "run `prepare` again" for a cluster of hosts. Every change and installation was gone.
+**How it showed.** A test of the tools followed the changelog's "run `prepare` again" for a cluster of hosts. Every change and installation was gone.
 
 **Cause.** The advice was wrong. A folder serves one run, and a new one is another cluster. The refusal of the old data then advised only to choose other data.
 

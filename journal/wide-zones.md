@@ -29,7 +29,7 @@ With the short horizon, members on the IEEE 8500 pushed a customer out of band, 
 | `balanced`, `mid-zone`, `reversals` | 625200 | 30 | 6, 3 | 1, 1 | 5, 3 | 1,022, 1,027 | 43, 45 | 12.1, 11.9 |
 | `brief`, `mid-zone`, `opposed-branches` | 625300 | 25 | 2, 3 | 0, 0 | 2, 3 | 277, 270 | 0, 0 | 10.0, 11.3 |
 
-The worst second of these runs rose from 50% of naive to 60%. Three seeds are known to be newly broken: 625306 in the last row, a split under a one-way cut, and two beyond the brief that `test_wide_zones.py` pins.
+The worst second of these runs rose from 50% of naive to 60%. Three seeds are known to be newly broken: 625306 in the last row, a split under a one-way cut, and two beyond the promises' conditions that `test_wide_zones.py` pins.
 
 ## Still open
 

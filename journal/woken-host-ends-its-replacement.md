@@ -1,6 +1,6 @@
 # While the grid process was down, a woken host ended its replacement
 
-**How it showed.** A tester of the fixes woke a replaced host while the grid process was down and the replacement stood still for 2 s. The replacement exited with 3, and so did the old host once the grid process was back.
+**How it showed.** A test of the fixes woke a replaced host while the grid process was down and the replacement stood still for 2 s. The replacement exited with 3, and so did the old host once the grid process was back.
 
 **Cause.** Since the fix for [a whole machine that wakes](woken-grid-twin.md), a host that has stood still goes by its peers. But a peer gives the place to whichever twin calls after a second of silence, so its word did not say which is the later.
 
