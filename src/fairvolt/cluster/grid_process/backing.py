@@ -47,6 +47,7 @@ class Backing:
         self._sent: dict[int, int] = {}  # by host: up to which line
         self._to_answer: set[int] = set()  # each once for all that has come, since each word asks for more lines
         self._offered = ledger.synced
+        self._new_words, self._counted = 0, (0, len(ledger), ledger.synced)
         self._inherited = len(ledger)  # how many lines are from earlier starts
         self._confirmed = 0  # how many a majority has had
         self._change, self._announced = threading.Condition(), 0
@@ -61,21 +62,17 @@ class Backing:
         host, ledger = datagram.sender, self._ledger
         if datagram.kind == Kind.LEDGER_HELD:
             earlier, held = self._held.get(host), rows_of([datagram], HELD)[0]
-            self._held[host] = held
+            self._held[host], is_repeat = held, earlier is not None and held.tobytes() == earlier.tobytes()
+            self._new_words += not is_repeat
             self.reservation.hear(host, int(held["epochs"]))
-            if earlier is None or held["count"] < earlier["count"] or held == earlier:  # what it was sent is lost
+            if earlier is None or held["count"] < earlier["count"] or is_repeat:  # what it was sent is lost
                 self._sent[host] = 0
             self._offer(host)
             if not self._is_final and ledger.differs_from(held) and self._is_outvoted:
                 self._give_way()
         elif not self._take(rows_of([datagram], PIECE)):
             return
-        self.settled = self.settled or self._has_all_acknowledged
-        self._count()
-        if datagram.kind == Kind.LEDGER_HELD:
-            self.tell(host)
-        else:
-            self._to_answer.add(host)
+        self._to_answer.add(host)
 
     def tell(self, host: int) -> None:
         word = self._ledger.held(self._held.get(host))
@@ -89,6 +86,9 @@ class Backing:
             for host in self._held:
                 self._offer(host)
             self._offered = synced
+        # Counting takes every host's word. If each word did that, a thousand hosts would leave no time for ticks.
+        if (basis := (self._new_words, len(self._ledger), synced)) != self._counted:
+            self._counted, self.settled = basis, self.settled or self._has_all_acknowledged
             self._count()
         while self._to_answer:
             self.tell(self._to_answer.pop())
