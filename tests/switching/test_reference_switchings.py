@@ -73,10 +73,9 @@ def test_a_zone_whose_overloaded_tail_was_back_fed_lets_go_fairly(tmp_path):
     assert_kept(simulate(scenario, tmp_path, jobs=1, record="light"), "fairness: unfair", most=20)
 
 
-@still_broken("a zone of 82 hops lets go while one bus is just out; the seed breaks voltage without the outage too")
 def test_an_outage_between_opposed_branches_breaks_no_promise(tmp_path):
     scenario = replace(with_real_meters(6050, "section-outage"), duration_s=65)
-    assert_kept(simulate(scenario, tmp_path, jobs=1, record="light"), "voltage: not at limit")
+    assert_kept(simulate(scenario, tmp_path, jobs=1, record="light"))
 
 
 @still_broken("the tail is far too heavy for its new feeder, whose voltage falls to 0.74 pu")

@@ -41,6 +41,8 @@ class Claims(NamedTuple):
         last = 1 if fades_at_once else self.timetable.horizon() + 1
         knots = max(last - 1, 2)
         opposed = plan.need(1 - side, GUARD, 1) >= -RATIO_LIMIT
+        # A slow lane's first claims understate its limit, and a later guard of the other side would take from it.
+        opposed |= limit >= RATIO_LIMIT and self.needs.own.anticipates()
         short = guard > plan.least_needed(side, GUARD, knots) or (
             opposed and limit > plan.least_needed(side, LIMIT, knots)
         )
@@ -74,6 +76,11 @@ class Claims(NamedTuple):
     @inlined
     def since_reset_s(self, side: int) -> float:
         return (self.timetable.tick - self.plan.marks[RESET + side]) * TICK_S
+
+    @inlined
+    def was_overtaken(self, side: int, within_s: float) -> bool:
+        """A slide may have reset this side, and still be making room for its buses."""
+        return self.needs.own.anticipates() and self.since_reset_s(side) < within_s
 
     @inlined
     def need_now(self, side: int, release: float) -> Pushes:

@@ -19,6 +19,7 @@ from fairvolt.units import Array
 
 _FIRST_TURN = 0.7  # in slots: how long the others leave a renewal to the lane that set the bound,
 _TURN_PER_RATIO = 8.0  # and how much longer for each unit of ratio that they need less
+_ARRIVING, _ARRIVING_S = 0.1, 15.0  # with so much on its way after a reset, a bus cannot tell what it will bear
 
 _ByRank = Annotated[Any, cells(np.float64, 2)]
 
@@ -102,6 +103,8 @@ class Planning(LaneState):
     def claim(self, claims: Claims, side: int) -> None:
         needs, now, planned, opposed = claims.needs, self._now, self._planned, self._planned < 0
         eased = exact = Pushes(self._exact[GUARD], self._exact[LIMIT])
+        if opposed and claims.was_overtaken(side, _ARRIVING_S) and abs(needs.helped(side) - now) > _ARRIVING:
+            return
         if not (opposed or needs.limits.counts_on_taps):
             binds = claims.plan.levels[1 - side, GUARD, 1] > 0
             limit = exact.limit if binds else maximum(exact.limit, self._eased[LIMIT])

@@ -22,6 +22,7 @@ _SAGGING_PU = -0.01  # a bus that is still higher than this has only lost some o
 _WIDE_S = 10.0  # of crossing
 _FRESH_S = 1.5  # so soon after a shock, the needs that a lane has heard of are mostly older
 _SHORT_RATIO = 0.7  # under 1, since a lane near the source underrates the sag
+_ROOMY_PU, _SLIDE_S = 0.04, 8.0  # a high bus with less strain does not object so soon after a reset
 _HELD_SHARE = 0.89  # a claim adds its spare
 
 
@@ -213,6 +214,8 @@ def is_pushed_toward_limit(needs: Needs, common: float) -> bool:
 def object_to(claims: Claims, common: float) -> None:
     """The ratio has just left its plan. A bus that `is_pushed_toward_limit` says at once what it can bear."""
     side = LOW if common < 0 else HIGH
+    if side == HIGH and claims.was_overtaken(side, _SLIDE_S) and claims.needs.voltage.strain_pu[side] < _ROOMY_PU:
+        return
     # A side that asks for everything will take all that it is offered, and no offer ends that conflict.
     # Otherwise, in a wide zone, much of the change has come before the news of it.
     insatiable = claims.plan.need(1 - side, LIMIT, 0) >= RATIO_LIMIT

@@ -8,6 +8,7 @@ from math import nan
 import numpy as np
 
 from fairvolt.compiled import F32, Flag, Floats, clip, inlined, kernel, maximum, minimum, tiles, where, width
+from fairvolt.control.droop import PRESSED_PU
 from fairvolt.control.inverter_model import response_s
 from fairvolt.control.reading import HIGH, LOW, BySide, direction_of
 from fairvolt.control.rows import LaneState
@@ -20,9 +21,11 @@ _SAMPLE_S = 0.75  # at least, or noise would hide the rate
 _SLOWEST_PU_PER_S = 0.0015  # the guard and the plan cover a slower move
 _SWINGS = 2.0  # its zone's moves may be this many times what they seem,
 _SHOWING_RESPONSES = 2.0  # and take this long to show
+_GENTLE_PU_PER_S = 0.001  # so much of them counts once, or a plan that fades would hide the start of a slide
 _LATE_S = 2.0  # by which ramp limits and lost frames may keep a zone behind its estimate
 _QUICKENING = 3.0  # a larger rise from one sample to the next is a step, which heads nowhere
 _SPREADING_S, _MOST_AHEAD_PU = 1.5, 0.03
+_SURE_PU, _SOON_S = 0.006, 3.0  # a slide this long that will put it out so soon need not be a shock yet
 
 
 class Lurch(LaneState):
@@ -87,8 +90,11 @@ class Lurch(LaneState):
         """The move toward this side since the last sample, less all that control could have done."""
         toward = -direction_of(side)
         done_pu = maximum((zone_pu - self._zone_helped_pu) * toward, (own_pu - self._own_helped_pu) * toward)
-        expected_pu = self._expected_pu[side] * unshown + _SWINGS * maximum(done_pu, 0)
-        beyond_pu = maximum(self._moved_pu * toward, 0) - expected_pu
+        gentle_pu = clip(done_pu, 0, _GENTLE_PU_PER_S * self._since_s)
+        expected_pu = self._expected_pu[side] * unshown + _SWINGS * maximum(done_pu, 0) - (_SWINGS - 1) * gentle_pu
+        # A sag goes on behind the help that it has brought. To overrate a rise in that way could cost sun.
+        hidden_pu = maximum(zone_pu - self._zone_helped_pu, 0) * ((side == LOW) & (self.ahead_pu[side] > 0))
+        beyond_pu = maximum(self._moved_pu * toward + hidden_pu, 0) - expected_pu
         self._expected_pu[side] = where(beyond_pu < -1e-6, -beyond_pu, 0.0)
         return maximum(beyond_pu, 0)
 
@@ -99,6 +105,7 @@ class Lurch(LaneState):
         run_pu, pu_per_s = (self._run_pu[side] + weather_pu) * moving, weather_pu / self._since_s * moving
         ahead_pu = minimum(pu_per_s, _QUICKENING * self._pu_per_s[side]) * (self._response_s + _SPREADING_S)
         self._run_pu[side], self._pu_per_s[side] = run_pu, pu_per_s
-        self.thrown_pu[side] = run_pu * (run_pu > shock_pu)
-        self.ahead_pu[side] = clip(ahead_pu, 0, _MOST_AHEAD_PU) * (run_pu > shock_pu)
+        soon_out = (ahead_pu > 0) & (voltage.strain_pu[side] + pu_per_s * _SOON_S > PRESSED_PU)
+        thrown = (run_pu > shock_pu) | soon_out & (run_pu > _SURE_PU)
+        self.thrown_pu[side], self.ahead_pu[side] = run_pu * thrown, clip(ahead_pu, 0, _MOST_AHEAD_PU) * thrown
         self.jump_pu[side] = weather_pu * (weather_pu > shock_pu)

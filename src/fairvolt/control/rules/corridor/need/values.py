@@ -3,6 +3,8 @@
 from math import inf
 from typing import NamedTuple
 
+import numpy as np
+
 from fairvolt.compiled import (
     F32,
     F64,
@@ -66,6 +68,11 @@ class OwnNeeds(LaneState):
     largest_swing_pu: F32
     spill_credit: F64  # the share of a spill's swing that it counts on
     raise_gain: F64
+
+    @inlined
+    def anticipates(self) -> bool:
+        """It is slow, and goes by where a jump or a slide is heading."""
+        return not np.isnan(self.surely_reached)
 
     @inlined
     def longest_out_s(self) -> float:
@@ -149,7 +156,9 @@ class Needs(NamedTuple):
         excess_pu = strain_pu - suspect_pu - limit_aim_pu
         shortfall_pu, released_pu = maximum(excess_pu, 0) * minimum(gain, 1), minimum(excess_pu, 0) * release
         limit = self._push_for(side, base_pu + shortfall_pu + released_pu + more_pu)
-        limit -= fmax(base - direction * self.own.surely_reached, 0)
+        # A zone on the move may have given less than it seems: later on its way up, and sooner on its way down.
+        moving = base - direction * self.own.surely_reached
+        limit -= fmax(where(excess_pu > 0, abs(moving), moving), 0)
 
         if side == HIGH:
             credible_pu = strain_pu - unusual_pu + extra_pu * (unusual_pu < _OUTWEIGHED_PU)
