@@ -184,7 +184,9 @@ class KeyKeeper:
             }
             self._learn(answers.values())
             saved |= {machine for machine, answer in answers.items() if answer.get(f"saved_{what}", 0) >= least}
-            machines, until_s = [*(answers.keys() - saved)], until_s or time.monotonic() + _SAVING_S
+            # One that has answered once may be silent for a moment, as it begins again in a handover.
+            machines = [*({*(machines if until_s else answers)} - saved)]
+            until_s = until_s or time.monotonic() + _SAVING_S
             time.sleep(_ROUND_S * bool(machines))
         return saved
 
