@@ -96,7 +96,9 @@ class _PeriodAudit:
         self._record, self._region, self._period, self._before = own.record, own.region, period, before
         self._rows = {name: row for row, name in enumerate(own.region.devices.name)}
         within = [each for each in own.detail if period.from_tick <= each.first_tick < period.end_tick]
-        self._pieces = rolling.lead_in(own.detail, period.from_tick) + within
+        # On lost data, a grid process replays the last edition's ticks until its hosts tell it the time.
+        since_first = [each for each in own.detail if each.end_tick > own.first_tick]
+        self._pieces = rolling.lead_in(since_first, period.from_tick) + within
         self._first_tick = first_tick = self._pieces[0].first_tick
         logged = range(first_tick, period.end_tick + rolling.GRACE_TICKS)
         self._lines = [
