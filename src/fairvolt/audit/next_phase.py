@@ -83,13 +83,15 @@ class NextPhases:
         given = np.array([table_kw(self._plant, block)[0], block.q_kvar])
         for column in np.flatnonzero(harmed.any(axis=0)).tolist():
             pullers = self._pulling(int(self._buses[column]))
-            rows, harm_pu = pullers.rows, bare_pu[:, [column]] - v_pu[:, [column]]
+            rows, harm_pu = pullers.rows, bare_pu[:, column, None] - v_pu[:, column, None]
             # What others leave of promise 6's margin is safe in any sun. It must use half: no meter tells it more.
-            spent = harmed[:, [column]] & (harm_pu + pullers.as_much_again_pu(given) > PUSHED_PU)
+            spent = harmed[:, column, None] & (harm_pu + pullers.as_much_again_pu(given) > PUSHED_PU)
+            if not np.count_nonzero(spent):
+                continue
             lower_pu, higher_pu = self._unseen_pu(block, rows, pullers.lead_per_kw)
             # One who is out of band anyway is harmed only by becoming the lowest of all.
-            edge_pu = np.where(bare_pu[:, [column]] + higher_pu > low_pu - _UNTOLD_PU, low_pu, lowest_pu)
-            held[:, rows] |= spent & (v_pu[:, [column]] + lower_pu < edge_pu)
+            edge_pu = np.where(bare_pu[:, column, None] + higher_pu > low_pu - _UNTOLD_PU, low_pu, lowest_pu)
+            held[:, rows] |= spent & (v_pu[:, column, None] + lower_pu < edge_pu)
         return held & (block.cmd_kw >= 0) & (block.cmd_kvar >= 0)
 
     def _unseen_pu(self, block: Block, rows: Array, lead_per_kw: Array) -> tuple[Array, Array]:

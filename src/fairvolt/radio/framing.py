@@ -36,4 +36,6 @@ def framing_for(fleet: Fleet, rule: type[Rule]) -> Framing:
 
 def _beside_sections(packing: Packing, frames: Array) -> Array:
     of_section = frames["version"] == sections.FRAME_VERSION
+    if (count := np.count_nonzero(of_section)) in (0, len(frames)):
+        return (sections.PACKING if count else packing).size_bytes(frames)
     return np.where(of_section, sections.PACKING.size_bytes(frames), packing.size_bytes(frames))
