@@ -4,6 +4,7 @@ EDGE_PU = 0.049  # the strain that is aimed for where there is no room for a gua
 LAPSE_S = 4.0  # a silence up to this long is bad luck
 SHOCK_PU = 0.0105  # a quick move this large frees a zone from being fair
 QUICK_S = 0.5  # of response. A lane whose inverter takes longer is *slow*
+SLIDE_POLL_S = 2.5  # a meter that is read less often shows too little of a slide to dare anything on it
 FREE_SPILL = 0.025  # under the 5% that counts as harm
 SPILLING = 1.04  # a push of nearly those 5%
 SOLAR_SHARE = 0.7  # of the reserve's swing, what is surely curtailment's

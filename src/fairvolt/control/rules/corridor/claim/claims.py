@@ -9,6 +9,7 @@ from fairvolt.control.rules.corridor.claim.values import Claimed
 from fairvolt.control.rules.corridor.need.values import Needs
 from fairvolt.control.rules.corridor.plan import GUARD, KNOTS, LIMIT, RESET, Plan, level
 from fairvolt.control.rules.corridor.regulators.values import Pushes
+from fairvolt.control.rules.corridor.thresholds import SLIDE_POLL_S
 from fairvolt.units import RATIO_LIMIT, TICK_S
 
 _SPARE_SHARE = 0.12  # what a claim on the present has to spare, since a second would come late
@@ -80,7 +81,8 @@ class Claims(NamedTuple):
     @inlined
     def was_overtaken(self, side: int, within_s: float) -> bool:
         """A slide may have reset this side, and still be making room for its buses."""
-        return self.needs.own.anticipates() and self.since_reset_s(side) < within_s
+        sees_slides = self.needs.own.anticipates() and self.needs.voltage.poll_s < SLIDE_POLL_S
+        return sees_slides and self.since_reset_s(side) < within_s
 
     @inlined
     def need_now(self, side: int, release: float) -> Pushes:

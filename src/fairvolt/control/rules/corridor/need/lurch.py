@@ -14,7 +14,7 @@ from fairvolt.control.reading import HIGH, LOW, BySide, direction_of
 from fairvolt.control.rows import LaneState
 from fairvolt.control.rules.corridor.regulators.terms import Terms
 from fairvolt.control.rules.corridor.sense.values import Voltage
-from fairvolt.control.rules.corridor.thresholds import QUICK_S, SHOCK_PU
+from fairvolt.control.rules.corridor.thresholds import QUICK_S, SHOCK_PU, SLIDE_POLL_S
 from fairvolt.units import TICK_S, Array
 
 _SAMPLE_S = 0.75  # at least, or noise would hide the rate
@@ -25,7 +25,8 @@ _GENTLE_PU_PER_S = 0.001  # so much of them counts once, or a plan that fades wo
 _LATE_S = 2.0  # by which ramp limits and lost frames may keep a zone behind its estimate
 _QUICKENING = 3.0  # a larger rise from one sample to the next is a step, which heads nowhere
 _SPREADING_S, _MOST_AHEAD_PU = 1.5, 0.03
-_SURE_PU, _SOON_S = 0.006, 3.0  # a slide this long that will put it out so soon need not be a shock yet
+_SURE_PU, _SOON_S = 0.006, 3.0  # a slide this long that will put it out so soon need not be a shock yet,
+_IMPATIENT_S = 1.5  # if its response is over this. A quicker lane can wait, and is more often misled
 
 
 class Lurch(LaneState):
@@ -90,7 +91,7 @@ class Lurch(LaneState):
         """The move toward this side since the last sample, less all that control could have done."""
         toward = -direction_of(side)
         done_pu = maximum((zone_pu - self._zone_helped_pu) * toward, (own_pu - self._own_helped_pu) * toward)
-        gentle_pu = clip(done_pu, 0, _GENTLE_PU_PER_S * self._since_s)
+        gentle_pu = clip(done_pu, 0, _GENTLE_PU_PER_S * self._since_s) * (self._since_s < SLIDE_POLL_S)
         expected_pu = self._expected_pu[side] * unshown + _SWINGS * maximum(done_pu, 0) - (_SWINGS - 1) * gentle_pu
         # A sag goes on behind the help that it has brought. To overrate a rise in that way could cost sun.
         hidden_pu = maximum(zone_pu - self._zone_helped_pu, 0) * ((side == LOW) & (self.ahead_pu[side] > 0))
@@ -106,6 +107,6 @@ class Lurch(LaneState):
         ahead_pu = minimum(pu_per_s, _QUICKENING * self._pu_per_s[side]) * (self._response_s + _SPREADING_S)
         self._run_pu[side], self._pu_per_s[side] = run_pu, pu_per_s
         soon_out = (ahead_pu > 0) & (voltage.strain_pu[side] + pu_per_s * _SOON_S > PRESSED_PU)
-        thrown = (run_pu > shock_pu) | soon_out & (run_pu > _SURE_PU)
+        thrown = (run_pu > shock_pu) | soon_out & (run_pu > _SURE_PU) & (self._response_s > _IMPATIENT_S)
         self.thrown_pu[side], self.ahead_pu[side] = run_pu * thrown, clip(ahead_pu, 0, _MOST_AHEAD_PU) * thrown
         self.jump_pu[side] = weather_pu * (weather_pu > shock_pu)
