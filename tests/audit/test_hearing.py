@@ -8,6 +8,7 @@ from fairvolt.audit.auditor import Auditor
 from fairvolt.audit.hearing import HostLink, host_links
 from fairvolt.audit.summary import summarize
 from fairvolt.errors import InputError
+from fairvolt.scenario.earshot import with_channel
 from fairvolt.scenario.model import RadioSettings
 from fairvolt.wire.hearing import HearingLog, HearingReports
 
@@ -107,7 +108,19 @@ def test_a_rule_that_stops_talking_is_not_excused_by_the_silence():
     assert broken(judge(line, doctored(block, "transmissions", 20, 40, slice(None), 0)), "fairness") == {"unfair"}
 
 
-def test_nor_does_it_excuse_a_device_from_its_limit():
+def test_on_a_shared_channel_any_radio_in_range_can_have_talked_to_it():
+    line = replace(feeder(duration_s=40), radio=RadioSettings(loss=0.4))
+    shared, ratio = with_channel(line, "fsk150"), steps((0, 0.5), (22, [0.3, 0.5, 0.5, 0.5]))
+    block = play(line, ratio=ratio, silent=steps((20, [1, 0, 0, 0])))
+    link_is_mute, all_are_mute = (doctored(block, "transmissions", 20, 40, who, 0) for who in (1, slice(1, None)))
+    assert state(judge(shared, link_is_mute), "fairness") != "broken"
+    assert broken(judge(line, link_is_mute), "fairness") == {"unfair"}
+    assert broken(judge(shared, all_are_mute), "fairness") == {"unfair"}
+    congested = play(line, ratio=ratio)  # the radio's log shows no silence for frames that collided
+    assert broken(judge(shared, congested), "fairness") == {"unfair"}
+
+
+def test_a_rule_that_stops_talking_does_not_excuse_a_device_from_its_limit():
     line = feeder(load(1, 4.5), duration_s=32)
     block = play(line, ratio=steps((1, 2), (14, [1.5, 2, 2, 2])), silent=steps((12, [1, 0, 0, 0])))
     assert state(judge(line, block), "voltage") == "excused"

@@ -13,8 +13,6 @@ from fairvolt.audit.columns import Bytes
 from fairvolt.compiled import Flags, Indices, kernel, where
 from fairvolt.errors import InputError, require_format
 from fairvolt.grid.block import Block
-from fairvolt.scenario.graphs import neighbors
-from fairvolt.scenario.model import Scenario
 from fairvolt.units import TICKS_PER_S, Array
 
 FORMAT = 1
@@ -115,9 +113,8 @@ class Talking:
 class Talk:
     """Silence excuses a device whose neighbors' frames were lost, and not a rule that has stopped sending any."""
 
-    def __init__(self, scenario: Scenario) -> None:
-        count = len(scenario.devices)
-        self._neighbors, self._last_sent = neighbors(scenario.links, count), np.zeros(count, np.int64)
+    def __init__(self, neighbors: tuple[Array, Array]) -> None:
+        self._neighbors, self._last_sent = neighbors, np.zeros(len(neighbors[0]) - 1, np.int64)
 
     def feed(self, block: Block) -> Talking:
         before, self._last_sent = self._last_sent, self._last_sent.copy()

@@ -75,7 +75,7 @@ class Mesh:
         devices, (relay_row, relay_zone) = scenario.devices, relay_lanes(scenario)
         self._row = np.r_[np.arange(len(devices)), relay_row].astype(np.intp)
         zone = np.r_[devices.zone, relay_zone].astype(np.int64)
-        first, hearer = neighbors(_usable_links(scenario, relay_row), len(devices))
+        self.neighbors = first, hearer = neighbors(_usable_links(scenario, relay_row), len(devices))
         hosts = np.full(len(devices), -1) if hosts is None else hosts
         ids, ends = ((each.repeat(np.diff(first)), each.take(hearer)) for each in (devices.id, hosts.astype(np.int32)))
         self._states = LinkStates(*ids, scenario.radio, radio_events(scenario), scenario.seed)
