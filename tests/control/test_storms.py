@@ -65,11 +65,6 @@ def test_a_battery_keeps_up_as_its_zone_leaves_the_reserve(storm):
     assert_kept(storm("pumps", 539, 105), "fairness: unfair")
 
 
-def test_a_radio_whose_beacons_have_died_gets_company(storm):
-    assert_kept(storm("mostly-dead", 109, 70, dead=0.9, channel="fsk150"))
-
-
-@still_broken("a slow inverter that hears its group only now and then is late in coming back to it")
 def test_the_last_tenth_is_fair_on_a_shared_channel(storm):
-    for seed in (503, 512):
-        assert_kept(storm("mostly-dead", seed, 75, dead=0.9, channel="fsk150"), "fairness: unfair")
+    for seed in (210, 212, 215, 503):
+        assert_kept(storm("mostly-dead", seed, 75, dead=0.9, channel="fsk150"))

@@ -81,11 +81,6 @@ class Beacons(LaneState):
         return self._mourning_spells > 0
 
     @inlined
-    def are_lost(self) -> bool:
-        """Deaths have left it one at most."""
-        return self.mourns() & (count_names(self._recent | self._earlier) < _ENOUGH)
-
-    @inlined
     def bridge(self) -> None:
         """It joins radios that no beacon joins, and serves however many beacons it hears."""
         self.serving, self._bridging_spells = True, _BRIDGING_SPELLS[1] if self.mourns() else _BRIDGING_SPELLS[0]

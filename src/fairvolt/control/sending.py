@@ -45,7 +45,6 @@ _PROBES, _PROBE_S = 7, 3.0  # where beacons have died, early heartbeats show who
 _ODDS_PER_LAPSE, _LAPSE_FADE_S = 4.0, 8.0
 _MOURNING_LAPSE = 2.5
 _BRIDGING_LAPSES = 2.0
-_COMPANY_ODDS = 0.4  # few are left to hear a stranded radio
 _LONG_AGO_TICKS, _REST_TICKS = 120, 450
 
 Links = Annotated[Array, array_of(np.uint32, 2)]  # as `Lanes.neighbors`
@@ -70,7 +69,7 @@ class Voice(NamedTuple):
     asks: int  # how often in a row it has now asked its neighbors to answer; 0 if it does not
     corrects: bool  # it has heard a neighbor that is behind
     beacon: bool
-    stranded: bool  # it wants any frame, and has few links or beacons left
+    stranded: bool  # it asks for want of any frame, and has few links left
 
 
 @inlined
@@ -177,14 +176,6 @@ class Sending(LaneState):
             else:
                 self._stand_in(luck)
 
-    @compiled
-    def keep_company(self, age_ticks: int) -> None:
-        """For a stranded radio. Its neighbors may hear beacons enough themselves, so none would volunteer."""
-        if not self.crowded:
-            self.company.keep(age_ticks)
-        elif self.beacons.mourns() and chance.uniform_of(self._dice, age_ticks) < _COMPANY_ODDS:
-            self.beacons.bridge()
-
     @inlined
     def note_correction(self) -> None:
         """After `correct`: it has heard a frame that puts another right."""
@@ -246,7 +237,7 @@ class Sending(LaneState):
         if not free:
             self._budget.spend()
         asks = self._ask() if asking else 0
-        stranded = motives.lonesome and self._is_stranded(motives, asking)
+        stranded = asking and motives.lonesome and self.company.is_stranded()
         voice = Voice(True, asks, self._correction_ticks < np.inf, self.beacons.serving, stranded)
         self._note_sent(age_ticks, motives.active)
         return voice
@@ -260,13 +251,6 @@ class Sending(LaneState):
         self._correction_ticks -= 1
         self._beat_ticks -= 1
         self._ask_ticks -= 1
-
-    @inlined
-    def _is_stranded(self, motives: Motives, asking: bool) -> bool:
-        """In a crowd it does not ask, but is a beacon by then, and says so in those frames."""
-        if self.crowded:
-            return self.beacons.are_lost() or not motives.hearing
-        return asking and self.company.is_stranded()
 
     @inlined
     def _is_due(self, motives: Motives) -> bool:

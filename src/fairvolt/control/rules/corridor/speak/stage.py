@@ -126,8 +126,8 @@ class Speak(LaneState):
         may_matter = said.asks and (said.stranded or sending.would_answer(said.insists, sensed.age_ticks))
         if may_matter and is_linked(links[self.row], said.sender):  # all others only overhear it
             sending.answer(said.insists, sensed.age_ticks)
-        if said.stranded:
-            sending.keep_company(sensed.age_ticks)
+            if said.stranded:
+                sending.company.keep(sensed.age_ticks)
 
     @inlined
     def _note_news(self, known: _Known, prior: Prior) -> None:
