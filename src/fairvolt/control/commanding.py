@@ -92,6 +92,8 @@ def command(
             devices[tile, i].kvar = memories[tile, i].gain.made_up(devices[tile, i].kvar)
         if traits.hurries:
             for i in lanes:
+                memories[tile, i].hurry.take_lag(memories[tile, i].lag_of_vars.lag_s)
+            for i in lanes:
                 device, memory = devices[tile, i], memories[tile, i]
                 may_reverse = memory.silent_s < _SOON_ALONE_S
                 device.kw, device.kvar = memory.hurry.step(device.kw, device.kvar, device.seen, may_reverse)

@@ -8,8 +8,9 @@ from fairvolt.compiled import F32, F64, U8, Doubles, Flag, Flags, Floats, Lane
 from fairvolt.control.curtailment import Curtailment
 from fairvolt.control.curve_writer import CurveWriter
 from fairvolt.control.first_command import FirstCommand
-from fairvolt.control.inverter_model import Gain, Hurry, Obedience
+from fairvolt.control.inverter_model import Gain, Hurry, Obedience, is_slow
 from fairvolt.control.jobs import Jobs
+from fairvolt.control.lag_of_vars import LagOfVars
 from fairvolt.control.measured import Measured
 from fairvolt.control.next_phase import NextPhase
 from fairvolt.control.resumption import Resumption
@@ -84,6 +85,7 @@ class Memory(LaneState):
     silent_s: F32
     unmeasured_s: F32
     gain: Gain
+    lag_of_vars: LagOfVars
     hurry: Hurry
     obedience: Obedience
     resumption: Resumption
@@ -98,6 +100,7 @@ class Memory(LaneState):
         self.counted_s, self.unmeasured_s = np.nan, np.inf
         for part in (self.hurry, self.first_command, self.curtailment, self.stopping, self.jobs, self.next_phase):
             part.start(settings)
+        self.lag_of_vars.start(settings, settings["has_job"] | is_slow(settings))
         self.gain.start(settings, meter_share)
         self.obedience.start(settings, meter_share)
         self.resumption.start()

@@ -2,6 +2,7 @@
 
 import numpy as np
 
+from fairvolt.knob import K
 from fairvolt.compiled import F32, Flag, clip, compiled, fmax, fmin, inlined, maximum, where
 from fairvolt.control import guards
 from fairvolt.control.measured import Measured, Pair
@@ -30,23 +31,29 @@ def _least_sun_kw(settings: Array) -> Array:
     return np.where(settings["kind"] == BATTERY, -1, _LOW_SUN * settings["kva"])
 
 
-def _hurried_lag_s(settings: Array) -> Array:
+def hurried_lag_s(settings: Array) -> Array:
     return np.minimum(settings["lag_s"], np.maximum(guards.QUICK_LAG_S, _POLLS_TO_FOLLOW * settings["poll_s"]))
 
 
 def is_slow(settings: Array) -> Array:
-    return settings["lag_s"] > _hurried_lag_s(settings)
+    return settings["lag_s"] + delay_s(settings) > guards.QUICK_LAG_S
 
 
 def response_s(settings: Array) -> Array:
     """The mean time from a hurried command to its effect."""
-    return np.maximum(settings["poll_s"], TICK_S) / 2 + settings["dead_s"] + _hurried_lag_s(settings)
+    return np.maximum(settings["poll_s"], TICK_S) / 2 + settings["dead_s"] + hurried_lag_s(settings)
+
+
+def rounding_s(settings: Array) -> Array:
+    """The further lag with which its output would round a corner as the slowest of its zone does."""
+    return np.sqrt(np.maximum((K("ROUND", 1) * settings["zone_lag_s"] * (settings["zone_lag_s"] > K("RMIN", 0))) ** 2 - hurried_lag_s(settings) ** 2, 0))
 
 
 class Hurry(LaneState):
     """Commands past what is wanted, so that a slow inverter follows as a quicker one would.
 
-    It goes by a model of the output, since a polled reading is too old to steer by.
+    It goes by a model of the output, since a polled reading is too old to steer by. An inverter that proves
+    quicker than recorded is held back likewise, so that it keeps pace with its zone.
     """
 
     _lag_s: F32
@@ -56,8 +63,13 @@ class Hurry(LaneState):
     _expected: Pair  # kW and kvar
 
     def start(self, settings: Array) -> None:
-        self._lag_s, self._quick_s, self._ramp_kw_s = settings["lag_s"], _hurried_lag_s(settings), settings["ramp_kw_s"]
+        self._lag_s, self._quick_s, self._ramp_kw_s = settings["lag_s"], hurried_lag_s(settings), settings["ramp_kw_s"]
         self._decay, self._expected = np.exp(-np.float32(TICK_S) / np.maximum(settings["lag_s"], 1e-9)), np.nan
+
+    @inlined
+    def take_lag(self, lag_s: float) -> None:
+        if lag_s != self._lag_s and lag_s > TICK_S:
+            self._lag_s, self._decay = lag_s, np.exp(-TICK_S / lag_s)
 
     @inlined
     def step(self, kw: float, kvar: float, seen: Measured, may_reverse: bool) -> tuple[float, float]:
@@ -65,7 +77,7 @@ class Hurry(LaneState):
 
     @inlined
     def _hurried(self, part: int, wanted: float, in_force: float, may_reverse: bool) -> float:
-        gap, hurries = self._expected[part] - in_force, self._lag_s > self._quick_s
+        gap, hurries = self._expected[part] - in_force, self._lag_s != self._quick_s
         gap = where(np.isnan(gap), 0.0, gap) * self._decay
         expected = in_force + gap * (abs(gap) > 1e-7)
         self._expected[part] = where(hurries, expected, self._expected[part])

@@ -5,10 +5,9 @@ from typing import Annotated
 import numpy as np
 
 from fairvolt.compiled import F32, F64, I32, Flag, Floats, array_of, compiled, inlined, kernel, maximum, minimum
-from fairvolt.control.exact_lag import Asked, ExactLag
+from fairvolt.control.lag_of_vars import LagOfVars
 from fairvolt.control.measured import Measurements
 from fairvolt.control.rows import LaneState
-from fairvolt.signals import ON_STANDBY
 from fairvolt.units import TICK_S, TICKS_PER_S, Array
 
 _SETTLED_KW = 1e-7
@@ -20,7 +19,7 @@ _Taken = Annotated[Array, array_of(np.float32, 2)]
 class Jobs(LaneState):
     """It follows its commands through the inverter's poll, dead time and lag. An output that changes marks a poll.
 
-    A wrong lag would pass for a job that moves. So it learns the lag from the vars, which no job touches.
+    A wrong lag would pass for a job that moves. So it goes by the one that its vars show.
     """
 
     kw: F32  # as of the last poll
@@ -29,8 +28,7 @@ class Jobs(LaneState):
     has_job: Flag
     _poll_ticks: F32
     _dead_ticks: I32
-    _recorded_lag_s: F32
-    _of_vars: ExactLag
+    _lag_s: F32
     _added_kw: F32
     _read_kw: F32
     _tick: F64
@@ -40,32 +38,23 @@ class Jobs(LaneState):
     _watched_from: F64  # the tick by which all that came before has begun to show
 
     def start(self, settings: Array) -> None:
-        self.has_job, self._recorded_lag_s = settings["has_job"], settings["lag_s"]
+        self.has_job = settings["has_job"]
         self._poll_ticks = np.maximum(np.rint(settings["poll_s"] * TICKS_PER_S), 1)
         self._dead_ticks = dead_ticks = np.rint(settings["dead_s"] * TICKS_PER_S).astype(int) * settings["has_job"]
-        self._of_vars.start(settings)
         self._taken_kw = np.zeros((len(settings), dead_ticks.max(initial=0) + 1), np.float32)  # by age in ticks
         self._tick = self._polled_tick = -np.inf
         self._widest_tail_kw = 2 * settings["kw"] * ~settings["vars_only"]
         self._faded_kw = self._watched_from = np.inf
 
-    def step(self, measured: Array) -> None:
-        self._learn(measured, self._of_vars.asked, log_decay := np.zeros(len(self), np.float32))
+    def step(self, measured: Array, lags: LagOfVars) -> None:
+        self._take_lags(lags, log_decay := np.zeros(len(self), np.float32))
         self._follow(measured, self._taken_kw, np.exp(log_decay))
 
-    @inlined
-    def lag_s(self) -> float:
-        return self._of_vars.lag_s if self._of_vars.lag_s > 0 else self._recorded_lag_s
-
     @kernel
-    def _learn(self, measured: Measurements, asked: Asked, log_decay: Floats) -> None:
+    def _take_lags(self, lags: LagOfVars, log_decay: Floats) -> None:
         for row in range(len(self)):
-            lane, seen = self[row], measured[row]
-            if lane.has_job and seen.tick != lane._tick:
-                # A curve's vars wait for no poll, so they would show too short a lag.
-                if np.isnan(lane._of_vars.lag_s) and seen.position < ON_STANDBY:
-                    lane._of_vars.step(asked, seen.tick, seen.cmd_kvar, seen.q_kvar)
-                log_decay[row] = -TICK_S / maximum(lane.lag_s(), 1e-9)
+            self[row]._lag_s = lags[row].lag_s
+            log_decay[row] = -TICK_S / maximum(lags[row].lag_s, 1e-9)
 
     @kernel
     def _follow(self, measured: Measurements, taken_kw: _Taken, decay: Floats) -> None:
@@ -106,7 +95,7 @@ class Jobs(LaneState):
     @compiled
     def _narrow_tail(self, tick: int, read_kw: float) -> None:
         """What is left of an earlier start's commands passes for a job that fades, so its pace tells its size."""
-        left = np.exp(-(tick - self._polled_tick) * TICK_S / maximum(self.lag_s(), 1e-9))
+        left = np.exp(-(tick - self._polled_tick) * TICK_S / maximum(self._lag_s, 1e-9))
         faded_kw = abs(read_kw - self._added_kw - self.kw)
         tail_kw = left * minimum(self.tail_kw, faded_kw / (1 - left))
         # A job that moves hides the tail for as long as it does, and the voltage cannot wait for that.

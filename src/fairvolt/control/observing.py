@@ -78,7 +78,7 @@ def observe(
             if device.kind == BATTERY:
                 memory.stopping.watch(device.seen, asked)
                 if finds_jobs and memory.jobs.has_job:
-                    memory.stopping.allow_for_job(memory.jobs.lag_s())
+                    memory.stopping.allow_for_job(memory.lag_of_vars.lag_s)
                 slowest_log_decay[device.row] = memory.stopping.slowest_log_decay()
 
 

@@ -1,0 +1,42 @@
+"""An inverter's lag as its vars show it, which no sun and no job touch. The installer's figure may be wrong."""
+
+import numpy as np
+
+from fairvolt.compiled import F32, Flag, inlined, kernel, tiles, width
+from fairvolt.control.exact_lag import SAME_LAG, Asked, ExactLag
+from fairvolt.control.measured import U32, Measurements
+from fairvolt.control.rows import LaneState
+from fairvolt.signals import ON_STANDBY
+from fairvolt.units import Array
+
+
+class LagOfVars(LaneState):
+    lag_s: F32  # the recorded one, unless it has seen another
+    _learning: Flag
+    _exact: ExactLag
+    _tick: U32
+
+    def start(self, settings: Array, matters: Array | bool = True) -> None:
+        self.lag_s, self._learning = settings["lag_s"], matters
+        self._exact.start(settings)
+
+    def step(self, measured: Array) -> None:
+        self._step(measured, self._exact.asked)
+
+    @kernel
+    def _step(self, measured: Measurements, asked: Asked) -> None:
+        for tile in range(tiles(self)):
+            for i in range(width(self, tile)):
+                lane = self[tile, i]
+                seen = measured[lane.row]
+                # A curve's vars wait for no poll, so they would show too short a lag.
+                if lane._learning and seen.tick != lane._tick and seen.position < ON_STANDBY:
+                    lane._learn(asked, seen.tick, seen.cmd_kvar, seen.q_kvar)
+
+    @inlined
+    def _learn(self, asked: Asked, tick: int, asked_kvar: float, kvar: float) -> None:
+        self._exact.step(asked, tick, asked_kvar, kvar)
+        seen_s = self._exact.lag_s
+        self._tick, self._learning = tick, np.isnan(seen_s)
+        if seen_s > 0 and abs(seen_s - self.lag_s) > 2 * SAME_LAG * seen_s:
+            self.lag_s = seen_s
