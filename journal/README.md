@@ -123,6 +123,7 @@ Each entry is as it was written, so its names and figures are those of its commi
 - [`VarSetPri` was never set](var-priority.md)
 - [Covering for the dead](wards.md)
 - [What each mechanism of the rule is worth](what-each-mechanism-is-worth.md)
+- [The campaign's largest causes](campaign-causes.md)
 - [A zone spans ten hosts](wide-teams.md)
 - [Wide zones](wide-zones.md)
 - [The wire between processes](wire.md)

@@ -72,6 +72,11 @@ def test_a_mended_cause_breaks_nothing(cause):
     assert_kept(run_seed(MENDED[cause], DEFAULT_RULE, "brief").summary)
 
 
+@pytest.mark.parametrize("seed", [910022, 910199], ids=["too long", "too short"])
+def test_makes_move_together_although_their_lags_are_recorded_wrongly(seed):
+    assert_kept(run_seed(seed, DEFAULT_RULE, "hardware").summary)
+
+
 def test_a_plan_that_the_weather_reversed_in_a_silence_is_void_when_that_ends():
     wishes = Wishes(("silent-zone", "reversals"), ("big-zone",))
     assert_kept(run_seed(820045, DEFAULT_RULE, "hardware", wishes=wishes).summary)

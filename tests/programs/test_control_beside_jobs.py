@@ -18,6 +18,7 @@ from fairvolt.cluster.grid_process.description import read_ratings
 from fairvolt.cluster.prepare_agents import sparing_jobs
 from fairvolt.commissioning.commission import commission
 from fairvolt.control.jobs import Jobs
+from fairvolt.control.lag_of_vars import LagOfVars
 from fairvolt.errors import InputError
 from fairvolt.launch.campaign.draw import draw_case
 from fairvolt.launch.campaign.traits import Wishes
@@ -223,8 +224,10 @@ def test_an_outage_may_use_the_reserve():
 def test_a_controller_finds_the_job_from_its_output_alone(meters):
     world = tiny([-1, 0], [{"bus": 1}], events=[event(0, "program", devices=[0], to=0.5, over_s=20)], duration_s=30)
     driver, jobs = Driver(world := fitted(world, **meters)), started(Jobs, commission(world).settings)
+    lags = started(LagOfVars, commission(world).settings)
     for tick in range(250):
-        jobs.step(driver.hold(kw=3 * np.sin(tick / 7), kvar=2))
+        lags.step(measured := driver.hold(kw=3 * np.sin(tick / 7), kvar=2))
+        jobs.step(measured, lags)
     assert jobs.kw[:] == pytest.approx([5], abs=2e-3)
 
 

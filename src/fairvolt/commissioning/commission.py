@@ -20,7 +20,6 @@ from fairvolt.commissioning.radio import survey_radio
 from fairvolt.commissioning.sections import commission_sections, guardians
 from fairvolt.commissioning.wires import study_care, study_swings
 from fairvolt.control.reading import HIGH
-from fairvolt.control.inverter_model import hurried_lag_s
 from fairvolt.control.settings import Fleet, blank_settings, padded
 from fairvolt.grid import hardware
 from fairvolt.grid.network import Network, build_network
@@ -39,8 +38,6 @@ def commission(scenario: Scenario) -> Fleet:
     settings["enrolled"], settings["mapped_as"] = scenario.enrolled_at_start, devices.id
     settings["lag_s"], settings["poll_s"] = hardware.lag_s(scenario), hardware.poll_s(scenario)
     settings["dead_s"] = hardware.dead_s(scenario)
-    np.maximum.at(lag_s := np.zeros(len(scenario.zones)), devices.zone, hurried_lag_s(settings) * (devices.kva > 0))
-    settings["zone_lag_s"] = lag_s[devices.zone]
     settings["step_pu"], settings["noise_pu"] = scenario.inverters.step_pu, scenario.inverters.noise_pu
     settings["band_pu"], settings["soc_target"] = scenario.band_pu, devices.soc_target
     for name in ("soc_reserve", "vars_only", "vars_first"):

@@ -24,7 +24,7 @@ from fairvolt.control.few import NONE, lane_if, next_of
 from fairvolt.control.view import LaneView
 from fairvolt.signals import ON_STANDBY_SINCE_START, Why
 from fairvolt.table import LaneReach
-from fairvolt.units import BATTERY, KVAR_SHARE, Array
+from fairvolt.units import BATTERY, KVAR_SHARE, TICK_S, Array
 
 _SOON_ALONE_S = 1.8
 _TAIL_MARGIN = 2.5  # for a lag that is longer than recorded, or a job that moves against the tail
@@ -92,7 +92,8 @@ def command(
             devices[tile, i].kvar = memories[tile, i].gain.made_up(devices[tile, i].kvar)
         if traits.hurries:
             for i in lanes:
-                memories[tile, i].hurry.take_lag(memories[tile, i].lag_of_vars.lag_s)
+                if memories[tile, i].lag_of_vars.is_news:
+                    _take_lag(memories[tile, i])
             for i in lanes:
                 device, memory = devices[tile, i], memories[tile, i]
                 may_reverse = memory.silent_s < _SOON_ALONE_S
@@ -133,6 +134,15 @@ def _watch(device: Device, memory: Memory, wanted: Wanted, fresh: Array) -> None
     memory.gain.watch(device.seen)
     memory.obedience.step(device.seen, fresh[device.row])
     memory.curtailment.watch(device.seen)
+
+
+@compiled
+def _take_lag(memory: Memory) -> None:
+    lag_s = memory.lag_of_vars.lag_s
+    if memory.hurry.is_slow and lag_s > TICK_S:
+        memory.hurry.take_lag(lag_s)
+        memory.gain.take_lag(lag_s)
+    memory.lag_of_vars.is_news = False
 
 
 @inlined

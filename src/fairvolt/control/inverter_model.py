@@ -1,8 +1,9 @@
 """What a controller expects of its inverter: how soon it follows, and that it follows at all."""
 
+from typing import Any
+
 import numpy as np
 
-from fairvolt.knob import K
 from fairvolt.compiled import F32, Flag, clip, compiled, fmax, fmin, inlined, maximum, where
 from fairvolt.control import guards
 from fairvolt.control.measured import Measured, Pair
@@ -31,7 +32,7 @@ def _least_sun_kw(settings: Array) -> Array:
     return np.where(settings["kind"] == BATTERY, -1, _LOW_SUN * settings["kva"])
 
 
-def hurried_lag_s(settings: Array) -> Array:
+def _hurried_lag_s(settings: Array) -> Array:
     return np.minimum(settings["lag_s"], np.maximum(guards.QUICK_LAG_S, _POLLS_TO_FOLLOW * settings["poll_s"]))
 
 
@@ -41,12 +42,7 @@ def is_slow(settings: Array) -> Array:
 
 def response_s(settings: Array) -> Array:
     """The mean time from a hurried command to its effect."""
-    return np.maximum(settings["poll_s"], TICK_S) / 2 + settings["dead_s"] + hurried_lag_s(settings)
-
-
-def rounding_s(settings: Array) -> Array:
-    """The further lag with which its output would round a corner as the slowest of its zone does."""
-    return np.sqrt(np.maximum((K("ROUND", 1) * settings["zone_lag_s"] * (settings["zone_lag_s"] > K("RMIN", 0))) ** 2 - hurried_lag_s(settings) ** 2, 0))
+    return np.maximum(settings["poll_s"], TICK_S) / 2 + settings["dead_s"] + _hurried_lag_s(settings)
 
 
 class Hurry(LaneState):
@@ -56,6 +52,7 @@ class Hurry(LaneState):
     quicker than recorded is held back likewise, so that it keeps pace with its zone.
     """
 
+    is_slow: Flag
     _lag_s: F32
     _quick_s: F32
     _ramp_kw_s: F32
@@ -63,13 +60,13 @@ class Hurry(LaneState):
     _expected: Pair  # kW and kvar
 
     def start(self, settings: Array) -> None:
-        self._lag_s, self._quick_s, self._ramp_kw_s = settings["lag_s"], hurried_lag_s(settings), settings["ramp_kw_s"]
+        self.is_slow = is_slow(settings)
+        self._lag_s, self._quick_s, self._ramp_kw_s = settings["lag_s"], _hurried_lag_s(settings), settings["ramp_kw_s"]
         self._decay, self._expected = np.exp(-np.float32(TICK_S) / np.maximum(settings["lag_s"], 1e-9)), np.nan
 
     @inlined
     def take_lag(self, lag_s: float) -> None:
-        if lag_s != self._lag_s and lag_s > TICK_S:
-            self._lag_s, self._decay = lag_s, np.exp(-TICK_S / lag_s)
+        self._lag_s, self._decay = lag_s, np.exp(-TICK_S / lag_s)
 
     @inlined
     def step(self, kw: float, kvar: float, seen: Measured, may_reverse: bool) -> tuple[float, float]:
@@ -85,6 +82,12 @@ class Hurry(LaneState):
         return where(hurries, command * (may_reverse | (command * wanted > 0)), wanted)
 
 
+@inlined
+def _forgotten_share(lag_s: Any, delay_s: Any) -> Any:
+    """The share of its recent commands that `Gain` forgets in a tick."""
+    return TICK_S / (1.5 * lag_s + delay_s + 2 * TICK_S)
+
+
 class Gain(LaneState):
     """Learns what multiple of the vars asked an inverter gives, so that it can be asked for as much more or less.
 
@@ -96,6 +99,7 @@ class Gain(LaneState):
     _least_sun_kw: F32
     _full_kvar: F32
     _fade: F32
+    _delay_s: F32
     _patience_s: F32
     _least_kvar: F32
     _greatest_kvar: F32
@@ -111,9 +115,13 @@ class Gain(LaneState):
         self._slack_kvar = max(_GAIN_SLACK * KVAR_SHARE, meter_share) * settings["kva"]
         self._most_kvar, self._least_sun_kw = settings["most_kvar"], _least_sun_kw(settings)
         self._full_kvar, self._gain = KVAR_SHARE * settings["kva"], 1
-        self._fade = TICK_S / (1.5 * settings["lag_s"] + delay_s(settings) + 2 * TICK_S)
+        self._fade, self._delay_s = _forgotten_share(settings["lag_s"], delay_s(settings)), delay_s(settings)
         # On a slow poll a command waits for one, and its reading for another.
         self._patience_s = np.maximum(2 + delay_s(settings), 3 * delay_s(settings) - 1)
+
+    @inlined
+    def take_lag(self, lag_s: float) -> None:
+        self._fade = _forgotten_share(lag_s, self._delay_s)
 
     @inlined
     def watch(self, seen: Measured) -> None:

@@ -12,6 +12,7 @@ from fairvolt.units import Array
 
 class LagOfVars(LaneState):
     lag_s: F32  # the recorded one, unless it has seen another
+    is_news: Flag
     _learning: Flag
     _exact: ExactLag
     _tick: U32
@@ -39,4 +40,4 @@ class LagOfVars(LaneState):
         seen_s = self._exact.lag_s
         self._tick, self._learning = tick, np.isnan(seen_s)
         if seen_s > 0 and abs(seen_s - self.lag_s) > 2 * SAME_LAG * seen_s:
-            self.lag_s = seen_s
+            self.lag_s, self.is_news = seen_s, True

@@ -41,7 +41,6 @@ SETTINGS = np.dtype(
         ("lag_s", "<f4"),
         ("dead_s", "<f4"),
         ("poll_s", "<f4"),
-        ("zone_lag_s", "<f4"),  # the longest lag of its zone that hurried commands leave
         ("step_pu", "<f4"),
         ("noise_pu", "<f4"),
         ("band_pu", "<f4", 2),

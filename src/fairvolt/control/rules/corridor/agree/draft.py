@@ -6,7 +6,6 @@ Each claim must see those before it, so this is the one thing that two stages ch
 import numpy as np
 
 from fairvolt.compiled import F32, clip, compiled, inlined, maximum, minimum, where
-from fairvolt.control.inverter_model import rounding_s
 from fairvolt.control.rows import LaneState
 from fairvolt.control.rule import Lanes
 from fairvolt.control.rules.corridor.agree.caps import Caps
@@ -16,7 +15,6 @@ from fairvolt.control.rules.corridor.regulators.terms import Terms
 from fairvolt.units import TICK_S
 
 _ROUNDING = 2 * SPARE_RATIO  # by which a claim may pass the pace
-_CAUGHT_UP = 1e-4
 
 
 class Draft(LaneState):
@@ -25,10 +23,6 @@ class Draft(LaneState):
     timetable: Timetable
     _ratio_per_s: F32
     _deferred: F32
-    # A quick make among slow ones reads the plan early and trails it, so that all outputs round its corners alike.
-    _trailing: F32
-    _trailing_decay: F32
-    _planned: F32
     _ratio_now: F32
 
     def start(self, lanes: Lanes, terms: Terms, period_s: float) -> None:
@@ -36,7 +30,6 @@ class Draft(LaneState):
         self.caps.start()
         self.timetable.start(lanes, terms, period_s)
         self._ratio_per_s = terms.ratio_per_s[:]
-        self._trailing_decay = 1 - TICK_S / (rounding_s(lanes.settings) + TICK_S)
 
     @inlined
     def ratio_now(self) -> float:
@@ -47,10 +40,7 @@ class Draft(LaneState):
         """Lets the ratios follow whatever has changed."""
         self.plan.settle()
         if self.plan.revised:
-            planned = self._planned_now()
-            unplanned = abs(planned - self._planned)
-            self._trailing -= clip(self._trailing, -unplanned, unplanned)
-            self._read(planned)
+            self._read(self._planned_now())
 
     @inlined
     def keep_pace(self) -> float:
@@ -63,15 +53,12 @@ class Draft(LaneState):
         excess_per_s = rise / self.timetable.period_s - self._ratio_per_s
         deferred = clip(self._deferred + excess_per_s * TICK_S, 0, abs(planned))
         self._deferred = where(self._ratio_per_s < np.inf, deferred, self._deferred)
-        trailing = (self._trailing + planned - self._planned) * self._trailing_decay
-        self._trailing = trailing * (abs(trailing) > _CAUGHT_UP)
         self._read(planned)
         return self._ratio_now
 
     @inlined
     def _read(self, planned: float) -> None:
-        self._planned, ratio = planned, planned - self._trailing
-        self._ratio_now = ratio - clip(ratio, -self._deferred, self._deferred)
+        self._ratio_now = planned - clip(planned, -self._deferred, self._deferred)
         self.plan.note_read()
 
     @inlined

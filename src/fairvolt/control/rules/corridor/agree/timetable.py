@@ -3,7 +3,7 @@
 import numpy as np
 
 from fairvolt.compiled import F32, F64, I64, Flag, compiled, inlined, integer, maximum, minimum, where
-from fairvolt.control.inverter_model import response_s, rounding_s
+from fairvolt.control.inverter_model import response_s
 from fairvolt.control.rows import LaneState
 from fairvolt.control.rule import Lanes
 from fairvolt.control.rules.corridor.plan import KNOTS, SLOW, Plan
@@ -54,7 +54,7 @@ class Timetable(LaneState):
         dense = (((lanes.neighbors != NOBODY).sum(axis=1) - _FEW_LINKS) / (_MANY_LINKS - _FEW_LINKS)).clip(0, 1)
         dense *= terms.floods_at_once[:]
         self._saved_s = _QUICKER_SHARE * by_chance * dense * (crossing_s - _WIDE_S).clip(0)
-        self.head_start = ((response_s(settings) + rounding_s(settings) - _QUICK_S) / self.period_s[:]).clip(0, 1)
+        self.head_start = ((response_s(settings) - _QUICK_S) / self.period_s[:]).clip(0, 1)
         self.rests = self.period_s[:] > _SHORTEST_PERIOD_S * 2  # a shorter slot has no time for it
         self._stagger, self._hearing_s = settings["zone"] * _GOLDEN % 1, np.inf
         if not ((crossing_s - self._saved_s[:]) / self.period_s[:] + self.head_start[:] > 0).all():  # or no knot fits

@@ -11,7 +11,6 @@ from fairvolt.control.rules.corridor.claim.capping import Capping
 from fairvolt.control.rules.corridor.claim.claims import Claims
 from fairvolt.control.rules.corridor.claim.conflict import Conflict
 from fairvolt.control.rules.corridor.claim.drift import Drift
-from fairvolt.control.rules.corridor.claim.nudge import may_nudge, nudge
 from fairvolt.control.rules.corridor.claim.planned import Planning
 from fairvolt.control.rules.corridor.claim.roll_call import RollCall, Unheard
 from fairvolt.control.rules.corridor.claim.spill import Spill
@@ -62,7 +61,7 @@ class Claim(LaneState):
     def __init__(self, lanes: Lanes, terms: Terms, options: Options) -> None:
         super().__init__(len(settings := lanes.settings))
         self.claimed.led_tick = NEVER
-        self._pressing.start(settings, terms, options.raise_gain)
+        self._pressing.start(options.raise_gain)
         self._foresight.start(settings)
         self._roll_call.start(lanes, terms)
         self._planning.start(settings, options)
@@ -116,8 +115,6 @@ class Claim(LaneState):
             lane, claims = self[tile, i], self._claims_at((tile, i), needs, draft)
             if lane._stirred or lane._spill.is_leased(claims):
                 lane._claim_present(claims, view[tile, i], news, links, unheard)
-            if may_nudge(claims):
-                nudge(claims)
             claim_anew(claims)
             if lane._drift.is_seen():
                 lane._drift.step(claims)
@@ -201,8 +198,7 @@ class Claim(LaneState):
         shaken = (claims.needs.sensed.since_shock_s < LAPSE_S) | (claims.needs.effort.vain_reflex > 0)
         self._stirred = strained | shaken | view.resuming | (view.silent_s > LAPSE_S)
         is_busy = self._stirred | self._spill.may_be_leased(claims) | claims.needs.own.able & claims.plan.is_voided()
-        is_busy |= may_nudge(claims) | self._drift.is_seen() | self._conflict.is_open(claims)
-        self._is_busy, self._surveyed = is_busy, False
+        self._is_busy, self._surveyed = is_busy | self._drift.is_seen() | self._conflict.is_open(claims), False
 
     @compiled
     def _claim_present(self, claims: Claims, view: LaneView, news: News, links: Links, unheard: Unheard) -> None:

@@ -2,17 +2,14 @@
 
 import numpy as np
 
-from fairvolt.knob import K
 from fairvolt.compiled import F32, compiled, inlined, integer, maximum, minimum, single, where
 from fairvolt.control.droop import PRESSED_PU
-from fairvolt.control.inverter_model import response_s
 from fairvolt.control.reading import BAND_PU, HIGH, LOW, direction_of
 from fairvolt.control.rows import LaneState
 from fairvolt.control.rules.corridor.claim.claims import Claims
 from fairvolt.control.rules.corridor.frame import News
 from fairvolt.control.rules.corridor.need.values import Needs
 from fairvolt.control.rules.corridor.plan import GUARD, KNOTS, LIMIT, NEVER, PLACE, RESET, Ticks
-from fairvolt.control.rules.corridor.regulators.terms import Terms
 from fairvolt.control.rules.corridor.regulators.values import Pushes, as_fine_as
 from fairvolt.control.rules.corridor.thresholds import LAPSE_S, QUICK_S, SPILLING
 from fairvolt.units import RATIO_LIMIT, TICKS_PER_S, Array
@@ -36,13 +33,9 @@ class Pressing(LaneState):
     """
 
     _raise_gain: F32
-    _more_excess: F32
     _places_at_shock: Ticks  # those marks as they were at its last shock
 
-    def start(self, settings: Array, terms: Terms, raise_gain: float) -> None:
-        try_s = (settings["hops"] * settings["hop_s"] + settings["poll_s"]) / 2 + response_s(settings)
-        has_one_try = (try_s > K("ANS", 4)) & (response_s(settings) > QUICK_S) & terms.anticipates[:]
-        self._more_excess = K("TRY", 0) * has_one_try
+    def start(self, raise_gain: float) -> None:
         self._raise_gain, self._places_at_shock = raise_gain, NEVER
 
     @inlined
@@ -64,9 +57,8 @@ class Pressing(LaneState):
         if side == HIGH:
             extra_pu = maximum(extra_pu, needs.drooped_pu(claims.timetable.crossing_s))
         guard, limit = needs.pushes(side, helped, gain, single(1), extra_pu)
-        further_pu = maximum(ahead_pu, self._more_excess * (strain_pu - BAND_PU))
-        if further_pu > 0:
-            guard = as_fine_as(side, maximum(guard, _guard_ahead(needs, side, further_pu)))
+        if ahead_pu > 0:
+            guard = as_fine_as(side, maximum(guard, _guard_ahead(needs, side)))
         pushes = needs.limits.sudden(Pushes(guard, limit), side, helped)
         # Needs that keep it out may be stale, or come from beyond a one-way cut. Those that are real come back.
         stale = pushes.limit + plan.most_needed(other, LIMIT, KNOTS) > 0 and not self._is_upheld(claims, side)
@@ -105,9 +97,9 @@ def is_pressed(claims: Claims, side: int) -> bool:
 
 
 @inlined
-def _guard_ahead(needs: Needs, side: int, further_pu: float) -> float:
+def _guard_ahead(needs: Needs, side: int) -> float:
     """For where its bus will be when the help comes. A forecast spills no sun, and makes no conflict."""
-    guard = needs.pushes(side, needs.helped(side), 1, single(1), further_pu).guard
+    guard = needs.pushes(side, needs.helped(side), 1, single(1), needs.own.ahead_pu[side]).guard
     return minimum(guard, RATIO_LIMIT if side == LOW else 1.0)
 
 

@@ -4,7 +4,6 @@ from math import inf
 
 import numpy as np
 
-from fairvolt.knob import K
 from fairvolt.compiled import F32, Flag, inlined, kernel, maximum, minimum, tiles, where, width
 from fairvolt.control.droop import PRESSED_PU
 from fairvolt.control.reading import BAND_PU, HIGH, LOW, BySide, Reading, direction_of
@@ -70,7 +69,6 @@ class Regulators(LaneState):
         self._limits.aim_pu = np.maximum(self._usual_aim_pu, 0)
         self._limits.ratio_per_s, self._limits.sudden_guard = terms.ratio_per_s, members.sudden_guard(settings)
         self._limits.has_leeway = settings["behind_regulator"] & settings["has_members"]
-        self._limits.most_gain = np.where(settings["regulated"] & ~settings["has_members"], K("GAIN", 1), np.where(settings["poll_s"] > 1.5, K("SGAIN", 9), 9))
         self._limits.spill_swings = self._limits.light = 1
         self._limits.may_wait, self._limits.least_pressed_pu, self._limits.since_waiting_s = True, PRESSED_PU, inf
 

@@ -2,7 +2,6 @@
 
 import numpy as np
 
-from fairvolt.knob import K
 from fairvolt.compiled import F32, F64, Flag, Lane
 from fairvolt.control.rules.corridor.thresholds import FREE_SPILL
 from fairvolt.units import Array
@@ -30,7 +29,6 @@ class Terms(Lane):
     floods_at_once: Flag  # or else its zone's radios keep their gaps: see `sending`
     recalls_sun: Flag  # it reckons its swing partly by the brightest sun of late
     left_to_push: Flag  # its zone waits for the taps, and leaves its bus to its droop
-    nudges_from_pu: F32  # of strain
     sag_guard_pu: F32  # more guard on the low side
     ratio_per_s: F32  # the fastest that a plan may rise
     free_spill: F64  # which it may ask for although the vars alone might do
@@ -48,7 +46,6 @@ class Terms(Lane):
         self.sets_caps = self.trades = self.claims_for_droop = self.judges_spill = self.floods_at_once = no_taps
         self.may_overshoot, self.helps_spent_side = ~behind, ~own_taps
         self.recalls_sun, self.left_to_push = regulated, has_members
-        self.nudges_from_pu = np.where(own_taps, K("NPU", 0.046), K("NALL", np.inf))
         self.sag_guard_pu = sag_pu * (behind & ~has_members)
         self.ratio_per_s = np.where(regulated & has_members, taps_ratio_per_s, np.inf)
         # Own taps may make it needless before it arrives, and beside a held bus no reserve is free.

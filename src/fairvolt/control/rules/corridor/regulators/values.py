@@ -49,7 +49,6 @@ class Limits(Lane):
     least_pressed_pu: F32  # up to this strain it must
     since_waiting_s: F32
     # For claims.
-    most_gain: F32
     counts_on_taps: Flag  # to take over within seconds
     ratio_per_s: F32  # the fastest that a plan may rise
     sudden_guard: BySide  # the most ratio that a claim on the present spends on a guard
@@ -69,7 +68,7 @@ class Limits(Lane):
     @inlined
     def gain(self, gain: float) -> float:
         """Member taps take half of a shortfall."""
-        return single(where(self.counts_on_taps, 0.5, minimum(gain, self.most_gain)))
+        return single(where(self.counts_on_taps, 0.5, gain))
 
     @inlined
     def planned(self, pushes: Pushes, side: int, before: float, period_s: float) -> Pushes:

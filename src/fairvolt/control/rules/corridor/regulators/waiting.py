@@ -4,7 +4,6 @@ from math import inf
 
 import numpy as np
 
-from fairvolt.knob import K
 from fairvolt.compiled import F32, Flag, inlined, minimum, where
 from fairvolt.control.droop import PRESSED_PU
 from fairvolt.control.inverter_model import response_s
@@ -19,7 +18,7 @@ _ALLOWED_S, _RECALL_S = 4.0, 60.0  # of the 10 s in a minute; the rest is for th
 
 def can_wait(settings: Array) -> Array:
     """Whether its zone's plan, and then its inverter, would answer a tap in time."""
-    return (settings["hops"] * settings["hop_s"] < K("NARROW", 3.3)) & (response_s(settings) < _QUICK_S)
+    return (settings["hops"] * settings["hop_s"] < _NARROW_S) & (response_s(settings) < _QUICK_S)
 
 
 class Waiting(LaneState):
@@ -35,7 +34,7 @@ class Waiting(LaneState):
 
     def start(self, settings: Array) -> None:
         self._can_wait, self.since_s = can_wait(settings), inf
-        self._allowed_s = np.maximum(K("ALLOW", 4) - 2 * response_s(settings), _ALLOWED_S / 2)
+        self._allowed_s = np.maximum(_ALLOWED_S - 2 * response_s(settings), _ALLOWED_S / 2)
 
     @inlined
     def step(self, strain_pu: float, since_shock_s: float, fair: bool) -> None:
