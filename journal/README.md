@@ -204,6 +204,7 @@ Each entry is as it was written, so its names and figures are those of its commi
 - [The audit saw no change across a break in the record](durability-across-a-break.md)
 - [The earlier of two boxes won the radio, and the later one exited](earlier-twin-won-the-radio.md)
 - [A trim freed a GEN24 from its cut](edges-for-a-trim.md)
+- [A cluster's end lost its changes](ended-cluster-lost-its-changes.md)
 - [`enroll --csv` dropped a new device's limits](enroll-drops-limits.md)
 - [An epoch was granted twice](epoch-used-before-it-was-saved.md)
 - [Two excuses had no end, and one was missing](excuses-without-end.md)
@@ -267,6 +268,7 @@ Each entry is as it was written, so its names and figures are those of its commi
 - [An installed device got the id of another](join-id-collides.md)
 - [The two judges differ on a drained zone](judges-differ-on-a-drained-zone.md)
 - [The seconds after a jump, and during a slide](jumps-and-slides.md)
+- [A change of keys stalled a handover](keys-in-a-handover.md)
 - [A command that was killed showed no id](killed-command-shows-no-id.md)
 - [Kvar gain has no capacity](kvar-gain-has-no-capacity.md)
 - [An inverter with a gain over 1 passed its rating](kvar-gain-over-one.md)
@@ -285,6 +287,7 @@ Each entry is as it was written, so its names and figures are those of its commi
 - [Lost pages of ids came back too slowly](lost-pages.md)
 - [`make test` failed in a fresh clone](make-test-without-extras.md)
 - [Buses left out of band beside member regulators](members-leave-a-bus-out.md)
+- [Hosts grew with every change](memory-under-changes.md)
 - [A meter's offset passed for a gain](meter-offset-teaches-a-gain.md)
 - [A corrected `meter_var_sign` left the vars reversed](meter-sign-corrected-late.md)
 - [Inputs that were read without a word, and wrongly](misread-inputs.md)

@@ -39,3 +39,18 @@ two `handover` commands at once, and a host or the grid process frozen and then 
 `--homes 6 --kills 1 --seed 3` failed, with a gap of 11.0 s at a plain restart. The gap goes by `status`, which says `recovering` until a box has its copies of its neighbors' records.
 Under the drill's stream of changes that took 1 to 8 s, though a box already acts meanwhile. A second run of that seed also watched the inverters: its longest gap was 8.6 s,
 and no inverter was without a command for over 2.6 s. The drill's measure is unchanged, so it can fail again. Why one neighbor's briefing takes so long is not known; its radio budget is a guess.
+
+## A stricter drill
+
+The guess was right. A change of a cut also changes the engagement, so it travels whole, and keeps the radio's budget empty; the briefing's copy waited behind it. The first copy may now overdraw the budget.
+In virtual time, the slowest of 24 restarts under such changes fell from 8.0 to 3.1 s. A new box still waits 5 s for neighbors that have not restarted since it came.
+
+Three things had made the drill of hosts weak:
+
+- Its sun went in after 9 s. It now stays for 21 s: in virtual time, 600 devices then have a spell of 22.3 s under `none`, 19.0 s under `ieee1547` and 2.7 s under `corridor`.
+- A hole or a new record could split a spell. It now solves every bus at every tick of all records, and counts a missing tick as out of band everywhere.
+- It killed only in handovers. It now kills during every command but `engage`, and kills the command too.
+
+At 11,400 devices it then failed, with 10.9 s: the sun came out, the grid process was restarted, and the handover began 2 s later. Each start of a grid process sets its inverters to neutral, which there meant 1.108 pu for a moment.
+A handover now waits until each grid process has run for 5 s. [The manual](../docs/changing.md#measured) has the figures. Four of its five with kills were made before that wait;
+the longest spell among them spanned five starts of the grid process in 11 s of its time. Keeping the inverters' outputs through a start was not built: after an old disk, they could lie outside an acknowledged cut.
