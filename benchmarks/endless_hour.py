@@ -52,7 +52,7 @@ def main() -> int:
     parser.add_argument("out", type=Path, help="a new folder")
     parser.add_argument("--minutes", type=float, default=68, help="the dashboard begins afresh after 60")
     parser.add_argument("--scenario", default="cloud")
-    parser.add_argument("--record-gb", default="1.8", help="near the least, so that it fills in a quarter of an hour")
+    parser.add_argument("--record-gb", default="1.8", help="near the least, so that it fills in half an hour")
     args = parser.parse_args()
     scenario, record = load_scenario(args.scenario), args.out / "record"
     clouds = [
