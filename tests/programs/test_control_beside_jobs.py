@@ -264,8 +264,11 @@ def test_the_campaigns_trait_adds_programs_and_nothing_else(tmp_path, family, se
     assert all(each["kept"] for each in simulate(case.scenario, tmp_path, jobs=1)["promises"].values())
 
 
-@pytest.mark.parametrize(("short_kw", "counts"), [(1e-5, True), (0.05, False)])
-def test_a_command_is_at_a_limit_beside_a_steady_job_only_within_rounding(short_kw, counts):
+@pytest.mark.parametrize(
+    ("job_was_kw", "short_kw", "counts"),
+    [(0, 1e-5, True), (0, 0.05, False), (0.2, 0.2, True), (0.2, 0.25, False), (-0.2, 1e-5, True), (-0.2, 0.05, False)],
+)
+def test_a_command_is_at_its_limit_only_if_a_job_of_late_left_it_no_more(job_was_kw, short_kw, counts):
     world = evening()
     earlier, now = (run(replace(world, duration_s=0.5, events=()), "none") for _ in range(2))
     limit_kw = Outputs(Plant(world), now, earlier).table.corners.inject_limit_kw
@@ -274,4 +277,7 @@ def test_a_command_is_at_a_limit_beside_a_steady_job_only_within_rounding(short_
     now.cmd_kw[:], now.cmd_kvar[:] = limit_kw - short_kw, full_kvar
     now.p_kw[:], now.q_kvar[:] = now.job_kw + rising * limit_kw, rising * full_kvar
     has_room = world.has_job & (world.devices.soc > world.devices.soc_reserve + 0.05) & (limit_kw[0] > 0.5)
-    assert has_room.any() and (Outputs(big, now, earlier).arriving.at_limit(1)[:, has_room] == counts).all()
+    has_room &= now.job_kw[0] >= 0  # one that takes leaves the same limit whatever its size
+    known_kw = np.sort([now.job_kw[-1:], now.job_kw[-1:] + np.float32(job_was_kw) * world.has_job], axis=0)
+    arriving = Outputs(big, now, earlier, known_job_kw=known_kw).arriving
+    assert has_room.any() and (arriving.at_limit(1)[:, has_room] == counts).all()

@@ -9,7 +9,7 @@ from fairvolt.array_types import FloatTable
 from fairvolt.audit.columns import Reals, reals
 from fairvolt.audit.plant import Ratings, Vars
 from fairvolt.audit.ratio_table import TINY, TOLERANCE, VAR_SHARE, Corners
-from fairvolt.compiled import Floats, clip, inlined, kernel, maximum, minimum, single, where
+from fairvolt.compiled import clip, inlined, kernel, maximum, minimum, single, where
 from fairvolt.grid import hardware
 from fairvolt.grid.block import Block
 from fairvolt.units import RATIO_LIMIT, Array
@@ -159,7 +159,6 @@ def allow_for_commands_at_limit(
     shown: Shown,
     table: Corners,
     known_sun_kw: Reals,
-    job_moved_kw: Floats,
     added_kw: Reals,
     earlier_kw: Reals,
     earlier_kvar: Reals,
@@ -176,8 +175,7 @@ def allow_for_commands_at_limit(
             cmd_kw, known_kw = shown.cmd_kw[at, d], known_sun_kw[at, d]
             # A command that curtails all of the sun that it answered cannot know that there is more now.
             surprised = (shown.sun_kw[at, d] > known_kw) & (cmd_kw <= (TOLERANCE - 1) * known_kw)
-            # A limit beside a job is known only as well as the job is.
-            doubt_kw = where(shown.ratings.has_job[d], job_moved_kw[d] + shown.rounding(d), 0)
+            doubt_kw = where(shown.ratings.has_job[d], shown.rounding(d), 0)  # a job is known only by subtraction
             falls = (cmd_kw - doubt_kw <= table.kw(at, d, single(TOLERANCE - 2))) & (added_kw[at, d] < last_kw[d])
             rises = (cmd_kw + doubt_kw >= table.kw(at, d, single(2 - TOLERANCE))) & (added_kw[at, d] > last_kw[d])
             kw.open(at, d, falls | surprised, rises)
