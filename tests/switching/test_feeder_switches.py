@@ -23,6 +23,12 @@ new load.plant bus1=low conn=delta kv=0.48 kw=90
 new capacitor.bank bus1=w4 kv=12.47 kvar=150
 new capcontrol.bank capacitor=bank element=line.w4 terminal=2 type=voltage ptratio=60 onsetting=100 offsetting=110
 """
+SERVICE = """
+new transformer.x phases=1 windings=3 buses=[w4.1 x.1.0 x.0.2] kvs=[7.2 0.277 0.277] kvas=[50 50 50]
+new load.home phases=2 bus1=h.1.2 kv=0.48 kw=5
+new line.shed phases=1 bus1=h.2 bus2=shed.2 switch=yes
+new load.shed phases=1 bus1=shed.2 kv=0.277 kw=1
+"""
 
 
 @pytest.mark.parametrize(
@@ -65,6 +71,8 @@ def test_a_tie_on_a_dummy_bus_is_pointed_out():
         ("tye=w4", "has no line 'tye'"),
         ("tie=w44", "has no bus 'w44'"),
         ("tie=w4.1.2.5", "has no phase 5"),
+        ("tie=w4.2", "needs 3 different phases"),
+        ("tie=w4.1.2.0", "needs 3 different phases"),
         ("tie=w4_open", "already ends on"),
         ("s1=e1", "ends on no dummy bus"),
         ("tie=w4 tie=w3", "given twice"),
@@ -87,6 +95,30 @@ def test_loops_and_single_phasing_are_refused():
         tied(closes(1, "tie"))
     with pytest.raises(InputError, match="dead while another phase of its bus is live"):
         tied(*TRANSFER, script="new line.tie phases=1 bus1=e2.1 bus2=w4.1 switch=yes enabled=no")
+
+
+def test_a_tie_may_feed_two_phases_from_one():
+    jumper, plain = (tied(*TRANSFER, script=DISABLED_TIE + end).line_switches for end in (" bus1=e2.2.2.3", ""))
+    np.testing.assert_allclose(jumper.r_ohm, plain.r_ohm)
+
+
+@pytest.mark.parametrize(
+    ("drop", "stays"),
+    [
+        ("new line.a phases=2 bus1=x.1.2 bus2=h.1.2 switch=yes", set()),
+        ("new line.a phases=1 bus1=x.1 bus2=h.1 switch=yes\nnew line.b like=a bus1=x.2 bus2=h.2 switch=yes", {*"ab"}),
+        ("new line.a phases=2 bus1=x bus2=h switch=yes\nnew line.b phases=1 bus1=x.1 bus2=h.1 enabled=no", {"b"}),
+    ],
+)
+def test_a_switch_on_one_leg_of_a_service_cannot_move(drop, stays):
+    done = imported(f"{SERVICE}{drop}")
+    assert {*done.scenario.circuit["line_switch_name"]} == {"breaker", "s1", "shed", "a"} - stays
+    assert all(any("one leg" in note and f"line.{name}" in note for note in done.notes) for name in stays)
+
+
+def test_controllers_are_told_of_a_switch_by_any_spelling():
+    (wires,) = commission(tied(*TRANSFER)).maps
+    assert wires.report("Line.Tie", True, 1) == wires.report("tie", True, 1) is not None
 
 
 def test_an_earlier_import_says_why_it_cannot_be_switched():

@@ -10,7 +10,7 @@ _STATES = {"open": "open", "close": "closed", "closed": "closed"}
 
 
 def configure(parser: argparse.ArgumentParser) -> None:
-    parser.add_argument("switch", type=str.strip, metavar="NAME", help="as in switches.csv")
+    parser.add_argument("switch", type=str.strip, metavar="NAME", help="as in switches.csv or import-notes.txt")
     parser.add_argument("state", type=str.lower, choices=_STATES, help="what it has done; this does not move it")
     parser.add_argument("--device", metavar="NAME", help="tell only this controller (default: all that it concerns)")
     add_common_options(parser, changes=False)

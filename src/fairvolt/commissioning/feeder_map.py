@@ -11,9 +11,11 @@ import numpy as np
 
 from fairvolt.commissioning.area_map import OF_THE_DEVICE, OF_THE_PLACE, AreaMap, Study
 from fairvolt.commissioning.wires import study_swings
+from fairvolt.control.facts.fact import Fact
 from fairvolt.control.settings import Fleet, blank_settings
 from fairvolt.grid.balanced import BalancedNetwork
 from fairvolt.grid.live_tree import LiveWires
+from fairvolt.scenario.model import plain_line_name
 from fairvolt.scenario.tree import tops
 from fairvolt.units import Array
 
@@ -33,6 +35,9 @@ class FeederMap(AreaMap):
 
     of_the_place = (*OF_THE_PLACE, *_OF_THE_HOLDER, "others_spill_share", "behind_regulator", "vars_backfire")
     of_the_device = (*OF_THE_DEVICE, *_OF_THE_NEXT_PHASE)
+
+    def report(self, switch: str, closed: bool, version: int) -> Fact | None:
+        return super().report(plain_line_name(switch), closed, version)
 
     def zone_fed_from(self, bus: int) -> Array:
         return self.tie_zone[self.tie_ends.searchsorted(bus)]

@@ -36,7 +36,8 @@ def read_line_switches(feeder: Feeder, wires: Wires, rows: Rows, tree: Tree) -> 
                 found[line.name] = _switch(feeder, wires, rows, node_of, line, enabled)
     switches = list(filter(None, found.values()))
     feeder.note(
-        "Switches that cannot be moved, since they are open on some phases only, or an end is dead or of another kV",
+        "Switches that cannot be moved, since they are open on some phases only, lie on one leg of a service, "
+        "or an end is dead or of another kV",
         [name for name, switch in found.items() if not switch],
     )
     if switches:
@@ -77,7 +78,12 @@ def _switch(
     pairs = [(a, b) for a, b in nodes.T.tolist() if a in rows.of_node and b in rows.of_node]
     if not pairs or any(abs(wires.base_v[a] / wires.base_v[b] - 1) > _SAME_LEVEL for a, b in pairs):
         return None
-    if not (is_closed := states.pop()) and pairs[0][0] in rows.other_leg:  # in the tree, one leg hangs on the other
+    # In the tree one leg hangs on the other, so both are fed or neither. A closed switch may lead off one of them.
+    is_closed = states.pop()
+    on_one_leg = [any(rows.other_leg.get(node, node) not in end for node in end) for end in nodes.tolist()]
+    if all(on_one_leg) if is_closed else any(on_one_leg):
+        return None
+    if not is_closed and pairs[0][0] in rows.other_leg:
         pairs = pairs[:1]
     return _Switch(line.name, nodes, np.array([[rows.of_node[node] for node in pair] for pair in pairs]), is_closed)
 

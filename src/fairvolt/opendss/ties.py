@@ -33,11 +33,18 @@ def end_ties(engine: Engine, ties: Sequence[str]) -> None:
             raise InputError(f"--tie: {name!r} ends on no dummy bus: {ends[0][0]} and {ends[1][0]} have other elements")
         if bus in (ends[0][0], ends[1][0]):
             raise InputError(f"--tie: {name!r} already ends on {bus!r}; name the bus that its dummy stands for")
-        phases = phases or ends[loose[-1]][1:]
-        phases.extend(map(str, range(len(phases) + 1, count + 1)))
+        shipped = _filled(ends[loose[-1]][1:], count)
+        phases = _filled(phases or shipped, count)
         if lacking := [phase for phase in phases if f"{bus}.{phase}" not in nodes and phase != "0"]:
             raise InputError(f"--tie: bus {bus!r} has no phase {lacking[0]}, which {name!r} needs")
+        if len({*phases} - {"0"}) < (needed := len({*shipped} - {"0"})):
+            raise InputError(f"--tie: {name!r} needs {needed} different phases; name them all, or only the bus")
         engine.command(f"edit {engine.in_command(line)} bus{loose[-1] + 1}={quoted('.'.join([bus, *phases]))}")
         engine.command(f"disable {engine.in_command(line)}")
         ended.append(line)
     engine.command("makebuslist")
+
+
+def _filled(phases: list[str], count: int) -> list[str]:
+    """As OpenDSS numbers those that are left out."""
+    return [*phases, *map(str, range(len(phases) + 1, count + 1))]

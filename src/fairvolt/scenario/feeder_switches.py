@@ -6,7 +6,7 @@ import numpy as np
 
 from fairvolt.scenario.imported import bus_of_row
 from fairvolt.scenario.line_switches import with_spare_zones
-from fairvolt.scenario.model import SWITCHGEAR_KINDS, Event, LineSwitches, Scenario
+from fairvolt.scenario.model import SWITCHGEAR_KINDS, Event, LineSwitches, Scenario, plain_line_name
 
 
 def with_operated_switches(scenario: Scenario) -> Scenario:
@@ -17,10 +17,9 @@ def with_operated_switches(scenario: Scenario) -> Scenario:
 
 
 def _with_plain_name(event: Event) -> Event:
-    """To OpenDSS, `Line.Sw7` is `sw7`."""
     if event.kind not in SWITCHGEAR_KINDS:
         return event
-    return replace(event, fields={**event.fields, "switch": event.fields["switch"].lower().removeprefix("line.")})
+    return replace(event, fields={**event.fields, "switch": plain_line_name(event.fields["switch"])})
 
 
 def with_feeder_switches(scenario: Scenario) -> Scenario:
@@ -29,8 +28,8 @@ def with_feeder_switches(scenario: Scenario) -> Scenario:
         return scenario
     switch, rows = circuit["line_switch_poles"][:, 0], circuit["line_switch_poles"][:, 1:].T
     a, b = bus_of_row(buses, circuit)[rows]
-    near, far = (circuit["line_switch_nodes"][switch] == circuit["row_nodes"][rows, :1]).argmax(axis=2)
-    ohm = -1000 * buses.kv[a] ** 2 / circuit["line_switch_y"][switch, near, far]
+    near, far = circuit["line_switch_nodes"][switch] == circuit["row_nodes"][rows, :1]  # a node may have several poles
+    ohm = -1000 * buses.kv[a] ** 2 / np.einsum("sn,snf,sf->s", near, circuit["line_switch_y"][switch], far)
     name, closed = circuit["line_switch_name"].astype(object)[switch], circuit["line_switch_closed"][switch]
     switches = LineSwitches(name, a, b, closed, *np.where(closed, 0, [ohm.real, ohm.imag]))
     return with_spare_zones(replace(scenario, line_switches=switches))

@@ -278,3 +278,8 @@ def enrolled_later(events: Iterable[Event], devices: int) -> Array:
         if event.kind == "enroll":
             named[event.devices] = True
     return named
+
+
+def plain_line_name(name: str) -> str:
+    """To OpenDSS, `Line.Sw7` is `sw7`."""
+    return name.lower().removeprefix("line.")
