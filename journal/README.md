@@ -338,6 +338,8 @@ Each entry is as it was written, so its names and figures are those of its commi
 - [A valid raise was refused at a start](raise-refused-at-start.md)
 - [A restarted roof's first command passed its ramp](ramp-after-restart.md)
 - [A restarted battery took its own command for its job](job-mistaken-after-a-restart.md)
+- [A battery could hold back unseen after its job had moved](limit-beside-a-moved-job.md)
+- [Ties on the wrong conductors](ties-on-the-wrong-conductors.md)
 - [Two wrong reports of a controller](ratio-total-wrong-after-retire.md)
 - [One read error kept a host or grid process down for good](read-error-taken-for-bad-input.md)
 - [A reading past a cut counted as inside it](reading-past-a-cut.md)
