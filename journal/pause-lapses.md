@@ -8,9 +8,29 @@ Found by reading `control/orders`, and then aiming at it.
 | A host came back on an old or empty disk, cut off from the others. After 25 s all 15 of its controllers commanded through the pause | "Nothing against it for 25 s" began with any frame, even one from the same disk | Only agreement from another host begins it, or from a controller that has had such |
 | A device that was installed in a switched section, or beside a controller in doubt, knew of no pause | It was lent the nearest one's facts while still in its commissioned zone, and never its doubt | It gets both at its first measurement |
 | A battery that lost its disk spent its reserve for as long as it heard nobody | Nothing outside the disk showed a reserve | Under a reserve its standby curve responds a tick later. A controller that finds that mark, and no reserve, does not discharge until it is borne out. That costs a write of the curve at each end of a reserve |
+| A grid process and a host went back to one old disk. That host's controllers commanded through the pause for up to 7 s. The drill `season-under-orders` found it | The simulated inverters got their old curves back, so the sign of the pause was gone | A grid process whose data is over a second behind forgets its curves, as on an empty disk |
 
 **Wrong guess.** At first any neighbor's frame of the new zone bore a moved controller out. Radios on the old side relay those frames, and are just as new to that zone: 51 of the 53 still commanded.
 
 **Not built.** Keeping the charge after every start needs no mark, but would take the batteries from any zone that restarts in silence.
 
-**Test.** `tests/orders/test_missed_orders.py`.
+**Still open.** With real meters a controller sends nothing for some seconds after a start, so it leaves no sign of an order that comes just then.
+
+**Tests.** `tests/orders/test_missed_orders.py` and `tests/cluster/test_standby.py`.
+
+## Catching up
+
+After a host's disk was lost, one of its 1,911 controllers still lacked an order 110 s later. On `fsk150` a question is heard 8 times in 10 from under 200 m, and 5 in 10 from over 1 km,
+and its answer no better. The rest between questions doubled with each failure, up to 80 s. A radio that differs from all that it hears now asks 30 times, a second apart, before it backs off.
+Where many lack a fact they agree with each other, so they back off as before.
+
+`noon:2280` on six hosts, with five reserves for each zone and one host wiped; seconds until a controller has all five, over 1,520 controllers in four seeds of an idle and of a busy zone:
+
+| rest of a lone asker | `fsk150`: 99% | slowest | no channel: slowest |
+|---|---|---|---|
+| doubling, seeds 1 to 4 | 12.4, 18.2 | 121.7, 42.5 | 22.7, 25.1 |
+| 2.5 s | 11.3, 14.5 | 27.5, 38.0 | 13.4, 17.6 |
+| 1.2 s | 9.2, 9.5 | 21.8, 17.3 | 11.0, 13.1 |
+| **1 s**, fresh seeds 11 to 14 | 9.6, 8.9 | 21.5, 20.6 | 10.7, 11.0 |
+
+In the first three, the transmissions of the 40 s after the wipe differ by under 0.1%.

@@ -1,5 +1,6 @@
 """Standby curves on real processes."""
 
+import shutil
 from dataclasses import replace
 
 from real_cluster import PATIENCE_S, fairvolt, logged, started, until
@@ -35,3 +36,29 @@ def test_curves_hold_the_band_after_a_power_cut_from_which_no_host_returns(tmp_p
     record = Record(out)
     first, *_, last = (block for block in record.blocks(record.regions()[0]) if block.first_tick >= resumed_tick)
     assert not last.running.any() and last.v_pu.max() < 1.05 < first.v_pu.max()
+
+
+def test_old_data_of_a_grid_process_gives_no_paused_inverter_its_curve_back(tmp_path):
+    write_scenario(replace(load_scenario("noon:12"), events=(), duration_s=600), tmp_path / "scenario")
+    cluster, log, data, old = (tmp_path / name for name in ("cluster", "grid.log", "data", "old"))
+    assert fairvolt("prepare", tmp_path / "scenario", "--out", cluster, "--hosts", 1).returncode == 0
+
+    def saved_in(folder, test):
+        return until(lambda: (saved := nameplates.load(folder / nameplates.FILE_NAME)) and test(saved) and saved)
+
+    with started() as start:
+        start(tmp_path / "hosts.log", "host", cluster, "--index", 0)
+        grid = start(log, "grid", cluster, "--out", tmp_path / "first", "--data", data, "--wait-s", 600)
+        saved_in(data, lambda saved: saved.memory["0.terminals.curve"].all())
+        shutil.copytree(data, old, ignore=shutil.ignore_patterns(".*"))
+        old_tick = nameplates.load(old / nameplates.FILE_NAME).tick
+        assert fairvolt("pause", "--zone", "F01", "--cluster", cluster, "--timeout", PATIENCE_S).returncode == 0
+        last_tick = saved_in(data, lambda saved: saved.tick > old_tick + 40).tick
+        grid.terminate()
+        grid.wait(PATIENCE_S)
+        grid = start(log, "grid", cluster, "--out", tmp_path / "second", "--data", old, "--wait-s", 600)
+        saved_in(old, lambda saved: saved.tick > last_tick)
+        grid.terminate()
+        grid.wait(PATIENCE_S)
+    record = Record(tmp_path / "second")
+    assert not next(record.blocks(record.regions()[0])).curve.any()

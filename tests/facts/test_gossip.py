@@ -142,6 +142,18 @@ def test_what_is_not_admitted_is_not_taken_and_is_asked_for_ever_more_seldom():
     assert mesh.holders(NEWS) == [0]
 
 
+def test_the_only_one_that_lacks_a_fact_goes_on_asking_promptly_though_its_first_answers_are_lost():
+    mesh = Mesh(100, shrunk=0.05, channel="fsk150")
+    mesh.facts.give(list(range(100)), NEWS)
+    mesh.run(5)
+    mesh.facts.admits = lambda fact: False
+    mesh.crash([7], 1, "lost")
+    mesh.run(25)
+    mesh.facts.admits = lambda fact: True
+    mesh.run(6)
+    assert len(mesh.holders(NEWS)) == 100
+
+
 def test_loss_does_not_raise_the_traffic():
     letters = []
     for loss in (0.0, 0.2, 0.5, 0.8):

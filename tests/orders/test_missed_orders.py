@@ -1,5 +1,6 @@
 """Controllers that cannot know all of their zone's orders yet: after a lost disk, a switching or their installation."""
 
+from dataclasses import replace
 from types import SimpleNamespace
 
 import numpy as np
@@ -87,6 +88,15 @@ def test_the_higher_of_two_reserves_holds_through_an_old_disk_while_it_hears_nob
     orders = order(2, "reserve", soc=0.25), order(15, "reserve", soc=1.0)
     run = Ordered(sunny(50, *EVENING, *orders, DEAF, SAG, crash(36, FAR, 1, "old")))
     assert_mended(not (most_kw := run.column("cmd_kw", 25, 50).max()), most_kw)
+
+
+@still_broken("it had not yet commanded since its last start, so its inverter shows no mark")
+def test_a_reserve_that_came_just_after_a_start_holds_through_a_lost_disk():
+    slow = replace(NOON.inverters, poll_s=1.0, dead_s=0.5, lag_s=2.2)
+    faults = crash(19, FAR, 3), crash(23.5, FAR, 1, "lost"), DEAF, SAG
+    run = Ordered(sunny(45, *EVENING, order(22.5, "reserve", soc=1.0), *faults, inverters=slow))
+    assert set(run.answers[0]["in_force"]) >= set(FAR)
+    assert_mended(not (most_kw := run.column("cmd_kw", 40, 45).max()), most_kw)
 
 
 @still_broken("nothing outside its disk shows that a controller had a band")

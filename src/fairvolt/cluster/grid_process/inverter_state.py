@@ -125,6 +125,9 @@ class InverterState:
             log("skipped", level="warning", from_tick=self.tick, to_tick=tick)
             self.tick = tick
             self._part.skip_to(tick)
+            # Its disk is old, and a pause may have taken them off since. Controllers that run set them again.
+            if not self._has_stepped and tick > self.first_tick + TICKS_PER_S:
+                self._part.forget_curves()
 
     def _save(self) -> None:
         state, self._offered = self._part.state(self.tick - 1), self._part.urgent_state

@@ -15,6 +15,7 @@ from fairvolt.units import Array
 _ASKERS = 1.0  # of all who hear a frame whose digest differs from theirs
 _SHORTEST_REST_TICKS, _LONGEST_REST_TICKS = 25, 800
 _DOUBT_FACTOR, _MOST_DOUBT = 3.0, 16
+_LONE_DOUBT, _PROMPT_QUESTIONS, _PROMPT_REST_TICKS = 8, 30, 10
 _PATIENCE_TICKS = 8  # before it asks, since a push may be on its way
 _UNSURE = np.uint32(0x5555)  # flips the digest of a radio whose disk may be old
 
@@ -114,11 +115,12 @@ class Asking(RowState):
         self._doubt = np.zeros(len(ids), np.int64)  # ticks running in which all that it heard differed
         self._rested_tick = np.zeros(len(ids), np.int64)
         self._rest_ticks = np.full(len(ids), _SHORTEST_REST_TICKS)
+        self._lone_questions = np.zeros(len(ids), np.int64)  # since its last news
         self._due_tick, self._whom, self._zone = np.zeros((3, len(ids)), np.int64)  # its next question
 
     def note_news(self, row: int, tick: int) -> None:
         """Digests differ while news spreads."""
-        self._due_tick[row], self._rest_ticks[row] = 0, _SHORTEST_REST_TICKS
+        self._due_tick[row], self._lone_questions[row], self._rest_ticks[row] = 0, 0, _SHORTEST_REST_TICKS
         self._rested_tick[row] = tick + _PATIENCE_TICKS
 
     def note_same(self, heard: Delivery, agrees: Array) -> None:
@@ -139,7 +141,11 @@ class Asking(RowState):
             frames["zone"],
         )
         self._rest_ticks[rows[tick - self._rested_tick[rows] > _LONGEST_REST_TICKS]] = _SHORTEST_REST_TICKS
-        self._rested_tick[rows] = tick + self._rest_ticks[rows]
+        # On a crowded channel most questions or their answers are lost, and nobody else asks for what only it lacks.
+        self._lone_questions[rows] += (is_alone := self._doubt[rows] >= _LONE_DOUBT)
+        insists = is_alone & (self._lone_questions[rows] <= _PROMPT_QUESTIONS)
+        self._rested_tick[rows] = tick + np.where(insists, _PROMPT_REST_TICKS, self._rest_ticks[rows])
+        rows = rows[~insists]
         self._rest_ticks[rows] = np.minimum(2 * self._rest_ticks[rows], _LONGEST_REST_TICKS)
 
     def questions(self, tick: int, running: Array) -> Iterator[tuple[int, int, int]]:
