@@ -15,9 +15,22 @@ from .compare import differences
 from .drills import drills
 from .judge import judge
 from .runs import PILOTS, SIMULATED, USAGE, audit_of, examine
+from .season.drills import SEASONS
 from .verdicts import PROMISES, Verdicts
 
-EVERYTHING = [*SIMULATED, *drills(0), *AIMED, *agent_drills(0), *PILOTS, *USAGE]
+EVERYTHING = [*SIMULATED, *drills(0), *SEASONS, *AIMED, *agent_drills(0), *PILOTS, *USAGE]
+CORE = [  # the longest first
+    "agents-disks",
+    "agents-orders",
+    "third-in-the-field",
+    *SEASONS,
+    "disks",
+    "twins",
+    "commands-in-faults",
+    "installations",
+    "shared-machine-old",
+    "api",
+]
 
 
 def report(name, verdicts, audit):
@@ -39,6 +52,7 @@ def report(name, verdicts, audit):
 def main():
     parser = argparse.ArgumentParser(prog="python -m tests.independent", description=__doc__)
     parser.add_argument("names", nargs="*", help=f"some of {', '.join(EVERYTHING)} (default: all)")
+    parser.add_argument("--core", action="store_true", help="the main drills of faults: 10 minutes on 8 cores")
     parser.add_argument("--seed", type=int, default=1)
     parser.add_argument("--control", help="the rule (default: the product's)")
     parser.add_argument("--record", type=Path, help="only judge this record")
@@ -49,7 +63,8 @@ def main():
     if options.record:
         report(options.record, total.add(judge(options.record)), audit_of(options.record))
     else:
-        names, work = options.names or EVERYTHING, options.keep or Path(tempfile.mkdtemp())
+        names = [*CORE * options.core, *options.names] or EVERYTHING
+        work = options.keep or Path(tempfile.mkdtemp())
         rule = ("--control", options.control) if options.control else ()
         virtual, real = (ProcessPoolExecutor(jobs, get_context("spawn")) for jobs in (options.jobs, options.drills))
         with virtual, real:

@@ -70,8 +70,13 @@ class Cluster:
         self.environment = None  # of the processes that start from now on
 
     def _read_folder(self, folder):
-        self.token = (folder / "token").read_text().strip()
+        self._token_file = folder / "token"
         self.placement = json.loads((folder / "placement.json").read_text())
+
+    @property
+    def token(self):
+        """A rotation replaces it."""
+        return self._token_file.read_text().strip()
 
     def _spawn(self, log, *arguments):
         with (self.work / f"{log}.log").open("ab") as output:

@@ -8,7 +8,7 @@ import numpy as np
 
 from .cluster import ByHand, Launched, Relayed
 from .damage import DAMAGE
-from .scenarios import FEEDERS, MEMBERS, Feeder
+from .scenarios import FEEDERS, FIELD, MEMBERS, Feeder
 from .world import read_table
 
 NOON = {"source_pu": 1.03, "solar": 0.4, "load": 0.25}
@@ -101,14 +101,14 @@ def member_drills():
     return dict(sorted(found.items()))
 
 
-def third_at_noon(seed):
+def third_at_noon(seed, like, settings):
     """At each of two steps another third of the hosts has just died. Operators keep changing the others' devices."""
     hosts, faults = random.Random(seed).sample(range(6), 6), []
     for step_s, ahead_s, dead in (30.7, 4.7, hosts[:2]), (130.7, 0.5, hosts[2:4]):
         faults += [fault for host in dead for fault in outage(step_s - ahead_s, host, 40)]
         faults.append((step_s - ahead_s, "keep_changing", 20, *(set(hosts) - set(dead))))
     steps = [SUN | {"at_s": at_s, "to": to} for at_s, to in ((30.7, 1.0), (105, 0.4), (130.7, 1.0))]
-    return Drill("noon:2280", 6, NOON | {"duration_s": 215}, steps, faults, 150)
+    return Drill(like, 6, settings | {"duration_s": 215}, steps, faults, 150)
 
 
 def drills(seed):
@@ -121,7 +121,8 @@ def drills(seed):
             Launched, contested=120,
         ),
         "storm": Drill("cloud:1140", 6, AFTERNOON | {"duration_s": 140}, [CLOUD], storm(chance, 25, 95, 6), 98),
-        "third-at-noon": third_at_noon(seed),
+        "third-at-noon": third_at_noon(seed, "noon:2280", NOON),
+        "third-in-the-field": third_at_noon(seed, "noon:950", NOON | FIELD),
         "disks": Drill(
             "small", 5, NOON | {"duration_s": 140}, [SUN],
             [

@@ -26,6 +26,11 @@ def http(port, path, body, token, timeout_s):
         connection.close()
 
 
+def started_thread(job, arguments):
+    (thread := threading.Thread(target=job, args=arguments, daemon=True)).start()
+    return thread
+
+
 class Operators:
     def __init__(self, cluster, devices, seed):
         """`devices` is the part of devices.csv that the clients fight over."""
@@ -75,9 +80,11 @@ class Operators:
         return {*self.kva, *(request["device"] for request in self.acknowledged)}
 
     def in_background(self, job, *arguments):
-        thread = threading.Thread(target=job, args=arguments, daemon=True)
-        thread.start()
-        (self._watchers if job == self._watch else self._threads).append(thread)
+        self._threads.append(started_thread(job, arguments))
+
+    def watch_in_background(self, job, *arguments):
+        """It is no work to wait for."""
+        self._watchers.append(started_thread(job, arguments))
 
     def await_work(self, seconds):
         """Whether it all ended in that time."""
@@ -89,7 +96,7 @@ class Operators:
     def start(self, clients):
         names = {host: name for name, host in self.cluster.placement.items() if name not in self.kva}
         for name in names.values():
-            self.in_background(self._watch, name)
+            self.watch_in_background(self._watch, name)
         for number in range(clients):
             self.in_background(self._work, number)
 
@@ -110,7 +117,7 @@ class Operators:
             pass
         while not self.no_new_work.wait(chance.uniform(0, 0.3)):
             count += 1
-            name, draw = chance.choice(list(self.kva)), chance.random()
+            name, draw = self.some_device(chance), chance.random()
             request = {"id": f"client {number}, #{count}", "device": name} | self._some_change(name, chance)
             request |= self.extra_fields
             if draw < 0.15:
@@ -130,6 +137,9 @@ class Operators:
                 other.join()
             else:
                 self.change(request, chance)
+
+    def some_device(self, chance):
+        return chance.choice(list(self.kva))
 
     def _some_change(self, name, chance):
         draw = chance.random()

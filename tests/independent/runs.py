@@ -1,6 +1,7 @@
 """The runs of the whole check, each judged twice: here, and by `fairvolt check`."""
 
 import json
+import threading
 import traceback
 
 from .agents.drills import agent_drills, perform_on_agents
@@ -12,6 +13,8 @@ from .drills import drills
 from .judge import judge
 from .perform import perform
 from .scenarios import FEEDERS, MEMBERS, SHARED, SLOW_METERS, create, read_settings, write_settings
+from .season.drills import SEASONS
+from .season.stage import perform_season
 from .usage import commands, earlier, long_runs, reading
 from .usage.api import try_the_api
 from .usage.desk import try_at_the_desk
@@ -58,12 +61,22 @@ def pilot(name, work, options):
 
 
 def examine(name, work, seed, options):
-    """Our verdicts on one run, and the audit's."""
+    """Our verdicts on one run, and the audit's. It has its process to itself."""
+    crashes = []
+    threading.excepthook = lambda crash: crashes.append("".join(traceback.format_exception(crash.exc_value)))
+    verdicts, audit = make_and_judge(name, work, seed, options)
+    verdicts.expect("operation", "every client can read its answers", not crashes, "".join(crashes[:1]))
+    return verdicts, audit
+
+
+def make_and_judge(name, work, seed, options):
     try:
         if name.startswith("agents-"):
             return perform_on_agents(agent_drills(seed)[name], work, seed, options), {}
         if name in AIMED:
             return perform_aimed(AIMED[name], work, seed, options), {}
+        if name in SEASONS:
+            return perform_season(SEASONS[name], work, seed, options), {}
         if name == "api":
             return perform_aimed(Aimed(try_the_api, 3, clients=0), work, seed, options), {}
         if name == "guards":

@@ -10,6 +10,7 @@ from .cluster import fairvolt
 SHARED = Path(__file__).parents[3] / "shared"
 MEMBERS = {"regulators": {"control": "member"}}
 SLOW_METERS = {"inverters": {"step_pu": 0.00042, "poll_s": 1.0, "dead_s": 0.5, "lag_s": 2.2}}
+FIELD = SLOW_METERS | {"radio": {"channel": "fsk150"}}
 
 
 class Feeder(NamedTuple):
@@ -46,7 +47,9 @@ def read_settings(folder):
 def write_settings(folder, settings, events):
     def lines(table, prefix=""):
         return "".join(
-            lines(value, f"{key}.") if isinstance(value, dict) else f"{prefix}{key} = {json.dumps(value)}\n"
+            lines(value, f"{key}.")
+            if isinstance(value, dict)
+            else f"{prefix}{key} = {json.dumps(value).replace('Infinity', 'inf')}\n"
             for key, value in table.items()
         )
 

@@ -6,7 +6,7 @@ from dataclasses import dataclass, field
 import numpy as np
 
 SIX_PROMISES = ["safety", "voltage", "fairness", "durability", "fallback", "harm"]
-PROMISES = [*SIX_PROMISES, "idempotence", "epochs", "physics", "operation", "timing"]
+PROMISES = [*SIX_PROMISES, "idempotence", "epochs", "orders", "switches", "keys", "physics", "operation", "timing"]
 
 
 @dataclass

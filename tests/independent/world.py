@@ -82,6 +82,11 @@ class World:
         return (self.devices.get("takes_part", pd.Series("", self.devices.index)) == "no").to_numpy()
 
     @cached_property
+    def has_job(self):
+        """After a restart, such a battery may ramp from its set-point."""
+        return (self.devices.get("program", pd.Series("", self.devices.index)) == "self-consumption").to_numpy()
+
+    @cached_property
     def takes_curve(self):
         """Records of earlier releases do not say, and have none."""
         own = self.devices.get("takes_curve", pd.Series("", self.devices.index)).to_numpy()

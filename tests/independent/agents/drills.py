@@ -5,10 +5,11 @@ import json
 import random
 import time
 from contextlib import ExitStack, closing
-from itertools import cycle
+from itertools import count
 from typing import NamedTuple
 
 from ..aimed.stage import until
+from ..cluster import fairvolt
 from ..drills import outage, pause
 from ..releases import RELEASES, environment_of
 from .air import Air
@@ -212,11 +213,32 @@ def upgrade_in_turn(rows):
     return [*steps, ("await_all",), *(("repeat_old", row, "engage", "capacity") for row in rows)]
 
 
+def under_orders(rows):
+    """A pause and a reserve each go through an old disk, an empty one in an island, and a power cut."""
+    steps, battery = [*(step for row in rows for step in bounce(row)), ("await_all",)], 1
+    for order in ("pause",), ("reserve", "100%"):
+        steps += [
+            ("wait", 6),
+            ("order", *order, "--id", order[0]),
+            ("wait", 8),
+            *bounce(battery, "old"),
+            ("await_all",),
+        ]
+        steps += [("wait", 8), ("cut_off", 0), *bounce(0, "empty"), ("wait", 8), ("cut_off",), ("await_all",)]
+        steps += [
+            *(("kill", row) for row in rows),
+            *(("restart", row, "empty" if row == battery else "kept") for row in rows),
+        ]
+        steps += [("await_all",), ("wait", 10), ("order", "resume", order[0]), ("sag",)]
+    return steps
+
+
 def agent_drills(seed):
     chance, rows = random.Random(seed), list(range(len(HOMES)))
     return {
         "agents-storm": Drill(storm(chance, rows, 150), released=rows[:4]),
         "agents-disks": Drill(disks(chance, rows), REAL, released=rows[:4]),
+        "agents-orders": Drill(under_orders(rows[:4]), homes=HOMES[:4], clients=1),
         "agents-twins": Drill(twins(chance, [0, 1, 4, 5]), lossy=False),
         "agents-lossy-twins": Drill(twins(chance, [0, 2, 3]), REAL),
         "agents-islands": Drill(islands(chance, rows)),
@@ -244,7 +266,18 @@ def agent_drills(seed):
 class Street:
     def __init__(self, boxes, clients):
         self.boxes, self.clients = boxes, clients
+        self.orders, self._weathers_pu = [], WEATHER_PU
         self.not_caught_up = []  # for each wait, the last answers of the boxes that did not
+
+    def order(self, *words):
+        sent_s = time.monotonic()
+        done = fairvolt(*words, "--zone", "F", "--cluster", self.boxes.work / "pilot", "--json", check=False)
+        times = {"sent_s": sent_s, "answered_s": time.monotonic()}
+        self.orders.append({"verb": words[0], "answer": json.loads(done.stdout)} | times)
+
+    def sag(self):
+        """From now on the batteries are needed all the time."""
+        self._weathers_pu = [min(WEATHER_PU)]
 
     def wait(self, seconds):
         time.sleep(seconds)
@@ -283,8 +316,8 @@ class Street:
         self.not_caught_up.append(away)
 
     def weather(self):
-        for source_pu in cycle(WEATHER_PU):
-            self.boxes.plant.source_pu = source_pu
+        for turn in count():
+            self.boxes.plant.source_pu = self._weathers_pu[turn % len(self._weathers_pu)]
             if self.clients.no_new_work.wait(WEATHER_S):
                 self.boxes.plant.source_pu = WEATHER_PU[0]
                 return
@@ -339,7 +372,7 @@ def perform_on_agents(drill, work, seed, options=()):
         starts = [start.facts() for start in boxes.starts]
     seen = {"homes": drill.homes, "pace": drill.pace, "revert_s": boxes.revert_s, "calm_s": calm_s, "starts": starts}
     seen |= {name: getattr(plant, name) for name in ("as_found", "worst_lag_s", "writes", "samples")}
-    seen["not_asked"] = drill.not_asked
+    seen |= {"not_asked": drill.not_asked, "orders": street.orders}
     (work / "street.json").write_text(
         json.dumps(seen | {"calls": clients.calls, "not_caught_up": street.not_caught_up})
     )

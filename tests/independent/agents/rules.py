@@ -46,6 +46,7 @@ def judge_street(seen):
         box = Box(seen, row, verdicts)
         for rule in (box.changes, box.cuts, box.engagement, box.twins, box.lapses, box.ramp, box.charge, box.service):
             rule()
+        box.orders()
     for away in seen.get("not_caught_up", []):
         verdicts.expect("operation", "a box catches up while over half of its neighbors are up", not away, f"{away}")
     verdicts.sums.update(calls=len(seen["calls"]), writes=len(seen["writes"]), starts=len(seen["starts"]))
@@ -278,6 +279,30 @@ class Box:
             self.verdicts.expect(
                 "safety", "charge inside its range", inside, f"{self.at(worst['t_s'])}: {worst['soc']}"
             )
+
+    def orders(self):
+        """Each is followed by its resume."""
+        given, expect = self.seen.get("orders", []), self.verdicts.expect
+        for order, resume in zip(given[::2], given[1::2], strict=True):
+            for answer in order["answer"], resume["answer"]:
+                is_taken = answer["status"] == "acknowledged" and self.home.name in answer["in_force"]
+                expect("orders", "a box that is up takes an order", is_taken, f"{self.home.name}: {answer}")
+            from_s = order["answered_s"] + self.home.kw / self.home.ramp_kw_s + 3
+            during = [each for each in self.commands if from_s < each.write["t_s"] < resume["sent_s"]]
+            for control, amount, write in during:
+                if order["verb"] == "pause" and control.name != "limit":  # which holds a cut
+                    is_neutral = abs(amount) <= ROUNDING or self._lets_go(amount, write, control, during)
+                    expect("orders", "a paused device is neutral", is_neutral, self.describe(write))
+                elif control.name == "battery":
+                    expect("orders", "no battery spends a reserve", amount <= ROUNDING, self.describe(write))
+
+    def _lets_go(self, amount, write, control, commands):
+        """After a lapse it ramps from whatever the installer's curve gave."""
+        earlier = [each for each in commands if each.control == control and each.write["t_s"] < write["t_s"]]
+        if earlier and write["t_s"] - earlier[-1].write["t_s"] < self.revert_s:
+            return abs(amount) < abs(earlier[-1].amount)
+        outputs = self.outputs(write["t_s"] - self.revert_s, write["t_s"])
+        return abs(amount) <= max(abs(each["kvar" if control.name == "var" else "kw"]) for each in outputs)
 
     def service(self):
         expect, calm_s = self.verdicts.expect, self.seen["calm_s"]

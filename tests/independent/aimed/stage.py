@@ -6,7 +6,7 @@ from collections.abc import Callable
 from concurrent.futures import ThreadPoolExecutor
 from dataclasses import dataclass, field
 
-from ..cluster import ByHand
+from ..cluster import ByHand, is_grid
 from ..drills import NOON, SUN
 from ..history import SETTLED
 from ..operators import Operators
@@ -93,12 +93,16 @@ class Stage:
         if away:
             raise Abandoned
 
+    @property
+    def nodes(self):
+        return {*self.hosts, *filter(is_grid, self.cluster.ports)}
+
     def cut_all_power(self):
-        for node in self.cluster.ports:
+        for node in self.nodes:
             self.cluster.cut_power(node)
 
     def restart_all(self, but=()):
-        for node in self.cluster.ports.keys() - but:
+        for node in self.nodes.difference(but):
             self.cluster.restart(node)
 
     def finish(self):

@@ -1,0 +1,62 @@
+"""The judge of the seasons passes a made-up honest history, and catches each lie in it."""
+
+import pytest
+
+from independent.season.rules import judge_season
+from independent.season.seen import Seen
+from independent.verdicts import Verdicts
+
+PAUSE = {"id": "a", "zone": "F01", "kind": "pause", "terms": [], "for_s": float("inf")}
+WIPE = {"node": 0, "down_s": 30, "up_s": 31, "disk": "lost", "restarts": True}
+
+
+def command(at_s, verb, *words, **about):
+    lines = [(at_s + 1, {"status": "acknowledged", "in_force": ["roof"]})]
+    times = {"sent_s": at_s, "ended_s": at_s + 1}
+    return {"verb": verb, "words": [*words], "exit": 0, "said": "", "lines": lines} | times | about
+
+
+def broken_rules(at_s=0, shown=None, code=None, troubles=(), more_commands=()):
+    """A pause from 10 to 70 s, a spur that is open from 20 to 80 s, and a token that is revoked at 40 s."""
+    listings, visits = [], []
+    for t_s in range(100):
+        times = {"host": 0, "sent_s": t_s + 0.5, "answered_s": t_s + 0.6}
+        truth = {"orders": ["a"] * (10 <= t_s < 70), "moved_switches": ["spur0"] * (20 <= t_s < 80)}
+        roof = {"device": "roof", "version": 0, "tick": 10 * t_s} | truth | (shown if t_s == at_s and shown else {})
+        listings.append(times | {"devices": [roof]})
+        visits.append(times | {"name": "ann", "code": code if t_s == at_s and code else 403 if t_s < 40 else 401})
+    commands = [command(10, "pause", order=PAUSE), command(70, "resume", ends="a"), command(40, "revoke", voids="ann")]
+    commands += [command(20, "switch", "spur0", "open"), command(80, "switch", "spur0", "closed"), *more_commands]
+    noted = {"listings": listings, "visits": visits, "commands": commands, "troubles": troubles, "hosts": 3}
+    noted |= {"devices": {"roof": {"zone": "F01", "movable": False}}, "ticks": [(t_s, 10 * t_s) for t_s in range(100)]}
+    judge_season(Seen(noted | {"drained": [], "began_s": 0, "at_the_end": None}), verdicts := Verdicts())
+    return [rule for _, rule in verdicts.breaches]
+
+
+def test_an_honest_history_passes_and_a_wiped_host_has_time_to_catch_up():
+    assert broken_rules() == []
+    assert broken_rules(35, {"orders": [], "moved_switches": []}, troubles=[WIPE]) == []
+
+
+@pytest.mark.parametrize(
+    ("rule", "lie"),
+    [
+        ("an acknowledged order is in force", {"at_s": 12, "shown": {"orders": []}}),
+        ("an acknowledged order is in force", {"at_s": 55, "shown": {"orders": []}, "troubles": [WIPE]}),
+        ("only an order that stands is in force", {"at_s": 72, "shown": {"orders": ["a"]}}),
+        ("only an order that stands is in force", {"at_s": 5, "shown": {"orders": ["a"]}}),
+        ("the later news wins, and stays", {"at_s": 23, "shown": {"moved_switches": []}}),
+        ("the later news wins, and stays", {"at_s": 83, "shown": {"moved_switches": ["spur0"]}}),
+        ("a voided token stays void", {"at_s": 42, "code": 403}),
+        ("a token is known until it is voided", {"at_s": 30, "code": 401}),
+        ("TLS checks out, and a read-only token changes nothing", {"at_s": 30, "code": 200}),
+        ("two disks acknowledge nothing", {"troubles": [{"node": 1, "down_s": 9, "up_s": 12}]}),
+        ("a command exits as its worst answer", {"more_commands": [command(5, "enroll", rows=2)]}),
+        (
+            "a summary hides no dead process",
+            {"troubles": [WIPE | {"down_s": 23}], "more_commands": [command(28, "status")]},
+        ),
+    ],
+)
+def test_each_lie_is_caught_by_its_rule(rule, lie):
+    assert broken_rules(**lie) == [rule]
