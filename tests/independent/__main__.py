@@ -52,7 +52,7 @@ def report(name, verdicts, audit):
 def main():
     parser = argparse.ArgumentParser(prog="python -m tests.independent", description=__doc__)
     parser.add_argument("names", nargs="*", help=f"some of {', '.join(EVERYTHING)} (default: all)")
-    parser.add_argument("--core", action="store_true", help="the main drills of faults: 10 minutes on 8 cores")
+    parser.add_argument("--core", action="store_true", help="the main drills of faults, for 8 cores")
     parser.add_argument("--seed", type=int, default=1)
     parser.add_argument("--control", help="the rule (default: the product's)")
     parser.add_argument("--record", type=Path, help="only judge this record")
