@@ -19,6 +19,7 @@ MOST_LAG_S = 0.5  # of the plant behind the clock
 JITTER_S = 0.25  # between a controller's tick and its write
 FENCED_EXIT = 3
 TAKE_BACK_S = 2
+TAKE_OVER_S = 3  # for which a first command may hold what a curve gave
 LAPSES = "a command outlives its controller by the revert time and no longer"
 TAKEN_BACK = "a thawed twin lands one write at most, and no second to undo it"
 AS_FOUND = "a release leaves the settings as found"
@@ -300,7 +301,8 @@ class Box:
         """After a lapse it ramps from whatever the installer's curve gave."""
         earlier = [each for each in commands if each.control == control and each.write["t_s"] < write["t_s"]]
         if earlier and write["t_s"] - earlier[-1].write["t_s"] < self.revert_s:
-            return abs(amount) < abs(earlier[-1].amount)
+            since_s = min(each.write["t_s"] for each in commands if (each.control, each.amount) == (control, amount))
+            return abs(amount) <= abs(earlier[-1].amount) and write["t_s"] - since_s < TAKE_OVER_S
         outputs = self.outputs(write["t_s"] - self.revert_s, write["t_s"])
         return abs(amount) <= max(abs(each["kvar" if control.name == "var" else "kw"]) for each in outputs)
 
