@@ -304,7 +304,7 @@ class Box:
             since_s = min(each.write["t_s"] for each in commands if (each.control, each.amount) == (control, amount))
             return abs(amount) <= abs(earlier[-1].amount) and write["t_s"] - since_s < TAKE_OVER_S
         outputs = self.outputs(write["t_s"] - self.revert_s, write["t_s"])
-        return abs(amount) <= max(abs(each["kvar" if control.name == "var" else "kw"]) for each in outputs)
+        return abs(amount) - ROUNDING <= max(abs(each["kvar" if control.name == "var" else "kw"]) for each in outputs)
 
     def service(self):
         expect, calm_s = self.verdicts.expect, self.seen["calm_s"]

@@ -89,7 +89,8 @@ def judge_obedience(seen, s, plain_curve, verdicts):
             alike = [stands(each) for each in orders if (each.kind, each.zone) == (order.kind, other_zone)]
             in_both = np.any(alike or [np.zeros(len(s.tick), bool)], axis=0)[:, None]
             due &= np.cumsum(due & may_have_moved & ~in_both, axis=0) == 0
-        unsigned = lost_without_a_sign(seen, s, s.curve == plain_curve if order.kind == "reserve" else s.curve != 0)
+        shows_nothing = (s.curve == plain_curve) & s.battery if order.kind == "reserve" else s.curve != 0
+        unsigned = lost_without_a_sign(seen, s, shows_nothing)
         verdicts.sums["lost_before_a_sign"] += int((due & unsigned).any(axis=0).sum()) * (order.kind != "band")
         due &= ~unsigned | (np.cumsum(due & s.accepted & ~unsigned, axis=0) > RAMP_TICKS)
         if order.kind == "reserve":
