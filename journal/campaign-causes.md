@@ -25,6 +25,16 @@ The lag is learned only from two readings in a row that agree on it to 0.5%. The
 
 The first two rows are without the largest zones. Counting what a change mends among the seeds that failed misled us twice: many of those fail narrowly, and any change flips some.
 
+## Where that leaves the targets
+
+| fresh seeds, just before 9b51399a | broken | target | by harm | only out of reach |
+|---|---|---|---|---|
+| 800 `brief` from 924000 | 11, 1.4% | 0.5% | 0 | 7 |
+| 300 `hardware` from 920000 | 22, 7.3% | 3% | 5 | 6 |
+| 150 `feeders` from 921000, own regulators | 25, 17% | 10% | 1 | 0 |
+
+None is met. All 11 of `brief` fail at 294e5eb1 too. Four of the five cases of harm on `hardware` come with reversals of the weather, and were not traced. One, 920273, was only unfair at 294e5eb1; it does harm without the learned lag too.
+
 ## What failed
 
 The commit "Try remedies for the campaign's largest causes, behind switches" has them all.

@@ -43,6 +43,10 @@ OPEN_WITH_DEAD_HOSTS = {
 OPEN_IN_CONFLICTS = {
     "an island stays split for a high ward beyond the cut": (516018, "cut", [UNFAIR]),
 }
+OPEN_ON_HARDWARE = {
+    "a zone with coarse meters keeps a needless spill": (920193, ["harm: needless curtailment"]),
+    "a large zone with an underrated swing pushes customers out": (920137, ["harm: pushed out of band", UNFAIR]),
+}
 OPEN_ON_FEEDERS = {
     "a strong zone gives up its common ratio": (200031, "own", [UNFAIR]),
     "the same, and its common ratio comes too late after a step": (
@@ -75,6 +79,11 @@ def test_a_mended_cause_breaks_nothing(cause):
 @pytest.mark.parametrize("seed", [910022, 910199], ids=["too long", "too short"])
 def test_makes_move_together_although_their_lags_are_recorded_wrongly(seed):
     assert_kept(run_seed(seed, DEFAULT_RULE, "hardware").summary)
+
+
+@pytest.mark.parametrize(("seed", "known"), expected_failures(OPEN_ON_HARDWARE))
+def test_reversals_do_no_harm_on_real_hardware(seed, known):
+    assert_kept(run_seed(seed, DEFAULT_RULE, "hardware").summary, *known)
 
 
 def test_a_plan_that_the_weather_reversed_in_a_silence_is_void_when_that_ends():
