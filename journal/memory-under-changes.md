@@ -22,5 +22,8 @@ At the hour, all twelve regions of the live audit began again together, and each
 
 The first step is bounded: records fill up, SQLite's caches warm, and the last 30 s of writes are kept. I had also suspected the rare full collections of garbage, but a forced one found nothing.
 
+In [the real hour](../docs/no-end.md#measured) the launcher now peaked at 518 MB, but stayed 56 MB larger afterwards. A new start reads a second copy of the fleet from the record, which is my guess at the cause.
+With "hours" of 40 s, its anonymous memory went from 222 MB to about 305, 320, 325 and 327, so the step does not repeat. No second real hour was run.
+
 **Not taken.** Pages still lie in memory, so a host grows until each device has its 512. Pages on disk alone need reads that the pure step cannot make.
 Fewer pages would refuse clients that send no `seen_version` sooner than the manual says.
