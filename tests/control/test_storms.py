@@ -68,3 +68,14 @@ def test_a_battery_keeps_up_as_its_zone_leaves_the_reserve(storm):
 def test_the_last_tenth_is_fair_on_a_shared_channel(storm):
     for seed in (210, 212, 215, 503):
         assert_kept(storm("mostly-dead", seed, 75, dead=0.9, channel="fsk150"))
+
+
+@still_broken("every guardian of a dead roof with no curve is dead too, so nobody reads how high it is")
+def test_a_dead_roof_among_dead_neighbors_comes_back(storm):
+    assert_kept(storm("mostly-dead", 117, 45, lacking=0.3), "voltage: late")
+
+
+@still_broken("a spill keeps hardly a guard, so a slow rise of the sun puts a bus out before a planned claim lands")
+def test_a_spill_is_fair_under_a_wandering_sun(shared):
+    world = replace(fairvolt.load(shared / "scenarios/wandering-sun"), duration_s=400)
+    assert_kept(fairvolt.simulate(world, jobs=1, record="light").summary, "fairness: unfair")
