@@ -110,6 +110,7 @@ Each entry is as it was written, so its names and figures are those of its commi
 - [The speed of `simulate`](simulate-speed.md)
 - [Making the simulated hardware honest](simulated-hardware.md)
 - [Slack in place of cleverness](slack.md)
+- [Slides that need the reserve, and dead roofs with no curve](slides-and-dead-roofs.md)
 - [One ratio on inverters of different speeds](slow-inverters.md)
 - [Spilling no more, and no longer, than is needed](spills.md)
 - [A standby curve in each inverter](standby-curve.md)
