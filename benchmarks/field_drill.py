@@ -67,9 +67,8 @@ def draw_hosts(hosts, seed):
     return half, struck[::2], struck[1::2]
 
 
-def simulated(case):
-    """`cloud-and-step` in virtual time. The seed also draws the hosts that each fault strikes."""
-    base, hosts, seed = case
+def scripted(base, hosts, seed):
+    """`cloud-and-step` with its faults as events. The seed also draws the hosts that each strikes."""
     scenario, (half, tenth, killed) = load_scenario(base), draw_hosts(hosts, seed)
     names, host_of = scenario.devices.name, place(scenario, hosts)
     events = [
@@ -81,9 +80,16 @@ def simulated(case):
         *STEP,
         {"at_s": BACK_S, "kind": "heal"},
     ]
-    scenario = replace(with_events(scenario, events), duration_s=310, seed=seed)
+    return replace(with_events(scenario, events), duration_s=310, seed=seed)
+
+
+def simulated(case):
     with tempfile.TemporaryDirectory() as out:
-        return simulate(scenario, out, hosts=hosts, jobs=1, record="light")
+        return simulate(scripted(*case), out, hosts=case[1], jobs=1, record="light")
+
+
+def write_scripted(args):
+    write_scenario(scripted(args.base, args.hosts, args.seed), args.folder)
 
 
 def draws(args):
@@ -186,6 +192,12 @@ if __name__ == "__main__":
     command.add_argument("folder", type=Path)
     command.add_argument("--base", default="cloud", help="the scenario that gives the tables")
     command.set_defaults(main=write)
+    command = commands.add_parser("scripted", help="with its faults in the scenario, for `fairvolt run --hosts N`")
+    command.add_argument("folder", type=Path)
+    command.add_argument("--seed", type=int, default=1)
+    command.add_argument("--hosts", type=int, default=1000)
+    command.add_argument("--base", default="cloud", help="the scenario that gives the tables")
+    command.set_defaults(main=write_scripted)
     command = commands.add_parser("faults")
     command.add_argument("record", type=Path)
     for name in ("--killed", "--wiped"):

@@ -91,6 +91,7 @@ Each entry is as it was written, so its names and figures are those of its commi
 - [Learning real partitions from what was heard](real-partitions.md)
 - [Keeping real time](real-time.md)
 - [Real losses of power](real-power-loss.md)
+- [A thousand hosts](a-thousand-hosts.md)
 - [Batteries over hours](recharge.md)
 - [How the record is stored](record-layout.md)
 - [Sustained changes](registry-load.md)
