@@ -3,7 +3,7 @@
 import numpy as np
 
 from fairvolt.signals import Action
-from fairvolt.units import BATTERY, KVAR_SHARE, SOLAR, TICK_S
+from fairvolt.units import BATTERY, COMMAND_LIFE_TICKS, KVAR_SHARE, SOLAR, TICK_S
 
 ROUNDING = 1e-4
 
@@ -25,6 +25,10 @@ class Judge:
         self._demand(np.hypot(kw * battery, kvar) <= own.kva * scale + ROUNDING, "a command is past the rating")
         self._demand((kw <= 0) | (own.kind != SOLAR), "solar is asked for more than the sun gives")
         moved = np.maximum(abs(kw - before.cmd_kw[0]), abs(kvar - before.cmd_kvar[0]))
+        # After a restart the ramp counts from the output. A standby curve's set-point runs ahead of that.
+        took_over = (block.epoch[0] > before.epoch[0]) & (before.command_age_ticks[0] > COMMAND_LIFE_TICKS)
+        from_output = np.maximum(abs(kw - before.cmd_kw[0]), abs(kvar - before.q_kvar[0]))
+        moved = np.where(took_over, np.minimum(moved, from_output), moved)
         self._demand(moved <= own.ramp_kw_s * TICK_S + ROUNDING, "a command is past the ramp limit")
         inside = (block.soc[0] >= own.soc_min - 1e-6) & (block.soc[0] <= own.soc_max + 1e-6)
         self._demand(inside | ~battery, "the charge has left its range")
