@@ -39,7 +39,10 @@ def status(devices: int, cluster: Path) -> None:
     with closing(Processes(ClusterFolder(cluster), cluster)) as processes:
         with timed("hosts' start", devices):
             for host in range(len(processes.hosts)):
-                while not (dead := processes.tend_hosts(0)) and "ready" not in processes.log_path("host", host).read_text():
+                while (
+                    not (dead := processes.tend_hosts(0))
+                    and "ready" not in processes.log_path("host", host).read_text()
+                ):
                     time.sleep(0.1)
                 assert not dead
         command(devices, "status --summary", "--cluster", cluster, "--timeout", 30, codes=(3,))

@@ -37,7 +37,7 @@ from fairvolt.cluster.grid_process.record import (
 from fairvolt.cluster.grid_process.recording import Brief
 from fairvolt.cluster.grid_process.timing import Timing
 from fairvolt.cluster.grid_process.upgrade import take_over_joins
-from fairvolt.cluster.grid_process.whole_fleet import whole_fleet
+from fairvolt.cluster.grid_process.whole_fleet import inherited, whole_fleet
 from fairvolt.compiled import load_kernels
 from fairvolt.errors import InputError
 from fairvolt.host.api_messages import ORDERS_PATH
@@ -98,7 +98,7 @@ class GridProcess:
             raise InputError(f"there is no grid process {index}: this cluster has 0 to {plan['grids'] - 1}")
         for host in set(given_up).difference(range(plan["hosts"])):
             raise InputError(f"there is no host {host}: this cluster has hosts 0 to {plan['hosts'] - 1}")
-        if edit := folder.scenario_edit():
+        if not inherited(folder) and (edit := folder.scenario_edit()):
             raise InputError(edit)
         ready_kernels()
         addresses = folder.addresses()

@@ -23,8 +23,12 @@ def read_ahead(folder: ClusterFolder) -> None:
     _inherited[folder.plan_path.read_bytes()] = whole_fleet(folder)
 
 
+def inherited(folder: ClusterFolder) -> WholeFleet | None:
+    return _inherited.get(folder.plan_path.read_bytes())
+
+
 def whole_fleet(folder: ClusterFolder) -> WholeFleet:
-    if found := _inherited.get(folder.plan_path.read_bytes()):
+    if found := inherited(folder):
         return found
     scenario = load_scenario(folder.scenario_path, any_units=True)  # as its hosts have it
     placement = folder.placement()
