@@ -6,6 +6,7 @@ Each entry is as it was written, so its names and figures are those of its commi
 
 - [A record that rolls, and an audit that follows it](a-record-that-rolls.md)
 - [A whole utility on one machine](a-utility-on-one-machine.md)
+- [A whole utility, again](a-utility-again.md)
 - [Epochs and versions without an inverter that keeps them](agent-fencing.md)
 - [Agents recover through a majority of their neighbors](agent-witnesses.md)
 - [Agents on a network with broadcast](agents-broadcast.md)
