@@ -1,11 +1,14 @@
 """A prepared cluster's scenario is edited, which its hosts' shares know nothing of."""
 
 import codecs
+import sys
 
 import pytest
 from real_cluster import fairvolt, logged, started, until
 
-from fairvolt.cluster.prepare import prepare
+from fairvolt.cluster.grid_process import main, whole_fleet
+from fairvolt.cluster.prepare import placed, prepare, write_cluster
+from fairvolt.host import process
 from fairvolt.scenario.load import load_scenario
 
 
@@ -24,6 +27,19 @@ def test_a_grid_process_refuses_it_and_a_host_says_so(folder, tmp_path):
         start(log := tmp_path / "host.log", "host", folder.path, "--index", 0)
         until(lambda: logged(log, "ready"))
     assert logged(log, "scenario_edited")
+
+
+def test_a_launchers_processes_do_not_each_read_the_whole_fleets_tables(tmp_path, monkeypatch):
+    scenario = load_scenario("noon:12")
+    folder = write_cluster(scenario, tmp_path / "cluster", "corridor", 3, 1, None, placed(scenario, 3))
+    whole_fleet.read_ahead(folder)
+    monkeypatch.setattr(type(folder), "scenario_edit", lambda _: pytest.fail("it took their digests"))
+    for module in (process, main):
+        monkeypatch.setattr(module, "ready_kernels", lambda: sys.exit("past the check"))
+    with pytest.raises(SystemExit, match="past the check"):
+        process.HostProcess(folder, 0)
+    with pytest.raises(SystemExit, match="past the check"):
+        main.GridProcess(folder, 0, tmp_path / "record")
 
 
 def test_so_is_a_table_that_was_removed(folder):
