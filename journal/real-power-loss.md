@@ -33,3 +33,5 @@ So the answer is yes. The runs found three other faults.
 2. **Installations made 3% of commands late on a shared channel.** Each made every host sort its several hundred thousand links again in `np.isin`,
    although they were in order: two thirds of the cost of an installation. All earlier bursts had been timed with no channel.
 3. **Two controllers on the emptied disk lacked some orders** 72 s after their return, and one still after 110 s.
+
+Only a real loss of power can show that the first is mended, so the second drill was run again on such a cluster.
