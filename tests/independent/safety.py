@@ -49,7 +49,7 @@ def judge_ramp(s, verdicts):
         beyond = np.zeros(command.shape, np.float32)
         seen = [output[np.maximum(row - np.minimum(back, age), 0), column] for back in range(1, age.max(initial=1) + 1)]
         beyond[row, column] = abs(np.array(seen) - command[row, column]).min(axis=0) - s.step_kw[column]
-        wrong = ~(beyond <= s.rounding_kw) & ~(s.world.has_job & (name == "kW") & (moved <= s.step_kw + s.rounding_kw))
+        wrong = ~(beyond <= s.rounding_kw)
         verdicts.forbid("safety", "ramp from the output after a restart", s, wrong, restarted, **{name: beyond})
 
         expired = (s.command_age_ticks > LIFE_TICKS) & (rows > 0) & ~(s.on_standby & (name == "kvar"))

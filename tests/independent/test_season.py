@@ -1,8 +1,12 @@
 """The judge of the seasons passes a made-up honest history, and catches each lie in it."""
 
+from types import SimpleNamespace
+
+import numpy as np
 import pytest
 
-from independent.season.rules import judge_season
+from independent.season.orders import is_against
+from independent.season.rules import judge_season, may_refuse
 from independent.season.seen import Seen
 from independent.verdicts import Verdicts
 
@@ -60,3 +64,22 @@ def test_an_honest_history_passes_and_a_wiped_host_has_time_to_catch_up():
 )
 def test_each_lie_is_caught_by_its_rule(rule, lie):
     assert broken_rules(**lie) == [rule]
+
+
+@pytest.mark.parametrize(
+    ("kvar", "is_caught"), [([2, 2, 1, 0], False), ([1, 2, 0], True), ([1] * 40, True), ([1, 0, 0, 1], True)]
+)
+def test_a_paused_device_may_only_ramp_down(kvar, is_caught):
+    world, size = SimpleNamespace(column=lambda _: 5), np.array(kvar)[:, None]
+    stretch = SimpleNamespace(world=world, accepted=True, scale=1, step_kw=1, rounding_kw=0)
+    assert is_against(stretch, [size], size >= 0).any() == is_caught
+
+
+def test_a_switch_state_may_be_refused_only_for_a_rival_that_won():
+    loser, winner = command(5, "switch", "spur0", "open", exit=1), command(4.5, "switch", "spur0", "closed")
+
+    def is_right(rival, reason="later news"):
+        return may_refuse(SimpleNamespace(commands=[loser, rival]), loser, reason)
+
+    assert is_right(winner) and not is_right(winner, "no such switch")
+    assert not is_right(winner | {"exit": 1}) and not is_right(winner | {"ended_s": 4.9})

@@ -83,7 +83,6 @@ class World:
 
     @cached_property
     def has_job(self):
-        """After a restart, such a battery may ramp from its set-point."""
         return (self.devices.get("program", pd.Series("", self.devices.index)) == "self-consumption").to_numpy()
 
     @cached_property

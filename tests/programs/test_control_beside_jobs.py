@@ -4,6 +4,7 @@ from dataclasses import replace
 
 import numpy as np
 import pytest
+from known_faults import assert_mended, still_broken
 from newcomer import plan_join
 from one_part import started
 from owned_fleets import tariff_evening, with_programs
@@ -28,6 +29,7 @@ from fairvolt.scenario.join import Join, with_device
 from fairvolt.scenario.write import write_scenario
 from fairvolt.simulation.region_run import RegionRun, VirtualCluster
 from fairvolt.simulation.simulate import simulate
+from fairvolt.units import TICK_S
 
 
 def street(weakness=5):
@@ -156,6 +158,21 @@ def test_a_restart_beside_a_job_ramps_from_the_actual_output(monkeypatch, down_s
 
     monkeypatch.setattr(Jobs, "start", without_tails)
     assert "ramp after restart" in breaches(judged(world, run(world)))
+
+
+@still_broken("a job that moves hides what is left of earlier commands, and the controller does not wait that out")
+def test_a_restart_beside_a_moving_job_ramps_from_the_output():
+    """The audit allows for such a move."""
+    rows = np.flatnonzero(evening().has_job)
+    idle, charge = event(0, "program", devices=rows, to=0), event(24, "program", devices=rows, to=-1, over_s=5)
+    events = idle, event(20, "crash", devices=rows, down_s=4, disk="kept"), charge
+    world = fitted(replace(evening(), source_pu=0.92, duration_s=45.0, events=events), poll_s=1, dead_s=0.5, lag_s=2.2)
+    block = run(world)
+    assert (block.epoch[-1, rows] > 1).all()
+    first, added_kw = (block.epoch[:, rows] > 1).argmax(axis=0), block.p_kw - block.job_kw
+    jump_kw = np.min([abs(block.cmd_kw[first, rows] - added_kw[first - back, rows]) for back in range(1, 12)], axis=0)
+    steps = (jump_kw / (world.devices.ramp_kw_s[rows] * TICK_S)).max()
+    assert_mended(steps < 1.01, steps)
 
 
 def test_a_restart_does_not_wait_out_a_job_that_keeps_moving():

@@ -19,7 +19,7 @@ MOST_LAG_S = 0.5  # of the plant behind the clock
 JITTER_S = 0.25  # between a controller's tick and its write
 FENCED_EXIT = 3
 TAKE_BACK_S = 2
-TAKE_OVER_S = 3  # for which a first command may hold what a curve gave
+EXCUSE_S = 3  # beyond what the ramp needs
 LAPSES = "a command outlives its controller by the revert time and no longer"
 TAKEN_BACK = "a thawed twin lands one write at most, and no second to undo it"
 AS_FOUND = "a release leaves the settings as found"
@@ -288,23 +288,35 @@ class Box:
             for answer in order["answer"], resume["answer"]:
                 is_taken = answer["status"] == "acknowledged" and self.home.name in answer["in_force"]
                 expect("orders", "a box that is up takes an order", is_taken, f"{self.home.name}: {answer}")
-            from_s = order["answered_s"] + self.home.kw / self.home.ramp_kw_s + 3
+            from_s = order["answered_s"] + self._excuse_s
             during = [each for each in self.commands if from_s < each.write["t_s"] < resume["sent_s"]]
             for control, amount, write in during:
                 if order["verb"] == "pause" and control.name != "limit":  # which holds a cut
-                    is_neutral = abs(amount) <= ROUNDING or self._lets_go(amount, write, control, during)
+                    is_neutral = abs(amount) <= ROUNDING or (control.name == "var" and self._lets_go(amount, write))
                     expect("orders", "a paused device is neutral", is_neutral, self.describe(write))
                 elif control.name == "battery":
                     expect("orders", "no battery spends a reserve", amount <= ROUNDING, self.describe(write))
+            if order["verb"] == "pause" and self.home.name not in order["answer"].get("may_hold_curve", ()):
+                self._has_curve_as_found(order["answered_s"], resume["sent_s"])
 
-    def _lets_go(self, amount, write, control, commands):
-        """After a lapse it ramps from whatever the installer's curve gave."""
-        earlier = [each for each in commands if each.control == control and each.write["t_s"] < write["t_s"]]
-        if earlier and write["t_s"] - earlier[-1].write["t_s"] < self.revert_s:
-            since_s = min(each.write["t_s"] for each in commands if (each.control, each.amount) == (control, amount))
-            return abs(amount) <= abs(earlier[-1].amount) and write["t_s"] - since_s < TAKE_OVER_S
-        outputs = self.outputs(write["t_s"] - self.revert_s, write["t_s"])
-        return abs(amount) - ROUNDING <= max(abs(each["kvar" if control.name == "var" else "kw"]) for each in outputs)
+    @property
+    def _excuse_s(self):
+        return EXCUSE_S + self.home.kw / self.home.ramp_kw_s
+
+    def _has_curve_as_found(self, from_s, until_s):
+        times_s, as_found = [write["t_s"] for write in self.writes], self.seen["as_found"][self.row]["curves"]
+        for write in self.writes[max(bisect(times_s, from_s) - 1, 0) : bisect(times_s, until_s)]:
+            rule = "a paused inverter holds only its installer's curve"
+            self.verdicts.expect("orders", rule, write["after"]["curves"] == as_found, self.describe(write))
+
+    def _lets_go(self, kvar, write):
+        """After a lapse it ramps down from the vars that the installer's curve gave, as promise 1 demands."""
+        earlier = [each for each in self.commands if each.control.name == "var" and each.write["t_s"] < write["t_s"]]
+        times_s = [-inf, *(each.write["t_s"] for each in earlier), write["t_s"]]
+        since_s = max(t_s for last_s, t_s in pairwise(times_s) if t_s - last_s >= self.revert_s)
+        if since_s < write["t_s"]:
+            return abs(kvar) <= abs(earlier[-1].amount) and write["t_s"] - since_s < self._excuse_s
+        return abs(kvar) - ROUNDING <= max(abs(each["kvar"]) for each in self.outputs(since_s - self.revert_s, since_s))
 
     def service(self):
         expect, calm_s = self.verdicts.expect, self.seen["calm_s"]

@@ -5,12 +5,13 @@ from math import inf
 
 import numpy as np
 
+from ..recording import before
 from ..world import ticks
 from .seen import acknowledged, answered_s
 from .town import HOME, NEIGHBOR
 
 ROUNDING_S = 1.5  # orders are dated in whole seconds
-RAMP_TICKS = 100  # from one end of a rating to the other
+EXCUSE_TICKS = 30
 CURVE_TICKS = 50  # for an inverter that an old disk has given its curve back
 
 
@@ -73,8 +74,8 @@ def must_show(seen, order, zones, listing, name):
     return knows and all(order.binds(name, zone) for zone in zones)
 
 
-def judge_obedience(seen, s, plain_curve, verdicts):
-    """No cut or switching excuses a device that the answer has named, nor a lost disk once its curve has changed."""
+def judge_obedience(seen, s, verdicts):
+    """No cut, switching or lost disk excuses a device that the answer has named."""
     names, orders = s.world.devices.index, given_orders(seen)
     earliest_s, latest_s = seen.clock.earliest_s(s.tick), seen.clock.latest_s(s.tick)
     may_have_moved = np.outer(s.tick >= ticks(seen.transfers_s[0]), [seen.devices[name]["movable"] for name in names])
@@ -89,32 +90,20 @@ def judge_obedience(seen, s, plain_curve, verdicts):
             alike = [stands(each) for each in orders if (each.kind, each.zone) == (order.kind, other_zone)]
             in_both = np.any(alike or [np.zeros(len(s.tick), bool)], axis=0)[:, None]
             due &= np.cumsum(due & may_have_moved & ~in_both, axis=0) == 0
-        shows_nothing = (s.curve == plain_curve) & s.battery if order.kind == "reserve" else s.curve != 0
-        unsigned = lost_without_a_sign(seen, s, shows_nothing)
-        verdicts.sums["lost_before_a_sign"] += int((due & unsigned).any(axis=0).sum()) * (order.kind != "band")
-        due &= ~unsigned | (np.cumsum(due & s.accepted & ~unsigned, axis=0) > RAMP_TICKS)
         if order.kind == "reserve":
-            has_no_job, spends = s.battery & ~s.world.has_job, is_against(s.cmd_kw > s.rounding_kw, due & s.accepted)
+            has_no_job, spends = s.battery & ~s.world.has_job, is_against(s, [s.cmd_kw - s.rounding_kw], due)
             verdicts.forbid("orders", "no battery spends a reserve", s, spends, due & has_no_job, cmd_kw=s.cmd_kw)
         elif order.kind != "band":
-            acts = is_against((s.cmd_kw != 0) | (s.cmd_kvar != 0), due & s.accepted)
+            acts = is_against(s, [abs(s.cmd_kw), abs(s.cmd_kvar)], due)
             verdicts.forbid("orders", "a paused device is neutral", s, acts, due, kw=s.cmd_kw, kvar=s.cmd_kvar)
             due &= ~names.isin(order.answer["may_hold_curve"]) & (np.cumsum(s.accepted, axis=0) > CURVE_TICKS)
             verdicts.forbid("orders", "a paused inverter holds no curve", s, s.curve != 0, due)
 
 
-def lost_without_a_sign(seen, s, shows_nothing):
-    """Until it has had time to hear its neighbors."""
-    excused = np.zeros(shows_nothing.shape, bool)
-    for loss in (each for each in seen.troubles if each.get("disk", "kept") != "kept"):
-        tick = seen.clock.tick_at(loss["down_s"])
-        if s.tick[0] <= tick <= s.tick[-1]:
-            waits = [not seen.must_know(loss["node"], loss["up_s"], t_s) for t_s in seen.clock.earliest_s(s.tick)]
-            hit = s.world.devices.index.isin(loss["devices"]) & shows_nothing[tick - s.tick[0]]
-            excused |= np.outer((s.tick >= tick) & waits, hit)
-    return excused
-
-
-def is_against(acts, due):
-    """It has time to ramp, but once it has stopped it may not begin again."""
-    return acts & due & ((np.cumsum(due, axis=0) > RAMP_TICKS) | (np.cumsum(due & ~acts, axis=0) > 1))
+def is_against(s, sizes, due):
+    """It has time to ramp down. But it may not ask for more, and once it has stopped it may not begin again."""
+    due, acts = due & s.accepted, np.any([size > 0 for size in sizes], axis=0)
+    grows = np.any([(size > 0) & (size > before(size) + s.rounding_kw) for size in sizes], axis=0)
+    ramp_ticks = s.world.column("kva") * np.maximum(s.scale, 1) / s.step_kw
+    is_late = np.cumsum(due, axis=0) > EXCUSE_TICKS + ramp_ticks
+    return acts & due & (grows | is_late | (np.cumsum(due & ~acts, axis=0) > 1))

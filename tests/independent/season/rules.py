@@ -39,10 +39,16 @@ def may_refuse(seen, command, reason):
     if command["verb"] == "switch":
         switch, state = command["words"][:2]
         rivals = (each for each in seen.commands if each["words"][:1] == [switch] and each["words"][1] != state)
-        return any(each["sent_s"] < command["ended_s"] and command["sent_s"] < each["ended_s"] for each in rivals)
+        return "later news" in reason and any(may_have_won(each, command) for each in rivals)
     if "order" in command:
         return "has ended" in reason and command["order"]["for_s"] < inf
     return command["verb"] == "set-capacity" and "rating" in reason
+
+
+def may_have_won(rival, command):
+    """They ran at once. A rival that was refused too must have lost later, to a third."""
+    since_s = command["ended_s" if rival["exit"] == EXITS["refused"] else "sent_s"]
+    return rival["sent_s"] < command["ended_s"] and since_s < rival["ended_s"]
 
 
 def judge_disks(seen, verdicts):

@@ -8,8 +8,6 @@ from itertools import groupby
 from math import inf
 from typing import NamedTuple
 
-import numpy as np
-
 from ..aimed.answers import judge_answers_alone
 from ..aimed.stage import Abandoned, Stage, until
 from ..cluster import Relayed
@@ -162,13 +160,7 @@ def perform_season(season, work, seed, options=()):
     if season.duration_s < inf:  # or else the record rolls
         save_lines(record, {"checker-installations": operators.installed})
         for files in region_files(record):
-            judge_inverters(seen, read_stretches(record, files), stage.verdicts)
+            for stretch in read_stretches(record, files):
+                judge_safety(stretch, stage.verdicts)
+                judge_obedience(seen, stretch, stage.verdicts)
     return stage.verdicts
-
-
-def judge_inverters(seen, stretches, verdicts):
-    curves = np.concatenate([each.curve for each in stretches])
-    first_curve = np.take_along_axis(curves, (curves != 0).argmax(axis=0)[None], axis=0)
-    for stretch in stretches:
-        judge_safety(stretch, verdicts)
-        judge_obedience(seen, stretch, first_curve, verdicts)
