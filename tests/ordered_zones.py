@@ -13,6 +13,7 @@ from fairvolt.simulation.region_run import RegionRun, VirtualCluster
 
 NOON = load_scenario("noon:60")
 ZONE, NAMES = NOON.zones[0], NOON.devices.name.tolist()
+SLOW = replace(NOON.inverters, poll_s=1.0, dead_s=0.5, lag_s=2.2)
 SUN = {"at_s": 1, "kind": "solar", "to": 1.0}
 EVENING = {"at_s": 1.1, "kind": "solar", "to": 0}, {"at_s": 1.1, "kind": "source", "to": 0.958}
 

@@ -1,12 +1,11 @@
 """Controllers that cannot know all of their zone's orders yet: after a lost disk, a switching or their installation."""
 
-from dataclasses import replace
 from types import SimpleNamespace
 
 import numpy as np
 import pytest
 from known_faults import assert_mended, still_broken
-from ordered_zones import EVENING, NAMES, NOON, Ordered, crash, order, sunny
+from ordered_zones import EVENING, NAMES, NOON, SLOW, Ordered, crash, order, sunny
 from switched_grids import TAIL, transfer, two_feeders
 
 from fairvolt.commissioning.placement import place
@@ -17,6 +16,9 @@ from fairvolt.units import BATTERY
 FAR, MOVED = NAMES[-20:], two_feeders().devices.name[TAIL].tolist()
 DEAF, SAG = {"at_s": 24, "kind": "silence", "devices": FAR}, {"at_s": 25, "kind": "source", "to": 0.9}
 FAR_BATTERIES = np.isin(NAMES, FAR) & (NOON.devices.kind == BATTERY)
+ORDERS = pytest.mark.parametrize(
+    "terms", [{"kind": "reserve", "soc": 1.0}, {"kind": "pause"}], ids=["reserve", "pause"]
+)
 
 
 @pytest.mark.parametrize("disk", ["old", "lost"])
@@ -90,13 +92,22 @@ def test_the_higher_of_two_reserves_holds_through_an_old_disk_while_it_hears_nob
     assert_mended(not (most_kw := run.column("cmd_kw", 25, 50).max()), most_kw)
 
 
-@still_broken("it had not yet commanded since its last start, so its inverter shows no mark")
-def test_a_reserve_that_came_just_after_a_start_holds_through_a_lost_disk():
-    slow = replace(NOON.inverters, poll_s=1.0, dead_s=0.5, lag_s=2.2)
+@ORDERS
+def test_an_order_that_came_just_after_a_start_holds_through_a_lost_disk(terms):
     faults = crash(19, FAR, 3), crash(23.5, FAR, 1, "lost"), DEAF, SAG
-    run = Ordered(sunny(45, *EVENING, order(22.5, "reserve", soc=1.0), *faults, inverters=slow))
+    run = Ordered(sunny(45, *EVENING, order(22.5, **terms), *faults, inverters=SLOW))
     assert set(run.answers[0]["in_force"]) >= set(FAR)
-    assert_mended(not (most_kw := run.column("cmd_kw", 40, 45).max()), most_kw)
+    assert not run.column("cmd_kw", 30, 45).max()
+    assert run.summary["promises"]["safety"]["kept"]
+
+
+@ORDERS
+def test_so_does_one_that_it_was_still_ramping_down_for(terms):
+    faults = DEAF | {"at_s": 20.7}, crash(20.7, FAR, 1, "lost")
+    run = Ordered(sunny(32, *EVENING, SAG | {"at_s": 3}, order(20, **terms), *faults))
+    assert set(run.answers[0]["in_force"]) >= set(FAR)
+    assert not run.column("cmd_kw", 28, 32).max()
+    assert run.summary["promises"]["safety"]["kept"]
 
 
 @still_broken("nothing outside its disk shows that a controller had a band")

@@ -23,7 +23,13 @@ class CurveWriter(RowState):
         self._waited_ticks, self._patience_ticks = np.zeros((2, len(settings)), np.int32)
 
     def step(
-        self, commands: Array, measured: Array, seen: Measured, may_write: Array, idle: Array | None = None
+        self,
+        commands: Array,
+        measured: Array,
+        seen: Measured,
+        may_write: Array,
+        idle: Array | None = None,
+        urgent: Array | None = None,
     ) -> None:
         """In place. A curve takes the place of one tick's set-point, unless that is neutral. `idle` rows get none."""
         curve = self._curve if idle is None else self._curve * (idle == 0)
@@ -35,9 +41,10 @@ class CurveWriter(RowState):
             return
         self._waited_ticks[rows] += 1
         at = commands["device"].searchsorted(measured["device"][rows])
-        # A set-point that ramps at its limit could never make up for that tick.
+        # A set-point that ramps at its limit could never make up for that tick. But an order's sign is `urgent`.
         step = np.maximum(*(abs(commands[each][at] - measured[f"cmd_{each}"][rows]) for each in ("kw", "kvar")))
-        due = (self._waited_ticks[rows] >= self._patience_ticks[rows]) & ~(step > self._ramp_step[rows])
+        has_time = ~(step > self._ramp_step[rows]) | (urgent is not None and urgent[rows])
+        due = (self._waited_ticks[rows] >= self._patience_ticks[rows]) & has_time
         rows, at = rows[due], at[due]
         self._waited_ticks[rows] = 0
         self._patience_ticks[rows] = np.clip(2 * self._patience_ticks[rows], _FIRST_WAIT_TICKS, _LONGEST_WAIT_TICKS)

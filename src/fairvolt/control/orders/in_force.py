@@ -35,6 +35,7 @@ class Orders:
         self.is_busy = False  # until it is, `step` has nothing to do
         self.idle: Array | None = None  # for each row, why it must stay neutral, or 0; None if no row must
         self.blind: Array | None = None  # the rows whose voltage is to move nobody
+        self.bound: Array | None = None  # the rows that have an order in force
         self._blind_until: dict[int, int] = {}  # by device
         self._facts, self._doubts = facts, Doubts(following)
         facts.admits, facts.is_void, facts.unsure = self.admits, is_swept, self._doubts.devices
@@ -130,7 +131,9 @@ class Orders:
         idle[_rows(fleet, devices)] = [self.why_idle(device) for device in devices]
         blind = idle == Why.PAUSED
         blind[_rows(fleet, self._blind_until)] = True
-        self.idle, self.blind = (flags if flags.any() else None for flags in (idle, blind))
+        bound = np.zeros(len(fleet), bool)
+        bound[_rows(fleet, self._in_force)] = True
+        self.idle, self.blind, self.bound = (flags if flags.any() else None for flags in (idle, blind, bound))
 
     def lets_go(self, fleet: Fleet, commands: Array, measured: Array) -> Array:
         """The member regulators and capacitors that get no command, so that their own control takes over."""
