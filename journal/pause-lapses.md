@@ -9,12 +9,13 @@ Found by reading `control/orders`, and then aiming at it.
 | A device that was installed in a switched section, or beside a controller in doubt, knew of no pause | It was lent the nearest one's facts while still in its commissioned zone, and never its doubt | It gets both at its first measurement |
 | A battery that lost its disk spent its reserve for as long as it heard nobody | Nothing outside the disk showed a reserve | Under a reserve its standby curve responds a tick later. A controller that finds that mark, and no reserve, does not discharge until it is borne out. That costs a write of the curve at each end of a reserve |
 | A grid process and a host went back to one old disk. That host's controllers commanded through the pause for up to 7 s. The drill `season-under-orders` found it | The simulated inverters got their old curves back, so the sign of the pause was gone | A grid process whose data is over a second behind forgets its curves, as on an empty disk |
+| A reserve came just after a start, and the disk was lost seconds later. Batteries that the answer had named then gave up to 10 kW. The drill `season` found it | A curve only ever took a set-point's place. With real meters a start has no safe set-point for seconds, and one that ramps at its limit was never interrupted | Under an order the curve is sent at once, with or without a set-point |
 
 **Wrong guess.** At first any neighbor's frame of the new zone bore a moved controller out. Radios on the old side relay those frames, and are just as new to that zone: 51 of the 53 still commanded.
 
 **Not built.** Keeping the charge after every start needs no mark, but would take the batteries from any zone that restarts in silence.
 
-**Still open.** With real meters a controller sends nothing for some seconds after a start, so it leaves no sign of an order that comes just then.
+**Still open.** A disk that is lost before the inverter has taken the sign. A controller sends that only once it has its record.
 
 **Tests.** `tests/orders/test_missed_orders.py` and `tests/cluster/test_standby.py`.
 
@@ -34,3 +35,8 @@ Where many lack a fact they agree with each other, so they back off as before.
 | **1 s**, fresh seeds 11 to 14 | 9.6, 8.9 | 21.5, 20.6 | 10.7, 11.0 |
 
 In the first three, the transmissions of the 40 s after the wipe differ by under 0.1%.
+
+## A false alarm under a reserve
+
+A reserve in a sag, with real meters, gave "not at limit". The command of -1.2 kW that seemed the cause only brakes a slow inverter: the output went to -0.0016 kW.
+The audit wanted exactly 0 of a battery with nothing left to give. Under an ordered reserve it now allows promise 2's 0.02 of ratio there too.

@@ -6,7 +6,7 @@ import numpy as np
 import pytest
 from known_faults import assert_kept, still_broken
 from member_feeders import feeder
-from ordered_zones import EVENING, NAMES, NOON, Ordered, crash, order, sunny
+from ordered_zones import EVENING, NAMES, NOON, SLOW, Ordered, crash, order, sunny
 from switched_grids import HEAD, OTHER, TAIL, transfer, two_feeders
 
 from fairvolt.scenario.events import with_events
@@ -67,6 +67,13 @@ def test_an_inverter_without_curves_stays_paused_through_a_lost_disk_while_it_he
     assert_kept(
         without_curves({"at_s": 24, "kind": "silence", "devices": NAMES[-3:]}).summary, "durability: order not obeyed"
     )
+
+
+def test_slow_batteries_that_a_reserve_stops_in_a_sag_do_not_charge_and_are_at_their_limit():
+    sag = {"at_s": 3, "kind": "source", "to": 0.9}
+    run = Ordered(sunny(45, *EVENING, sag, order(20, "reserve", soc=1.0), inverters=SLOW))
+    assert run.column("p_kw", 20, 45).min() > -0.01
+    assert run.breaches == []
 
 
 def test_those_that_were_down_are_named_and_take_the_pause_from_their_neighbors():
