@@ -92,6 +92,7 @@ Each entry is as it was written, so its names and figures are those of its commi
 - [Learning real partitions from what was heard](real-partitions.md)
 - [Keeping real time](real-time.md)
 - [Real losses of power](real-power-loss.md)
+- [The storm at 150,000 devices](the-storm-at-scale.md)
 - [A thousand hosts](a-thousand-hosts.md)
 - [Batteries over hours](recharge.md)
 - [How the record is stored](record-layout.md)

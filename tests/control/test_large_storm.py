@@ -1,0 +1,35 @@
+"""Two regions of `storm:150000` in which a promise is broken, each by itself."""
+
+import pytest
+from known_faults import assert_kept, still_broken
+
+from fairvolt.commissioning.placement import place
+from fairvolt.scenario.load import load_scenario
+from fairvolt.scenario.regions import split
+from fairvolt.simulation.simulate import simulate
+
+HOSTS = 45
+
+
+@pytest.fixture(scope="module")
+def placed_regions():
+    storm = load_scenario("storm:150000")
+    host = place(storm, HOSTS)
+    return [(region, host[region.devices.id]) for region in split(storm)]
+
+
+def broken(zone, breach, reason):
+    return pytest.param(zone, breach, marks=still_broken(reason), id=zone)
+
+
+@pytest.mark.parametrize(
+    ("zone", "breach"),
+    [
+        broken("F99", "voltage: not at limit", "a zone winds up too slowly for a section that it has picked up"),
+        broken("F52", "voltage: not at limit", "a few batteries of a large zone are just short of their limit"),
+    ],
+)
+def test_a_region_keeps_every_promise(placed_regions, tmp_path, monkeypatch, zone, breach):
+    region, host = next(each for each in placed_regions if each[0].zones.index(zone) in each[0].devices.zone)
+    monkeypatch.setattr("fairvolt.simulation.simulate.place", lambda *_: host)
+    assert_kept(simulate(region, tmp_path, hosts=HOSTS, jobs=1, record="light"), breach)
