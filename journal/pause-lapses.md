@@ -9,13 +9,14 @@ Found by reading `control/orders`, and then aiming at it.
 | A device that was installed in a switched section, or beside a controller in doubt, knew of no pause | It was lent the nearest one's facts while still in its commissioned zone, and never its doubt | It gets both at its first measurement |
 | A battery that lost its disk spent its reserve for as long as it heard nobody | Nothing outside the disk showed a reserve | Under a reserve its standby curve responds a tick later. A controller that finds that mark, and no reserve, does not discharge until it is borne out. That costs a write of the curve at each end of a reserve |
 | A grid process and a host went back to one old disk. That host's controllers commanded through the pause for up to 7 s. The drill `season-under-orders` found it | The simulated inverters got their old curves back, so the sign of the pause was gone | A grid process whose data is over a second behind forgets its curves, as on an empty disk |
-| A reserve came just after a start, and the disk was lost seconds later. Batteries that the answer had named then gave up to 10 kW. The drill `season` found it | A curve only ever took a set-point's place. With real meters a start has no safe set-point for seconds, and one that ramps at its limit was never interrupted | Under an order the curve is sent at once, with or without a set-point |
+| A reserve came just after a start, and the disk was lost seconds later. Batteries that the answer had named then gave up to 10 kW. The drill `season` found it | A curve only ever took a set-point's place. With real meters a start has no safe set-point for seconds, and one that ramps at its limit was never interrupted | Under an order the curve is sent without a set-point too, and a reserve's mark interrupts the ramp |
 
 **Wrong guess.** At first any neighbor's frame of the new zone bore a moved controller out. Radios on the old side relay those frames, and are just as new to that zone: 51 of the 53 still commanded.
 
 **Not built.** Keeping the charge after every start needs no mark, but would take the batteries from any zone that restarts in silence.
 
-**Still open.** A disk that is lost before the inverter has taken the sign. A controller sends that only once it has its record.
+**Still open.** A disk that is lost before the inverter has taken the sign. A controller sends that only once it has its record, and a pause's only after its ramp, for which `pause` waits.
+Taking the curve off first let `pause` return in mid-ramp: hosts that died just then left their commands for 2 s, in 5 runs of 5.
 
 **Tests.** `tests/orders/test_missed_orders.py` and `tests/cluster/test_standby.py`.
 
