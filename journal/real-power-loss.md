@@ -35,3 +35,7 @@ So the answer is yes. The runs found three other faults.
 3. **Two controllers on the emptied disk lacked some orders** 72 s after their return, and one still after 110 s.
 
 Only a real loss of power can show that the first is mended, so the second drill was run again on such a cluster.
+
+At 79e5821, in 240 s, the grid process lost power five times and all six hosts four times, and each kind once lost its disk. All 1,321 changes, 82 installations and
+86 orders held, and every device had its zone's orders 70 s after the disk was emptied ([that mend](pause-lapses.md)). `check` read the record, named its holes and called
+the promises unproven, as it should. No 10 s between restarts had over 0.3% of commands late.
