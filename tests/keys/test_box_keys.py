@@ -2,6 +2,7 @@
 
 import json
 import shutil
+from dataclasses import replace
 
 import pytest
 from inverter_bench import Quirks, bench, street
@@ -10,6 +11,7 @@ from real_cluster import logged, started, until
 from fairvolt.agent.settings import read_settings
 from fairvolt.cli import main
 from fairvolt.host.api_client import call
+from fairvolt.keys.store import KeyStore
 from fairvolt.scenario.write import write_scenario
 from fairvolt.wire.addresses import address_text, loopback_addresses
 
@@ -72,3 +74,12 @@ def test_a_box_that_was_down_learns_who_is_revoked_and_the_replacement_has_the_c
         assert says("reissue", NAMES[3])[0] == 0
         install(3, "--generation", 1)
         until(lambda: scale(3) == 0.5 and scale(0) == 1)
+
+        devices = replace(WORLD.devices, takes_part=WORLD.devices.name != NAMES[3])
+        write_scenario(replace(WORLD, devices=devices, links=WORLD.links[WORLD.links.max(1) < 3]), tmp_path / "street")
+        (tmp_path / "boxes.csv").write_text("device,agent,inverter\n" + "".join(rows[:3]))
+        assert main([*map(str, preparing)]) == 0
+        assert says("revoke", NAMES[3])[0] == 0  # although it has left the table
+        keys = KeyStore(out)
+        left_out = read_settings(tmp_path / "agent-3.toml").credential.link.badge
+        assert keys.revocations(keys.authority_key()).voids(left_out)

@@ -11,6 +11,7 @@ from fairvolt.keys.keyring import Keyring
 from fairvolt.keys.machine import Machine
 from fairvolt.keys.revocations import Revocations
 from fairvolt.operator.keeping_keys import KeyKeeper
+from fairvolt.wire.addresses import address_text, loopback_addresses
 from fairvolt.wire.datagram import from_bare
 from fairvolt.wire.folder import ClusterFolder
 from fairvolt.wire.seals import Seals
@@ -57,6 +58,14 @@ def test_a_rotation_shuts_out_no_replacement_that_the_other_has_issued(machines,
     assert shut_out(machines) == []
 
 
+def test_a_token_that_the_other_has_rotated_does_not_pass_for_revoked(machines, other, capsys):
+    assert machines.do("token", "ann") == machines.do("token", "ann", folder=other.path) == 0
+    assert machines.do("rotate-keys", folder=other.path) == machines.do("keys") == 0
+    assert "ann: its file here is void, but another folder may have renewed it\n" in capsys.readouterr().out
+    assert machines.do("revoke", "ann") == machines.do("keys") == machines.do("keys", folder=other.path) == 0
+    assert capsys.readouterr().out.count("ann: revoked\n") == 2
+
+
 def test_a_folder_that_lacks_a_machine_rotates_nothing(machines, other, capsys):
     added = Authority(other.operator_key()).credential(Machine("host", 4, 4, ("127.0.0.1", 1)), 1, Revocations())
     first = machines.keyrings[machines.all[0]]
@@ -78,6 +87,18 @@ def test_a_folder_without_credentials_remembers_a_revoked_host_through_rotations
     for words in (["revoke", "host-2"], ["rotate-keys"], ["rotate-keys"], ["keys"]):
         assert machines.do(*words, folder=other.path) == 0
     assert shut_out(machines) == ["host-2"]
+
+
+@pytest.mark.parametrize("voiding", [["revoke", "host-4"], ["rotate-keys"]])
+def test_a_drained_host_does_not_pass_for_revoked_while_its_key_counts(machines, voiding, capsys):
+    folder = machines.folder
+    folder.plan_path.write_text(json.dumps(folder.plan() | {"hosts": 5, "spare": [4]}))
+    off = address_text(loopback_addresses(1, 0).hosts[0])
+    folder.addresses_path.write_text(f"{folder.addresses_path.read_text()}drained {off}\n")
+    assert machines.do("reissue", "host-4") == machines.do("keys") == 0
+    assert "host-4: drained; its key counts until you revoke it\n" in capsys.readouterr().out
+    assert machines.do(*voiding) == machines.do("keys") == 0
+    assert "host-4: revoked\n" in capsys.readouterr().out
 
 
 def restore_whole(machines, other):

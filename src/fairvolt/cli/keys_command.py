@@ -2,10 +2,15 @@
 
 import argparse
 import time
+from typing import TYPE_CHECKING
 
 from fairvolt.errors import InputError
 from fairvolt.operator import key_commands
 from fairvolt.operator.commands import cluster_folder, harmless
+
+if TYPE_CHECKING:
+    from fairvolt.keys.badge import Badge
+    from fairvolt.keys.revocations import Revocations
 
 
 def configure(parser: argparse.ArgumentParser) -> None:
@@ -14,8 +19,6 @@ def configure(parser: argparse.ArgumentParser) -> None:
 
 
 def main(args: argparse.Namespace) -> int:
-    from fairvolt.keys.badge import Right
-
     code = 0
     with key_commands.keeper(args) as keeper:
         for machine, label in key_commands.labels(cluster_folder(args)).items():
@@ -25,6 +28,8 @@ def main(args: argparse.Namespace) -> int:
                 said = f"key {_since(state['saved_serial'])}" + "; lacks the latest revocations" * lags
             elif keeper.is_revoked(machine):
                 said, lags = "revoked", False
+            elif machine in keeper.gone:
+                said, lags = "drained; its key counts until you revoke it", False
             elif keeper.shows_void_credential(machine):
                 said, lags = f"shut out, since its credential is void: {key_commands.LET_IN}", True
             else:
@@ -33,14 +38,21 @@ def main(args: argparse.Namespace) -> int:
             code = max(code, key_commands.NOT_DONE * lags)
         for name in keeper.store.token_names():
             try:
-                badge = keeper.token(name)
+                said = _standing(keeper.token(name), keeper.revocations)
             except InputError as error:
                 said = str(error)
-            else:
-                kind = "read-only token" if badge.right == Right.READ else "token"
-                said = "revoked" if keeper.revocations.voids(badge) else f"{kind} {_since(badge.serial)}"
             print(harmless(f"{name}: {said}"))
     return code
+
+
+def _standing(token: "Badge", revocations: "Revocations") -> str:
+    from fairvolt.keys.badge import Right
+
+    if not revocations.voids(token):
+        return "read-only " * (token.right == Right.READ) + f"token {_since(token.serial)}"
+    if token.holder in revocations.exceptions:
+        return "revoked"
+    return "its file here is void, but another folder may have renewed it"  # a rotation names nobody
 
 
 def _since(serial: int) -> str:

@@ -17,14 +17,15 @@ def main(args: argparse.Namespace) -> int:
     from fairvolt.keys.store import USUAL_TOKENS
 
     folder, deadline_s, holders = cluster_folder(args), key_commands.deadline_s(args), []
-    tokens = {*USUAL_TOKENS, *folder.keys.token_names()}
+    others = {name: basis["id"] for name, basis in folder.plan().get("bases", {}).items()}  # left-out boxes too
+    others |= {name: person(name) for name in (*USUAL_TOKENS, *folder.keys.token_names())}
     for name in args.names:
-        if not ((machine := key_commands.machine_named(folder, name)) or name in tokens):
+        if not ((machine := key_commands.machine_named(folder, name)) or name in others):
             raise InputError(
                 f"there is no machine or token {name!r}; `fairvolt keys` lists them. "
                 "If a token's file has left the folder, first write it again with `fairvolt token`"
             )
-        holders.append(machine.number if machine else person(name))
+        holders.append(machine.number if machine else others[name])
     with key_commands.keeper(args, holders) as keeper:
         keeper.revoke(holders)
         with sending("Repeat it"):

@@ -53,11 +53,11 @@ class KeyKeeper:
         self.states |= self._ask([each for each in self.machines if each.number not in shunned], lambda _: None)
         bases = folder.plan().get("bases", {})  # also of boxes that were left out since
         drained = {*folder.plan()["spare"]} & {*(folder.following() or folder).plan()["spare"]}
-        self._gone = {
+        self.gone = {  # drained, and off
             each for each in self.machines if each.number in drained and self.states[each]["status"] != "heard"
         }
-        if self._gone and not (handover := Handover(folder, self._access)).is_finished():
-            self._gone = {each for each in self._gone if each.number not in handover.drained}  # others fetch from them
+        if self.gone and not (handover := Handover(folder, self._access)).is_finished():
+            self.gone = {each for each in self.gone if each.number not in handover.drained}  # others fetch from them
         self._known = {*(each.number for each in self.machines), *(each["id"] for each in bases.values())}
         self._revoked: dict[int, int] = {}  # by this command, and with which version at first
         self._catch_up()
@@ -78,9 +78,7 @@ class KeyKeeper:
         return str(self.states[machine].get("reason")).endswith(IS_VOID)
 
     def is_revoked(self, machine: Machine) -> bool:
-        """And not reissued since, as far as the folder shows. One that is drained and off counts as revoked."""
-        if machine in self._gone:
-            return True
+        """And not reissued since, as far as the folder shows."""
         with suppress(InputError):
             return self.revocations.voids(self.store.credential(machine).link.badge)
         was_named = self.revocations.least(machine.number) > self.revocations.least_of_machines
@@ -233,7 +231,7 @@ class KeyKeeper:
                 self.store.write_credential(machine, self._authority.credential(machine, FIRST_SERIAL - 1, later))
 
     def _current(self) -> list[Machine]:
-        return [machine for machine in self.machines if not self.is_revoked(machine)]
+        return [machine for machine in self.machines if machine not in self.gone and not self.is_revoked(machine)]
 
     def _revocations_in(self, answer: Json) -> Revocations | None:
         with suppress(ValueError):
