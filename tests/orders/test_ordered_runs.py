@@ -76,6 +76,13 @@ def test_slow_batteries_that_a_reserve_stops_in_a_sag_do_not_charge_and_are_at_t
     assert run.breaches == []
 
 
+def test_a_pause_warns_of_no_curve_on_a_retired_device():
+    retire = {"at_s": 4, "kind": "retire", "devices": NAMES[:2]}
+    run = Ordered(sunny(20, retire, order(10, "pause")))
+    assert not run.cluster.node.core.may_hold_curve.any()
+    assert abs(run.column("q_kvar", 10, 20)[:, :2]).max() < 1e-3
+
+
 def test_those_that_were_down_are_named_and_take_the_pause_from_their_neighbors():
     run = Ordered(sunny(50, crash(8, NAMES[::3], 20), order(10, "pause")))
     assert run.answers[0]["no_answer"] == NAMES[::3]
