@@ -137,6 +137,7 @@ Each entry is as it was written, so its names and figures are those of its commi
 
 - [A stalled host taken for a killed one](a-stalled-host-taken-for-a-killed-one.md)
 - [Account misses other leg](account-misses-other-leg.md)
+- [Monthly accounts lacked the minutes before a handover](accounts-short-after-a-handover.md)
 - [An added inverter was not judged](added-inverter-not-judged.md)
 - [The advised `poll_s` was too short for a GEN24 hybrid](advised-poll-too-short.md)
 - [The drills of agents could fail by chance](agents-drills-by-chance.md)
@@ -272,6 +273,7 @@ Each entry is as it was written, so its names and figures are those of its commi
 - [An installed device got the id of another](join-id-collides.md)
 - [The two judges differ on a drained zone](judges-differ-on-a-drained-zone.md)
 - [The seconds after a jump, and during a slide](jumps-and-slides.md)
+- [Keys that counted were called revoked](keys-called-revoked.md)
 - [A change of keys stalled a handover](keys-in-a-handover.md)
 - [A command that was killed showed no id](killed-command-shows-no-id.md)
 - [Kvar gain has no capacity](kvar-gain-has-no-capacity.md)
@@ -343,6 +345,7 @@ Each entry is as it was written, so its names and figures are those of its commi
 - [A restarted roof's first command passed its ramp](ramp-after-restart.md)
 - [A restarted battery took its own command for its job](job-mistaken-after-a-restart.md)
 - [A battery could hold back unseen after its job had moved](limit-beside-a-moved-job.md)
+- [A pause warned of retired devices' curves](retired-device-named-in-a-pause.md)
 - [Ties on the wrong conductors](ties-on-the-wrong-conductors.md)
 - [Two wrong reports of a controller](ratio-total-wrong-after-retire.md)
 - [One read error kept a host or grid process down for good](read-error-taken-for-bad-input.md)

@@ -46,5 +46,5 @@ Saving and carrying state took a NumPy call for each field, and a field in tiles
 
 A device's state is still 5.6 kB, from 6.0: the rule now shares its batch's settings unless it has relays. Two thirds are the rule's own.
 
-An agent takes 202 MB, of which 110 are private, and took 57. Compiling in its own process took it to 640 MB, and the compiler gives nothing back. So a child compiles until it has grown by 100 MB, and then the next.
+An agent took 57 MB, and then 202, of which 110 were private; `pilot short --homes 6` later showed 152. Compiling in its own process took it to 640 MB, and the compiler gives nothing back. So a child compiles until it has grown by 100 MB, and then the next.
 That takes 80 s in place of 76. The largest child, which compiles the claim, reaches 374 MB, beside a parent with 60 MB of its own.

@@ -5,11 +5,13 @@ import shutil
 from dataclasses import replace
 from signal import SIGCONT, SIGSTOP
 
+import pandas as pd
 import pytest
 from changing_fleet import cloudy_town, succeeds
 from real_cluster import fairvolt, logged, until
 from separate_machines import Machines
 
+from fairvolt.audit.check import check
 from fairvolt.cli import main
 from fairvolt.scenario.events import with_events
 from fairvolt.scenario.write import write_scenario
@@ -114,6 +116,20 @@ def test_every_machine_goes_back_to_a_backup_and_on_from_there(fleet):
     fleet.assert_nothing_lost()
     assert fleet.paused() == PAUSED
     assert [record.name for record in fleet.records] == ["edition-0.0", "edition-0.0-2", "edition-1.0", "record"]
+
+
+def test_the_accounts_of_earlier_records_are_whole_after_a_kill_and_a_handover(fleet):
+    fleet.prepare_again(TOWN, "--drain", 1)
+    until(lambda: any(fleet.records[-1].glob("detail/*/*.parquet")))
+    fleet.stop("grid-0", kills=True)
+    fleet.run("grid-0")
+    fleet.restart("host-0", "host-1", "host-2")
+    fleet.ask("handover")
+    fleet.stop("grid-0")
+    killed, handed_over, _ = fleet.records
+    for record in killed, handed_over:
+        monthly_kwh = sum(pd.read_csv(path).sun_kwh.sum() for path in record.glob("accounts/*/accounts.csv"))
+        assert monthly_kwh == pytest.approx(check(record, 1)["sun_kwh"], abs=1e-3) and monthly_kwh > 0
 
 
 def test_a_drained_host_comes_back_after_a_rotation(fleet):

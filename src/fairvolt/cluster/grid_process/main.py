@@ -35,6 +35,7 @@ from fairvolt.cluster.grid_process.record import (
     recorded_end_tick,
 )
 from fairvolt.cluster.grid_process.recording import Brief
+from fairvolt.cluster.grid_process.shelving import seal_shelved
 from fairvolt.cluster.grid_process.timing import Timing
 from fairvolt.cluster.grid_process.upgrade import take_over_joins
 from fairvolt.cluster.grid_process.whole_fleet import inherited, whole_fleet
@@ -265,6 +266,8 @@ class GridProcess:
 
     def log_verdict(self) -> None:
         """On its own regions, once it has stopped, if its record rolls."""
+        with suppress(OSError, InputError):
+            seal_shelved(self._out)
         if self._budget:
             from fairvolt.audit.sealing import seal
             from fairvolt.audit.so_far import Scope, verdict_so_far

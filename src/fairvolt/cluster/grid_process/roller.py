@@ -13,6 +13,7 @@ from pathlib import Path
 from typing import Any
 
 from fairvolt import files
+from fairvolt.cluster.grid_process.shelving import seal_shelved
 from fairvolt.errors import InputError
 from fairvolt.logs import json_log, log
 from fairvolt.operator.log import append_lines
@@ -35,7 +36,8 @@ def main() -> None:
     os.nice(_NICENESS)
     index, *numbers = map(int, sys.argv[2:])
     with json_log(auditor=index):
-        seal(Path(sys.argv[1]), numbers)
+        seal(out := Path(sys.argv[1]), numbers)
+        seal_shelved(out)
         log("rolled", **usage())
 
 

@@ -10,6 +10,7 @@ from typing import Any
 from fairvolt import files
 from fairvolt.errors import InputError
 from fairvolt.record import layout, rolling
+from fairvolt.record.read import Record
 from fairvolt.saving import write_whole
 from fairvolt.scenario.events import parse_event
 from fairvolt.scenario.model import Scenario
@@ -17,6 +18,7 @@ from fairvolt.scenario.model import Scenario
 SHELF = "earlier-records"
 
 _NAMES = (layout.KEPT_SUMMARY, *layout.EVIDENCE, *layout.DERIVED, *rolling.FOLDERS, layout.INFO)  # run.json last
+_UNSEALED = ".unsealed"  # in a record that rolled, until its last ticks are in its accounts
 _PATIENCE_S = 30  # for grid processes that share the record, and hand over too
 _REQUESTS = ("enroll", "retire", "capacity")
 
@@ -42,9 +44,20 @@ def shelve_earlier(out: Path, plan: dict[str, Any]) -> None:
                 names = [name for name in _NAMES if (out / name).exists()]
                 (shelf := _shelf_with_room(out, stage, names)).mkdir(parents=True, exist_ok=True)
                 (shelf / files.LIST).write_bytes((out / files.LIST).read_bytes())
+                if rolling.DETAIL in names:
+                    (shelf / _UNSEALED).touch()
                 for name in names:
                     (out / name).rename(shelf / name)
                 files.sync(shelf, shelf.parent, out)
+
+
+def seal_shelved(out: Path) -> None:
+    """A handover or a kill leaves minutes unjudged. This takes too long to be done while nobody commands."""
+    from fairvolt.audit.sealing import seal
+
+    for mark in sorted(out.glob(f"{SHELF}/*/{_UNSEALED}")):
+        seal(mark.parent, last_tick=Record(mark.parent).last_tick)
+        mark.unlink(missing_ok=True)
 
 
 def _shelf_with_room(out: Path, stage: tuple[int, int], names: list[str]) -> Path:
