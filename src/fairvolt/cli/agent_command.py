@@ -30,7 +30,7 @@ def main(args: argparse.Namespace) -> int:
     from fairvolt.wire.service import service
 
     if not (find_spec("pymodbus") and find_spec("sunspec2")):
-        raise InputError("an agent needs more packages: pip install 'fairvolt[sunspec]'")
+        raise InputError('an agent needs more packages: in the checkout, run pip install ".[sunspec]"')
     if args.check is not None:
         return _check(args)
     if args.unit is not None or args.nominal_v is not None:
