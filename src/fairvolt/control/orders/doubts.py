@@ -31,12 +31,14 @@ class _Start:
     agreeing_hosts: set[int] = field(default_factory=set)
     sure_hosts: set[int] = field(default_factory=set)  # those of them that have no doubt themselves
 
-    def ends(self, other_hosts: frozenset[int], is_hearing: bool) -> bool:
+    def ends(self, other_hosts: frozenset[int], host_count: int, is_hearing: bool) -> bool:
         """Call it each tick."""
         self.ticks += bool(
             self.ticks or self.has_outside_word or not self.has_grounds or (is_hearing and not other_hosts)
         )
         needed = min(OTHER_COPIES if self.has_grounds else 1, len(other_hosts))
+        if self.has_grounds and self.ticks < _SHARED_TICKS:
+            needed = max(needed, host_count - OTHER_COPIES)  # any fewer may all have missed an acknowledged order
         witnesses = self.agreeing_hosts if self.ticks >= _SHARED_TICKS else self.sure_hosts
         is_borne_out = bool(witnesses) and len(witnesses & other_hosts) >= needed
         return is_borne_out or self.ticks >= (_UNCONTESTED_TICKS if self.has_grounds else _BRIEF_TICKS)
@@ -94,8 +96,8 @@ class Doubts:
         for row, device in devices.items():
             start, move, is_settled = self.starts.get(device), self.moves.get(device), device not in facts.changed
             has_nobody = not np.count_nonzero(fleet.neighbors[row] != NOBODY)
-            is_over = start and (start.ends(placement.other_neighbor_hosts(row), heard.hearing[row]) or has_nobody)
-            if is_over and is_settled:
+            is_over = start and start.ends(placement.other_neighbor_hosts(row), placement.count, heard.hearing[row])
+            if start and (is_over or has_nobody) and is_settled:
                 del self.starts[device]
                 ended.add(device)
             if move and move.ends() and is_settled:
