@@ -49,6 +49,7 @@ Each entry is as it was written, so its names and figures are those of its commi
 - [Getting copies over a lossy radio](durable-copies.md)
 - [Enough neighbors, and generations of boxes](enough-neighbors.md)
 - [One way to tell a zone a fact](facts.md)
+- [The final figures, on fresh seeds](final-figures.md)
 - [The cost of a tick](fixed-costs.md)
 - [Controllers follow the switches](following-switches.md)
 - [Switching imported feeders](switching-feeders.md)

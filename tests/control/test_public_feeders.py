@@ -4,10 +4,12 @@ from dataclasses import replace
 
 import numpy as np
 import pytest
-from known_faults import assert_kept, still_broken
+from known_faults import assert_kept, assert_mended, still_broken
 from zone_runs import play
 
 from fairvolt.opendss.importer import FleetOrder, import_feeder
+from fairvolt.scenario.earshot import with_channel
+from fairvolt.scenario.members import with_regulators
 
 IEEE_34 = "ieee34/ieee34Mod1.dss"
 
@@ -63,3 +65,23 @@ def test_the_ieee_34_spills_nothing_needlessly_in_weak_sun(shared):
     world = replace(world, solar=0.63, load=0.3, regulators=replace(world.regulators, control="member"))
     run = play(world, 100, [{"at_s": 10, "kind": "solar", "to": 0.43, "over_s": 90}], every_ticks=10)
     assert_kept(run.summary, "harm: needless curtailment", most=1)
+
+
+def light_noon_with_members_on_fsk150(world):
+    return with_regulators(with_channel(replace(world, solar=0.4, load=0.25), "fsk150"), "member")
+
+
+@still_broken("not traced; with no channel every promise is kept")
+def test_the_ieee_34_with_members_and_real_meters_does_no_harm_on_a_channel(shared):
+    world = light_noon_with_members_on_fsk150(public_feeder(shared, IEEE_34, 200, 50, 9401))
+    meters = replace(world.inverters, step_pu=0.00042, poll_s=1.0, dead_s=0.5, lag_s=2.0, vars_fade=True)
+    run = play(replace(world, seed=9402, inverters=meters), 45, [{"at_s": 30.7, "kind": "solar", "to": 1.0}])
+    assert_kept(run.summary, "harm: pushed out of band")
+
+
+@still_broken("beside a rule with no radio, the sections' frames fill the air")
+def test_members_of_the_ieee_8500_leave_room_on_the_air_beside_ieee_1547(shared):
+    world = light_noon_with_members_on_fsk150(public_feeder(shared, "ieee8500/Master.dss", 2400, 600, 9401))
+    run = play(world, 60, [{"at_s": 30.7, "kind": "solar", "to": 1.0}], rule="ieee1547", every_ticks=10)
+    load = run.summary["air_load_worst"]
+    assert_mended(load < 0.6, load)
