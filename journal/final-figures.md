@@ -13,6 +13,8 @@ The releases ran under their own Python and their own audit, and each imported t
 - **Members jam the channel beside a rule with no radio:** a load of 87 to 130% on the IEEE 8500, against 50% under `corridor`. Those rows would have flattered us, so the headline gives that rival no shared channel.
 - **`local` fails on the IEEE 8500 with real meters,** which would have flattered us too. With `filter_s=10`, the only other value tried, it beats `corridor` beside own regulators by far.
 - **Two false alarms.** Of 2,000 fault schedules from seed 9400000, 9400670 and 9401640 had a command past the ramp limit. The drill's judge did not count a restarted controller's ramp from the inverter's output. Both pass since 492149c, which changed only the judge; the other 1,998 were not run again.
+- **Switching is weaker than it looked.** `switching_targets.py --first 9402000` keeps every promise in 41 of 50 runs, and 42 on `fsk150`; seeds from 43001 gave 48 and 47, at an earlier commit. Seed 9402038 broke safety, by a command of about 0.1 W on a dead bus.
+- `validate` predicts 17% for the IEEE 34 at noon, where the load is 37%: just past a factor of two.
 - `central` is slower than `corridor` at `noon`. It gives the least ratio that holds the band, through the same slow inverters, so it is a yardstick for effort and not for time.
 
 ## The campaign, paired with 3a68a72
