@@ -79,7 +79,7 @@ def test_slow_batteries_that_a_reserve_stops_in_a_sag_do_not_charge_and_are_at_t
 def test_a_pause_warns_of_no_curve_on_a_retired_device():
     retire = {"at_s": 4, "kind": "retire", "devices": NAMES[:2]}
     run = Ordered(sunny(20, retire, order(10, "pause")))
-    assert not run.cluster.node.core.may_hold_curve.any()
+    assert not run.cluster.node.core.may_hold_curve.any() and not run.column("curve", 19, 20).any()
     assert abs(run.column("q_kvar", 10, 20)[:, :2]).max() < 1e-3
 
 
