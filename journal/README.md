@@ -487,3 +487,4 @@ Each entry is as it was written, so its names and figures are those of its commi
 - [Harm through wound-up taps](wound-up-taps.md)
 - [A battery that is slower than recorded passed its floor](wrong-lag-passes-floor.md)
 - [Zones that spanned substations](zones-across-substations.md)
+- [A battery on a dead bus was commanded](hurried-off-the-grid.md)

@@ -22,7 +22,7 @@ from fairvolt.control.device import Device, Memory, Standing
 from fairvolt.control.droop import SILENCE_S
 from fairvolt.control.few import NONE, lane_if, next_of
 from fairvolt.control.view import LaneView
-from fairvolt.signals import ON_STANDBY_SINCE_START, Why
+from fairvolt.signals import OFF_GRID, ON_STANDBY_SINCE_START, Why
 from fairvolt.table import LaneReach
 from fairvolt.units import BATTERY, KVAR_SHARE, TICK_S, Array
 
@@ -96,7 +96,7 @@ def command(
                     _take_lag(memories[tile, i])
             for i in lanes:
                 device, memory = devices[tile, i], memories[tile, i]
-                may_reverse = memory.silent_s < _SOON_ALONE_S
+                may_reverse = (memory.silent_s < _SOON_ALONE_S) & (device.seen.position != OFF_GRID)
                 device.kw, device.kvar = memory.hurry.step(device.kw, device.kvar, device.seen, may_reverse)
         for i in lanes:
             few |= lane_if(_is_held_back(devices[tile, i], memories[tile, i]), i)
