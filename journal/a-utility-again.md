@@ -52,6 +52,8 @@ I expected more of the first four. Together they did not move the first row abov
 
 **What failed.** A fork copies 18.8 MB of its parent's pages, and I blamed the allocators for filling holes in them. Plugging the holes first saved 1.7 MB, and warming OpenSSL and a first node 1.6 more. Neither was kept.
 
+Re-rating at 150,000 went from 651 a second, a 99th percentile of 1.24 s and 0.21% late commands at d0f471c to 501, 5.0 s and 0.002% at d669de9. Each is one run, and I did not trace why.
+
 ## Growth
 
 `python benchmarks/fleet_growth.py OUT`, once on a shared machine: microseconds of processor for each device. Records have 10 quiet seconds, and `status` asks hosts that wait for their grid.
