@@ -28,3 +28,7 @@ almost any frame within reach drowns it. Two beacons on each side spoke once or 
 Beacons whose links across a gap are all that long now speak three times as often: 14 of the 8500's 196, and 20 of Harrowmere's 1,441. Seeds 201 to 203 then kept every promise.
 
 Slowing the sections 2.5 times more took the worst place from 40% to 30%, but noon's spells from 2.4 to 2.7 s to 3.0 to 4.5 s, so they stay.
+
+## Beside a rule with no radio
+Packing and overhearing followed the rule, so beside `none`, `ieee1547` or `local` the sections had neither, though their beacons were planned for both. That handicapped the rivals in every comparison with members.
+The 8500's noon under `none` asked for 86% of the air, with a spell of 99 s. Sections are now always packed, and overheard if the rule has nothing to say: 24%, and 9.6 s. Beside `ratio` and `average` they are still not overheard.

@@ -7,6 +7,7 @@ from known_faults import assert_kept
 from member_feeders import feeder, run
 from zone_runs import play
 
+import fairvolt
 from fairvolt.commissioning.preflight.airtime import airtime
 from fairvolt.opendss.importer import FleetOrder, import_feeder
 from fairvolt.scenario.earshot import with_channel
@@ -23,9 +24,18 @@ def test_a_regulator_keeps_its_lease_though_only_sections_speak(channel):
     assert Why.AT_LIMIT in ran.reasons() and Why.FALLBACK not in ran.reasons()
 
 
-def test_the_ieee_8500_keeps_its_promises_on_half_of_the_air(shared):
+@pytest.fixture
+def world(shared):
     world = import_feeder(shared / "feeders/ieee8500/Run.dss", FleetOrder(solar=2400, batteries=600, seed=5150))
-    world = with_channel(with_regulators(replace(world.scenario, solar=0.4, load=0.25), "member"), "fsk150")
+    return with_channel(with_regulators(replace(world.scenario, solar=0.4, load=0.25), "member"), "fsk150")
+
+
+def test_sections_do_not_jam_the_air_beside_a_rule_with_no_radio(world):
+    summary = fairvolt.simulate(replace(world, duration_s=20), control="none", jobs=1, record="light").summary
+    assert summary["air_load_worst"] < 0.5
+
+
+def test_the_ieee_8500_keeps_its_promises_on_half_of_the_air(world):
     summary = play(world, 60, [{"at_s": 20.7, "kind": "solar", "to": 1.0}], every_ticks=50).summary
     assert_kept(summary)
     assert airtime(world).share / 2 < summary["air_load_worst"] < min(0.5, 2 * airtime(world).share)

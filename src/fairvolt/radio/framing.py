@@ -6,7 +6,6 @@ from functools import partial
 
 import numpy as np
 
-from fairvolt.control.packing import Packing
 from fairvolt.control.rule import Rule
 from fairvolt.control.settings import Fleet
 from fairvolt.control.steppers import frames as sections
@@ -28,14 +27,14 @@ PLAIN = Framing()
 
 
 def framing_for(fleet: Fleet, rule: type[Rule]) -> Framing:
-    size_bytes: Callable[[Array], Array] = whole_bytes
-    if rule.packing:
-        size_bytes = rule.packing.size_bytes if fleet.regulating is None else partial(_beside_sections, rule.packing)
-    return Framing(size_bytes, rule.overhears, rule.overhears)
+    rule_bytes = rule.packing.size_bytes if rule.packing else whole_bytes
+    overheard = sections.are_overheard(fleet, rule)
+    size_bytes = rule_bytes if fleet.regulating is None else partial(_beside_sections, rule_bytes)
+    return Framing(size_bytes, overheard, overheard)
 
 
-def _beside_sections(packing: Packing, frames: Array) -> Array:
+def _beside_sections(rule_bytes: Callable[[Array], Array], frames: Array) -> Array:
     of_section = frames["version"] == sections.FRAME_VERSION
     if (count := np.count_nonzero(of_section)) in (0, len(frames)):
-        return (sections.PACKING if count else packing).size_bytes(frames)
-    return np.where(of_section, sections.PACKING.size_bytes(frames), packing.size_bytes(frames))
+        return (sections.PACKING.size_bytes if count else rule_bytes)(frames)
+    return np.where(of_section, sections.PACKING.size_bytes(frames), rule_bytes(frames))

@@ -37,6 +37,11 @@ def frame_type(fleet: Fleet, rule: type[Rule]) -> np.dtype:
     return np.dtype([*FRAME_HEADER, ("body", "u1", (body_bytes,))])
 
 
+def are_overheard(fleet: Fleet, rule: type[Rule]) -> bool:
+    """Sections count on that, so they get it beside a rule with nothing to say too."""
+    return rule.overhears or (fleet.regulating is not None and not rule.payload)
+
+
 def read_as(frames: Array, own_type: np.dtype) -> Array:
     """Without their padding. Those of the other kind then make no sense."""
     if frames.dtype is own_type:
