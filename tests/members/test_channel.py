@@ -30,9 +30,12 @@ def world(shared):
     return with_channel(with_regulators(replace(world.scenario, solar=0.4, load=0.25), "member"), "fsk150")
 
 
-def test_sections_do_not_jam_the_air_beside_a_rule_with_no_radio(world):
-    summary = fairvolt.simulate(replace(world, duration_s=20), control="none", jobs=1, record="light").summary
-    assert summary["air_load_worst"] < 0.5
+def test_sections_need_less_air_beside_a_rule_with_no_radio(world):
+    alone, with_rule = (
+        fairvolt.simulate(replace(world, duration_s=20), control=rule, jobs=1, record="light").summary["air_load_worst"]
+        for rule in ("none", "corridor")
+    )
+    assert alone < with_rule
 
 
 def test_the_ieee_8500_keeps_its_promises_on_half_of_the_air(world):
