@@ -4,7 +4,7 @@ from dataclasses import replace
 
 import numpy as np
 import pytest
-from known_faults import assert_kept, assert_mended, still_broken
+from known_faults import assert_kept, still_broken
 from zone_runs import play
 
 from fairvolt.opendss.importer import FleetOrder, import_feeder
@@ -79,9 +79,8 @@ def test_the_ieee_34_with_members_and_real_meters_does_no_harm_on_a_channel(shar
     assert_kept(run.summary, "harm: pushed out of band")
 
 
-@still_broken("beside a rule with no radio, the sections' frames fill the air")
 def test_members_of_the_ieee_8500_leave_room_on_the_air_beside_ieee_1547(shared):
     world = light_noon_with_members_on_fsk150(public_feeder(shared, "ieee8500/Master.dss", 2400, 600, 9401))
     run = play(world, 60, [{"at_s": 30.7, "kind": "solar", "to": 1.0}], rule="ieee1547", every_ticks=10)
     load = run.summary["air_load_worst"]
-    assert_mended(load < 0.6, load)
+    assert load < 0.6
