@@ -350,3 +350,26 @@ Every changed or deleted line of the audit and of an existing test from `2e05a07
 - **As strict as at first:** a hosting answer's tolerance is 4% again (`2f76961`).
 - **Easier than at first, with cause: calm weather in the report.** Under a tenth of the devices may lead, which no promise forbids. It now also asks that each zone's ratios agree within 0.02.
 - **As strict or stricter:** a host's backlog on waking, kept pieces of a run, and the doctored taps of a held bus.
+
+## A second reader
+
+Five rules had been loosened after they fired. Each was held against the promises again.
+
+| it had come to allow | do the promises? | now |
+|---|---|---|
+| A pause or a reserve lapses if the disk is lost before the inverter has its sign | No: an order is durable | Restored, and [partly mended](pause-lapses.md) |
+| Any battery with a job ramps from its set-point after a restart | No: safety has no exceptions and comes before voltage, and [a start could wait](batteries-keep-their-jobs.md#the-ramp-after-a-restart) | Restored, and pinned at 4.6 steps of the ramp |
+| A paused device does anything for 10 s | Only the ramp down, which promise 1 demands | It may never ask for more, and has 3 s plus its ramp |
+| A paused agent's inverter gives vars | Yes, by its installer's curve, which is no standby curve | Its curve must be as found |
+| One of two rival `switch` commands is refused | Yes: the later news wins | Only for that reason, and they may not refuse each other |
+
+`--core` then ran twice. With seed 9411, at `5191532`, only `season-three-disks` broke: [a pause lapsed](pause-lapses.md) for 0.3 s. [The manual](../docs/independent-check.md#result) has the run after that mend.
+The last results of the whole check are older:
+
+| on the way to 3a68a72, with seeds 71 and 73 | result |
+|---|---|
+| Voltage and fairness | **broke** beside regulators on their own settings. With members they held, but were unproven in the drills on the IEEE 8500, where a frozen host once left two customers out for 12.5 s |
+| Safety, fallback, no harm and durability; twins, upgrades, the API, files, studies and pages | held |
+| Agents: a frozen twin lands one write at most | **broke**: it undoes a late enable with a second write |
+| Agents: a command lapses within the revert time | **broke** on a Fronius by 0.2 s, as running boxes were replaced |
+| Agents: all else | held |
