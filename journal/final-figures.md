@@ -232,3 +232,12 @@ spilling 9 to 13% of the sun.
 
 With real meters (`--slow`), the longest spell is 5.4 s on the IEEE 8500 and 2.7 s on J1. One noon on the 8500 was unfair for 0.6 s, and no other cloud or noon broke a promise.
 With a regulator's controller killed, frozen or cut off through the noon step (`--faults`), all 120 runs kept every promise.
+
+## Once each in `run`
+
+On `fsk150`, at ccdea62, on a shared machine. The storms are of seed 9401, with real meters; the others of seed 9451, with ideal ones.
+
+| | `noon` | `crashes` | `mostly-dead` | `blink` | `pumps` |
+|---|---|---|---|---|---|
+| longest spell, s | 0.9 | 0 | 4.0 | 3.3 | 3.8 |
+| broken | none | none | none | none | fairness, for 14 group-ticks, as the ratio passed 1 |

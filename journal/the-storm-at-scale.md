@@ -30,8 +30,8 @@ missed the limit by rounding stood for a ratio under 1. The first allowance for 
 
 The other four promises held in all three. Part of the fall is the audit's mend, and part meeting slides sooner. The causes:
 
-- **A section that was picked up is helped too slowly** (F99, in both). Only 20 of its 74 controllers run. They read 0.946 pu, yet the zone stays at a ratio of 0.67
-  for 7 s, and is at its limit only after 21 s. Why it waits was not traced.
+- **A section that was picked up is helped too slowly** (F99, in both). Only 20 of that feeder's 74 controllers run, since the section's roofs have yet to boot.
+  The one battery that reads 0.946 pu is doubted, as no other bears it out. So the zone stays at a ratio of 0.67 for 7 s, and is at its limit only after 21 s.
 - **The ratio dips when hosts return** (F87, in `run`): from 2 to 0.93 for 1.5 s, in a zone that is short of capacity.
 - **A battery whose job uses nearly all its rating** is a few watts short of a limit of 60 to 160 W, which is over 2% of that (F34 and F177).
 - **Batteries cross the reserve at different paces** (F51, in `simulate`), 0.05 apart for 3 s.
