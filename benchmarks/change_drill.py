@@ -2,11 +2,14 @@
 
 It pauses a zone while part of it is down, adds a host, drains another, changes the wires, restarts everything in turn
 and rotates the keys. With --homes, agents get a new home and a revoked box in place of hosts.
-It exits with 1 if anything acknowledged is lost, or if a spell or a gap in control passes 10 s.
-Spells are in the grid's time, which stands still while a grid process is down. Gaps are in wall time.
+It exits with 1 if anything acknowledged is lost, if a spell or a gap in control passes 10 s, or if the hosts'
+audit finds a promise broken or unproven. The time for which the simulated grid stands still counts as out of band.
+--kills kills that simulator too, again and again, which no wires suffer: it may then leave promises unproven, and
+spells are judged in its own time, in which every tick that its record lacks is still out of band.
 """
 
 import argparse
+import math
 import sys
 import time
 from collections import Counter
@@ -17,7 +20,7 @@ sys.path.insert(0, str(Path(__file__).parents[1] / "tests"))
 
 from changing_fleet import LONGEST_S, Hosts, cloudy_town, longest_of, rewired
 from drill_kills import Killer
-from drill_spells import spell_bound_s
+from drill_spells import spell_bounds_s
 from real_cluster import FAIRVOLT, logged, until
 
 BEGAN_S = time.monotonic()
@@ -34,7 +37,6 @@ def say(fleet, step):
 def begin_kills(fleet, args):
     if args.kills:
         fleet.succeeds = Killer(fleet, args.kills, args.seed)
-        fleet.grid_options = "--wait-s", 3  # it may start while the pause's host is down
 
 
 def hand_over(fleet):
@@ -46,7 +48,7 @@ def hand_over(fleet):
 
 
 def drill_hosts(args):
-    town = cloudy_town(args.devices, feeders=3 * args.grids**2)
+    town = cloudy_town(args.devices, feeders=3 * args.grids**2, duration_s=math.inf)
     names, program = town.devices.name.tolist(), [args.earlier, "-m", "fairvolt"] if args.earlier else FAIRVOLT
     zone, in_zone = town.zones[0], set(town.devices.name[town.devices.zone == 0])
     with Hosts(args.out, town, args.hosts, args.grids, args.seed, program) as fleet:
@@ -90,13 +92,14 @@ def drill_hosts(args):
         time.sleep(10)
         fleet.assert_nothing_lost()
         assert not fleet.paused()
-        for name in fleet.names:
-            fleet.stop(name)
-    spell_s = spell_bound_s(fleet.records, zone, paused_s, resumed_s)
+        fleet.stop_together(*(name for name in fleet.names if "grid" in name))
+    spell_s, wall_s = spell_bounds_s(fleet, zone, paused_s, resumed_s)
+    print(f"longest spell: {spell_s:.1f} s of the grid's time; {wall_s:.1f} s with its standstills as out of band")
     summaries = list(fleet.summaries())
     states = Counter(promise["state"] for summary in summaries for promise in summary["promises"].values())
     print(f"promises of {len(summaries)} records: {dict(states)}")
-    return concluded(fleet, spell_s) or "broken" in states
+    fails_audit = "broken" in states or ("unproven" in states and not args.kills)
+    return concluded(fleet, spell_s if args.kills else max(spell_s, wall_s)) or fails_audit
 
 
 def drill_agents(args):

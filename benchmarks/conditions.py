@@ -127,7 +127,7 @@ if __name__ == "__main__":
     parser.add_argument("--given", nargs="+", default=["real,fsk150"], metavar="CONDITIONS")
     parser.add_argument("--rules", nargs="+", default=["corridor"], help="or central")
     parser.add_argument("--seeds", type=int, default=10, help="how many")
-    parser.add_argument("--first-seed", type=int, default=9401)
+    parser.add_argument("--first-seed", type=int, default=9501)
     parser.add_argument("--jobs", type=int, help="processes (default: one for each core)")
     asked = parser.parse_args()
     rows = list(product(asked.scenarios, asked.given, asked.rules))

@@ -1,42 +1,64 @@
-"""For change_drill.py: a bound on the longest spell at any bus, through all the records of a cluster.
+"""For change_drill.py: bounds on the longest spell at any bus, through all the records of a cluster.
 
-The audit proves nothing from a record with a hole. Here a tick that no record has counts as out of band everywhere.
+Only what is recorded counts as in band. So a tick that no record has counts as out of band everywhere, as does one
+that any start of a grid process found so. In wall time, so does the time for which a grid process stood still.
 """
 
 from collections import defaultdict
 
 import numpy as np
 from changing_fleet import longest_of
+from real_cluster import logged
 
 from fairvolt.grid.network import build_network
 from fairvolt.grid.weather import Weather
+from fairvolt.record import layout, rolling
 from fairvolt.record.read import Record
-from fairvolt.units import TICKS_PER_S
+from fairvolt.units import TICK_S, TICKS_PER_S
+
+_STANDSTILL_S = 0.5  # of one tick
 
 
-def spell_bound_s(folders, paused_zone, paused_s, resumed_s):
-    """The pause excuses that zone's feeder."""
-    in_band, paused, end_tick = defaultdict(list), set(), 0
-    for record in map(Record, folders):
-        for region in record.regions():
+def spell_bounds_s(fleet, paused_zone, paused_s, resumed_s):
+    """In the grid's time, and in wall time. The pause excuses that zone's feeder, between these times of the grid."""
+    seen, out, paused, grid_of = defaultdict(list), defaultdict(list), set(), {}
+    for record in map(Record, fleet.records):
+        for region, grid in zip(record.regions(), record.info["region_grids"], strict=True):
             buses, (ticks, is_in) = region.buses, _solved(record, region)
             in_zone = np.array(region.zones)[region.devices.zone] == paused_zone
             paused.update(buses.name[np.isin(buses.feeder, buses.feeder[region.devices.bus[in_zone]])])
-            for bus in np.flatnonzero(buses.watched) if len(ticks) else ():
-                in_band[buses.name[bus]].append((ticks[0], ticks[is_in[:, bus]]))
-            end_tick = max(end_tick, ticks.max(initial=0))
-    times_s = []
-    for name, parts in in_band.items():
-        first_ticks, ticks = zip(*parts, strict=True)
-        own_s = np.setdiff1d(np.arange(min(first_ticks), end_tick), np.concatenate(ticks)) / TICKS_PER_S
-        times_s.append(own_s[(own_s < paused_s) | (own_s > resumed_s) | (name not in paused)])
-    return longest_of(times_s)
+            for bus in np.flatnonzero(buses.watched):
+                seen[name := buses.name[bus]].append(ticks)
+                out[name].append(ticks[~is_in[:, bus]])
+                grid_of[name] = grid
+    clocks, spells = {grid: _clock(fleet.log(f"grid-{grid}")) for grid in set(grid_of.values())}, []
+    first_buses = set(Record(fleet.records[0]).scenario.buses.name)
+    for name, grid in grid_of.items():
+        wall_s, ticks, stood_still = clocks[grid]
+        recorded = np.concatenate(seen[name])
+        counts = stood_still | ~np.isin(ticks, recorded) | np.isin(ticks, np.concatenate(out[name]))
+        counts &= (ticks >= recorded.min()) | (name in first_buses)
+        counts &= (ticks < paused_s * TICKS_PER_S) | (ticks > resumed_s * TICKS_PER_S) | (name not in paused)
+        spells.append([longest_of([times_s[counts]]) for times_s in (ticks / TICKS_PER_S, wall_s)])
+    return np.max(spells, axis=0)
+
+
+def _clock(log):
+    """For each tenth of a second of a grid process's lives and between them: the time, the tick, and if it stood."""
+    stepped_s = {entry["tick"] - 1: entry["time"] for entry in logged(log, "progress")}  # the last life's counts
+    noted = sorted(stepped_s)
+    began_s = np.interp(np.arange(noted[-1] + 1), noted, np.maximum.accumulate([stepped_s[tick] for tick in noted]))
+    wall_s = np.union1d(np.arange(began_s[0], began_s[-1], TICK_S), began_s)
+    ticks = began_s.searchsorted(wall_s, side="right") - 1
+    return wall_s, ticks, np.diff(began_s, append=0)[ticks] > _STANDSTILL_S
 
 
 def _solved(record, region):
     """Its ticks, and whether each bus was in band at each."""
     network, weather, ticks, rows = build_network(region), Weather(region), [], []
-    for block in record.blocks(region):
+    prefix = layout.region_prefix(region)
+    pieces = rolling.pieces_on(record.folder / rolling.BREACHES)[prefix] + record.detail[prefix]
+    for block in record.blocks_of(region, pieces):
         for row in range(len(block)):
             ticks.append(block.first_tick + row)
             v_pu = network.voltages(block.p_kw[row], block.q_kvar[row], *weather.at(ticks[-1])[1:])

@@ -1,12 +1,14 @@
 """The campaign's switchings on balanced grids, with real meters: promises, news, fairness, spells and effort.
 
-A transfer is also held against a run that had the new wires from the start, from 30 s after the switching.
+A transfer's effort is held against a run that had the new wires from the start, from 30 s after the switching.
+Seeds have weather and faults too, so a miss is `shared` if that run, or one that stays on the old wires, also has it.
 """
 
 import argparse
 from concurrent.futures import ProcessPoolExecutor
 from dataclasses import replace
 from functools import partial
+from pathlib import Path
 
 import numpy as np
 
@@ -18,6 +20,7 @@ from fairvolt.grid.live_network import LiveNetwork
 from fairvolt.launch.campaign.draw import draw_case
 from fairvolt.launch.campaign.traits import SWITCHINGS, Wishes
 from fairvolt.scenario.earshot import with_channel
+from fairvolt.scenario.load import load_scenario
 from fairvolt.scenario.model import SWITCHGEAR_KINDS
 from fairvolt.simulation.region_run import RegionRun, VirtualCluster
 from fairvolt.units import SOLAR, TICKS_PER_S
@@ -47,49 +50,66 @@ def run(scenario, since_tick):
     return summarize([auditor.findings()], cluster.requests(), info), spent, known_tick if steady.any() else None
 
 
-def targets(channel, seed):
-    plot = SWITCHINGS[seed % len(SWITCHINGS)]
-    scenario = draw_case(seed, "brief", wishes=Wishes((plot,), ("big-zone",))).scenario
-    scenario = with_channel(replace(scenario, inverters=replace(scenario.inverters, **REAL_METERS)), channel)
-    tick = (live := LiveNetwork(scenario)).switchgear.coming[0].tick
-    summary, (kvar, spill, sun), known_tick = run(scenario, since_tick := tick + 30 * TICKS_PER_S)
-    broken = [f"{name}: {rule}" for name, promise in summary["promises"].items() for rule in promise["counts"]]
+def breaches(summary):
+    return [f"{name}: {rule}" for name, promise in summary["promises"].items() for rule in promise["counts"]]
+
+
+def met_by(summary):
     met = {
-        "no promise is broken": not broken,
+        "no promise is broken": not breaches(summary),
         "fair in 30 s": summary["time_to_fair_s"] is not None and summary["time_to_fair_s"] <= 30,
     }
     if not any(verdict["right"] for verdict in summary["verdicts"]):
         met["spells are under 5 s, where no verdict excuses one"] = summary["recovery_s"] < 5
-    if plot in ("transfer", "there-and-back") and known_tick is not None:
+    return met
+
+
+def drawn(seed):
+    return draw_case(seed, "brief", wishes=Wishes((SWITCHINGS[seed % len(SWITCHINGS)],), ("big-zone",))).scenario
+
+
+def targets(channel, case):
+    """For each that applies: "met", "shared" or "missed"."""
+    scenario = load_scenario(case) if isinstance(case, Path) else drawn(case)
+    scenario = with_channel(replace(scenario, inverters=replace(scenario.inverters, **REAL_METERS)), channel)
+    live = LiveNetwork(scenario)
+    live.follow(tick := live.switchgear.coming[0].tick)
+    is_transfer, is_lasting = not live.wires.dead.any(), not live.switchgear.coming
+    live.follow(tick if is_transfer else scenario.ticks)
+    events = tuple(event for event in scenario.events if event.kind not in SWITCHGEAR_KINDS)
+    on_new_wires, on_old_wires = (replace(each, events=events) for each in (live.wires.scenario, scenario))
+
+    summary, (kvar, spill, sun), known_tick = run(scenario, since_tick := tick + 30 * TICKS_PER_S)
+    met = met_by(summary)
+    pairs = [] if all(met.values()) else [met_by(run(each, since_tick)[0]) for each in (on_new_wires, on_old_wires)]
+    if is_transfer and known_tick is not None:
         met["all who kept running know in 10 s"] = known_tick <= tick + 10 * TICKS_PER_S
-    if plot == "transfer":
-        live.follow(tick)
-        events = tuple(event for event in scenario.events if event.kind not in SWITCHGEAR_KINDS)
-        _, (due_kvar, due_spill, _), _ = run(replace(live.wires.scenario, events=events), since_tick)
+    if is_transfer and is_lasting:
+        _, (due_kvar, due_spill, _), _ = run(on_new_wires, since_tick)
         met["at most 10% more kvarh"] = kvar <= 1.1 * due_kvar
         met["at most 10% more spill, or 0.5% of the sun"] = spill <= max(1.1 * due_spill, due_spill + 0.005 * sun)
+    misses = {
+        name: "missed" if all(pair.get(name, True) for pair in pairs) else "shared" for name in met if not met[name]
+    }
+    known_s = (known_tick - tick) / TICKS_PER_S if is_transfer and known_tick is not None else None
     print(
-        seed,
-        plot,
-        summary["recovery_s"],
-        summary["time_to_fair_s"],
-        broken,
-        [name for name in met if not met[name]],
-        flush=True,
+        scenario.name, known_s, summary["recovery_s"], summary["time_to_fair_s"], breaches(summary), misses, flush=True
     )
-    return met
+    return dict.fromkeys(met, "met") | misses
 
 
 if __name__ == "__main__":
     parser = argparse.ArgumentParser(description=__doc__)
+    parser.add_argument("scenarios", nargs="*", type=Path, help="folders, in place of seeds")
     parser.add_argument("--first", type=int, default=43001)
     parser.add_argument("--count", type=int, default=50)
     parser.add_argument("--channel", default="none")
     parser.add_argument("--jobs", type=int, default=3)
     args = parser.parse_args()
-    print("seed, plot, longest spell, time to fair, breaches, targets missed")
+    print("scenario, all know in, longest spell, time to fair, breaches, targets missed")
     with ProcessPoolExecutor(args.jobs) as pool:
-        results = list(pool.map(partial(targets, args.channel), range(args.first, args.first + args.count)))
+        cases = args.scenarios or range(args.first, args.first + args.count)
+        results = list(pool.map(partial(targets, args.channel), cases))
     for target in dict.fromkeys(name for met in results for name in met):
         judged = [met[target] for met in results if target in met]
-        print(f"{target}: {sum(judged)} of {len(judged)}")
+        print(f"{target}: {judged.count('met')} of {len(judged)}, and {judged.count('shared')} of the rest are shared")

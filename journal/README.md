@@ -7,6 +7,7 @@ Each entry is as it was written, so its names and figures are those of its commi
 - [A record that rolls, and an audit that follows it](a-record-that-rolls.md)
 - [A whole utility on one machine](a-utility-on-one-machine.md)
 - [A whole utility, again](a-utility-again.md)
+- [Crews that take turns](crews.md)
 - [Epochs and versions without an inverter that keeps them](agent-fencing.md)
 - [Agents recover through a majority of their neighbors](agent-witnesses.md)
 - [Agents on a network with broadcast](agents-broadcast.md)
@@ -36,6 +37,8 @@ Each entry is as it was written, so its names and figures are those of its commi
 - [The world around the controllers, once more](the-world-again.md)
 - [What was left after compiling: calls, waiting for memory, and housekeeping](compiled-calls-and-prefetching.md)
 - [Halving control's tick](control-speed.md)
+- [Why `simulate` was slower on the idle machine](without-avx-512.md)
+- [A tick's fixed cost, and a last try for a third](a-tick-s-fixed-cost.md)
 - [Trying to break the compiled code](compiled-second-reading.md)
 - [Sensing, needs and acting as compiled lanes](compiled-sensing-and-acting.md)
 - [Confirmed in `run`](confirmed-in-run.md)
@@ -50,9 +53,12 @@ Each entry is as it was written, so its names and figures are those of its commi
 - [Enough neighbors, and generations of boxes](enough-neighbors.md)
 - [One way to tell a zone a fact](facts.md)
 - [The final figures, on fresh seeds](final-figures.md)
+- [The figures anew, after the work on storms and own regulators](figures-anew.md)
 - [The cost of a tick](fixed-costs.md)
 - [Controllers follow the switches](following-switches.md)
+- [Fringes and gaps of a crowd](fringes-and-gaps.md)
 - [Switching imported feeders](switching-feeders.md)
+- [A switching is felt before it is known](before-the-news.md)
 - [A generation number settles which machine is the replacement](generations-on-the-wire.md)
 - [What a restarted grid process remembers](grid-restarts.md)
 - [Hardening the schedule rule](hardening.md)
@@ -66,6 +72,7 @@ Each entry is as it was written, so its names and figures are those of its commi
 - [News that comes late](late-news.md)
 - [A lean protocol](lean-protocol.md)
 - [Live wires: switching and outages in the world and the audit](live-wires.md)
+- [Local control in a zone that has given up](local-control.md)
 - [The registry's mail on a shared channel](mail-on-the-channel.md)
 - [Low buses that stay out in a conflict](margins-in-a-conflict.md)
 - [Margins for buses without a device](margins.md)
@@ -112,9 +119,14 @@ Each entry is as it was written, so its names and figures are those of its commi
 - [The shared channel](shared-channel.md)
 - [A shorter manual, and the figures that left it](shorter-manual.md)
 - [The speed of `simulate`](simulate-speed.md)
+- [Where the harm came from, with real hardware](harm-on-hardware.md)
+- [A second reset after a slide, and four spills traced](second-reset.md)
 - [Making the simulated hardware honest](simulated-hardware.md)
 - [Slack in place of cleverness](slack.md)
 - [Slides that need the reserve, and dead roofs with no curve](slides-and-dead-roofs.md)
+- [Survivors stand in until the curves take over](standing-in.md)
+- [Dead roofs with no curve: many guardians, and a spill that ebbs](bare-roofs.md)
+- [Needs that a slide outdates, the table's corners, and a rising sun](outdated-needs-and-corners.md)
 - [One ratio on inverters of different speeds](slow-inverters.md)
 - [Spilling no more, and no longer, than is needed](spills.md)
 - [A standby curve in each inverter](standby-curve.md)
@@ -127,6 +139,7 @@ Each entry is as it was written, so its names and figures are those of its commi
 - [Whose file is it?](users-files.md)
 - [`VarSetPri` was never set](var-priority.md)
 - [Covering for the dead](wards.md)
+- [Finding wrong records with a watermark](watermark.md)
 - [What each mechanism of the rule is worth](what-each-mechanism-is-worth.md)
 - [The campaign's largest causes](campaign-causes.md)
 - [A zone spans ten hosts](wide-teams.md)
@@ -136,7 +149,9 @@ Each entry is as it was written, so its names and figures are those of its commi
 
 ## Bugs
 
+- [A regulator went 18 s without news of its section](a-gap-in-a-section.md)
 - [A stalled host taken for a killed one](a-stalled-host-taken-for-a-killed-one.md)
+- [On a channel, members pulled the IEEE 34 to 0.93 pu](ieee34-harm-on-the-channel.md)
 - [Account misses other leg](account-misses-other-leg.md)
 - [Monthly accounts lacked the minutes before a handover](accounts-short-after-a-handover.md)
 - [An added inverter was not judged](added-inverter-not-judged.md)
@@ -277,6 +292,7 @@ Each entry is as it was written, so its names and figures are those of its commi
 - [Keys that counted were called revoked](keys-called-revoked.md)
 - [A change of keys stalled a handover](keys-in-a-handover.md)
 - [A command that was killed showed no id](killed-command-shows-no-id.md)
+- [A killed `prepare` left a folder without its settings](killed-prepare-empties-folder.md)
 - [Kvar gain has no capacity](kvar-gain-has-no-capacity.md)
 - [An inverter with a gain over 1 passed its rating](kvar-gain-over-one.md)
 - [A late answer was called prompt](late-answer-called-prompt.md)
@@ -344,6 +360,8 @@ Each entry is as it was written, so its names and figures are those of its commi
 - [The public feeders with their own regulators](public-feeders-with-own-taps.md)
 - [A valid raise was refused at a start](raise-refused-at-start.md)
 - [A restarted roof's first command passed its ramp](ramp-after-restart.md)
+- [A kept command took batteries past their floors](commands-under-new-limits.md)
+- [A restarted battery passed its ramp beside a moving job](ramp-beside-a-moving-job.md)
 - [A restarted battery took its own command for its job](job-mistaken-after-a-restart.md)
 - [A battery could hold back unseen after its job had moved](limit-beside-a-moved-job.md)
 - [A pause warned of retired devices' curves](retired-device-named-in-a-pause.md)

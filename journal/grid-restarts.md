@@ -15,3 +15,26 @@ They are saved each second, and at once after a switch steps. Unlike an epoch, a
 voltage jump under a tap that had not moved. A kill in those milliseconds takes back the step together with the scenario's time.
 
 **The test** does not name the state. It restarts the simulator every 3 s through a run of taps, a reversal and a cycling capacitor, and demands the same history as one unbroken run.
+
+## Commands in force
+
+Set-points began at neutral after each start, as no real inverter would, and so each handover caused a spell. Now the commands and the outputs' lag are saved with the rest,
+as one table by device id: an array for each would have added 14 entries for each region to a file that is written at every commit. The commands lapse by their own ticks.
+
+They are safe only with the charge and the rating of that same tick:
+
+| case | what is done |
+|---|---|
+| hosts have seen up to a second more | Their counters are taken, and those ticks add no charge again. Otherwise each kill would use up more of the guard's 1.5 s. |
+| up to a second is skipped | It is stepped, unrecorded. |
+| a device's version proves later | It begins at rest. |
+| the disk is older, or the record is ahead of it | All begin at rest. A kill in the milliseconds between the two writes still does that. |
+
+## What the drill had hidden
+
+- It ran on a full record, whose stop came in mid-second, and a handover skipped a second whenever a change was in flight. So its audit was always unproven. A stop now waits for the whole second and says so in the file, and then nothing is skipped.
+- A later edition's audit dropped, in silence, whatever it found in its first minute. It now reads the end of the last edition's record first, and what it finds in that minute is in doubt.
+- With no end, a grid process audited its last minutes before it exited: up to 13 s of processor time on Harrowmere, in which nobody commanded. It now does so only at Ctrl-C.
+- The drill shortened `--wait-s`. By default a restart waited 60 s for a dead host that it could do without; now it waits 1 s.
+- At a handover, one grid process could shelve the record before another had noted its stop there, which then "ended early".
+- Spells were in the grid's time, which stands still through a restart. The drill now counts each standstill as out of band at every bus.

@@ -363,7 +363,7 @@ Five rules had been loosened after they fired. Each was held against the promise
 | A paused agent's inverter gives vars | Yes, by its installer's curve, which is no standby curve | Its curve must be as found |
 | One of two rival `switch` commands is refused | Yes: the later news wins | Only for that reason, and they may not refuse each other |
 
-`--core` then ran twice. With seed 9411, at `5191532`, only `season-three-disks` broke: [a pause lapsed](pause-lapses.md) for 0.3 s. [The manual](../docs/independent-check.md#result) has the run after that mend.
+`--core` then ran twice. With seed 9411, at `5191532`, only `season-three-disks` broke: [a pause lapsed](pause-lapses.md) for 0.3 s. With seed 9412, at `ae9975b`, 11 of 13 passed: a first command [beside a moving job](ramp-beside-a-moving-job.md) passed its ramp by 0.04 kW, and a box on an old disk spent its reserve for 5 s.
 The last results of the whole check are older:
 
 | on the way to 3a68a72, with seeds 71 and 73 | result |
@@ -373,3 +373,26 @@ The last results of the whole check are older:
 | Agents: a frozen twin lands one write at most | **broke**: it undoes a late enable with a second write |
 | Agents: a command lapses within the revert time | **broke** on a Fronius by 0.2 s, as running boxes were replaced |
 | Agents: all else | held |
+
+## Commands that last through a hole
+
+A restarted grid process now [goes on from its commands](grid-restarts.md#commands-in-force). The checker still took each stretch of a record to begin at rest, and so a trial with seed 7 broke
+`season` and `grid`. Its model changed, and no rule or limit did.
+
+| it assumed | false breaches | now |
+|---|---|---|
+| Every epoch is new at a stretch's first tick, and every output is 0 | 3,464 of the ramp after a restart | Outputs are as recorded until the poll and the dead time have passed, and are worked out from there |
+| No reading is older than that tick | 36 more, by up to 0.12 kvar | The lag is followed backward into the hole |
+| That tick draws no charge | 37,265 of the charge | It is counted |
+
+Both records were judged again, and are kept. A doctored jump just after a hole is still caught. The new drill `crews`, which is `two-grids` on twenty hosts, passed with seed 7.
+
+A trial with seed 8 then raised two alarms that look false. Both rules stay, until someone else has reviewed them.
+
+- Five first commands of `season` and `season-three-disks` passed the ramp by 0.02 to 0.23 kvar from a reading in a hole. There the lag's target was moving, which the backward estimate cannot know. Such a breach now says that it is estimated. A record of the polled output would settle it.
+- A revocation was acknowledged with three of five hosts dead. Its third disk was the grid process's, as the manual allows, but the rule counts only hosts.
+
+`--core --seed 9551` then ran once, at `dfc2509`. All 13 drills passed in 407 s, with nothing unproven and no difference from the audit.
+
+**A test reviewed. Easier, with cause:** `test_a_restart_does_not_wait_out_a_job_that_keeps_moving` gives three batteries at their rating 24 s to command again, where all had 5.5 s.
+Safety comes first, and their number is fixed. The others keep the old limit.

@@ -22,8 +22,30 @@ At the hour, all twelve regions of the live audit began again together, and each
 
 The first step is bounded: records fill up, SQLite's caches warm, and the last 30 s of writes are kept. I had also suspected the rare full collections of garbage, but a forced one found nothing.
 
-In [the real hour](../docs/no-end.md#measured) the launcher now peaked at 518 MB, but stayed 56 MB larger afterwards. A new start reads a second copy of the fleet from the record, which is my guess at the cause.
-With "hours" of 40 s, its anonymous memory went from 222 MB to about 305, 320, 325 and 327, so the step does not repeat. No second real hour was run.
+## The launcher's step at the hour
 
-**Not taken.** Pages still lie in memory, so a host grows until each device has its 512. Pages on disk alone need reads that the pure step cannot make.
-Fewer pages would refuse clients that send no `seen_version` sooner than the manual says.
+It still stayed 56 MB larger after its first hour, since each live audit began again from the record. That read a second copy of the fleet (11 MB), mapped Parquet's reader (12 MB), and made new auditors in another thread's heap.
+Now an auditor goes on, and forgets: its findings count from a seam, as those of a period do. The buses' history is reused too.
+With "hours" of 40 s on Harrowmere, anonymous memory went from 208 to 279 MB before, and now stays at 211.
+
+## Old pages stay on disk
+
+| option | verdict |
+|---|---|
+| Fewer pages | It would refuse clients sooner than the manual says. |
+| Search only the pages after a request's `seen_version` | A client that renews that at each attempt would have a change applied twice. |
+| Read a page within the step | The checks of copies alone would make some 750 reads a second on a host of Harrowmere, and a slow disk would stall control. |
+| **The store's thread reads them, and the registry asks again or leaves word** | Taken. Only this was built. |
+
+A holder keeps its newest three pages of each device. A request, a check of copies or a search brings the others back for 1.5 s, at 2,000 pages a tick.
+So with all 512 pages a host can take some 40 changes a second, by calculation. Agents and virtual time keep everything, since a box has few devices and a simulation is short.
+
+| measured on a shared machine | before | after |
+|---|---|---|
+| bytes for each change on three hosts, by `tracemalloc` over 320 changes to each of 12 devices | 87 | 11, of which 7 are the radio's bounded memory of echoes |
+| processor time to open 410,400 pages, a day of re-rating Harrowmere | 13.0 s | 4.9 s |
+| peak memory in that | 447 MB | 236 MB |
+
+Of that time, checking checksums without decoding gained 4.4 s, and leaving old pages out as the file is read 3.8 s.
+
+**Not done.** A start still checks the whole file, and a handover reads all of it into memory.

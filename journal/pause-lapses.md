@@ -11,6 +11,7 @@ Found by reading `control/orders`, and then aiming at it.
 | A grid process and a host went back to one old disk. That host's controllers commanded through the pause for up to 7 s. The drill `season-under-orders` found it | The simulated inverters got their old curves back, so the sign of the pause was gone | A grid process whose data is over a second behind forgets its curves, as on an empty disk |
 | A reserve came just after a start, and the disk was lost seconds later. Batteries that the answer had named then gave up to 10 kW. The drill `season` found it | A curve only ever took a set-point's place. With real meters a start has no safe set-point for seconds, and one that ramps at its limit was never interrupted | Under an order the curve is sent without a set-point too, and a reserve's mark interrupts the ramp |
 | Three hosts of five had a pause. After a power cut one had lost its disk, and a device there commanded for 0.3 s. `season-three-disks` found it, with seed 9411 | The two hosts that had missed the pause bore its controller out at once | In the first 5 s it takes all other hosts but one, so one of them has the order. After that any two still do, or a dead host would idle its neighbors |
+| An agent on an old disk gave up to 0.9 kW for 5 s under a reserve. The drill `agents-orders` found it | An agent's curve bears no mark, and its record noted only a pause | The record, which its neighbors hold, notes how high the reserve is. The box keeps that much until it is borne out |
 
 **Wrong guess.** At first any neighbor's frame of the new zone bore a moved controller out. Radios on the old side relay those frames, and are just as new to that zone: 51 of the 53 still commanded.
 

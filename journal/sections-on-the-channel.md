@@ -31,4 +31,4 @@ Slowing the sections 2.5 times more took the worst place from 40% to 30%, but no
 
 ## Beside a rule with no radio
 Packing and overhearing followed the rule, so beside `none`, `ieee1547` or `local` the sections had neither, though their beacons were planned for both. That handicapped the rivals in every comparison with members.
-The 8500's noon under `none` asked for 86% of the air, with a spell of 99 s. Sections are now always packed, and overheard if the rule has nothing to say: 24%, and 9.6 s. Beside `ratio` and `average` they are still not overheard.
+The 8500's noon under `none` asked for 86% of the air, with a spell of 99 s. Sections are now always packed, and overheard if the rule has nothing to say: 24%, and 9.6 s. Beside `ratio` and `average` the radio now overhears too, and the rule is given only its neighbors' frames.

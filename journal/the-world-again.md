@@ -17,7 +17,7 @@ Processor seconds with `--jobs 1 --record light`, from 294e5eb1 to 398287d6, sid
 
 In `storm`'s column, writing checkpoints is counted in the record's row too, and taken off the grid's. With control's own gains, `compare cloud` on 4 cores went from 49 s to 29, in single runs.
 A whole day of the IEEE 34 with 150 devices and members took 10.5 minutes there, in one run. [The benchmarks](../docs/benchmarks.md) have times from an idle machine.
-Those are worse: `noon` takes 0.50 of 3a68a72's time there and 0.29 to 0.39 here, and the day over 14 minutes. I did not find out why. That machine's huge pages were not checked.
+Those are worse: `noon` takes 0.50 of 3a68a72's time there and 0.29 to 0.39 here, and the day over 14 minutes. [Its processor is another](without-avx-512.md).
 
 ## Roofline
 

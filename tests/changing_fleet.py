@@ -1,6 +1,7 @@
 """Real hosts under a supervisor, with an operator who keeps changing devices and notes what was acknowledged."""
 
 import random
+import signal
 import subprocess
 import threading
 import time
@@ -98,12 +99,16 @@ class Supervisor:
             self._held.callback(process.wait)
             self._held.callback(process.kill)
 
-    def stop(self, name, kills=False):
+    def stop(self, name, kills=False, by=signal.SIGTERM):
         with self._lock:
             command, process = self._wanted.pop(name), self._running.pop(name)
-        process.kill() if kills else process.terminate()
+        process.send_signal(signal.SIGKILL if kills else by)
         process.wait(PATIENCE_S)
         return command
+
+    def stop_together(self, *names):
+        with ThreadPoolExecutor(len(names)) as pool:
+            list(pool.map(self.stop, names))
 
     def kill(self, name):
         with self._lock, suppress(KeyError):
@@ -230,7 +235,7 @@ class Hosts(Operated):
     def __init__(self, path, scenario=None, hosts=3, grids=1, seed=0, program=FAIRVOLT):
         """Without a scenario, the cluster's folder is there already."""
         super().__init__(path, seed)
-        self.record, self.program, self.grid_options = path / "record", program, ()
+        self.record, self.program = path / "record", program
         if scenario:
             write_scenario(scenario, path / "tables")
             words = "prepare", path / "tables", "--out", self.cluster, "--hosts", hosts, "--grids", grids
@@ -250,12 +255,11 @@ class Hosts(Operated):
 
     def run(self, name):
         role, index = name.split("-")
-        record = ("--out", self.record, *self.grid_options) * (role == "grid")
+        record = ("--out", self.record) * (role == "grid")
         self.start(name, [*self.program, role, self.cluster, "--index", index, *record])
 
     def restart(self, *names):
-        for name in names:
-            self.stop(name)
+        self.stop_together(*names)
         readies = {name: len(logged(self.log(name), "ready")) for name in names}
         for name in names:
             self.run(name)

@@ -34,7 +34,7 @@ def clock():
 def curves(request, monkeypatch):
     """Runs a test twice: as its scenarios say, and with inverters that take no standby curve."""
     if request.param == "no curves":
-        for module in ("grid.simulator", "commissioning.margins"):
+        for module in ("grid.simulator", "commissioning.margins", "commissioning.bare_roofs", "commissioning.holding"):
             monkeypatch.setattr(f"fairvolt.{module}.takes_curve", lambda scenario: scenario.devices.kind < 0)
 
 

@@ -7,7 +7,7 @@ from dataclasses import replace
 from fairvolt.audit.sealing import seal
 from fairvolt.cluster.grid_process.record import note_running, run_info
 from fairvolt.commissioning.placement import place
-from fairvolt.operator.log import append_lines
+from fairvolt.files import append_lines
 from fairvolt.record import layout, rolling
 from fairvolt.record.budget import Budget, budget_bytes
 from fairvolt.record.read import Record

@@ -5,6 +5,7 @@ A folder's list, `.fairvolt-files`, has a line of JSON for each file written the
 appended before the file appears, so the list is also right after a kill. The list is the folder's lock, too.
 """
 
+import errno
 import fcntl
 import hashlib
 import itertools
@@ -17,7 +18,7 @@ import stat
 import time
 import weakref
 from collections import Counter
-from collections.abc import Iterable, Iterator, Sequence
+from collections.abc import Container, Iterable, Iterator, Mapping, Sequence
 from contextlib import contextmanager, suppress
 from fnmatch import fnmatchcase
 from pathlib import Path
@@ -126,7 +127,7 @@ class Claim(Lock):
         old = set(_files_under(self.folder, [name for name in self._names if name not in aside]))
         in_the_way = [target for path, target in new.items() if path.is_file() and os.path.lexists(target)]
         _refuse(listed, sorted(old.union(in_the_way).difference(_files_under(self.folder, aside))))
-        _set_aside(self.folder, [path for name in aside for path in self.folder.glob(name)])
+        _set_aside(self.folder, [path for name in aside for path in self.folder.glob(name)], set(in_the_way))
         lines = [_line(self.folder, target, path) for path, target in new.items() if path.is_file()]
         _append(self.folder, lines)
         sync(self.folder / LIST, *filter(Path.is_file, new))
@@ -199,9 +200,8 @@ def replacing_file(path: Path, kind: str, set_aside: bool = False) -> Iterator[P
                 _set_aside_if_changed(path, kind)
             else:
                 require_replaceable(path, kind)
-            sync(draft)
-            publish(path.parent, draft, path, kind)
-            sync(path.parent / LIST, path.parent)
+            publish(path.parent, draft, path, kind, must_last=True)
+            sync(path.parent)
         finally:
             _remove_draft(draft)
 
@@ -209,6 +209,15 @@ def replacing_file(path: Path, kind: str, set_aside: bool = False) -> Iterator[P
 def write_text(path: Path, text: str, kind: str, set_aside: bool = False) -> None:
     with replacing_file(path, kind, set_aside) as draft:
         draft.write_text(text, encoding="utf-8", newline="")
+
+
+@contextmanager
+def staying_listed(folder: Path, path: Path) -> Iterator[None]:
+    """For a file in or under the folder that fairvolt edits. One that somebody else had changed stays theirs."""
+    is_ours = not os.path.lexists(path) or _List(folder, path.relative_to(folder).as_posix()).has(path)
+    yield
+    if is_ours and (folder / LIST).exists():
+        _append(folder, [_line(folder, path, path)])
 
 
 def withdraw(path: Path, kind: str | None = None) -> None:
@@ -243,10 +252,10 @@ def shorten_list(folder: Path) -> None:
             file.truncate()
 
 
-def publish(folder: Path, draft: Path, path: Path, kind: str = "") -> None:
+def publish(folder: Path, draft: Path, path: Path, kind: str = "", must_last: bool = False) -> None:
     """Lists a finished draft as `path`, which lies in or under a claimed folder, and gives it that name."""
     _append(folder, [_line(folder, path, draft, kind)])
-    if path.exists():  # or a power cut could leave neither the old file nor the new
+    if must_last or path.exists():  # or a power cut could leave neither the old file nor the new
         sync(draft, folder / LIST)
     draft.replace(path)
 
@@ -259,6 +268,16 @@ def sync(*paths: Path) -> None:
             os.fsync(handle)
         finally:
             os.close(handle)
+
+
+def append_lines(path: Path, lines: Iterable[Mapping[str, Any]]) -> None:
+    """One appending write, so that several writers can share the file."""
+    refuse_links(path.parent, [path.name])
+    with open(path, "a+b", buffering=0) as file:
+        text = on_a_new_line(file, _encoded(lines))
+        if (written := file.write(text)) < len(text):  # the next line would be glued to this half
+            file.truncate(file.tell() - written)
+            raise OSError(errno.ENOSPC, os.strerror(errno.ENOSPC), str(path))
 
 
 def on_a_new_line(file: BinaryIO, text: bytes) -> bytes:
@@ -299,10 +318,11 @@ def was_changed(path: Path) -> bool:
 
 
 class _List:
-    def __init__(self, folder: Path) -> None:
-        self.folder, self.lines = folder, []
+    def __init__(self, folder: Path, about: str = "") -> None:
+        """It may leave out lines that are not `about` that file."""
+        self.folder, self.lines, name = folder, [], json.dumps(about)[1:-1].encode()
         with suppress(FileNotFoundError, NotADirectoryError), open(folder / LIST, "rb", opener=_open_list) as file:
-            for text in file.read().splitlines():
+            for text in (text for text in file.read().splitlines() if name in text):
                 with suppress(ValueError):  # a damaged line only makes its file count as somebody else's
                     self.lines.append(json.loads(text))
         self.lines = [line for line in self.lines if isinstance(line, dict)]
@@ -361,13 +381,18 @@ def _set_aside_if_changed(path: Path, kind: str | None) -> None:
         _set_aside(path.parent, [path])
 
 
-def _set_aside(folder: Path, paths: Sequence[Path]) -> None:
+def _set_aside(folder: Path, paths: Sequence[Path], to_be_replaced: Container[Path] = ()) -> None:
+    """Files that are `to_be_replaced` stay until then, so that no kill leaves the folder without them."""
     if paths:
         places = (folder / f"earlier-{number}" for number in itertools.count(1))
         place = next(place for place in places if _has_room(place, paths))
         place.mkdir(exist_ok=True)
         for path in paths:
-            path.rename(place / path.name)
+            if path in to_be_replaced and path.is_file() and not path.is_symlink():
+                (place / path.name).touch(0o600)
+                sync(Path(shutil.copy2(path, place)), place)
+            else:
+                path.rename(place / path.name)
         names = ", ".join(path.name for path in paths)
         _log.warning("Moved to %s, since fairvolt cannot tell that they are as it wrote them: %s", place, names)
 
@@ -398,7 +423,7 @@ def _checksum(path: Path) -> str:
         return hashlib.file_digest(file, "sha256").hexdigest()
 
 
-def _encoded(lines: Iterable[dict[str, Any]]) -> bytes:
+def _encoded(lines: Iterable[Mapping[str, Any]]) -> bytes:
     return "".join(json.dumps(line) + "\n" for line in lines).encode()
 
 

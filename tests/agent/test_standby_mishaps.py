@@ -167,3 +167,13 @@ def test_a_frozen_boxs_setting_that_lands_after_a_release_is_taken_back(box, mod
     time.sleep(2)
     assert changed(box).keys() <= {(705, "curves")} and not box.server.curves.clients
     assert_mended(not changed(box), changed(box))
+
+
+def test_an_ordered_reserve_is_noted_in_the_record_and_costs_no_write(box):
+    box = engaged(box, LEGACY, BATTERY_ROW)
+    change(box, 1)
+    writes = box.server.setting_writes
+    for soc in (0.8, 0):
+        box.driver.allowed = Allowed(1, True, reserve_soc=soc)
+        box.drive(0, 0, lambda soc=soc: box.state.now.reserve_soc == soc)
+    assert box.server.setting_writes == writes

@@ -28,7 +28,7 @@ def test_new_wires_and_hosts_keep_every_change_order_and_installation(tmp_path):
         fleet.ask("pause", "--zone", TOWN.zones[0])
 
         fleet.unwatched.add("new-home")
-        fleet.prepare_again(rewired(TOWN), "--drain", 1, "--hosts", 4)
+        assert "one at a time" in fleet.prepare_again(rewired(TOWN), "--drain", 1, "--hosts", 4)
         early = fairvolt("enroll", "too-early", *NEW_ROOF, "--cluster", fleet.cluster)
         assert early.returncode == 3 and "prepared again" in early.stdout
         early = fairvolt("handover", "--cluster", fleet.cluster, "--timeout", 0)

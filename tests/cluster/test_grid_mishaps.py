@@ -124,7 +124,7 @@ def test_control_and_the_scenarios_operator_go_on_when_the_records_disk_is_full(
 
 def test_a_full_disk_leaves_no_half_line_for_the_next_start_to_append_to(tmp_path):
     script = """import pathlib, resource, sys
-from fairvolt.operator.log import append_lines
+from fairvolt.files import append_lines
 resource.setrlimit(resource.RLIMIT_FSIZE, (15, 15))
 for number in range(2):
     append_lines(pathlib.Path(sys.argv[1]), [{"n": number}])"""

@@ -1,4 +1,4 @@
-"""A grid process that starts again finds its steppers and trip relays as it left them."""
+"""A grid process that starts again finds its steppers, trip relays and commands as it left them."""
 
 from dataclasses import replace
 
@@ -6,14 +6,17 @@ import numpy as np
 import pytest
 from member_feeders import bank, feeder
 from real_cluster import PATIENCE_S, fairvolt, logged, started, until
-from tiny_grids import event, fitted, tiny
+from tiny_grids import Driver, event, fitted, standby_curve, tiny
 
 from fairvolt.cluster.grid_process.part import Part
 from fairvolt.grid import nameplates
+from fairvolt.grid.lasting import recall, remembered
+from fairvolt.grid.simulator import Grid
 from fairvolt.record.read import Record
 from fairvolt.scenario.events import with_events
 from fairvolt.scenario.members import with_regulators
 from fairvolt.scenario.write import write_scenario
+from fairvolt.signals import Action, carried_curves
 
 SAG = [{"at_s": 1, "kind": "source", "to": 0.9}]
 
@@ -66,6 +69,72 @@ def test_a_tripped_inverter_waits_out_its_time_through_restarts(tmp_path):
     unbroken = history(scenario, 100, tmp_path / "saved.npz")
     assert {2, 3} <= {service for (service,) in unbroken[2]}
     assert history(scenario, 100, tmp_path / "saved.npz", restart_every=10) == unbroken
+
+
+def discharging():
+    """Two batteries with standby curves, which have begun to give 4 kW by tick 29, and a way to go on from there."""
+    scenario = fitted(tiny([-1, 0], [{"bus": 1}] * 2, lag_s=1.0, load_kw=30.0), poll_s=0.3, dead_s=0.2)
+    driver = Driver(scenario)
+    carried_curves(curves := driver.commands(action=Action.CURVE))[:] = standby_curve()
+    driver.send(curves)
+    driver.hold(28, kw=4, kvar=-1)
+    plates, memory, motion = driver.grid.nameplates(), remembered(driver.grid), driver.grid.motion()
+
+    def restarted(first_tick=30, **of_the_first):
+        columns = {name: getattr(scenario.devices, name).copy() for name in of_the_first}
+        for name, value in of_the_first.items():
+            columns[name][0] = value
+        tables = replace(scenario, devices=replace(scenario.devices, **columns))
+        grid = Grid(tables, lambda _: None, first_tick=first_tick)
+        grid.restore(plates)
+        recall(grid, memory)
+        grid.go_on_from([motion], 29)
+        return grid
+
+    return driver, restarted
+
+
+def shown_by(grid):
+    shown = np.zeros(2, nameplates.SHOWN)
+    shown[list(nameplates.NAMEPLATE.names)], shown["tick"] = grid.nameplates(), grid.tick
+    return shown
+
+
+def course(grid, until_tick=120):
+    return [
+        (grid.step()[["cmd_kw", "cmd_kvar", "out_kwh"]].tolist(), np.array(grid.true_powers).tolist())
+        for _ in range(grid.tick + 1, until_tick)
+    ]
+
+
+def test_commands_lapse_through_a_restart_just_as_without_one():
+    driver, restarted = discharging()
+    unbroken = course(driver.grid, 37)
+    shown = shown_by(driver.grid)
+    unbroken += course(driver.grid)
+    assert unbroken[0][0][0][:2] == (4, -1) and unbroken[-1][0][0][0] == 0 < unbroken[-1][0][0][1]
+    assert course(restarted()) == unbroken and course(restarted(60)) == unbroken[30:]
+    (skipping := restarted()).skip_to(40)
+    assert course(skipping) == unbroken[10:]
+    (replaying := restarted()).catch_up(shown)  # ticks that a host has seen are not charged for twice
+    assert course(replaying)[6:] == unbroken[6:]
+
+
+def test_no_command_is_inherited_from_before_a_cut_or_from_an_old_disk():
+    driver, restarted = discharging()
+    shown = shown_by(driver.grid)
+    shown[["version", "scale"]][0] = 1001, 0.1
+    (cut := restarted()).catch_up(shown)
+    (presumed := restarted()).presume(shown[:1])
+    (old := restarted()).skip_to(1000)
+    for grid, kw in ((cut, [0, 4]), (presumed, [0, 4]), (old, [0, 0])):
+        assert grid.step()["cmd_kw"].tolist() == kw and grid.true_powers[0][0] == 0
+
+
+@pytest.mark.parametrize("limit", [{"ramp_kw_s": 0.1}, {"vars_only": True}, {"soc_reserve": 0.45}, {"lag_s": 4.0}])
+def test_no_command_is_inherited_under_other_limits(limit):
+    _, restarted = discharging()
+    assert restarted(**limit).step()["cmd_kw"].tolist() == [0, 4]
 
 
 def test_member_taps_outlive_the_kill_of_the_grid_process(tmp_path):

@@ -2,6 +2,7 @@
 
 import math
 import shutil
+import signal
 from dataclasses import replace
 from signal import SIGCONT, SIGSTOP
 
@@ -125,11 +126,17 @@ def test_the_accounts_of_earlier_records_are_whole_after_a_kill_and_a_handover(f
     fleet.run("grid-0")
     fleet.restart("host-0", "host-1", "host-2")
     fleet.ask("handover")
-    fleet.stop("grid-0")
+    fleet.stop("grid-0", by=signal.SIGINT)
     killed, handed_over, _ = fleet.records
     for record in killed, handed_over:
         monthly_kwh = sum(pd.read_csv(path).sun_kwh.sum() for path in record.glob("accounts/*/accounts.csv"))
         assert monthly_kwh == pytest.approx(check(record, 1)["sun_kwh"], abs=1e-3) and monthly_kwh > 0
+
+
+def test_other_limits_have_all_processes_stop_together(fleet):
+    slower = replace(TOWN.devices, ramp_kw_s=TOWN.devices.ramp_kw_s / (1 + (TOWN.devices.name == NAMES[3])))
+    said = fleet.prepare_again(replace(TOWN, devices=slower))
+    assert f"1 device(s), such as {NAMES[3]!r}" in said and "stop every process" in said
 
 
 def test_a_drained_host_comes_back_after_a_rotation(fleet):

@@ -9,6 +9,8 @@ from fairvolt.grid import nameplates
 from fairvolt.record.read import Record
 from fairvolt.scenario.load import load_scenario
 from fairvolt.scenario.write import write_scenario
+from fairvolt.simulation.simulate import simulate
+from fairvolt.units import COMMAND_LIFE_TICKS
 
 
 def test_curves_hold_the_band_after_a_power_cut_from_which_no_host_returns(tmp_path):
@@ -34,8 +36,10 @@ def test_curves_hold_the_band_after_a_power_cut_from_which_no_host_returns(tmp_p
         grid.terminate()
         grid.wait(PATIENCE_S)
     record = Record(out)
-    first, *_, last = (block for block in record.blocks(record.regions()[0]) if block.first_tick >= resumed_tick)
-    assert not last.running.any() and last.v_pu.max() < 1.05 < first.v_pu.max()
+    *_, last = (block for block in record.blocks(record.regions()[0]) if block.first_tick >= resumed_tick)
+    assert (last.command_age_ticks[-1] > COMMAND_LIFE_TICKS).all()
+    idle = simulate(replace(load_scenario(tmp_path / "scenario"), duration_s=1), tmp_path / "idle", "none", jobs=1)
+    assert not last.running.any() and last.v_pu.max() < 1.05 < idle["v_max_pu"]
 
 
 def test_old_data_of_a_grid_process_gives_no_paused_inverter_its_curve_back(tmp_path):

@@ -3,7 +3,7 @@
 from dataclasses import replace
 
 import pytest
-from known_faults import assert_kept, still_broken, still_broken_with
+from known_faults import assert_kept, still_broken
 from zone_runs import play
 
 from fairvolt.control.rules import DEFAULT_RULE
@@ -28,6 +28,7 @@ MENDED = {
 MENDED_ON_FEEDERS = {
     "an underrated swing drags the far end out": 405107,
     "a slow sag outruns the guard of a wide zone": 200138,
+    "a strong zone gives up a common ratio that holds the band": 200031,
 }
 
 UNFAIR, LATE = "fairness: unfair", "voltage: late"
@@ -44,15 +45,13 @@ OPEN_IN_CONFLICTS = {
     "an island stays split for a high ward beyond the cut": (516018, "cut", [UNFAIR]),
 }
 OPEN_ON_HARDWARE = {
-    "a zone with coarse meters keeps a needless spill": (920193, ["harm: needless curtailment"]),
     "a large zone with an underrated swing pushes customers out": (920137, ["harm: pushed out of band", UNFAIR]),
 }
 OPEN_ON_FEEDERS = {
-    "a strong zone gives up its common ratio": (200031, "own", [UNFAIR]),
-    "the same, and its common ratio comes too late after a step": (
+    "a strong zone gives up, and its common ratio comes too late after a step": (
         405013,
         "own",
-        [LATE, UNFAIR, "harm: needless curtailment"],
+        [LATE, UNFAIR, "voltage: out too often"],
     ),
     "a customer whom no device sees is left out as the taps come down": (
         443027,
@@ -199,10 +198,9 @@ def test_a_spill_ends_in_time_when_hosts_return_after_a_trial_of_it_has_failed()
     assert_kept(run_seed(455063, DEFAULT_RULE, "brief", wishes=forced("host-dies")).summary)
 
 
-@still_broken_with("no curves", "on one draw of the radio in six, the spill outlasts its need")
+@pytest.mark.usefixtures("curves")
 def test_it_does_so_in_a_zone_that_is_too_wide_for_a_lease():
-    summary = run_seed(455019, DEFAULT_RULE, "brief", wishes=forced("host-dies")).summary
-    assert_kept(summary, "harm: needless curtailment")
+    assert_kept(run_seed(455019, DEFAULT_RULE, "brief", wishes=forced("host-dies")).summary)
 
 
 @pytest.mark.parametrize(("seed", "regulators", "known"), expected_failures(OPEN_ON_FEEDERS))

@@ -33,11 +33,11 @@ class Bench:
         self.droop.start(fleet.settings, Terms(fleet.settings))
         self.rng = np.random.default_rng(0)
 
-    def hold(self, v_pu, seconds, common=0.0, hearing=True, on_curve=NO):
+    def hold(self, v_pu, seconds, common=0.0, hearing=True, given_up=NO):
         """The last ratio and state."""
         conduct, voltage = Conduct(1), Voltage(1)
         conduct.start()
-        conduct.common, conduct.on_curve = common, on_curve
+        conduct.common, conduct.given_up = common, given_up
         for _ in range(round(10 * seconds)):
             self.silent_s = 0.0 if hearing else self.silent_s + 0.1
             view = View(ONE, ONE * (v_pu + 1e-4 * self.rng.normal()), ~NO, ONE * self.silent_s, ONE, 0 * ONE, None)
@@ -98,10 +98,10 @@ def test_an_option_that_makes_no_sense_is_refused_by_name(option):
         find_rule(f"corridor:{option}")
 
 
-def test_on_the_curve_a_ratio_of_the_other_sign_is_added_and_does_not_replace_it():
-    curve, _ = Bench().hold(1.04, 20, on_curve=~NO)
-    assert curve < -0.3
-    assert Bench().hold(1.04, 20, common=0.01, on_curve=~NO)[0] == pytest.approx(curve + 0.01, abs=0.01)
+def test_once_given_up_a_ratio_of_the_other_sign_does_not_replace_its_push():
+    own, _ = Bench().hold(1.04, 20, given_up=~NO)
+    assert own < -0.3
+    assert Bench().hold(1.04, 20, common=0.01, given_up=~NO)[0] == pytest.approx(own, abs=0.01)
 
 
 def test_when_a_silence_ends_it_eases_from_its_curve_to_a_stale_plan():
@@ -111,14 +111,12 @@ def test_when_a_silence_ends_it_eases_from_its_curve_to_a_stale_plan():
     assert bench.hold(0.96, 20) == (0, RESTING)
 
 
-def test_on_the_curve_a_push_does_not_quicken_while_the_voltage_follows():
-    def pushed(voltages_pu):
-        bench = Bench()
-        bench.droop._swing_pu[:] = 0.3
-        bench.hold(1.049, 10, on_curve=~NO)
-        return [bench.hold(v_pu, 0.1, on_curve=~NO)[0] for v_pu in voltages_pu][-1]
-
-    assert pushed(np.linspace(1.075, 1.052, 50)) > -1.3 > pushed(np.full(50, 1.052))
+def test_once_given_up_its_vars_answer_slack_and_its_spill_trails_them():
+    bench = Bench()
+    assert bench.hold(1.06, 10, given_up=~NO)[0] == -2 and bench.droop.local.spill[0] == 1
+    ratio, _ = bench.hold(1.02, 2, given_up=~NO)
+    assert 0 < 1 - bench.droop.local.spill[0] < (2 + ratio) / 5
+    assert bench.hold(1.0, 20, given_up=~NO) == (0, RESTING) and bench.droop.local.spill[0] == 0
 
 
 def test_once_settled_the_fallback_follows_no_drift_until_its_bus_is_at_the_limit():

@@ -4,7 +4,7 @@ from dataclasses import replace
 
 import numpy as np
 import pytest
-from known_faults import assert_kept, still_broken, still_broken_with
+from known_faults import assert_kept, still_broken_with
 from zone_runs import host_devices, needing, play, voltages_pu, zone
 
 import fairvolt
@@ -29,7 +29,7 @@ def test_the_worst_buses_stay_in_band_without_their_sensors_even_in_the_reserve(
     assert not run.broken and run[26:].in_band
 
     unguarded = commission(world)
-    unguarded.settings["ward"] = NOBODY
+    unguarded.settings["ward"] = unguarded.settings["bare_wards"] = NOBODY
     assert not play(world, 55, events, fleet=unguarded)[26:].in_band
 
 
@@ -45,7 +45,7 @@ def test_a_third_of_the_hosts_dies_just_before_the_sun_breaks_through(host):
 def test_wards_that_are_alive_cost_nothing():
     world = needing(-1.2, zone(100))
     unguarded = commission(world)
-    unguarded.settings["ward"] = NOBODY
+    unguarded.settings["ward"] = unguarded.settings["bare_wards"] = NOBODY
     assert play(world, 80).common[-1] == pytest.approx(play(world, 80, fleet=unguarded).common[-1], abs=0.03)
 
 
@@ -100,8 +100,7 @@ def test_nothing_is_spilled_for_a_raise_that_was_taken_back():
     assert_kept(taken_back)
 
 
-@still_broken("wards were chosen by their first ratings, and this roof is nobody's")
-@pytest.mark.usefixtures("curves")
+@still_broken_with("curves", "wards were chosen by their first ratings, and this roof is nobody's")
 def test_a_dead_roof_that_only_its_raise_made_the_highest():
     assert_kept(raised_then_lost(needing(-1.2, zone(100, 18)), ["F01h73s"], {2: 2}), "voltage: late")
 

@@ -92,6 +92,39 @@ def test_behind_a_high_set_point_a_crash_is_no_worse_than_no_control():
     assert_mended(excess_pu < 0.01, excess_pu)
 
 
+@still_broken("its zones give up their common ratio")
+def test_with_real_meters_the_ieee_8500_answers_a_noon_step_in_time_and_mostly_by_vars(ieee8500):
+    meters = replace(ieee8500.inverters, step_pu=0.00042, poll_s=1.0, dead_s=0.5, lag_s=2.0)
+    world = replace(ieee8500, solar=0.4, load=0.5, inverters=meters)
+    summary = run(world, 45, [{"at_s": 30.7, "kind": "solar", "to": 1.0}]).summary
+    assert summary["v_max_pu"] > 1.08 and summary["recovery_s"] < 10
+    assert summary["curtailed_kwh"] < 0.05 * summary["sun_kwh"]
+    assert_kept(summary, "fairness: unfair")
+
+
+@still_broken("the taps have answered the vars, which end at once")
+def test_retiring_all_of_the_ieee_8500_is_no_worse_than_no_control(ieee8500):
+    retire = {"at_s": 80, "kind": "retire", "devices": ieee8500.devices.name.tolist()}
+    world = replace(ieee8500, solar=1.0, load=0.4)
+    excess_pu = run(world, 83, [retire]).summary["v_max_pu"] - run(world, 2, rule="none").summary["v_max_pu"]
+    assert_mended(excess_pu < 0.01, excess_pu)
+
+
+@still_broken("silent roofs let go of their vars gradually, or the zone would ring")
+def test_silent_roofs_of_the_ieee_8500_do_not_push_away_under_a_cloud(ieee8500):
+    events = [{"at_s": 14, "kind": "silence"}, {"at_s": 17, "kind": "solar", "to": 0.2}]
+    fallback = run(replace(ieee8500, solar=1.0, load=0.4), 23, events).summary["promises"]["fallback"]
+    assert_kept({"promises": {"fallback": fallback}}, "fallback: pushes away")
+
+
+@still_broken("the vars that hold the band close a capacitor at the far end")
+def test_on_a_mild_day_the_ieee_8500_never_peaks_higher_than_with_no_control(ieee8500):
+    world = replace(ieee8500, solar=0.4, load=0.25)
+    excess_pu = run(world, 125).summary["v_max_pu"] - run(world, 2, rule="none").summary["v_max_pu"]
+    assert excess_pu < 0.025  # or those nearer the source have closed with it
+    assert_mended(excess_pu < 0.01, excess_pu)
+
+
 @still_broken("no common ratio holds the band there, and the zone gives up")
 def test_the_ieee_8500_keeps_every_promise_at_noon_with_its_own_regulators(ieee8500):
     found = run(replace(ieee8500, solar=1.0, load=0.25), 35)

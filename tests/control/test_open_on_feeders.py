@@ -7,7 +7,9 @@ from known_faults import assert_kept, still_broken
 from member_feeders import feeder
 from zone_runs import play
 
+from fairvolt.control.rules import DEFAULT_RULE
 from fairvolt.launch.campaign.draw import draw_case
+from fairvolt.launch.campaign.run import run_seed
 from fairvolt.opendss.importer import FleetOrder, import_feeder
 from fairvolt.scenario.members import with_regulators
 from fairvolt.scenario.model import InverterSettings, RadioSettings
@@ -84,3 +86,17 @@ def test_a_moderate_evening_on_epri_ckt7_pushes_nobody_out(shared):
 
 def test_a_zone_beside_members_is_fair_in_time_after_a_silence():
     assert_kept(audited(draw_case(730029, "feeders", "member").scenario, 63))
+
+
+@still_broken("the causes are not traced; 3a68a72 neither does harm nor oscillates here")
+@pytest.mark.parametrize(
+    ("case", "known"),
+    [
+        ((9500104, "feeders", "own"), [PUSHED, UNFAIR]),
+        ((9501025, "feeders+hardware"), [PUSHED, UNFAIR, "voltage: late"]),
+        ((9501012, "feeders+hardware"), ["fallback: oscillates"]),
+    ],
+)
+def test_a_whole_drawn_run_keeps_every_promise(case, known):
+    seed, *family = case
+    assert_kept(run_seed(seed, DEFAULT_RULE, *family).summary, *known)

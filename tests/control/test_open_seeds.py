@@ -1,7 +1,7 @@
 """Generated balanced scenarios whose breach is of a kind that no other test shows, each cut short once it has shown."""
 
 import pytest
-from known_faults import assert_kept, still_broken, still_broken_with
+from known_faults import assert_kept, still_broken
 from zone_runs import play
 
 from fairvolt.launch.campaign.draw import draw_case
@@ -24,6 +24,6 @@ def test_a_drawn_scenario_keeps_every_promise(seed, family, seconds, known):
     assert_kept(play(draw_case(seed, family).scenario, seconds, every_ticks=10).summary, *known)
 
 
-@still_broken_with("no curves", "an island is unfair for a tick as it enters the reserve")
+@pytest.mark.usefixtures("curves")
 def test_an_island_is_fair_as_it_enters_the_reserve():
-    assert_kept(play(draw_case(900014, "brief").scenario, 55, every_ticks=10).summary, UNFAIR)
+    assert_kept(play(draw_case(900014, "brief").scenario, 55, every_ticks=10).summary)

@@ -7,6 +7,7 @@ import pytest
 from known_faults import assert_kept, still_broken
 from zone_runs import play
 
+from fairvolt.commissioning.preflight.airtime import airtime
 from fairvolt.opendss.importer import FleetOrder, import_feeder
 from fairvolt.scenario.earshot import with_channel
 from fairvolt.scenario.members import with_regulators
@@ -71,12 +72,13 @@ def light_noon_with_members_on_fsk150(world):
     return with_regulators(with_channel(replace(world, solar=0.4, load=0.25), "fsk150"), "member")
 
 
-@still_broken("not traced; with no channel every promise is kept")
-def test_the_ieee_34_with_members_and_real_meters_does_no_harm_on_a_channel(shared):
+@pytest.mark.parametrize("seed", [9402, 4204], ids=["a peak long past", "a ward that seems dead"])
+def test_the_ieee_34_with_members_and_real_meters_does_no_harm_on_a_channel(shared, seed):
     world = light_noon_with_members_on_fsk150(public_feeder(shared, IEEE_34, 200, 50, 9401))
     meters = replace(world.inverters, step_pu=0.00042, poll_s=1.0, dead_s=0.5, lag_s=2.0, vars_fade=True)
-    run = play(replace(world, seed=9402, inverters=meters), 45, [{"at_s": 30.7, "kind": "solar", "to": 1.0}])
-    assert_kept(run.summary, "harm: pushed out of band")
+    run = play(replace(world, seed=seed, inverters=meters), 80, [{"at_s": 30.7, "kind": "solar", "to": 1.0}])
+    assert_kept(run.summary)
+    assert 0.5 < airtime(run.world).share / run.summary["air_load_worst"] < 2 and run.summary["air_load_worst"] < 0.35
 
 
 def test_members_of_the_ieee_8500_leave_room_on_the_air_beside_ieee_1547(shared):

@@ -41,20 +41,17 @@ def test_the_ieee_8500_holds_the_band_on_a_light_night(ieee8500):
     assert_kept(but_for_fairness(replace(ieee8500, solar=0.0, load=0.25), 20))
 
 
-@still_broken("a few silent roofs keep a spill for buses that would be just in band without any")
 def test_the_ieee_8500_spills_nothing_needlessly_in_a_silence(ieee8500):
     summary = but_for_fairness(replace(ieee8500, solar=0.7, load=0.8), 65, [{"at_s": 20, "kind": "silence"}])
-    assert_kept(summary, "harm: needless curtailment", most=11)
+    assert_kept(summary)
 
 
-@still_broken("as a silence begins, roofs with room drop their zone's spill, which the taps have answered")
 def test_the_ieee_8500_holds_the_band_as_it_falls_silent_in_strong_sun(shared):
     pytest.importorskip("opendssdirect", reason="the extra `opendss` is not installed")
     world = import_feeder(shared / "feeders/ieee8500/Run.dss", FleetOrder(solar=2400, batteries=600, seed=826003))
     world = replace(world.scenario, seed=826003, solar=0.877, load=0.673)
     summary = but_for_fairness(world, 31, [{"at_s": 20, "kind": "silence"}])
-    late = "voltage: out too often", "voltage: not at limit", "voltage: reserve spent in vain"
-    assert_kept(summary, "harm: pushed out of band", *late)
+    assert_kept(summary)
 
 
 def test_the_ieee_34_spends_no_reserve_in_vain_at_noon(shared):

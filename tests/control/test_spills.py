@@ -44,9 +44,8 @@ def test_a_spill_ends_in_time_with_an_overrated_swing():
     assert_kept(relieved(150, -1.2, 0.02, 0, swing_error=2).summary)
 
 
-@still_broken("with its swing overrated twofold, a zone takes a spill for needed that is not")
 def test_a_spill_ends_in_time_after_a_gradual_relief_with_an_overrated_swing():
-    assert_kept(relieved(80, -1.156, 0.0225, 10, seed=811031, swing_error=2).summary, "harm: needless curtailment")
+    assert_kept(relieved(80, -1.156, 0.0225, 10, seed=811031, swing_error=2).summary)
 
 
 @still_broken("with its swing overrated twofold, a wide zone asks for a deep spill too slowly")

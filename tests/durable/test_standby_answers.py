@@ -50,3 +50,15 @@ def test_a_release_names_the_unit_that_keeps_an_agents_cap():
     debt = {"identity": "A17", "to_restore": [[702, "WMax", [5000, 2487]]], "revert_s": 2}
     street.run_until(street.serving[0].node._state.begin_saving(owed=[debt]).done, 20)
     assert "curve or caps stay in 'A17'" in street.insist(0, "release", id="x")["reason"]
+
+
+def test_a_box_on_an_empty_disk_keeps_the_reserve_in_its_record_while_no_frame_bears_it_out():
+    street = settled(4, engage=True)
+    street.run_until(street.serving[0].node._state.begin_saving(reserve_soc=0.7).done, 20)
+    street.kill(0, "lost")
+    box = street.start(0)
+    box.node._has_radio = True  # the drills' rule sends no frames
+    street.run_until(lambda: box.writes > 0, 60)
+    assert box.node.core.fleet.settings["soc_reserve"] == pytest.approx([0.7])
+    street.run(30)
+    assert box.driver.allowed == Allowed(1, True, idle=False, reserve_soc=0.7)

@@ -41,18 +41,18 @@ def test_a_cluster_stops_and_goes_on_without_a_hole_and_rolls_at_ten_years(tmp_p
     folder, out, log = prepare(scenario, tmp_path / "cluster", "corridor"), tmp_path / "out", tmp_path / "grid.log"
     with started() as start:
 
-        def run_grid(wait):
+        def run_grid(wait, stop=signal.SIGINT, last_word="verdict"):
             grid = start(log, "grid", folder.path, "--out", out, "--record-gb", 0.02)
             wait()
-            grid.terminate()
+            grid.send_signal(stop)
             assert grid.wait(PATIENCE_S) == 0
-            return logged(log, "verdict")[-1]
+            return logged(log, last_word)[-1]
 
         for number in range(3):
             start(tmp_path / "hosts.log", "host", folder.path, "--index", number)
-        first = run_grid(lambda: reached(log, 20))
-        second = run_grid(lambda: reached(log, 10 * first["audited_s"] + 20))
-        assert second["audited_s"] >= first["audited_s"] + 2
+        first = run_grid(lambda: reached(log, 20), signal.SIGTERM, "finished")
+        second = run_grid(lambda: reached(log, first["tick"] + 20))
+        assert second["audited_s"] >= first["tick"] / 10 + 2
         assert fairvolt("check", out).returncode == exit_without_breach(out) and summary_of(out)["record"]["sound"]
 
         path = folder.data_path("grid", 0) / nameplates.FILE_NAME

@@ -26,8 +26,9 @@ def judge_physics(s, verdicts):
 
     efficiency, first = world.column("efficiency"), s.listed.argmax(axis=0)
     drawn_kwh = np.cumsum(np.where(s.p_kw > 0, s.p_kw / efficiency, s.p_kw * efficiency), 0, float) * TICK_S / 3600
-    opening = world.column("soc") if s.tick[0] == 0 else s.soc[first, np.arange(len(first))]
-    soc = opening - drawn_kwh / np.maximum(world.column("kwh"), 1e-9)
+    drawn = drawn_kwh / np.maximum(world.column("kwh"), 1e-9)
+    opening = world.column("soc") if s.tick[0] == 0 else (s.soc + drawn)[first, np.arange(len(first))]
+    soc = opening - drawn
     verdicts.forbid(
         "physics", "charge follows the output", s, ~(abs(soc - s.soc) < 1e-6), s.battery & s.listed, own=soc
     )

@@ -8,12 +8,12 @@ import numpy as np
 import pyarrow.feather as feather
 import pyarrow.parquet as parquet
 
-from .inverters import aimed_kvar, find_beats, lagged
+from .inverters import find_beats, outputs
 from .wires import BalancedWires
 from .world import TICK_S, World, ticks
 
 PUBLIC = ["v_pu", "cmd_kw", "cmd_kvar", "p_kw", "q_kvar", "soc", "epoch"]
-FLOAT_SIGNALS = ["read_pu", "scale", "soc_estimate", "total_kvar"]
+FLOAT_SIGNALS = ["read_pu", "scale", "soc_estimate", "total_kvar", "job_kw"]
 WHOLE_SIGNALS = ["enrolled", "running", "command_age_ticks", "silent_ticks", "messages", "service", "curve"]
 BEFORE_JOINING = {"scale": 1, "soc_estimate": np.nan, "total_kvar": np.nan, "command_age_ticks": 255}
 LAGS_TO_SETTLE = 5
@@ -28,7 +28,8 @@ def read_piece(path: Path):
     names = table["device"].slice(0, len(table) // len(tick)).to_pylist()
     columns = {name: table[name].to_numpy() for name in PUBLIC}
     for name in FLOAT_SIGNALS + WHOLE_SIGNALS:
-        raw = b"".join(signals[name].to_pylist()) if name in signals.column_names else bytes(len(table))
+        zeros = bytes(len(table) * (4 if name in FLOAT_SIGNALS else 1))
+        raw = b"".join(signals[name].to_pylist()) if name in signals.column_names else zeros
         columns[name] = np.frombuffer(raw, "<f4" if name in FLOAT_SIGNALS else f"<u{len(raw) // len(table)}")
     columns["switches"] = np.frombuffer(b"".join(signals["switches"].to_pylist()), "<i2")
     return tick, names, {name: column.reshape(len(tick), len(column) // len(tick)) for name, column in columns.items()}
@@ -114,8 +115,7 @@ class Stretch:
     def _lagged(self):
         if self.world.is_pilot:
             return self.p_kw - self.neutral_kw, self.q_kvar
-        beat = find_beats(self)
-        return lagged(self, self.cmd_kw, beat), lagged(self, aimed_kvar(self), beat, self.on_standby)
+        return outputs(self, find_beats(self))
 
     lagged_kw = property(lambda self: self._lagged[0])
     lagged_kvar = property(lambda self: self._lagged[1])

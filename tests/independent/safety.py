@@ -2,6 +2,7 @@
 
 import numpy as np
 
+from .inverters import output_at
 from .recording import LIFE_TICKS, before, last_true
 from .world import ticks
 
@@ -32,7 +33,7 @@ def judge_safety(s, verdicts):
 def judge_ramp(s, verdicts):
     rows = np.arange(len(s.tick), dtype=np.int32)[:, None]
     previous = before(last_true(s.accepted), -1)
-    restarted = s.accepted & (s.epoch != before(s.epoch, 0))
+    restarted = s.accepted & (s.epoch != before(s.epoch))
     waited = np.where(s.accepted & (previous >= 0), rows - previous, 1)
     row, column = np.nonzero(restarted)
     age = (
@@ -40,6 +41,9 @@ def judge_ramp(s, verdicts):
         + np.broadcast_to(ticks(s.world.inverters("poll_s")), s.step_kw.shape)[column]
         - 1
     )
+    answered = [row - np.minimum(back, age) for back in range(1, age.max(initial=1) + 1)]
+    in_hole = np.zeros_like(restarted)
+    in_hole[row, column] = (row < age) & (s.tick[0] > 0)
     for name, command, output in ("kW", s.cmd_kw, s.lagged_kw), ("kvar", s.cmd_kvar, s.lagged_kvar):
         moved = abs(command - before(command))
         allowed = s.step_kw * waited + s.rounding_kw
@@ -47,10 +51,11 @@ def judge_ramp(s, verdicts):
 
         # The output may be that of the measurement answered, or any since.
         beyond = np.zeros(command.shape, np.float32)
-        seen = [output[np.maximum(row - np.minimum(back, age), 0), column] for back in range(1, age.max(initial=1) + 1)]
+        seen = [output_at(s, output, earlier, column) for earlier in answered]
         beyond[row, column] = abs(np.array(seen) - command[row, column]).min(axis=0) - s.step_kw[column]
         wrong = ~(beyond <= s.rounding_kw)
-        verdicts.forbid("safety", "ramp from the output after a restart", s, wrong, restarted, **{name: beyond})
+        for how, due in ("", restarted & ~in_hole), (", as estimated in a hole of the record", in_hole):
+            verdicts.forbid("safety", f"ramp from the output after a restart{how}", s, wrong, due, **{name: beyond})
 
         expired = (s.command_age_ticks > LIFE_TICKS) & (rows > 0) & ~(s.on_standby & (name == "kvar"))
         wrong = abs(command) > np.maximum(abs(before(command)) - s.step_kw, 0) + s.rounding_kw

@@ -16,8 +16,10 @@ from independent.fallback import judge_fallback
 from independent.groups import eras
 from independent.history import History
 from independent.judge import judge, judge_region
+from independent.physics import judge_physics
 from independent.ratio import Ratios
-from independent.recording import read_stretches, region_files, ticks_since
+from independent.recording import Stretch, read_stretches, region_files, ticks_since
+from independent.safety import judge_safety
 from independent.scenarios import write_scenario
 from independent.verdicts import SIX_PROMISES, Verdicts
 from independent.world import World
@@ -47,6 +49,23 @@ def test_an_honest_record_keeps_and_exercises_every_promise(record):
     verdicts = judge(record)
     assert verdicts.breach_lines() == []
     assert {verdicts.state(promise) for promise in [*SIX_PROMISES, "epochs", "physics"]} == {"kept"}
+
+
+def after_a_hole(s, row):
+    columns = {name: values[row:].copy() for name, values in vars(s).items() if np.ndim(values) == 2}
+    return Stretch(s.world, s.tick[row:], columns)
+
+
+def test_commands_that_last_through_a_hole_are_followed_and_a_jump_after_it_is_caught(record):
+    (whole,), verdicts = read_stretches(record, region_files(record)[0]), Verdicts()
+    s, column = after_a_hole(whole, 300), whole.world.devices.index.get_loc(PLAIN)
+    judge_physics(s, verdicts)
+    judge_safety(s, verdicts)
+    assert s.cmd_kw[0, column] and not verdicts.breaches
+    s.epoch[1:, column] += 1
+    s.cmd_kw[1, column] += 1.5 * s.step_kw[column]
+    judge_safety(s, verdicts)
+    assert ("safety", "ramp from the output after a restart") in verdicts.breaches
 
 
 def fallback_after(record, doctor):

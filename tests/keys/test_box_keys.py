@@ -64,6 +64,7 @@ def test_a_box_that_was_down_learns_who_is_revoked_and_the_replacement_has_the_c
         assert says("rotate-keys")[0] == 3
         assert says("revoke", NAMES[3], "--timeout", 0)[0] == 3  # only two disks
         assert main([*map(str, preparing)]) == 0 and f"({NAMES[3]}): revoked" in says("keys")[1]
+        assert not any(out.glob("earlier-*"))
         switch_on(0)
         until(lambda: call(ports[0], second_token, "/", None, 30)[0] == 401)
         until(lambda: says("keys")[0] == 0)

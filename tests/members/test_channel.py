@@ -5,11 +5,17 @@ from dataclasses import replace
 import pytest
 from known_faults import assert_kept
 from member_feeders import feeder, run
+from scipy.sparse.csgraph import connected_components
+from scipy.spatial.distance import cdist
 from zone_runs import play
 
 import fairvolt
+from fairvolt.commissioning.backbones import SURE_SHARE
+from fairvolt.commissioning.commission import commission
 from fairvolt.commissioning.preflight.airtime import airtime
+from fairvolt.control.rules import find_rule
 from fairvolt.opendss.importer import FleetOrder, import_feeder
+from fairvolt.radio.framing import framing_for
 from fairvolt.scenario.earshot import with_channel
 from fairvolt.scenario.members import with_regulators
 from fairvolt.signals import Why
@@ -36,6 +42,28 @@ def test_sections_need_less_air_beside_a_rule_with_no_radio(world):
         for rule in ("none", "corridor")
     )
     assert alone < with_rule
+
+
+def test_sure_links_join_a_regulator_to_its_customers_beyond_a_stretch_of_other_phases(shared):
+    world = import_feeder(shared / "feeders/ieee8500/Run.dss", FleetOrder(solar=2400, batteries=600, seed=9501))
+    world = with_channel(with_regulators(world.scenario, "member"), "fsk150")
+    lanes, regulator = commission(world).regulating["lanes"], world.devices.name == "transformer.vreg4_b"
+    (section,) = lanes["section"][regulator][lanes["served"][regulator]]
+    beacon, inside = ((lanes[role] & (lanes["section"] == section)).any(axis=1) for role in ("beacon", "inside"))
+    places_m = world.device_places_m[chain := beacon | regulator]
+    _, piece = connected_components(cdist(places_m, places_m) <= SURE_SHARE * world.radio.shared.range_m)
+    assert set(piece[inside[chain]]) == set(piece[regulator[chain]])
+
+
+def test_sections_are_overheard_beside_a_rule_that_hears_only_its_neighbors():
+    class Checked(find_rule("average")):
+        def step(self, view, heard):
+            assert (self.lanes.neighbors[heard.lane] == heard.frames["sender"][:, None]).any(axis=1).all()
+            return super().step(view, heard)
+
+    world = with_channel(feeder(), "fsk150")
+    assert framing_for(commission(world), Checked).overheard
+    assert play(world, 10, rule=Checked).message_share > 0
 
 
 def test_the_ieee_8500_keeps_its_promises_on_half_of_the_air(world):

@@ -4,7 +4,7 @@ from dataclasses import replace
 
 import numpy as np
 import pytest
-from known_faults import assert_kept, still_broken_with
+from known_faults import assert_kept
 from zone_runs import play
 
 from fairvolt.commissioning.placement import place
@@ -49,8 +49,6 @@ def test_the_taps_do_not_go_on_down_for_a_peak_that_is_long_past(shared, monkeyp
     assert summary["v_min_pu"] > 0.945
 
 
-@still_broken_with(
-    "no curves", "a bus reaches its lower limit late, and its claim has not crossed when fairness is due"
-)
-def test_the_zones_are_fair_in_time_after_the_host_has_woken(shared):
-    assert_kept(frozen_at_noon(shared, 5150, 7, 60), "fairness: unfair")
+@pytest.mark.parametrize("curves", ["curves", "no curves"], indirect=True)
+def test_the_zones_are_fair_in_time_after_the_host_has_woken(shared, curves):
+    assert_kept(frozen_at_noon(shared, 5150, 7, 60))

@@ -4,7 +4,6 @@ from dataclasses import replace
 
 import numpy as np
 import pytest
-from known_faults import assert_mended, still_broken
 from newcomer import plan_join
 from one_part import started
 from owned_fleets import tariff_evening, with_programs
@@ -160,9 +159,7 @@ def test_a_restart_beside_a_job_ramps_from_the_actual_output(monkeypatch, down_s
     assert "ramp after restart" in breaches(judged(world, run(world)))
 
 
-@still_broken("a job that moves hides what is left of earlier commands, and the controller does not wait that out")
 def test_a_restart_beside_a_moving_job_ramps_from_the_output():
-    """The audit allows for such a move."""
     rows = np.flatnonzero(evening().has_job)
     idle, charge = event(0, "program", devices=rows, to=0), event(24, "program", devices=rows, to=-1, over_s=5)
     events = idle, event(20, "crash", devices=rows, down_s=4, disk="kept"), charge
@@ -172,14 +169,17 @@ def test_a_restart_beside_a_moving_job_ramps_from_the_output():
     first, added_kw = (block.epoch[:, rows] > 1).argmax(axis=0), block.p_kw - block.job_kw
     jump_kw = np.min([abs(block.cmd_kw[first, rows] - added_kw[first - back, rows]) for back in range(1, 12)], axis=0)
     steps = (jump_kw / (world.devices.ramp_kw_s[rows] * TICK_S)).max()
-    assert_mended(steps < 1.01, steps)
+    assert steps < 1.01
 
 
 def test_a_restart_does_not_wait_out_a_job_that_keeps_moving():
     world = with_programs(street(0.3))
     rows = np.flatnonzero(world.has_job)
     events = event(1, "program", devices=rows, to=1, over_s=20), event(5, "crash", devices=rows, down_s=1, disk="kept")
-    assert (run(replace(world, duration_s=11.5, solar=0.0, source_pu=1.0, events=events)).epoch[-1, rows] > 1).all()
+    block = run(replace(world, duration_s=30.0, solar=0.0, source_pu=1.0, events=events))
+    at_rating = block.p_kw[115, rows] >= 0.999 * world.devices.kw[rows]  # these show no tail, and must wait it out
+    assert at_rating.sum() == 3 and (block.epoch[114, rows[~at_rating]] > 1).all()
+    assert (block.epoch[-1, rows] > 1).all()
 
 
 def test_on_real_processes_too(tmp_path):
@@ -244,7 +244,7 @@ def test_a_controller_finds_the_job_from_its_output_alone(meters):
     lags = started(LagOfVars, commission(world).settings)
     for tick in range(250):
         lags.step(measured := driver.hold(kw=3 * np.sin(tick / 7), kvar=2))
-        jobs.step(measured, lags)
+        jobs.step(measured, lags, np.ones(1, "f4"))
     assert jobs.kw[:] == pytest.approx([5], abs=2e-3)
 
 

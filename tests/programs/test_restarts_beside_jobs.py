@@ -31,9 +31,25 @@ def restarts(seed):
     return fitted(replace(world, duration_s=70.0, events=tuple(events), **weather), makes)
 
 
+def restarts_as_jobs_move(seed):
+    """Each job steps or slides within seconds of its battery's return."""
+    world, rng, moves = restarts(seed), np.random.default_rng([seed, 1]), []
+    for crash in (each for each in world.events if each.kind == "crash"):
+        at_s, over_s = round(crash.at_s + crash.fields["down_s"] + rng.uniform(-1, 5), 1), rng.choice([0, 1, 5, 20])
+        moves.append(event(at_s, "program", devices=crash.devices, to=rng.uniform(-1, 1), over_s=over_s))
+    return replace(world, events=tuple(sorted([*world.events, *moves], key=lambda each: each.at_s)))
+
+
 @pytest.mark.parametrize("seed", [3, 4, 47, 57])
-def test_restarts_of_any_make_are_safe(tmp_path, seed):
-    safety = simulate(world := restarts(seed), tmp_path, jobs=1)["promises"]["safety"]
+@pytest.mark.parametrize("draw", [restarts, restarts_as_jobs_move])
+def test_restarts_of_any_make_are_safe(tmp_path, draw, seed):
+    safety = simulate(world := draw(seed), tmp_path, jobs=1)["promises"]["safety"]
     assert safety["kept"], safety["breaches"]
     epochs = pd.read_parquet(tmp_path / "devices.parquet", columns=["device", "epoch"]).query("epoch > 1")
     assert set(epochs.device) == set(world.devices.name[world.has_job])
+
+
+@pytest.mark.parametrize("seed", [122, 178, 180])
+def test_a_restart_beside_a_job_that_has_reached_the_rating_ramps_from_the_output(tmp_path, seed):
+    safety = simulate(restarts_as_jobs_move(seed), tmp_path, jobs=1)["promises"]["safety"]
+    assert safety["kept"], safety["breaches"]

@@ -94,10 +94,9 @@ def test_nor_does_it_with_no_channel():
     assert_mended(lossy <= usual, (lossy, usual))
 
 
-@still_broken("news crosses a stock Wi-SUN mesh too slowly")
 def test_a_substation_of_harrowmere_is_fair_on_wisun(shared):
     world = with_channel(replace(load_scenario(shared / "scenarios/noon"), seed=7303), "wisun150")
-    assert_kept(play(split(world)[0], 35, every_ticks=50).summary, "fairness: unfair")
+    assert_kept(play(split(world)[0], 35, every_ticks=50).summary)
 
 
 def test_traffic_is_no_higher_in_a_blackout_and_back_to_normal_10_s_after_it():
@@ -123,7 +122,7 @@ def test_the_backbone_mends(victims):
 def test_guardians_find_their_dead_in_time(channel, curves):
     world = town(-1.4, channel)
     deaths, unguarded = crash(world, voltages_pu(world, -1.4)[world.devices.bus].argsort()[-30:], 25), commission(world)
-    unguarded.settings["ward"] = NOBODY
+    unguarded.settings["ward"] = unguarded.settings["bare_wards"] = NOBODY
     assert "voltage" in play(world, 45, [deaths], every_ticks=10, fleet=unguarded).broken
     assert_kept(play(world, 60, [deaths], every_ticks=10).summary)
 

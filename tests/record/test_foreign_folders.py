@@ -3,6 +3,7 @@
 import os
 import shutil
 import subprocess
+import sys
 from pathlib import Path
 
 import pandas as pd
@@ -13,7 +14,7 @@ import fairvolt
 from fairvolt import files
 from fairvolt.cli import main
 from fairvolt.errors import InputError
-from fairvolt.operator.log import append_lines
+from fairvolt.files import append_lines
 from fairvolt.simulation import checkpoints
 
 
@@ -139,3 +140,20 @@ def test_a_request_is_not_logged_through_a_link(tmp_path):
     with pytest.raises(InputError, match="is a link"):
         append_lines(log, [{}])
     assert mine.read_text() == "mine"
+
+
+@pytest.mark.parametrize("is_edited", [False, True])
+def test_a_file_that_fairvolt_edits_stays_whose_it_was(tmp_path, is_edited):
+    files.write_text(path := tmp_path / "agent.toml", "first", "")
+    path.write_text("first" + ", and a setting by hand" * is_edited)
+    with files.staying_listed(tmp_path, path):
+        path.write_text(path.read_text().replace("first", "second"))
+    assert files.was_changed(path) == is_edited
+
+
+def test_a_kill_after_an_edited_file_is_set_aside_leaves_it_in_its_place_too(tmp_path, monkeypatch):
+    (path := tmp_path / "agent.toml").write_text("by hand")
+    monkeypatch.setattr(files, "_append", lambda *_: sys.exit())
+    with pytest.raises(SystemExit), files.Claim(tmp_path, ["*.toml"], ["*.toml"]) as claim, claim.replacing() as draft:
+        (draft / path.name).write_text("new")
+    assert path.read_text() == (tmp_path / "earlier-1" / path.name).read_text() == "by hand"

@@ -19,6 +19,7 @@ from fairvolt.errors import InputError
 from fairvolt.grid.live_wires import live_wires
 from fairvolt.launch.campaign.draw import draw_case
 from fairvolt.launch.campaign.traits import SWITCH_REPORTS, SWITCHINGS, Wishes
+from fairvolt.scenario.graphs import each_once
 from fairvolt.scenario.load import load_scenario
 from fairvolt.scenario.switchgear import Switchgear
 from fairvolt.scenario.write import write_scenario
@@ -28,14 +29,17 @@ from fairvolt.simulation.snapshots import frozen, thawed
 NORMAL, MOVED = [0, 0, 0, 0, 1, 1], [0, 0, 1, 1, 1, 1]
 
 
-def zones_at(scenario, *times_s):
+def settings_at(scenario, *times_s):
     cluster = VirtualCluster(scenario, "corridor", np.arange(6) % 3, 3)
-    run, zones = RegionRun(scenario, cluster, lambda block: None), []
+    run = RegionRun(scenario, cluster, lambda block: None)
     for time_s in times_s:
         while run.grid.tick < 10 * time_s:
             run.step()
-        zones.append(cluster.node.fleet.settings["zone"].tolist())
-    return zones
+        yield cluster.node.fleet.settings
+
+
+def zones_at(scenario, *times_s):
+    return [each["zone"].tolist() for each in settings_at(scenario, *times_s)]
 
 
 def test_a_map_gives_the_settings_of_a_fresh_commissioning_for_any_switch_states():
@@ -68,7 +72,7 @@ def test_a_host_works_out_settings_without_scipy(tmp_path):
     (tmp_path / "map").write_text(commission(two_feeders()).maps[0].text())
     code = f"""
 import sys, numpy as np, fairvolt.host.process
-from fairvolt.commissioning.area_map import Fleet, blank_settings
+from fairvolt.control.settings import Fleet, blank_settings
 from fairvolt.commissioning.map_text import read_map
 own = blank_settings(1)
 own["id"] = own["mapped_as"] = 3
@@ -90,9 +94,46 @@ def test_a_late_report_does_not_undo_a_later_move():
 
 
 @pytest.mark.parametrize("silent", ["S1", "tie"])
-def test_half_of_the_news_moves_nobody_at_first(silent):
+def test_either_report_gives_the_transfer_away(silent):
     events = [event | {"reported_after_s": np.inf if event["switch"] == silent else 0} for event in transfer(2)]
-    assert zones_at(two_feeders(*events), 5) == [NORMAL]
+    assert zones_at(two_feeders(*events), 5) == [MOVED]
+
+
+def facts_of(wires, **closed):
+    reports = [wires.report(name, state, 1000 * turn) for turn, (name, state) in enumerate(closed.items())]
+    return {fact.key: fact for fact in reports}
+
+
+def test_a_tie_stands_for_a_switch_only_if_no_other_can_have_opened():
+    simple, both_ways = commission(two_feeders()).maps[0], commission(chain(2)).maps[0]
+    assert simple.moved(facts_of(simple, tie=True)) == {"S1", "tie"}
+    assert simple.moved(facts_of(simple, tie=True, S1=True)) == {"tie"}
+    assert both_ways.moved(facts_of(both_ways, tie1=True)) == {"tie1"}
+
+
+def test_a_section_that_comes_back_unreported_stays_in_its_zone():
+    assert zones_at(two_feeders(opens(2, "S1"), closes(6, "S1", reported_after_s=np.inf)), 5, 25) == [NORMAL] * 2
+
+
+def test_inverters_behind_a_tie_count_toward_the_swing_only_in_service():
+    def lenders_swings(events, *times_s):
+        scenario = two_feeders(*events, reenter_s=10, boot_s=1)
+        return [each["swing_pu"][5, 2] for each in settings_at(scenario, *times_s)]
+
+    alone, with_guests = lenders_swings(transfer(2), 1, 6)
+    assert with_guests > 1.5 * alone
+    assert lenders_swings([opens(2, "S1"), closes(5, "tie")], 12, 20) == pytest.approx([alone, with_guests], rel=0.03)
+
+
+def test_moved_radios_go_on_relaying_for_a_zone_that_would_fall_apart():
+    world = chain(2)
+    fleet, moved = commission(world), frozenset(["S1", "tie1"])
+    guests = np.flatnonzero(fleet.maps[0].refitted(fleet, moved).settings["zone"] != world.devices.zone)
+    first, *others = np.setdiff1d(np.flatnonzero(world.devices.zone == 0), guests)
+    in_a_row = np.r_[first, guests, others, np.flatnonzero(world.devices.zone == 1)]
+    strung = commission(replace(world, links=each_once(np.c_[in_a_row[:-1], in_a_row[1:]])))
+    all_relay = [(each.maps[0].refitted(each, moved).relays[guests] == 0).any(axis=1).all() for each in (fleet, strung)]
+    assert all_relay == [False, True]
 
 
 @pytest.mark.parametrize(("disk", "at_once"), [("kept", 1), ("old", 0), ("lost", 0)])

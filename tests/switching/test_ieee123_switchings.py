@@ -50,6 +50,5 @@ def test_a_transfer_of_half_the_feeder_does_no_harm(evening):
     assert_all_kept(summaries, "harm: pushed out of band")
 
 
-@still_broken("own regulators come back on their old taps, and a battery is short of its limit for a moment")
 def test_a_section_that_comes_back_too_high_is_held(evening):
-    assert_kept(evening(outage(40, 70, "sw4"), "own", "none", until_s=90), "voltage: not at limit")
+    assert_kept(evening(outage(40, 70, "sw4"), "own", "none", until_s=90))

@@ -37,22 +37,28 @@ def test_a_tail_that_is_moved_in_an_overload_stays_at_its_limit(tmp_path):
     assert_kept(simulate(replace(scenario, duration_s=40), tmp_path, jobs=1, record="light"))
 
 
+@pytest.mark.parametrize("channel", ["none", "fsk150"])
+def test_claims_by_the_old_swings_do_not_make_the_new_zone_ring(tmp_path, channel):
+    scenario = with_channel(with_real_meters(9402013, "there-and-back"), channel)
+    summary = simulate(replace(scenario, duration_s=22), tmp_path, jobs=1, record="light")
+    assert 0 < summary["recovery_s"] < 5
+    assert_kept(summary)
+
+
 def test_a_zone_stops_spilling_once_its_tail_has_gone_home(tmp_path):
     scenario = with_real_meters(5021, "there-and-back")
     assert_kept(simulate(replace(scenario, duration_s=100), tmp_path, jobs=1, record="light"))
 
 
-@still_broken("a bus that touches the limit after the return distrusts its swing, and keeps a small spill")
 def test_no_small_spill_outlasts_that_return_on_other_draws_of_the_radio(tmp_path):
     for seed in (3, 2, 1):
         scenario = replace(with_real_meters(5021, "there-and-back"), duration_s=100, seed=seed)
-        assert_kept(simulate(scenario, tmp_path / str(seed), jobs=1, record="light"), "harm: needless curtailment")
+        assert_kept(simulate(scenario, tmp_path / str(seed), jobs=1, record="light"))
 
 
-@still_broken("just after the transfer, two devices are short of their limit")
 def test_a_transfer_ten_seconds_into_an_overload_breaks_no_promise(tmp_path):
     scenario = with_real_meters(6037, "there-and-back")
-    assert_kept(simulate(replace(scenario, duration_s=25), tmp_path, jobs=1, record="light"), "voltage: not at limit")
+    assert_kept(simulate(replace(scenario, duration_s=25), tmp_path, jobs=1, record="light"))
 
 
 @still_broken("every box of the restored section is still booting, so nobody reads how low it is")
@@ -61,16 +67,14 @@ def test_a_section_that_comes_back_in_a_reversal_is_held(tmp_path):
     assert_kept(simulate(replace(scenario, duration_s=35), tmp_path, jobs=1, record="light"), "voltage: late")
 
 
-@still_broken("batteries that were cut off in the dark bring their plan to the old zone ahead of the news of the tie")
 def test_a_back_fed_section_does_not_move_its_old_zone_when_its_roofs_boot(tmp_path):
     scenario = with_real_meters(6031, "back-feed")
-    assert_kept(simulate(replace(scenario, duration_s=110), tmp_path, jobs=1, record="light"), "fairness: unfair")
+    assert_kept(simulate(replace(scenario, duration_s=110), tmp_path, jobs=1, record="light"))
 
 
-@still_broken("the old zone lets go of its reserve late, and so fast that a battery falls behind for a second")
 def test_a_zone_whose_overloaded_tail_was_back_fed_lets_go_fairly(tmp_path):
     scenario = replace(with_real_meters(6019, "back-feed"), duration_s=145)
-    assert_kept(simulate(scenario, tmp_path, jobs=1, record="light"), "fairness: unfair", most=20)
+    assert_kept(simulate(scenario, tmp_path, jobs=1, record="light"))
 
 
 def test_an_outage_between_opposed_branches_breaks_no_promise(tmp_path):
@@ -84,7 +88,13 @@ def test_a_transfer_onto_a_weak_feeder_breaks_no_promise(tmp_path):
     assert_kept(summary, "voltage: late", "harm: pushed out of band")
 
 
-@still_broken("as the lending zone lets go of its reserve, a battery falls behind for half a second")
 def test_a_zone_whose_guests_have_gone_home_lets_go_fairly(tmp_path):
     scenario = replace(with_real_meters(9401, "there-and-back"), duration_s=73)
-    assert_kept(simulate(scenario, tmp_path, jobs=1, record="light"), "fairness: unfair", most=20)
+    assert_kept(simulate(scenario, tmp_path, jobs=1, record="light"))
+
+
+@still_broken("the old zone goes on leaning long after its high branch has left")
+def test_a_transfer_that_ends_a_conflict_leaves_the_old_zone_fair(tmp_path):
+    scenario = with_channel(with_real_meters(9402228, "transfer"), "fsk150")
+    summary = simulate(replace(scenario, duration_s=66), tmp_path, jobs=1, record="light")
+    assert_kept(summary, "fairness: unfair", "voltage: late")

@@ -108,3 +108,10 @@ def test_a_silent_transfer_in_an_overload_costs_only_fairness(tmp_path):
     scenario = draw_case(8010, "brief", wishes=Wishes(("silent-switch",), (*left_out.split(),))).scenario
     scenario = fitted(replace(scenario, duration_s=40), lag_s=2.2, poll_s=1.0, dead_s=0.5, step_pu=0.00042)
     assert_kept(simulate(scenario, tmp_path, jobs=1, record="light"), "voltage: not at limit")
+
+
+@still_broken("the tie's report is taken for a whole transfer, and the witnesses do not undo that")
+def test_a_tie_that_wrongly_reports_closing_breaks_no_promise(shared, tmp_path):
+    world = replace(load_scenario(shared / "scenarios/switching/there-and-back"), duration_s=60)
+    summary = simulate(with_events(world, [closes(30, "tie", stuck=True)]), tmp_path, jobs=1, record="light")
+    assert_kept(summary, "fairness: unfair", "fairness: too often silent")

@@ -1,3 +1,5 @@
+from contextlib import closing
+
 import pytest
 from pages import drawn_at, frame_times, reading, text
 from real_cluster import until
@@ -36,9 +38,36 @@ def test_the_dashboard_begins_afresh_each_hour(old, visit):
         page = visit(dashboard.url, drawn=False)
         until(lambda: dashboard.has_viewer)
         for block in blocks:
-            dashboard.show(0, audit.feed([block]), audit.auditor.findings)
+            dashboard.show(0, audit.feed([block]), audit.findings)
         until(lambda: page.get_attribute("body", "data-drawn-at") == f"{TEN_YEARS_S + 24}.9")
         assert " of " not in text(page, "#clock") and "broken" in text(page, "main")
-        assert audit.auditor.findings().series.t_s[0] == TEN_YEARS_S - 120
+        assert audit.findings().series.t_s[0] == TEN_YEARS_S - 120
     finally:
         dashboard.close()
+
+
+def test_a_dashboard_that_fell_behind_says_from_when_it_judges(old, visit):
+    record, blocks = old
+    audit = LiveAudit(record.folder, 0, record.scenario, record.hosts(), rolls=True)
+    with closing(Dashboard(record.scenario, record.regions(), record.info, print, hosts=record.hosts())) as dashboard:
+        page = visit(dashboard.url, drawn=False)
+        until(lambda: dashboard.has_viewer)
+        dashboard.show(0, audit.feed(blocks[:2]), audit.findings)
+        until(lambda: f"only from {FIRST_S} s" in text(page, "body"))
+        dashboard.show(0, audit.feed(blocks[2:]), audit.findings)
+        until(lambda: page.get_attribute("body", "data-drawn-at") == f"{TEN_YEARS_S + 24}.9")
+        assert "only from" not in text(page, "body")
+
+
+def test_the_live_audit_forgets_the_last_hour_without_reading_the_record(old, monkeypatch):
+    record, (first, *blocks) = old
+    audit = LiveAudit(record.folder, 0, record.scenario, record.hosts(), rolls=True)
+    audit.feed([first])
+    monkeypatch.delattr("fairvolt.cluster.launcher.live_audit.Record")
+    for is_in_the_hour, from_s in ((False, FIRST_S), (True, TEN_YEARS_S - 120)):
+        audit.feed([block for block in blocks if (block.first_tick >= 10 * TEN_YEARS_S) == is_in_the_hour])
+        found = audit.findings()
+        assert found.series.t_s.tolist() == list(range(from_s, found.ticks // 10))
+        counted = [block for block in (first, *blocks) if 10 * from_s <= block.first_tick < found.ticks]
+        sun_kwh = sum(block.sun_kw.sum(dtype=float) for block in counted) / 36_000
+        assert found.accounts["sun_kwh"].sum() == pytest.approx(sun_kwh, rel=1e-5)

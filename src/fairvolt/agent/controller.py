@@ -94,10 +94,11 @@ class AgentNode(HostedNode):
         self.commanding = driven and bool(terminal.set_point and len(output.commands))
         self.engager.follow(self.registry.engagement)
         driver.controller_waits = not current
-        if current and not self._was_current and self._state.now.was_idle and self._has_radio:
-            self.core.orders.doubt(self._settings.id)
-        self._was_current, idle = current, self._is_idle
-        driver.allowed = Allowed(record.scale, record.enrolled, idle) if (record := self.registry.record(0)) else None
+        noted, orders, record = self._state.now, self.core.orders, self.registry.record(0)
+        if current and not self._was_current and (noted.was_idle or noted.reserve_soc) and self._has_radio:
+            orders.doubt(self._settings.id, noted.was_idle, noted.reserve_soc)
+        self._was_current, reserve_soc = current, orders.reserve_soc(self._settings.id)
+        driver.allowed = Allowed(record.scale, record.enrolled, self._is_idle, reserve_soc) if record else None
         self._state.write_until_s = now_s + self._settings.wake_s + _STALL_S if current else -math.inf
         if driven and self.is_measured and terminal.set_point:
             driver.order = Order(self.lease or 0, now_s, terminal.set_point)

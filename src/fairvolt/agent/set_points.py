@@ -32,6 +32,7 @@ class Allowed(NamedTuple):
     scale: float
     enrolled: bool
     idle: bool = False  # by an order, which takes its standby curve off
+    reserve_soc: float = 0.0  # by an order
 
 
 class Capping(Enum):

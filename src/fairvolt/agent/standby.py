@@ -50,7 +50,7 @@ class Standby:
         self.may_replace_curve, self.rule_has_curves = False, True
         self._state, self._revert_s = state, revert_s
         self._rested_s = -math.inf  # by then it has all of its spare writes again
-        self._idle_noted: Future[None] | None = None
+        self._orders_noted: Future[None] | None = None
         self.forget()
 
     def forget(self) -> None:
@@ -87,7 +87,7 @@ class Standby:
 
     def keep(self, unit: Unit, allowed: Allowed, lease: int, is_off_grid: bool) -> None:
         """At each poll. It never waits for the neighbors, since the command would lapse meanwhile."""
-        is_noted = self._note_idleness(allowed.idle)
+        is_noted = self._note_orders(allowed)
         if not self._state.now.lasting:
             return
         if allowed != self._allowed:
@@ -110,12 +110,14 @@ class Standby:
             if unit.curve and changes[0].point == unit.curve.point:
                 self._look_at(unit.curve, changes[0].entry)
 
-    def _note_idleness(self, idle: bool) -> bool:
+    def _note_orders(self, allowed: Allowed) -> bool:
         """Whether the record has it. Until then no other note is begun, since that would cancel this one."""
-        if self._idle_noted and not self._idle_noted.done():
+        if self._orders_noted and not self._orders_noted.done():
             return False
-        self._idle_noted = None if self._state.now.was_idle == idle else self._state.save_in_background(was_idle=idle)
-        return self._idle_noted is None
+        self._orders_noted, state = None, self._state
+        if (state.now.was_idle, state.now.reserve_soc) != (allowed.idle, allowed.reserve_soc):
+            self._orders_noted = state.save_in_background(was_idle=allowed.idle, reserve_soc=allowed.reserve_soc)
+        return self._orders_noted is None
 
     @property
     def _has_spare_write(self) -> bool:

@@ -51,6 +51,7 @@ class State:
     owed: list[Debt] = field(default_factory=list)  # oldest first
     no_curve: str = ""  # why the probe has left it no standby curve
     was_idle: bool = False  # by an order, which an old or empty disk would not show
+    reserve_soc: float = 0.0  # likewise
 
     @property
     def as_found(self) -> dict[Point, Any]:

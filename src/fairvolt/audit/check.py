@@ -85,6 +85,8 @@ def _audit(record: Record, links: list[HostLink], asked: list[Asked], task: tupl
     for device, *ticks in asked:
         if device in rows:
             auditor.add_request(rows[device], *ticks)
-    for block in record.blocks(region):
+    for number, block in enumerate(record.blocks(region)):
+        if not number and record.info.get("edition"):
+            auditor.note_new_ranges(block)
         auditor.feed(block)
     return auditor.findings()

@@ -21,8 +21,7 @@ Numbers = Annotated[Array, array_of(np.uint32, 2, read_only=True)]
 def laid_out(block: Block, devices: int, steppers: int) -> Block:
     """Compiled code takes their sizes on trust."""
     columns: dict = {
-        name: np.ascontiguousarray(getattr(block, name), dtype)
-        for name, dtype in (PUBLIC_COLUMNS | SIGNAL_COLUMNS).items()
+        name: np.asarray(getattr(block, name), dtype) for name, dtype in (PUBLIC_COLUMNS | SIGNAL_COLUMNS).items()
     }
     others = {"steppers": (len(block), steppers), "lag_s": (len(block),)}
     for name, column in columns.items():

@@ -77,6 +77,13 @@ class Durability:
         """By name, for each device whose state has ever differed from its row in devices.csv."""
         return {self._plant.scenario.devices.name[row]: [*states] for row, states in self._states.items()}
 
+    def forget_before(self, tick: int) -> None:
+        for row, states in list(self._states.items()):
+            del states[: sum(state.tick < tick for state in states[1:])]
+            states[0] = replace(states[0], tick=0, unseen_from=None)
+            if len(states) == 1 and states[0].enrolled:
+                del self._states[row]
+
     def feed(self, stretch: Stretch) -> None:
         self._check_epochs(stretch)
         self._epoch_shown = np.maximum(self._epoch_shown, stretch.block.epoch[-1])

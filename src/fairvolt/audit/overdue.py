@@ -13,7 +13,7 @@ PAUSED = "paused"
 _BEHIND_THE_BEST_S = 5.0
 
 
-@dataclass(frozen=True)
+@dataclass(slots=True)
 class Overdue:
     """One group's overdue buses on one side of the band, at one tick."""
 
@@ -62,7 +62,7 @@ class Overdue:
         return v_pu < self.stretch.plant.low_pu if self.side > 0 else v_pu > self.stretch.plant.high_pu
 
 
-@dataclass(frozen=True)
+@dataclass(slots=True)
 class Verdict:
     name: str
     right: bool | None  # None: only if the buses come back

@@ -25,11 +25,12 @@ from fairvolt.audit.requests import Ledger, Request, parse
 from fairvolt.audit.stitch import since_seam
 from fairvolt.audit.stretch import cut
 from fairvolt.audit.summary import merged, without_deadlines
+from fairvolt.audit.tally import Breach
 from fairvolt.errors import InputError
 from fairvolt.grid.block import Block
 from fairvolt.grid.lasting import remembered
 from fairvolt.record import layout, rolling
-from fairvolt.record.read import Record
+from fairvolt.record.read import Record, with_late_joiners
 from fairvolt.units import TICKS_PER_S
 
 
@@ -57,6 +58,13 @@ class RollingRegion:
     @cached_property
     def blank(self) -> Findings:
         return Auditor(self.region).findings()
+
+    @cached_property
+    def earlier_detail(self) -> list[rolling.Piece]:
+        """The end of the last edition's record, if that had this region."""
+        pieces = rolling.earlier_detail(self.record.folder, self.prefix, self.first_tick)
+        block, own = (next(self.record.blocks_of(self.region, some), None) for some in (pieces[-1:], self.detail))
+        return pieces if block and own and block.steppers.shape[1] == own.steppers.shape[1] else []
 
     def read(self, path: Path) -> Judged:
         return read_judged(path, self.blank, self.region.buses.name)
@@ -98,6 +106,9 @@ class _PeriodAudit:
         within = [each for each in own.detail if period.from_tick <= each.first_tick < period.end_tick]
         # On lost data, a grid process replays the last edition's ticks until its hosts tell it the time.
         since_first = [each for each in own.detail if each.end_tick > own.first_tick]
+        if period.from_tick < own.first_tick + rolling.LEAD_IN_TICKS:
+            since_first = own.earlier_detail + since_first
+        self._edition_tick = own.first_tick
         self._pieces = rolling.lead_in(since_first, period.from_tick) + within
         self._first_tick = first_tick = self._pieces[0].first_tick
         logged = range(first_tick, period.end_tick + rolling.GRACE_TICKS)
@@ -123,6 +134,9 @@ class _PeriodAudit:
         auditor.end_period(period.end_tick, rolling.PERIOD_TICKS)
         breach_ticks += [period.end_tick] * (breaches < auditor.breaches)
         at_end = auditor.findings()
+        if 0 < self._first_tick == self._edition_tick == period.from_tick and (at_end.spells.first_until >= 0).any():
+            detail = "a spell may have begun under the last edition, whose record does not lead up to this one"
+            at_end.promises["voltage"].doubt(Breach("late", period.from_tick / TICKS_PER_S, detail))
 
         requests = [each for each in parse(self._lines) if each.last_logged_s * TICKS_PER_S >= self._first_tick]
         ledger = Ledger(False, period.end_tick, period.from_tick)
@@ -148,6 +162,7 @@ class _PeriodAudit:
         own_hosts = None if hosts is None else hosts[ids.searchsorted(self._region.devices.id)]
         auditor = Auditor(self._region, own_hosts, self._links)
         auditor.begin_at(self._first_tick)
+        auditor.note_edition(self._edition_tick)
         for device, tick, commit_tick in asked_by_hand(self._lines) + unlogged:
             if max(tick, commit_tick) >= self._first_tick:
                 auditor.add_request(self._rows[device], tick, commit_tick)
@@ -155,7 +170,8 @@ class _PeriodAudit:
 
     def _blocks(self) -> Iterator[Block]:
         """None lies across an end of the period."""
-        for block in self._record.blocks_of(self._region, self._pieces):
+        blocks = self._record.blocks_of(self._region, self._pieces)
+        for block in with_late_joiners(blocks, self._region) if self._first_tick < self._edition_tick else blocks:
             seam, end = np.clip(
                 np.array([self._period.from_tick, self._period.end_tick]) - block.first_tick, 0, len(block)
             ).tolist()

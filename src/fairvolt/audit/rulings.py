@@ -27,7 +27,7 @@ def out_of_band(buses: Array, v_pu: Array, t_s: float, overdue: Array) -> Array:
     return out
 
 
-@dataclass(frozen=True)
+@dataclass
 class Ruling:
     verdict: str
     right: bool
@@ -58,13 +58,14 @@ class Rulings:
         self._kinds: Counter[bool] = Counter()
 
     def add(self, new: Ruling) -> None:
+        """It takes in the one that it continues. Once listed, none is changed."""
         key = new.verdict, new.right, new.zone, new.group, new.high, new.cut_off, new.enough_with
         place = self._latest.get(key)
         if place is not None and new.from_s - self.listed[place].to_s < _JOINED_WITHIN_S:
             old = self.listed[place]
-            out = _worst_of_both(old.out, new.out, 1 if new.high else -1)
-            held_by, added_up = old.held_by or new.held_by, old.added_up and new.added_up
-            self.listed[place] = replace(new, from_s=old.from_s, out=out, held_by=held_by, added_up=added_up)
+            new.from_s, new.out = old.from_s, _worst_of_both(old.out, new.out, 1 if new.high else -1)
+            new.held_by, new.added_up = old.held_by or new.held_by, old.added_up and new.added_up
+            self.listed[place] = new
         elif self._kinds[new.right] < _MAX_OF_A_KIND:
             self._kinds[new.right] += 1
             self._latest[key] = len(self.listed)

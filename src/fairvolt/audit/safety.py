@@ -14,7 +14,7 @@ from fairvolt.audit.stretch import NO_COMMAND_AGE, Stretch
 from fairvolt.audit.tally import Tally
 from fairvolt.compiled import Flags, Floats, Indices, inlined, kernel, maximum, single, where
 from fairvolt.grid.trips import Service
-from fairvolt.units import COMMAND_LIFE_TICKS, TICKS_PER_S, Array
+from fairvolt.units import COMMAND_LIFE_TICKS, Array
 
 _SOC_ROUNDING = 2e-7
 
@@ -54,16 +54,18 @@ def _find_commands_past_rating(
             wrong[at, d] = past | (is_solar & ((kw > rounding_kw) | (kw < -most_kw)))
 
 
-def _hidden_by_jobs(stretch: Stretch, least_kw: Array, most_kw: Array) -> Array:
-    """How much of an addition between these two a start cannot tell from its battery's job."""
-    plant, outputs = stretch.plant, stretch.outputs
-    absorb_kw, inject_kw = outputs.stoppable_kw
-    makes_way = (least_kw < -absorb_kw - plant.rounding_kw) | (most_kw > inject_kw + plant.rounding_kw)
+def _hidden_by_jobs(stretch: Stretch, set_kw: Array, least_kw: Array, most_kw: Array) -> Array:
+    """Where a start cannot tell this set-point from its battery's job, since the addition shows between these two."""
+    plant, outputs, corners = stretch.plant, stretch.outputs, stretch.outputs.table.corners
+    makes_way, rounding_kw = np.zeros(set_kw.shape, bool), plant.rounding_kw
+    sides = (-set_kw, -least_kw, corners.absorb_limit_kw), (set_kw, most_kw, corners.inject_limit_kw)
+    for (asked_kw, shown_kw, limit_kw), stoppable_kw in zip(sides, outputs.stoppable_kw, strict=True):
+        added_kw = np.maximum(asked_kw, shown_kw) - rounding_kw
+        # A job makes way at an edge of the charge, and once the output is at the rating.
+        makes_way |= (added_kw > stoppable_kw) | ((added_kw > limit_kw) & (shown_kw >= limit_kw - rounding_kw))
     # `vars_first` marks a real inverter, which shows no job under a command.
     unseen = makes_way | plant.scenario.devices.vars_first | (plant.scenario.inverters.lag_error != 1)
-    # A job's move within one poll passes for the fading of a tail that is this much larger.
-    like_kw = outputs.job_moved_kw * (1 + plant.own_lag_s * TICKS_PER_S / plant.beats.period_ticks)
-    return np.where(plant.has_job & unseen, np.inf, like_kw)
+    return plant.has_job & unseen
 
 
 class Safety:
@@ -72,11 +74,14 @@ class Safety:
     def __init__(self, plant: Plant) -> None:
         self.tally = Tally()
         self._plant = plant
-        rows = plant.batteries
-        soc = plant.scenario.devices.soc[rows].astype(np.float32)
-        self._floor, self._ceiling = np.minimum(plant.soc_min[rows], soc), np.maximum(plant.soc_max[rows], soc)
+        self.begin_with(plant.scenario.devices.soc)
         self._largest_scale = np.ones(len(plant.kind), np.float32)
         self._last_accepted = np.full(len(plant.kind), -1, np.int64)
+
+    def begin_with(self, soc: Array) -> None:
+        plant, rows = self._plant, self._plant.batteries
+        soc = soc[rows].astype(np.float32)
+        self._floor, self._ceiling = np.fmin(plant.soc_min[rows], soc), np.fmax(plant.soc_max[rows], soc)
 
     def feed(self, stretch: Stretch) -> None:
         self.tally.exercised |= stretch.commanded
@@ -154,11 +159,9 @@ class Safety:
                 least_kvar, most_kvar = np.minimum(least_kvar, polled.q_kvar), np.maximum(most_kvar, polled.q_kvar)
             if plant.has_jobs:
                 set_kw = stretch.before("cmd_kw")
-                hidden_kw = _hidden_by_jobs(stretch, np.minimum(least_kw, set_kw), np.maximum(most_kw, set_kw))
-                least_kw, most_kw = (
-                    set_kw.clip(least_kw - hidden_kw, least_kw),
-                    set_kw.clip(most_kw, most_kw + hidden_kw),
-                )
+                hidden = _hidden_by_jobs(stretch, set_kw, least_kw, most_kw)
+                least_kw = np.where(hidden, np.minimum(least_kw, set_kw), least_kw)
+                most_kw = np.where(hidden, np.maximum(most_kw, set_kw), most_kw)
             self._check_resumed(stretch, restarted, block.cmd_kw, least_kw, most_kw, "kW")
             self._check_resumed(stretch, restarted, block.cmd_kvar, least_kvar, most_kvar, "kvar")
 
@@ -174,7 +177,8 @@ class Safety:
 
         wrong, stuck = np.empty(new.shape, bool), np.empty(new.shape, bool)
         if _find_wrong_steps(plant.ratings, new, getattr(stretch.earlier, name), allowed, age, wrong, stuck):
-            # A restarted grid simulator holds no command at all, which is no controller's doing.
+            stuck[0] &= not stretch.follows_break
+            # A grid simulator that restarts on old data holds no command at all, which is no controller's doing.
             self._flag("ramp", wrong & ~unramped & ~((age == NO_COMMAND_AGE) & (new == 0)), stretch, detail)
             self._flag(
                 "expiry",

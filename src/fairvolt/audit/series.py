@@ -137,6 +137,10 @@ class SeriesBuilder:
             **{name: rows[name].reshape(seconds, width) for name, width in widths.items()},
         )
 
+    def forget(self) -> None:
+        self._rows.clear()
+        self._history, self._shown = [], None
+
     def _begin_second(self) -> None:
         self._v_min, self._v_max = np.full((2, len(self._feeders)), np.nan)
         self._fair, self._group_ticks = np.zeros((2, len(self._zones)))

@@ -1,6 +1,5 @@
 """Short spells add up: from 30 s after its zone's last shock, a bus is out of band for at most 10 s in any minute."""
 
-from functools import cached_property
 from typing import Annotated
 
 import numpy as np
@@ -13,6 +12,7 @@ from fairvolt.compiled import Indices, array_of, kernel
 from fairvolt.units import TICKS_PER_S, Array
 
 MINUTE_TICKS = 60 * TICKS_PER_S
+_GROWTH_TICKS = 20  # most buses never need more of their ring
 
 
 class ShortSpells:
@@ -20,15 +20,13 @@ class ShortSpells:
         self.zone_of_bus = zone_of_bus
         self.over_since = np.full(len(zone_of_bus), -NEVER)  # for one that is out too long: when that sum began
         self._ticks_out = np.zeros(len(zone_of_bus), np.int64)
+        self._out_at = np.zeros((len(zone_of_bus), 0), np.uint32)  # for each bus, a ring of its latest ticks out
 
     def add(self, tick: int, out: Array, paused_until: Array, last_shock: Array) -> None:
+        if (width := self._out_at.shape[1]) < DEADLINE_TICKS and self._ticks_out[out].max(initial=0) >= width:
+            self._out_at = np.pad(self._out_at, ((0, 0), (0, min(_GROWTH_TICKS, DEADLINE_TICKS - width))))
         zone_of_bus, last_shock = np.asarray(self.zone_of_bus, np.intp), np.ascontiguousarray(last_shock, np.intp)
         _add(tick, out, paused_until, zone_of_bus, last_shock, self._ticks_out, self._out_at, self.over_since)
-
-    @cached_property
-    def _out_at(self) -> Array:
-        """For each bus, a ring of its latest ticks out."""
-        return np.zeros((len(self.zone_of_bus), DEADLINE_TICKS), np.uint32)
 
 
 @kernel

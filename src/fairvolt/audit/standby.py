@@ -10,7 +10,7 @@ from fairvolt.audit.plant import Plant, Ratings
 from fairvolt.audit.ratio_table import VAR_SHARE
 from fairvolt.audit.stretch import Stretch
 from fairvolt.audit.tally import Tally
-from fairvolt.compiled import Doubles, Flags, Indices, array_of, clip, double, kernel, maximum, single
+from fairvolt.compiled import Doubles, Indices, array_of, clip, double, kernel, maximum, single
 from fairvolt.grid import hardware
 from fairvolt.signals import CURVE, CURVE_STEP_PU
 from fairvolt.units import TICK_S, Array
@@ -88,6 +88,7 @@ class Following:
         wanted = np.where(may_idle[:, None], np.maximum(wanted, 0), wanted)
         closes = np.minimum(1 - 0.1 ** (1 / np.maximum(curve["response_ticks"], 1)), follows)
         afresh = stretch.grid_restarts | (stretch.follows_break & (stretch.ticks == stretch.first_tick))
+        afresh = afresh[:, None] | stretch.loses_command
         shown = _Shown(
             stretch.on_standby, afresh, block.scale, block.cmd_kvar, stretch.before("cmd_kvar"), block.q_kvar
         )
@@ -117,7 +118,7 @@ class _Followers(NamedTuple):
 
 class _Shown(NamedTuple):
     on_standby: Truths
-    afresh: Flags  # for each tick: nothing is known of the one before
+    afresh: Truths  # nothing is known of the tick before
     scale: Reals
     cmd_kvar: Reals
     last_cmd_kvar: Reals
@@ -144,13 +145,13 @@ def _follow(
     for at, afresh in enumerate(shown.afresh):
         for column, d in enumerate(rows):
             on_standby, kva = shown.on_standby[at, d], ratings.kva[d] * shown.scale[at, d]
-            own.standby_ticks[d] = ticks = (1 if afresh else own.standby_ticks[d] + 1) * on_standby
+            own.standby_ticks[d] = ticks = (1 if afresh[d] else own.standby_ticks[d] + 1) * on_standby
             full_kvar = VAR_SHARE * kva
             pace = (
                 full_kvar / single(max(aims.mode_change_ticks, 1e-9)) if ticks < aims.mode_change_ticks + 1 else np.inf
             )
             for side in range(2):
-                if afresh:
+                if afresh[d]:
                     own.lagged_kvar[side, d], own.unasked_ticks[side, d] = full_kvar, 0
                     continue
                 way, wanted = double(1 - 2 * side), aims.wanted_kvar[at, side, column]

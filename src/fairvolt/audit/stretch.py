@@ -33,6 +33,11 @@ def cut(block: Block, start: int, stop: int) -> Block:
     return Block(block.first_tick + start, *[column[start:stop] for column in _columns_of(block)])
 
 
+def cut_out(block: Block, start: int, stop: int) -> Block:
+    """The same, with no gaps in memory. A copy that is made just before its use is still in the cache."""
+    return Block(block.first_tick + start, *[np.ascontiguousarray(each[start:stop]) for each in _columns_of(block)])
+
+
 def copied(block: Block) -> Block:
     return Block(block.first_tick, *[column.copy() for column in _columns_of(block)])
 
@@ -47,7 +52,7 @@ _RUNNING_OUT_S = 30  # a command, its expiry and its ramp, behind a lag that a n
 _GROSS_ERROR_PU = 0.01  # such a reading can be uncorroborated, and then its device must go to its limit
 
 
-@dataclass(frozen=True)
+@dataclass
 class Voltages:
     """(ticks, buses) unless noted."""
 
@@ -62,7 +67,7 @@ class Voltages:
     any_out: bool  # of band, among those two
 
 
-@dataclass(frozen=True)
+@dataclass
 class Stretch:
     plant: Plant
     block: Block
@@ -157,6 +162,13 @@ class Stretch:
     def follows_break(self) -> bool:
         """Nothing is known of the tick before."""
         return self.earlier.first_tick == self.first_tick
+
+    @property
+    def loses_command(self) -> Array:
+        """(ticks, devices): a restarted grid simulator has dropped one that a later change may have outdated."""
+        return (self.block.command_age_ticks == NO_COMMAND_AGE) & (
+            self.before("command_age_ticks") < NO_COMMAND_AGE - 1
+        )
 
     @cached_property
     def grid_restarts(self) -> Array:

@@ -76,7 +76,9 @@ class Tally:
             return
         self.count(rule, times)
         columns = np.flatnonzero(wrong.any(axis=0))
-        for tick, column in sorted(zip(wrong[:, columns].argmax(axis=0), columns, strict=True))[:EXAMPLES_PER_RULE]:
+        ticks = wrong[:, columns].argmax(axis=0)
+        earliest = ticks.argsort(kind="stable")[:EXAMPLES_PER_RULE]
+        for tick, column in zip(ticks[earliest], columns[earliest], strict=True):
             row = column if rows is None else rows[column]
             name, zone = scenario.devices.name[row], scenario.zones[scenario.devices.zone[row]]
             if self.wants(rule, name):

@@ -266,7 +266,8 @@ class Voltage:
         buses, groups, tick, scenario = case.buses, case.stretch.groups, case.tick, self._plant.scenario
         zone, group = groups.title(case.group) if case.group >= 0 else ((*scenario.zones, "")[case.zone], "")
         worst_pu, t_s = float(case.v_pu[buses[0]]), tick / TICKS_PER_S
-        bus_names = names(scenario.buses.name, buses)
+        is_shown = verdict.name == UNDECIDED or verdict.right is False
+        bus_names = names(scenario.buses.name, buses) if is_shown else ()
         if verdict.name == SHORT:
             self._short[buses] = self._lacking[buses] = True
         if verdict.name == PAUSED:

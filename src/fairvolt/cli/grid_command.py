@@ -8,7 +8,9 @@ def configure(parser: argparse.ArgumentParser) -> None:
     parser.add_argument("--out", type=Path, required=True, metavar="DIR", help="folder for the record")
     parser.add_argument("--index", type=int, default=0, help="which grid process this is (default: 0)")
     parser.add_argument(
-        "--wait-s", type=float, default=60, help="begin without hosts that have not answered by then (default: 60)"
+        "--wait-s",
+        type=float,
+        help="begin without hosts that have not answered by then (default: 60, or at a restart 1 after enough have)",
     )
     # Ends the wait for dead hosts, which after a power cut can keep every device idle; the gain was not measured. Off
     # because such a host may hold the only copies of a change. Use it for hosts that `fairvolt status` names and that
@@ -41,6 +43,7 @@ def main(args: argparse.Namespace) -> int:
         process, code = serve_grid(
             changeover, lambda folder: GridProcess(folder, args.index, args.out, *options), args.out, args.wait_s
         )
-        if (stop.asked or code == 0) and not args.die_with_parent:  # a launcher gives the verdict itself
+        # A supervisor may be restarting it, and nobody commands while it audits.
+        if (stop.is_by_hand if stop.asked else code == 0) and not args.die_with_parent:  # a launcher audits itself
             process.log_verdict()
         return code

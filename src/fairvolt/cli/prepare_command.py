@@ -70,9 +70,13 @@ def _prepare_again(args: argparse.Namespace) -> int:
         if asked not in (None, kept := earlier.plan[name]):
             raise InputError(f"--{name}: the cluster in {args.out} keeps {kept}. For another, choose another --out")
     addresses = next_addresses(earlier.addresses, _addresses(args), args.hosts, added, args.drain)
-    plan, folder = prepare_again(chosen_scenario(args), earlier, addresses).plan(), shlex.quote(str(args.out))
+    scenario, how = chosen_scenario(args), "restart its process, one at a time"
+    plan, folder = prepare_again(scenario, earlier, addresses).plan(), shlex.quote(str(args.out))
     print(f"Prepared edition {plan['edition']} of {plan['scenario']} in {folder}, with every change and installation.")
-    print("Copy it to each machine and restart its process, one at a time. Installations wait until you have run:")
+    if names := earlier.with_other_limits(scenario):
+        print(f"{len(names):,} device(s), such as {names[0]!r}, have other limits, so a mix of editions is unsafe.")
+        how = "stop every process before you start any again"
+    print(f"Copy it to each machine and {how}. Installations wait until you have run:")
     print(f"  fairvolt handover --cluster {folder}")
     for host in sorted(addresses.serving.keys() - earlier.addresses.serving.keys()):
         print(f"Before that, on {address_text(addresses.hosts[host])}: fairvolt host {folder} --index {host}")

@@ -27,6 +27,7 @@ _TROUBLES = {
     "paused": "{paused:,} paused or opted out",
     "alone": "{alone:,} acting alone",
 }
+_LOUDEST = {"own": "its own zone best", "other": "another zone best", "none": "no zone clearly"}
 _FIGURES = {
     "v_min_pu": "{v_min_pu:.4f} to {v_max_pu:.4f} pu",
     "ratio": "ratio {ratio:+.2f}",
@@ -96,7 +97,10 @@ def _describe_zone(zone: Json) -> str:
 
 def _describe(state: Json) -> str:
     of_agent = [state[name] for name in ("mode", "problem") if state.get(name)]
-    return "; ".join([_describe_controller(state), *of_agent, *map(describe_order, state.get("orders", ()))])
+    parts = [_describe_controller(state), *of_agent, *map(describe_order, state.get("orders", ()))]
+    if "loudest" in (heard := state.get("watermark", {})):
+        parts.append(f"under watermark {heard['id']} it heard {_LOUDEST[heard['loudest']]}")
+    return "; ".join(parts)
 
 
 def _describe_controller(state: Json) -> str:
@@ -108,7 +112,8 @@ def _describe_controller(state: Json) -> str:
         control = "under its own control" if state["why"] in ("fallback", "retired", "waiting") else "a member"
         return "{state}; position {position}, {v_pu:.4f} pu; {0}; host {host}, epoch {epoch}".format(control, **state)
     charge = "" if state["soc"] is None else f", charge {state['soc']:.1%}"
-    readings = "{v_pu:.4f} pu, {p_kw:.2f} kW, {q_kvar:.2f} kvar".format(**state) + charge
+    readings = "{v_pu:.4f} pu, {p_kw:.2f} kW, {q_kvar:.2f} kvar".format(**state)
+    readings += " and still winding down" * state.get("winding_down", False) + charge
     return "{state}, {kva:g} kVA, {kw:g} kW; {0}; ratio {ratio:+.2f} ({why}); host {host}, epoch {epoch}".format(
         readings, **state
     )

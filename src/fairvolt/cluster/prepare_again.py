@@ -15,6 +15,7 @@ from fairvolt.cluster.new_hosts import hosts_for_new_devices, placed_anew
 from fairvolt.cluster.prepare import grids_of_devices, write_placed
 from fairvolt.commissioning.commission import commission
 from fairvolt.errors import CutShort, InputError
+from fairvolt.grid.motion import limits_digest
 from fairvolt.host.access import persons_access
 from fairvolt.host.api_client import call
 from fairvolt.operator.client import CONCURRENT_REQUESTS, Client, insist
@@ -87,6 +88,13 @@ class Edition:
             self.scenario, self.joins[self._taken_in :] = with_device(self._tables, *joins), joins
             self.hosts |= {join.name: join.host for join in joins}
         return has_more
+
+    def with_other_limits(self, new: Scenario) -> list[str]:
+        """The devices for which a controller of one edition is unsafe at an inverter of the other."""
+        before, after = (
+            dict(zip(each.devices.name, limits_digest(each), strict=True)) for each in (self.scenario, new)
+        )
+        return [name for name, digest in after.items() if before.get(name, digest) != digest]
 
     def _ask(self, grid: Address, closing: int) -> Json:
         access = persons_access(self.folder, self.folder.addresses())

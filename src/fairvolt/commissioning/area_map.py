@@ -13,15 +13,14 @@ from typing import Any, ClassVar
 
 import numpy as np
 
+from fairvolt.commissioning.map_study import Study
 from fairvolt.commissioning.switch_rises import rises_pu
-from fairvolt.commissioning.wires import study_care, study_swings
 from fairvolt.control.facts.fact import Fact, FactKind, Key
-from fairvolt.control.settings import NOBODY, Fleet, blank_settings, padded
-from fairvolt.grid.balanced import BalancedNetwork
+from fairvolt.control.settings import NOBODY, Fleet, Wiring
 from fairvolt.grid.live_tree import LiveWires, rewired
 from fairvolt.scenario.model import Buses, Devices, InverterSettings, LineSwitches, Scenario
-from fairvolt.scenario.tree import feeder_heads, sums_along, tops
-from fairvolt.units import STEPPER, Array
+from fairvolt.scenario.tree import sums_along
+from fairvolt.units import Array
 
 OPEN, CLOSED = b"\0", b"\1"
 
@@ -33,15 +32,27 @@ OF_THE_DEVICE = [
     "ward_sun_pu",
     "ward_lacks_curve",
     "housemate_help_pu",
+    "bare_wards",
+    "bare_margin_pu",
     "allowance_pu",
     "lead_pu",
 ]
-_STUDIES_KEPT = 3  # while news spreads, the rows of a batch know different parts of it
+_STUDIES_KEPT = 4  # while news spreads, the rows of a batch know different parts of it
+_FINDINGS = 10  # each adds 1 to the version of the report that it overrules, and shows no later move
 _TABLES = {"buses": Buses, "devices": Devices, "line_switches": LineSwitches}
 
 
 def switch_key(name: str) -> Key:
     return FactKind.SWITCH.value, zlib.crc32(name.encode())
+
+
+def _version(facts: Mapping[Key, Fact], switch: str, kind: FactKind = FactKind.SWITCH) -> int:
+    return fact.version if (fact := facts.get((kind.value, switch_key(switch)[1]))) else -1
+
+
+def _voucher(facts: Mapping[Key, Fact], tie: str) -> Fact:
+    """All who vouch for one closing say the same."""
+    return facts[switch_key(tie)]._replace(kind=FactKind.IN_SERVICE.value, value=b"")
 
 
 @dataclass(eq=False)
@@ -70,7 +81,28 @@ class AreaMap:
         return Fact(*switch_key(switch), version, tuple(zones[zones != NOBODY].tolist()), CLOSED if closed else OPEN)
 
     def moved(self, facts: Mapping[Key, Fact]) -> frozenset[str]:
-        return frozenset(name for key, fact in facts.items() if (name := self._abnormal.get((key, fact.value))))
+        moved = frozenset(name for key, fact in facts.items() if (name := self._abnormal.get((key, fact.value))))
+        for tie, switch in self._study(moved).loops if moved else ():
+            # If that switch has closed since, it is the tie that has opened.
+            if _version(facts, switch) < _version(facts, tie) + _FINDINGS:
+                return moved | {switch}
+        return moved
+
+    def wiring(self, facts: Mapping[Key, Fact]) -> Wiring:
+        ties = self._study(moved).behind_ties if (moved := self.moved(facts)) else {}
+        return Wiring(
+            moved, frozenset(tie for tie in ties if _version(facts, tie, FactKind.IN_SERVICE) < _version(facts, tie))
+        )
+
+    def vouchers(self, facts: Mapping[Key, Fact], device: int) -> list[Fact]:
+        moved, idle = self.wiring(facts)
+        return [_voucher(facts, tie) for tie in sorted(idle) if device in self._study(moved).behind_ties[tie]]
+
+    def only_tie_for(self, facts: Mapping[Key, Fact], device: int) -> str | None:
+        moved = self.moved(facts)
+        ties = [tie for tie, fed in self._study(moved).fed_by if device in fed] if moved else []
+        is_sure = len(ties) == 1 and _version(facts, ties[0]) < min(_version(facts, each) for each in moved)
+        return ties[0] if is_sure else None
 
     def wires(self, moved: frozenset[str]) -> LiveWires:
         return rewired(self.scenario, self._closed(moved), self.zone_fed_from)
@@ -106,19 +138,24 @@ class AreaMap:
     def have_left(self, moved: frozenset[str], ids: Array, zones: Array) -> Array:
         devices = self.scenario.devices
         place = np.minimum(devices.id.searchsorted(ids), len(devices) - 1)
-        return (devices.id[place] == ids) & (devices.zone[place] == zones) & (self._study(moved).zone[place] != zones)
+        return (devices.id[place] == ids) & (devices.zone[place] == zones) & self._study(moved).is_away[place]
+
+    def rewired_zones(self, before: frozenset[str], moved: frozenset[str]) -> Array:
+        old, new = self._study(before), self._study(moved)
+        has_new_path = sums_along(new.parent, new.parent != old.parent)[self.scenario.devices.bus] > 0
+        return np.union1d(old.zone[has_new_path], new.zone[has_new_path])
 
     def zone_of(self, moved: frozenset[str], device: int) -> int | None:
         return next(iter(self._study(moved).zone[self.scenario.devices.id == device].tolist()), None)
 
-    def refitted(self, fleet: Fleet, moved: frozenset[str]) -> Fleet:
+    def refitted(self, fleet: Fleet, moved: frozenset[str], idle: frozenset[str] = frozenset()) -> Fleet:
         study = self._study(moved)
         settings, place = fleet.settings.copy(), self.scenario.devices.id.searchsorted(fleet.settings["mapped_as"])
         if (touched := study.touched[place]).any():
             is_mapped = settings["mapped_as"] == settings["id"]
             for names, rows in ((self.of_the_place, touched), (self.of_the_device, touched & is_mapped)):
                 for name in names:
-                    settings[name][rows] = study.settings[name][place[rows]]
+                    settings[name][rows] = study.settings(idle)[name][place[rows]]
         relays = study.relays(fleet, settings["zone"])
         return replace(fleet, settings=settings, relays=relays, regulating=study.regulating(fleet, place))
 
@@ -160,46 +197,3 @@ class AreaMap:
         switches = self.scenario.line_switches
         each = zip(switches.name.tolist(), switches.normally_closed, strict=True)
         return {(switch_key(name), OPEN if normally_closed else CLOSED): name for name, normally_closed in each}
-
-
-class Study:
-    """A map with some switches moved."""
-
-    def __init__(self, area_map: AreaMap, moved: frozenset[str]) -> None:
-        self._map, tables = area_map, area_map.scenario
-        self._wires = area_map.wires(moved)
-        was, parent, bus = tables.buses.parent, self._wires.scenario.buses.parent, tables.devices.bus
-        self._has_new_path = sums_along(parent, parent != was) > 0
-        heads, self.zone = feeder_heads(parent), self._wires.scenario.devices.zone
-        on_changed_feeder = np.isin(heads[bus], np.array([heads, feeder_heads(was)])[:, self._has_new_path])
-        # One that is told that it is dead has no use for other settings, and if that is wrong its own are the best.
-        self.touched = np.isin(self.zone, self.zone[on_changed_feeder]) & ~self._wires.off_grid
-
-    @cached_property
-    def settings(self) -> Array:
-        live = self._wires.scenario
-        live = replace(live, links=live.links[~self._wires.off_grid[live.links].any(axis=1)])
-        network, settings = BalancedNetwork(live, self._wires.dead), blank_settings(len(live.devices))
-        settings["zone"], settings["enrolled"] = live.devices.zone, live.devices.takes_part
-        responses = study_swings(live, network, settings)
-        study_care(live, network, settings, responses, np.zeros(len(settings), int), self._guardians)
-        return settings
-
-    def regulating(self, fleet: Fleet, place: Array) -> Array | None:
-        return fleet.regulating
-
-    def relays(self, fleet: Fleet, own_zone: Array) -> Array:
-        """The zones that they were commissioned to relay, and those that their neighbors now have."""
-        ids, has_zone = self._map.scenario.devices.id, self._map.scenario.devices.kind != STEPPER
-        place = np.minimum(ids.searchsorted(fleet.neighbors), len(ids) - 1)
-        heard = (ids[place] == fleet.neighbors) & has_zone[place] & (fleet.settings["kind"] != STEPPER)[:, None]
-        zones = np.c_[fleet.relays, np.where(heard, self.zone[place], NOBODY)]
-        rows, slots = np.nonzero((zones != NOBODY) & (zones != own_zone[:, None]))
-        return padded(len(fleet), *np.unique(np.c_[rows, zones[rows, slots]], axis=0).T)
-
-    def _guardians(self, present: Array) -> Array:
-        """Buses between switches with no device among them go to the guardian of the bus that feeds them."""
-        nearby, by_tables = self._map.guardians[int(present.all())]
-        live, has_new_path = self._wires.scenario, self._has_new_path
-        upstream = nearby[tops(np.where(nearby < 0, live.buses.parent, -1))]
-        return np.where((nearby < 0) & ~has_new_path & ~has_new_path[live.devices.bus[by_tables]], by_tables, upstream)

@@ -10,8 +10,9 @@ import numpy as np
 
 from fairvolt.commissioning.area_map import AreaMap, switch_key
 from fairvolt.commissioning.switch_checks import switch_checks
+from fairvolt.commissioning.wires import LUMP_ID
 from fairvolt.control.facts.fact import MOST_ZONES
-from fairvolt.control.settings import NOBODY, padded
+from fairvolt.control.settings import padded
 from fairvolt.errors import InputError
 from fairvolt.grid.distance import nearest_by
 from fairvolt.grid.live_wires import zone_of_bus
@@ -22,8 +23,6 @@ from fairvolt.scenario.model import Devices, LineSwitches, Scenario
 from fairvolt.scenario.regions import subset, take
 from fairvolt.scenario.tree import tops, with_paths
 from fairvolt.units import SENSOR, SOLAR, Array
-
-_LUMP_ID = NOBODY - 1
 
 
 def wire_maps(scenario: Scenario) -> tuple[AreaMap, ...]:
@@ -102,7 +101,7 @@ def _lumped(devices: Devices, joint: Array, zone: int) -> Devices:
     }
     for name in ("soc", "soc_min", "soc_max"):
         sums[name] = np.bincount(lump, getattr(devices, name) * devices.kwh) / np.maximum(sums["kwh"], 1e-9)
-    ids, zones = np.full(count, _LUMP_ID), np.full(count, zone)
+    ids, zones = np.full(count, LUMP_ID), np.full(count, zone)
     return replace(
         lumps, id=ids, bus=joint[first], zone=zones, takes_part=np.zeros(count, bool), kw=np.bincount(lump, kw), **sums
     )
@@ -121,6 +120,6 @@ def _map(part: Scenario, zones: Array, concerns: Array, tie_zone: Array) -> Area
     require_tellable(switches, concerns)
     whole, cut = np.tile(np.hypot(buses.r_ohm, buses.x_ohm), (2, 1))
     cut[switches.branches(buses.parent)[switches.normally_closed]] = np.inf
-    crews = part.devices.takes_part, part.devices.id != _LUMP_ID
+    crews = part.devices.takes_part, part.devices.id != LUMP_ID
     guardians = np.array([[nearest_by(part, present, ohm) for ohm in (cut, whole)] for present in crews], np.int32)
     return AreaMap(part, zones, concerns, tie_zone, guardians, switch_checks(part, zones))

@@ -20,7 +20,7 @@ from fairvolt.commissioning.radio import survey_radio
 from fairvolt.commissioning.sections import commission_sections, guardians
 from fairvolt.commissioning.wires import study_care, study_swings
 from fairvolt.control.reading import HIGH
-from fairvolt.control.settings import Fleet, blank_settings, padded
+from fairvolt.control.settings import TIMING, Fleet, blank_settings, padded
 from fairvolt.grid import hardware
 from fairvolt.grid.network import Network, build_network
 from fairvolt.grid.unbalanced.network import UnbalancedNetwork
@@ -51,6 +51,7 @@ def commission(scenario: Scenario) -> Fleet:
         network = build_network(scenario)
         _study_wires(scenario, network, settings)
         commission_curves(settings)
+        _find_slowest(settings)
         commission_mail(scenario, settings)
         regulating = commission_sections(scenario, network)
         survey_radio(scenario, settings, ends, relay_rows, relay_zones)
@@ -61,6 +62,13 @@ def commission(scenario: Scenario) -> Fleet:
     if scenario.circuit is not None and len(scenario.line_switches) and len(devices):
         return with_feeder_map(fleet, scenario, commission)
     return replace(fleet, maps=wire_maps(scenario))
+
+
+def _find_slowest(settings: Array) -> None:
+    timing_s = np.column_stack([settings[name] * (settings["kva"] > 0) for name in TIMING])
+    slowest_s = np.zeros((settings["zone"].max(initial=0) + 1, len(TIMING)))
+    np.maximum.at(slowest_s, settings["zone"], timing_s)
+    settings["slowest_s"] = slowest_s[settings["zone"]]
 
 
 def _study_wires(scenario: Scenario, network: Network, settings: Array) -> None:

@@ -19,10 +19,7 @@ def commission_districts(scenario: Scenario, settings: Array, worst_bus: Array) 
     depth_ohm = shared_path(tree, ohm, bus, bus)
     nearest_ohm, district = np.full(len(bus), np.inf), np.zeros(len(bus), np.uint8)
     for number in range(DISTRICTS):
-        order = np.argsort(nearest_ohm if number else depth_ohm, kind="stable")
-        furthest = np.zeros(len(scenario.zones), np.intp)
-        furthest[zone[order]] = order
-        landmark = furthest[zone]
+        landmark = _last_of_greatest(nearest_ohm if number else depth_ohm, zone, len(scenario.zones))[zone]
         shared_ohm = shared_path(tree, ohm, bus, bus[landmark])
         apart_ohm = depth_ohm + depth_ohm[landmark] - 2 * shared_ohm
         district[apart_ohm < nearest_ohm] = number
@@ -34,3 +31,11 @@ def commission_districts(scenario: Scenario, settings: Array, worst_bus: Array) 
         np.maximum.at(most, devices.zone[settings["enrolled"]], sway[2::3][settings["enrolled"]])
         settings["outswayed"][:, number] = np.maximum(most[devices.zone] - sway[2::3], 0)
     settings["district"] = district.reshape(-1, 3)[:, :2]
+
+
+def _last_of_greatest(values: Array, zone: Array, zones: int) -> Array:
+    most, last = np.full(zones, -np.inf), np.zeros(zones, np.intp)
+    np.maximum.at(most, zone, values)
+    greatest = np.flatnonzero(values == most[zone])
+    last[zone[greatest]] = greatest
+    return last

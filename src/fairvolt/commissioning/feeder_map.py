@@ -5,17 +5,17 @@ the switches it corrects the nearest of those by the feeder's per-phase tree.
 """
 
 from dataclasses import dataclass
-from functools import cached_property
 
 import numpy as np
 
-from fairvolt.commissioning.area_map import OF_THE_DEVICE, OF_THE_PLACE, AreaMap, Study
+from fairvolt.commissioning.area_map import OF_THE_DEVICE, OF_THE_PLACE, AreaMap
+from fairvolt.commissioning.map_study import Study
 from fairvolt.commissioning.wires import study_swings
 from fairvolt.control.facts.fact import Fact
 from fairvolt.control.settings import Fleet, blank_settings
 from fairvolt.grid.balanced import BalancedNetwork
 from fairvolt.grid.live_tree import LiveWires
-from fairvolt.scenario.model import plain_line_name
+from fairvolt.scenario.model import Scenario, plain_line_name
 from fairvolt.scenario.tree import tops
 from fairvolt.units import Array
 
@@ -57,11 +57,10 @@ class _FeederStudy(Study):
         self._nearest = min(reversed(made), key=lambda at: np.count_nonzero(self._has_left(made[at])))
         self._usual, self._studied = made[0], made[self._nearest]
 
-    @cached_property
-    def settings(self) -> Array:
+    def _commission(self, live: Scenario) -> Array:
         settings, has_left = self._map.settings[self._nearest].copy(), self._has_left(self._studied)
         settings["zone"], blank = self.zone, blank_settings(1)
-        now, then = _tree_swings(self._wires), _tree_swings(self._studied)
+        now, then = _tree_swings(LiveWires(live, self._wires.dead)), _tree_swings(self._studied)
         for name in ("swing_pu", "zone_swing_pu"):
             settings[name] *= now[name] / then[name]
         for name in _OF_THE_HOLDER:

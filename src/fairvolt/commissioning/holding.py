@@ -5,6 +5,7 @@ from copy import copy
 import numpy as np
 
 from fairvolt.control.reading import HIGH
+from fairvolt.grid.hardware import takes_curve
 from fairvolt.grid.network import Network
 from fairvolt.grid.unbalanced.network import UnbalancedNetwork
 from fairvolt.scenario.model import Scenario
@@ -32,6 +33,7 @@ def study_holding(scenario: Scenario, network: Network, settings: Array, kw: Arr
         return
 
     settings["vars_backfire"] = scenario.regulators.control == "own" and _vars_backfire(scenario, network)
+    settings["keeps_vars"] = behind & takes_curve(scenario)
 
     # The least strain that the zone can give it without taps that take the gain back, or only by a fight worth having.
     nothing, every_bus = np.zeros(len(devices)), np.ones(len(scenario.buses))

@@ -6,7 +6,8 @@ from scipy.sparse.csgraph import connected_components, dijkstra
 
 from fairvolt import chance
 from fairvolt.array_types import Int32s, Uint8s
-from fairvolt.commissioning.backbones import survey_channel
+from fairvolt.commissioning.backbones import survey_channel, tries_to_cross
+from fairvolt.commissioning.fringes import unrivaled
 from fairvolt.compiled import Indices, kernel
 from fairvolt.control.airtime import is_crowded
 from fairvolt.control.beacons import beacon_slowness
@@ -34,9 +35,10 @@ def survey_radio(scenario: Scenario, settings: Array, ends: Array, relay_rows: A
     crowded = is_crowded(settings)
     # A few sweeps find the far ends of every piece at once.
     _, piece = connected_components(lanes, directed=False)
+    tries = tries_to_cross(scenario, channel, lanes, lane_row) if channel and crowded.any() else lanes.sign()
     hops = np.zeros(len(lane_row))
     for _ in range(3):
-        hops = dijkstra(lanes, unweighted=True, indices=highest_of_each(piece, hops), min_only=True)
+        hops = dijkstra(tries, indices=highest_of_each(piece, hops), min_only=True)
     slowness = np.bincount(piece, beacon_slowness(settings)[lane_row]) / np.bincount(piece)
     hops = np.ceil(hops * (1 + _BACKBONE_WAITS * slowness[piece] ** 2 * crowded[lane_row]))
     across = np.zeros(len(scenario.zones))
@@ -96,10 +98,7 @@ def _beacons(links: sp.csr_array, ids: Array, heard: Array, chosen: Array) -> Ar
     while (wanting := links @ chosen < np.minimum(degree, heard) - 1e-9).any():
         served = links @ wanting
         merit = np.where(chosen | (served == 0), 0, served**1.2 / np.maximum(degree, 1) + luck)
-        best_offer, best_rival = np.zeros((2, len(ids)))
-        np.maximum.at(best_offer, hearer, merit[sender] * wanting[hearer])
-        np.maximum.at(best_rival, sender, best_offer[hearer])
-        chosen |= (merit > 0) & (merit >= best_rival)
+        chosen |= unrivaled(merit, sender[wanting[hearer]], hearer[wanting[hearer]])
     return chosen
 
 

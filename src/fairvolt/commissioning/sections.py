@@ -4,13 +4,16 @@ import numpy as np
 from scipy import sparse
 from scipy.sparse.csgraph import connected_components, dijkstra
 
-from fairvolt.commissioning.backbones import plan_backbones
+from fairvolt.commissioning.backbones import round_s
+from fairvolt.commissioning.section_backbones import gap_relays, plan_section
+from fairvolt.control.airtime import CROWDED_S
 from fairvolt.control.steppers.settings import NO_SECTION, SECTION_LANE, regulating_type
 from fairvolt.grid.distance import nearest_by
 from fairvolt.grid.network import Network
 from fairvolt.grid.unbalanced.network import UnbalancedNetwork
 from fairvolt.grid.unbalanced.sections import Sections, tap_margin_pu
 from fairvolt.grid.unbalanced.steppers import step_wait_ticks
+from fairvolt.scenario.earshot import Earshot, has_radio
 from fairvolt.scenario.links import graph
 from fairvolt.scenario.members import load_side_buses, stepper_rows
 from fairvolt.scenario.model import Scenario
@@ -78,9 +81,8 @@ def commission_sections(scenario: Scenario, network: Network) -> Array | None:
     carried, hops = _carriers(scenario, lanes)
     lanes["section"] = np.where(carried, np.arange(len(sections)), NO_SECTION)
     lanes["crossing_s"] = _START_S + hops * _HOP_S
-    mesh = graph(scenario.links, len(devices))
-    for number, carriers in enumerate(map(np.flatnonzero, carried.T)):
-        _survey_radio(scenario, mesh[carriers][:, carriers], carriers, lanes[:, number])
+    _survey_radio(scenario, lanes)
+    carried = lanes["section"] != NO_SECTION
 
     width = max(int(carried.sum(axis=1).max()), 1)
     table = np.zeros(len(devices), regulating_type(width))
@@ -214,12 +216,20 @@ def _between(mesh: sparse.csr_array, from_start: Array, ends: Array, spare_hops:
     )
 
 
-def _survey_radio(scenario: Scenario, links: sparse.csr_array, carriers: Array, lanes: Array) -> None:
-    """Fills in one section's `lanes`, for its carriers."""
-    if len(carriers) and (channel := scenario.radio.shared):
-        links, chosen = plan_backbones(scenario, channel, links, carriers, np.zeros(len(carriers)))
-        lanes["beacon"][carriers], lanes["peers"][carriers] = chosen, links.sum(axis=1)
-    lanes["repeats"][carriers] = _repeats(links)
+def _survey_radio(scenario: Scenario, lanes: Array) -> None:
+    """Fills in each section's `lanes`, for its carriers. In a crowd it keeps only those that it needs."""
+    mesh, channel = graph(scenario.links, len(lanes)), scenario.radio.shared
+    rounds_s = round_s(Earshot(scenario, channel), has_radio(scenario)) if channel else np.zeros(len(lanes))
+    for number, own in enumerate(lanes.T):
+        rows = np.flatnonzero(own["section"] != NO_SECTION)
+        links = mesh[rows][:, rows]
+        if channel and len(rows):
+            links, chosen, kept = plan_section(scenario, channel, links, rows, (own["inside"] | own["heeded"])[rows])
+            kept |= rounds_s[rows].max() <= CROWDED_S
+            own["section"][rows[~kept]], own["beacon"][rows], own["peers"][rows] = NO_SECTION, chosen, links @ kept
+            relays = gap_relays(scenario, channel, own, has_radio(scenario) & (rounds_s > CROWDED_S))
+            own["section"][relays], own["beacon"][relays] = number, True
+        own["repeats"][rows] = _repeats(links)
 
 
 def _repeats(mesh: sparse.csr_array) -> Array:

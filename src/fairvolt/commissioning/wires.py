@@ -5,13 +5,17 @@ from typing import NamedTuple
 
 import numpy as np
 
+from fairvolt.commissioning.bare_roofs import commission_bare_wards
 from fairvolt.commissioning.districts import commission_districts
 from fairvolt.commissioning.margins import commission_margins, commission_wards
+from fairvolt.control.settings import NOBODY
 from fairvolt.grid.distance import allowance_pu, nth_least
 from fairvolt.grid.network import Network
-from fairvolt.scenario.model import Scenario
+from fairvolt.scenario.model import Scenario, enrolled_later
 from fairvolt.table import reach
 from fairvolt.units import Array
+
+LUMP_ID = NOBODY - 1
 
 _LEAST_SWING_PU = 0.003
 _CORNERS = np.array([-2.0, -1.0, 0.0, 1.0, 2.0])
@@ -38,6 +42,9 @@ def study_swings(scenario: Scenario, network: Network, settings: Array) -> Respo
     table = reach(devices.kind, devices.kva, lent_kw, above, below, sun_kw).with_vars_first(devices.vars_first)
     kw, kvar = table.power(_CORNERS[:, None])
     kw, kvar = np.diff(kw, axis=0), np.diff(kvar.clip(-devices.kvar_absorb, devices.kvar_inject), axis=0)
+    # A roof that takes no part helps nobody. On a box's map, the lumps of other zones are not enrolled, but do.
+    helps = devices.takes_part | enrolled_later(scenario.events, len(devices)) | (devices.id == LUMP_ID)
+    kw, kvar = kw * helps, kvar * helps
     segments = network.response(kw, kvar)
     alone = _own_zone_swing(scenario, network, kw, kvar)
     swing = np.maximum(network.at_devices(segments), alone)
@@ -75,6 +82,7 @@ def study_care(
     settings["lead_pu"] = _leads(links, own)
     worst_bus = commission_margins(scenario, settings, by_bus, own, guardians)
     commission_wards(scenario, settings, links, own, kw, kvar, by_bus, worst_bus)
+    commission_bare_wards(scenario, network, settings, links, own, kw, kvar)
     commission_districts(scenario, settings, worst_bus)
     return worst_bus
 

@@ -15,13 +15,18 @@ from fairvolt.units import TICK_S, Array
 CROWDED_S = 0.05  # of `round_s`: from here on, not all can afford to pass news on
 _DOUBLING_FLIGHTS = 1.5
 _LEAST_ROUND_S = 0.01  # for links that share no air. A tighter budget there cost promises: journal/lean-protocol.md
-_SAVED_FRAMES = 10
+_SAVED_FRAMES, _AMPLE_FRAMES = 10, 9
 
 U64 = Annotated[Any, cells(np.uint64)]
 
 
 def is_crowded(settings: Array) -> Array:
     return settings["round_s"] > CROWDED_S
+
+
+def all_speak(settings: Array) -> Array:
+    """Whether its neighbors all pass news on. Beside a crowd they do not."""
+    return ~is_crowded(settings) & (settings["beacons_round_s"] == 0)
 
 
 def voice_dice(settings: Array, purpose: str) -> Array:
@@ -41,6 +46,10 @@ class Budget(LaneState):
     @inlined
     def full(self) -> bool:
         return self._frames >= _SAVED_FRAMES
+
+    @inlined
+    def ample(self) -> bool:
+        return self._frames >= _AMPLE_FRAMES
 
     @inlined
     def solvent(self) -> bool:

@@ -29,6 +29,11 @@ def beacon_slowness(settings: Array) -> Array:
     return (settings["beacons_round_s"] / (_MOST_LOAD * _PERIOD_S)).clip(1, _SLOWEST)
 
 
+def beacon_frames_per_s(settings: Array) -> Array:
+    """Of each radio if it serves, while its zone acts and has no news."""
+    return 1 / (beacon_slowness(settings) * np.where(settings["sole_link"], _SOLE_PERIOD_S, _PERIOD_S))
+
+
 class Beacons(LaneState):
     """A tick is `watch`, then `review` if that says so, then `is_due`."""
 
@@ -79,6 +84,10 @@ class Beacons(LaneState):
     def mourns(self) -> bool:
         """It has lost beacons in the last minutes, so the survey no longer holds."""
         return self._mourning_spells > 0
+
+    @inlined
+    def are_thinned(self) -> bool:
+        return self.mourns() & (count_names(self._recent | self._earlier) <= self._enough + 1)
 
     @inlined
     def bridge(self) -> None:

@@ -12,7 +12,7 @@ from fairvolt.control.frames import Delivery, Radios, Zones
 from fairvolt.control.measured import U32s
 from fairvolt.control.names import count_names
 from fairvolt.control.rows import copied
-from fairvolt.control.settings import Fleet
+from fairvolt.control.settings import NOBODY, Fleet
 from fairvolt.units import TICKS_PER_S, Array
 
 _FRAME_S = 0.0037  # a usual frame at 150 kbit/s
@@ -46,7 +46,8 @@ class Census:
         _count(self._names, np.concatenate(self._unnoted), counts := np.empty((2, len(fleet))))
         self._unnoted = []
         radios, peers = -_BITS * np.log1p(counts / -(_BITS + 1))
-        outgrown = radios * _FRAME_S > _OUTGROWN * np.maximum(fleet.settings["round_s"], CROWDED_S)
+        strangers = radios - (fleet.neighbors != NOBODY).sum(axis=1)  # a listed link may come from beyond its range
+        outgrown = strangers * _FRAME_S > _OUTGROWN * np.maximum(fleet.settings["round_s"], CROWDED_S)
         return _among(fleet, at, radios[at], peers[at]) if len(at := np.flatnonzero(outgrown)) else None
 
 

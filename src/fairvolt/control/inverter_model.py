@@ -8,6 +8,7 @@ from fairvolt.compiled import F32, Flag, clip, compiled, fmax, fmin, inlined, ma
 from fairvolt.control import guards
 from fairvolt.control.measured import Measured, Pair
 from fairvolt.control.rows import LaneState
+from fairvolt.control.settings import TIMING
 from fairvolt.units import BATTERY, KVAR_SHARE, TICK_S, Array
 
 _POLLS_TO_FOLLOW = 1.2  # hurried any more, the output would depend on when the inverter happens to take its command
@@ -28,11 +29,16 @@ def delay_s(settings: Array) -> Array:
     return np.maximum(settings["poll_s"] - np.float32(TICK_S), 0) + settings["dead_s"]
 
 
-def _least_sun_kw(settings: Array) -> Array:
+def least_sun_kw(settings: Array) -> Array:
     return np.where(settings["kind"] == BATTERY, -1, _LOW_SUN * settings["kva"])
 
 
-def _hurried_lag_s(settings: Array) -> Array:
+@inlined
+def faded_kvar(sun_kw: float) -> float:
+    return KVAR_SHARE * sun_kw / _LOW_SUN
+
+
+def hurried_lag_s(settings: Array) -> Array:
     return np.minimum(settings["lag_s"], np.maximum(guards.QUICK_LAG_S, _POLLS_TO_FOLLOW * settings["poll_s"]))
 
 
@@ -42,7 +48,18 @@ def is_slow(settings: Array) -> Array:
 
 def response_s(settings: Array) -> Array:
     """The mean time from a hurried command to its effect."""
-    return np.maximum(settings["poll_s"], TICK_S) / 2 + settings["dead_s"] + _hurried_lag_s(settings)
+    return np.maximum(settings["poll_s"], TICK_S) / 2 + settings["dead_s"] + hurried_lag_s(settings)
+
+
+def slowest(settings: Array) -> Array:
+    """The timing of each zone's slowest inverter, in place of a device's own."""
+    longest_s = [np.maximum(settings[name], settings["slowest_s"][:, i]) for i, name in enumerate(TIMING)]
+    return np.rec.fromarrays(longest_s, dtype=[(name, np.float32) for name in TIMING])
+
+
+def settling_s(settings: Array) -> Array:
+    """For how long a hurried output still trails a command that has stopped moving."""
+    return (2 * hurried_lag_s(settings) + settings["poll_s"]) * (settings["lag_s"] > guards.QUICK_LAG_S)
 
 
 class Hurry(LaneState):
@@ -61,7 +78,7 @@ class Hurry(LaneState):
 
     def start(self, settings: Array) -> None:
         self.is_slow = is_slow(settings)
-        self._lag_s, self._quick_s, self._ramp_kw_s = settings["lag_s"], _hurried_lag_s(settings), settings["ramp_kw_s"]
+        self._lag_s, self._quick_s, self._ramp_kw_s = settings["lag_s"], hurried_lag_s(settings), settings["ramp_kw_s"]
         self._decay, self._expected = np.exp(-np.float32(TICK_S) / np.maximum(settings["lag_s"], 1e-9)), np.nan
 
     @inlined
@@ -113,7 +130,7 @@ class Gain(LaneState):
     def start(self, settings: Array, meter_share: float = 0.0) -> None:
         """An error within `meter_share` of its kva may be the meter's, and is left alone."""
         self._slack_kvar = max(_GAIN_SLACK * KVAR_SHARE, meter_share) * settings["kva"]
-        self._most_kvar, self._least_sun_kw = settings["most_kvar"], _least_sun_kw(settings)
+        self._most_kvar, self._least_sun_kw = settings["most_kvar"], least_sun_kw(settings)
         self._full_kvar, self._gain = KVAR_SHARE * settings["kva"], 1
         self._fade, self._delay_s = _forgotten_share(settings["lag_s"], delay_s(settings)), delay_s(settings)
         # On a slow poll a command waits for one, and its reading for another.
@@ -181,8 +198,8 @@ class Gain(LaneState):
     @inlined
     def _has_faded(self, seen: Measured) -> bool:
         """It gives just the vars that IEEE 1547 asks of it in so low a sun."""
-        faded_kvar = KVAR_SHARE * seen.sun_kw / _LOW_SUN
-        return (seen.sun_kw <= self._least_sun_kw) & (abs(abs(seen.q_kvar) - faded_kvar) <= self._slack_kvar)
+        off_kvar = abs(seen.q_kvar) - faded_kvar(seen.sun_kw)
+        return (seen.sun_kw <= self._least_sun_kw) & (abs(off_kvar) <= self._slack_kvar)
 
     @inlined
     def _is_limited(self, asked: float, given: float, error: float, room_kvar: float) -> bool:
@@ -208,7 +225,7 @@ class Obedience(LaneState):
     def start(self, settings: Array, meter_share: float = 0.0) -> None:
         self._telling_kvar = max(_TELLING_SHARE * KVAR_SHARE, meter_share / (1 - _OBEYED_SHARE)) * settings["kva"]
         self._most_kvar, self._unseen_kva = settings["most_kvar"], meter_share * settings["kva"]
-        self._least_sun_kw = _least_sun_kw(settings)
+        self._least_sun_kw = least_sun_kw(settings)
         self._patience_s = _GRACE_S + 3 * settings["lag_s"] + 2 * delay_s(settings)
 
     @inlined

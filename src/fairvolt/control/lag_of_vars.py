@@ -4,6 +4,7 @@ import numpy as np
 
 from fairvolt.compiled import F32, Flag, inlined, kernel, tiles, width
 from fairvolt.control.exact_lag import SAME_LAG, Asked, ExactLag
+from fairvolt.control.inverter_model import faded_kvar, least_sun_kw
 from fairvolt.control.measured import U32, Measurements
 from fairvolt.control.rows import LaneState
 from fairvolt.signals import ON_STANDBY
@@ -15,10 +16,12 @@ class LagOfVars(LaneState):
     is_news: Flag
     _learning: Flag
     _exact: ExactLag
+    _least_sun_kw: F32
     _tick: U32
 
     def start(self, settings: Array, matters: Array | bool = True) -> None:
         self.lag_s, self._learning = settings["lag_s"], matters
+        self._least_sun_kw = least_sun_kw(settings)
         self._exact.start(settings)
 
     def step(self, measured: Array) -> None:
@@ -32,7 +35,10 @@ class LagOfVars(LaneState):
                 seen = measured[lane.row]
                 # A curve's vars wait for no poll, so they would show too short a lag.
                 if lane._learning and seen.tick != lane._tick and seen.position < ON_STANDBY:
-                    lane._learn(asked, seen.tick, seen.cmd_kvar, seen.q_kvar)
+                    # Vars that a low sun will stop short of their command would show too long a one.
+                    may_fade = abs(seen.q_kvar) <= faded_kvar(seen.sun_kw) < abs(seen.cmd_kvar)
+                    if not (may_fade and seen.sun_kw <= lane._least_sun_kw):
+                        lane._learn(asked, seen.tick, seen.cmd_kvar, seen.q_kvar)
 
     @inlined
     def _learn(self, asked: Asked, tick: int, asked_kvar: float, kvar: float) -> None:

@@ -72,6 +72,10 @@ class Swing(LaneState):
         self.curtail = curtail_in_full_sun * maximum(where(np.isnan(sun), _GUESSED_SUN, sun), _LEAST_SUN)
 
     @inlined
+    def derate_spill(self, share: float) -> None:
+        self.curtail *= share
+
+    @inlined
     def voltage_pu(self, u: float) -> float:
         head = clip(u, -1, 1)
         return head * where(u > 0, self.inject, self.absorb) + (u - head) * where(u > 0, self.discharge, self.curtail)
@@ -226,11 +230,22 @@ class Reading(Meter):
             margin_pu += raised_pu * fmax(sun, 0)
         return self.own_strain_pu[side] + minimum(margin_pu, most_ward_margin_pu(side))
 
+    @inlined
+    def bare_strain_pu(self, terms_pu: Array, sun: float, has_housemate: bool) -> float:
+        """The strain of a dead roof with no curve, whose `bare_margin_pu` those are."""
+        margin_pu, _ = _margins_pu(terms_pu, self.smooth_pu - 1, sun, -self._shown)
+        margin_pu += pushed_pu(terms_pu[5], terms_pu[6], -self._shown) * has_housemate
+        return self.own_strain_pu[HIGH] + minimum(margin_pu, _MOST_HIGH_WARD_PU)
+
+
+@inlined
+def pushed_pu(per_head: float, per_reserve: float, push: float) -> float:
+    return per_head * clip(push, -1, 1) + per_reserve * maximum(push - 1, 0)
+
 
 @inlined
 def _margins_pu(terms_pu: Array, strain_pu: float, sun: float, push: float) -> tuple[float, float]:
     """What a commissioned margin comes to at this push, and at the limit."""
     base, per_strain, per_sun, per_head, per_reserve = terms_pu[0], terms_pu[1], terms_pu[2], terms_pu[3], terms_pu[4]
     idle_pu = base + per_strain * strain_pu + per_sun * fmax(sun, 0)
-    pushed_pu = per_head * clip(push, -1, 1) + per_reserve * maximum(push - 1, 0)
-    return idle_pu + pushed_pu, idle_pu + per_head + per_reserve
+    return idle_pu + pushed_pu(per_head, per_reserve, push), idle_pu + per_head + per_reserve

@@ -7,28 +7,20 @@ from fairvolt.control.measured import Measured
 from fairvolt.control.rows import LaneState
 from fairvolt.signals import Why
 from fairvolt.table import LaneReach
-from fairvolt.units import Array
 
 HOLD_S = 5.0
 
-_REZONED_HOLD_S = 1.5
 _TINY = 1e-3  # kW or kvar
 # It doubts any breach until it has heard a neighbor.
 _BY_OWN_VOLTAGE = tuple(map(int, (Why.FALLBACK, Why.DROOP, Why.DOUBTED)))
 
 
 class Resumption(LaneState):
-    holding: Flag  # after a restart
+    holding: Flag
     _left_s: F32
-    _restarted: Flag
 
     def start(self) -> None:
-        self._left_s, self._restarted = HOLD_S, True
-
-    def note_rezoned(self, rows: Array) -> None:
-        """Their new plan starts from nothing, so they hold on too. What they did is no plan for that zone."""
-        self._restarted[rows] &= self._left_s[rows] > 0
-        self._left_s[rows] = np.maximum(self._left_s[rows], _REZONED_HOLD_S)
+        self._left_s = HOLD_S
 
     @inlined
     def may_hold(self) -> bool:
@@ -43,14 +35,11 @@ class Resumption(LaneState):
         # What it does by its own voltage starts from nothing, so that counts only once it is more, or the other way.
         overtaken = kvar * held_kvar < 0 or abs(kvar) > abs(held_kvar)
         harmful = alone and held_kvar * (1 - seen.v_pu) <= 0
-        over = (overtaken if why in _BY_OWN_VOLTAGE else ratio != 0) and self._restarted
+        over = overtaken if why in _BY_OWN_VOLTAGE else ratio != 0
         over |= harmful or (seen.cmd_kw == 0 and held_kvar == 0)
         self._left_s = maximum(self._left_s - passed_s, 0) * (not (over and member))
-        # By the ratio, since a command that hurries a fall may change its sign.
-        lets_go = ratio * held_kvar >= 0 and kvar * held_kvar < held_kvar * held_kvar
-        holding = self._left_s > 0 and member and (self._restarted or lets_go)
-        self.holding = holding and self._restarted
-        return holding
+        self.holding = self._left_s > 0 and member
+        return self.holding
 
 
 @compiled

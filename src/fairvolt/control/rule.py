@@ -93,6 +93,9 @@ class Rule(RowState, ABC):
     @abstractmethod
     def step(self, view: View, heard: Heard) -> Decision: ...
 
+    def note_rewired(self, lanes: Array) -> None:
+        """They have just taken the settings for other wires. For a while they hear only those that have too."""
+
     def power(self, view: View, decision: Decision) -> tuple[Array, Array]:
         """The kW and kvar wanted, before the safety guards."""
         return view.reach.power(decision.ratio)

@@ -41,10 +41,12 @@ _RETRY_S = 0.5
 _ANSWERS = 2.5  # wanted for a first ask
 _REMINDERS = 2  # of urgent news, a second apart, in case deaths have left the mesh thinner than surveyed
 _LOAD, _ALARMED_LOAD = 0.03, 0.15  # see `Budget.earn`
+_HAILING_LOAD = 1.0  # for the seconds in which a whole crowd finds out that it hears nothing
 _PROBES, _PROBE_S = 7, 3.0  # where beacons have died, early heartbeats show who must bridge the gaps
 _ODDS_PER_LAPSE, _LAPSE_FADE_S = 4.0, 8.0
 _MOURNING_LAPSE = 2.5
 _BRIDGING_LAPSES = 2.0
+_COMPANY_ODDS = 0.4  # few are left to hear a stranded radio
 _LONG_AGO_TICKS, _REST_TICKS = 120, 450
 
 Links = Annotated[Array, array_of(np.uint32, 2)]  # as `Lanes.neighbors`
@@ -69,7 +71,7 @@ class Voice(NamedTuple):
     asks: int  # how often in a row it has now asked its neighbors to answer; 0 if it does not
     corrects: bool  # it has heard a neighbor that is behind
     beacon: bool
-    stranded: bool  # it asks for want of any frame, and has few links left
+    stranded: bool  # it wants any frame, and has few links left, or in a crowd hears nothing
 
 
 @inlined
@@ -100,6 +102,7 @@ class Sending(LaneState):
     _retry_ticks: I32
     _answer_odds: F64
     _probe_odds: F32
+    _hail_odds: F32
     _peers: F32
 
     _beat_ticks: I32  # until each of these four is due
@@ -136,6 +139,7 @@ class Sending(LaneState):
         self._retry_ticks = np.rint(retry_s * TICKS_PER_S)
         self._answer_odds = _ANSWERS / np.maximum((lanes.neighbors != NOBODY).sum(axis=1), 1)
         self._probe_odds = TICK_S / np.maximum(settings["round_s"] / _ALARMED_LOAD, _PROBE_S)
+        self._hail_odds = _HAILING_LOAD * TICK_S / np.maximum(settings["round_s"], TICK_S)
         self._peers = np.maximum(settings["peers"], 1)
 
         self._beat_ticks = chance.uniform(self._dice[:], 0) * _IDLE_BEAT_S * TICKS_PER_S
@@ -175,6 +179,12 @@ class Sending(LaneState):
                 self._correction_ticks = minimum(self._correction_ticks, np.floor(luck * spread_ticks))
             else:
                 self._stand_in(luck)
+
+    @compiled
+    def hear_stranded(self, age_ticks: int) -> None:
+        """In a crowd, that radio's last neighbors may hear beacons enough themselves, so none would volunteer."""
+        if self.crowded and self.beacons.are_thinned() and chance.uniform_of(self._dice, age_ticks) < _COMPANY_ODDS:
+            self.beacons.bridge()
 
     @inlined
     def note_correction(self) -> None:
@@ -219,7 +229,7 @@ class Sending(LaneState):
         wondering, claiming = self._wonders(motives), self._has_claim(motives)
         self._asking.note(wondering)
         self._claiming.note(claiming)
-        by_chance = wondering | claiming | (self._probes > 0)
+        by_chance = wondering | claiming | (self._probes > 0) | self._would_hail(motives)
         paying = self._would_pay(motives, age_ticks) & self._budget.solvent()
         return by_chance | paying | self._is_due(motives) | self._answering
 
@@ -227,6 +237,7 @@ class Sending(LaneState):
     def decide(self, motives: Motives, age_ticks: int) -> Voice:
         claiming = self._has_claim(motives) and self._claiming.draw()
         asking = self._wonders(motives) and self._asking.draw()
+        asking |= self._would_hail(motives) and chance.uniform_of(self._dice, age_ticks + 2**28) < self._hail_odds
         probing = self._probes > 0 and chance.uniform_of(self._dice, age_ticks + 2**29) < self._probe_odds
         free = claiming or self._is_due(motives)
         paid = (asking or probing or self._would_pay(motives, age_ticks)) and self._budget.solvent()
@@ -237,7 +248,8 @@ class Sending(LaneState):
         if not free:
             self._budget.spend()
         asks = self._ask() if asking else 0
-        stranded = asking and motives.lonesome and self.company.is_stranded()
+        has_few_left = self.beacons.are_thinned() if self.crowded else self.company.is_stranded()
+        stranded = motives.lonesome and ((asking and has_few_left) or (self.crowded and not motives.hearing))
         voice = Voice(True, asks, self._correction_ticks < np.inf, self.beacons.serving, stranded)
         self._note_sent(age_ticks, motives.active)
         return voice
@@ -272,6 +284,12 @@ class Sending(LaneState):
         """In a crowd the beacons will speak soon enough, and a silence would set all asking at once."""
         wondering = where(self.crowded, motives.curious & motives.hearing, motives.curious | motives.lonesome)
         return wondering & (self._ask_ticks <= 0) & ~self._has_news
+
+    @inlined
+    def _would_hail(self, motives: Motives) -> bool:
+        """At a crowd's fringe a lapse may be its own. It asks once, and the less often the more radios could."""
+        affordable = self._budget.ample() | self.beacons.are_thinned()
+        return self.crowded & motives.lonesome & motives.hearing & (self._unanswered == 0) & affordable
 
     @inlined
     def _would_pay(self, motives: Motives, age_ticks: int) -> bool:

@@ -2,7 +2,7 @@
 
 from collections.abc import Mapping
 from dataclasses import dataclass
-from typing import Protocol
+from typing import NamedTuple, Protocol
 
 import numpy as np
 
@@ -11,9 +11,11 @@ from fairvolt.control.rows import taken
 from fairvolt.units import RATIO_LIMIT, V_HIGH_PU, V_LOW_PU, Array
 
 NOBODY = np.uint32(0xFFFFFFFF)
+TIMING = ("lag_s", "dead_s", "poll_s")
 USUAL_FRAME_BYTES = 30
 DISTRICTS = 16
 TELLING_ROOFS = 3
+BARE_WARDS = 3
 # A bus further off cannot be told from a lane's own voltage. To overrate a low one [0] costs no sun.
 MOST_WARD_MARGIN_PU = (0.06, 0.03)
 
@@ -41,6 +43,7 @@ SETTINGS = np.dtype(
         ("lag_s", "<f4"),
         ("dead_s", "<f4"),
         ("poll_s", "<f4"),
+        ("slowest_s", "<f4", 3),  # the longest of each of those three in its zone
         ("step_pu", "<f4"),
         ("noise_pu", "<f4"),
         ("band_pu", "<f4", 2),
@@ -62,6 +65,8 @@ SETTINGS = np.dtype(
         ("ward_lacks_curve", "?"),  # its high ward holds no standby curve
         ("ward_sun_pu", "<f4"),  # what its high ward's own roof adds to that margin, in full sun at its first rating
         ("housemate_help_pu", "<f4", 2),  # if its high ward shares its bus: what that adds to its margin's last terms
+        ("bare_wards", "<u4", BARE_WARDS),  # more high wards, the worst first: roofs that hold no standby curve
+        ("bare_margin_pu", "<f4", (BARE_WARDS, 7)),  # the same terms, and what a live housemate adds to the last two
         # For another phase of its service that it pulls down: how far, for a kW and a kvar; its own rise for
         # each pu of that; the fleet's help, over the headroom and the reserve; and that phase's lead on its own.
         ("next_phase_pu", "<f4", 6),
@@ -89,6 +94,7 @@ SETTINGS = np.dtype(
         ("curve_slope_pu", "<f4", 2),
         ("curve_kva_share", "<f4", 2),
         ("curve_response_s", "<f4"),
+        ("keeps_vars", "?"),  # behind a regulator: it is known to take that curve, so its vars outlive its controller
         # On a shared channel: how many radios it can hear, and the mean time between the registry's calls by them all.
         ("radios_in_range", "<u4"),
         ("call_gap_s", "<f4"),
@@ -101,7 +107,7 @@ def blank_settings(count: int) -> Array:
     settings = np.zeros(count, SETTINGS)
     settings["soc_target"], settings["most_kvar"], settings["band_pu"] = np.nan, np.inf, (V_LOW_PU, V_HIGH_PU)
     settings["most_absorbed"], settings["ward"] = RATIO_LIMIT, NOBODY
-    settings["next_phase_roofs"] = NOBODY
+    settings["next_phase_roofs"] = settings["bare_wards"] = NOBODY
     return settings
 
 
@@ -113,6 +119,14 @@ def padded(count: int, rows: Array, values: Array) -> Array:
     table = np.full((count, place.max(initial=-1) + 1), NOBODY)
     table[rows, place] = values
     return table
+
+
+class Wiring(NamedTuple):
+    moved: frozenset[str] = frozenset()  # the switches that are out of their normal state
+    idle: frozenset[str] = frozenset()  # the ties among them behind which no inverter is known to be in service
+
+
+USUAL_WIRING = Wiring()
 
 
 class WireMap(Protocol):
@@ -129,7 +143,10 @@ class WireMap(Protocol):
         """None for a device that is not on the map."""
 
     def have_left(self, moved: frozenset[str], ids: Array, zones: Array) -> Array:
-        """Whether each of these devices was commissioned in that zone, and is now in another."""
+        """Whether each of these devices was commissioned in that zone, and is now dead or in another."""
+
+    def rewired_zones(self, before: frozenset[str], moved: frozenset[str]) -> Array:
+        """Those that have, or had, a device which is fed by another path than before."""
 
     def could_feed(self, moved: frozenset[str], switch: str) -> set[str]:
         """If one side of that switch is dead: the open switches that would each bring it back."""
@@ -142,9 +159,19 @@ class WireMap(Protocol):
         """None if it has no switch of that name."""
 
     def moved(self, facts: Mapping[Key, Fact]) -> frozenset[str]:
-        """Its switches that these facts put in another state than their normal one."""
+        """Its switches that these facts put in another state than their normal one.
 
-    def refitted(self, fleet: "Fleet", moved: frozenset[str]) -> "Fleet":
+        No loop stays closed, so a tie's report can stand for that of the switch that opened.
+        """
+
+    def wiring(self, facts: Mapping[Key, Fact]) -> Wiring: ...
+    def vouchers(self, facts: Mapping[Key, Fact], device: int) -> list[Fact]:
+        """What that device has to add to them if its inverter is in service."""
+
+    def only_tie_for(self, facts: Mapping[Key, Fact], device: int) -> str | None:
+        """If they leave it dead: the tie that could feed it, unless there are several, or it has opened since."""
+
+    def refitted(self, fleet: "Fleet", moved: frozenset[str], idle: frozenset[str] = frozenset()) -> "Fleet":
         """`fleet` has controllers of its zones, as they were commissioned."""
 
 

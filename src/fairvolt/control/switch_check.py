@@ -14,8 +14,8 @@ from fairvolt.control.facts.gossip import Facts
 from fairvolt.control.following import Following
 from fairvolt.control.frames import Mail
 from fairvolt.control.settings import NOBODY, WireMap
+from fairvolt.control.switch_unfed import is_live
 from fairvolt.control.switch_voltage import QUORUM, read_as_one_feeder, switch_range_pu
-from fairvolt.signals import OFF_GRID
 from fairvolt.units import TICKS_PER_S, Array
 
 WITNESSES = 4  # on each side
@@ -29,15 +29,21 @@ _READING_BODY = struct.Struct("<c2f2I")
 _OVERLAP_TICKS = 10  # beyond a poll, so that the ranges of all witnesses share an instant
 _HISTORY_TICKS = round(SLOWEST_POLL_S * TICKS_PER_S) + _OVERLAP_TICKS
 _ANSWER_TICKS, _REPEAT_TICKS, _IN_RESERVE_TICKS = 15, 40, 100
+_UNFED_CALL_TICKS = 10
 _REMINDER_TICKS = (5, 9)
 _CALLS = 2  # for each cause, since one may be lost
 _GAP_PU, _USUAL_SAG_PU = 0.004, 0.04  # the gap that shows an open switch grows with a deeper sag
-_MOVE_PU, _LIVE_PU = 0.008, 0.5
+_MOVE_PU = 0.008
 _TIE_PATIENCE_TICKS, _PATIENCE_TICKS = 30, 350  # to believe a tie that is late before doubting the switch that opened
 
 
 def is_about_a_switch(body: bytes) -> bool:
     return body[:1] in (_CALL, _READING)
+
+
+def _call_neighbors(device: int, neighbors: list[int]) -> Mail:
+    named = [NOBODY, *neighbors, *[NOBODY] * 2 * WITNESSES][: 2 * WITNESSES - 1]  # the first would pass it on
+    return Mail(device, int(NOBODY), _CALL_BODY.pack(_CALL, 0, 0, device, *named))
 
 
 @dataclass
@@ -121,17 +127,17 @@ class SwitchChecks:
 
     def step(self, measured: Array, fresh: Array, ratio: Array, mail: Sequence[tuple[int, Mail]]) -> list[Mail]:
         tick = self._tick = self._tick + 1
-        is_live = fresh & (measured["position"] != OFF_GRID) & (measured["v_pu"] > _LIVE_PU)
-        v_pu = self._history_pu[tick % _HISTORY_TICKS] = np.where(is_live, measured["v_pu"], np.nan)
+        live = fresh & is_live(measured)
+        v_pu = self._history_pu[tick % _HISTORY_TICKS] = np.where(live, measured["v_pu"], np.nan)
         sent = [reply for row, letter in dict.fromkeys(mail) for reply in self._read(row, letter)]
         sent += self._follow_up()
+        if tick % _UNFED_CALL_TICKS == 0:
+            sent += [_call_neighbors(*each) for each in self._following.unfed.calls()]
         if np.count_nonzero(has_moved := abs(v_pu[self._rows] - self._noted_pu) > _MOVE_PU):
             self._noted_pu[has_moved] = v_pu[self._rows[has_moved]]
             self._call_soon(np.flatnonzero(has_moved))
         in_reserve = (abs(ratio[self._rows]) >= 1) & (self._due_tick + _IN_RESERVE_TICKS - _REPEAT_TICKS <= tick)
-        for at in np.flatnonzero(
-            ((self._due_tick <= tick) & (self._calls_left > 0) | in_reserve) & is_live[self._rows]
-        ):
+        for at in np.flatnonzero(((self._due_tick <= tick) & (self._calls_left > 0) | in_reserve) & live[self._rows]):
             check = self._checks[at]
             check.ratio = float(ratio[self._rows[at]])
             if check.unfed_tick < np.inf or check.wires.is_closed(check.believed, check.switch):
@@ -196,6 +202,8 @@ class SwitchChecks:
             _, *range_pu, caller, witness = _READING_BODY.unpack(letter.body)
             if caller != device:
                 yield Mail(device, caller, letter.body)
+            own_pu = self._history_pu[self._tick % _HISTORY_TICKS, row]
+            self._following.unfed.hear(device, own_pu, witness, range_pu)
             for check in (self._checks[at] for at in np.flatnonzero(self._rows == row) if caller == device):
                 if self._tick - check.called_tick > _ANSWER_TICKS:
                     continue

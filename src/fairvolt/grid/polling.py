@@ -8,6 +8,7 @@ from fairvolt import chance
 from fairvolt.array_types import FloatTable
 from fairvolt.compiled import Flags, Floats, Indices, array_of, kernel, where
 from fairvolt.grid import hardware
+from fairvolt.grid.motion import Motion
 from fairvolt.scenario.model import Scenario
 from fairvolt.units import TICKS_PER_S, Array
 
@@ -65,6 +66,10 @@ class DeadTime:
         self._beats = beats
         self._taken = np.zeros((2, len(beats.period_ticks)), np.float32)
         self._waiting = np.zeros((beats.longest_dead_ticks + 1, *self._taken.shape), np.float32)
+
+    @property
+    def motion(self) -> Motion:
+        return {"taken": self._taken, "waiting": self._waiting}
 
     def followed(self, tick: int, set_point: Array, unpolled: Array) -> Array:
         """The kvar of `unpolled` devices is their own curve's, which waits for no poll."""

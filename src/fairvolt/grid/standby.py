@@ -7,6 +7,7 @@ import numpy as np
 
 from fairvolt.compiled import Doubles, Flags, Floats, Indices, array_of, clip, compiled, kernel
 from fairvolt.grid import hardware
+from fairvolt.grid.motion import Motion
 from fairvolt.grid.terminals import SetPoints, Terminals
 from fairvolt.scenario.model import Scenario
 from fairvolt.signals import CURVE, CURVE_STEP_PU
@@ -37,6 +38,11 @@ class Standby:
         mode_change_s = scenario.inverters.mode_change_s
         self._pace = 0.9 * TICK_S / mode_change_s if mode_change_s else np.inf  # of a change of mode
         self._seen_pu = np.ones(count, np.float32)
+
+    @property
+    def motion(self) -> Motion:
+        own = self._followers
+        return {"standby_ticks": own.standby_ticks, "lagged_kvar": own.lagged_kvar, "seen_pu": self._seen_pu}
 
     def see(self, v_pu: Array) -> None:
         self._seen_pu = v_pu

@@ -9,12 +9,14 @@ from fairvolt.array_types import FloatTable, Int8s, Uint8s, Uint32s, Uint64s
 from fairvolt.compiled import Flags, Floats, Indices, array_of, clip, compiled, inlined, kernel
 from fairvolt.grid.addressing import UNKNOWN, row_of, unsigned
 from fairvolt.grid.inverters import ABSURD_KW
+from fairvolt.grid.motion import Motion
 from fairvolt.signals import COMMAND, Action
 from fairvolt.units import COMMAND_LIFE_TICKS, TICK_S, Array
 
 _NEVER = -(2**40)
 _OLDEST_TICKS = 255  # that an age shows
 _RISING = (("epoch", "start"), ("version", "scale", "enrolled"))  # each number, and what goes with it
+_OF_THE_COMMAND = ("set_point", "leased", "position", "epoch", "cited_tick", "on_standby")
 _SET, _START, _CURVE, _CURVE_AND_NEUTRAL = map(int, (Action.SET, Action.START, Action.CURVE, Action.CURVE_AND_NEUTRAL))
 
 REFUSALS = ("start", "fenced", "reordered", "stale", "outdated", "malformed", "out_of_range", "too_soon")
@@ -89,6 +91,10 @@ class Terminals:
     def refused(self) -> Counter[str]:
         return +Counter(dict(zip(REFUSALS, self.refusals.tolist(), strict=True)))
 
+    @property
+    def motion(self) -> Motion:
+        return {name: getattr(self.held, name) for name in _OF_THE_COMMAND}
+
     def accept(self, commands: Array, now_tick: int) -> None:
         """`now_tick` is that of the latest measurement."""
         commands, curves = np.asarray(commands, COMMAND), (self.curve, self.takes_curve)
@@ -126,11 +132,11 @@ class Terminals:
         if self._saved:
             self._saved.take_later(rows, saved)
 
-    def catch_up(self, rows: Array, shown: Array) -> None:
-        """Takes whichever epochs and versions are later than those held."""
+    def catch_up(self, rows: Array, shown: Array, is_inherited: Array) -> None:
+        """Takes whichever epochs and versions are later than those held. An inherited command keeps its own epoch."""
         later = self.committed.take_later(rows, shown)
         self.take_saved(rows, shown)  # on the disk of whoever has shown them
-        self.held.epoch[later] = self.committed.epoch[later]
+        self.held.epoch[later] = np.where(is_inherited, self.held.epoch, self.committed.epoch)[later]
         self.commits += len(later)
 
 

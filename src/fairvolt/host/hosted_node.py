@@ -54,6 +54,7 @@ class HostedNode:
         self._host_mail: list[HostMail] = []
         self._split_ticks = 0
         self._reclaim_after_ticks = _RECLAIM_TICKS + nonce % _RECLAIM_TICKS
+        self._pages = core.leave_old_pages_on_disk() if disk.shelves else None
         self._load(np.arange(len(core.ids)))
         for host in range(core.placement.count):
             self._load_backup(host)
@@ -77,6 +78,8 @@ class HostedNode:
         heard = self.radio.deliver(tick, self.core.running)
         host_mail, self._host_mail = self._host_mail, []
         written = self.disk.poll(tick)
+        if self._pages and (wanted := self._pages.exchange(self.disk.pages_read())):
+            self.disk.read_pages(wanted)
         output = self.core.step(Inputs(tick, clock_s, measurements, heard, written, host_mail, self.is_noted))
         if output.writes:
             self.disk.write(tick, output.writes)
@@ -146,8 +149,7 @@ class HostedNode:
         """The same in stages, between which the node may be stepped."""
         if grown := joins and joined(self.core.following.commissioned, self.placement, *joins):
             yield
-            self.core.build_ahead(grown[0])
-            yield
+            yield from self._building_ahead(grown[0])
             self._grow(*grown)
 
     def status(self, device: int) -> dict[str, Any]:
@@ -161,6 +163,10 @@ class HostedNode:
 
     def counts(self) -> dict[str, int]:
         return self.core.counts() | {"disk_writes": self.disk.writes, "disk_failed_writes": self.disk.failed_writes}
+
+    def _building_ahead(self, fleet: Fleet) -> Iterator[None]:
+        self.core.build_ahead(fleet)
+        yield
 
     def _grow(self, fleet: Fleet, placement: Placement, relinked: Sequence[int]) -> Array:
         old_rows = self.core.grow(fleet, placement, relinked)

@@ -63,6 +63,7 @@ def answer_orders(
             "saved": all(facts.is_saved(device, fact) for fact in request.facts),
             "in_force": [f"{order.id:08x}" for order in orders.in_force(device)],
             "may_hold_curve": bool(may_hold_curve[row]),
+            "winding_down": node.winds_down(int(row)),
         }
         for row, device, is_running in zip(rows, node.ids[rows].tolist(), node.running[rows].tolist(), strict=True)
     ]

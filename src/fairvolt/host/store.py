@@ -6,11 +6,13 @@ from collections import deque
 from collections.abc import Iterable, Sequence
 from functools import lru_cache
 
+from fairvolt.control.registry.old_pages import Holding, old_pages
 from fairvolt.control.registry.records import Entry
 from fairvolt.units import TICKS_PER_S
 
 OLD_DISK_TICKS = 30 * TICKS_PER_S
 
+PagesRead = tuple[Holding, dict[int, bytes] | None]  # by version, unless the read failed
 Written = tuple[Entry, bool]  # and whether it was synced
 
 
@@ -21,9 +23,14 @@ def _shared(device: int, version: int, body: bytes | None) -> tuple[tuple[int, i
 
 
 class Disk(ABC):
-    """Keeps an image of what is synced, so that a controller can crash and start again without a read."""
+    """Keeps an image of what is synced, so that a controller can crash and start again without a read.
 
-    def __init__(self, stored: Iterable[Entry] = (), blank: bool = True) -> None:
+    If it `shelves`, the image lacks the `old_pages`.
+    """
+
+    def __init__(self, stored: Iterable[Entry] = (), blank: bool = True, shelves: bool = False) -> None:
+        self.shelves = shelves
+        self._pages: dict[Holding, tuple[int, ...]] = {}  # the versions of those in the image
         self.writes = self.failed_writes = 0
         self._image: dict[int, dict[tuple[int, int], bytes]] = {}
         self._undo: deque[tuple[int, Entry]] = deque()  # what each recent write replaced
@@ -45,6 +52,12 @@ class Disk(ABC):
 
     def _restored(self, holders: set[int]) -> None:  # noqa: B027
         """The image of these holders has been put back or erased."""
+
+    def read_pages(self, holdings: Sequence[Holding]) -> None:  # noqa: B027
+        """Begin to read them. `pages_read` reports each holding once."""
+
+    def pages_read(self) -> list[PagesRead]:
+        return []
 
     def poll(self, tick: int) -> list[Written]:
         finished = []
@@ -101,7 +114,16 @@ class Disk(ABC):
         replaced = held.pop(key, None)
         if body is not None:
             held[key] = body
+            if self.shelves and entry.is_page:
+                self._shelve(entry.holder, *key)
         return entry._replace(body=replaced)
+
+    def _shelve(self, holder: int, device: int, new_page: int) -> None:
+        held, versions = self._image[holder], (*self._pages.get((holder, device), ()), new_page)
+        pages = {version: held[device, version] for version in versions if (device, version) in held}
+        for version in old_pages(device, pages) or ():
+            del held[device, version], pages[version]
+        self._pages[holder, device] = tuple(pages)
 
 
 class VirtualDisk(Disk):

@@ -4,12 +4,14 @@ import contextlib
 import itertools
 import re
 import sqlite3
-from collections.abc import Iterable
+from collections.abc import Callable, Iterable
+from operator import itemgetter
 from pathlib import Path
-from typing import NamedTuple
+from typing import NamedTuple, TypeVar
 
-from fairvolt.control.facts.fact import stored_fact
-from fairvolt.control.registry.records import Entry, Record
+from fairvolt.control.facts.fact import is_fact, stored_fact
+from fairvolt.control.registry.old_pages import old_pages
+from fairvolt.control.registry.records import Entry, is_record
 from fairvolt.errors import require_format
 from fairvolt.files import sync
 from fairvolt.logs import log
@@ -40,24 +42,29 @@ _NOT_THE_FILES_FAULT = (
 # A damaged length or name can fail inside Python's binding, with no code of SQLite's.
 FAILURES = (sqlite3.Error, OSError, UnicodeError, MemoryError)
 
+_Read = TypeVar("_Read")
+
 
 class Found(NamedTuple):
     entries: list[Entry]
     whole: bool  # False if anything that was stored may be missing
 
 
-def read_store(path: Path) -> Found:
-    """A damaged file is set aside, and a new one gets the records that still pass their own checksums."""
+def read_store(path: Path, shelves: bool = False) -> Found:
+    """A damaged file is set aside, and a new one gets the records that still pass their own checksums.
+
+    For a disk that `shelves`, the old pages are left out.
+    """
     tries = 0
     while True:
         entries: list[Entry] = []
         try:
-            return Found(entries, _read_file(path, entries))
+            return Found(entries, _read_file(path, entries, shelves))
         except FileNotFoundError:
             return Found([], False)
         except FAILURES as error:
             if is_damage(error):
-                return _salvaged(path, error, entries)
+                return _salvaged(path, error, entries + readable_pages(path) if shelves else entries)
             wait_to_read_again(path, error, tries := tries + 1)
 
 
@@ -103,24 +110,37 @@ def replace_damaged(path: Path, error: BaseException, saved: Iterable[Entry] = (
         connection.execute("COMMIT")
 
 
-def _read_file(path: Path, entries: list[Entry]) -> bool:
+def readable_pages(path: Path) -> list[Entry]:
+    """Of a damaged file, which nobody has open."""
+    entries: list[Entry] = []
+    with contextlib.suppress(*FAILURES):
+        _read_file(path, entries)
+    return [entry for entry in entries if entry.is_page]
+
+
+def _read_file(path: Path, entries: list[Entry], shelves: bool = False) -> bool:
     with path.open("rb") as file:  # first, since closing any descriptor of the file drops SQLite's locks
         writable = file.read(_WRITE_VERSION_AT + 1)[_WRITE_VERSION_AT:] in (b"\1", b"\2")
+    return read_unopened(path, lambda connection: _read_checked(connection, path, writable, entries, shelves))
+
+
+def read_unopened(path: Path, read: Callable[[sqlite3.Connection], _Read]) -> _Read:
+    """Also on a full disk."""
     # Read-only, or closing would copy the log into the file and sync both: a start must not wait for a slow disk.
     address = f"{path.absolute().as_uri()}?mode=ro"
     try:
         with contextlib.closing(sqlite3.connect(address, timeout=0.2, uri=True)) as connection:
-            return _read_checked(connection, path, writable, entries)
+            return read(connection)
     except sqlite3.OperationalError as error:
         if (code := getattr(error, "sqlite_errorcode", None)) not in (*_NO_ROOM_FOR_INDEX, _NEEDS_UNDOING):
             raise
     if code == _NEEDS_UNDOING:
         with contextlib.closing(sqlite3.connect(path, timeout=0.2)) as connection:
-            return _read_checked(connection, path, writable, entries)
+            return read(connection)
     # On a full disk the log's index is kept in memory. No writer can have the file open, as it would have an index.
     with contextlib.closing(sqlite3.connect(f"{address}&vfs=unix-none", uri=True)) as connection:
         connection.execute("PRAGMA locking_mode = EXCLUSIVE")
-        return _read_checked(connection, path, writable, entries)
+        return read(connection)
 
 
 def _salvaged(path: Path, damage: BaseException, entries: list[Entry]) -> Found:
@@ -131,19 +151,17 @@ def _salvaged(path: Path, damage: BaseException, entries: list[Entry]) -> Found:
     return Found(entries, False)
 
 
-def _read_checked(connection: sqlite3.Connection, path: Path, writable: bool, entries: list[Entry]) -> bool:
+def _read_checked(
+    connection: sqlite3.Connection, path: Path, writable: bool, entries: list[Entry], shelves: bool
+) -> bool:
     """Adds to `entries` as it reads, and raises on any damage. False for a file that was only just created."""
     connection.execute("BEGIN")
     (found,), schema = connection.execute("PRAGMA user_version").fetchone(), _schema(connection)
     if not found and not schema and (writable or not path.stat().st_size):
         return False
-    rows = 0
-    if _TABLE in schema:
-        for row in connection.execute("SELECT holder, device, version, body FROM records NOT INDEXED"):
-            rows += 1
-            entries += [Entry(*row)] if _is_sound(row) else []
+    are_sound = _TABLE in schema and _read_rows(connection, entries, shelves)
     (verdict,) = connection.execute("PRAGMA integrity_check(1)").fetchone()
-    looks_ours = schema in ({_TABLE}, {_TABLE, _INDEX}) and rows == len(entries)
+    looks_ours = schema in ({_TABLE}, {_TABLE, _INDEX}) and are_sound
     if found in _LATER_FORMATS and verdict == "ok" and not looks_ours:
         require_format(path, found, STORE_FORMAT)
     if verdict != "ok":
@@ -153,10 +171,24 @@ def _read_checked(connection: sqlite3.Connection, path: Path, writable: bool, en
     return True
 
 
+def _read_rows(connection: sqlite3.Connection, entries: list[Entry], shelves: bool) -> bool:
+    """Whether all are sound."""
+    rows, are_sound = connection.execute("SELECT holder, device, version, body FROM records NOT INDEXED"), True
+    for (_, device), held in itertools.groupby(rows, itemgetter(0, 1)):
+        first = len(entries)
+        for row in held:
+            entries += [Entry(*row)] if (is_sound := _is_sound(row)) else []
+            are_sound &= is_sound
+        if shelves and len(own := entries[first:]) > 2 and not is_fact(own[0]):
+            old = set(old_pages(device, {entry.version: entry.body or b"" for entry in own}) or ())
+            entries[first:] = [entry for entry in own if entry.version not in old]
+    return are_sound
+
+
 def _schema(connection: sqlite3.Connection) -> set[str]:
     return {sql for (sql,) in connection.execute("SELECT sql FROM sqlite_master")}
 
 
 def _is_sound(row: tuple) -> bool:
     typed = isinstance(row[3], bytes) and all(isinstance(key, int) and 0 <= key < 2**32 for key in row[:3])
-    return typed and bool(Record.decode(*row[1:]) or stored_fact(Entry(*row)))
+    return typed and bool(is_record(*row[1:]) or stored_fact(Entry(*row)))

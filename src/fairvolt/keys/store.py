@@ -8,6 +8,7 @@ from typing import TYPE_CHECKING
 from cryptography.hazmat.primitives.serialization import Encoding, PublicFormat
 
 from fairvolt.errors import InputError
+from fairvolt.files import staying_listed
 from fairvolt.keys.badge import Right, Secret, person, secret_in
 from fairvolt.keys.credential import Credential
 from fairvolt.keys.credential_file import read_credential, text_in, write_credential, write_secret
@@ -45,7 +46,8 @@ class KeyStore:
         return credential
 
     def write_credential(self, machine: Machine, credential: Credential) -> None:
-        write_credential(self.credential_path(machine), credential)
+        with staying_listed(self.path, path := self.credential_path(machine)):
+            write_credential(path, credential)
 
     def token_path(self, name: str) -> Path:
         return self.path / (USUAL_TOKENS[name][0] if name in USUAL_TOKENS else f"{TOKENS}/{name}")
@@ -55,7 +57,8 @@ class KeyStore:
         return [name for name in USUAL_TOKENS if self.token_path(name).exists()] + named
 
     def write_token(self, token: Secret) -> None:
-        write_secret(self.token_path(token.badge.name), token.text())
+        with staying_listed(self.path, path := self.token_path(token.badge.name)):
+            write_secret(path, token.text())
 
     def authority_certificate(self) -> bytes:
         try:
@@ -81,7 +84,8 @@ class KeyStore:
             raise InputError(f"{path}: is damaged. Remove it: `fairvolt keys` gets it back from the machines") from None
 
     def write_revocations(self, authority: "Authority", revocations: Revocations) -> None:
-        write_whole(self.path / REVOCATIONS, f"{authority.signed(revocations).encode().hex()}\n".encode())
+        with staying_listed(self.path, path := self.path / REVOCATIONS):
+            write_whole(path, f"{authority.signed(revocations).encode().hex()}\n".encode())
 
     def issue_tokens(self, authority: "Authority") -> None:
         """Last, since its certificate ends a shared key."""

@@ -13,8 +13,8 @@ from pathlib import Path
 from typing import TYPE_CHECKING
 
 from fairvolt.errors import CutShort, InputError
-from fairvolt.files import refuse_links
-from fairvolt.operator.log import LOG_NAME, Json, append_lines
+from fairvolt.files import append_lines, refuse_links
+from fairvolt.operator.log import LOG_NAME, Json
 
 if TYPE_CHECKING:
     from fairvolt.operator.client import Client

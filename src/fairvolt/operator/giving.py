@@ -160,6 +160,7 @@ class Giving:
         }
         if self.fields["order"] in ("pause", "opt_out"):
             answer["may_hold_curve"] = [name for name in bound if name not in has_it or states[name]["may_hold_curve"]]
+            answer["winding_down"] = [name for name in bound if running.get(name, {}).get("winding_down")]
         if "for_s" in self.fields:
             wrong = (reply for reply in replies if reply.get("devices") and not self._is_on_time(reply))
             answer["wrong_clock"] = [each["device"] for reply in wrong for each in reply["devices"]]

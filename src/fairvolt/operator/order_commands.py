@@ -1,10 +1,11 @@
-"""What `pause`, `resume`, `band`, `reserve` and `opt-out` share: their options and their output."""
+"""What `pause`, `resume`, `band`, `reserve`, `opt-out` and `watermark` share: their options and their output."""
 
 import argparse
 import json
 import re
 import secrets
 import sys
+from collections.abc import Collection
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import suppress
 from pathlib import Path
@@ -23,21 +24,25 @@ _LISTS = {
     "not_yet": "Not yet",
     "no_answer": "No answer, so they take it from their neighbors",
     "may_hold_curve": "May still hold a standby curve",
+    "winding_down": "Still winding their vars down, for up to 3 minutes",
     "wrong_clock": "Their clocks differ from this one, so it may end early or late on",
 }
 
 
-def add_order_options(parser: argparse.ArgumentParser, is_resume: bool = False, needs_zone: bool = True) -> None:
+def add_order_options(
+    parser: argparse.ArgumentParser, is_resume: bool = False, needs_zone: bool = True, length: str | None = None
+) -> None:
     parser.add_argument(
         "--zone", action="append", type=str.strip, required=needs_zone, metavar="NAME", help="repeat it for several"
     )
     if not is_resume:
-        parser.add_argument("--for", dest="length", metavar="TIME", help="such as 90s, 20m, 4h or 2d (default: no end)")
+        times = f"from 2m to 30m (default: {length})" if length else "such as 90s, 20m, 4h or 2d (default: no end)"
+        parser.add_argument("--for", dest="length", metavar="TIME", help=times)
         parser.add_argument("--id", metavar="ID", help="its name; a repeat with this id is the same order")
     parser.add_argument("--via", metavar="DEVICE", help="tell only this controller (default: all that answer)")
     parser.add_argument("--key", type=Path, metavar="FILE", help="to sign with (default: operator-key in the cluster)")
     add_common_options(parser, changes=False)
-    parser.set_defaults(length=None, id=None)
+    parser.set_defaults(length=length, id=None)
 
 
 def share(text: str) -> float:
@@ -53,9 +58,7 @@ def order(args: argparse.Namespace, kind: str, **terms: Any) -> int:
     fields = _checked(fields | {"for_s": None if args.length is None else _seconds(args.length)})
     client, folder = connect(args), ClusterFolder(cluster_path(args))
     zones, key = read_zones(folder.path), folder.operator_key(args.key)
-    names = list(dict.fromkeys(args.zone or ()))
-    if unknown := [name for name in names if name not in zones]:
-        raise InputError(f"there is no zone {unknown[0]!r}. The zones are {_listed([*map(repr, zones)])}")
+    names = require_zones(args.zone or (), zones)
     for device in (fields[role] for role in ("member", "via") if role in fields):
         if not any(device in zone.ids for zone in zones.values()):
             _add_installed(zones, device, client.status(device))
@@ -78,6 +81,12 @@ def order(args: argparse.Namespace, kind: str, **terms: Any) -> int:
     return code
 
 
+def require_zones(names: Collection[str], zones: dict[str, Zone]) -> list[str]:
+    if unknown := [name for name in names if name not in zones]:
+        raise InputError(f"there is no zone {unknown[0]!r}. The zones are {_listed([*map(repr, zones)])}")
+    return list(dict.fromkeys(names))
+
+
 def describe_order(order: Json) -> str:
     """One of those in a device's status."""
     terms = " to ".join(f"{limit:g}" for limit in order["band_pu"]) + " pu" if "band_pu" in order else ""
@@ -96,13 +105,13 @@ def _seconds(text: str) -> float:
 
 
 def _checked(fields: Json) -> Json:
-    from fairvolt.scenario.order_events import ORDER_KEYS
+    from fairvolt.scenario.order_events import ORDER_KEYS, watermark_length
 
-    clean = {}
+    clean, checks = {}, ORDER_KEYS | ({"for_s": watermark_length} if fields["order"] == "watermark" else {})
     for key, value in fields.items():
         try:
             if value is not None:
-                clean[key] = value if value == [] else ORDER_KEYS[key](value)
+                clean[key] = value if value == [] else checks[key](value)
         except ValueError as error:
             raise InputError(f"{_OPTIONS.get(key, key)}: {error}") from None
     return clean

@@ -30,7 +30,7 @@ def framing_for(fleet: Fleet, rule: type[Rule]) -> Framing:
     rule_bytes = rule.packing.size_bytes if rule.packing else whole_bytes
     overheard = sections.are_overheard(fleet, rule)
     size_bytes = rule_bytes if fleet.regulating is None else partial(_beside_sections, rule_bytes)
-    return Framing(size_bytes, overheard, overheard)
+    return Framing(size_bytes, overheard, rule.overhears or (overheard and not rule.payload))
 
 
 def _beside_sections(rule_bytes: Callable[[Array], Array], frames: Array) -> Array:

@@ -12,11 +12,11 @@ _OF_THE_REGION = ("steppers", "lag_s")
 
 
 def share_of(block: Block, rows: Array) -> Block:
-    """The block of these devices, given in rising order, laid out in memory as if it had been made for them alone."""
+    """The block of these devices, given in rising order. If they are consecutive, nothing is copied."""
     if len(rows) == block.v_pu.shape[1]:
         return block
     chosen = slice(rows[0], rows[-1] + 1) if rows[-1] - rows[0] == len(rows) - 1 else rows
-    columns: dict = {name: np.ascontiguousarray(column[:, chosen]) for name, column in _device_columns(block).items()}
+    columns: dict = {name: column[:, chosen] for name, column in _device_columns(block).items()}
     return replace(block, **columns)
 
 

@@ -18,6 +18,7 @@ from fairvolt.units import TICKS_PER_S
 
 DETAIL, BREACHES, AUDIT, ACCOUNTS, EARLIER_LOGS = "detail", "breaches", "audit", "accounts", "earlier-logs"
 FOLDERS = (DETAIL, BREACHES, AUDIT, ACCOUNTS, EARLIER_LOGS)
+SHELF = "earlier-records"  # those of a cluster's earlier editions
 
 PERIOD_TICKS = 240 * TICKS_PER_S
 LEAD_IN_TICKS = 120 * TICKS_PER_S  # the longest that a promise looks back is 100 s: a shock, 30 s, and a minute
@@ -82,6 +83,14 @@ def lead_in(detail: list[Piece], tick: int) -> list[Piece]:
             taken.insert(0, piece)
             ticks += min(piece.end_tick, tick) - piece.first_tick
     return taken
+
+
+def earlier_detail(out: Path, region: str, end_tick: int) -> list[Piece]:
+    """That of an earlier edition's record which ends at just this tick."""
+    for record in sorted((out.parent if out.parent.name == SHELF else out / SHELF).glob("*"), reverse=True):
+        if (pieces := pieces_on(record / DETAIL, region)[region]) and pieces[-1].end_tick == end_tick:
+            return pieces
+    return []
 
 
 def month_path(out: Path, region: str, month: str) -> Path:

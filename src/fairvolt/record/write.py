@@ -118,8 +118,7 @@ def keep_summary(out: Path | str, summary: Mapping[str, Any]) -> None:
 
 
 def append_event(out: Path | str, table: Mapping[str, Any]) -> None:
-    with (Path(out) / layout.EVENTS).open("a+b") as file:
-        file.write(files.on_a_new_line(file, f"{json.dumps(table)}\n".encode()))
+    files.append_lines(Path(out) / layout.EVENTS, [table])
 
 
 def _as_json(content: Mapping[str, Any]) -> str:

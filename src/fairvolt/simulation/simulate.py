@@ -22,7 +22,7 @@ from fairvolt.control.rule import Rule
 from fairvolt.control.rules import DEFAULT_RULE, find_rule, rule_name
 from fairvolt.control.settings import Fleet
 from fairvolt.errors import InputError
-from fairvolt.operator.log import append_lines
+from fairvolt.files import append_lines
 from fairvolt.precompile import precompile
 from fairvolt.record import layout
 from fairvolt.record.bundles import bundled_regions, merged

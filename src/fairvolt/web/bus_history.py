@@ -19,15 +19,17 @@ _COUNTS = np.iinfo(np.int16)
 class BusHistory:
     """Of one region: each bus's lowest and highest voltage in each interval of a second or more."""
 
-    def __init__(self, region: Scenario, all_buses: int, ticks: range | None = None) -> None:
-        duration_s, self._first_s = (
-            (len(ticks) / TICKS_PER_S, ticks.start // TICKS_PER_S) if ticks else (region.duration_s, 0)
-        )
+    def __init__(self, region: Scenario, all_buses: int, ticks: int = 0) -> None:
+        duration_s = ticks / TICKS_PER_S or region.duration_s
         most = np.clip(_MOST_CELLS // all_buses, *_INTERVALS)
         self._band_pu, self._interval_s = region.band_pu, math.ceil(duration_s / most)
         shape = math.ceil(duration_s / self._interval_s), len(region.buses)
-        self._low, self._high = np.full(shape, _COUNTS.max, np.int16), np.full(shape, _COUNTS.min, np.int16)
-        self._last_tick = -1
+        self._low, self._high = np.empty((2, *shape), np.int16)
+        self.begin_at(0)
+
+    def begin_at(self, tick: int) -> None:
+        self._first_s, self._last_tick = tick // TICKS_PER_S, -1
+        self._low[:], self._high[:] = _COUNTS.max, _COUNTS.min
 
     def note(self, block: Block, camera: Camera) -> None:
         """Solves the wires at the end of each second, and at the ticks that put a device furthest out of band."""

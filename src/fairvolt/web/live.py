@@ -17,6 +17,7 @@ import numpy as np
 from fairvolt.audit.findings import Findings
 from fairvolt.audit.requests import Request, parse
 from fairvolt.audit.series_window import between, messages_by_tick
+from fairvolt.audit.stretch import COLUMNS
 from fairvolt.audit.summary import request_figures, summarize
 from fairvolt.audit.table import headline
 from fairvolt.errors import InputError
@@ -45,9 +46,8 @@ _LAST_PRESS_S = 2.0  # before the end
 
 RUNNING, AUDITING, FINISHED, CUT_SHORT = "running", "auditing", "finished", "cut short"
 _TOO_LATE = {AUDITING: "The run is over, and is being audited.", CUT_SHORT: "The run was cut short."}
-_OF_THE_HOUR = (
-    "This page begins afresh each hour, and a region at each installation. `fairvolt check` judges all the time."
-)
+_OF_THE_HOUR = "This page begins afresh each hour. `fairvolt check` judges all the time."
+_BEGUN_AGAIN = "A region is judged here only from {:.0f} s, since a device was installed or this page fell behind."
 
 _log = logging.getLogger(__name__)
 
@@ -89,7 +89,7 @@ class Dashboard:
         self._first_bus = np.cumsum([0, *(len(region.buses) for region in regions)])
         self._rolls = "budget_bytes" in info  # and then it shows only the present hour
         self._hours = [range(SHOWN_TICKS if self._rolls else 0)] * len(regions)
-        self._histories = [BusHistory(region, self._first_bus[-1], self._hours[0]) for region in regions]
+        self._histories = [BusHistory(region, self._first_bus[-1], len(self._hours[0])) for region in regions]
         self._phase, self._now_s, self._run = RUNNING, 0.0, secrets.token_hex(4)
         self._asked_s = self._present_s = -math.inf
         self._broken = False
@@ -122,7 +122,7 @@ class Dashboard:
             if not self._broken:
                 with self._drawing():
                     self._histories[region].note(block, self._camera(region))
-        self._unseen[region] = block, findings
+        self._unseen[region] = _for_its_last_frame(block), findings
         end_tick, latest = block.first_tick + len(block), self._latest[region]
         self._now_s = end_tick / TICKS_PER_S
         if self._watched() and (not latest or end_tick > latest.frame.tick + _TICKS_BETWEEN_FRAMES):
@@ -156,8 +156,8 @@ class Dashboard:
         self._server.close()
 
     def _begin_hour(self, region: int, tick: int) -> None:
-        self._hours[region] = hour = range(tick, tick + SHOWN_TICKS)
-        self._histories[region] = BusHistory(self._regions[region], self._first_bus[-1], hour)
+        self._hours[region] = range(tick, tick + SHOWN_TICKS)
+        self._histories[region].begin_at(tick)
         self._moves[region].forget_before(tick / TICKS_PER_S)
         self._requests = [line for line in self._requests if line["t_s"] >= tick / TICKS_PER_S]
 
@@ -252,10 +252,14 @@ class Dashboard:
                     max(found.ticks for found in findings),
                 )
                 series = [between(each, ticks) for each in series]
-                told["standing"]["remarks"] += [_OF_THE_HOUR] * (not summary)
+                told["standing"]["remarks"] += [] if summary else [_OF_THE_HOUR, *self._late_starts(findings)]
             told["trends"] = trends_for_page(world, series)
             told["moves"] = moves_for_page(self._moves)
         return told | {"events": events_for_page(self._regions, self._events, requests_for_page(requests, unlogged))}
+
+    def _late_starts(self, findings: Sequence[Findings]) -> list[str]:
+        from_s = max((first_s for found in findings for first_s in found.series.t_s[:1]), default=0)
+        return [_BEGUN_AGAIN.format(from_s)] if from_s * TICKS_PER_S > max(hour.start for hour in self._hours) else []
 
     def _summary_so_far(self, findings: Sequence[Findings], requests: Sequence[Request]) -> dict[str, Any]:
         if self._rolls:
@@ -278,6 +282,13 @@ class Dashboard:
         table, answer = event_for(request, self._first_world(), hosts, self._events, self._now_s)
         self._inject(table)
         return answer
+
+
+def _for_its_last_frame(block: Block) -> Block:
+    """In a seventh of the memory. Only the load of the air needs the earlier ticks."""
+    columns = {name: getattr(block, name) for name in COLUMNS if name not in ("sent_bytes", "transmissions")}
+    last: dict[str, Any] = {name: np.broadcast_to(rows[-1:].copy(), rows.shape) for name, rows in columns.items()}
+    return replace(block, **last)
 
 
 def _counted_from_its_start(found: Findings) -> Findings:

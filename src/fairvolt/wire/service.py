@@ -50,13 +50,13 @@ class Stop:
     """`asked` once SIGTERM, SIGINT or SIGHUP has come."""
 
     def __init__(self) -> None:
-        self.asked = False
+        self.asked = self.is_by_hand = False
         for number in (signal.SIGTERM, signal.SIGINT, signal.SIGHUP):
             if number != signal.SIGHUP or signal.getsignal(number) != signal.SIG_IGN:  # respect nohup
                 signal.signal(number, self._ask)
 
-    def _ask(self, *_: object) -> None:
-        self.asked = True
+    def _ask(self, number: int, _: object) -> None:
+        self.asked, self.is_by_hand = True, number == signal.SIGINT
 
 
 def must_restart(error: Exception) -> int:

@@ -24,7 +24,7 @@ from fairvolt.units import TICKS_PER_S, Array
 
 # In the saved memory.
 _HAS_LEDGER, _CAUGHT_UP_TICK, _DOUBTED, _STRAYS = "has_ledger", "caught_up_tick", "doubted", "strays"
-_IS_BLANK, _PROVISIONAL = "is_blank", "provisional"
+_IS_BLANK, _PROVISIONAL, _IS_LAST = "is_blank", "provisional", "is_last"
 
 
 def _changed_while_provisional(memory: Memory) -> frozenset[int]:
@@ -37,7 +37,8 @@ class InverterState:
         self._path = data / nameplates.FILE_NAME
         self.found = found = nameplates.recover(self._path)
         self.first_tick = self.tick = first_tick_after(found)  # `tick` is the next one
-        self._unsaved = self._has_stepped = False
+        self._has_stepped = False
+        self._follows_a_stop = found is not None and bool(found.memory.get(_IS_LAST))  # so no tick was left unsaved
         # The inverters of an earlier release's data, until the hosts have confirmed the installation of each.
         self._strays = np.zeros(0, nameplates.SHOWN)
         if found and self.predates_ledger:
@@ -64,6 +65,8 @@ class InverterState:
         own = OwnData(0, sys.maxsize, recorded_ticks)
         if found := self.found:
             part.restore(rearranged(found, part.state(0)))
+            if recorded_ticks <= found.tick + 1:  # or the record has later commands
+                part.go_on_from(found)
             # All, if it predates the witnesses. Some that it names may have been drained since.
             doubted = frozenset(map(int, found.memory.get(_DOUBTED, holders))).intersection(holders)
             is_blank = bool(found.memory.get(_IS_BLANK)) or len(found.nameplates) > len(part)
@@ -86,7 +89,8 @@ class InverterState:
         self.recollection.catch_up(added)
         reached_tick = self.recollection.reached_tick
         self.skip_to(reached_tick - reached_tick % TICKS_PER_S)
-        if self.recollection.has_taken_copies:  # an answer may have named an earlier version in the unsaved second
+        # An answer may have named an earlier version in the unsaved second.
+        if self.recollection.has_taken_copies and not self._follows_a_stop:
             self.skip_to(self.first_tick + TICKS_PER_S)
         if self.recollection.was_behind and not self._has_stepped:  # or in what the hosts saw, and had yet to save
             self.skip_to(whole_second_from(reached_tick + 1 + SAVING_GAP_TICKS * self.recollection.has_taken_copies))
@@ -100,14 +104,15 @@ class InverterState:
             self.recollection.witnesses.take_saved(saved.nameplates)
             self._taken = saved
         measured = part.step(lag_s)
-        self.tick, self._unsaved, self._has_stepped = self.tick + 1, True, True
+        outdates_a_stop = self._follows_a_stop and not self._has_stepped
+        self.tick, self._has_stepped = self.tick + 1, True
         yield from part.for_hosts(measured, self.recollection.may_show(measured, self.tick - 1, saved.tick))
-        if part.urgent_state != self._offered or self.tick % TICKS_PER_S == 0:
+        if part.urgent_state != self._offered or self.tick % TICKS_PER_S == 0 or outdates_a_stop:
             self._save()
 
     def close(self) -> None:
-        if self._unsaved:
-            self._save()
+        if self._has_stepped:
+            self._save(is_last=True)
         self._saver.close()
 
     def _take_in_strays(self) -> None:
@@ -128,8 +133,9 @@ class InverterState:
             # Its disk is old, and a pause may have taken them off since. Controllers that run set them again.
             if not self._has_stepped and tick > self.first_tick + TICKS_PER_S:
                 self._part.forget_curves()
+                self._part.disinherit()
 
-    def _save(self) -> None:
+    def _save(self, is_last: bool = False) -> None:
         state, self._offered = self._part.state(self.tick - 1), self._part.urgent_state
         if len(self._strays):
             state.memory[_STRAYS] = self._strays
@@ -139,5 +145,6 @@ class InverterState:
         state.memory[_DOUBTED] = np.array(self.recollection.doubted, np.int64)
         state.memory[_IS_BLANK] = np.array(self.recollection.stays_blank)
         state.memory[_PROVISIONAL] = np.array(sorted(self.recollection.provisional), np.int64)
+        state.memory[_IS_LAST] = np.array(is_last)
+        state.memory.update(self._part.motion())
         self._saver.offer(state)
-        self._unsaved = False

@@ -41,6 +41,7 @@ from fairvolt.cluster.grid_process.upgrade import take_over_joins
 from fairvolt.cluster.grid_process.whole_fleet import inherited, whole_fleet
 from fairvolt.compiled import load_kernels
 from fairvolt.errors import InputError
+from fairvolt.files import Lock
 from fairvolt.host.api_messages import ORDERS_PATH
 from fairvolt.host.changeover import Changeover
 from fairvolt.logs import log
@@ -67,6 +68,7 @@ _RECORD_BACKLOG_S = 20  # past this the ticks wait for the disk, since a record 
 _MOST_ANSWERS_PER_DEVICE = 32  # between two ticks
 _CATCH_UP_GAP_S = TICK_S / 4  # hosts still get to answer while a grid that was held up makes good the time
 _MOST_LAG_S = 5.0
+_USUAL_WAIT_S = 60.0
 _MOST_ROUND_TICKS = 15  # it waits for the rest of a round of installations, since each growth rebuilds the regions
 _END_OF_IDS = 0xFFFF0000  # where those of backup hosts begin
 _GRACE_S = 1.0  # for its hosts to answer once another grid process has begun, and for their disks
@@ -108,7 +110,7 @@ class GridProcess:
         self._numbers = [number for number, grid in enumerate(plan["region_grids"]) if grid == index]
         others = {grid_number(other): address for other, address in enumerate(addresses.grids) if other != index}
         self._others = list(others)
-        self._pace, self._timing = Pace(self._others, index * plan.get("turn_s", 0)), Timing()
+        self._pace, self._timing = Pace(self._others, plan["turns_s"][index] if "turns_s" in plan else 0), Timing()
         self._round_ticks, self._awaited = 0, set[int]()  # the hosts that answered the last tick, but not this one yet
         self._arriving: list[Join] = []
         self._blocks: list[tuple] = []  # each with its region's number
@@ -162,8 +164,10 @@ class GridProcess:
             take_over_joins(recorded, own, state.found.nameplates["device"], ledger)
         self._held.enter_context(open_record(out, scenario, self._plan, host, asked_bytes))
         self._budget = self._budget_of(asked_bytes)
-        operating = (None if "launched" in plan else scenario, folder) if index == 0 else None
-        self._feed.put(Brief(index, out, dict(part.regions), operating, self._budget))
+        if "launched" in plan:
+            self._feed.put(Brief(index, out, folder, dict.fromkeys(part.regions), None, self._budget))
+        else:
+            self._feed.put(Brief(index, out, folder, dict(part.regions), None if index else scenario, self._budget))
 
         ids = range(int(scenario.devices.id[-1]) + 1 + index, _END_OF_IDS, self._plan["grids"])
         self._keepers = keepers_of(holders := holders_of(part, plan["hosts"], plan["spare"], plan["edition"] > 0))
@@ -208,21 +212,22 @@ class GridProcess:
         changeover.generations, changeover.awaits = self._endpoint.generations, self._recollection.handover_wait
         self._site.first_route = changeover.route
 
-    def serve(self, stop: Stop, wait_s: float) -> int:
+    def serve(self, stop: Stop, wait_s: float | None) -> int:
         try:
-            return self._serve(stop, wait_s)
+            with Lock(self._out):  # or another grid process could shelve the record before this one has noted its stop
+                return self._serve(stop, wait_s)
         except (Superseded, OSError) as error:
             return must_restart(error)
         except Replaced:
             is_displaced = any(map(self._endpoint.displaced_for_s, self._part.host_rows))
             return give_way(self._endpoint.generations, is_displaced)
 
-    def _serve(self, stop: Stop, wait_s: float) -> int:
+    def _serve(self, stop: Stop, wait_s: float | None) -> int:
         log("ready", hosts=len(self._part.host_rows), first_tick=self._tick, **usage())
         give_memory_back()
         self._held.enter_context(short_collections())
         with self._held:
-            self._gather(stop, time.monotonic() + wait_s)
+            self._gather(stop, wait_s)
             if self._tick >= self._scenario.ticks:
                 return self._await_next_edition(stop)
             self._first_tick = self._tick
@@ -231,7 +236,7 @@ class GridProcess:
             began_s, stepped_s = time.monotonic(), -math.inf
             while self._tick < self._scenario.ticks and not self._feed.broken:
                 # The next start begins on a whole second, so a record that goes on has no hole.
-                if stop.asked and not (self._budget and self._tick % TICKS_PER_S):
+                if stop.asked and not self._tick % TICKS_PER_S:
                     break
                 self._listen(stepped_s + _CATCH_UP_GAP_S)
                 stepped_s = time.monotonic()
@@ -278,9 +283,10 @@ class GridProcess:
             states = {name: promise["state"] for name, promise in summary["promises"].items()}
             log("verdict", promises=states, audited_s=summary["audited_s"], recovery_s=summary["recovery_s"])
 
-    def _gather(self, stop: Stop, until_s: float) -> None:
+    def _gather(self, stop: Stop, wait_s: float | None) -> None:
         """Catch up with the hosts, and then wait for the other grid processes, unless one of those has begun."""
         silent, answered_s = self._recollection.silent, math.inf
+        until_s = time.monotonic() + (_USUAL_WAIT_S if wait_s is None else wait_s)
         while not stop.asked:
             self._endpoint.greet_silent()
             begun, turn_ends_s = self._pace.origin_s is not None, time.monotonic() + TICK_S
@@ -290,6 +296,9 @@ class GridProcess:
             silent = self._recollection.silent
             answered_s = math.inf if silent else min(answered_s, turn_ends_s)
             ready = not silent and (self._recollection.has_reserved or turn_ends_s >= answered_s + _GRACE_S)
+            # Nobody commands meanwhile, so a restart does not wait for hosts that it can do without.
+            if wait_s is None and silent and self._state.first_tick and self._recollection.knows_epochs:
+                until_s = min(until_s, turn_ends_s + _GRACE_S)
             overdue = turn_ends_s >= until_s
             if (ready and self._pace.others_ready) or overdue:
                 self._pace.begin(self._tick, time.monotonic() + TICK_S)

@@ -6,8 +6,8 @@ from http import HTTPStatus
 from pathlib import Path
 
 from fairvolt.errors import InputError
+from fairvolt.files import append_lines
 from fairvolt.host.api_server import Json, Reply, retry
-from fairvolt.operator.log import append_lines
 from fairvolt.record import layout
 from fairvolt.scenario.events import parse_event
 from fairvolt.scenario.model import Scenario

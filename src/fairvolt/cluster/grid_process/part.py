@@ -7,7 +7,7 @@ from functools import partial
 import numpy as np
 
 from fairvolt.grid.block import Block
-from fairvolt.grid.lasting import recall, remembered
+from fairvolt.grid.lasting import Memory, recall, remembered
 from fairvolt.grid.nameplates import Saved
 from fairvolt.grid.simulator import Grid
 from fairvolt.scenario.join import Join, with_device
@@ -17,6 +17,7 @@ from fairvolt.scenario.regions import Regions, subset
 from fairvolt.units import Array
 
 _PHYSICAL_KINDS = ("solar", "load", "source", "sensor")
+_MOTION = "motion"
 
 
 class Part:
@@ -89,6 +90,21 @@ class Part:
             grid.restore(saved.nameplates)
             recall(grid, saved.memory, f"{number}.")
 
+    def motion(self) -> Memory:
+        """In few tables, since each array costs its file much time."""
+        tables = [grid.motion() for grid in self._grids.values()]
+        kinds = dict.fromkeys(table.dtype for table in tables)
+        return {f"{_MOTION}{n}": _joined([t for t in tables if t.dtype == kind]) for n, kind in enumerate(kinds)}
+
+    def go_on_from(self, saved: Saved) -> None:
+        if motions := [table for key, table in saved.memory.items() if key.startswith(_MOTION)]:
+            for grid in self._grids.values():
+                grid.go_on_from(motions, saved.tick)
+
+    def disinherit(self) -> None:
+        for grid in self._grids.values():
+            grid.disinherit()
+
     def add(self, event: Event) -> None:
         """An event of the whole scenario."""
         if event.kind in _PHYSICAL_KINDS:
@@ -101,8 +117,9 @@ class Part:
             grid.wait_for_disk()
 
     def take_saved(self, nameplates: Array) -> None:
-        for grid in self._grids.values():
-            grid.take_saved(nameplates)
+        has_grown = not np.array_equal(nameplates["device"], self.ids)
+        for grid, own in zip(self._grids.values(), np.split(nameplates, self._region_ends), strict=True):
+            grid.take_saved(nameplates if has_grown else own)
 
     def presume(self, nameplates: Array) -> None:
         for grid in self._grids.values():

@@ -145,7 +145,7 @@ class Recollection:
         return self._is_handing_over and len(self._lacking) > has_three_copies
 
     @property
-    def _knows_epochs(self) -> bool:
+    def knows_epochs(self) -> bool:
         if self._may_hide_a_change:
             return False
         return len(self.silent) <= self._reservation.most_silent(len(self._everyone - (self._given_up & self._lacking)))
@@ -282,7 +282,7 @@ class Recollection:
             return Wait.FOR_WITNESSES, silent.union(self._reservation.behind) - self._given_up
         if host in self._short and self._lacking & holders:
             return Wait.FOR_A_LOST_CHANGE, self._lacking & holders
-        return Wait.FOR_WITNESSES, silent & holders if self._knows_epochs else silent
+        return Wait.FOR_WITNESSES, silent & holders if self.knows_epochs else silent
 
     def _name_strangers(self) -> None:
         """The devices that hosts hold records of, and that may be installations of which no ledger knows."""
@@ -361,7 +361,7 @@ class Recollection:
     def _decide(self, told: set[int]) -> None:
         """These hosts have just `told` all."""
         plates, doubted = self._part.state(0).nameplates, set(self.doubted)
-        self.stays_blank &= not self._knows_epochs
+        self.stays_blank &= not self.knows_epochs
         whole, short = self.witnesses.judge(plates)
         self._vouched, self._short = self._vouched | (whole - doubted), short
         if told:
@@ -369,7 +369,7 @@ class Recollection:
         # Their epochs and their own word are from a run that may have lacked a change.
         disbelieved = short | (self.provisional & doubted)
         self._gone_back |= disbelieved
-        hosts = [host for host in self._holders.keys() - self._lacking - self._stopping if self._knows_epochs]
+        hosts = [host for host in self._holders.keys() - self._lacking - self._stopping if self.knows_epochs]
         # No sooner, or the witnesses could not vouch for a host that is decided in part.
         for host in hosts if self._new else ():
             self._since_tick[(rows := self._undecided(host))[np.isin(self._ids[rows], self._new)]] = _AT_ONCE

@@ -7,10 +7,10 @@ import os
 import signal
 import sys
 import time
-from collections.abc import Iterator
+from collections.abc import Iterator, Mapping
 from contextlib import ExitStack, closing
 from dataclasses import dataclass
-from functools import partial
+from functools import cache, partial
 from pathlib import Path
 
 from fairvolt.cluster.grid_process.feed import Feed, messages
@@ -18,18 +18,20 @@ from fairvolt.cluster.grid_process.record import note_joins, note_more_joins, no
 from fairvolt.cluster.grid_process.record_disk import RecordDisk
 from fairvolt.cluster.grid_process.roller import Roller
 from fairvolt.cluster.grid_process.whole_fleet import whole_fleet
+from fairvolt.files import append_lines
 from fairvolt.logs import json_log, log
-from fairvolt.operator.log import Json, append_lines
+from fairvolt.operator.log import Json
 from fairvolt.operator.scripted import HttpOperator
 from fairvolt.record import layout
 from fairvolt.record.budget import Budget
 from fairvolt.record.rolling_write import DetailRecorder
 from fairvolt.record.write import Recorder
 from fairvolt.scenario.model import Scenario
+from fairvolt.scenario.regions import Regions
 from fairvolt.wire.folder import ClusterFolder
 from fairvolt.wire.service import usage
 
-_WATCH_BLOCKS = 15  # of each region: a watcher that is further behind is dropped
+_WATCH_BLOCKS = 3  # of each region: a watcher that is further behind reads the rest from the record
 _WATCH_PATIENCE_S = 2.0
 
 
@@ -37,8 +39,9 @@ _WATCH_PATIENCE_S = 2.0
 class Brief:
     index: int
     out: Path
-    regions: dict[int, Scenario]
-    operating: tuple[Scenario | None, ClusterFolder] | None  # under a launcher it has inherited the scenario
+    folder: ClusterFolder
+    regions: Mapping[int, Scenario | None]  # under a launcher it has inherited them,
+    scenario: Scenario | None  # and this, which only the first needs
     budget: Budget | None = None  # of a record that rolls
 
 
@@ -60,6 +63,10 @@ def main() -> int:
 def _serve(brief: Brief, inbox: Iterator[tuple], disk: RecordDisk, watch_fd: int | None = None) -> None:
     origin_s, operator, watcher, has_listed = time.monotonic(), None, None, False
 
+    @cache
+    def every_region() -> Regions:
+        return whole_fleet(brief.folder).regions
+
     def now_s() -> float:
         return time.monotonic() - origin_s
 
@@ -73,12 +80,11 @@ def _serve(brief: Brief, inbox: Iterator[tuple], disk: RecordDisk, watch_fd: int
     if brief.budget:
         disk.write(partial(note_running, budget_bytes=brief.budget.total_bytes), brief.out, brief.index, True)
     with ExitStack() as held:
-        roller = brief.budget and held.enter_context(
-            closing(Roller(brief.out, brief.index, brief.regions, brief.budget))
-        )
+        regions = {part: region or every_region()[part] for part, region in brief.regions.items()}
+        roller = brief.budget and held.enter_context(closing(Roller(brief.out, brief.index, regions, brief.budget)))
         recorders = {
             part: DetailRecorder(brief.out, region, origin_unix_s) if roller else Recorder(brief.out, region)
-            for part, region in brief.regions.items()
+            for part, region in regions.items()
         }
         for recorder in recorders.values():
             held.callback(disk.write, recorder.close)
@@ -90,10 +96,7 @@ def _serve(brief: Brief, inbox: Iterator[tuple], disk: RecordDisk, watch_fd: int
                     disk.write(recorders[part], block)
                     if roller:
                         roller.reach(block.first_tick)
-                    if watcher and watcher.full:
-                        watcher = None
-                        log("dashboard_dropped", level="warning")
-                    if watcher:
+                    if watcher and not watcher.full:
                         watcher.put(part, block)
                 case ("joins", joins):
                     disk.write(note_more_joins if has_listed else note_joins, brief.out, joins)
@@ -110,10 +113,9 @@ def _serve(brief: Brief, inbox: Iterator[tuple], disk: RecordDisk, watch_fd: int
                         roller.hear(line)
                 case ("origin", seconds, moved):
                     origin_s = seconds
-                    if brief.operating and not operator:
-                        scenario, folder = brief.operating
-                        scenario = scenario or whole_fleet(folder).regions.scenario
-                        operator = HttpOperator(scenario, folder, log_request, now_s)
+                    if brief.index == 0 and not operator:
+                        scenario = brief.scenario or every_region().scenario
+                        operator = HttpOperator(scenario, brief.folder, log_request, now_s)
                         held.callback(operator.close)
                     if operator:
                         operator.client.follow(moved)

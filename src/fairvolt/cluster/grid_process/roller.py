@@ -15,8 +15,8 @@ from typing import Any
 from fairvolt import files
 from fairvolt.cluster.grid_process.shelving import seal_shelved
 from fairvolt.errors import InputError
+from fairvolt.files import append_lines
 from fairvolt.logs import json_log, log
-from fairvolt.operator.log import append_lines
 from fairvolt.record import layout, rolling
 from fairvolt.record.budget import Budget
 from fairvolt.record.write import PIECE_TICKS

@@ -13,7 +13,7 @@ _HANDOVER_WAIT_S = 2.0  # nobody commands meanwhile, so a host that has died in 
 
 
 def serve_grid(
-    changeover: Changeover, new_process: Callable[[ClusterFolder], GridProcess], out: Path, wait_s: float
+    changeover: Changeover, new_process: Callable[[ClusterFolder], GridProcess], out: Path, wait_s: float | None
 ) -> tuple[GridProcess, int]:
     """Its last start, and that one's exit code."""
 
@@ -31,4 +31,4 @@ def serve_grid(
         code = process.serve(changeover, wait_s)
         if not changeover.goes_on:
             return process, code
-        wait_s = min(wait_s, _HANDOVER_WAIT_S)
+        wait_s = _HANDOVER_WAIT_S if wait_s is None else min(wait_s, _HANDOVER_WAIT_S)

@@ -11,11 +11,10 @@ from fairvolt import files
 from fairvolt.errors import InputError
 from fairvolt.record import layout, rolling
 from fairvolt.record.read import Record
+from fairvolt.record.rolling import SHELF
 from fairvolt.saving import write_whole
 from fairvolt.scenario.events import parse_event
 from fairvolt.scenario.model import Scenario
-
-SHELF = "earlier-records"
 
 _NAMES = (layout.KEPT_SUMMARY, *layout.EVIDENCE, *layout.DERIVED, *rolling.FOLDERS, layout.INFO)  # run.json last
 _UNSEALED = ".unsealed"  # in a record that rolled, until its last ticks are in its accounts

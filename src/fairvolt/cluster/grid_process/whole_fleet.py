@@ -5,6 +5,7 @@ from typing import NamedTuple
 import numpy as np
 
 from fairvolt.scenario.load import load_scenario
+from fairvolt.scenario.model import Scenario
 from fairvolt.scenario.regions import Regions
 from fairvolt.units import Array
 from fairvolt.wire.folder import ClusterFolder
@@ -16,11 +17,23 @@ class WholeFleet(NamedTuple):
     host: Array
 
 
+class _BuiltRegions(Regions):
+    """So that a grid process and its recorder share each."""
+
+    def __init__(self, scenario: Scenario) -> None:
+        super().__init__(scenario)
+        self._built = list(map(super().__getitem__, range(len(self))))
+
+    def __getitem__(self, number: int) -> Scenario:
+        return self._built[number]
+
+
 _inherited: dict[bytes, WholeFleet] = {}  # by the folder's plan
 
 
 def read_ahead(folder: ClusterFolder) -> None:
-    _inherited[folder.plan_path.read_bytes()] = whole_fleet(folder)
+    fleet = whole_fleet(folder)
+    _inherited[folder.plan_path.read_bytes()] = fleet._replace(regions=_BuiltRegions(fleet.regions.scenario))
 
 
 def inherited(folder: ClusterFolder) -> WholeFleet | None:

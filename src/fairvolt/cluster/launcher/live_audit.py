@@ -11,13 +11,14 @@ import numpy as np
 
 from fairvolt.audit.asked import Asked, asked_by_hand, asked_unlogged
 from fairvolt.audit.auditor import Auditor
+from fairvolt.audit.findings import Findings
+from fairvolt.audit.stitch import since_seam, stitched
 from fairvolt.audit.summary import exit_code, summarize
 from fairvolt.cluster.launcher.backlog import is_recorded
 from fairvolt.grid.block import Block
 from fairvolt.record import layout
 from fairvolt.record.read import Record, with_late_joiners
 from fairvolt.record.rolling import LEAD_IN_TICKS, SHOWN_TICKS, lead_in
-from fairvolt.record.write import PIECE_TICKS
 from fairvolt.scenario.model import Event, Scenario
 from fairvolt.units import TICKS_PER_S, Array
 
@@ -44,9 +45,12 @@ class RecordedFleet:
 class LiveAudit:
     """An auditor can neither take in a device nor revise the past, so for those it begins again from the record.
 
-    If that `rolls`, it begins from the detail that is left, and also each hour, so that it does not grow.
+    If that `rolls`, it begins from the detail that is left, and forgets its findings each hour, so as not to grow.
     An installation closes the record's open piece. For any other new start it goes on until that piece has closed.
     """
+
+    _at_seam: Findings | None
+    _before_seam: list[Findings]
 
     def __init__(
         self,
@@ -58,13 +62,14 @@ class LiveAudit:
         recorded: RecordedFleet | None = None,
     ) -> None:
         self._out, self._part, self._rolls, self._fleet = out, part, rolls, recorded or RecordedFleet(out)
-        self._recent: list[Block] = []  # the last that were fed, or all since a new start became due
+        self._recent: list[Block] = []  # all since a new start became due
+        self._next_tick = 0
         self._is_start_due = False
         self._asked: set[Asked] = set()
         self._requests: dict[str, list[Mapping[str, Any]]] = defaultdict(list)  # lines, by device
         self._heard: set[tuple[str, str]] = set()  # devices and requests' ids
         self._versions = np.zeros(0, np.uint32)
-        self.starts = 0
+        self.starts = self._hour = 0
         self._begin(region, hosts)
 
     def add(self, event: Event) -> None:
@@ -83,24 +88,42 @@ class LiveAudit:
 
     def feed(self, blocks: Sequence[Block]) -> list[Block]:
         """Reads any that were left out from the record. Returns them as wide as `region`, which may have grown."""
-        next_tick = self._recent[-1].first_tick + len(self._recent[-1]) if self._recent else 0
+        next_tick, self._next_tick = self._next_tick, blocks[-1].first_tick + len(blocks[-1])
         missed = range(next_tick, blocks[0].first_tick)
-        if len(missed) or not self._is_start_due:
+        if len(missed):
             self._recent.clear()
         self._recent += blocks
-        self._is_start_due |= self._rolls and self._hour(blocks[-1].first_tick) > self._hour(next_tick - 1)
+        self._is_start_due |= self._rolls and len(missed) > LEAD_IN_TICKS
         has_grown = blocks[-1].version.shape[1] > len(self.region.devices)
         if has_grown or (self._is_start_due and (missed or is_recorded(self._recent[0], blocks[-1]))):
             self._begin_again()
         else:
             for block in chain(self._recorded(missed) if missed else (), self._widened(blocks)):
+                if self._rolls:
+                    self._follow_hours(block.first_tick)
                 self.auditor.feed(block)
         self._excuse_unlogged(blocks[-1].version[-1])
+        if not self._is_start_due:
+            self._recent.clear()
         return self._widened(blocks)
 
-    def _hour(self, tick: int) -> int:
-        """Regions take turns to begin one, since each holds a piece's blocks meanwhile."""
-        return max(tick - self._part * PIECE_TICKS % LEAD_IN_TICKS, 0) // SHOWN_TICKS
+    def findings(self) -> Findings:
+        found = self.auditor.findings()
+        if self._at_seam is None:
+            return found
+        return replace(stitched([*self._before_seam, since_seam(found, self._at_seam)]), states=found.states)
+
+    def _follow_hours(self, tick: int) -> None:
+        """Each has a seam a lead-in before it. What was found until then is kept apart, and goes as the hour begins."""
+        if (hour := (tick + LEAD_IN_TICKS) // SHOWN_TICKS) > self._hour:
+            self._hour, self._before_seam = hour, [self.findings()]
+            self.auditor.forget_series()
+            self._at_seam = self.auditor.take_over({}, tick)
+        if self._before_seam and tick // SHOWN_TICKS == hour:
+            seam_tick = self._before_seam.pop().ticks
+            self._forget_before(seam_tick)
+            self.auditor.forget_changes_before(seam_tick)
+            self.starts += 1
 
     def _recorded(self, ticks: range) -> Iterator[Block]:
         record = Record(self._out)
@@ -125,6 +148,7 @@ class LiveAudit:
     def _begin(self, region: Scenario, hosts: Array) -> None:
         self.region, self.hosts, self.auditor = region, hosts, Auditor(region, hosts)
         self.starts, self._is_start_due = self.starts + 1, False
+        self._at_seam, self._before_seam = None, []
         self._event_numbers = {event.number for event in region.events}
         self._rows = {name: row for row, name in enumerate(region.devices.name)}
         asked, self._asked = self._asked, set()
@@ -138,6 +162,7 @@ class LiveAudit:
         self._forget_before(first_tick)
         self._begin(region, hosts)
         self.auditor.begin_at(first_tick)
+        self._hour = (self._recent[-1].first_tick + LEAD_IN_TICKS) // SHOWN_TICKS
         for block in record.blocks_of(region, pieces) if self._rolls else record.blocks(region):
             if block.first_tick >= self._recent[0].first_tick:
                 break

@@ -100,7 +100,7 @@ class Watch:
                 audit = self._audits[part]
                 starts, blocks = audit.starts, audit.feed(blocks)
                 self.dashboard.grow(part, audit.region, audit.hosts)
-                self.dashboard.show(part, blocks, audit.auditor.findings)
+                self.dashboard.show(part, blocks, audit.findings)
                 if audit.starts > starts:
                     give_memory_back()
         except Exception:

@@ -11,7 +11,8 @@ from fairvolt.commissioning.backbones import survey_channel
 from fairvolt.commissioning.preflight.concern import BUSY_RADIO, Concern
 from fairvolt.commissioning.preflight.weather import hardest_moments
 from fairvolt.control.airtime import is_crowded
-from fairvolt.control.beacons import beacon_slowness
+from fairvolt.control.beacons import beacon_frames_per_s
+from fairvolt.control.droop import SILENCE_S
 from fairvolt.control.settings import blank_settings
 from fairvolt.control.steppers.sending import as_zones
 from fairvolt.control.steppers.settings import NO_SECTION
@@ -38,6 +39,7 @@ _CALM, _SHOCKED, _SECTIONS = _Talk(21, 0.3, 0.8, 0.025), _Talk(23, 0.5, 1.15, 0.
 _MOST_OTHERS_PER_S = 0.2
 _USUAL_CHANNEL = "fsk150"
 _RATES_KBIT_S = 0.1, 20_000
+_COLLIDING_SHARE = 0.1
 _MOST_SHARE = 0.5  # past this, radios that cannot hear each other lose more frames to collisions than control allows
 
 
@@ -56,10 +58,16 @@ class Airtime:
         )
 
     def concerns(self) -> list[Concern]:
-        if self.share <= _MOST_SHARE:
+        if self.share > _MOST_SHARE:
+            text = f"frames need {self.share:.0%} of the air, and past {_MOST_SHARE:.0%} most collide"
+        elif self.share > _COLLIDING_SHARE and self.channel.cycle_s - self.channel.open_s > SILENCE_S / 3:
+            text = (
+                f"radios may send only every {self.channel.cycle_s:g} s, so one that hears only collisions "
+                "twice running falls back, and its zone is briefly unfair"
+            )
+        else:
             return []
-        text = f"frames need {self.share:.0%} of the air, and past {_MOST_SHARE:.0%} most collide; use a faster radio"
-        return [Concern(BUSY_RADIO, f"device {quoted(self.device)}", text, self.share)]
+        return [Concern(BUSY_RADIO, f"device {quoted(self.device)}", f"{text}; use a faster radio", self.share)]
 
 
 def airtime(scenario: Scenario, kbit_s: float | None = None) -> Airtime | None:
@@ -91,7 +99,7 @@ def _surveyed(scenario: Scenario, channel: Channel) -> Array:
 
 def _frames_per_s(settings: Array, talk: _Talk) -> Array:
     others_per_s = 1 / np.maximum(settings["round_s"] / talk.others_load, 1 / _MOST_OTHERS_PER_S)
-    crowded_per_s = np.where(settings["beacon"], talk.beacon_per_s / beacon_slowness(settings), others_per_s)
+    crowded_per_s = np.where(settings["beacon"], talk.beacon_per_s * beacon_frames_per_s(settings), others_per_s)
     return np.where(is_crowded(settings), crowded_per_s, talk.uncrowded_per_s)
 
 

@@ -27,6 +27,7 @@ class FactKind(IntEnum):
     ORDER = 2
     ORDER_SWEEP = 3
     REVOCATIONS = 4
+    IN_SERVICE = 5  # inverters behind a tie are, since the closing that has this version
 
 
 class Fact(NamedTuple):

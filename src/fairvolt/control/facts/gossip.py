@@ -25,6 +25,7 @@ _PUSHES = ((0, 8.0), (5, 3.0), (20, 2.0))
 _LETTER_GAP_TICKS = 2
 # With no channel to share all push a switch's state: over a long mesh it is as fast as each hop's quickest try.
 _LINK_PUSH_TICKS = (0, 2, 4)
+_OF_THE_WIRES, _FACTS_OF_A_TRANSFER = (FactKind.SWITCH, FactKind.IN_SERVICE), 3
 _REWRITE_TICKS = 50
 
 
@@ -38,6 +39,11 @@ def void_none(held: Mapping[Key, Fact], fact: Fact) -> bool:
 
 def none_urgent(held: list[Fact]) -> list[Key]:
     return []
+
+
+def _latest_of_the_wires(held: list[Fact]) -> list[Key]:
+    dated = sorted((fact.version, fact.key) for fact in held if fact.kind in _OF_THE_WIRES)
+    return [key for _, key in dated[-_FACTS_OF_A_TRANSFER:]]
 
 
 class Facts:
@@ -111,6 +117,10 @@ class Facts:
         for device in devices:
             self._learn(self._row(device), fact, is_first=device == devices[0])
 
+    def conclude(self, device: int, fact: Fact) -> None:
+        """One that many may find at once, so it is told as if it had been heard."""
+        self._learn(self._row(device), fact)
+
     def outranking(self, device: int, fact: Fact) -> Fact:
         """With a version that beats the one which that device holds, whatever clock that came from."""
         held = self.held_by(device).get(fact.key)
@@ -182,7 +192,7 @@ class Facts:
             tellers = _PUSHES[0][1] if fact.kind == FactKind.ORDER else tellers  # a paused zone shows few digests
             if is_first or self._thinness[row] >= max(turn, 1) or lots[turn] * self._hearers[row] < tellers:
                 self._pushes[self._tick + after_ticks + is_first].append((holder, fact.key))
-        for after_ticks in _LINK_PUSH_TICKS * bool(self._has_only_links[row] and fact.kind == FactKind.SWITCH):
+        for after_ticks in _LINK_PUSH_TICKS * bool(self._has_only_links[row] and fact.kind in _OF_THE_WIRES):
             self._pushes[self._tick + after_ticks + is_first].append((holder, fact.key))
 
     def _compare(self, heard: Delivery) -> None:
@@ -208,7 +218,7 @@ class Facts:
     def _send(self, running: Array) -> None:
         for row, whom, zone in self._asking.questions(self._tick, running):
             self._summarize(holder := self._holder(row), whom, zone, is_reply=False)
-            if keys := self.most_urgent(holder.of_zone(zone)):
+            if keys := self.most_urgent(held := holder.of_zone(zone)) + _latest_of_the_wires(held):
                 holder.tell(keys, is_news=False)
                 self._sending.setdefault(holder.device, self._tick)
         for holder, key in self._pushes.pop(self._tick, ()):

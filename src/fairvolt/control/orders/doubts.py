@@ -26,6 +26,7 @@ class _Start:
 
     has_grounds: bool
     idles: bool  # or else it only keeps its charge
+    reserve_soc: float  # that it is known to have had
     ticks: int = 0  # since the first word from another disk; without grounds, since it started
     has_outside_word: bool = False
     agreeing_hosts: set[int] = field(default_factory=set)
@@ -68,10 +69,13 @@ class Doubts:
         self.devices: Mapping[int, Any] = ChainMap[int, Any](self.starts, self.moves)
         self._vouched_for: set[int] = set()  # by another disk, so they can pass that on to their own host's
 
-    def begin(self, device: int, has_grounds: bool, idles: bool = True) -> None:
+    def begin(self, device: int, has_grounds: bool, idles: bool = True, reserve_soc: float = 0.0) -> None:
         """Without grounds, nothing outside its disk could have shown a pause. It then waits only until its fallback."""
-        self.starts[device] = _Start(has_grounds, idles)
+        self.starts[device] = _Start(has_grounds, idles, reserve_soc)
         self._vouched_for.discard(device)
+
+    def begin_like(self, device: int, start: _Start, has_grounds: bool = False) -> None:
+        self.begin(device, has_grounds or start.has_grounds, start.idles, start.reserve_soc)
 
     def note_move(self, device: int, left_zone: int) -> None:
         self.moves[device] = _Move(left_zone)
@@ -83,7 +87,7 @@ class Doubts:
     def note_news(self, devices: Iterable[int]) -> None:
         """Their facts have changed, and perhaps their zone."""
         for device in self.starts.keys() & devices:
-            self.begin(device, self.starts[device].has_grounds, self.starts[device].idles)
+            self.begin_like(device, self.starts[device])
         for device in self.moves.keys() & devices:
             self.note_move(device, self.moves[device].left_zone)
 
@@ -125,14 +129,14 @@ class Doubts:
                 move.is_borne_out = move.is_borne_out or (not unsure and self._is_of(zones[row], sender, devices[row]))
         for row, is_of_its_zone in zip(heard.rows[differs].tolist(), in_zone[differs], strict=True):
             if start := self.starts.get(devices[row]):
-                self.begin(devices[row], True, start.idles)
+                self.begin_like(devices[row], start, has_grounds=True)
             if is_of_its_zone and (move := self.moves.get(devices[row])):
                 self.note_move(devices[row], move.left_zone)
 
     def _is_of(self, zone: int, sender: int, hearer: int) -> bool:
         """A radio that only relays for that zone may be just as new to it."""
         wires = self._following.map_of(hearer)
-        return bool(wires and wires.zone_of(self._following.moved(hearer), sender) == zone)
+        return bool(wires and wires.zone_of(self._following.assumed(hearer).moved, sender) == zone)
 
 
 def _share_a_host(rows: Array, senders: Array, fleet: Fleet, placement: Placement) -> Array:

@@ -15,6 +15,7 @@ from fairvolt.control.frames import Delivery
 from fairvolt.control.orders.doubts import Doubts
 from fairvolt.control.orders.order import Order, OrderKind, is_swept, latest_order, needs_signature, orders_in, packed
 from fairvolt.control.orders.signatures import is_signed
+from fairvolt.control.orders.watermark import Watermarks
 from fairvolt.control.registry.placement import Placement
 from fairvolt.control.rows import copied
 from fairvolt.control.settings import Fleet
@@ -25,7 +26,7 @@ NO_CURVE = int(curve_digest(np.zeros(1, np.uint64))[0])
 
 _CLOCK_STEP_S = 1.0
 _SLOWEST_CURVE_TICKS = 90 * TICKS_PER_S  # by IEEE 1547
-_UNKNOWN_RESERVE = Order(-1, 0, OrderKind.RESERVE, packed(1), 0)
+_PRESUMED = -1  # the id of a reserve that a controller in doubt keeps
 
 
 class Orders:
@@ -36,6 +37,7 @@ class Orders:
         self.idle: Array | None = None  # for each row, why it must stay neutral, or 0; None if no row must
         self.blind: Array | None = None  # the rows whose voltage is to move nobody
         self.bound: Array | None = None  # the rows that have an order in force
+        self.watermarks = Watermarks()
         self._blind_until: dict[int, int] = {}  # by device
         self._facts, self._doubts = facts, Doubts(following)
         facts.admits, facts.is_void, facts.unsure = self.admits, is_swept, self._doubts.devices
@@ -78,12 +80,14 @@ class Orders:
             self._zones.pop(device, None)
             self._doubts.forget(device)
             self._stale.add(device)
+        self.watermarks.forget(devices)
         self._starting.update(devices)
         self.is_busy = True
 
-    def doubt(self, device: int) -> None:
-        """Something besides its disk says that an order had idled it."""
-        self._doubts.begin(device, has_grounds=True)
+    def doubt(self, device: int, was_idle: bool, reserve_soc: float) -> None:
+        """Something besides its disk says that an order had idled it, or had it keep a reserve."""
+        self._doubts.begin(device, True, was_idle, reserve_soc)
+        self._stale.add(device)
         self.is_busy = True
 
     def in_force(self, device: int) -> list[Order]:
@@ -96,13 +100,17 @@ class Orders:
         doubt = self._doubts.starts.get(device)
         return Why.OPTED_OUT if OrderKind.OPT_OUT in kinds else Why.WAITING * bool(doubt and doubt.idles)
 
+    def reserve_soc(self, device: int) -> float:
+        presumed_soc = doubt.reserve_soc if (doubt := self._doubts.starts.get(device)) else 0.0
+        return max([presumed_soc, *(order.soc for order in self.in_force(device) if order.kind == OrderKind.RESERVE)])
+
     def described(self, device: int) -> dict[str, Any]:
         left_s = {order: (tick - self._tick) / TICKS_PER_S for order, tick in self._end_ticks.get(device, {}).items()}
         orders = [
             order.described() | {"left_s": left_s.get(order) if order.length_ticks else None}
             for order in self.in_force(device)
         ]
-        return {"orders": orders} if orders else {}
+        return ({"orders": orders} if orders else {}) | self.watermarks.described(device)
 
     def step(
         self, tick: int, fleet: Fleet, placement: Placement, measured: Array, fresh: Array, heard: Delivery
@@ -134,6 +142,7 @@ class Orders:
         bound = np.zeros(len(fleet), bool)
         bound[_rows(fleet, self._in_force)] = True
         self.idle, self.blind, self.bound = (flags if flags.any() else None for flags in (idle, blind, bound))
+        self.watermarks.lay_out(fleet, self._in_force, idle)
 
     def lets_go(self, fleet: Fleet, commands: Array, measured: Array) -> Array:
         """The member regulators and capacitors that get no command, so that their own control takes over."""
@@ -189,7 +198,7 @@ class Orders:
         for fact in self._facts.held_by(nearest).values():
             self._facts.give([device], fact)
         if doubt := self._doubts.starts.get(nearest):
-            self._doubts.begin(device, doubt.has_grounds, doubt.idles)
+            self._doubts.begin_like(device, doubt)
             self._stale.add(device)
 
     def _review(self, device: int, zone: int, crossing_ticks: int) -> bool:
@@ -223,8 +232,8 @@ class Orders:
     def _note_limits(self, device: int, standing: Collection[Order]) -> bool:
         limits = {order for order in standing if order.kind in (OrderKind.BAND, OrderKind.RESERVE)}
         knows_reserve = any(order.kind == OrderKind.RESERVE for order in limits)
-        if (doubt := self._doubts.starts.get(device)) and not (doubt.idles or knows_reserve):
-            limits.add(_UNKNOWN_RESERVE)
+        if (doubt := self._doubts.starts.get(device)) and (doubt.reserve_soc or not (doubt.idles or knows_reserve)):
+            limits.add(Order(_PRESUMED, 0, OrderKind.RESERVE, packed(doubt.reserve_soc or 1), 0))
         limits_before = self._limits.pop(device, set())
         if limits:
             self._limits[device] = limits
@@ -252,5 +261,5 @@ def _keep_reserve(settings: Array, rows: Array, order: Order) -> None:
     own = settings[rows]
     reserve, target = np.minimum(order.soc, own["soc_max"]), own["soc_target"]
     settings["soc_reserve"][rows] = np.maximum(own["soc_reserve"], reserve)
-    charges = (np.where(np.isnan(target), own["soc"], target) < reserve) & (order is not _UNKNOWN_RESERVE)
+    charges = (np.where(np.isnan(target), own["soc"], target) < reserve) & (order.id != _PRESUMED)
     settings["soc_target"][rows] = np.where(charges, reserve, target)

@@ -45,15 +45,24 @@ class History:
         self._context = context
         self.pages: list[int] = []  # versions, newest first
         self._hashes = _Hashes()
+        self._given_up = 0  # the page that it had sought in vain when it was put away
         self._followed: Record | None = None
         self._newest: tuple[int, int] | None = None
 
     def follow(self, record: Record) -> None:
         """`record` is in force. Read whatever pages it points to."""
-        if self._newest != (newest := (record.previous_page, record.forgot_up_to)):
-            self._newest, self._hashes, self.pages = newest, _Hashes(), []
+        if (is_behind := self.is_behind(record)) or not self._followed:
+            self._newest, self._hashes, self.pages = (record.previous_page, record.forgot_up_to), _Hashes(), []
             self._read_from(record)
+            self.search = self.search if is_behind or self.unknown_up_to != self._given_up else None
         self._followed, self._hashes.latest = record, record.request_hashes
+
+    def is_behind(self, record: Record) -> bool:
+        return self._newest != (record.previous_page, record.forgot_up_to)
+
+    def put_away(self) -> None:
+        """While it seeks nothing. It knows no id until it follows a record again."""
+        self._followed, self._hashes, self.pages, self._given_up = None, _Hashes(), [], self.unknown_up_to
 
     def search_again(self) -> None:
         if self.unknown_up_to and not self.search:

@@ -11,9 +11,10 @@ from fairvolt.units import Array
 
 # The other controllers keep the districts and the survey of the mesh that they were given, so a newcomer shares those.
 _SURVEYED = ("hops", "hop_s", "thinness", "peers", "round_s", "beacons_round_s")
-_LENT = ("zone", "mapped_as", "district", "sway", "outswayed", *_SURVEYED)
+_LENT = ("zone", "mapped_as", "district", "sway", "outswayed", "slowest_s", *_SURVEYED)
 # Duties were dealt among the table's devices. A second guardian would take a ward that it cannot hear for a dead one.
-_DUTIES = ("ward", "ward_margin_pu", "ward_sun_pu", "ward_lacks_curve", "housemate_help_pu", "beacon", "sole_link")
+_WARDS = ("ward", "ward_margin_pu", "ward_sun_pu", "ward_lacks_curve", "bare_wards", "bare_margin_pu")
+_DUTIES = (*_WARDS, "housemate_help_pu", "beacon", "sole_link")
 OWN_SETTINGS = tuple(name for name in SETTINGS.names or () if name not in (*_LENT, *_DUTIES))
 
 

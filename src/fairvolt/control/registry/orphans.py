@@ -1,5 +1,6 @@
 """A controller keeps its own copies. When its host is gone, those who hold them hand them on to its backup hosts."""
 
+from collections import defaultdict
 from collections.abc import Iterator
 
 from fairvolt.control.registry.placement import Placement
@@ -17,6 +18,7 @@ class Orphans:
         # By the holders' host and the owners' host.
         self._held: dict[tuple[int, int], set[tuple[int, int]]] = {}  # holder and device
         self._silent_s: dict[tuple[int, int], int] = {}
+        self._due = defaultdict[tuple[int, int], set[tuple[int, int]]](set)  # of those, while their pages are read
 
     def note(self, host: int, holder: int, device: int, owners_host: int) -> None:
         if host != owners_host:
@@ -38,7 +40,9 @@ class Orphans:
                 yield from (HostMail(other, Message(MessageType.PING, 0, host=host)) for other in called)
             if silent_s < _GONE_S:
                 continue
-            due = [(holder, device) for holder, device in held if (device + second) % _HANDING_GAP_S == 0]
+            self._due[host, owners_host] |= {each for each in held if (each[1] + second) % _HANDING_GAP_S == 0}
+            due = {each for each in self._due[host, owners_host] if replicas.has_pages(*each)}
+            self._due[host, owners_host] -= due
             copies = {(device, *copy) for holder, device in due for copy in replicas.versions(holder, device).items()}
             for device, version, body in sorted(copies):
                 message = Message(MessageType.HAND_ON, device, version, host=host, served_host=owners_host, body=body)

@@ -5,7 +5,7 @@ import struct
 import zlib
 from collections.abc import Container, Iterable
 from dataclasses import dataclass
-from functools import cached_property
+from functools import cached_property, lru_cache
 from typing import Literal, NamedTuple, get_args
 
 import numpy as np
@@ -39,6 +39,7 @@ _ENGAGEMENT = struct.Struct("<?BH")  # after `asked_by` and the note, with their
 _CHECK = struct.Struct("<I")
 HASH_BYTES = 8
 _SUMMARY_HASHES = 4
+LEAST_PAGE_BYTES = _PAGE_FILL * HASH_BYTES
 RECORD_LIMIT_BYTES = _FIELDS[RECORD_FORMAT].size + REMEMBERED_REQUESTS * HASH_BYTES + _CHECK.size
 
 Kind = Literal["enroll", "retire", "capacity"]
@@ -143,14 +144,14 @@ class Record(NamedTuple):
         return self._head() + b"".join(self.request_hashes[-_SUMMARY_HASHES:]) + self.encode()[-_CHECK.size :]
 
     @classmethod
+    @lru_cache(1024)  # each of a host's holders checks the same bytes, several times
     def decode(cls, device: int, version: int, body: bytes) -> "Record | None":
         """None unless `body` is an undamaged record of that device and version."""
-        content, check = body[: -_CHECK.size], body[-_CHECK.size :]
-        fields = _FIELDS.get(content[0] if content else 0)
-        if not fields or len(content) < fields.size or check != _check(device, version, content):
+        if not is_record(device, version, body):
             return None
+        content, fields = body[: -_CHECK.size], _FIELDS[body[0]]
         known, engagement = _parts(content)
-        hashes = tuple(known[at : at + HASH_BYTES] for at in range(0, len(known), HASH_BYTES))
+        hashes = struct.unpack_from(f"{HASH_BYTES}s" * (len(known) // HASH_BYTES), known)
         form, scale, state, anchor_soc, *paging = fields.unpack_from(content)
         page_fill, previous_page = paging or (len(hashes), 0)
         enrolled, absent, reseeded = bool(state & _ENROLLED), bool(state & _ABSENT), bool(state & _RESEEDED)
@@ -219,9 +220,20 @@ class Entry(NamedTuple):
     version: int
     body: bytes | None
 
+    @property
+    def is_page(self) -> bool:
+        body = self.body or b""
+        return len(body) >= LEAST_PAGE_BYTES and is_record(self.device, self.version, body) and is_page(body)
+
 
 def block_of(epochs: Array | int) -> Array:
     return (np.asarray(epochs, np.int64) - 1) // EPOCHS_AT_ONCE
+
+
+def is_record(device: int, version: int, body: bytes) -> bool:
+    content, check = body[: -_CHECK.size], body[-_CHECK.size :]
+    fields = _FIELDS.get(content[0] if content else 0)
+    return fields is not None and len(content) >= fields.size and check == _check(device, version, content)
 
 
 def is_page(body: bytes) -> bool:

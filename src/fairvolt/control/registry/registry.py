@@ -11,6 +11,7 @@ from fairvolt.control.controllers import Outcome, Standing
 from fairvolt.control.frames import Mail
 from fairvolt.control.registry.columns import Columns
 from fairvolt.control.registry.epochs import Epochs
+from fairvolt.control.registry.old_pages import ShelvingStore
 from fairvolt.control.registry.orphans import Orphans
 from fairvolt.control.registry.owner import RecordOwner
 from fairvolt.control.registry.placement import Placement, backup_holder
@@ -52,6 +53,11 @@ class Registry:
         self._ids = np.ascontiguousarray(settings["id"])
         self.epochs = Epochs(self._ids, self._start_seed)
         self.columns = Columns(settings)
+
+    def leave_old_pages_on_disk(self) -> ShelvingStore:
+        """Before any start. The caller must then read them for it."""
+        self.replicas = store = ShelvingStore(self._answer_as_holder)
+        return store
 
     def grow(self, fleet: Fleet, placement: Placement) -> None:
         """Go on with more rows. The new ones have yet to `start`."""
@@ -265,7 +271,8 @@ class Registry:
             if holder == backup_holder(host) or (holder < backup_holder(0) and hosts[self._row(holder)] == host):
                 self.transport.send_to_host(fetch.host, fetch.answer(MessageType.FOUND, host, body))
                 return
-        if not (self._neighbors[~running & (hosts == host)] == fetch.device).any():
+        is_down = (self._neighbors[~running & (hosts == host)] == fetch.device).any()
+        if self.replicas.has_all_pages(fetch.device) and not is_down:
             self.transport.send_to_host(fetch.host, fetch.answer(MessageType.NOT_HELD, host))
 
     def _doubt_copies(self, device: int) -> None:

@@ -20,12 +20,17 @@ class Upkeep:
         self._record: Replication | None = None
         self._pages: list[Replication] = []
         self._checked: set[int] = set()  # pages, since `_began_tick`
+        self._put_away, self._put_away_count = range(0), 0  # more of those
         self._began_tick = 0
         self._pages_left = False
 
     @property
     def busy(self) -> bool:
-        return bool(self._record or self._pages or self._pages_left)
+        return bool(self._record) or self.needs_pages
+
+    @property
+    def needs_pages(self) -> bool:
+        return bool(self._pages or self._pages_left)
 
     @property
     def missing(self) -> str:
@@ -37,9 +42,15 @@ class Upkeep:
             self._record = Replication(self._context, record, record.version, urgent)
 
     def check_pages(self, tick: int) -> None:
-        gap_ticks = _PAGES_GAP_TICKS * max(len(self._checked) / _PAGES_PER_GAP, 1)
+        gap_ticks = _PAGES_GAP_TICKS * max((len(self._checked) + self._put_away_count) / _PAGES_PER_GAP, 1)
         if self.pages_in_doubt or (tick - self._began_tick >= gap_ticks and not self._pages_left):
             self._checked, self._began_tick, self.pages_in_doubt = set(), tick, False
+            self._put_away, self._put_away_count, self._pages_left = range(0), 0, True
+
+    def put_away(self, pages: Sequence[int]) -> None:
+        """All these, newest first, have been checked."""
+        if pages:
+            self._checked, self._put_away, self._put_away_count = set(), range(pages[-1], pages[0] + 1), len(pages)
 
     def drop_record(self) -> None:
         """A change is copying its successor."""
@@ -50,15 +61,17 @@ class Upkeep:
             check.hear(answer)
         self._count_copies()
 
-    def step(self, tick: int, record: Record, pages: Sequence[int]) -> None:
-        context, unchecked = self._context, [version for version in pages if version not in self._checked]
+    def step(self, tick: int, record: Record, pages: Sequence[int] | None) -> None:
+        """Without `pages` while they are not in memory."""
+        context = self._context
+        unchecked = [each for each in pages or () if each not in self._checked and each not in self._put_away]
         radio_is_free = not context.transport.ticks_until_room_for_change(context.device)
         room = max((_PAGES_AT_ONCE if context.backup_hosts else radio_is_free) - len(self._pages), 0)
         for version in unchecked[:room]:
             self._checked.add(version)
             if page := context.stored(version):
                 self._pages.append(Replication(context, page, record.version, urgent=False).by_backup_hosts_first())
-        self._pages_left = len(unchecked) > room
+        self._pages_left = self._pages_left if pages is None else len(unchecked) > room
         for check in filter(None, (self._record, *self._pages)):
             check.step(tick)
         self._pages = [check for check in self._pages if not _is_over(check)]

@@ -38,8 +38,8 @@ def frame_type(fleet: Fleet, rule: type[Rule]) -> np.dtype:
 
 
 def are_overheard(fleet: Fleet, rule: type[Rule]) -> bool:
-    """Sections count on that, so they get it beside a rule with nothing to say too."""
-    return rule.overhears or (fleet.regulating is not None and not rule.payload)
+    """Sections count on that, so they get it beside any rule."""
+    return rule.overhears or fleet.regulating is not None
 
 
 def read_as(frames: Array, own_type: np.dtype) -> Array:

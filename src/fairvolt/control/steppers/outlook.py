@@ -34,6 +34,7 @@ _JUMP_PU = 0.004
 _JUMP_TICKS = 10
 _TAPS_PU_S, _BELOW_MARGIN_PU = 0.003, 0.01  # of a member below
 _FAR_S = 8.0  # of crossing. From a nearer section the news itself comes in time
+_RUSH_PU, _RUSH_TICKS = 0.012, 20  # quicker than a regulator upstream can step
 _FROZEN_S = 1.0
 _BRIEFED_BY_S = 3.0
 _LEASE_RENEWED_S = 13.0
@@ -94,6 +95,11 @@ class Outlook(LaneState):
     @inlined
     def has_forgotten(self, age_s: float) -> bool:
         return age_s > self.able_s + self._still_before_s + _FROZEN_S
+
+    @inlined
+    def is_being_relieved(self, side: int) -> bool:
+        """Its source side is rushing away from that limit, so what it has heard of that side is out of date."""
+        return raised(side, self.change(_TERMINAL, _RUSH_TICKS)) < -_RUSH_PU
 
     @inlined
     def now(self, column: int) -> float:

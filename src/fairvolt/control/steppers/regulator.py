@@ -177,6 +177,8 @@ class Regulator(LaneState):
         aided = own.unaided_pu[side] - read_pu > 0.8 * MOST_AID_PU
         if aided and outlook.dragged and outlook.calm_s < _SHAKEN_S and not self._out_s[side] > _INSIST_S:
             return False, 0
+        if outlook.is_being_relieved(side):  # a step would land on top of that
+            return False, 0
         if urgent:
             return wish, Why.AT_LIMIT.value
         if wish and not blocked and self._owed_s[side] >= self._patience_s:

@@ -23,8 +23,9 @@ import numpy as np
 
 from fairvolt.cluster.launcher.processes import read_log
 from fairvolt.errors import InputError
+from fairvolt.files import append_lines
 from fairvolt.operator.client import Client, insist
-from fairvolt.operator.log import LOG_NAME, Json, append_lines, log_line
+from fairvolt.operator.log import LOG_NAME, Json, log_line
 from fairvolt.scenario.events import with_events
 from fairvolt.scenario.load import load_scenario
 from fairvolt.scenario.model import Scenario

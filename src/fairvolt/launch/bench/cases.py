@@ -17,7 +17,7 @@ if TYPE_CHECKING:
     from fairvolt.launch.bench.run_cost import RunCost
 
 _FULL_SIZES = (1_140, 11_400, 114_000)
-_HOST_GOAL = 25_000
+_HOST_GOAL, _USUAL_HOST = 25_000, 7_500
 
 
 @dataclass(frozen=True)
@@ -60,7 +60,7 @@ class Bench:
         yield audit
 
     def utility(self) -> Iterator[Row]:
-        cost, rows = self._noon_costs(750_000, hosts=max(self._noon_devices(750_000) // _HOST_GOAL, 3))
+        cost, rows = self._noon_costs(750_000, hosts=max(self._noon_devices(750_000) // _USUAL_HOST, 3))
         yield from (*rows, Row("  memory, each shared page once", f"{sum(cost.memory_gb.values()):.1f} GB"))
 
     def growth(self) -> Iterator[Row]:

@@ -13,6 +13,7 @@ from fairvolt.audit.least import LeastRatio
 from fairvolt.audit.plant import Plant
 from fairvolt.audit.shocks import SHOCK_PU
 from fairvolt.control.rule import Decision, Heard, Rule, View
+from fairvolt.grid.addressing import rows_of
 from fairvolt.grid.live_network import LiveNetwork
 from fairvolt.grid.simulator import Grid
 from fairvolt.grid.trips import Trips
@@ -71,7 +72,7 @@ class CentralControl(VirtualCluster):
         self._see(tick)
         commands, reports = super().step(tick, measurements)
         reports["silent_ticks"] = 0  # its line to each device never fails
-        self._count_members(reports[reports["why"] != Why.WAITING])
+        self._count_members(reports["device"].copy(), reports["why"].copy())
         return commands, reports
 
     def attach(self, grid: Grid) -> None:
@@ -91,9 +92,9 @@ class CentralControl(VirtualCluster):
         self._hurry_ticks -= 1
         self._hurry_ticks[self._bus_zone[abs(self._v_pu - self._lately_pu).max(axis=0) > SHOCK_PU]] = _HURRY_TICKS
 
-    def _count_members(self, reports: Array) -> None:
-        rows = np.searchsorted(self._devices.id, reports["device"])
-        self._enrolled[rows] = reports["why"] != Why.RETIRED
+    def _count_members(self, devices: Array, why: Array) -> None:
+        rows = rows_of(self._devices.id, devices[ready := why != Why.WAITING])
+        self._enrolled[rows] = why[ready] != Why.RETIRED
         before, self._obeying = self._obeying, np.zeros_like(self._obeying)
         self._obeying[rows] = self._enrolled[rows]
         self._hurry_ticks[self._devices.zone[self._obeying != before]] = _HURRY_TICKS

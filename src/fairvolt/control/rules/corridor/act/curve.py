@@ -1,10 +1,10 @@
-"""The fixed curve of its own voltage that a lane follows when it is alone, or its zone has given up."""
+"""The fixed curve of its own voltage that a lane follows when it is alone."""
 
 import numpy as np
 
 from fairvolt.compiled import F32, Flag, clip, inlined, maximum, where
-from fairvolt.control.droop import PRESSED_PU, SILENCE_S
-from fairvolt.control.reading import BAND_PU, HIGH, LOW, BySide
+from fairvolt.control.droop import PRESSED_PU
+from fairvolt.control.reading import HIGH, LOW, BySide
 from fairvolt.control.rows import LaneState
 from fairvolt.control.rules.corridor.regulators.terms import Terms
 from fairvolt.control.rules.corridor.sense.values import Voltage
@@ -22,7 +22,6 @@ class Curve(LaneState):
     _width_pu: F32
     _near_pu: F32
     _lag_s: F32
-    _hearing_lag_s: F32  # shorter, or droop would have to do the curve's work
     _felt_pu: BySide  # the strains that it follows
 
     def start(self, settings: Array, terms: Terms) -> None:
@@ -31,22 +30,18 @@ class Curve(LaneState):
         width_pu = clip(steady_pu, _WIDTH_PU, 2 * _WIDTH_PU)
         self.slow, self._width_pu, self.foot_pu = slowness > _SLOW, width_pu, _FULL_PU - width_pu
         self._near_pu = _FULL_PU - width_pu - terms.sudden_pu[:]
-        lag_s = _LAG_S * np.maximum(steady_pu / width_pu, 1) ** 2
-        self._lag_s, self._hearing_lag_s = lag_s, lag_s**0.75
+        self._lag_s = _LAG_S * np.maximum(steady_pu / width_pu, 1) ** 2
 
     @inlined
     def would_act(self, voltage: Voltage) -> bool:
         return (voltage.worst_pu() > self._near_pu) | voltage.stuck
 
     @inlined
-    def ratio(self, voltage: Voltage, silent_s: float, absorbs: bool, most_absorbed: float) -> float:
+    def ratio(self, voltage: Voltage, silent_s: float, most_absorbed: float) -> float:
         """What the curve asks for. It goes past 1, so that a lag reaches 1 in time."""
         play_pu = np.float64(where(silent_s > _SETTLED_S, _PLAY_PU, 0.0))
         low, high = self._feel(LOW, voltage, play_pu), self._feel(HIGH, voltage, play_pu)
-        if not (silent_s > SILENCE_S or self.slow):
-            # In a zone that has given up, every var that is not needed would be answered. A slow lane needs the room.
-            high = clip(1 + (voltage.strain_pu[HIGH] - BAND_PU) / _WIDTH_PU, 0, 1.5)
-        return maximum(low - high * absorbs, -1.5 * most_absorbed)
+        return maximum(low - high, -1.5 * most_absorbed)
 
     @inlined
     def _feel(self, side: int, voltage: Voltage, play_pu: float) -> float:
@@ -56,8 +51,6 @@ class Curve(LaneState):
         return clip(1 + (self._felt_pu[side] - _FULL_PU) / self._width_pu, 0, 1.5)
 
     @inlined
-    def approach(self, base: float, ratio: float, common: float, alone: bool) -> float:
-        """One tick's move from `base` toward the curve's `ratio`. A lane that hears keeps the common one beside it."""
-        if not alone:
-            ratio = ratio + common if common * ratio < 0 else where(abs(common) > abs(ratio), common, ratio)
-        return clip(base + (ratio - base) * (TICK_S / where(alone, self._lag_s, self._hearing_lag_s)), -1, 1)
+    def approach(self, base: float, ratio: float) -> float:
+        """One tick's move from `base` toward the curve's `ratio`."""
+        return clip(base + (ratio - base) * (TICK_S / self._lag_s), -1, 1)

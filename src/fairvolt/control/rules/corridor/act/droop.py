@@ -10,6 +10,7 @@ from fairvolt.control.inverter_model import response_s
 from fairvolt.control.reading import BAND_PU, DIRECTION, HIGH, LOW, SMOOTHING_S
 from fairvolt.control.rows import LaneState
 from fairvolt.control.rules.corridor.act.curve import Curve
+from fairvolt.control.rules.corridor.act.local_control import LocalControl, Stance
 from fairvolt.control.rules.corridor.act.solo import CREEP_PER_S, MOST_CREEP, Solo
 from fairvolt.control.rules.corridor.act.stillness import Stillness
 from fairvolt.control.rules.corridor.regulators.terms import Terms
@@ -22,11 +23,9 @@ _CURVE_TRY_S = 2.0  # alone, the curve gets the first try
 _KEPT_TO_PLAN = 0.04
 _SETTLED_PU = 0.0499  # it may have settled just short of being pressed, where noise would start a push
 _HOLD_PU = 0.004  # alone, it holds over this much slack, so that noise moves nothing
-_SPILL_HOLD_PU, _SPILL_EASING = 0.005, 0.15  # with no curve to damp them, phases that spill would ring
 _REBOUND_S, _RINGING_S = 3.0, 10.0  # a bus that is pressed again so soon after it let go would never end its spell
 _RINGING_HOLD_PU, _RINGING_CREEP = 0.003, 0.2
 _RINGING_ENDS_S, _RINGING_FADE_S = 18.0, 4.0  # a zone that spills beside members never leaves that much
-_PROGRESS_PU, _QUICK_S = 0.003, 2.0  # in a zone that has given up, where hundreds may push at once
 
 RESTING = 0  # no push
 PUSHING = 1  # from a pressed bus, until that is back at the edge
@@ -39,8 +38,8 @@ class Conduct(Lane):
 
     common: F32
     pressed_pu: F32  # here it stops waiting for its zone
-    on_curve: Flag  # although it hears its zone
-    spills_first: Flag  # it then pushes down only for a bus at the limit, by no curve
+    given_up: Flag  # it leaves its bus to `LocalControl`, whether or not it hears its zone
+    spills_first: Flag
     in_conflict: Flag
     most_absorbed: F32
     reflex: F32  # the least ratio that it gives, if not 0
@@ -54,7 +53,6 @@ class _Task(NamedTuple):
     """What a lane's push is for in this tick, and how far it is on its own."""
 
     side: int
-    spilling: bool  # it spills first
     sheds_sun: bool
     alone: bool
     long_alone: bool
@@ -69,6 +67,7 @@ class Droop(LaneState):
     curve: Curve
     _stillness: Stillness
     _solo: Solo
+    local: LocalControl
     _base: F32  # in the last tick,
     _new_base: F32  # and in this one
     _spill_swing_pu: F32
@@ -77,6 +76,7 @@ class Droop(LaneState):
     _slew: F32
     _held_alone: Flag
     _left_to_push: Flag
+    _overpowers: Flag
     _was_alone: Flag  # for more than a lapse
     _unheard: Flag  # since it started, and it has yet to fall back
     _was_out: Flag  # since it began to push
@@ -84,14 +84,15 @@ class Droop(LaneState):
     _rang_s: F32  # as does this
     _held_s: F32  # since its push on top of such a spill last grew
     _moved_s: F32
-    _left_pu: F32
 
     def start(self, settings: Array, terms: Terms) -> None:
         self._spill_swing_pu, self._swing_pu = settings["swing_pu"][:, 0], settings["swing_pu"][:, 1:3].max(axis=1)
         self._held_alone, self._left_to_push, self._unheard = settings["held_alone"], terms.left_to_push, True
         self._delay_s, self._slew = response_s(settings) + settings["poll_s"] / 2 + SMOOTHING_S, slew(settings)
+        self._overpowers = terms.overpowers
         self.curve.start(settings, terms)
         self._stillness.start(terms)
+        self.local.start(settings, self._delay_s[:])
         self._solo.start(self._delay_s[:], self.curve.slow[:])
 
     @compiled
@@ -105,10 +106,12 @@ class Droop(LaneState):
                 self[tile, i]._fall_back(voltage[tile, i], view[tile, i], conduct[tile, i])
         for i in lanes:
             self[tile, i]._keep_time(voltage[tile, i], view[tile, i], conduct[tile, i])
-            any_moves |= self[tile, i]._may_move(voltage[tile, i], view[tile, i])
+            any_moves |= self[tile, i]._may_move(voltage[tile, i], view[tile, i]) | conduct[tile, i].given_up
         if any_moves:
             for i in lanes:
-                if self[tile, i]._may_move(voltage[tile, i], view[tile, i]):
+                if conduct[tile, i].given_up:
+                    self[tile, i]._hold_own_bus(voltage[tile, i], view[tile, i], conduct[tile, i])
+                elif self[tile, i]._may_move(voltage[tile, i], view[tile, i]):
                     self[tile, i]._move(voltage[tile, i], view[tile, i], conduct[tile, i])
         for i in lanes:
             self[tile, i]._end(view[tile, i], conduct[tile, i])
@@ -124,16 +127,19 @@ class Droop(LaneState):
         self._stillness.hear(view.silent_s == 0)
         self._unheard &= view.silent_s > 0
         self._new_base = conduct.common
-        return (view.silent_s > SILENCE_S) | conduct.on_curve | self._was_alone
+        return (view.silent_s > SILENCE_S) | self._was_alone
 
     @inlined
     def _fall_back(self, voltage: Voltage, view: LaneView, conduct: Conduct) -> None:
         alone = view.silent_s > SILENCE_S
         if self._unheard and alone and view.resuming:
             self._resume(view)
-        if alone or conduct.on_curve:
+        if alone and conduct.given_up:
+            self.push, self._base, self._new_base = self._base + self.push, 0.0, 0.0
+            self._stillness.step(voltage, view, view.silent_s < LAPSE_S)
+        elif alone:
             self._new_base = self._follow_curve(voltage, view, conduct)
-        if self._was_alone and not alone:
+        elif self._was_alone:
             self._hand_over(voltage)
 
     @inlined
@@ -154,6 +160,7 @@ class Droop(LaneState):
         ratio = self._new_base + self.push
         reflex = conduct.reflex * (~(view.silent_s > SILENCE_S) | (conduct.reflex * (1 - view.v_pu) > 0))
         self.ratio = where(reflex * (reflex - ratio) > 0, reflex, ratio)
+        self.local.shift(self.ratio, self._new_base, conduct.spills_first, conduct.given_up)
         self.applied += clip(self.ratio * view.member - self.applied, -self._slew, self._slew)
         # What pushes its bus away falls at the ramp limit, and goes on from there once that is over.
         falling = self._was_alone & (self.ratio == 0) & (self.applied != 0)
@@ -186,19 +193,32 @@ class Droop(LaneState):
         if silent_s >= LAPSE_S and abs(base) > 1:  # the reserve goes only as the bus has slack
             base = clip(base, -1, 1)
             self.push, self.state = self.push + (self._base - base), HOLDING
-        alone, lapsing = silent_s > SILENCE_S, SILENCE_S < silent_s < LAPSE_S
-        asked = self.curve.ratio(voltage, silent_s, ~conduct.spills_first, self._most_absorbed(view, conduct))
-        moved = self.curve.approach(base, asked, common, alone)
-        still = self._stillness.step(voltage, view, silent_s < LAPSE_S)
+        lapsing = silent_s < LAPSE_S
+        asked = self.curve.ratio(voltage, silent_s, self._most_absorbed(view, conduct))
+        moved = self.curve.approach(base, asked)
+        still = self._stillness.step(voltage, view, lapsing)
         if abs(moved) < abs(base):
             # Its push goes before its curve, or both would let go of the same slack. A settled curve only rises.
             still |= ((self.push * base > 0) & (self.state != RESTING) & (silent_s > LAPSE_S)) | self._stillness.settled
             # A slow inverter is long in coming back, so it keeps help that its bus can use through a longer lapse.
             useful = (voltage.worst_pu() > self.curve.foot_pu) & (abs(base - common) < _KEPT_TO_PLAN)
-            still |= useful & self.curve.slow & alone & (silent_s < 2 * LAPSE_S)
+            still |= useful & self.curve.slow & (silent_s < 2 * LAPSE_S)
         if not (lapsing or still):
-            base = where(~alone & (abs(common) > 1), common, moved)
-        return base * ((abs(base) > 0.002) & view.member & (~alone | (base * (1 - view.v_pu) > 0)))
+            base = moved
+        return base * ((abs(base) > 0.002) & view.member & (base * (1 - view.v_pu) > 0))
+
+    @compiled
+    def _hold_own_bus(self, voltage: Voltage, view: LaneView, conduct: Conduct) -> None:
+        """While it pushes, its ratio does not move with the common one."""
+        self._new_base *= self._new_base > 0 or conduct.most_absorbed > 0
+        push = self._base + self.push - self._new_base
+        push *= push * self.push > 0
+        alone, settled = view.silent_s > SILENCE_S, self._was_alone & self._stillness.settled
+        stance = Stance(self._most_absorbed(view, conduct), conduct.spills_first, alone, settled)
+        push = self.local.next_push(voltage, self._new_base, push, stance)
+        # If all of an overpowering zone dropped their pushes at 1.0 pu, they would throw their buses to 1.2 and ring.
+        self.push = push * (view.member & (~alone | self._overpowers | (push * (1 - view.v_pu) > 0)))
+        self.state = HOLDING if self.push != 0 else RESTING
 
     @compiled
     def _move(self, voltage: Voltage, view: LaneView, conduct: Conduct) -> None:
@@ -206,25 +226,24 @@ class Droop(LaneState):
         base, alone, long_alone = self._new_base, view.silent_s > SILENCE_S, view.silent_s > LAPSE_S
         # What its base takes over, it need not do as well.
         push = clip(self.push - (base - self._base), minimum(self.push, 0), maximum(self.push, 0))
-        side, strain_pu = _side_served(voltage, push, long_alone, conduct.spills_first)
+        side, strain_pu = _side_served(voltage, push, long_alone)
         room_pu = EDGE_PU - voltage.strain_pu[1 - side]  # it stops short of its other limit
         error_pu = minimum(strain_pu - EDGE_PU, room_pu - _HOLD_PU)
-        spilling = conduct.spills_first & (side == HIGH)
-        sheds_sun = (side == HIGH) & (spilling | (base + push < -0.99)) & ~np.isnan(view.sun)
-        task = _Task(side, spilling, sheds_sun, alone, long_alone, long_alone & self._stillness.settled)
+        sheds_sun = (side == HIGH) & (base + push < -0.99) & ~np.isnan(view.sun)
+        task = _Task(side, sheds_sun, alone, long_alone, long_alone & self._stillness.settled)
 
         slack_pu = self._slack_pu(task, voltage, conduct, base + push, error_pu)
         state = self._next_state(task, conduct, error_pu, slack_pu)
         pushing = state == PUSHING
         self._moved_s = (self._moved_s + TICK_S) * (state == self.state)
-        pace = self._pace(task, voltage, conduct, state, where(pushing, error_pu, slack_pu))
+        pace = self._pace(task, voltage, state, where(pushing, error_pu, slack_pu))
         wanted = abs(push) + clip(pace * TICK_S, -self._slew, self._slew)
 
         direction = DIRECTION[side]
-        most = where((side == HIGH) & ~spilling, self._most_absorbed(view, conduct), RATIO_LIMIT) - direction * base
+        most = where(side == HIGH, self._most_absorbed(view, conduct), RATIO_LIMIT) - direction * base
         # Alone, it spills next to nothing for a bus that has not left the band.
         self._was_out = pushing & (self._was_out | (strain_pu + voltage.resolution_pu / 2 > BAND_PU))
-        sparing = long_alone & sheds_sun & ~spilling & ~self._was_out
+        sparing = long_alone & sheds_sun & ~self._was_out
         if sparing:
             most = minimum(most, maximum(abs(self.push), 1 + FREE_SPILL + base))
         most *= view.member & (~alone | (direction * (1 - view.v_pu) > 0))
@@ -239,13 +258,13 @@ class Droop(LaneState):
         """Beyond what it holds over."""
         calm_s, out_s = self._stillness.calm_s * task.long_alone, self._moved_s * self._was_out
         self._solo.note(calm_s, task.settled, out_s, self.state == EASING, -error_pu)
-        hold_pu = self._solo.spill_hold_pu(ratio, self._spill_swing_pu, task.spilling)
+        hold_pu = self._solo.spill_hold_pu(ratio, self._spill_swing_pu)
         if not (task.long_alone and task.sheds_sun):
-            hold_pu = np.float64(where(task.side == LOW, _HOLD_PU, _HOLD_PU / 2)) * (task.alone | conduct.on_curve)
+            hold_pu = np.float64(where(task.side == LOW, _HOLD_PU, _HOLD_PU / 2)) * task.alone
         if self._rang_s > 0 and not task.alone:
             lasting = clip((_RINGING_ENDS_S - self._held_s) / _RINGING_FADE_S, 0, 1)
             hold_pu = maximum(hold_pu, _RINGING_HOLD_PU * lasting)
-        return -error_pu - hold_pu - voltage.resolution_pu - where(task.spilling & ~task.alone, _SPILL_HOLD_PU, 0.0)
+        return -error_pu - hold_pu - voltage.resolution_pu
 
     @inlined
     def _next_state(self, task: _Task, conduct: Conduct, error_pu: float, slack_pu: float) -> int:
@@ -260,30 +279,22 @@ class Droop(LaneState):
         return EASING if easing else HOLDING
 
     @inlined
-    def _pace(self, task: _Task, voltage: Voltage, conduct: Conduct, state: int, left_pu: float) -> float:
+    def _pace(self, task: _Task, voltage: Voltage, state: int, left_pu: float) -> float:
         """The push that it adds in a second, with `left_pu` to go."""
         pushing, way = state == PUSHING, where(state == PUSHING, 1, where(state == EASING, -1, 0))
-        delay_s = np.float64(self._delay_s) * where(task.long_alone | conduct.on_curve, 2.0, 1.0)
-        # While its voltage follows, it is not pushing alone, and to quicken would overshoot.
-        self._left_pu, most_left_pu = left_pu, left_pu if self._moved_s == 0 else maximum(self._left_pu, left_pu)
-        if conduct.on_curve and left_pu < most_left_pu - _PROGRESS_PU:
-            self._moved_s = minimum(self._moved_s, delay_s / 2)
-        else:
-            self._left_pu = most_left_pu
+        delay_s = np.float64(self._delay_s) * where(task.long_alone, 2.0, 1.0)
         moved_s, direction = np.float64(self._moved_s), DIRECTION[task.side]
         if task.long_alone and pushing and moved_s < _CURVE_TRY_S and direction * self._new_base < 0.99:
             return 0.0
-        swing_pu = where(task.spilling, self._spill_swing_pu, self._swing_pu)
+        swing_pu = self._swing_pu
         if task.alone and task.sheds_sun and self.curve.slow:  # a spill can move the voltage far more than vars do
             swing_pu = maximum(swing_pu, self._spill_swing_pu)
-        if task.long_alone and not task.spilling:
+        if task.long_alone:
             return way * self._solo.pace(voltage, pushing, way * direction, left_pu, swing_pu, moved_s)
         creep = CREEP_PER_S * clip(moved_s / delay_s - 1, 0, MOST_CREEP)
-        if conduct.on_curve:
-            creep *= minimum(_QUICK_S / delay_s, 1)
         if self._rang_s > 0 and not (task.alone or pushing):
             creep *= _RINGING_CREEP
-        return way * ((left_pu / (swing_pu * delay_s) + creep) * where(task.spilling & ~pushing, _SPILL_EASING, 1.0))
+        return way * (left_pu / (swing_pu * delay_s) + creep)
 
 
 def slew(settings: Array) -> Array:
@@ -292,11 +303,11 @@ def slew(settings: Array) -> Array:
 
 
 @inlined
-def _side_served(voltage: Voltage, push: float, long_alone: bool, spills_first: bool) -> tuple[int, float]:
+def _side_served(voltage: Voltage, push: float, long_alone: bool) -> tuple[int, float]:
     """And its strain. A push does little for the buses in its care, so it leaves those to its zone while it has one."""
     low_pu = minimum(voltage.own_strain_pu[LOW], voltage.strain_pu[LOW])
     high_pu = minimum(voltage.own_strain_pu[HIGH], voltage.strain_pu[HIGH])
     low_pu = where(long_alone, voltage.limit_strain_pu[LOW], low_pu)
-    high_pu = where(long_alone | spills_first, voltage.strain_pu[HIGH], high_pu)
+    high_pu = where(long_alone, voltage.strain_pu[HIGH], high_pu)
     is_high = where(push == 0, high_pu > low_pu, push < 0)
     return where(is_high, HIGH, LOW), where(is_high, high_pu, low_pu)

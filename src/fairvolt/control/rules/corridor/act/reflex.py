@@ -1,6 +1,7 @@
 """After a jump, a slow lane reckons the far end's from its own. If that is out, it gives far more than its share.
 
-That needs no radio, and no count of who is alive. It then only lets go, so it cannot ring. It spills no sun.
+That needs no radio, and no count of who is alive. It then only lets go, so it cannot ring. It spills sun only
+while its zone is far out and it hears few others.
 """
 
 from fairvolt.compiled import F32, U8, Flag, clip, inlined, maximum, minimum, where
@@ -20,6 +21,7 @@ _SURE_SHARE = 0.6  # of the vars that are on their way
 _MOST_FAR_SHARE = 4.0
 _LASTS_S, _FADES_S = 16.0, 10.0  # its output must have settled when fairness is due again
 _EASE_S = 2.0
+_HEARING_S, _FAR_OUT_PU = 0.45, 0.058
 _TELLING_S = 2.5  # by then its neighbors have read a real shock too
 
 
@@ -32,6 +34,7 @@ class Reflex(LaneState):
     _most: F32
     _left_s: F32
     _before_pu: F32
+    _swing_pu: F32  # by which its push was sized
 
     def start(self, settings: Array) -> None:
         self._far_share = clip(settings["zone_swing_pu"] / settings["swing_pu"][:, 2], 1, _MOST_FAR_SHARE)
@@ -45,12 +48,22 @@ class Reflex(LaneState):
     @inlined
     def step(self, view: LaneView, needs: Needs) -> float:
         """The least ratio that it gives, or 0."""
+        if self._push > 0 and self._swing_pu != needs.voltage.swing.inject:  # the jump was a switching
+            self._push = 0.0
+            self._size(needs, self._side)
         for side in range(2):
             if needs.own.jump_pu[side] > 0:
                 self._fire(needs, side)
         if self._push > 0:
             self._let_go(view, needs)
-        return direction_of(self._side) * self._push
+        return direction_of(self._side) * where(self._stands_in(needs), RATIO_LIMIT, self._push)
+
+    @inlined
+    def _stands_in(self, needs: Needs) -> bool:
+        """Its neighbors seem dead, and their standby curves will be seconds later than they would have been."""
+        is_spent = (self._side == HIGH) & (self._push >= 1) & (_LASTS_S - self._left_s > _HEARING_S)
+        is_far_out = (needs.voltage.own_strain_pu[HIGH] > _NEAR_PU) & (self._far_pu(needs.voltage) > _FAR_OUT_PU)
+        return is_spent & is_far_out & needs.sensed.deserted
 
     @inlined
     def in_vain(self) -> float:
@@ -65,10 +78,15 @@ class Reflex(LaneState):
 
     @inlined
     def _fire(self, needs: Needs, side: int) -> None:
-        voltage, direction = needs.voltage, direction_of(side)
+        voltage = needs.voltage
         if self._push == 0 or self._side != side:
             self._push, self._side, self._before_pu = 0.0, side, voltage.own_strain_pu[side] - needs.own.thrown_pu[side]
-        far_pu = self._far_pu(voltage)
+        self._size(needs, side)
+
+    @inlined
+    def _size(self, needs: Needs, side: int) -> None:
+        voltage, direction = needs.voltage, direction_of(side)
+        far_pu, self._swing_pu = self._far_pu(voltage), voltage.swing.inject
         if far_pu <= _FIRING_PU:
             return
         move_pu = minimum(_GAIN * (far_pu - _AIM_PU), far_pu + _PAST_PU) / self._far_share

@@ -78,10 +78,10 @@ class Solo(LaneState):
         self._by_spill_pu *= settled & self._steady & self._slow
 
     @inlined
-    def spill_hold_pu(self, ratio: float, swing_pu: float, spills_first: bool) -> float:
+    def spill_hold_pu(self, ratio: float, swing_pu: float) -> float:
         """It keeps no more slack than its spill would make if the whole zone did the same."""
-        spill = where(spills_first, -ratio, -ratio - 1 - _SMALL_SPILL)
-        steady_pu = where(spills_first | self._slow, _WIDE_HOLD_PU, _STEADY_HOLD_PU)
+        spill = -ratio - 1 - _SMALL_SPILL
+        steady_pu = where(self._slow, _WIDE_HOLD_PU, _STEADY_HOLD_PU)
         # Once settled, a hold that shrank with the spill would turn a little noise into letting go of it all.
         self._by_spill_pu = maximum(spill * swing_pu, self._by_spill_pu)
         return minimum(np.float64(self._by_spill_pu), where(self._steady, steady_pu, _HOLD_PU))

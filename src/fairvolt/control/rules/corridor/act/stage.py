@@ -17,7 +17,7 @@ from fairvolt.control.rules.corridor.claim.values import Claimed
 from fairvolt.control.rules.corridor.need.values import Needs
 from fairvolt.control.rules.corridor.regulators.terms import Terms
 from fairvolt.control.rules.corridor.regulators.values import Limits
-from fairvolt.control.rules.corridor.thresholds import EDGE_PU
+from fairvolt.control.rules.corridor.thresholds import EDGE_PU, SLIDE_POLL_S
 from fairvolt.control.view import LaneView
 from fairvolt.signals import Why
 from fairvolt.units import BATTERY, Array
@@ -58,13 +58,17 @@ class Act(LaneState):
     @inlined
     def _hand_on_effort(self) -> None:
         self._effort.applied, self._effort.push = self._droop.applied, self._droop.push
-        self._effort.vain_reflex = self._reflex.in_vain()
+        self._effort.reflex, self._effort.vain_reflex = self._conduct.reflex, self._reflex.in_vain()
 
     def step(self, view: LaneView, needs: Needs, claimed: Claimed, agreed: Agreed) -> tuple[Array, Array, Action]:
         """The `Decision`'s ratio and why, and the rest."""
         ratio, why = np.empty(len(self), np.float32), np.empty(len(self), np.uint8)
         self._step(view, needs, claimed, agreed, ratio, why)
         return ratio, why, self._action
+
+    def note_sounding(self, lanes: Array) -> None:
+        """An idle zone would be silent, and a lane that hears nothing sounds no tone."""
+        self._action.acting[lanes] = True
 
     @kernel
     def _step(self, view: LaneView, needs: Needs, claimed: Claimed, agreed: Agreed, ratio: Floats, why: _Whys) -> None:
@@ -84,13 +88,14 @@ class Act(LaneState):
             for i in lanes:
                 lane = self[tile, i]
                 lane._hand_on(needs.limits[tile, i], claimed[tile, i], agreed[tile, i])
-                ratio[lane.row] = lane._droop.ratio
-                why[lane.row] = _why(view[tile, i], needs.sensed[tile, i].doubted, agreed[tile, i], lane._droop.ratio)
+                is_moot = _is_moot(view[tile, i], needs.at((tile, i)))
+                ratio[lane.row] = own = where(is_moot, lane._conduct.common, lane._droop.ratio)
+                why[lane.row] = _why(view[tile, i], needs.sensed[tile, i].doubted, agreed[tile, i], own)
 
     @inlined
     def _choose_conduct(self, needs: Needs, claimed: Claimed, agreed: Agreed) -> None:
         self._conduct.common, self._conduct.reflex = agreed.ratio, 0.0
-        self._conduct.on_curve, self._conduct.spills_first = needs.limits.given_up, needs.limits.spills_first
+        self._conduct.given_up, self._conduct.spills_first = needs.limits.given_up, needs.limits.spills_first
         self._conduct.in_conflict, self._conduct.most_absorbed = claimed.in_conflict, needs.limits.most_absorbed
         # Where caps have closed a split, a bus at the limit outbids them at once. To droop too would only be unfair.
         outbids = needs.prior.at_odds & ~claimed.in_conflict & (needs.own.longest_out_s() < _OUTBIDS_S)
@@ -109,11 +114,17 @@ class Act(LaneState):
 
     @inlined
     def _hand_on(self, limits: Limits, claimed: Claimed, agreed: Agreed) -> None:
-        self._action.table.spills_first, self._action.table.light = limits.spills_first, limits.light
+        self._action.table.has_own_spill, self._action.table.spill = limits.given_up, self._droop.local.spill
         self._action.table.traded, self._action.table.lean = claimed.traded, agreed.lean
         self._action.acting = (self._droop.ratio != 0) | limits.given_up
         self._action.at_edge = limits.heeded.worst_pu() > EDGE_PU
         self._action.curve_would_act = self._droop.curve.would_act(limits.heeded)
+
+
+@inlined
+def _is_moot(view: LaneView, needs: Needs) -> bool:
+    """Its droop and its reflex answer weather that has passed, and its inverter would keep them for a whole poll."""
+    return needs.own.outdated & (needs.voltage.poll_s > SLIDE_POLL_S) & (view.silent_s <= SILENCE_S)
 
 
 @inlined

@@ -11,8 +11,8 @@ from fairvolt.units import RATIO_LIMIT, Array
 
 
 class Table(Lane):
-    spills_first: Flag
-    light: F32  # 1 unless its roof is too dark to spill much
+    has_own_spill: Flag  # its zone has given up
+    spill: F32  # the part of a negative ratio that it then takes from its reserve
     traded: F32  # the ratio of vars that the high side of a conflict gives up
     lean: F32
     spill_per_vars: F32
@@ -30,22 +30,18 @@ class Table(Lane):
             for i in range(width(self, tile)):
                 lane = self[tile, i]
                 kw[lane.row], kvar[lane.row] = view[tile, i].reach.power(ratio[lane.row])
-                any_leaves |= lane.spills_first | (lane.traded > 0)
+                any_leaves |= lane.has_own_spill | (lane.traded > 0)
             for i in range(width(self, tile) if any_leaves else 0):
                 lane, seen, row = self[tile, i], view[tile, i], self[tile, i].row
-                if lane.spills_first and ratio[row] < 0:
-                    kw[row], kvar[row] = lane._turned_round(seen, ratio[row])
+                if lane.has_own_spill and ratio[row] < 0:
+                    kw[row], kvar[row] = lane._with_own_spill(seen, ratio[row])
                 if lane.traded > 0 and (seen.sun > 0 or lane.is_battery) and seen.silent_s <= SILENCE_S:
                     kw[row], kvar[row] = lane._with_trade(seen, ratio[row], kw[row], kvar[row])
 
     @inlined
-    def _turned_round(self, view: LaneView, ratio: float) -> tuple[float, float]:
-        """The sun goes first and the vars last.
-
-        A spill leaves the feeder as a cloud would, so a crash is no worse than the sun's return.
-        """
-        kw = maximum(ratio / self.light, -1) * view.reach.absorb_limit_kw
-        return kw, clip(ratio + self.light, -1, 0) * view.reach.kvar
+    def _with_own_spill(self, view: LaneView, ratio: float) -> tuple[float, float]:
+        kw, kvar = view.reach.power(clip(ratio + self.spill, -1, 0))
+        return kw - self.spill * (view.reach.absorb_limit_kw + kw), kvar
 
     @inlined
     def _with_trade(self, view: LaneView, ratio: float, kw: float, kvar: float) -> tuple[float, float]:

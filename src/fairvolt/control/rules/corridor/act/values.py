@@ -12,6 +12,7 @@ class Effort(Lane):
 
     applied: F32  # the ratio that the ramp limit has let it reach
     push: F32  # what its droop adds
+    reflex: F32  # the least ratio that it gives after a jump, or 0
     vain_reflex: F32  # its reflex, where that has had its time and left its bus near the lower limit; else 0
 
     @inlined

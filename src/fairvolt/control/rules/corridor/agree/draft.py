@@ -5,31 +5,41 @@ Each claim must see those before it, so this is the one thing that two stages ch
 
 import numpy as np
 
-from fairvolt.compiled import F32, clip, compiled, inlined, maximum, minimum, where
+from fairvolt.compiled import F32, Flag, clip, compiled, inlined, maximum, minimum, where
+from fairvolt.control.reading import LOW
 from fairvolt.control.rows import LaneState
 from fairvolt.control.rule import Lanes
 from fairvolt.control.rules.corridor.agree.caps import Caps
+from fairvolt.control.rules.corridor.agree.pace import Pace
 from fairvolt.control.rules.corridor.agree.timetable import Timetable
-from fairvolt.control.rules.corridor.plan import SPARE_RATIO, Plan, ramp
+from fairvolt.control.rules.corridor.plan import LIMIT, SPARE_RATIO, TRIAL, Plan, ramp, trial_spill
 from fairvolt.control.rules.corridor.regulators.terms import Terms
 from fairvolt.units import TICK_S
 
 _ROUNDING = 2 * SPARE_RATIO  # by which a claim may pass the pace
+_NEARLY_ALL = 0.99  # of the headroom
 
 
 class Draft(LaneState):
+    voided_by = ("zone",)
+
     plan: Plan
     caps: Caps
     timetable: Timetable
+    has_trials: Flag
+    trial: F32  # the trial spill, if that is more than the needs ask for; else 0
+    _most_trial: F32  # that the low side can bear
     _ratio_per_s: F32
     _deferred: F32
+    _pace: Pace
     _ratio_now: F32
 
     def start(self, lanes: Lanes, terms: Terms, period_s: float) -> None:
         self.plan.start()
         self.caps.start()
+        self._pace.start(lanes.settings, terms)
         self.timetable.start(lanes, terms, period_s)
-        self._ratio_per_s = terms.ratio_per_s[:]
+        self._ratio_per_s, self.has_trials = terms.ratio_per_s[:], terms.judges_spill[:]
 
     @inlined
     def ratio_now(self) -> float:
@@ -40,7 +50,12 @@ class Draft(LaneState):
         """Lets the ratios follow whatever has changed."""
         self.plan.settle()
         if self.plan.revised:
-            self._read(self._planned_now())
+            trial, self._most_trial = self.trial, -1 - self.plan.need(LOW, LIMIT, 1)
+            planned = self._planned_now()
+            self._pace.revise(planned)
+            self._read(planned)
+            if self.trial > trial:
+                self.plan.note_urgent()
 
     @inlined
     def keep_pace(self) -> float:
@@ -53,12 +68,16 @@ class Draft(LaneState):
         excess_per_s = rise / self.timetable.period_s - self._ratio_per_s
         deferred = clip(self._deferred + excess_per_s * TICK_S, 0, abs(planned))
         self._deferred = where(self._ratio_per_s < np.inf, deferred, self._deferred)
+        self._pace.follow(planned)
         self._read(planned)
         return self._ratio_now
 
     @inlined
     def _read(self, planned: float) -> None:
-        self._ratio_now = planned - clip(planned, -self._deferred, self._deferred)
+        planned -= self._pace.behind()
+        trial = minimum(trial_spill(self.plan.marks[TRIAL] - self.timetable.tick), self._most_trial)
+        self.trial = trial = trial * (self.has_trials & (planned < -_NEARLY_ALL) & (trial > maximum(-1 - planned, 0)))
+        self._ratio_now = where(trial > 0, -1 - trial, planned - clip(planned, -self._deferred, self._deferred))
         self.plan.note_read()
 
     @inlined

@@ -1,6 +1,6 @@
 """The agreement opens a tick with the neighbors' claims, and closes it after the lane's own."""
 
-from fairvolt.compiled import F32, TILE, Flag, inlined, kernel, minimum, tiles, where, width
+from fairvolt.compiled import F32, TILE, Flag, Indices, clip, inlined, kernel, maximum, minimum, tiles, where, width
 from fairvolt.control.airtime import is_crowded
 from fairvolt.control.droop import SILENCE_S
 from fairvolt.control.few import NONE, lane_if, next_of
@@ -15,7 +15,17 @@ from fairvolt.control.rules.corridor.claim.values import Claimed
 from fairvolt.control.rules.corridor.frame import News
 from fairvolt.control.rules.corridor.need.values import Needs
 from fairvolt.control.rules.corridor.options import Options
-from fairvolt.control.rules.corridor.plan import ALL_PARTS, CHARGE, GIVEN_UP, LIMIT, NO_PARTS, RESET, TRADE, level
+from fairvolt.control.rules.corridor.plan import (
+    ALL_PARTS,
+    CHARGE,
+    GIVEN_UP,
+    LIMIT,
+    NEVER,
+    NO_PARTS,
+    RESET,
+    TRADE,
+    level,
+)
 from fairvolt.control.rules.corridor.regulators.terms import Terms
 from fairvolt.control.rules.corridor.speak.values import Spoken
 from fairvolt.control.rules.corridor.thresholds import SPILL_NOTICE_TICKS, TRADE_FADE_PER_S
@@ -23,24 +33,44 @@ from fairvolt.control.view import LaneView
 from fairvolt.units import TICK_S, TICKS_PER_S
 
 _AGREEING_RATIO = 0.2
+_UNBOUND_S, _NEW_ZONE_HOLD_S = 20.0, 1.5
+_HARMLESS_PU = 0.03
 _NO_PUSH = level(0.0)
 
 
 class Agree(LaneState):
-    voided_by = ("zone",)
-
     draft: Draft
     prior: Prior
     agreed: Agreed
     _progress: Progress
     _last_ratio: F32
     _crowded: Flag
+    _holding_s: F32  # in a new zone, whose plan it has yet to hear
 
     def __init__(self, lanes: Lanes, terms: Terms, options: Options) -> None:
         super().__init__(len(lanes.settings))
         self.draft.start(lanes, terms, options.period_s)
         self._progress.start(lanes.settings)
         self._crowded, self._merger = is_crowded(lanes.settings), Merger()
+
+    @kernel
+    def take_back_claims(self, lanes: Indices) -> None:
+        """A switching is felt before it is known. Those claims went by the old swings, or into the wrong zone."""
+        for row in lanes:
+            self[row]._take_back_claims()
+
+    @inlined
+    def _take_back_claims(self) -> None:
+        plan, timetable = self.draft.plan, self.draft.timetable
+        if plan.slot == NEVER:  # it has changed zone
+            self._holding_s = _NEW_ZONE_HOLD_S
+        if self._holding_s > 0 or self._progress.is_disturbed(timetable.crossing_s):
+            plan.cut_back(self._progress.undisturbed)
+        # Needs of buses that have left end once the others can have been renewed, if fairness is not yet due then.
+        if (timetable.horizon() - timetable.phase) * timetable.period_s < _UNBOUND_S:
+            plan.end_at(timetable.horizon())
+        self.draft.settle()
+        self._progress.note_unplanned(self.draft.ratio_now() - self._last_ratio)
 
     def listen(self, view: LaneView, news: News, spoken: Spoken) -> Prior:
         """Moves the plan on to the present, and merges the news into it."""
@@ -90,7 +120,8 @@ class Agree(LaneState):
         plan, timetable, progress = self.draft.plan, self.draft.timetable, self._progress
         self.prior.ratio, self.prior.next_ratio = self.draft.keep_pace(), plan.ratio[1]
         self.prior.at_odds, self.prior.leaping = plan.at_odds, timetable.clock.leaping
-        self.prior.given_up_s = timetable.left(plan, GIVEN_UP, TICK_S)
+        self.prior.given_up_s = timetable.left(plan, GIVEN_UP, TICK_S) * ~self.draft.has_trials
+        self.prior.trial = self.draft.trial
         self.prior.traded = timetable.left(plan, TRADE, TRADE_FADE_PER_S * TICK_S)
         self.prior.reached, self.prior.lasting = progress.reached, progress.lasting
         self.prior.fallen, self.prior.calm_s = progress.fallen, progress.calm_s
@@ -99,6 +130,8 @@ class Agree(LaneState):
     def _note_merged(self, merger: Merger, news: News, spoken: Spoken) -> bool:
         """Says whether it has more to `_take_in`."""
         self.prior.laggard_age_ticks, self.prior.lacking = merger.laggard_s * TICKS_PER_S, ALL_PARTS
+        for side in range(2):
+            self.prior.since_reset_s[side] = (self.draft.timetable.tick - self.draft.plan.marks[RESET + side]) * TICK_S
         self.draft.plan.open_to_claims()
         self.draft.caps.open_to_claims()
         return news.has_reached(self.row) & (self.draft.plan.is_unsettled() | spoken.unsaid)
@@ -128,10 +161,12 @@ class Agree(LaneState):
     def _read_plan(self, needs: Needs, claimed: Claimed) -> None:
         plan, timetable = self.draft.plan, self.draft.timetable
         common = self.draft.ratio_now()
-        self._progress.follow(common, common - self.prior.ratio, timetable.crossing_s, needs.voltage.fresh)
+        unplanned = common - self.prior.ratio
+        self._progress.follow(common, unplanned, needs.effort.reflex, timetable.crossing_s, needs.voltage.fresh)
         # A withdrawn spill ends a moment later, at once for all that have heard by then.
         on_notice = (common <= -1) & (timetable.tick < plan.marks[RESET + HIGH] + SPILL_NOTICE_TICKS)
-        self.agreed.ratio = self._last_ratio = ratio = where(on_notice, minimum(common, self._last_ratio), common)
+        ratio = where(on_notice, minimum(common, self._last_ratio), self._held(common, needs))
+        self.agreed.ratio = self._last_ratio = ratio
         led_tick = where(ratio > 0, claimed.led_tick[LOW], claimed.led_tick[HIGH])
         self.agreed.leading = (ratio != 0) & (timetable.tick - led_tick < 2 * TICKS_PER_S * timetable.period_s)
         low_mark, high_mark = plan.marks[CHARGE + LOW], plan.marks[CHARGE + HIGH]
@@ -142,6 +177,14 @@ class Agree(LaneState):
         self.agreed.lean, self.agreed.crossed, self.agreed.active = plan.lean, plan.crossed, plan.active
         self.agreed.telling, self.agreed.urgent, self.agreed.raised = plan.untold, plan.urgent, NO_PARTS
         plan.note_told()
+
+    @inlined
+    def _held(self, common: float, needs: Needs) -> float:
+        """It keeps up what it did before the switching, unless its zone or its bus goes the other way."""
+        self._holding_s, before = maximum(self._holding_s - TICK_S, 0), self._progress.undisturbed
+        kept = clip(self._last_ratio, minimum(before, 0), maximum(before, 0))
+        helps = kept * (1 - needs.voltage.smooth_pu) > -_HARMLESS_PU
+        return where((self._holding_s > 0) & helps & (common * kept >= 0) & (abs(common) < abs(kept)), kept, common)
 
     @inlined
     def _must_look_closer(self, view: LaneView) -> bool:

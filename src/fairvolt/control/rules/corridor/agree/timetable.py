@@ -3,9 +3,10 @@
 import numpy as np
 
 from fairvolt.compiled import F32, F64, I64, Flag, compiled, inlined, integer, maximum, minimum, where
-from fairvolt.control.inverter_model import response_s
+from fairvolt.control.inverter_model import response_s, slowest
 from fairvolt.control.rows import LaneState
 from fairvolt.control.rule import Lanes
+from fairvolt.control.rules.corridor.agree.pace import lacking_lag_s
 from fairvolt.control.rules.corridor.plan import KNOTS, SLOW, Plan
 from fairvolt.control.rules.corridor.regulators.terms import Terms
 from fairvolt.control.rules.corridor.thresholds import LAPSE_S
@@ -36,6 +37,7 @@ class Timetable(LaneState):
     period_s: F64
     _saved_s: F32
     head_start: F32  # in slots
+    _most_head_start: F32  # of any lane of its zone
     rests: Flag  # see `plan.ramp`
     _stagger: F64  # so that zones do not flood at the same instants
     _hearing_s: F32  # since its last long silence
@@ -54,7 +56,9 @@ class Timetable(LaneState):
         dense = (((lanes.neighbors != NOBODY).sum(axis=1) - _FEW_LINKS) / (_MANY_LINKS - _FEW_LINKS)).clip(0, 1)
         dense *= terms.floods_at_once[:]
         self._saved_s = _QUICKER_SHARE * by_chance * dense * (crossing_s - _WIDE_S).clip(0)
-        self.head_start = ((response_s(settings) - _QUICK_S) / self.period_s[:]).clip(0, 1)
+        early_s = response_s(settings) + lacking_lag_s(settings, terms) - _QUICK_S
+        self.head_start = (early_s / self.period_s[:]).clip(0, 1)
+        self._most_head_start = ((response_s(slowest(settings)) - _QUICK_S) / self.period_s[:]).clip(0, 1)
         self.rests = self.period_s[:] > _SHORTEST_PERIOD_S * 2  # a shorter slot has no time for it
         self._stagger, self._hearing_s = settings["zone"] * _GOLDEN % 1, np.inf
         if not ((crossing_s - self._saved_s[:]) / self.period_s[:] + self.head_start[:] > 0).all():  # or no knot fits
@@ -137,7 +141,7 @@ class Timetable(LaneState):
     @inlined
     def reachable(self) -> float:
         """In knots from the slot's start: the first instant that news can move with nobody starting late."""
-        return minimum(self.phase + self.head_start + self.notice_s() / self.period_s + 1, KNOTS - 2.01)
+        return minimum(self.phase + self._most_head_start + self.notice_s() / self.period_s + 1, KNOTS - 2.01)
 
     @inlined
     def horizon(self) -> int:

@@ -2,6 +2,7 @@
 
 from fairvolt.compiled import F32, F64, Flag, Lane
 from fairvolt.control.airtime import U64
+from fairvolt.control.reading import BySide
 from fairvolt.control.rules.corridor.agree.draft import Draft
 
 Settled = Draft  # once all claims are in, to be sent
@@ -14,6 +15,7 @@ class Prior(Lane):
     next_ratio: F32  # at the next knot
     at_odds: Flag  # no one ratio meets both sides' needs at the limit
     given_up_s: F64  # for how much longer the zone has given up its common ratio
+    trial: F32  # the trial spill that is in force, or 0: see `claim/trial.py`
     traded: F64  # the ratio of vars that the low side has asked the high side to give up
     reached: F32  # the ratio that the zone's inverters had reached at the last reading
     lasting: F32  # its mean over the last seconds
@@ -22,6 +24,7 @@ class Prior(Lane):
     leaping: Flag  # it has just taken another clock, which voids its dates
     rolled: Flag  # its plan has moved on to another slot
     laggard_age_ticks: F64  # the age of the youngest frame whose sender is behind, or infinity
+    since_reset_s: BySide  # with this tick's news
     lacking: U64  # if it has unsaid claims: the parts of its plan that no frame of this tick carries. See `Copy.lacks`
 
 

@@ -12,6 +12,7 @@ from fairvolt.control.rules.corridor.regulators.values import Pushes
 from fairvolt.control.rules.corridor.thresholds import SLIDE_POLL_S
 from fairvolt.units import RATIO_LIMIT, TICK_S
 
+SLIDE_S = 8.0  # for which one may go on after a reset
 _SPARE_SHARE = 0.12  # what a claim on the present has to spare, since a second would come late
 
 
@@ -83,6 +84,11 @@ class Claims(NamedTuple):
         """A slide may have reset this side, and still be making room for its buses."""
         sees_slides = self.needs.own.anticipates() and self.needs.voltage.poll_s < SLIDE_POLL_S
         return sees_slides and self.since_reset_s(side) < within_s
+
+    @inlined
+    def is_receding(self, side: int) -> bool:
+        """Since that reset its bus is still sliding away from this side, so any need would be outdated as it landed."""
+        return self.needs.own.is_sliding[1 - side] and self.was_overtaken(side, SLIDE_S)
 
     @inlined
     def need_now(self, side: int, release: float) -> Pushes:

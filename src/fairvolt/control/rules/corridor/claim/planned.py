@@ -87,6 +87,8 @@ class Planning(LaneState):
         spreading |= needs.voltage.strain_pu[side] > needs.own.pressed_pu
         gain = needs.limits.gain(where(spreading, self._spreading_gain, self._raise_gain))
         base, extra_pu = where(spreading, minimum(reached, now), reached), where(spreading, 0.0, needs.overdue_pu(side))
+        if side == HIGH:
+            extra_pu = maximum(extra_pu, needs.brightening_pu((self._horizon + 1) * claims.timetable.period_s))
         guard, limit = needs.reckon(side, base, gain, single(1), extra_pu)
         wanted, before = Pushes(maximum(guard, self._recharging), limit), maximum(self._before, reached)
         self._exact[GUARD], self._exact[LIMIT] = needs.limits.planned(wanted, side, before, claims.timetable.period_s)
@@ -103,7 +105,12 @@ class Planning(LaneState):
     def claim(self, claims: Claims, side: int) -> None:
         needs, now, planned, opposed = claims.needs, self._now, self._planned, self._planned < 0
         eased = exact = Pushes(self._exact[GUARD], self._exact[LIMIT])
+        if claims.is_receding(side):
+            return
         if opposed and claims.was_overtaken(side, _ARRIVING_S) and abs(needs.helped(side) - now) > _ARRIVING:
+            return
+        # From beyond 1.0 pu, what it can bear rests wholly on its swing. An overrated one would make a false conflict.
+        if opposed and needs.voltage.strain_pu[side] < 0 and needs.terms.anticipates:
             return
         if not (opposed or needs.limits.counts_on_taps):
             binds = claims.plan.levels[1 - side, GUARD, 1] > 0

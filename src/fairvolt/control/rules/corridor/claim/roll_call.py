@@ -9,7 +9,7 @@ from typing import Annotated
 import numpy as np
 
 from fairvolt.compiled import F64, array_of, compiled, double, inlined
-from fairvolt.control.airtime import is_crowded
+from fairvolt.control.airtime import all_speak
 from fairvolt.control.reading import direction_of
 from fairvolt.control.rows import LaneState
 from fairvolt.control.rule import Lanes
@@ -33,7 +33,7 @@ class RollCall(LaneState):
     def start(self, lanes: Lanes, terms: Terms) -> None:
         self.links, self.unheard = lanes.neighbors.copy(), np.zeros(lanes.neighbors.shape, bool)  # of any width
         too_many = np.maximum(_MISSING_SHARE * (self.links != NOBODY).sum(axis=1), _LEAST_MISSING)
-        self._too_many = np.where(terms.calls_roll[:] & ~is_crowded(lanes.settings), too_many, np.inf)
+        self._too_many = np.where(terms.calls_roll[:] & all_speak(lanes.settings), too_many, np.inf)
 
     @inlined
     def step(self, claims: Claims, news: News, links: Array, unheard: Array) -> None:

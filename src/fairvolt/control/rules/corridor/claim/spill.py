@@ -5,7 +5,7 @@ import numpy as np
 from fairvolt.compiled import F32, Flag, compiled, double, inlined, integer, maximum, minimum
 from fairvolt.control.droop import PRESSED_PU
 from fairvolt.control.inverter_model import response_s
-from fairvolt.control.reading import BAND_PU, HIGH
+from fairvolt.control.reading import BAND_PU, HIGH, LOW
 from fairvolt.control.rows import LaneState
 from fairvolt.control.rules.corridor.claim.claims import Claims
 from fairvolt.control.rules.corridor.plan import GUARD, LEASE, NEVER, RESET, level
@@ -15,6 +15,7 @@ from fairvolt.control.rules.corridor.thresholds import (
     EDGE_PU,
     FREE_SPILL,
     LAPSE_S,
+    LEAST_SWING_SHARE,
     QUICK_S,
     SPILL_NOTICE_TICKS,
     SPILLING,
@@ -27,6 +28,7 @@ _DRIFT_PU = 1e-4  # a tick
 _UNSETTLED_S = 12.0  # after a claim on the present
 _REST_S = 20.0  # between two tries, so that an underrated swing cannot make the zone ring
 _UNFAIR_S, _CUT_TO = 18.0, 0.7  # after a shock; and the share of a spill under which a reset is worth its flood
+_DROOP_RESPONSES = 1.5
 _OVERRATED = 2.0
 _LATEST_S = 26.0  # of the 30 s for which a needless spill is no harm; the rest is for the notice and the ramps
 _LEASE_S, _RENEWAL_TICKS = 25.0, 40  # less for a slow inverter, which takes longer to let go
@@ -85,7 +87,11 @@ class Spill(LaneState):
         plan, tick, end = claims.plan, claims.timetable.tick, claims.plan.marks[LEASE]
         needed = claims.needs.own.able and not claims.needs.could_do_without_spill()
         if needed or tick >= end + SPILL_NOTICE_TICKS:
-            lease_ticks = integer(maximum(self._lease_s, _renewal_s(claims)) * TICKS_PER_S)
+            lease_s = maximum(self._lease_s, _renewal_s(claims))
+            # A need that rests on the swing may be none, and then the 30 s are already running.
+            if tick < end and claims.needs.would_stay_in(LEAST_SWING_SHARE):
+                lease_s = minimum(lease_s, _renewal_s(claims) + LAPSE_S)
+            lease_ticks = integer(lease_s * TICKS_PER_S)
             # In whole steps, so that all who need it say the same, and one flood renews it.
             plan.mark(LEASE, tick // _RENEWAL_TICKS * _RENEWAL_TICKS + lease_ticks)
         elif plan.marks[RESET + HIGH] < end <= tick:
@@ -94,10 +100,13 @@ class Spill(LaneState):
 
     @inlined
     def _withdraw(self, claims: Claims) -> None:
-        calm_s, peak_pu = claims.needs.prior.calm_s, self._peak_pu
+        own, calm_s, peak_pu = claims.needs.own, claims.needs.prior.calm_s, self._peak_pu
+        # Slow droop overshoots, and the room that it makes goes with it.
+        is_lent = own.anticipates() and (own.drooping_s > 0 or calm_s <= LAPSE_S + _DROOP_RESPONSES * own.response_s)
+        is_settled = calm_s > LAPSE_S and not is_lent
         # Either shows that the group need not be fair just now.
         relieved = peak_pu - claims.needs.voltage.strain_pu[HIGH] > _RELIEF_PU or calm_s < _UNSETTLED_S
-        if relieved and peak_pu > EDGE_PU - 3 * _RELIEF_PU and calm_s > LAPSE_S and claims.is_leading(HIGH):
+        if relieved and peak_pu > EDGE_PU - 3 * _RELIEF_PU and is_settled and claims.is_leading(HIGH):
             _take_back(claims)
 
     @inlined
@@ -132,9 +141,14 @@ def _take_back(claims: Claims) -> None:
     if not claims.need_now(HIGH, 1.0).limit < SPILLING:
         _cut_back(claims)
         return
+    # That need may rest on a swing that has been belied, and a slow lane understates it while its zone moves.
+    is_unsure = needs.terms.judges_spill and (needs.own.distrust_s > 0 or needs.own.anticipates())
+    if is_unsure and not needs.could_do_without_spill():
+        return
     # A reset from before a shock or a ward's return tried another spill. A slow lane takes a trial for a shock.
     changed_s = minimum(needs.sensed.since_shock_s, needs.sensed.since_return_s)
     untried = claims.since_reset_s(HIGH) > changed_s + LAPSE_S and needs.own.response_s < QUICK_S
+    untried |= needs.own.anticipates() and claims.since_reset_s(LOW) < claims.since_reset_s(HIGH)  # a reversal
     if untried:
         claims.plan.mark(RESET + HIGH, claims.timetable.tick)
     if untried or claims.reset(HIGH, _REST_S):

@@ -14,6 +14,7 @@ from fairvolt.control.rules.corridor.claim.drift import Drift
 from fairvolt.control.rules.corridor.claim.planned import Planning
 from fairvolt.control.rules.corridor.claim.roll_call import RollCall, Unheard
 from fairvolt.control.rules.corridor.claim.spill import Spill
+from fairvolt.control.rules.corridor.claim.trial import Trial
 from fairvolt.control.rules.corridor.claim.urgent import (
     Foresight,
     Pressing,
@@ -46,6 +47,7 @@ class Claim(LaneState):
     _pressing: Pressing
     _foresight: Foresight
     _roll_call: RollCall
+    _trial: Trial
     _spill: Spill
     _drift: Drift
     _planning: Planning
@@ -195,6 +197,7 @@ class Claim(LaneState):
         self.claimed.in_conflict = claims.plan.crossed
         self._foresight.watch(claims)
         strained = self._spill.watch(claims) | is_pressed(claims, LOW) | is_pressed(claims, HIGH)
+        strained |= self._trial.watch(claims)
         shaken = (claims.needs.sensed.since_shock_s < LAPSE_S) | (claims.needs.effort.vain_reflex > 0)
         self._stirred = strained | shaken | view.resuming | (view.silent_s > LAPSE_S)
         is_busy = self._stirred | self._spill.may_be_leased(claims) | claims.needs.own.able & claims.plan.is_voided()
@@ -208,6 +211,7 @@ class Claim(LaneState):
         self._foresight.step(claims)
         take_over(claims)
         self._roll_call.step(claims, news, links, unheard)
+        self._trial.step(claims)
         self._spill.step(claims)
         void_stale(claims, view.silent_s)
 

@@ -43,7 +43,7 @@ class Trade(LaneState):
         if self._spent_s < _NOTICE_S:
             self._old_mark = plan.marks[TRADE]
         fresh = plan.marks[TRADE] > self._old_mark
-        self.vars = held * fresh * clip(2 * low_need - 1, 0, 1)  # no sun goes while the low side has vars
+        self.vars = held * fresh * clip(3 * low_need - 2, 0, 1)  # no sun goes while the low side has vars
         strain_pu = needs.voltage.strain_pu[LOW]
         spent = _is_spent(needs.prior.reached, needs.effort.applied)
         spent |= low_need > _SPENT and needs.prior.reached > 1 and strain_pu > _DEEP_PU

@@ -6,23 +6,25 @@ from fairvolt.compiled import F32, compiled, inlined, integer, maximum, minimum,
 from fairvolt.control.droop import PRESSED_PU
 from fairvolt.control.reading import BAND_PU, HIGH, LOW, direction_of
 from fairvolt.control.rows import LaneState
-from fairvolt.control.rules.corridor.claim.claims import Claims
+from fairvolt.control.rules.corridor.claim.claims import SLIDE_S, Claims
 from fairvolt.control.rules.corridor.frame import News
 from fairvolt.control.rules.corridor.need.values import Needs
 from fairvolt.control.rules.corridor.plan import GUARD, KNOTS, LIMIT, NEVER, PLACE, RESET, Ticks
 from fairvolt.control.rules.corridor.regulators.values import Pushes, as_fine_as
 from fairvolt.control.rules.corridor.thresholds import LAPSE_S, QUICK_S, SPILLING
-from fairvolt.units import RATIO_LIMIT, TICKS_PER_S, Array
+from fairvolt.units import RATIO_LIMIT, TICK_S, TICKS_PER_S, Array
 
 _TELLING_PU = 0.02  # with less strain, and the ratio on the move, a lane can tell little of its need
 _FAR_OUT_PU = 0.062  # only a new shock takes a bus this far at once
+_SURELY_OUT_PU = 0.08
 _LASTING_PUSH, _RENEWED_S = 0.1, 4.5
 _DEEP_SAG_PU = 0.02  # in one reading
 _SAGGING_PU = -0.01  # a bus that is still higher than this has only lost some of its rise
 _WIDE_S = 10.0  # of crossing
 _FRESH_S = 1.5  # so soon after a shock, the needs that a lane has heard of are mostly older
 _SHORT_RATIO = 0.7  # under 1, since a lane near the source underrates the sag
-_ROOMY_PU, _SLIDE_S = 0.04, 8.0  # a high bus with less strain does not object so soon after a reset
+_ROOMY_PU = 0.04  # a high bus with less strain does not object soon after a reset
+_OVERSHOT_PU, _OVERSHOOT_S = 0.047, 16.0
 _HELD_SHARE = 0.89  # a claim adds its spare
 
 
@@ -66,7 +68,8 @@ class Pressing(LaneState):
         hindered = pushes.guard + plan.most_needed(other, GUARD, KNOTS) > 0
         overtaken = hindered and needs.own.thrown_pu[side] > 0 and (ahead_pu > 0 or needs.sensed.in_shock())
         stale |= overtaken and strain_pu + ahead_pu > PRESSED_PU
-        hindered &= needs.sensed.since_shock_s < _FRESH_S and plan.marks[PLACE + other] < claims.timetable.tick
+        hindered &= needs.sensed.since_shock_s < _FRESH_S + needs.voltage.poll_s - TICK_S
+        hindered &= plan.marks[PLACE + other] < claims.timetable.tick
         hindered &= side == LOW or strain_pu > PRESSED_PU  # a high source puts many in their guard at any time
         if stale or hindered:
             _reset_at_shock(claims, other)
@@ -83,15 +86,20 @@ class Pressing(LaneState):
         # A real conflict renews its mark every few seconds. One from before the last shock may have ended with it.
         outdated = place == self._places_at_shock[other] and needs.sensed.since_shock_s > _RENEWED_S
         # Those that have only just come are as new as its own. A reset would leave their buses unprotected for a while.
-        just_come = direction_of(side) * needs.prior.lasting > -_LASTING_PUSH and out_s < LAPSE_S
-        return (named and not outdated) or just_come
+        just_come = direction_of(side) * needs.prior.lasting > -_LASTING_PUSH
+        # So have those that answered a slide's reset, though `lasting` still holds the push from before it.
+        just_come |= needs.own.since_thrown_s[side] < _OVERSHOOT_S and claims.was_overtaken(other, _OVERSHOOT_S)
+        return (named and not outdated) or (just_come and out_s < LAPSE_S)
 
 
 @inlined
 def is_pressed(claims: Claims, side: int) -> bool:
     needs, own = claims.needs, claims.needs.own
     unbound = needs.sensed.in_shock() | claims.plan.apart
-    bearable_pu = where(unbound, BAND_PU - own.guard_pu[side], own.pressed_pu) - own.ahead_pu[side]
+    # A claim ahead of a slide may have overshot, and fairness is not yet due again.
+    overshot = (needs.helped(side) < -_LASTING_PUSH) & (own.since_thrown_s[1 - side] < _OVERSHOOT_S)
+    pressed_pu = where(overshot & ~claims.plan.at_odds, _OVERSHOT_PU, own.pressed_pu)
+    bearable_pu = where(unbound, BAND_PU - own.guard_pu[side], pressed_pu) - own.ahead_pu[side]
     strained = (needs.voltage.strain_pu[side] > bearable_pu) & own.able
     return strained and needs.unsuspected_pu(side) > minimum(bearable_pu, PRESSED_PU)
 
@@ -139,17 +147,28 @@ class Foresight(LaneState):
             claims.guard_now(LOW, RATIO_LIMIT)
 
 
+@inlined
+def _is_reversal(needs: Needs, side: int) -> bool:
+    """Away from this side. A slow lane may take its zone's own move for a shock, above all in a conflict."""
+    was_helped = maximum(needs.helped(side), direction_of(side) * needs.prior.lasting) > _LASTING_PUSH
+    is_far_out = needs.voltage.strain_pu[1 - side] > _FAR_OUT_PU and not needs.prior.at_odds
+    return was_helped and (needs.own.thrown_pu[1 - side] > 0 or is_far_out)
+
+
 @compiled
 def _reset_at_shock(claims: Claims, side: int) -> None:
-    """In a wide zone each shock may reset a side, however recent the last reset.
+    """In a wide or slow zone each shock may reset a side, however recent the last reset.
 
     All date it from the shock. Otherwise the latest reset would cross the zone, and void what was claimed since.
+    A slow lane does not round that date down, or readings from before the shock would pass for new ones.
     """
     needs, timetable = claims.needs, claims.timetable
     may_reset = timetable.crossing_s > _WIDE_S and needs.own.response_s < QUICK_S and needs.terms.may_overshoot
+    if needs.own.anticipates():
+        may_reset = _is_reversal(needs, side)
     if may_reset and needs.sensed.in_shock():
         tick = timetable.tick - integer(np.rint(needs.sensed.since_shock_s * TICKS_PER_S))
-        tick -= tick % TICKS_PER_S
+        tick -= 1 if needs.own.anticipates() else tick % TICKS_PER_S
         if tick > claims.plan.marks[RESET + side] + LAPSE_S * TICKS_PER_S:
             claims.plan.mark(RESET + side, tick)
 
@@ -188,8 +207,17 @@ def claim_anew(claims: Claims) -> None:
     """After a reset, everyone says what they still need."""
     needs = claims.needs
     for side in range(2):
-        if needs.own.able and claims.plan.take_voided(side) and needs.voltage.strain_pu[side] > _TELLING_PU:
+        may_answer = needs.own.able and not claims.is_receding(side)
+        if may_answer and claims.plan.take_voided(side) and _knows_its_need(needs, side):
             _claim_anew(claims, side)
+
+
+@inlined
+def _knows_its_need(needs: Needs, side: int) -> bool:
+    """A bus that is not near its limit does if it would be far out without its zone's push."""
+    strain_pu = needs.voltage.strain_pu[side]
+    helped_pu = direction_of(side) * needs.voltage.swing.voltage_pu(needs.prior.reached)
+    return (strain_pu > _TELLING_PU) | (strain_pu + helped_pu > _SURELY_OUT_PU)
 
 
 @compiled
@@ -214,7 +242,9 @@ def is_pushed_toward_limit(needs: Needs, common: float) -> bool:
 def object_to(claims: Claims, common: float) -> None:
     """The ratio has just left its plan. A bus that `is_pushed_toward_limit` says at once what it can bear."""
     side = LOW if common < 0 else HIGH
-    if side == HIGH and claims.was_overtaken(side, _SLIDE_S) and claims.needs.voltage.strain_pu[side] < _ROOMY_PU:
+    if claims.is_receding(side):
+        return
+    if side == HIGH and claims.was_overtaken(side, SLIDE_S) and claims.needs.voltage.strain_pu[side] < _ROOMY_PU:
         return
     # A side that asks for everything will take all that it is offered, and no offer ends that conflict.
     # Otherwise, in a wide zone, much of the change has come before the news of it.

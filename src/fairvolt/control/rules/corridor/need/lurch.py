@@ -37,6 +37,7 @@ class Lurch(LaneState):
     ahead_pu: BySide
     thrown_pu: BySide
     jump_pu: BySide
+    pu_per_s: BySide
     _response_s: F32
     _noise_pu: F32
     _was_fresh: Flag
@@ -47,7 +48,6 @@ class Lurch(LaneState):
     _own_helped_pu: F32  # and by its own
     _expected_pu: BySide
     _run_pu: BySide
-    _pu_per_s: BySide
 
     def start(self, settings: Array, terms: Terms) -> None:
         self._response_s, self._noise_pu = response_s(settings), settings["noise_pu"]
@@ -104,8 +104,8 @@ class Lurch(LaneState):
         shock_pu = SHOCK_PU + voltage.resolution_pu
         moving = weather_pu > _SLOWEST_PU_PER_S * self._since_s + self._noise_pu
         run_pu, pu_per_s = (self._run_pu[side] + weather_pu) * moving, weather_pu / self._since_s * moving
-        ahead_pu = minimum(pu_per_s, _QUICKENING * self._pu_per_s[side]) * (self._response_s + _SPREADING_S)
-        self._run_pu[side], self._pu_per_s[side] = run_pu, pu_per_s
+        ahead_pu = minimum(pu_per_s, _QUICKENING * self.pu_per_s[side]) * (self._response_s + _SPREADING_S)
+        self._run_pu[side], self.pu_per_s[side] = run_pu, pu_per_s
         soon_out = (ahead_pu > 0) & (voltage.strain_pu[side] + pu_per_s * _SOON_S > PRESSED_PU)
         thrown = (run_pu > shock_pu) | soon_out & (run_pu > _SURE_PU) & (self._response_s > _IMPATIENT_S)
         self.thrown_pu[side], self.ahead_pu[side] = run_pu * thrown, clip(ahead_pu, 0, _MOST_AHEAD_PU) * thrown

@@ -20,7 +20,7 @@ from fairvolt.compiled import (
     where,
 )
 from fairvolt.control.droop import PRESSED_PU
-from fairvolt.control.reading import BAND_PU, HIGH, LOW, BySide, direction_of
+from fairvolt.control.reading import BAND_PU, HIGH, LOW, BySide, FlagBySide, direction_of
 from fairvolt.control.rows import LaneState
 from fairvolt.control.rules.corridor.act.values import Effort
 from fairvolt.control.rules.corridor.agree.values import Prior
@@ -29,7 +29,7 @@ from fairvolt.control.rules.corridor.plan import GUARD, LIMIT
 from fairvolt.control.rules.corridor.regulators.terms import Terms
 from fairvolt.control.rules.corridor.regulators.values import Limits, Pushes
 from fairvolt.control.rules.corridor.sense.values import Sensed, Voltage
-from fairvolt.control.rules.corridor.thresholds import EDGE_PU, LAPSE_S, SOLAR_SHARE, SPREAD_SHARE
+from fairvolt.control.rules.corridor.thresholds import EDGE_PU, LAPSE_S, SOLAR_SHARE, SPILLING, SPREAD_SHARE
 
 KEEP_PU = 0.001  # slack smaller than this is kept
 DROOPED_S = 2.0  # a push by droop is averaged over this time
@@ -37,11 +37,14 @@ _DROOPED_SHARE = 0.5  # since not all lanes droop as much
 _OVERDUE_GAIN = 1.5  # for each second that a bus stays out, it asks for this multiple of its excess on top,
 _OVERDUE_PU = 0.0003  # and this for the square of those seconds, as the deadline nears
 _BEREFT_HASTE = 2.0  # more of those seconds for each, where much of the zone may be idle
+_SURELY_PRESSED_PU = 0.04985
 _DEADLINE_S = 10.0
+_NEARLY_SPENT = 0.98
 _LET_GO = 0.01
 _ROOM_PU = 0.003
 _OUTWEIGHED_PU = 0.02  # the most doubt that a long spell overrules
 _LIKELY_SOLAR_SHARE = 0.85
+_SPILL_LEVEL = 0.026
 _NEARLY_ALL_TRADED = 1.5
 
 
@@ -49,6 +52,7 @@ class OwnNeeds(LaneState):
     """What this stage adds to the values before it."""
 
     able: Flag  # it may claim
+    outdated: Flag  # its side has been reset since its reading
     guard_pu: BySide
     pressed_pu: F32  # the strain at which it stops waiting for the plan
     out_s: BySide  # for how long its bus has been pressed
@@ -57,8 +61,11 @@ class OwnNeeds(LaneState):
     thrown_pu: BySide  # how far the weather has been moving its bus toward that side, up to its last reading
     jump_pu: BySide  # the part of that which came in this tick, if it is a shock by itself
     ahead_pu: BySide  # how much further it will get before help can come
+    since_thrown_s: BySide  # by a slide
+    is_sliding: FlagBySide  # toward that side at its last sample, shock or not
     surely_reached: F32  # a slow lane's `Prior.reached`, if its zone is later than it thinks; else NaN
-    ward_is_idle: Flag  # when dead, and the lane so slow that it has time for only one more try
+    sunrise_pu_per_s: F32  # how fast its own sun lifts its bus, if that is gently
+    mean_high_pu: F32  # its strain over a few readings: of a roof's many guardians, one always reads high
     idle_spill_s: F32  # for how long its zone's spill has seemed needless, by a swing that it trusts
     distrust_s: F32  # for how much longer it does not
     age_s: F32
@@ -150,6 +157,10 @@ class Needs(NamedTuple):
         released_pu = slack_pu * release
         if (side == HIGH) & (self.own.idle_spill_s > 0):  # by shares, a needless spill would outlast the promise
             released_pu = minimum(released_pu, slack_pu)
+        if (side == HIGH) & (base > SPILLING) & self.terms.judges_spill:
+            # A need is rounded up, so less than a level would never go.
+            level_pu = _SPILL_LEVEL * voltage.swing.curtail
+            released_pu = minimum(released_pu, -level_pu * (slack_pu < -level_pu))
         most = double(maximum(self._push_for(side, base_pu + shortfall_pu + released_pu + more_pu), 1))
 
         # Only the guard errs on the safe side: an inflated need at the limit could pass for a conflict.
@@ -163,6 +174,7 @@ class Needs(NamedTuple):
         if side == HIGH:
             credible_pu = strain_pu - unusual_pu + extra_pu * (unusual_pu < _OUTWEIGHED_PU)
             most = minimum(most, self._most_spill(base, base_pu, credible_pu, release))
+            most = minimum(most, where(self._leaves_spill_to_trial(), 1 + self.terms.free_spill, inf))
         at_limit = minimum(minimum(limit, most), self.limits.most[side, LIMIT])
         return Pushes(maximum(minimum(minimum(guard, most), self.limits.most[side, GUARD]), at_limit), at_limit)
 
@@ -185,12 +197,22 @@ class Needs(NamedTuple):
         swing = self.voltage.swing
         # Just after a reversal droop still pushes up, and its neighbors' likely does too.
         vars_pu = swing.absorb - base_pu + swing.voltage_pu(maximum(self.effort.push, 0))
-        for_ward = self.sensed.covering & ~self.limits.doubts_ward
+        for_ward = self.sensed.covering & ~self.limits.doubts_ward & ~self.is_bereft()
         credit = self.own.spill_credit * self.limits.spill_swings / (1 + for_ward)
         credited_pu = single(vars_pu * where(vars_pu > 0, self.own.raise_gain, credit))
         # What is being spilled goes by shares, like any slack, since the swing may be underrated.
         kept_spill = (base - 1) * SOLAR_SHARE * (release < 1) - self.terms.dropped_spill
         return where(credible_pu - credited_pu > PRESSED_PU, inf, 1 + maximum(self.terms.free_spill, kept_spill))
+
+    @inlined
+    def is_bereft(self) -> bool:
+        """It covers for a roof with no curve, and is too slow to find the spill for that by steps."""
+        return self.sensed.covering_bare & self.own.anticipates()
+
+    @inlined
+    def _leaves_spill_to_trial(self) -> bool:
+        does_without = (self.prior.next_ratio > -SPILLING) & (self.own.mean_high_pu <= _SURELY_PRESSED_PU)
+        return (self.prior.trial > 0) | self.is_bereft() & (does_without | (self.helped(HIGH) < 1))
 
     @inlined
     def overdue_pu(self, side: int) -> float:
@@ -199,12 +221,18 @@ class Needs(NamedTuple):
         # Droop may bring a dead ward's bus in for a moment. Its deadline still runs from the shock, or the start.
         if self.sensed.covering & self.terms.claims_for_droop & (out_s > 0) & (shock_s < _DEADLINE_S):
             out_s = maximum(out_s, shock_s)
-        bereft = single(self.sensed.covering & self.own.ward_is_idle)
-        overdue_s = maximum(out_s - (2 - bereft) * self.own.response_s - self.voltage.poll_s - 0.5, 0)
+        bereft = single(self.is_bereft() & (self.prior.next_ratio < -SPILLING))
+        overdue_s = maximum(out_s - 2 * (1 - bereft) * self.own.response_s - self.voltage.poll_s - 0.5, 0)
         overdue_s = minimum(overdue_s, maximum(self.limits.since_waiting_s - 0.5, 0))
         excess_pu = maximum(self.voltage.strain_pu[side] - BAND_PU, 0)
         urgent_s = minimum(overdue_s * (1 + _BEREFT_HASTE * bereft), 8)
         return minimum(overdue_s, 2) * _OVERDUE_GAIN * excess_pu + urgent_s * urgent_s * _OVERDUE_PU
+
+    @inlined
+    def brightening_pu(self, ahead_s: float) -> float:
+        """A spill keeps hardly a guard, so a planned one allows for the sun that will have come when it lands."""
+        is_spent = (self.helped(HIGH) > _NEARLY_SPENT) & self.terms.claims_for_drift
+        return minimum(self.own.sunrise_pu_per_s * single(ahead_s), RESERVE_GUARD_PU) * is_spent
 
     @inlined
     def drooped_pu(self, crossing_s: float) -> float:
@@ -227,9 +255,15 @@ class Needs(NamedTuple):
     @inlined
     def could_do_without_spill(self) -> bool:
         """By a wary reckoning, and by twice the swing once that has been belied."""
-        swings = double(where(self.own.distrust_s > 0, 2.0, _LIKELY_SOLAR_SHARE))
+        swings = where(self.own.distrust_s > 0, 2.0, _LIKELY_SOLAR_SHARE)
+        return self.would_stay_in(double(swings))
+
+    @inlined
+    def would_stay_in(self, swings: float) -> bool:
+        """Without its zone's spill, if that does so many times its swing."""
         by_spill_pu = maximum(self.voltage.spilled_pu(self.helped(HIGH)), 0)
-        return self.voltage.strain_pu[HIGH] + swings * by_spill_pu < PRESSED_PU
+        credible_pu = self.voltage.strain_pu[HIGH] - maximum(self.sensed.testimony.raised_pu, 0)
+        return credible_pu + swings * by_spill_pu < PRESSED_PU
 
     @inlined
     def awaits_reading(self, side: int, push: float) -> bool:

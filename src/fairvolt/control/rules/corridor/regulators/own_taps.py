@@ -1,7 +1,7 @@
 """What a lane does differently behind a regulator that keeps its own settings, and so gives back what the zone does.
 
 A common ratio moves the voltage that the regulator holds. Where that would wind its taps far up, the zone *gives up*:
-each lane follows a curve of its own voltage, which acts mostly at the far roofs, where the regulator does not look.
+each lane holds its own bus, which acts mostly at the far roofs, where the regulator does not look.
 """
 
 from math import inf
@@ -9,11 +9,12 @@ from typing import Annotated, Any
 
 import numpy as np
 
-from fairvolt.compiled import F32, F64, Flag, cells, clip, fmax, fmin, inlined, maximum, minimum, where
+from fairvolt.compiled import F32, F64, Flag, cells, clip, fmax, inlined, maximum, minimum, where
 from fairvolt.control.reading import BAND_PU, HIGH, LOW, BySide, direction_of
 from fairvolt.control.rows import LaneState
 from fairvolt.control.rules.corridor.agree.values import Prior
 from fairvolt.control.rules.corridor.plan import SPARE_RATIO
+from fairvolt.control.rules.corridor.regulators.terms import TAP_RANGE_PU, Terms
 from fairvolt.control.rules.corridor.regulators.waiting import can_wait
 from fairvolt.control.rules.corridor.sense.values import Voltage
 from fairvolt.control.rules.corridor.thresholds import EDGE_PU, GIVEN_UP_S, LAPSE_S
@@ -23,17 +24,19 @@ from fairvolt.units import RATIO_LIMIT, TICK_S, Array
 GUARD_PU = 0.01  # the most that own taps can move a bus without its being a shock
 _NEEDY_PU = 0.012  # this near the limit, a bus needs its zone
 _OWN_BAND_PU = 0.02  # of a usual control
-_TAP_RANGE_PU = 0.2  # from a usual regulator's lowest tap to its highest
 _LEAST_TAP_PU, _MOST_TAP_PU = 0.0025, 0.015
 _LOST_PU, _RECALL_S = 0.034, 120.0  # six usual taps, within this long of its bus needing the zone to absorb
 _LAST_AIM_PU = 0.047  # what is left of the guard where the taps would take the rest back
 _AMPLE_SHARE = 0.4  # of the ratio at which the guard is down to that: with less, a zone keeps all of it
 _LASTING_S = 60.0  # longer than a regulator's delay
 _PROMPT_PU, _PROMPT_S = (0.04, 0.015), 6.0  # a strong zone that can wait for its plan yields it for this much help
-_DESPERATE_S, _DESPERATE_FOR_S = 2.0, 300.0  # the first is of the last minute, out of band
+_FAILED_S, _DESPERATE_S = 3.0, 2.0  # of the last minute, out of band: before, and after, its zone gave up
+_DESPERATE_FOR_S, _SPENT = 300.0, 1.9
+_MOST_BACKFIRING = 0.3  # of a common ratio
 _SPILL_STEP_PU = 0.01  # one phase's spill moves the others, so in larger steps they ring
 _DARK_SUN = 0.2  # with less, a roof has too little to spill
-_SPILL_GUARD_PU = 0.002  # so that those near the limit help one that is past it. Twice this in the dark
+_FAR_SHARE = 0.8  # of its zone's swing
+_RESPITE_S = (9.0, 15.0)  # after giving up: the others' vars have arrived, and no tap has answered them yet
 
 
 class BesideOwnTaps(LaneState):
@@ -42,11 +45,13 @@ class BesideOwnTaps(LaneState):
     given_up: Flag
     giving_up: Flag
     spills_first: Flag
-    light: F32
     _can_wind: Flag
     _overpowers: Flag
     _vars_backfire: Flag
-    _most_once_given_up: F32
+    _keeps_vars: Flag
+    _owes_respite: Flag
+    _given_up_for_s: F32
+    _most_shared: F32
     _spill_step: F32
     _most_if_held: F32
     _held_terms_pu: Annotated[Any, cells(np.float32, 2, 2)]
@@ -58,26 +63,33 @@ class BesideOwnTaps(LaneState):
     _yielding_ratio: BySide
     _lasting: F32  # its zone's mean ratio
     _lasting_s: F64
-    _desperate_s: F32  # counts down, since the curves failed its bus
+    _desperate_s: F32  # counts down, since local control failed its bus
 
-    def start(self, settings: Array) -> None:
+    def start(self, settings: Array, terms: Terms) -> None:
         swing_pu = settings["zone_swing_pu"]
         # A weaker zone runs out of headroom before the taps are far up, so it can afford to stay fair.
-        self._can_wind, self._overpowers = swing_pu > _TAP_RANGE_PU / 2, swing_pu > _TAP_RANGE_PU
-        self._most_once_given_up = np.where(self._overpowers, _OWN_BAND_PU / np.maximum(swing_pu, 1e-6), 1)
+        self._can_wind, self._overpowers = swing_pu > TAP_RANGE_PU / 2, terms.overpowers
+        # Overpowering phases that shared a spill would fight each other.
+        self._most_shared = np.select(
+            [~terms.overpowers[:], settings["vars_backfire"]], [RATIO_LIMIT, _MOST_BACKFIRING], 1
+        )
         self._spill_step = _SPILL_STEP_PU / np.maximum(settings["swing_pu"][:, 0], 1e-6)
         self._most_if_held, self._held_terms_pu = settings["most_absorbed"], settings["held_strain_pu"]
         prompt = self._can_wind[:] & can_wait(settings)
         prompt_ratio = (_PROMPT_PU / settings["swing_pu"][:, [2, 1]].clip(1e-6)).clip(0, 1)
         self._yielding_ratio = np.where(prompt[:, None], prompt_ratio, 1)
         self._lasting_s = np.where(prompt, _PROMPT_S, _LASTING_S)
-        self.light, self._vars_backfire = 1, settings["vars_backfire"]
+        self._vars_backfire, self._keeps_vars = settings["vars_backfire"], settings["keeps_vars"]
+        is_far = settings["swing_pu"][:, 1] > _FAR_SHARE * swing_pu
+        self._owes_respite = settings["vars_backfire"] & settings["keeps_vars"] & is_far
 
     @inlined
-    def step(self, view: LaneView, voltage: Voltage, prior: Prior, out_s: float) -> tuple[float, float, float]:
+    def step(
+        self, view: LaneView, voltage: Voltage, prior: Prior, applied: float, out_s: float
+    ) -> tuple[float, float, float]:
         """Returns the least strain that it aims for on each side, and the most ratio that it absorbs.
 
-        `out_s` is how long its bus has lately been out.
+        `applied` is its own ratio, and `out_s` how long its bus has lately been out.
         """
         reached, strain_pu = prior.reached, voltage.strain_pu[HIGH]
         low_pu, high_pu = self._held_pu(LOW, view, voltage), self._held_pu(HIGH, view, voltage)
@@ -85,20 +97,24 @@ class BesideOwnTaps(LaneState):
         lasting = self._lasting + (reached - self._lasting) * (TICK_S / self._lasting_s)
         self._lasting = lasting * (abs(lasting) > 1e-6)
 
-        # It renews the mark while its curve is at work, or that would let go at once.
-        outmatched = self._overpowers | (self._can_wind & (reached < -1))
-        hopeless = self.given_up | (outmatched & (high_pu > EDGE_PU))
-        at_once = self.given_up | self._vars_backfire
-        lost = hopeless & (np.float64(strain_pu) > where(at_once, BAND_PU - _OWN_BAND_PU, _LAST_AIM_PU))
+        outmatched = (self._overpowers | (self._can_wind & (reached < -1))) & (high_pu > EDGE_PU)
+        lost = outmatched & (np.float64(strain_pu) > _LAST_AIM_PU)
         lost |= self._can_wind & (self._count_climbs(voltage, reached) > _LOST_PU)
+        # Where standby curves would oppose wound-up taps after a crash, it stays fair while its vars hold the band.
+        lost &= ~self._keeps_vars | (out_s > _FAILED_S) | (reached < -1)
+        # It renews the mark while it may be pushing.
+        hopeless = self._vars_backfire & (outmatched | (self._overpowers & (strain_pu > BAND_PU)))
+        lost |= (self.given_up | hopeless) & (strain_pu > BAND_PU - _OWN_BAND_PU)
+        lost |= self.given_up & (view.silent_s > LAPSE_S)
         self.given_up, self.giving_up = lost | (prior.given_up_s > 0), lost & (prior.given_up_s < GIVEN_UP_S / 2)
-        self.spills_first = self.given_up & self._vars_backfire
-        self.light = maximum(fmin(view.sun / _DARK_SUN, 1), 0.01)
+        self.spills_first = self.given_up & self._vars_backfire & ~self._keeps_vars & ~(view.sun < _DARK_SUN)
 
-        failing = (out_s > _DESPERATE_S) & (strain_pu > EDGE_PU) & self.given_up & ~self._vars_backfire
+        failing = (out_s > _DESPERATE_S) & (strain_pu > EDGE_PU) & self.given_up & ~self.spills_first
+        failing &= ~self._vars_backfire | (applied < -_SPENT) | (view.sun < _DARK_SUN)
         self._desperate_s = where(failing, _DESPERATE_FOR_S, self._desperate_s - TICK_S)
         last_pu = where((self._desperate_s > 0) & (self._most_if_held == RATIO_LIMIT), _LAST_AIM_PU, inf)
         most_absorbed = where(high_pu > EDGE_PU - _OWN_BAND_PU, self._most_if_held, RATIO_LIMIT)
+        most_absorbed *= ~self._gives_respite(view, reached)
         return minimum(low_pu * self.given_up, last_pu), minimum(high_pu * self.given_up, last_pu), most_absorbed
 
     @inlined
@@ -107,10 +123,15 @@ class BesideOwnTaps(LaneState):
         return terms_pu[0] + terms_pu[1] * fmax(view.sun, 0) + voltage.shift_pu[side]
 
     @inlined
-    def spill_guard_pu(self, view: LaneView) -> float:
-        """What a lane that spills first adds to its high strain."""
-        guarded = self.spills_first & (view.silent_s < LAPSE_S)  # alone, it holds over enough slack
-        return _SPILL_GUARD_PU * (2 - self.light) * guarded
+    def _gives_respite(self, view: LaneView, reached: float) -> bool:
+        """The far end lets go once, which restarts the timers of capacitors there.
+
+        Otherwise all that its zone's first vars have set off would close in the same second.
+        """
+        self._given_up_for_s = (self._given_up_for_s + TICK_S) * self.given_up
+        may_be_wound = (view.resuming & (view.held_ratio < 0)) | (~self.given_up & (reached < -_MOST_BACKFIRING))
+        self._owes_respite &= ~may_be_wound
+        return self._owes_respite & (self._given_up_for_s > _RESPITE_S[0]) & (self._given_up_for_s < _RESPITE_S[1])
 
     @inlined
     def yielded_pu(self, side: int, aim_pu: float) -> float:
@@ -142,10 +163,10 @@ class BesideOwnTaps(LaneState):
     def limit(self, side: int, most: float, helped: float) -> tuple[float, float]:
         """What is left of `most` for each rank. No battery's reserve goes to a bus that the taps hold low.
 
-        A zone that has given up keeps no guard. It shares little else either, unless the curves have failed a bus.
+        A zone that has given up keeps no guard. It shares little else either, unless local control has failed a bus.
         """
         most = where((side == LOW) & self._held_low, minimum(most, 1), most)
-        shared = where(self._desperate_s > 0, maximum(helped + self._spill_step, 1), self._most_once_given_up)
-        shared = where(self.spills_first & (self.light > 0.5), 0.0, minimum(most, shared))
+        shared = minimum(helped + self._spill_step, self._most_shared) * (self._desperate_s > 0)
+        shared = minimum(most, maximum(shared, where(self._overpowers, 0.0, 1.0)))
         given_up = (side == HIGH) & self.given_up
         return where(given_up, 0.0, most), where(given_up, shared, most)

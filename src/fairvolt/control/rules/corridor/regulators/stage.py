@@ -9,6 +9,7 @@ from fairvolt.control.droop import PRESSED_PU
 from fairvolt.control.reading import BAND_PU, HIGH, LOW, BySide, Reading, direction_of
 from fairvolt.control.rows import LaneState
 from fairvolt.control.rule import Lanes
+from fairvolt.control.rules.corridor.act.values import Effort
 from fairvolt.control.rules.corridor.agree.values import Prior
 from fairvolt.control.rules.corridor.plan import GUARD, LIMIT
 from fairvolt.control.rules.corridor.regulators import members, own_taps
@@ -45,8 +46,9 @@ class Regulators(LaneState):
 
     def __init__(self, lanes: Lanes, terms: Terms, guard_pu: Array) -> None:
         super().__init__(len(settings := lanes.settings))
-        for part in (self._members, self._own_taps, self._spills, self._waiting):
+        for part in (self._members, self._spills, self._waiting):
             part.start(settings)
+        self._own_taps.start(settings, terms)
         regulated, behind, has_members = settings["regulated"], settings["behind_regulator"], settings["has_members"]
         self._regulated, self._behind, self._has_members = regulated, behind, has_members
         self._held_by_source = settings["most_absorbed"] == 0
@@ -69,15 +71,17 @@ class Regulators(LaneState):
         self._limits.aim_pu = np.maximum(self._usual_aim_pu, 0)
         self._limits.ratio_per_s, self._limits.sudden_guard = terms.ratio_per_s, members.sudden_guard(settings)
         self._limits.has_leeway = settings["behind_regulator"] & settings["has_members"]
-        self._limits.spill_swings = self._limits.light = 1
+        self._limits.spill_swings = 1
         self._limits.may_wait, self._limits.least_pressed_pu, self._limits.since_waiting_s = True, PRESSED_PU, inf
 
-    def step(self, view: LaneView, prior: Prior, sensed: Sensed) -> Limits:
-        self._step(view, prior, sensed, self._any_regulated, self._any_own_taps)
+    def step(self, view: LaneView, prior: Prior, effort: Effort, sensed: Sensed) -> Limits:
+        self._step(view, prior, effort, sensed, self._any_regulated, self._any_own_taps)
         return self._limits
 
     @kernel
-    def _step(self, view: LaneView, prior: Prior, sensed: Sensed, any_regulated: bool, any_own_taps: bool) -> None:
+    def _step(
+        self, view: LaneView, prior: Prior, effort: Effort, sensed: Sensed, any_regulated: bool, any_own_taps: bool
+    ) -> None:
         for tile in range(tiles(self)):
             lanes = range(width(self, tile))
             for i in lanes:
@@ -91,7 +95,7 @@ class Regulators(LaneState):
                     self[tile, i]._follow_members(view[tile, i], prior[tile, i])
             for i in lanes:
                 if self[tile, i]._behind & ~self[tile, i]._has_members:
-                    self[tile, i]._follow_own_taps(view[tile, i], prior[tile, i], sensed[tile, i])
+                    self[tile, i]._follow_own_taps(view[tile, i], prior[tile, i], effort[tile, i], sensed[tile, i])
             if any_own_taps:
                 for i in lanes:
                     self[tile, i]._weigh_others(sensed[tile, i])
@@ -129,15 +133,14 @@ class Regulators(LaneState):
             self._limits.unbraced[side] = self._regulated & ~beside.is_bracing(side)
 
     @inlined
-    def _follow_own_taps(self, view: LaneView, prior: Prior, sensed: Sensed) -> None:
+    def _follow_own_taps(self, view: LaneView, prior: Prior, effort: Effort, sensed: Sensed) -> None:
         beside, waiting, heeded = self._own_taps, self._waiting, self._limits.heeded
         self._least_aim_pu[LOW], self._least_aim_pu[HIGH], self._limits.most_absorbed = beside.step(
-            view, heeded, prior, waiting.out_lately_s
+            view, heeded, prior, effort.applied, waiting.out_lately_s
         )
-        self._limits.heeded.strain_pu[HIGH] += beside.spill_guard_pu(view)
         waiting.step(heeded.worst_pu(), sensed.since_shock_s, ~beside.given_up)
         self._limits.given_up, self._limits.giving_up = beside.given_up, beside.giving_up
-        self._limits.spills_first, self._limits.light = beside.spills_first, beside.light
+        self._limits.spills_first = beside.spills_first
         self._limits.may_wait, self._limits.since_waiting_s = waiting.may_wait, waiting.since_s
         self._limits.least_pressed_pu = waiting.least_pressed_pu
 

@@ -6,6 +6,7 @@ from fairvolt.compiled import F32, F64, Flag, Lane
 from fairvolt.control.rules.corridor.thresholds import FREE_SPILL
 from fairvolt.units import Array
 
+TAP_RANGE_PU = 0.2  # from a usual regulator's lowest tap to its highest
 TAPS_PU_S = 0.003  # a tap every two seconds
 STEPPERS_JUMP_PU = 0.026  # a capacitor, or regulators in series that step at once, make less of a jump
 _TWO_TAPS_PU = 0.014
@@ -29,6 +30,7 @@ class Terms(Lane):
     floods_at_once: Flag  # or else its zone's radios keep their gaps: see `sending`
     recalls_sun: Flag  # it reckons its swing partly by the brightest sun of late
     left_to_push: Flag  # its zone waits for the taps, and leaves its bus to its droop
+    overpowers: Flag  # its zone's headroom moves the far end further than all of a regulator's taps
     sag_guard_pu: F32  # more guard on the low side
     ratio_per_s: F32  # the fastest that a plan may rise
     free_spill: F64  # which it may ask for although the vars alone might do
@@ -46,6 +48,7 @@ class Terms(Lane):
         self.sets_caps = self.trades = self.claims_for_droop = self.judges_spill = self.floods_at_once = no_taps
         self.may_overshoot, self.helps_spent_side = ~behind, ~own_taps
         self.recalls_sun, self.left_to_push = regulated, has_members
+        self.overpowers = settings["zone_swing_pu"] > TAP_RANGE_PU
         self.sag_guard_pu = sag_pu * (behind & ~has_members)
         self.ratio_per_s = np.where(regulated & has_members, taps_ratio_per_s, np.inf)
         # Own taps may make it needless before it arrives, and beside a held bus no reserve is free.

@@ -60,7 +60,6 @@ class Limits(Lane):
     # For acting.
     given_up: Flag  # it follows a curve of its own voltage although it hears
     spills_first: Flag  # and absorbs last
-    light: F32  # 1 unless its roof is too dark to spill much
     most_absorbed: F32
     has_leeway: Flag
     leeway: Leeway

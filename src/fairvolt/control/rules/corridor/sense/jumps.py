@@ -2,7 +2,7 @@
 
 from math import inf
 
-from fairvolt.compiled import F32, Flag, clip, inlined, where
+from fairvolt.compiled import F32, Flag, clip, inlined, minimum, where
 from fairvolt.control.reading import Reading
 from fairvolt.control.rows import LaneState
 from fairvolt.control.rules.corridor.frame import Said
@@ -15,8 +15,10 @@ _JUMP_FADE_PU = 1e-5  # a tick, since it may be a real load
 
 class Jumps(LaneState):
     unshared_pu: F32
+    bias_pu: F32  # what was unshared when a later shock came
     since_shock_s: F32
     since_told_s: F32
+    _calm_pu: F32  # unshared, before its latest jumps
     _is_told: Flag  # in this tick
 
     def start(self) -> None:
@@ -32,9 +34,14 @@ class Jumps(LaneState):
         """Whether it has just seen a shock."""
         step_pu = reading.step_pu
         shocked = abs(step_pu) > SHOCK_PU + reading.resolution_pu
+        was_calm = minimum(self.since_shock_s, self.since_told_s) > LAPSE_S
+        self._calm_pu = where(was_calm, self.unshared_pu, self._calm_pu)
         self.since_shock_s = where(shocked, 0.0, self.since_shock_s + TICK_S)
         self.since_told_s, self._is_told = where(self._is_told, 0.0, self.since_told_s + TICK_S), False
         jump_pu = self.unshared_pu + step_pu * (abs(step_pu) > _JUMP_PU)
         jump_pu -= clip(jump_pu, -_JUMP_FADE_PU, _JUMP_FADE_PU)
         self.unshared_pu = jump_pu * ((self.since_told_s > LAPSE_S) & (silent_s < 2 * LAPSE_S))
+        is_shared = self.since_told_s == 0
+        bias_pu, self._calm_pu = self.bias_pu + self._calm_pu * is_shared, self._calm_pu * ~is_shared
+        self.bias_pu = bias_pu - clip(bias_pu, -_JUMP_FADE_PU, _JUMP_FADE_PU)
         return shocked

@@ -30,8 +30,6 @@ def leads_pu(settings: Array) -> tuple[Array, Array]:
 
 
 class Reports(LaneState):
-    voided_by = ("zone",)
-
     reported: Flag  # ever
     _heard_pu: Annotated[Any, cells(np.float32, 2)]  # the lowest and the highest in this tick
     _recent_pu: _Kept  # the most that any has reported lately,

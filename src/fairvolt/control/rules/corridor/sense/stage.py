@@ -29,28 +29,33 @@ from fairvolt.control.rules.corridor.regulators.terms import Terms
 from fairvolt.control.rules.corridor.sense.jumps import Jumps
 from fairvolt.control.rules.corridor.sense.raises import Raises
 from fairvolt.control.rules.corridor.sense.reports import Reports, leads_pu
+from fairvolt.control.rules.corridor.sense.spill_gauge import SpillGauge
 from fairvolt.control.rules.corridor.sense.split_margins import SplitMargins
 from fairvolt.control.rules.corridor.sense.sun_news import SunNews
 from fairvolt.control.rules.corridor.sense.values import Sensed
-from fairvolt.control.rules.corridor.sense.wards import Wards
+from fairvolt.control.rules.corridor.sense.voices import Voices
+from fairvolt.control.rules.corridor.sense.wards import Around, Wards
 from fairvolt.control.rules.corridor.speak.values import Spoken
 from fairvolt.control.rules.corridor.thresholds import LAPSE_S
 from fairvolt.control.view import LaneView
 from fairvolt.units import TICK_S, Array
 
 _STUCK_TICKS = 3  # among thousands, some sound meter repeats itself once in every second
-_SUN_MEMORY_S = 1200.0
+_SUN_MEMORY_S, _CONFLICT_MEMORY_S = 1200.0, 60.0
 
 
 class Sense(LaneState):
     _sensed: Sensed
     _reports: Reports
     _jumps: Jumps
+    _voices: Voices
     _wards: Wards
     _raises: Raises
     _split_margins: SplitMargins
     _sun_news: SunNews
+    _spill_gauge: SpillGauge
     _stuck_ticks: I32
+    _uneven_s: F32  # for how much longer a conflict shows that its zone is too uneven for exact margins
     _near_pu: BySide
     _recalls_sun: Flag
     _brightest: F32
@@ -61,10 +66,12 @@ class Sense(LaneState):
         self._reports.start(settings)
         self._sensed.testimony.usual_pu, self._sensed.testimony.possible_pu = leads_pu(settings)
         self._jumps.start()
-        self._wards.start(settings, guard_pu)
+        self._voices.start(lanes)
+        self._wards.start(settings, lanes.neighbors, guard_pu)
         self._raises.start(lanes)
         self._split_margins.start(settings)
         self._sun_news.start(lanes)
+        self._spill_gauge.start(terms)
         self._near_pu, self._recalls_sun = BAND_PU - guard_pu, terms.recalls_sun
         self._any_wants_sun = bool(self._sun_news.wanted[:].any())
 
@@ -96,11 +103,15 @@ class Sense(LaneState):
             for i in lanes:
                 self[tile, i]._read(view[tile, i], effort[tile, i].applied)
             for i in lanes:
+                self[tile, i]._follow_neighbors(view[tile, i], spoken[tile, i])
+                few |= lane_if(self[tile, i]._jumps.since_shock_s == 0, i)
+            while few:  # or a margin would multiply a spike, which a polled meter holds past the median
+                i, few = next_of(few)
+                self[tile, i]._testify()
+            for i in lanes:
                 self[tile, i]._add_margins(view[tile, i], effort[tile, i].applied)
             for i in lanes:
                 self[tile, i]._reports.step(self[tile, i]._sensed.measured.smooth_pu)
-            for i in lanes:
-                self[tile, i]._follow_neighbors(view[tile, i], spoken[tile, i])
             for i in lanes:
                 few |= lane_if(self[tile, i]._sun_news.wanted, i)
             while few:
@@ -108,8 +119,14 @@ class Sense(LaneState):
                 self[tile, i]._sun_news.step(view[tile, i], roofs_sun)
             for i in lanes:
                 self[tile, i]._testify()
+                few |= lane_if(self[tile, i]._wards.has_bare, i)
+            while few:
+                i, few = next_of(few)
+                self[tile, i]._check_bare_wards(view[tile, i], prior[tile, i], spoken[tile, i])
             for i in lanes:
                 self[tile, i]._cover(view[tile, i], prior[tile, i], effort[tile, i].applied)
+            for i in lanes:
+                self[tile, i]._gauge_spill(view[tile, i], prior[tile, i])
             for i in lanes:
                 self[tile, i]._hand_on(view[tile, i])
 
@@ -117,6 +134,7 @@ class Sense(LaneState):
     def _hear(self, said: Said, view: LaneView) -> None:
         self._reports.hear(said)
         self._jumps.hear(said)
+        self._voices.hear(said)
         self._wards.hear(said)
         self._sun_news.hear(said, view)
         if self._wards.is_ward(HIGH, said):
@@ -124,7 +142,7 @@ class Sense(LaneState):
 
     @inlined
     def _testify(self) -> None:
-        self._sensed.testimony.take(self._reports, self._sensed.measured, self._jumps.unshared_pu)
+        self._sensed.testimony.take(self._reports, self._sensed.measured, self._jumps.unshared_pu, self._jumps.bias_pu)
 
     @inlined
     def _read(self, view: LaneView, applied: float) -> None:
@@ -135,7 +153,7 @@ class Sense(LaneState):
 
     @inlined
     def _add_margins(self, view: LaneView, applied: float) -> None:
-        """A part of its voltage may be its own house's or its own sensor's, as the last reading has shown."""
+        """A part of its voltage may be its own house's or its own sensor's."""
         testimony, witnessed = self._sensed.testimony, self._reports.reported & (view.silent_s < LAPSE_S)
         lone_pu = (testimony.doubt_pu(HIGH).unusual_pu - testimony.doubt_pu(LOW).unusual_pu) * witnessed
         self._sensed.measured.add_margins(view.sun, applied, lone_pu)
@@ -147,6 +165,11 @@ class Sense(LaneState):
         self._raises.step(view)
 
     @inlined
+    def _check_bare_wards(self, view: LaneView, prior: Prior, spoken: Spoken) -> None:
+        around = Around(prior.calm_s, self._jumps.since_shock_s, self._voices.have_stayed_few(), self._uneven_s > 0)
+        self._wards.check_bare(self._sensed.measured, view, around, spoken.called)
+
+    @inlined
     def _cover(self, view: LaneView, prior: Prior, applied: float) -> None:
         reading, raised_pu, blind_below = (
             self._sensed.measured,
@@ -154,8 +177,11 @@ class Sense(LaneState):
             self._split_margins.is_blind_to_ward(),
         )
         low_pu = self._wards.cover(LOW, reading, view, applied, prior.calm_s, blind_below, raised_pu)
-        high_pu = self._wards.cover(HIGH, reading, view, applied, prior.calm_s, False, raised_pu)
+        # A conflict is never calm, and there a spill for a ward that is only cut off puts the low side out.
+        calm_s = where(prior.at_odds & (self._jumps.since_shock_s > 2 * LAPSE_S), np.inf, prior.calm_s)
+        high_pu = self._wards.cover(HIGH, reading, view, applied, calm_s, False, raised_pu)
         low_pu = self._split_margins.correct(low_pu, reading, prior.at_odds)
+        self._uneven_s = where(prior.at_odds, _CONFLICT_MEMORY_S, self._uneven_s - TICK_S)
         self._sensed.doubted = self._is_doubted(LOW, low_pu) | self._is_doubted(HIGH, high_pu)
         # With a stuck sensor, the group is the better guide.
         self._stuck_ticks = where(reading.stuck, minimum(self._stuck_ticks + 1, _STUCK_TICKS), 0)
@@ -168,6 +194,10 @@ class Sense(LaneState):
         return (strain_pu > self._near_pu[side]) & (self._sensed.testimony.doubt_pu(side).unusual_pu > 0)
 
     @inlined
+    def _gauge_spill(self, view: LaneView, prior: Prior) -> None:
+        self._sensed.measured.swing.derate_spill(self._spill_gauge.share(self._sensed.measured, view.sun, prior))
+
+    @inlined
     def _hand_on(self, view: LaneView) -> None:
         jumps, wards, raises = self._jumps, self._wards, self._raises
         self._sensed.age_ticks += 1
@@ -176,5 +206,7 @@ class Sense(LaneState):
         self._sensed.called, self._sensed.asks_around = wards.called, wards.asks_around
         self._sensed.checking, self._sensed.alarmed = wards.checking, wards.alarmed
         self._sensed.covering, self._sensed.since_return_s = wards.covering, wards.since_return_s
+        self._sensed.covering_bare = wards.covering_bare & (self._uneven_s <= 0)
+        self._sensed.deserted = self._voices.are_few(jumps.since_shock_s)
         self._sensed.rating_permille, self._sensed.rerated = raises.permille, raises.announcing_s > 0
         self._sensed.own_sun, self._sensed.asks_for_sun = self._sun_news.own_sun(view), self._sun_news.asking

@@ -5,7 +5,7 @@ from typing import Any, NamedTuple
 
 import numpy as np
 
-from fairvolt.compiled import F32, I64, Flag, Lane, inlined, maximum, minimum
+from fairvolt.compiled import F32, I64, Flag, Lane, clip, inlined, maximum, minimum
 from fairvolt.control.reading import HIGH, LOW, BySide, Reading, Swing, direction_of
 from fairvolt.control.rows import LaneState
 from fairvolt.control.rules.corridor.frame import Id
@@ -64,12 +64,16 @@ class Testimony(Lane):
     possible_pu: BySide  # and the most that the wires allow
     resolution_pu: F32
     jump_pu: F32  # what is left of jumps that no neighbor shared
+    raised_pu: F32  # the same with all of an old bias, for which no sun is spilled
 
     @inlined
-    def take(self, reports: Any, reading: Reading, jump_pu: float) -> None:
+    def take(self, reports: Any, reading: Reading, jump_pu: float, bias_pu: float) -> None:
+        """An old bias may have ended unseen in a shock, so it counts only as far as the lane leads."""
         for side in range(2):
             self.lead_pu[side] = reports.lead_pu(side, reading.smooth_pu)
-        self.resolution_pu, self.jump_pu = reading.resolution_pu, jump_pu
+        self.raised_pu = jump_pu + bias_pu
+        bias_pu = clip(bias_pu, -maximum(self.lead_pu[LOW], 0), maximum(self.lead_pu[HIGH], 0))
+        self.resolution_pu, self.jump_pu = reading.resolution_pu, jump_pu + bias_pu
 
     @inlined
     def doubt_pu(self, side: int, relief_pu: float = 0.0) -> Doubt:
@@ -77,7 +81,8 @@ class Testimony(Lane):
         lead_pu = self.lead_pu[side] + (np.float32(relief_pu) - self.resolution_pu)
         impossible_pu = lead_pu * (lead_pu > self.possible_pu[side])
         suspect_pu = maximum(impossible_pu, -direction_of(side) * self.jump_pu)
-        return Doubt(impossible_pu, suspect_pu, maximum(suspect_pu, lead_pu - self.usual_pu[side]))
+        unusual_pu = maximum(lead_pu - self.usual_pu[side], self.raised_pu * (side == HIGH))
+        return Doubt(impossible_pu, suspect_pu, maximum(suspect_pu, unusual_pu))
 
 
 class Sensed(LaneState):
@@ -92,7 +97,9 @@ class Sensed(LaneState):
     asks_around: Flag  # that ward has left so many calls unanswered that others should try
     checking: Flag  # some of those calls are unanswered, but too few to go by
     alarmed: Flag  # and a bus would be out of band if that ward were dead
-    covering: Flag  # for a ward that seems dead
+    covering: Flag  # for a ward that seems dead,
+    covering_bare: Flag  # and holds no standby curve
+    deserted: Flag  # it has just seen a shock, and has heard few radios since
     since_return_s: F32  # of a high ward that had seemed dead
     rating_permille: F32  # of its first rating
     rerated: Flag  # so lately that its guardians may not know

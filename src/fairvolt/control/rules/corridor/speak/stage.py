@@ -4,7 +4,7 @@ from typing import Annotated, Any, NamedTuple
 
 import numpy as np
 
-from fairvolt.compiled import TILE, Flag, Indices, cells, compiled, inlined, kernel, tiles, where, width
+from fairvolt.compiled import F32, TILE, Flag, Indices, cells, compiled, inlined, kernel, tiles, where, width
 from fairvolt.control.droop import SILENCE_S
 from fairvolt.control.few import NONE, lane_if, next_of
 from fairvolt.control.rows import LaneState
@@ -22,7 +22,7 @@ from fairvolt.control.settings import NOBODY
 from fairvolt.control.view import LaneView
 from fairvolt.units import Array
 
-_ASK_AFTER_S = 1.3
+_ASK_AFTER_S = (1.05, 1.3)  # the sooner on a channel that is slow to carry the ask and its answer
 
 
 class _Known(NamedTuple):
@@ -44,12 +44,14 @@ class Speak(LaneState):
     _vouching: Vouching
     _unsaid: Unsaid
     _corrected: Flag  # in this tick it has heard a frame that puts another right
+    _ask_after_s: F32
     _name: Annotated[Any, cells(np.uint16)]
 
     def __init__(self, lanes: Lanes) -> None:
         super().__init__(len(lanes.settings))
         self._sending.start(lanes)
         self._vouching.start()
+        self._ask_after_s = (SILENCE_S - 2 * lanes.settings["hop_s"] * self._sending.crowded[:]).clip(*_ASK_AFTER_S)
         self._name, self._links = name_of(lanes.settings["id"]), lanes.neighbors.copy()
         self.spoken.called, self._speech = NOBODY, Speech(len(self))
 
@@ -114,6 +116,8 @@ class Speak(LaneState):
     def _hear(self, said: Said, links: Links, sensed: Sensed) -> None:
         self._sending.hear(said.sender_bit, said.beacon)
         self._corrected |= said.corrects
+        if said.stranded:
+            self._sending.hear_stranded(sensed.age_ticks)
         if (said.called != 0) | said.asks:
             self._hear_request(said, links, sensed)
 
@@ -153,7 +157,7 @@ class Speak(LaneState):
         view, sensed, agreed, action = known
         acting, crowded = agreed.acting | action.acting, self._sending.crowded
         # An idle zone is quiet for seconds on end, so a lane asks before its curve would act.
-        lonesome = (view.silent_s > _ASK_AFTER_S) & (acting | action.at_edge)
+        lonesome = (view.silent_s > self._ask_after_s) & (acting | action.at_edge)
         lonesome |= (view.silent_s > SILENCE_S) & action.curve_would_act
         pending = sensed.checking | sensed.rerated | self._vouching.is_busy()
         return Motives(

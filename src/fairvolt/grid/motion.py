@@ -1,0 +1,40 @@
+"""What inverters are doing at one tick: their commands in force, and how far their outputs have followed those.
+
+Unlike what is `lasting`, it is of use only to a simulator that goes on from that very tick.
+"""
+
+from collections.abc import Mapping
+
+import numpy as np
+
+from fairvolt.grid import hardware
+from fairvolt.scenario.model import Scenario
+from fairvolt.units import Array
+
+Motion = Mapping[str, Array]  # the arrays themselves, each with a device on its last axis
+
+_FNV_PRIME = np.uint64(0x100000001B3)
+
+
+def limits_digest(scenario: Scenario) -> Array:
+    """For each device, of what makes a command safe. New tables may change any of that."""
+    devices, digest = scenario.devices, np.zeros(len(scenario.devices), np.uint64)
+    limits = devices.ramp_kw_s, devices.soc_floor, devices.soc_max, devices.vars_only, devices.program
+    for column in (*limits, hardware.lag_s(scenario), hardware.poll_s(scenario), hardware.dead_s(scenario)):
+        digest = (digest ^ column.astype(np.float32).view(np.uint32)) * _FNV_PRIME
+    return digest
+
+
+def as_table(ids: Array, motion: Motion) -> Array:
+    columns = {"device": ids} | {name: values.T for name, values in motion.items()}
+    table = np.empty(len(ids), [(name, column.dtype, column.shape[1:]) for name, column in columns.items()])
+    for name, column in columns.items():
+        table[name] = column
+    return table
+
+
+def set_from(table: Array, motion: Motion, rows: Array) -> None:
+    """New tables may have changed the dead time, and so a shape."""
+    for name, values in motion.items():
+        if name in (table.dtype.names or ()) and table[name].shape[1:] == values.T.shape[1:]:
+            values.T[rows] = table[name]
