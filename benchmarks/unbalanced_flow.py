@@ -68,7 +68,7 @@ def main():
         "3 impedance steps from the last tick": measure(impedance_steps(3, warm=True)),
         "kept Jacobian (chosen)": measure(chosen),
     }
-    with mock.patch.object(unbalanced_flow.Track, "guess", lambda track, kva: (track.v.copy(), kva, True)):
+    with mock.patch.object(unbalanced_flow.Track, "guess", lambda track, kva: track.v):
         found["the same without a predicted start"] = measure(chosen)
     with mock.patch.object(unbalanced_reduction, "_with_junctions", lambda y, needed, bus: np.ones_like(needed)):
         found["the same without Kron reduction"] = measure(chosen)

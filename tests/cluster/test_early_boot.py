@@ -20,6 +20,7 @@ def test_it_exits_to_be_started_again_but_not_if_its_port_is_taken(code, failure
 
 def test_so_does_one_that_meets_an_error_of_the_system_while_it_runs(caplog):
     process, stop = MagicMock(_held=ExitStack(), _fenced=False), MagicMock(asked=False)
+    process._endpoint.burst_rows.return_value = 1
     process._turn.side_effect = process._serve.side_effect = OSError(errno.EMFILE, "Too many open files")
     assert (HostProcess.serve(process, stop), GridProcess.serve(process, stop, 0)) == (1, 1)
     assert caplog.text.count("Too many open files") == 2

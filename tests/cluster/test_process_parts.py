@@ -8,7 +8,7 @@ from hypothesis import given
 from hypothesis import strategies as st
 
 from fairvolt.cluster.grid_process.inverter_state import InverterState
-from fairvolt.cluster.grid_process.pace import Pace
+from fairvolt.cluster.grid_process.pace import Pace, turn_s
 from fairvolt.cluster.grid_process.part import Part
 from fairvolt.cluster.grid_process.timing import Timing
 from fairvolt.cluster.prepare import prepare
@@ -235,3 +235,10 @@ def test_a_backlog_that_is_read_on_waking_is_neither_answered_nor_shown_however_
     inbox.put(measurements(7, 5411, [1], 1), 541.1)
     assert taken(inbox, 541.1) == [(1, 5411)] and inbox.is_current(541.1)
     assert inbox.stale_rows == 8
+
+
+@pytest.mark.parametrize(("grids", "grids_of_a_host"), [(1, 1), (10, 2), (50, 2), (50, 50)])
+def test_grid_processes_take_turns_that_fit_a_tick_and_a_hosts_patience(grids, grids_of_a_host):
+    each_s = turn_s(np.arange(grids) // grids_of_a_host, np.arange(grids))
+    assert 0 < each_s * grids < 0.1
+    assert each_s * (grids_of_a_host - 1) <= PATIENCE_S / 2 + 1e-9

@@ -14,7 +14,7 @@ from fairvolt.host.routes import Routes
 from fairvolt.host.share import read_share
 from fairvolt.radio.framing import PLAIN, Framing
 from fairvolt.radio.links import PLACES, RadioEvent, radio_events
-from fairvolt.radio.shared_medium import SharedMedium, medium_for
+from fairvolt.radio.shared_medium import SharedMedium
 from fairvolt.scenario.earshot import with_channel
 from fairvolt.scenario.load import load_scenario
 from fairvolt.scenario.model import RadioSettings
@@ -32,7 +32,7 @@ def street(count, radio=CLEAN, framing=PLAIN, apart_m=5, events=()):
     """Each radio is linked to the next."""
     ids, neighbors = ring(count)
     survey = RadioEvent(0, "radio", ids, {PLACES: [[apart_m * row, 0] for row in range(count)]})
-    return medium_for(radio)(ids, neighbors, radio, [survey, *events], 1, FRAME, framing)
+    return SharedMedium(ids, neighbors, radio, [survey, *events], 1, FRAME, framing)
 
 
 def frames_from(senders, tick):
@@ -45,7 +45,7 @@ def deliver(air, tick):
     return air.deliver(tick, np.ones(len(air.log.messages), bool))
 
 
-def chatter(air, senders, ticks=50, quiet_ticks=0, mail=(), after_each=lambda: None):
+def chatter(air, senders, ticks=50, quiet_ticks=0, mail=()):
     """A row (sent tick, heard tick, sender, row) for each delivery."""
     heard = []
     for tick in range(ticks + quiet_ticks):
@@ -54,15 +54,7 @@ def chatter(air, senders, ticks=50, quiet_ticks=0, mail=(), after_each=lambda: N
         heard.append(np.column_stack([frames["tick"], np.full(len(rows), tick), frames["sender"], rows]))
         if tick < ticks:
             air.arrive(tick, frames_from(senders, tick), mail)
-        after_each()
     return np.concatenate(heard)
-
-
-@pytest.mark.parametrize("radio", [RadioSettings(churn_per_min=0.5), RadioSettings(channel="fsk150")])
-def test_deciding_fates_while_a_host_waits_changes_no_delivery(radio):
-    early, senders = street(30, radio), range(0, 30, 3)
-    heard = chatter(street(30, radio), senders)
-    assert len(heard) and np.array_equal(chatter(early, senders, after_each=early.launch_early), heard)
 
 
 @pytest.mark.parametrize("name", ["fsk150", "fsk50", "halow", "wisun150"])
@@ -124,7 +116,7 @@ def test_an_installed_radio_is_heard_and_takes_air_also_where_it_has_no_link():
     assert set(chatter(air, [3], 5)[:, 3]) == {0, 2}
     air = street(3)
     for newcomer in range(100, 140):
-        air.note_newcomers(np.array([[newcomer, 999], [newcomer, 1]]))
+        air.note_newcomer(newcomer, [999, 1])
     assert len(chatter(air, [0, *range(100, 140), 555])) < 50
     assert air.dropped == {"stranger": 49}
 

@@ -19,13 +19,12 @@ from fairvolt.grid.live_wires import possible_zones
 from fairvolt.scenario.model import Event
 from fairvolt.scenario.order_events import order_id, with_id
 from fairvolt.signals import Why
-from fairvolt.units import COMMAND_LIFE_TICKS, TICKS_PER_S, Array
+from fairvolt.units import COMMAND_LIFE_TICKS, Array
 
 _RULE = "order not obeyed"
 _BAND_SLACK_PU, _NEAR_PU = 0.002, 0.01
 _NEARLY_ALL = 0.9  # of a device's vars
 _SOC_SLACK = 0.001
-_WIND_DOWN_TICKS, _REPEAT_SLACK_STEPS = 200 * TICKS_PER_S, 10
 
 
 class Orders:
@@ -39,7 +38,6 @@ class Orders:
         zones = len(plant.scenario.zones) + 1
         self._unsettled_until, self._strained_until, self._narrowed_until = np.full((3, zones), -1)
         self._narrowed_pu = np.zeros(len(self._narrowed_until))
-        self._was_regulated = np.zeros(len(plant.kva), bool)  # a switching may be news to its controller
         for event in plant.scenario.events:
             self.add(event)
 
@@ -74,7 +72,7 @@ class Orders:
             elif order.kind == "band":
                 until = order.changed_at(tick) + SETTLE_TICKS
                 self._unsettled_until[order.zone] = max(until, self._unsettled_until[order.zone])
-            elif order.kind != "watermark":  # which excuses nothing
+            else:
                 unbound &= ~order.may_bind
             if order.kind == "pause":
                 paused = np.r_[order.may_bind, False][groups.nearest]
@@ -89,7 +87,7 @@ class Orders:
             return False
         checks = {"band": self._check_band, "reserve": self._check_reserve}
         self._narrowed_pu *= stretch.first_tick < self._narrowed_until
-        for order in (order for order in self._given.values() if order.kind != "watermark"):
+        for order in self._given.values():
             self._tally.exercised |= bool((order.bound_since < NEVER).any())
             checks.get(order.kind, self._check_idle)(stretch, order)
         self._plant.narrowed_pu[:] = self._narrowed_pu[self._plant.zone_of_bus]
@@ -115,8 +113,6 @@ class Orders:
         acts = np.maximum(abs(block.cmd_kw), abs(block.cmd_kvar)) > 10 * plant.rounding_kw
         acts &= ~plant.is_stepper & (bound_ticks > stretch.excuse_ticks - EXCUSE_TICKS)
         acts &= ~_is_letting_go(stretch)
-        if order.kind == "pause" and block.steppers.size and plant.scenario.regulators.control == "own" and acts.any():
-            acts &= ~self._winds_down(stretch, bound_ticks)
         self._flag(stretch, acts & commanding, order, "its command is not neutral")
         is_long_up = (stretch.ticks[:, None] - stretch.standing.back_at > DEADLINE_TICKS) & stretch.accepted
         keeps_curve = (block.curve != 0) & block.enrolled & is_long_up & (bound_ticks > DEADLINE_TICKS)
@@ -124,18 +120,6 @@ class Orders:
         self._flag(stretch, keeps_curve | sets_curve, order, "its inverter holds a standby curve")
         leased = plant.is_stepper & stretch.accepted & ~stretch.changed("version") & (stretch.standing.asked_at < 0)
         self._flag(stretch, leased & (bound_ticks > EXCUSE_TICKS), order, "it is not under its own control")
-
-    def _winds_down(self, stretch: Stretch, bound_ticks: Array) -> Array:
-        """Behind a regulator, each command takes off so much that all of a device's vars would end in time."""
-        plant, block = self._plant, stretch.block
-        self._was_regulated |= plant.network.at_devices(plant.network.held_band_pu()) > 0
-        now, before = abs(block.cmd_kvar), abs(stretch.before("cmd_kvar"))
-        step_kvar = VAR_SHARE * plant.kva * block.scale / _WIND_DOWN_TICKS
-        # A command that came late takes the last step again, from the same set-point.
-        steps = np.where(block.command_age_ticks > 1, -_REPEAT_SLACK_STEPS, 1) * stretch.accepted
-        falls = now <= before - steps * step_kvar
-        falls |= (now < before) & (stretch.standing.asked_at >= 0)  # a cut makes its steps smaller before it shows
-        return self._was_regulated & falls & (bound_ticks <= _WIND_DOWN_TICKS) & (block.cmd_kw == 0)
 
     def _check_reserve(self, stretch: Stretch, order: GivenOrder) -> None:
         plant, block = self._plant, stretch.block

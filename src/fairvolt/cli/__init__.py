@@ -36,7 +36,6 @@ COMMANDS = {
     "band": "have a zone hold a narrower band",
     "reserve": "have a zone's batteries keep a charge, such as before a storm",
     "opt-out": "leave one member's device out of control",
-    "watermark": "find the devices that are on another phase or feeder than on record",
     "allow-orders": "give a cluster of an earlier release its operator's key",
     "keys": "list a fleet's machines and tokens, and how their keys stand",
     "token": "write a token for one person or program",

@@ -1,12 +1,10 @@
 """fairvolt simulate"""
 
 import argparse
-import gc
 from contextlib import nullcontext
 from pathlib import Path
 
 from fairvolt.cli.process_options import add_control_option, add_parts_option, add_scenario_options, chosen_scenario
-from fairvolt.control.rules import rule_names
 from fairvolt.memory import keep_heap_on_huge_pages, lasting_imports, rare_collections
 
 
@@ -39,6 +37,4 @@ def main(args: argparse.Namespace) -> int:
     scenario = chosen_scenario(args)
     summary = simulate(scenario, args.out, args.control, None, args.hosts, args.jobs, args.record, parts=args.parts)
     print_table(summary)
-    if args.owns_process and args.control in rule_names():  # a user's rule may leave files for the collector to close
-        gc.freeze()  # or the exit searches all that is left, several times
     return exit_code(summary)

@@ -27,7 +27,6 @@ _TROUBLES = {
     "paused": "{paused:,} paused or opted out",
     "alone": "{alone:,} acting alone",
 }
-_LOUDEST = {"own": "its own zone best", "other": "another zone best", "none": "no zone clearly"}
 _FIGURES = {
     "v_min_pu": "{v_min_pu:.4f} to {v_max_pu:.4f} pu",
     "ratio": "ratio {ratio:+.2f}",
@@ -97,10 +96,7 @@ def _describe_zone(zone: Json) -> str:
 
 def _describe(state: Json) -> str:
     of_agent = [state[name] for name in ("mode", "problem") if state.get(name)]
-    parts = [_describe_controller(state), *of_agent, *map(describe_order, state.get("orders", ()))]
-    if "loudest" in (heard := state.get("watermark", {})):
-        parts.append(f"under watermark {heard['id']} it heard {_LOUDEST[heard['loudest']]}")
-    return "; ".join(parts)
+    return "; ".join([_describe_controller(state), *of_agent, *map(describe_order, state.get("orders", ()))])
 
 
 def _describe_controller(state: Json) -> str:

@@ -12,9 +12,9 @@ from typing import Any, NamedTuple
 import numpy as np
 
 from fairvolt import files
-from fairvolt.cluster.crews import crews_of, deal, turns_s
+from fairvolt.cluster.grid_process.pace import turn_s
 from fairvolt.commissioning.commission import commission
-from fairvolt.commissioning.placement import STRIPE, WIDE_TEAM
+from fairvolt.commissioning.placement import STRIPE, place
 from fairvolt.control.registry.placement import Placement
 from fairvolt.control.rules import find_rule
 from fairvolt.control.settings import NOBODY, Fleet
@@ -26,38 +26,29 @@ from fairvolt.radio.links import radio_events
 from fairvolt.scenario.earshot import ids_in_reach
 from fairvolt.scenario.links import rows_of_each
 from fairvolt.scenario.model import Scenario
-from fairvolt.scenario.regions import Regions
+from fairvolt.scenario.regions import split
 from fairvolt.scenario.write import write_scenario
 from fairvolt.units import Array
 from fairvolt.wire.addresses import MOST_HOSTS, Addresses, loopback_addresses
 from fairvolt.wire.folder import FORMAT, ClusterFolder
-from fairvolt.wire.port import buffer_bytes
 from fairvolt.wire.zones import write_zones, zones_of
 from fairvolt.workers import in_parallel, job_count
 
 _DEVICES_PER_HOST = 3_500  # one tick's measurements then fit Linux's default socket buffer
+_PLENTY_OF_HOSTS, _MOST_PER_LAUNCHED_HOST = 32, 6_000  # on one machine: each costs a core 3% whatever its size
 _DEVICES_PER_GRID = 15_000
 _HOSTS_PER_GRID = 300
-# On one machine each process costs a core 3% whatever its size. A host has a buffer for each of its grid processes.
-_DEVICES_PER_CREW, _GRIDS_PER_CREW = 75_000, 3
-_BUFFER_BYTES_PER_DEVICE = 71  # of a peer, for its frames in the busiest tick after a shock
 _DEVICES_PER_JOB = 5_000  # fewer do not repay a process
 
 
 class Placed(NamedTuple):
     fleet: Fleet
     host: Array  # for each device
-    turns_s: list[float]  # for each grid process
 
 
-def placed(scenario: Scenario, hosts: int, grids: int = 1) -> Placed:
-    """In crews, if it is told of several grid processes."""
-    crews, host = crews_of(Regions(scenario), hosts, grids), np.empty(len(scenario.devices), np.int32)
-    studies: list[Any] = [partial(commission, scenario), *(partial(crew.place, scenario) for crew in crews)]
-    fleet, *hosts_by_crew = in_parallel(call, studies, _jobs(scenario))
-    for crew, own in zip(crews, hosts_by_crew, strict=True):
-        host[crew.device_rows] = own
-    return Placed(fleet, host, turns_s(crews))
+def placed(scenario: Scenario, hosts: int) -> Placed:
+    studies: list[Any] = [partial(commission, scenario), partial(place, scenario, hosts)]
+    return Placed(*in_parallel(call, studies, _jobs(scenario)))
 
 
 def prepare(
@@ -86,7 +77,7 @@ def write_cluster(
 ) -> ClusterFolder:
     """`launched` comes from a launcher, which runs every process itself."""
     rule = find_rule(control)
-    regions = list(every_region := Regions(scenario))
+    regions = split(scenario)
     if addresses and addresses.spare:
         raise InputError("the addresses list a `drained` host, and a new cluster has none; leave that line out")
     if addresses:
@@ -94,11 +85,11 @@ def write_cluster(
             if asked not in (None, len(listed)):
                 raise InputError(f"--{role} is {asked}, but {len(listed)} such addresses are given")
         hosts, grids = len(addresses.hosts), len(addresses.grids)
-    hosts, grids = process_counts(every_region, hosts, grids)
+    hosts, grids = process_counts(scenario, len(regions), hosts, grids)
     if addresses and hosts < len(addresses.hosts):
         raise InputError(f"{len(addresses.hosts)} hosts are listed for only {hosts} devices")
     addresses = addresses or loopback_addresses(hosts, grids)
-    region_grids = deal(np.bincount(every_region.of_device), grids)
+    region_grids = _deal_regions(regions, grids)
     plan = {
         "format": FORMAT,
         "cluster": secrets.token_hex(8),
@@ -108,10 +99,10 @@ def write_cluster(
         "grids": grids,
         "region_grids": region_grids,
     }
-    (fleet, host, _), folder = launched or placed(scenario, hosts), ClusterFolder(path)
+    (fleet, host), folder = launched or placed(scenario, hosts), ClusterFolder(path)
     grid = grids_of_devices(scenario, regions, region_grids)
     if launched:
-        plan |= {"launched": True, "turns_s": launched.turns_s}
+        plan |= {"launched": True, "turn_s": turn_s(host, grid)}
     path.mkdir(parents=True, exist_ok=True)
     folder.addresses_path.write_text(addresses.text(), encoding="utf-8")
     write_scenario(scenario, folder.scenario_path)
@@ -142,30 +133,39 @@ def write_placed(
 
 
 def process_counts(
-    regions: Regions, hosts: int | None, grids: int | None, is_launched: bool = False
+    scenario: Scenario, regions: int, hosts: int | None, grids: int | None, is_launched: bool = False
 ) -> tuple[int, int]:
-    scenario, most = regions.scenario, len(regions)
     devices = len(scenario.devices)
     if not devices:
         raise InputError("the scenario has no devices, so there is nothing for a host to run")
     named = max((host for event in scenario.events for host in event.fields.get("hosts", ())), default=0)
-    usual_hosts, usual_grids = math.ceil(devices / _DEVICES_PER_HOST), math.ceil(devices / _DEVICES_PER_GRID)
-    if is_launched and np.bincount(regions.of_device).max() <= _DEVICES_PER_GRID:
-        crews = math.ceil(devices / min(_DEVICES_PER_CREW, WIDE_TEAM * buffer_bytes() // _BUFFER_BYTES_PER_DEVICE))
-        usual_hosts, usual_grids = min(usual_hosts, crews * WIDE_TEAM), min(usual_grids, crews * _GRIDS_PER_CREW)
     if hosts is None:
-        hosts = max(STRIPE, usual_hosts, named + 1)
+        hosts = math.ceil(devices / _DEVICES_PER_HOST)
+        if is_launched:
+            hosts = min(hosts, max(_PLENTY_OF_HOSTS, math.ceil(devices / _MOST_PER_LAUNCHED_HOST)))
+        hosts = max(STRIPE, hosts, named + 1)
     if not 1 <= hosts <= MOST_HOSTS:
         raise InputError(f"hosts: must be from 1 to {MOST_HOSTS:,}, not {hosts}")
     hosts = min(hosts, devices)  # the others would have nothing to run
     if named >= hosts:
         raise InputError(f"an event of the scenario hits host {named}, but the hosts are 0 to {hosts - 1}")
     if grids is None:
-        grids = min(max(usual_grids, math.ceil(hosts / _HOSTS_PER_GRID)), most)
-    if not 1 <= grids <= most:
+        grids = min(math.ceil(max(devices / _DEVICES_PER_GRID, hosts / _HOSTS_PER_GRID)), regions)
+    if not 1 <= grids <= regions:
         air = ". Sources whose radios hear each other are one region" * bool(scenario.radio.shared)
-        raise InputError(f"{grids} grid processes cannot share {most} independent regions: give 1 to {most}{air}")
+        raise InputError(f"{grids} grid processes cannot share {regions} independent regions: give 1 to {regions}{air}")
     return hosts, grids
+
+
+def _deal_regions(regions: list[Scenario], grids: int) -> list[int]:
+    """Runs of regions with about as many devices each. Placement goes in the same order, so most hosts need one."""
+    sizes = np.array([len(region.devices) for region in regions])
+    ideal = ((sizes.cumsum() - sizes / 2) * grids // sizes.sum()).astype(int).tolist()
+    dealt = [0]
+    for region in range(1, len(regions)):
+        needed = grids - (len(regions) - region)  # so that none of the later processes is left without
+        dealt.append(min(max(ideal[region], dealt[-1], needed), dealt[-1] + 1))
+    return dealt
 
 
 def _write_shares(

@@ -19,12 +19,11 @@ from fairvolt.scenario.model import Scenario
 from fairvolt.scenario.tree import tops
 from fairvolt.units import Array
 
-__all__ = ["STRIPE", "WIDE_TEAM", "place", "scattered"]
+__all__ = ["STRIPE", "place"]
 
 # From so many devices on a host: the hosts in a team, or up to twice as many, and the fewest for a source of its own.
 # Wide teams lose less of a zone, but a small host cannot afford their peers (journal/wide-teams.md).
-WIDE_TEAM = 10
-_TEAMS = {0: (4, STRIPE), 30: (6, 6), 300: (WIDE_TEAM, WIDE_TEAM)}
+_TEAMS = {0: (4, STRIPE), 30: (6, 6), 300: (10, 10)}
 _WIDEST_TEAM = 24
 _LOSSES = 4  # each test of the mesh loses one host in this many
 _LEAST_TESTS, _MOST_TESTS = 6, 40
@@ -54,7 +53,7 @@ def place(scenario: Scenario, hosts: int, commissioned: Array | None = None) -> 
             break
         seating.add(found)
         seating.trade(_one_of_each_clash(found, rng))
-    return scattered(hosts)[seating.host].astype(np.int32)
+    return _scattered(hosts)[seating.host].astype(np.int32)
 
 
 def _one_of_each_clash(found: csr_array, rng: np.random.Generator) -> Array:
@@ -133,9 +132,9 @@ class _Seating:
         np.add.at(self._price, (own.indices * self.seats + seat)[in_team], sign * own.data[in_team])
 
 
-def scattered(hosts: int) -> Array:
+def _scattered(hosts: int) -> Array:
     """A number for each host, such that a team's are far apart: neighbors in a rack fail together."""
-    strides = np.array([stride for stride in range(1, hosts + 1) if math.gcd(stride, hosts) == 1])
+    strides = np.array([stride for stride in range(1, hosts) if math.gcd(stride, hosts) == 1])
     steps = np.arange(1, min(hosts, _WIDEST_TEAM))
     apart = np.outer(strides, steps) % hosts
     stride = strides[(1 / (np.minimum(apart, hosts - apart) * np.sqrt(steps)) ** 2).sum(axis=1).argmin()]

@@ -1,11 +1,12 @@
 """A kernel checks its own arguments, in machine code. Numba's dispatcher took longer than a small batch's work."""
 
 from collections.abc import Iterator, Sequence
-from functools import cached_property, partial
+from functools import partial
 from typing import Any
 
 import numpy as np
 from llvmlite import ir
+from llvmlite.binding import parse_assembly
 from numba.core import cgutils, types
 from numba.core.callwrapper import PyCallWrapper
 from numba.core.compiler_machinery import register_pass
@@ -16,7 +17,7 @@ from numba.np.numpy_support import as_dtype
 
 from fairvolt.compiled.lane_types import BatchType
 from fairvolt.compiled.lanes import TILE
-from fairvolt.compiled.optimizing import keep_for_linking, optimize_kernel
+from fairvolt.compiled.prefetching import with_prefetches
 
 _INT = ir.IntType(32)
 _EQUAL = _INT(2)
@@ -52,54 +53,27 @@ class _Checking(PythonAPI):
 
     def to_native_value(self, kind: Any, value: Any) -> NativeValue:
         if isinstance(kind, types.Array):
-            return self._array(kind, value)
-        if isinstance(kind, BatchType | types.BaseNamedTuple):
-            self._require(self._is(self.get_type(value), kind.instance_class), kind)
+            self._check_array(kind, value)
+        elif isinstance(kind, BatchType | types.BaseNamedTuple):
+            self._require(self.builder.icmp_unsigned("==", self.get_type(value), self._find(kind.instance_class)), kind)
         return self._batch(kind, value) if isinstance(kind, BatchType) else super().to_native_value(kind, value)
 
-    def get_type(self, value: Any) -> Any:
-        """Numba would make a call for this, and for the next."""
-        return self._pointer(value, object.__basicsize__ - tuple.__itemsize__)
-
-    def tuple_getitem(self, values: Any, index: int) -> Any:
-        return self._pointer(values, tuple.__basicsize__ + index * tuple.__itemsize__)
-
-    def _array(self, kind: types.Array, array: Any) -> NativeValue:
-        builder, wanted = self.builder, _INT(_ORDER_FLAGS[kind.layout] | _WRITEABLE * kind.mutable)
-        terms = self.py_ssize_t(self.places[as_dtype(kind.dtype)]), _INT(kind.ndim), wanted
-        self._require(builder.call(self._array_check, [self.constants, array, *terms]), kind)
-        shape, strides = (
-            [builder.load(builder.gep(self._field(array, name), [_INT(axis)])) for axis in range(kind.ndim)]
-            for name in ("dimensions", "strides")
-        )
-        native = self.context.make_array(kind)(self.context, builder)
-        data = builder.bitcast(self._field(array, "data"), native.data.type)
-        sizes = {"shape": shape, "strides": strides, "itemsize": as_dtype(kind.dtype).itemsize}
-        self.context.populate_array(native, data=data, meminfo=None, parent=array, **sizes)
-        return NativeValue(native._getvalue())
-
-    @cached_property
-    def _array_check(self) -> Any:
-        """One for all of a kernel's arrays, so that its entry takes little room in the cache."""
-        parameters = self.pyobj, self.pyobj, self.py_ssize_t, _INT, _INT
-        function = ir.Function(self.module, ir.FunctionType(ir.IntType(1), parameters), "array_fits")
-        function.attributes.add("noinline")
-        inside = _Checking(self.context, ir.IRBuilder(function.append_basic_block()))
-        inside.constants, inside.places = function.args[0], self.places
-        inside._return_whether_fits(*function.args[1:])
-        return function
-
-    def _return_whether_fits(self, array: Any, dtype_place: Any, axes: Any, flags: Any) -> None:
+    def _check_array(self, kind: types.Array, array: Any) -> None:
         builder = self.builder
-        with cgutils.if_unlikely(builder, builder.not_(self._is(self.get_type(array), np.ndarray))):
-            self._return_false_unless("PyType_IsSubtype", self.get_type(array), self._find(np.ndarray))
-        given, reference = self._field(array, "descr"), self._constant(dtype_place)
-        with cgutils.if_unlikely(builder, builder.icmp_unsigned("!=", given, reference)):
-            self._return_false_unless("PyObject_RichCompareBool", given, reference, _EQUAL)
-            self.incref(given)  # it becomes the reference, since two structured ones are compared field by field
-            self.list_setitem(self.constants, dtype_place, given)
-        has_flags = builder.icmp_signed("==", builder.and_(self._field(array, "flags"), flags), flags)
-        builder.ret(builder.and_(has_flags, builder.icmp_signed("==", self._field(array, "nd"), axes)))
+        self._require(self._holds("PyType_IsSubtype", self.get_type(array), self._find(np.ndarray)), kind)
+        fits, flags = self._has_dtype(array, as_dtype(kind.dtype)), self._field(array, "flags")
+        fits = builder.and_(fits, builder.icmp_signed("==", self._field(array, "nd"), _INT(kind.ndim)))
+        wanted = _INT(_ORDER_FLAGS[kind.layout] | _WRITEABLE * kind.mutable)
+        self._require(builder.and_(fits, builder.icmp_signed("==", builder.and_(flags, wanted), wanted)), kind)
+
+    def _has_dtype(self, array: Any, dtype: np.dtype) -> Any:
+        """An equal one becomes the reference, since two structured ones are compared field by field."""
+        given = self._field(array, "descr")
+        is_equal = self._holds("PyObject_RichCompareBool", given, self._find(dtype), _EQUAL)
+        with self.builder.if_then(is_equal):
+            self.incref(given)
+            self.list_setitem(self.constants, self.py_ssize_t(self.places[dtype]), given)
+        return is_equal
 
     def _batch(self, kind: BatchType, batch: Any) -> NativeValue:
         place = self._pointer(batch, object.__basicsize__)
@@ -126,20 +100,12 @@ class _Checking(PythonAPI):
     def _pointer(self, owner: Any, at_byte: int) -> Any:
         return self.builder.load(cgutils.pointer_add(self.builder, owner, at_byte, self.pyobj.as_pointer()))
 
-    def _constant(self, place: Any) -> Any:
-        items = self._pointer(self.constants, object.__basicsize__ + tuple.__itemsize__)  # after the list's length
-        return self.builder.load(self.builder.gep(self.builder.bitcast(items, self.pyobj.as_pointer()), [place]))
-
     def _find(self, reference: Any) -> Any:
-        return self._constant(_INT(self.places[reference]))
+        return self.list_getitem(self.constants, self.places[reference])
 
-    def _is(self, value: Any, reference: Any) -> Any:
-        return self.builder.icmp_unsigned("==", value, self._find(reference))
-
-    def _return_false_unless(self, test: str, *values: Any) -> None:
+    def _holds(self, test: str, *values: Any) -> Any:
         function = self._get_function(ir.FunctionType(_INT, [value.type for value in values]), test)
-        with self.builder.if_then(self.builder.icmp_signed("<=", self.builder.call(function, values), _INT(0))):
-            self.builder.ret(cgutils.false_bit)
+        return self.builder.icmp_signed(">", self.builder.call(function, values), _INT(0))
 
     def _require(self, holds: Any, kind: Any) -> None:
         with cgutils.if_unlikely(self.builder, self.builder.not_(holds)):
@@ -157,21 +123,24 @@ class _Wrapper(PyCallWrapper):
 
 
 class _Lower(Lower):
-    def lower(self) -> None:
-        super().lower()
-        if self.flags.no_cpython_wrapper:
-            keep_for_linking(self.library)
-
     def create_cpython_wrapper(self, release_gil: bool = False) -> None:
         assert not self.env.consts
         module, described = self.context.create_module("wrapper"), self.fndesc
         kind = self.call_conv.get_function_type(described.restype, described.argtypes)
         function = ir.Function(module, kind, described.llvm_func_name)
         _Wrapper(self.context, module, function, described, self.env, self.call_helper, release_gil).build()
-        self.library._optimize_functions = lambda _: None  # all is optimized once it is linked
         self.library.add_ir_module(module)
-        entries = described.llvm_func_name, described.llvm_cpython_wrapper_name
-        self.library._optimize_final_module = partial(optimize_kernel, self.library, entries, _strides(described))
+        if strides := _strides(described):
+            entries = described.llvm_func_name, described.llvm_cpython_wrapper_name
+            self.library._optimize_final_module = partial(_optimize_and_prefetch, self.library, entries, strides)
+
+
+def _optimize_and_prefetch(library: Any, entries: Sequence[str], strides: dict[type, str]) -> None:
+    for function in library._final_module.functions:
+        if not function.is_declaration and function.name not in entries:
+            function.linkage = "internal"  # or another kernel's copy, with its strides, might be linked in its place
+    type(library)._optimize_final_module(library)
+    library._final_module = parse_assembly(with_prefetches(str(library._final_module), strides))
 
 
 @register_pass(mutates_CFG=True, analysis_only=False)

@@ -19,7 +19,6 @@ from fairvolt.compiled.constants import WeakenConstants
 from fairvolt.compiled.entry import CheckedLowering, references
 from fairvolt.compiled.lane_types import BatchType, LaneType
 from fairvolt.compiled.shelf import Shelf
-from fairvolt.memory import rare_collections
 from fairvolt.progress import say_once
 
 Function = TypeVar("Function", bound=Callable[..., Any])
@@ -76,7 +75,7 @@ class _Function(CPUDispatcher):
         kinds = tuple(sigutils.normalize_signature(signature)[0])
         if kinds in self.overloads:
             return self.overloads[kinds].entry_point
-        with global_compiler_lock, rare_collections(), self._cache.turned_to(kinds):
+        with global_compiler_lock, self._cache.turned_to(kinds):
             return super().compile(kinds)
 
     def get_call_template(self, kinds: Any, keywords: Any) -> Any:

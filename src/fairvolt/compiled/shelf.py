@@ -17,6 +17,7 @@ from numba.core.compiler import CompileResult
 from numba.core.serialize import dumps
 
 from fairvolt.compiled.recipe import recipe
+from fairvolt.saving import write_whole
 
 _SEAL_BYTES = 4
 
@@ -61,8 +62,7 @@ class Shelf(NullCache):
         try:
             if self._path:
                 is_kernel = "no_cpython_wrapper" not in self._function.targetoptions
-                (draft := self._path.with_suffix(".draft")).write_bytes(_sealed(dumps(_kept_of(result, is_kernel))))
-                draft.replace(self._path)  # unsynced: the seal shows what a power cut has spoiled
+                write_whole(self._path, _sealed(dumps(_kept_of(result, is_kernel))))
         except OSError:
             _say_how_to_keep()
 

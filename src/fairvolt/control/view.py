@@ -61,7 +61,6 @@ class View:
     regulator_is_own: Array | None = None  # with members: its nearest regulator has gone back to its own settings
     section_strain_pu: Array | None = None  # with members, (lanes, side): the worst that it has heard of its section
     retired: Array | bool = False  # its inverter gives nothing at all
-    sounding: Array | None = None  # under a watermark: it adds a tone to its power, for as long as it hears frames
 
     @cached_property
     def lanes(self) -> LaneView:
@@ -71,7 +70,7 @@ class View:
             if isinstance(value := getattr(self, name), Reach):
                 for corner in fields(Reach):
                     setattr(lanes.reach, corner.name, getattr(value, corner.name))
-            elif value is not None and name != "sounding":
+            elif value is not None:
                 setattr(lanes, name, value)
         return lanes
 
@@ -94,8 +93,8 @@ class LazyView(View):
     section_strain_pu = _copied_if("has_sections", "section_strain_pu")
 
     @classmethod
-    def of(cls, lanes: LaneView, sounding: Array | None = None) -> Self:
-        vars(view := object.__new__(cls)).update(lanes=lanes, sounding=sounding)
+    def of(cls, lanes: LaneView) -> Self:
+        vars(view := object.__new__(cls))["lanes"] = lanes
         return view
 
     def copy_all(self) -> None:

@@ -4,14 +4,13 @@ Sums run in fixed point. Integers add exactly, so a bus's voltage is the same to
 are solved with it.
 """
 
-from functools import cached_property
 from math import prod
 from typing import Annotated, NamedTuple
 
 import numpy as np
 
 from fairvolt.array_types import DoubleTable, GivenDoubleTable, Uint32s
-from fairvolt.compiled import Doubles, Floats, Indices, array_of, double, inlined, kernel
+from fairvolt.compiled import Indices, array_of, kernel
 from fairvolt.grid.network import Rest
 from fairvolt.grid.tree import Tree, prefix_sums
 from fairvolt.grid.weather import is_frozen
@@ -20,8 +19,6 @@ from fairvolt.units import Array
 
 _STEPS_PER_KW = 2.0**30  # up to 8e9 kW in a branch
 _STEPS_PER_PU = 2.0**48  # up to 32,768 pu
-
-_Singles = Annotated[Array, array_of(np.float32, 2, read_only=True)]
 
 
 def branch_pu(buses: Buses) -> tuple[Array, Array]:
@@ -51,45 +48,27 @@ class _Sites(NamedTuple):
         branches["pu_per_step"] = np.column_stack(branch_pu(buses))[tree.bus] / _STEPS_PER_KW
         return cls(order.astype(np.uint32), branches)
 
-    def pruned(self) -> tuple["_Sites", Array]:
-        """Without the branches that lead to no site, and the new number of each bus that is left."""
-        branches = self.branches.compress(self.branches["first"] < self.branches["stop"])
-        number = np.full(len(self.branches) + 1, len(branches), np.uint32)
-        number[branches["bus"]] = np.arange(len(branches))
-        branches["bus"], branches["parent"] = number[branches["bus"]], number[branches["parent"]]
-        return _Sites(self.order, branches), number
-
     def rise_pu(self, kw: Array, kvar: Array) -> Array:
         if kw.shape != kvar.shape:
             kw, kvar = np.broadcast_arrays(kw, kvar)
         batch, cases, sites, buses = kw.shape[:-1], prod(kw.shape[:-1]), len(self.order), len(self.branches)
-        are_single = kw.dtype == kvar.dtype == np.float32
-        add_up, kind = (self._sum_singles, np.float32) if are_single else (self._sum_doubles, np.float64)
-        kw, kvar = (np.ascontiguousarray(power, kind).reshape(cases, sites) for power in (kw, kvar))
+        kw, kvar = (np.ascontiguousarray(power, float).reshape(cases, sites) for power in (kw, kvar))
         rise_pu = np.empty((cases, buses))
-        add_up(kw, kvar, np.empty(2 * sites + 2, np.intp), np.empty(buses + 1, np.intp), rise_pu)
+        self._sum(kw, kvar, np.empty(2 * sites + 2, np.intp), np.empty(buses + 1, np.intp), rise_pu)
         return rise_pu.reshape(*batch, buses)
 
     @kernel
-    def _sum_singles(self, kw: _Singles, kvar: _Singles, sums: Indices, path: Indices, rise_pu: DoubleTable) -> None:
-        self._sum(kw, kvar, sums, path, rise_pu)
-
-    @kernel
-    def _sum_doubles(
+    def _sum(
         self, kw: GivenDoubleTable, kvar: GivenDoubleTable, sums: Indices, path: Indices, rise_pu: DoubleTable
     ) -> None:
-        self._sum(kw, kvar, sums, path, rise_pu)
-
-    @inlined
-    def _sum(self, kw: Array, kvar: Array, sums: Array, path: Array, rise_pu: Array) -> None:
         """Tables have a row for each case. `sums` is room for prefix sums, and `path` for the rise at each bus."""
         kw_before, kvar_before = sums[: len(sums) // 2], sums[len(sums) // 2 :]
         kw_before[0] = kvar_before[0] = path[-1] = 0
         for case in range(len(kw)):
             kw_steps = kvar_steps = 0
             for at in range(len(self.order)):
-                kw_steps += int(double(kw[case, self.order[at]]) * _STEPS_PER_KW)
-                kvar_steps += int(double(kvar[case, self.order[at]]) * _STEPS_PER_KW)
+                kw_steps += int(kw[case, self.order[at]] * _STEPS_PER_KW)
+                kvar_steps += int(kvar[case, self.order[at]] * _STEPS_PER_KW)
                 kw_before[at + 1], kvar_before[at + 1] = kw_steps, kvar_steps
             for at in range(len(self.branches)):
                 branch = self.branches[at]
@@ -113,17 +92,9 @@ class BalancedNetwork:
         self._device_bus = scenario.devices.bus.astype(np.intp)
         self._devices, self._loads = (_Sites.on(bus, buses, tree) for bus in (self._device_bus, np.arange(len(buses))))
         self._unpowered: tuple[Array, Array, Array] | None = None
-        self._unpowered_seen: tuple[Array, Array] = np.empty(0), np.empty(0)  # at the buses, and at the devices
 
     def voltages(self, kw: Array, kvar: Array, load: Array, source_pu: Array) -> Array:
         return self._without_devices(load, source_pu) + self.response(kw, kvar)
-
-    def device_voltages(self, kw: Array, kvar: Array, load: Array, source_pu: Array) -> Array:
-        if (unpowered_pu := self._without_devices(load, source_pu)) is not self._unpowered_seen[0]:
-            self._unpowered_seen = unpowered_pu, self.at_devices(unpowered_pu)
-        (sites, buses), v_pu = self._pruned, np.empty(len(kw), np.float32)
-        _add_rise(self._unpowered_seen[1], buses, sites.rise_pu(kw, kvar), v_pu)
-        return v_pu
 
     def at_rest(self, kw: Array, kvar: Array, load: Array, source_pu: Array, start: Array | None = None) -> Rest:
         return Rest(self.voltages(kw, kvar, load, source_pu), self.steppers)
@@ -149,11 +120,6 @@ class BalancedNetwork:
     def advance(self, leased: Array | None = None, by: Array | None = None) -> None:
         """A balanced network has no steppers."""
 
-    @cached_property
-    def _pruned(self) -> tuple[_Sites, Array]:
-        sites, number = self._devices.pruned()
-        return sites, self.at_devices(number)
-
     def _without_devices(self, load: Array, source_pu: Array) -> Array:
         if self._unpowered is not None and self._unpowered[0] is load and self._unpowered[1] is source_pu:
             return self._unpowered[2]
@@ -163,9 +129,3 @@ class BalancedNetwork:
         if is_frozen(load) and is_frozen(source_pu):
             self._unpowered = load, source_pu, v_pu
         return v_pu
-
-
-@kernel
-def _add_rise(unpowered_pu: Doubles, buses: Uint32s, rise_pu: Doubles, v_pu: Floats) -> None:
-    for at in range(len(buses)):
-        v_pu[at] = unpowered_pu[at] + rise_pu[buses[at]]

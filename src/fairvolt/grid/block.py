@@ -10,7 +10,7 @@ from fairvolt.units import Array
 _ZEROS: Any = None
 
 
-@dataclass
+@dataclass(frozen=True)
 class Block:
     """Arrays are (ticks, devices) unless noted, in the order of the region's devices. Real numbers are float32."""
 
@@ -46,13 +46,13 @@ class Block:
 
     def __post_init__(self) -> None:
         if self.service is _ZEROS:
-            self.service = np.zeros(self.v_pu.shape, np.uint8)
+            object.__setattr__(self, "service", np.zeros(self.v_pu.shape, np.uint8))
         if self.curve is _ZEROS:
-            self.curve = np.zeros(self.v_pu.shape, np.uint64)
+            object.__setattr__(self, "curve", np.zeros(self.v_pu.shape, np.uint64))
         if self.job_kw is _ZEROS:
-            self.job_kw = np.zeros(self.v_pu.shape, np.float32)
+            object.__setattr__(self, "job_kw", np.zeros(self.v_pu.shape, np.float32))
         if self.lag_s is _ZEROS:
-            self.lag_s = np.zeros(len(self), np.float32)
+            object.__setattr__(self, "lag_s", np.zeros(len(self), np.float32))
 
     def __len__(self) -> int:
         return len(self.v_pu)

@@ -27,9 +27,6 @@ class Network(Protocol):
     def voltages(self, kw: Array, kvar: Array, load: Array, source_pu: Array) -> Array:
         """Each bus's voltage, with the steppers where they are. `load` multiplies the bus's load."""
 
-    def device_voltages(self, kw: Array, kvar: Array, load: Array, source_pu: Array) -> Array:
-        """One case of `voltages` as the devices see it, in single precision."""
-
     def at_rest(self, kw: Array, kvar: Array, load: Array, source_pu: Array, start: Array | None = None) -> Rest:
         """One case, not a batch, after the steppers have moved from `start`, or else from where they are.
 

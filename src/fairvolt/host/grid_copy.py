@@ -3,7 +3,6 @@
 import math
 from bisect import bisect_left
 from collections.abc import Callable, Sequence
-from functools import lru_cache
 from pathlib import Path
 
 import numpy as np
@@ -51,8 +50,6 @@ _ADVICE_LIFE_S = 3.0
 _STANDSTILL_S = 2.0
 _JOINS_AT_ONCE = 500
 _TURN = 0.618  # the golden ratio spreads its multiples most evenly
-
-_is_for_a_remnant = lru_cache(lambda epoch: bool(is_for_a_remnant(epoch)))
 
 
 class _Site:
@@ -138,7 +135,7 @@ class GridCopy:
         rows = self.shown.rows
         at = bisect_left(rows["device"], record.device)
         epoch = int(rows["epoch"][at]) if at < len(rows) and rows["device"][at] == record.device else 0
-        version = max(record.version, epoch * VERSIONS_PER_EPOCH if _is_for_a_remnant(epoch) else 0)
+        version = max(record.version, epoch * VERSIONS_PER_EPOCH if is_for_a_remnant(np.asarray(epoch)) else 0)
         unasked = -1 if any(self._sites[grid].may_give_up for grid in self._own_grids) else 0
         if not (is_witnessed := self._witnessed.get(record.device, unasked) >= version):
             self._unwitnessed[record.device] = version

@@ -149,7 +149,8 @@ class HostedNode:
         """The same in stages, between which the node may be stepped."""
         if grown := joins and joined(self.core.following.commissioned, self.placement, *joins):
             yield
-            yield from self._building_ahead(grown[0])
+            self.core.build_ahead(grown[0])
+            yield
             self._grow(*grown)
 
     def status(self, device: int) -> dict[str, Any]:
@@ -163,10 +164,6 @@ class HostedNode:
 
     def counts(self) -> dict[str, int]:
         return self.core.counts() | {"disk_writes": self.disk.writes, "disk_failed_writes": self.disk.failed_writes}
-
-    def _building_ahead(self, fleet: Fleet) -> Iterator[None]:
-        self.core.build_ahead(fleet)
-        yield
 
     def _grow(self, fleet: Fleet, placement: Placement, relinked: Sequence[int]) -> Array:
         old_rows = self.core.grow(fleet, placement, relinked)

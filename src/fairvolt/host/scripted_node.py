@@ -21,7 +21,7 @@ from fairvolt.host.store import Disk
 from fairvolt.host.switch_radios import SwitchRadios, SwitchReport
 from fairvolt.radio.framing import framing_for
 from fairvolt.radio.medium import RadioEvent
-from fairvolt.radio.shared_medium import SharedMedium, medium_for
+from fairvolt.radio.shared_medium import medium_for
 from fairvolt.scenario.model import RadioSettings
 from fairvolt.units import Array
 
@@ -77,15 +77,9 @@ class ScriptedNode(HostedNode):
         return output._replace(host_mail=self._network.passing(tick, output.host_mail)) if output.host_mail else output
 
     def joining(self, *joins: NewDevice) -> Iterator[None]:
-        links = [(join.id, neighbor) for join in joins for neighbor in join.neighbors]
-        self.medium.note_newcomers(np.array(links, np.uint32).reshape(-1, 2))
+        for join in joins:
+            self.medium.note_newcomer(join.id, join.neighbors)
         return super().joining(*joins)
-
-    def _building_ahead(self, fleet: Fleet) -> Iterator[None]:
-        yield from super()._building_ahead(fleet)
-        if isinstance(self.medium, SharedMedium):  # which has ten times the links
-            self.medium.build_ahead(fleet.settings["id"].copy(), fleet.neighbors)
-            yield
 
     def _grow(self, fleet: Fleet, placement: Placement, relinked: Sequence[int]) -> Array:
         self._thaw()

@@ -100,11 +100,13 @@ class Bulk:
             self._send_more()
 
     def _send_more(self) -> None:
-        while self._parcels and self._under_way.total() < _AT_ONCE:
-            host = min(self._parcels, key=self._under_way.__getitem__)
-            if self._under_way[host] + len(self._parcels[host][0]) > _AT_ONCE_FOR_A_HOST:
+        while self._under_way.total() < _AT_ONCE:
+            for host, parcels in self._parcels.items():
+                if self._under_way[host] + len(parcels[0]) <= _AT_ONCE_FOR_A_HOST:
+                    break
+            else:
                 return
-            self._under_way[host] += len(parcel := (parcels := self._parcels.pop(host)).popleft())
+            self._under_way[host] += len(parcel := self._parcels.pop(host).popleft())
             if parcels:
                 self._parcels[host] = parcels
             with suppress(RuntimeError):  # it has been closed

@@ -1,11 +1,10 @@
-"""What `pause`, `resume`, `band`, `reserve`, `opt-out` and `watermark` share: their options and their output."""
+"""What `pause`, `resume`, `band`, `reserve` and `opt-out` share: their options and their output."""
 
 import argparse
 import json
 import re
 import secrets
 import sys
-from collections.abc import Collection
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import suppress
 from pathlib import Path
@@ -29,20 +28,17 @@ _LISTS = {
 }
 
 
-def add_order_options(
-    parser: argparse.ArgumentParser, is_resume: bool = False, needs_zone: bool = True, length: str | None = None
-) -> None:
+def add_order_options(parser: argparse.ArgumentParser, is_resume: bool = False, needs_zone: bool = True) -> None:
     parser.add_argument(
         "--zone", action="append", type=str.strip, required=needs_zone, metavar="NAME", help="repeat it for several"
     )
     if not is_resume:
-        times = f"from 2m to 30m (default: {length})" if length else "such as 90s, 20m, 4h or 2d (default: no end)"
-        parser.add_argument("--for", dest="length", metavar="TIME", help=times)
+        parser.add_argument("--for", dest="length", metavar="TIME", help="such as 90s, 20m, 4h or 2d (default: no end)")
         parser.add_argument("--id", metavar="ID", help="its name; a repeat with this id is the same order")
     parser.add_argument("--via", metavar="DEVICE", help="tell only this controller (default: all that answer)")
     parser.add_argument("--key", type=Path, metavar="FILE", help="to sign with (default: operator-key in the cluster)")
     add_common_options(parser, changes=False)
-    parser.set_defaults(length=length, id=None)
+    parser.set_defaults(length=None, id=None)
 
 
 def share(text: str) -> float:
@@ -58,7 +54,9 @@ def order(args: argparse.Namespace, kind: str, **terms: Any) -> int:
     fields = _checked(fields | {"for_s": None if args.length is None else _seconds(args.length)})
     client, folder = connect(args), ClusterFolder(cluster_path(args))
     zones, key = read_zones(folder.path), folder.operator_key(args.key)
-    names = require_zones(args.zone or (), zones)
+    names = list(dict.fromkeys(args.zone or ()))
+    if unknown := [name for name in names if name not in zones]:
+        raise InputError(f"there is no zone {unknown[0]!r}. The zones are {_listed([*map(repr, zones)])}")
     for device in (fields[role] for role in ("member", "via") if role in fields):
         if not any(device in zone.ids for zone in zones.values()):
             _add_installed(zones, device, client.status(device))
@@ -81,12 +79,6 @@ def order(args: argparse.Namespace, kind: str, **terms: Any) -> int:
     return code
 
 
-def require_zones(names: Collection[str], zones: dict[str, Zone]) -> list[str]:
-    if unknown := [name for name in names if name not in zones]:
-        raise InputError(f"there is no zone {unknown[0]!r}. The zones are {_listed([*map(repr, zones)])}")
-    return list(dict.fromkeys(names))
-
-
 def describe_order(order: Json) -> str:
     """One of those in a device's status."""
     terms = " to ".join(f"{limit:g}" for limit in order["band_pu"]) + " pu" if "band_pu" in order else ""
@@ -105,13 +97,13 @@ def _seconds(text: str) -> float:
 
 
 def _checked(fields: Json) -> Json:
-    from fairvolt.scenario.order_events import ORDER_KEYS, watermark_length
+    from fairvolt.scenario.order_events import ORDER_KEYS
 
-    clean, checks = {}, ORDER_KEYS | ({"for_s": watermark_length} if fields["order"] == "watermark" else {})
+    clean = {}
     for key, value in fields.items():
         try:
             if value is not None:
-                clean[key] = value if value == [] else checks[key](value)
+                clean[key] = value if value == [] else ORDER_KEYS[key](value)
         except ValueError as error:
             raise InputError(f"{_OPTIONS.get(key, key)}: {error}") from None
     return clean

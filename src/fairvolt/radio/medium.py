@@ -11,7 +11,7 @@ from typing import Any, NamedTuple
 
 import numpy as np
 
-from fairvolt.array_types import GivenFlags, Uint64s
+from fairvolt.array_types import GivenFlags
 from fairvolt.compiled import Flags, Indices, kernel
 from fairvolt.control.frames import FIRST_BROADCAST, MAIL_BODY_LIMIT_BYTES, Delivery, Mail, Radios, Zones
 from fairvolt.control.settings import NOBODY
@@ -62,34 +62,24 @@ class Medium:
         self._waiting: dict[int, tuple[list[Array], list[Mail]]] = defaultdict(_nothing_waiting)
         self._flights: dict[int, list[Flight]] = defaultdict(list)
         self._waiting_count = self._flight_count = 0
-        self._built_ahead: tuple[Array, Fates] | None = None
-        self._connect(ids, neighbors, self._new_fates(ids, neighbors, events))
+        self._connect(ids, neighbors, events)
 
     def add(self, event: RadioEvent) -> None:
         self._fates.states.add(event)
-        self._built_ahead = None
 
-    def note_newcomers(self, links: Array) -> None:
-        """Pairs of an installed radio and a neighbor, perhaps of other batches. Only a shared channel needs them."""
+    def note_newcomer(self, radio: int, neighbors: Sequence[int]) -> None:
+        """A radio has been installed, perhaps with no link to this batch. That matters only on a shared channel."""
 
     def hosts_in_reach(self) -> Array:
         return np.empty((0, 2), int)
 
-    def build_ahead(self, ids: Array, neighbors: Array) -> Fates:
-        """Most of the work of a `relink`, which may come some ticks later."""
-        if not self._built_ahead or self._built_ahead[0] is not neighbors:
-            self._built_ahead = neighbors, self._new_fates(ids, neighbors, self._fates.states.events)
-        return self._built_ahead[1]
-
     def relink(self, ids: Array, neighbors: Array) -> None:
         """Replace the rows and their links. What is in flight on a link that remains still arrives."""
         old_names = self._fates.names
-        self._connect(ids, neighbors, self.build_ahead(ids, neighbors))
-        self._built_ahead = None
+        self._connect(ids, neighbors, self._fates.states.events)
         self.log = self.log.relinked(ids, neighbors)
-        remains, moved = np.empty(len(old_names), bool), np.empty(len(old_names), np.intp)
-        _match(old_names, self._fates.names, remains, moved)
-        self._follow_links(remains, moved)
+        moved, ends = (self._fates.names.searchsorted(old_names, side) for side in ("left", "right"))
+        self._follow_links(ends > moved, moved)
 
     def arrive(self, sent_tick: int, frames: Array, mail: Sequence[Mail] = ()) -> None:
         """Take traffic from any host. `frames` must not be written to afterwards."""
@@ -109,11 +99,6 @@ class Medium:
             waiting_mail += letters
             if len(frames):
                 waiting_frames.append(np.ascontiguousarray(frames.view(self._raw_type)))
-
-    def launch_early(self) -> None:
-        """Decides the fates of what has arrived, which leaves the next `deliver` less to do."""
-        if self._waiting and self._tick is not None:
-            Medium._launch_waiting(self, self._tick + 1)
 
     def deliver(self, tick: int, listening: Array) -> Delivery:
         """All that is due by this tick, once. A row that is not listening loses its share."""
@@ -144,11 +129,9 @@ class Medium:
         frames = np.frombuffer(bytearray().join(sent), self._frame_type)  # NumPy is slow to join a type of our own
         return Delivery(rows[:heard], frames, index[:heard], sorted(mail), hearing)
 
-    def _new_fates(self, ids: Array, neighbors: Array, events: Iterable[RadioEvent]) -> Fates:
-        return Fates(ids, neighbors, self._radio, events, self._seed)
-
-    def _connect(self, ids: Array, neighbors: Array, fates: Fates) -> None:
-        self._ids, self._fates = ids, fates
+    def _connect(self, ids: Array, neighbors: Array, events: Iterable[RadioEvent]) -> None:
+        self._ids = ids
+        self._fates = Fates(ids, neighbors, self._radio, events, self._seed)
         self._room = len(self._fates.names) + _SPARE_LINKS
 
     def _follow_links(self, remains: Array, moved: Array) -> None:
@@ -201,16 +184,6 @@ class Medium:
         self._flight_count += len(copies)
         for ticks, delayed in self._fates.by_delay(copies):
             self._flights[sent_tick + ticks].append(Flight(delayed, cargo))
-
-
-@kernel
-def _match(old_names: Uint64s, names: Uint64s, remains: Flags, moved: Indices) -> None:
-    """Both ascend."""
-    at = 0
-    for old in range(len(old_names)):
-        while at < len(names) and names[at] < old_names[old]:
-            at += 1
-        remains[old], moved[old] = at < len(names) and names[at] == old_names[old], at
 
 
 @kernel

@@ -29,16 +29,12 @@ class Places:
         """Those of the radios that it began with which stand at these places, as indexes."""
         return self._by_place[spans(self._first[places], self._count[places])[1]]
 
-    def add(self, radios: Array, besides: Array) -> None:
-        """In turn, each radio whose place is not known takes that of the one beside it, if that one's is."""
-        unknown, found = self.of(radios) == UNKNOWN, dict[int, int]()
-        radios, besides = radios[unknown], besides[unknown]
-        for radio, beside, place in zip(radios.tolist(), besides.tolist(), self.of(besides).tolist(), strict=True):
-            if (place := found.get(beside, place)) != UNKNOWN:
-                found.setdefault(radio, place)
-        ids, places = np.array(sorted(found.items()), np.intp).reshape(-1, 2).T
-        at = self._ids.searchsorted(ids)
-        self._ids, self._of_id = np.insert(self._ids, at, ids), np.insert(self._of_id, at, places)
+    def add(self, radio: int, beside: int) -> None:
+        """A radio whose place is not known takes that of another, if that one's is."""
+        own, other = self.of(np.array([radio, beside]))
+        if own == UNKNOWN and other != UNKNOWN:
+            at = self._ids.searchsorted(radio)
+            self._ids, self._of_id = np.insert(self._ids, at, radio), np.insert(self._of_id, at, other)
 
     def pairs_within(self, radius_m: float, places: Array | slice = slice(None)) -> tuple[Array, Array]:
         """For each of these places in turn, those around it and itself; but first where each one's begin, and end."""

@@ -18,7 +18,7 @@ from fairvolt.control.settings import NOBODY
 from fairvolt.grid.addressing import UNKNOWN, count_below
 from fairvolt.radio.access import NO_TOPIC, OFFER
 from fairvolt.radio.ether import Ether, Outcome
-from fairvolt.radio.fates import COPY, Copies, Fates, Headers
+from fairvolt.radio.fates import COPY, Copies, Headers
 from fairvolt.radio.framing import PLAIN, Framing
 from fairvolt.radio.links import RadioEvent, link_names
 from fairvolt.radio.medium import Cargo, Flight, Medium
@@ -58,8 +58,9 @@ class SharedMedium(Medium):
         super().__init__(ids, neighbors, radio, events, seed, frame_type, framing)
         self._clear_the_air()
 
-    def note_newcomers(self, links: Array) -> None:
-        self._surroundings.places.add(*links.T)
+    def note_newcomer(self, radio: int, neighbors: Sequence[int]) -> None:
+        for neighbor in neighbors:
+            self._surroundings.places.add(radio, beside=neighbor)
 
     def hosts_in_reach(self) -> Array:
         return self._surroundings.hosts_in_reach()
@@ -88,14 +89,10 @@ class SharedMedium(Medium):
         self._would_hear = np.zeros(len(self._ids), bool)
         self._calls: list[Array] = []
 
-    def _new_fates(self, ids: Array, neighbors: Array, events: Iterable[RadioEvent]) -> Fates:
-        self._surroundings.place_unsurveyed(ids, neighbors)
-        heard = np.c_[neighbors, self._surroundings.in_range(ids)] if self._framing.overheard else neighbors
-        return super()._new_fates(ids, heard, events)
-
-    def _connect(self, ids: Array, neighbors: Array, fates: Fates) -> None:
+    def _connect(self, ids: Array, neighbors: Array, events: Iterable[RadioEvent]) -> None:
         self._surroundings.place_by_links(ids, neighbors)
-        super()._connect(ids, neighbors, fates)
+        heard = np.c_[neighbors, self._surroundings.in_range(ids)] if self._framing.overheard else neighbors
+        super()._connect(ids, heard, events)
         self._is_listed = np.zeros(len(self._fates.names), bool)
         listed = np.sort(link_names(neighbors, ids[:, None])[neighbors != NOBODY])
         self._is_listed[self._fates.names.searchsorted(listed)] = True

@@ -25,20 +25,17 @@ class Surroundings:
         self._hosts_around: dict[int, Array] = {}
 
     def place_by_links(self, ids: Array, neighbors: Array) -> None:
-        """These are the batch's rows."""
-        self.place_unsurveyed(ids, neighbors)
-        self.of_row = self.places.of(ids)
-
-    def place_unsurveyed(self, ids: Array, neighbors: Array) -> None:
-        """A radio that was not surveyed stands at the other end of one of its links."""
+        """These are the batch's rows. A radio that was not surveyed stands at the other end of one of its links."""
         unsurveyed = ~np.isin(ids, self._ids)[:, None] | ~np.isin(neighbors, self._ids)
         rows, slots = np.nonzero(unsurveyed & (neighbors != NOBODY))
-        ends = np.c_[ids[rows], neighbors[rows, slots]]
-        self.places.add(ends.ravel(), ends[:, ::-1].ravel())
+        for radio, neighbor in zip(ids[rows].tolist(), neighbors[rows, slots].tolist(), strict=True):
+            self.places.add(radio, beside=neighbor)
+            self.places.add(neighbor, beside=radio)
+        self.of_row = self.places.of(ids)
 
     def in_range(self, ids: Array) -> Array:
         """A row of other radios' ids for each of the batch's, padded with NOBODY."""
-        around = *self.places.radios(), *self.places.pairs_within(self._channel.range_m, self.places.of(ids))
+        around = *self.places.radios(), *self.places.pairs_within(self._channel.range_m, self.of_row)
         most = _list_others(ids.astype(np.intp), *around, np.empty((len(ids), 0), np.uint32))
         _list_others(ids.astype(np.intp), *around, table := np.full((len(ids), most), NOBODY, np.uint32))
         return table

@@ -12,15 +12,7 @@ from fairvolt.scenario.problems import Problems
 LONGEST_S = 366 * 86_400
 MOST_RESUMED = 20  # at once, so that they fit one request
 
-_OWN_KEYS = {
-    "pause": (),
-    "band": ("band_pu",),
-    "reserve": ("soc",),
-    "opt_out": ("member",),
-    "resume": ("ends",),
-    "watermark": (),
-}
-watermark_length = keys.number(120, 1800)
+_OWN_KEYS = {"pause": (), "band": ("band_pu",), "reserve": ("soc",), "opt_out": ("member",), "resume": ("ends",)}
 
 
 def _name(value: Any) -> str:
@@ -68,12 +60,7 @@ def needed_keys(table: Mapping[str, Any], where: str, problems: Problems) -> lis
         problems.add(f"{where}: an order to {order} takes no {key}")
     if not 0 < len(table.get("ends", "-")) <= MOST_RESUMED:
         problems.add(f"{where}: a resume ends 1 to {MOST_RESUMED} orders")
-    if order == "watermark" and "for_s" in table and "held_by" not in table:
-        try:
-            watermark_length(table["for_s"])
-        except ValueError as error:
-            problems.add(f"{where}: a watermark's for_s {error}")
-    return ["order", "zone", *own, *["for_s"] * (order == "watermark")]
+    return ["order", "zone", *own]
 
 
 def check_orders(scenario: Scenario, events: Iterable[Event], where: str) -> None:

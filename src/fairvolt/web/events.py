@@ -23,7 +23,6 @@ _ORDERS = {
     "band": "hold zone {zone} from {band_pu[0]:g} to {band_pu[1]:g} pu",
     "reserve": "keep {soc:.0%} in the batteries of zone {zone}",
     "opt_out": "leave {member} out",
-    "watermark": "run a watermark in zone {zone}",
 }
 _DISKS = {"old": ", and start again from old data,", "lost": ", and lose their data,"}
 _SENSOR_FAULTS = {"bias": "are off by {:g} pu", "stuck": "stick at {:g} pu", "spike": "show {:g} pu once"}

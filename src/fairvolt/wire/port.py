@@ -63,13 +63,6 @@ def datagrams_held(sock: socket.socket, each_bytes: int) -> int:
     return sock.getsockopt(socket.SOL_SOCKET, socket.SO_RCVBUF) // (each_bytes + _KERNEL_BYTES_PER_DATAGRAM)
 
 
-def buffer_bytes() -> int:
-    """What this machine grants each socket."""
-    with socket.socket(type=socket.SOCK_DGRAM) as sock:
-        sock.setsockopt(socket.SOL_SOCKET, socket.SO_RCVBUF, _BUFFER_BYTES)
-        return sock.getsockopt(socket.SOL_SOCKET, socket.SO_RCVBUF)
-
-
 def _split_every(size_bytes: int) -> list[tuple[int, int, bytes]]:
     return [(socket.SOL_UDP, _UDP_SEGMENT, struct.pack("H", size_bytes))]
 

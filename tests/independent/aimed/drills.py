@@ -498,7 +498,6 @@ AIMED = {
     "shared-machine-old": Aimed(shared_machine("old"), 4),
     "damaged-folders": Aimed(damaged_folders, 4),
     "two-grids": Aimed(two_grids, 4, clients=0, edit=add_a_region, options=("--grids", 2)),
-    "crews": Aimed(two_grids, 20, clients=0, edit=add_a_region, options=("--grids", 2)),
     "reseed-findable": Aimed(reseed_findable, 3, Relayed, contested=6),
     "reseed-lost": Aimed(reseed_lost, 3, clients=0),
     "busy-device": Aimed(busy_device, 1, clients=0),

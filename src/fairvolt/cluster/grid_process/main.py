@@ -110,7 +110,7 @@ class GridProcess:
         self._numbers = [number for number, grid in enumerate(plan["region_grids"]) if grid == index]
         others = {grid_number(other): address for other, address in enumerate(addresses.grids) if other != index}
         self._others = list(others)
-        self._pace, self._timing = Pace(self._others, plan["turns_s"][index] if "turns_s" in plan else 0), Timing()
+        self._pace, self._timing = Pace(self._others, index * plan.get("turn_s", 0)), Timing()
         self._round_ticks, self._awaited = 0, set[int]()  # the hosts that answered the last tick, but not this one yet
         self._arriving: list[Join] = []
         self._blocks: list[tuple] = []  # each with its region's number

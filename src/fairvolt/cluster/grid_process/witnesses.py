@@ -20,7 +20,6 @@ from fairvolt.wire.recall import COVERED, TALLY, UNCOVERED, UPGRADE, WITNESSED
 
 _UNKNOWN = -1
 _SUM_BITS = 47
-_ROUND_TICKS = 3  # between two rises of the tallies, since each has every witness sync a file
 
 
 class Witnesses:
@@ -33,7 +32,7 @@ class Witnesses:
         self._saved, self._highest = np.zeros((2, len(self._hosts)), np.int64)
         self._questions: dict[int, dict[tuple[int, int], int]] = {}  # by device and version, the tally that it takes
         self._devices = self._versions = np.zeros(0, np.uint32)  # as saved, by id
-        self._reserved_epoch, self._risen_tick = 0, -_ROUND_TICKS
+        self._reserved_epoch = 0
         self._to_cover: Array | None = None
         self._at_start = self._tallies(part.state(0).nameplates)
         self._ticks, self._turn_ticks = 0, TICKS_PER_S * math.ceil(len(self._hosts) / (ROOM_BYTES // TALLY.itemsize))
@@ -87,9 +86,7 @@ class Witnesses:
         """
         self._reserved_epoch = reserved_epoch
         is_reserved = (self._saved >> _SUM_BITS) * EPOCHS_AT_ONCE < reserved_epoch
-        highest = np.maximum(self._highest, self._saved * is_reserved)
-        if self._ticks >= self._risen_tick + _ROUND_TICKS and (highest > self._highest).any():
-            self._highest, self._risen_tick = highest, self._ticks
+        self._highest = np.maximum(self._highest, self._saved * is_reserved)
         self._ticks += 1
         is_turn = (self._witnesses + self._ticks) % self._turn_ticks == 0
         due = (self._synced < self._highest) | (is_turn[:, None] & (self._highest > 0))
@@ -101,7 +98,7 @@ class Witnesses:
     def hear(self, datagram: Datagram) -> None:
         if datagram.kind == Kind.TALLIES:
             rows = rows_of([datagram], TALLY)
-            rows = rows[self._hosts.take(self._hosts.searchsorted(rows["host"]), mode="clip") == rows["host"]]
+            rows = rows[np.isin(rows["host"], self._hosts)]
             at = self._hosts.searchsorted(rows["host"])
             self._synced[self._witnesses.searchsorted(datagram.sender), at] = rows["tally"]
             self._highest[at] = np.maximum(self._highest[at], rows["tally"])

@@ -15,7 +15,6 @@ from fairvolt.control.frames import Delivery
 from fairvolt.control.orders.doubts import Doubts
 from fairvolt.control.orders.order import Order, OrderKind, is_swept, latest_order, needs_signature, orders_in, packed
 from fairvolt.control.orders.signatures import is_signed
-from fairvolt.control.orders.watermark import Watermarks
 from fairvolt.control.registry.placement import Placement
 from fairvolt.control.rows import copied
 from fairvolt.control.settings import Fleet
@@ -37,7 +36,6 @@ class Orders:
         self.idle: Array | None = None  # for each row, why it must stay neutral, or 0; None if no row must
         self.blind: Array | None = None  # the rows whose voltage is to move nobody
         self.bound: Array | None = None  # the rows that have an order in force
-        self.watermarks = Watermarks()
         self._blind_until: dict[int, int] = {}  # by device
         self._facts, self._doubts = facts, Doubts(following)
         facts.admits, facts.is_void, facts.unsure = self.admits, is_swept, self._doubts.devices
@@ -80,7 +78,6 @@ class Orders:
             self._zones.pop(device, None)
             self._doubts.forget(device)
             self._stale.add(device)
-        self.watermarks.forget(devices)
         self._starting.update(devices)
         self.is_busy = True
 
@@ -110,7 +107,7 @@ class Orders:
             order.described() | {"left_s": left_s.get(order) if order.length_ticks else None}
             for order in self.in_force(device)
         ]
-        return ({"orders": orders} if orders else {}) | self.watermarks.described(device)
+        return {"orders": orders} if orders else {}
 
     def step(
         self, tick: int, fleet: Fleet, placement: Placement, measured: Array, fresh: Array, heard: Delivery
@@ -142,7 +139,6 @@ class Orders:
         bound = np.zeros(len(fleet), bool)
         bound[_rows(fleet, self._in_force)] = True
         self.idle, self.blind, self.bound = (flags if flags.any() else None for flags in (idle, blind, bound))
-        self.watermarks.lay_out(fleet, self._in_force, idle)
 
     def lets_go(self, fleet: Fleet, commands: Array, measured: Array) -> Array:
         """The member regulators and capacitors that get no command, so that their own control takes over."""

@@ -24,7 +24,6 @@ class OrderKind(IntEnum):
     BAND = 2
     RESERVE = 3
     OPT_OUT = 4
-    WATERMARK = 5
 
 
 class Order(NamedTuple):

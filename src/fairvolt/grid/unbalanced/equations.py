@@ -21,7 +21,7 @@ _LAST_LINE = len(CURVE_PU) - 1
 _Slots = Annotated[Array, array_of(np.uint32, 3)]
 
 
-class Branches(NamedTuple):
+class _Branches(NamedTuple):
     ends: Annotated[Array, array_of(np.uint32, 2)]
     weights: DoubleTable
     lines: DoubleTable  # the curves' straight pieces: the value at 0, and the slope
@@ -70,7 +70,7 @@ class Equations:
 
         slope = np.diff(curves, append=curves[:, -1:]) / CURVE_STEP_PU
         lines = np.column_stack([(curves - slope * CURVE_PU).ravel(), slope.ravel()])
-        self.branches = Branches(ends, weights, lines, (curve * len(CURVE_PU)).astype(np.intp))
+        self._branches = _Branches(ends, weights, lines, (curve * len(CURVE_PU)).astype(np.intp))
 
     def admittance(self, switched_blocks: Array) -> Rows:
         value = self._fixed.value.copy()
@@ -80,26 +80,26 @@ class Equations:
     def step(self, factors: Factors, y: Rows, v: Array, kva: Array, current: Array) -> tuple[Array, float]:
         """What to take from the nodes' voltages, and the most that this is across a branch."""
         step = np.empty_like(v)
-        return step, _step(self.branches, factors, y, v, kva, current, step, np.empty_like(v))
+        return step, _step(self._branches, factors, y, v, kva, current, step, np.empty_like(v))
 
     def across(self, v: Array) -> Array:
-        return (self.branches.weights * v[self.branches.ends]).sum(axis=1)
+        return (self._branches.weights * v[self._branches.ends]).sum(axis=1)
 
     def current_per_kva(self, v: Array) -> Array:
-        _scale_by_curves(self.branches, current := self.across(v))
+        _scale_by_curves(self._branches, current := self.across(v))
         return current
 
     def factors(self, y: Rows, v: Array, kva: Array, as_impedances: bool = False) -> Factors:
         """Of the Jacobian at `v`."""
         blocks = np.zeros((self._pattern.size, 4))
         _add_admittances(blocks, self._y_slot, y.value)
-        _add_branches(blocks, self._branch_slot, self.branches, v, kva, as_impedances)
+        _add_branches(blocks, self._branch_slot, self._branches, v, kva, as_impedances)
         return Factors.of(self._pattern, blocks)
 
 
 @kernel
 def _step(
-    branches: Branches,
+    branches: _Branches,
     factors: Factors,
     y: Rows,
     v: GivenComplexes,
@@ -108,14 +108,6 @@ def _step(
     step: Complexes,
     room: Complexes,
 ) -> float:
-    return fill_step(branches, factors, y, v, kva, current, step, room)
-
-
-@compiled
-def fill_step(
-    branches: Branches, factors: Factors, y: Rows, v: Array, kva: Array, current: Array, step: Array, room: Array
-) -> float:
-    """As `Equations.step`."""
     for node in range(len(v)):
         step[node] = y.row_times(node, v) - current[node]
     for branch in range(len(kva)):
@@ -128,7 +120,7 @@ def fill_step(
 
 
 @compiled
-def _largest_across(branches: Branches, change: Array) -> float:
+def _largest_across(branches: _Branches, change: Array) -> float:
     """Only the branches are nonlinear, and they do not see the rounding noise of a floating neutral."""
     largest = total = 0.0
     for branch in range(len(branches.ends)):
@@ -138,7 +130,7 @@ def _largest_across(branches: Branches, change: Array) -> float:
 
 
 @kernel
-def _scale_by_curves(branches: Branches, u: Complexes) -> None:
+def _scale_by_curves(branches: _Branches, u: Complexes) -> None:
     for branch in range(len(u)):
         u[branch] = branches.curve(branch, magnitude_of(u[branch]))[0] * u[branch]
 
@@ -160,7 +152,7 @@ def _add_admittances(blocks: DoubleTable, slots: Uint32s, values: Complexes) -> 
 
 @kernel
 def _add_branches(
-    blocks: DoubleTable, slots: _Slots, branches: Branches, v: GivenComplexes, kva: GivenComplexes, as_impedances: bool
+    blocks: DoubleTable, slots: _Slots, branches: _Branches, v: GivenComplexes, kva: GivenComplexes, as_impedances: bool
 ) -> None:
     for branch in range(len(kva)):
         u = branches.across(v, branch)

@@ -6,17 +6,17 @@ A tick usually costs one or two sparse substitutions, and a case that was just s
 from copy import copy
 from dataclasses import dataclass, replace
 from itertools import pairwise
-from math import inf, isfinite
-from typing import Annotated, NamedTuple
+from math import isfinite
+from typing import NamedTuple
 
 import numpy as np
 
-from fairvolt.array_types import Complexes, GivenComplexes
-from fairvolt.compiled import array_of, clip, kernel
+from fairvolt.array_types import GivenComplexes
+from fairvolt.compiled import kernel
 from fairvolt.errors import InputError
 from fairvolt.grid.network import NoPowerFlow
 from fairvolt.grid.unbalanced.block_lu import Factors
-from fairvolt.grid.unbalanced.equations import Branches, Equations, fill_step
+from fairvolt.grid.unbalanced.equations import Equations
 from fairvolt.grid.unbalanced.rows import Rows
 from fairvolt.units import Array
 
@@ -30,13 +30,11 @@ MOST_CREEPING_STEPS = 1000
 CIRCLING_STEPS = 100
 WIDEST_CIRCLE_PU = 0.03  # what the jump in a load's curve can do to its voltage
 
-_NOWHERE = np.empty(0, complex), np.empty(0, complex)
-
 
 class Case(NamedTuple):
     y: Rows
-    kva: GivenComplexes  # drawn by each branch
-    current: GivenComplexes  # into each node
+    kva: Array  # drawn by each branch
+    current: Array  # into each node
 
     def has_wires_and_sources_of(self, other: "Case") -> bool:
         return self.y is other.y and (self.current is other.current or np.array_equal(self.current, other.current))
@@ -54,19 +52,22 @@ class Track:
 
     case: Case
     v: Array
-    went: tuple[Array, Array] = _NOWHERE  # the latest change of demand, and of voltage
+    went: tuple[Array, Array] | None = None  # the latest change of demand, and of voltage
     slopes: Slopes | None = None
 
-    def guess(self, kva: Array) -> tuple[Array, Array, bool]:
-        """The voltages go on as they went, as far as the demand does. Also gives its change, and whether it has any."""
-        v, change_kva = self.v.copy(), kva.copy()
-        return v, change_kva, _go_on(self.case.kva, *self.went, change_kva, v)
+    def guess(self, change_kva: Array) -> Array:
+        """The voltages go on as they went, as far as the demand does."""
+        if self.went is None:
+            return self.v
+        kva, v = self.went
+        share = float(np.vdot(kva, change_kva).real) / (float(np.vdot(kva, kva).real) + 1e-12)
+        return self.v + min(max(share, -1), 1.5) * v
 
 
 class Flow:
     def __init__(self, equations: Equations, guess: Array) -> None:
         self.v = guess.astype(complex)
-        self._equations, self._room = equations, np.empty((2, len(guess)), complex)
+        self._equations = equations
         self._tracks: list[Track] = []  # the latest last
 
     def fork(self) -> "Flow":
@@ -78,11 +79,11 @@ class Flow:
     def solve(self, case: Case) -> Array:
         """The node voltages. Neither they nor the case's arrays may be changed afterward."""
         track = self._track_for(case) if self._tracks else Track(case, self.v)
-        guess, change_kva, has_changed = track.guess(case.kva)
-        if has_changed or not (self._tracks and track.case.has_wires_and_sources_of(case)):
-            v = self._follow(track, guess, case)
+        change_kva = case.kva - track.case.kva
+        if np.count_nonzero(change_kva) or not (self._tracks and track.case.has_wires_and_sources_of(case)):
+            v = self._follow(track, track.guess(change_kva), case)
             v = self._creep(track.v, case) if v is None else v
-            track.went = (change_kva, v - track.v) if track.case.y is case.y else _NOWHERE
+            track.went = (change_kva, v - track.v) if track.case.y is case.y else None
             track.case, track.v = case, v
         if not self._tracks or self._tracks[-1] is not track:
             self._tracks = [*(other for other in self._tracks if other is not track), track][-MOST_TRACKS:]
@@ -98,22 +99,20 @@ class Flow:
                 nearest, least = track, apart
             if apart < NEAR / 10:
                 break
-        return nearest if least < NEAR else replace(nearest, went=_NOWHERE)
+        return nearest if least < NEAR else replace(nearest, went=None)
 
     def _follow(self, track: Track, v: Array, case: Case) -> Array | None:
-        """Changes `v` into the solution, and returns it. None if the steps do not close in."""
-        kept, size_pu, steps_left = track.slopes, inf, MOST_STEPS
+        """None if the steps do not close in."""
+        kept, last_pu = track.slopes, np.inf
         serves = kept is not None and kept.case.y is case.y and _distance(kept.case.kva, case.kva) < NEAR
-        while steps_left:
+        for _ in range(MOST_STEPS):
             if track.slopes is None or not serves:
                 track.slopes = Slopes(case, self._equations.factors(case.y, v, case.kva))
-            is_there, size_pu, steps_left = _close_in(
-                self._equations.branches, track.slopes.factors, case, TOLERANCE_PU, size_pu, steps_left, self._room, v
-            )
-            if is_there:
+            step, size_pu = self._step(track.slopes.factors, v, case)
+            v = v - (step if size_pu < LONGEST_STEP_PU else step * (LONGEST_STEP_PU / size_pu))
+            if size_pu < TOLERANCE_PU and size_pu < last_pu / 3:
                 return v
-            _require_finite(size_pu)
-            serves = False
+            serves, last_pu = size_pu < SLOW * last_pu, size_pu
         track.slopes = None
         return None
 
@@ -156,49 +155,9 @@ class Flow:
     def _step(self, factors: Factors, v: Array, case: Case) -> tuple[Array, float]:
         """What to take from the nodes' voltages, and its size."""
         step, size_pu = self._equations.step(factors, case.y, v, case.kva, case.current)
-        _require_finite(size_pu)
+        if not isfinite(size_pu):
+            raise InputError("the feeder's power flow cannot be solved: a load or an output is not a finite number")
         return step, size_pu
-
-
-def _require_finite(size_pu: float) -> None:
-    if not isfinite(size_pu):
-        raise InputError("the feeder's power flow cannot be solved: a load or an output is not a finite number")
-
-
-@kernel
-def _go_on(was_kva: GivenComplexes, went_kva: Complexes, went_v: Complexes, kva: Complexes, v: Complexes) -> bool:
-    """`kva` becomes its change, and `v` the guess."""
-    has_changed = False
-    for branch in range(len(kva)):
-        kva[branch] -= was_kva[branch]
-        has_changed |= kva[branch] != 0j
-    if len(went_v):
-        share = clip(np.vdot(went_kva, kva).real / (np.vdot(went_kva, went_kva).real + 1e-12), -1.0, 1.5)
-        for node in range(len(v)):
-            v[node] += share * went_v[node]
-    return has_changed
-
-
-@kernel
-def _close_in(
-    branches: Branches,
-    factors: Factors,
-    case: Case,
-    tolerance_pu: float,
-    last_pu: float,
-    steps_left: int,
-    room: Annotated[Array, array_of(complex, 2)],
-    v: Complexes,
-) -> tuple[bool, float, int]:
-    """Steps while these factors serve. Returns whether it is there, the last step's size, and the steps left."""
-    while True:
-        size_pu = fill_step(branches, factors, case.y, v, case.kva, case.current, room[0], room[1])
-        for node, step in enumerate(room[0]):
-            v[node] -= step if size_pu < LONGEST_STEP_PU else step * (LONGEST_STEP_PU / size_pu)
-        is_there, steps_left = size_pu < tolerance_pu and size_pu < last_pu / 3, steps_left - 1
-        if is_there or not (steps_left and size_pu < SLOW * last_pu):
-            return is_there, size_pu, steps_left
-        last_pu = size_pu
 
 
 @kernel

@@ -4,8 +4,7 @@ from collections.abc import Iterable, Sequence
 from copy import copy
 from dataclasses import replace
 from functools import cached_property, partial
-from itertools import repeat
-from math import prod
+from itertools import product
 from typing import NamedTuple, TypeAlias
 
 import numpy as np
@@ -113,9 +112,11 @@ class UnbalancedNetwork:
         self._linearize(start[0], wiring, meters, branches[len(loads) :][:, kept], feed)
 
     def voltages(self, kw: Array, kvar: Array, load: Array, source_pu: Array) -> Array:
-        (v_pu, cases), y = _cases(self._bus_count, kw, kvar, load, source_pu), self._admittance()
-        for answer, *case in cases:
-            self._meters.read(self._flow.solve(Case(y, *self._demand(*case))), answer)
+        shape, cases = _cases(kw, kvar, load, source_pu)
+        v_pu = np.empty((*shape, self._bus_count))
+        y = self._admittance()
+        for index, case in cases:
+            self._meters.read(self._flow.solve(Case(y, *self._demand(*case))), v_pu[index])
         return v_pu
 
     @cached_property
@@ -128,9 +129,6 @@ class UnbalancedNetwork:
         assert self.equipment is not None
         v = self._solve(*self._demand(kw, kvar, load, source_pu))
         return self.equipment.stress(self._admittance(), v, self.steppers)
-
-    def device_voltages(self, kw: Array, kvar: Array, load: Array, source_pu: Array) -> Array:
-        return self.at_devices(self.voltages(kw, kvar, load, source_pu)).astype(np.float32)
 
     def at_rest(self, kw: Array, kvar: Array, load: Array, source_pu: Array, start: Array | None = None) -> Rest:
         if self._spare is None:
@@ -169,9 +167,10 @@ class UnbalancedNetwork:
         return IdealRegulators(self.circuit, self._place, *self._linearized_at, self._factors.solve, self._read)
 
     def _response(self, kw: Array, kvar: Array, holding: IdealRegulators | None) -> Array:
-        change, cases = _cases(self._bus_count, kw, kvar)
-        for answer, *case in cases:
-            answer[:] = self._answer(self._inject_rows.times(np.concatenate(case)).view(complex), holding)
+        shape, cases = _cases(kw, kvar)
+        change = np.empty((*shape, self._bus_count))
+        for index, case in cases:
+            change[index] = self._answer(self._inject_rows.times(np.concatenate(case)).view(complex), holding)
         return change
 
     def _answer(self, current: Array, holding: IdealRegulators | None) -> Array:
@@ -314,16 +313,10 @@ def _as_real(matrix: sparse.sparray) -> Matrix:
     return sparse.bsr_array((blocks, matrix.indices, matrix.indptr), shape=shape).tocsr()
 
 
-def _cases(buses: int, *inputs: Array) -> tuple[Array, Iterable[Sequence[Array]]]:
-    """Room for a batch's answers; and each one's row of it with its inputs, in order, so that neighbors follow."""
-    if not (shapes := {values.shape[:-1] for values in inputs if values.ndim > 1}):
-        return (answers := np.empty(buses)), [(answers, *inputs)]
-    shape = np.broadcast_shapes(*shapes) if len(shapes) > 1 else shapes.pop()
-
-    def rows(values: Array) -> Iterable[Array]:
-        if values.ndim == 1:
-            return repeat(values)
-        whole = values if values.shape[:-1] == shape else np.broadcast_to(values, (*shape, values.shape[-1]))
-        return np.asarray(whole, float).reshape(prod(shape), values.shape[-1])
-
-    return (answers := np.empty((*shape, buses))), zip(*map(rows, (answers, *inputs)), strict=False)
+def _cases(*inputs: Array) -> tuple[tuple[int, ...], Iterable[tuple[tuple[int, ...], Sequence[Array]]]]:
+    """The shape of the batch, and its cases in order, so that each solution starts from its neighbor's."""
+    if not (shapes := [values.shape[:-1] for values in inputs if values.ndim > 1]):
+        return (), [((), inputs)]
+    shape = np.broadcast_shapes(*shapes) if len(set(shapes)) > 1 else shapes[0]
+    whole = [each if each.shape[:-1] == shape else np.broadcast_to(each, (*shape, each.shape[-1])) for each in inputs]
+    return shape, ((index, [values[index] for values in whole]) for index in product(*map(range, shape)))

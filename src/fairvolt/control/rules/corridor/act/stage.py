@@ -66,10 +66,6 @@ class Act(LaneState):
         self._step(view, needs, claimed, agreed, ratio, why)
         return ratio, why, self._action
 
-    def note_sounding(self, lanes: Array) -> None:
-        """An idle zone would be silent, and a lane that hears nothing sounds no tone."""
-        self._action.acting[lanes] = True
-
     @kernel
     def _step(self, view: LaneView, needs: Needs, claimed: Claimed, agreed: Agreed, ratio: Floats, why: _Whys) -> None:
         for tile in range(tiles(self)):
