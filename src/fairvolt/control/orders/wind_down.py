@@ -1,4 +1,4 @@
-"""Behind own regulators a pause lets the vars go slowly.
+"""Where vars backfire, a pause lets the vars go slowly.
 
 Taps and capacitors have answered those vars, and would throw the voltage far out of band if they ended at once.
 """
@@ -14,7 +14,7 @@ _ROOMY_PU, _ROOM_S = 0.02, 5.0  # a bus that is further inside the band has its 
 
 
 def has_vars_to_unwind(measured: Array, settings: Array) -> Array:
-    return settings["behind_regulator"] & ~settings["has_members"] & (measured["cmd_kvar"] != 0)
+    return settings["vars_backfire"] & settings["keeps_vars"] & (measured["cmd_kvar"] != 0)
 
 
 def wind_down(commands: Array, measured: Array, settings: Array, paused: Array, scale: Array) -> None:
