@@ -48,13 +48,13 @@ class Changeover(Stop):
 
     def begin(self, migrate: Callable[[Path], None]) -> ClusterFolder:
         """The folder as it is for the placement that is due. `migrate` fits the data to a new one."""
-        folder, self._begins_again = self.folder, False
+        folder, self._begins_again = self.folder.pinned(), False
         plan = folder.plan()
         edition, self.taken_up = plan["edition"], TakenUp.read(self.data)
         if not 0 <= self._index < plan[f"{self._role}s"] or not (edition or self.taken_up.edition or self._due):
             return folder
         folder.claim_data(self._role, self._index, self.data)
-        following = self._whole_following()
+        following = self._whole_following(folder)
         self._latest = (following or folder).plan()["placement"]
         due = max(self._due, self.taken_up.placement, plan["placement"])
         if due > self.taken_up.placement:
@@ -75,10 +75,10 @@ class Changeover(Stop):
             self.taken_up = self.taken_up._replace(edition=edition)
         return following if following and due == self._latest else folder
 
-    def _whole_following(self) -> ClusterFolder | None:
+    def _whole_following(self, folder: ClusterFolder) -> ClusterFolder | None:
         """The handover must not begin while a machine lacks a file that it will need."""
         with suppress(InputError):
-            if (following := self.folder.following()) and following.moves():
+            if (following := folder.following()) and following.moves():
                 plan = following.plan()
                 if self._role == "grid":
                     return following if following.placement() else None

@@ -26,8 +26,8 @@ def serve_spare(
     is_new = bool(following and index not in following.plan()["spare"])
 
     def is_needed() -> bool:
-        is_leaving = moves and index in moves.before and changeover.taken_up.finished < changeover.taken_up.placement
-        return is_new or bool(is_leaving)
+        may_have_had_devices = not moves or index in moves.before
+        return is_new or (may_have_had_devices and changeover.taken_up.finished < changeover.taken_up.placement)
 
     def answer(path: str, message: Json | None) -> Reply:
         return route(path, message) or retry("this host has no devices; see `fairvolt handover`")

@@ -1,12 +1,13 @@
 """The folder that `fairvolt prepare` writes. A machine needs only its own part of it."""
 
 import codecs
+import copy
 import hashlib
 import json
 import os
 import secrets
 from collections.abc import Iterator
-from contextlib import closing, contextmanager
+from contextlib import closing, contextmanager, suppress
 from dataclasses import replace
 from pathlib import Path
 from typing import Any
@@ -39,6 +40,16 @@ class ClusterFolder:
         self.scenario_path = path / "scenario"
         self.live_events_path = path / "host-events.jsonl"
         self.keys = KeyStore(path)
+        self._pinned: dict[Path, bytes] = {}
+
+    def pinned(self) -> "ClusterFolder":
+        """As it is now, whatever `handover` replaces later. That begins with the plan, so the plan is read last."""
+        now = copy.copy(self)
+        now._pinned, later = {}, self._as_following()
+        for path in (self.placement_path, later.placement_path, later.plan_path, self.plan_path):
+            with suppress(OSError):
+                now._pinned[path] = path.read_bytes()
+        return now
 
     def share_path(self, host: int) -> Path:
         return self.placed_path / "shares" / f"host-{host}.npz"
@@ -48,7 +59,7 @@ class ClusterFolder:
 
     def plan(self) -> dict[str, Any]:
         try:
-            plan = json.loads(self.plan_path.read_bytes())
+            plan = json.loads(self._read(self.plan_path))
             found = plan["format"]
         except (OSError, ValueError, KeyError, TypeError) as error:
             raise InputError(f"{self.plan_path}: cannot be read ({error}); `fairvolt prepare` writes it") from error
@@ -61,7 +72,7 @@ class ClusterFolder:
 
     def following(self) -> "ClusterFolder | None":
         """As it is after its handover, if this edition has one. Copying may have left an earlier edition's behind."""
-        later = ClusterFolder(self.path, self.addresses_path, is_following=True)
+        later = self._as_following()
         is_there = self.placed_path == self.path and later.plan_path.exists()
         return later if is_there and later.plan()["edition"] == self.plan()["edition"] else None
 
@@ -85,7 +96,7 @@ class ClusterFolder:
     def placement(self) -> dict[str, int]:
         """The host of each device, by name."""
         try:
-            return json.loads(self.placement_path.read_bytes())
+            return json.loads(self._read(self.placement_path))
         except (OSError, ValueError) as error:
             raise InputError(f"{self.placement_path}: cannot be read: {error}") from error
 
@@ -192,6 +203,14 @@ class ClusterFolder:
         except OSError as error:
             raise InputError(f"{folder}: cannot keep data here: {error.strerror}") from error
         return folder
+
+    def _as_following(self) -> "ClusterFolder":
+        later = ClusterFolder(self.path, self.addresses_path, is_following=True)
+        later._pinned = self._pinned
+        return later
+
+    def _read(self, path: Path) -> bytes:
+        return self._pinned[path] if path in self._pinned else path.read_bytes()
 
     def _make_secret(self, name: str, secret: str) -> None:
         with open(self.path / name, "x", opener=lambda path, flags: os.open(path, flags, 0o600)) as file:

@@ -1,7 +1,7 @@
 """Steps a part of the grid so that no restart takes back a tick, an epoch or a version that a host has seen."""
 
 import sys
-from collections.abc import Collection, Iterator, Mapping
+from collections.abc import Callable, Collection, Iterator, Mapping
 from functools import partial
 from pathlib import Path
 
@@ -35,6 +35,7 @@ def _changed_while_provisional(memory: Memory) -> frozenset[int]:
 class InverterState:
     def __init__(self, data: Path) -> None:
         self._path = data / nameplates.FILE_NAME
+        self.shelved_ticks: Callable[[], int] = lambda: 0  # of the last record, if this start begins a new one
         self.found = found = nameplates.recover(self._path)
         self.first_tick = self.tick = first_tick_after(found)  # `tick` is the next one
         self._has_stepped = False
@@ -88,7 +89,9 @@ class InverterState:
             self._take_in_strays()
         self.recollection.catch_up(added)
         reached_tick = self.recollection.reached_tick
-        self.skip_to(reached_tick - reached_tick % TICKS_PER_S)
+        if (second_tick := reached_tick - reached_tick % TICKS_PER_S) > self.tick:
+            # Each host has saved another tick, and a skip for each would leave holes in the new record.
+            self.skip_to(max(second_tick, whole_second_from(self.shelved_ticks())))
         # An answer may have named an earlier version in the unsaved second.
         if self.recollection.has_taken_copies and not self._follows_a_stop:
             self.skip_to(self.first_tick + TICKS_PER_S)

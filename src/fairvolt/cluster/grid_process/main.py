@@ -7,7 +7,7 @@ import threading
 import time
 from collections.abc import Collection
 from contextlib import ExitStack, closing, suppress
-from functools import partial
+from functools import cache, partial
 from operator import attrgetter
 from pathlib import Path
 
@@ -33,6 +33,7 @@ from fairvolt.cluster.grid_process.record import (
     note_running,
     open_record,
     recorded_end_tick,
+    shelved_end_tick,
 )
 from fairvolt.cluster.grid_process.recording import Brief
 from fairvolt.cluster.grid_process.shelving import seal_shelved
@@ -184,7 +185,8 @@ class GridProcess:
         self._site.closing.tick = lambda: self._tick
         self._site.other_posts[ORDERS_PATH] = partial(note_order, out, scenario)
         self._install()
-        recorded_ticks = recorded_end_tick(out, list(part.regions.values()))
+        if not (recorded_ticks := recorded_end_tick(out, list(part.regions.values()))):
+            state.shelved_ticks = cache(partial(shelved_end_tick, out, plan["cluster"]))
         former = moves.former_holders(np.isin(moves.ids, part.ids)) if (moves := folder.moves()) else set()
         self._keepers += former.difference(hosts, self._keepers)
         state.begin(part, self._site.backing, send, holders, given_up, recorded_ticks, former)

@@ -7,7 +7,7 @@ from typing import Any
 
 import numpy as np
 
-from fairvolt.cluster.grid_process.shelving import carry_events, shelve_earlier
+from fairvolt.cluster.grid_process.shelving import carry_events, shelve_earlier, stage_in
 from fairvolt.errors import InputError
 from fairvolt.files import Lock, shorten_list
 from fairvolt.record import layout, rolling
@@ -87,6 +87,16 @@ def recorded_end_tick(out: Path, regions: Sequence[Scenario]) -> int:
     """How far earlier lives of this process have come."""
     with suppress(InputError):  # the hosts know it too
         return max(map(Record(out).end_tick, regions))
+    return 0
+
+
+def shelved_end_tick(out: Path, cluster: str) -> int:
+    """How far the last edition or placement that has any ticks has come."""
+    shelves = [(stage, shelf) for shelf in out.glob(f"{rolling.SHELF}/*") if (stage := stage_in(shelf, cluster))]
+    for _, shelf in sorted(shelves, reverse=True):
+        with suppress(InputError):  # the hosts know it too
+            if end_tick := max(map((record := Record(shelf)).end_tick, record.regions())):
+                return end_tick
     return 0
 
 
