@@ -12,6 +12,7 @@ from fairvolt.commissioning.area_map import OF_THE_DEVICE, OF_THE_PLACE, AreaMap
 from fairvolt.commissioning.map_study import Study
 from fairvolt.commissioning.wires import study_swings
 from fairvolt.control.facts.fact import Fact
+from fairvolt.control.rows import filled_by_name
 from fairvolt.control.settings import Fleet, blank_settings
 from fairvolt.grid.balanced import BalancedNetwork
 from fairvolt.grid.live_tree import LiveWires
@@ -35,6 +36,10 @@ class FeederMap(AreaMap):
 
     of_the_place = (*OF_THE_PLACE, *_OF_THE_HOLDER, "others_spill_share", "behind_regulator", "vars_backfire")
     of_the_device = (*OF_THE_DEVICE, *_OF_THE_NEXT_PHASE)
+
+    def __post_init__(self) -> None:
+        """An earlier release may have written it."""
+        self.settings = filled_by_name(blank_settings(self.settings.size).reshape(self.settings.shape), self.settings)
 
     def report(self, switch: str, closed: bool, version: int) -> Fact | None:
         return super().report(plain_line_name(switch), closed, version)

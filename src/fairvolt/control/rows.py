@@ -94,3 +94,10 @@ def _saved(state: RowState, rows: Array) -> Saved:
         elif isinstance(value, np.ndarray | Column):
             saved[name] = value[rows]
     return saved
+
+
+def filled_by_name(blank: Array, stored: Array) -> Array:
+    """Settings are added and dropped between versions."""
+    for name in set(blank.dtype.names or ()) & set(stored.dtype.names or ()):
+        blank[name] = filled_by_name(blank[name], stored[name]) if blank[name].dtype.names else stored[name]
+    return blank

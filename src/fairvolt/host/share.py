@@ -12,6 +12,7 @@ import numpy as np
 
 from fairvolt.commissioning.map_text import read_map
 from fairvolt.control.registry.placement import Placement
+from fairvolt.control.rows import filled_by_name
 from fairvolt.control.settings import Fleet, blank_settings
 from fairvolt.control.steppers.settings import regulating_type
 from fairvolt.errors import InputError, require_format
@@ -74,7 +75,7 @@ def read_share(path: Path) -> Share:
             require_format("it", rest["format"], FORMAT)
             blank = blank_settings(len(stored := saved["settings"]))
             blank["mapped_as"] = stored["id"]
-            settings = _filled(blank, stored)
+            settings = filled_by_name(blank, stored)
             regulating = _current_regulating(saved["switching"]) if "switching" in saved else None
             maps = tuple(map(read_map, rest.get("maps", ())))
             fleet = Fleet(settings, saved["neighbors"], saved["relays"], regulating, maps)
@@ -103,14 +104,7 @@ def _current_regulating(stored: Array) -> Array:
     blank["lanes"]["highest_output_pu"] = np.inf
     if "regulated" in (stored["lanes"].dtype.names or ()):
         blank["lanes"]["has_regulator"] = stored["lanes"]["regulated"]
-    return _filled(blank, stored)
-
-
-def _filled(blank: Array, stored: Array) -> Array:
-    """By field name, since settings are added and dropped between versions."""
-    for name in set(blank.dtype.names or ()) & set(stored.dtype.names or ()):
-        blank[name] = _filled(blank[name], stored[name]) if blank[name].dtype.names else stored[name]
-    return blank
+    return filled_by_name(blank, stored)
 
 
 def event_entry(event: RadioEvent | Fault) -> dict[str, Any]:
