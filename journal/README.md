@@ -142,6 +142,7 @@ Each entry is as it was written, so its names and figures are those of its commi
 - [Finding wrong records with a watermark](watermark.md)
 - [What each mechanism of the rule is worth](what-each-mechanism-is-worth.md)
 - [The campaign's largest causes](campaign-causes.md)
+- [What was kept of the refused work](what-was-kept-of-the-refused-work.md)
 - [A zone spans ten hosts](wide-teams.md)
 - [Wide zones](wide-zones.md)
 - [The wire between processes](wire.md)
@@ -149,6 +150,7 @@ Each entry is as it was written, so its names and figures are those of its commi
 
 ## Bugs
 
+- [A cap after an outage passed for a job](a-cap-passed-for-a-job.md)
 - [A regulator went 18 s without news of its section](a-gap-in-a-section.md)
 - [A stalled host taken for a killed one](a-stalled-host-taken-for-a-killed-one.md)
 - [On a channel, members pulled the IEEE 34 to 0.93 pu](ieee34-harm-on-the-channel.md)
@@ -216,6 +218,7 @@ Each entry is as it was written, so its names and figures are those of its commi
 - [Hosts with `--direct` overheard nothing on a shared channel](direct-hosts-overheard-nothing.md)
 - [`OutWRte` counted from the charge rate](discharge-rate-base.md)
 - [A sound host waited for two dead ones after a plain power cut](doubted-after-a-plain-power-cut.md)
+- [A host called itself drained while the others had yet to fetch from it](drained-said-too-early.md)
 - [A draining battery was said to oscillate](draining-called-a-swing.md)
 - [A dip in the plan, and then a crash](drift-into-the-reserve.md)
 - [A drift outruns the plan](drift-outruns-the-plan.md)
@@ -223,6 +226,7 @@ Each entry is as it was written, so its names and figures are those of its commi
 - [A dropped proposal outranked an acknowledged change](dropped-proposals-outrank-a-change.md)
 - [A dropped `reseed` stayed the newest copy](dropped-reseed-stays-newest.md)
 - [The audit saw no change across a break in the record](durability-across-a-break.md)
+- [A map of the last release killed every host](earlier-maps-killed-hosts.md)
 - [The earlier of two boxes won the radio, and the later one exited](earlier-twin-won-the-radio.md)
 - [A trim freed a GEN24 from its cut](edges-for-a-trim.md)
 - [A cluster's end lost its changes](ended-cluster-lost-its-changes.md)
@@ -245,6 +249,7 @@ Each entry is as it was written, so its names and figures are those of its commi
 - [A finer scale factor cost a device its command](finer-scale-factor-drops-the-command.md)
 - [New firmware kept an agent's timers](firmware-update-strands-timers.md)
 - [A pilot on overloaded cores broke the ramp and the rating](first-command-after-a-stall.md)
+- [A first command ramped from an old reading](first-command-from-an-old-reading.md)
 - [Forced both ways](forced-both-ways.md)
 - [Forced moves that were called oscillation](forced-moves-not-seen.md)
 - [A proposal from a forgotten run undid an acknowledged change](forgotten-proposal-comes-into-force.md)
@@ -364,6 +369,7 @@ Each entry is as it was written, so its names and figures are those of its commi
 - [A restarted battery passed its ramp beside a moving job](ramp-beside-a-moving-job.md)
 - [A restarted battery took its own command for its job](job-mistaken-after-a-restart.md)
 - [A battery could hold back unseen after its job had moved](limit-beside-a-moved-job.md)
+- [A later guard undid an earlier one](one-intersection-of-limits.md)
 - [A pause warned of retired devices' curves](retired-device-named-in-a-pause.md)
 - [Ties on the wrong conductors](ties-on-the-wrong-conductors.md)
 - [Two wrong reports of a controller](ratio-total-wrong-after-retire.md)
@@ -405,6 +411,7 @@ Each entry is as it was written, so its names and figures are those of its commi
 - [Going on after an edit to a rule's table](resume-after-table-edit.md)
 - [Resume with missing pieces](resume-with-missing-pieces.md)
 - [A retirement was in force while the probe commanded](retire-during-probe.md)
+- [A retirement waited for a tripped roof](retirement-beside-a-tripped-roof.md)
 - [A battery that returned from a trip passed its edge](returning-battery-passes-edge.md)
 - [A quick reversal taught a false gain](reversal-teaches-a-gain.md)
 - [Reversals never due](reversals-never-due.md)
@@ -474,6 +481,7 @@ Each entry is as it was written, so its names and figures are those of its commi
 - [A tripped roof was said to have lost its record](tripped-roof-called-lost.md)
 - [A witness's twin beside an empty disk lost a cut](twin-beside-an-empty-witness.md)
 - [A replaced box went on probing](twin-went-on-probing.md)
+- [A grid process on lost data skipped ahead twice, and left a hole in a new record](two-skips-left-a-hole.md)
 - [An installation that was never acknowledged displaced those that were](unacknowledged-installation-wins.md)
 - [Unequal legs, and devices that enroll later](unequal-legs.md)
 - [An uneven host lost time](uneven-host-loses-time.md)

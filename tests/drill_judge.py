@@ -28,7 +28,7 @@ class Judge:
         # After a restart the ramp counts from the output. A standby curve's set-point runs ahead of that.
         took_over = (block.epoch[0] > before.epoch[0]) & (before.command_age_ticks[0] > COMMAND_LIFE_TICKS)
         from_output = np.maximum(abs(kw - before.cmd_kw[0]), abs(kvar - before.q_kvar[0]))
-        moved = np.where(took_over, np.minimum(moved, from_output), moved)
+        moved = np.where(took_over, from_output, moved)
         self._demand(moved <= own.ramp_kw_s * TICK_S + ROUNDING, "a command is past the ramp limit")
         inside = (block.soc[0] >= own.soc_min - 1e-6) & (block.soc[0] <= own.soc_max + 1e-6)
         self._demand(inside | ~battery, "the charge has left its range")

@@ -61,7 +61,9 @@ def test_a_controller_takes_over_from_the_curve_even_if_the_output_cannot_follow
     events = [{"at_s": 0.4, "kind": kind, "down_s": 9.6}]  # before any kW flow, whose lag a start would wait for
     _, block = commands_and_record(with_events(world, events), 22)
     assert abs(block.cmd_kvar[99]).max() > 1 and (block.command_age_ticks[205:] == 1).all()
-    assert np.median(block.command_age_ticks[104]) == 1 or (kind == "crash" and (ratio > 0 or gain < 1))
+    # A start knows the output only from its next poll.
+    usual_ticks = np.median(block.command_age_ticks[104 + 10 * (kind == "crash")])
+    assert usual_ticks == 1 or (kind == "crash" and (ratio > 0 or gain < 1))
     assert "safety" not in play(world, 22, events).broken
 
 

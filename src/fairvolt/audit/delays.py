@@ -1,6 +1,6 @@
 """What polling and dead time keep from an inverter, and from its controller."""
 
-from dataclasses import dataclass, replace
+from dataclasses import dataclass
 
 import numpy as np
 
@@ -9,10 +9,9 @@ from fairvolt.audit.columns import Reals
 from fairvolt.audit.plant import Plant
 from fairvolt.compiled import Indices, kernel
 from fairvolt.grid.block import Block
-from fairvolt.grid.polling import Beats
 from fairvolt.units import Array
 
-_COLUMNS = ("cmd_kw", "cmd_kvar", "sun_kw", "p_kw", "q_kvar")
+_COLUMNS = ("cmd_kw", "cmd_kvar", "sun_kw")
 
 
 @dataclass(frozen=True)
@@ -22,15 +21,6 @@ class Delayed:
     coming_kw: Array  # how far its command has moved within its delay, and may not have reached it
     coming_kvar: Array
     sun_kw: Array  # before that delay
-    _history: Array  # _COLUMNS, up to the last of these ticks
-    _beats: Beats
-
-    def polled(self, block: Block) -> Block:
-        """With the sun and the output as each controller saw them a tick ago."""
-        at = np.arange(len(block))[:, None] - 1
-        then = at - len(block) - self._beats.age_ticks(block.first_tick + at)
-        sun_kw, p_kw, q_kvar = np.take_along_axis(self._history[2:], then[None], axis=1)
-        return replace(block, sun_kw=sun_kw, p_kw=p_kw, q_kvar=q_kvar)
 
 
 class Delays:
@@ -48,9 +38,9 @@ class Delays:
             whole[: self._depth], whole[self._depth :] = past, getattr(block, name)
         self._past = history[:, -self._depth :]
         kw, kvar, sun_kw = delayed = np.empty((3, *block.cmd_kw.shape), np.float32)
-        for whole, then in zip(history, delayed, strict=False):
+        for whole, then in zip(history, delayed, strict=True):
             _look_back(whole, self._plant.delay_ticks, then)
-        return Delayed(block.cmd_kw - kw, block.cmd_kvar - kvar, sun_kw, history, self._plant.beats)
+        return Delayed(block.cmd_kw - kw, block.cmd_kvar - kvar, sun_kw)
 
 
 @kernel

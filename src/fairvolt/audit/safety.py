@@ -54,18 +54,12 @@ def _find_commands_past_rating(
             wrong[at, d] = past | (is_solar & ((kw > rounding_kw) | (kw < -most_kw)))
 
 
-def _hidden_by_jobs(stretch: Stretch, set_kw: Array, least_kw: Array, most_kw: Array) -> Array:
-    """Where a start cannot tell this set-point from its battery's job, since the addition shows between these two."""
-    plant, outputs, corners = stretch.plant, stretch.outputs, stretch.outputs.table.corners
-    makes_way, rounding_kw = np.zeros(set_kw.shape, bool), plant.rounding_kw
-    sides = (-set_kw, -least_kw, corners.absorb_limit_kw), (set_kw, most_kw, corners.inject_limit_kw)
-    for (asked_kw, shown_kw, limit_kw), stoppable_kw in zip(sides, outputs.stoppable_kw, strict=True):
-        added_kw = np.maximum(asked_kw, shown_kw) - rounding_kw
-        # A job makes way at an edge of the charge, and once the output is at the rating.
-        makes_way |= (added_kw > stoppable_kw) | ((added_kw > limit_kw) & (shown_kw >= limit_kw - rounding_kw))
-    # `vars_first` marks a real inverter, which shows no job under a command.
-    unseen = makes_way | plant.scenario.devices.vars_first | (plant.scenario.inverters.lag_error != 1)
-    return plant.has_job & unseen
+def _rating_holds_job(stretch: Stretch) -> Array:
+    """A tick ago. A command of no kW then gives that very output, although it is less than the job wants."""
+    plant, kw, scale = stretch.plant, stretch.before("p_kw"), stretch.before("scale")
+    is_full = abs(kw) >= plant.kw * scale - plant.rounding_kw
+    is_full |= np.hypot(kw, stretch.before("q_kvar")) >= plant.kva * scale - plant.rounding_kw
+    return plant.has_job & is_full & (stretch.before("job_kw") * kw >= kw * kw)
 
 
 class Safety:
@@ -150,20 +144,13 @@ class Safety:
             least_kw = np.where(plant.is_solar & (stretch.before("p_kw") <= plant.rounding_kw), -np.inf, least_kw)
             # Solar that has tripped or is re-entering is held down by its inverter, and not by any command.
             most_kw = np.where(plant.is_solar & (stretch.before("service") != 0), 0, most_kw)
-            least_kvar = most_kvar = stretch.before("q_kvar")
-            if seen := stretch.delayed:
-                # A polled controller knows the output only as of its last poll.
-                polled = seen.polled(block)
-                polled_least_kw, polled_most_kw = table_kw(plant, polled)
-                least_kw, most_kw = np.minimum(least_kw, polled_least_kw), np.maximum(most_kw, polled_most_kw)
-                least_kvar, most_kvar = np.minimum(least_kvar, polled.q_kvar), np.maximum(most_kvar, polled.q_kvar)
             if plant.has_jobs:
-                set_kw = stretch.before("cmd_kw")
-                hidden = _hidden_by_jobs(stretch, set_kw, least_kw, most_kw)
-                least_kw = np.where(hidden, np.minimum(least_kw, set_kw), least_kw)
-                most_kw = np.where(hidden, np.maximum(most_kw, set_kw), most_kw)
+                held = _rating_holds_job(stretch)
+                least_kw = np.where(held, np.minimum(least_kw, 0), least_kw)
+                most_kw = np.where(held, np.maximum(most_kw, 0), most_kw)
+            kvar = stretch.before("q_kvar")
             self._check_resumed(stretch, restarted, block.cmd_kw, least_kw, most_kw, "kW")
-            self._check_resumed(stretch, restarted, block.cmd_kvar, least_kvar, most_kvar, "kvar")
+            self._check_resumed(stretch, restarted, block.cmd_kvar, kvar, kvar, "kvar")
 
     def _check_axis(
         self, stretch: Stretch, name: str, allowed: Array, unramped: Array, by_curve: Array, unit: str

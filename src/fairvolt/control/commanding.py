@@ -13,6 +13,8 @@ from fairvolt.compiled import (
     fmin,
     inlined,
     kernel,
+    maximum,
+    minimum,
     tiles,
     where,
     width,
@@ -24,10 +26,11 @@ from fairvolt.control.few import NONE, lane_if, next_of
 from fairvolt.control.view import LaneView
 from fairvolt.signals import OFF_GRID, ON_STANDBY_SINCE_START, Why
 from fairvolt.table import LaneReach
-from fairvolt.units import BATTERY, KVAR_SHARE, TICK_S, Array
+from fairvolt.units import BATTERY, KVAR_SHARE, KW_SHARE, TICK_S, Array
 
 _SOON_ALONE_S = 1.8
 _TAIL_MARGIN = 2.5  # for a lag that is longer than recorded, or a job that moves against the tail
+_ROUNDED_UP = 1 + 3e-7  # so that a command at the rating is inside it, however each was rounded
 _DISOBEYED = np.uint8(Why.DISOBEYED)
 
 
@@ -79,6 +82,7 @@ def command(
         lanes, few = range(width(devices, tile)), NONE
         for i in lanes:
             _watch(devices[tile, i], memories[tile, i], wanted, fresh)
+            _open_limits(devices[tile, i], standing)
         for i in lanes:
             few |= lane_if(memories[tile, i].next_phase.pulls | memories[tile, i].gain.is_off(devices[tile, i].seen), i)
         while few:
@@ -111,19 +115,26 @@ def command(
             if not memory.first_command.is_settled(device.seen):
                 _begin_from_output(device, memory, standing.inverter_scale[device.row], traits.finds_jobs)
         for i in lanes:
-            _keep_to_rating(devices[tile, i], views[tile, i].reach)
+            _aim_within_reach(devices[tile, i], views[tile, i].reach)
         for i in lanes:
             device = devices[tile, i]
             if device.kind == BATTERY:
                 _leave_room_to_stop(device, memories[tile, i], falling[device.row])
         for i in lanes:
-            _ramp(devices[tile, i], memories[tile, i], wanted, fresh, out)
+            _ramp(devices[tile, i])
+        few = starting
+        while few:
+            i, few = next_of(few)
+            if devices[tile, i].is_new:
+                _ramp_from_output(devices[tile, i], memories[tile, i], traits.finds_jobs)
+        for i in lanes:
+            _give(devices[tile, i], memories[tile, i], wanted, fresh, out)
         while starting:
             i, starting = next_of(starting)
             device, row = devices[tile, i], devices[tile, i].row
             if device.is_new:
-                usable = _give_first(device, memories[tile, i], fresh[row], standing.commanding[row], traits.finds_jobs)
-                out.kw[row], out.kvar[row], out.usable[row] = device.kw, device.kvar, usable
+                sent = out.usable[row] & standing.commanding[row]
+                memories[tile, i].first_command.note(device.kw, device.kvar, sent, device.seen, device.actual_kw)
 
 
 @inlined
@@ -134,6 +145,19 @@ def _watch(device: Device, memory: Memory, wanted: Wanted, fresh: Array) -> None
     memory.gain.watch(device.seen)
     memory.obedience.step(device.seen, fresh[device.row])
     memory.curtailment.watch(device.seen)
+
+
+@inlined
+def _open_limits(device: Device, standing: Standing) -> None:
+    """To the inverter's rating. While that is not known, it still covers the set-point and what the record allows."""
+    row, is_battery = device.row, device.kind == BATTERY
+    unknown = np.isnan(standing.inverter_scale[row])
+    scale = where(unknown, standing.scale[row] * standing.member[row], standing.inverter_scale[row]) * _ROUNDED_UP
+    rated_kw = where(is_battery, minimum(device.lent_kw, KW_SHARE * device.kva), device.lent_kw)
+    most_kw = maximum(rated_kw * scale, abs(device.seen.cmd_kw) * unknown)
+    most_kvar = maximum(KVAR_SHARE * device.kva * scale, abs(device.seen.cmd_kvar) * unknown)
+    device.safe_kw.open(-most_kw, most_kw * is_battery)
+    device.safe_kvar.open(-most_kvar, most_kvar)
 
 
 @compiled
@@ -172,8 +196,7 @@ def _begin_from_output(device: Device, memory: Memory, inverter_scale: float, fi
     device.actual_kw = memory.curtailment.output_kw(seen, inverter_scale)
     if memory.first_command.is_stranded(seen):
         # The output may never reach a curve's set-point, as in the dark. A start then ramps from the output alone.
-        most_kvar = KVAR_SHARE * device.kva * inverter_scale
-        seen.cmd_kvar = fmin(fmax(seen.q_kvar, -most_kvar), most_kvar)
+        seen.cmd_kvar = device.safe_kvar.nearest(seen.q_kvar)
     # Beside a job the output is an estimate, so half of the step is kept for its error.
     near_kw = device.step / 2 if _is_estimated(device, memory, finds_jobs) else device.step
     # Aiming a whole step down, it would find no command while the output still lags, however slightly.
@@ -187,7 +210,7 @@ def _is_estimated(device: Device, memory: Memory, finds_jobs: bool) -> bool:
 
 
 @inlined
-def _keep_to_rating(device: Device, reach: LaneReach) -> None:
+def _aim_within_reach(device: Device, reach: LaneReach) -> None:
     device.kw = fmin(fmax(device.kw, -reach.absorb_limit_kw), reach.inject_limit_kw)
     device.kvar = fmin(fmax(device.kvar, -reach.kvar), reach.kvar)
 
@@ -195,35 +218,41 @@ def _keep_to_rating(device: Device, reach: LaneReach) -> None:
 @inlined
 def _leave_room_to_stop(device: Device, memory: Memory, falling: float) -> None:
     memory.stopping.follow(device.seen, falling)
-    device.kw, device.least_kw, device.most_kw = memory.stopping.bounded(device.kw, device.above_kwh, device.below_kwh)
+    device.kw, least_kw, most_kw = memory.stopping.bounded(device.kw, device.above_kwh, device.below_kwh)
+    device.safe_kw.narrow(least_kw, most_kw)
 
 
 @inlined
-def _can_stop(device: Device) -> bool:
-    """Where the ramp cannot get back inside, a new command would prolong the last one, which expires safely."""
-    return (device.kind != BATTERY) | ((device.kw <= device.most_kw) & (device.kw >= device.least_kw))
-
-
-@inlined
-def _ramp(device: Device, memory: Memory, wanted: Wanted, fresh: Array, out: Commanded) -> None:
-    row = device.row
-    out.kw[row] = device.kw = guards.ramped(device.kw, device.seen.cmd_kw, device.step)
-    out.kvar[row] = device.kvar = guards.ramped(device.kvar, device.seen.cmd_kvar, device.step)
-    out.usable[row] = fresh[row] & _can_stop(device)
-    out.ratio[row] = wanted.ratio[row] * device.member
-    out.why[row] = where(memory.obedience.given_up, _DISOBEYED, wanted.why[row])
+def _ramp(device: Device) -> None:
+    device.safe_kw.keep_near(device.seen.cmd_kw, device.step)
+    device.safe_kvar.keep_near(device.seen.cmd_kvar, device.step)
+    device.kw, device.kvar = device.safe_kw.nearest(device.kw), device.safe_kvar.nearest(device.kvar)
 
 
 @compiled
-def _give_first(device: Device, memory: Memory, fresh: bool, commanding: bool, finds_jobs: bool) -> bool:
-    """A start's first command ramps from the actual output too. Returns whether there is a usable one."""
+def _ramp_from_output(device: Device, memory: Memory, finds_jobs: bool) -> None:
+    """A start's first command is within a step of wherever the actual output may be."""
     seen, step, actual_kw = device.seen, device.step, device.actual_kw
+    device.safe_kw.keep_near(actual_kw, step)
+    device.safe_kvar.keep_near(seen.q_kvar, step)
+    if _is_estimated(device, memory, finds_jobs):
+        # An inverter that holds its output back passes for a job, so the commands may have added nothing at all.
+        sure_step = step - _TAIL_MARGIN * memory.jobs.tail_kw
+        device.safe_kw.narrow(maximum(actual_kw, 0.0) - sure_step, minimum(actual_kw, 0.0) + sure_step)
+
     kw, kvar = memory.first_command.marked(device.kw, device.kvar, seen)
     on_curve = seen.position == ON_STANDBY_SINCE_START
     device.kw, kw_fits = guards.resumed(kw, seen.cmd_kw, actual_kw, step, False)
     device.kvar, kvar_fits = guards.resumed(kvar, seen.cmd_kvar, seen.q_kvar, step, on_curve)
-    is_sure = abs(device.kw - actual_kw) + _TAIL_MARGIN * memory.jobs.tail_kw <= step
-    usable = kw_fits and kvar_fits and (is_sure or not _is_estimated(device, memory, finds_jobs))
-    usable &= fresh and _can_stop(device)
-    memory.first_command.note(device.kw, device.kvar, usable & commanding, seen, actual_kw)
-    return usable
+    if not (kw_fits and kvar_fits and memory.first_command.knows_output(seen)):
+        device.safe_kw.narrow(np.inf, -np.inf)
+
+
+@inlined
+def _give(device: Device, memory: Memory, wanted: Wanted, fresh: Array, out: Commanded) -> None:
+    """The last check. Where no command passes it, the one in force is left to expire, which is safe."""
+    row = device.row
+    out.kw[row], out.kvar[row] = device.kw, device.kvar
+    out.usable[row] = fresh[row] & device.safe_kw.hold(device.kw) & device.safe_kvar.hold(device.kvar)
+    out.ratio[row] = wanted.ratio[row] * device.member
+    out.why[row] = where(memory.obedience.given_up, _DISOBEYED, wanted.why[row])

@@ -11,6 +11,7 @@ from fairvolt.control.first_command import FirstCommand
 from fairvolt.control.inverter_model import Gain, Hurry, Obedience, is_slow
 from fairvolt.control.jobs import Jobs
 from fairvolt.control.lag_of_vars import LagOfVars
+from fairvolt.control.limits import Limits
 from fairvolt.control.measured import Measured
 from fairvolt.control.next_phase import NextPhase
 from fairvolt.control.resumption import Resumption
@@ -55,8 +56,8 @@ class Device(Lane):
     below_kwh: F32  # its ceiling
     kw: F32  # its command, as it takes shape
     kvar: F32
-    least_kw: F32  # for a battery's charge
-    most_kw: F32
+    safe_kw: Limits
+    safe_kvar: Limits
     is_new: Flag  # its inverter may have taken no command of this start
     actual_kw: F32  # if so, its output as a command would put it
 

@@ -2,9 +2,10 @@
 
 import numpy as np
 
-from fairvolt.compiled import F32, Flag, compiled, inlined, minimum
+from fairvolt.compiled import F32, Flag, compiled, inlined, maximum, minimum
 from fairvolt.control import guards
 from fairvolt.control.measured import U16, U32, Measured
+from fairvolt.control.output_age import OutputAge
 from fairvolt.control.rows import LaneState
 from fairvolt.signals import ON_STANDBY
 from fairvolt.units import COMMAND_LIFE_TICKS, TICK_S, Array
@@ -29,11 +30,14 @@ class FirstCommand(LaneState):
     _enough_ticks: F32
     _apart_ticks: U32
     _following_ticks: F32
+    _output: OutputAge
 
     def start(self, settings: Array) -> None:
         self._step, self._sent_kw, self._sent_kvar = settings["ramp_kw_s"] * np.float32(TICK_S), np.nan, np.nan
-        self._enough_ticks = enough_ticks = _STEADY_TICKS + (settings["poll_s"] + settings["dead_s"]) / TICK_S
-        self._following_ticks = enough_ticks + _LAGS_TO_FOLLOW * settings["lag_s"] / TICK_S
+        delay_ticks = (settings["poll_s"] + settings["dead_s"]) / TICK_S
+        self._enough_ticks = _STEADY_TICKS + delay_ticks
+        self._following_ticks = delay_ticks + _LAGS_TO_FOLLOW * settings["lag_s"] / TICK_S
+        self._output.start(settings)
 
     @inlined
     def is_settled(self, seen: Measured) -> bool:
@@ -47,6 +51,7 @@ class FirstCommand(LaneState):
             self._epoch, self.taken, self._steady_ticks = seen.epoch, False, 0
             self._sent_kw = self._sent_kvar = np.nan
         if not self.taken:
+            self._output.watch(seen)
             if seen.position >= ON_STANDBY:  # a curve may chance on what was sent, so only the inverter's word counts
                 self.taken = seen.position == ON_STANDBY
             else:
@@ -57,9 +62,15 @@ class FirstCommand(LaneState):
     @inlined
     def is_stranded(self, seen: Measured) -> bool:
         """Whether its output stays so far from a curve's set-point that no command is near both."""
-        apart = abs(seen.cmd_kvar - seen.q_kvar) > 2 * self._step and seen.position >= ON_STANDBY
-        self._apart_ticks = self._apart_ticks + 1 if apart else 0
-        return self._apart_ticks > self._following_ticks
+        gap_kvar = abs(seen.cmd_kvar - seen.q_kvar)
+        self._apart_ticks = self._apart_ticks + 1 if gap_kvar > self._step and seen.position >= ON_STANDBY else 0
+        return gap_kvar > 2 * self._step and self._apart_ticks > maximum(self._following_ticks, self._enough_ticks)
+
+    @inlined
+    def knows_output(self, seen: Measured) -> bool:
+        """Well enough to ramp from it. Before the first epoch nothing of ours has moved it."""
+        follows = seen.position < ON_STANDBY
+        return seen.epoch <= 1 or self._output.is_as_read() or (follows and self._output.is_on_its_way())
 
     @compiled
     def marked(self, kw: float, kvar: float, seen: Measured) -> tuple[float, float]:

@@ -1,0 +1,59 @@
+"""No guard undoes another, and a start commands only once it knows the output."""
+
+import pytest
+from tiny_grids import event, fitted, tiny
+from zone_runs import needing, play, zone
+
+REAL_METERS = {"step_pu": 0.00042, "poll_s": 1.0, "dead_s": 0.5, "lag_s": 2.2}
+
+
+def assert_safe_and_durable(run):
+    promises = run.summary["promises"]
+    assert promises["safety"]["kept"] and promises["durability"]["kept"], run.broken
+
+
+def crashes(names, first_s, apart_s, down_s):
+    return [
+        {"at_s": round(first_s + at * apart_s, 1), "kind": "crash", "devices": [name], "down_s": down_s}
+        for at, name in enumerate(names)
+    ]
+
+
+@pytest.mark.parametrize(
+    "change", [{"kind": "capacity", "scale": 0.1}, {"kind": "capacity", "scale": 0}, {"kind": "retire"}], ids=str
+)
+def test_an_output_that_lags_above_a_cut_pulls_no_first_command_past_it(change):
+    world = needing(-0.9, zone(60, **REAL_METERS))
+    names = world.devices.name[::2].tolist()
+    run = play(world, 65, [change | {"at_s": 15, "devices": names}, *crashes(names, 15.5, 0.1, 2.5)])
+    assert_safe_and_durable(run)
+    assert run.summary["requests"]["acknowledged"] == len(names)
+
+
+def test_a_first_command_ramps_from_no_old_reading():
+    world = zone(60, **REAL_METERS)
+    world = fitted(world, {"ramp_kw_s": 0.06 * world.devices.kva})
+    swings = [{"at_s": 3 + 7 * at, "kind": "source", "to": (0.95, 1.04)[at % 2], "over_s": 3} for at in range(7)]
+    run = play(world, 55, swings + crashes(world.devices.name, 2, 0.3, 8))
+    assert_safe_and_durable(run)
+
+
+def tripping(devices, *events, **inverters):
+    surge = [event(at_s, "source", buses=[0, 1], to=to) for at_s, to in ((1, 1.25), (3, 0.93))]
+    world = tiny([-1, 0], devices, events=[*surge, *events], links=[(0, 1), (1, 2), (0, 2)], r_ohm=0.1, x_ohm=0.1)
+    return fitted(world, trip_pu=1.1, noise_pu=1e-4, **inverters)
+
+
+@pytest.mark.parametrize("job", [0.0, 0.3, -0.3])
+def test_a_cap_after_a_trip_does_not_pass_for_a_job(job):
+    events = event(4, "program", devices=[0], to=job), event(25, "crash", devices=[0], down_s=0.3, disk="kept")
+    run = play(tripping([{"bus": 1}] * 3, *events, lag_s=0.2, reenter_s=2), 40)
+    assert run[24:25].cmd_kw[:, 0].min() > 3 and run[39:].cmd_kw[:, 0].min() > 3
+    assert_safe_and_durable(run)
+
+
+def test_a_start_beside_a_tripped_roof_takes_a_retirement_at_once():
+    events = event(6, "crash", devices=[0], down_s=3, disk="kept"), event(15, "retire", devices=[0])
+    run = play(tripping([{"bus": 1, "kind": "solar"}] * 3, *events, **REAL_METERS), 22)
+    assert not run[6:].p_kw.any() and run.summary["requests"]["acknowledged"] == 1
+    assert_safe_and_durable(run)
