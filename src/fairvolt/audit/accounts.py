@@ -23,14 +23,14 @@ _SUMS = (*_ENERGIES, "out_of_band_s", "driven_in_vain_s", "derated_kwh", "bought
 
 
 class Accounts:
-    lasting = ("_was_enrolled",)
+    lasting = ("_was_enrolled", "purchases")
 
     def __init__(self, plant: Plant) -> None:
         self._plant = plant
         self.note_customers()
         self._sums = {name: np.zeros(len(plant.kind)) for name in _SUMS}
         self._trips, self._trips_by_control = np.zeros((2, len(plant.kind)), int)
-        self._purchases = Purchases(plant)
+        self.purchases = Purchases(plant)
         self._was_enrolled = plant.scenario.enrolled_at_start.copy()
 
     def note_customers(self) -> None:
@@ -42,19 +42,24 @@ class Accounts:
         totals = _Totals(*np.zeros((len(_Totals._fields), len(plant.kind)), np.float32))
         outputs = block.p_kw, block.q_kvar, block.sun_kw, block.job_kw
         _add_up(plant.ratings, plant.has_jobs, block.scale, block.enrolled, block.service, *outputs, totals)
+        if stretch.cap_kw is not None:
+            could_kw = stretch.capped(plant.neutral_kw(block.sun_kw, block.scale)) * plant.connected(block.enrolled)
+            taken_kw = ((could_kw - block.p_kw) * np.isfinite(stretch.cap_kw)).sum(axis=0) * plant.is_solar
+            totals.curtailed_kw[:] += taken_kw
+            totals.tripped_kw[:] -= taken_kw
         if "service" in stretch.changes:
             self._count_trips(stretch)
         for name, total_kw in zip(_ENERGIES, totals, strict=False):
             _add_energy(total_kw, sums[name])
-        self._was_enrolled |= block.enrolled[0]
+        self._was_enrolled |= block.enrolled[0] | (block.version[0] > 0)
         if np.count_nonzero((stretch.scale < 1) | self._was_enrolled & ~stretch.changes.rows("enrolled")):
             derated_kw = plant.derated_kw(np.array([sky[0] for sky in stretch.skies]), block.scale, block.enrolled)
             sums["derated_kwh"] += derated_kw.sum(axis=0) * self._was_enrolled * _TICK_H
         means_kw = totals.curtailed_kw / len(block), totals.added_kw / len(block) * plant.is_battery
-        sums["bought_kwh"] += self._purchases.feed(stretch, *means_kw) * len(block) * _TICK_H
+        sums["bought_kwh"] += self.purchases.feed(stretch, *means_kw) * len(block) * _TICK_H
         if stretch.voltages.any_out or (plant.scenario.circuit is None and not plant.scenario.buses.watched.all()):
             band_pu, room = (plant.low_pu, plant.high_pu), np.zeros(len(plant.dead), np.uint16)
-            shown = stretch.voltages.judged_pu, plant.connected(block.enrolled)
+            shown = stretch.voltages.judged_pu, plant.connected(block.enrolled) | self._was_enrolled
             _add_time_out(*self._buses_of_device, *shown, *band_pu, room, sums["out_of_band_s"])
         if np.count_nonzero(useless := plant.useful_kvar == 0):
             sums["driven_in_vain_s"] += np.count_nonzero(block.cmd_kvar, axis=0) * useless * TICK_S

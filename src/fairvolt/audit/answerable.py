@@ -7,6 +7,7 @@ from fairvolt.audit.overdue import Overdue
 from fairvolt.audit.plant import EXCUSE_TICKS, SILENT_TICKS, Plant
 from fairvolt.audit.roster import NEVER, RequestExcuse
 from fairvolt.audit.stretch import LATE_AGE_TICKS, Stretch
+from fairvolt.grid.trips import Service
 from fairvolt.units import TICKS_PER_S, Array
 
 _LONGEST_LAPSE_TICKS = 30 * TICKS_PER_S
@@ -37,7 +38,8 @@ class Answerable:
             self._astray_at[astray] = stretch.first_tick
         # A stretch is up to a second, and the cause may have ended at its start.
         self._rerated_at[stretch.changed("scale")] = stretch.first_tick
-        self._rerated_at[self._plant.knocked_out(stretch.earlier.service[-1]) & stretch.able[-1]] = stretch.first_tick
+        was_out = self._plant.knocked_out(service := stretch.earlier.service[-1]) | (service == Service.TRIPPED.value)
+        self._rerated_at[was_out & stretch.able[-1]] = stretch.first_tick
         self._enrolled_at[stretch.changed("enrolled")] = stretch.first_tick
         for side, opposed_at in self._opposed_at.items():
             opposed_at[stretch.misled_toward(-side, _AIM_INSIDE_PU)] = stretch.first_tick

@@ -60,7 +60,7 @@ class Costs:
         self._least, self._solved_until = LeastRatio(self._plant.scenario, self._plant.network), 0
 
     def feed(self, stretch: Stretch) -> None:
-        plant, block, member = self._plant, stretch.block, stretch.groups.member
+        plant, block = self._plant, stretch.block
         if len(self._messages):
             self._messages[stretch.ticks] = stretch.messages
         if stretch.first_tick % TICKS_PER_S == 0:
@@ -76,7 +76,7 @@ class Costs:
 
         if stretch.first_tick >= TICKS_PER_S:
             self._absent += int(
-                np.count_nonzero(block.enrolled[0] & ~member & ~plant.is_stepper & ~plant.off_grid)
+                np.count_nonzero(block.enrolled[0] & ~stretch.running & ~plant.is_stepper & ~plant.off_grid)
             ) * len(stretch)
         if block.steppers.size:
             self._taps += int(abs(block.steppers - stretch.before("steppers")).sum())
@@ -103,7 +103,7 @@ class Costs:
             return
         self._solved_until, self._solved_pu = stretch.first_tick + _STEADY_TICKS, bare_pu
         connected, enrolled = plant.connected(block.enrolled[at]), block.enrolled[at]
-        scale, sun_kw = block.scale[at] * connected, block.sun_kw[at] * connected
+        scale, sun_kw = block.scale[at] * connected, stretch.capped(block.sun_kw[at], at) * connected
         job_kw = block.job_kw[at]
         if (out := plant.knocked_out(block.service[at])).any():
             enrolled, sun_kw = enrolled & ~out, np.where(out, block.p_kw[at] * plant.is_solar, sun_kw)

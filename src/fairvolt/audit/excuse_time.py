@@ -2,8 +2,8 @@
 
 import numpy as np
 
-from fairvolt.audit.columns import Bytes, Counts, Reals
-from fairvolt.audit.plant import EXCUSE_TICKS, LAGS_TO_SETTLE, SILENT_TICKS, Pace, Plant
+from fairvolt.audit.columns import Counts, Reals, Truths
+from fairvolt.audit.plant import EXCUSE_TICKS, LAGS_TO_SETTLE, SILENT_TICKS, Pace, Plant, is_able
 from fairvolt.audit.roster import Standing
 from fairvolt.compiled import Flags, Floats, Indices, kernel, maximum, minimum, where
 from fairvolt.grid.block import Block
@@ -27,7 +27,7 @@ class ExcuseTime:
         caused = standing.faulty
         if standing is not old:
             caused = caused | (standing.back_at != old.back_at) | (standing.asked_at > old.asked_at)
-        shown = block.service, block.silent_ticks, block.scale, earlier.scale
+        shown = is_able(block.service[-1:]), block.silent_ticks, block.scale, earlier.scale
         _add_causes(*shown, self._silence_excuses, caused := caused.copy())
         _widen(block.cmd_kw, earlier.cmd_kw, caused, self._least[0], self._most[0])
         _widen(block.cmd_kvar, earlier.cmd_kvar, caused, self._least[1], self._most[1])
@@ -41,10 +41,10 @@ class ExcuseTime:
 
 @kernel
 def _add_causes(
-    service: Bytes, silent_ticks: Counts, scale: Reals, earlier_scale: Reals, by_silence: bool, caused: Flags
+    able: Truths, silent_ticks: Counts, scale: Reals, earlier_scale: Reals, by_silence: bool, caused: Flags
 ) -> None:
     for d in range(len(caused)):
-        caused[d] |= (service[-1, d] != 0) | (scale[-1, d] != earlier_scale[-1, d])
+        caused[d] |= ~able[-1, d] | (scale[-1, d] != earlier_scale[-1, d])
         caused[d] |= by_silence & (silent_ticks[-1, d] >= SILENT_TICKS)
 
 

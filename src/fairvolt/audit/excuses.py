@@ -10,7 +10,7 @@ from fairvolt.audit.plant import EXCUSE_TICKS, Plant
 from fairvolt.audit.ratio_table import TOLERANCE
 from fairvolt.audit.ratios import LATE_TICKS, Span
 from fairvolt.audit.roster import NEVER, RequestExcuse
-from fairvolt.audit.stretch import Stretch
+from fairvolt.audit.stretch import NO_COMMAND_AGE, Stretch
 from fairvolt.compiled import Doubles, Flags, Indices, inlined, kernel, maximum, where
 from fairvolt.units import TICKS_PER_S, Array
 
@@ -66,6 +66,8 @@ class Excuses:
         groups, scale, standing = stretch.groups, stretch.block.scale, stretch.standing
         silent = stretch.silent & stretch.talking.lately if stretch.any_silent else stretch.silent
         cause = silent | (stretch.misled | doubted) | ~stretch.able
+        if stretch.oldest_command_ticks == NO_COMMAND_AGE:
+            cause |= stretch.grid_restarts[:, None]
         if "scale" in stretch.changes:
             cause |= scale != stretch.before("scale")
         busy, stopped = groups.spread(groups.reduce(np.maximum, stretch.active), False), stretch.just_stopped

@@ -68,11 +68,11 @@ class _Direction:
         self._carried[rows] = True
         plant, block, earlier = self._plant, stretch.block, stretch.earlier
         # An inverter that is delayed, or does not do as told, is judged by its command alone.
-        wayward = (plant.delay_ticks > 0) | (plant.kvar_gain != plant.useful_kvar) | ~stretch.able.all(axis=0)
+        wayward = (plant.delay_ticks > 0) | (plant.kvar_gain != plant.useful_kvar) | block.service.any(axis=0)
         alone = stretch.silent & ~stretch.on_standby
         of_each = self._follows, self._heard_late_ticks, wayward, stretch.standing.faulty
         own = _Envelopes(self._caps[0], self._caps[1], *of_each, plant.doubt_pu)
-        now, before = _Shown.of(block, stretch.outputs.kw[1]), _Shown.of(earlier, table_kw(plant, earlier)[1])
+        now, before = (_Shown.of(each, _pushed_kw(plant, each)) for each in (block, earlier))
         wrong, barred = np.zeros(alone.shape, bool), np.empty((2, len(carried)), bool)
         _find_pushes(own, plant.ratings, now, before, alone, stretch.accepted, carried, barred, wrong)
 
@@ -85,6 +85,15 @@ class _Direction:
             )
 
         self._tally.flag("pushes away", wrong.take(rows, axis=1), plant.scenario, stretch.first_tick, detail, rows)
+
+
+def _pushed_kw(plant: Plant, block: Block) -> Array:
+    """What a job gives up so that the rating has room for vars is no push, just as with sun."""
+    kw = table_kw(plant, block)[1]
+    if plant.has_jobs:
+        at_rating = np.hypot(block.p_kw, block.q_kvar) >= plant.kva * block.scale - 10 * plant.rounding_kw
+        kw[at_rating & (kw * block.job_kw < 0) & (block.p_kw * block.job_kw > 0)] = 0
+    return kw
 
 
 class _Envelopes(NamedTuple):

@@ -106,7 +106,7 @@ class Grouping:
         self._scenario, self.mesh = scenario, mesh or Mesh(scenario)
         self._territory = Territory(scenario)
         self.current = self._groups(-1, np.full(len(scenario.devices), -1))
-        self._recent = deque([self.current])
+        self._recent, self._component, self._member = deque([self.current]), self.current.label, self.current.member
         self._retuned = {event.tick for event in scenario.events if event.kind == "radio"}
 
     def add(self, event: Event) -> None:
@@ -119,11 +119,15 @@ class Grouping:
         self._scenario, self.mesh, self._territory = scenario, mesh, Territory(scenario)
         self._retuned.add(tick)
 
-    def at(self, tick: int, member: Array) -> Groups:
-        """The same object for as long as no group, wire or radio setting changes. Ticks must rise."""
-        component = self.mesh.components(tick, member)
-        if component is not None or tick in self._retuned:
-            component = self.current.label if component is None else component
+    def at(self, tick: int, member: Array, radios: Array | None = None) -> Groups:
+        """The same object for as long as no group, wire or radio setting changes. Ticks must rise.
+
+        `radios` are all that relay: the members, and any that take no share of the work.
+        """
+        new = self.mesh.components(tick, member if radios is None else radios)
+        if new is not None or member is not self._member or tick in self._retuned:
+            self._component = component = self._component if new is None else new
+            self._member = member
             _, first, number = np.unique(component[member], return_index=True, return_inverse=True)
             label = np.full(len(member), -1)
             label[member] = np.argsort(np.argsort(first))[number]

@@ -7,7 +7,7 @@ from typing import Any
 import numpy as np
 
 from fairvolt.array_types import FloatTable
-from fairvolt.audit.columns import Bytes, Reals, Truths
+from fairvolt.audit.columns import Reals, Truths
 from fairvolt.audit.groups import DEADLINE_TICKS, Groups, Partition
 from fairvolt.audit.plant import WELL_INSIDE_PU, Plant, Point, Ratings
 from fairvolt.audit.recharge import Recharges
@@ -31,20 +31,23 @@ class Harm:
         self._plant, self._spills = plant, _Spills(plant, self.tally)
         self._recharges = Recharges(plant, self.tally, PUSHED_PU)
 
-    def feed(self, stretch: Stretch, last_weather_shock: Array) -> None:
+    def feed(self, stretch: Stretch, last_weather_shock: Array, undone_job_kw: Array) -> None:
+        """`undone_job_kw` is what each job would give besides, had control left its charge alone."""
         self.tally.exercised |= stretch.commanded
         if stretch.voltages.any_out:
-            self._check_pushed(stretch, last_weather_shock)
+            self._check_pushed(stretch, last_weather_shock, undone_job_kw)
         self._spills.feed(stretch)
         self._recharges.feed(stretch)
 
-    def _check_pushed(self, stretch: Stretch, last_shock: Array) -> None:
+    def _check_pushed(self, stretch: Stretch, last_shock: Array, undone_job_kw: Array) -> None:
         plant, voltages = self._plant, stretch.voltages
         low_pu, high_pu = plant.low_pu - PUSHED_PU, plant.high_pu + PUSHED_PU
         buses = np.flatnonzero((voltages.lowest_pu < low_pu) | (voltages.highest_pu > high_pu))
         if not len(buses):
             return
         v_pu, bare_pu, zone = voltages.solved_pu[:, buses], voltages.bare_pu[:, buses], plant.zone_of_bus[buses]
+        if undone_job_kw.any():
+            bare_pu = bare_pu + plant.network.response(undone_job_kw, 0 * undone_job_kw)[buses]
         wrong = (v_pu < low_pu) & (bare_pu >= plant.low_pu) | (v_pu > high_pu) & (bare_pu <= plant.high_pu)
         wrong &= stretch.ticks[:, None] - last_shock[:, zone] >= DEADLINE_TICKS
         for number in np.unique(zone[wrong.any(axis=0)]).tolist():
@@ -65,20 +68,21 @@ class _Spills:
     """Looks back from the 30th second of a group's curtailing for a tick that needed it, which is mostly the latest.
 
     A group that spans supplies is judged in parts, one for each: what one of them needs excuses no other.
+    A zone's devices that follow their standby curves count as one more group.
     """
 
     def __init__(self, plant: Plant, tally: Tally) -> None:
         self._plant, self._tally, self._upstream = plant, tally, Upstream(plant)
         self._last_right = np.full(len(plant.kind), -1)  # for each device, so that a change of groups hides nothing
         self._recent: deque[Stretch] = deque()
-        self._parted: tuple[Groups, Partition] | None = None
+        self._parted: tuple[Groups, Array, Partition] | None = None
 
     def feed(self, stretch: Stretch) -> None:
-        groups, last_tick = self._parts(stretch.groups), stretch.ticks[-1]
+        groups, last_tick = self._parts(stretch), stretch.ticks[-1]
         spilling = np.zeros((1, len(groups)), bool)
         if stretch.active.any():
             block, both_kw = stretch.block, np.empty((2, *stretch.block.p_kw.shape), np.float32)
-            shown = block.sun_kw, block.scale, block.enrolled, block.service, block.p_kw
+            shown = stretch.capped(block.sun_kw), block.scale, block.enrolled, stretch.able, block.p_kw
             _fill_spills(self._plant.ratings, *shown, self._misled(stretch), *both_kw)
             could_kw, spilled_kw = groups.reduce(np.add, both_kw)
             spilling = spilled_kw > SPILLED_SHARE * could_kw + 1e-3
@@ -100,33 +104,40 @@ class _Spills:
                     last_right[:, group] = np.maximum(last_right[:, group], right)
         self._last_right = np.maximum(self._last_right, groups.spread(last_right[-1], last_tick))
 
-    def _parts(self, groups: Groups) -> Partition:
-        if self._parted is None or self._parted[0] is not groups:
-            label, supply = groups.label.astype(np.int64), self._plant.territory.supply_of_bus
-            pair = label * len(supply) + supply[self._plant.scenario.devices.bus]
-            label[groups.member] = np.unique(pair[groups.member], return_inverse=True)[1]
-            self._parted = groups, Partition(label)
-        return self._parted[1]
+    def _parts(self, stretch: Stretch) -> Partition:
+        groups, devices = stretch.groups, self._plant.scenario.devices
+        on_curve = stretch.on_standby.any(axis=0) & ~groups.member
+        if self._parted is None or self._parted[0] is not groups or not np.array_equal(self._parted[1], on_curve):
+            label = np.where(on_curve, len(groups) + devices.zone, groups.label).astype(np.int64)
+            supply = self._plant.territory.supply_of_bus
+            pair, judged = label * len(supply) + supply[devices.bus], label >= 0
+            label[judged] = np.unique(pair[judged], return_inverse=True)[1]
+            self._parted = groups, on_curve, Partition(label)
+        return self._parted[2]
 
     def _judge(self, now: Stretch, at: int, rows: Array) -> int:
         """The tick from which the next 30 s count."""
         group, tick = int(now.groups.label[rows[0]]), int(now.ticks[at])
+        scenario, whole_group = self._plant.scenario, now.groups.rows(group) if group >= 0 else rows
         # Once the promise is broken only the count is at stake.
         step = TICKS_PER_S if self._tally.counts else 1
         for stretch in reversed(self._recent):
             ats = np.flatnonzero((stretch.ticks <= tick) & (stretch.ticks > tick - SPILLED_TICKS))
             for earlier in ats[::-step].tolist():
-                if not self._needless(stretch, earlier, rows, now.groups.rows(group)):
+                if not self._needless(stretch, earlier, rows, whole_group):
                     return stretch.first_tick + earlier
         could_kw = self._could_kw(now)[at, rows]
         share = float(((could_kw - now.block.p_kw[at, rows]) * self._plant.is_solar[rows]).sum() / could_kw.sum())
-        detail = f"for 30 s it has curtailed sun that no bus needed curtailed, now {share:.0%} of it"
-        self._tally.add(Breach("needless curtailment", tick / TICKS_PER_S, detail, *now.groups.title(group)))
+        title = scenario.zones[scenario.devices.zone[rows[0]]], scenario.devices.name[whole_group[0]]
+        who = "it has" if group >= 0 else "its standby curves have"
+        detail = f"for 30 s {who} curtailed sun that no bus needed curtailed, now {share:.0%} of it"
+        self._tally.add(Breach("needless curtailment", tick / TICKS_PER_S, detail, *title))
         return tick
 
     def _could_kw(self, stretch: Stretch) -> Array:
         plant, block = self._plant, stretch.block
-        return _could_kw(block.sun_kw, plant.kva * stretch.scale, plant.is_solar, block.enrolled, block.service)
+        sun_kw = stretch.capped(block.sun_kw)
+        return _could_kw(sun_kw, plant.kva * stretch.scale, plant.is_solar, block.enrolled, stretch.able)
 
     def _misled(self, stretch: Stretch) -> Array:
         """One that would falsely read high without the spill must do as one that alone sees a high bus."""
@@ -142,7 +153,7 @@ class _Spills:
     def _needless(self, stretch: Stretch, at: int, rows: Array, whole_group: Array) -> bool:
         """Solar curtails when told to, and when its rating needs room for kvar. Either may be needless."""
         plant, block = stretch.plant, stretch.block
-        solar = plant.is_solar & block.enrolled[at] & (block.service[at] == 0) & ~self._misled(stretch)
+        solar = plant.is_solar & block.enrolled[at] & stretch.able[at] & ~self._misled(stretch)
         could_kw, kva, kvar = self._could_kw(stretch)[at], plant.kva * block.scale[at], block.q_kvar[at]
         beside_kvar_kw = np.minimum(could_kw, np.sqrt(np.maximum(kva**2 - kvar**2, 0)))
         room_kvar = np.sqrt(np.maximum(kva**2 - could_kw**2, 0))
@@ -160,7 +171,8 @@ class _Spills:
             if self._helped(stretch, at, point, v_pu, rows)[reached].any():
                 continue
             # Islands that hold their buses near the edge together could each be spared alone, and cannot know it.
-            own_buses = reached & np.isin(np.r_[sites, -1][stretch.groups.nearest], sites[whole_group])
+            nearest = stretch.groups.nearest if stretch.groups.member[rows].any() else plant.nearest
+            own_buses = reached & np.isin(np.r_[sites, -1][nearest], sites[whole_group])
             high_pu = plant.high_pu - plant.narrowed_pu
             at_edge = own_buses & ((v_pu > high_pu - WELL_INSIDE_PU) | (v_pu < plant.low_pu + WELL_INSIDE_PU))
             if not (at_edge.any() and (solar & (kw > point.kw + 10 * plant.rounding_kw)).any()):
@@ -181,9 +193,9 @@ class _Spills:
 
 
 @inlined
-def _could_kw(sun_kw: Any, kva: Any, is_solar: Any, enrolled: Any, service: Any) -> Any:
+def _could_kw(sun_kw: Any, kva: Any, is_solar: Any, enrolled: Any, able: Any) -> Any:
     """What a solar inverter would give if it were neutral."""
-    return minimum(sun_kw, kva) * (is_solar & enrolled & (service == 0))
+    return minimum(sun_kw, kva) * (is_solar & enrolled & able)
 
 
 @kernel
@@ -192,7 +204,7 @@ def _fill_spills(
     sun_kw: Reals,
     scale: Reals,
     enrolled: Truths,
-    service: Bytes,
+    able: Truths,
     p_kw: Reals,
     misled: Flags,
     could_kw: FloatTable,
@@ -201,5 +213,5 @@ def _fill_spills(
     for at in range(len(p_kw)):
         for d in range(len(misled)):
             kva, is_solar = ratings.kva[d] * scale[at, d], ratings.is_solar[d]
-            could_kw[at, d] = kw = _could_kw(sun_kw[at, d], kva, is_solar, enrolled[at, d], service[at, d])
-            spilled_kw[at, d] = (kw - p_kw[at, d]) * (is_solar & ~misled[d] & (service[at, d] == 0))
+            could_kw[at, d] = kw = _could_kw(sun_kw[at, d], kva, is_solar, enrolled[at, d], able[at, d])
+            spilled_kw[at, d] = (kw - p_kw[at, d]) * (is_solar & ~misled[d] & able[at, d])

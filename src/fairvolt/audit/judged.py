@@ -2,14 +2,13 @@
 
 import io
 import json
-import zlib
 from collections import Counter
 from collections.abc import Mapping, Sequence
 from dataclasses import dataclass, field, fields, is_dataclass, replace
 from functools import cache
+from itertools import takewhile
 from pathlib import Path
 from typing import Any, get_args, get_type_hints
-from zipfile import BadZipFile
 
 import numpy as np
 
@@ -18,12 +17,14 @@ from fairvolt.audit.stitch import stitched
 from fairvolt.audit.summary import merged
 from fairvolt.errors import InputError, require_format
 from fairvolt.grid.lasting import Memory
+from fairvolt.record.accounts import DAMAGED_ARRAYS, Book, in_one_book
 from fairvolt.saving import write_whole
 from fairvolt.units import Array
 
 FORMAT = 1
 
 _MOST_UNLOGGED = 100
+_BY_DEVICE = ("safety.", "durability.", "accounts.", "reentry.", "costs.least_soc")  # in a memory
 _FULL_OF_NAMES = "bus_names"  # each ruling has the whole region's
 
 
@@ -40,6 +41,14 @@ class Judged:
     unlogged: list[dict[str, Any]] = field(default_factory=list)  # the latest
     memory: Memory = field(default_factory=dict)  # the auditor's, for the time that follows
     breach_ticks: list[int] = field(default_factory=list)  # recent ones, whose detail is to be kept
+    # Installations that a restore from backup has undone:
+    former_devices: Array = field(default_factory=lambda: np.zeros(0, object))
+    former_accounts: dict[str, Array] = field(default_factory=dict)
+
+    @property
+    def book(self) -> Book:
+        present = Book(self.findings.devices, self.findings.accounts)
+        return in_one_book([present, Book(self.former_devices, self.former_accounts)])
 
 
 def joined(parts: Sequence[Judged]) -> Judged:
@@ -47,8 +56,11 @@ def joined(parts: Sequence[Judged]) -> Judged:
     parts = sorted(parts, key=lambda part: part.findings.ticks)
     found = stitched([part.findings for part in parts])
     promises = {name: merged([tally]) for name, tally in found.promises.items()}
+    former = in_one_book([Book(part.former_devices, part.former_accounts) for part in parts])
     return replace(
         parts[-1],
+        former_devices=former.names,
+        former_accounts=dict(former.columns),
         findings=replace(found, promises=promises, record=merged([found.record]), real_time=merged([found.real_time])),
         audited_ticks=sum(part.audited_ticks for part in parts),
         messages=sum(part.messages for part in parts),
@@ -68,17 +80,39 @@ def write_judged(path: Path, judged: Judged) -> None:
 def read_judged(path: Path, blank: Findings, bus_names: Array) -> Judged:
     """With the devices and the figures that `blank` has, though they may have come after it was written."""
     try:
-        with np.load(path) as arrays:
+        with np.load(io.BytesIO(path.read_bytes())) as arrays:
             tree = json.loads(arrays["tree"].tobytes())
             require_format(path, tree["format"], FORMAT)
-            judged: Judged = _decoded(tree["judged"], {**arrays, _FULL_OF_NAMES: bus_names}, Judged(blank))
+            content = tree["judged"], {**arrays, _FULL_OF_NAMES: bus_names}
+            judged = _by_name(_decoded(*content, Judged(blank)), content, blank)
     except InputError:
         raise
-    except (ValueError, LookupError, TypeError, EOFError, BadZipFile, zlib.error) as error:
+    except DAMAGED_ARRAYS as error:
         raise Damaged(f"{path}: is damaged ({error}); put back a copy, or remove it") from error
     series, (ticks, labels) = judged.findings.series, judged.findings.series.group_history
     history = ticks, _laid_over(np.full((len(ticks), len(blank.devices)), -1, labels.dtype), labels)
     return replace(judged, findings=replace(judged.findings, series=replace(series, group_history=history)))
+
+
+def _by_name(judged: Judged, content: tuple[Any, Mapping[str, Array]], blank: Findings) -> Judged:
+    """Where rows have changed hands, accounts follow the names, and nothing else is remembered of those rows."""
+    (_, tree), arrays = content
+    stored = Book(*(_decoded(tree["findings"][1][name], arrays) for name in ("devices", "accounts")))
+    pairs = zip(stored.names.tolist(), blank.devices.tolist(), strict=False)
+    same = len(list(takewhile(lambda pair: pair[0] == pair[1], pairs)))
+    if same == len(stored.names) and not len(judged.former_devices):
+        return judged
+    whole = in_one_book([Judged(blank).book, stored, Book(judged.former_devices, judged.former_accounts)])
+    former, accounts = whole.without(blank.devices), dict(whole.of(blank.devices).columns)
+    return replace(
+        judged,
+        findings=replace(
+            judged.findings, devices=blank.devices, kva=blank.kva, is_battery=blank.is_battery, accounts=accounts
+        ),
+        memory={key: each[..., :same] if key.startswith(_BY_DEVICE) else each for key, each in judged.memory.items()},
+        former_devices=former.names,
+        former_accounts=dict(former.columns),
+    )
 
 
 def _encoded(value: Any, arrays: dict[str, Array]) -> Any:

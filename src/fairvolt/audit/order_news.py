@@ -22,6 +22,8 @@ class Moment(NamedTuple):
     zone: Array
     hearing: Array
     shows_idle: Array  # by its own report, which only ever ends an excuse
+    shows_work: Array  # the same
+    radios: Array  # that are on, in an outage too
     rewired_at: int  # when the latest switching was reported
 
 
@@ -44,7 +46,14 @@ class _News:
     def confirm(self, event: Event) -> None:
         named = np.isin(self._names, event.fields.get("held_by", ()))
         self.known_since[named & ~self.known] = event.tick
-        self.is_sure |= self._is_scripted or bool(named.any())
+        self.is_sure |= bool(named.any())
+
+    def awaits_a_listener(self, radios: Array) -> bool:
+        """The scenario's operator repeats an order until a controller that it is addressed to runs."""
+        if self._is_scripted and not self.is_sure:
+            self.is_sure = bool((radios & (self._via is None or self._names == self._via)).any())
+            return not self.is_sure
+        return False
 
     def spread(self, now: Moment, in_zone: Array) -> None:
         groups, tick = now.groups, now.tick
@@ -85,6 +94,9 @@ class GivenOrder:
         """When it last began or ended."""
         return max(at for at in (self._news.tick, self._until, (self._end or self._news).tick) if at <= tick)
 
+    def changes_within(self, first_tick: int, last_tick: int) -> bool:
+        return self._news.tick <= last_tick and self.changed_at(last_tick) >= first_tick
+
     def stands(self, tick: int) -> bool:
         return self._news.is_sure and not self._end and tick < self._until
 
@@ -105,7 +117,12 @@ class GivenOrder:
         tick, news, end, in_zone = now.tick, self._news, self._end, now.zone == self.zone
         addressed = in_zone if self._member is None else self._member
         may_bind = addressed | (self.may_bind & (tick < now.rewired_at + DEADLINE_TICKS))
-        if not (latest := end or news).is_sure and tick > latest.tick + DEADLINE_TICKS:
+        if news.awaits_a_listener(listening := now.radios & (in_zone | addressed)):
+            return tick < self._until
+        if not (latest := end or news).awaits_a_listener(listening) and end and end.is_sure:
+            # Hosts hand an end to all that they can reach, and the record names only a few of those.
+            may_bind &= ~now.shows_work | (self.kind in ("band", "reserve") or tick <= end.tick + EXCUSE_TICKS)
+        if not latest.is_sure and tick > latest.tick + DEADLINE_TICKS and not latest.awaits_a_listener(listening):
             may_bind &= now.shows_idle | (self.kind in ("band", "reserve"))
         latest.spread(now, in_zone | addressed)
         news.known_since[~(in_zone | addressed)] = NEVER

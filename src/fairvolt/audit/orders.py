@@ -2,6 +2,7 @@
 
 from bisect import insort
 from collections.abc import Callable
+from typing import NamedTuple
 
 import numpy as np
 
@@ -27,6 +28,14 @@ _NEARLY_ALL = 0.9  # of a device's vars
 _SOC_SLACK = 0.001
 
 
+class Duties(NamedTuple):
+    """What the orders of one tick leave of each device's. The object stays the same for as long as they are equal."""
+
+    sharing: Array  # it runs, and its share of the work is known: no order may have changed it unseen
+    idled: Array
+    soc_kept: Array
+
+
 class Orders:
     def __init__(self, plant: Plant, tally: Tally) -> None:
         self._plant, self._tally, self._zones = plant, tally, set(np.asarray(possible_zones(plant.scenario)).tolist())
@@ -38,6 +47,8 @@ class Orders:
         zones = len(plant.scenario.zones) + 1
         self._unsettled_until, self._strained_until, self._narrowed_until = np.full((3, zones), -1)
         self._narrowed_pu = np.zeros(len(self._narrowed_until))
+        self._duties = Duties(np.zeros(0, bool), np.zeros(0, bool), plant.soc_min)
+        self._unordered: Array | None = None  # the running devices, while those duties are of no order
         for event in plant.scenario.events:
             self.add(event)
 
@@ -50,39 +61,46 @@ class Orders:
     def note_wires(self, reported_at: Array) -> None:
         self._radios, self._reported_at = None, reported_at
 
-    def unbound(self, block: Block, at: int, running: Array, new_mesh: Callable[[], Mesh]) -> Array:
-        """Of the `running` devices, those whose share of the work is known: no order may have changed it unseen."""
+    def duties(self, block: Block, at: int, running: Array, radios: Array, new_mesh: Callable[[], Mesh]) -> Duties:
+        """`running` are those of the `radios` that are on the grid."""
         plant, tick = self._plant, block.first_tick + at
         while self._coming and self._coming[0].tick <= tick:
             self._begin(self._coming.pop(0))
         if not self._given:
-            return running
+            if running is not self._unordered:
+                self._unordered, self._duties = running, Duties(running, np.zeros_like(running), plant.soc_min)
+            return self._duties
         self._radios = self._radios or Grouping(plant.scenario, new_mesh())
-        groups, zone = self._radios.at(tick, running), plant.scenario.devices.zone
+        groups, zone = self._radios.at(tick, running, radios), plant.scenario.devices.zone
         shows_idle = np.isin(block.why[at], (Why.PAUSED, Why.OPTED_OUT)) & running
-        unbound, plant.soc_kept[:] = running.copy(), plant.soc_min
+        shown = block.silent_ticks[at] == 0, shows_idle, running & ~shows_idle & (block.why[at] != Why.WAITING), radios
+        unbound, idled, soc_kept = duties = Duties(running.copy(), np.zeros_like(running), plant.soc_min.copy())
         for key, order in list(self._given.items()):
-            now = Moment(tick, groups, zone, block.silent_ticks[at] == 0, shows_idle, self._reported_at[order.zone])
+            now = Moment(tick, groups, zone, *shown, self._reported_at[order.zone])
             if not order.follow(now):
                 del self._given[key]
             elif order.kind == "reserve":
                 is_bound = order.bound_since < NEVER
-                plant.soc_kept[is_bound] = np.clip(order.fields["soc"], plant.soc_kept, plant.soc_max)[is_bound]
+                soc_kept[is_bound] = np.clip(order.fields["soc"], soc_kept, plant.soc_max)[is_bound]
                 unbound &= ~(order.may_bind & ~is_bound & plant.is_battery)
             elif order.kind == "band":
                 until = order.changed_at(tick) + SETTLE_TICKS
                 self._unsettled_until[order.zone] = max(until, self._unsettled_until[order.zone])
             else:
                 unbound &= ~order.may_bind
+                idled |= order.may_bind
             if order.kind == "pause":
                 paused = np.r_[order.may_bind, False][groups.nearest]
                 paused |= (plant.zone_of_bus == order.zone) & order.stands(tick)
                 self.paused_until[paused] = tick + DEADLINE_TICKS
-        return unbound
+        if not all(map(np.array_equal, duties, self._duties)):
+            self._unordered, self._duties = None, duties
+        return self._duties
 
     def feed(self, stretch: Stretch) -> Array | bool:
         """Returns the devices that need not be fair: their band has just changed."""
         self._plant.ordered_band_pu.clear()
+        self._plant.has_new_band[:] = False
         if not self._given and not self._narrowed_pu.any() and stretch.first_tick > self._unsettled_until.max():
             return False
         checks = {"band": self._check_band, "reserve": self._check_reserve}
@@ -131,6 +149,9 @@ class Orders:
         """Only the plain case is a breach: no bus is near the other edge, and its group has vars left."""
         plant, block, groups, (low_pu, high_pu) = self._plant, stretch.block, stretch.groups, order.fields["band_pu"]
         tick, zone = int(stretch.ticks[-1]), order.zone
+        is_news = (order.bound_since >= stretch.first_tick) & (order.bound_since <= tick)
+        is_news |= (plant.scenario.devices.zone == zone) & order.changes_within(stretch.first_tick, tick)
+        plant.has_new_band |= is_news
         least_pu, most_pu = plant.ordered_band_pu.get(zone, plant.scenario.band_pu)
         plant.ordered_band_pu[zone] = max(least_pu, low_pu), min(most_pu, high_pu)
         if plant.high_pu - high_pu >= self._narrowed_pu[zone]:

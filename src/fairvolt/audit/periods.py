@@ -7,9 +7,11 @@ remembered. So nothing grows, any process can go on where another was killed, an
 import math
 import time
 from collections import Counter
-from collections.abc import Callable, Iterator
+from collections.abc import Callable, Iterable, Iterator
+from contextlib import suppress
 from dataclasses import replace
 from functools import cached_property
+from itertools import pairwise
 from pathlib import Path
 from typing import Any, NamedTuple
 
@@ -20,7 +22,7 @@ from fairvolt.audit.auditor import Auditor
 from fairvolt.audit.durability import State
 from fairvolt.audit.findings import Findings
 from fairvolt.audit.hearing import host_links
-from fairvolt.audit.judged import Judged, read_judged
+from fairvolt.audit.judged import Damaged, Judged, read_judged
 from fairvolt.audit.requests import Ledger, Request, parse
 from fairvolt.audit.stitch import since_seam
 from fairvolt.audit.stretch import cut
@@ -28,10 +30,13 @@ from fairvolt.audit.summary import merged, without_deadlines
 from fairvolt.audit.tally import Breach
 from fairvolt.errors import InputError
 from fairvolt.grid.block import Block
-from fairvolt.grid.lasting import remembered
+from fairvolt.grid.lasting import Memory, remembered
 from fairvolt.record import layout, rolling
+from fairvolt.record.accounts import Book
 from fairvolt.record.read import Record, with_late_joiners
 from fairvolt.units import TICKS_PER_S
+
+_THROUGH_EDITIONS = "accounts.purchases."  # in a memory: what no new table changes, and no lead-in can show
 
 
 class Period(NamedTuple):
@@ -42,7 +47,7 @@ class Period(NamedTuple):
 
     @property
     def month(self) -> str:
-        return time.strftime("%Y-%m", time.localtime(self.unix_s))
+        return rolling.month_of(self.unix_s)
 
 
 class RollingRegion:
@@ -69,6 +74,25 @@ class RollingRegion:
     def read(self, path: Path) -> Judged:
         return read_judged(path, self.blank, self.region.buses.name)
 
+    def latest(self, months: Iterable[Judged]) -> Judged:
+        """What the next period goes on from."""
+        last = max(months, key=lambda each: each.findings.ticks, default=None)
+        return last or Judged(self.blank, memory=self._inherited())
+
+    def _inherited(self) -> Memory:
+        if not (self.region.has_job.any() and self.first_tick and self.earlier_detail):
+            return {}
+        record = Record(self.earlier_detail[0].shelf.parent)
+        earlier = RollingRegion(record, [*map(layout.region_prefix, record.regions())].index(self.prefix))
+        with suppress(Damaged), rolling.region_locked(record.folder, self.prefix, writing=False):
+            last = earlier.latest(map(earlier.read, rolling.month_paths(record.folder, self.prefix)))
+            for period in earlier.periods(last.findings.ticks, earlier.end_tick):
+                last = earlier.judge(period, last)
+            kept = {key: each for key, each in last.memory.items() if key.startswith(_THROUGH_EDITIONS)}
+            names = last.findings.devices[: min(map(len, kept.values()), default=0)]
+            return dict(Book(names, kept).of(self.region.devices.name).columns)
+        return {}
+
     def periods(self, from_tick: int, until_tick: int) -> Iterator[Period]:
         """Those that the detail holds between these ticks. None runs into another month."""
         from_tick = max(from_tick, self.first_tick)
@@ -94,8 +118,9 @@ class RollingRegion:
         """`sink` gets each of the period's blocks."""
         audit = _PeriodAudit(self, period, before)
         judged = audit.run([], sink)
-        if audit.unlogged and any(tally.counts for tally in judged.findings.promises.values()):
-            judged = audit.run(asked_unlogged(audit.unlogged), lambda _: None)
+        is_broken = any(tally.counts for tally in judged.findings.promises.values())
+        if is_broken and (unlogged := audit.unlogged + audit.unlogged_just_after()):
+            judged = audit.run(asked_unlogged(unlogged), lambda _: None)
         return judged
 
 
@@ -117,6 +142,17 @@ class _PeriodAudit:
         ]
         self._links = host_links(own.record.hearing_of(own.number, logged))
         self.unlogged: list[dict] = []  # in the lead-in, too
+        self._grace = [each for each in own.detail if each.end_tick >= period.end_tick and each.first_tick in logged]
+
+    def unlogged_just_after(self) -> list[dict]:
+        """A change ramps its device before it is committed, and nothing else tells of one that is not logged."""
+        ticks, changes = np.arange(-1, rolling.GRACE_TICKS) + self._period.end_tick, []
+        logged = {(each.device, each.answer.version) for each in parse(self._lines) if each.answer}
+        for old, new in pairwise(self._record.blocks_of(self._region, self._grace, ticks)):
+            for row in np.flatnonzero(new.version[0] > old.version[0]):
+                if (name := self._region.devices.name[row], new.version[0, row]) not in logged:
+                    changes.append({"device": name, "t_s": new.first_tick / TICKS_PER_S})
+        return changes
 
     def run(self, unlogged: list[Asked], sink: Callable[[Block], None]) -> Judged:
         period, auditor = self._period, self._auditor(unlogged)

@@ -13,6 +13,7 @@ from fairvolt.grid.live_wires import LiveWires
 from fairvolt.grid.network import Network, build_network
 from fairvolt.grid.polling import Beats
 from fairvolt.grid.programs import taper_s
+from fairvolt.grid.trips import Service
 from fairvolt.scenario.members import stepper_rows
 from fairvolt.scenario.model import Scenario
 from fairvolt.units import BATTERY, SOLAR, STEPPER, TICK_S, TICKS_PER_S, Array
@@ -72,6 +73,11 @@ class Pace(NamedTuple):
         return ramp_s + single(lags) * self.lag_s[rows] + self.delay_s[rows]
 
 
+def is_able(service: Array) -> Array:
+    """Whether an inverter follows commands."""
+    return (service == Service.IN_SERVICE.value) | (service == Service.REENTERING.value)
+
+
 class Plant:
     def __init__(self, scenario: Scenario, network: Network | None = None) -> None:
         self.scenario, self.network = scenario, network or build_network(scenario)
@@ -88,6 +94,7 @@ class Plant:
         self.soc_kept = self.soc_min.copy()  # with any reserve that is ordered
         self.narrowed_pu = np.zeros(len(scenario.buses))  # how far orders have lately lowered each bus's upper limit
         self.ordered_band_pu: dict[int, tuple[float, float]] = {}  # the narrowest, for each zone that has one
+        self.has_new_band = np.zeros(len(devices), bool)  # an order of one is beginning or ending for it
         self.has_job, self.has_jobs = scenario.has_job, bool(scenario.has_job.any())
         self.taper_s = taper_s(scenario).astype(np.float32)
         self._kw_in_headroom = ~devices.vars_first if devices.vars_first.any() else None
@@ -122,7 +129,7 @@ class Plant:
 
     def knocked_out(self, service: Array) -> Array:
         """For each inverter, whether it is out of service after an outage, which no control could have spared it."""
-        return self._had_outage & (service != 0)
+        return self._had_outage & ~is_able(service)
 
     def connected(self, enrolled: Array) -> Array:
         """The roof of a customer who takes no part produces all the same."""

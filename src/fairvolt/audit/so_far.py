@@ -70,7 +70,7 @@ def _judge(own: RollingRegion, scope: Scope) -> _Region:
     since_tick = max(record.last_tick - round(scope.hours * 3600 * TICKS_PER_S), 0) if scope.hours else 0
     with rolling.region_locked(record.folder, own.prefix, writing=False):
         parts = [(path.stem, own.read(path)) for path in rolling.month_paths(record.folder, own.prefix)]
-        before = max((each for _, each in parts), key=lambda each: each.findings.ticks, default=Judged(own.blank))
+        before = own.latest(each for _, each in parts)
         sealed_tick, fresh = before.findings.ticks, []
         for period in own.periods(sealed_tick, own.end_tick):
             fresh.append(before := own.judge(period, before))
@@ -85,6 +85,8 @@ def _judge(own: RollingRegion, scope: Scope) -> _Region:
     gaps, expected_ticks = Tally(), own.end_tick - max(since_tick, own.first_tick)
     if not (scope.month and before.findings.ticks > judged.findings.ticks):
         _note_end(own, unix_s, gaps)
+    else:
+        _note_hole_after(judged, [each for _, each in parts], gaps)
     if not scope.month and not judged.findings.record.counts and judged.audited_ticks < expected_ticks:
         gaps.add(Breach("ticks missing", since_tick / TICKS_PER_S, "the record no longer holds all of that time"))
     judged = replace(judged, findings=replace(judged.findings, record=merged([judged.findings.record, gaps])))
@@ -102,11 +104,20 @@ def _sealed(own: RollingRegion, from_tick: int, until_tick: int) -> list[Judged]
     return found
 
 
+def _note_hole_after(month: Judged, parts: Sequence[Judged], gaps: Tally) -> None:
+    """A hole is booked to the month in which it ends, and counts for the one in which it began too."""
+    for part in (part for part in parts if part.findings.ticks > month.findings.ticks):
+        for hole in part.findings.record.breaches:
+            if hole.rule == "ticks missing" and round(hole.t_s * TICKS_PER_S) == month.findings.ticks:
+                gaps.add(hole)
+
+
 def _note_end(own: RollingRegion, unix_s: int, gaps: Tally) -> None:
     record, end_s = own.record, own.end_tick / TICKS_PER_S
     grid = record.info["region_grids"][own.number]
     if grid in record.info.get("stopped_grids", ()):
         is_early = not own.region.is_endless and own.end_tick < own.region.ticks
+        is_early |= own.end_tick < record.info.get("reached_ticks", {}).get(str(grid), 0)
     else:
         is_early = record.opened_unix_s - unix_s > _MOST_BEHIND_S
     if is_early or not own.end_tick or record.last_tick / TICKS_PER_S - end_s > _MOST_BEHIND_S:

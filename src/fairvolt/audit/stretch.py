@@ -81,7 +81,10 @@ class Stretch:
     talking: Talking
     excuse_ticks: Array  # for each device: how long an excuse lasts once its cause is over
     held: Array | None  # as `NextPhases` gives it
-    known_job_kw: Array | None = None  # as `KnownJobs` gives it
+    known_job_kw: Array | None  # as `KnownJobs` gives it
+    cap_kw: Array | None  # as `Reentry` gives it
+    running: Array  # for each device: in a group, or kept out of one only by an order or an outage
+    idled: Array  # for each device: a pause or an opt-out may bind it
 
     def __len__(self) -> int:
         return len(self.skies)
@@ -110,7 +113,11 @@ class Stretch:
 
     @cached_property
     def outputs(self) -> Outputs:
-        return Outputs(self.plant, self.block, self.earlier, self.delayed, self.held, self.known_job_kw)
+        return Outputs(self.plant, self.block, self.earlier, self.delayed, self.held, self.known_job_kw, self.cap_kw)
+
+    def capped(self, kw: Array, at: int | slice = slice(None)) -> Array:
+        """What is left of it where an inverter is returning to service."""
+        return kw if self.cap_kw is None else np.clip(kw, -self.cap_kw[at], self.cap_kw[at])
 
     @cached_property
     def spread_pu(self) -> Array:
@@ -184,12 +191,13 @@ class Stretch:
         """A controller that has just died still counts as running, and only its next epoch will show the restart.
 
         That takes longer if its battery is about to run out: no command may then be safe until the last one has
-        expired, since any other would prolong it.
+        expired, since any other would prolong it. One with a job must first watch that job, which gets it one excuse.
         """
         age_ticks, kw = self.block.command_age_ticks, self.block.cmd_kw
         if self.oldest_command_ticks <= LATE_AGE_TICKS:
             return np.zeros(kw.shape, bool)
-        stopped = (age_ticks > LATE_AGE_TICKS) & (age_ticks <= TICKS_PER_S)
+        patience_ticks = np.where(self.plant.has_job, np.minimum(self.excuse_ticks, NO_COMMAND_AGE - 1), TICKS_PER_S)
+        stopped = (age_ticks > LATE_AGE_TICKS) & (age_ticks <= patience_ticks)
         if (lapsing := (age_ticks > TICKS_PER_S) & (kw != 0)).any():
             plant, soc = self.plant, self.block.soc
             room_kwh = np.where(kw > 0, soc - plant.soc_min, plant.soc_max - soc) * plant.kwh

@@ -82,13 +82,13 @@ class Swings:
             self._steady_since[:], self._watching[:], self._last_bare_pu[:] = stretch.ticks[-1] + 1, False, np.nan
             return
         bare_pu = plant.network.at_devices(stretch.voltages.uncontrolled_pu)
-        disturbed = ~alone
+        disturbed = ~alone | plant.has_new_band
         disturbed[self._unsteady(stretch, bare_pu, np.flatnonzero(alone))] = True
         disturbed |= self._drifting(stretch, bare_pu)
         self._last_bare_pu[:] = bare_pu[-1]
         self._steady_since[disturbed] = stretch.ticks[-1] + 1
         self._count_ramping(stretch)
-        at_work = stretch.silent.all(axis=0) & stretch.able.all(axis=0)
+        at_work = stretch.silent.all(axis=0) & ~stretch.block.service.any(axis=0)
         settled = self._steady_since + plant.delay_ticks + self._held_ticks <= stretch.first_tick - _SETTLE_TICKS
         # It has the 20 s once in each silence and weather, but none of them while it is stopped.
         self._held_ticks[~(settled | at_work | disturbed)] += len(stretch)
@@ -195,7 +195,7 @@ class Swings:
         fading = (np.ptp(sun_kw, axis=0) > _SUN_STEP * plant.kw) & (most_kvar[0] != most_kvar[1])
         if stretch.known_job_kw is not None:
             fading |= np.ptp(stretch.known_job_kw[:, -1], axis=0) > _SUN_STEP * plant.kw
-        return fading | stretch.changed("scale") | ~stretch.able.all(axis=0) | self._tapers(stretch)
+        return fading | stretch.changed("scale") | stretch.block.service.any(axis=0) | self._tapers(stretch)
 
     def _follow_sun(self, stretch: Stretch) -> Array:
         """A step in the sun that it curtails excuses a move of that size, either way. Returns where that has ended."""

@@ -11,7 +11,7 @@ from fairvolt.audit.groups import Grouping
 from fairvolt.audit.held_buses import NONE_HELD_TICKS
 from fairvolt.audit.held_verdicts import HeldVerdicts
 from fairvolt.audit.out_of_reach import why_late, why_not_at_limit
-from fairvolt.audit.overdue import BROKEN, CONFLICT, NEW_GROUP, NOBODY, SHORT, UNCORROBORATED, Overdue, Verdict
+from fairvolt.audit.overdue import BROKEN, CONFLICT, NEW_GROUP, NOBODY, PAUSED, SHORT, UNCORROBORATED, Overdue, Verdict
 from fairvolt.audit.plant import Plant
 from fairvolt.audit.prospects import Precision, Prospects
 from fairvolt.audit.shocks import SHOCK_PU
@@ -126,6 +126,8 @@ class Judge:
         own &= ~plant.off_grid & ~plant.knocked_out(case.stretch.block.service[case.at])
         if not own.any():
             return Verdict(SHORT, True)
+        if not (own & (case.stretch.groups.member | ~case.stretch.running)).any():  # only orders keep them out
+            return Verdict(PAUSED if case.stretch.idled[own].all() else NEW_GROUP, True)
         return Verdict(NOBODY, False, "no controller of its zone is running on its wires", np.flatnonzero(own))
 
     def _lone_witness(self, case: Overdue, devices: Array) -> Array | None:

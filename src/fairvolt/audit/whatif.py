@@ -48,7 +48,9 @@ class WhatIf:
         free = np.zeros(len(plant.kind), bool)
         free[self.rows] = self._stretch.able[at, self.rows]
         p_kw = plant.output_kw(commands[0], commands[1], block.sun_kw[at], block.scale[at], block.job_kw[at])
-        return np.where(free, p_kw, block.p_kw[at]), np.where(free, commands[1], block.q_kvar[at])
+        return np.where(free, self._stretch.capped(p_kw, at), block.p_kw[at]), np.where(
+            free, commands[1], block.q_kvar[at]
+        )
 
     def at_ratio(self, ratio: int, point: Point, rows: Array) -> Point:
         """`point`, with these of the rows at a corner of the table."""
@@ -74,6 +76,9 @@ class WhatIf:
         corners = (-table.absorb_limit_kw[cell], -table.absorb_kw[cell], 0 * kvar, table.inject_kw[cell])
         kw = np.clip(np.stack([*corners, table.inject_limit_kw[cell]]), -absorb_kw[cell], inject_kw[cell])
         block, able = self._stretch.block, self._stretch.able[cell]
+        if self._stretch.cap_kw is not None:
+            cap_kw, job_kw = self._stretch.cap_kw[cell], block.job_kw[cell]
+            kw = np.where(self.plant.is_battery[self.rows], np.clip(kw, -cap_kw - job_kw, cap_kw - job_kw), kw)
         every_kvar = np.zeros((len(CORNERS), len(self.plant.kind)), np.float32)
         every_kvar[:, self.rows] = np.clip(CORNERS, -1, 1)[:, None] * kvar * self.plant.useful_kvar[self.rows]
         every_kvar = self.plant.kvar_limits.clip(every_kvar, block.sun_kw[self._at], block.scale[self._at])

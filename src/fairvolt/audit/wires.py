@@ -1,5 +1,6 @@
 """Every bus's voltage, worked out again from the recorded outputs and the scenario's weather."""
 
+from dataclasses import replace
 from functools import cache
 from itertools import pairwise
 from operator import is_
@@ -44,12 +45,17 @@ class Wires:
         self._replay = build_network(self._plant.scenario) if self._has_several_solutions else self._network
         self._last_bare: tuple[Sky, Array, Array, Array] | None = None
 
-    def solve(self, block: Block, earlier: Block, changes: Changes, skies: list[Sky]) -> Voltages:
+    def solve(self, block: Block, earlier: Block, changes: Changes, skies: list[Sky], cap_kw: Array | None) -> Voltages:
+        """`cap_kw` is as `Reentry` gives it."""
         plant, earlier_bare = self._plant, self._last_bare[3] if self._last_bare else None
         switched = [at for at, (old, new) in enumerate(pairwise(block.steppers.tolist()), 1) if old != new]
         solved, bare = np.empty((2, len(block), len(plant.scenario.buses)), np.float32)
         weather = np.empty_like(bare) if block.steppers.size else bare
         uncontrolled = np.empty_like(bare) if block.steppers.size else bare
+        left_alone = block
+        if cap_kw is not None:
+            could_kw = np.minimum(plant.neutral_kw(block.sun_kw, block.scale), cap_kw) * plant.connected(block.enrolled)
+            left_alone = replace(block, p_kw=np.where(np.isfinite(cap_kw), could_kw, block.p_kw))
         rerated = "scale" in changes or "enrolled" in changes or "service" in changes
         for start, stop in pairwise([0, *switched, len(block)]):
             ticks = slice(start, stop)
@@ -59,7 +65,7 @@ class Wires:
             self._replay.steppers = self._network.steppers = block.steppers[start].copy()
             _, load, source_pu = _stacked(skies[ticks])
             solved[ticks] = self._replay.voltages(block.p_kw[ticks], block.q_kvar[ticks], load, source_pu)
-            bare[ticks] = self._bare(cut(block, start, stop), skies[ticks], rerated)
+            bare[ticks] = self._bare(cut(left_alone, start, stop), skies[ticks], rerated)
             for less_steps, stepped_pu in zip((uncontrolled, weather), self._stepped_pu, strict=True):
                 if less_steps is not bare:
                     less_steps[ticks] = bare[ticks] - stepped_pu

@@ -41,24 +41,34 @@ class Budget:
         self._waiting_bytes = {layout.region_prefix(region): _waiting_bytes(region) for region in split(scenario)}
         self._multiple = total_bytes / sum(self._waiting_bytes.values())
 
-    def trim(self, regions: list[str], logs: Iterable[Path]) -> int:
-        """Removes the oldest of what these regions and logs hold. Returns how many pieces of detail had to go."""
+    def trim(self, regions: list[str], logs: Iterable[Path], is_behind: bool = True) -> int:
+        """Removes the oldest of what these regions and logs hold. Returns how many pieces of detail had to go.
+
+        Those go only while the audit `is_behind` and the whole budget is spent: installations may outgrow a share.
+        """
         out, lost = self._out, 0
         shelves = [rolling.pieces_on(shelf) for shelf in (out, out / rolling.BREACHES, out / rolling.DETAIL)]
         oldest_tick, free_share = math.inf, shutil.disk_usage(out).free / self.total_bytes
+        details = {region: _Stack(shelves[-1][region]) for region in self._waiting_bytes}
+        over_bytes = sum(each.size_bytes for each in details.values()) - self.total_bytes * (1 - _LOGS_SHARE)
+        lent_bytes = sum(
+            max(each.size_bytes - self._share_bytes([region]) * (1 - _LOGS_SHARE), 0)
+            for region, each in details.items()
+        )
         for region in regions:
-            light, breaches, detail = stacks = [_Stack(shelf[region]) for shelf in shelves]
+            light, breaches, detail = stacks = [*(_Stack(shelf[region]) for shelf in shelves[:-1]), details[region]]
             room = self._share_bytes([region]) * (1 - _LOGS_SHARE)
             months_bytes = sum(map(rolling.size_bytes, rolling.month_paths(out, region)))
             # As much again for the months' accounts.
-            spare = max(room - max(self._waiting_bytes[region], detail.size_bytes) - 2 * months_bytes, 0)
+            left = room - lent_bytes * self._share_bytes([region]) / self.total_bytes
+            spare = max(left - max(self._waiting_bytes[region], detail.size_bytes) - 2 * months_bytes, 0)
             # Where the disk has less than the budget, old ticks make way for the next period's, whose accounts count.
             on_disk = free_share * self._share_bytes([region]) + sum(stack.size_bytes for stack in stacks)
             spare = min(spare, max(on_disk - _LEAST_MULTIPLE * self._waiting_bytes[region], 0))
             while light.size_bytes + breaches.size_bytes > spare:
                 (breaches if breaches.size_bytes > spare / 2 else light).remove_oldest()
-            while detail.size_bytes > room:
-                detail.remove_oldest()
+            while is_behind and over_bytes > 0 and detail.size_bytes > room:
+                over_bytes -= detail.remove_oldest()
                 lost += 1
             oldest_tick = min(oldest_tick, *(stack.first_tick for stack in stacks))
         self._trim_logs(logs, self._share_bytes(regions) * _LOGS_SHARE, oldest_tick)
@@ -84,10 +94,12 @@ class _Stack:
     def first_tick(self) -> float:
         return self._pieces[0][0].first_tick if self._pieces else math.inf
 
-    def remove_oldest(self) -> None:
+    def remove_oldest(self) -> int:
+        """Returns its size."""
         piece, size = self._pieces.popleft()
         piece.remove()
         self.size_bytes -= size
+        return size
 
 
 def _waiting_bytes(region: Scenario) -> int:

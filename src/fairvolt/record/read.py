@@ -1,5 +1,6 @@
 """Reading a record."""
 
+import errno
 import json
 import time
 from collections.abc import Callable, Iterable, Iterator
@@ -151,7 +152,7 @@ class Record:
         def stored() -> Iterator[Block]:
             names = pa.array(region.devices.name.tolist(), pa.string())
             for public_path, signals_path in (piece.paths for piece in pieces):
-                with suppress(*_UNREADABLE):
+                with _unless_lost(public_path):
                     table = public.open_table(public_path)
                     for group, (ticks, read) in enumerate(_signals(signals_path)):
                         progress.advance(len(ticks) * (len(names) + 1))
@@ -272,6 +273,16 @@ class Record:
         if self.rolls or self.info.get("grid_restarted"):
             return _sound_lines(lines)
         return [_parsed(line, f"{path}, line {number}") for number, line in enumerate(lines, 1) if line.strip()]
+
+
+@contextmanager
+def _unless_lost(piece: Path) -> Iterator[None]:
+    """Skips what is gone or malformed. Another try may cure a failure of the disk or of memory, so that is no hole."""
+    try:
+        yield
+    except _UNREADABLE as error:
+        if isinstance(error, MemoryError) or getattr(error, "errno", None) not in (None, errno.ENOENT):
+            raise InputError(f"{piece}: this piece cannot be read now: {error}") from error
 
 
 def _sound_lines(lines: Iterable[bytes]) -> list[dict[str, Any]]:

@@ -7,6 +7,7 @@ record's own tables, and the detail goes: to `breaches/` if it lies around one.
 import fcntl
 import os
 import re
+import time
 from collections import defaultdict
 from collections.abc import Iterator
 from contextlib import contextmanager, suppress
@@ -91,6 +92,10 @@ def earlier_detail(out: Path, region: str, end_tick: int) -> list[Piece]:
         if (pieces := pieces_on(record / DETAIL, region)[region]) and pieces[-1].end_tick == end_tick:
             return pieces
     return []
+
+
+def month_of(unix_s: float) -> str:
+    return time.strftime("%Y-%m", time.localtime(unix_s))
 
 
 def month_path(out: Path, region: str, month: str) -> Path:

@@ -8,16 +8,24 @@ import signal
 import sys
 import time
 from collections.abc import Iterator, Mapping
-from contextlib import ExitStack, closing
+from contextlib import ExitStack, closing, suppress
 from dataclasses import dataclass
 from functools import cache, partial
 from pathlib import Path
 
 from fairvolt.cluster.grid_process.feed import Feed, messages
-from fairvolt.cluster.grid_process.record import note_joins, note_more_joins, note_restart, note_running, note_writer
+from fairvolt.cluster.grid_process.record import (
+    note_joins,
+    note_more_joins,
+    note_restart,
+    note_running,
+    note_writer,
+)
 from fairvolt.cluster.grid_process.record_disk import RecordDisk
-from fairvolt.cluster.grid_process.roller import Roller
+from fairvolt.cluster.grid_process.roller import Roller, note_reached
+from fairvolt.cluster.grid_process.undone_joins import UndoneJoins
 from fairvolt.cluster.grid_process.whole_fleet import whole_fleet
+from fairvolt.errors import InputError
 from fairvolt.files import append_lines
 from fairvolt.logs import json_log, log
 from fairvolt.operator.log import Json
@@ -79,6 +87,7 @@ def _serve(brief: Brief, inbox: Iterator[tuple], disk: RecordDisk, watch_fd: int
     disk.write(note_writer, brief.out, brief.index)
     if brief.budget:
         disk.write(partial(note_running, budget_bytes=brief.budget.total_bytes), brief.out, brief.index, True)
+    undone, reached_tick = UndoneJoins(brief.out, list(brief.regions)), 0
     with ExitStack() as held:
         regions = {part: region or every_region()[part] for part, region in brief.regions.items()}
         roller = brief.budget and held.enter_context(closing(Roller(brief.out, brief.index, regions, brief.budget)))
@@ -94,11 +103,16 @@ def _serve(brief: Brief, inbox: Iterator[tuple], disk: RecordDisk, watch_fd: int
             match message:
                 case ("block", part, block):
                     disk.write(recorders[part], block)
+                    reached_tick = block.first_tick + len(block)
                     if roller:
                         roller.reach(block.first_tick)
                     if watcher and not watcher.full:
                         watcher.put(part, block)
                 case ("joins", joins):
+                    if roller and (first_id := undone.first_replaced_by(joins)) is not None:
+                        for recorder in recorders.values():
+                            disk.write(recorder.close)
+                        disk.write(undone.strike_from, first_id)
                     disk.write(note_more_joins if has_listed else note_joins, brief.out, joins)
                     has_listed = True
                 case ("restart", tick):
@@ -121,6 +135,9 @@ def _serve(brief: Brief, inbox: Iterator[tuple], disk: RecordDisk, watch_fd: int
                         operator.client.follow(moved)
                 case ("event", event) if operator:
                     operator.add(event)
+    if roller and disk.has_failed:
+        with suppress(OSError, InputError):  # then nothing can mark the record as stopped either
+            note_reached(brief.out, brief.index, reached_tick)
     if watcher:
         watcher.close(_WATCH_PATIENCE_S)
     log("stopped", **usage())

@@ -19,7 +19,8 @@ from fairvolt.files import append_lines
 from fairvolt.logs import json_log, log
 from fairvolt.record import layout, rolling
 from fairvolt.record.budget import Budget
-from fairvolt.record.write import PIECE_TICKS
+from fairvolt.record.read import Record
+from fairvolt.record.write import PIECE_TICKS, finish_record
 from fairvolt.scenario.model import Scenario
 from fairvolt.wire.service import usage
 
@@ -39,6 +40,13 @@ def main() -> None:
         seal(out := Path(sys.argv[1]), numbers)
         seal_shelved(out)
         log("rolled", **usage())
+
+
+def note_reached(out: Path, index: int, tick: int) -> None:
+    """How far a grid process had come when it stopped, though its last ticks may not be in the record."""
+    with rolling.locked(out):
+        reached = Record(out).info.get("reached_ticks", {}) | {str(index): tick}
+        finish_record(out, complete=False, reached_ticks=reached)
 
 
 class Roller:
@@ -80,28 +88,28 @@ class Roller:
         while self._due.wait() and not self._closing:
             self._due.clear()
             try:
-                self._trim()  # first, in case the disk is full
-                self._seal()
-                self._trim()
-            except OSError as error:
+                self._trim(is_behind=False)  # first, in case the disk is full
+                self._trim(is_behind=self._seal_fails())
+            except (OSError, InputError) as error:
                 log("audit_failed", level="error", problem=str(error))
             if self._closing:
                 return
 
-    def _seal(self) -> None:
+    def _seal_fails(self) -> bool:
         words = map(str, (self._out, self._index, *self._numbers))
         with subprocess.Popen([sys.executable, "-P", "-c", _SEALER, *words], stdin=subprocess.DEVNULL) as sealer:
             trimmed_s = time.monotonic()
             while sealer.poll() is None and not self._closing:
                 time.sleep(0.1)
                 if time.monotonic() - trimmed_s > _TRIM_EVERY_S:
-                    self._trim()
+                    self._trim(is_behind=True)
                     trimmed_s = time.monotonic()
-            if sealer.returncode:
+            if has_failed := bool(sealer.returncode):
                 log("audit_failed", level="error", problem=f"it ended with {sealer.returncode}, and is tried again")
             sealer.kill()
+        return has_failed
 
-    def _trim(self) -> None:
+    def _trim(self, is_behind: bool) -> None:
         files.remove_drafts(self._out, older_than_s=_ABANDONED_S)
-        if self._budget.trim(self._prefixes, self._logs):
+        if self._budget.trim(self._prefixes, self._logs, is_behind):
             log("audit_behind", level="error", problem="the record's budget is spent, so ticks were dropped unjudged")

@@ -9,6 +9,7 @@ from typing import Any
 
 from fairvolt import files
 from fairvolt.errors import InputError
+from fairvolt.logs import log
 from fairvolt.record import layout, rolling
 from fairvolt.record.read import Record
 from fairvolt.record.rolling import SHELF
@@ -17,7 +18,7 @@ from fairvolt.scenario.events import parse_event
 from fairvolt.scenario.model import Scenario
 
 _NAMES = (layout.KEPT_SUMMARY, *layout.EVIDENCE, *layout.DERIVED, *rolling.FOLDERS, layout.INFO)  # run.json last
-_UNSEALED = ".unsealed"  # in a record that rolled, until its last ticks are in its accounts
+_UNSEALED = ".unsealed"  # until a record's last ticks are in its accounts
 _PATIENCE_S = 30  # for grid processes that share the record, and hand over too
 _REQUESTS = ("enroll", "retire", "capacity")
 
@@ -43,7 +44,7 @@ def shelve_earlier(out: Path, plan: dict[str, Any]) -> None:
                 names = [name for name in _NAMES if (out / name).exists()]
                 (shelf := _shelf_with_room(out, stage, names)).mkdir(parents=True, exist_ok=True)
                 (shelf / files.LIST).write_bytes((out / files.LIST).read_bytes())
-                if rolling.DETAIL in names:
+                if rolling.DETAIL in names or layout.SIGNALS in names:
                     (shelf / _UNSEALED).touch()
                 for name in names:
                     (out / name).rename(shelf / name)
@@ -52,11 +53,20 @@ def shelve_earlier(out: Path, plan: dict[str, Any]) -> None:
 
 def seal_shelved(out: Path) -> None:
     """A handover or a kill leaves minutes unjudged. This takes too long to be done while nobody commands."""
+    from fairvolt.audit.check import check
     from fairvolt.audit.sealing import seal
 
     for mark in sorted(out.glob(f"{SHELF}/*/{_UNSEALED}")):
-        seal(mark.parent, last_tick=Record(mark.parent).last_tick)
-        mark.unlink(missing_ok=True)
+        try:
+            with rolling.locked(mark):  # grid processes that share the record all come here
+                if (record := Record(mark.parent)).rolls:
+                    seal(mark.parent, last_tick=record.last_tick)
+                elif mark.exists():
+                    check(mark.parent, jobs=1, must_save=True)
+                mark.unlink(missing_ok=True)
+        except (OSError, InputError) as error:  # which must not hold up the later ones
+            if mark.exists():
+                log("audit_failed", level="error", problem=str(error))
 
 
 def _shelf_with_room(out: Path, stage: tuple[int, int], names: list[str]) -> Path:

@@ -146,18 +146,15 @@ class Processes:
 
     def close(self) -> None:
         """Returns once every child has gone, and the recorders, which hold the grids' output open, have too."""
-        children = [*self.grids, *(host.process for host in self.hosts if host.process)]
-        for child in children:
-            child.send_signal(signal.SIGTERM)
-            child.send_signal(signal.SIGCONT)
-        deadline_s = time.monotonic() + _STOP_S
+        deadline_s = _ask_to_stop(self.grids)  # first, or their last ticks would show every controller dead
         while self._selector.get_map() and time.monotonic() < deadline_s:
             list(self.grid_news(0.1))
         for key in self._selector.get_map().values():
             with suppress(ProcessLookupError, PermissionError):
                 os.killpg(self.grids[key.data].pid, signal.SIGKILL)
             os.close(key.fd)
-        for child in children:
+        deadline_s = _ask_to_stop(hosts := [host.process for host in self.hosts if host.process])
+        for child in (*self.grids, *hosts):
             while child.poll() is None and time.monotonic() < deadline_s:
                 time.sleep(0.01)
             child.send_signal(signal.SIGKILL)
@@ -172,6 +169,14 @@ class Processes:
         """In a group of its own, so that Ctrl-C reaches only the launcher, which then stops things in order."""
         words = ["-m", "fairvolt", role, str(self._folder.path), "--index", str(index), "--die-with-parent", *options]
         return self._nurseries[role].start(words, {0: self._leash, 1: output.fileno(), 2: output.fileno()})
+
+
+def _ask_to_stop(children: list[Child]) -> float:
+    """Returns the deadline."""
+    for child in children:
+        child.send_signal(signal.SIGTERM)
+        child.send_signal(signal.SIGCONT)
+    return time.monotonic() + _STOP_S
 
 
 def read_log(path: Path) -> list[dict[str, Any]]:

@@ -1,0 +1,100 @@
+"""A record that is judged in periods gets the verdicts and figures of one that is judged whole."""
+
+import shutil
+import time
+from dataclasses import replace
+
+import numpy as np
+import pandas as pd
+import pytest
+from rolling_runs import RollingRun, endless, states
+
+from fairvolt.audit.check import check
+from fairvolt.audit.so_far import Scope, verdict_so_far
+from fairvolt.cluster.grid_process.roller import note_reached
+from fairvolt.record import rolling
+from fairvolt.record.read import Record
+from fairvolt.record.write import finish_record
+from fairvolt.scenario.model import SELF_CONSUMPTION
+from fairvolt.simulation.simulate import simulate
+from fairvolt.units import BATTERY
+
+NEW_YEAR_S = time.mktime((2032, 1, 1, 0, 0, 0, 0, 0, -1))
+
+
+def evening_with_jobs(events=()):
+    """Control spends the batteries in the first 40 s, and their jobs run out minutes later."""
+    sag = [{"at_s": 2, "kind": "source", "to": 0.9}, {"at_s": 40, "kind": "source", "to": 1.0}]
+    world = replace(endless([*sag, *events]), solar=0.0)
+    devices, is_battery = world.devices, world.devices.kind == BATTERY
+    soc = np.where(is_battery, devices.soc_min + 0.07 / np.maximum(devices.kwh, 1), devices.soc)
+    return replace(world, devices=replace(devices, program=SELF_CONSUMPTION * is_battery, soc=soc))
+
+
+def accounts(out):
+    return pd.read_csv(out / "accounts.csv", index_col="device")
+
+
+def in_month(out, month):
+    return verdict_so_far(Record(out), 1, Scope(month=month))[0]
+
+
+@pytest.mark.parametrize("seed", range(3))
+def test_cuts_at_random_seconds_change_nothing(tmp_path, seed):
+    rng, names = np.random.default_rng(seed), endless().devices.name
+    faults = [
+        {"kind": "retire", "devices": [rng.choice(names)]},
+        {"kind": "crash", "devices": [rng.choice(names)], "down_s": 140},
+        {"kind": "order", "order": "pause", "zone": "F01", "for_s": 150},
+        {"kind": "order", "order": "reserve", "zone": "F02", "soc": 0.5, "for_s": 30},
+        {"kind": "source", "to": 0.93},
+    ]
+    scenario = evening_with_jobs([fault | {"at_s": int(rng.integers(400, 1500)) / 10} for fault in faults])
+    whole = simulate(replace(scenario, duration_s=230), tmp_path / "whole", jobs=1)
+    run = RollingRun(tmp_path / "parts", scenario, unix_s=NEW_YEAR_S - rng.integers(10, 220))
+    for until_s in (rng.integers(10, 170), rng.integers(170, 200), 230):
+        run.run(until_s).stop()
+    parts = check(run.out, 1)
+    for name, promise in whole["promises"].items():
+        assert [parts["promises"][name][key] for key in ("state", "counts")] == [promise["state"], promise["counts"]]
+    for name in ("recovery_s", "out_of_band_bus_s", "verdict_group_ticks", "absent_device_s", "restarts"):
+        assert parts[name] == whole[name], name
+    pd.testing.assert_frame_equal(accounts(run.out), accounts(tmp_path / "whole"), atol=1e-5)
+
+
+def test_what_control_took_from_a_job_is_remembered_in_the_next_edition(tmp_path):
+    run = RollingRun(tmp_path, evening_with_jobs()).run(170).run(230)
+    check(tmp_path, 1)
+    whole_kwh = accounts(tmp_path).bought_kwh
+    shutil.copytree(tmp_path, earlier := tmp_path / rolling.SHELF / "edition-0.0")
+    for folder in (run.out, earlier):
+        for piece in [piece for own in Record(folder).detail.values() for piece in own]:
+            if (piece.first_tick < 1700) == (folder == run.out):
+                piece.remove()
+    finish_record(tmp_path, complete=False, first_ticks={"0": 1700})
+    first_kwh, second_kwh = (check(folder, 1) and accounts(folder).bought_kwh for folder in (earlier, tmp_path))
+    assert second_kwh.sum() > 0.001
+    assert (first_kwh + second_kwh).tolist() == pytest.approx(whole_kwh.tolist(), abs=1e-5)
+
+
+def test_a_breach_soon_after_a_hole_is_in_doubt_in_the_next_month_too(tmp_path):
+    scenario = endless([{"at_s": 0, "kind": "solar", "to": 0.1}, {"at_s": 32, "kind": "solar", "to": 1.0}])
+    run = RollingRun(
+        tmp_path, scenario, "none", unix_s=NEW_YEAR_S - 30, doctor=lambda b: None if b.first_tick == 100 else b
+    )
+    assert states(in_month(run.run(60).stop().out, "2032-01"))["voltage"] == "unproven"
+
+
+@pytest.mark.parametrize("lost", [range(0), range(100, 400)])
+def test_a_hole_counts_in_the_month_in_which_it_begins(tmp_path, lost):
+    run = RollingRun(
+        tmp_path, endless(), "none", unix_s=NEW_YEAR_S - 30, doctor=lambda b: None if b.first_tick in lost else b
+    )
+    assert in_month(run.run(50).stop().out, "2031-12")["record"]["sound"] == (not lost)
+
+
+def test_ticks_that_were_lost_just_before_a_stop_are_missed(tmp_path):
+    RollingRun(tmp_path, endless(), "none").run(10).stop()
+    for tick, counts in ((100, {}), (200, {"ends early": 1})):
+        note_reached(tmp_path, 0, tick)
+        assert check(tmp_path, 1)["record"]["counts"] == counts
