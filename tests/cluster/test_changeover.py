@@ -1,17 +1,24 @@
 """What a start makes of its folder and its data, with no process."""
 
+import itertools
 import math
+import os
 import shutil
+from pathlib import Path
 from types import SimpleNamespace
 
 import pytest
-from changing_fleet import cloudy_town
+from changing_fleet import cloudy_town, rewired
 from grid_schedules import GRID, Schedule
 
+from fairvolt.cli import main
+from fairvolt.cluster.grid_process.whole_fleet import whole_fleet
 from fairvolt.cluster.new_hosts import next_addresses
 from fairvolt.cluster.prepare import prepare
 from fairvolt.cluster.prepare_again import Edition, prepare_again
+from fairvolt.errors import CutShort, InputError
 from fairvolt.host.changeover import Changeover
+from fairvolt.scenario.join import Join
 from fairvolt.wire.folder import ClusterFolder
 
 TOWN = cloudy_town(24, duration_s=math.inf)
@@ -39,6 +46,72 @@ def test_a_start_keeps_the_placement_that_it_read_when_handover_switches_the_fol
     for name in ("cluster.json", "placement.json"):
         shutil.copy(cluster / "next" / name, cluster)
     assert (placed.plan()["spare"], placed.placement()) == ([], before)
+
+
+def runs(path, index, data=None):
+    (changeover := changeover_of(path, index, data)).begin(lambda data: None)
+    changeover.note_edition()
+
+
+def contents(path):
+    files = (each for name in ("*.*", "scenario/*", "shares/*", "next/*") for each in path.glob(name))
+    return {each.relative_to(path): each.read_bytes() for each in files if each.is_file() and each.name[0] != "."}
+
+
+def test_a_prepare_that_is_killed_at_any_file_is_undone_by_a_start_or_can_be_repeated(cluster, tmp_path, monkeypatch):
+    for last in itertools.count():
+        counter, path = itertools.count(-last), shutil.copytree(cluster, tmp_path / f"killed-{last}")
+
+        def replace_until_killed(source, target, counter=counter):
+            if not next(counter):
+                raise KeyboardInterrupt
+            os.replace(source, target)
+
+        try:
+            with monkeypatch.context() as patch:
+                patch.setattr(Path, "replace", replace_until_killed)
+                prepared_again(path, 4, tables=rewired(TOWN))
+            break
+        except KeyboardInterrupt:
+            runs(started := shutil.copytree(path, tmp_path / f"started-{last}"), 0)
+            assert contents(started) == contents(cluster)
+            assert len(Edition(path).placed.machines()) == 4
+            assert len(prepared_again(path, 4).machines()) == 5
+    assert last > 15
+
+
+def test_data_of_another_history_is_refused_though_its_edition_has_the_same_number(cluster, tmp_path):
+    restored = shutil.copytree(cluster, tmp_path / "restored")
+    runs(prepared_again(cluster).path, 0, tmp_path / "data")
+    for _ in range(2):
+        with pytest.raises(InputError, match="knows nothing of"):
+            runs(prepared_again(restored).path, 0, tmp_path / "data")
+    runs(prepared_again(cluster).path, 0, tmp_path / "data")
+
+
+def test_an_edition_that_never_ran_leaves_the_way_back_open(cluster, tmp_path):
+    last = shutil.copytree(cluster, tmp_path / "last")
+    changeover_of(prepared_again(cluster).path, 0, tmp_path / "data").begin(lambda data: None)
+    assert changeover_of(last, 0, tmp_path / "data").begin(lambda data: None).plan()["edition"] == 0
+
+
+def test_names_that_were_installed_with_blanks_last_through_editions(cluster, monkeypatch):
+    ratings = dict.fromkeys(("kwh", "soc", "soc_min", "soc_max"), 0) | dict.fromkeys(("kva", "kw", "ramp_kw_s"), 5)
+    bus, names = TOWN.buses.name[TOWN.devices.bus[7]], ("barn ", " mill", "mill", " ")
+    joins = [Join(id_, name, bus, 0, ratings | {"efficiency": 1}, [7, 8], [0, 1]) for id_, name in enumerate(names, 24)]
+    answer = {"joins": [join.for_record().decode() for join in joins], "edition": 0, "closed_until": 0, "tick": 100}
+    monkeypatch.setattr(Edition, "_ask", lambda *_: answer)
+    for _ in range(2):
+        devices = whole_fleet(prepared_again(cluster)).regions.scenario.devices
+        assert devices.name[devices.id >= 24].tolist() == ["barn", "mill-25", "mill", "device-27"]
+
+
+def test_a_host_whose_start_is_cut_short_asks_to_be_started_again(cluster, monkeypatch):
+    def lose_a_worker(_):
+        raise CutShort("a worker was killed")
+
+    monkeypatch.setattr("fairvolt.cli.host_command.main", lose_a_worker)
+    assert main(["host", str(cluster), "--index", "0"]) == 1
 
 
 def test_a_grid_process_that_begins_a_record_skips_once_whatever_its_hosts_have_saved(tmp_path):

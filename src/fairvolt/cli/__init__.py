@@ -81,7 +81,7 @@ def main(argv: Sequence[str] | None = None) -> int:
     except OSError as error:
         return _failed(BAD_INPUT, str(error))
     except CutShort as error:
-        return _failed(CUT_SHORT, str(error))
+        return _failed(crashed, str(error))
     except MemoryError:
         return _failed(crashed, "out of memory; a smaller scenario or fewer --jobs need less")
     except KeyboardInterrupt as error:

@@ -1,14 +1,14 @@
 """Writes the next edition of a running cluster's folder, in which every change, order and installation still holds."""
 
-import shutil
+import secrets
 import time
 from concurrent.futures import ThreadPoolExecutor
+from dataclasses import replace
 from functools import partial
 from pathlib import Path
 
 import numpy as np
 
-from fairvolt import files
 from fairvolt.cluster.continued_scenario import as_present, continued
 from fairvolt.cluster.grid_process.closing import CLOSING_PATH
 from fairvolt.cluster.new_hosts import hosts_for_new_devices, placed_anew
@@ -27,20 +27,16 @@ from fairvolt.scenario.model import Scenario
 from fairvolt.scenario.regions import split
 from fairvolt.scenario.write import write_scenario
 from fairvolt.units import TICKS_PER_S, Array
-from fairvolt.wire import zones
+from fairvolt.wire import last_edition
 from fairvolt.wire.addresses import Address, Addresses
-from fairvolt.wire.folder import EDITIONS_FORMAT, FOLLOWING, ClusterFolder
+from fairvolt.wire.folder import EDITIONS_FORMAT, ClusterFolder, edition_id
 from fairvolt.wire.moves import Moves
 
-_INSTALLED = "installed.jsonl"  # the installations that the tables have taken in
-_BASIS = ("cluster.json", "addresses.txt", "placement.json", "scenario", _INSTALLED)
-_WRITTEN = (*_BASIS, zones.FILE_NAME, "shares", FOLLOWING)
-_UNFINISHED = ".last-edition"  # a copy of the basis, while files are being replaced one by one
 _PATIENCE_S = 10.0
 
 
 def is_prepared(path: Path) -> bool:
-    return (path / _UNFINISHED).is_dir() or ((path / "cluster.json").is_file() and (path / "shares").is_dir())
+    return (path / last_edition.KEPT).is_dir() or ((path / "cluster.json").is_file() and (path / "shares").is_dir())
 
 
 class Edition:
@@ -50,20 +46,22 @@ class Edition:
         if (path / "logs").is_dir():
             raise InputError(f"{path}: is the folder of `fairvolt run`, which cannot be changed; choose another --out")
         self.folder = basis = ClusterFolder(path)
-        if (path / _UNFINISHED).is_dir():
-            basis = ClusterFolder(path / _UNFINISHED)
+        if (path / last_edition.KEPT).is_dir():
+            basis = basis.as_kept_in(path / last_edition.KEPT)
         elif not Handover(basis).is_finished():
             raise InputError(f"{path}: its hosts have yet to be changed; first see that through: `fairvolt handover`")
         if edit := basis.scenario_edit():
             raise InputError(edit)
         placed = basis.following() or basis
-        self.plan, self.addresses, self.hosts = placed.plan(), placed.addresses(), placed.placement()
+        self.plan, self.addresses = placed.plan(), placed.addresses()
+        self.hosts = {name.strip(): host for name, host in placed.placement().items()}
         self.scenario = self._tables = load_scenario(basis.scenario_path, any_units=True)
-        self.joins = read_joins(saved.read_bytes()) if (saved := basis.path / _INSTALLED).exists() else []
+        joins = read_joins(saved.read_bytes()) if (saved := basis.path / last_edition.INSTALLED).exists() else []
+        self.joins = [replace(join, name=join.name.strip()) for join in joins]
         self._taken_in = len(self.joins)
         self.number: int = self.plan["edition"]  # the highest that was ever begun
         self.tick = 0  # the latest that a grid process has reached
-        self._placed_path = placed.placed_path
+        self.placed = placed
 
     def ask_for_installations(self, closing: int = 0) -> bool:
         """Whether there were any more. From `closing` on, grid processes take none until they run that edition."""
@@ -76,14 +74,16 @@ class Edition:
                     f"{answer['reason']}. Start it and its hosts, even if it has ended, and prepare again. "
                     "For another cluster, choose another --out"
                 )
-            if answer["edition"] > self.plan["edition"] or answer["edition"] in self.plan["passed_over"]:
+            is_forked = answer.get("edition_id", "") != edition_id(self.plan, answer["edition"])
+            if is_forked or answer["edition"] > self.plan["edition"] or answer["edition"] in self.plan["passed_over"]:
                 raise InputError(
                     f"{self.folder.path}: the cluster runs on another copy of this folder, so prepare that one again. "
-                    f"If it is this one, a `prepare` was killed at its very end: remove {_UNFINISHED} from it"
+                    f"If it is this one, a `prepare` was killed at its very end: remove {last_edition.KEPT} from it"
                 )
             self.number, self.tick = max(self.number, answer["closed_until"]), max(self.tick, answer["tick"])
             joins += [Join.decode(line.encode()) for line in answer["joins"]]
         joins = sorted((join for join in joins if join.id > self._tables.devices.id[-1]), key=lambda join: join.id)
+        joins = _with_trimmed_names(joins, self._tables)
         if has_more := joins != self.joins[self._taken_in :]:
             self.scenario, self.joins[self._taken_in :] = with_device(self._tables, *joins), joins
             self.hosts |= {join.name: join.host for join in joins}
@@ -97,20 +97,20 @@ class Edition:
         return [name for name, digest in after.items() if before.get(name, digest) != digest]
 
     def _ask(self, grid: Address, closing: int) -> Json:
-        access = persons_access(self.folder, self.folder.addresses())
+        access = persons_access(self.placed, self.addresses)
         return call(grid, access, CLOSING_PATH, {"until_edition": closing}, _PATIENCE_S)[1]
 
-    def keep_basis(self) -> Path:
-        if not (kept := self.folder.path / _UNFINISHED).exists():
-            (draft := files.draft_in(self.folder.path)).mkdir()
-            shutil.copytree(self.folder.scenario_path, draft / "scenario")
-            for name in _BASIS:
-                if source := next(filter(Path.is_file, (self._placed_path / name, self.folder.path / name)), None):
-                    shutil.copy(source, draft)
-            files.sync(draft, *draft.rglob("*"))
-            draft.rename(kept)
-            files.sync(self.folder.path)
-        return kept
+
+def _with_trimmed_names(joins: list[Join], tables: Scenario) -> list[Join]:
+    """Up to 0a5b6a60 a name could begin or end with a blank, which no table holds. Records go by the id."""
+    taken, trimmed = {*tables.devices.name.tolist(), *(join.name for join in joins)}, []
+    for join in joins:
+        name = join.name.strip() or f"device-{join.id}"
+        while name != join.name and name in taken:
+            name += f"-{join.id}"
+        taken.add(name)
+        trimmed.append(replace(join, name=name))
+    return trimmed
 
 
 def prepare_again(new: Scenario, earlier: Edition, addresses: Addresses) -> ClusterFolder:
@@ -119,7 +119,7 @@ def prepare_again(new: Scenario, earlier: Edition, addresses: Addresses) -> Clus
     added = addresses.serving.keys() - earlier.addresses.serving.keys()
     if added and not folder.keys.is_shared:
         folder.operator_key()  # for their credentials
-    with files.Claim(folder.path, _WRITTEN, set_aside=_WRITTEN) as claim:
+    with last_edition.claim_edition(folder.path) as claim:
         earlier.ask_for_installations()
         scenario, grid = _checked(new, earlier, addresses)
         _require_orders_to_hold(scenario, earlier)
@@ -127,15 +127,20 @@ def prepare_again(new: Scenario, earlier: Edition, addresses: Addresses) -> Clus
             scenario, grid = _checked(new, earlier, addresses)
         with claim.replacing() as draft:
             _write(ClusterFolder(draft), scenario, grid, earlier, addresses, number)
-            kept = earlier.keep_basis()
+            _require_runnable(ClusterFolder(draft))
+            last_edition.keep(folder.path)
         for machine in folder.machines():
             if machine.role == "host" and machine.place in added:  # one that was drained has missed rotations
                 folder.keys.credential_path(machine).unlink(missing_ok=True)
         folder.make_secrets()
-        kept.rename(gone := files.draft_in(folder.path))
-        files.sync(folder.path)
-        shutil.rmtree(gone)
+        last_edition.drop(folder.path)
     return folder
+
+
+def _require_runnable(draft: ClusterFolder) -> None:
+    """A grid process that cannot start on an edition cannot help to prepare the next."""
+    if lost := draft.placement().keys() - set(load_scenario(draft.scenario_path, any_units=True).devices.name.tolist()):
+        raise InputError(f"the name {min(lost)!r} would not be read back from the new tables, so nothing is written")
 
 
 def _checked(new: Scenario, earlier: Edition, addresses: Addresses) -> tuple[Scenario, Array]:
@@ -168,7 +173,7 @@ def _require_orders_to_hold(scenario: Scenario, earlier: Edition) -> None:
     rows = np.flatnonzero(scenario.devices.zone[scenario.devices.id.searchsorted(before.id)] != before.zone)
     if not len(rows):
         return
-    client, deadline_s = Client(earlier.folder), time.monotonic() + _PATIENCE_S
+    client, deadline_s = Client(earlier.placed), time.monotonic() + _PATIENCE_S
     with ThreadPoolExecutor(CONCURRENT_REQUESTS) as pool:
         states = pool.map(lambda name: insist(lambda: client.status(name), deadline_s), before.name[rows])
     for name, zone, state in zip(before.name[rows], before.zone[rows], states, strict=True):
@@ -186,19 +191,22 @@ def _write(
     folder: ClusterFolder, scenario: Scenario, grid: Array, earlier: Edition, addresses: Addresses, number: int
 ) -> None:
     folder.addresses_path.write_text(addresses.text(), encoding="utf-8")
-    (folder.path / _INSTALLED).write_bytes(b"".join(join.for_record() + b"\n" for join in earlier.joins))
+    (folder.path / last_edition.INSTALLED).write_bytes(b"".join(join.for_record() + b"\n" for join in earlier.joins))
     write_scenario(scenario, folder.scenario_path)
     firsts = scenario.devices.id.searchsorted([region.devices.id[0] for region in split(scenario)])
     plan = earlier.plan | {"format": EDITIONS_FORMAT, "edition": number, "hosts": len(addresses.hosts)}
     plan |= {"region_grids": grid[firsts].tolist(), "last_id": int(scenario.devices.id[-1])}
     # Those of a `prepare` that was killed, or that ran in another copy of the folder.
     plan["passed_over"] = [*earlier.plan["passed_over"], *range(earlier.plan["edition"] + 1, number)]
+    plan["edition_ids"] = earlier.plan["edition_ids"] | {str(number): secrets.token_hex(8)}
     present = as_present(scenario)
     fleet = commission(present)
     fleet.settings["enrolled"] = scenario.enrolled_at_start
     host = hosts_for_new_devices(scenario, earlier.hosts, grid)
+    if has_handover := (staying := sorted(addresses.serving)) != np.unique(host).tolist():
+        plan["coming_placement"] = number
     write_placed(scenario, fleet, folder, plan, host, grid)
-    if (staying := sorted(set(range(plan["hosts"])) - addresses.spare)) != np.unique(host).tolist():
+    if has_handover:
         moves = Moves(scenario.devices.id, host, placed_anew(present, host, staying))
         following = ClusterFolder(folder.path, is_following=True)
         write_placed(scenario, fleet, following, plan | {"placement": number}, moves.after, grid)

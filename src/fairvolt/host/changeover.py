@@ -3,23 +3,37 @@
 Processes of different placements take no datagram from each other, so the protocols never see a change of members.
 """
 
+import tempfile
 import threading
-from collections.abc import Callable
-from contextlib import suppress
+from collections.abc import Callable, Iterator
+from contextlib import contextmanager, suppress
 from http import HTTPStatus
 from pathlib import Path
 from typing import Any
 
-from fairvolt.errors import InputError
+from fairvolt import files
+from fairvolt.errors import CutShort, InputError
+from fairvolt.grid import nameplates
+from fairvolt.host.api_messages import text_field
 from fairvolt.host.api_server import Json, Reply, refusal, retry
+from fairvolt.host.grid_copy import SITE_FILES
 from fairvolt.host.share import read_share
+from fairvolt.host.store_file import FILE_NAME as STORE_FILE
 from fairvolt.logs import log
-from fairvolt.wire.folder import ClusterFolder
+from fairvolt.wire import last_edition
+from fairvolt.wire.addresses import HOST_PORT, Address, parse_address
+from fairvolt.wire.folder import ClusterFolder, edition_id
 from fairvolt.wire.generations import Generations
 from fairvolt.wire.service import Stop
+from fairvolt.wire.taken_up import FILE_NAME as TAKEN_UP_FILE
 from fairvolt.wire.taken_up import TakenUp
 
 HANDOVER_PATH = "/v1/handover"
+_MOST_NAMED = 16
+_UNKNOWN_EDITION = (
+    "the cluster runs on an edition that this folder knows nothing of. "
+    "Copy here the operator's folder from which that was prepared, with its next/"
+)
 
 
 class Changeover(Stop):
@@ -31,6 +45,9 @@ class Changeover(Stop):
         self.taken_up = TakenUp()
         self.generations = Generations(index, 0)  # the running process's, which hears of a later placement
         self.awaits: Callable[[], str] = lambda: "it is starting"  # why the handover cannot go on yet, if it cannot
+        self.lacking: set[int] = set()  # the hosts from which it has yet to fetch,
+        self.told_addresses: dict[int, Address] = {}  # and where the operator finds them
+        self._plan: dict[str, Any] = {}  # of this start
         self._begins_again = False
         self._ordered = self._latest = 0  # placements: by the operator, and of the folder
         self._noting = threading.Lock()
@@ -48,32 +65,76 @@ class Changeover(Stop):
 
     def begin(self, migrate: Callable[[Path], None]) -> ClusterFolder:
         """The folder as it is for the placement that is due. `migrate` fits the data to a new one."""
+        last_edition.settle(self.folder.path)
         folder, self._begins_again = self.folder.pinned(), False
-        plan = folder.plan()
-        edition, self.taken_up = plan["edition"], TakenUp.read(self.data)
-        if not 0 <= self._index < plan[f"{self._role}s"] or not (edition or self.taken_up.edition or self._due):
+        self._plan = plan = folder.plan()
+        self.taken_up = TakenUp.read(self.data)
+        if not 0 <= self._index < plan[f"{self._role}s"] or not (plan["edition"] or self.taken_up.edition or self._due):
             return folder
         folder.claim_data(self._role, self._index, self.data)
         following = self._whole_following(folder)
         self._latest = (following or folder).plan()["placement"]
+        if self._joins_with_old_data(following):
+            self._set_data_aside()
+        if not self._is_of_this_history():
+            raise InputError(
+                f"{folder.path}: {_UNKNOWN_EDITION}. Only if the cluster has gone back to a backup that lacks this "
+                f"machine, start it on empty data in place of {self.data}"
+            )
         due = max(self._due, self.taken_up.placement, plan["placement"])
         if due > self.taken_up.placement:
-            self.note(placement=due, fetched=())
+            self.note(placement=due, fetched=(), **self._edition if due in (plan["placement"], self._latest) else {})
             log("placement_changed", placement=due)
-        is_forked = self._role == "grid" and self.taken_up.edition in plan["passed_over"]  # it may have given out ids
-        if edition < self.taken_up.edition or is_forked or due not in (plan["placement"], self._latest):
-            raise InputError(
-                f"{folder.path}: the cluster runs on an edition that this folder knows nothing of. "
-                "Copy here the operator's folder from which that was prepared, with its next/"
-            )
+        if due not in (plan["placement"], self._latest):
+            raise InputError(f"{folder.path}: {_UNKNOWN_EDITION}")
         if due > self.taken_up.migrated:
             migrate(self.data)
             self.note(migrated=due)
-        if edition > self.taken_up.edition:
-            with suppress(OSError):  # control goes on on a full disk
-                self.note(edition=edition)
-            self.taken_up = self.taken_up._replace(edition=edition)
         return following if following and due == self._latest else folder
+
+    def note_edition(self) -> None:
+        """Once the process has shown that it can run it. Until then it may go back to the last one."""
+        if self._plan["edition"] > self.taken_up.edition:
+            with suppress(OSError):  # control goes on on a full disk
+                self.note(**self._edition)
+            self.taken_up = self.taken_up._replace(**self._edition)
+
+    @contextmanager
+    def starting(self) -> Iterator[None]:
+        """A start that `prepare` has overtaken has met no bad input, and only needs to be repeated."""
+        try:
+            yield
+        except InputError as error:
+            if last_edition.is_unsettled(self.folder.path) or self.folder.plan()["edition"] != self._plan["edition"]:
+                raise CutShort(f"{self.folder.path}: was replaced during this start; start it again") from error
+            raise
+
+    @property
+    def _edition(self) -> dict[str, Any]:
+        return {"edition": self._plan["edition"], "edition_id": edition_id(self._plan, self._plan["edition"])}
+
+    def _is_of_this_history(self) -> bool:
+        plan, noted = self._plan, self.taken_up
+        if noted.edition in plan["passed_over"]:  # in which a grid process may have given out ids
+            return self._role == "host"
+        return noted.edition <= plan["edition"] and noted.edition_id == edition_id(plan, noted.edition)
+
+    def _joins_with_old_data(self, following: ClusterFolder | None) -> bool:
+        is_added = following and self._index in set(self._plan["spare"]).difference(following.plan()["spare"])
+        is_old = self.taken_up.edition and self.taken_up.edition_id != self._edition["edition_id"]
+        return self._role == "host" and bool(is_added and is_old)
+
+    def _set_data_aside(self) -> None:
+        """Its records may be of a history that a restore has dropped, and would outrank the acknowledged ones."""
+        names = [f"{STORE_FILE}*", nameplates.FILE_NAME, *(name.format("*") for name in SITE_FILES), TAKEN_UP_FILE]
+        with files.writing_to(self.data):
+            aside = Path(tempfile.mkdtemp(prefix="before-it-was-added-", dir=self.data))
+            for name in names:
+                for path in list(self.data.glob(name)):
+                    path.rename(aside / path.name)
+                files.sync(aside, self.data)
+        self.taken_up = TakenUp()
+        log("data_set_aside", level="warning", kept_in=str(aside), advice="a host that is added begins empty")
 
     def _whole_following(self, folder: ClusterFolder) -> ClusterFolder | None:
         """The handover must not begin while a machine lacks a file that it will need."""
@@ -100,6 +161,9 @@ class Changeover(Stop):
                 return self._stand()
             if message.get("move_to") == self._latest:
                 self._ordered = self._latest
+                for host in self.lacking:
+                    if (field := f"host_{host}") in message:
+                        self.told_addresses[host] = parse_address(text_field(message, field, 300), HOST_PORT, field)
             elif message.get("finished") == self.taken_up.placement:
                 self.note(finished=self.taken_up.placement)
             elif message.get("get_ready"):  # on a full disk it would stop, and could not begin again
@@ -111,7 +175,8 @@ class Changeover(Stop):
         return self._stand()
 
     def _stand(self) -> Reply:
-        stand = {name: getattr(self.taken_up, name) for name in ("edition", "placement", "finished")}
+        stand = {name: getattr(self.taken_up, name) for name in ("edition", "edition_id", "placement", "finished")}
+        stand["lacking"] = sorted(self.lacking)[:_MOST_NAMED]
         return Reply(
             HTTPStatus.OK,
             stand | {"can_take": self._latest, "awaits": "it is moving" if self.goes_on else self.awaits()},

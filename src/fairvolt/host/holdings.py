@@ -79,10 +79,10 @@ class Holdings:
     def __init__(self, folder: ClusterFolder, index: int, listen: str | None, changeover: Changeover) -> None:
         self._folder, self._index, self._changeover = folder, index, changeover
         self._moves = None if self._is_over else folder.moves()
-        self._lacking: set[int] = set()
-        self._closed, self._is_refused = threading.Event(), False
+        self._closed, self._is_refused, changeover.lacking = threading.Event(), False, set()
         if self._moves:
             self._hosts = (addresses := folder.addresses()).hosts
+            self._listed_hosts = self._hosts.copy()
             self._due_to, self._reading = lru_cache(_AT_ONCE)(self._listed), secrets.token_hex(8)
             self._has_read = threading.Event()
             address = own_address((listen or self._hosts[index][0], self._hosts[index][1]))
@@ -109,7 +109,7 @@ class Holdings:
         return Reply(HTTPStatus.OK, {"reading": self._reading, "count": len(listed), "entries": rows})
 
     def awaits(self) -> str:
-        lacking = " ".join(map(str, sorted(self._lacking)))
+        lacking = " ".join(map(str, sorted(self._changeover.lacking)))
         return f"it has yet to fetch from these hosts: {lacking}" if lacking and not self._is_over else ""
 
     def close(self) -> None:
@@ -140,7 +140,7 @@ class Holdings:
         merge_into(path, [*own, *(entry for entries in given.values() for entry in entries)])
         if given:
             changeover.note(fetched=(*changeover.taken_up.fetched, *given))
-        self._lacking = answers.keys() - given
+        changeover.lacking = answers.keys() - given
         if self.awaits():
             log("waiting_for_hosts", level="warning", advice=f"{self.awaits()}. Start them")
             threading.Thread(target=self._watch_for_sources, daemon=True).start()
@@ -164,7 +164,13 @@ class Holdings:
 
     def _page(self, source: int, first: int) -> Json:
         path = f"{_PATH}/{self._changeover.taken_up.placement}/{self._index}/{first}"
-        code, page = call(self._hosts[source], self._access, path, None, _TIMEOUT_S)
+        listed = self._listed_hosts[source]
+        # A replacement's address is in the operator's list alone, which need not hold from here.
+        for address in dict.fromkeys([self._changeover.told_addresses.get(source, listed), listed]):
+            self._hosts[source] = address
+            code, page = call(address, self._access, path, None, _TIMEOUT_S)
+            if code:
+                break
         self._is_refused |= code == HTTPStatus.UNAUTHORIZED
         return page
 
@@ -173,5 +179,6 @@ class Holdings:
             if self._is_refused:  # the running host may have saved a later credential
                 with self._folder.keyring("host", self._index, self._changeover.data) as keyring:
                     self._access, self._is_refused = self._access_by(keyring), False
-            if any("status" not in self._page(source, 0) for source in self._lacking) and not self._closed.is_set():
+            is_back = any("status" not in self._page(source, 0) for source in self._changeover.lacking)
+            if is_back and not self._closed.is_set():
                 self._changeover.begin_again()

@@ -17,13 +17,15 @@ def serve_host(
     changeover = Changeover(folder, "host", index, data, stop)
     while True:
         placed = changeover.begin(migrate)
-        with closing(Holdings(placed, index, listen, changeover)) as holdings:
+        with changeover.starting(), closing(Holdings(placed, index, listen, changeover)) as holdings:
             changeover.awaits = holdings.awaits
             if index in placed.plan()["spare"]:
+                changeover.note_edition()
                 code = serve_spare(placed, index, listen, generation, changeover, holdings.route)
             else:
                 process = HostProcess(placed, index, data, listen, direct, generation, holdings.route)
                 changeover.generations = process.generations
+                changeover.note_edition()
                 code = process.serve(changeover)
         if not changeover.goes_on:
             return code

@@ -12,7 +12,8 @@ from fairvolt.host.changeover import HANDOVER_PATH
 from fairvolt.operator.client import CONCURRENT_REQUESTS
 from fairvolt.operator.log import Json
 from fairvolt.wire import zones
-from fairvolt.wire.folder import FOLLOWING, ClusterFolder
+from fairvolt.wire.addresses import address_text
+from fairvolt.wire.folder import FOLLOWING, ClusterFolder, edition_id
 
 _TIMEOUT_S = 2.0
 _ROUND_S = 0.2
@@ -27,7 +28,8 @@ class Handover:
     def __init__(self, folder: ClusterFolder, access: Access | None = None) -> None:
         self._folder, addresses = folder, folder.addresses()
         self._access = access or persons_access(folder, addresses)
-        self._following = folder.following()
+        self._following, self._hosts = folder.following(), addresses.hosts
+        self._lacking: dict[str, Collection[int]] = {}  # by host: its silent sources, which may have moved
         self.plan = (self._following or folder).plan()
         moves = self._following.moves() if self._following else None
         self.drained: list[int] = sorted({*moves.before.tolist()} & {*self.plan["spare"]}) if moves else []
@@ -39,7 +41,8 @@ class Handover:
     def is_finished(self) -> bool:
         """Whether no device has yet to move, and nothing rests on a drained host."""
         placement = self.plan["placement"]
-        return not self._following or any(each.get("finished") == placement for each in self._ask(self._staying, None))
+        stands = filter(self._is_of_this_history, self._ask(self._staying if self._following else (), None))
+        return not self._following or any(stand.get("finished") == placement for stand in stands)
 
     def carry_out(self, deadline_s: float) -> None:
         placement = self.plan["placement"]
@@ -58,9 +61,14 @@ class Handover:
             return "it runs on a later folder than this one"
         if stand["edition"] < self.plan["edition"]:
             return "it runs on an earlier folder; copy this one to it, and restart it"
+        if not self._is_of_this_history(stand):
+            return "it runs on a folder that was prepared apart from this one; copy this one to it, and restart it"
         if stand["can_take"] < self.plan["placement"]:
             return f"its folder lacks part of {FOLLOWING}/; copy that to it, and restart it"
         return stand["awaits"] if stand["placement"] < self.plan["placement"] else ""
+
+    def _is_of_this_history(self, stand: Json) -> bool:
+        return stand.get("edition_id", "") == edition_id(self.plan, stand.get("edition", 0))
 
     def _why_not_moved(self, stand: Json) -> str:
         return stand["awaits"] if stand["placement"] == self.plan["placement"] else "it is moving"
@@ -84,7 +92,8 @@ class Handover:
     ) -> None:
         while True:
             stands = dict(zip(names, self._ask(names, message), strict=True))
-            if any(stand.get("placement") == self.plan["placement"] for stand in stands.values()):
+            ours = filter(self._is_of_this_history, stands.values())
+            if any(stand.get("placement") == self.plan["placement"] for stand in ours):
                 once_any_has_moved()
             reasons = {name: stand.get("reason") or why_not(stand) for name, stand in stands.items()}
             if not any(reasons.values()):
@@ -95,7 +104,11 @@ class Handover:
 
     def _ask(self, names: Collection[str], message: Json | None) -> list[Json]:
         def ask(name: str) -> Json:
-            return call(self._everyone[name], self._access, HANDOVER_PATH, message, _TIMEOUT_S)[1]
+            sources = {f"host_{host}": address_text(self._hosts[host]) for host in self._lacking.get(name, ())}
+            own = message and message | sources
+            stand = call(self._everyone[name], self._access, HANDOVER_PATH, own, _TIMEOUT_S)[1]
+            self._lacking[name] = stand.get("lacking", ()) if self._is_of_this_history(stand) else ()
+            return stand
 
         with ThreadPoolExecutor(CONCURRENT_REQUESTS) as pool:
             return list(pool.map(ask, names))

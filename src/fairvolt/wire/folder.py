@@ -24,7 +24,7 @@ from fairvolt.wire.addresses import Addresses, grid_number, read_addresses
 from fairvolt.wire.datagram import KEY_BYTES
 from fairvolt.wire.moves import Moves
 
-FORMAT, EDITIONS_FORMAT = 1, 2  # a release that knows no editions must not run one that was prepared again
+FORMAT, EDITIONS_FORMAT = 1, 3  # a release that notes no edition's id must not run one that has it. In 2 none has
 FOLLOWING = "next"  # has the placement that a handover brings in
 PRIVATE_KEY, PUBLIC_KEY = "operator-key", "operator-key.pub"
 _OPTIONAL_TABLES = "switches.csv", "circuit.npz"  # of a scenario: they count if they are there
@@ -39,7 +39,7 @@ class ClusterFolder:
         self.placement_path = self.placed_path / "placement.json"
         self.scenario_path = path / "scenario"
         self.live_events_path = path / "host-events.jsonl"
-        self.keys = KeyStore(path)
+        self.keys, self._token_path = KeyStore(path), path / "token"
         self._pinned: dict[Path, bytes] = {}
 
     def pinned(self) -> "ClusterFolder":
@@ -50,6 +50,12 @@ class ClusterFolder:
             with suppress(OSError):
                 now._pinned[path] = path.read_bytes()
         return now
+
+    def as_kept_in(self, copied: Path) -> "ClusterFolder":
+        """With that copy's edition, and its own secrets."""
+        kept = ClusterFolder(copied)
+        kept.keys, kept._token_path = self.keys, self._token_path
+        return kept
 
     def share_path(self, host: int) -> Path:
         return self.placed_path / "shares" / f"host-{host}.npz"
@@ -63,9 +69,10 @@ class ClusterFolder:
             found = plan["format"]
         except (OSError, ValueError, KeyError, TypeError) as error:
             raise InputError(f"{self.plan_path}: cannot be read ({error}); `fairvolt prepare` writes it") from error
-        require_format(self.plan_path, found, FORMAT, EDITIONS_FORMAT)
+        require_format(self.plan_path, found, FORMAT, 2, EDITIONS_FORMAT)
         return (
             {"edition": 0, "placement": 0, "spare": [], "last_id": -1, "passed_over": []}
+            | {"edition_ids": {}, "coming_placement": 0}
             | plan
             | {"control": stored_rule(plan["control"])}
         )
@@ -168,8 +175,8 @@ class ClusterFolder:
             write_whole(self.path / PUBLIC_KEY, f"{signatures.public_key_of(self.operator_key()).hex()}\n".encode())
 
     def token(self) -> str:
-        if not (token := _secret_in(self.path / "token")):
-            raise InputError(f"{self.path / 'token'}: is empty")
+        if not (token := _secret_in(self._token_path)):
+            raise InputError(f"{self._token_path}: is empty")
         return token
 
     def make_secrets(self) -> None:
@@ -215,6 +222,11 @@ class ClusterFolder:
     def _make_secret(self, name: str, secret: str) -> None:
         with open(self.path / name, "x", opener=lambda path, flags: os.open(path, flags, 0o600)) as file:
             file.write(secret + "\n")
+
+
+def edition_id(plan: dict[str, Any], number: int) -> str:
+    """Of the plan's own edition or an ancestor. After a restore a number comes again, and its id does not."""
+    return plan["edition_ids"].get(str(number), "")
 
 
 def _secret_in(path: Path) -> str:

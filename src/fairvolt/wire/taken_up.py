@@ -17,6 +17,7 @@ class TakenUp(NamedTuple):
     migrated: int = 0  # the placement for which its files are fit
     finished: int = 0  # the latest whose handover is known to be over
     fetched: tuple[int, ...] = ()  # the hosts that have given it what it needs under `placement`
+    edition_id: str = ""
 
     @classmethod
     def read(cls, data: Path) -> "TakenUp":

@@ -24,6 +24,8 @@ class Description(NamedTuple):
 
 def read_description(message: Json) -> Description:
     name, bus = text_field(message, "device", NAME_LIMIT), text_field(message, "bus", NAME_LIMIT)
+    if name != name.strip():  # the next edition's tables could not hold it
+        raise InputError("`device` must not begin or end with a blank")
     return Description(name, bus, text_field(message, "zone") if "zone" in message else None, *read_ratings(message))
 
 

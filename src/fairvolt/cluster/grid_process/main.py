@@ -36,6 +36,7 @@ from fairvolt.cluster.grid_process.record import (
     shelved_end_tick,
 )
 from fairvolt.cluster.grid_process.recording import Brief
+from fairvolt.cluster.grid_process.scout import Scout
 from fairvolt.cluster.grid_process.shelving import seal_shelved
 from fairvolt.cluster.grid_process.timing import Timing
 from fairvolt.cluster.grid_process.upgrade import take_over_joins
@@ -58,7 +59,7 @@ from fairvolt.wire.addresses import grid_number, listening
 from fairvolt.wire.answers import ANSWER
 from fairvolt.wire.datagram import Datagram, Kind
 from fairvolt.wire.endpoint import DISPLACED_S, Endpoint, rows_of
-from fairvolt.wire.folder import ClusterFolder
+from fairvolt.wire.folder import ClusterFolder, edition_id
 from fairvolt.wire.hearing import UNHEARD, HearingLog
 from fairvolt.wire.ledger import HELD, PIECE, Superseded
 from fairvolt.wire.service import Stop, Tail, give_way, must_restart, short_collections, usage
@@ -181,7 +182,9 @@ class GridProcess:
             self._site = InstallApi(address, keys, own, part.hosts_of(own), ids, ledger, placement, company)
         self._held.callback(self._site.close)
         self._site.recorded = recorded
-        self._site.closing.edition, self._site.closing.awaits_handover = plan["edition"], bool(folder.following())
+        self._site.closing.edition = plan["edition"]
+        self._site.closing.edition_id = edition_id(plan, plan["edition"])
+        self._site.closing.awaits_handover = plan["coming_placement"] > plan["placement"] or bool(folder.following())
         self._site.closing.tick = lambda: self._tick
         self._site.other_posts[ORDERS_PATH] = partial(note_order, out, scenario)
         self._install()
@@ -192,6 +195,8 @@ class GridProcess:
         state.begin(part, self._site.backing, send, holders, given_up, recorded_ticks, former)
         self._held.callback(state.close)
         self._recollection, self._hearing = state.recollection, HearingLog(resumed=self._tick > 0)
+        self._scout = self._held.enter_context(closing(Scout(folder, self._keyring, self._endpoint.generations)))
+        self._recollection.await_new_hosts(self._scout.awaited())
 
     def _budget_of(self, asked_bytes: int | None) -> Budget | None:
         """A record stays of its kind, and keeps its budget until another is given."""
@@ -424,6 +429,7 @@ class GridProcess:
         """With new installations, and with whatever hosts know that this process does not. True if it skips ticks."""
         self._mind_twins()
         tick = self._tick
+        self._recollection.await_new_hosts(self._scout.awaited())
         self._state.catch_up(self._install())
         # It is no use to replay what the others ran without it: a restart has left its record incomplete anyway.
         if self._others and self._first_tick and (lag_s := time.monotonic() - self._pace.due_s(tick)) > _MOST_LAG_S:

@@ -75,6 +75,8 @@ class Recollection:
         backing.holders_by_id, backing.gives_up = None, bool(given_up)
         self._everyone = {*holders, *keepers_of(holders)}
         self._former = set(former)
+        self._new_hosts: set[int] = set()  # have yet to say that this placement is still in force
+        self._has_a_host_run_on = False
         self._lacking = self._everyone | self._former  # have yet to tell all
         self.provisional = set(own.provisional)
         self.witnesses = Witnesses(part, self._everyone, send)
@@ -146,7 +148,7 @@ class Recollection:
 
     @property
     def knows_epochs(self) -> bool:
-        if self._may_hide_a_change:
+        if self._may_hide_a_change or self._new_hosts:
             return False
         return len(self.silent) <= self._reservation.most_silent(len(self._everyone - (self._given_up & self._lacking)))
 
@@ -161,6 +163,13 @@ class Recollection:
     @property
     def _has_caught_up(self) -> bool:
         return self._has_begun and self.has_reserved and not (self.provisional or _UNDECIDED in self._since_tick)
+
+    def await_new_hosts(self, hosts: set[int]) -> None:
+        """A handover to them may have been forgotten with a disk, but not by a host that has run on."""
+        if hosts and not self._has_a_host_run_on:
+            self._has_a_host_run_on = any(len(self._from(host, Source.SEEN)) for host in self._rows)
+        hosts = set() if self._has_a_host_run_on else hosts
+        self._is_due, self._new_hosts = self._is_due or hosts != self._new_hosts, hosts
 
     def begin(self) -> None:
         """The hosts have had their time to answer."""
@@ -274,6 +283,8 @@ class Recollection:
 
     def _wait_of(self, host: int, is_unmeasured: bool) -> tuple[Wait, set[int]]:
         silent, holders = self._lacking - self._given_up, self._holders[host]
+        if self._new_hosts:
+            return Wait.FOR_A_LOST_CHANGE, self._new_hosts
         if not is_unmeasured:
             return Wait.TO_TAKE_CHANGES, self._lacking if host in self.provisional else set()
         if self._may_hide_a_change:

@@ -7,6 +7,7 @@ from fairvolt.cluster.grid_process.main import GridProcess
 from fairvolt.cluster.grid_process.record import ledger_path
 from fairvolt.cluster.grid_process.shelving import stage_in
 from fairvolt.host.changeover import Changeover
+from fairvolt.wire import last_edition
 from fairvolt.wire.folder import ClusterFolder
 
 _HANDOVER_WAIT_S = 2.0  # nobody commands meanwhile, so a host that has died in it must not hold up the rest
@@ -21,12 +22,16 @@ def serve_grid(
         """The tables now have every installation, and other hosts vote on the next."""
         ledger_path(data, out).unlink(missing_ok=True)
 
+    last_edition.settle(changeover.folder.path)
     # On old or empty data it would otherwise end the record, only to hear of the handover from its hosts.
     plan = changeover.folder.plan()
     if (recorded := stage_in(out, plan["cluster"])) and recorded[0] == plan["edition"]:
         changeover.generations.latest_placement = recorded[1]
     while True:
-        process = new_process(changeover.begin(migrate))
+        placed = changeover.begin(migrate)
+        with changeover.starting():
+            process = new_process(placed)
+        changeover.note_edition()
         process.take_part_in(changeover)
         code = process.serve(changeover, wait_s)
         if not changeover.goes_on:

@@ -44,6 +44,6 @@ def whole_fleet(folder: ClusterFolder) -> WholeFleet:
     if found := inherited(folder):
         return found
     scenario = load_scenario(folder.scenario_path, any_units=True)  # as its hosts have it
-    placement = folder.placement()
+    placement = {name.strip(): host for name, host in folder.placement().items()}  # 0a5b6a60 may have left blanks
     host = np.array([placement[name] for name in scenario.devices.name.tolist()])
     return WholeFleet(Regions(scenario), placement, host)
