@@ -4,6 +4,7 @@ import itertools
 import math
 import os
 import shutil
+import threading
 from pathlib import Path
 from types import SimpleNamespace
 
@@ -12,13 +13,17 @@ from changing_fleet import cloudy_town, rewired
 from grid_schedules import GRID, Schedule
 
 from fairvolt.cli import main
+from fairvolt.cluster.continued_scenario import continued
 from fairvolt.cluster.grid_process.whole_fleet import whole_fleet
 from fairvolt.cluster.new_hosts import next_addresses
 from fairvolt.cluster.prepare import prepare
 from fairvolt.cluster.prepare_again import Edition, prepare_again
 from fairvolt.errors import CutShort, InputError
 from fairvolt.host.changeover import Changeover
+from fairvolt.operator import scripted_orders
+from fairvolt.scenario.events import with_events
 from fairvolt.scenario.join import Join
+from fairvolt.scenario.order_events import with_id
 from fairvolt.wire.folder import ClusterFolder
 
 TOWN = cloudy_town(24, duration_s=math.inf)
@@ -112,6 +117,33 @@ def test_a_host_whose_start_is_cut_short_asks_to_be_started_again(cluster, monke
 
     monkeypatch.setattr("fairvolt.cli.host_command.main", lose_a_worker)
     assert main(["host", str(cluster), "--index", "0"]) == 1
+
+
+def test_a_past_request_keeps_its_devices_and_a_coming_one_does_not():
+    names = TOWN.devices.name.tolist()
+    earlier, new = (
+        with_events(TOWN, [{"at_s": at_s, "kind": "capacity", "scale": 1.5, "devices": hit} for at_s in (2, 60)])
+        for hit in (names[:1], names[:2])
+    )
+    assert [event.devices.tolist() for event in continued(new, earlier, [], 100).events] == [[0], [0, 1]]
+
+
+def test_a_scenarios_order_keeps_its_id_wherever_it_stands_in_the_file(cluster):
+    pause, sun = {"at_s": 5, "kind": "order", "order": "pause", "zone": TOWN.zones[0]}, {"at_s": 1, "kind": "solar"}
+    resume, ids = pause | {"at_s": 50, "order": "resume", "ends": ["event-1"]}, []
+    for events in ([pause], [pause | {"at_s": 3}, pause], [sun | {"to": 1}, pause, resume]):
+        written = whole_fleet(prepared_again(cluster, tables=with_events(TOWN, events))).regions.scenario.events
+        ids.append({event.at_s: with_id(event)["id"] for event in written})
+    assert ids[0][5] == ids[1][5] == ids[2][5] == written[-1].fields["ends"][0] != ids[1][3]
+
+
+@pytest.mark.parametrize(("days", "is_given"), [(6, True), (8, False)])
+def test_a_start_repeats_no_order_whose_end_may_have_been_swept(days, is_given, cluster, monkeypatch):
+    pause, started = {"at_s": 5, "kind": "order", "order": "pause", "zone": TOWN.zones[0]}, []
+    monkeypatch.setattr(threading.Thread, "start", lambda thread: started.append(thread))
+    events = scripted_orders.scripted_orders(with_events(TOWN, [pause]))
+    scripted_orders.give_in_real_time(events, ClusterFolder(cluster), None, lambda: days * 86_400, threading.Event())
+    assert len(started) == is_given
 
 
 def test_a_grid_process_that_begins_a_record_skips_once_whatever_its_hosts_have_saved(tmp_path):

@@ -82,11 +82,13 @@ def test_the_first_machine_of_a_grown_cluster_acknowledges_nothing_alone(disk, t
         shutil.rmtree(fleet.record)
         if disk == "empty":
             shutil.rmtree(before / "data")
-        fleet.log("grid-0").unlink()
+        for name in ("grid-0", "host-0"):
+            fleet.log(name).unlink()
         fleet.start("grid-0", [*fleet.program, "grid", before, "--out", fleet.record])
         fleet.start("host-0", [*fleet.program, "host", before, "--index", 0])
         until(lambda: logged(fleet.log("grid-0"), "progress"))
         assert fairvolt("retire", NAMES[0], "--cluster", before, "--timeout", 4).returncode == 3
+        assert not logged(fleet.log("host-0"), "stepping")
         fleet.start_missing()
         assert fleet.assert_nothing_lost()[NAMES[0]]["state"] == "enrolled"
 
@@ -114,3 +116,18 @@ def test_installations_wait_for_a_handover_and_that_follows_a_replaced_host(tmp_
         fleet.await_controllers()
         assert "Host 3," in fleet.ask("handover", "--timeout", 100)
         fleet.assert_nothing_lost()
+
+
+def test_a_grid_process_skips_to_where_a_dead_one_has_taken_its_hosts(tmp_path):
+    def last_tick(name):
+        return max((each["tick"] for each in logged(fleet.log(name), "progress")), default=0)
+
+    with Hosts(tmp_path, cloudy_town(60, feeders=12, duration_s=math.inf), grids=2) as fleet:
+        fleet.await_controllers()
+        fleet.stop("grid-0")
+        stop_tick = last_tick("grid-0")
+        until(lambda: last_tick("grid-1") > stop_tick + 120)
+        fleet.stop("grid-1")
+        fleet.run("grid-0")
+        until(lambda: last_tick("grid-0") > stop_tick + 60)
+        assert any(each["to_tick"] > stop_tick + 60 for each in logged(fleet.log("grid-0"), "skipped"))

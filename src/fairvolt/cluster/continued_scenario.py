@@ -1,5 +1,6 @@
 """New tables for a running cluster. Records go by a device's id and orders by a zone's number, so those stay."""
 
+import secrets
 from collections.abc import Sequence
 from dataclasses import replace
 
@@ -10,6 +11,7 @@ from fairvolt.grid.distance import nearest_device
 from fairvolt.scenario.join import Join, with_device
 from fairvolt.scenario.limits import NEVER_S
 from fairvolt.scenario.model import Event, Scenario
+from fairvolt.scenario.order_events import with_id
 from fairvolt.scenario.regions import take
 from fairvolt.scenario.tables import rows_by_name
 
@@ -17,8 +19,8 @@ _BASIS = ("kind", "kva", "kw", "kwh", "soc", "efficiency")  # a record's rating 
 _REQUESTS = ("enroll", "retire", "capacity")
 
 
-def continued(new: Scenario, earlier: Scenario, joins: Sequence[Join]) -> Scenario:
-    """`new`, with every installed device as a row of its tables. `earlier` has all these `joins` as its own."""
+def continued(new: Scenario, earlier: Scenario, joins: Sequence[Join], tick: int = -1) -> Scenario:
+    """`new`, with every installed device as a row of its tables. `earlier` has these `joins`, and has run to `tick`."""
     known = rows_by_name(earlier.devices.name)
     name_of = dict(zip(earlier.devices.id.tolist(), earlier.devices.name.tolist(), strict=True))
     installed = {join.name for join in joins}
@@ -39,6 +41,7 @@ def continued(new: Scenario, earlier: Scenario, joins: Sequence[Join]) -> Scenar
     ids = np.array([earlier.devices.id[known[name]] if name in known else -1 for name in new.devices.name], np.int64)
     ids[ids < 0] = int(earlier.devices.id.max()) + 1 + np.arange(np.count_nonzero(ids < 0))
     new = _by_id(with_zones_of(new, earlier.zones), ids)
+    new = _with_earlier_order_ids(_with_past_requests_as_done(new, earlier, tick), earlier)
     if len(rows := np.flatnonzero([name in installed for name in new.devices.name])):
         # As when it was installed, it is absent until a request enrolls it.
         absent = Event(NEVER_S, "enroll", np.unique(new.devices.bus[rows]), rows, number=len(new.events))
@@ -62,6 +65,46 @@ def with_zones_of(scenario: Scenario, earlier: Sequence[str]) -> Scenario:
 
 def _marks_installed(event: Event) -> bool:
     return event.kind == "enroll" and event.at_s >= NEVER_S
+
+
+def _content(event: Event) -> tuple:
+    return event.at_s, event.kind, dict(event.fields)
+
+
+def _with_past_requests_as_done(new: Scenario, earlier: Scenario, tick: int) -> Scenario:
+    """Each start sends them again, so they must not hit a device that has come under their selector since."""
+    done = {event.number: event for event in earlier.events if event.kind in _REQUESTS and event.tick <= tick}
+
+    def as_done(event: Event) -> Event:
+        if event.number not in done or _content(before := done[event.number]) != _content(event):
+            return event
+        rows = new.devices.id.searchsorted(earlier.devices.id[before.devices])
+        return replace(event, buses=np.unique(new.devices.bus[rows]), devices=rows)
+
+    return replace(new, events=tuple(map(as_done, new.events)))
+
+
+def _with_earlier_order_ids(new: Scenario, earlier: Scenario) -> Scenario:
+    """Only its id tells controllers that an order was given and ended. By default that is its place in the file."""
+    given = [event for event in earlier.events if event.kind == "order"]
+    stated = {(event.fields["zone"], event.fields.get("id")) for event in new.events if event.kind == "order"}
+    given = [event for event in given if (event.fields["zone"], with_id(event)["id"]) not in stated]
+    ids: dict[tuple[str, str], str] = {}
+
+    def named(event: Event) -> Event:
+        if event.kind != "order":
+            return event
+        fields, zone = dict(event.fields), event.fields["zone"]
+        if "ends" in fields:
+            fields["ends"] = type(fields["ends"])(ids.get((zone, name), name) for name in fields["ends"])
+        if "id" not in fields:
+            terms = [(each.at_s, {**each.fields, "id": ""}) for each in given]
+            is_known = (own := (event.at_s, fields | {"id": ""})) in terms
+            fields["id"] = with_id(given.pop(terms.index(own)))["id"] if is_known else secrets.token_hex(4)
+            ids[zone, with_id(event)["id"]] = fields["id"]
+        return replace(event, fields=fields)
+
+    return replace(new, events=tuple(map(named, new.events)))
 
 
 def _with_installed(new: Scenario, joins: Sequence[Join], name_of: dict[int, str]) -> Scenario:
@@ -121,11 +164,7 @@ def _require_same_requests(new: Scenario, earlier: Scenario) -> None:
 
     def requests(scenario: Scenario) -> dict[int, tuple]:
         events = (event for event in scenario.events if event.kind in _REQUESTS and not _marks_installed(event))
-        return {
-            event.number: (event.at_s, event.kind, dict(event.fields))
-            for event in events
-            if scenario.in_table[event.devices].all()
-        }
+        return {event.number: _content(event) for event in events if scenario.in_table[event.devices].all()}
 
     before = requests(earlier)
     for number, request in requests(new).items():

@@ -145,7 +145,7 @@ def _require_runnable(draft: ClusterFolder) -> None:
 
 def _checked(new: Scenario, earlier: Edition, addresses: Addresses) -> tuple[Scenario, Array]:
     """With the grid process of each device."""
-    scenario, hosts = continued(new, earlier.scenario, earlier.joins), len(addresses.hosts) - len(addresses.spare)
+    scenario, hosts = continued(new, earlier.scenario, earlier.joins, earlier.tick), len(addresses.serving)
     if not 1 <= hosts <= len(scenario.devices):
         raise InputError(f"hosts: must be from 1 to {len(scenario.devices):,}, not {hosts}")
     if scenario.ticks <= earlier.tick:

@@ -11,7 +11,7 @@ from fairvolt.errors import InputError
 from fairvolt.host.order_desk import parse_orders
 from fairvolt.logs import log
 from fairvolt.operator.client import Client
-from fairvolt.operator.giving import Giving
+from fairvolt.operator.giving import KEPT_S, Giving
 from fairvolt.operator.spreading import give
 from fairvolt.scenario.model import Event, Scenario
 from fairvolt.scenario.order_events import order_id, with_id
@@ -62,7 +62,7 @@ class VirtualOrders:
 def give_in_real_time(
     events: deque[Event], cluster: "ClusterFolder", client: Client, now_s: Callable[[], float], closed: threading.Event
 ) -> None:
-    """A later start repeats what still stands, which changes nothing."""
+    """A later start repeats an order only while controllers would still know of its end, so that changes nothing."""
     try:
         zones, key = read_zones(cluster.placed_path), cluster.operator_key()
     except InputError as error:
@@ -81,6 +81,6 @@ def give_in_real_time(
                 return
         fields = with_id(event)
         end_s = ended_s.get((fields["zone"], order_id(fields["id"])), math.inf)
-        if now_s() < min(event.at_s + fields.get("for_s", math.inf), end_s):
+        if now_s() < min(event.at_s + fields.get("for_s", math.inf), event.at_s + KEPT_S, end_s):
             giving = Giving(fields, zones[fields["zone"]], key, begins_s=event.at_s)
             threading.Thread(target=insist, args=[giving], name="orders", daemon=True).start()

@@ -432,7 +432,7 @@ class GridProcess:
         self._recollection.await_new_hosts(self._scout.awaited())
         self._state.catch_up(self._install())
         # It is no use to replay what the others ran without it: a restart has left its record incomplete anyway.
-        if self._others and self._first_tick and (lag_s := time.monotonic() - self._pace.due_s(tick)) > _MOST_LAG_S:
+        if self._others and self._first_tick and (lag_s := self._lag_s(tick)) > _MOST_LAG_S:
             beat_tick = min(tick + int(lag_s / TICK_S), self._scenario.ticks - 1)
             self._state.skip_to(beat_tick - beat_tick % TICKS_PER_S)
         if skips := self._tick > tick:
@@ -440,6 +440,10 @@ class GridProcess:
             self._hearing = HearingLog(resumed=True)
             self._pace.skip_to(self._tick, time.monotonic())
         return skips
+
+    def _lag_s(self, tick: int) -> float:
+        """Behind the other grid processes. Of one that has died since, only the hosts know."""
+        return max(time.monotonic() - self._pace.due_s(tick), (self._recollection.hosts_tick - tick) * TICK_S)
 
     def _add_event(self, line: bytes) -> None:
         self._event_number += 1

@@ -66,6 +66,7 @@ class Recollection:
         `former` are the witnesses of the placement before this one, if its handover may not be over.
         """
         self.reached_tick = 0  # the latest that a host has seen
+        self.hosts_tick = 0  # the same, from any grid process. A host steps on no earlier one
         self.has_taken_copies = False
         self.was_behind = False  # a host has shown a commit that its own data lacks
         self._part, self._backing, self._send, self._reservation = part, backing, send, backing.reservation
@@ -314,6 +315,7 @@ class Recollection:
     def _take_shown(self, rows: Array) -> None:
         """An epoch says that no earlier one has committed a later version, which a recovering host cannot say."""
         rows = rows[rows["source"] != Source.COPY]
+        self.hosts_tick = int(rows["tick"].max(initial=self.hosts_tick))
         rows["epoch"][rows["source"] == Source.RECOVERING] = 0
         self.was_behind |= self._take(rows)
 

@@ -14,6 +14,7 @@ from collections import Counter
 from collections.abc import Callable
 from contextlib import ExitStack, suppress
 from dataclasses import dataclass
+from functools import partial
 from pathlib import Path
 from typing import Any
 
@@ -119,6 +120,7 @@ class _Launcher:
         self, scenario: Scenario, out: Path, hosts: int, progress: Progress, budget_bytes: int | None = None
     ) -> None:
         self.progress, self._budget_bytes = progress, budget_bytes
+        self._unwritten: list[Callable[[], None]] = []
         self._grid_starts_s: dict[int, float] = {}
         self._logs_rolled_s = 0.0
         self.watch: Any = None
@@ -212,6 +214,7 @@ class _Launcher:
         if self._origin_s is None:
             return
         self._follow_orders()
+        self._write_events()
         while not self._injected.empty():
             self._publish(self._injected.get() | {"at_s": self._at_s(_NOTICE_TICKS)}, happened=False)
         while self._agenda and self._origin_s + self._agenda[0][0] <= time.monotonic():
@@ -249,14 +252,22 @@ class _Launcher:
             table["devices"] = [name for name, host in self._folder.placement().items() if host in table["hosts"]]
         event: Event = parse_event(table, self._scenario, self._events)
         self._events += 1
-        append_event(self._out, table)
+        self._unwritten.append(partial(append_event, self._out, table))
         for_hosts = [radio_event(event, self._scenario)] if event.kind in RADIO_KINDS else []
         entries = [*map(event_entry, for_hosts), *map(event_entry, faults(self._scenario, events=[event]))]
-        append_lines(self._folder.live_events_path, entries)
+        self._unwritten.append(partial(append_lines, self._folder.live_events_path, entries))
+        self._write_events()
         if event.kind in _HOST_FAULTS and not happened:
             heapq.heappush(self._agenda, (event.at_s, event.number, event))
         if self.watch:
             self.watch.add(event)
+
+    def _write_events(self) -> None:
+        """On a full disk they wait in their order, and control goes on."""
+        with suppress(OSError):
+            while self._unwritten:
+                self._unwritten[0]()
+                self._unwritten.pop(0)
 
     def _mourn(self, death: Death, processes: Processes) -> None:
         what = f"Host {death.host} {_ending(death.code)}. {processes.last_words('host', death.host)}".strip()
