@@ -23,7 +23,7 @@ LIMIT, ENABLE, TIMER = ((704, f"WMaxLimPct{part}") for part in ("", "Ena", "Rvrt
 
 def settings_of(row, address, told=(), **access):
     """`told` replaces the controller's own settings."""
-    inverter = InverterAccess(address, 1, **{"nominal_v": 240.0, "revert_s": 2} | access)
+    inverter = InverterAccess(address, 1, **{"nominal_v": 240.0, "revert_s": 2, "only_client": True} | access)
     controller = commission(WORLD).settings[row : row + 1].copy()
     for name, value in dict(told).items():
         controller[name] = value

@@ -22,3 +22,9 @@ def change(box, scale, enrolled=True):
     driver = box.driver
     driver.allowed = Allowed(scale, enrolled)
     box.drive(0, 0, lambda: not driver.standby.delay(driver.allowed, True), scale=scale)
+
+
+def pause(box, scale=1):
+    driver = box.driver
+    driver.allowed = Allowed(scale, True, idle=True)
+    box.drive(0, 0, lambda: not driver.standby.delay(driver.allowed, True), scale=scale)

@@ -120,7 +120,7 @@ def test_agents_watch_are_engaged_and_are_released_through_restarts_and_a_lost_d
     operate, plant, ders = boxes.operate, boxes.plant, boxes.ders
     eventually(lambda: all(state.get("cmd_kvar", 0) < 0 for state in operate("status", "--all")[1]), 60)
     code, said = boxes.says("set-capacity", NAMES[2], "--scale", "0.9")
-    assert (code, "recorded, but not in force" in said) == (0, True)
+    assert (code, "recorded, but not in force" in said) == (4, True)
     assert not any(server.writes for server in plant.servers)
     plant.source_pu = 1.0
     code, answers, _ = operate("engage", "--all", "--at-once", "4")
@@ -204,7 +204,7 @@ def test_a_replaced_box_that_boots_again_does_not_take_the_place_of_a_later_gene
     boxes.shows(0, mode="watching", state="enrolled")
     boxes.start_twin("--generation", "1")
     assert boxes.processes[0].wait(30) == 3
-    assert boxes.operate("set-capacity", NAMES[0], "--scale", "0.5")[0] == 0
+    assert boxes.operate("set-capacity", NAMES[0], "--scale", "0.5")[0] == 4  # it only watches
     for row in ("twin", 1, 2, 3):
         boxes.kill(row)
     for row in range(4):

@@ -7,6 +7,7 @@ from changing_street import Boxes
 from inverter_bench import Quirks, bench, street
 from real_cluster import logged, until
 
+from fairvolt.cli import main
 from fairvolt.wire.addresses import loopback_addresses
 from fairvolt.wire.zones import read_zones
 
@@ -25,7 +26,7 @@ def test_a_new_home_restarts_nobody_and_its_neighbors_keep_its_record(broadcasts
         boxes.await_controllers()
         boxes.ask("pause", "--zone", WORLD.zones[0])
         boxes.add_home(WORLD)
-        boxes.ask("set-capacity", *NAMES, "--scale", 0.5)
+        assert main(["set-capacity", *NAMES, "--scale", "0.5", "--cluster", str(boxes.cluster)]) == 4  # they only watch
         boxes.scales = dict.fromkeys(NAMES, 0.5)
         until(lambda: boxes.paused() == set(NAMES))
 

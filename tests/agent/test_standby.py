@@ -48,7 +48,7 @@ def test_a_retired_roof_has_its_own_curve_and_caps_until_it_is_enrolled(box):
     box = engaged(box, MODERN)
     change(box, 0.5)
     change(box, 0.5, enrolled=False)
-    assert {model for model, _ in changed(box)} == {704}
+    assert changed(box) == {}
     change(box, 0.5)
     assert box.server.curves.in_force.shares == pytest.approx((0.5, 0, 0, -0.5), abs=0.002)
     change(box, 0)

@@ -5,12 +5,11 @@ import time
 import pytest
 from driver_box import BATTERY_ROW, SOLAR_ROW, after, changed, client_of
 from inverter_bench import eventually
-from known_faults import assert_mended, still_broken
 from local_state import LocalState
-from standby_box import ALL_KVAR, LEGACY, MODERN, OVERRIDING, change, engaged
+from standby_box import ALL_KVAR, LEGACY, MODERN, OVERRIDING, change, engaged, pause
 
 from fairvolt.agent import standby
-from fairvolt.agent.registers import Unanswered
+from fairvolt.agent.registers import InverterError
 from fairvolt.agent.set_points import Allowed
 from fairvolt.agent.volt_var import VoltVar
 
@@ -34,16 +33,10 @@ def engaged_over(box, quirks, volts):
     return box
 
 
-def pause(box, scale=1):
-    driver = box.driver
-    driver.allowed = Allowed(scale, True, idle=True)
-    box.drive(0, 0, lambda: not driver.standby.delay(driver.allowed, True), scale=scale)
-
-
 def lose_answers_to_writes(box):
     def store(adjacent, store=box.driver.registers.store):
         store(adjacent)
-        raise Unanswered("no answer")
+        raise InverterError("cut short")
 
     box.driver.registers.store = store
 
@@ -69,7 +62,7 @@ def test_a_release_that_is_cut_short_after_each_write_puts_the_installers_curve_
 def test_a_retirement_ends_although_the_installers_curve_has_the_same_voltages(box):
     box = engaged_over(box, MODERN, AGENTS_VOLTS)
     change(box, 1, enrolled=False)
-    assert {model for model, _ in changed(box)} == {704}
+    assert changed(box) == {}
 
 
 @pytest.mark.parametrize("model", [702, 705], ids=["caps", "curve"])
@@ -148,7 +141,7 @@ def test_a_roof_that_is_cut_further_under_a_stand_in_serial_gets_all_back(box):
     assert changed(box) == {}
 
 
-@pytest.mark.parametrize("model", [702, pytest.param(705, marks=still_broken("only a cap is taken back"))])
+@pytest.mark.parametrize("model", [702, 705])
 def test_a_frozen_boxs_setting_that_lands_after_a_release_is_taken_back(box, model):
     box = engaged(box, MODERN)
     registers, state, write = box.driver.registers, LocalState(), box.driver.registers._write
@@ -165,8 +158,7 @@ def test_a_frozen_boxs_setting_that_lands_after_a_release_is_taken_back(box, mod
     box.start(state).release_wanted = True
     eventually(lambda: state.now.to_restore is None)
     time.sleep(2)
-    assert changed(box).keys() <= {(705, "curves")} and not box.server.curves.clients
-    assert_mended(not changed(box), changed(box))
+    assert changed(box) == {}
 
 
 def test_an_ordered_reserve_is_noted_in_the_record_and_costs_no_write(box):

@@ -88,6 +88,18 @@ def test_so_does_one_that_thaws_just_after_its_replacement_has_begun(box):
     assert_mended(new.lease == lease, new.lease)
 
 
+@pytest.mark.parametrize(("kw", "scale"), [(2, 1), (-2, 1), (2, 0.5)])
+def test_by_default_a_dead_box_leaves_no_command_that_forces_its_battery(box, kw, scale):
+    box = box(BATTERY_ROW, FRONIUS, only_client=False)
+    box.assume_probed(READS_RENEW, VALUES_RENEW)
+    box.drive(kw, -1, after(3), scale=scale)
+    assert box.gives(0, -1)() and "only_client" in box.driver.problem
+    with poller(box, 0.5):
+        box.driver.close()
+        eventually(after(2 * box.settings.inverter.revert_s))
+        assert abs(box.server.der.w) < 20
+
+
 @still_broken("the timer is all that a dead box leaves, and each poll restarts it")
 def test_a_dead_boxs_command_lapses(box):
     box = commanding(box, BATTERY_ROW, 2)

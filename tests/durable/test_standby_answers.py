@@ -62,3 +62,8 @@ def test_a_box_on_an_empty_disk_keeps_the_reserve_in_its_record_while_no_frame_b
     assert box.node.core.fleet.settings["soc_reserve"] == pytest.approx([0.7])
     street.run(30)
     assert box.driver.allowed == Allowed(1, True, idle=False, reserve_soc=0.7)
+
+
+def test_the_answer_says_that_a_cut_without_caps_lapses_with_its_box():
+    answer = settled(4, engage=True).insist(0, "capacity", id="x", scale=0.5)
+    assert answer["in_force"] and "lapses" in answer["reason"]

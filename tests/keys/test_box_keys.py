@@ -57,7 +57,7 @@ def test_a_box_that_was_down_learns_who_is_revoked_and_the_replacement_has_the_c
         assert call(ports[1], read_settings(tmp_path / "agent-0.toml").credential.api.text(), "/", None, 30)[0] == 403
         assert says("rotate-keys")[0] == 0
         assert read_settings(tmp_path / "agent-0.toml").credential.serial > 1
-        assert says("set-capacity", NAMES[3], "--scale", 0.5, "--timeout", 90)[0] == 0
+        assert says("set-capacity", NAMES[3], "--scale", 0.5, "--timeout", 90)[0] == 4  # it only watches
 
         second_token = (out / "token").read_text().strip()
         switch_off(0)

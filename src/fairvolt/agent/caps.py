@@ -1,13 +1,11 @@
 """A roof's caps: its settings `WMax` and `VAMax`. They hold a cut with no command, and so lift no export limit."""
 
-from contextlib import suppress
-
 from fairvolt.agent.controls import Controls, NotKept
 from fairvolt.agent.inverter import Inverter, is_same_cap
-from fairvolt.agent.points import CAPS, CHARGE_PERCENT, Point
+from fairvolt.agent.lasting_write import write_lasting
+from fairvolt.agent.points import CAPS, CHARGE_PERCENT, STORAGE_RATINGS, Point
 from fairvolt.agent.ratings import Ratings
-from fairvolt.agent.registers import InverterError, Registers, Values
-from fairvolt.logs import log
+from fairvolt.agent.registers import Registers, Values
 
 
 class Caps:
@@ -22,7 +20,10 @@ class Caps:
     @property
     def would_cap_a_battery(self) -> bool:
         """Which may have to carry its home in an outage, when its box is dead too."""
-        return bool(self._registers.implemented(CHARGE_PERCENT))
+        charges = self._registers.implemented(CHARGE_PERCENT)
+        if charges == {(713, "SoC"): 0}:  # which SunSpec prescribes for one that has none
+            return any(self._registers.implemented(STORAGE_RATINGS).values())
+        return bool(charges)
 
     @property
     def are_agents(self) -> bool:
@@ -47,29 +48,17 @@ class Caps:
         return max(self._registers.rounded(point, value), self._registers.step(point) or 1)
 
     def write(self, point: Point, value: float) -> None:
-        """A value that the inverter makes up in its place is taken back, or it would pass for an installer's."""
-        inverter = self._inverter
+        """A value that it makes up, or may yet show, is taken back, or it would pass for an installer's."""
+        inverter, found = self._inverter, self._inverter.installed[point]
         if (before := inverter.stated[point]) == value:
             return
-        self._store(point, value)
+        write_lasting(self._registers, self._controls, {point: found}, {point: value})
         shown = self._shown(point)
         if not (shown and is_same_cap(shown, value)):
-            if shown != before:
-                self._registers.store({point: before})
+            if shown != before or value != found:
+                self._registers.store_slowly({point: before})
             raise NotKept(f"it does not keep what is written: {point[1]} reads {shown:g} after {value:g} was written")
         inverter.read_nameplate()
-
-    def _store(self, point: Point, value: float) -> None:
-        """A frozen box's cap may land after its replacement's release. Nobody else can tell it from an installer's."""
-        registers, writes, found = self._registers, self._registers.writes, self._inverter.installed[point]
-        try:
-            registers.store({point: value})
-        finally:
-            with suppress(InverterError):
-                is_late = value != found and registers.writes > writes and not registers.may_write()
-                if is_late and self._controls.are_handed_back() and is_same_cap(self._shown(point), value):
-                    registers.undo({point: found})
-                    log("took_back_late_write", level="warning", control=point[1])
 
     def _shown(self, point: Point) -> float:
         return self._registers.fetch([point])[point] or 0

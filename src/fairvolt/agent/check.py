@@ -19,7 +19,7 @@ from fairvolt.units import BATTERY, SOLAR
 from fairvolt.wire.addresses import Address, address_text
 
 _USUAL_NOMINALS_V = (120, 208, 230, 240, 277, 400, 480)
-_REQUESTS_A_POLL = 19  # of a GEN24 hybrid, as it begins to command its battery
+_REQUESTS_A_POLL = 20  # of a GEN24 hybrid, as it begins to command its battery
 _PLATE = ("kVA", "kW", "kvar injected", "kvar absorbed", "kW charging", "kW discharging")
 _ONLY_THE_PROBE = (
     "Only the probe, at `engage`, can tell whether it takes writes and obeys them, and whether its timers fire."

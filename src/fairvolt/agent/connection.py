@@ -21,6 +21,8 @@ class Connection(ModbusTcpClient):
         self.timeout_s = timeout_s  # of each answer
         self.resend_s = timeout_s  # for how long the kernel may resend the next request
         self.check: Callable[[], None] = lambda: None  # raises if the next request must not leave
+        self.checked_models: set[int] = set()  # seen in their places since it last broke
+        self._transport: Any = None
 
     def connect(self) -> bool:
         """pymodbus calls it before each request."""
@@ -36,6 +38,8 @@ class Connection(ModbusTcpClient):
         """
         if not link.transport:
             raise ConnectionError
+        if link.transport is not self._transport:  # pymodbus connects again by itself
+            self._transport, self.checked_models = link.transport, set()
         own = link.transport.get_extra_info("socket")
         own.setsockopt(socket.SOL_SOCKET, socket.SO_LINGER, _DROP_AT_CLOSE)
         own.setsockopt(socket.IPPROTO_TCP, socket.TCP_USER_TIMEOUT, round(1000 * self.resend_s))

@@ -13,6 +13,7 @@ from fairvolt.agent.points import (
     FIXED_POWER_FACTOR,
     LIMIT_CONTROL,
     VAR_CONTROL,
+    VARS_FIRST,
     Control,
     Point,
 )
@@ -53,6 +54,7 @@ class Memory(NamedTuple):
     commanded: dict[str, Values]  # this start's values that may be in force; empty after a write that failed
     probed_s: Callable[[], int] = int  # the timers that the probe set, if the record tells
     lasting: Callable[[], Values] = dict  # as in `State`
+    left: Values | None = None  # what agents have left in the points that carry commands, as far as this start knows
 
 
 class ControlState:
@@ -60,7 +62,8 @@ class ControlState:
 
     def __init__(self, registers: Registers, revert_s: int, kind: int, inverter: Inverter, memory: Memory) -> None:
         self._registers, self._revert_s, self._read_s = registers, revert_s, 0.0
-        self._inverter, (self._as_found, self._commanded, self._probed_s, _) = inverter, memory
+        self._inverter, (self._as_found, self._commanded, self._probed_s, _, left) = inverter, memory
+        self._left = {} if left is None else left
         self._found: dict[str, _Found] = {}
         self.in_force: list[str] = []  # the controls that asked for something when they were last read
         self.fixed_power_factor = ""  # the point that enabled one then, if any
@@ -84,6 +87,11 @@ class ControlState:
         return any(found.control is BATTERY_RATES for found in self._found.values())
 
     @property
+    def has_no_rate(self) -> bool:
+        """Its battery is forced either way in percent of `WChaMax`, and that is 0 just now."""
+        return self.takes_span and not wholes(BATTERY_RATES, self._inverter)
+
+    @property
     def var_wholes(self) -> tuple[float, ...]:
         return wholes(self._found[VAR_CONTROL].control, self._inverter) or (1,)
 
@@ -102,7 +110,30 @@ class ControlState:
         self._read_s, self.in_force = began_s, self.asking(seen)
         for name in self._commanded.keys() & self._found.keys() - set(self.enabled(seen)):
             del self._commanded[name]
+        for name in self.perhaps_agents(seen):
+            if not self._is_own(name, seen):  # another start may go on to other values
+                self._forget_left(self._found[name].values)
         return seen
+
+    def note_left(self, seen: Values) -> None:
+        """What an earlier start has left, so that a later change shows as another client's."""
+        for name, found in self._found.items():
+            if self._is_timed(name, seen) and not seen[found.enable]:
+                self._left |= {point: seen[point] for point in found.values if point not in self._left}
+
+    def set_by_others(self, seen: Values) -> set[Point]:
+        """The points that are not an agent's to put back. A setting of 0 may only have been lost in a restart."""
+        as_found, theirs = self._as_found(), set[Point]()
+        for name, found in self._found.items():
+            own_timer = {found.timer} if self._is_timed(name, seen) else set()
+            made = found.setup | dict.fromkeys(found.priority, VARS_FIRST)
+            changed = {at for at, value in made.items() if seen[at] not in (value, as_found.get(at), 0)} - own_timer
+            left = {point: self._left[point] for point in found.values if point in self._left}
+            has_other_values = self.differing(left, seen) if left else found.timer in changed
+            if has_other_values and self.differing({at: as_found.get(at, seen[at]) for at in found.values}, seen):
+                changed |= {*found.values, found.enable}
+            theirs |= set(found.points) - own_timer if name in self.asking(seen) else changed
+        return theirs
 
     def enabled(self, seen: Values) -> list[str]:
         """Not a limit that stands at 100% for good, as some do from the factory."""
@@ -169,6 +200,10 @@ class ControlState:
         if missing := [name for (_, name), value in seen.items() if value is None]:
             raise InverterError(f'it shows {missing[0]} as "not implemented"')
         return seen
+
+    def _forget_left(self, points: Collection[Point]) -> None:
+        for point in points:
+            self._left.pop(point, None)
 
     def _limits_nothing(self, name: str, seen: Values) -> bool:
         return self._found[name].control.limits and all(seen[point] >= 100 for point in self._found[name].values)

@@ -161,6 +161,8 @@ class AgentNode(HostedNode):
         if in_force and answer.excess > 0:
             # Nothing tells a meter that is off from an inverter that gives too much.
             in_force, message["reason"] = False, f"Its inverter reads {answer.excess:.2g} kW or kvar past that rating"
+        elif in_force and (caveat := self._driver.standby.caveat(answer.record.scale, answer.record.enrolled)):
+            message["reason"] = caveat
         return message | {"mode": self.engager.mode, "in_force": in_force}
 
     def status(self, device: int) -> dict[str, Any]:

@@ -36,8 +36,9 @@ class Controls(ControlState):
         return time.monotonic() - self._read_s <= self._revert_s
 
     def set_up(self, seen: Values) -> None:
-        changes = self.setup_changes(seen)
-        self._make(seen, changes, lambda seen: self._changing(seen, changes))
+        """One at a time, since it may answer late while it saves each."""
+        for place, (point, value) in enumerate(self.setup_changes(seen).items()):
+            self._set(self.read() if place else seen, {point: value})
 
     def retime(self, seen: Values) -> bool:
         """Whether it takes this start's timers."""
@@ -47,20 +48,18 @@ class Controls(ControlState):
         """Some inverters have that fixed. The probe shows whether their vars follow all the same."""
         wanted = dict.fromkeys(self._found[VAR_CONTROL].priority, VARS_FIRST)
         try:
-            self._make(seen, wanted, lambda seen: self._changing(seen, wanted))
+            self._set(seen, wanted)
         except (NotKept, Refused) as problem:
             if isinstance(problem, Refused) and not problem.for_good:
                 raise
             log("priority_not_set", level="warning", problem=str(problem))
 
     def set_timer(self, seen: Values, name: str, seconds: int) -> Values:
-        wanted = {self._found[name].timer: seconds}
-        return self._make(seen, wanted, lambda seen: self._changing(seen, wanted))
+        return self._set(seen, {self._found[name].timer: seconds})
 
     def stop_twins(self, seen: Values, names: Collection[str]) -> None:
         """Unlike a disable, which the next write may hide, this shows at a twin's every look."""
-        wanted = {self._found[name].timer: self._stopping_s(seen) for name in names}
-        self._make(seen, wanted, lambda seen: self._changing(seen, wanted))
+        self._set(seen, {self._found[name].timer: self._stopping_s(seen) for name in names})
 
     def offer(self, seen: Values, name: str, kw_or_kvar: float) -> None:
         """A value without its enable: it shows whether the inverter takes such values, and moves nothing."""
@@ -99,12 +98,14 @@ class Controls(ControlState):
             self._commanded.update({name: {} for name in names})
             raise
         self._commanded.update(commanded)
+        for values in commanded.values():
+            self._left |= values
         return wanted
 
     def disable(self, seen: Values, names: Collection[str]) -> Values:
         """Those of them that are enabled, and vars last. Returns what `read` would now."""
         off = {self._found[name].enable: 0 for name in reversed(self.enabled(seen)) if name in names}
-        self._make(seen, off, lambda seen: self._changing(seen, off))
+        self._set(seen, off)
         return seen | off
 
     def end_unseen(self) -> bool:
@@ -131,16 +132,13 @@ class Controls(ControlState):
         return all(way * control.values[point[1]] * (seen[point] - value) > 0 for point, value in at_kw.items())
 
     def restore(self, seen: Values) -> list[str]:
-        """Returns what it would not take back. A control that still asks for something only loses an agent's timer.
+        """Returns what it would not take back. What another client has set since stays.
 
         No value changes under an enable, and none of an agent's is ever enabled again.
         """
         problems: list[str] = []
-        wanted = {point: value for point, value in self._as_found().items() if point in seen}
-        for name in self.asking(seen):
-            found = self._found[name]
-            spared = set(found.points) - ({found.timer} if self._is_timed(name, seen) else set())
-            wanted = {point: value for point, value in wanted.items() if point not in spared}
+        own = seen.keys() - self.set_by_others(seen)
+        wanted = {point: value for point, value in self._as_found().items() if point in own}
         for found in self._found.values():
             groups = [found.values, *([point] for point in (*found.priority, *found.setup))]
             groups.insert(len(groups) if wanted.get(found.enable) else 0, [found.enable])
@@ -172,6 +170,9 @@ class Controls(ControlState):
                 value = percentage(control, point, value, self._inverter, habits)
             values[control.model, point] = self._registers.rounded((control.model, point), sign * value)
         return values
+
+    def _set(self, seen: Values, wanted: Values) -> Values:
+        return self._make(seen, wanted, lambda seen: self._changing(seen, wanted))
 
     def _changing(self, seen: Values, wanted: Values) -> list[Values]:
         return [{point: value} for point, value in wanted.items() if seen[point] != value]
@@ -209,6 +210,7 @@ class Controls(ControlState):
 
     def _store(self, step: Values) -> None:
         writes = self._registers.writes
+        self._forget_left(step)
         try:
             self._registers.store(step)
         finally:

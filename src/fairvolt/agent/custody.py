@@ -86,6 +86,7 @@ def before_a_probe(unit: Unit, state: State, seen: Values) -> dict[str, Any]:
     found = {point: earlier.as_found.get(point, value) for point, value in seen.items()} | earlier.lasting
     return {
         "identity": str(identity),
+        "is_put_back": False,
         "to_restore": [[*point, value] for point, value in found.items()],
         "owed": [debt for debt in state.owed if identity.match(debt["identity"]) not in _OWN],
     }
@@ -99,7 +100,7 @@ def _reclaiming(unit: Unit, owed: list[Debt]) -> dict[str, Any]:
             # Those with the same settings may be its stand-ins.
             alike = [other for other in owed if other is not debt and State(**other).as_found == State(**debt).as_found]
             others = [other for other in owed if other is not debt and (other not in alike or State(**other).marked)]
-            return {**_payable(unit, _with_marks(debt, alike)), "habits": [], "owed": others}
+            return {**_payable(unit, _with_marks(debt, alike)), "habits": [], "is_put_back": False, "owed": others}
     return {}
 
 

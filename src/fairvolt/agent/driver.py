@@ -6,11 +6,13 @@ Where any message restarts the timers, it falls silent whenever a command must l
 a new start's look would prolong an earlier one's command, so it ends that command.
 """
 
+import contextlib
 import math
 import random
 import threading
 import time
 from collections import deque
+from functools import partial
 from typing import NamedTuple
 
 from fairvolt.agent.control_state import Memory
@@ -18,7 +20,7 @@ from fairvolt.agent.controls import READS_RENEW, Controls, NotKept, needs_edge
 from fairvolt.agent.custody import Custody
 from fairvolt.agent.fitness import BARRED_FROM_GRID, objections
 from fairvolt.agent.grid_tie import OffGrid
-from fairvolt.agent.handing_back import hand_back
+from fairvolt.agent.handing_back import hand_back, put_controls_back, take_controls_again
 from fairvolt.agent.inverter import Inverter, Reading
 from fairvolt.agent.lost_settings import LostSettings, are_lost
 from fairvolt.agent.obedience import Obedience
@@ -44,12 +46,18 @@ RECHECK_S = 3600.0  # how often an idle command is left to lapse, where a poller
 
 _STALL_S = 0.5  # after that the control loop has stalled, and the timers are left to fire
 _TAKEOVER_S = 1.0
+_LEAST_TURN_S = 0.15  # that its settings get between two polls, even if those leave no time
 _IDLE_KW = 0.05
 _CLEAR_OF_LIMIT = 0.8  # of a limit: below it, an output is not held by it
 _FAILURES_BEFORE_DISCOVERY = 3
 _BARRED_S = 5.0  # beyond a lapse: in so long without a lease, waiting changes are answered as not in force
 _REPEAT_S = 10.0  # by then an operator who still waits for an answer has asked again
 _LONGEST_RETRY_S = 600.0  # of settings that it does not take back, since each try may wear its flash
+_NO_RATE = "its `WChaMax` is 0, from which a command of its power counts, so it gives vars only"
+_MAY_BE_POLLED = (
+    "it gives vars only, since any poller would keep a dead box's command alive past its battery's floor; "
+    "if nothing else can ever poll it, set `inverter.only_client`"
+)
 _NOT_WRITTEN = 0, 0, 0.0
 _TIMED_READS = 10  # the quickest of so many shows how long this inverter needs
 
@@ -89,7 +97,7 @@ class Driver:
         self._values, self._obedience = ControlValues(settings), Obedience(settings)
         self._meter_sign, self._lost_settings = MeterSign(settings), LostSettings()
         self._unit: Unit | None = None
-        self._memory = Memory(lambda: state.now.as_found, {}, lambda: state.now.revert_s, lambda: state.now.lasting)
+        self._memory = Memory(lambda: state.now.as_found, {}, lambda: state.now.revert_s, lambda: state.now.lasting, {})
         self._described: object = None
         self._shown_timer_s = 0  # where the record does not tell the probe's
         self._written: Values = {}
@@ -103,11 +111,12 @@ class Driver:
         self._is_rechecking = False  # an idle command is left to lapse, to show that
         self._disobeyed = self._barred = ""  # the latter is why it refused the last command, if it did so for good
         self._written_s = self._rest_until_s = self._barred_until_s = self._leased_s = -float("inf")
-        self._commanded_s = self._landed_s = time.monotonic()
+        self._turn_ends_s = -math.inf
+        self._commanded_s = self._landed_s = self._polled_s = time.monotonic()
         self._pace, self._asking = Pace(settings, self._probed_timer_s), threading.Lock()
         self._silence = Silence(settings, self.registers, lambda: self._reads_renew and not self._hands_back)
         self.registers.check = self._silence.check
-        self._stray = StrayCommand(settings, self.registers, self._pace, lambda: self._unit or self._discover())
+        self._stray = StrayCommand(settings, self.registers, self._pace, self._present_unit)
         self._thread = threading.Thread(target=self._run, name="inverter", daemon=True)
         self._thread.start()
 
@@ -183,9 +192,10 @@ class Driver:
             self.probe_wanted &= not self.release_wanted
         if self.probe_wanted and self.allowed and state.may_write and state.now.to_restore is None:
             self._engage()
-        if self._unit and (state.now.to_restore is not None or state.now.owed) and self._unit.inverter.has_changed():
+        is_held = state.now.to_restore is not None or state.now.owed
+        if self._unit and is_held and not self.registers.has_moved and self._unit.inverter.has_changed():
             self._unit = None
-        unit, problem = self._unit or self._discover(), ""
+        unit, problem = self._present_unit(), ""
         try:
             problem = self._identify(unit)
             if self._hands_back and not problem:
@@ -202,6 +212,9 @@ class Driver:
         finally:
             self._read(unit.inverter)
         return problem or (BARRED_FROM_GRID if unit.inverter.barred_from_grid else "")
+
+    def _present_unit(self) -> Unit:
+        return self._unit if self._unit and not self.registers.has_moved else self._discover()
 
     def _discover(self) -> Unit:
         self._unit = None  # a scan that fails leaves it none of its models
@@ -260,7 +273,45 @@ class Driver:
         self._commanded_s, self.commands_lapsed = time.monotonic(), False
 
     def _drive(self, unit: Unit) -> str:
-        controls = unit.controls
+        """The command comes first, and is renewed for as long as the inverter's settings take."""
+        try:
+            problem = self._command(unit)
+        except (NotKept, Refused):
+            self._keep_settings(unit)
+            raise
+        settings_problem = self._keep_settings(unit)
+        return problem or settings_problem
+
+    def _keep_settings(self, unit: Unit) -> str:
+        if not (allowed := self.allowed):
+            return ""
+        try:
+            with self.registers.giving_way_to(partial(self._poll_if_due, unit)):
+                self.standby.keep(unit, self.lease, self._is_off_grid)
+        except InverterError as error:
+            if isinstance(error, Hushed) or not (self.writing and unit.ratings.is_cut(allowed.scale)):
+                raise
+            return cause(error)  # failures in a row would cost the lease, and so the cut
+        if self.standby.owes_controls and self._state.may_write and not (allowed.enrolled or self.writing):
+            try:
+                put_controls_back(unit.controls, self._state)
+            except Refused as refusal:
+                self.standby.refuses_controls = refusal.for_good
+                return cause(refusal)
+            self.standby.refuses_controls = False
+        return ""
+
+    def _poll_if_due(self, unit: Unit, before_write: bool) -> None:
+        """A write may take long to be answered, so a poll that is half due goes before it."""
+        if time.monotonic() < max(self._polled_s + self._settings.poll_s / (1 + before_write), self._turn_ends_s):
+            return
+        with contextlib.suppress(NotKept, Refused, OffGrid):  # those are not the setting's, and show at the next poll
+            self._command(unit)
+            self._read(unit.inverter)
+        self._turn_ends_s = time.monotonic() + _LEAST_TURN_S
+
+    def _command(self, unit: Unit) -> str:
+        controls, self._polled_s = unit.controls, time.monotonic()
         if missing := controls.lacking or [f"it does not show {name}" for name in unit.inverter.unshown]:
             raise InverterError(missing[0])
         self._read_nameplate(unit)
@@ -268,7 +319,8 @@ class Driver:
         if self._reads_renew and (prolonged := self._prolonged(controls, seen, now_s)):
             seen = self._evict(controls, seen, prolonged)
         if allowed := self.allowed:
-            self.standby.keep(unit, allowed, self.lease, self._is_off_grid)
+            unit.ratings.reserve_soc = allowed.reserve_soc
+            self.standby.foresee(unit, allowed, self._is_off_grid)
         is_cut = self.allowed and self.allowed.scale < 1  # only its commands hold that
         if not is_cut and (objected := objections(unit.inverter, controls)) and controls.points:
             self._lose_lease()
@@ -301,6 +353,9 @@ class Driver:
         if not wanted.enrolled:
             controls.disable(seen, controls.perhaps_agents(seen))
             self._stop_writing()
+            self._silence.forget()
+        elif self._state.now.is_put_back:
+            take_controls_again(controls, seen, self._state)
         elif now_s >= self._rest_until_s and now_s - reading.at_s < self._settings.inverter.revert_s:
             try:
                 return self._write(unit, seen, wanted, reading)
@@ -361,11 +416,14 @@ class Driver:
         since_s = 0 if self._unconfirmed else time.monotonic() - self._landed_s
         if doubts_vars := self._meter_sign.has_changed(state):
             wanted = wanted._replace(kvar=0)
+        if why_no_power := self._why_no_power(controls):
+            wanted = wanted._replace(kw=0)
         on_edge, capping = needs_edge(LIMIT_CONTROL) in state.habits, self.standby.capping(wanted.scale)
         commands = self._values.of(
             wanted, reading, unit.ratings, state.quick_battery, since_s, on_edge, controls.takes_span, capping
         )
-        fault = self._obedience.judge(reading, commands)
+        cut_kw = unit.ratings.within(commands | {LIMIT_CONTROL: UNUSED}, wanted.scale, None)[LIMIT_CONTROL]
+        fault = self._obedience.judge(reading, commands, cut_kw)
         if fault and fault.dangerous:
             return self._disengage(fault.text)
         if fault and fault.control == BATTERY_CONTROL and unit.inverter.barred_from_grid and wanted.kw < 0:
@@ -385,8 +443,7 @@ class Driver:
             signed = {name: value * (sign if name == VAR_CONTROL else 1) for name, value in commands.items()}
             self._written = controls.command(seen, signed, state.habits, self._values.span)
             self._silence.guard([controls.points[name] for name in used])
-            if unit.curve and self.standby.holds_off:
-                unit.curve.volt_var.hold_off()
+            self.standby.hold_off(unit)
         except NotKept:
             self._rest()
             self._lose_lease()
@@ -401,7 +458,13 @@ class Driver:
         if self._first_written[:2] != (self.lease, wanted.version) and self._values.are_final:
             self._first_written = self.lease, wanted.version, time.monotonic()
         problem = OTHER_METER_SIGN * doubts_vars or unit.ratings.oversized(wanted.scale) or self._values.problem
-        return fault.text if fault else problem
+        return fault.text if fault else problem or why_no_power
+
+    def _why_no_power(self, controls: Controls) -> str:
+        may_be_polled = READS_RENEW in self._state.now.habits and not self._settings.inverter.only_client
+        return (
+            _MAY_BE_POLLED * (may_be_polled and BATTERY_CONTROL in controls.points) or _NO_RATE * controls.has_no_rate
+        )
 
     def _mend_settings(self, controls: Controls, seen: Values) -> str:
         """Its timers or modes are not as the probe set them."""

@@ -4,13 +4,15 @@ from fairvolt.agent.controls import READS_RENEW, Controls
 from fairvolt.agent.pace import Pace
 from fairvolt.agent.registers import InverterError, Values
 from fairvolt.agent.standby import put_back
-from fairvolt.agent.state import State
+from fairvolt.agent.state import ReplicatedState, State
 from fairvolt.agent.unit import Unit
 from fairvolt.logs import log
 
 
 def hand_back(unit: Unit, state: State, pace: Pace) -> None:
     controls = unit.controls
+    if state.is_put_back:
+        return _report(put_back(unit, state))
     if not (seen := controls.read()).keys() >= state.as_found.keys():
         raise InverterError("it does not show the controls that were probed")
     timers_fire = bool(state.habits) and READS_RENEW not in state.habits  # it has none until a probe has passed
@@ -18,7 +20,26 @@ def hand_back(unit: Unit, state: State, pace: Pace) -> None:
     if others := controls.asking(seen):
         log("left_to_another_client", level="warning", controls=others)
     problems = put_back(unit, state)
-    for problem in problems + controls.restore(controls.read() if state.lasting else seen):
+    _report(problems + controls.restore(controls.read() if state.lasting else seen))
+
+
+def put_controls_back(controls: Controls, state: ReplicatedState) -> None:
+    """For a retirement, once no agent's command is left."""
+    if not controls.perhaps_agents(seen := controls.read()):
+        _report(controls.restore(seen))
+        state.save(is_put_back=True)
+
+
+def take_controls_again(controls: Controls, seen: Values, state: ReplicatedState) -> None:
+    """For an enrollment. Its installer may have changed them since the retirement, so they are noted anew."""
+    state.save(is_put_back=False, to_restore=[[*point, value] for point, value in (seen | state.now.lasting).items()])
+    controls.put_vars_first(controls.read())
+    if not controls.enabled(seen := controls.read()):
+        controls.set_up(seen)
+
+
+def _report(problems: list[str]) -> None:
+    for problem in problems:
         log("not_restored", level="warning", problem=problem)
 
 

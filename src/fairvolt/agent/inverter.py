@@ -90,7 +90,6 @@ class Inverter:
         self.identity = Identity.read(registers)
         self.make = self.identity.make
         self.volts = registers.implemented(chain(*points.VOLTAGES))
-        self.stated_v = next(filter(None, registers.implemented(points.NOMINAL_VOLTAGE).values()), None)
         self._limits = [point for point in chain(*_NAMEPLATE) if kind == BATTERY or point not in _BATTERY_LIMITS]
         self._limits += _RESERVES * (kind == BATTERY)
         self._switches = [*points.LOCAL_CONTROL, *[points.GRID_CHARGING] * (kind == BATTERY)]
@@ -108,6 +107,8 @@ class Inverter:
         self._vars = self._first(points.VARS)
         self._charge = self._first(points.CHARGE_PERCENT) if kind == BATTERY else None
         self._tie = [*registers.implemented(points.GRID_TIE)]
+        shows_tie = not {*points.CONNECTED, points.DER_MODE}.isdisjoint(self._tie)
+        self.may_island_unseen = kind == BATTERY and not (shows_tie or self._access.no_backup)
         self._sun = self._first(points.AVAILABLE_WATTS) if kind == SOLAR else None
         labels = registers.implemented((160, f"{row}IDStr") for row in registers.rows(160, "module"))
         self.is_hybrid = kind == BATTERY and self._has_panels(labels)
@@ -126,18 +127,26 @@ class Inverter:
         return Nameplate(kva, kw, inject, absorb, charge, discharge, (floor, ceiling), may_charge)
 
     def read_nameplate(self, habits: Collection[str] = ()) -> None:
-        """Its settings may change at any time. A 0 stands for "not stated", unless it has been seen to state that."""
+        """Its settings may change at any time.
+
+        A 0 stands for "not stated", but for an owner's rate, or a bound of a battery that it has been seen to state.
+        """
         known = [point for point in self._limits if point in self.stated or states(point) in habits]
-        shown = self._registers.implemented([*self._limits, *self._switches])
+        references = (*points.NOMINAL_VOLTAGE, points.VOLTAGE_OFFSET)
+        shown = self._registers.implemented([*self._limits, *self._switches, *references])
         switches = {point: shown.pop(point, None) for point in self._switches}
-        may_be_zero = _BATTERY_RATES.union(_RESERVES).intersection(known)
+        self.offset_v = shown.pop(points.VOLTAGE_OFFSET, 0)
+        self.nominals_v = {point: volts for point in points.NOMINAL_VOLTAGE if (volts := shown.pop(point, 0))}
+        self.stated_v = next(iter(self.nominals_v.values()), None)
+        may_be_zero = _BATTERY_RATES.union(_RESERVES).intersection(known).union(points.RATE_SETTINGS)
         stated = {point: abs(value) for point, value in shown.items() if value or point in may_be_zero}
         if missing := [name for model, name in known if (model, name) not in stated]:
             raise InverterError(f"it no longer shows {missing[0]}, which bounds what may be written")
-        capped = {
+        capped = {  # both series may show the one setting
             point: found
-            for point, (found, *written) in self._lasting().items()
-            if point in stated and any(is_same_cap(stated[point], value) for value in written)
+            for (_, name), (found, *written) in self._lasting().items()
+            for point in stated
+            if point[1] == name and any(is_same_cap(stated[point], value) for value in written)
         }
         self.stated, self.installed = stated, stated | capped
         self.barred_from_grid = switches.get(points.GRID_CHARGING) == 0

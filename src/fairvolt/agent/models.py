@@ -1,5 +1,6 @@
 """The models of a SunSpec map as the scan meets them. No count that an inverter shows can end or stall the scan."""
 
+import struct
 from typing import Any
 
 from sunspec2.device import ModelError, get_model_def
@@ -16,6 +17,7 @@ def scanned_model(model_id: int, model_len: int, **fields: Any) -> SunSpecModbus
     """One that is not used is stepped over. The length, and no count, tells how many rows a repeating group has."""
     if model_id == 0:
         raise ModelError("the map ends without its end mark")
+    head = struct.pack(">HH", model_id, model_len)
     group: dict[str, Any] = get_model_def(model_id)["group"] if model_id in USED_MODELS else {"name": "unused"}
     if model_id == 705:
         shown = (
@@ -29,7 +31,9 @@ def scanned_model(model_id: int, model_len: int, **fields: Any) -> SunSpecModbus
         fixed, each = _registers(group) - HEAD_REGISTERS, _registers(repeating[0])
         model_len = fixed + each * min(max((model_len - fixed) // each, 0), _MOST_ROWS)
         group = group | {"groups": [repeating[0] | {"count": 0}]}
-    return SunSpecModbusClientModel(model_id, model_len=model_len, model_def={"group": group}, **fields)
+    model = SunSpecModbusClientModel(model_id, model_len=model_len, model_def={"group": group}, **fields)
+    model.scanned_head = head
+    return model
 
 
 def _flat_curve(curve: dict[str, Any], count: int) -> dict[str, Any]:

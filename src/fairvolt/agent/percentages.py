@@ -34,14 +34,15 @@ def var_whole(inverter: Inverter) -> float:
 
 def percentage(control: Control, name: str, w_or_var: float, inverter: Inverter, habits: Collection[str]) -> float:
     """For the point `name`. In doubt it takes the greater whole, so that the inverter gives too little."""
-    if not (known := wholes(control, inverter)):
-        if control is BATTERY_RATES:  # its `WChaMax` is 0 just now, so it can only idle
-            return 0
-        raise InverterError(f"{name} is set in percent of a rating that it does not show")
-    needed, alternative = known
+    known = wholes(control, inverter)
     if control is BATTERY_RATES:  # the standard counts `OutWRte` from the discharge rate; Fronius's register map not
-        whole = alternative if name == "OutWRte" and not is_fronius(inverter.make) else needed
-    else:
+        counts_from_discharge = name == "OutWRte" and not is_fronius(inverter.make)
+        discharge = wholes(control._replace(percent_of=control.or_percent_of), inverter) * counts_from_discharge
+        if not (whole := next(iter(discharge + known), 0)):  # its `WChaMax` is 0 just now
+            return 0
+    elif known:
         learned = [each for place, each in enumerate(known) if counts_from(w_or_var, place) in habits]
         whole = max(learned or known)
+    else:
+        raise InverterError(f"{name} is set in percent of a rating that it does not show")
     return min(max(100 * w_or_var / whole, -100), 100)

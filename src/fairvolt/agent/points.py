@@ -27,6 +27,7 @@ VOLTAGES = tuple(
     tuple((model, name) for name in names) for model in (701, *_INVERTERS, *_METERS) for names in _voltages(model)
 )
 NOMINAL_VOLTAGE = ((702, "VNom"), (121, "VRef"), (702, "VNomRtg"))
+VOLTAGE_OFFSET = (121, "VRefOfs")  # model 126 takes it off the voltage
 WATTS = ((701, "W"), *((model, "W") for model in _INVERTERS))
 VARS = ((701, "Var"), *((model, "VAr") for model in _INVERTERS))
 AVAILABLE_WATTS = ((122, "WAval"),)
@@ -45,6 +46,11 @@ MOST_INJECTED_CHARGING = ((121, "VArMaxQ2"), (120, "VArRtgQ2"))
 MOST_ABSORBED_CHARGING = ((121, "VArMaxQ3"), (120, "VArRtgQ3"))
 MOST_INTO_BANK = ((802, "WChaRteMax"), (702, "VAChaRteMax"), (124, "VAChaMax"))
 MOST_OUT_OF_BANK = ((802, "WDisChaRteMax"), (702, "VADisChaRteMax"))
+RATE_SETTINGS = (
+    *((702, name) for name in ("WChaRteMax", "WDisChaRteMax", "VAChaRteMax", "VADisChaRteMax")),
+    (124, "WChaMax"),
+)
+STORAGE_RATINGS = ((713, "WHRtg"), (702, "WChaRteMaxRtg"), (702, "WDisChaRteMaxRtg"))
 LEAST_CHARGE = ((124, "MinRsvPct"), (802, "SoCRsvMin"), (802, "SoCMin"))
 MOST_CHARGE = ((802, "SocRsvMax"), (802, "SoCMax"))
 
@@ -92,6 +98,7 @@ class CurveModel(NamedTuple):
     optional: tuple[str, ...]  # of a curve; the response time is first
     response_share: float  # of the time for 90% of a change
     adopts: bool  # it follows the first curve, which is a copy of a stored one
+    carried: tuple[str, ...] = ()  # of a curve: no agent sets these, but an adoption copies them
 
     @property
     def enable(self) -> str:
@@ -109,6 +116,7 @@ CURVE_MODELS = (
         optional=("RspTms", "Pri", "VRef", "VRefAutoEna"),
         response_share=1,
         adopts=True,
+        carried=("VRefAutoTms",),
     ),
     CurveModel(
         *(126, "curve", "VAr", ("RvrtTms", "ActCrv", "ModEna")),

@@ -298,6 +298,7 @@ class Probe:
         if controls.enabled(seen := self._read_unclaimed()):
             raise Unfit(f"any message restarts its revert timers, and another client polls it, {_OUTLIVES}")
         controls.set_up(seen)
+        self._setup = controls.setup
 
 
 def _or_a_cloud(control: str) -> str:

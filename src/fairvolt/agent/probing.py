@@ -6,7 +6,7 @@ from collections.abc import Callable
 from typing import Any, Protocol
 
 from fairvolt.agent.custody import SHOWS_SERIAL, before_a_probe
-from fairvolt.agent.fitness import obstacles
+from fairvolt.agent.fitness import objections, obstacles
 from fairvolt.agent.inverter import Inverter, Reading, states
 from fairvolt.agent.pace import Closed, Pace
 from fairvolt.agent.probe import Probed, Stalled, Unfit
@@ -78,6 +78,9 @@ class Probing:
         (inverter, controls, ratings, *_), allowed = self._unit, self._allowed
         if not (allowed and allowed.enrolled):
             raise Unfit("it is retired: `enroll` it first")
+        if allowed.idle:
+            raise Unfit("an order keeps it idle, and a probe would move it: engage it again once that has ended")
+        ratings.reserve_soc = allowed.reserve_soc
         inverter.check_nominal(self._poll(0))
         if reasons := obstacles(inverter, controls, seen := controls.read()):
             raise Unfit("; ".join(reasons))
@@ -156,6 +159,8 @@ class Probing:
         if inverter.has_changed():
             raise Unfit("the inverter or its firmware changed while it was probed: engage it again")
         inverter.read_nameplate()
+        if self._state.now.to_restore is not None and (objected := objections(inverter, self._unit.controls)):
+            raise Unfit(objected[0])
         return self._read(inverter)
 
     def _keep_silent(self, silent_s: float) -> None:

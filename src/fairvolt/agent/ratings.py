@@ -25,6 +25,7 @@ class Ratings:
     def __init__(self, settings: AgentSettings, inverter: Inverter) -> None:
         self._own = own = {name: float(settings.controller[name][0]) for name in _USED}
         self._inverter, self._least_limit = inverter, _FRONIUS_LEAST_LIMIT * is_fronius(inverter.make)
+        self.reserve_soc = 0.0  # by an order
         # A new start may restart the timer by its look, and die before it has ended the command.
         self._longest_flow_s = 2 * settings.inverter.revert_s + 2 * settings.poll_s + own["dead_s"] + 2 * own["lag_s"]
 
@@ -87,7 +88,9 @@ class Ratings:
             kw_per_soc, soc = own["kwh"] * 3600 / self._longest_flow_s, soc or 0
             out_kw, in_kw = (kw if most is None else most for most in (stated.discharge_kw, stated.charge_kw))
             floor, ceiling = stated.charge_range
-            out_kw = min(max(soc - max(own["soc_min"], floor), 0) * kw_per_soc * own["efficiency"], out_kw)
+            out_kw = min(
+                max(soc - max(own["soc_min"], floor, self.reserve_soc), 0) * kw_per_soc * own["efficiency"], out_kw
+            )
             in_kw = min(max(min(own["soc_max"], ceiling) - soc, 0) * kw_per_soc, in_kw * stated.may_charge)
             bounded[BATTERY_CONTROL] = min(max(commands[BATTERY_CONTROL], -in_kw, -most_kw), out_kw, most_kw)
         return {name: bounded[name] for name in commands}

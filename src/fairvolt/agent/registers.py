@@ -1,9 +1,10 @@
 """An inverter's SunSpec points by name, in their own units. pysunspec2 knows the models; pymodbus carries them."""
 
+import contextlib
 import math
 import struct
 import time
-from collections.abc import Callable, Iterable, Sequence
+from collections.abc import Callable, Iterable, Iterator, Sequence
 from typing import Any
 
 from pymodbus.constants import ExcCodes
@@ -31,7 +32,7 @@ _MEANINGS = {1: "it lacks that function", 2: "no such register", 3: "a value tha
 _MOST_SCALE_FACTOR = 10
 _MOST_MODELS = 200
 _MOST_READ, _ADDRESSES = 125, 2**16  # registers, by Modbus
-_VALUE_AND_FACTOR_BYTES = 4  # so little may well be all zeros
+_SAVING_S, _WAITING_POLL_S = 2.0, 0.2
 
 Values = dict[Point, Any]
 
@@ -61,7 +62,10 @@ class Fenced(InverterError):
 
 
 class Registers(SunSpecModbusClientDevice):
-    """It keeps one connection, since some inverters allow no more."""
+    """It keeps one connection, since some inverters allow no more.
+
+    A read begins at its model's id and length where it can. Those show a map that has moved, and a frame of zeros.
+    """
 
     def __init__(self, address: Address, unit: int, first_timeout_s: float, may_write: Callable[[], bool]) -> None:
         """A read is tried briefly, twice, so that a dead connection does not cost the lease, and then with patience.
@@ -70,19 +74,24 @@ class Registers(SunSpecModbusClientDevice):
         """
         super().__init__(model_class=scanned_model)
         self.may_write, self.writes = may_write, 0
+        self.setting_writes = 0  # of those writes, the ones that may have worn its flash
         self.check: Callable[[], None] = lambda: None  # raises Fenced if not even a read may be sent
         self.sent_s = self.asked_s = time.monotonic()  # when the last request began, and when it ended
         self.stored_s: dict[Point, float] = {}  # when the last write that each took began
         self.unreadable: set[Point] = set()
         self._read_error: InverterError | None = None  # `scan` hides it
-        self._was_blank: dict[tuple[int, int], bool] = {}
+        self.has_moved = False  # its map, since the scan
+        self._blank: set[tuple[int, ...]] = set()  # spans that truly held only zeros when they were last read
+        self._with_holes: set[int] = set()  # models that cannot be read from their heads on
+        self._attend: Callable[[bool], None] | None = None
         self._client: Connection | None = None
         self._quick_answers = 0
         self._timeouts_s = first_timeout_s, first_timeout_s, max(first_timeout_s, _LAST_TIMEOUT_S)
         self._address, self._unit, self._name = address, unit, address_text(address)
 
     def discover(self) -> None:
-        self._read_error, self.unreadable, self._was_blank = None, set(), {}
+        self._read_error, self.has_moved = None, False
+        self.unreadable, self._blank, self._with_holes = set(), set(), set()
         try:
             self.scan(lambda _: len(self.model_list) < _MOST_MODELS, connect=False, full_model_read=False)
         except (SunSpecModbusClientError, ModelError, Refused) as error:
@@ -139,6 +148,42 @@ class Registers(SunSpecModbusClientDevice):
             raise
         self.stored_s |= dict.fromkeys(adjacent, self.sent_s)
 
+    def store_setting(self, adjacent: Values) -> bool:
+        """Whether it then shows a change. One that saves to flash first may answer late, or show the value late."""
+        self._give_way(before_write=True)
+        before = self.fetch(adjacent)
+        is_answered = self.store_slowly(adjacent)
+        is_shown = self.wait_for(lambda: self.fetch(adjacent) != before, _SAVING_S)
+        if not (is_answered or is_shown):
+            raise self._no_answer
+        return is_shown
+
+    def store_slowly(self, adjacent: Values) -> bool:
+        """A write that goes to flash. False if its answer did not come in time, though it may have been taken."""
+        writes = self.writes
+        try:
+            self.store(adjacent)
+        except Unanswered:
+            return False
+        finally:
+            self.setting_writes += self.writes - writes
+        return True
+
+    def wait_for(self, is_shown: Callable[[], bool], longest_s: float) -> bool:
+        until_s = time.monotonic() + longest_s
+        while not (shown := is_shown()) and time.monotonic() < until_s:
+            time.sleep(_WAITING_POLL_S)
+        return shown
+
+    @contextlib.contextmanager
+    def giving_way_to(self, attend: Callable[[bool], None] | None) -> Iterator[None]:
+        """For long work. `attend` runs between its requests, is told whether a write is next, and may make its own."""
+        earlier, self._attend = self._attend, attend
+        try:
+            yield
+        finally:
+            self._attend = earlier
+
     def undo(self, adjacent: Values) -> None:
         """Like `store`, but for a box that may not write. Only to end a command, or take a late write back."""
         self._write(*self._encoded(adjacent), may_write=lambda: True)
@@ -149,15 +194,10 @@ class Registers(SunSpecModbusClientDevice):
         if not self.model_list and self._read_error and not isinstance(self._read_error, Refused):
             raise self._read_error  # `scan` would wait as long again at each other place where a map may begin
         try:
-            if not any(data := self._read(*span)) and not self._was_blank.get(span):
-                data = self._read(*span)
-            if not any(data) and self._was_blank.get(span) is False and len(data) > _VALUE_AND_FACTOR_BYTES:
-                raise InverterError("it answers with all zeros")
+            return data if any(data := self._read(*span)) else self._read(*span)
         except InverterError as error:
             self._read_error = error
             raise
-        self._was_blank[span] = not any(data)
-        return data
 
     def read_if_readable(self, address: int, count: int) -> bytes:
         try:
@@ -175,6 +215,15 @@ class Registers(SunSpecModbusClientDevice):
             self._client.close()
         self._client = None
 
+    @property
+    def _no_answer(self) -> Unanswered:
+        return Unanswered(f"no answer from the inverter at {self._name}")
+
+    def _give_way(self, before_write: bool) -> None:
+        if attend := self._attend:
+            with self.giving_way_to(None):
+                attend(before_write)
+
     def _encoded(self, adjacent: Values) -> tuple[int, bytes]:
         data = b""
         for point, value in adjacent.items():
@@ -186,40 +235,100 @@ class Registers(SunSpecModbusClientDevice):
         return self._address_of(next(iter(adjacent))), data
 
     def _write(self, address: int, data: bytes, may_write: Callable[[], bool]) -> None:
-        def check() -> None:
+        def check_leave() -> None:
             if not may_write():
                 raise Fenced
             self.check()
 
+        def check() -> None:
+            check_leave()
+            if not self._is_checked(model):
+                raise self._no_answer
+
+        model = next(model for model in reversed(self.model_list) if model.model_addr <= address)
+        if not self._is_checked(model):
+            check_leave()
+            self._require_head(model)
         words = [word for (word,) in struct.iter_unpack(">H", data)]
         self._request("write", Connection.write_registers, check, address, values=words)
 
     def _load(self, points: Sequence[Point]) -> None:
-        """All at once, so that each value comes with its scale factor; one by one in a model that has holes."""
-        if not any(model == points[0][0] for model, _ in self.unreadable):
-            try:
-                return self._load_span(points)
-            except Refused as refusal:
-                if not refusal.for_good:
-                    raise
-        for point in dict.fromkeys(points):
-            try:
-                if point not in self.unreadable:
-                    self._load_span([point])
-            except Refused as refusal:
-                if not refusal.for_good:
-                    raise
+        """In as few requests as Modbus allows, so that each value comes with its scale factor if it can."""
+        left = sorted(set(points), key=self._address_of)
+        while left:
+            end = self._address_of(left[0]) + _MOST_READ
+            near = [point for point in left if self._address_of(point) + self._point(point).len <= end]
+            self._load_near(near)
+            left = left[len(near) :]
+
+    def _load_near(self, points: Sequence[Point]) -> None:
+        """One by one in a model that has holes among them."""
+        model = points[0][0]
+        if model not in self._with_holes:
+            if self._load_span(points):
+                return
+            self._with_holes.add(model)
+        if not any(each == model for each, _ in self.unreadable) and self._load_span(points):
+            return
+        for point in points:
+            if point not in self.unreadable and not self._load_span([point]):
                 self.unreadable.add(point)
                 self._point(point).set_value(None)
 
-    def _load_span(self, points: Sequence[Point]) -> None:
-        held = {self._address_of(point): self._point(point) for point in points}
-        first = min(held)
-        data = self.read(first, max(address + point.len for address, point in held.items()) - first)
+    def _load_span(self, points: Sequence[Point]) -> bool:
+        """False if it refuses that for good."""
+        self._give_way(before_write=False)
+        held, model = {self._address_of(point): self._point(point) for point in points}, self.models[points[0][0]][0]
+        first, end = model.model_addr, max(address + point.len for address, point in held.items())
+        try:
+            if end - first <= _MOST_READ and model.model_id not in self._with_holes:
+                data = self._read_from_head(model, end - first)
+            else:
+                data = self._read_inside(model, first := min(held), end - first)
+        except Refused as refusal:
+            if not refusal.for_good:
+                raise
+            self._require_head(model)  # a map that has shrunk refuses too
+            return False
         for address, point in held.items():
             point.set_value(None)  # or text that is not UTF-8 would leave the last value
             point.set_mb(data[2 * (address - first) :])
             point.model.error_info = ""  # it would grow at each poll
+        return True
+
+    def _read_from_head(self, model: Any, count: int) -> bytes:
+        for _ in range(0 if self.has_moved else 2):  # one frame may be bad
+            if (data := self._read(model.model_addr, count)).startswith(model.scanned_head):
+                if self._client:
+                    self._client.checked_models.add(model.model_id)
+                return data
+        if not (self.has_moved or any(data)):
+            raise InverterError("it answers with all zeros")
+        raise self._moved()
+
+    def _read_inside(self, model: Any, *span: int) -> bytes:
+        """Zeros are believed only if they come both before and after a sound answer."""
+        data = self._read(*span)
+        are_new_zeros = not any(data) and span not in self._blank
+        if are_new_zeros or not self._is_checked(model):
+            self._require_head(model)
+        if are_new_zeros:
+            data = self._read(*span)
+        self._blank = self._blank - {span} if any(data) else self._blank | {span}
+        return data
+
+    def _require_head(self, model: Any) -> None:
+        try:
+            self._read_from_head(model, HEAD_REGISTERS)
+        except Refused as refusal:
+            raise self._moved() if refusal.for_good else refusal from None
+
+    def _is_checked(self, model: Any) -> bool:
+        return bool(self._client and model.model_id in self._client.checked_models and not self.has_moved)
+
+    def _moved(self) -> InverterError:
+        self.has_moved = True
+        return InverterError("its SunSpec map has moved")
 
     def _point(self, point: Point) -> Any:
         group, (*row, name) = self.models[point[0]][0], point[1].split(".")
@@ -262,12 +371,12 @@ class Registers(SunSpecModbusClientDevice):
                 if not (connected := self._client.connect()):
                     raise ConnectionError
                 answer = send(self._client, address, device_id=self._unit, **arguments)
-            except Fenced:
+            except (Fenced, Unanswered):
                 self.close()
                 raise
             except (ModbusException, OSError):
                 self.close()  # or a late answer would be taken for the next one's
-                failure = Unanswered(f"no answer from the inverter at {self._name}")
+                failure = self._no_answer
                 continue
             finally:  # even a request that was withdrawn may have left, if this process froze over it
                 self.sent_s, self.asked_s = began_s, time.monotonic()

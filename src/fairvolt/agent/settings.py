@@ -25,6 +25,7 @@ FORMAT = 1
 MODBUS_PORT = 502
 
 _REQUIRED = ("id", "kind", "poll_s")
+_VOUCHED = ("only_client", "no_backup")
 _PUBLIC_KEY = "operator_public_key"
 
 
@@ -42,6 +43,10 @@ class InverterAccess:
     # -1 lets an inverter with a reversed meter be read rightly: set it for those alone, since it is wrong for all
     # others. No gain was measured, and it has no journal entry.
     meter_var_sign: int = 1  # -1 if its meter shows absorbed vars as positive
+    # What no register shows, and only an installer can vouch for. Each lets one kind of battery give its kW, and is
+    # off because it is unsafe if untrue. journal/batteries-that-no-timer-protects.md
+    only_client: bool = False  # nothing else can ever poll it
+    no_backup: bool = False  # it never carries its home off the grid
 
 
 @dataclass(frozen=True)
@@ -178,6 +183,7 @@ def _parsed(top: _Table) -> AgentSettings:
             inverter.number("nominal_v", float, 50, 50_000),
             inverter.number("revert_s", int, math.ceil(2 * row["poll_s"][0]), 600),
             inverter.take("meter_var_sign", int, lambda sign: abs(sign) == 1, "1 or -1"),
+            **{key: inverter.take(key, bool, wanted="true or false") for key in _VOUCHED if key in inverter.values},
         ),
         controller=row,
         neighbors=[Neighbor(int(id_), neighbors.address(id_, HOST_PORT)) for id_ in [*neighbors.values]],

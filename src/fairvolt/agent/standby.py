@@ -17,7 +17,7 @@ from fairvolt.agent.inverter import is_same_cap
 from fairvolt.agent.points import Point
 from fairvolt.agent.registers import InverterError, Refused
 from fairvolt.agent.set_points import Allowed, Capping
-from fairvolt.agent.standby_curve import CURVE_OVERRIDES, Entry, StandbyCurve
+from fairvolt.agent.standby_curve import CURVE_OVERRIDES, OTHER_NOMINAL, Entry, StandbyCurve
 from fairvolt.agent.state import ReplicatedState, State
 from fairvolt.agent.unit import Unit
 from fairvolt.agent.volt_var import Curves, differing
@@ -28,6 +28,9 @@ SPARE_WRITES, WRITE_EVERY_S = 24, 3600.0  # so at most 9,000 a year
 _LOOK_EVERY_S = 60.0  # at the curve; the caps are read at each poll
 _FIRST_RETRY_S, _LONGEST_RETRY_S = 2.0, 3600.0
 _SOON_S = 10.0
+_SILENT_TIMERS = 3
+_BLOCK_WRITES = 6
+_SWITCHED_OFF = [0]  # a mark that no curve matches, for an installer's that an agent has only switched off
 _ANOTHERS = "another client has set a curve since"
 _NOT_PROBED = "an earlier version engaged it: release it, and engage it again"
 
@@ -49,19 +52,20 @@ class Standby:
     def __init__(self, state: ReplicatedState, revert_s: int) -> None:
         self.may_replace_curve, self.rule_has_curves = False, True
         self._state, self._revert_s = state, revert_s
-        self._rested_s = -math.inf  # by then it has all of its spare writes again
+        self._rested_s: float | None = None  # by then it has all of its spare writes again
         self._orders_noted: Future[None] | None = None
         self.forget()
 
     def forget(self) -> None:
         """It is not engaged with the unit that shows."""
-        self.problem, self.holds_off = "", False
+        self.problem, self.holds_off, self._curve_is_back = "", False, False
         self._allowed: Allowed | None = None
         self._curve_agrees: Allowed | None = None
         self._caps_agree: Allowed | None = None  # as far as they can
         self._capped_scale, self._caps_fall_short, self._why_off = math.inf, False, ""
         self._noted: tuple[list[Any], Future[None]] | None = None
         self._noted_s = self._look_s = self._retry_s = self._caps_due_s = -math.inf
+        self._answered_s, self.refuses_controls = -math.inf, False
         self._gap_s, self._lease = _FIRST_RETRY_S, 0
 
     def delay(self, allowed: Allowed | None, drives: bool) -> str:
@@ -69,15 +73,35 @@ class Standby:
         state = self._state.now
         if state.has_curve and not (allowed and self._curve_agrees == allowed):
             return self.problem or "its inverter's standby curve does not agree with that yet"
-        if state.has_caps and drives and not (allowed and self._caps_agree == allowed):
-            return "its inverter's `WMax` and `VAMax` do not agree with that yet"
+        is_retired = bool(allowed and not allowed.enrolled)
+        may_be_capped = is_retired and any(name != "curve" for _, name in state.marked)
+        if state.has_caps and (drives or may_be_capped) and not (allowed and self._caps_agree == allowed):
+            return self.problem or "its inverter's `WMax` and `VAMax` do not agree with that yet"
+        # One that is dead or locked can be retired all the same, since timers and modes alone move nothing.
+        answers = time.monotonic() - self._answered_s < _SILENT_TIMERS * self._revert_s
+        if is_retired and self.owes_controls and answers and not self.refuses_controls:
+            return "its inverter's revert timers and modes are not back yet"
         return ""
+
+    @property
+    def owes_controls(self) -> bool:
+        return bool(self._state.now.as_found) and not self._state.now.is_put_back
+
+    def caveat(self, scale: float, enrolled: bool) -> str:
+        """What an acknowledgment must add."""
+        if not enrolled:
+            return "Its inverter keeps an agent's revert timers and modes until it takes a write" * self.owes_controls
+        return "Only its box's commands hold that, so it lapses whenever they do" * (scale < 1 and not self._holds_cuts)
+
+    @property
+    def _holds_cuts(self) -> bool:
+        return self._state.now.has_caps and not self._caps_fall_short
 
     def describe(self) -> str:
         state = self._state.now
         why_not = self._why_off if state.has_curve else state.no_curve or _NOT_PROBED
         curve = f"no standby curve ({why_not})" if why_not else "its standby curve"
-        return f"{curve}, and {'any' if state.has_caps and not self._caps_fall_short else 'no'} cut of its power"
+        return f"{curve}, and {'any' if self._holds_cuts else 'no'} cut of its power"
 
     def capping(self, scale: float) -> Capping:
         if self._capped_scale <= scale * (1 + 1e-6):
@@ -85,19 +109,27 @@ class Standby:
         is_due = time.monotonic() < self._caps_due_s or self._capped_scale < math.inf
         return Capping.SOON if is_due else Capping.NONE
 
-    def keep(self, unit: Unit, allowed: Allowed, lease: int, is_off_grid: bool) -> None:
-        """At each poll. It never waits for the neighbors, since the command would lapse meanwhile."""
+    def foresee(self, unit: Unit, allowed: Allowed, is_off_grid: bool) -> None:
+        """Before each command, which depends on `capping`. It asks the inverter nothing."""
+        self._answered_s = time.monotonic()
+        if allowed != self._allowed:
+            self._allowed, self._retry_s, self.problem = allowed, -math.inf, ""
+            self._curve_agrees = self._caps_agree = None
+        _require_shown(unit, self._state.now)
+        self._cap_changes(unit, allowed, is_off_grid)
+
+    def keep(self, unit: Unit, lease: int, is_off_grid: bool) -> None:
+        """After each command. It never waits for the neighbors, since the command would lapse meanwhile."""
+        if not (allowed := self._allowed):
+            return
         is_noted = self._note_orders(allowed)
         if not self._state.now.lasting:
             return
-        if allowed != self._allowed:
-            self._allowed, self._retry_s, self.problem = allowed, -math.inf, ""
-        _require_shown(unit, self._state.now)
         if is_off_grid:  # no cut holds there, whichever box has the record
             unit.caps.put_back()
-        changes = self._cap_changes(unit, allowed, is_bound=allowed.enrolled and not is_off_grid)
-        # Holding off would wipe out a curve that another client has adopted since the last look.
-        if self.holds_off or self._curve_agrees != allowed or lease != self._lease or time.monotonic() > self._look_s:
+        changes = self._cap_changes(unit, allowed, is_off_grid)
+        self._caps_agree = allowed if not changes or (self.problem and allowed.enrolled) else None
+        if self._curve_agrees != allowed or lease != self._lease or time.monotonic() > self._look_s:
             if change := self._curve_change(unit, allowed):
                 self._curve_agrees = None
                 changes.insert(0, change)
@@ -105,10 +137,21 @@ class Standby:
                 self._curve_agrees, self._lease, self._look_s = allowed, lease, time.monotonic() + _LOOK_EVERY_S
         if not changes:
             self.problem, self._noted = "", None
+            if is_noted:
+                self._note_rest(unit)
         elif is_noted and time.monotonic() >= self._retry_s and self._are_noted(changes):
-            self._write(changes)
+            self._write(unit, changes)
             if unit.curve and changes[0].point == unit.curve.point:
                 self._look_at(unit.curve, changes[0].entry)
+
+    def hold_off(self, unit: Unit) -> None:
+        """With each command. It looks first, or it would wipe out a curve that another client has just adopted."""
+        if self.holds_off and unit.curve:
+            self._look_at(unit.curve, self._state.now.lasting[unit.curve.point])
+            if self.holds_off:
+                unit.curve.volt_var.hold_off()
+            else:
+                self._look_s = -math.inf
 
     def _note_orders(self, allowed: Allowed) -> bool:
         """Whether the record has it. Until then no other note is begun, since that would cancel this one."""
@@ -119,15 +162,36 @@ class Standby:
             self._orders_noted = state.save_in_background(was_idle=allowed.idle, reserve_soc=allowed.reserve_soc)
         return self._orders_noted is None
 
+    def _note_rest(self, unit: Unit) -> None:
+        """The writes that it has regained, and a curve that is back whole, which is then no agent's to mend."""
+        state, news = self._state.now, dict[str, Any]()
+        if (spent := _in_blocks(self._spent_writes)) < state.spent_writes:
+            news["spent_writes"] = spent
+        if self._curve_is_back and unit.curve and (point := unit.curve.point) in state.marked:
+            news["to_restore"] = state.with_lasting(state.lasting | {point: state.lasting[point][:1]})
+        if news:
+            self._orders_noted = self._state.save_in_background(**news)
+
+    @property
+    def _rest_left_s(self) -> float:
+        """Time for which the box was down does not count, since no clock is sure to tell it."""
+        if self._rested_s is None:
+            self._rested_s = time.monotonic() + self._state.now.spent_writes * WRITE_EVERY_S
+        return max(self._rested_s - time.monotonic(), 0)
+
+    @property
+    def _spent_writes(self) -> int:
+        return math.ceil(self._rest_left_s / WRITE_EVERY_S)
+
     @property
     def _has_spare_write(self) -> bool:
-        return self._rested_s - time.monotonic() <= (SPARE_WRITES - 1) * WRITE_EVERY_S
+        return self._spent_writes < SPARE_WRITES
 
-    def _cap_changes(self, unit: Unit, allowed: Allowed, is_bound: bool) -> list[_Change]:
+    def _cap_changes(self, unit: Unit, allowed: Allowed, is_off_grid: bool) -> list[_Change]:
         """With no spare write, caps that are too low go back to the installer's, and commands alone hold the cut."""
         caps, shown, now_s = unit.caps, unit.inverter.stated, time.monotonic()
+        is_bound = allowed.enrolled and not is_off_grid
         if not (caps.points and self._state.now.lasting.keys() >= set(caps.points)):
-            self._caps_agree = allowed
             return []
         installers = caps.installers()
         wanted = caps.for_rating(allowed.scale) if is_bound else installers
@@ -140,8 +204,7 @@ class Standby:
         self._caps_fall_short = (are_too_high and is_stuck) or not allowed.enrolled
         if not self._has_spare_write:
             wanted = {point: installers[point] for point, value in wanted.items() if value > shown[point]}
-        self._caps_agree = allowed if self.problem or not wanted else None
-        if self._caps_agree:
+        if self.problem or not wanted:
             self._caps_due_s = now_s if is_bound else -math.inf
         return [
             _Change(point, [installers[point], shown[point], value], value, partial(caps.write, point))
@@ -154,11 +217,14 @@ class Standby:
         if not (curve and (entry := state.lasting.get(curve.point))):
             return None
         volt_var, overrides = curve.volt_var, CURVE_OVERRIDES in state.habits
+        self._curve_is_back = False
         if curve.is_another_clients(shown := self._look_at(curve, entry), entry):
             self._why_off = _ANOTHERS
             return None
+        if curve.point not in state.marked:  # its installer may have switched it off since
+            entry = [volt_var.packed(shown)]
         is_held = curve.is_agents(shown, entry) and volt_var.is_enabled(shown)
-        why_unwanted = self._why_unwanted(allowed, is_held)
+        why_unwanted = self._why_unwanted(allowed, is_held) or OTHER_NOMINAL * (not curve.volts)
         self._why_off = why_unwanted or "it is not set yet" * (not is_held)
         if why_unwanted:
             found = curve.found(entry)
@@ -167,8 +233,10 @@ class Standby:
                 found = volt_var.switched_off(found)
             is_spared = allowed.enrolled and not (is_held or self._has_spare_write)
             if not differing(found, shown) or (is_spared and not (would_disobey and volt_var.is_enabled(shown))):
+                self._curve_is_back = not differing(curve.found(entry), shown)
                 return None
             is_due = is_held or time.monotonic() >= self._retry_s
+            entry = entry if entry[1:] else [*entry, _SWITCHED_OFF]
             return _Change(curve.point, entry, found, partial(curve.put_back, entry)) if is_due else None
         wanted = curve.for_rating(shown, allowed.scale, overrides)
         pairs = zip(volt_var.vars(shown), volt_var.vars(wanted), strict=False)
@@ -201,7 +269,8 @@ class Standby:
         if not self._noted or self._noted[0] != values or self._noted[1].cancelled() or is_stale:
             state, self._noted_s = self._state.now, math.inf
             lasting = state.lasting | {change.point: change.entry for change in changes}
-            self._noted = values, self._state.save_in_background(to_restore=state.with_lasting(lasting))
+            news = {"to_restore": state.with_lasting(lasting), "spent_writes": _in_blocks(self._spent_writes + 1)}
+            self._noted = values, self._state.save_in_background(**news)
             self._noted[1].add_done_callback(self._note_time)
             return False
         return self._noted[1].done() and self._noted_s < math.inf
@@ -210,30 +279,44 @@ class Standby:
         if not saved.cancelled():
             self._noted_s = time.monotonic()
 
-    def _write(self, changes: list[_Change]) -> None:
-        now_s, problems = time.monotonic(), []
-        self._noted, self._rested_s = None, min(max(self._rested_s, now_s), now_s + SPARE_WRITES * WRITE_EVERY_S)
-        self._rested_s += WRITE_EVERY_S
-        for change in changes:
-            try:
-                change.write(change.value)
-            except (NotKept, Refused) as problem:
-                if isinstance(problem, Refused) and not problem.for_good:
-                    raise
-                problems.append(f"its {change.point[1]} cannot be set: {problem}")
+    def _write(self, unit: Unit, changes: list[_Change]) -> None:
+        now_s, self._noted, writes = time.monotonic(), None, unit.registers.setting_writes
+        if unit.curve and changes[0].point == unit.curve.point:
+            self.holds_off = False  # that would undo an adoption
+        try:
+            problems = [*filter(None, map(_refusal_of, changes))]
+        finally:
+            if unit.registers.setting_writes > writes:
+                self._rested_s = now_s + min(self._rest_left_s, SPARE_WRITES * WRITE_EVERY_S) + WRITE_EVERY_S
         self.problem = next(iter(problems), "")
         if problems:
-            self._retry_s, self._gap_s = now_s + self._gap_s, min(2 * self._gap_s, _LONGEST_RETRY_S)
+            self._retry_s, self._gap_s = time.monotonic() + self._gap_s, min(2 * self._gap_s, _LONGEST_RETRY_S)
         else:
             self._gap_s = _FIRST_RETRY_S
             log("standby_set", settings=[change.point[1] for change in changes])
+
+
+def _in_blocks(writes: int) -> int:
+    """As the record counts them, since a box may change that only every few seconds."""
+    return _BLOCK_WRITES * math.ceil(writes / _BLOCK_WRITES)
+
+
+def _refusal_of(change: _Change) -> str:
+    try:
+        change.write(change.value)
+    except (NotKept, Refused) as problem:
+        if isinstance(problem, Refused) and not problem.for_good:
+            raise
+        return f"its {change.point[1]} cannot be set: {problem}"
+    return ""
 
 
 def put_back(unit: Unit, state: State) -> list[str]:
     """Its curve and its caps, unless another client has set them since. Returns what it would not take back."""
     _require_shown(unit, state)
     writes, problems = [], []
-    if (curve := unit.curve) and (entry := state.lasting.get(curve.point)):
+    curve = unit.curve if unit.curve and unit.curve.point in state.marked else None
+    if curve and (entry := state.lasting[curve.point]):
         if curve.is_another_clients(curve.volt_var.read(), entry):
             log("left_to_another_client", level="warning", controls=["curve"])
         else:

@@ -1,5 +1,6 @@
 """The standby curve of one inverter: what it must be for a rating, and whose curve the inverter holds."""
 
+import math
 from contextlib import suppress
 from typing import Any
 
@@ -15,8 +16,10 @@ from fairvolt.agent.settings import AgentSettings
 from fairvolt.agent.volt_var import Curves, VoltVar
 
 CURVE_OVERRIDES = "its curve overrides a command"  # a habit
+OTHER_NOMINAL = "its own nominal voltage, from which a curve counts, does not fit `nominal_v`"
 
-_NEAR_NOMINAL = 0.1  # beyond it, the inverter's nominal is that of other wires
+_NEAR_NOMINAL = 0.1
+_OTHER_WIRES = (1, math.sqrt(3), 2, 1 / math.sqrt(3), 1 / 2)  # it may state its nominal between lines, or to neutral
 
 Entry = list[Any]  # in the record: the curves as found, and then the voltages of each curve that an agent may have set
 
@@ -29,6 +32,15 @@ class StandbyCurve:
         (low, high), (under, over) = self._own["curve_dead_band_pu"].tolist(), self._own["curve_slope_pu"].tolist()
         self.v_pu = [1 - low - under, 1 - low, 1 + high, 1 + high + over]
 
+    @property
+    def volts(self) -> list[float]:
+        """Of its points, in percent of the inverter's own nominal. Empty if that fits no wires."""
+        inverter, is_legacy = self._inverter, not self.volt_var.model.adopts
+        stated_v = (is_legacy and inverter.nominals_v.get((121, "VRef"))) or inverter.stated_v or self._access.nominal_v
+        share = min((each * self._access.nominal_v / stated_v for each in _OTHER_WIRES), key=lambda one: abs(one - 1))
+        offset = is_legacy * inverter.offset_v / stated_v
+        return [100 * (pu * share - offset) for pu in self.v_pu if abs(share - 1) < _NEAR_NOMINAL]
+
     def for_rating(self, shown: Curves, scale: float, overrides: bool) -> Curves:
         kvar = float(self._own["curve_kva_share"].max() * self._own["kva"]) * scale
         inject, absorb = (self._ratings.within({VAR_CONTROL: way}, scale, None)[VAR_CONTROL] for way in (kvar, -kvar))
@@ -36,8 +48,8 @@ class StandbyCurve:
 
     def through(self, shown: Curves, kvars: list[float], response_s: float, overrides: bool) -> Curves:
         """No quicker than the ramp limit allows for its greatest vars."""
-        share = self._access.nominal_v / (self._inverter.stated_v or self._access.nominal_v)
-        volts = [100 * pu * (share if abs(share - 1) < _NEAR_NOMINAL else 1) for pu in self.v_pu]
+        if not (volts := self.volts):
+            raise NotKept(OTHER_NOMINAL)
         percents = np.clip(1e5 * np.array(kvars) / var_whole(self._inverter), -100, 100).tolist()
         ramp_s = np.log(10) * max(map(abs, kvars)) / float(self._own["ramp_kw_s"])
         return self.volt_var.with_curve(
@@ -69,5 +81,5 @@ class StandbyCurve:
         volt_var = self.volt_var
         if self.follows_agents(shown := volt_var.read(), entry):
             with suppress(NotKept, Refused):
-                volt_var.write(volt_var.switched_off(shown))
-        volt_var.write(wanted or self.found(entry))
+                volt_var.write(volt_var.switched_off(shown), restores=True)
+        volt_var.write(wanted or self.found(entry), restores=True)

@@ -19,7 +19,7 @@ from fairvolt.agent.probe import Probe, Probed, Unfit
 from fairvolt.agent.registers import Refused
 from fairvolt.agent.settings import AgentSettings
 from fairvolt.agent.standby import Standby, put_back
-from fairvolt.agent.standby_curve import CURVE_OVERRIDES, StandbyCurve
+from fairvolt.agent.standby_curve import CURVE_OVERRIDES, OTHER_NOMINAL, StandbyCurve
 from fairvolt.agent.state import ReplicatedState
 from fairvolt.agent.unit import Unit
 
@@ -69,6 +69,8 @@ class StandbyProbe(Probe):
             return "its rule has none"
         if not self._own["curve_kva_share"].any():
             return "its settings have none: prepare it again"
+        if self._unit.curve and not self._unit.curve.volts:
+            return OTHER_NOMINAL
         volt_var = self._unit.curve.volt_var if self._unit.curve else None
         return curve_obstacle(volt_var, self._unit.inverter, self._standby.may_replace_curve)
 
@@ -109,8 +111,10 @@ class StandbyProbe(Probe):
         most = trial / 1000 + _NEAR_SHARE * self._steps[LIMIT_CONTROL]
         self._read_unclaimed()
         self._unit.caps.write(point, trial)
+        self._resume()
         has_fallen = self._comes_to(lambda reading: _capped(point, reading) < most)
         self._unit.caps.write(point, found)
+        self._resume()
         return has_fallen and self._comes_to(lambda reading: _capped(point, reading) > most)
 
     def _take_curve(self, curve: StandbyCurve) -> None:
@@ -122,7 +126,7 @@ class StandbyProbe(Probe):
             try:
                 volt_var.write(volt_var.switched_off(found))
             except (NotKept, Refused):
-                return  # its trial will tell
+                return self._resume()  # its trial will tell
             self._resume(self._answer_s)
             self._before = self._now
 

@@ -49,6 +49,8 @@ class State:
     revert_s: int = 0  # to which the probe set the timers; the settings may differ since. 0 from an earlier release
     habits: list[str] = field(default_factory=list)
     owed: list[Debt] = field(default_factory=list)  # oldest first
+    is_put_back: bool = False  # its controls are, for a retirement. They are then no longer an agent's to write
+    spent_writes: int = 0  # of those that its curve and caps have to spare
     no_curve: str = ""  # why the probe has left it no standby curve
     was_idle: bool = False  # by an order, which an old or empty disk would not show
     reserve_soc: float = 0.0  # likewise

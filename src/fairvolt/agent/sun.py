@@ -29,6 +29,7 @@ class Sun:
         self._limits_kw: deque[float] = deque(maxlen=polls)
         self._outputs_kw = deque([0.0], maxlen=polls)
         self._is_held = False
+        self._is_told = True  # until the inverter has shown no sun while it went on giving power
         self._shaded_s = self._trusted_s = self._brightest_kw = self._recalled_s = 0.0
 
     def follow(self, reading: Reading, limit_kw: float, is_limited: bool, curtails: bool) -> None:
@@ -44,7 +45,9 @@ class Sun:
         self._recalled_s -= self._poll_s
         if not is_limited:
             self.free_kw = max(kw, self.free_kw * self._is_held)
-        if reading.sun_kw is not None:
+        is_flat = kw >= self._outputs_kw[0] - _RISING_SHARE * self._rated_kw  # and not trailing a sun that has gone
+        self._is_told &= not (reading.sun_kw == 0 and min(self._outputs_kw) > _HELD_SHARE * self._rated_kw and is_flat)
+        if reading.sun_kw is not None and self._is_told:
             self.kw = max(reading.sun_kw, 0)
         elif self._is_held or (curtails and self._shaded_s <= self._shadow_s):
             self.kw = max(self.kw, kw)

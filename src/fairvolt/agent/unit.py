@@ -1,14 +1,16 @@
 """All that one discovery finds out about an inverter."""
 
+from functools import partial
 from typing import NamedTuple
 
 from fairvolt.agent.caps import Caps
 from fairvolt.agent.control_state import Memory
 from fairvolt.agent.controls import Controls
 from fairvolt.agent.inverter import Inverter
+from fairvolt.agent.lasting_write import write_lasting
 from fairvolt.agent.points import Point
 from fairvolt.agent.ratings import Ratings
-from fairvolt.agent.registers import Registers
+from fairvolt.agent.registers import Registers, Values
 from fairvolt.agent.settings import AgentSettings
 from fairvolt.agent.standby_curve import StandbyCurve
 from fairvolt.agent.volt_var import VoltVar
@@ -20,6 +22,7 @@ class Unit(NamedTuple):
     ratings: Ratings
     caps: Caps
     curve: StandbyCurve | None
+    registers: Registers
 
     @property
     def lasting_points(self) -> set[Point]:
@@ -31,4 +34,11 @@ def discover(settings: AgentSettings, registers: Registers, memory: Memory) -> U
     inverter = Inverter(registers, access, kind, memory.lasting)
     controls, ratings = Controls(registers, access.revert_s, kind, inverter, memory), Ratings(settings, inverter)
     curve = StandbyCurve(settings, volt_var, inverter, ratings) if (volt_var := VoltVar.find(registers)) else None
-    return Unit(inverter, controls, ratings, Caps(registers, inverter, controls, ratings), curve)
+    if curve:
+        curve.volt_var.store = partial(_write_curve, registers, controls, curve, memory)
+    return Unit(inverter, controls, ratings, Caps(registers, inverter, controls, ratings), curve, registers)
+
+
+def _write_curve(registers: Registers, controls: Controls, curve: StandbyCurve, memory: Memory, step: Values) -> bool:
+    entry = memory.lasting().get(curve.point)
+    return write_lasting(registers, controls, curve.volt_var.by_point(curve.found(entry)) if entry else {}, step)

@@ -1,17 +1,16 @@
 """An inverter's volt-var curve, in model 705 or 126. An agent writes to one of the stored curves, its slot."""
 
 import math
-import time
-from collections.abc import Sequence
+from collections.abc import Callable, Sequence
 from typing import Any, NamedTuple
 
 from fairvolt.agent.controls import NotKept
 from fairvolt.agent.points import CURVE_MODELS, CurveModel
-from fairvolt.agent.registers import Registers
+from fairvolt.agent.registers import Registers, Values
 
 POINTS = 4
 
-_ADOPTION_S, _ADOPTION_POLL_S = 5.0, 0.2
+_ADOPTION_S = 5.0
 _IN_PROGRESS = 0
 _NO_CURVE = 0
 
@@ -29,7 +28,8 @@ class VoltVar:
         """Curves are numbered from 1."""
         self._registers, self.model, self._slot = registers, model, slot
         self._rows = registers.rows(model.number, model.group)
-        self._names = ["ActPt", *model.setup, model.response]
+        self.store: Callable[[Values], bool] = registers.store_setting
+        self._names = ["ActPt", *model.setup, model.response, *model.carried]
         self._names += [name for name in registers.names(model.number, model.group) if name[-1].isdigit()]
 
     @classmethod
@@ -91,19 +91,19 @@ class VoltVar:
     def switched_off(self, curves: Curves) -> Curves:
         return curves._replace(head=curves.head | {self.model.enable: 0})
 
-    def write(self, wanted: Curves) -> None:
+    def write(self, wanted: Curves, restores: bool = False) -> None:
         """Only what differs. No half-written curve is followed, and none is enabled before it is whole."""
         model, row = self.model, self._rows[self._slot - 1]
         enable = {model.enable: wanted.head[model.enable]}
         if not enable[model.enable]:
-            self._put("", enable)
+            self._put("", enable, restores)
         if wanted.head.get("ActCrv") == self._slot:
-            self._put(row, wanted.slot)
-        self._put("", {name: value for name, value in wanted.head.items() if name not in enable})
+            self._put(row, wanted.slot, restores)
+        self._put("", {name: value for name, value in wanted.head.items() if name not in enable}, restores)
         if model.adopts and _differing(wanted.active, self._curve(1)):
-            self._adopt(wanted.active)
-        self._put(row, wanted.slot)
-        self._put("", enable)
+            self._adopt(wanted.active, restores)
+        self._put(row, wanted.slot, restores)
+        self._put("", enable, restores)
         if wrong := differing(wanted, self.read()):
             raise NotKept(f"it does not keep what is written to {wrong[0]} of model {model.number}")
 
@@ -113,21 +113,37 @@ class VoltVar:
 
     def packed(self, curves: Curves) -> list[list[Any]]:
         """For a record, which has little room."""
-        return [[*part.values()] for part in curves]
+        carried = self.model.carried
+        parts = [[value for name, value in part.items() if name not in carried] for part in curves]
+        return parts + [[curves.slot.get(name), curves.active.get(name)] for name in carried]
 
     def unpacked(self, parts: list[list[Any]]) -> Curves:
-        names = (self.model.head, self._names, self._names)
-        return Curves(*(dict(zip(*pair, strict=False)) for pair in zip(names, parts, strict=True)))
+        """Earlier releases noted nothing that is only carried."""
+        own = [name for name in self._names if name not in self.model.carried]
+        pairs = zip((self.model.head, own, own), parts, strict=False)
+        curves = Curves(*(dict(zip(*pair, strict=False)) for pair in pairs))
+        for name, values in zip(self.model.carried, parts[len(curves) :], strict=False):
+            curves.slot[name], curves.active[name] = values
+        return curves
 
-    def _adopt(self, curve: Named) -> None:
-        if not curve["ActPt"]:
-            return self.hold_off()
-        self._put(self._rows[self._slot - 1], curve)
-        self._registers.store({(self.model.number, "AdptCrvReq"): self._slot})
-        until_s = time.monotonic() + _ADOPTION_S
-        while _IN_PROGRESS in self._fetch("", ["AdptCrvRslt"]).values() and time.monotonic() < until_s:
-            time.sleep(_ADOPTION_POLL_S)
-        if _differing(curve, self._curve(1)):
+    def by_point(self, curves: Curves) -> Values:
+        """What a client can write of them."""
+        named = curves.head | {self._rows[self._slot - 1] + name: value for name, value in curves.slot.items()}
+        return {(self.model.number, name): value or 0 for name, value in named.items()}
+
+    def _adopt(self, curve: Named, restores: bool) -> None:
+        if curve["ActPt"]:
+            self._put(self._rows[self._slot - 1], curve, restores)
+        self._registers.store_slowly({(self.model.number, "AdptCrvReq"): self._slot if curve["ActPt"] else _NO_CURVE})
+        curve = curve if curve["ActPt"] else {"ActPt": 0}
+
+        def has_ended() -> bool:
+            """At first the result may still be that of the last adoption."""
+            result = self._fetch("", ["AdptCrvRslt"])["AdptCrvRslt"]
+            return result != _IN_PROGRESS and not _differing(curve, self._curve(1))
+
+        self._registers.wait_for(has_ended, _ADOPTION_S)
+        if curve["ActPt"] and _differing(curve, self._curve(1)):
             raise NotKept("it does not adopt the curve that is written")
 
     def _points(self, curve: Named) -> list[float]:
@@ -144,13 +160,19 @@ class VoltVar:
         shown = self._registers.fetch(points := [(self.model.number, row + name) for name in names])
         return {name: value and round(value, 6) for name, value in zip(names, map(shown.get, points), strict=True)}
 
-    def _put(self, row: str, wanted: Named) -> None:
-        names = _differing(wanted, self._fetch(row, [*wanted]))
+    def _put(self, row: str, wanted: Named, restores: bool) -> None:
+        """An agent's value that does not show is taken back, or it might show later and pass for an installer's."""
+        names = _differing(wanted, before := self._fetch(row, [*wanted]))
         steps = [[name] for name in names if not name[-1].isdigit()]
         if len(steps) < len(names):  # its points go in one request
             steps.insert(0, [name for name, value in wanted.items() if name[-1].isdigit()])
         for step in steps:
-            self._registers.store({(self.model.number, row + name): wanted[name] or 0 for name in step})
+            new, old = (
+                {(self.model.number, row + name): each[name] or 0 for name in step} for each in (wanted, before)
+            )
+            if not (self.store(new) or restores):
+                self._registers.store_slowly(old)
+                raise NotKept(f"it does not keep what is written to {step[0]} of model {self.model.number}")
 
 
 def differing(wanted: Curves, shown: Curves) -> list[str]:

@@ -24,6 +24,7 @@ ROWS_LIMIT = 200_000
 
 _SHARES = ("soc", "soc_min", "soc_max", "soc_target", "soc_reserve", "efficiency", "scale")
 EXIT_CODES = {"refused": 1, "retry": 3}
+NOT_IN_FORCE = 4  # an agent has recorded it, but does not hold its inverter to it
 
 
 def add_cluster_option(parser: argparse.ArgumentParser) -> None:
@@ -171,12 +172,13 @@ def report(
 
 def show(args: argparse.Namespace, answers: Iterable[tuple[str, Json]], describe: Callable[[Json], str]) -> int:
     """Print each device's answer, and return the exit status."""
-    code = 0
+    code, all_in_force = 0, True
     for name, answer in answers:
         line = json.dumps({"device": name, **answer}) if args.json else harmless(f"{name}: {describe(answer)}")
         print(line, flush=True)
         code = max(code, EXIT_CODES.get(answer.get("status", ""), 0))
-    return code
+        all_in_force &= answer.get("in_force") is not False
+    return code or (0 if all_in_force else NOT_IN_FORCE)
 
 
 def cluster_path(args: argparse.Namespace) -> Path:
@@ -190,7 +192,7 @@ def _describe(answer: Json, request_id: str) -> str:
         if answer.get("in_force") is False:
             reason = answer.get("reason", "Its agent does not drive the inverter, so nothing limits it")
             return f"recorded, but not in force: {rating}. {reason}"
-        return f"acknowledged: {rating}"
+        return ". ".join(filter(None, (f"acknowledged: {rating}", answer.get("reason"))))
     if answer["status"] == "retry":
         return f"not acknowledged: {answer['reason']}. Try again with --id {request_id}"
     return f"refused: {answer['reason']}"

@@ -7,11 +7,12 @@ from typing import NamedTuple
 
 import numpy as np
 
-from fairvolt.launch.pilot.register_map import CURVE_POINTS, STORED_CURVES, RegisterMap
+from fairvolt.launch.pilot.register_map import CURVE_POINTS, RegisterMap
 from fairvolt.signals import CURVE, CURVE_STEP_PU
 from fairvolt.units import KVAR_SHARE, TICKS_PER_S
 
-_COMPLETED, _FAILED = 1, 2
+_IN_PROGRESS, _COMPLETED, _FAILED = range(3)
+_ADOPTED_TOO = ("Pri", "VRef", "VRefAutoEna", "VRefAutoTms")
 _OF_MOST_VARS = {705: 1, 126: 2}
 _TIME_TO_90_PERCENT = {705: 1, 126: math.log(10) / math.log(20)}  # model 126 states the time to 95%
 
@@ -35,14 +36,16 @@ IEEE_1547 = Curve((0.92, 0.98, 1.02, 1.08), (1, 0, 0, -1), 5)
 class Curves:
     """Model 705 follows a copy of the curve that it last adopted, and 126 the stored one that `ActCrv` names."""
 
-    def __init__(self, registers: RegisterMap, model: int, is_enabled: bool) -> None:
+    def __init__(self, registers: RegisterMap, model: int, is_enabled: bool, adoption_s: float = 0) -> None:
+        self._adoption_s, self._adopts_s = adoption_s, math.inf
         self._map, self.model, self._reverts_s = registers, model, math.inf
         self._enable, self._response = ("Ena", "RspTms") if model == 705 else ("ModEna", "RmpTms")
         self.in_force: Curve | None = None
         self._reverts_to: Curve | None = None
-        for name, count in {"NPt": CURVE_POINTS, "NCrv": STORED_CURVES, "ActCrv": 1, "AdptCrvRslt": _COMPLETED}.items():
+        head = {"NPt": CURVE_POINTS, "NCrv": registers.stored_curves, "ActCrv": 1, "RvrtRem": 0}
+        for name, count in (head | {"AdptCrvRslt": _COMPLETED}).items():
             registers.set(model, name, count)
-        for row in range(STORED_CURVES):
+        for row in range(registers.stored_curves):
             response_s = round(IEEE_1547.response_s / _TIME_TO_90_PERCENT[model])
             points = [100 * value for pair in zip(IEEE_1547.v_pu, IEEE_1547.shares, strict=True) for value in pair]
             values = [CURVE_POINTS, _OF_MOST_VARS[model], response_s, *points]
@@ -51,6 +54,7 @@ class Curves:
             registers.set(model, f"ReadOnly.{row}", int((model, row) == (705, 0)))
         registers.set(model, "VRef.0", 100)
         registers.set(model, "Pri.0", 1)
+        registers.set(model, "VRefAutoTms.0", 300)
         self.switch(is_enabled)
         self._installers = self.in_force
 
@@ -74,17 +78,26 @@ class Curves:
 
     def take_write(self, points: Set[str], now_s: float) -> None:
         if "AdptCrvReq" in points:
-            self._adopt(self._map.get(705, "AdptCrvReq"))
+            self._map.set(705, "AdptCrvRslt", _IN_PROGRESS)
+            self._adopts_s = now_s + self._adoption_s * bool(self._map.get(705, "AdptCrvReq"))
+            self._adopt_if_due(now_s)
             self._reverts_s = now_s + (self._map.get(705, "RvrtTms") or math.inf)
             self._reverts_to = self._curve(self._map.get(705, "RvrtCrv") - 1)
         self._follow()
 
     def step(self, now_s: float) -> None:
+        self._adopt_if_due(now_s)
         if now_s >= self._reverts_s:
             self._reverts_s = math.inf
             if self._map.get(705, "RvrtTms"):
                 self._adopt(self._map.get(705, "RvrtCrv"))
                 self._follow()
+
+    def _adopt_if_due(self, now_s: float) -> None:
+        if now_s >= self._adopts_s:
+            self._adopts_s = math.inf
+            self._adopt(self._map.get(705, "AdptCrvReq"))
+            self._follow()
 
     def _adopt(self, number: int) -> None:
         """0 leaves it no active curve."""
@@ -93,7 +106,7 @@ class Curves:
         if number == 0:
             self._map.set(705, "ActPt.0", 0)
         elif is_valid:
-            settings = [[f"{name}.{row}" for name in ("Pri", "VRef", "VRefAutoEna")] for row in (0, number - 1)]
+            settings = [[f"{name}.{row}" for name in _ADOPTED_TOO] for row in (0, number - 1)]
             for to, name in zip(self._names(0) + settings[0], self._names(number - 1) + settings[1], strict=True):
                 self._map.set(705, to, self._map.get(705, name))
 
@@ -102,7 +115,7 @@ class Curves:
         self.in_force = self._curve(row) if self._map.get(self.model, self._enable) else None
 
     def _curve(self, row: int) -> Curve | None:
-        if not 0 <= row < STORED_CURVES:
+        if not 0 <= row < self._map.stored_curves:
             return None
         count, reference, response_s, *points = (self._map.get(self.model, name) or 0 for name in self._names(row))
         v_pu, shares = (tuple(round(value / 100, 6) for value in points[first::2]) for first in (0, 1))

@@ -14,6 +14,8 @@ class Quirks(NamedTuple):
     legacy: bool = False  # models 101 and 120 to 126, in place of the 700 series
     floats: bool = False  # model 111 in place of 101
     without: tuple[int, ...] = ()  # models
+    also: tuple[int, ...] = ()  # models. Where it has both 121 and 702, they show the same caps
+    stored_curves: int = 2
     hidden: tuple[str, ...] = ()  # points that are not implemented
     unreadable: tuple[str, ...] = ()  # a read that touches one of these is refused
     charge_in_802: bool = False
@@ -26,6 +28,8 @@ class Quirks(NamedTuple):
     zeros_every_s: float = 0.0  # one frame of measurements is all zeros
     sleeps: bool = False  # without sun it shows no measurements
     busy_after_write: bool = False  # it refuses the next read
+    saving_s: float = 0.0  # it answers a write of a cap or a curve that much later
+    shows_after_s: float = 0.0  # it answers such a write at once, and takes it that much later
     # Its controls.
     control_off: bool = False  # it answers every write with an exception
     no_function_16: bool = False
@@ -46,6 +50,7 @@ class Quirks(NamedTuple):
     fixed_caps: bool = False  # it refuses a write of `WMax` or `VAMax`
     # Its volt-var curve. By default an installer has enabled IEEE 1547's, and a command of vars overrides it.
     curve_off: bool = False
+    adoption_s: float = 0.0  # for so long, model 705 shows that an adoption is in progress
     curve_overrides: bool = False  # a command of vars, as in OpenDER
     command_ends_curve: bool = False  # enabling a command of vars disables it
 
@@ -66,7 +71,7 @@ _NO_SUN = ("WAval",)  # no dump of a real inverter has it
 
 _FRONIUS = Quirks(
     "Fronius", legacy=True, floats=True, hidden=_NO_SUN, zeros_every_s=11, any_message_timers=True, standby_under=0.1
-)._replace(rates_of_charge_limit=True, without=(121, 126))
+)._replace(rates_of_charge_limit=True, without=(126,), fixed_caps=True)
 _PROFILE_1547 = Quirks(
     "OutBack", hidden=(*_NO_SUN, *_TIMERS, "WSet", "WSetPct", "VarSet", "VarSetPct"), factory_limit=True
 )

@@ -9,19 +9,19 @@ from sunspec2.device import Model
 
 BASE = 40_000
 MODULES = ("MPPT 1", "StCha 2", "StDisCha 3")  # the rows of a hybrid's model 160
-STORED_CURVES, CURVE_POINTS = 2, 4
+CURVE_POINTS = 4
 CAPS = ("WMax", "VAMax")
 
 _SCALE_FACTORS = {"V_SF": -1, "Pct_SF": -2, "ChaState_SF": -2, "SoC_SF": -2}  # the others are 0, or -2 for percentages
 _SCALE_FACTORS |= {"DeptRef_SF": -1, "RspTms_SF": -1}
 _CONTROL_MODELS = (123, 124, 126, 704, 705)
-_LENGTHS = {160: 8 + 20 * len(MODULES), 126: 10 + 54 * STORED_CURVES, 705: 13 + (10 + 2 * CURVE_POINTS) * STORED_CURVES}
 
 
 class RegisterMap:
     """A point in a repeating group is named like `DCW.2`, and in a group of that like `V.1.3`."""
 
-    def __init__(self, models: Sequence[int], hidden: Collection[str]) -> None:
+    def __init__(self, models: Sequence[int], hidden: Collection[str], stored_curves: int = 2) -> None:
+        self.stored_curves = stored_curves
         self.words = [0x5375, 0x6E53]  # "SunS"
         self.points: dict[tuple[int, str], tuple[int, Any]] = {}
         self.writable: dict[int, str] = {}
@@ -69,8 +69,10 @@ class RegisterMap:
                         self.set(model, name, min(max(value, -100), 100) if "Pct" in name else value)
 
     def _add_model(self, number: int) -> None:
-        length, first = _LENGTHS.get(number), len(self.words)
-        counts = (0, 0, 0, CURVE_POINTS, STORED_CURVES) * (number == 705)
+        curves = self.stored_curves
+        lengths = {160: 8 + 20 * len(MODULES), 126: 10 + 54 * curves, 705: 13 + (10 + 2 * CURVE_POINTS) * curves}
+        length, first = lengths.get(number), len(self.words)
+        counts = (0, 0, 0, CURVE_POINTS, curves) * (number == 705)
         head = struct.pack(f">{2 + len(counts)}H", number, length or 0, *counts)
         model = Model(number, model_len=length, data=head) if length else Model(number)
         self.words += [0] * (len(data := model.get_mb()) // 2)

@@ -5,6 +5,7 @@ import contextlib
 import logging
 import time
 from collections.abc import AsyncIterator, Callable
+from dataclasses import replace
 from pathlib import Path
 from typing import Any, TypeVar
 
@@ -68,6 +69,7 @@ async def running_rig(case: Case, control: str, folder: Path, free: Addresses) -
         held.callback(air.close)
         held.enter_context(traces.socket)
         sites = {row: site(scenario, row, boxes[row], inverters[row]) for row in boxes}
+        sites = {row: (listen, replace(access, only_client=True)) for row, (listen, access) in sites.items()}
         cluster = prepare_agents(scenario, folder, control, sites, air.addresses(), case.wake_s, groups=air.groups)
         agents = held.enter_context(contextlib.closing(Agents(cluster, list(boxes), traces.port)))
         for device in boxes:

@@ -24,6 +24,7 @@ from fairvolt.wire.addresses import Address
 _RESCALING_GAP_S = 5.0
 _WRITE_REGISTERS = 16
 _METERS = (101, 111, 701)
+_SAVED = (121, 126, 702, 705)  # the models of its caps and curves
 _SOLAR_AND_STORAGE = 82
 _WATTS_FIRST = 0
 
@@ -61,7 +62,7 @@ class InverterServer:
         self.longest_command_s = 0.0  # after its last write
         self._noise_pu, self._random = noise_pu, random.Random(serial)
         self._is_hybrid, self._is_busy, self._in_standby = quirks.hybrid and der.is_battery, False, False
-        self.map = RegisterMap(self._models(), quirks.hidden)
+        self.map = RegisterMap(self._models(), quirks.hidden, quirks.stored_curves)
         self.get, self.set, self.blank, self.rescale = self.map.get, self.map.set, self.map.blank, self.map.rescale
         controls = _LEGACY if quirks.legacy else _MODERN
         self._controls = {
@@ -75,7 +76,7 @@ class InverterServer:
         self._next_step_s, self._stepped = math.inf, asyncio.Event()
         self._caps_model, curve_model = (121, 126) if quirks.legacy else (702, 705)
         has_curves = curve_model in self._models()
-        self.curves = Curves(self.map, curve_model, not quirks.curve_off) if has_curves else None
+        self.curves = Curves(self.map, curve_model, not quirks.curve_off, quirks.adoption_s) if has_curves else None
         self._describe()
 
     async def listen(self, address: Address) -> None:
@@ -151,7 +152,7 @@ class InverterServer:
         models = [1, 111 if quirks.floats else 101, 120, 121, 122, 123] if quirks.legacy else [1, 701, 702, 704, 122]
         if self.der.is_battery:
             models += [160] * self._is_hybrid + [802 if quirks.charge_in_802 else 124 if quirks.legacy else 713]
-        models.append(126 if quirks.legacy else 705)
+        models += [126 if quirks.legacy else 705, *quirks.also]
         return [model for model in models if model not in quirks.without]
 
     def _describe(self) -> None:
@@ -162,8 +163,8 @@ class InverterServer:
             ([(1, "SN")], self.serial),
             ([(702, "WMaxRtg"), (120, "WRtg"), (124, "WChaMax")], math.floor(der.most_w)),
             ([(702, "VAMaxRtg"), (120, "VARtg")], der.most_va),
-            ([(self._caps_model, "WMax")] * (not der.is_battery), math.floor(der.most_w)),
-            ([(self._caps_model, "VAMax")] * (not der.is_battery), der.most_va),
+            ([(702, "WMax"), (121, "WMax")] * (not der.is_battery), math.floor(der.most_w)),
+            ([(702, "VAMax"), (121, "VAMax")] * (not der.is_battery), der.most_va),
             ([(702, "VarMaxInjRtg"), (120, "VArRtgQ1")], der.most_var),
             ([(704, "WMaxLimPct"), (123, "WMaxLimPct"), (124, "OutWRte"), (124, "InWRte")], 100),
             ([(704, "WMaxLimPctEna"), (123, "WMaxLim_Ena")], int(quirks.factory_limit)),
@@ -191,7 +192,7 @@ class InverterServer:
             (((122, "WAval"), (160, "DCW.0")), der.sun_w),
             (((160, "DCW.1"),), max(-der.w, 0)),
             (((160, "DCW.2"),), max(der.w, 0)),
-            (((713, "SoC"), (124, "ChaState"), (802, "SoC")), der.soc * 100),
+            (((713, "SoC"), (124, "ChaState"), (802, "SoC")), der.soc * 100 if der.is_battery else 0),
         ):
             for point in points:
                 self.blank(*point) if asleep else self.set(*point, value)
@@ -235,7 +236,7 @@ class InverterServer:
         if self.quirks.any_message_timers:
             self._renewed_s = dict.fromkeys(self._controls, time.monotonic())
         if values:
-            return self._take_write(function, first, values)
+            return await self._answer_write(function, first, values)
         if self._is_busy:
             self._is_busy = False
             return ExcCodes.DEVICE_FAILURE
@@ -248,6 +249,14 @@ class InverterServer:
         self._measure()
         registers[first : first + count] = [0] * count if self.zero_frames else self.map.words[first : first + count]
         self.zero_frames = max(self.zero_frames - 1, 0)
+        return None
+
+    async def _answer_write(self, function: int, first: int, values: list[int]) -> ExcCodes | None:
+        saving_s, shows_after_s = self.quirks.saving_s, self.quirks.shows_after_s
+        if not (saving_s or shows_after_s) or not any(model in _SAVED for model, _ in self.map.within(first, 1)):
+            return self._take_write(function, first, values)
+        asyncio.get_running_loop().call_later(shows_after_s, self._take_write, function, first, values)
+        await asyncio.sleep(saving_s)
         return None
 
     def _take_write(self, function: int, first: int, values: list[int]) -> ExcCodes | None:
@@ -268,6 +277,8 @@ class InverterServer:
             return ExcCodes.ILLEGAL_VALUE
         if limit and not (quirks.stuck_limit or (quirks.limit_on_edge and was_limited)):
             self._limit_w = self._value("limit")
+        for name in points & {*CAPS}:
+            self.set(121, name, self.get(self._caps_model, name))
         self._is_busy = quirks.busy_after_write
         if self.curves and first > self.map.points[self.curves.model, "ID"][0]:
             self.curves.take_write(points, time.monotonic())

@@ -1,0 +1,17 @@
+# Batteries that no timer protects
+
+Two known issues depended on what no register shows. Where any message restarts the timers, a monitor that is added later keeps a dead box's command alive past the floor.
+And a battery that shows no tie to the grid may be carrying its home while it is dispatched.
+
+| option | why not |
+|---|---|
+| Check for pollers more often | A dead box checks nothing, and each check takes 35 s without control. |
+| Set the inverter's own reserve | It is the owner's setting, lives in flash, and does nothing for the ceiling. |
+| Tell an island by its frequency | That is done already, and misses one that keeps 60 Hz. |
+
+These were reasoned, not measured. Chosen: the first kind gives vars only, and the second is not driven, unless an installer sets `inverter.only_client` or `inverter.no_backup`.
+The cost is those batteries' help. The probe still forces a tenth of the battery's power for some seconds.
+
+An export limit has no such default. It cannot be read, the home's load moves it, and the only limit that cannot lift it is none, which would end every spill and every cut without caps.
+
+Tests: `tests/agent/test_stray_command.py` and `tests/agent/test_stated_settings.py`.
