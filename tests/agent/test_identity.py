@@ -98,12 +98,12 @@ def test_a_serial_number_that_is_no_text_does_not_pass_for_the_last_one(box):
 
 def test_one_garbled_identity_does_not_end_a_probe(box):
     box = box(SOLAR_ROW, Quirks())
-    read, garbled = box.driver.registers.read, []
+    read, garbled = box.driver.registers._read, []
 
     def garbling(address, count):
         if b"OpenDER" in (data := read(address, count)) and box.written("VarSet") and not garbled:
             garbled.append(data := data.replace(b"OpenDER", b"OpenDEX"))
         return data
 
-    box.driver.registers.read = garbling
+    box.driver.registers._read = garbling
     assert (box.engage(), len(garbled)) == ("", 1)

@@ -160,12 +160,12 @@ def test_one_wild_voltage_is_no_reading_and_a_true_step_is(box, volts):
     def once(model, name, value, store=box.server.set):
         store(model, name, volts if name == "LLV" else value)
 
-    def wild(first, count, read=box.driver.registers.read):
+    def wild(first, count, read=box.driver.registers._read):
         box.server.set = once if count > 100 and not wild.spent else box.server.map.set
         wild.spent |= count > 100
         return read(first, count)
 
-    wild.spent, box.driver.registers.read = False, wild
+    wild.spent, box.driver.registers._read = False, wild
     eventually(lambda: readings.add(box.driver.reading.v_pu) or done())
     assert wild.spent
     assert max(abs(pu - 1) for pu in readings) < 0.001
