@@ -21,6 +21,7 @@ Each entry is as it was written, so its names and figures are those of its commi
 - [Copies where the radio reaches too few hosts](backup-hosts.md)
 - [The baseline](baseline.md)
 - [Batteries keep their owners' jobs](batteries-keep-their-jobs.md)
+- [Batteries that no timer protects](batteries-that-no-timer-protects.md)
 - [A battery that runs out while its host stumbles](battery-edge.md)
 - [Generating hard scenarios](campaign-generator.md)
 - [Causes of breaches in the campaign](campaign-seeds.md)
@@ -150,9 +151,19 @@ Each entry is as it was written, so its names and figures are those of its commi
 
 ## Bugs
 
+- [A blank at the end of an installed name stopped the cluster](a-blank-in-a-name.md)
 - [A cap after an outage passed for a job](a-cap-passed-for-a-job.md)
+- [A host's death on a full disk ended a run](a-full-disk-ended-a-run.md)
 - [A regulator went 18 s without news of its section](a-gap-in-a-section.md)
+- [A restarted grid process stayed behind one that had died](a-grid-behind-a-dead-grid.md)
+- [A handover did not follow a host to its new address](a-handover-missed-a-moved-host.md)
+- [A killed compiling worker kept a host down](a-killed-compiler-kept-a-host-down.md)
+- [A killed `prepare` stranded the cluster](a-killed-prepare-stranded-the-cluster.md)
+- [A lost disk forgot that the handover had taken place](a-lost-disk-forgot-the-handover.md)
+- [A region outgrew its share of the record](a-region-outgrew-its-share.md)
 - [A stalled host taken for a killed one](a-stalled-host-taken-for-a-killed-one.md)
+- [A restore mixed up accounts](accounts-by-name.md)
+- [A month's accounts were never written](accounts-never-written.md)
 - [On a channel, members pulled the IEEE 34 to 0.93 pu](ieee34-harm-on-the-channel.md)
 - [Account misses other leg](account-misses-other-leg.md)
 - [Monthly accounts lacked the minutes before a handover](accounts-short-after-a-handover.md)
@@ -175,8 +186,26 @@ Each entry is as it was written, so its names and figures are those of its commi
 - [A witness voted before it had caught up](blank-witness-votes.md)
 - [A replaced host and its replacement both exited](both-hosts-exit.md)
 - [A box and its replacement both exited](both-twins-exit.md)
+- [Rolling accounts forgot purchases](bought-kwh-forgotten.md)
 - [A box that was left out for a while came back unchecked](box-left-out-and-back.md)
+- [Breaches after a break were dropped without a doubt](breaches-dropped-at-seams.md)
 - [A box that was held up for 2 s ramped from nothing](bug-a-thawed-box-ramped-from-nothing.md)
+- [The standby curve was not in the inverter's volts](bug-agent-curve-in-wrong-volts.md)
+- [A release lost part of the installer's curve](bug-agent-curve-not-back-whole.md)
+- [Work on the curve let a cut lapse](bug-agent-curve-work-let-cuts-lapse.md)
+- [A roof at its caps was said to disobey](bug-agent-cut-called-disobeyed.md)
+- [Handing back overwrote an installer's setting](bug-agent-hand-back-overwrote.md)
+- [`ECPConn` and a `WAval` of 0 were misread](bug-agent-misread-points.md)
+- [An agent wrote to the old addresses of a map that had moved](bug-agent-moved-map.md)
+- [A cut that was not in force exited with 0](bug-agent-not-in-force-exited-0.md)
+- [An agent took its own cap for the nameplate](bug-agent-own-cap-as-nameplate.md)
+- [The probe ignored a pause and a reserve](bug-agent-probe-ignored-orders.md)
+- [A retirement left timers and caps, and went on writing](bug-agent-retirement-left-settings.md)
+- [A roof with model 713 got no caps](bug-agent-roof-with-713.md)
+- [An inverter that saves slowly was refused, or kept a trial](bug-agent-slow-settings.md)
+- [Each start renewed the spare writes](bug-agent-spare-writes-renewed.md)
+- [A true answer of zeros was taken for a fault](bug-agent-true-zeros.md)
+- [A charge rate of 0 was ignored, or stopped a discharge](bug-agent-zero-charge-rate.md)
 - [Curves and caps that were not put back, or not as the answer said](bug-curves-and-caps-not-put-back.md)
 - [A busy device stopped acknowledging](busy-device-stuck-at-version-999.md)
 - ["Busy" was taken for "has no nameplate"](busy-hides-nameplate.md)
@@ -202,6 +231,7 @@ Each entry is as it was written, so its names and figures are those of its commi
 - [An agent called a cut "in force" while its inverter read past it](cut-called-in-force.md)
 - [A cut that was never written](cut-not-below-commissioned.md)
 - [A host that had been cut off confirmed a backup, and its successor's changes were lost](cut-off-host-confirms-a-backup.md)
+- [Damaged findings wiped sound accounts](damaged-findings-wiped-accounts.md)
 - [A damaged records.sqlite](damaged-store.md)
 - [The dashboard froze under a bulk change, and missed what operators did](dashboard-froze-under-changes.md)
 - [The dashboard showed a false breach after a request, and wrong voltages after an installation](dashboard-misses-requests.md)
@@ -229,6 +259,7 @@ Each entry is as it was written, so its names and figures are those of its commi
 - [A map of the last release killed every host](earlier-maps-killed-hosts.md)
 - [The earlier of two boxes won the radio, and the later one exited](earlier-twin-won-the-radio.md)
 - [A trim freed a GEN24 from its cut](edges-for-a-trim.md)
+- [An edition has an id, and knows those of its ancestors](editions-have-ancestors.md)
 - [A cluster's end lost its changes](ended-cluster-lost-its-changes.md)
 - [`enroll --csv` dropped a new device's limits](enroll-drops-limits.md)
 - [An epoch was granted twice](epoch-used-before-it-was-saved.md)
@@ -266,10 +297,12 @@ Each entry is as it was written, so its names and figures are those of its commi
 - [Two records lost after a grid process went back under load](grid-lost-busy.md)
 - [A restart deleted the installations](grid-restart-deletes-installations.md)
 - [Harm at the limit](harm-at-the-limit.md)
+- [Harm by standby curves and drained jobs was unseen](harm-unseen.md)
 - [A harmless bias still excuses](harmless-bias-still-excuses.md)
 - [A held answer outlasted what it said](held-answer-outlasts-a-freeze.md)
 - [Reserve on a held bus, among many groups](held-bus-among-many-groups.md)
 - [A holder vouched for other content](holder-checks-content.md)
+- [A hole at the end of a month or run was unseen](hole-at-the-end.md)
 - [A host that missed an upgrade loses its changes with the grid process's data](host-that-missed-the-upgrade.md)
 - [Hosting called the largest size that it tried the most](hosting-no-limit-met.md)
 - [Hosting called an overload within every limit](hosting-overload-called-within.md)
@@ -286,11 +319,13 @@ Each entry is as it was written, so its names and figures are those of its commi
 - [The independent judge's own errors](independent-judge-errors.md)
 - [A frozen box's write outlasted a release](inflight-write-after-release.md)
 - [An installation changed the regulators' standby settings](installation-changes-standby.md)
+- [A handover erased an acknowledged installation](installation-lost-at-a-handover.md)
 - [An installed battery passed its floor](installed-battery-passes-floor.md)
 - [Installed devices were slow to return](installed-devices-slow-to-return.md)
 - [Installed roofs made a zone spill](installed-devices-spill-in-vain.md)
 - [Islands excused each other's spills](islands-excuse-each-other.md)
 - [Jitter passes as fair](jitter-passes-as-fair.md)
+- [Batteries with jobs were falsely blamed](jobs-called-breaches.md)
 - [An installed device got the id of another](join-id-collides.md)
 - [The two judges differ on a drained zone](judges-differ-on-a-drained-zone.md)
 - [The seconds after a jump, and during a slide](jumps-and-slides.md)
@@ -369,7 +404,12 @@ Each entry is as it was written, so its names and figures are those of its commi
 - [A restarted battery passed its ramp beside a moving job](ramp-beside-a-moving-job.md)
 - [A restarted battery took its own command for its job](job-mistaken-after-a-restart.md)
 - [A battery could hold back unseen after its job had moved](limit-beside-a-moved-job.md)
+- [Obeyed orders were called breaches](obeyed-orders-called-breaches.md)
 - [A later guard undid an earlier one](one-intersection-of-limits.md)
+- [A scenario's past events were played again](past-events-were-played-again.md)
+- [Pauses excused too much](pauses-that-excused-too-much.md)
+- [Purchases were invented after an outage](purchases-after-an-outage.md)
+- [A read error was sealed as a hole](read-error-sealed-as-a-hole.md)
 - [A pause warned of retired devices' curves](retired-device-named-in-a-pause.md)
 - [Ties on the wrong conductors](ties-on-the-wrong-conductors.md)
 - [Two wrong reports of a controller](ratio-total-wrong-after-retire.md)
@@ -382,11 +422,13 @@ Each entry is as it was written, so its names and figures are those of its commi
 - [A recovering host made the grid process drop a change](recovering-host-closes-its-change.md)
 - [Redirects named a moved host's old address](redirect-to-a-moved-host.md)
 - [A bus's name could still load a library or write a file](reduce-pastes-bus-names.md)
+- [Re-entry excused everything](reentry-excused-everything.md)
 - [A refused request made the audit call durability broken](refusal-gives-a-false-breach.md)
 - [A refused installation was accepted when it was repeated](refused-by-an-unstored-installation.md)
 - [A refused `engage` came back](refused-engage-comes-back.md)
 - [A regulator fed from behind](regulator-fed-from-behind.md)
 - [A regulator with a space in its name did nothing](regulator-name-with-space.md)
+- [Relays were left out of the audit's mesh](relays-left-out.md)
 - [A release switched off an installer's limit](release-ends-installers-limit.md)
 - [A release fought another client for ever](release-fights-another-client.md)
 - [A release never ended if a value was refused](release-stuck-on-a-refused-value.md)
@@ -433,6 +475,7 @@ Each entry is as it was written, so its names and figures are those of its commi
 - [A shadow during a spill lowered a roof's guess at the sun for good](shadow-lowers-the-guess.md)
 - [Load shapes were thinned or dropped](shapes-thinned-or-dropped.md)
 - [A shared disk from a moment ago lost a change](shared-disk-from-a-moment-ago.md)
+- [A shelved full record had no accounts](shelved-full-record.md)
 - [Quick drifts and shocks beside member regulators](shocks-beside-members.md)
 - [Silent roofs that lurch](silent-lurches.md)
 - [Spills in a silent zone](silent-spills.md)
@@ -460,6 +503,7 @@ Each entry is as it was written, so its names and figures are those of its commi
 - [An inverter that had stopped for 12 s was asked for no vars for 10 minutes](standby-called-disobedience.md)
 - [Standby held upstream](standby-held-upstream.md)
 - [A process that started before its machine had its address was never restarted](start-before-the-address.md)
+- [Ctrl-C broke the promise of voltage](stop-grids-first.md)
 - [A host's store kept its format when its records changed](store-format-not-raised.md)
 - [A damaged store passed for a new one, and stayed read-only](store-that-stayed-read-only.md)
 - [`Solve snap` stopped an import](stray-word-after-solve.md)

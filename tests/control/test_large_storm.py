@@ -1,4 +1,4 @@
-"""Two regions of `storm:150000` in which a promise is broken, each by itself."""
+"""Two regions of `storm:150000` that are hard to hold, each by itself."""
 
 import pytest
 from known_faults import assert_kept, still_broken
@@ -26,7 +26,7 @@ def broken(zone, breach, reason):
     ("zone", "breach"),
     [
         broken("F99", "voltage: not at limit", "a zone winds up too slowly for a section that it has picked up"),
-        broken("F52", "voltage: not at limit", "a few batteries of a large zone are just short of their limit"),
+        pytest.param("F52", None, id="F52"),
     ],
 )
 def test_a_region_keeps_every_promise(placed_regions, tmp_path, monkeypatch, zone, breach):
