@@ -18,7 +18,11 @@ from fairvolt.record.write import starting_record
 from fairvolt.scenario.model import Scenario
 from fairvolt.wire.folder import PRIVATE_KEY, ClusterFolder
 
-_SECRETS = ("token", "read-token", PRIVATE_KEY, CREDENTIALS, TOKENS)
+_SECRETS = ("token", "read-token", PRIVATE_KEY, CREDENTIALS, TOKENS, ".*token.draft", f"data/*/*{keyring.FILE_NAME}")
+# It waits until its input closes, so the secrets also go if the launcher is killed. systemd signals every process.
+_REMOVE_SECRETS = (
+    f'trap "" TERM HUP INT; read _; cd "$0" && rm -rf -- {" ".join(_SECRETS)} data/*/.{keyring.FILE_NAME}.draft'
+)
 _STORED = (*(FILE_NAME + part for part in PARTS), nameplates.FILE_NAME, layout.JOINS)
 
 
@@ -34,9 +38,7 @@ def launched_cluster(
         info |= run_info(plan, budget_bytes)
     del placed  # only the hosts need its settings
     folder = ClusterFolder(claim.folder / layout.CLUSTER)
-    # This waits until its input closes, so the secrets also go if the launcher is killed.
-    script = f'read _; cd "$0" && rm -rf -- "$@" data/*/{keyring.FILE_NAME} data/*/.{keyring.FILE_NAME}.draft'
-    words = ["sh", "-c", script, str(folder.path.absolute()), *_SECRETS]
+    words = ["sh", "-c", _REMOVE_SECRETS, str(folder.path.absolute())]
     remover = subprocess.Popen(words, stdin=subprocess.PIPE, process_group=0)
     growing = _written_by_processes(hosts, grids)
     try:
@@ -44,6 +46,8 @@ def launched_cluster(
         yield folder
     finally:
         remover.communicate()
+        if remover.returncode:  # it was killed
+            subprocess.run(words, stdin=subprocess.DEVNULL, process_group=0, check=False)
         with suppress(OSError):
             files.stop_growing(claim.folder, [*growing, *layout.GROWING])
 
