@@ -9,7 +9,10 @@ from real_cluster import logged, metrics, scenario_folder, started, until
 
 from fairvolt.cli import main
 from fairvolt.host.api_client import call
+from fairvolt.keys.authority import Authority
+from fairvolt.keys.badge import Right, person
 from fairvolt.keys.credential_file import read_credential
+from fairvolt.keys.revocations import Revocations
 from fairvolt.wire.addresses import address_text
 from fairvolt.wire.folder import ClusterFolder
 
@@ -129,3 +132,13 @@ def test_a_revoked_host_is_shut_out_and_its_replacement_has_its_changes(fleet):
         elsewhere = f"https://{address_text(fleet.addresses[0])}/v1/devices/{fleet.device(2)}"
         words = ["curl", "-sS", "--noproxy", "*", "--location-trusted", "--cacert", authority, "-H", header, elsewhere]
         assert json.loads(subprocess.run(words, capture_output=True, check=True).stdout)["scale"] == 0.5
+
+
+def test_lists_that_were_made_unaware_of_each_other_reach_every_machine(fleet):
+    authority, everywhere = Authority(fleet.folder.operator_key()), fleet.addresses + fleet.folder.addresses().grids
+    for host, name, version in ((0, "ann", 7), (1, "bo", 9), (2, "cy", 8)):
+        token = authority.token(name, Right.CHANGE, 1).text()
+        signed = authority.signed(Revocations(version, exceptions={person(name): version})).encode().hex()
+        assert call(fleet.addresses[host], token, "/v1/keys", {"revocations": signed}, 30)[0] == 200
+    tokens = [authority.token(name, Right.CHANGE, 1).text() for name in ("ann", "bo", "cy")]
+    until(lambda: all(call(at, token, "/v1/keys", None, 30)[0] == 401 for at in everywhere for token in tokens))

@@ -5,17 +5,27 @@ import argparse
 from fairvolt.operator import key_commands
 from fairvolt.operator.commands import sending
 
+_REPEAT = "  Repeat this once they answer, or revoke those that are gone for good."
+
 
 def configure(parser: argparse.ArgumentParser) -> None:
     key_commands.add_options(parser, waits=True)
 
 
 def main(args: argparse.Namespace) -> int:
+    from fairvolt.operator.keeping_keys import TooFewAnswer
+
     deadline_s = key_commands.deadline_s(args)
     with key_commands.keeper(args) as keeper:
         keeper.require_every_machine()
         with sending("Repeat it"):
-            behind = keeper.rotate()
+            try:
+                behind = keeper.rotate()
+            except TooFewAnswer as few:
+                print("not rotated: too few machines answer to tell who has been revoked. Every key is as it was")
+                print(f"  No answer, or a void credential: {key_commands.listed(args, few.silent)}")
+                print(_REPEAT)
+                return key_commands.NOT_DONE
             spread = keeper.spread(deadline_s)
     void = [*filter(keeper.shows_void_credential, behind)]
     spread = spread._replace(missed=[machine for machine in spread.missed if machine not in void])
@@ -25,7 +35,7 @@ def main(args: argparse.Namespace) -> int:
         print(f"  For each, {key_commands.LET_IN}.")
     if silent := [machine for machine in behind if machine not in void]:
         print(f"  These keep their earlier keys: {key_commands.listed(args, silent)}")
-        print("  Repeat this once they answer, or revoke those that are gone for good.")
+        print(_REPEAT)
     if behind:
         return key_commands.NOT_DONE
     print("  Every machine has a new key, and its earlier ones are void.")

@@ -58,6 +58,7 @@ def answer_keys(keyring: Keyring, message: dict[str, Any] | None) -> dict[str, A
     return {
         "status": "heard",
         "revocations_before": own.revocations.encode().hex(),
+        "rivals_before": [each.encode().hex() for each in own.rivals],
         "saved_revocations": saved.revocations.version,
         "saved_serial": saved.serial,
         "peers": [*keyring.peers],

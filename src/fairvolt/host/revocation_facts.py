@@ -8,23 +8,32 @@ from fairvolt.keys.revocations import signed_list
 
 class RevocationFacts:
     def __init__(self, node: Node, keyring: Keyring) -> None:
-        self._node, self._keyring, self._given_version = node, keyring, 0
+        self._node, self._keyring = node, keyring
+        self._given: tuple[Fact, ...] = ()
         self._admits_others, node.facts.admits = node.facts.admits, self._admits
-        for fact in {node.facts.held_by(device).get((FactKind.REVOCATIONS, 0)) for device in node.ids.tolist()}:
-            if fact:
-                self._admits(fact)
+        held = (fact for device in node.ids.tolist() for fact in node.facts.held_by(device).values())
+        for fact in {fact for fact in held if fact.kind == FactKind.REVOCATIONS}:
+            self._admits(fact)
 
     def tend(self) -> None:
-        if (latest := self._keyring.credential.revocations).version > self._given_version:
-            self._given_version = latest.version
-            self._node.facts.give(self._node.ids[self._node.running].tolist(), latest)
+        if (own := self._keyring.credential).revocations.version and own.lists != self._given:
+            self._given = own.lists
+            for fact in (own.revocations, *map(_wrapped, own.rivals)):
+                self._node.facts.give(self._node.ids[self._node.running].tolist(), fact)
 
     def _admits(self, fact: Fact) -> bool:
         if fact.kind != FactKind.REVOCATIONS:
             return self._admits_others(fact)
         if fact != self._keyring.credential.revocations:
+            data = fact.value if fact.subject else fact.encode()
             try:
-                self._keyring.take_revocations(signed_list(fact.encode(), self._keyring.credential.authority))
+                self._keyring.take_revocations(signed := signed_list(data, self._keyring.credential.authority))
             except ValueError:
                 return False
+            return fact in (signed, _wrapped(signed))
         return True
+
+
+def _wrapped(rival: Fact) -> Fact:
+    """Under a subject of its own, where the latest list does not displace it."""
+    return rival._replace(subject=int.from_bytes(rival.mark) or 1, value=rival.encode())

@@ -3,10 +3,10 @@
 import zlib
 from typing import NamedTuple
 
-from fairvolt.control.facts.fact import Fact
+from fairvolt.control.facts.fact import Fact, decoded
 from fairvolt.keys.badge import Secret, from_text, signed_badge, to_text
 from fairvolt.keys.frame_key import FrameKey, signed_frame_key
-from fairvolt.keys.revocations import signed_list
+from fairvolt.keys.revocations import signed_list, uncovered
 
 _FORMAT = b"\x01"
 
@@ -18,6 +18,12 @@ class Credential(NamedTuple):
     certificate: bytes  # X.509, as DER
     revocations: Fact  # the latest that it knows of
     frame_key: FrameKey | None  # a box's
+    rivals: tuple[Fact, ...] = ()  # earlier revocations, of which the latest were made unaware
+
+    @property
+    def lists(self) -> tuple[Fact, ...]:
+        """All its revocations, the latest last."""
+        return *self.rivals, self.revocations
 
     @property
     def name(self) -> str:
@@ -33,16 +39,18 @@ class Credential(NamedTuple):
 
     def text(self) -> str:
         secrets = [part for secret in (self.link, self.api) for part in (secret.badge.encode(), secret.private_key)]
-        news = self.revocations.encode(), self.frame_key.encode() if self.frame_key else b""
+        news = b"".join(map(Fact.encode, self.lists)), self.frame_key.encode() if self.frame_key else b""
         parts = _FORMAT, self.authority, *secrets, self.certificate, *news
         return to_text(*parts, _check(b"".join(parts)))
 
     def merged(self, other: "Credential") -> "Credential":
-        """The later of each part. Raises ValueError if it is another's."""
+        """The revocations of both, and the later of each other part. Raises ValueError if it is another's."""
         if (other.authority, other.number) != (self.authority, self.number):
             raise ValueError(f"the credential is of {other.name}, or of another cluster")
+        latest, *rivals = uncovered(self.lists + other.lists)
         return (other if other.serial > self.serial else self)._replace(
-            revocations=max(self.revocations, other.revocations),
+            revocations=latest,
+            rivals=tuple(rivals),
             frame_key=max(filter(None, (self.frame_key, other.frame_key)), default=None),
         )
 
@@ -52,13 +60,15 @@ def credential_in(text: str) -> Credential:
     form, authority, link, link_key, api, api_key, certificate, revocations, frame_key, check = parts = from_text(text)
     if form != _FORMAT or check != _check(b"".join(parts[:-1])):
         raise ValueError("the credential is damaged")
+    *rivals, latest = (signed_list(each.encode(), authority) for each in decoded(revocations))
     return Credential(
         authority,
         Secret(signed_badge(link, authority), link_key),
         Secret(signed_badge(api, authority), api_key),
         certificate,
-        signed_list(revocations, authority),
+        latest,
         signed_frame_key(frame_key, authority) if frame_key else None,
+        tuple(rivals),
     )
 
 

@@ -22,7 +22,7 @@ class Keyring:
     def __init__(self, credential: Credential, source: Path | None = None) -> None:
         """`source` is the file that has its text."""
         self.credential = self._first = credential
-        self.revocations = revocations_in(credential.revocations)
+        self.revocations = revocations_in(*credential.lists)
         self.serials = frozenset([credential.serial])  # that it has had since its start
         self.peers: set[int] = set()  # numbers that it knows to be in use
         self.tls: ssl.SSLContext = server_context(credential)
@@ -44,7 +44,7 @@ class Keyring:
         self._saver = Saver(lambda credential: self._save(path, credential), self.credential, log_failure)
 
     def take(self, offered: Credential) -> None:
-        """Whatever is later in it. Raises ValueError if it is another's."""
+        """Whatever is new in it. Raises ValueError if it is another's."""
         with self._lock:
             if (merged := self.credential.merged(offered)) != self.credential:
                 self._adopt(merged)
@@ -65,7 +65,7 @@ class Keyring:
         if credential.serial != self.credential.serial:
             self.serials |= {credential.serial}
             self.tls = server_context(credential)
-        self.revocations, self.credential = revocations_in(credential.revocations), credential
+        self.revocations, self.credential = revocations_in(*credential.lists), credential
         log("keys", serial=credential.serial, revocations=self.revocations.version)
         if self.revocations.voids(credential.link.badge):
             advice = f"its peers will not talk to it. If it was not stolen, see `fairvolt reissue {credential.name}`"

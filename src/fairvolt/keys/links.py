@@ -61,7 +61,7 @@ class Links(Generic[Link]):
         voids = self._keyring.revocations.voids
         if is_renewed := before.serial != self.credential.serial:
             self._own = [_own(self.credential), self._own[0]]
-        if is_settled := before.revocations != self.credential.revocations:
+        if is_settled := before.lists != self.credential.lists:
             del self._own[1:]
             self.earlier.clear()
         for number, badges in [*self._badges.items()]:

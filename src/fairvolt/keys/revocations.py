@@ -1,9 +1,10 @@
-"""Which credentials are void: one small signed fact, for all zones."""
+"""Which credentials are void: whatever any of the operator's signed lists voids."""
 
 import struct
 import time
 from collections.abc import Iterable, Mapping
 from dataclasses import dataclass, field, replace
+from functools import reduce
 
 from fairvolt.control.facts.fact import Fact, FactKind, decoded
 from fairvolt.control.orders.signatures import SIGNATURE_BYTES, is_signed
@@ -11,24 +12,42 @@ from fairvolt.keys.badge import FIRST_PERSON, Badge
 
 FIRST_SERIAL = 1
 MOST_EXCEPTIONS = 140  # it then fits one datagram, beside a badge
+# No machine has this number. It misses every rotation, for as long as no revoked machine's name is dropped.
+NAMES_KEPT = FIRST_PERSON - 1
 
 _PAIR = struct.Struct("<II")
 
 
 @dataclass(frozen=True)
 class Revocations:
-    """A credential counts from the least serial number of its holder on."""
+    """A credential counts from the least serial number of its holder on.
+
+    An exception is higher than usual if revoked, and lower if it missed a rotation. One that is as usual only names a
+    machine that was revoked before the rotation, so that a folder which missed both does not renew it.
+    """
 
     version: int = 0
     least_of_machines: int = FIRST_SERIAL
     least_of_people: int = FIRST_SERIAL
-    exceptions: Mapping[int, int] = field(default_factory=dict)  # higher if revoked, lower if it missed a rotation
+    exceptions: Mapping[int, int] = field(default_factory=dict)
+
+    @property
+    def fits(self) -> bool:
+        return len(self.exceptions.keys() - {NAMES_KEPT}) <= MOST_EXCEPTIONS
 
     def least(self, holder: int) -> int:
         return self.exceptions.get(holder, self._usual(holder))
 
     def voids(self, badge: Badge) -> bool:
         return badge.serial < self.least(badge.holder)
+
+    def names(self, holder: int) -> bool:
+        """As revoked, though it may have been reissued since."""
+        return self.exceptions.get(holder, 0) >= self._usual(holder)
+
+    def covers(self, other: "Revocations") -> bool:
+        """It voids all that the other does."""
+        return replace(self.merged(other), version=self.version) == self.merged(self)
 
     def serial_to_issue(self, holder: int) -> int:
         return max(self.least(holder), self._usual(holder))
@@ -39,7 +58,9 @@ class Revocations:
 
     def without(self, holders: Iterable[int]) -> "Revocations":
         later = self.advanced()
-        return replace(later, exceptions={**later.exceptions, **dict.fromkeys(holders, later.version)})
+        later = replace(later, exceptions={**later.exceptions, **dict.fromkeys(holders, later.version)})
+        dropped = () if later.fits else {*later._mere_names(), NAMES_KEPT}
+        return replace(later, exceptions={each: own for each, own in later.exceptions.items() if each not in dropped})
 
     def merged(self, other: "Revocations") -> "Revocations":
         """It voids what either does."""
@@ -51,12 +72,19 @@ class Revocations:
         least = {
             holder: max(self.least(holder), other.least(holder)) for holder in {*self.exceptions, *other.exceptions}
         }
-        return replace(both, exceptions={holder: own for holder, own in least.items() if own != both._usual(holder)})
+        kept = {holder for holder, own in least.items() if own != both._usual(holder)}
+        for each in (self, other):
+            if NAMES_KEPT in kept and each.least_of_machines == both.least_of_machines:
+                kept |= each._mere_names()
+        return replace(both, exceptions={holder: least[holder] for holder in kept})
 
     def fact(self) -> Fact:
         """Unsigned."""
         pairs = [(self.least_of_machines, self.least_of_people), *sorted(self.exceptions.items())]
         return Fact(FactKind.REVOCATIONS.value, 0, self.version, (), b"".join(_PAIR.pack(*pair) for pair in pairs))
+
+    def _mere_names(self) -> set[int]:
+        return {holder for holder, own in self.exceptions.items() if own == self._usual(holder)}
 
     def _usual(self, holder: int) -> int:
         return self.least_of_machines if holder < FIRST_PERSON else self.least_of_people
@@ -70,6 +98,20 @@ def signed_list(data: bytes, authority: bytes) -> Fact:
     return fact
 
 
-def revocations_in(fact: Fact) -> Revocations:
+def revocations_in(*lists: Fact) -> Revocations:
+    """It voids what any of them does."""
+    return reduce(Revocations.merged, map(_listed_in, lists))
+
+
+def uncovered(lists: Iterable[Fact]) -> list[Fact]:
+    """The latest, and then each that voids more than the later ones. Only the operator could sign them as one."""
+    kept: list[Fact] = []
+    for each in sorted(set(lists), reverse=True):
+        if not (kept and revocations_in(*kept).covers(revocations_in(each))):
+            kept.append(each)
+    return kept
+
+
+def _listed_in(fact: Fact) -> Revocations:
     (of_machines, of_people), *exceptions = _PAIR.iter_unpack(fact.value[:-SIGNATURE_BYTES])
     return Revocations(fact.version, of_machines, of_people, dict(exceptions))

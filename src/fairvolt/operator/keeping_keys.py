@@ -5,6 +5,7 @@ from collections.abc import Callable, Collection, Iterable
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import suppress
 from dataclasses import replace
+from functools import reduce
 from typing import NamedTuple
 
 from fairvolt.control.registry.placement import OTHER_COPIES
@@ -15,7 +16,14 @@ from fairvolt.keys.authority import Authority
 from fairvolt.keys.badge import FIRST_PERSON, Badge, Right, person
 from fairvolt.keys.credential import Credential
 from fairvolt.keys.machine import Machine
-from fairvolt.keys.revocations import FIRST_SERIAL, MOST_EXCEPTIONS, Revocations, revocations_in, signed_list
+from fairvolt.keys.revocations import (
+    FIRST_SERIAL,
+    MOST_EXCEPTIONS,
+    NAMES_KEPT,
+    Revocations,
+    revocations_in,
+    signed_list,
+)
 from fairvolt.keys.store import USUAL_TOKENS, token_in
 from fairvolt.operator.client import CONCURRENT_REQUESTS
 from fairvolt.operator.handover import Handover
@@ -25,6 +33,17 @@ from fairvolt.wire.folder import ClusterFolder
 _CALL_S, _ROUND_S = 3.0, 0.1
 _SAVING_S = 5.0  # for a machine that has answered
 _LAST_SERIAL = 2**32 - 1
+
+
+class TooFewAnswer(Exception):
+    """The silent might alone know that a machine which does answer was revoked, and a new key would let that in."""
+
+    def __init__(self, silent: list[Machine]) -> None:
+        self.silent = silent
+
+
+def _disks_needed(machines: int) -> int:
+    return min(1 + OTHER_COPIES, max(machines, 1))
 
 
 class Spread(NamedTuple):
@@ -81,37 +100,43 @@ class KeyKeeper:
         """And not reissued since, as far as the folder shows."""
         with suppress(InputError):
             return self.revocations.voids(self.store.credential(machine).link.badge)
-        was_named = self.revocations.least(machine.number) > self.revocations.least_of_machines
-        return was_named and self.states[machine]["status"] != "heard"
+        return self.revocations.names(machine.number) and self.states[machine]["status"] != "heard"
 
     def lacks_revocations(self, machine: Machine) -> bool:
         """Of one that answered. A rotation that was cut short leaves a later version that voids no more."""
-        theirs = self._revocations_in(self.states[machine])
-        return not theirs or self.revocations.merged(theirs) != replace(theirs, version=self.revocations.version)
+        theirs = self._lists_in(self.states[machine])
+        return not (theirs and reduce(Revocations.merged, theirs).covers(self.revocations))
 
     def token(self, name: str) -> Badge:
         return token_in(self.store.token_path(name), self._authority.public_key).badge
 
     def revoke(self, holders: Collection[int]) -> None:
         """In the folder; see `spread`."""
-        if len((later := self.revocations.without(holders)).exceptions) > MOST_EXCEPTIONS:
+        if not (later := self.revocations.without(holders)).fits:
             raise InputError(f"at most {MOST_EXCEPTIONS} can be revoked or behind: `fairvolt rotate-keys` makes room")
         self._revoked = dict.fromkeys(holders, later.version)
         self._keep(later)
 
     def rotate(self) -> list[Machine]:
-        """Returns the machines whose earlier credentials will still count after `spread`."""
+        """Returns the machines whose earlier credentials will still count after `spread`. Raises TooFewAnswer."""
         # Announced first, so a revocation from any folder is either seen here, or covers this serial number.
         self._keep(self.revocations.advanced())
-        self.spread(0)
+        missed = {*self.spread(0).missed}
         before, serial = self.revocations, self.revocations.version
         current = self._current()
+        silent = [each for each in current if each in missed and self.states[each]["status"] != "heard"]
+        if len(silent) >= max(_disks_needed(len(current) - 1), len(current) / 2):
+            raise TooFewAnswer(silent)
         renewed = self._hand_over({each: self._authority.credential(each, serial, before) for each in current})
         behind = [machine for machine in current if machine not in renewed]
         later = replace(self.revocations.advanced(), least_of_people=serial)
         if len(behind) <= MOST_EXCEPTIONS:
             exceptions = {machine.number: later.least(machine.number) for machine in behind}
             exceptions |= {holder: least for holder, least in later.exceptions.items() if least > serial}
+            revoked = {holder for holder in before.exceptions if holder < FIRST_PERSON and before.names(holder)}
+            revoked = (revoked | {each.number for each in self.machines}) - {each.number for each in current}
+            if len(revoked | {*exceptions}) <= MOST_EXCEPTIONS:
+                exceptions = dict.fromkeys(revoked, serial) | exceptions | {NAMES_KEPT: later.least(NAMES_KEPT)}
             later = replace(later, least_of_machines=serial, exceptions=exceptions)
         else:
             of_machines = {holder: least for holder, least in later.exceptions.items() if holder < FIRST_PERSON}
@@ -148,7 +173,7 @@ class KeyKeeper:
     def spread(self, deadline_s: float) -> Spread:
         """To every machine that answers, until enough have saved the revocations. The rest get them from those."""
         current = self._current()
-        needed = min(1 + OTHER_COPIES, sum(machine.role != "grid" for machine in current) or 1)
+        needed = _disks_needed(len(current))
         while True:
             sent = self.revocations
             news = {"revocations": self._authority.signed(sent).encode().hex()}
@@ -198,7 +223,7 @@ class KeyKeeper:
 
     def _learn(self, answers: Iterable[Json]) -> None:
         """Whatever another operator has revoked stays so."""
-        for theirs in filter(None, map(self._revocations_in, answers)):
+        for theirs in (each for answer in answers for each in self._lists_in(answer)):
             merged = self.revocations.merged(theirs)
             is_rival = theirs.version == self.revocations.version and theirs != self.revocations
             if merged != self.revocations or is_rival:
@@ -215,13 +240,23 @@ class KeyKeeper:
     def _follow_rotation(self, later: Revocations) -> None:
         """If the folder missed one, its files would otherwise show every machine as revoked."""
         if later.least_of_machines > self.revocations.least_of_machines:
-            self._write_credentials(self._current(), later.least_of_machines, later)
+            current = [machine for machine in self._current() if not later.names(machine.number)]
+            if later.least(NAMES_KEPT) > self.revocations.least_of_machines:
+                current = self._shown_to_count(current, later)
+            self._write_credentials(current, later.least_of_machines, later)
         for name, (_, right) in USUAL_TOKENS.items():
             if later.least_of_people > self.revocations.least(person(name)):
                 self.store.write_token(self._authority.token(name, right, later.least_of_people))
 
+    def _shown_to_count(self, machines: list[Machine], later: Revocations) -> list[Machine]:
+        """Where a rotation has dropped names, any other may have been revoked."""
+        usual, self._access.revocations = self._access.revocations, lambda: later
+        answers = self._ask(machines, lambda _: None)
+        self._access.revocations = usual
+        return [each for each in machines if answers[each]["status"] == "heard" or each.number in later.exceptions]
+
     def _write_credentials(self, current: list[Machine], serial: int, later: Revocations) -> None:
-        """After a rotation, only a void credential in the folder still shows that a machine was revoked."""
+        """Once its name is dropped, only a void credential in the folder still shows that a machine was revoked."""
         counts = set(current)
         for machine in self.machines:
             has_file = self.store.credential_path(machine).exists()
@@ -233,11 +268,11 @@ class KeyKeeper:
     def _current(self) -> list[Machine]:
         return [machine for machine in self.machines if machine not in self.gone and not self.is_revoked(machine)]
 
-    def _revocations_in(self, answer: Json) -> Revocations | None:
-        with suppress(ValueError):
-            data = bytes.fromhex(str(answer.get("revocations_before")))
-            return revocations_in(signed_list(data, self._authority.public_key))
-        return None
+    def _lists_in(self, answer: Json) -> list[Revocations]:
+        with suppress(ValueError, TypeError):
+            texts = *answer.get("rivals_before", ()), answer.get("revocations_before", "")
+            return [revocations_in(signed_list(bytes.fromhex(text), self._authority.public_key)) for text in texts]
+        return []
 
     def _keep(self, revocations: Revocations) -> None:
         self.store.write_revocations(self._authority, revocations)

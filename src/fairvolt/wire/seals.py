@@ -11,6 +11,7 @@ from cryptography.hazmat.primitives.ciphers.aead import AESGCM
 from cryptography.hazmat.primitives.hashes import SHA256
 from cryptography.hazmat.primitives.hmac import HMAC
 
+from fairvolt.control.facts.fact import Fact
 from fairvolt.keys.badge import NAMELESS_BYTES
 from fairvolt.keys.keyring import Keyring
 from fairvolt.keys.links import Links
@@ -90,9 +91,14 @@ class Seals:
         else:
             yield Refused("unknown_key")
 
-    def introduction(self, peer: int, wish: int) -> bytes:
+    def introductions(self, peer: int, wish: int) -> list[bytes]:
+        """One for each list of revocations."""
+        rivals = [self.introduction(peer, 0, rival) for rival in self._links.credential.rivals]
+        return [*rivals, self.introduction(peer, wish)]
+
+    def introduction(self, peer: int, wish: int, rival: Fact | None = None) -> bytes:
         own = self._links.credential
-        rows = own.link.badge.encode() + own.revocations.encode()
+        rows = own.link.badge.encode() + (rival or own.revocations).encode()
         return bare(Datagram(Kind.INTRODUCTION, self._number, peer, 0, wish, 0, 0, rows))
 
     def meet(self, introduction: Datagram, heard_s: float) -> bool:

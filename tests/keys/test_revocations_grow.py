@@ -1,0 +1,112 @@
+"""No list from any folder, backup or interrupted command takes a revocation back."""
+
+import json
+import random
+import shutil
+from pathlib import Path
+
+import pytest
+from credentials import AUTHORITY, keyring_of
+
+from fairvolt.keys.badge import Right, person
+from fairvolt.keys.credential import credential_in
+from fairvolt.keys.keyring import FILE_NAME, Keyring
+from fairvolt.keys.revocations import MOST_EXCEPTIONS, NAMES_KEPT, Revocations
+from fairvolt.wire.datagram import MOST_BYTES, from_bare
+from fairvolt.wire.folder import ClusterFolder
+from fairvolt.wire.seals import Seals
+
+
+@pytest.fixture
+def backup(machines, tmp_path):
+    return ClusterFolder(shutil.copytree(machines.folder.path, tmp_path / "backup"))
+
+
+def run_only(machines, *places):
+    for place, machine in enumerate(machines.all):
+        (machines.start if place in places else machines.stop)(machine)
+
+
+@pytest.mark.parametrize("seed", range(10))
+def test_lists_in_any_order_void_what_each_does_through_restarts_and_at_a_peer(seed):
+    chance, holders, keyring, taken = random.Random(seed), [2, 3, 4, person("ann"), person("bo")], keyring_of(0), []
+    for _ in range(8):
+        exceptions = {holder: chance.randint(1, 9) for holder in chance.sample(holders, 2)}
+        taken.append(Revocations(chance.randint(2, 5), 1, chance.randint(1, 4), exceptions))
+        keyring.take_revocations(AUTHORITY.signed(taken[-1]))
+        keyring, peer = Keyring(credential_in(keyring.credential.text())), keyring_of(1)
+        for introduction in Seals(0, keyring).introductions(1, 0):
+            Seals(1, peer).meet(from_bare(introduction), 0)
+        for holder in holders:
+            least = max(each.least(holder) for each in taken)
+            assert keyring.revocations.least(holder) == peer.revocations.least(holder) == least
+    keyring.take_revocations(AUTHORITY.signed(keyring.revocations.advanced()))
+    assert not keyring.credential.rivals
+
+
+def test_a_later_list_that_was_made_unaware_lets_no_token_in_again(machines, backup):
+    operators, readers = machines.access(), machines.access("read-token")
+    run_only(machines, 0, 1, 2)
+    assert machines.do("revoke", "operator") == 0
+    run_only(machines, 3)
+    assert machines.do("revoke", "reader", "--timeout", 0, folder=backup.path) == 3
+    assert machines.do("revoke", "reader", "--timeout", 0, folder=backup.path) == 3  # so that its version is later
+    run_only(machines, 0, 1, 2)
+    for machine in machines.all[:3]:
+        machines.keyrings[machine].take_revocations(machines.keyrings[machines.all[3]].credential.revocations)
+    assert machines.codes(operators) == machines.codes(readers) == {401}
+    run_only(machines, *range(5))
+    assert machines.do("revoke", "reader", folder=backup.path) == machines.do("keys") == 0
+    assert machines.codes(operators) == machines.codes(readers) == {401}
+
+
+def test_a_rotation_that_cannot_know_who_is_revoked_renews_nobody(machines, backup):
+    run_only(machines, 0, 1, 2)
+    assert machines.do("revoke", "host-3") == 0
+    run_only(machines, 3, 4)
+    assert machines.do("rotate-keys", "--timeout", 0, folder=backup.path) == 3
+    assert {keyring.credential.serial for keyring in machines.keyrings.values()} == {1}
+
+
+@pytest.mark.parametrize("tokens", [0, MOST_EXCEPTIONS])
+def test_a_backup_from_before_a_revocation_and_rotations_does_not_renew_that_host(machines, backup, tokens, capsys):
+    assert machines.do("revoke", "host-3") == machines.do("rotate-keys") == machines.do("rotate-keys") == 0
+    if names := [f"guest{number}" for number in range(tokens)]:  # which leave no room for the host's name
+        for name in names:
+            machines.folder.keys.write_token(AUTHORITY.token(name, Right.READ, 1))
+        assert machines.do("revoke", *names) == machines.do("rotate-keys") == 0
+    assert machines.do("keys", folder=backup.path) == 0
+    assert "host-3: revoked\n" in capsys.readouterr().out
+    voids = machines.keyrings[machines.all[0]].revocations.voids
+    assert [each.name for each in machines.all if voids(backup.keys.credential(each).link.badge)] == ["host-3"]
+
+
+def test_a_backup_tells_a_host_that_is_down_from_a_revoked_one(machines, backup):
+    assert machines.do("revoke", "host-3") == machines.do("rotate-keys") == 0
+    run_only(machines, 0, 1, 3, 4)
+    assert machines.do("rotate-keys", folder=backup.path) == 3
+    voids = machines.keyrings[machines.all[0]].revocations.voids
+    assert [each.name for each, own in machines.keyrings.items() if voids(own.credential.link.badge)] == ["host-3"]
+
+
+def test_a_grid_process_counts_among_the_disks_needed_as_among_those_that_saved(machines):
+    run_only(machines, 0, 4)
+    assert machines.do("revoke", "host-2", "host-3", "--timeout", 0) == 3
+    run_only(machines, 0, 1, 4)
+    assert machines.do("revoke", "host-2", "host-3") == 0
+
+
+def test_a_full_list_that_keeps_names_fits_an_introduction():
+    full = Revocations(9, 5, 5, dict.fromkeys(range(1, MOST_EXCEPTIONS + 1), 5) | {NAMES_KEPT: 1})
+    assert full.fits and len(Seals(0, keyring_of(0, revocations=full)).introduction(1, 0)) <= MOST_BYTES
+
+
+@pytest.mark.parametrize("role", ["host", "agent"])
+def test_revocations_that_the_first_release_stored_stay_in_force(role, tmp_path):
+    stored = json.loads(Path(__file__).with_name("released_credentials.json").read_text())[role]
+    (tmp_path / FILE_NAME).write_text(stored)
+    (keyring := keyring_of(0, role)).keep_in(tmp_path)
+    assert keyring.credential.text() == stored
+    keyring.take_revocations(AUTHORITY.signed(Revocations(20, exceptions={4: 20})))
+    keyring.close()
+    assert [*map(keyring.revocations.least, (1, 2, 3, 4, person("ann"), person("bo")))] == [5, 9, 1, 20, 8, 5]
