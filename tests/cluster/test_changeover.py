@@ -5,25 +5,34 @@ import math
 import os
 import shutil
 import threading
+from contextlib import suppress
+from dataclasses import replace
 from pathlib import Path
 from types import SimpleNamespace
 
 import pytest
 from changing_fleet import cloudy_town, rewired
 from grid_schedules import GRID, Schedule
+from known_faults import assert_mended, still_broken
 
 from fairvolt.cli import main
 from fairvolt.cluster.continued_scenario import continued
+from fairvolt.cluster.grid_process import shelving
+from fairvolt.cluster.grid_process.record import open_record
 from fairvolt.cluster.grid_process.whole_fleet import whole_fleet
+from fairvolt.cluster.launcher.run import _Launcher
 from fairvolt.cluster.new_hosts import next_addresses
 from fairvolt.cluster.prepare import prepare
 from fairvolt.cluster.prepare_again import Edition, prepare_again
 from fairvolt.errors import CutShort, InputError
 from fairvolt.host.changeover import Changeover
 from fairvolt.operator import scripted_orders
+from fairvolt.record import layout
+from fairvolt.record.read import Record
 from fairvolt.scenario.events import with_events
 from fairvolt.scenario.join import Join
 from fairvolt.scenario.order_events import with_id
+from fairvolt.scenario.write import write_scenario
 from fairvolt.wire.folder import ClusterFolder
 
 TOWN = cloudy_town(24, duration_s=math.inf)
@@ -144,6 +153,36 @@ def test_a_start_repeats_no_order_whose_end_may_have_been_swept(days, is_given, 
     events = scripted_orders.scripted_orders(with_events(TOWN, [pause]))
     scripted_orders.give_in_real_time(events, ClusterFolder(cluster), None, lambda: days * 86_400, threading.Event())
     assert len(started) == is_given
+
+
+def test_prepare_warns_of_other_limits_until_every_machine_runs_them(cluster, tmp_path, monkeypatch, capsys):
+    slower = replace(TOWN, devices=replace(TOWN.devices, ramp_kw_s=TOWN.devices.ramp_kw_s / 2))
+    write_scenario(slower, tmp_path / "tables")
+    for running, is_warned in ((0, True), (0, True), (1, False)):
+        monkeypatch.setattr("fairvolt.operator.handover.call", lambda *_, edition=running: (200, {"edition": edition}))
+        assert main(["prepare", str(tmp_path / "tables"), "--out", str(cluster)]) == 0
+        assert ("stop every process" in capsys.readouterr().out) == is_warned
+
+
+def test_the_launcher_keeps_an_event_until_the_disk_has_room(cluster, tmp_path):
+    launcher, out = object.__new__(_Launcher), tmp_path / "unwritable"
+    vars(launcher).update(
+        _folder=ClusterFolder(cluster), _scenario=TOWN, _out=out, _events=0, _unwritten=[], watch=None
+    )
+    launcher._publish({"at_s": 1, "kind": "kill", "hosts": [1], "down_s": 1}, happened=True)
+    out.mkdir()
+    launcher._write_events()
+    assert (out / layout.EVENTS).read_text().count("kill") == 1
+
+
+@still_broken("a reader of the record holds up the start of the next one")
+def test_a_new_record_begins_while_a_check_reads_the_last(cluster, tmp_path, monkeypatch):
+    out, plan, host = tmp_path / "record", ClusterFolder(cluster).plan(), whole_fleet(ClusterFolder(cluster)).host
+    open_record(out, TOWN, plan, host, 10**9).close()
+    monkeypatch.setattr(shelving, "_PATIENCE_S", 0)
+    with Record(out).lock(), suppress(InputError, CutShort):
+        open_record(out, TOWN, plan | {"edition": 1}, host, 10**9).close()
+    assert_mended(Record(out).info.get("edition") == 1, "the grid process gives up")
 
 
 def test_a_grid_process_that_begins_a_record_skips_once_whatever_its_hosts_have_saved(tmp_path):

@@ -64,6 +64,7 @@ def main(args: argparse.Namespace) -> int:
 def _prepare_again(args: argparse.Namespace) -> int:
     from fairvolt.cluster.new_hosts import next_addresses
     from fairvolt.cluster.prepare_again import Edition, prepare_again
+    from fairvolt.operator.handover import Handover
 
     earlier, added = Edition(args.out), [parse_address(text, HOST_PORT, "--add-host") for text in args.add_host]
     for name, asked in (("control", args.control), ("grids", args.grids)):
@@ -75,6 +76,7 @@ def _prepare_again(args: argparse.Namespace) -> int:
     print(f"Prepared edition {plan['edition']} of {plan['scenario']} in {folder}, with every change and installation.")
     if names := earlier.with_other_limits(scenario):
         print(f"{len(names):,} device(s), such as {names[0]!r}, have other limits, so a mix of editions is unsafe.")
+    if names or Handover(earlier.folder).may_mix_limits():
         how = "stop every process before you start any again"
     print(f"Copy it to each machine and {how}. Installations wait until you have run:")
     print(f"  fairvolt handover --cluster {folder}")

@@ -199,6 +199,8 @@ def _write(
     # Those of a `prepare` that was killed, or that ran in another copy of the folder.
     plan["passed_over"] = [*earlier.plan["passed_over"], *range(earlier.plan["edition"] + 1, number)]
     plan["edition_ids"] = earlier.plan["edition_ids"] | {str(number): secrets.token_hex(8)}
+    if earlier.with_other_limits(scenario):
+        plan["limits_edition"] = number
     present = as_present(scenario)
     fleet = commission(present)
     fleet.settings["enrolled"] = scenario.enrolled_at_start
