@@ -5,9 +5,10 @@ Each entry is as it was written, so its names and figures are those of its commi
 ## Decisions and studies
 
 - [A record that rolls, and an audit that follows it](a-record-that-rolls.md)
-- [A whole utility on one machine](a-utility-on-one-machine.md)
+- [A thousand hosts](a-thousand-hosts.md)
+- [A tick's fixed cost, and a last try for a third](a-tick-s-fixed-cost.md)
 - [A whole utility, again](a-utility-again.md)
-- [Crews that take turns](crews.md)
+- [A whole utility on one machine](a-utility-on-one-machine.md)
 - [Epochs and versions without an inverter that keeps them](agent-fencing.md)
 - [Agents recover through a majority of their neighbors](agent-witnesses.md)
 - [Agents on a network with broadcast](agents-broadcast.md)
@@ -19,10 +20,13 @@ Each entry is as it was written, so its names and figures are those of its commi
 - [Where the promises needed a reading](audit-readings.md)
 - [Auditing every tick in about 2 ms](audit-speed.md)
 - [Copies where the radio reaches too few hosts](backup-hosts.md)
+- [Dead roofs with no curve: many guardians, and a spill that ebbs](bare-roofs.md)
 - [The baseline](baseline.md)
 - [Batteries keep their owners' jobs](batteries-keep-their-jobs.md)
 - [Batteries that no timer protects](batteries-that-no-timer-protects.md)
 - [A battery that runs out while its host stumbles](battery-edge.md)
+- [A switching is felt before it is known](before-the-news.md)
+- [The campaign's largest causes](campaign-causes.md)
 - [Generating hard scenarios](campaign-generator.md)
 - [Causes of breaches in the campaign](campaign-seeds.md)
 - [The central controller of `compare`](central-bound.md)
@@ -30,21 +34,19 @@ Each entry is as it was written, so its names and figures are those of its commi
 - [Changing a running cluster](changing-a-running-cluster.md)
 - [What failed once machines shared no folder](changing-on-separate-machines.md)
 - [What the simulated inverter does with odd commands](command-acceptance.md)
+- [What was left after compiling: calls, waiting for memory, and housekeeping](compiled-calls-and-prefetching.md)
 - [The tick around the rule](compiled-controllers.md)
 - [How to compile a flat profile](compiled-lanes.md)
 - [Compiling the plan, its merge and its frames](compiled-plan.md)
 - [A power flow that is no longer the bottleneck](compiled-power-flow.md)
-- [The grid and the radio, compiled](compiled-world.md)
-- [The world around the controllers, once more](the-world-again.md)
-- [What was left after compiling: calls, waiting for memory, and housekeeping](compiled-calls-and-prefetching.md)
-- [Halving control's tick](control-speed.md)
-- [Why `simulate` was slower on the idle machine](without-avx-512.md)
-- [A tick's fixed cost, and a last try for a third](a-tick-s-fixed-cost.md)
 - [Trying to break the compiled code](compiled-second-reading.md)
 - [Sensing, needs and acting as compiled lanes](compiled-sensing-and-acting.md)
+- [The grid and the radio, compiled](compiled-world.md)
 - [Confirmed in `run`](confirmed-in-run.md)
 - [Conflicts](conflicts.md)
+- [Halving control's tick](control-speed.md)
 - [Corridor consensus: the successor to `schedule`](corridor-consensus.md)
+- [Crews that take turns](crews.md)
 - [Where an imported customer's voltage is read, and what loads a transformer](customers-and-windings.md)
 - [Day in parts default](day-in-parts-default.md)
 - [A day on every core](day-in-parts.md)
@@ -53,17 +55,16 @@ Each entry is as it was written, so its names and figures are those of its commi
 - [Getting copies over a lossy radio](durable-copies.md)
 - [Enough neighbors, and generations of boxes](enough-neighbors.md)
 - [One way to tell a zone a fact](facts.md)
-- [The final figures, on fresh seeds](final-figures.md)
 - [The figures anew, after the work on storms and own regulators](figures-anew.md)
+- [The final figures, on fresh seeds](final-figures.md)
 - [The cost of a tick](fixed-costs.md)
 - [Controllers follow the switches](following-switches.md)
 - [Fringes and gaps of a crowd](fringes-and-gaps.md)
-- [Switching imported feeders](switching-feeders.md)
-- [A switching is felt before it is known](before-the-news.md)
 - [A generation number settles which machine is the replacement](generations-on-the-wire.md)
 - [What a restarted grid process remembers](grid-restarts.md)
 - [Hardening the schedule rule](hardening.md)
 - [Judging harm, and buses that are held upstream](harm-and-held-buses.md)
+- [Where the harm came from, with real hardware](harm-on-hardware.md)
 - [What a hosting capacity should mean](hosting-capacity.md)
 - [The 8500-node feeder under `schedule`, with its own regulators, at 870f34c](ieee8500-at-870f34c.md)
 - [Importing 100,000 lines](import-speed.md)
@@ -85,6 +86,7 @@ Each entry is as it was written, so its names and figures are those of its commi
 - [Solving an unbalanced feeder ten times a second](opendss-power-flow.md)
 - [Zones, links and regulators on the 8500-node feeder](opendss-zones.md)
 - [Orders to a zone](orders.md)
+- [Needs that a slide outdates, the table's corners, and a rising sun](outdated-needs-and-corners.md)
 - [Beside a regulator that keeps its own settings](own-regulators.md)
 - [The dashboard and the report](pages.md)
 - [The pilot rig, and what an agent costs](pilot-rig.md)
@@ -99,10 +101,8 @@ Each entry is as it was written, so its names and figures are those of its commi
 - [Ratio consensus](ratio-consensus.md)
 - [Driving inverters that people own](real-makes.md)
 - [Learning real partitions from what was heard](real-partitions.md)
-- [Keeping real time](real-time.md)
 - [Real losses of power](real-power-loss.md)
-- [The storm at 150,000 devices](the-storm-at-scale.md)
-- [A thousand hosts](a-thousand-hosts.md)
+- [Keeping real time](real-time.md)
 - [Batteries over hours](recharge.md)
 - [How the record is stored](record-layout.md)
 - [Sustained changes](registry-load.md)
@@ -113,6 +113,7 @@ Each entry is as it was written, so its names and figures are those of its commi
 - [The rules side by side](rules-side-by-side.md)
 - [Reading scenarios](scenario-reader.md)
 - [Schedule consensus: from the study's rule to the default](schedule-consensus.md)
+- [A second reset after a slide, and four spills traced](second-reset.md)
 - [Telling a regulator its section's extremes](section-envelope.md)
 - [Sections' frames on a shared channel](sections-on-the-channel.md)
 - [Naming the setting that makes a feeder unholdable](settings-advice.md)
@@ -120,20 +121,19 @@ Each entry is as it was written, so its names and figures are those of its commi
 - [The shared channel](shared-channel.md)
 - [A shorter manual, and the figures that left it](shorter-manual.md)
 - [The speed of `simulate`](simulate-speed.md)
-- [Where the harm came from, with real hardware](harm-on-hardware.md)
-- [A second reset after a slide, and four spills traced](second-reset.md)
 - [Making the simulated hardware honest](simulated-hardware.md)
 - [Slack in place of cleverness](slack.md)
 - [Slides that need the reserve, and dead roofs with no curve](slides-and-dead-roofs.md)
-- [Survivors stand in until the curves take over](standing-in.md)
-- [Dead roofs with no curve: many guardians, and a spill that ebbs](bare-roofs.md)
-- [Needs that a slide outdates, the table's corners, and a rising sun](outdated-needs-and-corners.md)
 - [One ratio on inverters of different speeds](slow-inverters.md)
 - [Spilling no more, and no longer, than is needed](spills.md)
 - [A standby curve in each inverter](standby-curve.md)
 - [What an inverter keeps when its box cannot command](standby-over-sunspec.md)
 - [What a member regulator falls back to](standby-settings.md)
+- [Survivors stand in until the curves take over](standing-in.md)
+- [Switching imported feeders](switching-feeders.md)
 - [Tests that a busy machine could decide](tests-and-a-busy-machine.md)
+- [The storm at 150,000 devices](the-storm-at-scale.md)
+- [The world around the controllers, once more](the-world-again.md)
 - [Voltages on a radial network](tree-sums.md)
 - [Two processes with one number](twins-and-moves.md)
 - [The audit against the independent check](two-judges.md)
@@ -142,11 +142,11 @@ Each entry is as it was written, so its names and figures are those of its commi
 - [Covering for the dead](wards.md)
 - [Finding wrong records with a watermark](watermark.md)
 - [What each mechanism of the rule is worth](what-each-mechanism-is-worth.md)
-- [The campaign's largest causes](campaign-causes.md)
 - [What was kept of the refused work](what-was-kept-of-the-refused-work.md)
 - [A zone spans ten hosts](wide-teams.md)
 - [Wide zones](wide-zones.md)
 - [The wire between processes](wire.md)
+- [Why `simulate` was slower on the idle machine](without-avx-512.md)
 - [Zone time](zone-time.md)
 
 ## Bugs
@@ -162,10 +162,9 @@ Each entry is as it was written, so its names and figures are those of its commi
 - [A lost disk forgot that the handover had taken place](a-lost-disk-forgot-the-handover.md)
 - [A region outgrew its share of the record](a-region-outgrew-its-share.md)
 - [A stalled host taken for a killed one](a-stalled-host-taken-for-a-killed-one.md)
+- [Account misses other leg](account-misses-other-leg.md)
 - [A restore mixed up accounts](accounts-by-name.md)
 - [A month's accounts were never written](accounts-never-written.md)
-- [On a channel, members pulled the IEEE 34 to 0.93 pu](ieee34-harm-on-the-channel.md)
-- [Account misses other leg](account-misses-other-leg.md)
 - [Monthly accounts lacked the minutes before a handover](accounts-short-after-a-handover.md)
 - [An added inverter was not judged](added-inverter-not-judged.md)
 - [The advised `poll_s` was too short for a GEN24 hybrid](advised-poll-too-short.md)
@@ -207,6 +206,7 @@ Each entry is as it was written, so its names and figures are those of its commi
 - [A true answer of zeros was taken for a fault](bug-agent-true-zeros.md)
 - [A charge rate of 0 was ignored, or stopped a discharge](bug-agent-zero-charge-rate.md)
 - [Curves and caps that were not put back, or not as the answer said](bug-curves-and-caps-not-put-back.md)
+- [A release had parts of two curves adopted, and was slow to say why it waited](bug-release-adopted-parts-of-two-curves.md)
 - [A busy device stopped acknowledging](busy-device-stuck-at-version-999.md)
 - ["Busy" was taken for "has no nameplate"](busy-hides-nameplate.md)
 - [A campaign on feeders said "99%, 1 s left" from its start](campaign-stuck-at-99.md)
@@ -216,6 +216,7 @@ Each entry is as it was written, so its names and figures are those of its commi
 - [A cloud passed for an obeyed limit](cloud-in-the-probe.md)
 - [A colon in a folder's name crashed every run](colon-in-a-folder.md)
 - [A column with its unit in brackets was dropped in silence](columns-dropped-in-silence.md)
+- [A kept command took batteries past their floors](commands-under-new-limits.md)
 - [A comparison in parts](compare-in-parts.md)
 - [`compare` judged a spell that the end had cut short](compare-with-a-late-step.md)
 - [The wrong file was read after Compile](compile-changes-folder.md)
@@ -310,10 +311,12 @@ Each entry is as it was written, so its names and figures are those of its commi
 - [A feeder with no customer took 571,974 kW](hosting-without-customers.md)
 - [Hosts ignored a restarted grid process](hosts-ignore-restarted-grid.md)
 - [Sound hosts waited for dead ones after a mere restart of the grid process](hosts-wait-for-dead-holders.md)
+- [A battery on a dead bus was commanded](hurried-off-the-grid.md)
 - [An inverter that was swapped behind a gateway was driven on](identity-behind-a-gateway.md)
 - [A bad read of an inverter's identity](identity-in-part.md)
 - [An agent with no command in force answered 503 for ever](idle-agent-never-acknowledges.md)
 - [A battery that gave nothing passed, because a roof pulled the next phase](idle-beside-a-pulling-roof.md)
+- [On a channel, members pulled the IEEE 34 to 0.93 pu](ieee34-harm-on-the-channel.md)
 - [The IEEE 34 spends reserve on a held bus at noon](ieee34-reserve-in-vain.md)
 - [A feeder's file could overwrite files and load a library](import-runs-export.md)
 - [The independent judge's own errors](independent-judge-errors.md)
@@ -325,6 +328,7 @@ Each entry is as it was written, so its names and figures are those of its commi
 - [Installed roofs made a zone spill](installed-devices-spill-in-vain.md)
 - [Islands excused each other's spills](islands-excuse-each-other.md)
 - [Jitter passes as fair](jitter-passes-as-fair.md)
+- [A restarted battery took its own command for its job](job-mistaken-after-a-restart.md)
 - [Batteries with jobs were falsely blamed](jobs-called-breaches.md)
 - [An installed device got the id of another](join-id-collides.md)
 - [The two judges differ on a drained zone](judges-differ-on-a-drained-zone.md)
@@ -340,6 +344,7 @@ Each entry is as it was written, so its names and figures are those of its commi
 - [A replaced box ended its replacement's command](late-release-to-a-twin.md)
 - [A device that ramped into its retirement was said to oscillate](late-request-in-a-silence.md)
 - [The kernel resent a write that had timed out](late-write-after-outage.md)
+- [A battery could hold back unseen after its job had moved](limit-beside-a-moved-job.md)
 - [Limits that were not read](limits-that-were-not-read.md)
 - [A link to a folder led writes out of a folder from somebody else](links-to-folders.md)
 - [A link named `.fairvolt-files` was written through](list-is-a-link.md)
@@ -363,12 +368,14 @@ Each entry is as it was written, so its names and figures are those of its commi
 - [A battery pushed the next phase out once that phase's roof was retired](next-phase-loses-its-roof.md)
 - [A battery that lent no kW gave no vars for ten minutes after an outage](no-vars-after-an-outage.md)
 - [Preparing again dropped a corrected nominal voltage](nominal-voltage-kept-for-an-edit.md)
+- [Obeyed orders were called breaches](obeyed-orders-called-breaches.md)
 - [A cut was acknowledged on copies that old disks had lost during its ramp](old-disks-during-a-ramp.md)
 - [Old disks in turn lost a change](old-disks-in-turn.md)
 - [An old folder engaged again](old-folder-engages-again.md)
 - [An old release was obeyed again in an island](old-release-in-an-island.md)
 - [One dead grid process made the whole record unreadable](one-dead-grid-spoils-the-record.md)
 - [One device one disk](one-device-one-disk.md)
+- [A later guard undid an earlier one](one-intersection-of-limits.md)
 - [Two grid processes gave out one name](one-name-on-two-grids.md)
 - [Breaches that random runs found, and that are still open](open-breaches.md)
 - [An open load injected whatever memory held](open-loads-inject-stray-memory.md)
@@ -382,7 +389,9 @@ Each entry is as it was written, so its names and figures are those of its commi
 - [A rule's own silence excused it](own-silence-excuses-voltage.md)
 - [A test of own taps hid two breaches](own-taps-test-hides-breaches.md)
 - [Small untruths on the pages](pages-small-untruths.md)
+- [A scenario's past events were played again](past-events-were-played-again.md)
 - [An acknowledged pause or reserve lapsed](pause-lapses.md)
+- [Pauses excused too much](pauses-that-excused-too-much.md)
 - [One name stopped every process](peer-name-stops-host.md)
 - [The pilot's cases stalled each other](pilot-cases-stall-each-other.md)
 - [The pilot lost its ports while it waited](pilot-ports-taken.md)
@@ -398,21 +407,12 @@ Each entry is as it was written, so its names and figures are those of its commi
 - [A span of time was read as a time zone](profile-interval-read-as-zone.md)
 - [Provoked taps as shocks](provoked-taps-as-shocks.md)
 - [The public feeders with their own regulators](public-feeders-with-own-taps.md)
+- [Purchases were invented after an outage](purchases-after-an-outage.md)
 - [A valid raise was refused at a start](raise-refused-at-start.md)
 - [A restarted roof's first command passed its ramp](ramp-after-restart.md)
-- [A kept command took batteries past their floors](commands-under-new-limits.md)
 - [A restarted battery passed its ramp beside a moving job](ramp-beside-a-moving-job.md)
-- [A restarted battery took its own command for its job](job-mistaken-after-a-restart.md)
-- [A battery could hold back unseen after its job had moved](limit-beside-a-moved-job.md)
-- [Obeyed orders were called breaches](obeyed-orders-called-breaches.md)
-- [A later guard undid an earlier one](one-intersection-of-limits.md)
-- [A scenario's past events were played again](past-events-were-played-again.md)
-- [Pauses excused too much](pauses-that-excused-too-much.md)
-- [Purchases were invented after an outage](purchases-after-an-outage.md)
-- [A read error was sealed as a hole](read-error-sealed-as-a-hole.md)
-- [A pause warned of retired devices' curves](retired-device-named-in-a-pause.md)
-- [Ties on the wrong conductors](ties-on-the-wrong-conductors.md)
 - [Two wrong reports of a controller](ratio-total-wrong-after-retire.md)
+- [A read error was sealed as a hole](read-error-sealed-as-a-hole.md)
 - [One read error kept a host or grid process down for good](read-error-taken-for-bad-input.md)
 - [A reading past a cut counted as inside it](reading-past-a-cut.md)
 - [Tests of real processes needed an idle machine](real-time-on-a-busy-machine.md)
@@ -453,6 +453,7 @@ Each entry is as it was written, so its names and figures are those of its commi
 - [Going on after an edit to a rule's table](resume-after-table-edit.md)
 - [Resume with missing pieces](resume-with-missing-pieces.md)
 - [A retirement was in force while the probe commanded](retire-during-probe.md)
+- [A pause warned of retired devices' curves](retired-device-named-in-a-pause.md)
 - [A retirement waited for a tripped roof](retirement-beside-a-tripped-roof.md)
 - [A battery that returned from a trip passed its edge](returning-battery-passes-edge.md)
 - [A quick reversal taught a false gain](reversal-teaches-a-gain.md)
@@ -517,6 +518,7 @@ Each entry is as it was written, so its names and figures are those of its commi
 - [The guard ratchets the taps](taps-ratchet.md)
 - [Taps that started at rest in another weather](taps-start-in-other-weather.md)
 - [A replaced box said "engaged"](thawed-box-says-engaged.md)
+- [Ties on the wrong conductors](ties-on-the-wrong-conductors.md)
 - [A capacitor on a clock crashed the import](time-capcontrol-crash.md)
 - [A start did not know the timer of the one before](timer-of-an-earlier-start.md)
 - [A torn installation stopped the grid process for good](torn-installation-blocks-restart.md)
@@ -557,4 +559,3 @@ Each entry is as it was written, so its names and figures are those of its commi
 - [Harm through wound-up taps](wound-up-taps.md)
 - [A battery that is slower than recorded passed its floor](wrong-lag-passes-floor.md)
 - [Zones that spanned substations](zones-across-substations.md)
-- [A battery on a dead bus was commanded](hurried-off-the-grid.md)

@@ -79,6 +79,14 @@ def test_a_release_waits_while_the_inverter_keeps_an_agents_setting(box, model):
     assert changed(box) == {}
 
 
+def test_a_release_asks_for_no_adoption_of_a_curve_whose_points_were_ignored(box):
+    box = engaged_over(box, MODERN, THEIR_VOLTS)
+    store, box.sent = box.driver.registers.store, []
+    box.driver.registers.store = lambda adjacent: next(iter(adjacent))[1][-1].isdigit() or store(adjacent)
+    box.release()
+    assert not [value for _, name, value in box.sent if name == "AdptCrvReq" and value]
+
+
 def test_a_cap_that_is_rounded_to_nothing_is_taken_back(box):
     box = engaged(box, MODERN, replace_curve=False)
     store = box.driver.registers.store

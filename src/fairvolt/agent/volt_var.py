@@ -105,7 +105,7 @@ class VoltVar:
         self._put(row, wanted.slot, restores)
         self._put("", enable, restores)
         if wrong := differing(wanted, self.read()):
-            raise NotKept(f"it does not keep what is written to {wrong[0]} of model {model.number}")
+            raise self._not_kept(wrong[0])
 
     def hold_off(self) -> None:
         """With each command, where an active curve would override that."""
@@ -133,7 +133,11 @@ class VoltVar:
 
     def _adopt(self, curve: Named, restores: bool) -> None:
         if curve["ActPt"]:
-            self._put(self._rows[self._slot - 1], curve, restores)
+            row, points = self._rows[self._slot - 1], {name: curve[name] for name in curve if name[-1].isdigit()}
+            self._put(row, points, restores)
+            if wrong := _differing(points, self._fetch(row, [*points])):  # it would adopt parts of two curves
+                raise self._not_kept(wrong[0])
+            self._put(row, curve, restores)
         self._registers.store_slowly({(self.model.number, "AdptCrvReq"): self._slot if curve["ActPt"] else _NO_CURVE})
         curve = curve if curve["ActPt"] else {"ActPt": 0}
 
@@ -172,7 +176,10 @@ class VoltVar:
             )
             if not (self.store(new) or restores):
                 self._registers.store_slowly(old)
-                raise NotKept(f"it does not keep what is written to {step[0]} of model {self.model.number}")
+                raise self._not_kept(step[0])
+
+    def _not_kept(self, name: str) -> NotKept:
+        return NotKept(f"it does not keep what is written to {name} of model {self.model.number}")
 
 
 def differing(wanted: Curves, shown: Curves) -> list[str]:
