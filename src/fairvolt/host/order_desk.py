@@ -5,7 +5,7 @@ from typing import Any, NamedTuple
 
 import numpy as np
 
-from fairvolt.control.facts.fact import Fact, Key, decoded
+from fairvolt.control.facts.fact import Fact, decoded
 from fairvolt.control.node import Node
 from fairvolt.control.orders.order import needs_signature
 from fairvolt.errors import InputError
@@ -41,24 +41,24 @@ def answer_orders(
     """It never waits, and acknowledges nothing: one disk is not enough, so the operator counts those of all hosts."""
     facts, orders, names = node.facts, node.orders, {device: name for name, device in ids.items()}
     in_zone = node.fleet.settings["zone"] == request.zone
-    rows = np.flatnonzero(in_zone | (node.following.commissioned.settings["zone"] == request.zone))
+    has_left = np.isin(node.ids, facts.keepers(request.zone))
+    rows = np.flatnonzero(in_zone | has_left | (node.following.commissioned.settings["zone"] == request.zone))
     running = node.ids[rows[node.running[rows]]].tolist()
     if len(rows) and not orders.public_key:
         return {"status": "refused", "reason": "it has no operator's key yet: see `fairvolt allow-orders --help`"}
     if len(rows) and not all(map(orders.admits, request.facts)):
         return {"status": "refused", "reason": "the order is not signed with this cluster's operator-key"}
-    for fact in request.facts:
-        facts.give([device for device in running if request.via in (None, names[device])], fact)
-    held: dict[Key, Fact] = {}
-    for fact in sorted({fact for device in running for fact in facts.held_by(device).values()}):
-        if needs_signature(fact) and request.zone in fact.zones:
-            held[fact.key] = fact
+    told = [device for device in running if request.via in (None, names[device])]
+    for place, fact in enumerate(request.facts):
+        facts.give(told[:1] if place else told, fact)
+    node.backlog.add(told, request.facts[1:])
     devices = [
         {
             "device": names[device],
             "id": device,
             "host": int(node.placement.hosts[row]),
             "in_zone": bool(in_zone[row]),
+            "has_left": bool(has_left[row]),
             "running": is_running,
             "saved": all(facts.is_saved(device, fact) for fact in request.facts),
             "in_force": [f"{order.id:08x}" for order in orders.in_force(device)],
@@ -67,5 +67,5 @@ def answer_orders(
         }
         for row, device, is_running in zip(rows, node.ids[rows].tolist(), node.running[rows].tolist(), strict=True)
     ]
-    signed = [fact.encode().hex() for fact in held.values()]
+    signed = [fact.encode().hex() for fact in facts.held_among(running, request.zone) if needs_signature(fact)]
     return {"status": "heard", "clock_s": orders.clock_s(tick), "signed": signed, "devices": devices}

@@ -7,6 +7,9 @@ from fairvolt.control.node import Node
 from fairvolt.errors import InputError
 from fairvolt.host.api_messages import name_field, refuse_unknown_fields
 
+# So that there is always a later version, whatever a caller has sent.
+_MOST_CHOSEN_VERSION, _MOST_LEAD = 2**63 + 2**32, 2**20
+
 
 class SwitchRequest(NamedTuple):
     switch: str
@@ -21,7 +24,7 @@ def parse_switch(message: Mapping[str, Any]) -> SwitchRequest:
         raise InputError("`state` must be open or closed")
     if not isinstance(name := message.get("switch"), str):
         raise InputError("`switch` must be the name of a switch")
-    if type(version := message.get("version", 0)) is not int or not 0 <= version < 2**63:
+    if type(version := message.get("version", 0)) is not int or not 0 <= version < 2**64:
         raise InputError("`version` must be a whole number, as in an answer")
     closed = message["state"] == "closed" if "state" in message else None
     return SwitchRequest(name, closed, message.get("version"), name_field(message) if "device" in message else None)
@@ -40,9 +43,10 @@ def answer_switch(node: Node, version_now: int, request: SwitchRequest, ids: Map
     if via not in (None, *running):
         return {"status": "retry", "reason": "the controller is not running"}
     fact = next(filter(None, reports.values()))
-    if request.version is None:
-        fact = max((facts.outranking(device, fact) for device in running), default=fact)
-    else:
+    fact = max((facts.outranking(device, fact) for device in running), default=fact)
+    if request.version is not None:
+        if request.version > max(_MOST_CHOSEN_VERSION, fact.version + _MOST_LEAD):
+            return {"status": "refused", "reason": "`version` is far above both the clock and the version held"}
         fact = fact._replace(version=request.version)
     if request.closed is not None:
         facts.give([device for device in running if request.via in (None, names[device])], fact)

@@ -5,8 +5,9 @@ from collections.abc import Mapping, Sequence
 from typing import Any
 
 from fairvolt.control.facts.fact import Fact, Key
-from fairvolt.control.orders.order import Order, OrderKind, Sweep, orders_in, packed, sweep_of
+from fairvolt.control.orders.order import Order, OrderKind, Sweep, order_in, orders_in, packed, sweep_of
 from fairvolt.control.orders.signatures import signed
+from fairvolt.control.registry.placement import OTHER_COPIES
 from fairvolt.host.api_messages import ORDERS_PATH
 from fairvolt.host.order_desk import fact_from_text
 from fairvolt.operator.log import Json
@@ -46,6 +47,7 @@ class Giving:
         self.now_s = 0.0
         self.answer: Json = {"status": "retry", "reason": "no controller of the zone answers"}
         self._signed: list[str] = []
+        self._unsent: list[str] = []  # they wait until those before them are acknowledged
         self._machines = 0  # that may have part of the zone; a silent one of another zone is not asked again
 
     @property
@@ -76,7 +78,9 @@ class Giving:
                 self._require_unbeaten(heard)
                 self.answer = self._counted(replies) | ({"problem": refusal} if refusal else {})
             elif heard:
-                self._signed = [signed(fact, self._private_key).encode().hex() for fact in self._drafted(heard)]
+                self._unsent = [signed(fact, self._private_key).encode().hex() for fact in self._drafted(heard)]
+            if self._unsent and (not self._signed or self.answer["status"] == "acknowledged"):
+                self._signed, self._unsent = self._unsent[:MOST_RESUMED], self._unsent[MOST_RESUMED:]
                 self.answer = {"status": "retry", "reason": "it is on its way"}
         except _Refused as reason:
             states = [state for reply in heard for state in reply["devices"]]
@@ -87,8 +91,8 @@ class Giving:
         """Those that answered first may have missed an earlier use of its id."""
         own = self.orders[0]
         for held in () if own.ended else orders_in(_held(heard)):
-            if held.ended and held.fact().key == own.fact().key:
-                raise _Refused(_ENDED)
+            if held.fact().key == own.fact().key and (held.ended or held[:4] != own[:4]):
+                raise _Refused(_ENDED if held[:4] == own[:4] else _TAKEN)
 
     def _drafted(self, heard: Sequence[Json]) -> list[Fact]:
         held = _held(heard)
@@ -98,17 +102,18 @@ class Giving:
             end: Json = {"ended": True, "length_ticks": _SPREADING_TICKS * ("via" in self.fields)}
             self.orders = [
                 order if order.ended else order._replace(given_s=max(given_s, order.given_s), **end)
-                for order in self._named(known)
+                for order in self._named(known, heard)
             ]
             return [order.fact() for order in self.orders]
         standing = frozenset(order.id for order in known if order.stands(self.now_s))
         self.orders = [self._new(known, len(standing), given_s)]
         sweep = Sweep(self.zone.number, int(self.now_s) - KEPT_S, standing)
-        # It voids any old order that it has not seen, so it needs most of the zone, and a clock that they bear out.
+        # It voids any old order that it has not seen, so too few may be silent to hide one, or have another clock.
         hosts = {
             each["host"] for reply in heard if self._is_on_time(reply) for each in reply["devices"] if each["running"]
         }
-        sweeps = 2 * len(hosts) > len(self.zone.hosts) and len(standing) <= MOST_STANDING
+        silent = max(self._machines, len(self.zone.hosts)) - len(hosts)
+        sweeps = silent < min(OTHER_COPIES, len(hosts)) and len(standing) <= MOST_STANDING
         return [self.orders[0].fact(), *([sweep.fact()] if sweeps and any(map(sweep.voids, known)) else [])]
 
     def _new(self, known: Sequence[Order], standing: int, given_s: int) -> Order:
@@ -122,6 +127,8 @@ class Giving:
         key = order.fact().key
         namesakes = sorted((each for each in known if each.id == order.id), key=lambda each: each.fact().key == key)
         if not namesakes:
+            if any(each.fact().key == key for each in known):
+                raise _Refused(_TAKEN)
             if standing >= MOST_STANDING - _ROOM_FOR_PAUSES * (kind != OrderKind.PAUSE):
                 raise _Refused(f"the zone has {standing} orders in force, which is the limit")
             return order
@@ -132,17 +139,27 @@ class Giving:
             raise _Refused(_TAKEN)
         return earlier
 
-    def _named(self, known: Sequence[Order]) -> list[Order]:
+    def _named(self, known: Sequence[Order], heard: Sequence[Json]) -> list[Order]:
         standing = [order for order in known if order.stands(self.now_s)]
-        pauses = [order for order in standing if order.kind == OrderKind.PAUSE]
         listed = ", ".join("{order} {id}".format(**order.described()) for order in standing[:MOST_RESUMED]) or "nothing"
         ids = {name: order_id(name) for name in self.fields["ends"]}
         if unknown := [name for name, id_ in ids.items() if all(order.id != id_ for order in known)]:
             raise _NotFound(f"no controller that answers has an order {unknown[0]!r}. In force: {listed}")
-        named = [order for id_ in ids.values() for order in known if order.id == id_] or pauses
-        if not 0 < len(named) <= MOST_RESUMED:
-            raise _NotFound(f"it finds {len(named)} pauses, and can end 1 to {MOST_RESUMED}. In force: {listed}")
+        named = [order for id_ in ids.values() for order in known if order.id == id_] or self._pauses(known, heard)
+        if not named:
+            raise _NotFound(f"it finds no pause. In force: {listed}")
         return named
+
+    def _pauses(self, known: Sequence[Order], heard: Sequence[Json]) -> list[Order]:
+        """Those that stand on any machine. With none, those that were ended last: it may be a repeat of that."""
+        texts = {text for reply in heard for text in reply["signed"]}
+        facts = map(fact_from_text, texts)
+        standing = {fact.key for fact in facts if (order := order_in(fact)) and order.stands(self.now_s)}
+        obeyed = {int(id_, 16) for reply in heard for state in reply["devices"] for id_ in state["in_force"]}
+        pauses = [order for order in known if order.kind == OrderKind.PAUSE]
+        last_end_s = max((order.given_s for order in pauses if order.ended), default=None)
+        in_force = [order for order in pauses if order.fact().key in standing or order.id in obeyed]
+        return in_force or [order for order in pauses if order.ended and order.given_s == last_end_s]
 
     def _counted(self, replies: Sequence[Json]) -> Json:
         states = {each["device"]: each for reply in replies for each in reply.get("devices", ())}

@@ -41,7 +41,7 @@ def give(
     with ThreadPoolExecutor(CONCURRENT_REQUESTS) as pool:
         while True:
             was_drafted = errand.is_drafted
-            replies = list(pool.map(lambda host: client.tell(host, errand.path, errand.message), hosts))
+            replies = list(pool.map(lambda host: _reply_of(client, host, errand), hosts))
             errand.take(replies, time.time() if client.has_agents else None)
             own = set(errand.hosts)
             hosts = [host for host, reply in zip(hosts, replies, strict=True) if host in own or reply.get("devices")]
@@ -60,10 +60,17 @@ def give(
             time.sleep(_ROUND_S)
 
 
+def _reply_of(client: Client, host: int, errand: Errand) -> Json:
+    """A box knows itself by its device's id, and the cluster's folder by its place among the boxes."""
+    reply = client.tell(host, errand.path, errand.message)
+    return reply | {"devices": [state | {"host": host} for state in reply["devices"]]} if "devices" in reply else reply
+
+
 def counted_disks(states: Collection[Json], hosts: Iterable[int]) -> Json:
     """Whether the devices in a round's replies make it durable. It concerns these `hosts`, even if they are silent."""
     witnesses = {state["host"]: state["device"] for state in states if state["running"] and state["saved"]}
-    needed = min(1 + OTHER_COPIES, len({*hosts, *(state["host"] for state in states)}))
+    concerned = [state for state in states if not state.get("has_left")] or states
+    needed = min(1 + OTHER_COPIES, len({*hosts, *(state["host"] for state in concerned)}))
     answer = {"status": "acknowledged", "disks": len(witnesses), "witnesses": [*witnesses.values()][:needed]}
     if len(witnesses) < needed:
         answer |= {"status": "retry", "reason": f"only {len(witnesses)} of the {needed} disks that it needs hold it"}

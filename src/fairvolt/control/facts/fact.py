@@ -84,6 +84,6 @@ def _mark(fact: Fact) -> bytes:
     return hashlib.blake2b(fact.encode(), digest_size=MARK_BYTES).digest()
 
 
-@lru_cache(maxsize=256)
+@lru_cache(maxsize=4096)
 def _stored(fact: Fact) -> bytes:
     return _STORED_FORMAT + fact.encode() + fact.mark

@@ -15,6 +15,7 @@ from fairvolt.control.facts.fact import FACT_LIMIT_BYTES, Fact, FactKind, Key, s
 from fairvolt.control.facts.holder import Holder
 from fairvolt.control.facts.letters import Summary, bucket_of, is_about_facts
 from fairvolt.control.frames import Delivery, Mail, addressees
+from fairvolt.control.orders.order import is_swept, latest_order, needs_signature
 from fairvolt.control.registry.records import Entry
 from fairvolt.control.rows import copied, every
 from fairvolt.control.settings import NOBODY, Fleet
@@ -33,14 +34,6 @@ def admit_all(fact: Fact) -> bool:
     return True
 
 
-def void_none(held: Mapping[Key, Fact], fact: Fact) -> bool:
-    return False
-
-
-def none_urgent(held: list[Fact]) -> list[Key]:
-    return []
-
-
 def _latest_of_the_wires(held: list[Fact]) -> list[Key]:
     dated = sorted((fact.version, fact.key) for fact in held if fact.kind in _OF_THE_WIRES)
     return [key for _, key in dated[-_FACTS_OF_A_TRANSFER:]]
@@ -50,9 +43,7 @@ class Facts:
     def __init__(self, fleet: Fleet, overhears: bool) -> None:
         self._overhears = overhears
         self.admits: Callable[[Fact], bool] = admit_all  # asked before a row takes one, as for a signature
-        self.is_void: Callable[[Mapping[Key, Fact], Fact], bool] = void_none  # by the others that a row holds
         self.unsure: Collection[int] = ()  # the devices whose frames must not vouch for their facts
-        self.most_urgent: Callable[[list[Fact]], list[Key]] = none_urgent  # sent with a question, unasked
         self.changed: set[int] = set()  # the devices whose facts have changed, until `take_changed`
         self.differing = np.empty(0, np.intp)  # those of this tick's deliveries whose digest is not their hearer's
         self._holders: dict[int, Holder] = {}  # by device id, as is all that outlives a change of rows
@@ -67,7 +58,10 @@ class Facts:
         self.follow(fleet, fleet.settings["zone"])
 
     def follow(self, fleet: Fleet, home_zone: Array) -> None:
-        """Go on with other zones, or more rows. A row drops the facts that no longer concern it."""
+        """Go on with other zones, or more rows. A row drops the facts that no longer concern it.
+
+        It keeps orders: those of a zone that has only guests are on no other disks.
+        """
         old_ids, asking = self._ids, self._asking
         self._ids = np.ascontiguousarray(fleet.settings["id"])
         self._asking, self._dice = Asking(self._ids), chance.keys(0, "telling facts", self._ids)
@@ -80,7 +74,7 @@ class Facts:
         rezoned = self._ids[self._digests.go_on_from(before, self._ids.searchsorted(old_ids))]
         for holder in filter(None, map(self._holders.get, rezoned.tolist())):
             zones = self._digests.zones_of(row := self._row(holder.device))
-            for fact in [fact for fact in holder.facts.values() if not fact.concerns(zones)]:
+            for fact in [fact for fact in holder.facts.values() if not (fact.concerns(zones) or needs_signature(fact))]:
                 self._writes.append(holder.drop(fact))
                 self.changed.add(holder.device)
             self._digest(row)
@@ -89,8 +83,8 @@ class Facts:
         """What controllers find on disk."""
         found = [(entry.holder, fact) for entry in stored if (fact := stored_fact(entry))]
         for device, fact in found:
-            held = self._holder(self._row(device)).facts
-            held[fact.key] = max(fact, held.get(fact.key, fact))
+            holder = self._holders.get(device) or self._holder(self._row(device))
+            holder.hold(max(fact, holder.facts.get(fact.key, fact)))
             self.changed.add(device)
 
     def stop(self, rows: Array) -> None:
@@ -107,6 +101,27 @@ class Facts:
     def held_by(self, device: int) -> Mapping[Key, Fact]:
         return self._holders[device].facts if device in self._holders else {}
 
+    def binding(self, device: int) -> Mapping[Key, Fact]:
+        return self._holders[device].binding if device in self._holders else {}
+
+    def held_among(self, devices: Iterable[int], zone: int) -> list[Fact]:
+        """The latest of each fact of that zone that any of them holds."""
+        unlike = {holder.marks(zone): holder for holder in filter(None, map(self._holders.get, devices))}
+        held = sorted({fact for holder in unlike.values() for fact in holder.of_zone(zone)})
+        return [*{fact.key: fact for fact in held}.values()]
+
+    def follows(self, zone: int) -> Array:
+        """For each row, whether it takes that zone's facts."""
+        return (self._digests.zones == zone).any(axis=1)
+
+    def zones_of(self, device: int) -> set[int]:
+        return self._digests.zones_of(self._row(device)) - {int(NOBODY)}
+
+    def keepers(self, zone: int) -> list[int]:
+        """Those that have left that zone, and still hold orders of it."""
+        others = filter(None, map(self._holders.get, self._ids[~self.follows(zone)].tolist()))
+        return [each.device for each in others if each.digest(zone) and any(map(needs_signature, each.of_zone(zone)))]
+
     def is_saved(self, device: int, fact: Fact) -> bool:
         return device in self._holders and self._holders[device].has_saved(fact)
 
@@ -120,6 +135,10 @@ class Facts:
     def conclude(self, device: int, fact: Fact) -> None:
         """One that many may find at once, so it is told as if it had been heard."""
         self._learn(self._row(device), fact)
+
+    def catch_up(self, device: int, fact: Fact) -> None:
+        """One that is no news to its neighbors, so it is not pushed."""
+        self._keep(self._row(device), fact)
 
     def outranking(self, device: int, fact: Fact) -> Fact:
         """With a version that beats the one which that device holds, whatever clock that came from."""
@@ -175,17 +194,26 @@ class Facts:
             else:
                 self._learn(row, fact)
 
-    def _learn(self, row: int, fact: Fact, is_first: bool = False) -> None:
+    def _keep(self, row: int, fact: Fact) -> bool:
+        """Returns whether it took it."""
         holder = self._holder(row)
         held = holder.facts.get(fact.key)
-        if (held and held >= fact) or not fact.concerns(self._digests.zones_of(row)) or not self.admits(fact):
-            return
-        if self.is_void(holder.facts, fact):
-            return
+        if held and held >= fact:
+            return False
+        is_wanted = (held and held.zones == fact.zones) or fact.concerns(self._digests.zones_of(row))
+        if not is_wanted or not self.admits(fact) or is_swept(holder.facts, fact):
+            return False
         self._writes.append(holder.keep(fact))
-        self._writes += [holder.drop(old) for old in [*holder.facts.values()] if self.is_void(holder.facts, old)]
+        if fact.kind == FactKind.ORDER_SWEEP:
+            self._writes += [holder.drop(old) for old in [*holder.facts.values()] if is_swept(holder.facts, old)]
         self.changed.add(holder.device)
         self._asking.note_news(row, self._tick)
+        return True
+
+    def _learn(self, row: int, fact: Fact, is_first: bool = False) -> None:
+        if not self._keep(row, fact):
+            return
+        holder = self._holder(row)
         # By lot, and not by counting echoes, which loss would make fewer.
         lots = chance.uniform(self._dice[row], self._tick * len(_PUSHES) + np.arange(len(_PUSHES)))
         for turn, (after_ticks, tellers) in enumerate(_PUSHES):
@@ -218,7 +246,7 @@ class Facts:
     def _send(self, running: Array) -> None:
         for row, whom, zone in self._asking.questions(self._tick, running):
             self._summarize(holder := self._holder(row), whom, zone, is_reply=False)
-            if keys := self.most_urgent(held := holder.of_zone(zone)) + _latest_of_the_wires(held):
+            if keys := latest_order(held := holder.of_zone(zone)) + _latest_of_the_wires(held):
                 holder.tell(keys, is_news=False)
                 self._sending.setdefault(holder.device, self._tick)
         for holder, key in self._pushes.pop(self._tick, ()):

@@ -1,11 +1,13 @@
 """One controller's facts, and which of them it has yet to save or to send."""
 
+from collections import defaultdict
 from collections.abc import Iterable
 from functools import reduce
 from operator import xor
 
 from fairvolt.control.facts.fact import Fact, Key
-from fairvolt.control.facts.letters import Reader, bucket_digests, first_letters
+from fairvolt.control.facts.letters import BUCKETS, Reader, bucket_of, first_letters
+from fairvolt.control.orders.order import may_bind, urgency
 from fairvolt.control.registry.records import Entry
 
 _DIGESTS = 2**16 - 1
@@ -15,6 +17,8 @@ class Holder:
     def __init__(self, device: int) -> None:
         self.device = device
         self.facts: dict[Key, Fact] = {}
+        self.binding: dict[Key, Fact] = {}  # the orders among them that it may have to act on
+        self._marks: dict[tuple[int, ...], list[int]] = defaultdict(lambda: [0] * BUCKETS)  # XORed, by their zones
         self.reader = Reader()
         self._unsynced: dict[tuple[int, int], Entry] = {}  # the latest write to each place on the disk
         self._outbox: dict[Key, bool] = {}  # True for news, and False for an answer
@@ -24,19 +28,32 @@ class Holder:
         return [fact for fact in self.facts.values() if fact.concerns({zone})]
 
     def buckets(self, zone: int) -> tuple[int, ...]:
-        return bucket_digests(self.of_zone(zone))
+        return tuple(mark >> 16 for mark in self.marks(zone))
+
+    def marks(self, zone: int) -> tuple[int, ...]:
+        """For each bucket. They are the same for all who hold the same facts of that zone."""
+        parts = [marks for zones, marks in self._marks.items() if not zones or zone in zones] or [[0] * BUCKETS]
+        return tuple(reduce(lambda one, other: [*map(xor, one, other)], parts))
 
     def digest(self, zone: int) -> int:
         """0 only if it has no facts."""
-        marks = [int.from_bytes(fact.mark) for fact in self.of_zone(zone)]
-        return reduce(xor, marks) % _DIGESTS + 1 if marks else 0
+        return reduce(xor, marks) % _DIGESTS + 1 if any(marks := self.marks(zone)) else 0
+
+    def hold(self, fact: Fact) -> None:
+        """In place of any with its key."""
+        if earlier := self.facts.get(key := fact.key):
+            self._forget(earlier)
+        self.facts[key] = fact
+        self._marks[fact.zones][bucket_of(fact)] ^= int.from_bytes(fact.mark)
+        if may_bind(self.device, fact):
+            self.binding[key] = fact
 
     def keep(self, fact: Fact) -> Entry:
-        self.facts[fact.key] = fact
+        self.hold(fact)
         return self._written(fact.entry(self.device))
 
     def drop(self, fact: Fact) -> Entry:
-        del self.facts[fact.key]
+        self._forget(fact)
         self._outbox.pop(fact.key, None)
         return self._written(fact.entry(self.device)._replace(body=None))
 
@@ -67,13 +84,21 @@ class Holder:
         return bool(self._parts or self._outbox)
 
     def next_letter(self) -> bytes:
-        """News goes before answers, and the latest first."""
         if not self._parts:
-            keys = sorted(self._outbox, key=lambda key: (self._outbox[key], self.facts[key].version, key), reverse=True)
+            keys = sorted(self._outbox, key=self._precedence, reverse=True)
             self._parts, taken = first_letters(self.facts[key] for key in keys)
             for fact in taken:
                 del self._outbox[fact.key]
         return self._parts.pop(0)
+
+    def _precedence(self, key: Key) -> tuple[bool, int, int, Key]:
+        """News goes before answers, and of those as urgent the latest first."""
+        return self._outbox[key], urgency(fact := self.facts[key]), fact.version, key
+
+    def _forget(self, fact: Fact) -> None:
+        del self.facts[fact.key]
+        self.binding.pop(fact.key, None)
+        self._marks[fact.zones][bucket_of(fact)] ^= int.from_bytes(fact.mark)
 
     def _written(self, entry: Entry) -> Entry:
         self._unsynced[entry.device, entry.version] = entry

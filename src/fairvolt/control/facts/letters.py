@@ -25,13 +25,6 @@ def bucket_of(fact: Fact) -> int:
     return (fact.kind + fact.subject) % BUCKETS
 
 
-def bucket_digests(facts: Iterable[Fact]) -> tuple[int, ...]:
-    digests = [0] * BUCKETS
-    for fact in facts:
-        digests[bucket_of(fact)] ^= int.from_bytes(fact.mark[:2])
-    return tuple(digests)
-
-
 class Summary(NamedTuple):
     """What its sender holds for a zone. It asks for the facts of each bucket that differs."""
 

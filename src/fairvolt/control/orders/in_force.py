@@ -13,7 +13,7 @@ from fairvolt.control.facts.gossip import Facts
 from fairvolt.control.following import Following
 from fairvolt.control.frames import Delivery
 from fairvolt.control.orders.doubts import Doubts
-from fairvolt.control.orders.order import Order, OrderKind, is_swept, latest_order, needs_signature, orders_in, packed
+from fairvolt.control.orders.order import Order, OrderKind, needs_signature, orders_in, packed
 from fairvolt.control.orders.signatures import is_signed
 from fairvolt.control.registry.placement import Placement
 from fairvolt.control.rows import copied
@@ -38,8 +38,7 @@ class Orders:
         self.bound: Array | None = None  # the rows that have an order in force
         self._blind_until: dict[int, int] = {}  # by device
         self._facts, self._doubts = facts, Doubts(following)
-        facts.admits, facts.is_void, facts.unsure = self.admits, is_swept, self._doubts.devices
-        facts.most_urgent = latest_order
+        facts.admits, facts.unsure = self.admits, self._doubts.devices
         self._end_ticks: dict[int, dict[Order, float]] = {}  # by device, of all the orders that concern it
         self._in_force: dict[int, list[Order]] = {}
         self._zones: dict[int, int] = {}  # of those that have orders in force, at their last review
@@ -201,7 +200,7 @@ class Orders:
         """Returns whether its limits have changed."""
         known, before = self._end_ticks.pop(device, {}), self._in_force.pop(device, [])
         held, pauses = (
-            orders_in(self._facts.held_by(device)),
+            orders_in(self._facts.binding(device)),
             {each.id for each in before if each.kind == OrderKind.PAUSE},
         )
         for order in held:

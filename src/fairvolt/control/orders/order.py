@@ -1,5 +1,6 @@
 """Orders as signed facts. Each fits one letter, with its signature."""
 
+import hashlib
 import math
 import struct
 import zlib
@@ -17,6 +18,7 @@ _TERMS = struct.Struct("<BI")
 _ENDED, _LENGTH_BITS = 1 << 63, 30  # of a version: an order's end outranks it, whatever the clocks said
 _ENDLESS = 1 << 62  # of two that differ only in their times, the one that lasts longer wins
 _PER_UNIT = 10_000
+_HASH_KEYED = 0x80  # in the byte of its kind
 
 
 class OrderKind(IntEnum):
@@ -24,6 +26,16 @@ class OrderKind(IntEnum):
     BAND = 2
     RESERVE = 3
     OPT_OUT = 4
+
+
+class Urgency(IntEnum):
+    """Of the facts that a controller lacks, the highest go first."""
+
+    FREES_ONE = 0
+    BINDS_ONE = 1
+    FREES_ALL = 2
+    BINDS_ALL = 3
+    PAUSES = 4
 
 
 class Order(NamedTuple):
@@ -34,6 +46,7 @@ class Order(NamedTuple):
     given_s: int
     length_ticks: int = 0  # from `given_s`, or 0 for no end. Once ended: how long that news may take to spread
     ended: bool = False
+    is_crc_keyed: bool = False  # as an earlier release stored it; its end must have the same key
 
     @property
     def band_pu(self) -> tuple[float, float]:
@@ -54,7 +67,7 @@ class Order(NamedTuple):
         """Unsigned."""
         rank = _ENDED if self.ended else _ENDLESS * (not self.length_ticks)
         version = rank | (self.given_s + _whole_s(self.length_ticks, self.ended)) << _LENGTH_BITS | self.length_ticks
-        terms = _TERMS.pack(self.kind, self.terms)
+        terms = _TERMS.pack(self.kind | _HASH_KEYED * (not self.is_crc_keyed), self.terms)
         return Fact(FactKind.ORDER.value, self.id ^ _salt(self.zone, terms), version, (self.zone,), terms)
 
     def described(self) -> dict[str, Any]:
@@ -94,8 +107,26 @@ def order_in(fact: Fact) -> Order | None:
             (kind, terms), (zone,) = _TERMS.unpack(fact.value[:-SIGNATURE_BYTES]), fact.zones
             last_s, length_ticks = divmod(fact.version % _ENDLESS, 1 << _LENGTH_BITS)
             id_, ended = fact.subject ^ _salt(zone, fact.value[:-SIGNATURE_BYTES]), fact.version >= _ENDED
-            return Order(zone, id_, OrderKind(kind), terms, last_s - _whole_s(length_ticks, ended), length_ticks, ended)
+            given_s, is_crc_keyed = last_s - _whole_s(length_ticks, ended), kind < _HASH_KEYED
+            return Order(zone, id_, OrderKind(kind % _HASH_KEYED), terms, given_s, length_ticks, ended, is_crc_keyed)
     return None
+
+
+def may_bind(device: int, fact: Fact) -> bool:
+    """Whether that controller has to act on it, and not only keep it for others."""
+    if not (order := order_in(fact)):
+        return False
+    if order.ended:
+        return order.kind == OrderKind.PAUSE and bool(order.length_ticks)
+    return order.kind != OrderKind.OPT_OUT or order.terms == device
+
+
+def urgency(fact: Fact) -> Urgency:
+    if not (order := order_in(fact)):
+        return Urgency.BINDS_ALL
+    if order.kind == OrderKind.OPT_OUT:
+        return Urgency.FREES_ONE if order.ended else Urgency.BINDS_ONE
+    return Urgency.FREES_ALL if order.ended else Urgency.PAUSES if order.kind == OrderKind.PAUSE else Urgency.BINDS_ALL
 
 
 def sweep_of(zone: int, held: Mapping[Key, Fact]) -> Sweep:
@@ -131,4 +162,6 @@ def _whole_s(length_ticks: int, ended: bool) -> int:
 
 def _salt(zone: int, terms: bytes) -> int:
     """One id may serve several zones, or by mistake several orders. None of them may then replace another."""
+    if terms[0] & _HASH_KEYED:  # ids are CRCs, whose differences another CRC would cancel
+        return int.from_bytes(hashlib.blake2b(zone.to_bytes(2) + terms, digest_size=4).digest())
     return zlib.crc32(zone.to_bytes(2) + terms)

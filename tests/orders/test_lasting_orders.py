@@ -1,0 +1,125 @@
+"""No order erases another, and each can be ended."""
+
+from pathlib import Path
+from types import SimpleNamespace
+
+from ordered_zones import Ordered, order
+from orders.test_order_facts import DAY_S, KEY, NOW_S, Bench
+from orders.test_stale_views import reply
+from switched_grids import TAIL, transfer, two_feeders
+
+from fairvolt.control.facts.fact import decoded
+from fairvolt.control.facts.holder import Holder
+from fairvolt.control.orders.order import Order, OrderKind, orders_in
+from fairvolt.control.orders.signatures import signed
+from fairvolt.host.switch_desk import parse_switch
+from fairvolt.operator.giving import Giving
+from fairvolt.operator.spreading import give
+
+
+def on_time():
+    bench = Bench()
+    bench.set_clock(NOW_S)
+    return bench
+
+
+def fact_of(id_, kind=OrderKind.PAUSE, terms=0, given_s=NOW_S):
+    return signed(Order(0, id_, kind, terms, given_s).fact(), KEY)
+
+
+def test_opt_outs_whose_ids_differ_as_their_devices_do_both_hold():
+    bench = on_time()
+    for name, id_ in zip(bench._ids, ("T4042", "T5042"), strict=False):
+        assert bench.give("opt_out", id=id_, member=name)["status"] == "acknowledged"
+    assert bench.orders.in_force(0) and bench.orders.in_force(1)
+
+
+def test_orders_that_the_first_release_stored_are_in_force_and_end_by_their_ids():
+    bench = on_time()
+    for line in Path(__file__).with_name("released_orders.txt").read_text().split():
+        body = bytes.fromhex(line)
+        bench.facts.start([next(decoded(body[1:])).entry(0)._replace(body=body)])
+    bench.wait(1)
+    assert {each.kind for each in bench.orders.in_force(0)} == set(OrderKind)
+    assert bench.give("pause", id="crew")["status"] == "acknowledged" and len(bench.orders.in_force(0)) == 4
+    assert bench.give("resume", ends=["crew", "narrow", "storm", "home"])["status"] == "acknowledged"
+    assert not bench.orders.in_force(0)
+
+
+def test_guests_keep_the_orders_of_a_zone_that_they_leave():
+    zone = two_feeders().zones[0]
+    orders = order(3, "pause", zone, id="a"), order(4, "pause", zone, id="b"), order(20, "resume", zone, ends=["b"])
+    run = Ordered(two_feeders(*orders, *transfer(10), duration_s=25), hosts=3)
+    core = run.cluster.node.core
+    elsewhere = core.fleet.take(core.ids.astype(int))
+    elsewhere.settings["zone"], elsewhere.relays[:] = 1, 1
+    core.facts.follow(elsewhere, elsewhere.settings["zone"])
+    guest = int(core.ids[TAIL][0])
+    assert guest in core.facts.keepers(0)
+    assert sorted(each.ended for each in orders_in(core.facts.held_by(guest))) == [False, True]
+
+
+def test_resume_all_ends_any_number_of_pauses_and_can_be_repeated():
+    bench = on_time()
+    for id_ in range(45):
+        bench.facts.give([0, 1, 2, 3], fact_of(id_))
+    for _ in range(2):
+        giving = Giving({"order": "resume", "ends": []}, bench._zone, KEY)
+        for _ in range(8):
+            giving.take([reply(bench, giving.message)], NOW_S)
+            bench.wait(0.4)
+        assert (giving.answer["status"], len(giving.answer["orders"])) == ("acknowledged", 45)
+        assert not bench.orders.in_force(0)
+
+
+def test_nothing_is_swept_while_the_silent_machines_could_hide_an_order():
+    bench = on_time()
+    bench.give("pause", id="over", for_s=5)
+    giving = Giving({"order": "pause", "id": "new"}, bench._zone._replace(hosts=[*range(5)]), KEY)
+    bench.set_clock(now_s := NOW_S + 8 * DAY_S)
+    giving.take([reply(bench, giving.message)], now_s)
+    assert len(giving.message["signed"]) == 1
+
+
+def test_a_pause_is_told_before_later_opt_outs():
+    holder = Holder(0)
+    for fact in (pause := fact_of(0), *(fact_of(n, OrderKind.OPT_OUT, n, NOW_S + n) for n in range(1, 9))):
+        holder.keep(fact)
+    holder.tell(holder.facts, is_news=False)
+    assert holder.reader.facts_in(holder.next_letter()) == [pause]
+
+
+def test_many_orders_are_taken_a_few_in_a_tick_and_those_that_bind_first(monkeypatch):
+    monkeypatch.setattr("fairvolt.control.facts.backlog._COPIES_PER_TICK", 4)
+    bench = on_time()
+    bench.node.core.backlog.add([0, 1, 2, 3], [*(fact_of(n, OrderKind.OPT_OUT, n) for n in range(30)), fact_of(99)])
+    bench.wait(0.1)
+    assert [each.id for each in orders_in(bench.facts.held_by(3))] == [3, 99]
+    bench.wait(3)
+    assert len(bench.facts.held_by(3)) == 31
+
+
+def test_boxes_are_counted_by_their_place_in_the_folder_whatever_their_ids():
+    bench = on_time()
+
+    def tell(host, path, message):
+        answer = reply(bench, message)
+        bench.wait(0.5)
+        return answer | {"devices": [answer["devices"][0] | {"host": 7}]}
+
+    giving = Giving({"order": "reserve", "soc": 0.5, "id": "a"}, bench._zone._replace(hosts=[0]), KEY)
+    client, rounds = SimpleNamespace(hosts=[0], tell=tell, has_agents=False), iter(range(9))
+    assert give(client, giving, lambda: next(rounds) > 2)["status"] == "acknowledged"
+
+
+def test_no_version_leaves_a_switch_without_a_later_one():
+    bench = on_time()
+
+    def tell(**fields):
+        return bench.node.take_switch(
+            parse_switch({"switch": bench.node.fleet.maps[0].switches[0], **fields}), bench._ids
+        )
+
+    assert tell(state="open", version=2**64 - 1)["status"] == "refused"
+    tell(state="open", version=2**63 - 1)
+    assert not tell(state="closed", version=tell()["version"])["overruled"]
