@@ -30,15 +30,29 @@ def sunny(duration_s, *events, **changes):
     return with_events(replace(NOON, duration_s=duration_s, **changes), [SUN, *events])
 
 
+def _cut_hosts_apart(node):
+    """What a silence or a partition cuts off gets no facts from any host either, not even from its own."""
+    catching_up = node.core.catching_up
+    ask = catching_up.ask
+
+    def ask_unless_cut_off(host, device, zones):
+        if not len(node._network._cut_off(node._tick, np.array([device], np.uint32))):
+            ask(host, device, zones)
+
+    catching_up.ask = ask_unless_cut_off
+
+
 class Ordered:
     """A finished run. `claimed` is the scenario that the audit is told of."""
 
-    def __init__(self, scenario, hosts=4, claimed=None):
+    def __init__(self, scenario, hosts=4, claimed=None, control="corridor", only_radio_fails=False):
         placed, self._blocks = place(scenario, hosts), []
         self.cluster, auditor = (
-            VirtualCluster(scenario, "corridor", placed, hosts),
+            VirtualCluster(scenario, control, placed, hosts),
             Auditor(claimed or scenario, placed),
         )
+        if not only_radio_fails:
+            _cut_hosts_apart(self.cluster.node)
         RegionRun(scenario, self.cluster, self._blocks.append).run()
         for block in self._blocks:
             auditor.feed(block)

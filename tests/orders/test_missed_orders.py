@@ -29,9 +29,7 @@ def test_controllers_that_share_a_disk_cannot_talk_each_other_out_of_a_pause(dis
     assert run.breaches == []
 
 
-@pytest.mark.parametrize(
-    "away_s", [3, pytest.param(9, marks=still_broken("after 5 s the word of any two other hosts is enough"))]
-)
+@pytest.mark.parametrize("away_s", [3, 9])
 def test_nor_can_two_hosts_that_were_down_when_it_was_given(away_s):
     def on(*hosts):
         return NOON.devices.name[np.isin(place(NOON, 5), hosts)].tolist()
@@ -39,7 +37,7 @@ def test_nor_can_two_hosts_that_were_down_when_it_was_given(away_s):
     faults = crash(8, on(3, 4), 13), crash(20, on(0), 1, "lost"), crash(20, on(1), 30), crash(20, on(2), away_s)
     run = Ordered(sunny(32, order(10, "pause"), *faults), hosts=5)
     assert run.summary["promises"]["safety"]["kept"]
-    assert_mended(not (acting := run.acting(18, 32)[np.isin(NAMES, on(0))].sum()), acting)
+    assert not run.acting(18, 32)[np.isin(NAMES, on(0))].any()
     assert run.breaches == []
 
 

@@ -10,7 +10,8 @@ from fairvolt.control.node import Node
 from fairvolt.control.orders.order import needs_signature
 from fairvolt.errors import InputError
 from fairvolt.host.api_messages import name_field, refuse_unknown_fields
-from fairvolt.units import Array
+from fairvolt.signals import Why
+from fairvolt.units import STEPPER, Array
 
 
 class OrderRequest(NamedTuple):
@@ -42,7 +43,10 @@ def answer_orders(
     facts, orders, names = node.facts, node.orders, {device: name for name, device in ids.items()}
     in_zone = node.fleet.settings["zone"] == request.zone
     has_left = np.isin(node.ids, facts.keepers(request.zone))
-    rows = np.flatnonzero(in_zone | has_left | (node.following.commissioned.settings["zone"] == request.zone))
+    regulates = (node.fleet.settings["kind"] == STEPPER) & facts.follows(request.zone)
+    rows = np.flatnonzero(
+        in_zone | regulates | has_left | (node.following.commissioned.settings["zone"] == request.zone)
+    )
     running = node.ids[rows[node.running[rows]]].tolist()
     if len(rows) and not orders.public_key:
         return {"status": "refused", "reason": "it has no operator's key yet: see `fairvolt allow-orders --help`"}
@@ -58,6 +62,8 @@ def answer_orders(
             "id": device,
             "host": int(node.placement.hosts[row]),
             "in_zone": bool(in_zone[row]),
+            "regulates": bool(regulates[row]),
+            "in_doubt": orders.why_idle(device) == Why.WAITING,
             "has_left": bool(has_left[row]),
             "running": is_running,
             "saved": all(facts.is_saved(device, fact) for fact in request.facts),

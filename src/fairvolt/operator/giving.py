@@ -165,7 +165,7 @@ class Giving:
         states = {each["device"]: each for reply in replies for each in reply.get("devices", ())}
         running = {name: state for name, state in states.items() if state["running"]}
         ids = self.zone.ids | {name: state["id"] for name, state in states.items()}
-        bound = [name for name, id_ in ids.items() if self._binds(id_, states.get(name, {}).get("in_zone", True))]
+        bound = [name for name, id_ in ids.items() if self._binds(id_, states.get(name, {"in_zone": True}))]
         has_it = {name for name in bound if name in running and self._has_it(running[name])}
         answer: Json = {
             **counted_disks(states.values(), self.hosts),
@@ -183,11 +183,18 @@ class Giving:
             answer["wrong_clock"] = [each["device"] for reply in wrong for each in reply["devices"]]
         return answer
 
-    def _binds(self, device: int, in_zone: bool) -> list[Order]:
-        return [each for each in self.orders if (each.terms == device if each.kind == OrderKind.OPT_OUT else in_zone)]
+    def _binds(self, device: int, state: Json) -> list[Order]:
+        def binds(order: Order) -> bool:
+            if order.kind == OrderKind.OPT_OUT:
+                return order.terms == device
+            return bool(state["in_zone"] or (order.kind == OrderKind.PAUSE and state.get("regulates")))
+
+        return [*filter(binds, self.orders)]
 
     def _has_it(self, state: Json) -> bool:
-        orders = self._binds(state["id"], state["in_zone"])
+        orders = self._binds(state["id"], state)
+        if state.get("in_doubt") and self.orders[0].ended:
+            return False
         return state["saved"] and all((f"{order.id:08x}" in state["in_force"]) != order.ended for order in orders)
 
     def _is_on_time(self, reply: Json) -> bool:

@@ -1,7 +1,7 @@
 """Brings a fact, such as an order or a switch's state, onto enough of a running cluster's disks."""
 
 import time
-from collections.abc import Callable, Collection, Iterable, Sequence
+from collections.abc import Callable, Collection, Sequence
 from concurrent.futures import ThreadPoolExecutor
 from typing import Protocol
 
@@ -66,7 +66,7 @@ def _reply_of(client: Client, host: int, errand: Errand) -> Json:
     return reply | {"devices": [state | {"host": host} for state in reply["devices"]]} if "devices" in reply else reply
 
 
-def counted_disks(states: Collection[Json], hosts: Iterable[int]) -> Json:
+def counted_disks(states: Collection[Json], hosts: Collection[int]) -> Json:
     """Whether the devices in a round's replies make it durable. It concerns these `hosts`, even if they are silent."""
     witnesses = {state["host"]: state["device"] for state in states if state["running"] and state["saved"]}
     concerned = [state for state in states if not state.get("has_left")] or states
@@ -74,4 +74,6 @@ def counted_disks(states: Collection[Json], hosts: Iterable[int]) -> Json:
     answer = {"status": "acknowledged", "disks": len(witnesses), "witnesses": [*witnesses.values()][:needed]}
     if len(witnesses) < needed:
         answer |= {"status": "retry", "reason": f"only {len(witnesses)} of the {needed} disks that it needs hold it"}
+    elif (own := len(witnesses.keys() & hosts)) < min(needed, len(hosts)):  # a host that starts asks no guest's host
+        answer |= {"status": "retry", "reason": f"only {own} of the zone's own machines hold it"}
     return answer

@@ -10,7 +10,7 @@ from fairvolt.compiled import Flags, Indices, array_of, inlined, kernel
 from fairvolt.control.frames import FIRST_BROADCAST, Delivery, Radios, Zones
 from fairvolt.control.rows import RowState
 from fairvolt.control.settings import NOBODY, Fleet
-from fairvolt.units import Array
+from fairvolt.units import STEPPER, Array
 
 _ASKERS = 1.0  # of all who hear a frame whose digest differs from theirs
 _SHORTEST_REST_TICKS, _LONGEST_REST_TICKS = 25, 800
@@ -26,7 +26,9 @@ class Digests:
     """For each row, the zones whose facts it holds, and a digest of each one's."""
 
     def __init__(self, fleet: Fleet, home_zone: Array) -> None:
-        self.zones = np.array(np.column_stack([fleet.settings["zone"], home_zone, fleet.relays]), np.uint32, order="F")
+        self.zones = np.array(
+            np.column_stack([fleet.settings["zone"], home_zone, fleet.relays, _regulated(fleet)]), np.uint32, order="F"
+        )
         self.values = np.zeros_like(self.zones)
         self._has_several = ((self.zones != self.zones[:, :1]) & (self.zones != NOBODY)).any(axis=1)
 
@@ -60,6 +62,13 @@ class Digests:
             is_unsure,
         )
         return agrees, differs, is_unsure
+
+
+def _regulated(fleet: Fleet) -> Array:
+    """Member regulators and capacitors have the last zone, and follow the orders of all the others on their circuit."""
+    count = np.where(fleet.settings["kind"] == STEPPER, fleet.settings["zone"], 0)
+    zones = np.arange(count.max(initial=0))
+    return np.where(zones < count[:, None], zones, NOBODY)
 
 
 @inlined

@@ -1,4 +1,7 @@
-"""A controller that has just started, or has been switched into a zone, may lack orders until others bear it out."""
+"""A controller that has just started, or has been switched into a zone, may lack orders until others bear it out.
+
+On hosts that takes a quorum of the zone's hosts. Boxes have only the radio, and go by their neighbors' digests.
+"""
 
 from collections import ChainMap
 from collections.abc import Iterable, Mapping
@@ -8,6 +11,7 @@ from typing import Any
 import numpy as np
 
 from fairvolt.control.droop import SILENCE_S
+from fairvolt.control.facts.catching_up import CatchingUp
 from fairvolt.control.facts.gossip import Facts
 from fairvolt.control.following import Following
 from fairvolt.control.frames import Delivery
@@ -27,6 +31,7 @@ class _Start:
     has_grounds: bool
     idles: bool  # or else it only keeps its charge
     reserve_soc: float  # that it is known to have had
+    shows_order: bool  # its inverter or its record does; other grounds are only digests that differ
     ticks: int = 0  # since the first word from another disk; without grounds, since it started
     has_outside_word: bool = False
     agreeing_hosts: set[int] = field(default_factory=set)
@@ -62,8 +67,8 @@ class _Move:
 class Doubts:
     """All by device."""
 
-    def __init__(self, following: Following) -> None:
-        self._following = following
+    def __init__(self, following: Following, catching_up: CatchingUp) -> None:
+        self._following, self._catching_up = following, catching_up
         self.starts: dict[int, _Start] = {}
         self.moves: dict[int, _Move] = {}
         self.devices: Mapping[int, Any] = ChainMap[int, Any](self.starts, self.moves)
@@ -71,14 +76,16 @@ class Doubts:
 
     def begin(self, device: int, has_grounds: bool, idles: bool = True, reserve_soc: float = 0.0) -> None:
         """Without grounds, nothing outside its disk could have shown a pause. It then waits only until its fallback."""
-        self.starts[device] = _Start(has_grounds, idles, reserve_soc)
+        self.starts[device] = _Start(has_grounds, idles, reserve_soc, shows_order=has_grounds)
         self._vouched_for.discard(device)
 
     def begin_like(self, device: int, start: _Start, has_grounds: bool = False) -> None:
         self.begin(device, has_grounds or start.has_grounds, start.idles, start.reserve_soc)
+        self.starts[device].shows_order = start.shows_order
 
     def note_move(self, device: int, left_zone: int) -> None:
         self.moves[device] = _Move(left_zone)
+        self._catching_up.forget([device])
 
     def forget(self, device: int) -> None:
         self.starts.pop(device, None)
@@ -89,7 +96,7 @@ class Doubts:
         for device in self.starts.keys() & devices:
             self.begin_like(device, self.starts[device])
         for device in self.moves.keys() & devices:
-            self.note_move(device, self.moves[device].left_zone)
+            self.moves[device] = _Move(self.moves[device].left_zone)
 
     def step(self, heard: Delivery, facts: Facts, fleet: Fleet, placement: Placement) -> set[int]:
         """Returns those of whom a doubt has ended."""
@@ -99,17 +106,25 @@ class Doubts:
         self._listen(heard._replace(rows=heard.rows[own], index=heard.index[own]), devices, facts, fleet, placement)
         for row, device in devices.items():
             start, move, is_settled = self.starts.get(device), self.moves.get(device), device not in facts.changed
-            has_nobody = not np.count_nonzero(fleet.neighbors[row] != NOBODY)
-            is_over = start and start.ends(placement.other_neighbor_hosts(row), placement.count, heard.hearing[row])
-            if start and (is_over or has_nobody) and is_settled:
+            is_current = bool(placement.backups) and self._has_caught_up(row, device, fleet, placement)
+            is_over = is_current
+            if start and not (placement.backups and start.shows_order):
+                has_nobody = not (placement.backups or np.count_nonzero(fleet.neighbors[row] != NOBODY))
+                other_hosts = placement.other_neighbor_hosts(row)
+                is_over |= start.ends(other_hosts, placement.count, heard.hearing[row]) or has_nobody
+            if start and is_over and is_settled:
                 del self.starts[device]
                 ended.add(device)
-            if move and move.ends() and is_settled:
+            if move and (is_current if placement.backups else move.ends()) and is_settled:
                 del self.moves[device]
                 ended.add(device)
             if start and start.has_outside_word and device not in self.starts:
                 self._vouched_for.add(device)
         return ended
+
+    def _has_caught_up(self, row: int, device: int, fleet: Fleet, placement: Placement) -> bool:
+        zones = {int(each.settings["zone"][row]) for each in (fleet, self._following.commissioned)}
+        return all(self._catching_up.has_caught_up(int(placement.hosts[row]), device, zone) for zone in zones)
 
     def _listen(
         self, heard: Delivery, devices: Mapping[int, int], facts: Facts, fleet: Fleet, placement: Placement
@@ -131,7 +146,7 @@ class Doubts:
             if start := self.starts.get(devices[row]):
                 self.begin_like(devices[row], start, has_grounds=True)
             if is_of_its_zone and (move := self.moves.get(devices[row])):
-                self.note_move(devices[row], move.left_zone)
+                self.moves[devices[row]] = _Move(move.left_zone)
 
     def _is_of(self, zone: int, sender: int, hearer: int) -> bool:
         """A radio that only relays for that zone may be just as new to it."""

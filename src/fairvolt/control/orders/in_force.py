@@ -8,6 +8,7 @@ from typing import Any
 import numpy as np
 
 from fairvolt.control.curve_writer import packed_curves
+from fairvolt.control.facts.catching_up import CatchingUp
 from fairvolt.control.facts.fact import Fact
 from fairvolt.control.facts.gossip import Facts
 from fairvolt.control.following import Following
@@ -25,11 +26,12 @@ NO_CURVE = int(curve_digest(np.zeros(1, np.uint64))[0])
 
 _CLOCK_STEP_S = 1.0
 _SLOWEST_CURVE_TICKS = 90 * TICKS_PER_S  # by IEEE 1547
+_IN_DOUBT = "it may have been paused, and stays neutral until the zone's other machines have told it their orders"
 _PRESUMED = -1  # the id of a reserve that a controller in doubt keeps
 
 
 class Orders:
-    def __init__(self, facts: Facts, following: Following, sets_curves: bool) -> None:
+    def __init__(self, facts: Facts, following: Following, catching_up: CatchingUp, sets_curves: bool) -> None:
         self.public_key = b""  # the operator's; without it no order is taken
         self.reads_curves = sets_curves  # an inverter that lacks its curve then shows that it was paused
         self.is_busy = False  # until it is, `step` has nothing to do
@@ -37,7 +39,7 @@ class Orders:
         self.blind: Array | None = None  # the rows whose voltage is to move nobody
         self.bound: Array | None = None  # the rows that have an order in force
         self._blind_until: dict[int, int] = {}  # by device
-        self._facts, self._doubts = facts, Doubts(following)
+        self._facts, self._catching_up, self._doubts = facts, catching_up, Doubts(following, catching_up)
         facts.admits, facts.unsure = self.admits, self._doubts.devices
         self._end_ticks: dict[int, dict[Order, float]] = {}  # by device, of all the orders that concern it
         self._in_force: dict[int, list[Order]] = {}
@@ -106,15 +108,23 @@ class Orders:
             order.described() | {"left_s": left_s.get(order) if order.length_ticks else None}
             for order in self.in_force(device)
         ]
-        return {"orders": orders} if orders else {}
+        problem = {"problem": _IN_DOUBT} if self.why_idle(device) == Why.WAITING else {}
+        return {"orders": orders, **problem} if orders else problem
 
     def step(
-        self, tick: int, fleet: Fleet, placement: Placement, measured: Array, fresh: Array, heard: Delivery
+        self,
+        tick: int,
+        fleet: Fleet,
+        placement: Placement,
+        measured: Array,
+        fresh: Array,
+        heard: Delivery,
+        awake: Array,
     ) -> bool:
         """`heard` still has its digests. Returns whether `limited` would give other settings."""
         self._tick, moves_limits = tick, False
         if self._starting:
-            self._see_inverters(fleet, measured, fresh)
+            self._see_inverters(fleet, placement, measured, fresh)
         if tick >= self._next_end_tick:
             self._next_end_tick = math.inf
             self._stale.update(self._in_force)
@@ -122,12 +132,15 @@ class Orders:
             self._blind_until = {device: until for device, until in self._blind_until.items() if until > tick}
             if self._doubts.devices:
                 self._stale |= self._doubts.step(heard, self._facts, fleet, placement)
-            stale, self._stale = sorted(self._stale), set()
-            own = fleet.settings[_rows(fleet, stale)]
-            for device, zone, crossing_s in zip(stale, own["zone"].tolist(), own["hops"] * own["hop_s"], strict=True):
-                moves_limits |= self._review(device, zone, round(crossing_s * TICKS_PER_S))
+            rows = _rows(fleet, sorted(self._stale))
+            own = fleet.settings[rows[awake[rows]]]
+            self._stale.difference_update(own["id"].tolist())
+            for device, zone, kind, hops, hop_s in own[["id", "zone", "kind", "hops", "hop_s"]].tolist():
+                moves_limits |= self._review(device, zone, round(hops * hop_s * TICKS_PER_S), kind == STEPPER)
             self.lay_out(fleet)
-        self.is_busy = bool(self._starting or self._in_force or self._doubts.devices or self._blind_until)
+        self.is_busy = bool(
+            self._starting or self._stale or self._in_force or self._doubts.devices or self._blind_until
+        )
         return moves_limits
 
     def lay_out(self, fleet: Fleet) -> None:
@@ -164,8 +177,8 @@ class Orders:
                     settings["curve_response_s"][rows] = _marked(commissioned.settings[rows])["curve_response_s"]
         return replace(fleet, settings=settings)
 
-    def _see_inverters(self, fleet: Fleet, measured: Array, fresh: Array) -> None:
-        if not (self.public_key and self.reads_curves):
+    def _see_inverters(self, fleet: Fleet, placement: Placement, measured: Array, fresh: Array) -> None:
+        if not (self.public_key and placement.backups):
             self._starting.clear()
             return
         rows = _rows(fleet, self._starting)
@@ -173,6 +186,10 @@ class Orders:
         seen, own = measured[rows], fleet.settings[rows]
         kind = own["kind"]
         self._starting.difference_update(seen["device"].tolist())
+        for device, host in zip(seen["device"].tolist(), placement.hosts[rows].tolist(), strict=True):
+            self._catching_up.ask(host, device, self._facts.zones_of(device))
+        if not self.reads_curves:
+            return
         may_have_idled = (seen["epoch"] > 0) & (seen["cmd_kw"] == 0) & (seen["cmd_kvar"] == 0)
         # An earlier release commissioned no curves.
         gets_curve = own["curve_kva_share"].any(1) & (seen["still_ticks"] != TAKES_NO_CURVE)
@@ -196,7 +213,7 @@ class Orders:
             self._doubts.begin_like(device, doubt)
             self._stale.add(device)
 
-    def _review(self, device: int, zone: int, crossing_ticks: int) -> bool:
+    def _review(self, device: int, zone: int, crossing_ticks: int, is_stepper: bool) -> bool:
         """Returns whether its limits have changed."""
         known, before = self._end_ticks.pop(device, {}), self._in_force.pop(device, [])
         held, pauses = (
@@ -213,7 +230,10 @@ class Orders:
         end_ticks = {
             order: known[order] if order in known else self._end_tick(order)
             for order in held
-            if not order.ended and (order.terms == device if order.kind == OrderKind.OPT_OUT else order.zone in zones)
+            if not order.ended
+            and (
+                order.kind == OrderKind.OPT_OUT or order.zone in zones or (is_stepper and order.kind == OrderKind.PAUSE)
+            )
         }
         if end_ticks:
             self._end_ticks[device] = end_ticks

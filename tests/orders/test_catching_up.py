@@ -1,0 +1,69 @@
+"""Hosts fetch a zone's orders from each other."""
+
+from dataclasses import replace
+from itertools import combinations
+
+import pytest
+from member_feeders import feeder
+from ordered_zones import NAMES, Ordered, crash, order, sunny
+
+from fairvolt.control.facts.catching_up import is_quorum
+from fairvolt.operator.spreading import counted_disks
+from fairvolt.scenario.events import with_events
+from fairvolt.units import COMMAND_LIFE_TICKS, STEPPER
+
+FAR = NAMES[-20:]
+DEAF = {"at_s": 12, "kind": "silence", "devices": FAR}
+
+
+def subsets(hosts):
+    return [set(each) for size in range(len(hosts) + 1) for each in combinations(hosts, size)]
+
+
+@pytest.mark.parametrize("count", range(1, 7))
+def test_every_quorum_has_an_acknowledged_order_unless_the_lost_disk_was_the_zones_only_one(count):
+    own, guests = set(range(count)), {count, count + 1}
+    for holders in subsets(own | guests):
+        states = [{"host": host, "device": "", "running": True, "saved": host in holders} for host in own | guests]
+        if counted_disks(states, own)["status"] == "acknowledged":
+            for others in filter(None, (own - {lost} for lost in own | guests)):
+                quorums = (each for each in subsets(others) if is_quorum(len(others), len(others - each)))
+                assert all(each & holders for each in quorums)
+
+
+def test_a_lost_disk_gets_all_kinds_of_order_back_with_no_radio():
+    orders = order(3, "band", band_pu=[0.97, 1.03]), order(4, "reserve", soc=0.5), order(5, "pause")
+    events = *orders, order(6, "opt_out", member=NAMES[-1]), DEAF, crash(13, FAR, 1, "lost")
+    run = Ordered(sunny(16, *events), only_radio_fails=True)
+    assert len(run.cluster.node.core.orders.in_force(len(NAMES) - 1)) == 4
+    assert not run.acting(12, 16).any()
+    assert run.breaches == []
+
+
+@pytest.mark.parametrize("control", ["ieee1547", "local"])
+def test_a_rule_with_no_radio_gets_the_pause_that_it_missed(control):
+    run = Ordered(sunny(20, crash(3, FAR, 6), order(5, "pause")), control=control)
+    assert all(run.cluster.node.core.orders.in_force(device) for device in range(len(NAMES)))
+    assert not run.acting(15, 20).any()
+
+
+def test_a_restart_in_a_pause_and_a_radio_silence_does_not_outlast_the_pause():
+    run = Ordered(sunny(25, order(5, "pause", for_s=15), DEAF, crash(13, FAR, 1)), only_radio_fails=True)
+    assert not run.acting(12, 20).any()
+    assert run.acting(24, 25)[-20:].all()
+
+
+def test_pauses_of_the_phases_hand_back_a_regulator_that_missed_them():
+    world = feeder()
+    is_stepper = world.devices.kind == STEPPER
+    events = [crash(3, world.devices.name[is_stepper].tolist(), 5), *(order(5, "pause", zone) for zone in "ABC")]
+    run = Ordered(with_events(replace(world, duration_s=20), events), hosts=3)
+    assert (run.column("command_age_ticks", 12, 20)[:, is_stepper] > COMMAND_LIFE_TICKS).all()
+    assert run.breaches == []
+
+
+def test_a_band_that_ends_while_a_controller_is_frozen_ends_for_it_too():
+    frozen = {"at_s": 14, "kind": "pause", "devices": NAMES[-1:], "down_s": 3}
+    run = Ordered(sunny(90, order(5, "band", band_pu=[0.97, 1.03], for_s=10), frozen))
+    assert run.column("v_pu", 85, 90)[:, -1].min() > 1.032
+    assert run.breaches == []
