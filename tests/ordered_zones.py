@@ -30,7 +30,7 @@ def sunny(duration_s, *events, **changes):
     return with_events(replace(NOON, duration_s=duration_s, **changes), [SUN, *events])
 
 
-def _cut_hosts_apart(node):
+def cut_hosts_apart(node):
     """What a silence or a partition cuts off gets no facts from any host either, not even from its own."""
     catching_up = node.core.catching_up
     ask = catching_up.ask
@@ -52,7 +52,7 @@ class Ordered:
             Auditor(claimed or scenario, placed),
         )
         if not only_radio_fails:
-            _cut_hosts_apart(self.cluster.node)
+            cut_hosts_apart(self.cluster.node)
         RegionRun(scenario, self.cluster, self._blocks.append).run()
         for block in self._blocks:
             auditor.feed(block)

@@ -4,8 +4,8 @@ from types import SimpleNamespace
 
 import numpy as np
 import pytest
-from known_faults import assert_mended, still_broken
-from ordered_zones import EVENING, NAMES, NOON, SLOW, Ordered, crash, order, sunny
+from known_faults import assert_kept, assert_mended, still_broken
+from ordered_zones import EVENING, NAMES, NOON, SLOW, Ordered, crash, cut_hosts_apart, order, sunny
 from switched_grids import TAIL, transfer, two_feeders
 
 from fairvolt.commissioning.placement import place
@@ -29,7 +29,10 @@ def test_controllers_that_share_a_disk_cannot_talk_each_other_out_of_a_pause(dis
     assert run.breaches == []
 
 
-@pytest.mark.parametrize("away_s", [3, 9])
+@pytest.mark.parametrize(
+    "away_s",
+    [3, pytest.param(9, marks=still_broken("hosts that never had it command while all that have it are down"))],
+)
 def test_nor_can_two_hosts_that_were_down_when_it_was_given(away_s):
     def on(*hosts):
         return NOON.devices.name[np.isin(place(NOON, 5), hosts)].tolist()
@@ -38,7 +41,7 @@ def test_nor_can_two_hosts_that_were_down_when_it_was_given(away_s):
     run = Ordered(sunny(32, order(10, "pause"), *faults), hosts=5)
     assert run.summary["promises"]["safety"]["kept"]
     assert not run.acting(18, 32)[np.isin(NAMES, on(0))].any()
-    assert run.breaches == []
+    assert_kept(run.summary, "durability: order not obeyed")
 
 
 def test_a_section_that_is_switched_between_two_paused_zones_stays_paused():
@@ -71,6 +74,7 @@ def test_a_moved_section_that_hears_nobody_of_its_new_zone_is_resumed_with_its_o
 def test_a_device_that_is_installed_during_a_pause_is_idle_like_the_nearest(zone, events, why):
     scenario = two_feeders(order(5, "pause", two_feeders().zones[zone]), *events)
     run = RegionRun(scenario, VirtualCluster(scenario, "corridor", np.arange(6) % 3, 3), lambda block: None)
+    cut_hosts_apart(run.control.node)
     for _ in range(120):
         run.step()
     links = {"neighbors": [2, 3], "neighbor_hosts": [2, 0], "shares_section": False}

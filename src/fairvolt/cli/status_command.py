@@ -105,7 +105,8 @@ def _describe_controller(state: Json) -> str:
     if "version" not in state:
         return f"{state['state']}, on host {state['host']}"
     if "position" in state:
-        control = "under its own control" if state["why"] in ("fallback", "retired", "waiting") else "a member"
+        is_alone = state["why"] in ("fallback", "retired", "waiting", "paused", "opted_out")
+        control = "under its own control" if is_alone else "a member"
         return "{state}; position {position}, {v_pu:.4f} pu; {0}; host {host}, epoch {epoch}".format(control, **state)
     charge = "" if state["soc"] is None else f", charge {state['soc']:.1%}"
     readings = "{v_pu:.4f} pu, {p_kw:.2f} kW, {q_kvar:.2f} kvar".format(**state)
