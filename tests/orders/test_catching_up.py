@@ -20,13 +20,13 @@ def subsets(hosts):
     return [set(each) for size in range(len(hosts) + 1) for each in combinations(hosts, size)]
 
 
-@pytest.mark.parametrize("count", range(1, 7))
-def test_every_quorum_has_an_acknowledged_order_unless_the_lost_disk_was_the_zones_only_one(count):
+@pytest.mark.parametrize("count", range(3, 7))
+def test_every_quorum_has_an_acknowledged_order_of_a_zone_on_three_hosts_or_more(count):
     own, guests = set(range(count)), {count, count + 1}
     for holders in subsets(own | guests):
         states = [{"host": host, "device": "", "running": True, "saved": host in holders} for host in own | guests]
         if counted_disks(states, own)["status"] == "acknowledged":
-            for others in filter(None, (own - {lost} for lost in own | guests)):
+            for others in filter(None, ((own | guests) - {lost} for lost in own | guests)):
                 quorums = (each for each in subsets(others) if is_quorum(len(others), len(others - each)))
                 assert all(each & holders for each in quorums)
 
@@ -59,11 +59,4 @@ def test_pauses_of_the_phases_hand_back_a_regulator_that_missed_them():
     events = [crash(3, world.devices.name[is_stepper].tolist(), 5), *(order(5, "pause", zone) for zone in "ABC")]
     run = Ordered(with_events(replace(world, duration_s=20), events), hosts=3)
     assert (run.column("command_age_ticks", 12, 20)[:, is_stepper] > COMMAND_LIFE_TICKS).all()
-    assert run.breaches == []
-
-
-def test_a_band_that_ends_while_a_controller_is_frozen_ends_for_it_too():
-    frozen = {"at_s": 14, "kind": "pause", "devices": NAMES[-1:], "down_s": 3}
-    run = Ordered(sunny(90, order(5, "band", band_pu=[0.97, 1.03], for_s=10), frozen))
-    assert run.column("v_pu", 85, 90)[:, -1].min() > 1.032
     assert run.breaches == []

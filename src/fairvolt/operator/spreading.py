@@ -74,6 +74,4 @@ def counted_disks(states: Collection[Json], hosts: Collection[int]) -> Json:
     answer = {"status": "acknowledged", "disks": len(witnesses), "witnesses": [*witnesses.values()][:needed]}
     if len(witnesses) < needed:
         answer |= {"status": "retry", "reason": f"only {len(witnesses)} of the {needed} disks that it needs hold it"}
-    elif (own := len(witnesses.keys() & hosts)) < min(needed, len(hosts)):  # a host that starts asks no guest's host
-        answer |= {"status": "retry", "reason": f"only {own} of the zone's own machines hold it"}
     return answer

@@ -48,8 +48,6 @@ class VirtualCluster:
             VirtualDisk(),
             switch_reports=switch_reports(region),
         )
-        zones = fleet.settings["zone"]
-        self.node.core.catching_up.zone_hosts = {zone: {*hosts[zones == zone].tolist()} for zone in {*zones.tolist()}}
         self.orders = VirtualOrders(region, self.node) if scripted_orders(region) else None
 
     def step(self, tick: int, measurements: Array) -> tuple[Array, Array]:

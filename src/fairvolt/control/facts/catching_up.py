@@ -1,12 +1,12 @@
-"""A host fetches a zone's facts from the zone's other hosts, over their network, for controllers that may lack some.
+"""A host fetches a zone's facts from the other hosts, over their network, for controllers that may lack some.
 
-An acknowledged order is on three of the zone's hosts, or on all. So if one disk is lost, all the others but one
-include a host that has it.
+An acknowledged order is on three of the hosts, unless its zone has fewer. So if one disk is lost,
+all the others but one include a host that has it.
 """
 
 import zlib
 from collections import defaultdict
-from collections.abc import Collection, Iterable, Iterator, Mapping, Sequence
+from collections.abc import Collection, Iterable, Iterator, Sequence
 from dataclasses import dataclass, field
 
 from fairvolt.control.facts.backlog import Backlog
@@ -25,7 +25,7 @@ def is_about_catching_up(mail: HostMail) -> bool:
 
 
 def is_quorum(others: int, silent: int) -> bool:
-    """Of a zone's hosts, besides the one that asks."""
+    """Of the hosts besides the one that asks."""
     return not silent or silent < min(OTHER_COPIES, others)
 
 
@@ -43,7 +43,6 @@ class _Round:
 
 class CatchingUp:
     def __init__(self, facts: Facts, backlog: Backlog, nonce: int) -> None:
-        self.zone_hosts: Mapping[int, Collection[int]] = {}  # by the tables. Any host may have a zone that has none
         self._facts, self._backlog, self._number, self._tick = facts, backlog, nonce, 0
         self._rounds: dict[tuple[int, int], _Round] = {}  # by host and zone
         self._asking: dict[tuple[int, int], set[int]] = defaultdict(set)
@@ -92,7 +91,7 @@ class CatchingUp:
 
     def _begin(self, host: int, zone: int, devices: set[int], placement: Placement) -> None:
         """Earlier answers say nothing of what has been acknowledged since."""
-        others = set(self.zone_hosts.get(zone) or range(placement.count)) - placement.spare - {host}
+        others = set(range(placement.count)) - placement.spare - {host}
         if earlier := self._rounds.get((host, zone)):
             devices = devices | earlier.devices
         self._number = (self._number + 1) % 2**32

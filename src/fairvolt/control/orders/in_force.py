@@ -119,7 +119,6 @@ class Orders:
         measured: Array,
         fresh: Array,
         heard: Delivery,
-        awake: Array,
     ) -> bool:
         """`heard` still has its digests. Returns whether `limited` would give other settings."""
         self._tick, moves_limits = tick, False
@@ -132,9 +131,7 @@ class Orders:
             self._blind_until = {device: until for device, until in self._blind_until.items() if until > tick}
             if self._doubts.devices:
                 self._stale |= self._doubts.step(heard, self._facts, fleet, placement)
-            # A frozen controller's state is put back as it was, so its orders may change only once it runs again.
-            frozen = self._stale.intersection(filter(self._facts.held_by, fleet.settings["id"][~awake].tolist()))
-            own, self._stale = fleet.settings[_rows(fleet, sorted(self._stale - frozen))], frozen
+            own, self._stale = fleet.settings[_rows(fleet, sorted(self._stale))], set()
             for device, zone, kind, hops, hop_s in own[["id", "zone", "kind", "hops", "hop_s"]].tolist():
                 moves_limits |= self._review(device, zone, round(hops * hop_s * TICKS_PER_S), kind == STEPPER)
             self.lay_out(fleet)
