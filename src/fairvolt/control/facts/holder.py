@@ -1,6 +1,5 @@
 """One controller's facts, and which of them it has yet to save or to send."""
 
-from collections import defaultdict
 from collections.abc import Iterable
 from functools import reduce
 from operator import xor
@@ -18,7 +17,7 @@ class Holder:
         self.device = device
         self.facts: dict[Key, Fact] = {}
         self.binding: dict[Key, Fact] = {}  # the orders among them that it may have to act on
-        self._marks: dict[tuple[int, ...], list[int]] = defaultdict(lambda: [0] * BUCKETS)  # XORed, by their zones
+        self._marks: dict[tuple[int, ...], list[int]] = {}  # XORed, by their zones
         self.reader = Reader()
         self._unsynced: dict[tuple[int, int], Entry] = {}  # the latest write to each place on the disk
         self._outbox: dict[Key, bool] = {}  # True for news, and False for an answer
@@ -44,7 +43,7 @@ class Holder:
         if earlier := self.facts.get(key := fact.key):
             self._forget(earlier)
         self.facts[key] = fact
-        self._marks[fact.zones][bucket_of(fact)] ^= int.from_bytes(fact.mark)
+        self._marks.setdefault(fact.zones, [0] * BUCKETS)[bucket_of(fact)] ^= int.from_bytes(fact.mark)
         if may_bind(self.device, fact):
             self.binding[key] = fact
 
