@@ -11,7 +11,6 @@
 **Fix.** Each saved command bears a digest of its device's ramp, range, owner's choices and timing. Under another, that device begins at rest.
 Resting all devices at any new edition would have brought back the spell at each. The audit takes the charge of an edition's first tick.
 
-**Left.** With the grid process restarted first, hosts of the earlier edition broke the slower ramp and the floor. Datagrams do not name their edition, so nothing refuses them.
-`prepare` now names such devices, and asks for all processes to stop together.
+**Later.** With the grid process restarted first, hosts of the earlier edition broke the slower ramp and the floor. [Such devices now get no commands](a-second-prepare-dropped-the-warning.md) meanwhile.
 
 **Tests.** `tests/cluster/test_grid_restart.py`, `test_separate_machines.py` and `tests/endless/test_later_editions.py`.

@@ -27,8 +27,8 @@ They are safe only with the charge and the rating of that same tick:
 |---|---|
 | hosts have seen up to a second more | Their counters are taken, and those ticks add no charge again. Otherwise each kill would use up more of the guard's 1.5 s. |
 | up to a second is skipped | It is stepped, unrecorded. |
-| a device's version proves later | It begins at rest. |
-| the disk is older, or the record is ahead of it | All begin at rest. A kill in the milliseconds between the two writes still does that. |
+| a device's version proves later | Its output [shrinks with its rating](outputs-through-a-start.md). |
+| the disk is older | All begin at rest. |
 
 ## What the drill had hidden
 

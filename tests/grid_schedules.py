@@ -25,7 +25,7 @@ from fairvolt.control.registry.placement import Placement, backup_holder
 from fairvolt.control.registry.records import Request
 from fairvolt.grid import nameplates
 from fairvolt.grid.simulator import Grid
-from fairvolt.host import grid_copy, shown, tallies
+from fairvolt.host import counters, grid_copy, shown, tallies
 from fairvolt.host.api_messages import INSTALL_PATH
 from fairvolt.host.grid_copy import GridCopy
 from fairvolt.host.scripted_node import ScriptedNode
@@ -204,7 +204,7 @@ class Schedule:
     @contextmanager
     def _patched(self):
         with ExitStack() as patches:
-            for module in (ledger, shown, tallies, grid_copy, inverter_state):
+            for module in (ledger, shown, tallies, counters, grid_copy, inverter_state):
                 patches.enter_context(mock.patch.object(module, "Saver", lambda *given: Saver(self.starting, *given)))
             patches.enter_context(mock.patch.multiple(install, JsonServer=mock.Mock(), _PATIENCE_S=0))
             patches.enter_context(mock.patch("fairvolt.saving.sync"))

@@ -120,15 +120,32 @@ def test_commands_lapse_through_a_restart_just_as_without_one():
     assert course(replaying)[6:] == unbroken[6:]
 
 
-def test_no_command_is_inherited_from_before_a_cut_or_from_an_old_disk():
+@pytest.mark.parametrize(("scale", "enrolled", "kw"), [(0.25, True, 1), (2, True, 4), (1, False, 0)])
+def test_an_inherited_output_shrinks_to_a_cut_that_only_hosts_had_saved(scale, enrolled, kw):
     driver, restarted = discharging()
     shown = shown_by(driver.grid)
-    shown[["version", "scale"]][0] = 1001, 0.1
+    shown[["version", "scale", "enrolled"]][0] = 1001, scale, enrolled
     (cut := restarted()).catch_up(shown)
     (presumed := restarted()).presume(shown[:1])
-    (old := restarted()).skip_to(1000)
-    for grid, kw in ((cut, [0, 4]), (presumed, [0, 4]), (old, [0, 0])):
-        assert grid.step()["cmd_kw"].tolist() == kw and grid.true_powers[0][0] == 0
+    presumed.presume(shown[:1])
+    (uncut := restarted()).step()
+    for grid in (cut, presumed):
+        assert grid.step()[["cmd_kw", "cmd_kvar"]].tolist() == [(kw, -kw / 4), (4, -1)]
+        assert np.allclose(grid.true_powers[:2], np.array(uncut.true_powers[:2]) * [kw / 4, 1])
+
+
+def test_nothing_is_inherited_from_an_old_disk():
+    (old := discharging()[1]()).disinherit()
+    assert old.step()[["cmd_kw", "cmd_kvar"]].tolist() == [(0, 0)] * 2 and not np.any(old.true_powers[:2])
+
+
+def test_a_long_skip_ends_the_commands_and_leaves_the_vars_to_the_curves():
+    _, restarted = discharging()
+    (commanded := restarted()).skip_to(1000)
+    assert not commanded.step()["cmd_kw"].any() and not commanded.true_powers[0].any()
+    kvar = (standing_by := restarted(400)).step()["cmd_kvar"]
+    standing_by.skip_to(1000)
+    assert kvar.all() and standing_by.step()["cmd_kvar"] == pytest.approx(kvar, rel=0.01)
 
 
 @pytest.mark.parametrize("limit", [{"ramp_kw_s": 0.1}, {"vars_only": True}, {"soc_reserve": 0.45}, {"lag_s": 4.0}])

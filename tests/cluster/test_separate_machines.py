@@ -133,10 +133,20 @@ def test_the_accounts_of_earlier_records_are_whole_after_a_kill_and_a_handover(f
         assert monthly_kwh == pytest.approx(check(record, 1)["sun_kwh"], abs=1e-3) and monthly_kwh > 0
 
 
-def test_other_limits_have_all_processes_stop_together(fleet):
-    slower = replace(TOWN.devices, ramp_kw_s=TOWN.devices.ramp_kw_s / (1 + (TOWN.devices.name == NAMES[3])))
-    said = fleet.prepare_again(replace(TOWN, devices=slower))
-    assert f"1 device(s), such as {NAMES[3]!r}" in said and "stop every process" in said
+@pytest.mark.parametrize("first", ["grid", "host"])
+def test_a_device_with_other_limits_gets_no_command_across_editions(fleet, first):
+    slower = replace(TOWN.devices, ramp_kw_s=TOWN.devices.ramp_kw_s / (1 + (TOWN.devices.name == NAMES[-1])))
+    turns = ["grid-0", f"host-{ClusterFolder(fleet.cluster).placement()[NAMES[-1]]}"][:: 1 if first == "grid" else -1]
+    assert f"1 device(s), such as {NAMES[-1]!r}" in fleet.prepare_again(replace(TOWN, devices=slower))
+    fleet.prepare_again(replace(TOWN, devices=slower))
+    fleet.unwatched.add(NAMES[-1])
+    fleet.restart(turns[0])
+    fleet.ask("set-capacity", *NAMES[:-1], "--scale", 0.9)  # so all the others have been measured since
+    held = until(lambda: not fleet.is_whole(state := fleet.await_controllers()[NAMES[-1]]) and state)
+    assert held["state"] in ("starting", "unmeasured") and "different editions" in held["problem"]
+    fleet.unwatched.clear()
+    fleet.restart(turns[1])
+    fleet.ask("set-capacity", NAMES[-1], "--scale", 0.9)
 
 
 def test_a_drained_host_comes_back_after_a_rotation(fleet):

@@ -64,7 +64,6 @@ def main(args: argparse.Namespace) -> int:
 def _prepare_again(args: argparse.Namespace) -> int:
     from fairvolt.cluster.new_hosts import next_addresses
     from fairvolt.cluster.prepare_again import Edition, prepare_again
-    from fairvolt.operator.handover import Handover
 
     earlier, added = Edition(args.out), [parse_address(text, HOST_PORT, "--add-host") for text in args.add_host]
     for name, asked in (("control", args.control), ("grids", args.grids)):
@@ -75,9 +74,9 @@ def _prepare_again(args: argparse.Namespace) -> int:
     plan, folder = prepare_again(scenario, earlier, addresses).plan(), shlex.quote(str(args.out))
     print(f"Prepared edition {plan['edition']} of {plan['scenario']} in {folder}, with every change and installation.")
     if names := earlier.with_other_limits(scenario):
-        print(f"{len(names):,} device(s), such as {names[0]!r}, have other limits, so a mix of editions is unsafe.")
-    if names or Handover(earlier.folder).may_mix_limits():
-        how = "stop every process before you start any again"
+        print(f"{len(names):,} device(s), such as {names[0]!r}, have other limits.", end=" ")
+        print("Each gets no commands while its host and its grid process run different editions.")
+        how = "restart all processes together, to keep that short"
     print(f"Copy it to each machine and {how}. Installations wait until you have run:")
     print(f"  fairvolt handover --cluster {folder}")
     for host in sorted(addresses.serving.keys() - earlier.addresses.serving.keys()):

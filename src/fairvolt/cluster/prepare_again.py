@@ -29,6 +29,7 @@ from fairvolt.scenario.write import write_scenario
 from fairvolt.units import TICKS_PER_S, Array
 from fairvolt.wire import last_edition
 from fairvolt.wire.addresses import Address, Addresses
+from fairvolt.wire.changed_limits import ChangedLimits
 from fairvolt.wire.folder import EDITIONS_FORMAT, ClusterFolder, edition_id
 from fairvolt.wire.moves import Moves
 
@@ -199,8 +200,9 @@ def _write(
     # Those of a `prepare` that was killed, or that ran in another copy of the folder.
     plan["passed_over"] = [*earlier.plan["passed_over"], *range(earlier.plan["edition"] + 1, number)]
     plan["edition_ids"] = earlier.plan["edition_ids"] | {str(number): secrets.token_hex(8)}
-    if earlier.with_other_limits(scenario):
-        plan["limits_edition"] = number
+    names = set(earlier.with_other_limits(scenario))
+    ids = scenario.devices.id[[name in names for name in scenario.devices.name]]
+    plan["changed_limits"] = ChangedLimits(earlier.plan["changed_limits"]).with_next(number, ids)
     present = as_present(scenario)
     fleet = commission(present)
     fleet.settings["enrolled"] = scenario.enrolled_at_start

@@ -14,6 +14,7 @@ from fairvolt.units import Array
 Motion = Mapping[str, Array]  # the arrays themselves, each with a device on its last axis
 
 _FNV_PRIME = np.uint64(0x100000001B3)
+_PAIRS = ("set_point", "taken", "waiting")  # of kW and kvar, on the last axis but one
 
 
 def limits_digest(scenario: Scenario) -> Array:
@@ -23,6 +24,24 @@ def limits_digest(scenario: Scenario) -> Array:
     for column in (*limits, hardware.lag_s(scenario), hardware.poll_s(scenario), hardware.dead_s(scenario)):
         digest = (digest ^ column.astype(np.float32).view(np.uint32)) * _FNV_PRIME
     return digest
+
+
+def shrink(motion: Motion, rows: Array, share: Array) -> None:
+    for values in (*_powers(motion, "kw"), *_powers(motion, "kvar")):
+        values[..., rows] *= share
+
+
+def end_commands(motion: Motion, keeps_kvar: Array) -> None:
+    """They have lapsed. A standby curve takes the vars on from where they were."""
+    for values in _powers(motion, "kw"):
+        values[:] = 0
+    for values in _powers(motion, "kvar"):
+        values[..., ~keeps_kvar] = 0
+
+
+def _powers(motion: Motion, unit: str) -> list[Array]:
+    halves = [motion[name][..., int(unit == "kvar"), :] for name in _PAIRS]
+    return halves + [values for name, values in motion.items() if name.endswith(f"_{unit}")]
 
 
 def as_table(ids: Array, motion: Motion) -> Array:

@@ -14,6 +14,7 @@ from typing import Any
 from fairvolt import files
 from fairvolt.errors import CutShort, InputError
 from fairvolt.grid import nameplates
+from fairvolt.host import counters
 from fairvolt.host.api_messages import text_field
 from fairvolt.host.api_server import Json, Reply, refusal, retry
 from fairvolt.host.grid_copy import SITE_FILES
@@ -126,7 +127,8 @@ class Changeover(Stop):
 
     def _set_data_aside(self) -> None:
         """Its records may be of a history that a restore has dropped, and would outrank the acknowledged ones."""
-        names = [f"{STORE_FILE}*", nameplates.FILE_NAME, *(name.format("*") for name in SITE_FILES), TAKEN_UP_FILE]
+        sites = [name.format("*") for name in SITE_FILES]
+        names = [f"{STORE_FILE}*", nameplates.FILE_NAME, counters.FILE_NAME, *sites, TAKEN_UP_FILE]
         with files.writing_to(self.data):
             aside = Path(tempfile.mkdtemp(prefix="before-it-was-added-", dir=self.data))
             for name in names:

@@ -10,6 +10,7 @@ import numpy as np
 from fairvolt.control.registry.records import VERSIONS_PER_EPOCH, Entry, Record
 from fairvolt.control.settings import NOBODY
 from fairvolt.grid import nameplates
+from fairvolt.host import counters
 from fairvolt.host.shown import Shown
 from fairvolt.host.tallies import Tallies
 from fairvolt.saving import Saver, log_failure
@@ -21,6 +22,7 @@ from fairvolt.wire.endpoint import rows_of
 from fairvolt.wire.ledger import HELD, MARK, PIECE, Ledger, read_ledger, write_ledger
 from fairvolt.wire.recall import (
     AWAITED,
+    COUNTED,
     RECALL,
     RECALLED,
     TALLY,
@@ -39,6 +41,7 @@ FROM_GRID: dict[Kind, np.dtype] = {
     Kind.LEDGER_HELD: HELD,
     Kind.LEDGER_PIECES: PIECE,
     Kind.TALLIES: TALLY,
+    Kind.COUNTED: COUNTED,
     Kind.WITNESSED: WITNESSED,
 }
 SITE_FILES = "joins-{}.jsonl", "epochs-{}.jsonl", "tallies-{}.jsonl"  # with a grid process's index
@@ -92,6 +95,7 @@ class GridCopy:
     ) -> None:
         """`records` gives all that the host holds. `saved` is called, on another thread, after each sync."""
         self.shown = Shown(data / nameplates.FILE_NAME, saved)
+        self._counters = counters.Counters(data / counters.FILE_NAME)
         self._data, self._records, self._send, self._saved = data, records, send, saved
         self.last_table_id = -1  # the tables have taken in the installations up to here
         self._is_upgraded = had_store and not len(self.shown.rows)
@@ -120,6 +124,8 @@ class GridCopy:
             site.ledger.take(rows_of([datagram], PIECE))
         elif datagram.kind == Kind.TALLIES:
             site.tallies.keep(rows_of([datagram], TALLY))
+        elif datagram.kind == Kind.COUNTED:
+            self._counters.keep(rows_of([datagram], COUNTED), datagram.tick)
         elif datagram.kind == Kind.WITNESSED:
             self._witnessed.update(rows_of([datagram], WITNESSED).tolist())
         else:
@@ -159,7 +165,8 @@ class GridCopy:
         site.may_give_up, self._witnessed = True, {}
         if now_s - site.reminded_s >= _REPEATING_GAP_S:
             site.reminded_s, site.reminders, site.told = now_s, site.reminders + 1, b""
-            rows = np.concatenate([self.shown.recalled(), _newest(self._records()), np.zeros(1, RECALLED)])
+            kept = self.shown.recalled(), _newest(self._records()), self._counters.recalled()
+            rows = np.concatenate([*kept, np.zeros(1, RECALLED)])
             rows["device"][-1] = NOBODY
             if self._is_upgraded and not len(self.shown.rows):
                 rows["source"][-1] = Source.UPGRADED
@@ -200,6 +207,7 @@ class GridCopy:
 
     def close(self) -> None:
         self.shown.close()
+        self._counters.close()
         for site in self._sites.values():
             site.ledger.close()
             site.epochs_saver.close()

@@ -37,18 +37,12 @@ class Handover:
         self._staying = {f"grid process {number}": at for number, at in enumerate(addresses.grids)}
         self._staying |= {f"host {number}": at for number, at in hosts.items()}
         self._everyone = self._staying | {f"host {number}": addresses.hosts[number] for number in self.drained}
-        self._running = self._everyone.keys() - {f"host {number}" for number in addresses.spare}
 
     def is_finished(self) -> bool:
         """Whether no device has yet to move, and nothing rests on a drained host."""
         placement = self.plan["placement"]
         stands = filter(self._is_of_this_history, self._ask(self._staying if self._following else (), None))
         return not self._following or any(stand.get("finished") == placement for stand in stands)
-
-    def may_mix_limits(self) -> bool:
-        """Whether any machine may run an edition in which a device has other limits."""
-        since = self.plan["limits_edition"]
-        return bool(since) and any(stand.get("edition", 0) < since for stand in self._ask(self._running, None))
 
     def carry_out(self, deadline_s: float) -> None:
         placement = self.plan["placement"]

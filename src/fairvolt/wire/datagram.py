@@ -43,6 +43,7 @@ class Kind(IntEnum):
     LEDGER_HELD = 20  # in its tick, from a grid process: whether that gives up hosts
     TALLIES = 21  # keep these; from a host: these are synced
     WITNESSED = 22  # have enough hosts the tallies of these versions? From a grid process: they have
+    COUNTED = 23  # keep these charge counters of another host's batteries
     PACKED_FRAME = 30  # between agents
     INTRODUCTION = 40  # the only kind without a MAC: see `seals`
 

@@ -72,7 +72,7 @@ class ClusterFolder:
         require_format(self.plan_path, found, FORMAT, 2, EDITIONS_FORMAT)
         return (
             {"edition": 0, "placement": 0, "spare": [], "last_id": -1, "passed_over": []}
-            | {"edition_ids": {}, "coming_placement": 0, "limits_edition": 0}
+            | {"edition_ids": {}, "coming_placement": 0, "changed_limits": {}}
             | plan
             | {"control": stored_rule(plan["control"])}
         )

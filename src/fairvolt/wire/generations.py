@@ -1,7 +1,7 @@
 """Generation numbers: an operator gives a replacement a higher one than the machine that it replaces.
 
 Processes name theirs in every greeting. That a generation has existed stays true, so even a replayed word counts.
-They name their placement too, and give a ticket to no process of another.
+They name their placement too, and give a ticket to no process of another. Last comes their edition.
 """
 
 from pathlib import Path
@@ -19,11 +19,16 @@ def generation_in(rows: bytes) -> int:
     return int.from_bytes(rows[:_BYTES], "little")
 
 
+def edition_in(greeting: bytes) -> int:
+    return generation_in(greeting[2 * _BYTES :])
+
+
 class Generations:
     def __init__(self, number: int, own: int) -> None:
         self.own = own
         self.why_outranked = ""  # once a peer has heard a later generation of this process
         self.placement = self.latest_placement = 0  # its own, and of any peer
+        self.edition = 0
         self._number = number
         self._highest: dict[int, int] = {}  # by number on the wire
         self._saver: Saver[dict[int, int]] | None = None
@@ -38,7 +43,9 @@ class Generations:
 
     def greeting(self, generation: int) -> bytes:
         """Without the numbers at its end that are 0."""
-        numbers = (generation, self.placement) if self.placement else (generation,) * bool(generation)
+        numbers = [generation, self.placement, self.edition]
+        while numbers and not numbers[-1]:
+            numbers.pop()
         return b"".join(number.to_bytes(_BYTES, "little") for number in numbers)
 
     def require_same_placement(self, greeting: bytes) -> None:

@@ -11,6 +11,7 @@ from fairvolt.units import Array
 
 RECALL = np.dtype("u1")  # the question, which says nothing more
 RECALLED = np.dtype([*SHOWN.descr, ("source", "u1")])
+COUNTED = np.dtype([("device", "<u4"), ("tick", "<u4"), ("in_kwh", "<f8"), ("out_kwh", "<f8")])
 AWAITED = np.dtype("<u2")  # a host's number
 TALLY = np.dtype([("host", "<u2"), ("tally", "<i8")])
 WITNESSED = np.dtype([("device", "<u4"), ("version", "<u4")])  # an epoch's version 0 stands for that epoch
@@ -28,6 +29,7 @@ class Source(IntEnum):
     COPY = 3  # the newest record that the host holds of any device. It may have been only proposed
     RECOVERING = 4  # as SEEN, but the measurement named a later version, whose record the host has yet to find
     UPGRADED = 5  # as NOTHING, from a host that had a store but no measurement: it may have run without witnesses
+    COUNTED = 6  # the charge counters of another host's battery, and nothing else
 
 
 class Wait(IntEnum):

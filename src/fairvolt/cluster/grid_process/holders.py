@@ -3,7 +3,7 @@
 from collections.abc import Iterable
 
 from fairvolt.cluster.grid_process.part import Part
-from fairvolt.control.registry.placement import Placement
+from fairvolt.control.registry.placement import OTHER_COPIES, Placement
 from fairvolt.scenario.graphs import pieces, rows_of_each
 
 Holders = dict[int, set[int]]  # for each host of a grid process
@@ -22,6 +22,11 @@ def holders_of(part: Part, hosts_in_cluster: int, spare: Iterable[int] = (), is_
             for host in mesh:
                 holders[host] |= mesh - {host}
     return holders
+
+
+def next_holders(holders: Holders) -> dict[int, list[int]]:
+    """Each host's first backup hosts."""
+    return {host: sorted(own, key=lambda other: (other < host, other))[:OTHER_COPIES] for host, own in holders.items()}
 
 
 def keepers_of(holders: Holders) -> list[int]:

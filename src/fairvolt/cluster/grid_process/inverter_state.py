@@ -8,7 +8,7 @@ from pathlib import Path
 import numpy as np
 
 from fairvolt.cluster.grid_process.backing import Backing, Send
-from fairvolt.cluster.grid_process.holders import Holders
+from fairvolt.cluster.grid_process.holders import Holders, next_holders
 from fairvolt.cluster.grid_process.own_data import OwnData
 from fairvolt.cluster.grid_process.part import Part
 from fairvolt.cluster.grid_process.recollection import Recollection, first_tick_after, whole_second_from
@@ -21,6 +21,8 @@ from fairvolt.host.shown import SAVING_GAP_TICKS
 from fairvolt.logs import log
 from fairvolt.saving import Saver, log_failure
 from fairvolt.units import TICKS_PER_S, Array
+from fairvolt.wire.datagram import Kind
+from fairvolt.wire.recall import COUNTED
 
 # In the saved memory.
 _HAS_LEDGER, _CAUGHT_UP_TICK, _DOUBTED, _STRAYS = "has_ledger", "caught_up_tick", "doubted", "strays"
@@ -38,7 +40,7 @@ class InverterState:
         self.shelved_ticks: Callable[[], int] = lambda: 0  # of the last record, if this start begins a new one
         self.found = found = nameplates.recover(self._path)
         self.first_tick = self.tick = first_tick_after(found)  # `tick` is the next one
-        self._has_stepped = False
+        self._has_stepped = self._is_old = False
         self._follows_a_stop = found is not None and bool(found.memory.get(_IS_LAST))  # so no tick was left unsaved
         # The inverters of an earlier release's data, until the hosts have confirmed the installation of each.
         self._strays = np.zeros(0, nameplates.SHOWN)
@@ -62,12 +64,11 @@ class InverterState:
         former: Collection[int] = (),
     ) -> None:
         """The part begins at `first_tick`, and has its installed devices."""
-        self._part, self._backing = part, backing
+        self._part, self._backing, self._send, self._next_holders = part, backing, send, next_holders(holders)
         own = OwnData(0, sys.maxsize, recorded_ticks)
         if found := self.found:
             part.restore(rearranged(found, part.state(0)))
-            if recorded_ticks <= found.tick + 1:  # or the record has later commands
-                part.go_on_from(found)
+            part.go_on_from(found)
             # All, if it predates the witnesses. Some that it names may have been drained since.
             doubted = frozenset(map(int, found.memory.get(_DOUBTED, holders))).intersection(holders)
             is_blank = bool(found.memory.get(_IS_BLANK)) or len(found.nameplates) > len(part)
@@ -76,7 +77,9 @@ class InverterState:
             provisional = changed.union(map(int, found.memory.get(_PROVISIONAL, ()))).intersection(holders)
             own = OwnData(found.tick, caught_up_tick, recorded_ticks, doubted | changed, is_blank, provisional)
         part.wait_for_disk()
-        self.skip_to(whole_second_from(recorded_ticks))
+        self._go_on_after(whole_second_from(recorded_ticks))
+        if found and found.tick + 1 < recorded_ticks == self.tick and not self._is_old:
+            self.skip_to(self.tick + TICKS_PER_S)  # the record's last commands are not those that it goes on from
         self.recollection = Recollection(part, backing, send, holders, own, given_up, former)
         self._offered = part.urgent_state
         self._taken = part.state(self.tick - 1)
@@ -91,12 +94,14 @@ class InverterState:
         reached_tick = self.recollection.reached_tick
         if (second_tick := reached_tick - reached_tick % TICKS_PER_S) > self.tick:
             # Each host has saved another tick, and a skip for each would leave holes in the new record.
-            self.skip_to(max(second_tick, whole_second_from(self.shelved_ticks())))
+            second_tick = max(second_tick, whole_second_from(self.shelved_ticks()))
+        self._go_on_after(second_tick)
         # An answer may have named an earlier version in the unsaved second.
         if self.recollection.has_taken_copies and not self._follows_a_stop:
             self.skip_to(self.first_tick + TICKS_PER_S)
         if self.recollection.was_behind and not self._has_stepped:  # or in what the hosts saw, and had yet to save
-            self.skip_to(whole_second_from(reached_tick + 1 + SAVING_GAP_TICKS * self.recollection.has_taken_copies))
+            unsaved_ticks = SAVING_GAP_TICKS * self.recollection.has_taken_copies
+            self._go_on_after(whole_second_from(reached_tick + 1 + unsaved_ticks))
         self.recollection.ask()
 
     def step(self, lag_s: float = 0.0) -> Iterator[tuple[int, Array]]:
@@ -110,6 +115,7 @@ class InverterState:
         outdates_a_stop = self._follows_a_stop and not self._has_stepped
         self.tick, self._has_stepped = self.tick + 1, True
         yield from part.for_hosts(measured, self.recollection.may_show(measured, self.tick - 1, saved.tick))
+        self._send_counters(measured)
         if part.urgent_state != self._offered or self.tick % TICKS_PER_S == 0 or outdates_a_stop:
             self._save()
 
@@ -117,6 +123,15 @@ class InverterState:
         if self._has_stepped:
             self._save(is_last=True)
         self._saver.close()
+
+    def _send_counters(self, measured: Array) -> None:
+        """Each host's once a second, in turn."""
+        for host, rows in self._part.host_rows.items():
+            if (host + self.tick) % TICKS_PER_S == 0:
+                counted = measured.take(rows)[list(COUNTED.names or ())].astype(COUNTED)
+                counted = counted[counted["in_kwh"] + counted["out_kwh"] > 0]
+                for holder in self._next_holders[host] if len(counted) else ():
+                    self._send(holder, Kind.COUNTED, self.tick, counted)
 
     def _take_in_strays(self) -> None:
         self._part.catch_up(self._strays)
@@ -133,10 +148,13 @@ class InverterState:
             log("skipped", level="warning", from_tick=self.tick, to_tick=tick)
             self.tick = tick
             self._part.skip_to(tick)
-            # Its disk is old, and a pause may have taken them off since. Controllers that run set them again.
-            if not self._has_stepped and tick > self.first_tick + TICKS_PER_S:
-                self._part.forget_curves()
-                self._part.disinherit()
+
+    def _go_on_after(self, reached_tick: int) -> None:
+        """An earlier start may have come so far. Past the unsaved second, that shows its disk to be old."""
+        if not (self._has_stepped or self._is_old) and reached_tick > self.first_tick + TICKS_PER_S:
+            self._is_old = True
+            self._part.disinherit()
+        self.skip_to(reached_tick)
 
     def _save(self, is_last: bool = False) -> None:
         state, self._offered = self._part.state(self.tick - 1), self._part.urgent_state

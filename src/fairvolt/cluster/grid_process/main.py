@@ -57,6 +57,7 @@ from fairvolt.scenario.join import Join
 from fairvolt.units import TICK_S, TICKS_PER_S
 from fairvolt.wire.addresses import grid_number, listening
 from fairvolt.wire.answers import ANSWER
+from fairvolt.wire.changed_limits import ChangedLimits
 from fairvolt.wire.datagram import Datagram, Kind
 from fairvolt.wire.endpoint import DISPLACED_S, Endpoint, rows_of
 from fairvolt.wire.folder import ClusterFolder, edition_id
@@ -152,6 +153,7 @@ class GridProcess:
     def _load(self, data: Path, given_up: Collection[int]) -> None:
         folder, index, out, plan = self._folder, self._index, self._out, self._plan
         self._endpoint.generations.keep_in(data)
+        self._endpoint.generations.edition, self._limits = plan["edition"], ChangedLimits(plan["changed_limits"])
         regions, placement, host = whole_fleet(folder)
         self._scenario = scenario = regions.scenario
         asked_bytes = budget_bytes(scenario, *self._record_options)
@@ -365,7 +367,8 @@ class GridProcess:
         due_s, now_s = self._pace.due_s(tick), time.monotonic()
         self._timing.tick(tick, due_s, now_s)
         for host, rows in self._state.step(now_s - due_s):
-            self._endpoint.send(host, Kind.MEASUREMENTS, tick, rows)
+            if len(safe := self._limits.same_in(self._endpoint.edition_of(host), rows)):
+                self._endpoint.send(host, Kind.MEASUREMENTS, tick, safe)
         self._record_blocks()
         if self._catch_up():
             self._feed.put("restart", self._tick)

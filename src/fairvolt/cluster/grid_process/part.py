@@ -133,10 +133,6 @@ class Part:
         for grid in self._grids.values():
             grid.skip_to(tick)
 
-    def forget_curves(self) -> None:
-        for grid in self._grids.values():
-            grid.forget_curves()
-
     def by_region(self, joins: Sequence[Join]) -> dict[int, list[Join]]:
         number_of = {id_: n for n, region in self.regions.items() for id_ in region.devices.id.tolist()}
         gained: dict[int, list[Join]] = {}

@@ -39,8 +39,6 @@ _UNRESERVED_EPOCHS = 1000  # earlier releases reserved none, and granted one at 
 _MOST_MISSED_TICKS = TICKS_PER_S  # a host that was away for longer may have been replaced
 _GRACE_TICKS = TICKS_PER_S  # for a host that is given up, but is there all the same, or whose disk is slow
 
-_SETTLING_TICKS = 5 * TICKS_PER_S  # or the spells out of band that a start and a handover cause would join
-
 
 def whole_second_from(tick: int) -> int:
     return math.ceil(tick / TICKS_PER_S) * TICKS_PER_S
@@ -93,7 +91,7 @@ class Recollection:
         self._whole: set[int] = set()
         self._news: set[int] = set()
         self._new: list[int] = []
-        self._earlier = self._ticks = self._lane_ticks = self._begun_ticks = 0
+        self._earlier = self._ticks = self._lane_ticks = 0
         self._logged: dict[Wait, set[int]] = {}
         # For each device of the part.
         self._ids = part.ids
@@ -157,8 +155,6 @@ class Recollection:
         """Why no handover may begin, or why the last one is not over. For any thread."""
         if awaited := sorted(self._lacking.copy()) or (self.witnesses.unaware if self._former else []):
             return f"it waits for these hosts: {' '.join(map(str, awaited[:_MOST_NAMED]))}"
-        if not self._former and self._begun_ticks < _SETTLING_TICKS:
-            return "it has only just started"
         return "" if self._has_caught_up else "it is catching up with its hosts"
 
     @property
@@ -201,7 +197,7 @@ class Recollection:
             self._backing.tell(host)
         # Hosts that went on without a quorum begin no change until one has told what they may lack.
         self.witnesses.tell(self._reservation.on_quorum * self._has_quorum_told)
-        self._ticks, self._begun_ticks = self._ticks + 1, self._begun_ticks + self._has_begun
+        self._ticks += 1
         if self._ticks == _GRACE_TICKS:
             self._given_up = self._backing.given_up = self._to_give_up
             self._is_due = True
@@ -222,7 +218,8 @@ class Recollection:
             return
         host, rows = datagram.sender, rows_of([datagram], RECALLED)
         rows = np.concatenate([rows, self._rows.get(host, rows[:0])])
-        keys = rows["device"].astype(np.int64) * 2 + (rows["source"] == Source.COPY)
+        sorts = (rows["source"] == Source.COPY) + 2 * (rows["source"] == Source.COUNTED)
+        keys = rows["device"].astype(np.int64) * 3 + sorts
         self._rows[host] = rows = rows[np.unique(keys, return_index=True)[1]]
         self._news.add(host)
         if (rows["source"] == Source.UPGRADED).any():
