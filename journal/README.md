@@ -5,6 +5,7 @@ Each entry is as it was written, so its names and figures are those of its commi
 ## Decisions and studies
 
 - [A record that rolls, and an audit that follows it](a-record-that-rolls.md)
+- [A second `prepare` dropped the warning about other limits](a-second-prepare-dropped-the-warning.md)
 - [A thousand hosts](a-thousand-hosts.md)
 - [A tick's fixed cost, and a last try for a third](a-tick-s-fixed-cost.md)
 - [A whole utility, again](a-utility-again.md)
@@ -151,6 +152,7 @@ Each entry is as it was written, so its names and figures are those of its commi
 
 ## Bugs
 
+- [A backup of the folder renewed a revoked host](a-backup-renewed-a-revoked-host.md)
 - [A blank at the end of an installed name stopped the cluster](a-blank-in-a-name.md)
 - [A cap after an outage passed for a job](a-cap-passed-for-a-job.md)
 - [A host's death on a full disk ended a run](a-full-disk-ended-a-run.md)
@@ -159,8 +161,11 @@ Each entry is as it was written, so its names and figures are those of its commi
 - [A handover did not follow a host to its new address](a-handover-missed-a-moved-host.md)
 - [A killed compiling worker kept a host down](a-killed-compiler-kept-a-host-down.md)
 - [A killed `prepare` stranded the cluster](a-killed-prepare-stranded-the-cluster.md)
+- [A later list undid a revocation](a-later-list-undid-a-revocation.md)
 - [A lost disk forgot that the handover had taken place](a-lost-disk-forgot-the-handover.md)
 - [A region outgrew its share of the record](a-region-outgrew-its-share.md)
+- [A revocation was acknowledged on two disks](a-revocation-on-two-disks.md)
+- [Stopping a run as a service left its secrets in the record](a-service-stop-left-secrets.md)
 - [A stalled host taken for a killed one](a-stalled-host-taken-for-a-killed-one.md)
 - [Account misses other leg](account-misses-other-leg.md)
 - [A restore mixed up accounts](accounts-by-name.md)
@@ -207,6 +212,7 @@ Each entry is as it was written, so its names and figures are those of its commi
 - [A charge rate of 0 was ignored, or stopped a discharge](bug-agent-zero-charge-rate.md)
 - [Curves and caps that were not put back, or not as the answer said](bug-curves-and-caps-not-put-back.md)
 - [A release had parts of two curves adopted, and was slow to say why it waited](bug-release-adopted-parts-of-two-curves.md)
+- [Tests that a busy machine excused, so that CI checked nothing](bug-tests-that-ci-excused.md)
 - [A busy device stopped acknowledging](busy-device-stuck-at-version-999.md)
 - ["Busy" was taken for "has no nameplate"](busy-hides-nameplate.md)
 - [A campaign on feeders said "99%, 1 s left" from its start](campaign-stuck-at-99.md)

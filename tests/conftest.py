@@ -11,6 +11,12 @@ settings.register_profile("seeded", derandomize=True, deadline=None, database=No
 settings.load_profile("seeded")
 
 
+@pytest.hookimpl(wrapper=True)
+def pytest_xdist_auto_num_workers():
+    cores = yield
+    return cores // 8 if "QUIET_CORES" in os.environ else cores
+
+
 def pytest_sessionstart(session):
     """Compiles once, and not in each worker of xdist, so that no test's deadline has to allow for it."""
     if not hasattr(session.config, "workerinput"):

@@ -1,27 +1,24 @@
 """Starting fairvolt's real processes from a test, and waiting on what they say rather than on the clock."""
 
 import json
-import math
 import os
 import subprocess
 import sys
-import threading
 import time
 import urllib.request
 from contextlib import ExitStack, contextmanager, suppress
 from dataclasses import replace
-from itertools import pairwise
 from pathlib import Path
 
 from fairvolt.cluster.launcher.processes import read_log
 from fairvolt.scenario.events import with_events
 from fairvolt.scenario.load import load_scenario
 from fairvolt.scenario.write import write_scenario
-from fairvolt.units import TICK_S
 from fairvolt.wire.addresses import url
 
 PATIENCE_S = 120
 BUSY_MACHINE = "the machine was too busy to keep real time, so only what needs none was checked"
+QUIET_CORES = "QUIET_CORES" in os.environ  # as `make test` gives to tests marked `real_time`: then none may be late
 FAIRVOLT = [sys.executable, "-m", "fairvolt"]
 
 
@@ -94,38 +91,5 @@ def summary_of(out):
 
 
 def exit_without_breach(out):
-    """A busy machine may not keep real time, and the promises about time are then unproven."""
-    return 0 if summary_of(out)["real_time"]["kept"] else 2
-
-
-def _waited_for_a_core_s():
-    """By the kernel's count: tasks of this machine, and its cores for their hypervisor. NaN where it does not count."""
-    try:
-        tasks_us = int(Path("/proc/pressure/cpu").read_text().split()[4].removeprefix("total="))
-        return tasks_us / 1e6 + int(Path("/proc/stat").read_text().split()[8]) / os.sysconf("SC_CLK_TCK")
-    except OSError:
-        return math.nan
-
-
-@contextmanager
-def watched_machine():
-    """Gives a function that says whether the machine has been quiet meanwhile.
-
-    Neither witness is fairvolt's, so a process that blocks on a quiet machine has no excuse.
-    """
-    over, woke_s, waited_s = threading.Event(), [time.monotonic()], _waited_for_a_core_s()
-
-    def watch():
-        while not over.wait(0.01):
-            woke_s.append(time.monotonic())
-
-    def is_quiet():
-        asleep_s = max(later - earlier for earlier, later in pairwise([*woke_s, time.monotonic()]))
-        return asleep_s < TICK_S and _waited_for_a_core_s() - waited_s < 3 * TICK_S
-
-    (thread := threading.Thread(target=watch)).start()
-    try:
-        yield is_quiet
-    finally:
-        over.set()
-        thread.join()
+    """Busy cores may not keep real time, and the promises about time are then unproven."""
+    return 0 if QUIET_CORES or summary_of(out)["real_time"]["kept"] else 2

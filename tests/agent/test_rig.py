@@ -53,6 +53,7 @@ def few_boxes(folder, rows):
     return devices.name[solar[rows]].tolist()
 
 
+@pytest.mark.real_time
 def test_a_few_boxes_on_a_feeder_are_rehearsed_and_their_logs_summed_up(tmp_path, capsys, monkeypatch):
     monkeypatch.setattr("fairvolt.launch.pilot.street._MIX", {SOLAR: ["FIMER", "SMA", "FIMER"]})
     names, out = few_boxes(tmp_path / "feeder", [2, 9, 20]), tmp_path / "out"

@@ -51,6 +51,7 @@ def status(folder, device):
     return json.loads(done.stdout)
 
 
+@pytest.mark.real_time
 def test_separate_folders_and_two_grid_processes_make_one_record(tmp_path, start):
     def events(names):
         return [{"at_s": 1, "kind": "retire", "devices": [names[0], names[-1]]}]

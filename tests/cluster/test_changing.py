@@ -6,8 +6,9 @@ import shutil
 from dataclasses import replace
 from pathlib import Path
 
+import pytest
 from changing_fleet import LONGEST_S, Hosts, cloudy_town, rewired
-from real_cluster import exit_without_breach, fairvolt, logged, summary_of, until, watched_machine
+from real_cluster import QUIET_CORES, exit_without_breach, fairvolt, logged, summary_of, until
 
 from fairvolt.cli import main
 from fairvolt.scenario.write import write_scenario
@@ -19,8 +20,9 @@ PAUSED = set(TOWN.devices.name[TOWN.devices.zone == 0])
 NEW_ROOF = "--bus", BUS, "--kind", "solar", "--kva", 5, "--kw", 5, "--ramp-kw-s", 5, "--timeout", 0
 
 
+@pytest.mark.real_time
 def test_new_wires_and_hosts_keep_every_change_order_and_installation(tmp_path):
-    with Hosts(tmp_path, TOWN) as fleet, watched_machine() as is_quiet:
+    with Hosts(tmp_path, TOWN) as fleet:
         fleet.await_controllers()
         fleet.begin_changes(NAMES[:12])
         fleet.install("installed", BUS)
@@ -62,7 +64,7 @@ def test_new_wires_and_hosts_keep_every_change_order_and_installation(tmp_path):
         fleet.stop("grid-0")
         assert [record.name for record in fleet.records] == ["edition-0.0", "edition-1.0", "record"]
         assert fleet.longest_spell_s(lambda name, t_s: name in PAUSED) <= LONGEST_S
-        assert max(fleet.gaps_s.values()) <= LONGEST_S or not is_quiet()
+        assert max(fleet.gaps_s.values()) <= LONGEST_S or not QUIET_CORES
 
 
 def prepare_is_cut_short(fleet, scenario, monkeypatch):
@@ -77,6 +79,7 @@ def prepare_is_cut_short(fleet, scenario, monkeypatch):
         assert main(["prepare", str(fleet.path / "tables"), "--out", str(fleet.cluster), "--hosts", "5"]) == 130
 
 
+@pytest.mark.real_time
 def test_a_handover_outlasts_a_lost_shared_disk_and_a_dead_host(tmp_path, monkeypatch):
     """Every device moves, and nobody but the old hosts has a record or the pause."""
     town = replace(TOWN, duration_s=math.inf)

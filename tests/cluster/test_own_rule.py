@@ -72,6 +72,7 @@ def test_a_class_and_its_name_give_the_same_run(folder, monkeypatch):
 
 
 @pytest.mark.parametrize("command", [["simulate"], ["run", "--no-dashboard", "--quiet"]], ids=lambda words: words[0])
+@pytest.mark.real_time
 def test_the_command_line_finds_a_rule_in_the_current_folder(folder, command):
     words = [*command, "sunny", "--control", "my_rule:WorstVoltage", "--out", "out"]
     done = subprocess.run([sys.executable, "-P", "-m", "fairvolt", *words], cwd=folder, capture_output=True, text=True)

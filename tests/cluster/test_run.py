@@ -9,6 +9,7 @@ import pytest
 from real_cluster import (
     BUSY_MACHINE,
     PATIENCE_S,
+    exit_without_breach,
     fairvolt,
     is_alive,
     logged,
@@ -17,7 +18,6 @@ from real_cluster import (
     started,
     summary_of,
     until,
-    watched_machine,
 )
 
 from fairvolt.launch.bench.figures import figures
@@ -30,6 +30,7 @@ def columns(out, *names):
     return [np.concatenate([getattr(block, name) for block in blocks]) for name in names]
 
 
+@pytest.mark.real_time
 def test_hosts_are_killed_wiped_and_frozen_while_the_operator_works(tmp_path):
     def events(names):
         return [
@@ -42,10 +43,8 @@ def test_hosts_are_killed_wiped_and_frozen_while_the_operator_works(tmp_path):
 
     out = tmp_path / "out"
     scenario = scenario_folder(tmp_path / "scenario", 25, events)
-    with watched_machine() as is_quiet:
-        done = fairvolt("run", scenario, "--out", out)
-        is_excused = done.returncode == 2 and not is_quiet() and not summary_of(out)["real_time"]["kept"]
-    assert done.returncode == 0 or is_excused, done.stdout + done.stderr
+    done = fairvolt("run", scenario, "--out", out)
+    assert done.returncode == exit_without_breach(out), done.stdout + done.stderr
     summary = summary_of(out)
     assert (summary["hosts"], summary["requests"]["acknowledged"]) == (3, 6)
     assert summary["promises"]["durability"]["state"] == "kept"
@@ -57,7 +56,7 @@ def test_hosts_are_killed_wiped_and_frozen_while_the_operator_works(tmp_path):
     assert found["hosts"] == 3
     assert found["host_busiest_second_cores"]["max"] < 0.5  # so their own work did not make the machine busy
     assert not any(map(is_alive, pids(out / "cluster/logs")))
-    if is_excused:
+    if done.returncode:
         pytest.skip(BUSY_MACHINE)
     assert age[90:120, host == 2].max() > 20
 

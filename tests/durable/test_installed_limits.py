@@ -15,6 +15,7 @@ from fairvolt.errors import InputError
 from fairvolt.scenario.write import write_scenario
 
 
+@pytest.mark.real_time
 def test_the_limits_of_a_csv_row_hold(tmp_path):
     world, out = replace(village(24), solar=1, source_pu=1.045, duration_s=25, events=()), tmp_path / "out"
     write_scenario(world, tmp_path / "scenario")

@@ -3,6 +3,7 @@ import os
 import signal
 from dataclasses import replace
 
+import pytest
 from real_cluster import PATIENCE_S, exit_without_breach, fairvolt, logged, started, summary_of, until
 from rolling_runs import TEN_YEARS_S, endless, states
 
@@ -35,6 +36,7 @@ def test_run_restarts_a_dead_grid_process_and_gives_its_verdict_at_a_signal(tmp_
     assert "Grid process 1 was killed by SIGKILL. Restarting it." in said and "Traceback" not in said
 
 
+@pytest.mark.real_time
 def test_a_cluster_stops_and_goes_on_without_a_hole_and_rolls_at_ten_years(tmp_path):
     period_s = TEN_YEARS_S - TEN_YEARS_S % 240
     scenario = endless([{"at_s": period_s + 22, "kind": "solar", "to": 1.0}])

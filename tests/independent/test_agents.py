@@ -101,6 +101,7 @@ DOCTORED = [
 ]
 
 
+@pytest.mark.real_time
 def test_nothing_acknowledged_is_undone_by_an_old_disk_an_empty_one_or_a_twin(tmp_path):
     """In one test, so that the drill runs once however the tests are shared out."""
     verdicts = perform_on_agents(Drill(STEPS, lossy=False, homes=HOMES[:4]), tmp_path, seed=1)

@@ -4,6 +4,7 @@ import json
 from dataclasses import replace
 
 import numpy as np
+import pytest
 from member_feeders import feeder
 from real_cluster import exit_without_breach, fairvolt, summary_of
 
@@ -14,6 +15,7 @@ from fairvolt.scenario.members import stepper_rows
 from fairvolt.scenario.write import write_scenario
 
 
+@pytest.mark.real_time
 def test_a_regulator_outlives_the_kill_of_its_host(tmp_path):
     scenario = replace(feeder(extra="edit regcontrol.reg delay=60"), duration_s=17)
     row = stepper_rows(scenario)[0]

@@ -182,6 +182,7 @@ def test_a_restart_does_not_wait_out_a_job_that_keeps_moving():
     assert (block.epoch[-1, rows] > 1).all()
 
 
+@pytest.mark.real_time
 def test_on_real_processes_too(tmp_path):
     write_scenario(replace(evening(), duration_s=20.0, events=evening().events[:1]), tmp_path / "scenario")
     done = fairvolt("run", tmp_path / "scenario", "--out", out := tmp_path / "out")

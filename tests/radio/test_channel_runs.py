@@ -65,6 +65,7 @@ def test_the_load_is_what_all_radios_in_range_ask_for(tmp_path, capsys):
     assert summary_of(tmp_path / "plain").keys().isdisjoint(LOADS)
 
 
+@pytest.mark.real_time
 def test_run_and_simulate_load_the_air_alike(tmp_path):
     folder = scenario_folder(tmp_path / "in", 12, [{"at_s": 4, "kind": "solar", "to": 1.0}])
     ran = fairvolt("run", folder, "--channel", "fsk150", "--out", tmp_path / "run", "--no-dashboard", "--quiet")

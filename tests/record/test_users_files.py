@@ -82,6 +82,7 @@ def test_a_refused_command_leaves_no_folder(scenario, tmp_path, verb):
     assert contents(tmp_path) == {}
 
 
+@pytest.mark.real_time
 def test_a_finished_run_leaves_no_secret_and_can_be_replaced(scenario, record):
     for _ in range(2):
         assert command("run", scenario, "--out", record, "--quiet", "--no-dashboard") == exit_without_breach(record)

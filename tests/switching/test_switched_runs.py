@@ -52,6 +52,7 @@ def test_a_run_in_parts_has_the_outages_of_the_serial_one(tmp_path):
     assert in_parts["record"]["sound"] and not any(promise["counts"] for promise in in_parts["promises"].values())
 
 
+@pytest.mark.real_time
 def test_real_hosts_lose_and_boot_their_roofs(tmp_path):
     write_scenario(two_feeders(*BACK_FEED, duration_s=14, **QUICK), tmp_path / "scenario")
     done = real_cluster.fairvolt("run", tmp_path / "scenario", "--out", tmp_path / "out", "--hosts", 2)

@@ -6,13 +6,13 @@ import pytest
 from pages import ABOVE_BAND, find, pixels, reading, states, text
 from real_cluster import (
     BUSY_MACHINE,
+    QUIET_CORES,
     exit_without_breach,
     fairvolt,
     scenario_folder,
     started,
     summary_of,
     until,
-    watched_machine,
 )
 
 
@@ -154,14 +154,15 @@ def test_a_lost_connection_is_said_and_tried_again(visit, live, stalls):
 
 
 @pytest.mark.parametrize(("ending", "said"), [(signal.SIGINT, "cut short"), (signal.SIGKILL, "connection lost")])
+@pytest.mark.real_time
 def test_a_run_cut_short_ends_as_check_says(visit, tmp_path, ending, said):
     log, out = tmp_path / "log", tmp_path / "out"
     scenario = scenario_folder(tmp_path / "scenario", 600)
-    with started() as start, watched_machine() as is_quiet:
+    with started() as start:
         run = start(log, "run", scenario, "--out", out)
         page = visit(until(lambda: re.search(r"http://\S+#token=\S+", log.read_text()))[0])
         shown, overall = states(page), text(page, "#overall")
-        is_excused = "did not keep real time" in page.text_content("#remarks") and not is_quiet()
+        is_excused = "did not keep real time" in page.text_content("#remarks") and not QUIET_CORES
         assert "broken" not in shown
         run.send_signal(ending)
         page.wait_for_selector(f"#link:has-text('{said}')")
@@ -172,6 +173,7 @@ def test_a_run_cut_short_ends_as_check_says(visit, tmp_path, ending, said):
     assert "unproven" not in shown and overall == "No promise is broken so far."
 
 
+@pytest.mark.real_time
 def test_a_real_run_waits_for_a_reload_and_ends_as_check_says(visit, tmp_path):
     log, out = tmp_path / "log", tmp_path / "out"
     with started() as start:
