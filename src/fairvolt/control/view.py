@@ -26,6 +26,7 @@ class LaneView(Lane):
     resuming: Flag
     held_ratio: F32
     retired: Flag
+    job_kw: F32
     has_sections: Flag  # the next two hold
     regulator_is_own: Flag
     section_strain_pu: Annotated[Any, cells(np.float32, 2)]
@@ -61,6 +62,7 @@ class View:
     regulator_is_own: Array | None = None  # with members: its nearest regulator has gone back to its own settings
     section_strain_pu: Array | None = None  # with members, (lanes, side): the worst that it has heard of its section
     retired: Array | bool = False  # its inverter gives nothing at all
+    job_kw: Array | float = 0.0  # what a battery feeds in for its owner's program
 
     @cached_property
     def lanes(self) -> LaneView:
@@ -88,6 +90,7 @@ class LazyView(View):
 
     now_s, v_pu, member, silent_s = map(_copied, ("now_s", "v_pu", "member", "silent_s"))
     sun, charge_drift, resuming, retired = map(_copied, ("sun", "charge_drift", "resuming", "retired"))
+    job_kw = _copied("job_kw")
     held_ratio = _copied_if("resuming", "held_ratio")
     regulator_is_own = _copied_if("has_sections", "regulator_is_own")
     section_strain_pu = _copied_if("has_sections", "section_strain_pu")

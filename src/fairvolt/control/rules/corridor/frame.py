@@ -97,7 +97,7 @@ class Speech(Lane):
 
     stamp_s: F64
     plan: Copy
-    rating_permille: F32  # of its first rating, or 0. A low cap displaces it
+    rating_permille: F32  # as in `Sensed`, or 0. A low cap displaces it
     sun: F32  # NaN without panels. A high cap displaces it
     v_pu: F32
     measuring: Flag  # if not, it gives neither a voltage nor a name

@@ -21,6 +21,7 @@ _SURE_SHARE = 0.6  # of the vars that are on their way
 _MOST_FAR_SHARE = 4.0
 _LASTS_S, _FADES_S = 16.0, 10.0  # its output must have settled when fairness is due again
 _EASE_S = 2.0
+_OPPOSED = 0.5  # of a push the other way
 _HEARING_S, _FAR_OUT_PU = 0.45, 0.058
 _TELLING_S = 2.5  # by then its neighbors have read a real shock too
 
@@ -52,7 +53,9 @@ class Reflex(LaneState):
             self._push = 0.0
             self._size(needs, self._side)
         for side in range(2):
-            if needs.own.jump_pu[side] > 0:
+            # Alone, no plan takes over as it fades, and it hides the need from its curve. So it only ends a wrong push.
+            is_opposed = direction_of(side) * needs.effort.applied < -_OPPOSED
+            if needs.own.jump_pu[side] > 0 and (view.silent_s <= LAPSE_S or is_opposed):
                 self._fire(needs, side)
         if self._push > 0:
             self._let_go(view, needs)

@@ -14,6 +14,7 @@ from fairvolt.compiled import (
     inlined,
     kernel,
     minimum,
+    single,
     tiles,
     where,
     width,
@@ -27,14 +28,15 @@ from fairvolt.control.rules.corridor.agree.values import Prior
 from fairvolt.control.rules.corridor.frame import News, Said
 from fairvolt.control.rules.corridor.regulators.terms import Terms
 from fairvolt.control.rules.corridor.sense.jumps import Jumps
-from fairvolt.control.rules.corridor.sense.raises import Raises
+from fairvolt.control.rules.corridor.sense.raises import FIRST_PERMILLE, Raises
 from fairvolt.control.rules.corridor.sense.reports import Reports, leads_pu
+from fairvolt.control.rules.corridor.sense.shortfalls import Shortfalls
 from fairvolt.control.rules.corridor.sense.spill_gauge import SpillGauge
 from fairvolt.control.rules.corridor.sense.split_margins import SplitMargins
 from fairvolt.control.rules.corridor.sense.sun_news import SunNews
 from fairvolt.control.rules.corridor.sense.values import Sensed
 from fairvolt.control.rules.corridor.sense.voices import Voices
-from fairvolt.control.rules.corridor.sense.wards import Around, Wards
+from fairvolt.control.rules.corridor.sense.wards import Around, Rerated, Wards
 from fairvolt.control.rules.corridor.speak.values import Spoken
 from fairvolt.control.rules.corridor.thresholds import LAPSE_S
 from fairvolt.control.view import LaneView
@@ -51,6 +53,7 @@ class Sense(LaneState):
     _voices: Voices
     _wards: Wards
     _raises: Raises
+    _shortfalls: Shortfalls
     _split_margins: SplitMargins
     _sun_news: SunNews
     _spill_gauge: SpillGauge
@@ -69,6 +72,7 @@ class Sense(LaneState):
         self._voices.start(lanes)
         self._wards.start(settings, lanes.neighbors, guard_pu)
         self._raises.start(lanes)
+        self._shortfalls.start(settings)
         self._split_margins.start(settings)
         self._sun_news.start(lanes)
         self._spill_gauge.start(terms)
@@ -103,7 +107,7 @@ class Sense(LaneState):
             for i in lanes:
                 self[tile, i]._read(view[tile, i], effort[tile, i].applied)
             for i in lanes:
-                self[tile, i]._follow_neighbors(view[tile, i], spoken[tile, i])
+                self[tile, i]._follow_neighbors(view[tile, i], prior[tile, i], spoken[tile, i])
                 few |= lane_if(self[tile, i]._jumps.since_shock_s == 0, i)
             while few:  # or a margin would multiply a spike, which a polled meter holds past the median
                 i, few = next_of(few)
@@ -159,10 +163,12 @@ class Sense(LaneState):
         self._sensed.measured.add_margins(view.sun, applied, lone_pu)
 
     @inlined
-    def _follow_neighbors(self, view: LaneView, spoken: Spoken) -> None:
+    def _follow_neighbors(self, view: LaneView, prior: Prior, spoken: Spoken) -> None:
         shocked = self._jumps.step(self._sensed.measured, view.silent_s)
         self._wards.step(self._sensed.measured.smooth_pu, shocked, spoken.called)
+        self._shortfalls.step(view, prior.reached, self._raises.told_permille)
         self._raises.step(view)
+        self._sensed.testimony.usual_pu[HIGH], self._sensed.testimony.possible_pu[HIGH] = self._raises.high_leads_pu()
 
     @inlined
     def _check_bare_wards(self, view: LaneView, prior: Prior, spoken: Spoken) -> None:
@@ -171,15 +177,12 @@ class Sense(LaneState):
 
     @inlined
     def _cover(self, view: LaneView, prior: Prior, applied: float) -> None:
-        reading, raised_pu, blind_below = (
-            self._sensed.measured,
-            self._raises.ward_pu,
-            self._split_margins.is_blind_to_ward(),
-        )
-        low_pu = self._wards.cover(LOW, reading, view, applied, prior.calm_s, blind_below, raised_pu)
+        reading, blind_below = self._sensed.measured, self._split_margins.is_blind_to_ward()
+        ward = Rerated(self._raises.ward_pu, single(self._shortfalls.ward_lacks()))
+        low_pu = self._wards.cover(LOW, reading, view, applied, prior.calm_s, blind_below, ward)
         # A conflict is never calm, and there a spill for a ward that is only cut off puts the low side out.
         calm_s = where(prior.at_odds & (self._jumps.since_shock_s > 2 * LAPSE_S), np.inf, prior.calm_s)
-        high_pu = self._wards.cover(HIGH, reading, view, applied, calm_s, False, raised_pu)
+        high_pu = self._wards.cover(HIGH, reading, view, applied, calm_s, False, ward)
         low_pu = self._split_margins.correct(low_pu, reading, prior.at_odds)
         self._uneven_s = where(prior.at_odds, _CONFLICT_MEMORY_S, self._uneven_s - TICK_S)
         self._sensed.doubted = self._is_doubted(LOW, low_pu) | self._is_doubted(HIGH, high_pu)
@@ -208,5 +211,6 @@ class Sense(LaneState):
         self._sensed.covering, self._sensed.since_return_s = wards.covering, wards.since_return_s
         self._sensed.covering_bare = wards.covering_bare & (self._uneven_s <= 0)
         self._sensed.deserted = self._voices.are_few(jumps.since_shock_s)
-        self._sensed.rating_permille, self._sensed.rerated = raises.permille, raises.announcing_s > 0
+        permille = where(raises.permille > FIRST_PERMILLE, raises.permille, self._shortfalls.permille)
+        self._sensed.rating_permille, self._sensed.rerated = permille, raises.announcing_s > 0
         self._sensed.own_sun, self._sensed.asks_for_sun = self._sun_news.own_sun(view), self._sun_news.asking

@@ -101,7 +101,7 @@ class Sensed(LaneState):
     covering_bare: Flag  # and holds no standby curve
     deserted: Flag  # it has just seen a shock, and has heard few radios since
     since_return_s: F32  # of a high ward that had seemed dead
-    rating_permille: F32  # of its first rating
+    rating_permille: F32  # of its first rating if that is raised, or else of its commissioned help
     rerated: Flag  # so lately that its guardians may not know
     own_sun: F32  # what it could feed in, as a share of its first rating; NaN without panels
     asks_for_sun: Flag

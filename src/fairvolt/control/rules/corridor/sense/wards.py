@@ -42,6 +42,13 @@ class Around(NamedTuple):
     uneven: bool  # its branches have other weather, or other ratios
 
 
+class Rerated(NamedTuple):
+    """How a lane's high ward differs from what was commissioned."""
+
+    raised_pu: float  # in full sun
+    lacks: float  # this share of its help
+
+
 class Wards(LaneState):
     """`Sensed` says what the public fields mean."""
 
@@ -65,6 +72,7 @@ class Wards(LaneState):
     _is_quick: Flag  # so it starts no trial spill
     _is_call_taken: Flag
     _heard_housemate: Flag  # since the last shock. To count on a dead one would spill sun
+    _high_lead_pu: F32  # by how much its high ward last read above it
     _bare_pu: F32  # the worst strain of the bare roofs that are missed, or -inf
     _calls: Annotated[Any, cells(np.int32, _WARDS)]  # by anyone, since the ward was last heard of
     _apart: _FlagByWard  # when it was last heard, unless a shock came since
@@ -110,6 +118,7 @@ class Wards(LaneState):
     def step(self, own_pu: float, shocked: bool, called: int) -> None:
         """`called` is whom it has just called itself."""
         self.since_return_s += TICK_S
+        self._high_lead_pu = where(self._told_pu[HIGH] > 0, self._told_pu[HIGH] - own_pu, self._high_lead_pu)
         for ward in range(_FIRST_BARE):
             self._follow(ward, own_pu, shocked, called)
         self.called = NOBODY
@@ -131,20 +140,25 @@ class Wards(LaneState):
 
     @inlined
     def cover(
-        self, side: int, reading: Reading, view: LaneView, applied: float, calm_s: float, blind: bool, raised_pu: float
+        self, side: int, reading: Reading, view: LaneView, applied: float, calm_s: float, blind: bool, ward: Rerated
     ) -> float:
         """The reading's strain with the buses of a silent ward, unless it is `blind` to those."""
-        strain_pu, ward_pu = reading.strain_pu[side], reading.ward_strain_pu(side, view.sun, raised_pu)
+        strain_pu, ward_pu = reading.strain_pu[side], reading.ward_strain_pu(side, view.sun, ward.raised_pu)
         matters = (strain_pu > self._aim_pu[side] - most_ward_margin_pu(side)) & ~blind
         matters &= where(self._is_housemate(side), strain_pu, ward_pu) > self._aim_pu[side]
         matters |= (side == HIGH) & (self._bare_pu > -inf)  # a housemate moves that estimate
         self._check(side, where(side == HIGH, maximum(ward_pu, self._bare_pu), ward_pu), matters, view, calm_s)
         is_surely_dead = self._is_missed[HIGH] & (self._silent_s[HIGH] > _DEAD_S)
         self.covering_bare = is_surely_dead & self._high_is_bare | (self._bare_pu > -inf)
-        # Its high margin overrates while its housemate gives no help.
+        # Its high margin overrates by the help that its housemate does not give.
         overrated_pu = pushed_pu(self._housemate_help_pu[0], self._housemate_help_pu[1], -applied) * (side == HIGH)
-        strain_pu = where(self._is_missed[side], maximum(strain_pu - overrated_pu, ward_pu), strain_pu)
-        return where(side == HIGH, maximum(strain_pu, self._bare_pu), strain_pu)
+        own_pu = reading.own_strain_pu[side]
+        heard_pu = maximum(strain_pu - maximum(overrated_pu, 0) * ward.lacks, minimum(own_pu, strain_pu))
+        strain_pu = where(self._is_missed[side], maximum(strain_pu - overrated_pu, ward_pu), heard_pu)
+        # A ward that gives no help has no fallback either.
+        is_helpless = (ward.lacks >= 1) & (view.silent_s >= LAPSE_S) & view.member
+        helpless_pu = where(is_helpless, own_pu + minimum(self._high_lead_pu, most_ward_margin_pu(HIGH)), -inf)
+        return where(side == HIGH, maximum(strain_pu, maximum(self._bare_pu, single(helpless_pu))), strain_pu)
 
     @compiled
     def check_bare(self, reading: Reading, view: LaneView, around: Around, called: int) -> None:

@@ -1,0 +1,11 @@
+# A silent zone dropped an opted-out home
+
+**Found by** the outside check of 0a5b6a60, `rule/opted-out-home-abandoned-in-silence`. The home stayed at 1.052 pu for as long as the silence lasted.
+
+**Cause.** In a silence each lane counts on its neighbors' fallback or standby curve. An opted-out inverter has neither.
+
+**Fix.** A guardian whose high ward last said that it gives no help adds that ward's last heard lead to its own strain while it is alone (`sense/wards.py`). The commissioned margin would not do, as it counts on the ward's curve.
+
+**Cost.** The guardian keeps that lead until it hears again, even if the opt-out ends or the sun fades. Nothing is done for a ward on the low side.
+
+**Test.** `test_a_silent_guardian_holds_a_home_that_has_opted_out` in `tests/control/test_changed_devices.py`. See also the [paired counts](help-that-is-not-given.md#paired-counts).
