@@ -3,7 +3,7 @@
 from dataclasses import replace
 
 import pytest
-from known_faults import assert_kept, assert_mended, still_broken
+from known_faults import assert_kept, still_broken
 from zone_runs import play
 
 from fairvolt.scenario.embedded import embedded_scenario
@@ -49,20 +49,18 @@ def test_no_sun_is_spilled_for_help_that_a_housemate_no_longer_gives(street, cha
     assert run[60:].curtailed_kw.max() < 0.05 * 14 * 7.2 * 0.6
 
 
-@still_broken("the rule is not shown the job")
 def test_no_sun_is_spilled_for_help_that_a_job_undoes(street):
     world = street(14, 0.5, [1], program="self-consumption", source_pu=1.047, solar=0.3, load=0.5)
     run = play(world, 100, [{"at_s": 10, "kind": "program", "to": 1}], every_ticks=10)
-    assert_kept(run.summary, "harm: needless curtailment", most=3)
+    assert_kept(run.summary)
 
 
-@still_broken("its sun is reckoned by the rating that is still pending")
 @pytest.mark.parametrize("scale", [0, 0.01])
 def test_a_zone_goes_on_absorbing_through_a_deep_cut(scale):
     world = replace(embedded_scenario("small"), source_pu=1.03, solar=1.0, load=0.25)
     roofs = world.devices.name[world.devices.kind == SOLAR][:6].tolist()
     run = play(world, 55, [{"at_s": 35, "kind": "capacity", "scale": scale, "devices": roofs}])
-    assert_mended(run[30:].ratio.max() <= 0, run[30:].ratio.max())
+    assert run[30:].ratio.max() <= 0
     assert_kept(run.summary)
 
 

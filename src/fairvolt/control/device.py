@@ -18,7 +18,8 @@ from fairvolt.control.resumption import Resumption
 from fairvolt.control.rows import LaneState
 from fairvolt.control.rule import Rule
 from fairvolt.control.stopping import Stopping
-from fairvolt.units import BATTERY, SOLAR, TICK_S, Array
+from fairvolt.control.sunshine import Sunshine
+from fairvolt.units import BATTERY, TICK_S, Array
 
 
 class Standing(NamedTuple):
@@ -38,7 +39,6 @@ class Device(Lane):
     kva: F32
     lent_kw: F32
     kwh: F64
-    has_panels: F32  # 1, or NaN
     step: F32  # of its ramp, in a tick
     mid_band_pu: F32
     soc_target: F64
@@ -65,7 +65,6 @@ class Device(Lane):
         super().__init__(len(settings))
         self.kind, self.kva, self.kwh = settings["kind"], settings["kva"], settings["kwh"]
         self.lent_kw, self.step = settings["kw"] * ~settings["vars_only"], settings["ramp_kw_s"] * np.float32(TICK_S)
-        self.has_panels = np.where((settings["kind"] == SOLAR) & (settings["kw"] > 0), 1, np.nan)
         self.mid_band_pu = settings["band_pu"].mean(axis=1)
         self.soc_target = np.where(np.isnan(settings["soc_target"]), settings["soc"], settings["soc_target"])
         self.follow_owners(settings, False, 0.0, np.inf, False)
@@ -95,6 +94,7 @@ class Memory(LaneState):
     stopping: Stopping
     jobs: Jobs
     next_phase: NextPhase
+    sunshine: Sunshine
 
     def __init__(self, settings: Array, meter_share: float, rule: type[Rule]) -> None:
         super().__init__(len(settings))
@@ -105,4 +105,5 @@ class Memory(LaneState):
         self.gain.start(settings, meter_share)
         self.obedience.start(settings, meter_share)
         self.resumption.start()
+        self.sunshine.start(settings)
         self.curve_writer = CurveWriter(settings, has_curves=bool(rule.payload))  # a rival with no radio has none

@@ -11,7 +11,7 @@ from fairvolt.control.rows import LaneState
 from fairvolt.units import TICK_S, TICKS_PER_S, Array
 
 _SETTLED_KW = 1e-7
-_NEARLY_ALL = 0.999
+_NEARLY_ALL, _ALL_BUT_ROUNDING = 0.999, 0.99999  # of its kVA, which it shares with the vars, and of its kW
 _UNKNOWN_KW = 1e9  # finite, since an inverter with no lag multiplies it by 0
 _LONGEST_GAP_TICKS = TICKS_PER_S
 
@@ -69,7 +69,7 @@ class Jobs(LaneState):
             if lane.has_job and seen.tick != lane._tick:
                 kvar, share = maximum(abs(seen.q_kvar), abs(seen.cmd_kvar)), _NEARLY_ALL * scale[row]
                 is_at_kva = seen.p_kw**2 + kvar**2 >= (lane._kva * share) ** 2
-                lane._is_clipped = is_at_kva or abs(seen.p_kw) >= lane._rated_kw * share
+                lane._is_clipped = is_at_kva or abs(seen.p_kw) >= lane._rated_kw * _ALL_BUT_ROUNDING * scale[row]
                 lane._follow_one(seen.tick, seen.p_kw, seen.cmd_kw, taken_kw[row], decay[row])
 
     @inlined

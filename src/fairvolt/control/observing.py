@@ -12,7 +12,6 @@ from fairvolt.compiled import (
     array_of,
     inlined,
     kernel,
-    maximum,
     minimum,
     tiles,
     where,
@@ -66,7 +65,7 @@ def observe(
         for i in range(width(devices, tile)):
             _keep_time(devices[tile, i], memories[tile, i], views[tile, i], tick, standing)
         for i in range(width(devices, tile)):
-            _fill_view(devices[tile, i], views[tile, i], tick, standing)
+            _fill_view(devices[tile, i], memories[tile, i], views[tile, i], tick, standing)
         few = NONE
         for i in range(width(devices, tile)):
             few |= lane_if(views[tile, i].resuming | (devices[tile, i].kind == BATTERY), i)
@@ -102,7 +101,7 @@ def _keep_time(device: Device, memory: Memory, view: LaneView, tick: Tick, stand
 
 
 @inlined
-def _fill_view(device: Device, view: LaneView, tick: Tick, standing: Standing) -> None:
+def _fill_view(device: Device, memory: Memory, view: LaneView, tick: Tick, standing: Standing) -> None:
     row, sun_kw = device.row, device.seen.sun_kw
     soc, scale, is_free = standing.soc[row], standing.scale[row], tick.idle[row] == 0
     device.above_kwh, device.below_kwh = (soc - device.soc_min) * device.kwh, (device.soc_max - soc) * device.kwh
@@ -114,7 +113,7 @@ def _fill_view(device: Device, view: LaneView, tick: Tick, standing: Standing) -
     reach.kvar, reach.inject_kw, reach.absorb_kw = kvar * is_free, inject_kw * has_headroom, absorb_kw * has_headroom
     reach.inject_limit_kw, reach.absorb_limit_kw = inject_limit_kw * is_free, absorb_limit_kw * is_free
     view.v_pu = where(tick.blind[row], device.mid_band_pu, device.seen.v_pu)
-    view.sun = sun_kw / (maximum(rated_kw, 1e-6) * device.has_panels)
+    view.sun, view.job_kw = memory.sunshine.share(sun_kw, standing.inverter_scale[row], scale), device.job_kw
     view.charge_drift = np.float32(soc - device.soc_target) * (device.recharges & is_free)
 
 
