@@ -34,6 +34,7 @@ Each entry is as it was written, so its names and figures are those of its commi
 - [Installations and changes in bulk](changes-in-bulk.md)
 - [Changing a running cluster](changing-a-running-cluster.md)
 - [What failed once machines shared no folder](changing-on-separate-machines.md)
+- [Batteries went back to their opening charge](charge-lost-with-a-shared-disk.md)
 - [What the simulated inverter does with odd commands](command-acceptance.md)
 - [What was left after compiling: calls, waiting for memory, and housekeeping](compiled-calls-and-prefetching.md)
 - [The tick around the rule](compiled-controllers.md)
@@ -63,10 +64,12 @@ Each entry is as it was written, so its names and figures are those of its commi
 - [Fringes and gaps of a crowd](fringes-and-gaps.md)
 - [A generation number settles which machine is the replacement](generations-on-the-wire.md)
 - [What a restarted grid process remembers](grid-restarts.md)
+- [A switching erased a spare feeder's pause](guests-erased-orders.md)
 - [Hardening the schedule rule](hardening.md)
 - [Judging harm, and buses that are held upstream](harm-and-held-buses.md)
 - [Where the harm came from, with real hardware](harm-on-hardware.md)
 - [What a hosting capacity should mean](hosting-capacity.md)
+- [Timers guessed when a disk had its orders back](hosts-fetch-orders.md)
 - [The 8500-node feeder under `schedule`, with its own regulators, at 870f34c](ieee8500-at-870f34c.md)
 - [Importing 100,000 lines](import-speed.md)
 - [The independent check](independent-check.md)
@@ -86,10 +89,15 @@ Each entry is as it was written, so its names and figures are those of its commi
 - [One stolen box is one box](one-stolen-box.md)
 - [Solving an unbalanced feeder ten times a second](opendss-power-flow.md)
 - [Zones, links and regulators on the 8500-node feeder](opendss-zones.md)
+- [One opt-out erased another](order-keys-collided.md)
+- [Many orders stalled hosts, and a pause waited behind them](orders-stalled-hosts.md)
+- [Resumes, small zones and switch versions were refused](orders-that-could-not-end.md)
 - [Orders to a zone](orders.md)
 - [Needs that a slide outdates, the table's corners, and a rising sun](outdated-needs-and-corners.md)
+- [A grid process's start still dropped outputs, and a handover waited 5 s](outputs-through-a-start.md)
 - [Beside a regulator that keeps its own settings](own-regulators.md)
 - [The dashboard and the report](pages.md)
+- [A pause left regulators as members, or kept their changes unacknowledged](pause-left-regulators.md)
 - [The pilot rig, and what an agent costs](pilot-rig.md)
 - [Placing controllers for the death of a host](placement-for-deaths.md)
 - [Striped against contiguous placement](placement.md)
@@ -131,6 +139,7 @@ Each entry is as it was written, so its names and figures are those of its commi
 - [What an inverter keeps when its box cannot command](standby-over-sunspec.md)
 - [What a member regulator falls back to](standby-settings.md)
 - [Survivors stand in until the curves take over](standing-in.md)
+- [The sweep voided orders that it had not seen](sweep-voided-unseen-orders.md)
 - [Switching imported feeders](switching-feeders.md)
 - [Tests that a busy machine could decide](tests-and-a-busy-machine.md)
 - [The storm at 150,000 devices](the-storm-at-scale.md)
@@ -194,6 +203,8 @@ Each entry is as it was written, so its names and figures are those of its commi
 - [A box that was left out for a while came back unchecked](box-left-out-and-back.md)
 - [Breaches after a break were dropped without a doubt](breaches-dropped-at-seams.md)
 - [A box that was held up for 2 s ramped from nothing](bug-a-thawed-box-ramped-from-nothing.md)
+- [A roof lost sun before it was enrolled](bug-accounts-absent-roof-derated.md)
+- [An installation that was made again at another size rewrote its past](bug-accounts-installed-again-at-another-size.md)
 - [The standby curve was not in the inverter's volts](bug-agent-curve-in-wrong-volts.md)
 - [A release lost part of the installer's curve](bug-agent-curve-not-back-whole.md)
 - [Work on the curve let a cut lapse](bug-agent-curve-work-let-cuts-lapse.md)
@@ -210,6 +221,9 @@ Each entry is as it was written, so its names and figures are those of its commi
 - [Each start renewed the spare writes](bug-agent-spare-writes-renewed.md)
 - [A true answer of zeros was taken for a fault](bug-agent-true-zeros.md)
 - [A charge rate of 0 was ignored, or stopped a discharge](bug-agent-zero-charge-rate.md)
+- [A ramp toward neutral was called disobedience](bug-audit-ramp-called-disobedience.md)
+- [A band that nobody had heard hid a zone's swings](bug-audit-unheard-band.md)
+- [A reserve that no battery had heard excused them all](bug-audit-unheard-reserve.md)
 - [Curves and caps that were not put back, or not as the answer said](bug-curves-and-caps-not-put-back.md)
 - [A release had parts of two curves adopted, and was slow to say why it waited](bug-release-adopted-parts-of-two-curves.md)
 - [Tests that a busy machine excused, so that CI checked nothing](bug-tests-that-ci-excused.md)
@@ -252,6 +266,7 @@ Each entry is as it was written, so its names and figures are those of its commi
 - [After a power cut, a few dead hosts held up all the others](dead-holders-after-a-power-cut.md)
 - [A dead host's retired roofs fed the grid after the grid process lost its data](dead-hosts-roofs-run-by-the-table.md)
 - [Deadlines ran on through a hole in the record](deadlines-through-a-hole.md)
+- [A deep cut made its zone inject at high voltage](deep-cut.md)
 - [Hosts with `--direct` overheard nothing on a shared channel](direct-hosts-overheard-nothing.md)
 - [`OutWRte` counted from the charge rate](discharge-rate-base.md)
 - [A sound host waited for two dead ones after a plain power cut](doubted-after-a-plain-power-cut.md)
@@ -308,6 +323,7 @@ Each entry is as it was written, so its names and figures are those of its commi
 - [A harmless bias still excuses](harmless-bias-still-excuses.md)
 - [A held answer outlasted what it said](held-answer-outlasts-a-freeze.md)
 - [Reserve on a held bus, among many groups](held-bus-among-many-groups.md)
+- [One opt-out made a zone spill all of its sun](help-that-is-not-given.md)
 - [A holder vouched for other content](holder-checks-content.md)
 - [A hole at the end of a month or run was unseen](hole-at-the-end.md)
 - [A host that missed an upgrade loses its changes with the grid process's data](host-that-missed-the-upgrade.md)
@@ -335,6 +351,7 @@ Each entry is as it was written, so its names and figures are those of its commi
 - [Islands excused each other's spills](islands-excuse-each-other.md)
 - [Jitter passes as fair](jitter-passes-as-fair.md)
 - [A restarted battery took its own command for its job](job-mistaken-after-a-restart.md)
+- [A restart beside a job near its rating waited 14 s](job-near-its-rating.md)
 - [Batteries with jobs were falsely blamed](jobs-called-breaches.md)
 - [An installed device got the id of another](join-id-collides.md)
 - [The two judges differ on a drained zone](judges-differ-on-a-drained-zone.md)
@@ -388,6 +405,7 @@ Each entry is as it was written, so its names and figures are those of its commi
 - [Open breaches on imported feeders](open-on-feeders.md)
 - [Open switches and capacitors closed at import](open-switch-closes.md)
 - [A crash of OpenDSS ended the command without a word](opendss-crash-ends-the-command.md)
+- [A silent zone dropped an opted-out home](opted-out-home-in-silence.md)
 - [Ordinary scripts were refused](ordinary-scripts-refused.md)
 - [A spill outlasted the section that needed it](orphaned-spill.md)
 - [An overloaded box kept its command alive, and passed the ramp](overloaded-boxes.md)
@@ -415,6 +433,7 @@ Each entry is as it was written, so its names and figures are those of its commi
 - [The public feeders with their own regulators](public-feeders-with-own-taps.md)
 - [Purchases were invented after an outage](purchases-after-an-outage.md)
 - [A valid raise was refused at a start](raise-refused-at-start.md)
+- [A raised roof doubted its own meter](raised-roof-doubted.md)
 - [A restarted roof's first command passed its ramp](ramp-after-restart.md)
 - [A restarted battery passed its ramp beside a moving job](ramp-beside-a-moving-job.md)
 - [Two wrong reports of a controller](ratio-total-wrong-after-retire.md)
@@ -429,6 +448,7 @@ Each entry is as it was written, so its names and figures are those of its commi
 - [Redirects named a moved host's old address](redirect-to-a-moved-host.md)
 - [A bus's name could still load a library or write a file](reduce-pastes-bus-names.md)
 - [Re-entry excused everything](reentry-excused-everything.md)
+- [The reflex let silent zones' customers out again](reflex-in-silence.md)
 - [A refused request made the audit call durability broken](refusal-gives-a-false-breach.md)
 - [A refused installation was accepted when it was repeated](refused-by-an-unstored-installation.md)
 - [A refused `engage` came back](refused-engage-comes-back.md)
@@ -495,6 +515,7 @@ Each entry is as it was written, so its names and figures are those of its commi
 - [Taps that were locked after a solution went back to neutral](solve-then-lock-taps.md)
 - [Scripts that are solved by admittances imported wrongly](solved-by-admittances.md)
 - [Source bus no right answer](source-bus-no-right-answer.md)
+- [A spill outlasts the roofs that needed it (open)](spill-after-cuts.md)
 - [An agent's spill begins late in weak sun](spill-late-in-weak-sun.md)
 - [Spilling for a bus near a source](spill-near-a-source.md)
 - [A spill outlasts its need](spill-outlasts-its-need.md)
@@ -518,6 +539,7 @@ Each entry is as it was written, so its names and figures are those of its commi
 - [A stuck meter that is polled](stuck-meter-unfair.md)
 - [Sun step at the limit](sun-step-at-the-limit.md)
 - [A swing across the five minutes](swing-across-five-minutes.md)
+- [The swing does not follow raises (open)](swing-after-raises.md)
 - [Tallies vouched for hosts that lacked a change](tallies-vouch-for-too-much.md)
 - [Member taps went on down for a peak that was long past](taps-answer-a-past-peak.md)
 - [An import moved taps that do not lie whole steps from 1.0](taps-off-the-neutral-grid.md)

@@ -124,6 +124,7 @@ def test_accounts_follow_names_when_a_restore_gives_ids_out_again(tmp_path):
     restored = sunny(tmp_path / "unused", first_s=20, doctor=lambda block: run.recorders[0](enrolled(block)))
     restored.recorders, undone = run.recorders, UndoneJoins(out, [0])
     assert undone.first_replaced_by(first[:1]) is None
+    assert undone.first_replaced_by([replace(first[0], ratings=ratings | {"kw": 0.1})]) == first[0].id
     undone.strike_from(undone.first_replaced_by(again := joins("bob", "ann")))
     note_more_joins(out, again)
     install(restored, again)

@@ -69,6 +69,11 @@ def test_cuts_and_restarts_are_safe_meanwhile(world, backfiring):
     assert_only_late(found, world)
 
 
+def test_the_audit_does_not_take_a_lost_pause_for_a_slow_one(world, backfiring):
+    found = Ordered(replace(world, duration_s=50), claimed=paused(world, 50))
+    assert "order not obeyed" in found.summary["promises"]["durability"]["counts"]
+
+
 def test_the_answer_and_the_status_name_those_that_wind_down(backfiring):
     found = Ordered(paused(world := regulated_from(3), 35))
     names, node = world.devices.name, found.cluster.node.core

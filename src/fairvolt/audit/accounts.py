@@ -51,7 +51,7 @@ class Accounts:
             self._count_trips(stretch)
         for name, total_kw in zip(_ENERGIES, totals, strict=False):
             _add_energy(total_kw, sums[name])
-        self._was_enrolled |= block.enrolled[0] | (block.version[0] > 0)
+        self._was_enrolled |= plant.enrollment.has_begun(block)
         if np.count_nonzero((stretch.scale < 1) | self._was_enrolled & ~stretch.changes.rows("enrolled")):
             derated_kw = plant.derated_kw(np.array([sky[0] for sky in stretch.skies]), block.scale, block.enrolled)
             sums["derated_kwh"] += derated_kw.sum(axis=0) * self._was_enrolled * _TICK_H

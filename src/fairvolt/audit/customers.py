@@ -4,9 +4,22 @@ from dataclasses import replace
 
 import numpy as np
 
+from fairvolt.grid.block import Block
 from fairvolt.scenario.imported import with_inverters_watched
 from fairvolt.scenario.model import Scenario
 from fairvolt.units import SENSOR, Array
+
+
+class Enrollment:
+    def __init__(self, scenario: Scenario) -> None:
+        self._first_tick = np.zeros(len(scenario.devices), int)
+        for event in sorted(scenario.events, key=lambda event: -event.tick):
+            if event.kind == "enroll":
+                self._first_tick[event.devices] = event.tick
+
+    def has_begun(self, block: Block) -> Array:
+        """Perhaps before this record did. A change to a device that is yet to come is no retirement."""
+        return block.enrolled[0] | (block.version[0] > 0) & (block.first_tick > self._first_tick)
 
 
 class Customers:

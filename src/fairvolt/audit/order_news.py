@@ -34,6 +34,7 @@ class _News:
         self.tick, self._names = event.tick, scenario.devices.name
         self.is_sure = False  # that it has been given, or is repeated until it has
         self.known_since = np.full(len(self._names), NEVER)
+        self.may_know_since = np.full(len(self._names), NEVER)
         self._reached_at = np.full(len(self._names), NEVER)
         self._told, self._via, self._told_at = np.zeros(len(self._names), bool), event.fields.get("via"), event.tick
         self._is_scripted = "held_by" not in event.fields
@@ -54,6 +55,16 @@ class _News:
             self.is_sure = bool((radios & (self._via is None or self._names == self._via)).any())
             return not self.is_sure
         return False
+
+    def follow_reach(self, now: Moment) -> None:
+        """One that was given to a single controller gets only as far as the radio can carry it."""
+        if not (self.may_know_since == NEVER).any():
+            return
+        may_know = (self.may_know_since < NEVER) | self.known | (self._via is None or self._names == self._via)
+        if (may_know & now.radios & now.hearing & ~now.groups.member).any():  # as a radio in an outage is
+            may_know |= now.hearing
+        may_know |= now.groups.spread(now.groups.reduce(np.maximum, may_know), False)
+        self.may_know_since[may_know & (self.may_know_since == NEVER)] = now.tick
 
     def spread(self, now: Moment, in_zone: Array) -> None:
         groups, tick = now.groups, now.tick
@@ -94,8 +105,11 @@ class GivenOrder:
         """When it last began or ended."""
         return max(at for at in (self._news.tick, self._until, (self._end or self._news).tick) if at <= tick)
 
-    def changes_within(self, first_tick: int, last_tick: int) -> bool:
-        return self._news.tick <= last_tick and self.changed_at(last_tick) >= first_tick
+    def may_change_within(self, first_tick: int, last_tick: int) -> Array:
+        """For each device."""
+        begins = self._news.may_know_since
+        ends = np.minimum(self._end.may_know_since if self._end else NEVER, self._until)
+        return (begins <= last_tick) & ((begins >= first_tick) | (ends >= first_tick) & (ends <= last_tick))
 
     def stands(self, tick: int) -> bool:
         return self._news.is_sure and not self._end and tick < self._until
@@ -117,6 +131,9 @@ class GivenOrder:
         tick, news, end, in_zone = now.tick, self._news, self._end, now.zone == self.zone
         addressed = in_zone if self._member is None else self._member
         may_bind = addressed | (self.may_bind & (tick < now.rewired_at + DEADLINE_TICKS))
+        for each in filter(None, (news, end)):
+            each.follow_reach(now)
+        may_bind &= news.may_know_since < NEVER
         if news.awaits_a_listener(listening := now.radios & (in_zone | addressed)):
             return tick < self._until
         if not (latest := end or news).awaits_a_listener(listening) and end and end.is_sure:

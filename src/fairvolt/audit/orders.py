@@ -130,8 +130,8 @@ class Orders:
         commanding = block.command_age_ticks <= COMMAND_LIFE_TICKS
         acts = np.maximum(abs(block.cmd_kw), abs(block.cmd_kvar)) > 10 * plant.rounding_kw
         acts &= ~plant.is_stepper & (bound_ticks > stretch.excuse_ticks - EXCUSE_TICKS)
-        acts &= ~_is_letting_go(stretch)
-        self._flag(stretch, acts & commanding, order, "its command is not neutral")
+        acts &= ~_is_letting_go(stretch) & ~_is_ramping_down(stretch)
+        self._flag(stretch, acts & stretch.accepted, order, "its command is not neutral")
         is_long_up = (stretch.ticks[:, None] - stretch.standing.back_at > DEADLINE_TICKS) & stretch.accepted
         keeps_curve = (block.curve != 0) & block.enrolled & is_long_up & (bound_ticks > DEADLINE_TICKS)
         sets_curve = (block.curve != 0) & (stretch.before("curve") == 0) & (bound_ticks > 0) & commanding
@@ -150,7 +150,7 @@ class Orders:
         plant, block, groups, (low_pu, high_pu) = self._plant, stretch.block, stretch.groups, order.fields["band_pu"]
         tick, zone = int(stretch.ticks[-1]), order.zone
         is_news = (order.bound_since >= stretch.first_tick) & (order.bound_since <= tick)
-        is_news |= (plant.scenario.devices.zone == zone) & order.changes_within(stretch.first_tick, tick)
+        is_news |= (plant.scenario.devices.zone == zone) & order.may_change_within(stretch.first_tick, tick)
         plant.has_new_band |= is_news
         least_pu, most_pu = plant.ordered_band_pu.get(zone, plant.scenario.band_pu)
         plant.ordered_band_pu[zone] = max(least_pu, low_pu), min(most_pu, high_pu)
@@ -170,6 +170,16 @@ class Orders:
         order.slack_since[:] = np.where(slack & (order.bound_since < NEVER), np.minimum(order.slack_since, tick), NEVER)
         wrong = stretch.ticks[:, None] > order.slack_since + SETTLE_TICKS
         self._flag(stretch, wrong, order, "its bus has been outside that band for 30 s, and its group has vars left")
+
+
+def _is_ramping_down(stretch: Stretch) -> Array:
+    """On both axes, as fast as it safely can."""
+    plant, block = stretch.plant, stretch.block
+    kw, kvar = (
+        abs(getattr(block, name)) <= np.maximum(abs(stretch.before(name)) - plant.step_kw, 0) + plant.rounding_kw
+        for name in ("cmd_kw", "cmd_kvar")
+    )
+    return kw & kvar
 
 
 def _is_letting_go(stretch: Stretch) -> Array:

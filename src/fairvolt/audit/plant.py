@@ -5,6 +5,7 @@ from typing import Any, NamedTuple
 
 import numpy as np
 
+from fairvolt.audit.customers import Enrollment
 from fairvolt.audit.ratio_table import VAR_SHARE, Charge, Table
 from fairvolt.audit.territory import Territory
 from fairvolt.compiled import Doubles, Flags, Floats, inlined, minimum, single
@@ -82,7 +83,7 @@ class Plant:
     def __init__(self, scenario: Scenario, network: Network | None = None) -> None:
         self.scenario, self.network = scenario, network or build_network(scenario)
         devices, self.territory = scenario.devices, Territory(scenario)
-        self.kind = devices.kind
+        self.kind, self.enrollment = devices.kind, Enrollment(scenario)
         self.is_solar, self.is_battery = devices.kind == SOLAR, devices.kind == BATTERY
         self.is_stepper, self.stepper_rows = devices.kind == STEPPER, stepper_rows(scenario)
         self.batteries = np.flatnonzero(self.is_battery)

@@ -1,5 +1,6 @@
 """Installations that a record holds and a restore from backup has undone. Their ids are given out again."""
 
+import json
 from collections.abc import Sequence
 from contextlib import suppress
 from pathlib import Path
@@ -38,4 +39,4 @@ class UndoneJoins:
 
 
 def _device(join: Join) -> tuple:
-    return join.name, join.bus, join.kind
+    return join.name, join.bus, join.kind, json.dumps(join.ratings, sort_keys=True)  # in which NaN is NaN

@@ -1,0 +1,34 @@
+"""An order excuses only those who can have it, and a ramp toward neutral only at its full pace."""
+
+import math
+
+import pytest
+from audit_runs import audit, broken, feeder, steps
+
+from fairvolt.scenario.events import with_events
+
+
+def ordered(world, *events):
+    orders = [{"kind": "order", "zone": world.zones[0]} | each if "order" in each else each for each in events]
+    return with_events(world, orders)
+
+
+def test_a_band_that_one_silent_device_has_hides_no_swing_of_the_others():
+    bands = [{"at_s": s, "order": "band", "band_pu": [0.951, 1.049], "via": "d0", "for_s": 15} for s in (15, 45)]
+    world = ordered(feeder(duration_s=70), {"at_s": 0, "kind": "load", "to": 2}, {"at_s": 5, "kind": "silence"}, *bands)
+    summary = audit(world, ratio=lambda t_s: 0.2 + 0.1 * math.sin(t_s), silent=steps((5, 1)))
+    assert broken(summary, "fallback") == {"oscillates"}
+
+
+def test_a_reserve_that_no_battery_can_have_excuses_no_idle_one():
+    cut_off = {"at_s": 1, "kind": "partition", "devices": ["d3"]}
+    reserve = {"at_s": 5, "order": "reserve", "soc": 0.2, "via": "d3"}
+    summary = audit(ordered(feeder(), cut_off, reserve), ratio=steps((0, [0, 0.3, 0, 0.3])))
+    assert broken(summary, "fairness") == {"unfair"}
+
+
+@pytest.mark.parametrize(("falls_in_s", "breaches"), [(1, set()), (40, {"order not obeyed"})])
+def test_a_paused_device_has_the_time_of_its_ramp_even_if_it_falls_silent(falls_in_s, breaches):
+    world = ordered(feeder(ramp_kw_s=0.2), {"at_s": 30, "order": "pause"}, {"at_s": 35, "kind": "silence"})
+    summary = audit(world, ratio=lambda t_s: min(max(1 - (t_s - 30) / falls_in_s, 0), 1), silent=steps((35, 1)))
+    assert broken(summary, "durability") == breaches
