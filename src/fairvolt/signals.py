@@ -54,6 +54,7 @@ class Action(IntEnum):
     START = 2
     CURVE = 3
     CURVE_AND_NEUTRAL = 4  # also a SET of no kW and no kvar
+    MARK = 5  # stores only the mark of the orders in force, which all of these but START carry
 
 
 # The wires that a lease is meant for. A regulator ignores one for the others, whose steps would go the wrong way.
@@ -87,11 +88,22 @@ CURVE = np.dtype(
     ]
 )
 _CARRYING = np.dtype({"names": ["curve"], "formats": ["<u8"], "offsets": [16], "itemsize": COMMAND.itemsize})
+_MARKING = np.dtype({"names": ["mark"], "formats": ["<u2"], "offsets": [34], "itemsize": COMMAND.itemsize})
 
 
 def carried_curves(commands: Array) -> Array:
     """A view of the bytes of `kw` and `kvar`."""
     return commands.view(_CARRYING)["curve"]
+
+
+def carried_marks(commands: Array) -> Array:
+    """A view of the bytes of `leased` and `position`. An inverter keeps them for its controller: see `orders.marks`."""
+    return commands.view(_MARKING)["mark"]
+
+
+def shown_marks(measured: Array) -> Array:
+    """From a grant until its first SET, an inverter with a mark shows twice that in place of its curve's digest."""
+    return np.where(measured["still_ticks"] % 2, 0, measured["still_ticks"] // 2)
 
 
 def curve_digest(curves: Any) -> Any:

@@ -174,6 +174,6 @@ def test_an_ordered_reserve_is_noted_in_the_record_and_costs_no_write(box):
     change(box, 1)
     writes = box.server.setting_writes
     for soc in (0.8, 0):
-        box.driver.allowed = Allowed(1, True, reserve_soc=soc)
-        box.drive(0, 0, lambda soc=soc: box.state.now.reserve_soc == soc)
+        box.driver.allowed = Allowed(1, True, reserve_soc=soc, order_mark=round(100 * soc))
+        box.drive(0, 0, lambda soc=soc: box.state.now.order_mark == round(100 * soc))
     assert box.server.setting_writes == writes

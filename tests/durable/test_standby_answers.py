@@ -52,18 +52,6 @@ def test_a_release_names_the_unit_that_keeps_an_agents_cap():
     assert "curve or caps stay in 'A17'" in street.insist(0, "release", id="x")["reason"]
 
 
-def test_a_box_on_an_empty_disk_keeps_the_reserve_in_its_record_while_no_frame_bears_it_out():
-    street = settled(4, engage=True)
-    street.run_until(street.serving[0].node._state.begin_saving(reserve_soc=0.7).done, 20)
-    street.kill(0, "lost")
-    box = street.start(0)
-    box.node._has_radio = True  # the drills' rule sends no frames
-    street.run_until(lambda: box.writes > 0, 60)
-    assert box.node.core.fleet.settings["soc_reserve"] == pytest.approx([0.7])
-    street.run(30)
-    assert box.driver.allowed == Allowed(1, True, idle=False, reserve_soc=0.7)
-
-
 def test_the_answer_says_that_a_cut_without_caps_lapses_with_its_box():
     answer = settled(4, engage=True).insist(0, "capacity", id="x", scale=0.5)
     assert answer["in_force"] and "lapses" in answer["reason"]

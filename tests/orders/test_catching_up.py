@@ -20,15 +20,16 @@ def subsets(hosts):
     return [set(each) for size in range(len(hosts) + 1) for each in combinations(hosts, size)]
 
 
-@pytest.mark.parametrize("count", range(3, 7))
-def test_every_quorum_has_an_acknowledged_order_of_a_zone_on_three_hosts_or_more(count):
+@pytest.mark.parametrize("count", range(2, 7))
+def test_every_quorum_has_an_acknowledged_order(count):
     own, guests = set(range(count)), {count, count + 1}
-    for holders in subsets(own | guests):
-        states = [{"host": host, "device": "", "running": True, "saved": host in holders} for host in own | guests]
-        if counted_disks(states, own)["status"] == "acknowledged":
-            for others in filter(None, ((own | guests) - {lost} for lost in own | guests)):
-                quorums = (each for each in subsets(others) if is_quorum(len(others), len(others - each)))
-                assert all(each & holders for each in quorums)
+    for answering in (own, own | guests):
+        for holders in subsets(answering):
+            states = [{"host": host, "device": "", "running": True, "saved": host in holders} for host in answering]
+            if counted_disks(states, own)["status"] == "acknowledged":
+                for others in ((own | guests) - {lost} for lost in own | guests):
+                    quorums = (each for each in subsets(others) if is_quorum(len(others - each), bool(each & own)))
+                    assert all(each & holders for each in quorums)
 
 
 def test_a_lost_disk_gets_all_kinds_of_order_back_with_no_radio():

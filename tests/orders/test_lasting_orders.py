@@ -96,7 +96,7 @@ def test_many_orders_are_taken_a_few_in_a_tick_and_those_that_bind_first(monkeyp
     bench.wait(0.1)
     assert [each.id for each in orders_in(bench.facts.held_by(3))] == [3, 99]
     bench.wait(3)
-    assert len(bench.facts.held_by(3)) == 31
+    assert len(orders_in(bench.facts.held_by(3))) == 31
 
 
 def test_boxes_are_counted_by_their_place_in_the_folder_whatever_their_ids():

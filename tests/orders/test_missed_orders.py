@@ -4,7 +4,7 @@ from types import SimpleNamespace
 
 import numpy as np
 import pytest
-from known_faults import assert_kept, assert_mended, still_broken
+from known_faults import assert_kept, still_broken
 from ordered_zones import EVENING, NAMES, NOON, SLOW, Ordered, crash, cut_hosts_apart, order, sunny
 from switched_grids import TAIL, transfer, two_feeders
 
@@ -99,11 +99,10 @@ def test_a_battery_that_restarts_in_silence_gives_what_no_reserve_withholds(rese
     assert (run.column("cmd_kw", 44, 45)[:, FAR_BATTERIES] > 0).all()
 
 
-@still_broken("its inverter shows that it had a reserve, but not how high")
 def test_the_higher_of_two_reserves_holds_through_an_old_disk_while_it_hears_nobody():
     orders = order(2, "reserve", soc=0.25), order(15, "reserve", soc=1.0)
     run = Ordered(sunny(50, *EVENING, *orders, DEAF, SAG, crash(36, FAR, 1, "old")))
-    assert_mended(not (most_kw := run.column("cmd_kw", 25, 50).max()), most_kw)
+    assert not run.column("cmd_kw", 25, 50).max()
 
 
 @pytest.mark.parametrize("terms", [RESERVE, PAUSE])
@@ -115,18 +114,15 @@ def test_an_order_that_came_just_after_a_start_holds_through_a_lost_disk(terms):
     assert run.summary["promises"]["safety"]["kept"]
 
 
-@pytest.mark.parametrize(
-    "terms", [RESERVE, pytest.param(PAUSE, marks=still_broken("its curve comes off only once it has ramped down"))]
-)
+@pytest.mark.parametrize("terms", [RESERVE, PAUSE])
 def test_so_does_one_that_it_was_still_ramping_down_for(terms):
     faults = DEAF | {"at_s": 20.7}, crash(20.7, FAR, 1, "lost")
     run = Ordered(sunny(32, *EVENING, SAG | {"at_s": 3}, order(20, **terms), *faults))
     assert set(run.answers[0]["in_force"]) >= set(FAR)
     assert run.summary["promises"]["safety"]["kept"]
-    assert_mended(not (most_kw := run.column("cmd_kw", 28, 32).max()), most_kw)
+    assert not run.column("cmd_kw", 28, 32).max()
 
 
-@still_broken("nothing outside its disk shows that a controller had a band")
 def test_a_band_holds_through_a_lost_disk_while_it_hears_nobody():
     run = Ordered(sunny(30, order(10, "band", band_pu=[0.97, 1.03]), DEAF, crash(25, FAR, 1, "lost")))
-    assert_mended((top_pu := run.cluster.node.fleet.settings["band_pu"].max()) < 1.04, top_pu)
+    assert run.cluster.node.fleet.settings["band_pu"].max() == pytest.approx(1.03)

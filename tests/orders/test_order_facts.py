@@ -74,7 +74,7 @@ def test_two_years_of_orders_leave_a_few_facts_and_none_comes_back():
     bench, most = Bench(), 0
     bench.set_clock(NOW_S)
     bench.give("pause", id="old")
-    (old,) = bench.facts.held_by(0).values()
+    (old,) = filter(order_in, bench.facts.held_by(0).values())
     bench.give("resume", ends=["old"])
     bench.give("reserve", id="for good", soc=0.5)
     for day in range(2, 730, 2):
@@ -82,7 +82,7 @@ def test_two_years_of_orders_leave_a_few_facts_and_none_comes_back():
         assert bench.give("pause", now_s, id=str(day))["status"] == "acknowledged"
         assert bench.give("resume", now_s, ends=[])["status"] == "acknowledged"
         most = max(most, len(bench.node.disk.load([0])))
-    assert most <= KEPT_S / (2 * DAY_S) + 3
+    assert most <= KEPT_S / (2 * DAY_S) + 4  # with the note of its home zone
     bench.facts.give([0], old)
     bench.wait(1)
     assert [each.kind for each in bench.orders.in_force(0)] == [OrderKind.RESERVE]

@@ -4,7 +4,7 @@ from dataclasses import replace
 
 import numpy as np
 import pytest
-from known_faults import assert_kept, still_broken
+from known_faults import assert_kept
 from member_feeders import feeder
 from ordered_zones import EVENING, NAMES, NOON, SLOW, Ordered, crash, order, sunny
 from switched_grids import HEAD, OTHER, TAIL, transfer, two_feeders
@@ -62,11 +62,8 @@ def test_controllers_that_were_commissioned_without_curves_take_none_for_the_sig
     assert run.acting(26.5, 27.5)[:-3].any() and not (run.column("why", 26, 32) == Why.WAITING)[25:].any()
 
 
-@still_broken("nothing outside its disk shows that such an inverter was paused")
 def test_an_inverter_without_curves_stays_paused_through_a_lost_disk_while_it_hears_nobody():
-    assert_kept(
-        without_curves({"at_s": 24, "kind": "silence", "devices": NAMES[-3:]}).summary, "durability: order not obeyed"
-    )
+    assert_kept(without_curves({"at_s": 24, "kind": "silence", "devices": NAMES[-3:]}).summary)
 
 
 def test_slow_batteries_that_a_reserve_stops_in_a_sag_do_not_charge_and_are_at_their_limit():

@@ -54,8 +54,8 @@ class AgentNode(HostedNode):
         self.engager, self.terminal = Engager(driver, state), Terminal(settings.controller)
         driver.standby.rule_has_curves = bool(rule.payload)
         core.orders.public_key, core.orders.reads_curves = settings.operator_public_key, False
-        self._has_radio, self._was_current = bool(rule.payload), False
-        self.is_measured, self._clock_s = False, 0.0
+        self._was_current = False
+        self.is_measured = False
         self.commanding = False  # its latest command is meant for the inverter
         self._settings, self._state, self._driver = settings, state, driver
         self.lease: int | None = None  # of its set-point, and None unless it drives; the driver may have a later one
@@ -65,7 +65,7 @@ class AgentNode(HostedNode):
 
     def tick(self, tick: int, clock_s: float) -> Output:
         driver, terminal, now_s, self._tick = self._driver, self.terminal, tick * TICK_S, tick
-        engaged, self._clock_s = self.engager.mode == "engaged", clock_s
+        engaged = self.engager.mode == "engaged"
         driven = engaged and driver.has_lease
         self._follow_lease(driver.lease if driven else None)
         if driven and terminal.set_point and tick - self._measured_tick > COMMAND_LIFE_TICKS:
@@ -95,10 +95,11 @@ class AgentNode(HostedNode):
         self.engager.follow(self.registry.engagement)
         driver.controller_waits = not current
         noted, orders, record = self._state.now, self.core.orders, self.registry.record(0)
-        if current and not self._was_current and (noted.was_idle or noted.reserve_soc) and self._has_radio:
-            orders.doubt(self._settings.id, noted.was_idle, noted.reserve_soc)
-        self._was_current, reserve_soc = current, orders.reserve_soc(self._settings.id)
-        driver.allowed = Allowed(record.scale, record.enrolled, self._is_idle, reserve_soc) if record else None
+        if current and not self._was_current and noted.order_mark:
+            orders.recall(self._settings.id, noted.order_mark)
+        self._was_current = current
+        ordered = self._is_idle, orders.reserve_soc(self._settings.id), orders.mark(self._settings.id)
+        driver.allowed = Allowed(record.scale, record.enrolled, *ordered) if record else None
         self._state.write_until_s = now_s + self._settings.wake_s + _STALL_S if current else -math.inf
         if driven and self.is_measured and terminal.set_point:
             driver.order = Order(self.lease or 0, now_s, terminal.set_point)
@@ -141,7 +142,7 @@ class AgentNode(HostedNode):
 
     def switch_version(self) -> int:
         """Boxes share only the wall clock."""
-        return max(round(1000 * self._clock_s), 0)
+        return max(round(1000 * self.core.orders.clock_s(self._tick)), 0)
 
     def describe(self, answer: Answer) -> dict[str, Any]:
         message, request = super().describe(answer), answer.request

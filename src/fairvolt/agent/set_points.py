@@ -33,6 +33,7 @@ class Allowed(NamedTuple):
     enrolled: bool
     idle: bool = False  # by an order, which takes its standby curve off
     reserve_soc: float = 0.0  # by an order
+    order_mark: int = 0  # for its record to keep
 
 
 class Capping(Enum):

@@ -158,8 +158,8 @@ class Standby:
         if self._orders_noted and not self._orders_noted.done():
             return False
         self._orders_noted, state = None, self._state
-        if (state.now.was_idle, state.now.reserve_soc) != (allowed.idle, allowed.reserve_soc):
-            self._orders_noted = state.save_in_background(was_idle=allowed.idle, reserve_soc=allowed.reserve_soc)
+        if state.now.order_mark != allowed.order_mark:
+            self._orders_noted = state.save_in_background(order_mark=allowed.order_mark)
         return self._orders_noted is None
 
     def _note_rest(self, unit: Unit) -> None:

@@ -12,6 +12,7 @@ from dataclasses import asdict, dataclass, field, replace
 from typing import Any, TypedDict
 
 from fairvolt.agent.points import Point
+from fairvolt.control.orders.marks import SOME_PAUSE, reserve_mark
 from fairvolt.control.registry.records import (
     LATEST_VERSION,
     NOTE_LIMIT_BYTES,
@@ -52,8 +53,7 @@ class State:
     is_put_back: bool = False  # its controls are, for a retirement. They are then no longer an agent's to write
     spent_writes: int = 0  # of those that its curve and caps have to spare
     no_curve: str = ""  # why the probe has left it no standby curve
-    was_idle: bool = False  # by an order, which an old or empty disk would not show
-    reserve_soc: float = 0.0  # likewise
+    order_mark: int = 0  # of the orders in force, which an old or empty disk would not show
 
     @property
     def as_found(self) -> dict[Point, Any]:
@@ -89,7 +89,10 @@ class State:
 
     @classmethod
     def of(cls, engagement: Engagement) -> "State":
-        return cls(engagement.engaged, **(json.loads(zlib.decompress(engagement.note)) if engagement.note else {}))
+        fields = json.loads(zlib.decompress(engagement.note)) if engagement.note else {}
+        was_idle, soc = fields.pop("was_idle", False), fields.pop("reserve_soc", 0)  # as 0.2.0 noted its orders
+        fields.setdefault("order_mark", SOME_PAUSE if was_idle else reserve_mark(soc))
+        return cls(engagement.engaged, **fields)
 
 
 class ReplicatedState:

@@ -41,10 +41,9 @@ class CurveWriter(RowState):
             return
         self._waited_ticks[rows] += 1
         at = commands["device"].searchsorted(measured["device"][rows])
-        # A set-point that ramps at its limit could never make up for that tick. A reserve's mark is `urgent`, but a
-        # pause's answer waits for the curves to come off, and so for the ramp too.
+        # A set-point that ramps at its limit never makes up for that tick, but a pause is `urgent`.
         step = np.maximum(*(abs(commands[each][at] - measured[f"cmd_{each}"][rows]) for each in ("kw", "kvar")))
-        has_time = ~(step > self._ramp_step[rows]) | (urgent is not None and urgent[rows] & (curve[rows] != 0))
+        has_time = ~(step > self._ramp_step[rows]) | (urgent is not None and urgent[rows] & (curve[rows] == 0))
         due = (self._waited_ticks[rows] >= self._patience_ticks[rows]) & has_time
         rows, at = rows[due], at[due]
         self._waited_ticks[rows] = 0

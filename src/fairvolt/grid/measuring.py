@@ -26,7 +26,7 @@ class Readings(NamedTuple):
 def measurements(tick: int, readings: Readings, terminals: Terminals, in_force: Plates, connected: Array) -> Array:
     measured = np.empty(len(connected), MEASUREMENT)
     own = terminals.ids, terminals.held, terminals.committed.epoch, terminals.curve, terminals.takes_curve
-    _fill(measured, tick, readings, *own, in_force, connected)
+    _fill(measured, tick, readings, *own, terminals.mark, in_force, connected)
     return measured
 
 
@@ -40,6 +40,7 @@ def _fill(
     latest_epoch: Uint32s,
     curve: Uint64s,
     takes_curve: Flags,
+    mark: Uint32s,
     in_force: Plates,
     connected: Flags,
 ) -> None:
@@ -56,3 +57,5 @@ def _fill(
         else:
             shown["position"] = 0 if connected[row] else DISCONNECTED
         shown["still_ticks"] = _digest(curve[row]) if takes_curve[row] else TAKES_NO_CURVE
+        if mark[row] and held.epoch[row] != latest_epoch[row]:
+            shown["still_ticks"] = 2 * mark[row]

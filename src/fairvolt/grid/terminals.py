@@ -18,6 +18,7 @@ _OLDEST_TICKS = 255  # that an age shows
 _RISING = (("epoch", "start"), ("version", "scale", "enrolled"))  # each number, and what goes with it
 _OF_THE_COMMAND = ("set_point", "leased", "position", "epoch", "cited_tick", "on_standby")
 _SET, _START, _CURVE, _CURVE_AND_NEUTRAL = map(int, (Action.SET, Action.START, Action.CURVE, Action.CURVE_AND_NEUTRAL))
+_MARK = int(Action.MARK)
 
 REFUSALS = ("start", "fenced", "reordered", "stale", "outdated", "malformed", "out_of_range", "too_soon")
 _NOT_NEXT, _FENCED, _REORDERED, _STALE, _OUTDATED, _MALFORMED, OUT_OF_RANGE, TOO_SOON = range(len(REFUSALS))
@@ -64,7 +65,7 @@ class SetPoints(NamedTuple):
 class Terminals:
     """Follows the rules in `signals.Action`. Every array has a device on its last axis."""
 
-    lasting = ("curve",)
+    lasting = ("curve", "mark")
 
     def __init__(self, ids: Array, ramp_kw_s: Array, enrolled: Array, takes_curve: Array) -> None:
         count = len(ids)
@@ -82,8 +83,9 @@ class Terminals:
             ramp_step=(ramp_kw_s * TICK_S).astype(np.float32),
         )
         self.takes_curve, self.curve = takes_curve, np.zeros(count, np.uint64)
+        self.mark = np.zeros(count, np.uint32)
         self.refusals = np.zeros(len(REFUSALS), np.intp)
-        self.commits = 0  # rises with each grant, each new version and each new curve
+        self.commits = 0  # rises with each grant, and each new version, curve or mark
         self._saved: Plates | None = None  # unless it waits for a disk
         self._presumed: tuple[Array, Array] | None = None  # rows, and their nameplates
 
@@ -97,7 +99,7 @@ class Terminals:
 
     def accept(self, commands: Array, now_tick: int) -> None:
         """`now_tick` is that of the latest measurement."""
-        commands, curves = np.asarray(commands, COMMAND), (self.curve, self.takes_curve)
+        commands, curves = np.asarray(commands, COMMAND), (self.curve, self.takes_curve, self.mark)
         self.commits += _accept(self.ids, self.committed, self.held, *curves, commands, now_tick, self.refusals)
 
     def expire(self, tick: int, enrolled: Array) -> Array:
@@ -147,6 +149,7 @@ def _accept(
     held: SetPoints,
     curve: Uint64s,
     takes_curve: Flags,
+    mark: Uint32s,
     commands: _Commands,
     now_tick: int,
     refusals: Indices,
@@ -165,6 +168,10 @@ def _accept(
         elif action == _START:
             refusals[_NOT_NEXT] += 1
         refusal, kw, kvar = _refusal(plates, held, row, command, now_tick), command["kw"], command["kvar"]
+        if refusal == _ACCEPTED and action in (_SET, _CURVE, _CURVE_AND_NEUTRAL, _MARK):
+            carried = command["leased"] + 256 * np.uint8(command["position"])  # as `signals.carried_marks`
+            commits += mark[row] != carried
+            mark[row] = carried
         if action in (_CURVE, _CURVE_AND_NEUTRAL):
             if refusal == _ACCEPTED and takes_curve[row] and command["version"] >= plates.version[row]:
                 commits += curve[row] != _carried_curve(kw, kvar)

@@ -7,7 +7,7 @@ import numpy as np
 
 from fairvolt.control.facts.fact import Fact, decoded
 from fairvolt.control.node import Node
-from fairvolt.control.orders.order import needs_signature
+from fairvolt.control.orders.order import member_named, needs_signature
 from fairvolt.errors import InputError
 from fairvolt.host.api_messages import name_field, refuse_unknown_fields
 from fairvolt.signals import Why
@@ -43,9 +43,10 @@ def answer_orders(
     facts, orders, names = node.facts, node.orders, {device: name for name, device in ids.items()}
     in_zone = node.fleet.settings["zone"] == request.zone
     has_left = np.isin(node.ids, facts.keepers(request.zone))
+    is_named = np.isin(node.ids, [member for member in map(member_named, request.facts) if member is not None])
     regulates = (node.fleet.settings["kind"] == STEPPER) & facts.follows(request.zone)
     rows = np.flatnonzero(
-        in_zone | regulates | has_left | (node.following.commissioned.settings["zone"] == request.zone)
+        in_zone | regulates | has_left | is_named | (node.following.commissioned.settings["zone"] == request.zone)
     )
     running = node.ids[rows[node.running[rows]]].tolist()
     if len(rows) and not orders.public_key:
@@ -56,6 +57,8 @@ def answer_orders(
     for place, fact in enumerate(request.facts):
         facts.give(told[:1] if place else told, fact)
     node.backlog.add(told, request.facts[1:])
+    if request.facts and not request.via:
+        node.announce(told, [request.zone])
     devices = [
         {
             "device": names[device],
@@ -69,6 +72,7 @@ def answer_orders(
             "saved": all(facts.is_saved(device, fact) for fact in request.facts),
             "in_force": [f"{order.id:08x}" for order in orders.in_force(device)],
             "may_hold_curve": bool(may_hold_curve[row]),
+            "ramping_down": node.ramps_down(int(row)),
             "winding_down": node.winds_down(int(row)),
         }
         for row, device, is_running in zip(rows, node.ids[rows].tolist(), node.running[rows].tolist(), strict=True)

@@ -50,6 +50,7 @@ def answer_switch(node: Node, version_now: int, request: SwitchRequest, ids: Map
         fact = fact._replace(version=request.version)
     if request.closed is not None:
         facts.give([device for device in running if request.via in (None, names[device])], fact)
+        node.announce([] if request.via else running, fact.zones)
     latest = max([fact, *(facts.held_by(device).get(fact.key, fact) for device in running)])
     devices = [
         {

@@ -5,7 +5,7 @@ from collections.abc import Mapping, Sequence
 from typing import Any
 
 from fairvolt.control.facts.fact import Fact, Key
-from fairvolt.control.orders.order import Order, OrderKind, Sweep, order_in, orders_in, packed, sweep_of
+from fairvolt.control.orders.order import CLOCK_ERROR_S, Order, OrderKind, Sweep, order_in, orders_in, packed, sweep_of
 from fairvolt.control.orders.signatures import signed
 from fairvolt.control.registry.placement import OTHER_COPIES
 from fairvolt.host.api_messages import ORDERS_PATH
@@ -20,7 +20,6 @@ KEPT_S = 7 * 86_400  # what has ended is swept after this, by when any order has
 MOST_STANDING = 400  # in one zone, so that a sweep can name them
 _ROOM_FOR_PAUSES = 20
 _SPREADING_TICKS = 5 * TICKS_PER_S  # leaves the other half of promise 2's time to act
-_CLOCK_ERROR_S = 10.0
 _ENDED, _TAKEN = "the order with that id has ended; a new one needs a new id", "a different order has that id"
 
 
@@ -177,7 +176,8 @@ class Giving:
         }
         if self.fields["order"] in ("pause", "opt_out"):
             answer["may_hold_curve"] = [name for name in bound if name not in has_it or states[name]["may_hold_curve"]]
-            answer["winding_down"] = [name for name in bound if running.get(name, {}).get("winding_down")]
+            for key in ("ramping_down", "winding_down"):
+                answer[key] = [name for name in bound if running.get(name, {}).get(key)]
         if "for_s" in self.fields:
             wrong = (reply for reply in replies if reply.get("devices") and not self._is_on_time(reply))
             answer["wrong_clock"] = [each["device"] for reply in wrong for each in reply["devices"]]
@@ -187,7 +187,8 @@ class Giving:
         def binds(order: Order) -> bool:
             if order.kind == OrderKind.OPT_OUT:
                 return order.terms == device
-            return bool(state["in_zone"] or (order.kind == OrderKind.PAUSE and state.get("regulates")))
+            obeys = f"{order.id:08x}" in state.get("in_force", ()) and state.get("has_left") and not order.ended
+            return bool(state["in_zone"] or obeys or (order.kind == OrderKind.PAUSE and state.get("regulates")))
 
         return [*filter(binds, self.orders)]
 
@@ -198,7 +199,7 @@ class Giving:
         return state["saved"] and all((f"{order.id:08x}" in state["in_force"]) != order.ended for order in orders)
 
     def _is_on_time(self, reply: Json) -> bool:
-        return bool(abs(reply["clock_s"] - self.now_s) < _CLOCK_ERROR_S)
+        return bool(abs(reply["clock_s"] - self.now_s) < CLOCK_ERROR_S)
 
 
 def _held(heard: Sequence[Json]) -> dict[Key, Fact]:

@@ -9,6 +9,7 @@ from fairvolt.control.registry.placement import OTHER_COPIES
 from fairvolt.operator.client import CONCURRENT_REQUESTS, Client
 from fairvolt.operator.log import Json
 
+_AWAITED = ("not_yet", "may_hold_curve", "ramping_down")
 _ROUND_S = 0.3
 _SPREADING_S = 6.0  # once it is durable, for the rest of the zone to take it and its curves to come off
 
@@ -52,7 +53,7 @@ def give(
                 continue
             if (answer := errand.answer)["status"] == "acknowledged":
                 durable_s = durable_s or time.monotonic()
-                awaited = {*answer.get("not_yet", ()), *answer.get("may_hold_curve", ())}
+                awaited = {name for key in _AWAITED for name in answer.get(key, ())}
                 if awaited <= {*answer.get("no_answer", ())} or time.monotonic() > durable_s + _SPREADING_S:
                     return answer
             if answer["status"] == "refused" or gives_up():

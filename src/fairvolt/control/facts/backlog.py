@@ -4,7 +4,7 @@ from collections.abc import Collection, Iterable
 
 from fairvolt.control.facts.fact import Fact
 from fairvolt.control.facts.gossip import Facts
-from fairvolt.control.orders.order import OrderKind, Urgency, order_in, urgency
+from fairvolt.control.orders.order import Urgency, member_named, urgency
 
 _COPIES_PER_TICK = 1000.0
 _LOOK = 0.05  # of a copy, to find that a controller has it
@@ -18,8 +18,8 @@ class Backlog:
 
     def add(self, devices: Collection[int], facts: Iterable[Fact]) -> None:
         for fact in facts:
-            if (order := order_in(fact)) and order.kind == OrderKind.OPT_OUT and order.terms in devices:
-                self._facts.catch_up(order.terms, fact)
+            if (member := member_named(fact)) is not None and member in devices:
+                self._facts.catch_up(member, fact)
             self._due.setdefault(fact, set()).update(devices)
             self.binds = True
 

@@ -1,13 +1,15 @@
 """A host fetches a zone's facts from the other hosts, over their network, for controllers that may lack some.
 
-An acknowledged order is on three of the hosts, unless its zone has fewer. So if one disk is lost,
-all the others but one include a host that has it.
+benchmarks/models/order_quorum.m checks the quorum.
 """
 
 import zlib
 from collections import defaultdict
 from collections.abc import Collection, Iterable, Iterator, Sequence
 from dataclasses import dataclass, field
+from functools import cache
+
+import numpy as np
 
 from fairvolt.control.facts.backlog import Backlog
 from fairvolt.control.facts.fact import Fact, decoded
@@ -15,103 +17,143 @@ from fairvolt.control.facts.gossip import Facts
 from fairvolt.control.registry.placement import OTHER_COPIES, Placement
 from fairvolt.control.registry.records import RECORD_LIMIT_BYTES
 from fairvolt.control.registry.transport import HostMail, Message, MessageType
-from fairvolt.units import Array
+from fairvolt.units import STEPPER, Array
 
 _REPEAT_TICKS = 5
+_NEWS_TICKS = 10  # by when the operator has told all hosts that it can reach
 
 
 def is_about_catching_up(mail: HostMail) -> bool:
     return mail.message.kind in (MessageType.FETCH_FACTS, MessageType.FACTS)
 
 
-def is_quorum(others: int, silent: int) -> bool:
-    """Of the hosts besides the one that asks."""
-    return not silent or silent < min(OTHER_COPIES, others)
+def is_quorum(silent: int, has_heard_home: bool) -> bool:
+    """An acknowledged order is on three hosts, or on all that its zone's own devices have."""
+    return not silent or (silent < OTHER_COPIES and has_heard_home)
 
 
 @dataclass
 class _Round:
     """One host's question about one zone."""
 
-    number: int
-    others: int
+    question: Message
     silent: set[int]
     devices: set[int]
+    handed: set[Fact]  # to those
+    has_heard_home: bool = False
     pages: dict[int, tuple[int, dict[int, bytes]]] = field(default_factory=dict)  # by host, with the whole's CRC
     due_tick: int = 0
 
 
 class CatchingUp:
-    def __init__(self, facts: Facts, backlog: Backlog, nonce: int) -> None:
-        self._facts, self._backlog, self._number, self._tick = facts, backlog, nonce, 0
-        self._rounds: dict[tuple[int, int], _Round] = {}  # by host and zone
+    """Implements `orders.doubts.Peers`."""
+
+    share_a_clock = True  # the grid's
+
+    def __init__(self, facts: Facts, backlog: Backlog, nonce: int, has_frames: bool) -> None:
+        self._facts, self._backlog, self._number, self._has_frames = facts, backlog, nonce, has_frames
+        self._tick = 0
+        self._rounds: dict[tuple[int, int], _Round] = {}  # by host and zone, as are the next
         self._asking: dict[tuple[int, int], set[int]] = defaultdict(set)
+        self._news_ticks: dict[tuple[int, int], int] = {}
+        self._told: dict[tuple[int, int, int], int] = {}  # the CRC of what each other host last said that it holds
 
     def ask(self, host: int, device: int, zones: Iterable[int]) -> None:
         for zone in zones:
             self._asking[host, zone].add(device)
 
+    def announce(self, hosts: Iterable[int], zones: Collection[int]) -> None:
+        """They have news. A question shows that, and is repeated until each other host has heard it."""
+        for key in ((host, zone) for host in hosts for zone in zones):
+            self._news_ticks.setdefault(key, self._tick + _NEWS_TICKS)
+
     def has_caught_up(self, host: int, device: int, zone: int) -> bool:
-        """It asks, if it has not yet."""
         round_ = self._rounds.get((host, zone))
         if not round_ or device not in round_.devices:
             self.ask(host, device, [zone])
             return False
-        return is_quorum(round_.others, len(round_.silent)) and not self._backlog.binds
+        return is_quorum(len(round_.silent), round_.has_heard_home) and not self._backlog.binds
 
     def forget(self, devices: Collection[int]) -> None:
         for each in (*self._asking.values(), *(round_.devices for round_ in self._rounds.values())):
             each.difference_update(devices)
 
-    def step(self, arrived: Sequence[HostMail], ids: Array, running: Array, placement: Placement) -> list[HostMail]:
-        def held_on(host: int, zone: int) -> list[Fact] | None:
-            """None while all that have it on their disk are down."""
-            own = (is_here := placement.hosts == host) & self._facts.follows(zone)
-            if own.any() and not running[own].any():
-                return None
-            return self._facts.held_among(ids[is_here & running].tolist(), zone)
+    def clock_leads_s(self) -> list[float]:
+        return []
 
+    def step(self, arrived: Sequence[HostMail], own: Array, running: Array, placement: Placement) -> list[HostMail]:
+        """`own` has the settings as commissioned."""
         self._tick += 1
-        mail: list[HostMail] = []
+        for key in [key for key, tick in self._news_ticks.items() if tick <= self._tick]:
+            del self._news_ticks[key]
+            self._asking.setdefault(key, set())
+        mail = self._talk(arrived, own, running, placement) if arrived or self._asking else []
+        for round_ in self._rounds.values():
+            if round_.silent and round_.due_tick <= self._tick:
+                round_.due_tick = self._tick + _REPEAT_TICKS
+                mail += (HostMail(other, round_.question) for other in sorted(round_.silent))
+        return mail
+
+    def _talk(self, arrived: Sequence[HostMail], own: Array, running: Array, placement: Placement) -> list[HostMail]:
+        @cache
+        def held_on(host: int, zone: int) -> bytes | None:
+            """None while all that have it on their disk are down."""
+            followers = (is_here := placement.hosts == host) & self._facts.follows(zone)
+            if followers.any() and not running[followers].any():
+                return None
+            return b"".join(map(Fact.encode, self._facts.held_among(own["id"][is_here & running].tolist(), zone)))
+
         for (host, zone), devices in sorted(self._asking.items()):
-            self._begin(host, zone, devices, placement)
-            self._backlog.add(devices, held_on(host, zone) or ())
+            self._begin(host, zone, devices, held_on(host, zone) or b"", placement)
         self._asking.clear()
+        mail: list[HostMail] = []
         for host, message in arrived:
             if message.kind == MessageType.FACTS:
                 self._take_page(host, message)
-            elif (held := held_on(host, message.device)) is not None:
-                mail += _pages(host, message, held)
-        for (host, zone), round_ in self._rounds.items():
-            if round_.silent and round_.devices and round_.due_tick <= self._tick:
-                round_.due_tick = self._tick + _REPEAT_TICKS
-                question = Message(MessageType.FETCH_FACTS, zone, round_.number, host=host)
-                mail += (HostMail(other, question) for other in sorted(round_.silent))
+            elif (held := held_on(host, zone := message.device)) is not None:
+                differs = zlib.crc32(held) != message.committed
+                is_home = bool(((placement.hosts == host) & (own["zone"] == zone)).any())
+                mail += _pages(host, message, bytes([is_home]) + held * differs)
+                if differs and message.committed not in (0, self._told.get((host, zone, message.host))):
+                    self._ask_for_the_deaf(host, zone, own, running, placement)
+                self._told[host, zone, message.host] = message.committed
         return mail
 
-    def _begin(self, host: int, zone: int, devices: set[int], placement: Placement) -> None:
+    def _ask_for_the_deaf(self, host: int, zone: int, own: Array, running: Array, placement: Placement) -> None:
+        """Those to whom no frame from another host shows that they have missed something."""
+        for row in np.flatnonzero((placement.hosts == host) & running & self._facts.follows(zone)).tolist():
+            if not self._has_frames or own["kind"][row] == STEPPER or not placement.other_neighbor_hosts(row):
+                self.ask(host, int(own["id"][row]), [zone])
+
+    def _begin(self, host: int, zone: int, devices: set[int], held: bytes, placement: Placement) -> None:
         """Earlier answers say nothing of what has been acknowledged since."""
-        others = set(range(placement.count)) - placement.spare - {host}
-        if earlier := self._rounds.get((host, zone)):
+        others, handed = set(range(placement.count)) - placement.spare - {host}, [*decoded(held)]
+        self._backlog.add(devices, handed if devices else ())
+        if (earlier := self._rounds.get((host, zone))) and earlier.silent and earlier.devices:
+            self._backlog.add(earlier.devices, [fact for fact in handed if fact not in earlier.handed])
             devices = devices | earlier.devices
         self._number = (self._number + 1) % 2**32
-        self._rounds[host, zone] = _Round(self._number, len(others), others, devices)
+        question = Message(MessageType.FETCH_FACTS, zone, self._number, zlib.crc32(held), host)
+        self._rounds[host, zone] = _Round(question, others, devices, set(handed))
 
     def _take_page(self, host: int, page: Message) -> None:
         round_ = self._rounds.get((host, page.device))
-        if not round_ or round_.number != page.version or page.host not in round_.silent:
+        if not round_ or round_.question.version != page.version or page.host not in round_.silent:
             return
         check, parts = round_.pages.pop(page.host, (page.committed, {}))
         parts = (parts if check == page.committed else {}) | {page.served_host: page.body}
         if zlib.crc32(whole := b"".join(parts[at] for at in sorted(parts))) == page.committed:
             round_.silent.remove(page.host)
-            self._backlog.add(round_.devices, decoded(whole))
+            round_.has_heard_home |= any(whole[:1])
+            news = [fact for fact in decoded(whole[1:]) if fact not in round_.handed]
+            self._backlog.add(round_.devices, news)
+            round_.handed.update(news)
         else:
             round_.pages[page.host] = page.committed, parts
 
 
-def _pages(host: int, question: Message, held: Iterable[Fact]) -> Iterator[HostMail]:
-    check = zlib.crc32(whole := b"".join(fact.encode() for fact in held))
-    for place, at in enumerate(range(0, len(whole) or 1, RECORD_LIMIT_BYTES)):
+def _pages(host: int, question: Message, whole: bytes) -> Iterator[HostMail]:
+    check = zlib.crc32(whole)
+    for place, at in enumerate(range(0, len(whole), RECORD_LIMIT_BYTES)):
         page = question.answer(MessageType.FACTS, host, whole[at : at + RECORD_LIMIT_BYTES])
         yield HostMail(question.host, page._replace(committed=check, served_host=place))

@@ -12,6 +12,7 @@ from fairvolt.control.registry.records import Entry
 FACT_LIMIT_BYTES = 2048
 MOST_ZONES = 900  # of one fact, which leaves room for a value
 MARK_BYTES = 4
+NO_ZONE = 0xFFFF
 
 _HEAD = struct.Struct("<BIQHH")
 _FIRST_ON_DISK = 0xFFFFFF00  # a kind is stored in place of a device, and no device has such an id
@@ -28,6 +29,7 @@ class FactKind(IntEnum):
     ORDER_SWEEP = 3
     REVOCATIONS = 4
     IN_SERVICE = 5  # inverters behind a tie are, since the closing that has this version
+    HOME = 6  # never passed on: see `orders.inheritance`
 
 
 class Fact(NamedTuple):

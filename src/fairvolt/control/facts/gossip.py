@@ -11,11 +11,11 @@ import numpy as np
 from fairvolt import chance
 from fairvolt.control.airtime import is_crowded
 from fairvolt.control.facts.digests import Asking, Digests
-from fairvolt.control.facts.fact import FACT_LIMIT_BYTES, Fact, FactKind, Key, stored_fact
+from fairvolt.control.facts.fact import FACT_LIMIT_BYTES, MOST_ZONES, Fact, FactKind, Key, stored_fact
 from fairvolt.control.facts.holder import Holder
 from fairvolt.control.facts.letters import Summary, bucket_of, is_about_facts
 from fairvolt.control.frames import Delivery, Mail, addressees
-from fairvolt.control.orders.order import is_swept, latest_order, needs_signature
+from fairvolt.control.orders.order import is_swept, latest_order, member_named, needs_signature
 from fairvolt.control.registry.records import Entry
 from fairvolt.control.rows import copied, every
 from fairvolt.control.settings import NOBODY, Fleet
@@ -54,6 +54,8 @@ class Facts:
         self._mail: list[Mail] = []
         self._tick = 0
         self._ids = fleet.settings["id"]
+        reports = (wires.report(switch, True, 0) for wires in fleet.maps for switch in wires.switches)
+        self._concerned = {fact.subject: fact.zones for fact in reports if fact}  # by each switch
         self._asking, self._digests = Asking(self._ids), Digests(fleet, fleet.settings["zone"])
         self.follow(fleet, fleet.settings["zone"])
 
@@ -74,14 +76,15 @@ class Facts:
         rezoned = self._ids[self._digests.go_on_from(before, self._ids.searchsorted(old_ids))]
         for holder in filter(None, map(self._holders.get, rezoned.tolist())):
             zones = self._digests.zones_of(row := self._row(holder.device))
-            for fact in [fact for fact in holder.facts.values() if not (fact.concerns(zones) or needs_signature(fact))]:
-                self._writes.append(holder.drop(fact))
-                self.changed.add(holder.device)
+            for fact in [*holder.facts.values()]:
+                if not (fact.concerns(zones) or needs_signature(fact) or fact.kind == FactKind.HOME):
+                    self._writes.append(holder.drop(fact))
+                    self.changed.add(holder.device)
             self._digest(row)
 
     def start(self, stored: Iterable[Entry]) -> None:
         """What controllers find on disk."""
-        found = [(entry.holder, fact) for entry in stored if (fact := stored_fact(entry))]
+        found = [(entry.holder, self._widened(fact)) for entry in stored if (fact := stored_fact(entry))]
         for device, fact in found:
             holder = self._holders.get(device) or self._holder(self._row(device))
             holder.hold(max(fact, holder.facts.get(fact.key, fact)))
@@ -140,6 +143,13 @@ class Facts:
         """One that is no news to its neighbors, so it is not pushed."""
         self._keep(self._row(device), fact)
 
+    def keep_private(self, device: int, fact: Fact) -> None:
+        self._writes.append(self._holder(self._row(device)).keep(fact))
+
+    def compare_with(self, device: int, neighbor: int, zone: int) -> None:
+        """Each of the two then sends what the other lacks."""
+        self._summarize(self._holder(self._row(device)), neighbor, zone, is_reply=False)
+
     def outranking(self, device: int, fact: Fact) -> Fact:
         """With a version that beats the one which that device holds, whatever clock that came from."""
         held = self.held_by(device).get(fact.key)
@@ -196,11 +206,12 @@ class Facts:
 
     def _keep(self, row: int, fact: Fact) -> bool:
         """Returns whether it took it."""
-        holder = self._holder(row)
+        holder, fact = self._holder(row), self._widened(fact)
         held = holder.facts.get(fact.key)
-        if held and held >= fact:
+        if (held and held >= fact) or fact.kind == FactKind.HOME:
             return False
-        is_wanted = (held and held.zones == fact.zones) or fact.concerns(self._digests.zones_of(row))
+        is_its_own = (held and held.zones == fact.zones) or member_named(fact) == holder.device
+        is_wanted = is_its_own or fact.concerns(self._digests.zones_of(row))
         if not is_wanted or not self.admits(fact) or is_swept(holder.facts, fact):
             return False
         self._writes.append(holder.keep(fact))
@@ -209,6 +220,12 @@ class Facts:
         self.changed.add(holder.device)
         self._asking.note_news(row, self._tick)
         return True
+
+    def _widened(self, fact: Fact) -> Fact:
+        """New tables may have a switch concern more zones than when it moved. The longer tuple wins everywhere."""
+        zones = self._concerned.get(fact.subject, ()) if fact.kind in _OF_THE_WIRES and fact.zones else ()
+        more = tuple(zone for zone in zones if zone not in fact.zones)
+        return fact._replace(zones=(fact.zones + more)[:MOST_ZONES]) if more else fact
 
     def _learn(self, row: int, fact: Fact, is_first: bool = False) -> None:
         if not self._keep(row, fact):

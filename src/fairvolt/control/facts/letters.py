@@ -11,6 +11,7 @@ from fairvolt.control.frames import MAIL_BODY_LIMIT_BYTES
 BUCKETS = 16
 
 _FACTS, _PART, _SUMMARY = b"\xf0", b"\xf1", b"\xf2"  # the registry's mail begins lower
+POLL_QUESTION, POLL_ANSWER = b"\xf3", b"\xf4"
 _PART_HEAD = struct.Struct(f"<c{MARK_BYTES}sBB")
 _PART_BYTES = MAIL_BODY_LIMIT_BYTES - _PART_HEAD.size
 _SUMMARY_BODY = struct.Struct(f"<cH?{BUCKETS}H")

@@ -1,45 +1,61 @@
 """The orders in force on each controller of a batch, from the facts that it holds and from its clock."""
 
 import math
+import statistics
 from collections.abc import Collection
 from dataclasses import replace
-from typing import Any
+from typing import Any, NamedTuple
 
 import numpy as np
 
-from fairvolt.control.curve_writer import packed_curves
-from fairvolt.control.facts.catching_up import CatchingUp
 from fairvolt.control.facts.fact import Fact
 from fairvolt.control.facts.gossip import Facts
 from fairvolt.control.following import Following
 from fairvolt.control.frames import Delivery
-from fairvolt.control.orders.doubts import Doubts
-from fairvolt.control.orders.order import Order, OrderKind, needs_signature, orders_in, packed
+from fairvolt.control.orders.doubts import Doubts, Peers
+from fairvolt.control.orders.inheritance import inherited
+from fairvolt.control.orders.marks import PRESUMED, SOME_PAUSE, idle_mark, is_idle, mark_of, presumed_limits
+from fairvolt.control.orders.order import CLOCK_ERROR_S, Order, OrderKind, needs_signature, orders_in
 from fairvolt.control.orders.signatures import is_signed
 from fairvolt.control.registry.placement import Placement
 from fairvolt.control.rows import copied
 from fairvolt.control.settings import Fleet
-from fairvolt.signals import TAKES_NO_CURVE, Action, Why, curve_digest
+from fairvolt.signals import Action, Why, curve_digest, shown_marks
 from fairvolt.units import BATTERY, SENSOR, STEPPER, TICKS_PER_S, Array
 
 NO_CURVE = int(curve_digest(np.zeros(1, np.uint64))[0])
 
 _CLOCK_STEP_S = 1.0
-_SLOWEST_CURVE_TICKS = 90 * TICKS_PER_S  # by IEEE 1547
-_IN_DOUBT = "it may have been paused, and stays neutral until the zone's other machines have told it their orders"
-_PRESUMED = -1  # the id of a reserve that a controller in doubt keeps
+_ASK_AGAIN_TICKS = 10 * TICKS_PER_S
+_IN_DOUBT = "it may have been paused, and stays neutral until enough other machines have told it their orders"
+
+
+class RowFlags(NamedTuple):
+    running: Array
+    fresh: Array  # it has a new measurement
+    granted: Array  # it holds an epoch
+
+
+class _Place(NamedTuple):
+    device: int
+    host: int
+    zone: int
+    home: int  # its zone by the tables
+    crossing_ticks: int
+    is_stepper: bool
 
 
 class Orders:
-    def __init__(self, facts: Facts, following: Following, catching_up: CatchingUp, sets_curves: bool) -> None:
+    def __init__(self, facts: Facts, following: Following, peers: Peers, sets_curves: bool) -> None:
         self.public_key = b""  # the operator's; without it no order is taken
         self.reads_curves = sets_curves  # an inverter that lacks its curve then shows that it was paused
         self.is_busy = False  # until it is, `step` has nothing to do
         self.idle: Array | None = None  # for each row, why it must stay neutral, or 0; None if no row must
         self.blind: Array | None = None  # the rows whose voltage is to move nobody
         self.bound: Array | None = None  # the rows that have an order in force
+        self.marks: Array | None = None  # for each row, unless all are 0
         self._blind_until: dict[int, int] = {}  # by device
-        self._facts, self._catching_up, self._doubts = facts, catching_up, Doubts(following, catching_up)
+        self._facts, self._following, self._peers, self._doubts = facts, following, peers, Doubts(following, peers)
         facts.admits, facts.unsure = self.admits, self._doubts.devices
         self._end_ticks: dict[int, dict[Order, float]] = {}  # by device, of all the orders that concern it
         self._in_force: dict[int, list[Order]] = {}
@@ -47,6 +63,11 @@ class Orders:
         self._next_end_tick = math.inf
         self._stale: set[int] = set()
         self._starting: set[int] = set()
+        self._ungranted: set[int] = set()  # whose inverters show their marks with their new epochs
+        self._recalled: dict[int, int] = {}  # marks that have yet to be held against the disk
+        self._marks: dict[int, int] = {}
+        self._untimed: set[Order] = set()  # whose ends rest on this machine's clock alone
+        self._former_zones: dict[int, set[int]] = {}  # whose orders bind it, though no digest covers them
         self._limits: dict[int, set[Order]] = {}
         self._limited: set[int] = set()  # whose settings are not as commissioned
         self._tick, self._clock_lead_s = 0, 0.0
@@ -64,13 +85,12 @@ class Orders:
             # An order is counted down, so that no leap cuts it short, unless the clock was plainly wrong before.
             for end_ticks in self._end_ticks.values():
                 for order in [order for order in end_ticks if was_s < order.given_s]:
-                    end_ticks[order] = min(end_ticks[order], self._end_tick(order))
+                    end_ticks[order] = min(end_ticks[order], self._end_tick(order, lead_s))
             self.note_news(self._end_ticks)
 
     def note_news(self, devices: Collection[int]) -> None:
         """Their facts have changed, and perhaps their zone."""
         self._stale.update(devices)
-        self._doubts.note_news(devices)
         self.is_busy |= bool(devices)
 
     def start(self, devices: Collection[int]) -> None:
@@ -82,11 +102,13 @@ class Orders:
         self._starting.update(devices)
         self.is_busy = True
 
-    def doubt(self, device: int, was_idle: bool, reserve_soc: float) -> None:
-        """Something besides its disk says that an order had idled it, or had it keep a reserve."""
-        self._doubts.begin(device, True, was_idle, reserve_soc)
-        self._stale.add(device)
-        self.is_busy = True
+    def recall(self, device: int, mark: int) -> None:
+        """The last that was kept for it. Unless its disk gives the same, it keeps to that until it has caught up."""
+        self._recalled[device] = mark
+        self.note_news([device])
+
+    def mark(self, device: int) -> int:
+        return self._recalled.get(device) or self._marks.get(device, 0)
 
     def in_force(self, device: int) -> list[Order]:
         return self._in_force.get(device, [])
@@ -95,12 +117,11 @@ class Orders:
         kinds = {order.kind for order in self.in_force(device)}
         if OrderKind.PAUSE in kinds:
             return Why.PAUSED
-        doubt = self._doubts.starts.get(device)
-        return Why.OPTED_OUT if OrderKind.OPT_OUT in kinds else Why.WAITING * bool(doubt and doubt.idles)
+        return Why.OPTED_OUT if OrderKind.OPT_OUT in kinds else Why.WAITING * is_idle(self._presumed(device))
 
     def reserve_soc(self, device: int) -> float:
-        presumed_soc = doubt.reserve_soc if (doubt := self._doubts.starts.get(device)) else 0.0
-        return max([presumed_soc, *(order.soc for order in self.in_force(device) if order.kind == OrderKind.RESERVE)])
+        orders = *self.in_force(device), *presumed_limits(self._presumed(device))
+        return max((order.soc for order in orders if order.kind == OrderKind.RESERVE), default=0.0)
 
     def described(self, device: int) -> dict[str, Any]:
         left_s = {order: (tick - self._tick) / TICKS_PER_S for order, tick in self._end_ticks.get(device, {}).items()}
@@ -117,27 +138,37 @@ class Orders:
         fleet: Fleet,
         placement: Placement,
         measured: Array,
-        fresh: Array,
+        flags: RowFlags,
         heard: Delivery,
     ) -> bool:
         """`heard` still has its digests. Returns whether `limited` would give other settings."""
         self._tick, moves_limits = tick, False
         if self._starting:
-            self._see_inverters(fleet, placement, measured, fresh)
+            self._see_inverters(fleet, placement, measured, flags.fresh)
+        if self._ungranted:
+            self._see_marks(fleet, measured, flags.fresh & flags.granted)
+        if self._untimed and (leads_s := self._peers.clock_leads_s()) is not None:
+            self._time_by_all(leads_s)
         if tick >= self._next_end_tick:
             self._next_end_tick = math.inf
             self._stale.update(self._in_force)
+        for device, zones in self._former_zones.items() if tick % _ASK_AGAIN_TICKS == 0 else ():
+            self._peers.ask(int(placement.hosts[_rows(fleet, [device])[0]]), device, zones)
         if self._stale or self._doubts.devices or self._blind_until:
             self._blind_until = {device: until for device, until in self._blind_until.items() if until > tick}
             if self._doubts.devices:
                 self._stale |= self._doubts.step(heard, self._facts, fleet, placement)
-            own, self._stale = fleet.settings[_rows(fleet, sorted(self._stale))], set()
-            for device, zone, kind, hops, hop_s in own[["id", "zone", "kind", "hops", "hop_s"]].tolist():
-                moves_limits |= self._review(device, zone, round(hops * hop_s * TICKS_PER_S), kind == STEPPER)
+            rows = _rows(fleet, sorted(self._stale))
+            own = fleet.settings[rows := rows[flags.running[rows]]]  # one that is frozen could not take new limits
+            crossings = np.rint(own["hops"] * own["hop_s"] * TICKS_PER_S).astype(int)
+            homes = self._following.commissioned.settings["zone"][rows]
+            columns = own["id"], placement.hosts[rows], own["zone"], homes, crossings, own["kind"] == STEPPER
+            for place in map(_Place, *(column.tolist() for column in columns)):
+                self._stale.remove(place.device)
+                moves_limits |= self._review(place)
             self.lay_out(fleet)
-        self.is_busy = bool(
-            self._starting or self._stale or self._in_force or self._doubts.devices or self._blind_until
-        )
+        is_starting = self._starting or self._ungranted or self._untimed
+        self.is_busy = bool(is_starting or self._stale or self._in_force or self._doubts.devices or self._blind_until)
         return moves_limits
 
     def lay_out(self, fleet: Fleet) -> None:
@@ -145,9 +176,11 @@ class Orders:
         idle[_rows(fleet, devices)] = [self.why_idle(device) for device in devices]
         blind = idle == Why.PAUSED
         blind[_rows(fleet, self._blind_until)] = True
-        bound = np.zeros(len(fleet), bool)
+        bound, marks = np.zeros(len(fleet), bool), np.zeros(len(fleet), np.uint16)
         bound[_rows(fleet, self._in_force)] = True
-        self.idle, self.blind, self.bound = (flags if flags.any() else None for flags in (idle, blind, bound))
+        marks[_rows(fleet, self._marks)] = [*self._marks.values()]
+        columns = idle, blind, bound, marks * (fleet.settings["kind"] != STEPPER)
+        self.idle, self.blind, self.bound, self.marks = (each if each.any() else None for each in columns)
 
     def lets_go(self, fleet: Fleet, commands: Array, measured: Array) -> Array:
         """The member regulators and capacitors that get no command, so that their own control takes over."""
@@ -162,20 +195,20 @@ class Orders:
         if not devices:
             return fleet
         settings, rows = copied(fleet.settings), _rows(fleet, devices)
-        for name in ("band_pu", "soc_reserve", "soc_target", "curve_response_s"):
+        for name in ("band_pu", "soc_reserve", "soc_target"):
             settings[name][rows] = commissioned.settings[name][rows]
         for order in set().union(*limits.values()):
             rows = _rows(fleet, [device for device, own in limits.items() if order in own])
             if order.kind == OrderKind.BAND:
                 settings["band_pu"][rows] = settings["band_pu"][rows].clip(*order.band_pu)
             else:
-                _keep_reserve(settings, rows := rows[settings["kind"][rows] == BATTERY], order)
-                if self.reads_curves:
-                    settings["curve_response_s"][rows] = _marked(commissioned.settings[rows])["curve_response_s"]
+                _keep_reserve(settings, rows[settings["kind"][rows] == BATTERY], order)
         return replace(fleet, settings=settings)
 
     def _see_inverters(self, fleet: Fleet, placement: Placement, measured: Array, fresh: Array) -> None:
-        if not (self.public_key and placement.backups):
+        if not (self.public_key and placement.backups):  # a box's mark is in its record
+            for device in self._starting if self.public_key else ():
+                self._peers.ask(device, device, self._facts.zones_of(device))
             self._starting.clear()
             return
         rows = _rows(fleet, self._starting)
@@ -184,94 +217,122 @@ class Orders:
         kind = own["kind"]
         self._starting.difference_update(seen["device"].tolist())
         for device, host in zip(seen["device"].tolist(), placement.hosts[rows].tolist(), strict=True):
-            self._catching_up.ask(host, device, self._facts.zones_of(device))
-        if not self.reads_curves:
-            return
-        may_have_idled = (seen["epoch"] > 0) & (seen["cmd_kw"] == 0) & (seen["cmd_kvar"] == 0)
-        # An earlier release commissioned no curves.
-        gets_curve = own["curve_kva_share"].any(1) & (seen["still_ticks"] != TAKES_NO_CURVE)
-        lacks_curve = (kind < SENSOR) & gets_curve & (seen["still_ticks"] == NO_CURVE) & (seen["epoch"] > 0)
-        shows_nothing = (kind == STEPPER) | ((kind < SENSOR) & ~gets_curve)
-        for at in np.flatnonzero(lacks_curve | (may_have_idled & shows_nothing)):
-            self._doubts.begin(int(seen["device"][at]), has_grounds=bool(lacks_curve[at]))
-        had_reserve = gets_curve & (seen["still_ticks"] == curve_digest(packed_curves(_marked(own))))
-        for device in seen["device"][had_reserve & (kind == BATTERY)].tolist():
-            self._doubts.begin(device, has_grounds=True, idles=False)
-            self._stale.add(device)
-        is_new = (own["mapped_as"] != own["id"]) & (seen["epoch"] == 0)
-        for device, nearest in own[is_new][["id", "mapped_as"]].tolist():
+            self._peers.ask(host, device, self._facts.zones_of(device))
+        has_run = seen["epoch"] > 0
+        self._ungranted.update(seen["device"][has_run & (kind != STEPPER)].tolist())
+        # A grid process that has lost its data has no marks, and no curves. An earlier release commissioned none.
+        gets_curve = own["curve_kva_share"].any(1) & (kind < SENSOR) & self.reads_curves
+        shows_nothing = (kind == STEPPER) | (gets_curve & (seen["still_ticks"] == NO_CURVE))
+        for device in seen["device"][has_run & shows_nothing].tolist():
+            self.recall(device, SOME_PAUSE)
+        for device, nearest in own[(own["mapped_as"] != own["id"]) & ~has_run][["id", "mapped_as"]].tolist():
             self._install(device, nearest)
 
-    def _install(self, device: int, nearest: int) -> None:
-        """Its installer copies the nearest controller's facts. Only now is it in the zone that those have put it in."""
-        for fact in self._facts.held_by(nearest).values():
-            self._facts.give([device], fact)
-        if doubt := self._doubts.starts.get(nearest):
-            self._doubts.begin_like(device, doubt)
-            self._stale.add(device)
+    def _see_marks(self, fleet: Fleet, measured: Array, granted: Array) -> None:
+        rows = _rows(fleet, self._ungranted)
+        seen = measured[rows[granted[rows]]]
+        for device, mark in zip(seen["device"].tolist(), shown_marks(seen).tolist(), strict=True):
+            self._ungranted.remove(device)
+            if is_idle(mark) or (mark and not self._presumed(device)):
+                self.recall(device, mark)
 
-    def _review(self, device: int, zone: int, crossing_ticks: int, is_stepper: bool) -> bool:
+    def _install(self, device: int, nearest: int) -> None:
+        """Its installer copies the nearest controller's orders. Only now is it in the zone that switches put it in."""
+        for fact in self._facts.binding(nearest).values():
+            self._facts.catch_up(device, fact)
+        self._stale.add(device)
+        if mark := self._presumed(nearest):
+            self.recall(device, mark)
+
+    def _presumed(self, device: int) -> int:
+        return self._recalled.get(device) or self._doubts.starts.get(device, 0)
+
+    def _review(self, place: _Place) -> bool:
         """Returns whether its limits have changed."""
+        device, zone = place.device, place.zone
         known, before = self._end_ticks.pop(device, {}), self._in_force.pop(device, [])
-        held, pauses = (
-            orders_in(self._facts.binding(device)),
-            {each.id for each in before if each.kind == OrderKind.PAUSE},
-        )
+        held = orders_in(self._facts.binding(device))
+        pauses = {each.id for each in before if each.kind == OrderKind.PAUSE}
         for order in held:
             if order.ended and order.length_ticks and order.id in pauses:
                 # The first to resume would claim far too much, since the rest of the zone does not follow yet.
-                self._blind_until[device] = self._tick + min(order.length_ticks, crossing_ticks)
+                self._blind_until[device] = self._tick + min(order.length_ticks, place.crossing_ticks)
         if (left := self._zones.pop(device, zone)) != zone:
             self._doubts.note_move(device, left)
-        zones = zone, move.left_zone if (move := self._doubts.moves.get(device)) else zone
+        unended = [order for order in held if not order.ended]
+        zones, personal = (zone, self._doubts.moves.get(device, zone)), self._personal(place, unended)
         end_ticks = {
-            order: known[order] if order in known else self._end_tick(order)
-            for order in held
-            if not order.ended
-            and (
-                order.kind == OrderKind.OPT_OUT or order.zone in zones or (is_stepper and order.kind == OrderKind.PAUSE)
-            )
+            order: known[order] if order in known else self._first_end_tick(place, order)
+            for order in unended
+            if order.zone in zones or order in personal
         }
         if end_ticks:
             self._end_ticks[device] = end_ticks
         if standing := {order: tick for order, tick in end_ticks.items() if tick > self._tick}:
             self._in_force[device], self._zones[device] = list(standing), zone
             self._next_end_tick = min(self._next_end_tick, *standing.values())
-        if all(order.zone == zone or order.kind == OrderKind.OPT_OUT for order in standing):
+        if all(order.zone == zone for order in standing.keys() - personal):
             self._doubts.moves.pop(device, None)
-        return self._note_limits(device, standing)
+        self._former_zones.pop(device, None)
+        if former := personal and {order.zone for order in standing} - self._facts.zones_of(device):
+            self._former_zones[device] = former
+        self._check_disk(device, standing, end_ticks)
+        return self._note_limits(device, standing, end_ticks)
 
-    def _note_limits(self, device: int, standing: Collection[Order]) -> bool:
-        limits = {order for order in standing if order.kind in (OrderKind.BAND, OrderKind.RESERVE)}
-        knows_reserve = any(order.kind == OrderKind.RESERVE for order in limits)
-        if (doubt := self._doubts.starts.get(device)) and (doubt.reserve_soc or not (doubt.idles or knows_reserve)):
-            limits.add(Order(_PRESUMED, 0, OrderKind.RESERVE, packed(doubt.reserve_soc or 1), 0))
-        limits_before = self._limits.pop(device, set())
-        if limits:
+    def _personal(self, place: _Place, unended: Collection[Order]) -> set[Order]:
+        """Those that bind it in whichever zone it is."""
+        pauses = {order for order in unended if order.kind == OrderKind.PAUSE}
+        own = pauses if place.is_stepper else inherited(self._facts, place.device, place.home, pauses)
+        return own | {order for order in unended if order.kind == OrderKind.OPT_OUT}
+
+    def _check_disk(self, device: int, standing: Collection[Order], unended: Collection[Order]) -> None:
+        if mark := self._recalled.pop(device, 0):
+            has_run_out = mark == idle_mark(unended) and self._untimed.isdisjoint(unended)
+            if has_run_out or mark == mark_of(standing, unended):
+                self._doubts.starts.pop(device, None)
+            else:
+                self._doubts.starts[device] = mark
+
+    def _note_limits(self, device: int, standing: Collection[Order], unended: Collection[Order]) -> bool:
+        doubted, limits_before = self._doubts.starts.get(device, 0), self._limits.pop(device, set())
+        binding = [*standing, *presumed_limits(doubted)] if doubted else standing
+        if limits := {order for order in binding if not order.idles}:
             self._limits[device] = limits
+        self._marks.pop(device, None)
+        if binding or doubted:
+            self._marks[device] = doubted if is_idle(doubted) else mark_of(binding, unended)
         return limits != limits_before
 
-    def _end_tick(self, order: Order) -> float:
+    def _first_end_tick(self, place: _Place, order: Order) -> float:
+        if order.length_ticks and not self._peers.share_a_clock:
+            self._untimed.add(order)
+            self._peers.ask(place.host, place.device, [place.zone])
+        return self._end_tick(order, self._clock_lead_s)
+
+    def _time_by_all(self, leads_s: list[float]) -> None:
+        """By the middle one of the clocks that can be right. Of two, the one by which an order lasts longer."""
+        untimed, self._untimed = self._untimed, set()
+        for device, end_ticks in self._end_ticks.items():
+            for order in untimed & end_ticks.keys():
+                least_s = order.given_s - CLOCK_ERROR_S - self._tick / TICKS_PER_S
+                if sound := [lead_s for lead_s in (self._clock_lead_s, *leads_s) if lead_s >= least_s]:
+                    end_ticks[order] = self._end_tick(order, statistics.median_low(sound))
+            self._stale.add(device)
+
+    def _end_tick(self, order: Order, lead_s: float) -> float:
         """A clock that is behind adds no more than the order's length."""
         if order.until_s is None:
             return math.inf
-        return self._tick + min(round((order.until_s - self.clock_s(self._tick)) * TICKS_PER_S), order.length_ticks)
+        return min(round((order.until_s - lead_s) * TICKS_PER_S), self._tick + order.length_ticks)
 
 
 def _rows(fleet: Fleet, devices: Collection[int]) -> Array:
     return fleet.settings["id"].searchsorted(np.fromiter(devices, np.uint32, len(devices)))
 
 
-def _marked(settings: Array) -> Array:
-    """A standby curve whose response is a tick off shows a controller on an old disk that its battery had a reserve."""
-    marked, ticks = copied(settings), np.rint(settings["curve_response_s"] * TICKS_PER_S)
-    marked["curve_response_s"] = np.where(ticks < _SLOWEST_CURVE_TICKS, ticks + (ticks > 0), ticks - 1) / TICKS_PER_S
-    return marked
-
-
 def _keep_reserve(settings: Array, rows: Array, order: Order) -> None:
     own = settings[rows]
     reserve, target = np.minimum(order.soc, own["soc_max"]), own["soc_target"]
     settings["soc_reserve"][rows] = np.maximum(own["soc_reserve"], reserve)
-    charges = (np.where(np.isnan(target), own["soc"], target) < reserve) & (order.id != _PRESUMED)
+    charges = (np.where(np.isnan(target), own["soc"], target) < reserve) & (order.id != PRESUMED)
     settings["soc_target"][rows] = np.where(charges, reserve, target)

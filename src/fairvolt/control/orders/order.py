@@ -14,6 +14,8 @@ from fairvolt.control.facts.fact import Fact, FactKind, Key
 from fairvolt.control.orders.signatures import SIGNATURE_BYTES
 from fairvolt.units import TICKS_PER_S
 
+CLOCK_ERROR_S = 10.0  # between two machines whose clocks are right
+
 _TERMS = struct.Struct("<BI")
 _ENDED, _LENGTH_BITS = 1 << 63, 30  # of a version: an order's end outranks it, whatever the clocks said
 _ENDLESS = 1 << 62  # of two that differ only in their times, the one that lasts longer wins
@@ -55,6 +57,10 @@ class Order(NamedTuple):
     @property
     def soc(self) -> float:
         return self.terms / _PER_UNIT
+
+    @property
+    def idles(self) -> bool:
+        return self.kind in (OrderKind.PAUSE, OrderKind.OPT_OUT)
 
     @property
     def until_s(self) -> float | None:
@@ -119,6 +125,11 @@ def may_bind(device: int, fact: Fact) -> bool:
     if order.ended:
         return order.kind == OrderKind.PAUSE and bool(order.length_ticks)
     return order.kind != OrderKind.OPT_OUT or order.terms == device
+
+
+def member_named(fact: Fact) -> int | None:
+    """By an opt-out."""
+    return order.terms if (order := order_in(fact)) and order.kind == OrderKind.OPT_OUT else None
 
 
 def urgency(fact: Fact) -> Urgency:
