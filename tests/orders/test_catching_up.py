@@ -5,11 +5,16 @@ from itertools import combinations
 
 import pytest
 from member_feeders import feeder
-from ordered_zones import NAMES, Ordered, crash, order, sunny
+from ordered_zones import NAMES, NOON, Ordered, crash, order, sunny
+from orders.test_order_facts import KEY
 
+from fairvolt.commissioning.placement import place
 from fairvolt.control.facts.catching_up import is_quorum
+from fairvolt.control.orders.order import Order, OrderKind
+from fairvolt.control.orders.signatures import public_key_of, signed
 from fairvolt.operator.spreading import counted_disks
 from fairvolt.scenario.events import with_events
+from fairvolt.simulation.region_run import RegionRun, VirtualCluster
 from fairvolt.units import COMMAND_LIFE_TICKS, STEPPER
 
 FAR = NAMES[-20:]
@@ -61,3 +66,30 @@ def test_pauses_of_the_phases_hand_back_a_regulator_that_missed_them():
     run = Ordered(with_events(replace(world, duration_s=20), events), hosts=3)
     assert (run.column("command_age_ticks", 12, 20)[:, is_stepper] > COMMAND_LIFE_TICKS).all()
     assert run.breaches == []
+
+
+def test_hosts_that_the_operator_could_not_reach_get_its_pause_under_a_rule_with_no_radio():
+    scenario, hosts = sunny(20, {"at_s": 0, "kind": "silence"}), place(NOON, 4)
+    cluster = VirtualCluster(scenario, "local", hosts, 4)
+    core, run = cluster.node.core, RegionRun(scenario, cluster, lambda block: None)
+    core.orders.public_key, told = public_key_of(KEY), core.ids[hosts < 3].tolist()
+    for tick in range(60):
+        if tick == 30:
+            core.facts.give(told, signed(Order(0, 1, OrderKind.PAUSE, 0, 3).fact(), KEY))
+            core.announce(told, [0])
+        run.step()
+    assert core.orders.idle.all()
+
+
+def test_a_controller_that_is_frozen_as_a_band_ends_lets_go_of_it():
+    band, frozen = order(3, "band", band_pu=[0.98, 1.02], for_s=17), {"kind": "pause", "devices": FAR, "down_s": 4}
+    runs = [Ordered(sunny(90, band, frozen | {"at_s": at_s})) for at_s in (18, 24)]
+    assert runs[0].column("cmd_kw", 89, 90).sum() == pytest.approx(runs[1].column("cmd_kw", 89, 90).sum(), rel=0.2)
+    assert runs[0].breaches == []
+
+
+def test_a_pause_takes_the_curve_off_an_inverter_that_ramps_slowly():
+    slow = replace(NOON.devices, ramp_kw_s=NOON.devices.kw * 0.02)
+    run = Ordered(sunny(60, order(40, "pause"), devices=slow))
+    assert run.acting(44, 45).any() and run.answers[0]["ramping_down"]
+    assert not run.column("curve", 43, 60).any()

@@ -6,6 +6,7 @@ from dataclasses import replace
 
 import numpy as np
 
+from fairvolt.cluster.zone_changes import with_zones_of
 from fairvolt.errors import InputError
 from fairvolt.grid.distance import nearest_device
 from fairvolt.scenario.join import Join, with_device
@@ -40,7 +41,9 @@ def continued(new: Scenario, earlier: Scenario, joins: Sequence[Join], tick: int
         )
     ids = np.array([earlier.devices.id[known[name]] if name in known else -1 for name in new.devices.name], np.int64)
     ids[ids < 0] = int(earlier.devices.id.max()) + 1 + np.arange(np.count_nonzero(ids < 0))
-    new = _by_id(with_zones_of(new, earlier.zones), ids)
+    members = {zone: earlier.devices.name[earlier.devices.zone == at].tolist() for at, zone in enumerate(earlier.zones)}
+    new = _by_id(with_zones_of(new, members), ids)
+    earlier = _with_zones_named(earlier, new.zones)
     new = _with_earlier_order_ids(_with_past_requests_as_done(new, earlier, tick), earlier)
     if len(rows := np.flatnonzero([name in installed for name in new.devices.name])):
         # As when it was installed, it is absent until a request enrolls it.
@@ -56,11 +59,15 @@ def as_present(scenario: Scenario) -> Scenario:
     return replace(scenario, events=tuple(event for event in scenario.events if not _marks_installed(event)))
 
 
-def with_zones_of(scenario: Scenario, earlier: Sequence[str]) -> Scenario:
-    """Those keep their numbers, even if they have no devices left."""
-    number = {zone: at for at, zone in enumerate(dict.fromkeys([*earlier, *scenario.zones]))}
-    zone = np.array([number[name] for name in scenario.zones], int)[scenario.devices.zone]
-    return replace(scenario, zones=tuple(number), devices=replace(scenario.devices, zone=zone))
+def _with_zones_named(earlier: Scenario, zones: Sequence[str]) -> Scenario:
+    """So that its orders are not taken for new ones."""
+    names = dict(zip(earlier.zones, zones, strict=False))
+
+    def renamed(event: Event) -> Event:
+        zone = event.fields["zone"] if event.kind == "order" else None
+        return replace(event, fields={**event.fields, "zone": names[zone]}) if zone in names else event
+
+    return replace(earlier, zones=tuple(names.values()), events=tuple(map(renamed, earlier.events)))
 
 
 def _marks_installed(event: Event) -> bool:

@@ -2,7 +2,6 @@
 
 import secrets
 import time
-from concurrent.futures import ThreadPoolExecutor
 from dataclasses import replace
 from functools import partial
 from pathlib import Path
@@ -13,12 +12,13 @@ from fairvolt.cluster.continued_scenario import as_present, continued
 from fairvolt.cluster.grid_process.closing import CLOSING_PATH
 from fairvolt.cluster.new_hosts import hosts_for_new_devices, placed_anew
 from fairvolt.cluster.prepare import grids_of_devices, write_placed
+from fairvolt.cluster.zone_changes import ask_to_leave, leavers
 from fairvolt.commissioning.commission import commission
 from fairvolt.errors import CutShort, InputError
 from fairvolt.grid.motion import limits_digest
 from fairvolt.host.access import persons_access
 from fairvolt.host.api_client import call
-from fairvolt.operator.client import CONCURRENT_REQUESTS, Client, insist
+from fairvolt.operator.client import Client, insist
 from fairvolt.operator.handover import Handover
 from fairvolt.operator.log import Json
 from fairvolt.scenario.join import Join, read_joins, with_device
@@ -32,6 +32,7 @@ from fairvolt.wire.addresses import Address, Addresses
 from fairvolt.wire.changed_limits import ChangedLimits
 from fairvolt.wire.folder import EDITIONS_FORMAT, ClusterFolder, edition_id
 from fairvolt.wire.moves import Moves
+from fairvolt.wire.zones import zones_of
 
 _PATIENCE_S = 10.0
 
@@ -169,22 +170,14 @@ def _checked(new: Scenario, earlier: Edition, addresses: Addresses) -> tuple[Sce
 
 
 def _require_orders_to_hold(scenario: Scenario, earlier: Edition) -> None:
-    """An order stays with its zone, where it could no longer be ended for a member or a zone that has left."""
-    before = earlier.scenario.devices
-    rows = np.flatnonzero(scenario.devices.zone[scenario.devices.id.searchsorted(before.id)] != before.zone)
-    if not len(rows):
-        return
-    client, deadline_s = Client(earlier.placed), time.monotonic() + _PATIENCE_S
-    with ThreadPoolExecutor(CONCURRENT_REQUESTS) as pool:
-        states = pool.map(lambda name: insist(lambda: client.status(name), deadline_s), before.name[rows])
-    for name, zone, state in zip(before.name[rows], before.zone[rows], states, strict=True):
-        if "status" in state:
-            raise CutShort(f"{name!r} changes its zone, so it must say what orders it has: {state['reason']}")
-        for order in state.get("orders", ()):
-            if order["order"] in ("pause", "opt_out") or zone not in scenario.devices.zone:
-                raise InputError(
-                    f"{name!r} would leave its zone, and with it the {order['order']} {order['id']}. "
-                    "End that with `fairvolt resume` first, and give it again in the new zone"
+    hosts = dict(enumerate(earlier.hosts[name] for name in earlier.scenario.devices.name.tolist()))
+    for name, zone in zones_of(earlier.scenario, hosts).items():
+        if leavers(zone, scenario):
+            asking = partial(ask_to_leave, Client(earlier.placed), zone, scenario)
+            if insist(asking, time.monotonic() + _PATIENCE_S)["status"] == "retry":
+                raise CutShort(
+                    f"devices would leave zone {name!r}, and too few of its hosts say what orders it has. "
+                    "If the cluster has ended, first prepare it with only a longer `duration_s`"
                 )
 
 

@@ -42,12 +42,11 @@ def answer_orders(
     """It never waits, and acknowledges nothing: one disk is not enough, so the operator counts those of all hosts."""
     facts, orders, names = node.facts, node.orders, {device: name for name, device in ids.items()}
     in_zone = node.fleet.settings["zone"] == request.zone
-    has_left = np.isin(node.ids, facts.keepers(request.zone))
     is_named = np.isin(node.ids, [member for member in map(member_named, request.facts) if member is not None])
     regulates = (node.fleet.settings["kind"] == STEPPER) & facts.follows(request.zone)
-    rows = np.flatnonzero(
-        in_zone | regulates | has_left | is_named | (node.following.commissioned.settings["zone"] == request.zone)
-    )
+    belongs = in_zone | regulates | (node.following.commissioned.settings["zone"] == request.zone)
+    has_left = ~belongs & np.isin(node.ids, facts.keepers(request.zone) + orders.obeying(request.zone))
+    rows = np.flatnonzero(belongs | has_left | is_named)
     running = node.ids[rows[node.running[rows]]].tolist()
     if len(rows) and not orders.public_key:
         return {"status": "refused", "reason": "it has no operator's key yet: see `fairvolt allow-orders --help`"}

@@ -8,12 +8,13 @@ from fairvolt.grid.unbalanced.circuit import GROUND, Circuit
 from fairvolt.scenario.links import default_links
 from fairvolt.scenario.model import Scenario
 from fairvolt.scenario.supplies import parted_by_supply
+from fairvolt.units import Array
 
 
-def with_zones_split_at_regulators(scenario: Scenario) -> Scenario:
-    """A zone is then a phase and the regulator that feeds it, as `A/vreg2_a`."""
+def regulators_feeding(scenario: Scenario) -> Array:
+    """For each bus, the last regulator on the way to it, as `/vreg2_a`, or nothing."""
     assert scenario.circuit is not None
-    circuit, buses, devices = Circuit.from_arrays(scenario.circuit), scenario.buses, scenario.devices
+    circuit, buses = Circuit.from_arrays(scenario.circuit), scenario.buses
     node, feeds = circuit.row_nodes[:, 0], np.full(len(buses), "", object)
     for stepper in circuit.regulators["switch"]:
         on_it = np.isin(node, circuit.switch_nodes[stepper]) & (node != GROUND)
@@ -22,7 +23,13 @@ def with_zones_split_at_regulators(scenario: Scenario) -> Scenario:
     head = np.where((feeds != "") | (buses.parent < 0), np.arange(len(buses)), buses.parent)
     for _ in range(len(buses).bit_length()):
         head = head[head]
-    names = (buses.feeder + feeds[head])[devices.bus].tolist()
+    return feeds[head]
+
+
+def with_zones_split_at_regulators(scenario: Scenario) -> Scenario:
+    """A zone is then a phase and the regulator that feeds it, as `A/vreg2_a`."""
+    buses, devices = scenario.buses, scenario.devices
+    names = (buses.feeder + regulators_feeding(scenario))[devices.bus].tolist()
     zones = tuple(dict.fromkeys(names))
     devices = replace(devices, zone=np.array([zones.index(name) for name in names], int))
     devices, zones = parted_by_supply(buses, devices, zones, scenario.circuit)

@@ -89,12 +89,12 @@ class Giving:
     def _require_unbeaten(self, heard: Sequence[Json]) -> None:
         """Those that answered first may have missed an earlier use of its id."""
         own = self.orders[0]
-        for held in () if own.ended else orders_in(_held(heard)):
+        for held in () if own.ended else orders_in(held_in(heard)):
             if held.fact().key == own.fact().key and (held.ended or held[:4] != own[:4]):
                 raise _Refused(_ENDED if held[:4] == own[:4] else _TAKEN)
 
     def _drafted(self, heard: Sequence[Json]) -> list[Fact]:
-        held = _held(heard)
+        held = held_in(heard)
         known, sweep = orders_in(held), sweep_of(self.zone.number, held)
         given_s = max(int(self.now_s), sweep.before_s)
         if self.fields["order"] == "resume":
@@ -202,6 +202,6 @@ class Giving:
         return bool(abs(reply["clock_s"] - self.now_s) < CLOCK_ERROR_S)
 
 
-def _held(heard: Sequence[Json]) -> dict[Key, Fact]:
+def held_in(heard: Sequence[Json]) -> dict[Key, Fact]:
     texts = {text for reply in heard for text in reply["signed"]}
     return {fact.key: fact for fact in sorted(map(fact_from_text, texts))}

@@ -3,6 +3,7 @@
 import time
 from collections.abc import Callable, Collection, Sequence
 from concurrent.futures import ThreadPoolExecutor
+from functools import partial
 from typing import Protocol
 
 from fairvolt.control.registry.placement import OTHER_COPIES
@@ -42,7 +43,7 @@ def give(
     with ThreadPoolExecutor(CONCURRENT_REQUESTS) as pool:
         while True:
             was_drafted = errand.is_drafted
-            replies = list(pool.map(lambda host: _reply_of(client, host, errand), hosts))
+            replies = list(pool.map(partial(reply_of, client, errand.path, errand.message), hosts))
             errand.take(replies, time.time() if client.has_agents else None)
             own = set(errand.hosts)
             hosts = [host for host, reply in zip(hosts, replies, strict=True) if host in own or reply.get("devices")]
@@ -61,9 +62,9 @@ def give(
             time.sleep(_ROUND_S)
 
 
-def _reply_of(client: Client, host: int, errand: Errand) -> Json:
+def reply_of(client: Client, path: str, message: Json, host: int) -> Json:
     """A box knows itself by its device's id, and the cluster's folder by its place among the boxes."""
-    reply = client.tell(host, errand.path, errand.message)
+    reply = client.tell(host, path, message)
     return reply | {"devices": [state | {"host": host} for state in reply["devices"]]} if "devices" in reply else reply
 
 

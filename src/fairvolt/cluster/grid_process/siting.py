@@ -6,8 +6,10 @@ import numpy as np
 
 from fairvolt.cluster.grid_process.description import Description
 from fairvolt.errors import InputError
-from fairvolt.grid.distance import nearest_device
+from fairvolt.grid.distance import nearest_by
+from fairvolt.opendss.zoning import regulators_feeding
 from fairvolt.scenario.join import Join, bus_rows, with_device
+from fairvolt.scenario.line_switches import segment_heads
 from fairvolt.scenario.model import Scenario
 from fairvolt.scenario.tree import sums_along
 from fairvolt.units import KVAR_SHARE, Array
@@ -49,7 +51,7 @@ class Siting:
         self._check_size(bus, ratings, float(scenario.devices.kva[nearest]))
         row = len(scenario.devices) + len(self.joins)
         has_room = (self._zones[:row] == self._zones[nearest]) & (self._later_links[:row] < _LINKS_LIMIT)
-        if not has_room[nearest] and (other := nearest_device(with_device(scenario, *self.joins), has_room)[bus]) >= 0:
+        if not has_room[nearest] and (other := _nearest_alike(with_device(scenario, *self.joins), has_room)[bus]) >= 0:
             nearest = other
         has_room[nearest] = True
         rows = np.flatnonzero(has_room)
@@ -66,7 +68,7 @@ class Siting:
         if zone not in self._nearest_by_zone:
             zones, of_device = self._scenario.zones, self._scenario.devices.zone
             eligible = (of_device == (zones.index(zone) if zone in zones else -1)) | (zone is None)
-            self._nearest_by_zone[zone] = nearest_device(self._scenario, eligible)
+            self._nearest_by_zone[zone] = _nearest_alike(self._scenario, eligible)
         return int(self._nearest_by_zone[zone][bus])
 
     def _check_size(self, bus: int, ratings: dict[str, float], nearest_kva: float) -> None:
@@ -86,3 +88,10 @@ class Siting:
                 f"this device alone would move its bus by {shift_pu:.2g} pu; "
                 "`kw` and `kva` are in kW and kVA, not watts"
             )
+
+
+def _nearest_alike(scenario: Scenario, eligible: Array) -> Array:
+    """For each bus. A newcomer follows that device from zone to zone, so a switch or a regulator counts as far."""
+    parent, ohm = scenario.buses.parent, np.hypot(scenario.buses.r_ohm, scenario.buses.x_ohm)
+    parts = [segment_heads(scenario), *([] if scenario.circuit is None else [regulators_feeding(scenario)])]
+    return nearest_by(scenario, eligible, ohm + ohm.sum() * sum(part != part[parent] for part in parts))

@@ -113,6 +113,9 @@ class Orders:
     def in_force(self, device: int) -> list[Order]:
         return self._in_force.get(device, [])
 
+    def obeying(self, zone: int) -> list[int]:
+        return [device for device, orders in self._in_force.items() if any(order.zone == zone for order in orders)]
+
     def why_idle(self, device: int) -> int:
         kinds = {order.kind for order in self.in_force(device)}
         if OrderKind.PAUSE in kinds:

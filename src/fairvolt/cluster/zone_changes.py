@@ -1,0 +1,61 @@
+"""What new tables do to zones. Orders and switch states go by a zone's number."""
+
+from collections import Counter
+from collections.abc import Collection, Mapping
+from concurrent.futures import ThreadPoolExecutor
+from dataclasses import replace
+from functools import partial
+
+import numpy as np
+
+from fairvolt.control.orders.order import OrderKind, orders_in
+from fairvolt.errors import InputError
+from fairvolt.host.api_messages import ORDERS_PATH
+from fairvolt.operator.client import CONCURRENT_REQUESTS, Client
+from fairvolt.operator.giving import held_in
+from fairvolt.operator.log import Json
+from fairvolt.operator.spreading import counted_disks, reply_of
+from fairvolt.scenario.model import Scenario
+from fairvolt.wire.zones import Zone
+
+
+def with_zones_of(scenario: Scenario, earlier: Mapping[str, Collection[str]]) -> Scenario:
+    """`earlier` has each zone's devices. Zones keep their numbers, even under a new name or with no devices left."""
+    zone_of = dict(zip(scenario.devices.name.tolist(), scenario.devices.zone.tolist(), strict=True))
+    names, peopled = list(earlier), {scenario.zones[zone] for zone in set(zone_of.values())}
+    moves = Counter(
+        (old, scenario.zones[zone_of[name]])
+        for old, members in earlier.items()
+        for name in members
+        if old not in peopled and name in zone_of
+    )
+    for (old, new), _ in moves.most_common():
+        if old in names and new not in names:
+            names[names.index(old)] = new
+    number = {zone: at for at, zone in enumerate(dict.fromkeys([*names, *scenario.zones]))}
+    zone = np.array([number[name] for name in scenario.zones], int)[scenario.devices.zone]
+    return replace(scenario, zones=tuple(number), devices=replace(scenario.devices, zone=zone))
+
+
+def leavers(zone: Zone, new: Scenario) -> dict[int, str]:
+    """Its devices that the new tables put in another, by id."""
+    elsewhere = set(new.devices.name[new.devices.zone != zone.number].tolist())
+    return {id_: name for name, id_ in zone.ids.items() if name in elsewhere}
+
+
+def ask_to_leave(client: Client, zone: Zone, new: Scenario) -> Json:
+    """Refuses if an order is in the way. Its answer says whether enough of the zone's disks have been heard."""
+    with ThreadPoolExecutor(CONCURRENT_REQUESTS) as pool:
+        replies = pool.map(partial(reply_of, client, ORDERS_PATH, {"zone": zone.number}), client.hosts)
+    heard, leaving = [reply for reply in replies if reply.get("devices")], leavers(zone, new)
+    for order in orders_in(held_in(heard)):
+        if order.kind == OrderKind.OPT_OUT:
+            name = leaving.get(order.terms)
+        else:
+            name = min(leaving.values()) if order.idles or zone.number not in new.devices.zone else None
+        if name and order.stands(min(reply["clock_s"] for reply in heard)):
+            raise InputError(
+                "{name!r} would leave its zone, and with it the {order} {id}. ".format(name=name, **order.described())
+                + "End that with `fairvolt resume` first, and give it again in the new zone"
+            )
+    return counted_disks([state for reply in heard for state in reply["devices"]], zone.hosts)

@@ -1,0 +1,154 @@
+"""Orders and switch states last when new tables rename zones, or move devices between them."""
+
+from dataclasses import replace
+from types import SimpleNamespace
+
+import numpy as np
+import pytest
+from member_feeders import feeder
+from ordered_zones import order
+from orders.test_order_facts import KEY
+from switched_grids import TAIL, two_feeders
+
+from fairvolt.cluster.continued_scenario import continued
+from fairvolt.cluster.grid_process.description import read_description
+from fairvolt.cluster.grid_process.siting import Siting
+from fairvolt.cluster.zone_changes import ask_to_leave
+from fairvolt.control.facts.fact import is_fact
+from fairvolt.control.orders.signatures import public_key_of
+from fairvolt.errors import InputError
+from fairvolt.host.order_desk import parse_orders
+from fairvolt.host.switch_desk import parse_switch
+from fairvolt.opendss.zoning import regulators_feeding, with_zones_split_at_regulators
+from fairvolt.operator.giving import Giving
+from fairvolt.scenario.order_events import with_id
+from fairvolt.simulation.region_run import RegionRun, VirtualCluster
+from fairvolt.wire.zones import zones_of
+
+TABLES, HOSTS = two_feeders(duration_s=600), np.arange(6) % 3
+IDS = {name: id_ for id_, name in enumerate(TABLES.devices.name)}
+FIRST_ZONE = zones_of(TABLES, dict(enumerate(HOSTS.tolist())))[TABLES.zones[0]]
+
+
+def with_tail_in(zone):
+    numbers = TABLES.devices.zone.copy()
+    numbers[TAIL] = zone
+    zones = (*TABLES.zones, "new")[: max(zone + 1, 2)]
+    return continued(replace(TABLES, zones=zones, devices=replace(TABLES.devices, zone=numbers)), TABLES, [])
+
+
+class Running:
+    """On the facts that an `earlier` one has on its disks."""
+
+    def __init__(self, tables, earlier=None):
+        cluster = VirtualCluster(tables, "corridor", HOSTS, 3)
+        self.node, self.core = cluster.node, cluster.node.core
+        self._run, self.core.orders.public_key = RegionRun(tables, cluster, lambda block: None), public_key_of(KEY)
+        if earlier:
+            self.node.disk.write(0, stored := [*filter(is_fact, earlier.node.disk.load(IDS.values()))])
+            self.core.facts.start(stored)
+        self.wait(3)
+
+    def wait(self, seconds):
+        for _ in range(round(10 * seconds)):
+            self._run.step()
+
+    def give(self, kind, **fields):
+        giving = Giving({"order": kind, **fields}, FIRST_ZONE, KEY)
+        for _ in range(3):
+            giving.take([self.node.take_orders(parse_orders(giving.message), IDS)])
+            self.wait(1)
+        return giving.answer
+
+    @property
+    def idle(self):
+        return [device for device in IDS.values() if self.core.orders.why_idle(device)]
+
+    def client(self, hosts=(0, 1, 2)):
+        def tell(host, path, message):
+            reply = self.node.take_orders(parse_orders(message), IDS)
+            return reply | {"devices": [state for state in reply["devices"] if state["host"] == host]}
+
+        return SimpleNamespace(hosts=hosts, tell=tell)
+
+
+def test_a_renamed_zone_keeps_its_number_and_its_scenarios_orders_their_ids():
+    earlier = two_feeders(order(5, "pause", TABLES.zones[0]))
+    event = replace(earlier.events[0], fields={**earlier.events[0].fields, "zone": "North"})
+    turned = replace(earlier.devices, zone=1 - earlier.devices.zone)
+    later = continued(replace(earlier, zones=("South", "North"), devices=turned, events=(event,)), earlier, [])
+    assert (later.zones, later.devices.zone.tolist()) == (("North", "South"), earlier.devices.zone.tolist())
+    assert later.events[0].fields["id"] == with_id(earlier.events[0])["id"]
+
+
+def test_a_moved_device_stays_under_the_pause_that_it_had_and_takes_no_later_one():
+    first = Running(TABLES)
+    first.give("pause", id="crew")
+    second = Running(with_tail_in(1), first)
+    third = Running(with_tail_in(2), second)
+    assert second.idle == third.idle == [0, 1, 2, 3]
+    assert len(third.give("pause", id="crew")["in_force"]) == 4
+    third.give("pause", id="later")
+    assert third.give("resume", ends=["crew"])["status"] == "acknowledged"
+    assert third.idle == [0, 1]
+
+
+@pytest.mark.parametrize("terms", [{"kind": "pause"}, {"kind": "opt_out", "member": TABLES.devices.name[3]}])
+def test_a_moved_device_learns_of_the_resume_that_it_missed(terms):
+    first = Running(TABLES)
+    first.give(id="a", **terms)
+    second = Running(with_tail_in(1), first)
+    second.core.awake[3] = False
+    second.give("resume", ends=["a"])
+    second.wait(4)
+    second.core.awake[3] = True
+    assert second.idle == [3]
+    second.wait(12)
+    assert second.idle == []
+
+
+def test_an_opt_out_reaches_a_device_that_has_yet_to_restart_in_that_zone():
+    running, name = Running(with_tail_in(1)), TABLES.devices.name[3]
+    assert running.give("opt_out", id="a", member=name)["in_force"] == [name]
+
+
+def test_devices_in_a_new_zone_keep_the_states_of_switches():
+    first = Running(TABLES)
+    for switch, state in (("S1", "open"), ("tie", "closed")):
+        first.node.take_switch(parse_switch({"switch": switch, "state": state}), IDS)
+    first.wait(3)
+    renumbered = replace(TABLES.devices, zone=TABLES.devices.zone + 2)
+    second = Running(replace(TABLES, zones=(*TABLES.zones, "C", "D"), devices=renumbered), first)
+    assert {second.core.following.moved(device) for device in IDS.values()} == {frozenset({"S1", "tie"})}
+
+
+def test_prepare_asks_the_zone_for_the_orders_of_controllers_that_are_down():
+    running, moved = Running(TABLES), with_tail_in(1)
+    assert ask_to_leave(running.client(), FIRST_ZONE, moved)["status"] == "acknowledged"
+    assert ask_to_leave(running.client([0]), FIRST_ZONE, moved)["status"] == "retry"
+    running.give("pause", id="crew")
+    running.core.stop(np.array([2, 3]))
+    running.core.awake[TAIL] = False
+    with pytest.raises(InputError, match="would leave its zone, and with it the pause"):
+        ask_to_leave(running.client(), FIRST_ZONE, moved)
+
+
+def lender_at(scenario, bus):
+    roof = {"device": "barn", "bus": scenario.buses.name[bus], "kind": "solar", "kva": 5, "kw": 5, "ramp_kw_s": 5}
+    siting = Siting(scenario, np.zeros(len(scenario.devices), int), [described := read_description(roof)])
+    siting.add(len(scenario.devices), described)
+    return siting.joins[0].neighbors[0]
+
+
+def test_an_installed_device_follows_one_on_its_own_side_of_a_switch():
+    buses, devices = TABLES.buses, replace(TABLES.devices, bus=np.array([1, 2, 4, 4, 6, 7]))
+    far_tail = replace(buses, r_ohm=buses.r_ohm * (1 + 3 * (np.arange(len(buses)) == 4)))
+    assert lender_at(replace(TABLES, buses=far_tail, devices=devices), 3) == 2
+
+
+def test_an_installed_device_takes_the_zone_of_its_own_section():
+    scenario = with_zones_split_at_regulators(feeder())
+    zones = (scenario.buses.feeder + regulators_feeding(scenario)).tolist()
+    peopled = {zones[bus] for bus in scenario.devices.bus[scenario.devices.kva > 0]}
+    for bus in (bus for bus, zone in enumerate(zones) if zone in peopled):
+        assert zones[scenario.devices.bus[lender_at(scenario, bus)]] == zones[bus]
