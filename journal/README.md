@@ -225,6 +225,7 @@ Each entry is as it was written, so its names and figures are those of its commi
 - [A band that nobody had heard hid a zone's swings](bug-audit-unheard-band.md)
 - [A reserve that no battery had heard excused them all](bug-audit-unheard-reserve.md)
 - [Curves and caps that were not put back, or not as the answer said](bug-curves-and-caps-not-put-back.md)
+- [A first command trusted an output that had stood still](bug-first-command-between-polls.md)
 - [A release had parts of two curves adopted, and was slow to say why it waited](bug-release-adopted-parts-of-two-curves.md)
 - [Tests that a busy machine excused, so that CI checked nothing](bug-tests-that-ci-excused.md)
 - [A busy device stopped acknowledging](busy-device-stuck-at-version-999.md)

@@ -26,8 +26,11 @@ class Judge:
         self._demand((kw <= 0) | (own.kind != SOLAR), "solar is asked for more than the sun gives")
         moved = np.maximum(abs(kw - before.cmd_kw[0]), abs(kvar - before.cmd_kvar[0]))
         # After a restart the ramp counts from the output. A standby curve's set-point runs ahead of that.
-        took_over = (block.epoch[0] > before.epoch[0]) & (before.command_age_ticks[0] > COMMAND_LIFE_TICKS)
-        from_output = np.maximum(abs(kw - before.cmd_kw[0]), abs(kvar - before.q_kvar[0]))
+        took_over = block.epoch[0] > before.epoch[0]
+        output_kw = np.where(battery, before.p_kw[0], before.cmd_kw[0])  # a roof's also shows what its vars displace
+        from_output = np.maximum(abs(kw - output_kw), abs(kvar - before.q_kvar[0]))
+        from_output = np.maximum(from_output, moved * (before.command_age_ticks[0] <= COMMAND_LIFE_TICKS))
+        from_output = np.maximum(from_output, abs(kw - before.cmd_kw[0]))
         moved = np.where(took_over, from_output, moved)
         self._demand(moved <= own.ramp_kw_s * TICK_S + ROUNDING, "a command is past the ramp limit")
         inside = (block.soc[0] >= own.soc_min - 1e-6) & (block.soc[0] <= own.soc_max + 1e-6)

@@ -1,5 +1,7 @@
 """No guard undoes another, and a start commands only once it knows the output."""
 
+from dataclasses import replace
+
 import pytest
 from tiny_grids import event, fitted, tiny
 from zone_runs import needing, play, zone
@@ -35,6 +37,17 @@ def test_a_first_command_ramps_from_no_old_reading():
     world = fitted(world, {"ramp_kw_s": 0.06 * world.devices.kva})
     swings = [{"at_s": 3 + 7 * at, "kind": "source", "to": (0.95, 1.04)[at % 2], "over_s": 3} for at in range(7)]
     run = play(world, 55, swings + crashes(world.devices.name, 2, 0.3, 8))
+    assert_safe_and_durable(run)
+
+
+def test_a_first_command_waits_for_a_poll_although_the_output_has_stood_still():
+    """Vars that fade end with the sun, at once."""
+    roofs = [{"bus": 1, "kind": "solar"}] * 20
+    starts = [event(29 + at / 20, "crash", devices=[at], down_s=0.3, disk="kept") for at in range(20)]
+    events = [event(0, "source", buses=[0, 1], to=0.9), *starts, event(30.8, "solar", devices=range(20), to=0)]
+    world = tiny([-1, 0], roofs, events=events, links=[(at, at + 1) for at in range(19)], r_ohm=0.01, x_ohm=0.01)
+    run = play(fitted(replace(world, solar=0.5), noise_pu=1e-3, vars_fade=True, **REAL_METERS | {"lag_s": 0.2}), 35)
+    assert run[28:29].q_kvar.min() > 1 and not run[31:].q_kvar.any()
     assert_safe_and_durable(run)
 
 

@@ -69,8 +69,7 @@ class FirstCommand(LaneState):
     @inlined
     def knows_output(self, seen: Measured) -> bool:
         """Well enough to ramp from it. Before the first epoch nothing of ours has moved it."""
-        follows = seen.position < ON_STANDBY
-        return seen.epoch <= 1 or self._output.is_as_read() or (follows and self._output.is_on_its_way())
+        return seen.epoch <= 1 or self._output.is_known(seen, self._step)
 
     @compiled
     def marked(self, kw: float, kvar: float, seen: Measured) -> tuple[float, float]:

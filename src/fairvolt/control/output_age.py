@@ -2,9 +2,10 @@
 
 import numpy as np
 
-from fairvolt.compiled import F32, F64, Flag, inlined
+from fairvolt.compiled import F32, F64, inlined
 from fairvolt.control.measured import Measured
 from fairvolt.control.rows import LaneState
+from fairvolt.signals import ON_STANDBY
 from fairvolt.units import TICKS_PER_S, Array
 
 
@@ -12,13 +13,14 @@ class OutputAge(LaneState):
     _poll_ticks: F32
     _delay_ticks: F32  # to take a set-point, and to show the outcome
     _tick: F64
+    _polled_at: F64  # a tick at which a reading was seen to change. NaN if none was, since the last gap
+    _read_pu: F32
     _read_kw: F32
     _read_kvar: F32
     _set_kw: F32
     _set_kvar: F32
     _read_since: F64  # the tick from which each pair has stood still
     _set_since: F64
-    _is_new: Flag
 
     def start(self, settings: Array) -> None:
         self._poll_ticks = poll_ticks = np.maximum(np.rint(settings["poll_s"] * TICKS_PER_S), 1)
@@ -28,17 +30,26 @@ class OutputAge(LaneState):
     @inlined
     def watch(self, seen: Measured) -> None:
         moved = seen.read_kw != self._read_kw or seen.q_kvar != self._read_kvar
-        self._is_new, self._tick = moved and seen.tick == self._tick + 1, seen.tick
+        if seen.tick > self._tick + 1:
+            self._polled_at = np.nan
+        elif moved or abs(seen.v_pu - self._read_pu) > 0:
+            self._polled_at = seen.tick
+        self._tick, self._read_pu = seen.tick, seen.v_pu
         if moved:
             self._read_kw, self._read_kvar, self._read_since = seen.read_kw, seen.q_kvar, seen.tick
         if seen.cmd_kw != self._set_kw or seen.cmd_kvar != self._set_kvar:
             self._set_kw, self._set_kvar, self._set_since = seen.cmd_kw, seen.cmd_kvar, seen.tick
 
     @inlined
-    def is_as_read(self) -> bool:
-        return self._poll_ticks == 1 or self._is_new or self._tick - self._read_since >= self._poll_ticks
+    def is_known(self, seen: Measured, step: float) -> bool:
+        """Between polls a trip or the sun can make it jump from its set-point to nothing, or back.
 
-    @inlined
-    def is_on_its_way(self) -> bool:
-        """Whether it can only lie between the reading and the set-point."""
-        return self._tick - self._set_since >= self._delay_ticks
+        A meter that never shows when it is polled leaves only stillness to go by.
+        """
+        age_ticks = (self._tick - self._polled_at) % self._poll_ticks
+        if self._poll_ticks == 1 or age_ticks == 0:
+            return True
+        is_near_neutral = abs(self._set_kw) <= step and abs(self._set_kvar) <= step
+        is_still = self._tick - self._read_since >= (self._poll_ticks if is_near_neutral else self._delay_ticks)
+        is_on_its_way = seen.position < ON_STANDBY and self._tick - self._set_since >= self._delay_ticks
+        return (is_near_neutral or np.isnan(age_ticks)) and (is_still or is_on_its_way)
