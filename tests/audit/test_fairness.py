@@ -188,3 +188,11 @@ def test_fairness_that_was_hardly_ever_due_is_not_plainly_kept():
 
 def test_a_zone_that_was_mostly_unfair_is_only_excused():
     assert state(audit(LINE, ratio=steps((0, [0.1, 0.5, 0.5, 0.5]), (25, 0.5))), "fairness") == "excused"
+
+
+def test_the_median_of_a_breach_lies_between_the_two_ratios_that_it_names():
+    """Devices that can give nothing fit any ratio."""
+    line = feeder(duration_s=35)
+    devices = replace(line.devices, **{name: np.r_[getattr(line.devices, name)[:2], 0, 0] for name in ("kva", "kw")})
+    detail = first_breach(audit(replace(line, devices=devices), ratio=steps((0, [0.2, 0.6, 0, 0]))), "fairness")["detail"]
+    assert 0.2 <= float(detail.partition("median ")[2].partition(",")[0]) <= 0.6

@@ -115,6 +115,8 @@ def test_embedded_scenarios_tell_the_reference_stories(shared, name):
         (edited("buses.csv", "A,12.47,1.5,2.5,100", "A,12470,1.5,2.5,100"), "row 3, kv: 12470 is above 1200"),
         (edited("buses.csv", "0.5,0.25", ",0.25"), "buses.csv, row 5, r_ohm: is empty"),
         (edited("buses.csv", "r_ohm", "r_ohms"), "the column r_ohm is missing; is 'r_ohms' a misspelling?"),
+        (edited("devices.csv", "zone", "Programme"), "the column program is missing; is 'programme' a misspelling?"),
+        (edited("devices.csv", "zone", "programs"), "the column program is missing"),
         (edited("devices.csv", "zone", "zome"), "the column zone is missing; is 'zome' a misspelling?"),
         (edited("devices.csv", "zone", "SoC target [%]"), "is 'soc_target_[%]' a misspelling?"),
         (edited("devices.csv", "zone", "kw_max (kW)"), "the column kw_max is missing; is 'kw_max_(kw)' a misspelling?"),

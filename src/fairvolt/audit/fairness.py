@@ -204,7 +204,7 @@ class Fairness:
                 ahead, behind = devices = names(self._plant.scenario.devices.name, ends)
                 detail = (
                     f"{ahead} is at {span.low[at, ends[0]]:.4f} or more and {behind} at {span.high[at, ends[1]]:.4f} or"
-                    f" less (median {np.median(span.low[at, rows]):.4f}, {len(rows)} devices),"
+                    f" less (median {np.median([span.low[at, rows], span.high[at, rows]]):.4f}, {len(rows)} devices),"
                     f" {(stretch.ticks[at] - since[at]) / TICKS_PER_S} s after the last shock or change of the group"
                 )
                 t_s = int(stretch.ticks[at]) / TICKS_PER_S

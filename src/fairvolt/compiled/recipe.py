@@ -6,7 +6,7 @@ from collections.abc import Iterator
 from enum import Enum
 from functools import cache
 from pathlib import Path
-from types import CodeType, ModuleType
+from types import CodeType, FunctionType, ModuleType
 from typing import Any
 
 import numba
@@ -16,6 +16,7 @@ from numba.core import types
 from fairvolt.compiled.lanes import Lane, layout
 
 _OWN_TEXT = {int, float, bool, str, type(None)}  # most parts, and quick to tell
+_TOOLS = {"numpy", "numba", "llvmlite", *sys.stdlib_module_names}  # their versions stand for them
 
 
 def recipe(function: Any, signature: tuple[Any, ...], machine: Any) -> str:
@@ -48,7 +49,7 @@ class _Parts:
         if type(value) in _OWN_TEXT:
             self.texts.append(value)
         elif hasattr(value, "py_func"):
-            self._add_function(value)
+            self._add_function(value, value.py_func)
         elif isinstance(value, type):
             self._add_class(value)
         elif isinstance(value, tuple | frozenset):
@@ -65,6 +66,8 @@ class _Parts:
             self.add(value.co_consts)
         elif isinstance(value, int | float | complex | str | bytes | np.generic | np.dtype | Enum):
             self.texts.append(value)
+        elif isinstance(plain := getattr(value, "__wrapped__", value), FunctionType) and not _is_tool(plain.__module__):
+            self._add_function(value, plain)  # as from Numba's `vectorize` or `register_jitable`
         else:
             self.texts.append(getattr(value, "__name__", None))
 
@@ -79,19 +82,25 @@ class _Parts:
         elif issubclass(owner, Enum):
             self.add(tuple(owner))
 
-    def _add_function(self, compiled: Any) -> None:
-        function = compiled.py_func
-        self.texts.append((function.__module__, function.__qualname__, compiled.targetoptions))
+    def _add_function(self, compiled: Any, function: Any) -> None:
+        self.texts.append((function.__module__, function.__qualname__, getattr(compiled, "targetoptions", None)))
         if compiled in self._functions:
             return
         self._functions.add(compiled)
         names = list(dict.fromkeys(_names_in(function.__code__)))
         self._names.update(names)
         used = [function.__globals__[name] for name in names if name in function.__globals__]
-        own_modules = [each for each in used if isinstance(each, ModuleType) and each.__name__.startswith("fairvolt")]
-        used += [vars(module)[name] for module in own_modules for name in names if name in vars(module)]
-        closure = (cell.cell_contents for cell in function.__closure__ or ())
-        self.add((function.__code__, function.__defaults__, *used, *closure))
+        used += [cell.cell_contents for cell in function.__closure__ or ()]
+        modules = set()
+        for each in used:  # which grows, since Numba freezes `package.module.NAME` too
+            if isinstance(each, ModuleType) and each not in modules and not _is_tool(each.__name__):
+                modules.add(each)
+                used += [vars(each)[name] for name in names if name in vars(each)]
+        self.add((function.__code__, function.__defaults__, *used))
+
+
+def _is_tool(module: str) -> bool:
+    return module.partition(".")[0] in _TOOLS or module.startswith("fairvolt.compiled")
 
 
 @cache

@@ -77,6 +77,11 @@ def import_feeder(
         "Per unit is of their bus's base, though their loads are rated a little otherwise", rows.rated_otherwise
     )
     if not any(row.customer for row in rows.all):
+        if wires.has_island:
+            raise InputError(
+                f"{master}: at this script's end only a grid-forming inverter feeds any customer, and its island "
+                "cannot be studied; close the switch to the source, or put a Vsource in that inverter's place"
+            )
         raise InputError(f"{master}: at this script's end there is no energized load or inverter to watch")
     source_pu, sources = _sources(feeder, wires, rows)
     steppers = Steppers(feeder, wires)
@@ -120,7 +125,7 @@ def import_feeder(
         devices=devices,
         zones=zones,
         links=default_links(buses, devices),
-        circuit=circuit.arrays() | ratings.arrays() | day_loads | switches,
+        circuit=circuit.arrays() | ratings.arrays() | day_loads | switches | _rows_of_one_load(loads),
     )
     _, drawn_kw = loads.drawn_kw(wires.pu)
     load_kw = loads.branches["kva"].real.clip(min=0).sum()
@@ -155,6 +160,13 @@ def _home_demand_kw(feeder: Feeder, wires: Wires, rows: Rows, loads: Loads, orde
     first_member = np.array([row.members[0] for row in rows.all])  # so that a split-phase service counts once
     row_kw = np.bincount(branches["row"], kw * is_home, len(first_member)).round(4)
     return np.bincount(first_member, row_kw, len(first_member))
+
+
+def _rows_of_one_load(loads: Loads) -> dict[str, Array]:
+    """An optional array of circuit.npz: pairs of rows that lie behind one meter."""
+    _, first, element = np.unique(loads.element, return_index=True, return_inverse=True)
+    pairs = np.c_[loads.branches["row"][first][element], loads.branches["row"]]
+    return {"rows_of_one_load": pairs[pairs[:, 0] != pairs[:, 1]]}
 
 
 def _admittance(wires: Wires, switched: set[str]) -> dict[str, Array]:

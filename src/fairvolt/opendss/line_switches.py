@@ -26,14 +26,13 @@ class _Switch(NamedTuple):
 
 def read_line_switches(feeder: Feeder, wires: Wires, rows: Rows, tree: Tree) -> dict[str, Array]:
     """Optional arrays of circuit.npz. `line_switch_y` is what a switch adds to the admittances when it is moved."""
-    node_of = {name: node for node, name in enumerate(wires.name.tolist())}
     operated = {feeder.text("switchedobj") for _ in feeder.elements("swtcontrol", "recloser", "relay")}
     found = {}
     for enabled in (True, False):
         for line in feeder.elements("line", enabled=enabled):
             is_open = not enabled or any(feeder.dss.CktElement.IsOpen(end, 0) for end in (1, 2))
             if is_open or line.name in operated or feeder.flag("switch"):
-                found[line.name] = _switch(feeder, wires, rows, node_of, line, enabled)
+                found[line.name] = _switch(feeder, wires, rows, line, enabled)
     switches = list(filter(None, found.values()))
     feeder.note(
         "Switches that cannot be moved, since they are open on some phases only, lie on one leg of a service, "
@@ -62,19 +61,13 @@ def read_line_switches(feeder: Feeder, wires: Wires, rows: Rows, tree: Tree) -> 
     }
 
 
-def _switch(
-    feeder: Feeder, wires: Wires, rows: Rows, node_of: dict[str, int], line: Element, enabled: bool
-) -> _Switch | None:
-    """The active line. OpenDSS numbers no nodes for a disabled one, so they are found by their names."""
-    active, ends = feeder.dss.CktElement, []
+def _switch(feeder: Feeder, wires: Wires, rows: Rows, line: Element, enabled: bool) -> _Switch | None:
+    """The active line."""
+    active, nodes = feeder.dss.CktElement, wires.nodes_as_written()
     conductors = range(1, active.NumConductors() + 1)
-    for bus, *numbers in (written.lower().split(".") for written in active.BusNames()):
-        numbers += map(str, conductors[len(numbers) :])
-        ends.append([GROUND if each == "0" else node_of.get(f"{bus}.{each}") for each in numbers[: len(conductors)]])
     states = {enabled and not (active.IsOpen(1, each) or active.IsOpen(2, each)) for each in conductors}
-    if len(states) > 1 or None in ends[0] + ends[1]:
+    if len(states) > 1 or nodes is None:
         return None
-    nodes = np.array(ends)
     pairs = [(a, b) for a, b in nodes.T.tolist() if a in rows.of_node and b in rows.of_node]
     if not pairs or any(abs(wires.base_v[a] / wires.base_v[b] - 1) > _SAME_LEVEL for a, b in pairs):
         return None
@@ -107,10 +100,15 @@ def _meshed_branches(bus_of_row: Array, tree: Tree) -> Array:
     """For each row, whether its branch is part of a loop, or of a path between sources."""
     parent, every_row = tree.parent, np.arange(len(tree.parent))
     adjoining = set(map(frozenset, np.c_[bus_of_row, bus_of_row[parent]][parent >= 0].tolist()))
+    # A second leg or an idle wire. Between adjoining buses these close no loop, and nor do windings of other phases.
+    hangs_beside = (parent >= 0) & (bus_of_row == bus_of_row[parent]) & (parent[parent] >= 0)
     in_mesh = np.zeros(len(parent), bool)
     for (a, b), count in Counter(tree.conductors).items():
         in_mesh[b] |= count > 1 and parent[b] == a
-        if a < b and frozenset(bus_of_row[[a, b]].tolist()) not in adjoining:
+        if a >= b or parent[a] == b or parent[b] == a:
+            continue
+        is_one_phase = tree.phase[a] == tree.phase[b] and not (hangs_beside[a] or hangs_beside[b])
+        if is_one_phase or frozenset(bus_of_row[[a, b]].tolist()) not in adjoining:
             in_mesh |= with_paths(parent, every_row == a) ^ with_paths(parent, every_row == b)
     return in_mesh
 

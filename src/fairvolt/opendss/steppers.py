@@ -176,13 +176,12 @@ class Steppers:
             self._hold("Held as in the feeder's solution, since only some of the bank's phases are open", control)
             return None
         watched = feeder.element(own["element"]) if own["type"] in _CAPACITOR_TYPES else None
-        if watched is None or not watched.nodes.size or watched.kind in ("load", "generator"):
+        if watched is None or (branch := self._branch(watched)) is None:
             self._hold("Held as in the feeder's solution: only control by a branch's volts, amps or kvar acts", control)
             return None
-        y = wires.per_unit(watched, feeder.siemens())
         self.all.append(Stepper(capacitor, control.name, 0, steps, start))
 
-        nodes, end = wires.nodes(watched), int(own["terminal"]) - 1
+        (nodes, y), end = branch, int(own["terminal"]) - 1
         measured = _phases("all" if own["type"] == "kvar" else own["ctphase"], watched.phases)
         shares = 1 / np.bincount(measured)[measured] if own["type"] == "kvar" else np.ones(3)
         for phase, share in zip(measured, shares, strict=True):
@@ -210,6 +209,16 @@ class Steppers:
             "off_delay_s": float(own["delayoff"]),
             "dead_s": float(own["deadtime"]),
         }
+
+    def _branch(self, watched: Element) -> tuple[Array, Array] | None:
+        """The nodes and the admittance of the active element. A disabled line is a tie, which events may close."""
+        feeder, wires = self._feeder, self._wires
+        if watched.kind == "line" and not feeder.dss.CktElement.Enabled():
+            nodes = wires.nodes_as_written()
+            return None if nodes is None else (nodes, np.zeros((nodes.size, nodes.size), complex))
+        if not watched.nodes.size or watched.kind in ("load", "generator"):
+            return None
+        return wires.nodes(watched), wires.per_unit(watched, feeder.siemens())
 
     def _bus_nodes(self, spec: str) -> Array:
         """Three nodes of a bus, from `name` or `name.2.3`."""

@@ -102,17 +102,34 @@ def grow_tree(wires: Wires, rows: Rows) -> Tree:
             if parent[rows.of_node[node]] < 0:
                 parent[rows.of_node[node]], z_pu[rows.of_node[node]] = rows.of_node[nodes[0]], 2j * farthest
     root = rows.of_node[sources[0][0]] if sources[0] else order[0]
+    for index, beside in _unreached(wires, rows, steps, order, root).items():
+        order.append(index)
+        parent[index], z_pu[index], phase[index] = beside, 2j * farthest, _letter(rows.all[index].name)
     for index in np.flatnonzero(phase == "").tolist():
         left = rows.all[index]
         order.append(index)
-        if rows.of_node[left.node] == index:  # fed only by induction, or through a winding of another phase
-            parent[index], z_pu[index], phase[index] = root, 2j * farthest, _letter(left.name)
-            continue
         nodes = [node for member in left.members for node in rows.all[member].pair if node in rows.of_node]
         parent[index] = rows.of_node[left.node]
         phase[index] = "".join(sorted({phase[rows.of_node[node]] for node in nodes}))
     conductors = [(rows.of_node[node], rows.of_node[step.node]) for node, own in steps.items() for step in own]
     return Tree(parent, z_pu, phase, length_m, np.array(order), conductors)
+
+
+def _unreached(wires: Wires, rows: Rows, steps: dict[int, list[Step]], reached: list[int], root: int) -> dict[int, int]:
+    """A parent for each phase that only induction or a winding of another phase feeds, with parents first.
+
+    It lives and dies with the other phases of its bus, or else with the rest of its own wire.
+    """
+    on_bus, fed = {wires.bus[rows.all[row].node]: row for row in reversed(reached)}, set(reached)
+    left = [node for node, row in rows.of_node.items() if row not in fed]
+    placed = [node for node in left if wires.bus[node] in on_bus]
+    parents = {rows.of_node[node]: on_bus[wires.bus[node]] for node in placed}
+    for node in placed:
+        for step in steps.get(node, ()):
+            if (row := rows.of_node[step.node]) not in parents and row not in fed:
+                parents[row] = rows.of_node[node]
+                placed.append(step.node)
+    return parents | {rows.of_node[node]: root for node in left if rows.of_node[node] not in parents}
 
 
 def _is_source(part: Part) -> bool:

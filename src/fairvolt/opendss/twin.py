@@ -1,6 +1,7 @@
 """An imported scenario rebuilt in OpenDSS from the feeder's own files, to check fairvolt's voltages against."""
 
 from collections.abc import Sequence
+from itertools import product
 from pathlib import Path
 
 import numpy as np
@@ -48,6 +49,7 @@ class Twin:
             raise InputError(f"{feeder.master}: this is not the feeder from which the scenario was imported")
         self._positions: Array | None = None
         self._switches, self._closed = scenario.line_switches, scenario.line_switches.normally_closed
+        self._openings: dict[str, list[str]] = {}
         self._rows = circuit_rows(circuit, scenario.buses)
         self._meters = across(circuit.row_nodes, circuit.row_scale, len(wires))
         self._wiring = circuit.wiring()
@@ -120,13 +122,24 @@ class Twin:
         self._positions = positions.copy()
 
     def set_switches(self, closed: Array) -> None:
+        """A tie opens again where the files have it open, since its other end may charge it."""
         moved = closed != self._closed
         for name, closes in dict(zip(self._switches.name[moved], closed[moved], strict=True)).items():
             line, self._place = self.feeder.in_command(f"line.{name}"), None
-            self.feeder.command(f"enable {line}")
-            for end in (1, 2):
-                self.feeder.command(f"{'close' if closes else 'open'} {line} {end}")
+            if name not in self._openings:
+                self._openings[name] = self._opening(f"line.{name}") if closes else [f"open {line} 1", f"open {line} 2"]
+            for command in (f"enable {line}", f"close {line} 1", f"close {line} 2") if closes else self._openings[name]:
+                self.feeder.command(command)
         self._closed = closed.copy()
+
+    def _opening(self, tie: str) -> list[str]:
+        """The commands that leave it as it is now."""
+        self.feeder.activate(tie)
+        active, line = self.feeder.dss.CktElement, self.feeder.in_command(tie)
+        if not active.Enabled():
+            return [f"disable {line}"]
+        poles = product((1, 2), range(1, active.NumConductors() + 1))
+        return [f"open {line} {end} {conductor}" for end, conductor in poles if active.IsOpen(end, conductor)]
 
     def stepper_positions(self) -> Array:
         """Where OpenDSS's own controls have put them, if they are on."""

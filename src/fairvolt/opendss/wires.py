@@ -2,6 +2,7 @@
 
 import re
 from dataclasses import dataclass
+from functools import cached_property
 from typing import Any
 
 import numpy as np
@@ -52,7 +53,7 @@ class Wires:
         self.name = names[live]
         self.bus_name, self.bus = np.unique([name.rpartition(".")[0] for name in self.name], return_inverse=True)
         self._refuse_power_on_dead_nodes(names)
-        _name_nodes_left_out(feeder, names[~live], volts[~live])
+        self.has_island = _name_nodes_left_out(feeder, names[~live], volts[~live])
 
         given = {bus.Name().lower(): 1000 * bus.kVBase() for bus in feeder.buses()}
         base_v = np.array([given[name] for name in self.bus_name])
@@ -94,6 +95,19 @@ class Wires:
     def nodes(self, element: Element) -> Array:
         return self._renumber[element.nodes]
 
+    def nodes_as_written(self) -> Array | None:
+        """Of the active line, or None if any is dead. OpenDSS numbers no nodes for a disabled one."""
+        active, ends = self._feeder.dss.CktElement, []
+        count = active.NumConductors()
+        for bus, *numbers in (written.lower().split(".") for written in active.BusNames()):
+            numbers += map(str, range(len(numbers) + 1, count + 1))
+            ends.append([GROUND if each == "0" else self._node_of.get(f"{bus}.{each}") for each in numbers[:count]])
+        return None if None in ends[0] + ends[1] else np.array(ends)
+
+    @cached_property
+    def _node_of(self) -> dict[str, int]:
+        return {name: node for node, name in enumerate(self.name.tolist())}
+
     def is_live(self, nodes: Array) -> bool:
         """Whether OpenDSS's own `nodes` are all energized or the ground, and not only the ground."""
         return bool((self._live[nodes] | (nodes < 0)).all() and (nodes >= 0).any())
@@ -127,7 +141,8 @@ class Wires:
         return self._own_base_v[element.nodes.ravel()]
 
 
-def _name_nodes_left_out(feeder: Feeder, names: Array, volts: Array) -> None:
+def _name_nodes_left_out(feeder: Feeder, names: Array, volts: Array) -> bool:
+    """Returns whether a grid-forming inverter energizes any of them."""
     formers = [each.name for each in feeder.elements("storage", "pvsystem") if feeder.text("controlmode") == "gfm"]
     in_island = (np.abs(volts) > _ISLAND_LEAST_V) & bool(formers)
     feeder.note("Not energized, so left out: nodes", list(names[~in_island]))
@@ -137,6 +152,7 @@ def _name_nodes_left_out(feeder: Feeder, names: Array, volts: Array) -> None:
             "Grid-forming inverters are not represented. An island that one carries is left out, with its customers, "
             f"and one on the feeder holds no voltage ({len(formers)}): {', '.join(formers)}"
         )
+    return bool(in_island.any())
 
 
 def _grounds(feeder: Feeder, element: Element) -> Array:

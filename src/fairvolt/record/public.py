@@ -2,6 +2,7 @@
 
 import tempfile
 from pathlib import Path
+from urllib.parse import unquote
 
 import numpy as np
 import pyarrow as pa
@@ -30,11 +31,11 @@ def read_as_written(file: pq.ParquetFile, group: int, ticks: Array, names: pa.Ar
     return {name: _typed(table[name], kind).reshape(shape) for name, kind in layout.PUBLIC_COLUMNS.items()}
 
 
-def open_table(path: Path) -> pq.ParquetFile:
-    missing = [name for name in _COLUMNS if name not in pq.read_schema(layout.for_arrow(path)).names]
+def open_table(path: Path, columns: list[str] = _COLUMNS) -> pq.ParquetFile:
+    missing = [name for name in columns if name not in pq.read_schema(layout.for_arrow(path)).names]
     if missing:
         raise InputError(f"{path}: has no column {', '.join(missing)}")
-    return pq.ParquetFile(layout.for_arrow(path), read_dictionary=["device"], pre_buffer=False)
+    return pq.ParquetFile(layout.for_arrow(path), read_dictionary={"device"} & {*columns}, pre_buffer=False)
 
 
 def table_files(path: Path) -> list[Path]:
@@ -56,7 +57,12 @@ class Rearranged:
         self._columns = {name: _scratch(size, kind) for name, kind in layout.PUBLIC_COLUMNS.items()}
         self._found = _scratch(size, np.dtype("u4"))
         for file in table_files(path):
-            for batch in open_table(file).iter_batches(_BATCH_ROWS, columns=_COLUMNS, use_threads=False):
+            # A partitioned table keeps columns in the names of its folders, as in `device=F01b3/`.
+            parted = dict(folder.split("=", 1) for folder in file.relative_to(path).parent.parts if "=" in folder)
+            stored = [name for name in _COLUMNS if name not in parted]
+            for batch in open_table(file, stored).iter_batches(_BATCH_ROWS, columns=stored, use_threads=False):
+                for name, value in parted.items():
+                    batch = batch.append_column(name, pa.repeat(unquote(value), len(batch)))
                 self._place(batch)
 
     def read(self, ticks: Array, devices: int) -> dict[str, Array]:

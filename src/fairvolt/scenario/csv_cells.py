@@ -24,6 +24,7 @@ _DELIMITERS = ",;\t|"
 _TOTALS = re.compile(r"(?=.*\|(\||$))\|*(grand )?(totals?|sum):?(\|[-+0-9.,]*)+", re.IGNORECASE)  # cells joined by |
 _WITH_UNIT = re.compile(r"(.+?)_?[(\[](.{1,12})[)\]]")
 _USUAL_EXTRA = "customer"  # as in `Customer (name)`
+_LONG_NAME = 7
 _HEADER_WITHIN_ROWS = 30
 _HEADER_WITHIN_CHARACTERS = 100_000
 
@@ -140,14 +141,20 @@ def _check_header(path: Path, header: _Header, required: Sequence[str], optional
         if name in required:
             close = difflib.get_close_matches(name, extra, 1)
         else:
-            # Extra columns are allowed, so only one that is a letter away from an optional one counts as a slip.
-            similar = [other for other in extra if abs(len(other) - len(name)) <= 1 and other != f"{name}s"]
+            similar = [other for other in extra if _could_be_meant_for(other, name)]
             close = difflib.get_close_matches(name, similar, 1, 1 - 1.01 / len(name))
             close += [other for other in extra if _is_with_unit(other, name)]
         if close or name in required:
             wrong.append(f"the column {name} is missing" + (f"; is {quoted(close[0])} a misspelling?" if close else ""))
     if wrong:
         raise InputError(*(f"{path}, row {header.row}: {why}" for why in wrong))
+
+
+def _could_be_meant_for(column: str, name: str) -> bool:
+    """Extra columns are allowed, so a slip is only a letter longer or shorter, or two for a long name: `programme`."""
+    if len(name) >= _LONG_NAME and name != _USUAL_EXTRA:
+        return abs(len(column) - len(name)) <= 2
+    return abs(len(column) - len(name)) <= 1 and column != f"{name}s"
 
 
 def _is_with_unit(column: str, name: str) -> bool:

@@ -99,12 +99,23 @@ def fed_from_behind(tables: Buses, live: Buses, circuit: Mapping[str, Array]) ->
     return load_side_buses(tables, circuit) @ (live.parent[tables.parent] == np.arange(len(tables)))
 
 
+def senses_its_load_side(buses: Buses, circuit: Mapping[str, Array]) -> Array:
+    """For each regulator. One on a standby supply does not, while the feeder energizes it from behind."""
+    regulators, conductor = circuit["regulators"], np.arange(circuit["switch_nodes"].shape[1])
+    is_sensed = (regulators["terminal"][:, :1] <= conductor) & (conductor < regulators["terminal"][:, 1:])
+    sensed = _buses_on(np.where(is_sensed, circuit["switch_nodes"][regulators["switch"]], -1), buses, circuit)
+    return (sensed & load_side_buses(buses, circuit)[regulators["switch"]]).any(axis=1)
+
+
 def _buses_on_steppers(buses: Buses, circuit: Mapping[str, Array]) -> Array:
-    """(steppers, buses)"""
+    return _buses_on(circuit["switch_nodes"], buses, circuit)
+
+
+def _buses_on(elements: Array, buses: Buses, circuit: Mapping[str, Array]) -> Array:
+    """(elements, buses), from each element's nodes."""
     node_of = dict(zip(circuit["row_name"].tolist(), circuit["row_nodes"][:, 0].tolist(), strict=True))
     node = np.array([node_of.get(name, -1) for name in buses.name])
-    on_stepper = [np.isin(node, nodes[nodes >= 0]) for nodes in circuit["switch_nodes"]]
-    return np.array(on_stepper, bool).reshape(-1, len(buses))
+    return np.array([np.isin(node, nodes[nodes >= 0]) for nodes in elements], bool).reshape(-1, len(buses))
 
 
 def _with_stepper_links(scenario: Scenario) -> Scenario:

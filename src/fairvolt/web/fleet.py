@@ -9,7 +9,8 @@ from typing import Any
 import numpy as np
 
 from fairvolt.errors import InputError
-from fairvolt.operator.zones import Standing
+from fairvolt.operator.log import Json
+from fairvolt.operator.zones import OUT_OF_BAND, UNSEEN, Standing
 from fairvolt.units import V_HIGH_PU, V_LOW_PU, Array
 from fairvolt.web.packing import pack, pack_times
 from fairvolt.web.page import fleet_page
@@ -19,41 +20,60 @@ _CHARTED = {
     "v_min_pu": 1e5,
     "v_max_pu": 1e5,
     "out_of_band": 1,
+    "out_at_least": 1,
     "ratio": 1e4,
     "soc": 1e4,
     "curtailed_kw": 100,
     "air_load": 1e4,
 }
 _KEPT_LOOKS = 900
+_STALE_S = 10.0
+_OUTAGE = "OUTAGE"
 
 
 class FleetDashboard:
     def __init__(self, plan: Mapping[str, Any], port: int) -> None:
         now, self._began_s = time.localtime(), time.monotonic()
-        about = {
-            "name": plan["scenario"],
-            "about": f"rule {plan['control']} · {plan['hosts']} {'hosts' if plan['grids'] else 'agents'}",
-            "band_pu": plan.get("band_pu", (V_LOW_PU, V_HIGH_PU)),
-            "start_s": 3600 * now.tm_hour + 60 * now.tm_min + now.tm_sec,
-        }
-        self._state = b"{}"
+        self._start_s = 3600 * now.tm_hour + 60 * now.tm_min + now.tm_sec
+        self._plan = plan
+        self._latest: Json = {"t_s": 0.0}
         self._columns: dict[str, int] = {}
         self._looks: deque[tuple[float, Array]] = deque(maxlen=_KEPT_LOOKS)
-        page = fleet_page(plan["scenario"])
-        routes = Routes(page, json.dumps(about).encode, lambda _: self._state, self._history, _refuse)
+        routes = Routes(fleet_page(plan["scenario"]), lambda: b"{}", self._state, self._history, _refuse)
         self._server = Server(port, routes)
         self.url = self._server.url.partition("#")[0]
 
-    def show(self, standing: Standing) -> None:
-        t_s, rows = time.monotonic() - self._began_s, [standing.fleet, *standing.zones]
+    def show(self, standing: Standing, plan: Mapping[str, Any] | None = None) -> None:
+        """`plan` is the folder's as it is now: that may have been prepared again, or hold another run."""
+        plan = plan or self._plan
+        if plan.get("cluster") != self._plan.get("cluster"):
+            self._looks.clear()
+        t_s, rows = time.monotonic() - self._began_s, [_for_page(row) for row in (standing.fleet, *standing.zones)]
         columns = [self._columns.setdefault(row["zone"], len(self._columns)) for row in rows]
         table = np.full((len(self._columns), len(_CHARTED)), np.nan, np.float32)
         table[columns] = [[row[name] for name in _CHARTED] for row in rows]
+        if self._looks and t_s - self._latest["t_s"] > _STALE_S:
+            self._looks.append(((self._latest["t_s"] + t_s) / 2, table[:0]))
         self._looks.append((t_s, table))
-        self._state = json.dumps({"t_s": t_s, **standing._asdict()}).encode()
+        self._plan = plan
+        self._latest = {
+            "t_s": t_s,
+            "name": plan["scenario"],
+            "about": f"rule {plan['control']} · {plan['hosts']} {'hosts' if plan['grids'] else 'agents'}",
+            "band_pu": plan.get("band_pu", (V_LOW_PU, V_HIGH_PU)),
+            "start_s": self._start_s,
+            "fleet": rows[0],
+            "zones": rows[1:],
+            "silent": standing.silent,
+        }
 
     def close(self) -> None:
         self._server.close()
+
+    def _state(self, _: str) -> bytes:
+        latest = self._latest
+        age_s = time.monotonic() - self._began_s - latest["t_s"]
+        return json.dumps(latest | {"age_s": age_s, "is_stale": age_s > _STALE_S}).encode()
 
     def _history(self, zone: str) -> bytes:
         looks, at = list(self._looks), self._columns.get(zone, len(self._columns))
@@ -61,6 +81,17 @@ class FleetDashboard:
         lines = zip(_CHARTED.items(), np.reshape(rows, (-1, len(_CHARTED))).T, strict=True)
         history = {name: pack(line, per_unit) for (name, per_unit), line in lines}
         return json.dumps(history | {"t_s": pack_times(np.array([t_s for t_s, _ in looks]), 10)}).encode()
+
+
+def _for_page(row: Json) -> Json:
+    """While some devices have no reading, those out of band cannot be counted: 0 would look like a recovery."""
+    count = row["out_of_band"]
+    is_counted = row["measured"] >= max(row["devices"] - row["dark"], 1) and (count or row["state"] != UNSEEN)
+    return row | {
+        "state": _OUTAGE if row["dark"] and row["state"] != OUT_OF_BAND else row["state"],
+        "out_of_band": count if is_counted else None,
+        "out_at_least": count if count and not is_counted else None,
+    }
 
 
 def _refuse(_: Any) -> str:

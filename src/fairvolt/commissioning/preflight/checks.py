@@ -30,11 +30,11 @@ from fairvolt.grid import hardware
 from fairvolt.record.bundles import bundled_regions
 from fairvolt.scenario.earshot import has_radio
 from fairvolt.scenario.members import stepper_rows
-from fairvolt.scenario.model import Scenario
+from fairvolt.scenario.model import SWITCHGEAR_KINDS, Event, Scenario
 from fairvolt.scenario.plausibility import doubts
 from fairvolt.scenario.problems import quoted
 from fairvolt.scenario.supplies import PARTED
-from fairvolt.units import KVAR_SHARE, STEPPER, TICK_S, Array
+from fairvolt.units import BATTERY, KVAR_SHARE, SOLAR, STEPPER, TICK_S, Array
 from fairvolt.workers import in_parallel
 
 _VOLTAGE_DEADLINE_S = DEADLINE_TICKS * TICK_S
@@ -44,6 +44,7 @@ _LAGS_TO_ARRIVE = 3
 _MOST_GROUPS_TRIED_ALONE = 12
 _MOST_RADIO_CHANGES = 3
 _MOST_ZONES_NAMED = 3
+_ONLY_ON = {"program": BATTERY, "solar": SOLAR}
 _DEVICES_IN_A_STUDY = 12_000  # each of its zones costs a pass over all of them
 
 
@@ -88,12 +89,30 @@ def warn(scenario: Scenario, jobs: int | None = 1) -> None:
 
 
 def _idle_events(scenario: Scenario) -> Iterator[Concern]:
+    switches = scenario.line_switches
+    is_closed = dict(zip(switches.name.tolist(), switches.normally_closed.tolist(), strict=True))
+    told_closed = dict(is_closed)
     for event in scenario.events:
         about = f"{event.kind} at {event.at_s:g} s"
         if event.tick >= scenario.ticks:
             yield Concern(IDLE_EVENT, about, f"the run ends at {scenario.duration_s:g} s")
-        elif not len(event.buses if event.kind in ("load", "source") else event.devices) and event.kind != "heal":
+        elif event.kind in SWITCHGEAR_KINDS:
+            name, closes = event.fields["switch"], event.kind == "close"
+            if is_closed[name] == told_closed[name] == closes:
+                text = f"that switch is {'closed' if closes else 'open'} already"
+                yield Concern(IDLE_EVENT, f"{event.kind} of {quoted(name)} at {event.at_s:g} s", text)
+            if not event.fields.get("stuck"):
+                is_closed[name] = closes
+            if event.at_s + event.fields.get("reported_after_s", 0) < scenario.duration_s:
+                told_closed[name] = closes
+        elif event.kind != "heal" and not _can_act(event, scenario):
             yield Concern(IDLE_EVENT, about, "it selects nothing that it could act on")
+
+
+def _can_act(event: Event, scenario: Scenario) -> bool:
+    if event.kind in _ONLY_ON:
+        return _ONLY_ON[event.kind] in scenario.devices.kind[event.devices]
+    return len(event.buses if event.kind in ("load", "source") else event.devices) > 0
 
 
 def _idle_members(plant: Plant) -> Iterator[Concern]:

@@ -33,15 +33,16 @@ class Regulating(NamedTuple):
 class StepperLayer:
     """A lane is one radio's part in one section."""
 
-    def __init__(self, fleet: Fleet) -> None:
+    def __init__(self, fleet: Fleet, on_channel: bool | None = None) -> None:
         assert fleet.regulating is not None
+        self._on_channel = bool(fleet.settings["round_s"].any()) if on_channel is None else on_channel
         self._fleet, self._steps, self.is_stepper = fleet, 0, fleet.settings["kind"] == STEPPER
         used = fleet.regulating["lanes"]["section"] != NO_SECTION
         self._lane_row, lanes = np.nonzero(used)[0], fleet.regulating["lanes"][used]
         self._roles, self._spans, self._radios = Role(fleet), Span(fleet), Radio(fleet)
         self._envelopes, self._wishes = Envelope(len(lanes)), Wishes(len(lanes))
         self._envelopes.start(lanes["crossing_s"])
-        self._sending = _sending(fleet.take(self._lane_row), lanes)
+        self._sending = _sending(fleet.take(self._lane_row), lanes, self._on_channel)
         self._fed = np.where(fleet.regulating["fed_from_behind"], FED_FROM_BEHIND, FED_AS_USUAL).astype(np.uint8)
         own = fleet.regulating[self.is_stepper]
         self._steppers, self._sections = Stepping(own), Section(own)
@@ -56,7 +57,7 @@ class StepperLayer:
             part.restore(at, saved[name])
 
     def restart(self, rows: Array) -> None:
-        self.restore(rows, StepperLayer(self._fleet.take(rows)).save(np.arange(len(rows))))
+        self.restore(rows, StepperLayer(self._fleet.take(rows), self._on_channel).save(np.arange(len(rows))))
 
     def show(self, views: LaneView) -> None:
         """Tells each row's own lane what it has heard of its regulator and its section."""
@@ -94,9 +95,9 @@ class StepperLayer:
         }
 
 
-def _sending(radios: Fleet, lanes: Array) -> ChannelSending | LinkSending:
+def _sending(radios: Fleet, lanes: Array, on_channel: bool) -> ChannelSending | LinkSending:
     assert radios.regulating is not None
-    if radios.settings["round_s"].any():
+    if on_channel:
         return ChannelSending(radios, lanes)
     names = radios.settings["id"].astype(np.uint64) << np.uint64(16) | lanes["section"]
     links, sections = radios.neighbors != NOBODY, radios.regulating["lanes"]["section"] != NO_SECTION

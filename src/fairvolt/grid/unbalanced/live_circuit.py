@@ -5,8 +5,9 @@ from scipy import sparse
 
 from fairvolt.grid.live_tree import LiveWires
 from fairvolt.grid.unbalanced.circuit import GROUND, LOCKED_NEUTRAL, SAME_SIDE, UNPOWERED
+from fairvolt.grid.unbalanced.probes import probes_with_switches_moved
 from fairvolt.scenario.imported import Arrays, bus_of_row
-from fairvolt.scenario.members import fed_from_behind
+from fairvolt.scenario.members import fed_from_behind, senses_its_load_side
 from fairvolt.scenario.model import Scenario
 from fairvolt.units import Array
 
@@ -22,10 +23,12 @@ def live_circuit(scenario: Scenario, closed: Array, wires: LiveWires) -> dict[st
     bus = np.char.rpartition(circuit["node_name"], ".")[:, 0]
     dead_phases = np.isin(np.arange(len(bus)), circuit["row_nodes"][dead_rows, 0])
     dead = np.isin(bus, bus[dead_phases])
+    is_turned = fed_from_behind(scenario.buses, wires.scenario.buses, circuit)[circuit["regulators"]["switch"]]
     return {
         **circuit,
         **_admittances(circuit, moved, _EARTH_KVA * dead_phases + _LEAK_KVA * dead),
-        **_controls(circuit, dead, fed_from_behind(scenario.buses, wires.scenario.buses, circuit)),
+        **_controls(circuit, dead, is_turned & senses_its_load_side(scenario.buses, circuit)),
+        "probe_y": probes_with_switches_moved(circuit, moved),
         "equipment_gauge_y": _without_gauges(circuit, circuit["line_switch_name"][moved]),
         "node_pu": circuit["node_pu"] * ~dead,
         "fixed_current": circuit["fixed_current"] * ~dead,
@@ -45,12 +48,12 @@ def _admittances(circuit: Arrays, moved: Array, shunt_kva: Array) -> dict[str, A
     return {"y_nodes": np.column_stack([y.row, y.col]), "y_kva": y.data}
 
 
-def _controls(circuit: Arrays, dead_nodes: Array, is_turned: Array) -> dict[str, Array]:
+def _controls(circuit: Arrays, dead_nodes: Array, senses_its_supply: Array) -> dict[str, Array]:
     """A regulator that is fed from the side that it senses would run to its last tap, unless it can turn round."""
     regulators, capacitors = circuit["regulators"].copy(), circuit["capacitors"].copy()
     is_dead = np.append(dead_nodes, False)[circuit["switch_nodes"]].max(axis=1)
     can_turn = np.isfinite(regulators["reverse_kw"]) & (regulators["in_reverse"] != SAME_SIDE)
-    regulators["in_reverse"][is_turned[regulators["switch"]] & ~can_turn] = LOCKED_NEUTRAL
+    regulators["in_reverse"][senses_its_supply & ~can_turn] = LOCKED_NEUTRAL
     regulators["in_reverse"][is_dead[regulators["switch"]]] = UNPOWERED
     for threshold in ("on", "off", "low_v", "high_v"):
         capacitors[threshold][is_dead[capacitors["switch"]]] = np.nan  # which no reading passes

@@ -1,13 +1,14 @@
 """Regulator and capacitor controls, which act as those of OpenDSS do in its time mode."""
 
 from copy import copy
-from typing import Annotated, NamedTuple
+from typing import NamedTuple
 
 import numpy as np
 
 from fairvolt.array_types import GivenComplexes, IndexTable, Int16s
-from fairvolt.compiled import Doubles, Flags, Indices, array_of, clip, compiled, kernel
+from fairvolt.compiled import Doubles, Flags, Indices, clip, compiled, kernel
 from fairvolt.grid.unbalanced.circuit import Circuit
+from fairvolt.grid.unbalanced.probes import probes_by_tap
 from fairvolt.grid.unbalanced.wishes import Blocks, Capacitors, Regulators, capacitor_wish, placed, tap_wish
 from fairvolt.units import TICK_S, Array
 
@@ -31,7 +32,9 @@ class _Steppers(NamedTuple):
     neutral_block: Indices  # these three are for each of the circuit's steppers
     nodes: IndexTable
     step_s: Doubles
-    probe_y: Annotated[Array, array_of(complex, 2)]
+    probe_y: Blocks
+    watched_regulator: Indices  # these two are for each capacitor
+    neutral_probes: Indices
     probe_nodes: IndexTable
     stepper: Indices  # these three are for each control
     lowest: Indices
@@ -61,7 +64,7 @@ class StepperControls:
             circuit.neutral_block.astype(np.intp),
             place[circuit.switch_nodes],
             step_wait_ticks(circuit)[1] * TICK_S,
-            circuit.probe_y.astype(complex, "C"),
+            *probes_by_tap(circuit),
             place[circuit.probe_nodes],
             stepper,
             *circuit.switch_range[stepper].T.astype(np.intp, "C"),
@@ -168,7 +171,9 @@ def _wish(own: _Steppers, timers: _Timers, v: Array, positions: Array, control: 
         wish, delay_s, turning = tap_wish(own.regulators[control], block, nodes, v, at, timers.reversed[control])
     else:
         capacitor, probes = own.capacitors[bank], slice(3 * bank, 3 * bank + 3)
-        wish, turning = float(capacitor_wish(capacitor, own.probe_y[probes], own.probe_nodes[probes], v)), False
+        watched = own.watched_regulator[bank]
+        probe_y = own.probe_y[own.neutral_probes[bank] + (positions[watched] if watched >= 0 else 0)]
+        wish, turning = float(capacitor_wish(capacitor, probe_y, own.probe_nodes[probes], v)), False
         dead_s = capacitor["dead_s"] * (own.highest[control] == 1)  # OpenDSS gives a bank of several steps none
         closing_s = capacitor["on_delay_s"] + max(dead_s - timers.open_s[bank], 0.0)
         delay_s = closing_s if wish > 0 else capacitor["off_delay_s"]

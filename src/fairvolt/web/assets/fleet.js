@@ -3,14 +3,15 @@
 const POLL_MS = 1000;
 const WHOLE_FLEET = "The whole fleet";
 const MOST_SILENT = 10;
-const STATE_ORDER = ["OUT OF BAND", "unseen", "ok"];
+const PILLS = { "OUT OF BAND": "alarm", OUTAGE: "alarm", unseen: "lost", ok: "live" };
+const STATE_ORDER = Object.keys(PILLS);
 const FIGURES = {
   measured: (zone) => `${fixed(zone.measured)} of ${fixed(zone.devices)}`,
   "without power": (zone) => fixed(zone.dark),
   paused: (zone) => fixed(zone.paused),
   "acting alone": (zone) => fixed(zone.alone),
-  "out of band": (zone) => fixed(zone.out_of_band),
-  "spell, s": (zone) => fixed(zone.spell_s),
+  "out of band": (zone) => (zone.out_at_least ? `at least ${fixed(zone.out_at_least)}` : fixed(zone.out_of_band)),
+  "spell, s": (zone) => fixed(zone.measured || zone.spell_s ? zone.spell_s : NaN),
   "lowest, pu": (zone) => fixed(zone.v_min_pu, 4),
   "highest, pu": (zone) => fixed(zone.v_max_pu, 4),
   ratio: (zone) => fixed(zone.ratio, 2),
@@ -22,7 +23,7 @@ const FIGURES = {
 function fleetCharts() {
   return [
     [{ title: "Voltage", unit: "pu", least: bandRange(), digits: 4, band: true }, { v_max_pu: "highest", v_min_pu: "lowest" }],
-    [{ title: "Out of band", unit: "devices", least: [0, 1], digits: 0, whole: true }, { out_of_band: "devices" }],
+    [{ title: "Out of band", unit: "devices", least: [0, 1], digits: 0, whole: true }, { out_of_band: "devices", out_at_least: "at least; some are unseen" }],
     [{ title: "Ratio", unit: "ratio", least: [-0.1, 0.1], digits: 2 }, { ratio: "mean" }],
     [{ title: "Charge", unit: "share", least: [0, 1], digits: 3 }, { soc: "all batteries" }],
     [{ title: "Curtailed", unit: "kW", least: [0, 1], digits: 1 }, { curtailed_kw: "all roofs" }],
@@ -38,28 +39,36 @@ function showZones({ fleet, zones, silent }, choose) {
   );
   rows.forEach((zone, at) => {
     const [, state, ...cells] = byId("rows").rows[at].cells;
-    state.replaceChildren(span(`pill ${["alarm", "lost", "live"][STATE_ORDER.indexOf(zone.state)]}`, zone.state));
+    state.replaceChildren(span(`pill ${PILLS[zone.state]}`, zone.state));
     Object.values(FIGURES).forEach((figure, column) => (cells[column].textContent = figure(zone)));
   });
   const more = silent.length > MOST_SILENT ? [`and ${fixed(silent.length - MOST_SILENT)} more`] : [];
   byId("silent").replaceChildren(...[...silent.slice(0, MOST_SILENT), ...more].map((line) => element("p", {}, line)));
 }
 
+/** The figures stay for the reader, but no row keeps its state. */
+function showStale(ageS) {
+  for (const row of byId("rows").rows) row.cells[1].replaceChildren(span("pill lost", `stale, ${fixed(ageS)} s old`));
+}
+
+function showAbout({ name, about, band_pu, start_s }) {
+  [V_LOW, V_HIGH] = band_pu;
+  START_OF_RUN_S = start_s;
+  if (byId("name").textContent) document.title = document.title.replace(byId("name").textContent, () => name);
+  byId("name").textContent = name;
+  byId("about").textContent = about;
+}
+
 async function startFleet() {
-  const about = await ask("world");
-  [V_LOW, V_HIGH] = about.band_pu;
-  START_OF_RUN_S = about.start_s;
-  byId("name").textContent = about.name;
-  byId("about").textContent = about.about;
   const headings = Object.keys(FIGURES).map((title) => element("th", { className: "number" }, title));
   byId("heading").append(tableRow(["zone", "state", ...headings], "th"));
   const charts = fleetCharts();
-  let [chosen, history] = ["", null];
+  let [chosen, history, readAtMs] = ["", null, NaN];
   const draw = oncePerRefresh(() => {
     if (!history?.t_s.length) return;
     const [startS, lastS] = [history.t_s[0], history.t_s.at(-1)];
     for (const chart of charts) {
-      const lines = Object.entries(chart.labels).map(([name, label]) => ({ label, values: history[name], color: name === "v_max_pu" ? ORANGE : BLUE }));
+      const lines = Object.entries(chart.labels).map(([name, label]) => ({ label, values: history[name], color: ["v_max_pu", "out_at_least"].includes(name) ? ORANGE : BLUE }));
       chart.draw({ times: history.t_s, startS, endS: Math.max(lastS, startS + 60), lines, events: [] });
     }
     document.body.dataset.drawnAt = lastS;
@@ -68,9 +77,17 @@ async function startFleet() {
   for (;;) {
     const zone = chosen;
     const [state, past] = await Promise.all([ask("state"), ask(`history?bus=${encodeURIComponent(zone)}`)]);
-    Object.assign(byId("link"), state ? { className: "pill live", textContent: "live" } : { className: "pill lost", textContent: "connection lost; retrying" });
-    if (state?.fleet && past) {
+    const isLive = Boolean(state?.fleet && !state.is_stale);
+    const link = isLive ? "live" : state ? "waiting for readings" : "connection lost; retrying";
+    Object.assign(byId("link"), { className: `pill ${isLive ? "live" : "lost"}`, textContent: link });
+    document.body.classList.toggle("stale", !isLive);
+    if (state?.fleet) {
+      readAtMs = Date.now() - 1000 * state.age_s;
+      showAbout(state);
       showZones(state, (name) => (chosen = name));
+    }
+    if (!isLive) showStale((Date.now() - readAtMs) / 1000);
+    if (state?.fleet && past) {
       history = await unpack(past);
       byId("target").textContent = zone ? `Zone ${zone}` : WHOLE_FLEET;
       draw();
