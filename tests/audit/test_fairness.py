@@ -194,5 +194,7 @@ def test_the_median_of_a_breach_lies_between_the_two_ratios_that_it_names():
     """Devices that can give nothing fit any ratio."""
     line = feeder(duration_s=35)
     devices = replace(line.devices, **{name: np.r_[getattr(line.devices, name)[:2], 0, 0] for name in ("kva", "kw")})
-    detail = first_breach(audit(replace(line, devices=devices), ratio=steps((0, [0.2, 0.6, 0, 0]))), "fairness")["detail"]
+    detail = first_breach(audit(replace(line, devices=devices), ratio=steps((0, [0.2, 0.6, 0, 0]))), "fairness")[
+        "detail"
+    ]
     assert 0.2 <= float(detail.partition("median ")[2].partition(",")[0]) <= 0.6
