@@ -10,7 +10,7 @@ from fairvolt.commissioning.preflight.concern import IDLE_EVENT, TRANSFER
 from fairvolt.commissioning.preflight.transfers import Transfers
 from fairvolt.scenario.events import with_events
 
-HEAVY = {"at_s": 20, "kind": "load", "to": 5}
+HEAVY = {"at_s": 20, "kind": "load", "to": 7}
 
 
 def warned(scenario):
@@ -19,7 +19,7 @@ def warned(scenario):
 
 def test_a_transfer_is_tried_in_the_scenarios_own_weather():
     assert not warned(two_feeders(*transfer(5)))
-    for scenario in two_feeders(load=5), two_feeders(*transfer(5), HEAVY):
+    for scenario in two_feeders(load=7), two_feeders(*transfer(5), HEAVY):
         assert "'b3' is at 0.9" in warned(scenario)["'tie' closed and 'S1' open"]
 
 
