@@ -5,6 +5,7 @@ from types import SimpleNamespace
 
 import numpy as np
 import pytest
+from known_faults import assert_mended, still_broken
 from member_feeders import feeder
 from ordered_zones import order
 from orders.test_order_facts import KEY
@@ -152,3 +153,19 @@ def test_an_installed_device_takes_the_zone_of_its_own_section():
     peopled = {zones[bus] for bus in scenario.devices.bus[scenario.devices.kva > 0]}
     for bus in (bus for bus, zone in enumerate(zones) if zone in peopled):
         assert zones[scenario.devices.bus[lender_at(scenario, bus)]] == zones[bus]
+
+
+@still_broken("only its own disk knows which zone it has left")
+def test_a_moved_device_stays_under_that_pause_on_a_lost_disk():
+    first = Running(TABLES)
+    first.give("pause", id="crew")
+    first.node.disk.crash(0, {3}, "lost")
+    idle = Running(with_tail_in(1), first).idle
+    assert idle[:3] == [0, 1, 2]
+    assert_mended(3 in idle, idle)
+
+
+@still_broken("it can only follow another device")
+def test_the_first_device_behind_a_switch_follows_none_before_it():
+    devices = replace(TABLES.devices, bus=np.array([1, 1, 2, 2, 6, 7]))
+    assert_mended((lender := lender_at(replace(TABLES, devices=devices), 3)) not in range(4), lender)

@@ -1,0 +1,72 @@
+-- A Murphi model of one order on hosts, for `rumur-run --deadlock-detection off order_quorum.m`.
+-- The first HOMES hosts have the zone's own devices. The others have guests, whom the operator may or may not hear of.
+-- Hosts restart at any time. A disk is lost only once the host that last lost one has caught up.
+-- The operator's count of the disks, which is one round of calls, is taken to be instant.
+-- A host that starts after the order is acknowledged must have it by the time that it counts as caught up.
+
+const
+  HOSTS: 4;
+  HOMES: 2;
+  NEEDS_A_HOME: 1;  -- with 0 and under three HOMES, the order is missed
+
+type
+  host: 0 .. HOSTS - 1;
+  answer: enum { none, lacks, holds, taken };
+
+var
+  has: array [host] of boolean;
+  is_acknowledged, is_owed, is_asking, was_lost, is_missed: boolean;
+  asker: host;  -- rounds do not depend on each other, so one is followed
+  answers: array [host] of answer;
+
+function is_quorum(): boolean;
+var silent: 0 .. HOSTS;
+begin
+  silent := 0;
+  for h: host do
+    if h != asker & answers[h] != taken then silent := silent + 1; end;
+  end;
+  return silent = 0 | (silent < 2 & (NEEDS_A_HOME = 0 | exists h: host do h < HOMES & answers[h] = taken end));
+end;
+
+function counted(): 0 .. HOSTS;
+var count: 0 .. HOSTS;
+begin
+  count := 0;
+  for h: host do
+    if has[h] then count := count + 1; end;
+  end;
+  return count;
+end;
+
+startstate
+  clear has; clear is_acknowledged; clear is_owed; clear is_asking; clear was_lost;
+  clear is_missed; clear asker; clear answers;
+end;
+
+ruleset h: host do
+  rule "give" !is_acknowledged ==> has[h] := true; end;
+  rule "answer" is_asking & h != asker & answers[h] != taken ==> answers[h] := has[h] ? holds : lacks; end;
+  rule "hear" is_asking & (answers[h] = holds | answers[h] = lacks) ==>
+    has[asker] := has[asker] | answers[h] = holds;
+    answers[h] := taken;
+  end;
+  ruleset loses: boolean do
+    rule "start" !was_lost | h = asker ==>
+      has[h] := has[h] & !loses;
+      was_lost := was_lost | loses;
+      asker := h; is_asking := true; is_owed := is_acknowledged; clear answers;
+    end;
+  end;
+end;
+
+rule "acknowledge" counted() >= 3 | (HOMES < 3 & forall h: host do h >= HOMES | has[h] end) ==>
+  is_acknowledged := true;
+end;
+
+rule "catch up" is_asking & is_quorum() ==>
+  is_missed := is_owed & !has[asker];
+  is_asking := false; was_lost := false;
+end;
+
+invariant "a host that has caught up has every order that was acknowledged before its start" !is_missed;
