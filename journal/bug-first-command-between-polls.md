@@ -4,8 +4,11 @@
 
 **Cause.** A reading that had not changed for a poll passed for the present output, at any point of the poll.
 
-**Fix.** The controller sees its meter's beat in any reading that changes, the voltage too, and gives a first command on that beat. Stillness is enough only within a step of neutral, or for a meter that has shown no beat in two polls and a dead time.
+**Fix.** A real box knows when it has polled, so a start's measurements now say whether their readings are new. A first command goes only then, unless the set-point is within a step of neutral.
 
-**Rejected.** The reading's age in each measurement, which is exact but changes the wire.
+**What failed.** Inferring the beat from readings that change mended 20000 alone. In 21056 a meter with 0.1 V steps showed one voltage for 8 s.
+A new field of the measurement worked, but would have ended rolling upgrades, so the mark is in its `position`.
+
+**Cost.** A first command that is lost is followed a poll later.
 
 **Test.** `tests/control/test_limits_after_restart.py`, the output that has stood still.

@@ -12,6 +12,7 @@ DISCONNECTED = 1
 OFF_GRID = -(2**15)  # its bus is dead, so its reading says nothing of the grid. No tap has this position
 ON_STANDBY = 256  # no command is in force, and the inverter follows its curve. No tap has this one either
 ON_STANDBY_SINCE_START = 257  # the same, and it has taken no command of the latest epoch
+BETWEEN_POLLS = 2  # added to that, or to 0, until it takes one: its readings are those of an earlier tick
 TAKES_NO_CURVE = 0  # in place of a digest
 CURVE_STEP_PU = 0.001
 

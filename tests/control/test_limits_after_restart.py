@@ -46,7 +46,7 @@ def test_a_first_command_waits_for_a_poll_although_the_output_has_stood_still():
     starts = [event(29 + at / 20, "crash", devices=[at], down_s=0.3, disk="kept") for at in range(20)]
     events = [event(0, "source", buses=[0, 1], to=0.9), *starts, event(30.8, "solar", devices=range(20), to=0)]
     world = tiny([-1, 0], roofs, events=events, links=[(at, at + 1) for at in range(19)], r_ohm=0.01, x_ohm=0.01)
-    run = play(fitted(replace(world, solar=0.5), noise_pu=1e-3, vars_fade=True, **REAL_METERS | {"lag_s": 0.2}), 35)
+    run = play(fitted(replace(world, solar=0.5), noise_pu=0, vars_fade=True, **REAL_METERS | {"lag_s": 0.2}), 35)
     assert run[28:29].q_kvar.min() > 1 and not run[31:].q_kvar.any()
     assert_safe_and_durable(run)
 

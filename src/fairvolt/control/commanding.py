@@ -241,7 +241,7 @@ def _ramp_from_output(device: Device, memory: Memory, finds_jobs: bool) -> None:
         device.safe_kw.narrow(maximum(actual_kw, 0.0) - sure_step, minimum(actual_kw, 0.0) + sure_step)
 
     kw, kvar = memory.first_command.marked(device.kw, device.kvar, seen)
-    on_curve = seen.position == ON_STANDBY_SINCE_START
+    on_curve = seen.position >= ON_STANDBY_SINCE_START
     device.kw, kw_fits = guards.resumed(kw, seen.cmd_kw, actual_kw, step, False)
     device.kvar, kvar_fits = guards.resumed(kvar, seen.cmd_kvar, seen.q_kvar, step, on_curve)
     if not (kw_fits and kvar_fits and memory.first_command.knows_output(seen)):

@@ -7,7 +7,15 @@ import numpy as np
 from fairvolt.array_types import Uint32s, Uint64s
 from fairvolt.compiled import Doubles, Flags, Floats, array_of, inlined, kernel
 from fairvolt.grid.terminals import Plates, SetPoints, Terminals
-from fairvolt.signals import DISCONNECTED, MEASUREMENT, ON_STANDBY, ON_STANDBY_SINCE_START, TAKES_NO_CURVE, curve_digest
+from fairvolt.signals import (
+    BETWEEN_POLLS,
+    DISCONNECTED,
+    MEASUREMENT,
+    ON_STANDBY,
+    ON_STANDBY_SINCE_START,
+    TAKES_NO_CURVE,
+    curve_digest,
+)
 from fairvolt.units import Array
 
 _Measurements = Annotated[Array, array_of(MEASUREMENT)]
@@ -21,6 +29,7 @@ class Readings(NamedTuple):
     sun_kw: Floats
     in_kwh: Doubles
     out_kwh: Doubles
+    polled: Flags
 
 
 def measurements(tick: int, readings: Readings, terminals: Terminals, in_force: Plates, connected: Array) -> Array:
@@ -52,10 +61,13 @@ def _fill(
         shown["cmd_kw"], shown["cmd_kvar"] = held.set_point[0, row], held.set_point[1, row]
         shown["epoch"], shown["start"] = in_force.epoch[row], in_force.start[row]
         shown["version"] = in_force.version[row]
+        is_starting = held.epoch[row] != latest_epoch[row]
         if held.on_standby[row]:
-            shown["position"] = ON_STANDBY if held.epoch[row] == latest_epoch[row] else ON_STANDBY_SINCE_START
+            shown["position"] = ON_STANDBY_SINCE_START if is_starting else ON_STANDBY
         else:
             shown["position"] = 0 if connected[row] else DISCONNECTED
+        if is_starting and shown["position"] != DISCONNECTED and not readings.polled[row]:
+            shown["position"] += BETWEEN_POLLS
         shown["still_ticks"] = _digest(curve[row]) if takes_curve[row] else TAKES_NO_CURVE
-        if mark[row] and held.epoch[row] != latest_epoch[row]:
+        if mark[row] and is_starting:
             shown["still_ticks"] = 2 * mark[row]
