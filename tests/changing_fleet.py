@@ -16,7 +16,7 @@ import pyarrow.dataset
 from real_cluster import FAIRVOLT, PATIENCE_S, fairvolt, logged, summary_of, until
 
 from fairvolt.errors import InputError
-from fairvolt.host.changeover import HANDOVER_PATH
+from fairvolt.host.placements import HANDOVER_PATH
 from fairvolt.operator.client import Client
 from fairvolt.scenario.events import with_events
 from fairvolt.scenario.generate import harrowmere
@@ -64,6 +64,12 @@ def succeeds(*words):
     done = fairvolt(*words)
     assert done.returncode == 0, done.stdout + done.stderr
     return done.stdout
+
+
+def cut_all(fleet, scale):
+    names = fleet.await_controllers()
+    fleet.ask("set-capacity", *names, "--scale", scale, "--timeout", 100)
+    fleet.scales = dict.fromkeys(names, scale)
 
 
 class Supervisor:

@@ -5,19 +5,17 @@ import math
 import os
 import shutil
 import threading
-from contextlib import suppress
+from contextlib import closing
 from pathlib import Path
 from types import SimpleNamespace
 
 import pytest
 from changing_fleet import cloudy_town, rewired
 from grid_schedules import GRID, Schedule
-from known_faults import assert_mended, still_broken
+from real_cluster import until
 
 from fairvolt.cli import main
 from fairvolt.cluster.continued_scenario import continued
-from fairvolt.cluster.grid_process import shelving
-from fairvolt.cluster.grid_process.record import open_record
 from fairvolt.cluster.grid_process.whole_fleet import whole_fleet
 from fairvolt.cluster.launcher.run import _Launcher
 from fairvolt.cluster.new_hosts import next_addresses
@@ -26,8 +24,8 @@ from fairvolt.cluster.prepare_again import Edition, prepare_again
 from fairvolt.errors import CutShort, InputError
 from fairvolt.host.changeover import Changeover
 from fairvolt.operator import scripted_orders
+from fairvolt.operator.scripted import HttpOperator
 from fairvolt.record import layout
-from fairvolt.record.read import Record
 from fairvolt.scenario.events import with_events
 from fairvolt.scenario.join import Join
 from fairvolt.scenario.order_events import with_id
@@ -164,14 +162,35 @@ def test_the_launcher_keeps_an_event_until_the_disk_has_room(cluster, tmp_path):
     assert (out / layout.EVENTS).read_text().count("kill") == 1
 
 
-@still_broken("a reader of the record holds up the start of the next one")
-def test_a_new_record_begins_while_a_check_reads_the_last(cluster, tmp_path, monkeypatch):
-    out, plan, host = tmp_path / "record", ClusterFolder(cluster).plan(), whole_fleet(ClusterFolder(cluster)).host
-    open_record(out, TOWN, plan, host, 10**9).close()
-    monkeypatch.setattr(shelving, "_PATIENCE_S", 0)
-    with Record(out).lock(), suppress(InputError, CutShort):
-        open_record(out, TOWN, plan | {"edition": 1}, host, 10**9).close()
-    assert_mended(Record(out).info.get("edition") == 1, "the grid process gives up")
+def test_an_added_host_refuses_the_folder_that_added_it_once_it_has_run_a_later_one(cluster, tmp_path, monkeypatch):
+    first = shutil.copytree(prepared_again(cluster, 4).path, tmp_path / "first")
+    monkeypatch.setattr("fairvolt.operator.handover.Handover.is_finished", lambda _: True)
+    runs(prepared_again(cluster).path, 3, tmp_path / "data")
+    with pytest.raises(InputError, match="knows nothing of"):
+        runs(first, 3, tmp_path / "data")
+    assert not any(tmp_path.glob("data/before-*"))
+
+
+def test_a_handover_that_a_dropped_history_has_left_in_the_folder_is_ignored(cluster, tmp_path):
+    dropped = prepared_again(shutil.copytree(cluster, tmp_path / "dropped"), 4)
+    folder = prepared_again(cluster)
+    shutil.copytree(dropped.path / "next", cluster / "next")
+    assert dropped.following() and not folder.following()
+
+
+def test_a_request_has_an_id_of_its_own_whatever_earlier_editions_had_in_its_place(cluster, monkeypatch):
+    cut = {"at_s": 3, "kind": "capacity", "scale": 0.5, "devices": [TOWN.devices.name[0]]}
+    monkeypatch.setattr("fairvolt.operator.client.Client.attempt", lambda *_: {"status": "acknowledged"})
+
+    def ids_sent(*events):
+        folder, lines = prepared_again(cluster, tables=with_events(TOWN, events)), []
+        with closing(HttpOperator(whole_fleet(folder).regions.scenario, folder, lines.append, lambda: 1000)):
+            until(lambda: len(lines) == 2 * len(events))
+        return [line["id"] for line in lines[::2]]
+
+    first, _, later, _ = ids_sent(cut), ids_sent(), ids_sent(cut | {"at_s": 60}), ids_sent()
+    assert first == ["event-0-0"] != later
+    assert ids_sent(cut, cut | {"at_s": 60}) == first + later
 
 
 def test_a_grid_process_that_begins_a_record_skips_once_whatever_its_hosts_have_saved(tmp_path):

@@ -6,7 +6,7 @@ from dataclasses import replace
 from pathlib import Path
 
 import pytest
-from changing_fleet import Hosts, cloudy_town
+from changing_fleet import Hosts, cloudy_town, cut_all
 from real_cluster import fairvolt, logged, until
 
 from fairvolt.wire.addresses import loopback_addresses
@@ -15,12 +15,6 @@ from fairvolt.wire.folder import ClusterFolder
 TOWN = cloudy_town(12, feeders=1, duration_s=math.inf)
 NAMES, BUS = TOWN.devices.name.tolist(), TOWN.buses.name[TOWN.devices.bus[-1]]
 ROOF = "--bus", BUS, "--kind", "solar", "--kva", 5, "--kw", 5, "--ramp-kw-s", 5
-
-
-def cut_all(fleet, scale):
-    fleet.await_controllers()
-    fleet.ask("set-capacity", *NAMES, "--scale", scale, "--timeout", 100)
-    fleet.scales = dict.fromkeys(NAMES, scale)
 
 
 def grow_to(fleet, hosts):

@@ -32,7 +32,9 @@ def check(folder: Path | str, jobs: int | None = None, must_save: bool = False) 
         files.withdraw(record.folder / FILE, "summary")
         if record.rolls:
             files.shorten_list(record.folder)
-    return _saved(folder, *audit_record(record, jobs), must_save)
+    found = audit_record(record, jobs)
+    record.require_in_place()
+    return _saved(folder, *found, must_save)
 
 
 def audit_record(record: Record, jobs: int | None = None) -> tuple[Summary, list[Findings] | None]:

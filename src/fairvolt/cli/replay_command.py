@@ -26,6 +26,7 @@ def main(args: argparse.Namespace) -> int:
     record = Record(args.record)
     with record.lock(), record.progress("Replaying"):
         found = apart(lambda: replay(args.record, args.master, round(args.every * TICKS_PER_S)))
+        record.require_in_place()
         _print(found)
         files.write_text(args.record / "replay.json", json.dumps(found, indent=2) + "\n", "replay", set_aside=True)
     return 0 if found["confirmed"] else 1

@@ -21,6 +21,7 @@ from fairvolt.host.api_client import call
 from fairvolt.operator.client import Client, insist
 from fairvolt.operator.handover import Handover
 from fairvolt.operator.log import Json
+from fairvolt.operator.request_labels import with_those_of
 from fairvolt.scenario.join import Join, read_joins, with_device
 from fairvolt.scenario.load import load_scenario
 from fairvolt.scenario.model import Scenario
@@ -196,6 +197,7 @@ def _write(
     names = set(earlier.with_other_limits(scenario))
     ids = scenario.devices.id[[name in names for name in scenario.devices.name]]
     plan["changed_limits"] = ChangedLimits(earlier.plan["changed_limits"]).with_next(number, ids)
+    plan["requests"] = with_those_of(scenario, with_those_of(earlier.scenario, earlier.plan.get("requests", ())))
     present = as_present(scenario)
     fleet = commission(present)
     fleet.settings["enrolled"] = scenario.enrolled_at_start

@@ -5,8 +5,10 @@ Processes of different placements take no datagram from each other, so the proto
 
 import tempfile
 import threading
+import time
 from collections.abc import Callable, Iterator
 from contextlib import contextmanager, suppress
+from functools import partial
 from http import HTTPStatus
 from pathlib import Path
 from typing import Any
@@ -15,22 +17,25 @@ from fairvolt import files
 from fairvolt.errors import CutShort, InputError
 from fairvolt.grid import nameplates
 from fairvolt.host import counters
+from fairvolt.host.access import machines_access
+from fairvolt.host.api_client import Access
 from fairvolt.host.api_messages import text_field
 from fairvolt.host.api_server import Json, Reply, refusal, retry
 from fairvolt.host.grid_copy import SITE_FILES
+from fairvolt.host.placements import HANDOVER_PATH, placements_of
 from fairvolt.host.share import read_share
 from fairvolt.host.store_file import FILE_NAME as STORE_FILE
 from fairvolt.logs import log
 from fairvolt.wire import last_edition
-from fairvolt.wire.addresses import HOST_PORT, Address, parse_address
+from fairvolt.wire.addresses import HOST_PORT, Address, Addresses, grid_number, parse_address
 from fairvolt.wire.folder import ClusterFolder, edition_id
 from fairvolt.wire.generations import Generations
 from fairvolt.wire.service import Stop
 from fairvolt.wire.taken_up import FILE_NAME as TAKEN_UP_FILE
 from fairvolt.wire.taken_up import TakenUp
 
-HANDOVER_PATH = "/v1/handover"
 _MOST_NAMED = 16
+_ASKING_GAP_S = 0.5
 _UNKNOWN_EDITION = (
     "the cluster runs on an edition that this folder knows nothing of. "
     "Copy here the operator's folder from which that was prepared, with its next/"
@@ -51,6 +56,7 @@ class Changeover(Stop):
         self._plan: dict[str, Any] = {}  # of this start
         self._begins_again = False
         self._ordered = self._latest = 0  # placements: by the operator, and of the folder
+        self._is_undone: bool | None = None  # the handover that added this host, once it has asked
         self._noting = threading.Lock()
 
     @property
@@ -122,8 +128,41 @@ class Changeover(Stop):
 
     def _joins_with_old_data(self, following: ClusterFolder | None) -> bool:
         is_added = following and self._index in set(self._plan["spare"]).difference(following.plan()["spare"])
-        is_old = self.taken_up.edition and self.taken_up.edition_id != self._edition["edition_id"]
-        return self._role == "host" and bool(is_added and is_old)
+        if self._role != "host" or not is_added or not 0 < self.taken_up.edition <= self._plan["edition"]:
+            return False
+        return self.taken_up.edition_id != self._edition["edition_id"] or self._was_its_handover_undone()
+
+    def _was_its_handover_undone(self) -> bool:
+        """By a restore of a backup that lacks this host. Until the others can say, it runs and keeps asking."""
+        if self._is_undone is None and (self.taken_up.fetched or self.taken_up.finished == self._latest):
+            ask = partial(self._ask_if_undone, self.folder.addresses(), self.access(), self._plan)
+            if (is_undone := ask()) is None:
+                threading.Thread(target=self._keep_asking, args=[ask], daemon=True).start()
+            self._is_undone = bool(is_undone)
+        return bool(self._is_undone)
+
+    def _keep_asking(self, ask: Callable[[], bool | None]) -> None:
+        is_undone = None
+        while is_undone is None:
+            time.sleep(_ASKING_GAP_S)
+            is_undone = ask()
+        if is_undone:
+            self._is_undone = self._begins_again = True
+
+    def _ask_if_undone(self, earlier: Addresses, access: Access | str, plan: dict[str, Any]) -> bool | None:
+        """One host alone may only be on an old disk."""
+        hosts, unmoved = earlier.serving, set[int]()
+        grids = {grid_number(index): address for index, address in enumerate(earlier.grids)}
+        for number, placement in placements_of(grids | hosts, access, plan):
+            if placement == self._latest:
+                return False
+            unmoved |= {number} & hosts.keys()
+        had_moved = set(hosts if self.taken_up.finished == self._latest else self.taken_up.fetched)
+        return (len(unmoved & had_moved) > 1 and 2 * len(unmoved) > len(hosts)) or None
+
+    def access(self) -> Access | str:
+        with self.folder.keyring(self._role, self._index, self.data) as keyring:
+            return machines_access(self.folder, self.folder.addresses(), keyring)
 
     def _set_data_aside(self) -> None:
         """Its records may be of a history that a restore has dropped, and would outrank the acknowledged ones."""
@@ -135,7 +174,7 @@ class Changeover(Stop):
                 for path in list(self.data.glob(name)):
                     path.rename(aside / path.name)
                 files.sync(aside, self.data)
-        self.taken_up = TakenUp()
+        self.taken_up, self.generations, self._is_undone = TakenUp(), Generations(self._index, 0), False
         log("data_set_aside", level="warning", kept_in=str(aside), advice="a host that is added begins empty")
 
     def _whole_following(self, folder: ClusterFolder) -> ClusterFolder | None:

@@ -20,8 +20,9 @@ from fairvolt.control.registry.records import Entry
 from fairvolt.host.access import machines_access
 from fairvolt.host.api_client import call
 from fairvolt.host.api_server import Json, JsonServer, Reply, retry
-from fairvolt.host.changeover import HANDOVER_PATH, Changeover
+from fairvolt.host.changeover import Changeover
 from fairvolt.host.grid_copy import SITE_FILES
+from fairvolt.host.placements import HANDOVER_PATH
 from fairvolt.host.store_file import FILE_NAME, open_store, read_store
 from fairvolt.logs import log
 from fairvolt.wire.addresses import listening, own_address

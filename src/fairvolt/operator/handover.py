@@ -8,7 +8,7 @@ from concurrent.futures import ThreadPoolExecutor
 from fairvolt import files
 from fairvolt.host.access import persons_access
 from fairvolt.host.api_client import Access, call
-from fairvolt.host.changeover import HANDOVER_PATH
+from fairvolt.host.placements import HANDOVER_PATH
 from fairvolt.operator.client import CONCURRENT_REQUESTS
 from fairvolt.operator.log import Json
 from fairvolt.wire import zones

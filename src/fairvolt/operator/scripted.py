@@ -4,7 +4,7 @@ import heapq
 import itertools
 import threading
 from collections import deque
-from collections.abc import Callable
+from collections.abc import Callable, Sequence
 from concurrent.futures import ThreadPoolExecutor
 from typing import TYPE_CHECKING, NamedTuple
 
@@ -12,6 +12,7 @@ from fairvolt.control.registry.records import Request
 from fairvolt.host.api_messages import answer_message, parse_request
 from fairvolt.operator.client import CONCURRENT_REQUESTS, Client
 from fairvolt.operator.log import Json, log_line
+from fairvolt.operator.request_labels import REQUEST_KINDS, labeled
 from fairvolt.operator.scripted_orders import give_in_real_time, scripted_orders
 from fairvolt.scenario.model import Event, Scenario
 from fairvolt.units import TICK_S, TICKS_PER_S
@@ -34,8 +35,9 @@ class _Pending(NamedTuple):
 class _Schedule:
     """One request at a time for each device, in the order of the events."""
 
-    def __init__(self, scenario: Scenario) -> None:
+    def __init__(self, scenario: Scenario, of_all_editions: Sequence[Sequence] = ()) -> None:
         self._devices = scenario.devices
+        self._labels = {place: each.label for place, each in labeled(scenario, of_all_editions).items()}
         self._order = itertools.count()
         self._timed: list[tuple[int, int, _Pending]] = []
         self._queues: dict[int, deque[_Pending]] = {}
@@ -44,11 +46,12 @@ class _Schedule:
             self.add(event)
 
     def add(self, event: Event) -> None:
-        if event.kind in ("enroll", "retire", "capacity"):
+        if event.kind in REQUEST_KINDS:
+            label = self._labels.get(event.number, event.number)
             asks = {"scale": float(event.fields["scale"])} if event.kind == "capacity" else {}
             for row in event.devices:
                 device, name = int(self._devices.id[row]), str(self._devices.name[row])
-                message = {"id": f"event-{event.number}-{device}", "device": name, "kind": event.kind, **asks}
+                message = {"id": f"event-{label}-{device}", "device": name, "kind": event.kind, **asks}
                 self._at(event.tick, _Pending(device, message, event.tick))
 
     def due(self, tick: int) -> list[_Pending]:
@@ -115,7 +118,7 @@ class HttpOperator:
         log: Callable[[Json], None],
         now_s: Callable[[], float],
     ) -> None:
-        self._schedule = _Schedule(scenario)
+        self._schedule = _Schedule(scenario, cluster.plan().get("requests", ()))
         self.client, self._log, self._now_s = Client(cluster), log, now_s
         self._lock = threading.Lock()
         self._closed = threading.Event()

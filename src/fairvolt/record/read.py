@@ -15,7 +15,7 @@ import numpy as np
 import pyarrow as pa
 
 from fairvolt import files, progress
-from fairvolt.errors import InputError, require_format
+from fairvolt.errors import CutShort, InputError, require_format
 from fairvolt.grid.block import Block
 from fairvolt.grid.live_network import LiveNetwork
 from fairvolt.grid.weather import Weather
@@ -31,6 +31,10 @@ Columns = dict[str, Array]
 
 _UNREADABLE = (pa.ArrowException, OSError, InputError)
 _CACHED_LOGS = 8  # regions read the same ones
+
+
+class Shelved(CutShort):
+    """A cluster has begun its next record while the last was being read."""
 
 
 class Record:
@@ -81,9 +85,23 @@ class Record:
         except (InputError, TypeError) as error:
             raise InputError(f"{path}: {error}") from error
 
-    def lock(self) -> files.Lock:
-        """While it is held, no new run replaces this record."""
-        return files.Lock(self.folder)
+    @contextmanager
+    def lock(self) -> Iterator[None]:
+        """Meanwhile no new run replaces this record. Its own cluster may shelve it, since control cannot wait."""
+        try:
+            with files.Lock(self.folder):
+                self.require_in_place()
+                yield
+        finally:
+            self.require_in_place()
+
+    def require_in_place(self) -> None:
+        """Before anything that was read of it is saved or shown."""
+        found = {}
+        with suppress(OSError, ValueError):
+            found = json.loads((self.folder / layout.INFO).read_bytes())
+        if any(found.get(key) != self.info.get(key) for key in ("cluster", "edition", "placement_number")):
+            raise Shelved(f"{self.folder}: its cluster has just moved this record to {rolling.SHELF}/; try again")
 
     def progress(self, label: str) -> progress.Progress:
         """For one pass through every region's blocks."""
@@ -192,7 +210,7 @@ class Record:
             with suppress(FileNotFoundError):
                 texts.insert(0, part.read_bytes())
         self._logs = dict(list(self._logs.items())[-_CACHED_LOGS:])
-        self._logs[path, ticks] = _sound_lines(dict.fromkeys(line for text in texts for line in text.splitlines()))
+        self._logs[path, ticks] = sound_lines(dict.fromkeys(line for text in texts for line in text.splitlines()))
         return self._logs[path, ticks]
 
     def signal(self, region: Scenario, name: str) -> Iterator[tuple[Array, Array]]:
@@ -271,7 +289,7 @@ class Record:
         if not self.info.get("complete"):
             lines = lines[:-1]  # a killed writer may have left half a line
         if self.rolls or self.info.get("grid_restarted"):
-            return _sound_lines(lines)
+            return sound_lines(lines)
         return [_parsed(line, f"{path}, line {number}") for number, line in enumerate(lines, 1) if line.strip()]
 
 
@@ -285,7 +303,7 @@ def _unless_lost(piece: Path) -> Iterator[None]:
             raise InputError(f"{piece}: this piece cannot be read now: {error}") from error
 
 
-def _sound_lines(lines: Iterable[bytes]) -> list[dict[str, Any]]:
+def sound_lines(lines: Iterable[bytes]) -> list[dict[str, Any]]:
     sound = []
     for line in lines:
         with suppress(InputError):  # half a line after a power cut must not stop the audit for good

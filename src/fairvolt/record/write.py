@@ -70,6 +70,9 @@ def starting_record(
         raise InputError(f"a record is 'full' or 'light', not {record!r}")
     if "budget_bytes" in info:
         files.refuse_links(claim.folder, rolling.FOLDERS)
+    if "first_ticks" in info:  # a cluster that has run goes on with the room that there is
+        pass
+    elif "budget_bytes" in info:
         require_budget(claim.folder, scenario, info["budget_bytes"])
     else:
         require_room(claim.folder, scenario, record)

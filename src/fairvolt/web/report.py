@@ -50,6 +50,7 @@ def write_report(
         raise InputError(f"{record.folder}: is read-only; name another place for the report with --out")
     with record.lock():
         page = report_page(record.scenario.name, _data(record, jobs))
+        record.require_in_place()
         files.write_text(path, page.html, "report", set_aside=out is None)
     return path
 

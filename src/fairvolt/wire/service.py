@@ -40,7 +40,7 @@ class Tail:
             with open(self._path, "rb") as file:
                 file.seek(self._read_bytes)
                 whole, newline, _ = file.read().rpartition(b"\n")
-        except FileNotFoundError:
+        except OSError:  # the next look tries again
             return []
         self._read_bytes += len(whole + newline)
         return [line for line in whole.split(b"\n") if line.strip()]

@@ -12,10 +12,10 @@ PIPE_BYTES = 1 << 20
 
 
 class Feed:
-    def __init__(self, pipe: IO[bytes], most_waiting: int) -> None:
+    def __init__(self, pipe: IO[bytes], most_waiting: int, waits: bool = True) -> None:
         self.broken = False  # the reader has gone
-        self._pipe = pipe
-        self._waiting: queue.Queue[tuple | None] = queue.Queue(most_waiting)
+        self._pipe, self._most_waiting = pipe, most_waiting
+        self._waiting: queue.Queue[tuple | None] = queue.Queue(most_waiting if waits else 0)
         with contextlib.suppress(AttributeError, OSError):
             fcntl.fcntl(pipe, fcntl.F_SETPIPE_SZ, PIPE_BYTES)
         self._writer = threading.Thread(target=self._write, daemon=True)
@@ -23,10 +23,10 @@ class Feed:
 
     @property
     def full(self) -> bool:
-        return self._waiting.full()
+        return self._waiting.qsize() >= self._most_waiting
 
     def put(self, *message: Any) -> None:
-        """Waits while the feed is full."""
+        """A feed that `waits` does so while it is full."""
         self._waiting.put(message)
 
     def close(self, timeout_s: float | None = None) -> None:
@@ -40,7 +40,7 @@ class Feed:
             try:
                 pickle.dump(message, self._pipe, protocol=5)
                 self._pipe.flush()
-            except OSError:
+            except (OSError, MemoryError):  # a dead thread would leave `put` waiting for good
                 self.broken = True
         with contextlib.suppress(OSError):
             self._pipe.close()

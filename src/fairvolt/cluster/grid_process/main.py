@@ -27,6 +27,7 @@ from fairvolt.cluster.grid_process.part import Part
 from fairvolt.cluster.grid_process.planner import Planner
 from fairvolt.cluster.grid_process.recollection import RECOLLECTED
 from fairvolt.cluster.grid_process.record import (
+    asked_budget,
     close_record,
     earlier_joins,
     ledger_path,
@@ -37,20 +38,19 @@ from fairvolt.cluster.grid_process.record import (
 )
 from fairvolt.cluster.grid_process.recording import Brief
 from fairvolt.cluster.grid_process.scout import Scout
-from fairvolt.cluster.grid_process.shelving import seal_shelved
+from fairvolt.cluster.grid_process.shelving import last_record, seal_shelved, writing
 from fairvolt.cluster.grid_process.timing import Timing
 from fairvolt.cluster.grid_process.upgrade import take_over_joins
 from fairvolt.cluster.grid_process.whole_fleet import inherited, whole_fleet
 from fairvolt.compiled import load_kernels
 from fairvolt.errors import InputError
-from fairvolt.files import Lock
 from fairvolt.host.api_messages import ORDERS_PATH
 from fairvolt.host.changeover import Changeover
 from fairvolt.logs import log
 from fairvolt.memory import give_memory_back
 from fairvolt.precompile import ready_kernels
 from fairvolt.record import layout
-from fairvolt.record.budget import Budget, budget_bytes
+from fairvolt.record.budget import Budget
 from fairvolt.record.read import Record
 from fairvolt.scenario.events import parse_event
 from fairvolt.scenario.join import Join
@@ -67,7 +67,7 @@ from fairvolt.wire.service import Stop, Tail, give_way, must_restart, short_coll
 
 CUT_SHORT_EXIT = 3
 _RECORDER = "from fairvolt.cluster.grid_process.recording import main; raise SystemExit(main())"
-_RECORD_BACKLOG_S = 20  # past this the ticks wait for the disk, since a record with holes proves nothing
+_RECORD_BACKLOG_S = 20  # past this a cluster's record gets a hole. A launcher's ticks wait: it runs for the record
 _MOST_ANSWERS_PER_DEVICE = 32  # between two ticks
 _CATCH_UP_GAP_S = TICK_S / 4  # hosts still get to answer while a grid that was held up makes good the time
 _MOST_LAG_S = 5.0
@@ -147,7 +147,9 @@ class GridProcess:
         os.close(its_end)
         os.close(its_input)
         self._held.callback(self._recorder.wait)
-        self._feed = Feed(os.fdopen(feed_fd, "wb"), _RECORD_BACKLOG_S * (len(self._numbers) + 1))
+        most_waiting = _RECORD_BACKLOG_S * (len(self._numbers) + 1)
+        self._feed = Feed(os.fdopen(feed_fd, "wb"), most_waiting, waits="launched" in self._plan)
+        self._drops_blocks = False
         self._held.callback(self._feed.close)
 
     def _load(self, data: Path, given_up: Collection[int]) -> None:
@@ -156,7 +158,7 @@ class GridProcess:
         self._endpoint.generations.edition, self._limits = plan["edition"], ChangedLimits(plan["changed_limits"])
         regions, placement, host = whole_fleet(folder)
         self._scenario = scenario = regions.scenario
-        asked_bytes = budget_bytes(scenario, *self._record_options)
+        asked_bytes = asked_budget(out, plan["cluster"], scenario, *self._record_options)
         self._state = state = InverterState(data)
         self._part = part = Part(
             scenario, host, self._numbers, lambda *sunk: self._blocks.append(sunk), self._tick, regions
@@ -166,12 +168,21 @@ class GridProcess:
         ledger = ledger_path(data, out)
         if state.found and state.predates_ledger:
             take_over_joins(recorded, own, state.found.nameplates["device"], ledger)
-        self._held.enter_context(open_record(out, scenario, self._plan, host, asked_bytes))
-        self._budget = self._budget_of(asked_bytes)
-        if "launched" in plan:
-            self._feed.put(Brief(index, out, folder, dict.fromkeys(part.regions), None, self._budget))
+        self._budget, has_record = None, True
+        try:
+            self._held.enter_context(open_record(out, scenario, plan, host, asked_bytes))
+        except (InputError, OSError) as error:
+            if not last_record(out, plan["cluster"]):
+                raise
+            log("record_failed", level="error", problem=f"{error}. Control goes on, unrecorded until the next start")
+            has_record = False
         else:
-            self._feed.put(Brief(index, out, folder, dict(part.regions), None if index else scenario, self._budget))
+            self._budget = self._budget_of(asked_bytes)
+        if "launched" in plan:
+            self._feed.put(Brief(index, out, folder, dict.fromkeys(part.regions), None, self._budget, has_record))
+        else:
+            whole = None if index else scenario
+            self._feed.put(Brief(index, out, folder, dict(part.regions), whole, self._budget, has_record))
 
         ids = range(int(scenario.devices.id[-1]) + 1 + index, _END_OF_IDS, self._plan["grids"])
         self._keepers = keepers_of(holders := holders_of(part, plan["hosts"], plan["spare"], plan["edition"] > 0))
@@ -223,7 +234,7 @@ class GridProcess:
 
     def serve(self, stop: Stop, wait_s: float | None) -> int:
         try:
-            with Lock(self._out):  # or another grid process could shelve the record before this one has noted its stop
+            with writing(self._out):  # until it has noted its stop
                 return self._serve(stop, wait_s)
         except (Superseded, OSError) as error:
             return must_restart(error)
@@ -240,8 +251,7 @@ class GridProcess:
             if self._tick >= self._scenario.ticks:
                 return self._await_next_edition(stop)
             self._first_tick = self._tick
-            if self._tick:
-                self._feed.put("restart", self._tick)
+            self._feed.put("restart", self._tick)
             began_s, stepped_s = time.monotonic(), -math.inf
             while self._tick < self._scenario.ticks and not self._feed.broken:
                 # The next start begins on a whole second, so a record that goes on has no hole.
@@ -377,8 +387,19 @@ class GridProcess:
 
     def _record_blocks(self) -> None:
         """Not from within a step, whose measurements would wait for the feed's thread."""
+        if self._blocks and "launched" not in self._plan:
+            self._mind_the_backlog()
         while self._blocks:
             self._feed.put("block", *self._blocks.pop(0))
+
+    def _mind_the_backlog(self) -> None:
+        was_behind, self._drops_blocks = self._drops_blocks, self._feed.full
+        if self._drops_blocks:
+            self._blocks.clear()
+            if not was_behind:
+                log("record_failed", level="error", problem="its disk is too slow, so ticks go unrecorded")
+        elif was_behind:
+            self._feed.put("restart", self._blocks[0][1].first_tick)
 
     def _report(self) -> None:
         self._tell_pace()

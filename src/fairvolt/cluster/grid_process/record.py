@@ -1,16 +1,24 @@
 """One record that several grid processes, and several lives of each, write together."""
 
 from collections.abc import Iterator, Sequence
-from contextlib import contextmanager, suppress
+from contextlib import ExitStack, contextmanager, suppress
 from pathlib import Path
 from typing import Any
 
 import numpy as np
 
-from fairvolt.cluster.grid_process.shelving import carry_events, shelve_earlier, stage_in
+from fairvolt.cluster.grid_process.shelving import (
+    carry_events,
+    copy_list,
+    last_record,
+    shelve_earlier,
+    stage_in,
+    writing,
+)
 from fairvolt.errors import InputError
 from fairvolt.files import Lock, shorten_list
 from fairvolt.record import layout, rolling
+from fairvolt.record.budget import budget_bytes
 from fairvolt.record.read import Record
 from fairvolt.record.write import finish_record, start_record
 from fairvolt.saving import append_synced, write_whole
@@ -42,24 +50,41 @@ def run_info(plan: dict[str, Any], budget_bytes: int | None = None) -> dict[str,
 
 def open_record(
     out: Path, scenario: Scenario, plan: dict[str, Any], host: Array, budget_bytes: int | None = None
-) -> Lock:
+) -> ExitStack:
     """Start the record, unless a process of this cluster has. Hold the result while writing."""
     shelve_earlier(out, plan)
-    with _locked(out):
-        with suppress(InputError):
-            if Record(out).info.get("cluster") == plan["cluster"]:
-                carry_events(out, scenario, plan)
-                return Lock(out)
-        if _has_changes_of_an_unfinished_run(out):
-            raise InputError(
-                f"{out}: holds the unfinished run of another cluster, whose devices were changed or installed. "
-                "To keep that, start every process with the folder and --data that it last had. "
-                "To begin again from the tables, remove this record, or choose another --out"
-            )
-        kind = "light" if budget_bytes else "full"
-        lock = start_record(out, scenario, kind, placement=host, mode="run", **run_info(plan, budget_bytes))
+    with _locked(out), ExitStack() as held:
+        held.enter_context(_begun(out, scenario, plan, host, budget_bytes))
+        held.enter_context(writing(out))
         carry_events(out, scenario, plan)
-        return lock
+        return held.pop_all()
+
+
+def asked_budget(out: Path, cluster: str, scenario: Scenario, kind: str | None, gigabytes: float | None) -> int | None:
+    """Without options, a new edition's record is as the last one was, if that budget can hold it."""
+    asked_bytes = budget_bytes(scenario, kind, gigabytes)
+    if gigabytes is None and kind != "full" and (last := last_record(out, cluster)):
+        with suppress(InputError, KeyError):
+            return budget_bytes(scenario, kind, Record(last).info["budget_bytes"] / 1e9)
+    return asked_bytes
+
+
+def _begun(out: Path, scenario: Scenario, plan: dict[str, Any], host: Array, budget_bytes: int | None) -> Lock:
+    with suppress(InputError):
+        if Record(out).info.get("cluster") == plan["cluster"]:
+            return Lock(out)
+    if _has_changes_of_an_unfinished_run(out):
+        raise InputError(
+            f"{out}: holds the unfinished run of another cluster, whose devices were changed or installed. "
+            "To keep that, start every process with the folder and --data that it last had. "
+            "To begin again from the tables, remove this record, or choose another --out"
+        )
+    kind = "light" if budget_bytes else "full"
+    info = run_info(plan, budget_bytes)
+    if last_record(out, plan["cluster"]) and not (out / layout.INFO).exists():
+        copy_list(out, out)  # readers of the last record are left with their lock on the old one
+        info["first_ticks"] = {}
+    return start_record(out, scenario, kind, placement=host, mode="run", **info)
 
 
 def note_running(out: Path, index: int, is_running: bool, **more: Any) -> None:
@@ -147,10 +172,11 @@ def note_writer(out: Path, index: int) -> None:
 def note_restart(out: Path, index: int, tick: int) -> None:
     with _locked(out):
         first_ticks = (info := Record(out).info).get("first_ticks", {})
-        if "edition" in info and str(index) not in first_ticks:
+        if ("edition" in info or "first_ticks" in info) and str(index) not in first_ticks:
             finish_record(out, complete=False, first_ticks=first_ticks | {str(index): tick})
-        notes = [*info["notes"], f"Grid process {index} started again at {tick / TICKS_PER_S:g} s."]
-        finish_record(out, complete=False, grid_restarted=True, notes=notes[-_MOST_NOTES:])
+        if tick:
+            notes = [*info["notes"], f"Grid process {index} started again at {tick / TICKS_PER_S:g} s."]
+            finish_record(out, complete=False, grid_restarted=True, notes=notes[-_MOST_NOTES:])
 
 
 def close_record(out: Path, index: int, ticks: int, wall_s: float) -> None:

@@ -23,6 +23,9 @@ class RecordDisk:
         self._goes_on, self._paused_until_s = goes_on, -math.inf
         self._owed: deque[Callable[[], None]] = deque()  # later ticks cannot be read without these
 
+    def give_up(self) -> None:
+        self.has_failed, self._paused_until_s = True, math.inf
+
     def write(self, writer: Callable[..., None], *content: object) -> None:
         with self._lock:  # the scenario's operator has threads of its own
             self._write(writer, *content)

@@ -51,6 +51,7 @@ class Brief:
     regions: Mapping[int, Scenario | None]  # under a launcher it has inherited them,
     scenario: Scenario | None  # and this, which only the first needs
     budget: Budget | None = None  # of a record that rolls
+    has_record: bool = True
 
 
 def main() -> int:
@@ -84,6 +85,8 @@ def _serve(brief: Brief, inbox: Iterator[tuple], disk: RecordDisk, watch_fd: int
     def log_request(line: Json) -> None:
         disk.write(append_lines, brief.out / layout.REQUESTS, [line])
 
+    if not brief.has_record:
+        disk.give_up()
     disk.write(note_writer, brief.out, brief.index)
     if brief.budget:
         disk.write(partial(note_running, budget_bytes=brief.budget.total_bytes), brief.out, brief.index, True)

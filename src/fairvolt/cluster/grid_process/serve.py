@@ -5,12 +5,25 @@ from pathlib import Path
 
 from fairvolt.cluster.grid_process.main import GridProcess
 from fairvolt.cluster.grid_process.record import ledger_path
-from fairvolt.cluster.grid_process.shelving import stage_in
+from fairvolt.cluster.grid_process.shelving import stage_in, stage_of
 from fairvolt.host.changeover import Changeover
+from fairvolt.host.placements import placements_of, shows_handover
 from fairvolt.wire import last_edition
 from fairvolt.wire.folder import ClusterFolder
+from fairvolt.wire.taken_up import TakenUp
 
 _HANDOVER_WAIT_S = 2.0  # nobody commands meanwhile, so a host that has died in it must not hold up the rest
+
+
+def _follow_the_record(changeover: Changeover, out: Path) -> None:
+    """On old or empty data it would otherwise end the record, only to hear of the handover from its hosts."""
+    folder, following = changeover.folder, changeover.folder.following()
+    if following and stage_in(out, (plan := following.plan())["cluster"]) == stage_of(plan):
+        before, after, later = folder.addresses().serving, following.addresses().serving, plan["placement"]
+        if max(folder.plan()["placement"], TakenUp.read(changeover.data).placement) < later:
+            placements = dict(placements_of(before | after, changeover.access(), plan))
+            if shows_handover(placements, later, before.keys(), after.keys()):
+                changeover.generations.latest_placement = later
 
 
 def serve_grid(
@@ -23,10 +36,7 @@ def serve_grid(
         ledger_path(data, out).unlink(missing_ok=True)
 
     last_edition.settle(changeover.folder.path)
-    # On old or empty data it would otherwise end the record, only to hear of the handover from its hosts.
-    plan = changeover.folder.plan()
-    if (recorded := stage_in(out, plan["cluster"])) and recorded[0] == plan["edition"]:
-        changeover.generations.latest_placement = recorded[1]
+    _follow_the_record(changeover, out)
     while True:
         placed = changeover.begin(migrate)
         with changeover.starting():

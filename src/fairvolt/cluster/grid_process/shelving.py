@@ -1,25 +1,28 @@
 """A record is of one set of tables and hosts. When those change it moves into a subfolder, and the next one begins."""
 
+import fcntl
 import itertools
 import json
 import time
-from contextlib import suppress
+from collections.abc import Iterator
+from contextlib import ExitStack, contextmanager, suppress
 from pathlib import Path
 from typing import Any
 
 from fairvolt import files
-from fairvolt.errors import InputError
+from fairvolt.errors import CutShort, InputError
 from fairvolt.logs import log
 from fairvolt.record import layout, rolling
 from fairvolt.record.read import Record
 from fairvolt.record.rolling import SHELF
-from fairvolt.saving import write_whole
+from fairvolt.saving import read_whole, write_whole
 from fairvolt.scenario.events import parse_event
 from fairvolt.scenario.model import Scenario
 
 _NAMES = (layout.KEPT_SUMMARY, *layout.EVIDENCE, *layout.DERIVED, *rolling.FOLDERS, layout.INFO)  # run.json last
 _UNSEALED = ".unsealed"  # until a record's last ticks are in its accounts
 _PATIENCE_S = 30  # for grid processes that share the record, and hand over too
+_ALONE = fcntl.LOCK_EX | fcntl.LOCK_NB
 _REQUESTS = ("enroll", "retire", "capacity")
 
 
@@ -28,27 +31,49 @@ def stage_of(about: dict[str, Any]) -> tuple[int, int]:
     return about.get("edition", 0), about.get("placement_number", about.get("placement", 0))
 
 
+@contextmanager
+def writing(out: Path, how: int = fcntl.LOCK_SH) -> Iterator[None]:
+    """Meanwhile no other grid process shelves this record. Its readers have no such say."""
+    with ExitStack() as held:
+        with suppress(FileNotFoundError):
+            held.enter_context(rolling.locked(out / layout.SCENARIO, how))
+        yield
+
+
 def shelve_earlier(out: Path, plan: dict[str, Any]) -> None:
     """It goes on where a killed one has stopped."""
     until_s = time.monotonic() + _PATIENCE_S
     while (stage := stage_in(out, plan["cluster"])) not in (None, stage_of(plan)):
-        try:
-            claim = files.Claim(out, ())
-        except InputError as error:
-            if time.monotonic() > until_s:
-                raise InputError(f"{error}. Grid processes that share a record take up a new folder together") from None
-            time.sleep(0.1)
-            continue
-        with claim, files.writing_to(out):
+        with files.writing_to(out), rolling.locked(out), suppress(BlockingIOError), writing(out, _ALONE):
             if stage == stage_in(out, plan["cluster"]):
-                names = [name for name in _NAMES if (out / name).exists()]
-                (shelf := _shelf_with_room(out, stage, names)).mkdir(parents=True, exist_ok=True)
-                (shelf / files.LIST).write_bytes((out / files.LIST).read_bytes())
-                if rolling.DETAIL in names or layout.SIGNALS in names:
-                    (shelf / _UNSEALED).touch()
-                for name in names:
-                    (out / name).rename(shelf / name)
-                files.sync(shelf, shelf.parent, out)
+                _shelve(out, stage)
+            continue
+        if time.monotonic() > until_s:
+            raise CutShort(f"{out}: is in use. Grid processes that share a record take up a new folder together")
+        time.sleep(0.1)
+
+
+def _shelve(out: Path, stage: tuple[int, int]) -> None:
+    names = [name for name in _NAMES if (out / name).exists()]
+    (shelf := _shelf_with_room(out, stage, names)).mkdir(parents=True, exist_ok=True)
+    copy_list(out, shelf)
+    if rolling.DETAIL in names or layout.SIGNALS in names:
+        (shelf / _UNSEALED).touch()
+    for name in names:
+        (out / name).rename(shelf / name)
+    files.sync(shelf, shelf.parent, out)
+
+
+def copy_list(out: Path, target: Path) -> None:
+    write_whole(target / files.LIST, read_whole(out / files.LIST) or b"")
+
+
+def last_record(out: Path, cluster: str) -> Path | None:
+    """This cluster's in `out`, or else the one that it wrote last."""
+    shelves = (shelf for shelf in out.glob(f"{SHELF}/*") if stage_in(shelf, cluster))
+    if stage_in(out, cluster):
+        return out
+    return max(shelves, key=lambda shelf: (shelf / layout.INFO).stat().st_mtime_ns, default=None)
 
 
 def seal_shelved(out: Path) -> None:

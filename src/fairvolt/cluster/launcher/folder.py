@@ -9,6 +9,7 @@ from fairvolt import files
 from fairvolt.cluster.grid_process.record import run_info
 from fairvolt.cluster.prepare import Placed, write_cluster
 from fairvolt.grid import nameplates
+from fairvolt.host import counters
 from fairvolt.host.grid_copy import SITE_FILES
 from fairvolt.host.store_file import FILE_NAME, PARTS
 from fairvolt.keys import keyring
@@ -23,7 +24,7 @@ _SECRETS = ("token", "read-token", PRIVATE_KEY, CREDENTIALS, TOKENS, ".*token.dr
 _REMOVE_SECRETS = (
     f'trap "" TERM HUP INT; read _; cd "$0" && rm -rf -- {" ".join(_SECRETS)} data/*/.{keyring.FILE_NAME}.draft'
 )
-_STORED = (*(FILE_NAME + part for part in PARTS), nameplates.FILE_NAME, layout.JOINS)
+_STORED = (*(FILE_NAME + part for part in PARTS), nameplates.FILE_NAME, counters.FILE_NAME, layout.JOINS)
 
 
 @contextmanager

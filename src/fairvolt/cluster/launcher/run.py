@@ -2,7 +2,6 @@
 
 import heapq
 import importlib
-import json
 import math
 import os
 import queue
@@ -35,7 +34,7 @@ from fairvolt.progress import shown
 from fairvolt.radio.links import radio_event
 from fairvolt.record import layout
 from fairvolt.record.budget import budget_bytes
-from fairvolt.record.read import Record
+from fairvolt.record.read import Record, sound_lines
 from fairvolt.record.write import append_event, claim_record, finish_record
 from fairvolt.scenario.events import parse_event
 from fairvolt.scenario.limits import MAX_EVENTS
@@ -226,7 +225,7 @@ class _Launcher:
 
     def _follow_orders(self) -> None:
         """A grid process adds those that are given by hand to the record's events."""
-        for table in map(json.loads, self._recorded_events.lines()):
+        for table in sound_lines(self._recorded_events.lines()):
             if table["kind"] == "order":
                 self._events += 1
                 if self.watch:

@@ -1,6 +1,5 @@
 """Audits a run as it goes, for the dashboard alone. The verdict comes from the record, afterwards."""
 
-import json
 import logging
 import os
 import sys
@@ -16,6 +15,7 @@ from fairvolt.cluster.launcher.backlog import Backlog
 from fairvolt.cluster.launcher.live_audit import LiveAudit, RecordedFleet
 from fairvolt.memory import give_memory_back
 from fairvolt.record import layout
+from fairvolt.record.read import sound_lines
 from fairvolt.scenario.limits import MAX_EVENTS
 from fairvolt.scenario.model import Event, Scenario
 from fairvolt.scenario.regions import Regions
@@ -108,7 +108,7 @@ class Watch:
 
     def _tell_requests(self) -> None:
         """A client logs a request before it sends it, so the audit hears of it in time."""
-        if lines := [json.loads(line) for line in self._request_log.lines()]:
+        if lines := sound_lines(self._request_log.lines()):
             self.dashboard.hear(lines)
             for audit in self._audits:
                 audit.hear(lines)
