@@ -6,6 +6,7 @@
 
 **Fix.** Only an empty file, or one whose header allows writing, counts as new.
 
-**Left.** With the log alone damaged, that test saw it dropped with no `store_damaged`, and nothing set aside. The records came back from other hosts.
+**Later.** With the log alone damaged, SQLite dropped it in silence, as it does a torn last write (W13 of the outside check of 0a5b6a60). A start now checks the log's sums itself.
+A bad header, or a bad frame that a commit and then a sound frame follow, is damage, since a write begins only after the last was synced. Damage to the very last write cannot be told from a power cut.
 
-**Test.** The last in `tests/durable/test_first_start.py`.
+**Test.** The last two in `tests/durable/test_first_start.py`.

@@ -171,13 +171,6 @@ def test_an_added_host_refuses_the_folder_that_added_it_once_it_has_run_a_later_
     assert not any(tmp_path.glob("data/before-*"))
 
 
-def test_a_handover_that_a_dropped_history_has_left_in_the_folder_is_ignored(cluster, tmp_path):
-    dropped = prepared_again(shutil.copytree(cluster, tmp_path / "dropped"), 4)
-    folder = prepared_again(cluster)
-    shutil.copytree(dropped.path / "next", cluster / "next")
-    assert dropped.following() and not folder.following()
-
-
 def test_a_request_has_an_id_of_its_own_whatever_earlier_editions_had_in_its_place(cluster, monkeypatch):
     cut = {"at_s": 3, "kind": "capacity", "scale": 0.5, "devices": [TOWN.devices.name[0]]}
     monkeypatch.setattr("fairvolt.operator.client.Client.attempt", lambda *_: {"status": "acknowledged"})

@@ -4,6 +4,8 @@ import shutil
 import sqlite3
 from contextlib import closing
 
+import pytest
+
 from fairvolt import saving
 from fairvolt.host.store_file import FILE_NAME, open_store, read_store
 
@@ -19,6 +21,17 @@ def test_a_power_cut_while_the_store_is_made_does_not_keep_the_host_from_startin
     assert read_store(path) == ([], False)
     open_store(path).close()
     assert read_store(path) == ([], True)
+
+
+@pytest.mark.parametrize(("at", "is_damage"), [(0, True), (9, True), (17, True), (41, True), (999, True), (-9, False)])
+def test_damage_to_the_log_is_reported_but_a_torn_last_write_is_not(tmp_path, at, is_damage):
+    with closing(open_store(tmp_path / "running" / FILE_NAME)) as store:
+        store.executescript("PRAGMA user_version = 1; PRAGMA user_version = 2")
+        data = shutil.copytree(tmp_path / "running", tmp_path / "cut", ignore=shutil.ignore_patterns("*-shm"))
+    content = bytearray((log := data / f"{FILE_NAME}-wal").read_bytes())
+    content[at] ^= 4
+    log.write_bytes(content)
+    assert read_store(data / FILE_NAME).whole != is_damage == (data / f"damaged-{log.name}").exists()
 
 
 def test_a_read_only_header_is_damage_even_if_the_table_was_only_in_a_lost_log(tmp_path):

@@ -14,6 +14,7 @@ from fairvolt.control.registry.old_pages import old_pages
 from fairvolt.control.registry.records import Entry, is_record
 from fairvolt.errors import require_format
 from fairvolt.files import sync
+from fairvolt.host.store_log import has_lost_commits
 from fairvolt.logs import log
 from fairvolt.saving import wait_to_read_again
 
@@ -121,7 +122,10 @@ def readable_pages(path: Path) -> list[Entry]:
 def _read_file(path: Path, entries: list[Entry], shelves: bool = False) -> bool:
     with path.open("rb") as file:  # first, since closing any descriptor of the file drops SQLite's locks
         writable = file.read(_WRITE_VERSION_AT + 1)[_WRITE_VERSION_AT:] in (b"\1", b"\2")
-    return read_unopened(path, lambda connection: _read_checked(connection, path, writable, entries, shelves))
+    is_whole = read_unopened(path, lambda connection: _read_checked(connection, path, writable, entries, shelves))
+    if has_lost_commits(path.with_name(f"{path.name}-wal")):
+        raise sqlite3.DatabaseError("its log is damaged")
+    return is_whole
 
 
 def read_unopened(path: Path, read: Callable[[sqlite3.Connection], _Read]) -> _Read:
