@@ -3,7 +3,8 @@
 import math
 
 import pytest
-from audit_runs import audit, broken, feeder, steps
+from audit_runs import audit, broken, feeder, judge, play, steps
+from tiny_grids import tiny
 
 from fairvolt.scenario.events import with_events
 
@@ -32,3 +33,20 @@ def test_a_paused_device_has_the_time_of_its_ramp_even_if_it_falls_silent(falls_
     world = ordered(feeder(ramp_kw_s=0.2), {"at_s": 30, "order": "pause"}, {"at_s": 35, "kind": "silence"})
     summary = audit(world, ratio=lambda t_s: min(max(1 - (t_s - 30) / falls_in_s, 0), 1), silent=steps((35, 1)))
     assert broken(summary, "durability") == breaches
+
+
+UNCONFIRMED_RESERVE = {"at_s": 2, "order": "reserve", "soc": 0.45, "held_by": []}
+
+
+@pytest.mark.parametrize(
+    ("floor", "ratio", "breaches"), [(0.2, 0.6, set()), (0.45, 0.6, set()), (0.2, [0, 0.6, 0, 0.6], {"unfair"})]
+)
+def test_a_battery_that_may_have_a_reserve_answers_by_either_floor(floor, ratio, breaches):
+    block = play(feeder(battery={"soc": 0.5, "soc_min": floor}), ratio=steps((0, ratio)))
+    summary = judge(ordered(feeder(battery={"soc": 0.5, "soc_min": 0.2}), UNCONFIRMED_RESERVE), block)
+    assert broken(summary, "fairness") == breaches
+
+
+def test_such_batteries_are_no_new_group_for_good():
+    world = tiny([-1, 0], [{"bus": 1}], duration_s=30, load_kw=[0, 70])
+    assert broken(audit(ordered(world, UNCONFIRMED_RESERVE)), "voltage") == broken(audit(world), "voltage") != set()

@@ -1,19 +1,24 @@
 """Members' accounts cannot be worked out again, so no stop, fault or restore may lose them."""
 
+import calendar
 import errno
 import math
 import shutil
+import threading
 import time
+from contextlib import closing
 from dataclasses import replace
 
 import pandas as pd
 import pytest
 from rolling_runs import RollingRun, endless
 
+from fairvolt import files
 from fairvolt.audit import months
 from fairvolt.audit.check import check
 from fairvolt.audit.sealing import seal
 from fairvolt.cluster.grid_process.record import note_joins, note_more_joins
+from fairvolt.cluster.grid_process.roller import Roller
 from fairvolt.cluster.grid_process.shelving import seal_shelved, shelve_earlier
 from fairvolt.cluster.grid_process.undone_joins import UndoneJoins
 from fairvolt.errors import InputError
@@ -131,3 +136,74 @@ def test_accounts_follow_names_when_a_restore_gives_ids_out_again(tmp_path):
     restored.run(30)
     assert "ticks missing" not in check(run.stop().out, 1)["record"]["counts"]
     assert sun_kwh(out)[list(sizes_kw)].tolist() == pytest.approx([0.015, 0.03, 0.005], abs=1e-4)
+
+
+@pytest.fixture
+def set_zone(monkeypatch):
+    def set_to(name):
+        monkeypatch.setenv("TZ", name)
+        time.tzset()
+
+    yield set_to
+    monkeypatch.undo()
+    time.tzset()
+
+
+def booked_s(out):
+    """By month, in steady sun."""
+    kwh = {path.parent.name: pd.read_csv(path).sun_kwh.sum() for path in out.glob("accounts/*/accounts.csv")}
+    summary = check(out, 1)
+    return {month: round(each / summary["sun_kwh"] * summary["audited_s"]) for month, each in kwh.items()}
+
+
+@pytest.mark.parametrize("lost", [None, "2031-12", "2032-01"])
+def test_time_stays_in_its_month_when_the_clocks_zone_changes(tmp_path, set_zone, lost):
+    run = RollingRun(tmp_path, endless([SUN]), "none", unix_s=calendar.timegm((2031, 12, 31, 23, 30, 0)))
+    for zone, until_s in (("UTC0", 10), ("CET-1", 15), ("UTC0", 22)):
+        set_zone(zone)
+        run.run(until_s).stop()
+    for path in tmp_path.glob(f"audit/*/months/{lost}.npz"):
+        path.unlink()
+    set_zone("CET-1")
+    assert booked_s(run.run(25).stop().out) == {"2031-12": 17, "2032-01": 8}
+    assert check(tmp_path, 1)["record"]["sound"]
+
+
+def test_a_month_ends_at_the_first_of_two_midnights(tmp_path, set_zone):
+    set_zone("CST5CDT,M3.2.0/0,M11.1.0/1")
+    run = RollingRun(tmp_path, endless([SUN]), "none", unix_s=calendar.timegm((2026, 11, 1, 3, 59, 55))).run(12)
+    time.mktime((2026, 12, 1, 0, 0, 0, 0, 0, -1))  # the C library guesses by its last answer
+    assert booked_s(run.stop().out) == {"2026-10": 5, "2026-11": 7}
+
+
+@pytest.mark.parametrize("rolled_out", [0, 2])
+def test_an_old_copy_of_a_months_findings_is_brought_up_to_date(tmp_path, rolled_out):
+    run = sunny(tmp_path).run(10).stop()
+    [month] = tmp_path.glob("audit/*/months/*.npz")
+    copy = month.read_bytes()
+    run.run(20).stop().run(160).stop()
+    month.write_bytes(copy)
+    [periods] = rolling.pieces_on(tmp_path).values()
+    for piece in periods[:rolled_out]:
+        piece.remove()
+    whole_kwh = sun_kwh(tmp_path).sum() * 170 / 160
+    assert check(run.run(170).stop().out, 1)["record"]["counts"] == ({"ticks missing": 100} if rolled_out else {})
+    assert sun_kwh(tmp_path).sum() == pytest.approx(whole_kwh, rel=1e-3)
+
+
+def test_a_damaged_month_of_a_stopped_record_still_gets_its_verdict(tmp_path):
+    sound = check(sunny(tmp_path).run(20).stop().out, 1)
+    [month] = tmp_path.glob("audit/*/months/*.npz")
+    month.write_bytes(month.read_bytes()[:500])
+    assert check(tmp_path, 1) == sound
+
+
+def test_a_clock_that_steps_ahead_takes_no_draft_from_its_writer(tmp_path, monkeypatch):
+    run, trimmed, now = sunny(tmp_path), threading.Event(), time.time
+    (draft := files.draft_in(tmp_path)).touch()
+    monkeypatch.setattr(run.budget, "trim", lambda *_: trimmed.set())
+    with closing(Roller(tmp_path, 0, dict(enumerate(run.regions)), run.budget)) as roller:
+        monkeypatch.setattr(time, "time", lambda: now() + 86_400)
+        roller.reach(2 * rolling.PERIOD_TICKS)
+        assert trimmed.wait(60)
+    assert draft.exists()

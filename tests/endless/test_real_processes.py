@@ -53,6 +53,7 @@ def test_a_cluster_stops_and_goes_on_without_a_hole_and_rolls_at_ten_years(tmp_p
         for number in range(3):
             start(tmp_path / "hosts.log", "host", folder.path, "--index", number)
         first = run_grid(lambda: reached(log, 20), signal.SIGTERM, "finished")
+        assert any(out.glob("accounts/*/accounts.csv"))
         second = run_grid(lambda: reached(log, first["tick"] + 20))
         assert second["audited_s"] >= first["tick"] / 10 + 2
         assert fairvolt("check", out).returncode == exit_without_breach(out) and summary_of(out)["record"]["sound"]

@@ -167,12 +167,12 @@ def test_a_light_record_of_a_run_with_an_end_is_unproven_until_that(tmp_path):
     assert fairvolt.Run(run.run(8).stop().out).kept
 
 
-def test_a_damaged_month_is_named_and_then_put_together_again(tmp_path, capsys):
+def test_a_damaged_month_is_kept_aside_and_put_together_again(tmp_path):
     run = RollingRun(tmp_path, endless(), "none").run(140).stop()
     [month] = tmp_path.glob("audit/*/months/*.npz")
     month.write_bytes(month.read_bytes()[:500])
-    assert main(["check", str(tmp_path)]) == 2 and f"{month}: is damaged" in capsys.readouterr().err
     assert check(run.run(150).stop().out, 1)["record"]["sound"]
+    assert month.with_name(f"damaged-1-{month.name}").stat().st_size == 500
 
 
 def test_accounts_add_up_by_the_local_month_with_any_columns(tmp_path, monkeypatch):

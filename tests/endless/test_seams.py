@@ -10,9 +10,10 @@ import pytest
 from rolling_runs import RollingRun, endless, states
 
 from fairvolt.audit.check import check
+from fairvolt.audit.sealing import seal
 from fairvolt.audit.so_far import Scope, verdict_so_far
 from fairvolt.cluster.grid_process.roller import note_reached
-from fairvolt.record import rolling
+from fairvolt.record import layout, rolling
 from fairvolt.record.read import Record
 from fairvolt.record.write import finish_record
 from fairvolt.scenario.model import SELF_CONSUMPTION
@@ -62,8 +63,9 @@ def test_cuts_at_random_seconds_change_nothing(tmp_path, seed):
     pd.testing.assert_frame_equal(accounts(run.out), accounts(tmp_path / "whole"), atol=1e-5)
 
 
-def test_what_control_took_from_a_job_is_remembered_in_the_next_edition(tmp_path):
-    run = RollingRun(tmp_path, evening_with_jobs()).run(170).run(230)
+@pytest.mark.parametrize("ending", ["stopped", "killed", "pruned"])
+def test_what_control_took_from_a_job_is_remembered_in_the_next_edition(tmp_path, ending):
+    run = RollingRun(tmp_path, evening_with_jobs()).run(169).run(170).run(230)
     check(tmp_path, 1)
     whole_kwh = accounts(tmp_path).bought_kwh
     shutil.copytree(tmp_path, earlier := tmp_path / rolling.SHELF / "edition-0.0")
@@ -72,9 +74,17 @@ def test_what_control_took_from_a_job_is_remembered_in_the_next_edition(tmp_path
             if (piece.first_tick < 1700) == (folder == run.out):
                 piece.remove()
     finish_record(tmp_path, complete=False, first_ticks={"0": 1700})
-    first_kwh, second_kwh = (check(folder, 1) and accounts(folder).bought_kwh for folder in (earlier, tmp_path))
+    first_kwh = check(earlier, 1) and accounts(earlier).bought_kwh
+    if ending == "killed":
+        max(*Record(earlier).detail.values()).remove()
+    if ending == "pruned":
+        seal(earlier, last_tick=1700)
+        for name in (rolling.DETAIL, layout.SIGNALS, layout.DEVICES):
+            shutil.rmtree(earlier / name)
+    second_kwh = check(tmp_path, 1) and accounts(tmp_path).bought_kwh
+    unseen_kwh = 1e-3 * (ending == "killed")  # in the lost second
     assert second_kwh.sum() > 0.001
-    assert (first_kwh + second_kwh).tolist() == pytest.approx(whole_kwh.tolist(), abs=1e-5)
+    assert (first_kwh + second_kwh).tolist() == pytest.approx(whole_kwh.tolist(), abs=1e-5 + unseen_kwh)
 
 
 def test_a_breach_soon_after_a_hole_is_in_doubt_in_the_next_month_too(tmp_path):
@@ -98,3 +108,19 @@ def test_ticks_that_were_lost_just_before_a_stop_are_missed(tmp_path):
     for tick, counts in ((100, {}), (200, {"ends early": 1})):
         note_reached(tmp_path, 0, tick)
         assert check(tmp_path, 1)["record"]["counts"] == counts
+
+
+def test_a_seam_whose_lead_in_is_gone_proves_nothing(tmp_path):
+    run = RollingRun(tmp_path, endless(), "none").run(20).stop()
+    max(*Record(tmp_path).detail.values()).remove()
+    assert check(run.run(30).out, 1)["record"]["counts"] == {"seam unjudged": 1}
+
+
+@pytest.mark.parametrize(("sun_s", "state"), [(25, "unproven"), (70, "broken")])
+def test_lateness_before_a_seam_leaves_only_a_minute_in_doubt(tmp_path, sun_s, state):
+    def behind(block):
+        return replace(block, lag_s=block.lag_s + 3 * (block.first_tick == 0))
+
+    scenario = endless([{"at_s": 0, "kind": "solar", "to": 0.1}, {"at_s": sun_s, "kind": "solar", "to": 1.0}])
+    run = RollingRun(tmp_path, scenario, "none", unix_s=NEW_YEAR_S - 20, doctor=behind)
+    assert states(in_month(run.run(sun_s + 15).stop().out, "2032-01"))["voltage"] == state

@@ -52,6 +52,7 @@ class Accounts:
         for name, total_kw in zip(_ENERGIES, totals, strict=False):
             _add_energy(total_kw, sums[name])
         self._was_enrolled |= plant.enrollment.has_begun(block)
+        self._was_enrolled &= block.enrolled[0] | (block.version[0] > 0)  # or a restore has undone its installation
         if np.count_nonzero((stretch.scale < 1) | self._was_enrolled & ~stretch.changes.rows("enrolled")):
             derated_kw = plant.derated_kw(np.array([sky[0] for sky in stretch.skies]), block.scale, block.enrolled)
             sums["derated_kwh"] += derated_kw.sum(axis=0) * self._was_enrolled * _TICK_H

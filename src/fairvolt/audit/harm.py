@@ -46,8 +46,9 @@ class Harm:
         if not len(buses):
             return
         v_pu, bare_pu, zone = voltages.solved_pu[:, buses], voltages.bare_pu[:, buses], plant.zone_of_bus[buses]
-        if undone_job_kw.any():
-            bare_pu = bare_pu + plant.network.response(undone_job_kw, 0 * undone_job_kw)[buses]
+        if undone_job_kw.any():  # whichever lies further from the side on which the bus is out
+            undone_pu = plant.network.response(undone_job_kw, 0 * undone_job_kw)[buses]
+            bare_pu = bare_pu + undone_pu * ((undone_pu > 0) == (v_pu < plant.middle_pu))
         wrong = (v_pu < low_pu) & (bare_pu >= plant.low_pu) | (v_pu > high_pu) & (bare_pu <= plant.high_pu)
         wrong &= stretch.ticks[:, None] - last_shock[:, zone] >= DEADLINE_TICKS
         for number in np.unique(zone[wrong.any(axis=0)]).tolist():

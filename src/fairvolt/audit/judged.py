@@ -24,7 +24,7 @@ from fairvolt.units import Array
 FORMAT = 1
 
 _MOST_UNLOGGED = 100
-_BY_DEVICE = ("safety.", "durability.", "accounts.", "reentry.", "costs.least_soc")  # in a memory
+_BY_DEVICE = ("safety.", "durability.", "accounts.", "reentry.", "orders.", "costs.least_soc")  # in a memory
 _FULL_OF_NAMES = "bus_names"  # each ruling has the whole region's
 
 
@@ -44,6 +44,12 @@ class Judged:
     # Installations that a restore from backup has undone:
     former_devices: Array = field(default_factory=lambda: np.zeros(0, object))
     former_accounts: dict[str, Array] = field(default_factory=dict)
+    # The clock's zone may change, so neither can be worked out later:
+    month: str = ""
+    spans: list[tuple[int, int]] = field(default_factory=list)  # of ticks, holes included
+
+    def covers(self, tick: int) -> bool:
+        return any(first <= tick < end for first, end in self.spans)
 
     @property
     def book(self) -> Book:
@@ -59,6 +65,7 @@ def joined(parts: Sequence[Judged]) -> Judged:
     former = in_one_book([Book(part.former_devices, part.former_accounts) for part in parts])
     return replace(
         parts[-1],
+        spans=united([span for part in parts for span in part.spans]),
         former_devices=former.names,
         former_accounts=dict(former.columns),
         findings=replace(found, promises=promises, record=merged([found.record]), real_time=merged([found.real_time])),
@@ -67,6 +74,16 @@ def joined(parts: Sequence[Judged]) -> Judged:
         requests=sum((part.requests for part in parts), Counter()),
         unlogged=[change for part in parts for change in part.unlogged][-_MOST_UNLOGGED:],
     )
+
+
+def united(spans: Sequence[tuple[int, int]]) -> list[tuple[int, int]]:
+    whole: list[tuple[int, int]] = []
+    for first, end in sorted(spans):
+        if whole and first <= whole[-1][1]:
+            whole[-1] = whole[-1][0], max(whole[-1][1], end)
+        else:
+            whole.append((first, end))
+    return whole
 
 
 def write_judged(path: Path, judged: Judged) -> None:
@@ -89,6 +106,9 @@ def read_judged(path: Path, blank: Findings, bus_names: Array) -> Judged:
         raise
     except DAMAGED_ARRAYS as error:
         raise Damaged(f"{path}: is damaged ({error}); put back a copy, or remove it") from error
+    if not judged.spans:  # as a release wrote it
+        length = judged.audited_ticks + judged.findings.record.counts["ticks missing"]
+        judged = replace(judged, spans=[(judged.findings.ticks - length, judged.findings.ticks)])
     series, (ticks, labels) = judged.findings.series, judged.findings.series.group_history
     history = ticks, _laid_over(np.full((len(ticks), len(blank.devices)), -1, labels.dtype), labels)
     return replace(judged, findings=replace(judged.findings, series=replace(series, group_history=history)))

@@ -7,7 +7,9 @@ import numpy as np
 from fairvolt.audit.groups import DEADLINE_TICKS, Groups
 from fairvolt.audit.plant import EXCUSE_TICKS
 from fairvolt.audit.roster import NEVER
+from fairvolt.grid.lasting import Memory
 from fairvolt.scenario.model import Event, Scenario
+from fairvolt.scenario.order_events import order_id, with_id
 from fairvolt.units import TICKS_PER_S, Array
 
 _CLOCK_SLACK_TICKS = 2 * TICKS_PER_S
@@ -32,7 +34,7 @@ class _News:
 
     def __init__(self, event: Event, scenario: Scenario) -> None:
         self.tick, self._names = event.tick, scenario.devices.name
-        self.is_sure = False  # that it has been given, or is repeated until it has
+        self._sure_since = NEVER  # that it has been given, or is repeated until it has
         self.known_since = np.full(len(self._names), NEVER)
         self.may_know_since = np.full(len(self._names), NEVER)
         self._reached_at = np.full(len(self._names), NEVER)
@@ -44,15 +46,37 @@ class _News:
     def known(self) -> Array:
         return self.known_since < NEVER
 
+    @property
+    def is_sure(self) -> bool:
+        return self._sure_since < NEVER
+
+    def remembered(self) -> Array:
+        return np.array(np.broadcast_arrays(self.known_since, self.may_know_since, self._sure_since))
+
+    def recall(self, memory: Array, before_tick: int) -> None:
+        """What an earlier audit had learned by the tick at which this one begins to read."""
+        past = np.where(memory < before_tick, memory, NEVER)[:, : len(self._names)]
+        self.known_since[: past.shape[1]], self.may_know_since[: past.shape[1]] = past[:2]
+        self._sure_since = int(past[2].min(initial=NEVER))
+
+    def take_as_delivered(self, to_all: bool) -> None:
+        """It is older than all that is remembered."""
+        self.may_know_since[:], self._via = self.tick, None
+        if self._is_scripted or self.is_sure:
+            self._sure_since = self.tick
+            self.known_since[self.known | to_all] = self.tick
+
     def confirm(self, event: Event) -> None:
         named = np.isin(self._names, event.fields.get("held_by", ()))
         self.known_since[named & ~self.known] = event.tick
-        self.is_sure |= bool(named.any())
+        if named.any():
+            self._sure_since = min(self._sure_since, event.tick)
 
-    def awaits_a_listener(self, radios: Array) -> bool:
+    def awaits_a_listener(self, radios: Array, tick: int) -> bool:
         """The scenario's operator repeats an order until a controller that it is addressed to runs."""
         if self._is_scripted and not self.is_sure:
-            self.is_sure = bool((radios & (self._via is None or self._names == self._via)).any())
+            if (radios & (self._via is None or self._names == self._via)).any():
+                self._sure_since = tick
             return not self.is_sure
         return False
 
@@ -93,6 +117,7 @@ class GivenOrder:
         self.bound_since = np.full(len(scenario.devices), NEVER)
         self.slack_since = np.full(len(scenario.devices), NEVER)  # outside the band that it orders, with vars left
         self._scenario, self._news = scenario, _News(event, scenario)
+        self._id = order_id(with_id(event)["id"])
         self._end: _News | None = None
         self._until = event.tick + round(event.fields.get("for_s", NEVER) * TICKS_PER_S)
         self._member = scenario.devices.name == event.fields["member"] if self.kind == "opt_out" else None
@@ -104,6 +129,9 @@ class GivenOrder:
     def changed_at(self, tick: int) -> int:
         """When it last began or ended."""
         return max(at for at in (self._news.tick, self._until, (self._end or self._news).tick) if at <= tick)
+
+    def is_changing(self, tick: int) -> bool:
+        return tick <= self.changed_at(tick) + DEADLINE_TICKS or tick >= self._until - _CLOCK_SLACK_TICKS
 
     def may_change_within(self, first_tick: int, last_tick: int) -> Array:
         """For each device."""
@@ -126,6 +154,20 @@ class GivenOrder:
         else:
             self._news.confirm(event)
 
+    def remembered(self) -> Memory:
+        return {key: news.remembered() for key, news in self._keyed_news().items()}
+
+    def recall(self, memory: Memory, before_tick: int) -> None:
+        for key, news in self._keyed_news().items():
+            if key in memory:
+                news.recall(memory[key], before_tick)
+            elif news.tick < before_tick:
+                news.take_as_delivered(to_all=news is self._end)
+
+    def _keyed_news(self) -> dict[str, _News]:
+        both = ("begins", self._news), ("ends", self._end)
+        return {f"orders.{self.zone}.{self._id}.{what}.{news.tick}": news for what, news in both if news}
+
     def follow(self, now: Moment) -> bool:
         """Returns whether it still matters."""
         tick, news, end, in_zone = now.tick, self._news, self._end, now.zone == self.zone
@@ -134,12 +176,12 @@ class GivenOrder:
         for each in filter(None, (news, end)):
             each.follow_reach(now)
         may_bind &= news.may_know_since < NEVER
-        if news.awaits_a_listener(listening := now.radios & (in_zone | addressed)):
+        if news.awaits_a_listener(listening := now.radios & (in_zone | addressed), tick):
             return tick < self._until
-        if not (latest := end or news).awaits_a_listener(listening) and end and end.is_sure:
+        if not (latest := end or news).awaits_a_listener(listening, tick) and end and end.is_sure:
             # Hosts hand an end to all that they can reach, and the record names only a few of those.
             may_bind &= ~now.shows_work | (self.kind in ("band", "reserve") or tick <= end.tick + EXCUSE_TICKS)
-        if not latest.is_sure and tick > latest.tick + DEADLINE_TICKS and not latest.awaits_a_listener(listening):
+        if not latest.is_sure and tick > latest.tick + DEADLINE_TICKS and not latest.awaits_a_listener(listening, tick):
             may_bind &= now.shows_idle | (self.kind in ("band", "reserve"))
         latest.spread(now, in_zone | addressed)
         news.known_since[~(in_zone | addressed)] = NEVER

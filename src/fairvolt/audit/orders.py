@@ -16,6 +16,7 @@ from fairvolt.audit.shocks import SETTLE_TICKS
 from fairvolt.audit.stretch import Stretch
 from fairvolt.audit.tally import Tally
 from fairvolt.grid.block import Block
+from fairvolt.grid.lasting import Memory
 from fairvolt.grid.live_wires import possible_zones
 from fairvolt.scenario.model import Event
 from fairvolt.scenario.order_events import order_id, with_id
@@ -34,6 +35,7 @@ class Duties(NamedTuple):
     sharing: Array  # it runs, and its share of the work is known: no order may have changed it unseen
     idled: Array
     soc_kept: Array
+    soc_maybe_kept: Array
 
 
 class Orders:
@@ -41,13 +43,15 @@ class Orders:
         self._plant, self._tally, self._zones = plant, tally, set(np.asarray(possible_zones(plant.scenario)).tolist())
         self._coming: list[Event] = []
         self._given: dict[tuple[str, int, str], GivenOrder] = {}
+        self._over: Memory | None = None  # of orders that have ended, if a later audit goes on from this one
+        self._first_tick = 0
         self._radios: Grouping | None = None
         self._reported_at = np.full(len(plant.scenario.zones), -NEVER)
         self.paused_until = np.full(len(plant.scenario.buses), -1)  # each bus is excused before this tick
         zones = len(plant.scenario.zones) + 1
         self._unsettled_until, self._strained_until, self._narrowed_until = np.full((3, zones), -1)
         self._narrowed_pu = np.zeros(len(self._narrowed_until))
-        self._duties = Duties(np.zeros(0, bool), np.zeros(0, bool), plant.soc_min)
+        self._duties = Duties(np.zeros(0, bool), np.zeros(0, bool), plant.soc_min, plant.soc_min)
         self._unordered: Array | None = None  # the running devices, while those duties are of no order
         for event in plant.scenario.events:
             self.add(event)
@@ -58,31 +62,46 @@ class Orders:
         if event.kind == "order" and self._plant.scenario.zones.index(event.fields["zone"]) in self._zones:
             insort(self._coming, event, key=lambda queued: queued.tick)
 
+    def begin_at(self, tick: int, memory: Memory | None) -> None:
+        """Who has each earlier order does not show in the ticks from here on."""
+        self._over = None if memory is None else {}
+        self._begin_until(tick - 1)
+        for order in self._given.values():
+            order.recall(memory or {}, tick)
+        self._first_tick = tick
+
+    def remembered(self) -> Memory:
+        given = {key: each for order in self._given.values() for key, each in order.remembered().items()}
+        return (self._over or {}) | given
+
     def note_wires(self, reported_at: Array) -> None:
         self._radios, self._reported_at = None, reported_at
 
     def duties(self, block: Block, at: int, running: Array, radios: Array, new_mesh: Callable[[], Mesh]) -> Duties:
         """`running` are those of the `radios` that are on the grid."""
         plant, tick = self._plant, block.first_tick + at
-        while self._coming and self._coming[0].tick <= tick:
-            self._begin(self._coming.pop(0))
+        self._begin_until(tick)
         if not self._given:
             if running is not self._unordered:
-                self._unordered, self._duties = running, Duties(running, np.zeros_like(running), plant.soc_min)
+                self._unordered = running
+                self._duties = Duties(running, np.zeros_like(running), plant.soc_min, plant.soc_min)
             return self._duties
         self._radios = self._radios or Grouping(plant.scenario, new_mesh())
         groups, zone = self._radios.at(tick, running, radios), plant.scenario.devices.zone
         shows_idle = np.isin(block.why[at], (Why.PAUSED, Why.OPTED_OUT)) & running
         shown = block.silent_ticks[at] == 0, shows_idle, running & ~shows_idle & (block.why[at] != Why.WAITING), radios
-        unbound, idled, soc_kept = duties = Duties(running.copy(), np.zeros_like(running), plant.soc_min.copy())
+        duties = Duties(running.copy(), np.zeros_like(running), plant.soc_min.copy(), plant.soc_min.copy())
+        unbound, idled, soc_kept, soc_maybe_kept = duties
         for key, order in list(self._given.items()):
             now = Moment(tick, groups, zone, *shown, self._reported_at[order.zone])
             if not order.follow(now):
-                del self._given[key]
+                self._forget(key, tick)
             elif order.kind == "reserve":
                 is_bound = order.bound_since < NEVER
-                soc_kept[is_bound] = np.clip(order.fields["soc"], soc_kept, plant.soc_max)[is_bound]
-                unbound &= ~(order.may_bind & ~is_bound & plant.is_battery)
+                for kept, rows in ((soc_kept, is_bound), (soc_maybe_kept, is_bound | order.may_bind)):
+                    kept[rows] = np.clip(order.fields["soc"], kept, plant.soc_max)[rows]
+                if order.is_changing(tick):  # from then on, either floor will do
+                    unbound &= ~(order.may_bind & ~is_bound & plant.is_battery)
             elif order.kind == "band":
                 until = order.changed_at(tick) + SETTLE_TICKS
                 self._unsettled_until[order.zone] = max(until, self._unsettled_until[order.zone])
@@ -110,6 +129,15 @@ class Orders:
             checks.get(order.kind, self._check_idle)(stretch, order)
         self._plant.narrowed_pu[:] = self._narrowed_pu[self._plant.zone_of_bus]
         return stretch.first_tick < self._unsettled_until[self._plant.scenario.devices.zone]
+
+    def _begin_until(self, tick: int) -> None:
+        while self._coming and self._coming[0].tick <= tick:
+            self._begin(self._coming.pop(0))
+
+    def _forget(self, key: tuple[str, int, str], tick: int) -> None:
+        order = self._given.pop(key)
+        if self._over is not None and tick > self._first_tick:
+            self._over |= order.remembered()
 
     def _begin(self, event: Event) -> None:
         fields = with_id(event)

@@ -5,10 +5,8 @@ remembered. So nothing grows, any process can go on where another was killed, an
 """
 
 import math
-import time
 from collections import Counter
-from collections.abc import Callable, Iterable, Iterator
-from contextlib import suppress
+from collections.abc import Callable, Iterator
 from dataclasses import replace
 from functools import cached_property
 from itertools import pairwise
@@ -22,7 +20,7 @@ from fairvolt.audit.auditor import Auditor
 from fairvolt.audit.durability import State
 from fairvolt.audit.findings import Findings
 from fairvolt.audit.hearing import host_links
-from fairvolt.audit.judged import Damaged, Judged, read_judged
+from fairvolt.audit.judged import Judged, read_judged
 from fairvolt.audit.requests import Ledger, Request, parse
 from fairvolt.audit.stitch import since_seam
 from fairvolt.audit.stretch import cut
@@ -30,13 +28,10 @@ from fairvolt.audit.summary import merged, without_deadlines
 from fairvolt.audit.tally import Breach
 from fairvolt.errors import InputError
 from fairvolt.grid.block import Block
-from fairvolt.grid.lasting import Memory, remembered
 from fairvolt.record import layout, rolling
-from fairvolt.record.accounts import Book
 from fairvolt.record.read import Record, with_late_joiners
+from fairvolt.record.starts import grid_starts
 from fairvolt.units import TICKS_PER_S
-
-_THROUGH_EDITIONS = "accounts.purchases."  # in a memory: what no new table changes, and no lead-in can show
 
 
 class Period(NamedTuple):
@@ -74,25 +69,6 @@ class RollingRegion:
     def read(self, path: Path) -> Judged:
         return read_judged(path, self.blank, self.region.buses.name)
 
-    def latest(self, months: Iterable[Judged]) -> Judged:
-        """What the next period goes on from."""
-        last = max(months, key=lambda each: each.findings.ticks, default=None)
-        return last or Judged(self.blank, memory=self._inherited())
-
-    def _inherited(self) -> Memory:
-        if not (self.region.has_job.any() and self.first_tick and self.earlier_detail):
-            return {}
-        record = Record(self.earlier_detail[0].shelf.parent)
-        earlier = RollingRegion(record, [*map(layout.region_prefix, record.regions())].index(self.prefix))
-        with suppress(Damaged), rolling.region_locked(record.folder, self.prefix, writing=False):
-            last = earlier.latest(map(earlier.read, rolling.month_paths(record.folder, self.prefix)))
-            for period in earlier.periods(last.findings.ticks, earlier.end_tick):
-                last = earlier.judge(period, last)
-            kept = {key: each for key, each in last.memory.items() if key.startswith(_THROUGH_EDITIONS)}
-            names = last.findings.devices[: min(map(len, kept.values()), default=0)]
-            return dict(Book(names, kept).of(self.region.devices.name).columns)
-        return {}
-
     def periods(self, from_tick: int, until_tick: int) -> Iterator[Period]:
         """Those that the detail holds between these ticks. None runs into another month."""
         from_tick = max(from_tick, self.first_tick)
@@ -101,8 +77,7 @@ class RollingRegion:
                 return
             unix_s = coming[0].unix_s_at(first_tick)
             ends = [first_tick - first_tick % rolling.PERIOD_TICKS + rolling.PERIOD_TICKS, until_tick]
-            year, month = time.localtime(unix_s)[:2]
-            next_month_s = int(time.mktime((year, month + 1, 1, 0, 0, 0, 0, 0, -1)))
+            next_month_s = rolling.next_month_s(unix_s)
             for piece in coming:
                 if (
                     first_tick
@@ -127,6 +102,7 @@ class RollingRegion:
 class _PeriodAudit:
     def __init__(self, own: RollingRegion, period: Period, before: Judged) -> None:
         self._record, self._region, self._period, self._before = own.record, own.region, period, before
+        self._number = own.number
         self._rows = {name: row for row, name in enumerate(own.region.devices.name)}
         within = [each for each in own.detail if period.from_tick <= each.first_tick < period.end_tick]
         # On lost data, a grid process replays the last edition's ticks until its hosts tell it the time.
@@ -157,8 +133,10 @@ class _PeriodAudit:
     def run(self, unlogged: list[Asked], sink: Callable[[Block], None]) -> Judged:
         period, auditor = self._period, self._auditor(unlogged)
         at_seam, first, breaches, breach_ticks, audited_ticks, messages = None, None, 0, [], 0, 0
+        is_led_in = period.from_tick == self._edition_tick
         for block in self._blocks():
             first = first or block
+            is_led_in |= block.first_tick + len(block) == period.from_tick
             if at_seam is None and block.first_tick >= period.from_tick:
                 at_seam = auditor.take_over(self._before.memory, period.from_tick)
             auditor.feed(block)
@@ -170,6 +148,9 @@ class _PeriodAudit:
         auditor.end_period(period.end_tick, rolling.PERIOD_TICKS)
         breach_ticks += [period.end_tick] * (breaches < auditor.breaches)
         at_end = auditor.findings()
+        if not is_led_in:
+            detail = "the ticks just before were judged, and were gone when those that follow them were"
+            at_end.record.add(Breach("seam unjudged", period.from_tick / TICKS_PER_S, detail))
         if 0 < self._first_tick == self._edition_tick == period.from_tick and (at_end.spells.first_until >= 0).any():
             detail = "a spell may have begun under the last edition, whose record does not lead up to this one"
             at_end.promises["voltage"].doubt(Breach("late", period.from_tick / TICKS_PER_S, detail))
@@ -188,16 +169,19 @@ class _PeriodAudit:
             messages,
             _counted(requests, period) + Counter(unlogged_changes=len(own_unlogged)),
             own_unlogged,
-            remembered(auditor),
+            auditor.memory(),
             [tick for tick in self._before.breach_ticks if tick > self._first_tick - rolling.LEAD_IN_TICKS]
             + breach_ticks,
+            month=period.month,
+            spans=[(period.from_tick, period.end_tick)],
         )
 
     def _auditor(self, unlogged: list[Asked]) -> Auditor:
         hosts, ids = self._record.hosts(), self._record.scenario.devices.id
         own_hosts = None if hosts is None else hosts[ids.searchsorted(self._region.devices.id)]
         auditor = Auditor(self._region, own_hosts, self._links)
-        auditor.begin_at(self._first_tick)
+        auditor.begin_at(self._first_tick, self._before.memory)
+        auditor.note_grid_starts(grid_starts(self._record.info, self._number))
         auditor.note_edition(self._edition_tick)
         for device, tick, commit_tick in asked_by_hand(self._lines) + unlogged:
             if max(tick, commit_tick) >= self._first_tick:

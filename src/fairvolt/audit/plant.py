@@ -93,6 +93,7 @@ class Plant:
         )
         self.soc_min, self.soc_max = devices.soc_floor.astype(np.float32), devices.soc_max.astype(np.float32)
         self.soc_kept = self.soc_min.copy()  # with any reserve that is ordered
+        self.soc_maybe_kept = self.soc_min.copy()  # and any that may have reached it
         self.narrowed_pu = np.zeros(len(scenario.buses))  # how far orders have lately lowered each bus's upper limit
         self.ordered_band_pu: dict[int, tuple[float, float]] = {}  # the narrowest, for each zone that has one
         self.has_new_band = np.zeros(len(devices), bool)  # an order of one is beginning or ending for it

@@ -16,7 +16,7 @@ VAR_SHARE = 0.44  # of kva
 TOLERANCE = 0.02
 TINY = np.float32(1e-9)
 _WATT_SHARE = math.sqrt(1 - VAR_SHARE * VAR_SHARE)
-_HOURS_OF_HEADROOM = 2
+HOURS_OF_HEADROOM = 2
 
 
 class Commands(Protocol):
@@ -105,8 +105,8 @@ def _corners(floor: Any, ceiling: Any, kwh: Any, limit_kw: Any, soc: Any, sun_kw
     above_kwh, below_kwh = (soc - floor) * kwh, (ceiling - soc) * kwh
     out_kw, in_kw = limit_kw * (above_kwh > 0), limit_kw * (below_kwh > 0)
     out_kw, in_kw = clip(out_kw - job_kw, 0, out_kw), clip(in_kw + job_kw, 0, in_kw)
-    inject_kw = minimum(out_kw, abs(above_kwh) / _HOURS_OF_HEADROOM)
-    return inject_kw, out_kw, minimum(in_kw, abs(below_kwh) / _HOURS_OF_HEADROOM), in_kw + sun_kw
+    inject_kw = minimum(out_kw, abs(above_kwh) / HOURS_OF_HEADROOM)
+    return inject_kw, out_kw, minimum(in_kw, abs(below_kwh) / HOURS_OF_HEADROOM), in_kw + sun_kw
 
 
 @kernel

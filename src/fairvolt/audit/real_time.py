@@ -32,6 +32,7 @@ class RealTime:
     def __init__(self, plant: Plant) -> None:
         self.tally = Tally()
         self.commands_due = self.commands_late = self.late_ticks = 0
+        self.lost_at = -NEVER  # the latest tick at which real time was
         self._plant = plant
         self._recent: deque[tuple[int, int]] = deque()  # each stretch's first tick, and its late commands
         self._back_at = np.full(len(plant.kind), NEVER)  # for one that has given no command in time since
@@ -40,9 +41,9 @@ class RealTime:
         self._takeover_ticks = plant.beats.period_ticks + plant.beats.dead_ticks + _TAKEOVER_TICKS
         self._takeover_ticks = self._takeover_ticks + np.ceil(_TAKEOVER_LAGS * lag_s * TICKS_PER_S)
 
-    def feed(self, stretch: Stretch) -> None:
+    def feed(self, stretch: Stretch, grid_start_tick: int) -> None:
         block, member, tick = stretch.block, stretch.groups.member, stretch.first_tick
-        late, stalled = np.zeros((0, 0), bool), self._stalled_ticks(stretch)
+        late, stalled = np.zeros((0, 0), bool), self._stalled_ticks(stretch, grid_start_tick)
         if stretch.oldest_command_ticks > 1:
             late = (block.command_age_ticks > 1) & member & ~self._left_to_curves(stretch)
         else:
@@ -73,10 +74,12 @@ class RealTime:
         self._waited_at = np.where(lapsed[-1], waited_at[-1], -NEVER)
         return (ticks <= waited_at + self._takeover_ticks) & lapsed & (block.curve != 0)
 
-    def _stalled_ticks(self, stretch: Stretch) -> int:
+    def _stalled_ticks(self, stretch: Stretch, grid_start_tick: int) -> int:
         """A host whose step takes seconds is in no group. It shows as one that keeps coming back, never in time."""
         block = stretch.block
         self._back_at[(block.command_age_ticks == 1).any(axis=0)] = NEVER
+        if stretch.first_tick == grid_start_tick:  # at which all count as running, dead ones too
+            return 0
         if block.running.all() and stretch.earlier.running[-1].all():
             return 0
         back = (block.running & ~stretch.before("running")).any(axis=0) & block.enrolled[0] & ~stretch.groups.member
@@ -85,4 +88,5 @@ class RealTime:
         return int(stalled.sum())
 
     def _flag(self, tick: int, machines: str, detail: str) -> None:
+        self.lost_at = tick
         self.tally.add(Breach(NOT_REAL_TIME, tick / TICKS_PER_S, detail, group=machines))

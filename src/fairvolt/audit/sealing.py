@@ -1,7 +1,6 @@
 """Moves a record that rolls on: judges each period for good, thins it, and adds it to its month.
 
-The month's file is written last, and whole. A process that is killed before that has changed nothing that counts.
-Accounts that it had no time to write are written by the next.
+A period counts once its findings are written. If a process is killed then, the next one writes its month and accounts.
 """
 
 from collections.abc import Iterable
@@ -9,7 +8,7 @@ from functools import partial
 from pathlib import Path
 
 from fairvolt.audit.judged import Judged, joined, write_judged
-from fairvolt.audit.months import settle_accounts, sound_months, without_series
+from fairvolt.audit.months import latest, settle_accounts, sound_months, without_series
 from fairvolt.audit.periods import Period, RollingRegion
 from fairvolt.logs import log
 from fairvolt.record import rolling
@@ -45,8 +44,8 @@ def _seal_locked(last_tick: int | None, warns: bool, own: RollingRegion) -> dict
 
 
 def _seal_region(own: RollingRegion, last_tick: int | None, warns: bool) -> dict[str, Judged]:
-    out, months = own.record.folder, sound_months(own)
-    before = own.latest(months.values())
+    out, months = own.record.folder, sound_months(own, saves=True)
+    before = latest(own, months)
     until_tick = own.end_tick - rolling.GRACE_TICKS
     until_tick = until_tick - until_tick % rolling.PERIOD_TICKS if last_tick is None else last_tick
     for period in own.periods(before.findings.ticks, until_tick):
@@ -54,11 +53,11 @@ def _seal_region(own: RollingRegion, last_tick: int | None, warns: bool) -> dict
         light = LightRecorder(piece, own.region)
         before = own.judge(period, before, light)
         light.close()
+        if warns:
+            _warn(period, before)
         write_judged(piece.findings_path, before)
         months[period.month] = joined([*filter(None, [months.get(period.month)]), without_series(own, before)])
         write_judged(rolling.month_path(out, own.prefix, period.month), months[period.month])
-        if warns:
-            _warn(period, before)
         _retire_detail(own, before)
     return months
 

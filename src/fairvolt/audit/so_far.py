@@ -10,7 +10,8 @@ from typing import Any, NamedTuple
 import numpy as np
 
 from fairvolt.audit.findings import Findings
-from fairvolt.audit.judged import Judged, joined
+from fairvolt.audit.judged import Damaged, Judged, joined
+from fairvolt.audit.months import latest, sound_months
 from fairvolt.audit.periods import RollingRegion
 from fairvolt.audit.requests import unsent
 from fairvolt.audit.series import Series
@@ -69,8 +70,8 @@ def _judge(own: RollingRegion, scope: Scope) -> _Region:
     record, shown = own.record, own.record.shown_ticks
     since_tick = max(record.last_tick - round(scope.hours * 3600 * TICKS_PER_S), 0) if scope.hours else 0
     with rolling.region_locked(record.folder, own.prefix, writing=False):
-        parts = [(path.stem, own.read(path)) for path in rolling.month_paths(record.folder, own.prefix)]
-        before = own.latest(each for _, each in parts)
+        months = sound_months(own)
+        parts, before = list(months.items()), latest(own, months)
         sealed_tick, fresh = before.findings.ticks, []
         for period in own.periods(sealed_tick, own.end_tick):
             fresh.append(before := own.judge(period, before))
@@ -99,7 +100,7 @@ def _sealed(own: RollingRegion, from_tick: int, until_tick: int) -> list[Judged]
     found = []
     for piece in rolling.pieces_on(own.record.folder, own.prefix)[own.prefix]:
         if piece.end_tick > from_tick and piece.first_tick < until_tick:
-            with suppress(FileNotFoundError):  # it has just rolled out
+            with suppress(Damaged, FileNotFoundError):  # it may just have rolled out
                 found.append(own.read(piece.findings_path))
     return found
 
@@ -137,7 +138,7 @@ def _summary(record: Record, regions: Sequence[_Region]) -> Summary:
         replace(
             found := each.judged.findings,
             ticks=ticks,
-            expected_ticks=ticks if has_stopped and not found.record.counts else -1,
+            expected_ticks=ticks if (has_stopped and not found.record.counts) or ticks >= rolling.SHOWN_TICKS else -1,
             real_time=Tally(),
             spent=replace(found.spent, messages=messages_by_tick(each.shown)),
         )

@@ -196,7 +196,9 @@ class Stretch:
         age_ticks, kw = self.block.command_age_ticks, self.block.cmd_kw
         if self.oldest_command_ticks <= LATE_AGE_TICKS:
             return np.zeros(kw.shape, bool)
-        patience_ticks = np.where(self.plant.has_job, np.minimum(self.excuse_ticks, NO_COMMAND_AGE - 1), TICKS_PER_S)
+        restarted_at = np.maximum(self.standing.struck_at, self.standing.back_at)
+        watching = self.plant.has_job & (self.ticks[:, None] - age_ticks <= restarted_at + TICKS_PER_S)
+        patience_ticks = np.where(watching, np.minimum(self.excuse_ticks, NO_COMMAND_AGE - 1), TICKS_PER_S)
         stopped = (age_ticks > LATE_AGE_TICKS) & (age_ticks <= patience_ticks)
         if (lapsing := (age_ticks > TICKS_PER_S) & (kw != 0)).any():
             plant, soc = self.plant, self.block.soc

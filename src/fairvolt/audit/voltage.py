@@ -56,7 +56,7 @@ class Spells:
 
 
 class Voltage:
-    lasting = ("_start", "_limit_at", "_fixable_at", "_lacking", "_short")
+    lasting = ("_start", "_due_from", "_limit_at", "_fixable_at", "_lacking", "_short")
 
     def __init__(
         self, plant: Plant, grouping: Grouping, shocks: Shocks, prospects: Prospects, paused_until: Array

@@ -3,6 +3,9 @@ from pathlib import Path
 
 from fairvolt.cli.process_options import add_process_options, add_record_options
 
+# At SIGTERM a supervisor may be restarting it, and nobody commands meanwhile. Its next start judges the rest.
+_BRIEF_AUDIT_CPU_S = 5.0
+
 
 def configure(parser: argparse.ArgumentParser) -> None:
     parser.add_argument("--out", type=Path, required=True, metavar="DIR", help="folder for the record")
@@ -30,6 +33,7 @@ def configure(parser: argparse.ArgumentParser) -> None:
 
 
 def main(args: argparse.Namespace) -> int:
+    from fairvolt.cpu_limit import given_up_after
     from fairvolt.wire.service import service
 
     with service(args.die_with_parent, grid=args.index) as stop:
@@ -43,7 +47,11 @@ def main(args: argparse.Namespace) -> int:
         process, code = serve_grid(
             changeover, lambda folder: GridProcess(folder, args.index, args.out, *options), args.out, args.wait_s
         )
-        # A supervisor may be restarting it, and nobody commands while it audits.
-        if (stop.is_by_hand if stop.asked else code == 0) and not args.die_with_parent:  # a launcher audits itself
+        if args.die_with_parent:  # a launcher audits itself
+            return code
+        if stop.is_by_hand if stop.asked else code == 0:
             process.log_verdict()
+        elif stop.asked:
+            with given_up_after(_BRIEF_AUDIT_CPU_S):
+                process.log_verdict()
         return code

@@ -8,6 +8,7 @@ import fcntl
 import os
 import re
 import time
+from bisect import bisect_right
 from collections import defaultdict
 from collections.abc import Iterator
 from contextlib import contextmanager, suppress
@@ -86,9 +87,18 @@ def lead_in(detail: list[Piece], tick: int) -> list[Piece]:
     return taken
 
 
+def other_records(out: Path) -> list[Path]:
+    """The shelved ones of the same cluster."""
+    return sorted(set((out.parent if out.parent.name == SHELF else out / SHELF).glob("*")) - {out})
+
+
+def has_findings(out: Path) -> bool:
+    return any(out.glob(f"{AUDIT}/region*/months"))
+
+
 def earlier_detail(out: Path, region: str, end_tick: int) -> list[Piece]:
     """That of an earlier edition's record which ends at just this tick."""
-    for record in sorted((out.parent if out.parent.name == SHELF else out / SHELF).glob("*"), reverse=True):
+    for record in reversed(other_records(out)):
         if (pieces := pieces_on(record / DETAIL, region)[region]) and pieces[-1].end_tick == end_tick:
             return pieces
     return []
@@ -96,6 +106,11 @@ def earlier_detail(out: Path, region: str, end_tick: int) -> list[Piece]:
 
 def month_of(unix_s: float) -> str:
     return time.strftime("%Y-%m", time.localtime(unix_s))
+
+
+def next_month_s(unix_s: int) -> int:
+    """Not by `mktime`, which may take the later of two midnights where clocks go back."""
+    return unix_s + bisect_right(range(unix_s, unix_s + 32 * 86_400), month_of(unix_s), key=month_of)
 
 
 def month_path(out: Path, region: str, month: str) -> Path:

@@ -57,6 +57,7 @@ class Roller:
         self._logs = [self._hearing, *[out / layout.REQUESTS] * (index == 0)]
         self._last_heard: dict[int, dict[str, Any]] = {}
         self._period: int | None = None
+        self._clock_offset_s = time.time() - time.monotonic()
         self._due, self._closing = threading.Event(), False
         self._thread = threading.Thread(target=self._work, name="roller", daemon=True)
         self._thread.start()
@@ -110,6 +111,7 @@ class Roller:
         return has_failed
 
     def _trim(self, is_behind: bool) -> None:
-        files.remove_drafts(self._out, older_than_s=_ABANDONED_S)
+        stepped_s = max(time.time() - time.monotonic() - self._clock_offset_s, 0)  # which ages a live draft too
+        files.remove_drafts(self._out, older_than_s=_ABANDONED_S + stepped_s)
         if self._budget.trim(self._prefixes, self._logs, is_behind):
             log("audit_behind", level="error", problem="the record's budget is spent, so ticks were dropped unjudged")
