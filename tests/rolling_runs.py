@@ -4,6 +4,8 @@ import math
 import time
 from dataclasses import replace
 
+import numpy as np
+
 from fairvolt.audit.sealing import seal
 from fairvolt.cluster.grid_process.record import note_running, run_info
 from fairvolt.commissioning.placement import place
@@ -15,8 +17,10 @@ from fairvolt.record.rolling_write import DetailRecorder
 from fairvolt.record.write import start_record
 from fairvolt.scenario.events import with_events
 from fairvolt.scenario.load import load_scenario
+from fairvolt.scenario.model import SELF_CONSUMPTION
 from fairvolt.scenario.regions import split
 from fairvolt.simulation.region_run import RegionRun, VirtualCluster
+from fairvolt.units import BATTERY
 
 TEN_YEARS_S = 3653 * 86_400
 
@@ -25,6 +29,15 @@ def endless(events=(), name="small:24"):
     scenario = load_scenario(name)
     tables = events(scenario.devices.name.tolist()) if callable(events) else events
     return replace(with_events(scenario, tables), duration_s=math.inf)
+
+
+def evening_with_jobs(events=()):
+    """Control spends the batteries in the first 40 s, and their jobs run out minutes later."""
+    sag = [{"at_s": 2, "kind": "source", "to": 0.9}, {"at_s": 40, "kind": "source", "to": 1.0}]
+    world = replace(endless([*sag, *events]), solar=0.0)
+    devices, is_battery = world.devices, world.devices.kind == BATTERY
+    soc = np.where(is_battery, devices.soc_min + 0.07 / np.maximum(devices.kwh, 1), devices.soc)
+    return replace(world, devices=replace(devices, program=SELF_CONSUMPTION * is_battery, soc=soc))
 
 
 def states(summary):

@@ -39,7 +39,7 @@ def test_a_host_that_is_dead_at_a_start_is_not_late_when_it_returns(starts, is_l
 
 @pytest.mark.parametrize(("crash_s", "breaches"), [(40, set()), (5, {"unfair"})])
 def test_a_lapse_beside_a_job_is_excused_only_by_a_restart(crash_s, breaches):
-    world = feeder(event(crash_s, "crash", devices=[0], down_s=0.2), duration_s=43)
+    world = feeder(event(crash_s, "crash", devices=[0], down_s=0.2), duration_s=43, load_kw=0)
     world = replace(world, devices=replace(world.devices, program=SELF_CONSUMPTION * (world.devices.kind == BATTERY)))
     block = doctored(play(world, ratio=steps((0, 0.5)), down=steps((40, [1, 0, 0, 0]))), "running", 40, 43, 0, True)
     assert set(with_starts(world, block).promises["fairness"].counts) == breaches

@@ -7,7 +7,7 @@ from dataclasses import replace
 import numpy as np
 import pandas as pd
 import pytest
-from rolling_runs import RollingRun, endless, states
+from rolling_runs import RollingRun, endless, evening_with_jobs, states
 
 from fairvolt.audit.check import check
 from fairvolt.audit.sealing import seal
@@ -16,20 +16,12 @@ from fairvolt.cluster.grid_process.roller import note_reached
 from fairvolt.record import layout, rolling
 from fairvolt.record.read import Record
 from fairvolt.record.write import finish_record
-from fairvolt.scenario.model import SELF_CONSUMPTION
+from fairvolt.scenario.events import with_events
+from fairvolt.scenario.load import load_scenario
+from fairvolt.scenario.write import write_scenario
 from fairvolt.simulation.simulate import simulate
-from fairvolt.units import BATTERY
 
 NEW_YEAR_S = time.mktime((2032, 1, 1, 0, 0, 0, 0, 0, -1))
-
-
-def evening_with_jobs(events=()):
-    """Control spends the batteries in the first 40 s, and their jobs run out minutes later."""
-    sag = [{"at_s": 2, "kind": "source", "to": 0.9}, {"at_s": 40, "kind": "source", "to": 1.0}]
-    world = replace(endless([*sag, *events]), solar=0.0)
-    devices, is_battery = world.devices, world.devices.kind == BATTERY
-    soc = np.where(is_battery, devices.soc_min + 0.07 / np.maximum(devices.kwh, 1), devices.soc)
-    return replace(world, devices=replace(devices, program=SELF_CONSUMPTION * is_battery, soc=soc))
 
 
 def accounts(out):
@@ -49,8 +41,15 @@ def test_cuts_at_random_seconds_change_nothing(tmp_path, seed):
         {"kind": "order", "order": "pause", "zone": "F01", "for_s": 150},
         {"kind": "order", "order": "reserve", "zone": "F02", "soc": 0.5, "for_s": 30},
         {"kind": "source", "to": 0.93},
+        {"kind": "capacity", "devices": [rng.choice(names)], "scale": 0.5},
+        {"kind": "order", "order": "band", "zone": "F02", "band_pu": [0.96, 1.04]},
     ]
     scenario = evening_with_jobs([fault | {"at_s": int(rng.integers(400, 1500)) / 10} for fault in faults])
+    same_in_parts(scenario, tmp_path, rng)
+
+
+def same_in_parts(scenario, tmp_path, rng):
+    """Cut at two stops and a month's end. Returns the summary."""
     whole = simulate(replace(scenario, duration_s=230), tmp_path / "whole", jobs=1)
     run = RollingRun(tmp_path / "parts", scenario, unix_s=NEW_YEAR_S - rng.integers(10, 220))
     for until_s in (rng.integers(10, 170), rng.integers(170, 200), 230):
@@ -58,9 +57,17 @@ def test_cuts_at_random_seconds_change_nothing(tmp_path, seed):
     parts = check(run.out, 1)
     for name, promise in whole["promises"].items():
         assert [parts["promises"][name][key] for key in ("state", "counts")] == [promise["state"], promise["counts"]]
-    for name in ("recovery_s", "out_of_band_bus_s", "verdict_group_ticks", "absent_device_s", "restarts"):
+    for name in (
+        "recovery_s",
+        "out_of_band_bus_s",
+        "verdict_group_ticks",
+        "absent_device_s",
+        "restarts",
+        "time_to_fair_s",
+    ):
         assert parts[name] == whole[name], name
     pd.testing.assert_frame_equal(accounts(run.out), accounts(tmp_path / "whole"), atol=1e-5)
+    return whole
 
 
 @pytest.mark.parametrize("ending", ["stopped", "killed", "pruned"])
@@ -124,3 +131,22 @@ def test_lateness_before_a_seam_leaves_only_a_minute_in_doubt(tmp_path, sun_s, s
     scenario = endless([{"at_s": 0, "kind": "solar", "to": 0.1}, {"at_s": sun_s, "kind": "solar", "to": 1.0}])
     run = RollingRun(tmp_path, scenario, "none", unix_s=NEW_YEAR_S - 20, doctor=behind)
     assert states(in_month(run.run(sun_s + 15).stop().out, "2032-01"))["voltage"] == state
+
+
+def test_a_time_to_fair_runs_on_through_seams(tmp_path):
+    scenario = endless([{"at_s": 0, "kind": "solar", "to": 1.0}])
+    whole = simulate(replace(scenario, duration_s=170), tmp_path / "whole", "local", jobs=1)
+    run = RollingRun(tmp_path / "parts", scenario, "local").run(160).stop().run(170)
+    assert check(run.out, 1)["time_to_fair_s"] == whole["time_to_fair_s"] > 160
+
+
+@pytest.mark.parametrize("seed", range(2))
+def test_cuts_in_and_after_an_outage_change_nothing(tmp_path, seed):
+    rng, world = np.random.default_rng(seed), evening_with_jobs()
+    write_scenario(world, tables := tmp_path / "tables")
+    head = np.flatnonzero(np.isin(world.buses.parent, np.flatnonzero(world.buses.parent < 0)))[0]
+    ends = ",".join(world.buses.name[[world.buses.parent[head], head]])
+    (tables / "switches.csv").write_text(f"switch,a,b,normally,r_ohm,x_ohm\nS,{ends},closed,,\n")
+    times = {"open": rng.integers(200, 500), "close": rng.integers(600, 1900)}
+    outage = [{"at_s": int(tick) / 10, "kind": kind, "switch": "S"} for kind, tick in times.items()]
+    assert same_in_parts(with_events(load_scenario(tables), outage), tmp_path, rng)["dead_bus_s"] > 0

@@ -50,6 +50,8 @@ def bounds(groups: Groups, span: Span) -> tuple[Array, Array]:
 
 
 class Fairness:
+    lasting = ("_times",)
+
     def __init__(self, plant: Plant, groups: Groups, prospects: Prospects) -> None:
         self.tally, self._prospects = Tally(), prospects
         self._plant, self._groups, self._excuses = plant, groups, Excuses(plant)
@@ -100,6 +102,16 @@ class Fairness:
         self._counts["due"] += due_ticks
         self._counts["in_a_group"] += member_ticks
         return fair
+
+    @property
+    def _times(self) -> Array:
+        """For each device, when its group was last disturbed, and last fair."""
+        return self._groups.spread(np.array([self._clocks["since"], self._clocks["last_fair"]]), NEVER)
+
+    @_times.setter
+    def _times(self, times: Array) -> None:
+        for name, ticks in zip(("since", "last_fair"), times[:, self._groups.first], strict=True):
+            self._clocks[name] = np.where(ticks < NEVER, ticks, self._clocks[name])
 
     def forget_extremes(self) -> None:
         self._ticks_to_fair[:] = 0

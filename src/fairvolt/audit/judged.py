@@ -24,7 +24,16 @@ from fairvolt.units import Array
 FORMAT = 1
 
 _MOST_UNLOGGED = 100
-_BY_DEVICE = ("safety.", "durability.", "accounts.", "reentry.", "orders.", "costs.least_soc")  # in a memory
+# In a memory:
+_BY_DEVICE = (
+    "safety.",
+    "fairness.",
+    "durability.",
+    "accounts.",
+    "reentry.",
+    "orders.",
+    "costs.least_soc",
+)
 _FULL_OF_NAMES = "bus_names"  # each ruling has the whole region's
 
 
