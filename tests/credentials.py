@@ -1,6 +1,9 @@
 """Keys for tests that prepare no folder."""
 
+import http.client
+import json
 import secrets
+from contextlib import closing
 
 from fairvolt.keys.authority import Authority
 from fairvolt.keys.keyring import Keyring
@@ -17,6 +20,18 @@ def credential_of(number, role="host", serial=1, revocations=NONE_REVOKED, autho
 
 def keyring_of(number, role="host", **options):
     return Keyring(credential_of(number, role, **options))
+
+
+def plain_call(address, token, path, message=None, timeout_s=30):
+    """As a script on loopback makes it. Code 0 if no answer comes."""
+    with closing(http.client.HTTPConnection(*address, timeout=timeout_s)) as connection:
+        body = None if message is None else json.dumps(message)
+        try:
+            connection.request("GET" if body is None else "POST", path, body, {"Authorization": f"Bearer {token}"})
+            with connection.getresponse() as response:
+                return response.status, json.loads(response.read())
+        except (OSError, http.client.HTTPException) as error:
+            return 0, {"status": "retry", "reason": str(error)}
 
 
 def share_one_key(folder):

@@ -5,7 +5,7 @@ import threading
 import time
 from collections.abc import Callable
 from pathlib import Path
-from typing import Generic, TypeVar
+from typing import ClassVar, Generic, TypeVar
 
 from fairvolt.files import sync
 from fairvolt.logs import log
@@ -18,6 +18,8 @@ _READ_AGAIN_S, _READ_TRIES = 1.0, 30
 
 class Saver(Generic[State]):
     """Saves the newest state that it was offered, on a thread of its own, and tries again until that works."""
+
+    failures: ClassVar[int] = 0  # of all in this process
 
     def __init__(
         self,
@@ -63,6 +65,7 @@ class Saver(Generic[State]):
         try:
             self._save(state)
         except OSError as error:
+            Saver.failures += 1
             if not self.problem:
                 self._failed(error)
             self.problem = error

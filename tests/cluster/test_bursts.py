@@ -39,6 +39,7 @@ from fairvolt.host.api_messages import INSTALL_PATH, REQUESTS_PATH, answer_messa
 from fairvolt.host.intake import Intake
 from fairvolt.host.leeway import Leeway
 from fairvolt.operator import bulk
+from fairvolt.operator.patience import Patience
 from fairvolt.scenario.join import Join, with_device
 from fairvolt.simulation.region_run import RegionRun, VirtualCluster
 from fairvolt.wire.addresses import LOOPBACK
@@ -309,10 +310,10 @@ def test_installing_waits_for_enrolling_but_not_for_a_dead_host(monkeypatch, stu
         is_up.wait(PATIENCE_S)
         yield {each["device"]: {"status": "acknowledged"} for each in parcel}
 
-    client = SimpleNamespace(known_hosts=lambda names: [0] * len(names))
+    client = SimpleNamespace(known_hosts=lambda names: [0] * len(names), patience=Patience(PATIENCE_S))
     client.install = lambda some: installed.extend(some) or [{"status": "installed"}] * len(some)
     with closing(bulk.Bulk(client, [*devices.values()], settle)) as sending:
-        answers = sending.answers(devices, PATIENCE_S)
+        answers = sending.answers(devices)
         until(lambda: len(installed) >= (50 if stuck_s else 300))
         time.sleep(0.3)
         ahead = len(installed)

@@ -252,3 +252,15 @@ def test_a_vectorized_loop_prefetches_the_next_tile(monkeypatch):
     assert (meters.smooth_pu[:] == v_pu).all()
     (text,) = smooth.inspect_llvm().values()
     assert "call void @llvm.prefetch" in text and " x float>" in text
+
+
+@pytest.mark.parametrize("opened", ["file", "folder"])
+def test_kept_code_that_anybody_may_write_is_not_run(tmp_path, opened):
+    script = "from fairvolt.compiled import *\n@kernel\ndef twice(x: float): return x * 2"
+    (tmp_path / "main.py").write_text(script + "\nprint(twice(1.0), len(twice.stats[1]))")
+    settings = os.environ | {"NUMBA_CACHE_DIR": str(tmp_path)}
+    subprocess.check_output([sys.executable, "main.py"], cwd=tmp_path, env=settings)
+    (kept,) = tmp_path.rglob("twice-*")
+    (kept if opened == "file" else kept.parent).chmod(0o777)
+    loaded = bool(os.stat(shelf.__file__).st_mode & 0o002)  # then anybody may change fairvolt itself
+    assert subprocess.check_output([sys.executable, "main.py"], cwd=tmp_path, env=settings) == b"2.0 %d\n" % loaded

@@ -2,9 +2,11 @@
 
 import json
 import shutil
+import signal
 import subprocess
 
 import pytest
+from credentials import plain_call
 from real_cluster import logged, metrics, scenario_folder, started, until
 
 from fairvolt.cli import main
@@ -28,7 +30,9 @@ class Fleet:
         for host in range(HOSTS):
             self.equip(host)
             self.start(host)
-        start(tmp_path / "grid.log", "grid", self.folder.path, "--out", tmp_path / "record", "--wait-s", 600)
+        self.grid = start(
+            tmp_path / "grid.log", "grid", self.folder.path, "--out", tmp_path / "record", "--wait-s", 600
+        )
         until(lambda: all(self.serves(host) for host in range(HOSTS)))
 
     def equip(self, host):
@@ -142,3 +146,22 @@ def test_lists_that_were_made_unaware_of_each_other_reach_every_machine(fleet):
         assert call(fleet.addresses[host], token, "/v1/keys", {"revocations": signed}, 30)[0] == 200
     tokens = [authority.token(name, Right.CHANGE, 1).text() for name in ("ann", "bo", "cy")]
     until(lambda: all(call(at, token, "/v1/keys", None, 30)[0] == 401 for at in everywhere for token in tokens))
+
+
+def test_a_host_that_missed_a_revocation_lets_no_token_change_anything_until_it_has_heard_its_peers(fleet):
+    assert fleet.says("token", "ann")[0] == 0
+    anns = fleet.folder.keys.token_path("ann").read_text().strip()
+    request = {"id": "late", "device": fleet.device(0), "kind": "retire"}
+    fleet.kill(0)
+    assert fleet.says("revoke", "ann")[0] == 0
+    for process in (others := [fleet.grid, *(fleet.hosts[host] for host in range(1, HOSTS))]):
+        process.send_signal(signal.SIGSTOP)
+    fleet.start(0)
+    until(lambda: logged(fleet.log(0), "ready")[1:])
+    code, answer = plain_call(fleet.addresses[0], anns, "/v1/requests", request)
+    assert code == 503 and "which tokens are revoked" in answer["reason"]
+    for process in others:
+        process.send_signal(signal.SIGCONT)
+    assert until(lambda: {plain_call(fleet.addresses[0], anns, "/v1/requests", request)[0]} - {503}) == {401}
+    assert fleet.says("set-capacity", fleet.device(0), "--scale", 0.5, "--timeout", 100)[0] == 0
+    until(lambda: fleet.serves(0))

@@ -212,3 +212,29 @@ def test_a_box_that_was_down_gets_the_frame_key_and_does_not_pass_it_to_the_revo
     assert street.run(5) >= among(0, 1)
     street.run(40)
     assert [keyring.credential.frame_key.version for keyring in street.keyrings] == [5, 5, 0]
+
+
+def test_an_echo_proves_no_frame_that_was_sent_before_it(street):
+    tap = street.group()
+    street.boxes[1].send(Cargo.FRAME, b"frame")
+    (recorded,) = tap.receive(9)
+    street.run(60)
+    street.start(0)
+    for _ in range(50):
+        street.now_s += 0.2
+        street.boxes[1].send(Cargo.LETTER, b"\0\0")
+        for box in street.boxes.values():
+            box.receive()
+    assert street.boxes[0].heard_s[1] == street.now_s
+    tap.send(recorded)
+    assert [cast[3:] for cast in street.boxes[0].receive()] == [(False, False)]
+
+
+def test_a_box_takes_no_letter_while_its_neighbors_have_later_revocations(street):
+    del street.boxes[1], street.boxes[2]
+    street.revoke_2(0)
+    street.keyrings[1] = keyring_of(1, "agent")
+    street.start(1)
+    assert among(0, 1) - street.run(5) == {(1, Cargo.LETTER, 0)} and not street.keyrings[1].has_caught_up
+    street.keyrings[1].take_revocations(AUTHORITY.signed(WITHOUT_2))
+    assert street.run(1) == among(0, 1) and street.keyrings[1].has_caught_up

@@ -4,14 +4,29 @@ import json
 import random
 import shutil
 from pathlib import Path
+from types import SimpleNamespace
 
+import numpy as np
 import pytest
 from credentials import AUTHORITY, keyring_of
+from keyed_machines import Machines
+from known_faults import assert_mended, still_broken
 
+from fairvolt.control.facts.fact import Fact, FactKind
+from fairvolt.control.facts.gossip import Facts, admit_all
+from fairvolt.control.facts.holder import Holder
+from fairvolt.control.frames import Mail
+from fairvolt.commissioning.commission import commission
+from drill import village
+from fairvolt.host.api_client import call
+from fairvolt.host.revocation_facts import RevocationFacts
+from fairvolt.keys.authority import Authority
 from fairvolt.keys.badge import Right, person
 from fairvolt.keys.credential import credential_in
 from fairvolt.keys.keyring import FILE_NAME, Keyring
+from fairvolt.keys.machine import Machine
 from fairvolt.keys.revocations import MOST_EXCEPTIONS, NAMES_KEPT, Revocations
+from fairvolt.operator.keeping_keys import KeyKeeper, Spread
 from fairvolt.wire.datagram import MOST_BYTES, from_bare
 from fairvolt.wire.folder import ClusterFolder
 from fairvolt.wire.seals import Seals
@@ -110,3 +125,73 @@ def test_revocations_that_the_first_release_stored_stay_in_force(role, tmp_path)
     keyring.take_revocations(AUTHORITY.signed(Revocations(20, exceptions={4: 20})))
     keyring.close()
     assert [*map(keyring.revocations.least, (1, 2, 3, 4, person("ann"), person("bo")))] == [5, 9, 1, 20, 8, 5]
+
+
+def test_a_revocation_is_not_acknowledged_while_a_street_that_nobody_else_reaches_lacks_it(tmp_path, capsys):
+    with Machines(tmp_path, boxes=[4, 4]) as boxes:
+        run_only(boxes, 0, 1, 2)
+        assert boxes.do("revoke", "reader", "--timeout", 0) == 3
+        assert "repeat it once they answer: agent-4 (roof4), " in capsys.readouterr().out
+        run_only(boxes, 0, 1, 2, 7)
+        assert boxes.do("revoke", "reader", "--timeout", 0) == 0
+
+
+def test_a_rotation_that_hundreds_miss_voids_the_old_keys_of_the_rest(machines, monkeypatch):
+    keeper = KeyKeeper(machines.folder, authority := Authority(machines.folder.operator_key()))
+    silent = [Machine("host", number, number, ("", number)) for number in range(10, 3000, 10)]
+    monkeypatch.setattr(keeper, "spread", lambda _: Spread(3, 3, [], []))
+    monkeypatch.setattr(keeper, "_current", lambda: machines.all + silent)
+    monkeypatch.setattr(keeper, "_hand_over", lambda _: {*machines.all})
+    assert keeper.rotate() == silent
+    keeper.revoke([person(f"guest{number}") for number in range(90)])
+    keyring = keyring_of(0, revocations=keeper.revocations, authority=authority)
+    assert keyring.revocations == keeper.revocations and len(Seals(0, keyring).introduction(1, 0)) <= MOST_BYTES
+    assert [each for each in machines.all + silent if keyring.revocations.least(each.number) > 1] == machines.all
+
+
+@still_broken("a rotation cannot wait for all but two of a larger fleet")
+def test_a_rotation_of_seven_machines_renews_none_that_only_the_silent_know_as_revoked(tmp_path):
+    with Machines(tmp_path, hosts=6) as machines:
+        backup = shutil.copytree(machines.folder.path, tmp_path / "backup")
+        run_only(machines, 0, 1, 2)
+        assert machines.do("revoke", "host-3") == 0
+        run_only(machines, 3, 4, 5, 6)
+        assert machines.do("rotate-keys", "--timeout", 0, folder=backup) == 3
+        assert_mended((serial := machines.keyrings[machines.all[3]].credential.serial) == 1, serial)
+
+
+@pytest.mark.parametrize(
+    ("path", "code"), [("requests", 503), ("engage", 503), ("switches", 503), ("release", 200), ("orders", 200)]
+)
+def test_a_box_that_has_heard_one_of_three_neighbors_takes_only_what_no_thief_gains_by(machines, path, code):
+    machines.keyrings[first := machines.all[0]].linked.update((1, 2, 3))
+    for peer, expected in ((1, code), (2, 200)):
+        machines.keyrings[first].consulted.add(peer)
+        assert call(first.address, machines.access(), f"/v1/{path}", {}, 30)[0] == expected
+
+
+@still_broken("a switch's state does not say who told it")
+def test_a_switchs_state_ends_with_the_revocation_of_the_box_that_told_it():
+    facts, keyring = Facts(fleet := commission(village(6)), False), keyring_of(0, "agent")
+    carrier = RevocationFacts(SimpleNamespace(facts=facts, ids=fleet.settings["id"], running=slice(None)), keyring)
+    (told := Holder(2)).hold(lie := Fact(FactKind.SWITCH, 1, 5, (), b"\1"))
+    told.tell([lie.key], is_news=True)
+    facts._read(0, Mail(2, 0, told.next_letter()))
+    assert lie.key in facts.held_by(0)
+    keyring.take_revocations(AUTHORITY.signed(Revocations().without([2])))
+    carrier.tend()
+    assert_mended(lie.key not in facts.held_by(0), lie)
+
+
+def test_whatever_a_stolen_box_said_of_a_switch_can_be_outranked_once_it_is_revoked():
+    node, keyring = SimpleNamespace(facts=SimpleNamespace(admits=admit_all), ids=np.empty(0)), keyring_of(0, "agent")
+    RevocationFacts(node, keyring)
+
+    def admits(version):
+        return node.facts.admits(Fact(FactKind.SWITCH, 1, version, (), b"\1"))
+
+    highest = 0
+    for bit in reversed(range(64)):
+        highest |= admits(highest | 1 << bit) << bit
+    keyring.take_revocations(AUTHORITY.signed(Revocations().without([2])))
+    assert 2**63 + 2**40 < highest < 2**64 - 2**20 and admits(highest + 2**20)

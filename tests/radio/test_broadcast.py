@@ -6,6 +6,7 @@ from contextlib import ExitStack, closing
 from types import SimpleNamespace
 
 import pytest
+from known_faults import assert_mended, still_broken
 
 from fairvolt.errors import InputError
 from fairvolt.wire import broadcast
@@ -107,3 +108,16 @@ def test_greetings_that_are_never_answered_keep_to_their_budget(network):
 def test_an_address_that_reaches_no_group_is_refused(text):
     with pytest.raises(InputError, match="--broadcast: "):
         parse_group(text, "--broadcast")
+
+
+@pytest.mark.parametrize("ahead_s", [0, pytest.param(10, marks=still_broken("only clocks date an unproven frame"))])
+def test_a_frame_from_just_before_a_start_is_not_taken(network, ahead_s):
+    a, b = network.box(0), network.box(1)
+    network.told(a, b, ahead_s)
+    network.now_s += 2
+    recording, restarted = network.tap.receive(99), network.box(1)
+    for data in recording:
+        network.tap.send(data)
+    (cast,) = restarted.receive()
+    assert not cast.is_proven
+    assert_mended(not cast.is_recent, cast)

@@ -4,13 +4,14 @@ import argparse
 import time
 from contextlib import closing
 
-from fairvolt.operator.commands import add_cluster_option, cluster_folder
+from fairvolt.operator.commands import add_cluster_option, add_token_option, cluster_folder
 
 _EVERY_S = 2.0
 
 
 def configure(parser: argparse.ArgumentParser) -> None:
     add_cluster_option(parser)
+    add_token_option(parser)
     parser.add_argument("--port", type=int, default=0, help="on loopback (default: any free one)")
 
 
@@ -23,6 +24,6 @@ def main(args: argparse.Namespace) -> int:
     with closing(FleetDashboard(folder.plan(), args.port)) as dashboard:
         print(f"Dashboard: {dashboard.url}  Ctrl-C ends it, and leaves the fleet running.", flush=True)
         while not stop.asked:
-            dashboard.show(fleet_standing(folder, _EVERY_S))
+            dashboard.show(fleet_standing(folder, _EVERY_S, args.token))
             time.sleep(_EVERY_S)
     return 0

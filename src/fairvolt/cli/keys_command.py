@@ -6,7 +6,7 @@ from typing import TYPE_CHECKING
 
 from fairvolt.errors import InputError
 from fairvolt.operator import key_commands
-from fairvolt.operator.commands import cluster_folder, harmless
+from fairvolt.operator.commands import cluster_folder, code_of_whole, harmless
 
 if TYPE_CHECKING:
     from fairvolt.keys.badge import Badge
@@ -42,7 +42,7 @@ def main(args: argparse.Namespace) -> int:
             except InputError as error:
                 said = str(error)
             print(harmless(f"{name}: {said}"))
-    return code
+    return code_of_whole(keeper.why_outdated, code)
 
 
 def _standing(token: "Badge", revocations: "Revocations") -> str:

@@ -13,7 +13,7 @@ def configure(parser: argparse.ArgumentParser) -> None:
 
 
 def main(args: argparse.Namespace) -> int:
-    from fairvolt.keys.badge import person
+    from fairvolt.keys.badge import FIRST_PERSON, person
     from fairvolt.keys.store import USUAL_TOKENS
 
     folder, deadline_s, holders = cluster_folder(args), key_commands.deadline_s(args), []
@@ -29,4 +29,9 @@ def main(args: argparse.Namespace) -> int:
     with key_commands.keeper(args, holders) as keeper:
         keeper.revoke(holders)
         with sending("Repeat it"):
-            return key_commands.report(args, keeper.spread(deadline_s), harmless(f"revoked {', '.join(args.names)}"))
+            code = key_commands.report(args, keeper.spread(deadline_s), harmless(f"revoked {', '.join(args.names)}"))
+    if min(holders) < FIRST_PERSON:
+        print("  If it was stolen, tell each switch's state again, and check its neighbors with `fairvolt status`.")
+    if keeper.why_outdated:
+        print(f"  Some machines were not told, and learn it from their peers, since {keeper.why_outdated}.")
+    return code

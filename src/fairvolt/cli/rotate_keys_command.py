@@ -2,6 +2,7 @@
 
 import argparse
 
+from fairvolt.errors import InputError
 from fairvolt.operator import key_commands
 from fairvolt.operator.commands import sending
 
@@ -17,7 +18,8 @@ def main(args: argparse.Namespace) -> int:
 
     deadline_s = key_commands.deadline_s(args)
     with key_commands.keeper(args) as keeper:
-        keeper.require_every_machine()
+        if keeper.why_outdated:
+            raise InputError(f"{args.cluster}: {keeper.why_outdated}")
         with sending("Repeat it"):
             try:
                 behind = keeper.rotate()

@@ -10,14 +10,17 @@ from fairvolt.operator.commands import (
     add_options,
     check_timeout,
     cluster_folder,
+    code_of_whole,
     connect,
     harmless,
     read_rows,
     report,
+    require_all_alone,
     show,
 )
 from fairvolt.operator.log import Json
 from fairvolt.operator.order_commands import describe_order
+from fairvolt.operator.patience import Patience
 
 _TRY_AGAIN_EXIT = 3
 _LEAST_TIMEOUT_S = 0.5
@@ -53,12 +56,13 @@ def main(args: argparse.Namespace) -> int:
 
     if args.summary:
         return _summarize(args)
+    require_all_alone(args)
     client = connect(args)
     if args.all:
         states = client.all_statuses(time.monotonic() + args.timeout)
-        code = show(args, states.items(), _describe)
+        code = code_of_whole(client.why_outdated, show(args, states.items(), _describe))
         if not client.listed_all:
-            print("Installed devices may be missing: neither a host nor its grid process lists them.", file=sys.stderr)
+            print("Installed devices may be missing: a grid process cannot list them.", file=sys.stderr)
             return code or _TRY_AGAIN_EXIT
         # A host learns of its installed devices from its grid process.
         if client.has_agents or not any(state.get("state") in ("starting", "unmeasured") for state in states.values()):
@@ -67,9 +71,13 @@ def main(args: argparse.Namespace) -> int:
         return _TRY_AGAIN_EXIT
 
     def ask(row: Json) -> Json:
-        return insist(lambda: client.status(row["device"]), time.monotonic() + args.timeout)
+        state = insist(lambda: client.status(row["device"]), client.patience.deadline_s)
+        if state.get("status") != "retry":
+            client.patience.renew()
+        return state
 
-    return report(args, read_rows(args), ask, _describe)
+    rows, client.patience = read_rows(args), Patience(args.timeout)
+    return report(args, rows, ask, _describe)
 
 
 def _summarize(args: argparse.Namespace) -> int:
@@ -78,7 +86,7 @@ def _summarize(args: argparse.Namespace) -> int:
     if args.devices or args.csv or args.all:
         raise InputError("--summary is of every zone, so it takes no devices, --csv or --all")
     check_timeout(args)
-    zones, fleet, silent = fleet_standing(cluster_folder(args), max(args.timeout, _LEAST_TIMEOUT_S))
+    zones, fleet, silent = fleet_standing(cluster_folder(args), max(args.timeout, _LEAST_TIMEOUT_S), args.token)
     for zone in zones:
         print(json.dumps(zone) if args.json else harmless(_describe_zone(zone)))
     for line in silent:

@@ -3,7 +3,7 @@
 import argparse
 import time
 
-from fairvolt.operator.commands import add_common_options, cluster_path, connect, sending, show
+from fairvolt.operator.commands import add_common_options, cluster_path, code_of_whole, connect, sending, show
 from fairvolt.wire.zones import read_zones
 
 _STATES = {"open": "open", "close": "closed", "closed": "closed"}
@@ -32,4 +32,5 @@ def main(args: argparse.Namespace) -> int:
         "refused": f"refused: {answer.get('reason')}",
     }
     shown = {"switch": args.switch, "state": state, **answer}
-    return show(args, [(args.device or args.switch, shown)], lambda answer: texts[answer["status"]])
+    code = show(args, [(args.device or args.switch, shown)], lambda answer: texts[answer["status"]])
+    return code_of_whole(client.why_outdated, code)

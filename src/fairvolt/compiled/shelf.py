@@ -3,7 +3,9 @@
 import fcntl
 import logging
 import multiprocessing
+import os
 import pickle
+import stat
 import zlib
 from collections.abc import Iterator
 from contextlib import ExitStack, contextmanager, suppress
@@ -73,11 +75,19 @@ def _sealed(content: bytes) -> bytes:
 
 def _read(path: Path) -> bytes | None:
     """None unless it is whole: one flipped bit of machine code may give wrong commands."""
-    with suppress(OSError):
-        sealed = path.read_bytes()
-        if _sealed(content := sealed[_SEAL_BYTES:]) == sealed:
+    with suppress(OSError), path.open("rb") as file:
+        sealed = file.read()
+        if _is_ours(os.fstat(file.fileno())) and _sealed(content := sealed[_SEAL_BYTES:]) == sealed:
             return content
     return None
+
+
+def _is_ours(found: os.stat_result) -> bool:
+    """Loading runs code, so nobody may have written it who could not change this program anyway."""
+    source = os.stat(__file__)
+    strangers = stat.S_IWOTH | stat.S_IWGRP * (found.st_gid not in (os.getegid(), source.st_gid))
+    is_open = source.st_mode & stat.S_IWOTH  # as on a file system without rights
+    return bool(is_open) or (found.st_uid in (os.geteuid(), 0, source.st_uid) and not found.st_mode & strangers)
 
 
 def _kept_of(result: CompileResult, is_kernel: bool) -> tuple[Any, ...]:
@@ -98,7 +108,9 @@ def folder() -> Path | None:
     """Numba's choice: NUMBA_CACHE_DIR, or beside this file, or the user's cache."""
     try:
         place = Path(FunctionCache(recipe).cache_path) / "machine-code"
-        place.mkdir(exist_ok=True)
+        place.mkdir(0o755, exist_ok=True)
+        if not _is_ours(place.stat()):
+            raise PermissionError
     except (RuntimeError, OSError):
         _say_how_to_keep()
         return None
@@ -110,5 +122,5 @@ def _say_how_to_keep() -> None:
     if multiprocessing.parent_process() is None:  # not once more from each worker
         logging.getLogger(__name__).warning(
             "Each process compiles anew, since its machine code cannot be saved beside fairvolt or in your home. "
-            "To keep it, set NUMBA_CACHE_DIR to a folder that you may write, with 100 MB free"
+            "To keep it, set NUMBA_CACHE_DIR to a folder that only you may write, with 100 MB free"
         )

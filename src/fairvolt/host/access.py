@@ -17,21 +17,14 @@ from fairvolt.wire.folder import ClusterFolder
 _READ_AGAIN_S = 0.05
 
 
-def visitors_access(folder: ClusterFolder, addresses: Addresses) -> Access | str:
-    """Without a token, as for metrics. It follows changes of `addresses`."""
-    if (store := folder.keys).is_shared:
-        return ""
-    revocations = store.revocations(store.authority_key())
-    return Access(store.authority_certificate(), _finder(folder, addresses), lambda: revocations)
-
-
 def persons_access(folder: ClusterFolder, addresses: Addresses, token_path: Path | None = None) -> Access | str:
     """By default with the operator's token, or with the read-only one if the folder has only that."""
-    if not isinstance(access := visitors_access(folder, addresses), Access):
+    if (store := folder.keys).is_shared:
         return folder.token()
     usual = [path for name in ("operator", "reader") if (path := folder.keys.token_path(name)).exists()]
-    access.token = _latest_token(token_path or next(iter(usual), folder.path / "token"), folder.keys.authority_key())
-    return access
+    token = _latest_token(token_path or next(iter(usual), folder.path / "token"), authority := store.authority_key())
+    revocations = store.revocations(authority)
+    return Access(store.authority_certificate(), _finder(folder, addresses), lambda: revocations, token)
 
 
 def machines_access(folder: ClusterFolder, addresses: Addresses, keyring: Keyring | None) -> Access | str:

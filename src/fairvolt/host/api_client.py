@@ -20,6 +20,7 @@ from fairvolt.keys.tls import client_context, holder_and_serial
 from fairvolt.wire.addresses import Address, address_text
 
 IS_VOID = "was revoked or rotated out"
+RUNS_ON = "Fairvolt-Runs-On"  # a header
 
 _ANSWER_LIMIT_BYTES = 64 << 20
 _READ_BYTES = 1 << 16
@@ -47,6 +48,7 @@ class Access:
         token: Callable[[], Secret] | None = None,
     ) -> None:
         self.revocations, self.token = revocations, token
+        self.runs_on: dict[Machine, str] = {}  # by the latest answer of each
         self._tls, self._machine_at = client_context(authority_certificate), machine_at
         self._idle: list[tuple[float, Address, _Line]] = []  # the longest idle first
         self._lock = threading.Lock()
@@ -72,6 +74,7 @@ class Access:
             if not (line and response):
                 closer.close()
                 response = ask(line := self._new_line(address, timeout_s))
+            self.runs_on[line.machine] = response.headers.get(RUNS_ON, "")
             yield closer.enter_context(response)
             if response.isclosed() and line.connection.sock:
                 closer.pop_all()

@@ -5,7 +5,7 @@ from http import HTTPStatus
 from typing import Any, NamedTuple
 
 from fairvolt.errors import InputError
-from fairvolt.host.api_messages import DEVICES_PATH, refuse_unknown_fields
+from fairvolt.host.api_messages import DEVICES_PATH, KEYS_PATH, ORDERS_PATH, RELEASE_PATH, refuse_unknown_fields
 from fairvolt.keys.badge import Right, bearer_of
 from fairvolt.keys.credential import credential_in
 from fairvolt.keys.frame_key import signed_frame_key
@@ -14,6 +14,8 @@ from fairvolt.keys.revocations import signed_list
 from fairvolt.serving import HttpRequest
 
 _NO_TOKEN = "send the cluster's token as `Authorization: Bearer TOKEN`"
+_NOT_CAUGHT_UP = "since it started, too few of its peers have told it which tokens are revoked"
+_NEVER_HELD_UP = KEYS_PATH, ORDERS_PATH, RELEASE_PATH  # the operator's key signs the first two, and a release is safe
 
 
 class Entry(NamedTuple):
@@ -22,14 +24,19 @@ class Entry(NamedTuple):
     reason: str = ""
 
 
+def is_local(request: HttpRequest) -> bool:
+    return ipaddress.ip_address(request.source).is_loopback
+
+
 def judge(request: HttpRequest, keys: Keyring | str) -> Entry:
     """The folder of an earlier release has one token, and no TLS."""
     if isinstance(keys, str):
         return Entry("operator") if request.carries(keys) else Entry(None, HTTPStatus.UNAUTHORIZED, _NO_TOKEN)
-    if not (request.is_secure or ipaddress.ip_address(request.source).is_loopback):
+    if not (request.is_secure or is_local(request)):
         return Entry(None, HTTPStatus.FORBIDDEN, "use https, and change any token that you sent without it")
+    own = keys.credential
     try:
-        badge = bearer_of(request.token, keys.credential.authority, keys.credential.name, keys.serials)
+        badge = bearer_of(request.token, own.authority, own.name, keys.serials | {keys.revocations.least(own.number)})
     except ValueError:
         return Entry(None, HTTPStatus.UNAUTHORIZED, _NO_TOKEN)
     if keys.revocations.voids(badge):
@@ -38,6 +45,8 @@ def judge(request: HttpRequest, keys: Keyring | str) -> Entry:
     needed, verb = (Right.READ, "read") if only_reads else (Right.CHANGE, "change")
     if badge.right < needed:
         return Entry(badge.name, HTTPStatus.FORBIDDEN, f"the token of {badge.name} may {verb} nothing")
+    if not (only_reads or keys.has_caught_up or request.path in _NEVER_HELD_UP):
+        return Entry(badge.name, HTTPStatus.SERVICE_UNAVAILABLE, _NOT_CAUGHT_UP)
     return Entry(badge.name)
 
 

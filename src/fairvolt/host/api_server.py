@@ -9,7 +9,8 @@ from http import HTTPStatus
 from typing import Any, NamedTuple
 
 from fairvolt.errors import InputError
-from fairvolt.host.api_gate import Entry, answer_keys, judge
+from fairvolt.host.api_client import RUNS_ON
+from fairvolt.host.api_gate import Entry, answer_keys, is_local, judge
 from fairvolt.host.api_messages import KEYS_PATH
 from fairvolt.keys.keyring import Keyring
 from fairvolt.logs import log
@@ -44,7 +45,10 @@ def retry(reason: str) -> Reply:
 
 
 class JsonServer(HttpServer):
-    """`route(path, message)` runs on the connection's thread, with no message for a GET. `pages` need no token."""
+    """`route(path, message)` runs on the connection's thread, with no message for a GET.
+
+    From loopback, `pages` need no token.
+    """
 
     body_limit_bytes = BODY_LIMIT_BYTES
 
@@ -62,17 +66,21 @@ class JsonServer(HttpServer):
         super().__init__(address)
 
     def respond(self, request: HttpRequest) -> HttpResponse:
-        if request.body is None and request.path in self._pages:
-            return HttpResponse(HTTPStatus.OK, self._pages[request.path]().encode(), "text/plain; charset=utf-8")
+        page = self._pages.get(request.path) if request.body is None else None
         entry = judge(request, self._keys)
         method = "GET" if request.body is None else "POST"
         about = {"who": entry.who, "source": request.source, "method": method, "path": request.path[:_LOGGED_PATH]}
-        if entry.code != HTTPStatus.OK:
+        if entry.code != HTTPStatus.OK and not (page and is_local(request)):
             self._log_denial(entry, about)
             return self.refuse(entry.code, entry.reason)
-        if isinstance(reply := self._reply(request, about), Reply):
-            return _encoded(_as_secure(reply, request))._replace(is_for_insider=True)
-        return HttpResponse(HTTPStatus.OK, _lines(reply, request, about), "application/x-ndjson", is_for_insider=True)
+        if page:
+            response = HttpResponse(HTTPStatus.OK, page().encode(), "text/plain; charset=utf-8")
+        elif isinstance(reply := self._reply(request, about), Reply):
+            response = _encoded(_as_secure(reply, request))
+        else:
+            response = HttpResponse(HTTPStatus.OK, _lines(reply, request, about), "application/x-ndjson")
+        runs_on = {RUNS_ON: json.dumps(self._keys.runs_on)} if isinstance(self._keys, Keyring) else {}
+        return response._replace(headers={**response.headers, **runs_on}, is_for_insider=not page)
 
     def _reply(self, request: HttpRequest, about: Json) -> Reply | Replies:
         message = None if request.body is None else request.json_object()
@@ -91,7 +99,7 @@ class JsonServer(HttpServer):
         return self._keys.tls if isinstance(self._keys, Keyring) else None
 
     def refuse(self, code: int, reason: str) -> HttpResponse:
-        return _encoded(refusal(code, reason))
+        return _encoded(retry(reason) if code == HTTPStatus.SERVICE_UNAVAILABLE else refusal(code, reason))
 
     def _log_denial(self, entry: Entry, about: Json) -> None:
         self._strangers += 1

@@ -1,4 +1,4 @@
-"""A host's or an agent's numbers, for Prometheus."""
+"""A process's numbers, for Prometheus."""
 
 import bisect
 import itertools
@@ -18,6 +18,7 @@ from prometheus_client.core import (
 from prometheus_client.registry import Collector
 
 from fairvolt.host.zone_watch import ZoneWatch
+from fairvolt.saving import Saver
 from fairvolt.units import TICKS_PER_S
 from fairvolt.version import VERSION
 from fairvolt.wire.service import usage
@@ -33,7 +34,7 @@ COUNTERS = {
     "sent_bytes_total": "Bytes sent in datagrams.",
     "malformed_mail": "Registry messages that could not be read.",
     "disk_writes": "Records written and synced.",
-    "disk_failed_writes": "Records that the disk failed to write.",
+    "disk_failed_writes": "Writes of records or other state that the disk has failed.",
     "cpu_seconds_total": "Processor time of the process.",
     "register_writes_total": "Modbus writes.",
     "failed_polls_total": "Polls of the inverter that failed.",
@@ -89,7 +90,32 @@ class StepTimes:
         self.busiest_second_s = max(self.busiest_second_s, self._cpu_s[-1] - self._cpu_s[0])
 
 
-class Metrics(Collector):
+class ProcessMetrics(Collector):
+    """A grid process has only these."""
+
+    def __init__(self, numbers: Callable[[], Mapping[str, float]] = dict) -> None:
+        self._numbers = numbers
+
+    def page(self) -> str:
+        (registry := CollectorRegistry()).register(self)
+        return generate_latest(registry).decode()
+
+    def collect(self) -> Iterator[Metric]:
+        used, numbers = usage(), self._numbers()
+        process = {"cpu_seconds_total": used["cpu_s"], "peak_memory_bytes": round(used["peak_mb"] * 1e6)}
+        process["disk_failed_writes"] = numbers.get("disk_failed_writes", 0) + Saver.failures
+        for name, value in {**numbers, **process}.items():
+            if name in GAUGES:
+                yield GaugeMetricFamily(f"fairvolt_{name}", GAUGES[name], value)
+                continue
+            yield CounterMetricFamily(f"fairvolt_{name}", COUNTERS[name], value)
+            if not name.endswith("_total"):
+                yield UnknownMetricFamily(f"fairvolt_{name}", f"The earlier name of fairvolt_{name}_total.", value)
+
+
+class Metrics(ProcessMetrics):
+    """Of a host or an agent."""
+
     def __init__(
         self,
         cluster: str,
@@ -98,25 +124,14 @@ class Metrics(Collector):
         steps: StepTimes,
         watch: ZoneWatch,
     ) -> None:
-        self._cluster, self._numbers, self._dropped, self._steps, self._watch = cluster, numbers, dropped, steps, watch
-
-    def page(self) -> str:
-        (registry := CollectorRegistry()).register(self)
-        return generate_latest(registry).decode()
+        super().__init__(numbers)
+        self._cluster, self._dropped, self._steps, self._watch = cluster, dropped, steps, watch
 
     def collect(self) -> Iterator[Metric]:
         yield InfoMetricFamily(
             "fairvolt_build", "Its cluster and release.", {"cluster": self._cluster, "version": VERSION}
         )
-        used = usage()
-        process = {"cpu_seconds_total": used["cpu_s"], "peak_memory_bytes": round(used["peak_mb"] * 1e6)}
-        for name, value in {**self._numbers(), **process}.items():
-            if name in GAUGES:
-                yield GaugeMetricFamily(f"fairvolt_{name}", GAUGES[name], value)
-                continue
-            yield CounterMetricFamily(f"fairvolt_{name}", COUNTERS[name], value)
-            if not name.endswith("_total"):
-                yield UnknownMetricFamily(f"fairvolt_{name}", f"The earlier name of fairvolt_{name}_total.", value)
+        yield from super().collect()
         yield _labelled(
             "datagrams_dropped_total", "Datagrams refused or not sent, by reason.", "reason", self._dropped()
         )

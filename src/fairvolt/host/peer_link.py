@@ -5,6 +5,7 @@ from collections.abc import Iterable, Mapping
 
 import numpy as np
 
+from fairvolt.control.facts.letters import is_about_facts
 from fairvolt.control.node import Output
 from fairvolt.errors import InputError
 from fairvolt.host.hosted_node import HostedNode
@@ -48,9 +49,13 @@ class PeerLink:
             if datagram.kind == Kind.FRAMES:
                 frames.setdefault(datagram.tick, []).append(datagram)
             elif datagram.kind == Kind.MAIL:
-                node.arrive(datagram.tick, rows_of([], node.frame_type), mail_of(rows_of([datagram], LETTER)))
+                letters = mail_of(rows_of([datagram], LETTER))
+                if not self._endpoint.vouches_for(datagram.sender):  # a pause must still get through
+                    letters = [letter for letter in letters if is_about_facts(letter.body)]
+                node.arrive(datagram.tick, rows_of([], node.frame_type), letters)
             elif datagram.kind == Kind.HOST_MAIL:
-                node.arrive_from_hosts(host_mail_of(self._number, rows_of([datagram], HOST_LETTER)))
+                if self._endpoint.vouches_for(datagram.sender):
+                    node.arrive_from_hosts(host_mail_of(self._number, rows_of([datagram], HOST_LETTER)))
             else:
                 rest.append(datagram)
         for tick, datagrams in frames.items():

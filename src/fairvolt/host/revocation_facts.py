@@ -22,6 +22,8 @@ class RevocationFacts:
                 self._node.facts.give(self._node.ids[self._node.running].tolist(), fact)
 
     def _admits(self, fact: Fact) -> bool:
+        if fact.kind == FactKind.SWITCH and fact.version > _last_switch_version(self._keyring.revocations.version):
+            return False
         if fact.kind != FactKind.REVOCATIONS:
             return self._admits_others(fact)
         if fact != self._keyring.credential.revocations:
@@ -32,6 +34,11 @@ class RevocationFacts:
                 return False
             return fact in (signed, _wrapped(signed))
         return True
+
+
+def _last_switch_version(revocations_version: int) -> int:
+    """Far above any honest one. Each revocation makes room to outrank what a stolen machine has said."""
+    return 2**63 + 2**48 + (revocations_version << 24)
 
 
 def _wrapped(rival: Fact) -> Fact:

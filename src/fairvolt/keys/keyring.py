@@ -16,6 +16,7 @@ from fairvolt.logs import log
 from fairvolt.saving import Saver, log_failure, read_whole, set_aside, write_whole
 
 FILE_NAME = "credential"
+_ENOUGH_PEERS = 2  # one alone may be the stolen machine
 
 
 class Keyring:
@@ -25,6 +26,9 @@ class Keyring:
         self.revocations = revocations_in(*credential.lists)
         self.serials = frozenset([credential.serial])  # that it has had since its start
         self.peers: set[int] = set()  # numbers that it knows to be in use
+        self.linked: set[int] = set()  # its peers in this start,
+        self.consulted: set[int] = set()  # and those that have proved to be alive, and whose revocations it has
+        self.edition: dict[str, object] = {}  # of a host's or a grid process's folder
         self.tls: ssl.SSLContext = server_context(credential)
         self._source, self._lock = source, threading.Lock()
         self._saver: Saver[Credential] | None = None
@@ -32,6 +36,16 @@ class Keyring:
     @property
     def saved(self) -> Credential:
         return self._saver.saved if self._saver else self._first
+
+    @property
+    def runs_on(self) -> dict[str, object]:
+        """A caller sees by it whether its own folder is outdated."""
+        return self.edition or {"boxes": [*self.peers]}
+
+    @property
+    def has_caught_up(self) -> bool:
+        """Until then it may lack a revocation, since any start may be on an old disk."""
+        return len(self.consulted) >= min(_ENOUGH_PEERS, len(self.linked) / 2)
 
     def keep_in(self, data: Path) -> None:
         """Before any peer is added."""

@@ -1,7 +1,9 @@
 """Which credentials are void: whatever any of the operator's signed lists voids."""
 
+import io
 import struct
 import time
+from collections import defaultdict
 from collections.abc import Iterable, Mapping
 from dataclasses import dataclass, field, replace
 from functools import reduce
@@ -16,6 +18,8 @@ MOST_EXCEPTIONS = 140  # it then fits one datagram, beside a badge
 NAMES_KEPT = FIRST_PERSON - 1
 
 _PAIR = struct.Struct("<II")
+# In place of a holder, plus the size in pairs of the bitmap that follows. That has the machines of one serial number.
+_BITMAP, _BITS_IN_A_PAIR = 1 << 30, 8 * _PAIR.size
 
 
 @dataclass(frozen=True)
@@ -32,8 +36,13 @@ class Revocations:
     exceptions: Mapping[int, int] = field(default_factory=dict)
 
     @property
+    def room(self) -> int:
+        """For so many more exceptions. Negative if it has too many."""
+        return MOST_EXCEPTIONS + (NAMES_KEPT in self.exceptions) - len(_packed(self.exceptions)) // _PAIR.size
+
+    @property
     def fits(self) -> bool:
-        return len(self.exceptions.keys() - {NAMES_KEPT}) <= MOST_EXCEPTIONS
+        return self.room >= 0
 
     def least(self, holder: int) -> int:
         return self.exceptions.get(holder, self._usual(holder))
@@ -80,8 +89,11 @@ class Revocations:
 
     def fact(self) -> Fact:
         """Unsigned."""
-        pairs = [(self.least_of_machines, self.least_of_people), *sorted(self.exceptions.items())]
-        return Fact(FactKind.REVOCATIONS.value, 0, self.version, (), b"".join(_PAIR.pack(*pair) for pair in pairs))
+        is_short = len(self.exceptions) <= MOST_EXCEPTIONS  # then machines of 0a5b6a60 can read it too
+        value = _PAIR.pack(self.least_of_machines, self.least_of_people) + (_pairs if is_short else _packed)(
+            self.exceptions
+        )
+        return Fact(FactKind.REVOCATIONS.value, 0, self.version, (), value)
 
     def _mere_names(self) -> set[int]:
         return {holder for holder, own in self.exceptions.items() if own == self._usual(holder)}
@@ -112,6 +124,34 @@ def uncovered(lists: Iterable[Fact]) -> list[Fact]:
     return kept
 
 
+def _pairs(exceptions: Mapping[int, int]) -> bytes:
+    return b"".join(_PAIR.pack(*pair) for pair in sorted(exceptions.items()))
+
+
+def _packed(exceptions: Mapping[int, int]) -> bytes:
+    """With a bitmap wherever that is shorter, as for the many machines that may miss a rotation."""
+    rest, bitmaps, by_serial = dict(exceptions), b"", defaultdict[int, list[int]](list)
+    for holder, serial in exceptions.items():
+        if holder < _BITMAP:
+            by_serial[serial].append(holder)
+    for serial, machines in sorted(by_serial.items()):
+        if 1 + (size := max(machines) // _BITS_IN_A_PAIR + 1) < len(machines):
+            bitmaps += _PAIR.pack(_BITMAP + size, serial) + sum(1 << each for each in machines).to_bytes(
+                size * _PAIR.size
+            )
+            for machine in machines:
+                del rest[machine]
+    return _pairs(rest) + bitmaps
+
+
 def _listed_in(fact: Fact) -> Revocations:
-    (of_machines, of_people), *exceptions = _PAIR.iter_unpack(fact.value[:-SIGNATURE_BYTES])
-    return Revocations(fact.version, of_machines, of_people, dict(exceptions))
+    listed, exceptions = io.BytesIO(fact.value[:-SIGNATURE_BYTES]), {}
+    of_machines, of_people = _PAIR.unpack(listed.read(_PAIR.size))
+    while pair := listed.read(_PAIR.size):
+        holder, serial = _PAIR.unpack(pair)
+        if not _BITMAP <= holder < NAMES_KEPT:
+            exceptions[holder] = serial
+            continue
+        bits = int.from_bytes(listed.read((holder - _BITMAP) * _PAIR.size))
+        exceptions |= {machine: serial for machine in range(bits.bit_length()) if bits >> machine & 1}
+    return Revocations(fact.version, of_machines, of_people, exceptions)

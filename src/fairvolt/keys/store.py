@@ -1,7 +1,9 @@
 """The keys in an operator's folder. A machine needs only its own credential."""
 
 import ssl
+import tomllib
 from collections.abc import Iterable
+from contextlib import suppress
 from pathlib import Path
 from typing import TYPE_CHECKING
 
@@ -45,6 +47,12 @@ class KeyStore:
             raise InputError(f"{path}: is of another cluster than {self.authority_path}")
         return credential
 
+    def neighbors(self, box: Machine) -> set[int]:
+        """As far as this folder has its settings."""
+        with suppress(InputError, ValueError, KeyError):
+            return {*map(int, tomllib.loads(text_in(self.credential_path(box)))["neighbors"])}
+        return set()
+
     def write_credential(self, machine: Machine, credential: Credential) -> None:
         with staying_listed(self.path, path := self.credential_path(machine)):
             write_credential(path, credential)
@@ -59,6 +67,18 @@ class KeyStore:
     def write_token(self, token: Secret) -> None:
         with staying_listed(self.path, path := self.token_path(token.badge.name)):
             write_secret(path, token.text())
+
+    def proofs(self, token_path: Path, machines: Iterable[Machine]) -> dict[Machine, str]:
+        """Each serves as that token at its machine alone, until either is revoked or rotated."""
+        token, proofs = token_in(token_path, authority := self.authority_key()), {}
+        if (revocations := self.revocations(authority)).voids(token.badge):
+            raise InputError(f"{token_path}: was revoked or rotated out; `fairvolt token` writes a new one")
+        for machine in machines:
+            serial = revocations.least(machine.number)
+            if self.credential_path(machine).exists():  # a thief must not get what its replacement would take
+                serial = min(serial, self.credential(machine).serial)
+            proofs[machine] = token.proof_for(machine.name, serial)
+        return proofs
 
     def authority_certificate(self) -> bytes:
         try:

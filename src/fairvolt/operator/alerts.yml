@@ -1,4 +1,4 @@
-# Alert rules for the metrics of fairvolt's hosts and agents, scraped as the job `fairvolt`.
+# Alert rules for the metrics of fairvolt's processes, scraped as the job `fairvolt`.
 groups:
   - name: fairvolt
     rules:
@@ -47,4 +47,4 @@ groups:
         expr: increase(fairvolt_disk_failed_writes_total[10m]) > 0
         labels: { severity: critical }
         annotations:
-          summary: '{{ $labels.instance }} cannot save records, so changes wait.'
+          summary: '{{ $labels.instance }} cannot write to its disk, so changes wait.'

@@ -37,10 +37,10 @@ class Bulk:
         self._in_line, self._closed = threading.Lock(), threading.Event()
         self._parcels: dict[int | None, deque[list[Json]]] = {}  # the host whose turn it is comes first
 
-    def answers(self, described: Mapping[str, Json], timeout_s: float) -> Iterator[tuple[str, Json]]:
+    def answers(self, described: Mapping[str, Json]) -> Iterator[tuple[str, Json]]:
         """In the order of the requests. The devices that are `described` are installed first."""
         parcels = _packed([*described.values()], len(described))
-        installing = [self._installers.submit(self._install, parcel, timeout_s) for parcel in parcels]
+        installing = [self._installers.submit(self._install, parcel) for parcel in parcels]
         self._senders.submit(self._queue_installed, installing)
         self._queue([name for name in self._requests if name not in described])
         return ((name, answer.result()) for name, answer in self._answers.items())
@@ -50,12 +50,13 @@ class Bulk:
         for pool in (self._installers, self._senders):
             pool.shutdown(wait=False, cancel_futures=True)
 
-    def _install(self, parcel: list[Json], timeout_s: float) -> None:
+    def _install(self, parcel: list[Json]) -> None:
         left, answers = {device["device"]: device for device in parcel}, Answers()
 
         def attempt() -> Json:
             answers.update(zip(left, self._client.install([*left.values()]), strict=True))
             for name in [name for name in left if answers[name]["status"] == "installed"]:
+                self._client.patience.renew()
                 self._installed.append(name)
                 del left[name]
             return {"status": "retry"} if any(answers[name]["status"] == "retry" for name in left) else {}
@@ -63,7 +64,7 @@ class Bulk:
         if not self._await_room([self._answers[name] for name in left]):
             return
         try:
-            insist(attempt, time.monotonic() + timeout_s)
+            insist(attempt, self._client.patience.deadline_s)
             for name in left:
                 self._answers[name].set_result(answers[name])
         except Exception as error:

@@ -1,5 +1,6 @@
 """The operator's side of the API."""
 
+import math
 import time
 from collections.abc import Callable, Iterator, Mapping, Sequence
 from concurrent.futures import ThreadPoolExecutor
@@ -13,10 +14,12 @@ from urllib.parse import quote
 from fairvolt.errors import InputError
 from fairvolt.host.access import persons_access
 from fairvolt.host.api import WAIT_S
-from fairvolt.host.api_client import call, call_about
+from fairvolt.host.api_client import Access, call, call_about
 from fairvolt.host.api_messages import DEVICES_PATH, INSTALL_PATH, ORDERS_PATH, REQUESTS_PATH
 from fairvolt.host.directory import Directory, NotKnownYet
 from fairvolt.operator.log import Json
+from fairvolt.operator.outdated import OUTDATED, why_outdated
+from fairvolt.operator.patience import Patience
 
 if TYPE_CHECKING:
     from fairvolt.wire.folder import ClusterFolder
@@ -26,6 +29,7 @@ PAUSE_S = 0.3
 
 _MOST_LOOKUPS = 8  # for more names than that, one list of all that were installed is quicker
 _ORDER_WAIT_S = 1.5  # a host answers between two ticks, and one that hangs must not hold up its zone
+_NOT_TAKEN_IN = {"status": "retry", "reason": "it is installed, but its host has yet to take it in"}
 
 
 Answers = dict[str, Json]  # by device
@@ -38,14 +42,21 @@ class Client:
         self._cluster, self._token_path = cluster, token_path
         self._read_folder()
         self._may_have_changed = False  # some call was not turned away for its token
-        self.listed_all = True  # the last `all_statuses` knew what is installed on the hosts that did not answer
+        self.listed_all = True  # the last `all_statuses` knew of all that is installed
+        self.patience = Patience(math.inf)  # once it has ended, a machine that was silent is not called again
+        self._silences: dict[tuple[str, int], Json] = {}
 
     def _read_folder(self) -> None:
-        written_ns, addresses = self._cluster.placement_written_ns(), self._cluster.addresses()
-        access = persons_access(self._cluster, addresses, self._token_path)
-        directory = Directory(self._cluster.placement, addresses.grids, access)
+        written_ns, folder = self._cluster.placement_written_ns(), self._cluster.pinned()
+        access = persons_access(folder, addresses := folder.addresses(), self._token_path)
+        directory = Directory(folder.placement, addresses.grids, access)
         self._addresses, self._host_of, self._directory = addresses, directory.hosts, directory
-        self._access, self._written_ns = access, written_ns
+        self._access, self._plan, self._written_ns = access, folder.plan(), written_ns
+
+    @property
+    def why_outdated(self) -> str:
+        """By the answers so far."""
+        return why_outdated(self._plan, self._access.runs_on) if isinstance(self._access, Access) else ""
 
     @property
     def has_agents(self) -> bool:
@@ -67,17 +78,28 @@ class Client:
     def all_statuses(self, deadline_s: float) -> dict[str, Json]:
         """Of the table's devices in its order, then of those installed since. It insists until the deadline."""
 
-        def listing(address: tuple[str, int]) -> Json:
-            return insist(lambda: self._call(address, DEVICES_PATH)[1], deadline_s)
+        def installations() -> Json:
+            hosts, self.listed_all = self._installed()
+            return {"hosts": hosts} if self.listed_all else {"hosts": hosts, "status": "retry"}
+
+        def listing(host: int) -> Json:
+            answer = self._call(self._addresses.hosts[host], DEVICES_PATH)[1]
+            due = {name for name, at in installed.result()["hosts"].items() if at == host}
+            is_short = "devices" in answer and due.difference(state["device"] for state in answer["devices"])
+            return answer | _NOT_TAKEN_IN if is_short else answer
+
+        def why_unlisted(host: int) -> Json:
+            answer = listings.get(host, {})
+            if "status" in answer:
+                return {"status": answer["status"], "reason": answer["reason"]}
+            return {"status": "retry", "reason": f"{OUTDATED}: its host does not have it"}
 
         with ThreadPoolExecutor(CONCURRENT_REQUESTS) as pool:
-            listings = dict(zip(self.hosts, pool.map(listing, self._addresses.serving.values()), strict=True))
-        outdated = {"status": "refused", "reason": "the cluster's folder is outdated: its host does not have it"}
-        states = {name: outdated if "devices" in listings[at] else listings[at] for name, at in self._host_of.items()}
-        states |= {state["device"]: state for each in listings.values() for state in each.get("devices", ())}
-        silent = {at for at, each in listings.items() if "devices" not in each}
-        installed, self.listed_all = self._installed() if silent else ({}, True)
-        return states | {name: listings[at] for name, at in installed.items() if at in silent}
+            installed = pool.submit(insist, installations, deadline_s)
+            answers = pool.map(lambda host: insist(lambda: listing(host), deadline_s), self.hosts)
+            listings = dict(zip(self.hosts, answers, strict=True))
+        states = {name: why_unlisted(at) for name, at in (self._host_of | installed.result()["hosts"]).items()}
+        return states | {state["device"]: state for each in listings.values() for state in each.get("devices", ())}
 
     def _installed(self) -> tuple[dict[str, int], bool]:
         """The host of each installed device, by the grid processes, and whether that is surely all."""
@@ -96,8 +118,7 @@ class Client:
             return [{"status": "refused", "reason": reason} for _ in devices]
 
         def ask(grid: tuple[str, int]) -> list[tuple[int, int, Json]]:
-            groups = call_about(len(devices), grid, self._access, INSTALL_PATH, {"devices": devices}, WAIT_S + 1)
-            return sorted((at, code, self._understood(code, answer)) for at, code, answer in chain(*groups))
+            return sorted(chain(*self._call_about(grid, INSTALL_PATH, "devices", devices)))
 
         def says_least(reply: tuple[int, int, Json]) -> tuple[bool, bool]:
             return reply[1] == HTTPStatus.NOT_FOUND, reply[2]["status"] == "retry"
@@ -153,12 +174,28 @@ class Client:
             if host is None or len(names) == 1:
                 yield from ({name: alone(asked[name])} for name in names)
                 continue
-            address, message = self._addresses.hosts[host], {key: [asked[name] for name in names]}
-            for answers in call_about(len(names), address, self._access, path, message, WAIT_S + 1):
-                yield {names[at]: self._understood(code, answer) for at, code, answer in answers}
+            for answers in self._call_about(self._addresses.hosts[host], path, key, [asked[name] for name in names]):
+                yield {names[at]: answer for at, _, answer in answers}
+
+    def _call_about(
+        self, address: tuple[str, int], path: str, key: str, items: Sequence[Any]
+    ) -> Iterator[list[tuple[int, int, Json]]]:
+        if silence := self._given_up(address):
+            yield [(at, 0, silence) for at in range(len(items))]
+            return
+        for answers in call_about(len(items), address, self._access, path, {key: items}, WAIT_S + 1):
+            yield [(at, *self._heard(address, code, answer)) for at, code, answer in answers]
 
     def _call(self, address: tuple[str, int], path: str, message: Json | None = None) -> tuple[int, Json]:
-        code, answer = call(address, self._access, path, message, WAIT_S + 1)
+        if silence := self._given_up(address):
+            return 0, silence
+        return self._heard(address, *call(address, self._access, path, message, WAIT_S + 1))
+
+    def _given_up(self, address: tuple[str, int]) -> Json | None:
+        return self._silences.get(address) if time.monotonic() + PAUSE_S >= self.patience.deadline_s else None
+
+    def _heard(self, address: tuple[str, int], code: int, answer: Json) -> tuple[int, Json]:
+        self._silences[address] = {} if code else answer
         return code, self._understood(code, answer)
 
     def _understood(self, code: int, answer: Json) -> Json:
@@ -167,8 +204,8 @@ class Client:
             return answer | {"status": "retry"}
         if code != HTTPStatus.TEMPORARY_REDIRECT:
             return answer
-        status = "retry" if self._cluster.following() else "refused"
-        return {"status": status, "reason": f"the cluster's folder is outdated: see {answer['host']}"}
+        # No refusal: an earlier attempt may have changed the device before it moved.
+        return {"status": "retry", "reason": f"{OUTDATED}: see {answer['host']}"}
 
 
 def insist(attempt: Callable[[], Json], deadline_s: float) -> Json:

@@ -4,10 +4,12 @@ import argparse
 import json
 import os
 import secrets
+import signal
 import sys
+import threading
 from collections.abc import Callable, Iterable, Iterator, Sequence
 from concurrent.futures import ThreadPoolExecutor
-from contextlib import closing, contextmanager
+from contextlib import closing, contextmanager, suppress
 from functools import partial
 from pathlib import Path
 from typing import TYPE_CHECKING
@@ -15,6 +17,7 @@ from typing import TYPE_CHECKING
 from fairvolt.errors import CutShort, InputError
 from fairvolt.files import append_lines, refuse_links
 from fairvolt.operator.log import LOG_NAME, Json
+from fairvolt.operator.patience import Patience
 
 if TYPE_CHECKING:
     from fairvolt.operator.client import Client
@@ -33,6 +36,10 @@ def add_cluster_option(parser: argparse.ArgumentParser) -> None:
     )
 
 
+def add_token_option(parser: argparse.ArgumentParser) -> None:
+    parser.add_argument("--token", type=Path, metavar="FILE", help="your own (default: token, or else read-token)")
+
+
 def add_options(parser: argparse.ArgumentParser, columns: str, changes: bool = True, timeout_s: int = 30) -> None:
     parser.add_argument("devices", nargs="*", metavar="DEVICE", help="names")
     parser.add_argument("--csv", type=Path, metavar="FILE", help=f"many devices: a column `device`{columns}")
@@ -41,7 +48,7 @@ def add_options(parser: argparse.ArgumentParser, columns: str, changes: bool = T
 
 def add_common_options(parser: argparse.ArgumentParser, changes: bool, timeout_s: int = 30) -> None:
     add_cluster_option(parser)
-    parser.add_argument("--token", type=Path, metavar="FILE", help="your own (default: token, or else read-token)")
+    add_token_option(parser)
     parser.add_argument(
         "--timeout", type=float, default=timeout_s, metavar="S", help=f"keep trying this long (default: {timeout_s})"
     )
@@ -133,24 +140,48 @@ def change(args: argparse.Namespace, kind: str, rows: Sequence[Json], installs: 
         if log and lines:
             append_lines(log, lines)
 
-    bulk = Bulk(client, requests, partial(settle, client, args.timeout, args.id is None, note))
+    client.patience = Patience(args.timeout)
+    bulk = Bulk(client, requests, partial(settle, client, args.id is None, note))
     if args.id is None:  # shown first, since a command that is killed can show nothing
         print(f"If this is cut short, repeat it with --id {request_id}", file=sys.stderr, flush=True)
     with sending(f"Repeat with --id {request_id}"), closing(bulk):
-        return show(args, bulk.answers(described, args.timeout), lambda answer: _describe(answer, request_id))
+        return show(args, bulk.answers(described), lambda answer: _describe(answer, request_id))
 
 
 @contextmanager
 def sending(advice: str) -> Iterator[None]:
     """From here on no failure may pass for bad input, which tells the operator that nothing was sent."""
     doubt = f"Some changes may have been made. {advice}"
+
+    def end_at_once(*_: object) -> None:
+        """Other threads would go on sending while this one unwinds. A command may be killed at any point."""
+        with suppress(OSError):
+            os.write(2, f"fairvolt: interrupted. {doubt}\n".encode(errors="replace"))
+        os._exit(128 + signal.SIGINT)
+
+    is_main = threading.current_thread() is threading.main_thread()
+    if hears_ctrl_c := is_main and signal.getsignal(signal.SIGINT) is signal.default_int_handler:
+        signal.signal(signal.SIGINT, end_at_once)
     try:
         yield
-    except KeyboardInterrupt as interrupt:
-        interrupt.add_note(doubt)
-        raise
     except Exception as error:
         raise CutShort(f"{error}. {doubt}") from error
+    finally:
+        if hears_ctrl_c:
+            signal.signal(signal.SIGINT, signal.default_int_handler)
+
+
+def code_of_whole(why_outdated: str, code: int) -> int:
+    """For a command about a whole fleet or zone, of which an outdated folder may know only a part."""
+    if not why_outdated:
+        return code
+    print(harmless(f"Some machines may have been missed, since {why_outdated}."), file=sys.stderr)
+    return EXIT_CODES["retry"]
+
+
+def require_all_alone(args: argparse.Namespace) -> None:
+    if args.all and (args.devices or args.csv):
+        raise InputError("--all is every device, so it takes no names or --csv")
 
 
 def report(

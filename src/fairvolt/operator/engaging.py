@@ -23,6 +23,7 @@ def ask_agents(args: argparse.Namespace, path: str, undone: str, at_once: int | 
     """Ends with the names of those for which it is not done."""
     from fairvolt.operator.client import insist
 
+    commands.require_all_alone(args)
     client, request_id, missed = commands.connect(args), secrets.token_hex(8), []
     if not client.has_agents:
         raise InputError(f"{args.cluster}: is a cluster of hosts; only agents are engaged and released")
@@ -43,7 +44,7 @@ def ask_agents(args: argparse.Namespace, path: str, undone: str, at_once: int | 
         code = commands.report(args, rows, ask, _describe, at_once)
         if missed:
             print(f"{len(missed)} of {len(rows)} {undone}: {', '.join(map(repr, sorted(missed)))}", file=sys.stderr)
-    return code
+    return commands.code_of_whole(client.why_outdated, code) if args.all else code
 
 
 def _describe(answer: Json) -> str:

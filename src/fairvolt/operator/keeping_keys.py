@@ -28,11 +28,13 @@ from fairvolt.keys.store import USUAL_TOKENS, token_in
 from fairvolt.operator.client import CONCURRENT_REQUESTS
 from fairvolt.operator.handover import Handover
 from fairvolt.operator.log import Json
+from fairvolt.operator.outdated import outdated
 from fairvolt.wire.folder import ClusterFolder
 
 _CALL_S, _ROUND_S = 3.0, 0.1
 _SAVING_S = 5.0  # for a machine that has answered
 _LAST_SERIAL = 2**32 - 1
+_ROOM_TO_REVOKE = 10  # that those who miss a rotation must leave in the list
 
 
 class TooFewAnswer(Exception):
@@ -50,10 +52,11 @@ class Spread(NamedTuple):
     disks: int
     needed: int
     missed: list[Machine]
+    apart: list[Machine]  # boxes that no chain of radios joins to one that has it
 
     @property
     def is_acknowledged(self) -> bool:
-        return self.disks >= self.needed
+        return self.disks >= self.needed and not self.apart
 
 
 class KeyKeeper:
@@ -130,14 +133,13 @@ class KeyKeeper:
         renewed = self._hand_over({each: self._authority.credential(each, serial, before) for each in current})
         behind = [machine for machine in current if machine not in renewed]
         later = replace(self.revocations.advanced(), least_of_people=serial)
-        if len(behind) <= MOST_EXCEPTIONS:
-            exceptions = {machine.number: later.least(machine.number) for machine in behind}
-            exceptions |= {holder: least for holder, least in later.exceptions.items() if least > serial}
+        exceptions = {machine.number: later.least(machine.number) for machine in behind}
+        exceptions |= {holder: least for holder, least in later.exceptions.items() if least > serial}
+        if (rotated := replace(later, least_of_machines=serial, exceptions=exceptions)).room >= _ROOM_TO_REVOKE:
             revoked = {holder for holder in before.exceptions if holder < FIRST_PERSON and before.names(holder)}
             revoked = (revoked | {each.number for each in self.machines}) - {each.number for each in current}
-            if len(revoked | {*exceptions}) <= MOST_EXCEPTIONS:
-                exceptions = dict.fromkeys(revoked, serial) | exceptions | {NAMES_KEPT: later.least(NAMES_KEPT)}
-            later = replace(later, least_of_machines=serial, exceptions=exceptions)
+            names = dict.fromkeys(revoked, serial) | {NAMES_KEPT: later.least(NAMES_KEPT)}
+            later = named if (named := replace(rotated, exceptions=names | exceptions)).fits else rotated
         else:
             of_machines = {holder: least for holder, least in later.exceptions.items() if holder < FIRST_PERSON}
             later, behind = replace(later, exceptions=of_machines), current
@@ -180,18 +182,29 @@ class KeyKeeper:
             if self.machines[0].is_box:
                 news["frame_key"] = self._authority.frame_key(sent).encode().hex()
             saved = self._until_saved(current, dict.fromkeys(current, news).__getitem__, "revocations", sent.version)
-            if self.revocations == sent and (len(saved) >= needed or time.monotonic() > deadline_s):
-                return Spread(len(saved), needed, [machine for machine in current if machine not in saved])
+            missed = [machine for machine in current if machine not in saved]
+            spread = Spread(len(saved), needed, missed, self._apart(missed, saved))
+            if self.revocations == sent and (spread.is_acknowledged or time.monotonic() > deadline_s):
+                return spread
             time.sleep(_ROUND_S)
 
-    def require_every_machine(self) -> None:
-        """A rotation would shut out one that was added from another folder."""
+    @property
+    def why_outdated(self) -> str:
+        """Empty unless a machine was added from another folder. A rotation would shut that out."""
         for machine, state in self.states.items():
             if unknown := {*state.get("peers", ())} - self._known:
-                raise InputError(
-                    f"{self.store.path}: is outdated, since {machine.name} knows of a machine {min(unknown)} that it "
-                    "lacks. Rotate from the folder that was last prepared"
-                )
+                return outdated(machine, f"knows of a machine {min(unknown)} that it lacks")
+        return ""
+
+    def _apart(self, missed: list[Machine], saved: set[Machine]) -> list[Machine]:
+        """Hosts are all joined by their grid processes."""
+        links = {box: self.store.neighbors(box) for box in missed if box.is_box}
+        reached = {machine.number for machine in saved}
+        named = {peer for machine in saved for peer in self.states[machine].get("peers", ())}
+        while joined := {box for box, neighbors in links.items() if box.number in named or neighbors & reached}:
+            reached |= {box.number for box in joined}
+            links = {box: neighbors for box, neighbors in links.items() if box not in joined}
+        return [*links]
 
     def _hand_over(self, credentials: dict[Machine, Credential]) -> set[Machine]:
         serial = max((credential.serial for credential in credentials.values()), default=0)

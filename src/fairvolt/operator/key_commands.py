@@ -70,8 +70,12 @@ def listed(args: argparse.Namespace, machines: Sequence["Machine"]) -> str:
 def report(args: argparse.Namespace, spread: "Spread", what: str) -> int:
     if spread.is_acknowledged:
         print(f"acknowledged: {what}. That is on {spread.disks} machines' disks")
+    elif spread.disks >= spread.needed:
+        print(
+            f"not acknowledged: no neighbor can tell these, so repeat it once they answer: {listed(args, spread.apart)}"
+        )
     else:
         print(f"not acknowledged: only {spread.disks} of the {spread.needed} disks that it needs hold it. Repeat it")
-    if spread.missed:
-        print(f"  No answer or a full disk, so they learn it from their peers: {listed(args, spread.missed)}")
+    if told_later := [machine for machine in spread.missed if machine not in spread.apart]:
+        print(f"  No answer or a full disk, so they learn it from their peers: {listed(args, told_later)}")
     return 0 if spread.is_acknowledged else NOT_DONE

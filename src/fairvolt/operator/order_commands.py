@@ -11,7 +11,15 @@ from pathlib import Path
 from typing import Any
 
 from fairvolt.errors import InputError
-from fairvolt.operator.commands import EXIT_CODES, add_common_options, cluster_path, connect, harmless, sending
+from fairvolt.operator.commands import (
+    EXIT_CODES,
+    add_common_options,
+    cluster_path,
+    code_of_whole,
+    connect,
+    harmless,
+    sending,
+)
 from fairvolt.operator.log import Json
 from fairvolt.wire.zones import Zone, read_zones
 
@@ -76,7 +84,7 @@ def order(args: argparse.Namespace, kind: str, **terms: Any) -> int:
             lines = [json.dumps({"zone": name, **answer})] if args.json else _lines(name, fields, answer, again)
             print("\n  ".join(map(harmless, lines)), flush=True)
             code = max(code, EXIT_CODES.get(answer["status"], 0))
-    return code
+    return code_of_whole(client.why_outdated, code)
 
 
 def describe_order(order: Json) -> str:

@@ -8,6 +8,10 @@ from fairvolt.operator.log import Json
 from fairvolt.operator.spreading import give
 
 
+class _ZoneInDoubt(Exception):
+    """The member may have moved to another zone, where the order would never reach it."""
+
+
 def give_by_hand(client: Client, giving: Giving, timeout_s: float) -> Json:
     """The record is told before the order leaves, and again of who was said to hold it."""
     deadline_s, recorded = time.monotonic() + timeout_s, []
@@ -20,7 +24,15 @@ def give_by_hand(client: Client, giving: Giving, timeout_s: float) -> Json:
             fields["for_s"] = max(order.until_s - giving.now_s, 1)
         recorded.append(client.record_order({"at_s": round(max(giving.now_s, 0), 1), "kind": "order", **fields}))
 
-    answer = give(client, giving, lambda: time.monotonic() > deadline_s, lambda: record([]))
+    def before_it_leaves() -> None:
+        if "member" in giving.fields and client.why_outdated:
+            raise _ZoneInDoubt
+        record([])
+
+    try:
+        answer = give(client, giving, lambda: time.monotonic() > deadline_s, before_it_leaves)
+    except _ZoneInDoubt:
+        return {"status": "retry", "reason": client.why_outdated}
     if answer["status"] == "acknowledged":
         record(answer["witnesses"])
     return answer if all(recorded) else answer | {"unrecorded": True}

@@ -8,10 +8,10 @@ from fairvolt.operator.log import Json, log_line
 
 
 def settle(
-    client: Client, timeout_s: float, is_new: bool, log: Callable[[list[Json]], None], parcel: Sequence[Json]
+    client: Client, is_new: bool, log: Callable[[list[Json]], None], parcel: Sequence[Json]
 ) -> Iterator[Answers]:
     """As they come, for devices of one host. Only an id that this command has made `is_new` for certain."""
-    left, deadline_s = {request["device"]: request for request in parcel}, time.monotonic() + timeout_s
+    left, deadline_s = {request["device"]: request for request in parcel}, client.patience.deadline_s
     origins_s: dict[str, float] = {}  # for each that has been sent, when the run's clock was at 0
     latest = Answers()
 
@@ -35,7 +35,9 @@ def settle(
 
     def heard(answers: Answers) -> Answers:
         latest.update(answers)
-        return finished({name: answer for name, answer in answers.items() if answer.get("status", "retry") != "retry"})
+        if settled := {name: answer for name, answer in answers.items() if answer.get("status", "retry") != "retry"}:
+            client.patience.renew()
+        return finished(settled)
 
     while True:
         for states in client.statuses([name for name in left if name not in origins_s]):

@@ -1,20 +1,24 @@
 """How each zone of a running fleet stands, added up from the metrics of its hosts or agents."""
 
 import http.client
+import json
 from collections import Counter, defaultdict
 from collections.abc import Iterable
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import suppress
+from http import HTTPStatus
+from pathlib import Path
 from typing import NamedTuple
 
 from prometheus_client.parser import text_string_to_metric_families
 
 from fairvolt.errors import InputError
-from fairvolt.host.access import visitors_access
+from fairvolt.host.access import persons_access
 from fairvolt.host.api_client import Access, fetch
 from fairvolt.host.zone_watch import LONG_SPELL_S
 from fairvolt.operator.client import CONCURRENT_REQUESTS
 from fairvolt.operator.log import Json
+from fairvolt.operator.outdated import why_outdated
 from fairvolt.wire.addresses import Address, address_text
 from fairvolt.wire.folder import ClusterFolder
 from fairvolt.wire.zones import read_zones
@@ -32,9 +36,10 @@ class Standing(NamedTuple):
     silent: list[str]  # each process that gave no figures, and why
 
 
-def fleet_standing(folder: ClusterFolder, timeout_s: float) -> Standing:
+def fleet_standing(folder: ClusterFolder, timeout_s: float, token_path: Path | None = None) -> Standing:
+    folder = folder.pinned()
     plan, addresses = folder.plan(), folder.addresses()
-    access = visitors_access(folder, addresses)
+    access = persons_access(folder, addresses, token_path)
     with ThreadPoolExecutor(CONCURRENT_REQUESTS) as pool:
         answers = list(pool.map(lambda at: _ask(at, access, plan["cluster"], timeout_s), addresses.serving.values()))
     parts, silent = defaultdict[str, list[Figures]](list), []
@@ -47,8 +52,14 @@ def fleet_standing(folder: ClusterFolder, timeout_s: float) -> Standing:
             answer = {zone: {"devices": count} for zone, count in prepared[number].items()}
         for zone, figures in answer.items():
             parts[names.get(zone, zone)].append(figures)
-    zones = [row for zone in sorted(parts) if (row := _row(zone, parts[zone]))["devices"]]
-    return Standing(zones, _row("", [figures for own in parts.values() for figures in own]), silent)
+    is_placed = all(
+        prepared[at] for at, answer in zip(addresses.serving, answers, strict=True) if isinstance(answer, str)
+    )
+    if outdated := why_outdated(plan, access.runs_on) if isinstance(access, Access) else "":
+        silent.append(outdated)
+    knows_all = is_placed and not outdated  # or else any zone may have devices that nobody has counted
+    zones = [row for zone in sorted(parts) if (row := _row(zone, parts[zone], knows_all))["devices"]]
+    return Standing(zones, _row("", [figures for own in parts.values() for figures in own], not silent), silent)
 
 
 def _names_by_number(folder: ClusterFolder) -> dict[str, str]:
@@ -73,19 +84,21 @@ def _ask(address: Address, access: Access | str, cluster: str, timeout_s: float)
     """By zone, or else why not."""
     zones, clusters = defaultdict[str, Figures](dict), []
     try:
-        page = fetch(address, access, "/metrics", None, timeout_s)[1].decode()
-        for family in text_string_to_metric_families(page):
+        code, page = fetch(address, access, "/metrics", None, timeout_s)
+        if code != HTTPStatus.OK:
+            return str(json.loads(page)["reason"])
+        for family in text_string_to_metric_families(page.decode()):
             for sample in family.samples:
                 if sample.name.startswith(_PREFIX):
                     zones[sample.labels["zone"]][sample.name.removeprefix(_PREFIX)] = sample.value
                 elif sample.name == "fairvolt_build_info":
                     clusters.append(sample.labels["cluster"])
-    except (OSError, http.client.HTTPException, ValueError, KeyError) as error:
+    except (OSError, http.client.HTTPException, ValueError, KeyError, TypeError) as error:
         return f"no answer ({error})"
     return zones if clusters == [cluster] else "it is of another cluster, or runs a release without these figures"
 
 
-def _row(zone: str, parts: list[Figures]) -> Json:
+def _row(zone: str, parts: list[Figures], is_whole: bool) -> Json:
     def each(name: str) -> Iterable[float]:
         return (part[name] for part in parts if name in part)
 
@@ -99,7 +112,7 @@ def _row(zone: str, parts: list[Figures]) -> Json:
     is_seen = sums["measured"] + sums["dark"] >= sums["devices"] and not sums["out_of_band_untimed"]
     return {
         "zone": zone,
-        "state": OUT_OF_BAND if spell_s > LONG_SPELL_S else IN_ORDER if is_seen else UNSEEN,
+        "state": OUT_OF_BAND if spell_s > LONG_SPELL_S else IN_ORDER if is_whole and is_seen else UNSEEN,
         **{name: int(sums[name]) for name in ("devices", "measured", "dark", "alone", "paused", "out_of_band")},
         "spell_s": round(spell_s),
         "v_min_pu": min(each("voltage_min_pu"), default=None),

@@ -1,7 +1,7 @@
 """Short tagged datagrams for every box in range, with no chatter while no box has started.
 
 Each names its sender's start, a random number, and has a stamp that only rises. A start is proven to be no recording
-once it has echoed ours in a greeting. Until then its datagrams are at best recent, if the two boxes' clocks agree.
+once it has echoed ours in a greeting. Until then its datagrams count only if stamped lately, and since our start.
 Any box can make a tag under the frame key. So letters and greetings also have one for each neighbor that they are for.
 """
 
@@ -29,7 +29,7 @@ _HEADER = struct.Struct("<BHI5s")  # kind and number of tags, sender, start, and
 _ECHO = struct.Struct("<HIB?")  # a box, its start, its latest generation, and whether it should echo ours
 _KINDS, _MOST_TAGS = 8, 30  # each further tag adds the first to the kind
 _STAMPS_PER_S = 250
-_RECENT_STAMPS = 30 * _STAMPS_PER_S
+_RECENT_S = 30
 _ECHOES, _SAVED_GREETINGS = 12, 3
 _LEAST_GREETING_GAP_S, _ANSWER_S = 0.3, 0.4
 _DATAGRAMS_PER_TURN = 256
@@ -56,6 +56,7 @@ class Cast(NamedTuple):
 class _Start:
     stamps: dict[bytes, int] = field(default_factory=dict)  # the latest under each key, since a forger has only some
     generation: int = -1  # once it is proven
+    proving_stamp: int = 0  # what is older may be a recording
     echoed_s: float = float("-inf")
 
 
@@ -85,7 +86,7 @@ class Broadcaster:
         self.heard_s = dict.fromkeys(neighbors, float("-inf"))
         self._number, self._group, self._generations, self._counts = number, group, generations, counts
         self._keys = SharedCastKey(keys) if isinstance(keys, bytes) else CastKeys(keys, neighbors)
-        self._start, self._stamp = secrets.randbits(32), 0
+        self._start, self._started_s, self._stamp = secrets.randbits(32), time.monotonic(), 0
         self._proven: dict[tuple[int, int], _Start] = {}  # for good, or a recording would prove it again
         self._unproven: dict[tuple[int, int], _Start] = {}
         self._owed: dict[tuple[int, int], _Start] = {}  # an echo
@@ -109,7 +110,9 @@ class Broadcaster:
         self._keys.tend()
         casts = [cast for data in self._group.receive(_DATAGRAMS_PER_TURN) if (cast := self._opened(data))]
         self._greet()
-        return casts
+        if self._keys.catch_up(self.heard_s):
+            return casts
+        return [cast._replace(is_proven=cast.is_proven and cast.kind != Cargo.LETTER) for cast in casts]
 
     def _cast(self, kind: Cargo, body: bytes, boxes: Iterable[int]) -> None:
         """All in range can check it, and these boxes can be sure of its sender."""
@@ -148,11 +151,14 @@ class Broadcaster:
             self.has_twin = True
             return None
         if kind == Cargo.GREETING:
+            if name not in self._proven:
+                start.proving_stamp = stamp
             self._hear_greeting(name, start, cast.body, is_sure)
         elif kind == Cargo.LETTER and not is_sure and sender in self.heard_s:
             self._keys.note_trouble(sender)
-        is_proven = start.generation >= self._generations.of(sender)
-        is_recent = is_proven or abs(stamp - _present_stamp()) < _RECENT_STAMPS
+        is_proven = start.generation >= self._generations.of(sender) and stamp >= start.proving_stamp
+        age_s = (_present_stamp() - stamp) / _STAMPS_PER_S
+        is_recent = is_proven or (abs(age_s) < _RECENT_S and age_s <= time.monotonic() - self._started_s)
         if is_proven and sender in self.heard_s:
             self.heard_s[sender] = time.monotonic()
         elif sender in self.heard_s or (kind == Cargo.FRAME and not is_recent):

@@ -8,7 +8,7 @@ import math
 import struct
 import time
 from collections import Counter
-from collections.abc import Collection, Iterator
+from collections.abc import Collection, Iterator, Mapping
 from contextlib import suppress
 from typing import NamedTuple
 
@@ -62,6 +62,9 @@ class SharedCastKey:
     def tend(self) -> None:
         pass
 
+    def catch_up(self, heard_s: Mapping[int, float]) -> bool:
+        return True
+
     def hear(self, box: int, introduction: bytes, heard_s: float) -> None:
         raise ValueError("it has no credential")
 
@@ -72,6 +75,8 @@ class SharedCastKey:
 class CastKeys:
     def __init__(self, keyring: Keyring, neighbors: Collection[int]) -> None:
         self._keyring, self._neighbors = keyring, neighbors
+        keyring.linked.update(neighbors)
+        self._versions: dict[int, int] = {}  # of each neighbor's frame key, and so of its revocations
         self._links = Links(keyring, lambda secret: _Link(secret[:32], secret[32:]))
         self.for_frames, self._switch_s = self._latest.key, math.inf
         self._earlier: dict[bytes, float] = {}  # frame keys, and until when each counts
@@ -100,6 +105,14 @@ class CastKeys:
             self._forget_trouble(box)
         if box in self._neighbors and not self.of(box):
             self.note_trouble(box)
+
+    def catch_up(self, heard_s: Mapping[int, float]) -> bool:
+        """Given when each neighbor last proved to be alive. Returns whether it has."""
+        if not (keyring := self._keyring).has_caught_up:
+            known = self._links.credential.revocations.version
+            alive = (box for box, at_s in heard_s.items() if at_s > -math.inf)
+            keyring.consulted.update(box for box in alive if self._versions.get(box, math.inf) <= known)
+        return keyring.has_caught_up
 
     def note_trouble(self, box: int) -> None:
         """The two lack each other's keys. One that is revoked never gets them, so it is asked ever more seldom."""
@@ -138,7 +151,7 @@ class CastKeys:
             raise ValueError from error
         if self._links.meet(badge, box, heard_s):
             self._forget_trouble(box)
-        own = self._links.credential
+        own, self._versions[box] = self._links.credential, version
         if own.number in grants:
             with suppress(InvalidUnwrap):
                 plain = aes_key_unwrap_with_padding(self._links.of[box].for_wrapping, grants[own.number])

@@ -4,7 +4,6 @@ import codecs
 import copy
 import hashlib
 import json
-import os
 import secrets
 from collections.abc import Iterator
 from contextlib import closing, contextmanager, suppress
@@ -15,6 +14,7 @@ from typing import Any
 from fairvolt.control.orders import signatures
 from fairvolt.control.rules import stored_rule
 from fairvolt.errors import InputError, require_format
+from fairvolt.keys.credential_file import write_secret
 from fairvolt.keys.keyring import Keyring
 from fairvolt.keys.machine import Machine
 from fairvolt.keys.store import SHARED_KEY, KeyStore
@@ -150,7 +150,10 @@ class ClusterFolder:
             return
         machine = next(each for each in self.machines() if (each.role, each.place) == (role, index))
         with closing(Keyring(self.keys.credential(machine), self.keys.credential_path(machine))) as keyring:
-            keyring.peers.add(self.plan()["hosts"] - 1)  # one that is to be added is nobody's peer yet
+            plan = self.plan()
+            keyring.peers.add(plan["hosts"] - 1)  # one that is to be added is nobody's peer yet
+            keyring.edition = {name: plan[name] for name in ("edition", "placement")}
+            keyring.edition["edition_id"] = edition_id(plan, plan["edition"])
             keyring.keep_in(self.claim_data(role, index, data))
             yield keyring
 
@@ -171,7 +174,7 @@ class ClusterFolder:
         """Unless it has one, whose private half may be kept elsewhere."""
         if not self.public_key():
             if not (self.path / PRIVATE_KEY).exists():
-                self._make_secret(PRIVATE_KEY, secrets.token_hex(signatures.KEY_BYTES))
+                write_secret(self.path / PRIVATE_KEY, secrets.token_hex(signatures.KEY_BYTES))
             write_whole(self.path / PUBLIC_KEY, f"{signatures.public_key_of(self.operator_key()).hex()}\n".encode())
 
     def token(self) -> str:
@@ -218,10 +221,6 @@ class ClusterFolder:
 
     def _read(self, path: Path) -> bytes:
         return self._pinned[path] if path in self._pinned else path.read_bytes()
-
-    def _make_secret(self, name: str, secret: str) -> None:
-        with open(self.path / name, "x", opener=lambda path, flags: os.open(path, flags, 0o600)) as file:
-            file.write(secret + "\n")
 
 
 def edition_id(plan: dict[str, Any], number: int) -> str:

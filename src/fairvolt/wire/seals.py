@@ -71,6 +71,18 @@ class Seals:
     def of(self, peer: int) -> Seal | None:
         return self._shared or self._links.of.get(peer)
 
+    def note_peer(self, peer: int) -> None:
+        if not self._shared:
+            self._keyring.linked.add(peer)
+
+    def note_alive(self, peer: int) -> None:
+        """Its seal came with its revocations."""
+        if not self._shared:
+            self._keyring.consulted.add(peer)
+
+    def vouches_for(self, peer: int) -> bool:
+        return self.is_shared or (self._keyring.has_caught_up and peer in self._links.of)
+
     def open(self, data: bytes, each_bytes: int) -> Iterator[Datagram | Refused]:
         """As `Seal.open`. An introduction comes out unchecked, for `meet`."""
         if self._shared:

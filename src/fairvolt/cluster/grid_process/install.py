@@ -20,6 +20,7 @@ from fairvolt.cluster.grid_process.upgrade import LAST_OUT, lacking_joins
 from fairvolt.errors import InputError
 from fairvolt.host.api_messages import INSTALL_PATH, NAME_LIMIT, list_field, text_field
 from fairvolt.host.api_server import Json, JsonServer, Replies, Reply, Route, refusal, retry
+from fairvolt.host.metrics import ProcessMetrics
 from fairvolt.keys.keyring import Keyring
 from fairvolt.scenario.join import Join, with_device
 from fairvolt.scenario.model import Scenario
@@ -83,7 +84,7 @@ class InstallApi:
         self.closing = Closing(self._ledger, self.backing, self._stored, self._doubt)
         self.other_posts[CLOSING_PATH] = self.closing.answer
         self.first_route: Route = lambda *_: None
-        self._server = JsonServer(address, keys, self._route)
+        self._server = JsonServer(address, keys, self._route, {"/metrics": ProcessMetrics().page})
         self.port = self._server.port
 
     @property
