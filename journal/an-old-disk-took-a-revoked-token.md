@@ -6,6 +6,7 @@
 
 **Fix.** After each start, changes get 503 and records from peers are dropped until enough peers have proved to be alive. A link comes with the peer's revocations.
 On a broadcast network those come as a fact, so a neighbor counts once the version of its frame key is no later than our revocations. Orders, key tasks, `release` and facts are never held up.
+Nor is a handover, which only brings in what the operator has copied to that machine. It was at first, and a host that started alone could then not be told to move.
 
 **How many peers,** judged by reading. One may be the stolen machine. A majority would stop a host of a large cluster that can still reach its own holders. A timer proves nothing.
 So it takes two, or one of under three. Of four machines that meets any three disks. In a larger fleet two peers that were also away can still vouch for each other.

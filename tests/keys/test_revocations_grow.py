@@ -9,15 +9,15 @@ from types import SimpleNamespace
 import numpy as np
 import pytest
 from credentials import AUTHORITY, keyring_of
+from drill import village
 from keyed_machines import Machines
 from known_faults import assert_mended, still_broken
 
+from fairvolt.commissioning.commission import commission
 from fairvolt.control.facts.fact import Fact, FactKind
 from fairvolt.control.facts.gossip import Facts, admit_all
 from fairvolt.control.facts.holder import Holder
 from fairvolt.control.frames import Mail
-from fairvolt.commissioning.commission import commission
-from drill import village
 from fairvolt.host.api_client import call
 from fairvolt.host.revocation_facts import RevocationFacts
 from fairvolt.keys.authority import Authority

@@ -5,7 +5,14 @@ from http import HTTPStatus
 from typing import Any, NamedTuple
 
 from fairvolt.errors import InputError
-from fairvolt.host.api_messages import DEVICES_PATH, KEYS_PATH, ORDERS_PATH, RELEASE_PATH, refuse_unknown_fields
+from fairvolt.host.api_messages import (
+    DEVICES_PATH,
+    HANDOVER_PATH,
+    KEYS_PATH,
+    ORDERS_PATH,
+    RELEASE_PATH,
+    refuse_unknown_fields,
+)
 from fairvolt.keys.badge import Right, bearer_of
 from fairvolt.keys.credential import credential_in
 from fairvolt.keys.frame_key import signed_frame_key
@@ -15,7 +22,8 @@ from fairvolt.serving import HttpRequest
 
 _NO_TOKEN = "send the cluster's token as `Authorization: Bearer TOKEN`"
 _NOT_CAUGHT_UP = "since it started, too few of its peers have told it which tokens are revoked"
-_NEVER_HELD_UP = KEYS_PATH, ORDERS_PATH, RELEASE_PATH  # the operator's key signs the first two, and a release is safe
+# The operator has signed keys and orders, and has put a handover into the machine's own folder. A release is safe.
+_NEVER_HELD_UP = KEYS_PATH, ORDERS_PATH, HANDOVER_PATH, RELEASE_PATH
 
 
 class Entry(NamedTuple):

@@ -12,6 +12,7 @@ NAME_LIMIT = 64  # of a device that is installed while the cluster runs
 REQUESTS_PATH = "/v1/requests"
 DEVICES_PATH = "/v1/devices"
 ENGAGE_PATH, RELEASE_PATH = "/v1/engage", "/v1/release"  # an agent's
+HANDOVER_PATH = "/v1/handover"
 KEYS_PATH = "/v1/keys"
 ORDERS_PATH = "/v1/orders"
 SWITCHES_PATH = "/v1/switches"

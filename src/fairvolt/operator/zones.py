@@ -98,7 +98,7 @@ def _ask(address: Address, access: Access | str, cluster: str, timeout_s: float)
     return zones if clusters == [cluster] else "it is of another cluster, or runs a release without these figures"
 
 
-def _row(zone: str, parts: list[Figures], is_whole: bool) -> Json:
+def _row(zone: str, parts: list[Figures], is_whole: bool = True) -> Json:
     def each(name: str) -> Iterable[float]:
         return (part[name] for part in parts if name in part)
 
