@@ -9,12 +9,14 @@ from collections import Counter
 
 import pytest
 from keyed_machines import Machines
+from known_faults import assert_mended, still_broken
 from real_cluster import FAIRVOLT, PATIENCE_S
 
 from fairvolt.cli import main
 from fairvolt.host.api_client import Access
 from fairvolt.host.api_messages import DEVICES_PATH, INSTALL_PATH, ORDERS_PATH, RELEASE_PATH
 from fairvolt.host.api_server import Reply, retry
+from fairvolt.wire.addresses import Addresses
 from fairvolt.wire.zones import read_zones
 
 STATE = {"state": "stopped", "host": 0, "tick": 0}
@@ -91,6 +93,21 @@ def test_release_of_all_acts_on_those_it_knows_and_names_a_box_that_it_lacks(tmp
         assert boxes.do("release", "--all") == 3 and "agent-2 knows of agent-4" in capsys.readouterr().err
         assert Counter(released) == dict.fromkeys(boxes.all, 2)
         assert (boxes.do("release", "roof1"), boxes.do("keys")) == (0, 3)
+
+
+@still_broken("only its neighbors know of a new box")
+def test_release_of_all_notices_a_new_street(tmp_path):
+    with Machines(tmp_path, boxes=[3, 3]) as boxes:
+        boxes.answer = lambda *_: Reply(200, {"status": "acknowledged", "mode": "watching"})
+        plan, first = boxes.folder.plan(), [*boxes.folder.placement()][:3]
+        boxes.folder.addresses_path.write_text(Addresses([box.address for box in boxes.all[:3]], []).text())
+        boxes.folder.plan_path.write_text(
+            json.dumps(plan | {"hosts": 3, "bases": {name: plan["bases"][name] for name in first}})
+        )
+        boxes.folder.write_placement(first, [0, 1, 2])
+        code = boxes.do("release", "--all")
+    assert code in (0, 3)
+    assert_mended(code == 3, code)
 
 
 @pytest.mark.parametrize("command", ["engage", "release", "status"])
