@@ -11,7 +11,7 @@ def test_the_report_follows_an_outage_and_a_back_feed(visit, tmp_path):
     simulate(two_feeders(opens(2, "S1"), closes(4, "tie"), duration_s=6), tmp_path, "none", jobs=1)
     page = visit(write_report(tmp_path, jobs=1))
     seek(page, 3)
-    assert pixels(page, "map", DEAD) and text(page, "#feeders-reading") == "all in band"
+    assert pixels(page, "map", DEAD) and text(page, "#feeders-reading") == "2 buses dead"
     assert [row["bus"] for row in saved(page, "buses") if not row["v_pu"]] == ["b3", "b4"]
     find(page, "d2")
     assert "carrying its home" in text(page, "#device-why")

@@ -1,9 +1,10 @@
 """Promise 4 from the operator's side: what was acknowledged is what the inverters held, once and for good."""
 
 import math
+import re
 from collections import defaultdict
 from collections.abc import Iterable, Mapping
-from dataclasses import dataclass
+from dataclasses import dataclass, field
 from itertools import pairwise
 from typing import Any
 
@@ -18,6 +19,7 @@ from fairvolt.units import TICKS_PER_S
 FORMAT = 1
 
 _IN_FLIGHT_S = 1.0
+_SCRIPTED_ID = re.compile(r"event-\d+-\d+")
 _UNTOUCHED = State(0, 0, 1.0, True)
 
 # What it is worth to pair a request with a step.
@@ -40,11 +42,13 @@ class Request:
     answer: State | None = None  # the first acknowledgment, with the tick that it cites
     acknowledged_s: float = math.inf
     last_logged_s: float = -math.inf
+    by_hand: bool = False
+    tries: list[tuple[float, str]] = field(default_factory=list)  # when each was sent, and its last status
 
     @property
     def is_scripted(self) -> bool:
         """The scenario's own operator sent it, for one of its events."""
-        return self.id.startswith("event-")
+        return not self.by_hand and _SCRIPTED_ID.fullmatch(self.id) is not None
 
     def was_sent_by(self, tick: int) -> bool:
         """A client's clock counts unless it is shown to be ahead of the record's."""
@@ -71,6 +75,9 @@ def parse(lines: Iterable[Mapping[str, Any]]) -> list[Request]:
             request, t_s = requests.setdefault((new.id, new.device, new.kind, scale, kva), new), float(line["t_s"])
             request.sent_s, request.last_logged_s = min(request.sent_s, t_s), max(request.last_logged_s, t_s)
             request.announced |= line["status"] == "sent"
+            request.by_hand |= bool(line.get("by_hand"))
+            is_answer = line["status"] != "sent" and request.tries and request.tries[-1][1] == "sent"
+            request.tries.append((request.tries.pop()[0] if is_answer else t_s, line["status"]))
             request.refused |= line["status"] == "refused"
             if line["status"] == "acknowledged" and t_s < request.acknowledged_s:
                 request.acknowledged_s = t_s
@@ -91,7 +98,7 @@ def unsent(scenario: Scenario, requests: list[Request], ticks: int) -> int:
         if event.kind in ("enroll", "retire", "capacity") and event.tick < ticks:
             # A device that was installed during the run has an event at 0 s, which nobody asked for.
             due += len(event.devices) if event.tick else int(scenario.in_table[event.devices].sum())
-    return max(due - sum(request.id.startswith("event-") for request in requests), 0)
+    return max(due - sum(request.is_scripted for request in requests), 0)
 
 
 class Ledger:

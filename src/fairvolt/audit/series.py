@@ -16,6 +16,7 @@ from fairvolt.audit.plant import Plant
 from fairvolt.audit.ratios import Span, nearest_zero
 from fairvolt.audit.stretch import Stretch
 from fairvolt.errors import InputError, require_format
+from fairvolt.record.joined import is_installed
 from fairvolt.units import TICKS_PER_S, Array
 
 FILE = "series.npz"
@@ -159,10 +160,12 @@ class SeriesBuilder:
         by_zone["ratio"][roll.zone[roll.largest]], by_zone["islands"][:] = ratio[roll.largest], roll.islands
         np.fmax.at(by_zone["spread"], roll.zone, spread)
         np.divide(self._fair, self._group_ticks, out=by_zone["fair"], where=self._group_ticks > 0)
-        soc = stretch.block.soc[-1].take(self._plant.batteries)
-        by_zone["soc_min"][self._charged] = self._by_zone.reduce(np.minimum, soc)
-        by_zone["soc_mean"][self._charged] = self._by_zone.reduce(np.add, soc) / self._by_zone.size
-        by_zone["soc_max"][self._charged] = self._by_zone.reduce(np.maximum, soc)
+        is_there = is_installed(self._plant.scenario, stretch.block, -1).take(self._plant.batteries)
+        soc = np.where(is_there, stretch.block.soc[-1].take(self._plant.batteries), np.nan)
+        total, count = (self._by_zone.reduce(np.add, each) for each in (np.nan_to_num(soc), is_there.astype(soc.dtype)))
+        by_zone["soc_min"][self._charged] = self._by_zone.reduce(np.fmin, soc)
+        by_zone["soc_mean"][self._charged] = total / np.where(count, count, np.nan)
+        by_zone["soc_max"][self._charged] = self._by_zone.reduce(np.fmax, soc)
         row = {"t_s": second, "v_min_pu": self._v_min, "v_max_pu": self._v_max, "messages": self._messages}
         row |= {"out_of_band_buses": self._buses_out, "groups": table}
         for name, value in (row | by_zone).items():

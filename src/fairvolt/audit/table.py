@@ -75,9 +75,12 @@ def rows(summary: Summary) -> list[tuple[str, str, str]]:
             f"load {summary['air_load_median']:.1%} at the median radio, {summary['air_load_worst']:.1%} at the worst,"
             f" {summary['air_load_worst_second']:.0%} in the worst second"
         )
+    stops = (
+        " and ".join(["trips"] * bool(summary.get("trips")) + ["outages"] * bool(summary.get("dead_bus_s"))) or "trips"
+    )
     if most := summary.get("most_sun_lost"):
         costs["sun lost"] = f"most by {most['device']}: {most['share']:.1%} of its sun, {most['lost_kwh']:,.3f} kWh"
-        costs["sun lost"] += f", {most['tripped_kwh']:,.3f} of them to trips" * bool(most["tripped_kwh"])
+        costs["sun lost"] += f", {most['tripped_kwh']:,.3f} of them to {stops}" * bool(most["tripped_kwh"])
     if cycles["most"]:
         costs["cycles"] = (
             f"{cycles['least']:.4f} to {cycles['most']:.4f} for each battery, median {cycles['median']:.4f}"
@@ -90,7 +93,7 @@ def rows(summary: Summary) -> list[tuple[str, str, str]]:
         costs["trips"] = (
             f"{summary['trips']:,} on overvoltage, {summary['trips_by_control']:,} of them by control's doing;"
             f" {summary['tripped_kwh']:,.1f} kWh of sun lost"
-        )
+        ) + ", with the outages" * bool(summary.get("dead_bus_s"))
     if summary.get("driven_in_vain_s"):
         costs["disobeyed"] = f"an inverter that disobeys was driven for {summary['driven_in_vain_s']:,} s"
     if summary["absent_device_s"]:

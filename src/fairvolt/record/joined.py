@@ -5,7 +5,7 @@ from dataclasses import fields, replace
 import numpy as np
 
 from fairvolt.grid.block import Block
-from fairvolt.scenario.model import Devices
+from fairvolt.scenario.model import Devices, Scenario
 from fairvolt.units import Array
 
 _OF_THE_REGION = ("steppers", "lag_s")
@@ -30,6 +30,11 @@ def padded(block: Block, devices: Devices, v_pu: Array) -> Block:
         columns[name] = np.empty((len(block), len(devices)), column.dtype)
         columns[name][:, :have], columns[name][:, have:] = column, absent.get(name, 0)
     return replace(block, **columns)
+
+
+def is_installed(region: Scenario, block: Block, row: int) -> Array:
+    """For each device: it is of the tables, or has had its first enrollment."""
+    return region.in_table | block.enrolled[row] | (block.version[row] > 0)
 
 
 def _device_columns(block: Block) -> dict:

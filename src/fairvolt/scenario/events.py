@@ -40,6 +40,7 @@ _FIELDS: dict[str, dict[str, keys.Check]] = {
     "wipe": _HOST_FAULT,
     **dict.fromkeys(SWITCHGEAR_KINDS, _SWITCHGEAR),
     "order": ORDER_KEYS,
+    "told": {"switch": keys.text, "state": keys.one_of("open", "closed")},  # the record's note of `fairvolt switch`
 }
 _DEFAULTS: dict[str, dict[str, Any]] = {
     **{kind: {"over_s": 0.0} for kind in keys.LEVELS},
@@ -49,7 +50,7 @@ _DEFAULTS: dict[str, dict[str, Any]] = {
     "sensor": {"down_s": float(limits.NEVER_S)},
 }
 _OPERATOR_KINDS = ("enroll", "retire", "capacity")
-_UNSELECTIVE_KINDS = (*SWITCHGEAR_KINDS, "order")
+_UNSELECTIVE_KINDS = (*SWITCHGEAR_KINDS, "order", "told")
 _KIND = keys.one_of(*_FIELDS)
 
 

@@ -36,12 +36,13 @@ class BusHistory:
         ticks = block.first_tick + np.arange(len(block))
         wanted = (ticks + 1) % TICKS_PER_S == 0
         for beyond_pu in (self._band_pu[0] - block.v_pu, block.v_pu - self._band_pu[1]):
-            furthest_pu = beyond_pu.max(axis=1, initial=0)
+            furthest_pu = beyond_pu.max(axis=1, initial=0, where=block.v_pu > 0)
             wanted[furthest_pu.argmax()] |= furthest_pu.max() > 0
         for row in np.flatnonzero(wanted).tolist():
             counts = whole(rounded(camera.bus_v_pu(block, row), self._band_pu), PER_PU, size=2)
             at = min((ticks[row] // TICKS_PER_S - self._first_s) // self._interval_s, len(self._low) - 1)
-            self._low[at], self._high[at] = np.minimum(self._low[at], counts), np.maximum(self._high[at], counts)
+            np.minimum(self._low[at], counts, out=self._low[at], where=counts > _COUNTS.min)  # which a dead bus has
+            np.maximum(self._high[at], counts, out=self._high[at])
             self._last_tick = int(ticks[row])
 
     def for_page(self, bus: int) -> dict[str, Any]:

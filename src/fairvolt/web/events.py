@@ -1,15 +1,20 @@
 """A scenario's events, in words."""
 
 from collections.abc import Iterable, Mapping, Sequence
+from dataclasses import replace
 from typing import Any
 
 import numpy as np
 
 from fairvolt.scenario.limits import MAX_DURATION_S, NEVER_S
 from fairvolt.scenario.model import SWITCHGEAR_KINDS, Event, Scenario
+from fairvolt.scenario.order_events import order_id
+from fairvolt.units import BATTERY, SOLAR
+from fairvolt.web.orders import order_names
 
 _MOST_NAMED = 3
 _WEATHER = {"solar": "The sun", "load": "The load", "source": "The source"}
+_ONLY_ON = {"program": (BATTERY, "batteries"), "solar": (SOLAR, "roofs")}
 _HOST_FAULTS = {"kill": "killed", "freeze": "frozen", "wipe": "killed, and the disk erased,"}
 _PLAIN = {
     "silence": "Radios fall silent",
@@ -36,14 +41,16 @@ _RADIO = {
 
 
 def events_for_page(
-    regions: Sequence[Scenario], events: Iterable[Iterable[Event]], requests: Iterable[dict[str, Any]] = ()
+    regions: Sequence[Scenario], events: Iterable[Sequence[Event]], requests: Iterable[dict[str, Any]] = ()
 ) -> list[dict[str, Any]]:
     """Each event once, though every region has its own part of it in `events`. Those that read alike are one."""
+    events = list(events)
     parts: dict[tuple[float, str], list[tuple[Scenario, Event]]] = {}
+    names = order_names(event for own in events for event in own)
     for region, own in zip(regions, events, strict=True):
         for event in own:
             if not _marks_an_installation(region, event):
-                parts.setdefault((event.at_s, _what(event)), []).append((region, event))
+                parts.setdefault((event.at_s, _what(event, names)), []).append((region, event))
     told = [{"at_s": at_s, "text": what + _where(regions, pieces)} for (at_s, what), pieces in parts.items()]
     return sorted([*told, *requests], key=lambda event: event["at_s"])
 
@@ -57,7 +64,7 @@ def _marks_an_installation(region: Scenario, event: Event) -> bool:
     return event.kind == "enroll" and bool(np.isin(region.devices.id[event.devices], region.installed_ids).any())
 
 
-def _what(event: Event) -> str:
+def _what(event: Event, order_name: Mapping[int, str]) -> str:
     kind, fields = event.kind, event.fields
     if kind in _WEATHER:
         return _weather(kind, fields)
@@ -84,17 +91,26 @@ def _what(event: Event) -> str:
         case "sensor":
             lasting = "" if fields["fault"] == "spike" else f" {_for(fields)}"
             return f"Sensors {_SENSOR_FAULTS[fields['fault']].format(fields['pu'])}{lasting}"
+        case "open" | "close" if fields.get("stuck"):
+            after_s = fields["reported_after_s"]
+            report = (
+                "" if _is_never(after_s) else ", but reports that it did" + f", {after_s:g} s later" * (after_s > 0)
+            )
+            return f"Switch {fields['switch']} is stuck and does not {kind}{report}"
+        case "told":
+            return f"An operator tells the controllers that switch {fields['switch']} is {fields['state']}"
         case "open" | "close":
             return f"Switch {fields['switch']} {kind}s{_reported(fields['reported_after_s'])}"
         case "order":
-            return _order(fields)
+            return _order(fields, order_name)
         case "clock":
             return f"Clocks jump by {fields['by_s']:g} s"
     return _PLAIN.get(kind, kind.capitalize())
 
 
-def _order(fields: Mapping[str, Any]) -> str:
-    what = _ORDERS[fields["order"]].format(**{**fields, "ends": _listed(fields.get("ends", ()))})
+def _order(fields: Mapping[str, Any], order_name: Mapping[int, str]) -> str:
+    ends = [order_name.get(order_id(name), name) for name in fields.get("ends", ())]
+    what = _ORDERS[fields["order"]].format(**{**fields, "ends": _listed(ends)})
     what += f" for {fields['for_s']:,.0f} s" if "for_s" in fields else ""
     what += f" (order {fields['id']})" if "id" in fields and "ends" not in fields else ""
     return f"Acknowledged: the order to {what}" if fields.get("held_by") else f"An order to {what}"
@@ -124,18 +140,26 @@ def _for(fields: Mapping[str, Any]) -> str:
 
 def _where(regions: Sequence[Scenario], pieces: Sequence[tuple[Scenario, Event]]) -> str:
     first = pieces[0][1]
-    if "hosts" in first.fields or first.kind in ("heal", "order", *SWITCHGEAR_KINDS):
+    if "hosts" in first.fields or first.kind in ("heal", "order", "told", *SWITCHGEAR_KINDS):
         return ""
     what = "buses" if first.kind in ("load", "source") else "devices"
-    names = sorted({name for region, event in pieces for name in getattr(region, what).name[getattr(event, what)]})
-    if len(names) == sum(len(getattr(region, what)) for region in regions):
+
+    def names() -> list[str]:
+        return sorted({name for region, event in pieces for name in getattr(region, what).name[getattr(event, what)]})
+
+    if len(names()) == sum(len(getattr(region, what)) for region in regions):
         return ", everywhere"
+    only, noun = _ONLY_ON.get(first.kind, (None, what))
+    if only is not None:
+        pieces = [
+            (region, replace(e, devices=e.devices[region.devices.kind[e.devices] == only])) for region, e in pieces
+        ]
     feeders = {
         feeder
         for region, event in pieces
         for feeder in region.buses.feeder[event.buses if what == "buses" else region.devices.bus[event.devices]]
     }
-    who = named_or_counted(names, what)
+    who = named_or_counted(names(), noun)
     return f": {who}" + (f" on {_listed(sorted(feeders - {''}))}" if feeders - {""} else "")
 
 

@@ -13,10 +13,12 @@ from fairvolt.audit.stretch import cut, on_standby
 from fairvolt.grid.block import Block
 from fairvolt.grid.live_network import LiveNetwork
 from fairvolt.grid.weather import Weather
+from fairvolt.record.joined import is_installed
 from fairvolt.scenario.model import Event, Scenario
 from fairvolt.signals import Why
 from fairvolt.units import TICKS_PER_S, Array
 from fairvolt.web.airtime import AirGauge
+from fairvolt.web.orders import ordered_reserves
 from fairvolt.web.packing import pack_counts, whole
 from fairvolt.web.wiring import WIRING_PER_UNIT, wiring_counts
 
@@ -31,6 +33,8 @@ _PER_UNIT = {
     "derated_of_kva": 1000,
     "scale": 1000,
     "soc": 1000,
+    "soc_floor": 1000,
+    "job_of_kva": 1000,
     "ratio": 200,
     "why": 1,
     "running": 1,
@@ -63,9 +67,11 @@ class Camera:
         self._watched, self.air = region.buses.watched, AirGauge(region)
         self._feeder = np.unique(region.buses.feeder[self._watched].astype(str), return_inverse=True)[1]
         self._kva = np.where(region.devices.kva > 0, region.devices.kva, 1)
+        self._has_job, self._orders = region.has_job, [event for event in region.events if event.kind == "order"]
 
     def add(self, event: Event) -> None:
         self._weather.add(event)
+        self._orders += [event] * (event.kind == "order")
 
     def bus_v_pu(self, block: Block, row: int) -> Array:
         """NaN at a dead bus."""
@@ -87,6 +93,7 @@ class Camera:
         """`group` labels each device's group, as the audit sees it."""
         tick, bus_v_pu = block.first_tick + row, self.bus_v_pu(block, row)
         derated_kw = self._plant.derated_kw(self._weather.at(tick)[0], block.scale[row], block.enrolled[row])
+        devices, reserve = self._region.devices, ordered_reserves(self._orders, self._region.zones, tick)
         values = {
             "bus_v_pu": rounded(bus_v_pu, self._band_pu),
             "v_pu": rounded(np.where(self._live.wires.off_grid, np.nan, block.v_pu[row]), self._band_pu),
@@ -96,7 +103,9 @@ class Camera:
             "sun_of_kva": block.sun_kw[row] / self._kva,
             "derated_of_kva": derated_kw / self._kva,
             "scale": block.scale[row],
-            "soc": block.soc[row],
+            "soc": np.where(is_installed(self._region, block, row), block.soc[row], np.nan),
+            "soc_floor": np.maximum(devices.soc_floor, np.minimum(reserve[devices.zone], devices.soc_max)),
+            "job_of_kva": np.where(self._has_job, block.job_kw[row] / self._kva, np.nan),
             "ratio": block.ratio[row],
             "why": np.where((block.epoch[row] == 0) & (block.why[row] == Why.IDLE), Why.WAITING, block.why[row]),
             "running": block.running[row] | (tick < _FIRST_REPORT_TICKS),

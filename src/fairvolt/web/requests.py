@@ -2,7 +2,7 @@
 
 import math
 from collections import defaultdict
-from collections.abc import Iterable, Mapping, Sequence
+from collections.abc import Iterable, Iterator, Mapping, Sequence
 from typing import Any
 
 from fairvolt.audit.requests import Request
@@ -11,12 +11,12 @@ from fairvolt.web.events import named_or_counted
 
 def requests_for_page(requests: Iterable[Request], unlogged: Iterable[Mapping[str, Any]]) -> list[dict[str, Any]]:
     """Those of one second that read alike are one. `unlogged` has the changes that only the record shows."""
-    alike: dict[tuple[int, str, str], list[Request]] = defaultdict(list)
+    alike: dict[tuple[int, str, str], dict[Request, float]] = defaultdict(dict)
     for request in requests:
-        if not request.is_scripted:
-            alike[math.floor(request.sent_s), request.kind, _outcome(request)].append(request)
+        for sent_s, outcome in () if request.is_scripted else _outcomes(request):
+            alike[math.floor(sent_s), request.kind, outcome].setdefault(request, sent_s)
     told = [
-        _row([(request.sent_s, request.device) for request in group], _what(kind, group), outcome)
+        _row([(sent_s, request.device) for request, sent_s in group.items()], _what(kind, [*group]), outcome)
         for (_, kind, outcome), group in alike.items()
     ]
     changes: dict[int, list[tuple[float, str]]] = defaultdict(list)
@@ -39,5 +39,9 @@ def _what(kind: str, requests: Sequence[Request]) -> str:
     return f"An operator asks for {f'a rating of {kva:g} kVA' if scale is None else f'{scale:g} times the rating'}"
 
 
-def _outcome(request: Request) -> str:
-    return "" if request.answer else " (refused)" if request.refused else " (not acknowledged)"
+def _outcomes(request: Request) -> Iterator[tuple[float, str]]:
+    """A try that follows the acknowledged one changes nothing."""
+    for sent_s, status in request.tries:
+        yield sent_s, {"acknowledged": "", "refused": " (refused)"}.get(status, " (not acknowledged)")
+        if status == "acknowledged":
+            return

@@ -1,8 +1,9 @@
 """The audit's summary in the words of the pages."""
 
-from collections.abc import Mapping
+from collections.abc import Mapping, Sequence
 from typing import Any
 
+from fairvolt.audit.real_time import NOT_REAL_TIME
 from fairvolt.audit.table import rows
 from fairvolt.audit.tally import NAMES_SHOWN
 
@@ -53,6 +54,7 @@ def standing_for_page(summary: Summary) -> dict[str, Any]:
     promises = summary["promises"]
     remarks = [*summary["notes"], *(problem["detail"] for problem in summary["record"]["problems"])]
     if behind := summary.get("real_time", {}).get("reason"):
+        behind = ", and ".join(dict.fromkeys(behind.split(", and ")))
         remarks.append(f"The machines did not keep real time: {behind}. So the promises about time are unproven.")
     if summary.get("verdicts_left_out"):
         remarks.append("There were more verdicts than are listed; summary.json counts them all.")
@@ -61,7 +63,7 @@ def standing_for_page(summary: Summary) -> dict[str, Any]:
         _breach(name, state, breach)
         for name, promise in promises.items()
         for state, key in (("broken", "breaches"), ("unproven", "undecided"))
-        for breach in promise.get(key, ())
+        for breach in _with_lateness_once(promise.get(key, ()))
     ]
     return {
         "promises": [
@@ -82,6 +84,13 @@ def extremes(summary: Summary) -> list[dict[str, Any]]:
         for name in ("v_min", "v_max")
         if summary.get(f"{name}_pu") is not None
     ]
+
+
+def _with_lateness_once(breaches: Sequence[Summary]) -> list[Summary]:
+    """The audit has it for hosts and grid processes, and for each region and period."""
+    late = sorted((breach for breach in breaches if breach["rule"] == NOT_REAL_TIME), key=lambda breach: breach["t_s"])
+    detail = ", and ".join(dict.fromkeys(breach["detail"] for breach in late))
+    return [*({**first, "detail": detail} for first in late[:1]), *(each for each in breaches if each not in late)]
 
 
 def _is_out_too_often(verdict: Summary) -> bool:

@@ -38,7 +38,7 @@ def trends_for_page(world: World, regions: Sequence[Series]) -> dict[str, Any]:
 
     by_zone = ("ratio", "ratio_low", "ratio_high", "spread", "islands", "soc_min", "soc_mean", "soc_max")
     t_s = _thinned("t_s", _last_tick_s(regions[0])[:seconds], stride)
-    batteries = pack(world.zone_batteries(np.rint(t_s * TICKS_PER_S)))
+    batteries = pack(world.zone_batteries(np.rint(t_s * TICKS_PER_S), regions))
     return {
         "t_s": pack_times(t_s, 10),
         "from_s": pack_times(regions[0].t_s[:seconds:stride]),

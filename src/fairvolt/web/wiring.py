@@ -39,12 +39,14 @@ def wiring_counts(region: Scenario, live: LiveNetwork) -> dict[str, Array]:
     return {name: whole(values[name], per_unit) for name, per_unit in WIRING_PER_UNIT.items()}
 
 
-def battery_moves(region: Scenario) -> list[tuple[int, int, int]]:
-    """A tick, a zone, and how many batteries it gains then."""
+def battery_moves(region: Scenario, from_tick: Array) -> list[tuple[int, int, int]]:
+    """A tick, a zone, and how many batteries it gains then. Each device counts from its own tick."""
     live, moves, before = LiveNetwork(region), [], np.zeros(len(region.zones), int)
-    for tick in sorted({0, *(event.tick for event in live.switchgear.coming)}):
+    from_tick = np.where(region.devices.kind == BATTERY, from_tick, np.inf)
+    arrivals = np.unique(from_tick[np.isfinite(from_tick)]).astype(int).tolist()
+    for tick in sorted({*arrivals, *(event.tick for event in live.switchgear.coming)}):
         live.follow(tick)
-        now = np.bincount(live.wires.scenario.devices.zone[region.devices.kind == BATTERY], minlength=len(before))
+        now = np.bincount(live.wires.scenario.devices.zone[from_tick <= tick], minlength=len(before))
         moves += [(tick, zone, now[zone] - before[zone]) for zone in np.flatnonzero(now != before).tolist()]
         before = now
     return moves

@@ -2,10 +2,12 @@
 
 from collections.abc import Mapping, Sequence
 from dataclasses import replace
+from functools import lru_cache
 from typing import Any
 
 import numpy as np
 
+from fairvolt.audit.series import Series
 from fairvolt.scenario.imported import with_inverters_watched
 from fairvolt.scenario.model import Scenario
 from fairvolt.signals import Why
@@ -41,13 +43,19 @@ class World:
         ids = self.of_devices("id")
         self.device_host = np.full(len(ids), -1) if hosts is None else hosts[np.sort(ids).searchsorted(ids)]
         self.distance_m = along_the_wires(self.parent, self.of_buses("x_m"), self.of_buses("y_m"))
-        self._battery_moves = [move for region in regions for move in battery_moves(region)]
+        self._battery_moves = lru_cache(len(regions))(
+            lambda at, ticks: battery_moves(regions[at], np.frombuffer(ticks))
+        )
 
-    def zone_batteries(self, ticks: Array) -> Array:
-        """(ticks, zones): how many each has."""
+    def zone_batteries(self, ticks: Array, series: Sequence[Series]) -> Array:
+        """(ticks, zones): how many each has. One that was installed counts from when it first was in a group."""
         counts = np.zeros((len(ticks), len(self.zones)), int)
-        for tick, zone, gained in self._battery_moves:
-            counts[ticks >= tick, zone] += gained
+        for at, (region, own) in enumerate(zip(self.regions, series, strict=True)):
+            changes, groups = own.group_history
+            from_tick, new = np.zeros(len(region.devices)), ~region.in_table
+            from_tick[new] = np.where(groups[:, new] >= 0, changes[:, None], np.inf).min(axis=0, initial=np.inf)
+            for tick, zone, gained in self._battery_moves(at, from_tick.tobytes()):
+                counts[ticks >= tick, zone] += gained
         return counts
 
     def of_buses(self, column: str) -> Array:
@@ -90,8 +98,6 @@ class World:
                 "bus": pack(self.device_bus),
                 "host": pack(self.device_host),
                 **{column: pack(self.of_devices(column)) for column in ("kind", "zone")},
-                **{
-                    column: pack(self.of_devices(column), 1000) for column in ("kva", "kw", "kwh", "soc_min", "soc_max")
-                },
+                **{column: pack(self.of_devices(column), 1000) for column in ("kva", "kw", "kwh", "soc_max")},
             },
         }

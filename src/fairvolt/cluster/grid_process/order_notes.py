@@ -16,8 +16,8 @@ _APPENDING = threading.Lock()
 
 
 def note_order(out: Path, scenario: Scenario, table: Json) -> Reply:
-    if "held_by" not in parse_event(table, scenario, 0).fields:
-        raise InputError("only an order that was given by hand is noted here")
+    if "held_by" not in (event := parse_event(table, scenario, 0)).fields and event.kind != "told":
+        raise InputError("only an order or a switch's state that was given by hand is noted here")
     path = out / layout.EVENTS
     try:
         with _APPENDING:

@@ -1,7 +1,8 @@
-"""The audit of one region while it runs. It learns what the final audit will: events, requests and new devices."""
+"""The audit of one region while it runs. It learns what the final audit will: events, requests, cuts, devices."""
 
 from collections import defaultdict
 from collections.abc import Iterator, Mapping, Sequence
+from copy import deepcopy
 from dataclasses import replace
 from itertools import chain
 from pathlib import Path
@@ -13,8 +14,10 @@ from fairvolt.audit.asked import Asked, asked_by_hand, asked_unlogged
 from fairvolt.audit.auditor import Auditor
 from fairvolt.audit.findings import Findings
 from fairvolt.audit.stitch import since_seam, stitched
-from fairvolt.audit.summary import exit_code, summarize
+from fairvolt.audit.summary import PROMISES, exit_code, summarize
+from fairvolt.audit.tally import Tally
 from fairvolt.cluster.launcher.backlog import is_recorded
+from fairvolt.cluster.launcher.live_cuts import LiveCuts, Reports
 from fairvolt.grid.block import Block
 from fairvolt.record import layout
 from fairvolt.record.read import Record, with_late_joiners
@@ -27,7 +30,7 @@ class RecordedFleet:
     """The regions as the record has them, with their hosts. Reading one takes reading all, so their audits share it."""
 
     def __init__(self, out: Path) -> None:
-        self._out, self._events_bytes = out, 0
+        self._out, self._events_bytes, self.reports = out, 0, Reports(out)
         self._regions: list[tuple[Scenario, Array]] = []
 
     def region(self, part: int, least_devices: int) -> tuple[Scenario, Array]:
@@ -69,8 +72,10 @@ class LiveAudit:
         self._requests: dict[str, list[Mapping[str, Any]]] = defaultdict(list)  # lines, by device
         self._heard: set[tuple[str, str]] = set()  # devices and requests' ids
         self._versions = np.zeros(0, np.uint32)
+        self._cuts = LiveCuts()
         self.starts = self._hour = 0
         self._begin(region, hosts)
+        self._shown = {name: Tally() for name in PROMISES}
 
     def add(self, event: Event) -> None:
         if event.number not in self._event_numbers:
@@ -103,11 +108,21 @@ class LiveAudit:
                     self._follow_hours(block.first_tick)
                 self.auditor.feed(block)
         self._excuse_unlogged(blocks[-1].version[-1])
+        widened = self._widened(blocks)
+        self._is_start_due |= self._cuts.follow(self._fleet.reports.links(), self.hosts, widened[-1])
         if not self._is_start_due:
             self._recent.clear()
-        return self._widened(blocks)
+        return widened
 
     def findings(self) -> Findings:
+        """While a new start is due, breaches may be false. Only those that were shown before are given."""
+        found = self._of_the_hour()
+        if self._is_start_due:
+            return replace(found, promises=self._shown)
+        self._shown = deepcopy(found.promises)
+        return found
+
+    def _of_the_hour(self) -> Findings:
         found = self.auditor.findings()
         if self._at_seam is None:
             return found
@@ -116,7 +131,7 @@ class LiveAudit:
     def _follow_hours(self, tick: int) -> None:
         """Each has a seam a lead-in before it. What was found until then is kept apart, and goes as the hour begins."""
         if (hour := (tick + LEAD_IN_TICKS) // SHOWN_TICKS) > self._hour:
-            self._hour, self._before_seam = hour, [self.findings()]
+            self._hour, self._before_seam = hour, [self._of_the_hour()]
             self.auditor.forget_series()
             self._at_seam = self.auditor.take_over({}, tick)
         if self._before_seam and tick // SHOWN_TICKS == hour:
@@ -146,7 +161,7 @@ class LiveAudit:
             self._is_start_due = True
 
     def _begin(self, region: Scenario, hosts: Array) -> None:
-        self.region, self.hosts, self.auditor = region, hosts, Auditor(region, hosts)
+        self.region, self.hosts, self.auditor = region, hosts, Auditor(region, hosts, self._cuts.links)
         self.starts, self._is_start_due = self.starts + 1, False
         self._at_seam, self._before_seam = None, []
         self._event_numbers = {event.number for event in region.events}

@@ -105,6 +105,8 @@ def _idle_events(scenario: Scenario) -> Iterator[Concern]:
                 is_closed[name] = closes
             if event.at_s + event.fields.get("reported_after_s", 0) < scenario.duration_s:
                 told_closed[name] = closes
+        elif event.kind == "told":
+            yield Concern(IDLE_EVENT, about, "it is only a record's note; a switch with `stuck` tells without moving")
         elif event.kind != "heal" and not _can_act(event, scenario):
             yield Concern(IDLE_EVENT, about, "it selects nothing that it could act on")
 

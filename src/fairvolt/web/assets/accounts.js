@@ -8,7 +8,8 @@ function median(values) {
 class Accounts {
   /** `recorded` has the columns of accounts.csv. */
   constructor(view, recorded) {
-    const { devices, buses, kinds, zones } = view.world;
+    const { buses, kinds, zones } = view.world;
+    const devices = { ...view.world.devices }; // with the tables' zones, whatever instant is shown later
     const { sun_kwh, curtailed_kwh, tripped_kwh, battery_cycles } = recorded;
     const all = [...devices.name.keys()].filter((device) => kinds[devices.kind[device]] !== "switch");
     const ofZones = (values) => {
@@ -36,7 +37,7 @@ class Accounts {
       ["zone's median, %", shares.zone_median_sun_lost_percent, 1],
       ["sun, kWh", sun_kwh, 2],
       ["curtailed, kWh", curtailed_kwh, 2],
-      ["tripped, kWh", tripped_kwh, 2],
+      ["trips and outages, kWh", tripped_kwh, 2],
       ["cut or retired, kWh", derated_kwh, 2],
       ["trips", recorded.trips, 0],
       ["battery, kWh", recorded.battery_kwh, 2],
@@ -46,6 +47,8 @@ class Accounts {
       ["reactive, kvarh", recorded.kvarh, 2],
       ["out of band, s", recorded.out_of_band_s, 1],
     ].map(([title, values, digits]) => ({ title, digits, value: (i) => values[i] }));
+    // An outage may fall between two frames.
+    this.wasOffGrid = (i) => (recorded.trips[i] ? view.film.t_s.some((_, at) => view.film.sheets.service.at(at, i) in OFF_GRID_SERVICE) : tripped_kwh[i] > 0);
     this.columns = { ...recorded, ...shares };
 
     const row = (i) =>
@@ -76,7 +79,8 @@ class Accounts {
   facts(device) {
     if (device < 0) return [];
     const own = Object.fromEntries(Object.entries(this.columns).map(([name, column]) => [name, column[device]]));
-    const trips = own.trips ? `, ${fixed(own.tripped_kwh, 2)} kWh of it to ${counted(own.trips, "trip")}` : "";
+    const causes = [own.trips && counted(own.trips, "trip"), this.wasOffGrid(device) && "outages"].filter(Boolean);
+    const trips = causes.length ? `, ${fixed(own.tripped_kwh, 2)} kWh of it to ${causes.join(" and ")}` : "";
     const sun = `${fixed(own.sun_lost_percent, 1)}% of its sun lost${trips}; its zone's median is ${fixed(own.zone_median_sun_lost_percent, 1)}%`;
     const work = `${fixed(own.battery_kwh, 2)} kWh moved, ${fixed(own.battery_cycles, this.cycleDigits)} cycles; its zone's median is ${fixed(own.zone_median_battery_cycles, this.cycleDigits)}`;
     const derated = `${fixed(own.derated_kwh, 3)} kWh more lost, ${percent(own.derated_kwh / (own.derated_kwh + own.sun_kwh), 1)} of all its sun`;

@@ -98,6 +98,17 @@ function drawStroke(pen, points, color, width = 1, dash = []) {
   pen.setLineDash([]);
 }
 
+/** Shades between two lines at the same times, but not across their gaps. */
+function drawArea(pen, low, high, color) {
+  pen.fillStyle = color;
+  for (let from = 0, to = 0; from < low.length; from = ++to) {
+    while (Number.isFinite(low[to]?.[1] + high[to]?.[1])) to++;
+    pen.beginPath();
+    for (const [x, y] of [...low.slice(from, to), ...high.slice(from, to).reverse()]) pen.lineTo(x, y);
+    pen.fill();
+  }
+}
+
 function drawLevel(pen, box, y, color, dash = []) {
   const crisp = Math.round(y) + 0.5;
   drawStroke(pen, [[box.left, crisp], [box.right, crisp]], color, 1, dash);
@@ -151,13 +162,7 @@ class TimeChart {
     }
     pen.fillStyle = INK;
     for (const at of new Set(moves.map(({ at_s }) => Math.round(x(at_s))))) pen.fillRect(at, box.bottom - 5, 1, 5);
-    if (area) {
-      pen.beginPath();
-      const outline = [...points(area.low), ...points(area.high).reverse()];
-      for (const [px, py] of outline) if (Number.isFinite(py)) pen.lineTo(px, py);
-      pen.fillStyle = area.color;
-      pen.fill();
-    }
+    if (area) drawArea(pen, points(area.low), points(area.high), area.color);
     for (const line of lines) {
       pen.fillStyle = line.color;
       if (line.dots) for (const [px, py] of points(line)) pen.fillRect(px - 1, py - 1, 2, 2);

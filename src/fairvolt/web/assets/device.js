@@ -33,13 +33,15 @@ function sunInWords(frame, device, kva) {
 }
 
 function deviceFacts(world, frame, device) {
-  const { kind, kva, kw, kwh, soc_min, soc_max } = world.devices;
+  const { kind, kva, kw, kwh, soc_max } = world.devices;
   const [v, error] = [frame.v_pu[device], frame.sensor_error_pu[device]];
   const silentS = frame.silent_s[device];
   const misread = Math.abs(error) > 0.003 ? `, but it reads ${fixed(v + error, 3)}` : "";
+  const jobKw = frame.job_of_kva[device] * kva[device];
+  const besideJob = Number.isNaN(jobKw) ? "" : ", on top of its job";
   const facts = [
     ["Voltage", `${fixed(v, 4)} pu at bus ${world.buses.name[world.devices.bus[device]]}${misread}`],
-    ["Aims for", frame.running[device] ? `ratio ${fixed(frame.ratio[device], 2)}: ${ratioInWords(frame.ratio[device])}` : "–"],
+    ["Aims for", frame.running[device] ? `ratio ${fixed(frame.ratio[device], 2)}: ${ratioInWords(frame.ratio[device])}${besideJob}` : "–"],
   ];
   if (world.kinds[kind[device]] === "switch") facts.pop();
   if (kva[device] > 0) {
@@ -50,8 +52,10 @@ function deviceFacts(world, frame, device) {
     facts.push(["Rating", `${fixed(kw[device] * scale, 1)} kW, ±${fixed(kva[device] * scale * KVAR_SHARE, 1)} kvar, ${fixed(kva[device] * scale, 1)} kVA${rerated}`]);
   }
   if (kind[device] === BATTERY) {
-    const range = `range ${fixed(soc_min[device] * 100)} to ${percent(soc_max[device])}`;
+    const range = `range ${fixed(frame.soc_floor[device] * 100)} to ${percent(soc_max[device])}`;
     facts.push(["Charge", `${percent(frame.soc[device], 1)} of ${fixed(kwh[device], 1)} kWh, ${range}`]);
+    const job = jobKw ? `${jobKw > 0 ? "give" : "draw"} ${fixed(Math.abs(jobKw), 2)} kW` : "rest";
+    if (besideJob) facts.push(["Job", `its owner's program has it ${job}`]);
   } else if (kva[device] > 0) {
     facts.push(["Sun", sunInWords(frame, device, kva[device])]);
   }
@@ -77,7 +81,7 @@ function drawDevice(view) {
     byId("device-facts").replaceChildren(...[...stepperFacts(view, bus), ...(view.accounts?.facts(device) ?? []), ...facts].flatMap(([name, text]) => [element("dt", {}, name), element("dd", {}, text)]));
   };
   if (device < 0) {
-    return show(world.buses.name[bus], "bus", [world.buses.watched[bus] ? "It has no device." : "It has no customer, so the band does not apply."], [["Voltage", `${fixed(frame.bus_v_pu[bus], 4)} pu`]]);
+    return show(world.buses.name[bus], "bus", [world.buses.watched[bus] ? "It has no device." : "It has no customer, so the band does not apply."], [["Voltage", voltageInWords(frame, bus)]]);
   }
   const role = roleOf(world, frame, device);
   const why = [key(element("b", {}, `${role.name}.`), role.color, "dot"), ` ${role.text}`];

@@ -35,6 +35,8 @@ class FeederTable {
     const order = this.table.sorted(this.listed);
     refill(byId("feeder-rows"), order.join(), () => order.map((feeder) => this.rows[feeder]));
     const troubled = frame.feeders.filter(({ out }) => out).length;
-    byId("feeders-reading").textContent = troubled ? `${fixed(troubled)} out of band` : "all in band";
+    const dead = frame.feeders.reduce((sum, feeder) => sum + feeder.dead, 0);
+    const troubles = [troubled && `${fixed(troubled)} out of band`, dead && `${counted(dead, "bus", "buses")} dead`];
+    byId("feeders-reading").textContent = troubles.filter(Boolean).join(", ") || "all in band";
   }
 }

@@ -19,7 +19,7 @@ class History {
       this.bus.draw({ ...known, lines, area, ...this.view.timeRange(), events, moves: steps });
     }
     const missing = known.missing ? "; no history, since the run no longer answers" : "";
-    this.bus.point(frame.t_s, `${fixed(frame.bus_v_pu[bus], 4)} pu${missing}`, [frame.bus_v_pu[bus]]);
+    this.bus.point(frame.t_s, voltageInWords(frame, bus) + missing, [frame.bus_v_pu[bus]]);
     if (this.taps) {
       if (this.stale) this.drawTaps();
       const made = steps.reduce((sum, { at_s, from, to }) => sum + (at_s <= frame.t_s ? Math.abs(to - from) : 0), 0);

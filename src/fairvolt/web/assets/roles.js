@@ -12,7 +12,7 @@ const ROLES = {
   RECHARGING: { name: "recharging", color: GREEN, text: "Its group is bringing its batteries' charge back." },
   WAITING: { name: "starting", color: "#7a6a00", text: "It holds neutral until it has its epoch and its durable record." },
   RETIRED: { name: "not enrolled", color: MUTED, text: "It is not enrolled, so fairvolt does not drive it." },
-  PAUSED: { name: "paused", color: "#5b6b8c", text: "An operator has paused its zone, so control leaves it alone." },
+  PAUSED: { name: "paused", color: "#5b2ee0", text: "An operator has paused its zone, so control leaves it alone." },
   OPTED_OUT: { name: "opted out", color: "#8c7a5b", text: "Its owner has opted out for now. It only reports its voltage." },
   DISOBEYED: { name: "not obeyed", color: "#a65628", text: "Its inverter gave no vars, or the opposite ones, so the controller has stopped driving it for a while." },
   DOWN: { name: "down", color: "#000000", text: "Its controller is not running. An inverter ramps to its standby curve, or to neutral if it has none, and a regulator or capacitor goes back to its own control." },
@@ -29,6 +29,7 @@ const STOPPED_SERVICE = [1, 2]; // trips.Service
 const OFF_GRID_SERVICE = { 4: ROLES.DEAD_BUS, 5: ROLES.BACKUP };
 
 const isDead = (frame, bus) => Boolean(frame?.closed) && Number.isNaN(frame.bus_v_pu[bus]);
+const voltageInWords = (frame, bus) => (isDead(frame, bus) ? "dead" : `${fixed(frame.bus_v_pu[bus], 4)} pu`);
 const isDown = (frame, device) => !frame.running[device] && frame.enrolled[device] > 0;
 
 function roleOf(world, frame, device) {

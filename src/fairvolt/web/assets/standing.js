@@ -114,7 +114,9 @@ function drawStanding(view) {
   Object.assign(byId("all-verdicts"), { hidden: !onlyPromise, textContent: `${onlyPromise} only ✕`, onclick: () => showVerdictsOf(view, "") });
   const verdicts = standing.verdicts.filter(({ promise }) => !onlyPromise || promise === onlyPromise);
   fillRows("verdict-rows", verdicts, (verdict) => verdictRow(view, verdict), "None: no bus stayed out of band for 10 s, and no promise was broken.");
-  fillRows("event-rows", view.events, ({ at_s, text }) => tableRow([timeCell(at_s), text]), "None.");
+  const earlier = view.events.length - MOST_ROWS + 1;
+  const events = earlier > 1 ? [{ text: `${fixed(earlier)} earlier events are only in the charts.` }, ...view.events.slice(earlier)] : view.events;
+  fillRows("event-rows", events, ({ at_s, text }) => tableRow([timeCell(at_s), text]), "None.");
 }
 
 /** The instant shown, in one line. A host counts as up while any of its controllers runs. */
@@ -127,9 +129,11 @@ function drawHealth({ world, frame }) {
     if (host >= 0 && frame.running[device]) up.add(host);
   });
   const out = frame.feeders.reduce((sum, feeder) => sum + feeder.out, 0);
+  const dead = frame.feeders.reduce((sum, feeder) => sum + feeder.dead, 0);
   const fact = (bad, text) => span(bad ? "bad" : "", text);
   byId("health").replaceChildren(
     fact(out, `${counted(out, "bus", "buses")} out of band`),
+    ...(dead ? [fact(true, `${counted(dead, "bus", "buses")} dead`)] : []),
     ...(frame.primaryOut ? [fact(false, `${fixed(frame.primaryOut)} more with no customer`)] : []),
     ...(hosts.size ? [fact(up.size < hosts.size, `${fixed(up.size)} of ${counted(hosts.size, "host")} up`)] : []),
     fact(down[0], `${counted(down[0], "device")} down`),

@@ -13,9 +13,15 @@ class Trends {
     this.charge = chart({ title: "Battery charge", unit: "% of capacity", least: [0, 100], digits: 1 });
   }
 
+  /** A switching moves a feeder's devices to other zones, so these are of the instant shown. */
+  chosenZones() {
+    const { world, frame, feeder } = this.view;
+    return [...(frame?.feeders[feeder]?.zones.size ? frame.feeders[feeder].zones : world.zones.keys())];
+  }
+
   prepare() {
     const { world, trends, feeder } = this.view;
-    const zones = feeder >= 0 && world.feederZones[feeder].size ? [...world.feederZones[feeder]] : [...world.zones.keys()];
+    const zones = this.chosenZones();
     const feeders = feeder >= 0 ? [feeder] : [...world.feeders.keys()];
     const columns = (sheet, chosen) => sheet.allRows().map((row) => chosen.map((column) => row[column]));
     const ofZones = (name) => columns(trends.zones[name], zones);
@@ -29,8 +35,9 @@ class Trends {
 
     const [low, high, spread, islands] = ["ratio_low", "ratio_high", "spread", "islands"].map(ofZones);
     const extraGroups = total(islands.map((row) => row.map((groups) => Math.max(groups - 1, 0))));
-    const batteries = ofZones("batteries");
-    const chargeSums = total(ofZones("soc_mean").map((row, at) => row.map((mean, i) => mean * batteries[at][i])));
+    const means = ofZones("soc_mean");
+    const batteries = ofZones("batteries").map((row, at) => row.map((count, i) => (Number.isNaN(means[at][i]) ? 0 : Math.max(count, 1))));
+    const chargeSums = total(means.map((row, at) => row.map((mean, i) => mean * batteries[at][i])));
     const naive = `all zones; naive is ${fixed(trends.naive_per_s)} a second`;
     this.stale = true;
     Object.assign(this, { zones, feeders });
@@ -71,6 +78,7 @@ class Trends {
   }
 
   draw() {
+    if (this.chosenZones().join() !== this.zones.join()) this.prepare();
     if (this.stale) this.drawLines();
     const { world, frame, trends } = this.view;
     const { zones, feeders } = this;

@@ -170,7 +170,7 @@ class RunView {
     const devices = (world.busDevices.get(bus) ?? []).slice(0, 4);
     showTip(
       event,
-      element("b", {}, `${world.buses.name[bus]}: ${isDead(frame, bus) ? "dead" : `${fixed(frame.bus_v_pu[bus], 4)} pu`}`),
+      element("b", {}, `${world.buses.name[bus]}: ${voltageInWords(frame, bus)}`),
       `on ${world.feeders[world.buses.feeder[bus]]}`,
       ...world.lineSwitches.filter(({ a, b }) => a === bus || b === bus).map(({ name, closed }) => `Switch ${name}: ${closed ? "closed" : "open"}`),
       ...stepperFacts(this, bus).map((fact) => fact.join(": ")),

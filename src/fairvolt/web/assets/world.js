@@ -11,11 +11,9 @@ function indexWorld(world) {
   world.deviceByName = new Map(devices.name.map((name, device) => [name, device]));
   world.stepperBuses = new Set(world.steppers.map(({ bus }) => bus));
   world.feederBuses = world.feeders.map(() => []);
-  world.feederZones = world.feeders.map(() => new Set());
   world.busDevices = new Map();
   buses.feeder.forEach((feeder, bus) => world.feederBuses[feeder].push(bus));
   devices.bus.forEach((bus, device) => {
-    world.feederZones[buses.feeder[bus]].add(devices.zone[device]);
     if (!world.busDevices.has(bus)) world.busDevices.set(bus, []);
     world.busDevices.get(bus).push(device);
   });
@@ -47,10 +45,11 @@ function frameOf(world, film, index) {
   frame.groupSizes = zones;
 
   frame.feeders = world.feederBuses.map((members) => {
-    const found = { low: Infinity, high: -Infinity, out: 0, worstBus: members[0], aims: 0, aiming: 0 };
+    const found = { low: Infinity, high: -Infinity, out: 0, dead: 0, worstBus: members[0], aims: 0, aiming: 0, zones: new Set() };
     let worst = -1;
     for (const bus of members) {
       const v = frame.bus_v_pu[bus];
+      found.dead += isDead(frame, bus);
       if (!world.buses.watched[bus]) frame.primaryOut += outOfBand(v);
       if (!world.buses.watched[bus] || Number.isNaN(v)) continue;
       found.low = Math.min(found.low, v);
@@ -64,11 +63,12 @@ function frameOf(world, film, index) {
   frame.charge = world.zones.map(() => ({ least: Infinity, most: -Infinity, sum: 0, count: 0 }));
   world.devices.bus.forEach((bus, device) => {
     const [feeder, charge, soc] = [frame.feeders[world.buses.feeder[bus]], frame.charge[frame.zone[device]], frame.soc[device]];
+    feeder.zones.add(frame.zone[device]);
     if (frame.island[device] >= 0 && world.devices.kva[device] > 0) {
       feeder.aims += frame.ratio[device];
       feeder.aim = feeder.aims / ++feeder.aiming;
     }
-    if (world.devices.kind[device] !== BATTERY) return;
+    if (world.devices.kind[device] !== BATTERY || Number.isNaN(soc)) return;
     Object.assign(charge, { least: Math.min(charge.least, soc), most: Math.max(charge.most, soc), sum: charge.sum + soc, count: charge.count + 1 });
   });
   return frame;
