@@ -1,8 +1,8 @@
 """The audit of one region while it runs. It learns what the final audit will: events, requests, cuts, devices."""
 
-from collections import defaultdict
+import math
+from collections import Counter, defaultdict
 from collections.abc import Iterator, Mapping, Sequence
-from copy import deepcopy
 from dataclasses import replace
 from itertools import chain
 from pathlib import Path
@@ -14,7 +14,7 @@ from fairvolt.audit.asked import Asked, asked_by_hand, asked_unlogged
 from fairvolt.audit.auditor import Auditor
 from fairvolt.audit.findings import Findings
 from fairvolt.audit.stitch import since_seam, stitched
-from fairvolt.audit.summary import PROMISES, exit_code, summarize
+from fairvolt.audit.summary import exit_code, summarize
 from fairvolt.audit.tally import Tally
 from fairvolt.cluster.launcher.backlog import is_recorded
 from fairvolt.cluster.launcher.live_cuts import LiveCuts, Reports
@@ -54,6 +54,7 @@ class LiveAudit:
 
     _at_seam: Findings | None
     _before_seam: list[Findings]
+    _sure_until_tick: float
 
     def __init__(
         self,
@@ -75,7 +76,6 @@ class LiveAudit:
         self._cuts = LiveCuts()
         self.starts = self._hour = 0
         self._begin(region, hosts)
-        self._shown = {name: Tally() for name in PROMISES}
 
     def add(self, event: Event) -> None:
         if event.number not in self._event_numbers:
@@ -109,18 +109,19 @@ class LiveAudit:
                 self.auditor.feed(block)
         self._excuse_unlogged(blocks[-1].version[-1])
         widened = self._widened(blocks)
-        self._is_start_due |= self._cuts.follow(self._fleet.reports.links(), self.hosts, widened[-1])
+        for link in self._cuts.follow(self._fleet.reports.links(), self.hosts, widened[-1]):
+            self._doubt_from(link.tick)
         if not self._is_start_due:
             self._recent.clear()
         return widened
 
     def findings(self) -> Findings:
-        """While a new start is due, breaches may be false. Only those that were shown before are given."""
+        """Without the breaches that a new start, which is due, may take back."""
         found = self._of_the_hour()
-        if self._is_start_due:
-            return replace(found, promises=self._shown)
-        self._shown = deepcopy(found.promises)
-        return found
+        if self._sure_until_tick == math.inf:
+            return found
+        until_s = self._sure_until_tick / TICKS_PER_S
+        return replace(found, promises={name: _before(tally, until_s) for name, tally in found.promises.items()})
 
     def _of_the_hour(self) -> Findings:
         found = self.auditor.findings()
@@ -157,12 +158,15 @@ class LiveAudit:
         found = replace(found, states={name: found.states[name] for name in changed if name in found.states})
         requests = [line for name in changed for line in self._requests.get(name, ())]
         summary = summarize([found], requests, {"mode": "run", "live": True})
-        if self._ask(asked_unlogged(summary["requests"]["unlogged"])) and exit_code(summary) == 1:
-            self._is_start_due = True
+        if self._ask(asked := asked_unlogged(summary["requests"]["unlogged"])) and exit_code(summary) == 1:
+            self._doubt_from(min(tick for _, tick, _ in asked))
+
+    def _doubt_from(self, tick: int) -> None:
+        self._is_start_due, self._sure_until_tick = True, min(self._sure_until_tick, tick)
 
     def _begin(self, region: Scenario, hosts: Array) -> None:
         self.region, self.hosts, self.auditor = region, hosts, Auditor(region, hosts, self._cuts.links)
-        self.starts, self._is_start_due = self.starts + 1, False
+        self.starts, self._is_start_due, self._sure_until_tick = self.starts + 1, False, math.inf
         self._at_seam, self._before_seam = None, []
         self._event_numbers = {event.number for event in region.events}
         self._rows = {name: row for row, name in enumerate(region.devices.name)}

@@ -43,10 +43,10 @@ class LiveCuts:
         self._is_real: dict[HostLink, bool] = {}
         self._settled: list[HostLink] | None = None
 
-    def follow(self, reported: list[HostLink], hosts: Array, latest: Block) -> bool:
-        """Returns whether `links` has changed. `hosts` has each device's."""
+    def follow(self, reported: list[HostLink], hosts: Array, latest: Block) -> set[HostLink]:
+        """Returns what has changed in `links`. `hosts` has each device's."""
         if reported is self._settled:
-            return False
+            return set()
         running, tick = set(hosts[latest.running[-1]].tolist()), latest.first_tick + len(latest)
         due = [link for link in reported if link.tick + TICKS_PER_S <= tick]  # by then a death shows
         before, self.links, cut_pairs = self.links, [], set()
@@ -57,4 +57,4 @@ class LiveCuts:
                 self.links.append(link)
                 cut_pairs ^= {pair}
         self._settled = reported if len(due) == len(reported) else None
-        return self.links != before
+        return {*self.links} ^ {*before}

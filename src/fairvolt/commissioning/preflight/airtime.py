@@ -82,7 +82,9 @@ def airtime(scenario: Scenario, kbit_s: float | None = None) -> Airtime | None:
         return None
     channel, plant = replace(channel, kbit_s=kbit_s or channel.kbit_s), Plant(scenario)
     settings, sends, earshot = _surveyed(scenario, channel), has_radio(scenario), Earshot(scenario, channel)
-    talk = _SHOCKED if _has_shock(plant) else _CALM
+    # Own regulators keep a zone at work in any weather. journal/airtime-beside-taps.md
+    has_own_taps = len(plant.network.steppers) > len(stepper_rows(scenario))
+    talk = _SHOCKED if has_own_taps or _has_shock(plant) else _CALM
     rule_per_s, sections_per_s = _frames_per_s(settings, talk) * sends, _section_frames_per_s(plant, settings)
     bytes_per_s = rule_per_s * talk.frame_bytes + sections_per_s * _SECTIONS.frame_bytes
     worst = (load := earshot.asked_s(bytes_per_s, rule_per_s + sections_per_s) * sends).argmax()
