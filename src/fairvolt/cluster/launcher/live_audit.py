@@ -207,3 +207,8 @@ class LiveAudit:
     def _widened(self, blocks: Sequence[Block]) -> list[Block]:
         whole = blocks[0].version.shape[1] == len(self.region.devices)
         return list(blocks if whole else with_late_joiners(iter(blocks), self.region))
+
+
+def _before(tally: Tally, t_s: float) -> Tally:
+    breaches = [breach for breach in tally.breaches if breach.t_s < t_s]
+    return replace(tally, breaches=breaches, counts=Counter({each.rule: tally.counts[each.rule] for each in breaches}))

@@ -49,7 +49,7 @@ class LiveCuts:
             return set()
         running, tick = set(hosts[latest.running[-1]].tolist()), latest.first_tick + len(latest)
         due = [link for link in reported if link.tick + TICKS_PER_S <= tick]  # by then a death shows
-        before, self.links, cut_pairs = self.links, [], set()
+        before, self.links, cut_pairs = self.links, [], set[tuple[int, int]]()
         self._is_real = {link: self._is_real.get(link, {link.sender, link.receiver} <= running) for link in due}
         for link in due:
             pair = link.sender, link.receiver
