@@ -6,10 +6,20 @@ from fairvolt.scenario.load import load_scenario
 from fairvolt.simulation.simulate import simulate
 
 
-def test_validate_predicts_the_air_of_a_small_feeder_with_its_own_regulators(shared, tmp_path):
+def predicted_over_real(master, roofs, weather, tmp_path):
     pytest.importorskip("opendssdirect", reason="the extra `opendss` is not installed")
-    master = shared / "feeders/ieee123/IEEE123Master.dss"
-    assert main(["import", str(master), "--solar", "300", "--batteries", "100", "--out", str(tmp_path / "in")]) == 0
-    scenario = load_scenario(tmp_path / "in" / "noon")
+    assert (
+        main(["import", str(master), "--solar", str(roofs), "--batteries", "100", "--out", str(tmp_path / "in")]) == 0
+    )
+    scenario = load_scenario(tmp_path / "in" / weather)
     summary = simulate(scenario, tmp_path / "out", jobs=1, record="light")
-    assert 0.55 < airtime(scenario).share / summary["air_load_worst"] < 1.8
+    return airtime(scenario).share / summary["air_load_worst"]
+
+
+def test_validate_predicts_the_air_of_a_small_feeder_with_its_own_regulators(shared, tmp_path):
+    assert 0.55 < predicted_over_real(shared / "feeders/ieee123/IEEE123Master.dss", 300, "noon", tmp_path) < 1.8
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="radios that are no beacons send three times the usual")
+def test_validate_predicts_the_air_of_a_busy_feeder_with_few_beacons(shared, tmp_path):
+    assert predicted_over_real(shared / "feeders/epri-ckt7/Master_ckt7.dss", 400, "", tmp_path) > 0.85
