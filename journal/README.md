@@ -5,6 +5,8 @@ Each entry is as it was written, so its names and figures are those of its commi
 ## Decisions and studies
 
 - [A record that rolls, and an audit that follows it](a-record-that-rolls.md)
+- [A scenario's new retirement was acknowledged and never applied](a-request-s-id-came-again.md)
+- [A restored first edition stayed unproven](a-restored-first-edition-stayed-unproven.md)
 - [A second `prepare` dropped the warning about other limits](a-second-prepare-dropped-the-warning.md)
 - [A thousand hosts](a-thousand-hosts.md)
 - [A tick's fixed cost, and a last try for a third](a-tick-s-fixed-cost.md)
@@ -114,9 +116,11 @@ Each entry is as it was written, so its names and figures are those of its commi
 - [Keeping real time](real-time.md)
 - [Batteries over hours](recharge.md)
 - [How the record is stored](record-layout.md)
+- [A record could hold up control, or end a cluster](records-held-up-control.md)
 - [Sustained changes](registry-load.md)
 - [The schedule rule on a feeder with regulators](regulated-feeders.md)
 - [Knowing a repeat after many changes](request-ids.md)
+- [After a restore, a host that had been added undid changes](restores-and-added-hosts.md)
 - [Who gives way: the zone, or the taps](room-from-taps.md)
 - [The default rule in stages](rule-in-stages.md)
 - [The rules side by side](rules-side-by-side.md)
@@ -164,18 +168,23 @@ Each entry is as it was written, so its names and figures are those of its commi
 - [A backup of the folder renewed a revoked host](a-backup-renewed-a-revoked-host.md)
 - [A blank at the end of an installed name stopped the cluster](a-blank-in-a-name.md)
 - [A cap after an outage passed for a job](a-cap-passed-for-a-job.md)
+- [A `split-key` that was cut short could not be repeated](a-cut-short-split-key.md)
 - [A host's death on a full disk ended a run](a-full-disk-ended-a-run.md)
 - [A regulator went 18 s without news of its section](a-gap-in-a-section.md)
 - [A restarted grid process stayed behind one that had died](a-grid-behind-a-dead-grid.md)
+- [A grid process's disk failed, and no alert fired](a-grid-disk-failed-unalerted.md)
 - [A handover did not follow a host to its new address](a-handover-missed-a-moved-host.md)
 - [A killed compiling worker kept a host down](a-killed-compiler-kept-a-host-down.md)
 - [A killed `prepare` stranded the cluster](a-killed-prepare-stranded-the-cluster.md)
 - [A later list undid a revocation](a-later-list-undid-a-revocation.md)
+- [`--timeout` counted anew for every 80 devices](a-list-ignored-its-timeout.md)
 - [A lost disk forgot that the handover had taken place](a-lost-disk-forgot-the-handover.md)
 - [A region outgrew its share of the record](a-region-outgrew-its-share.md)
+- [A revocation never reached a street that was down](a-revocation-missed-a-street.md)
 - [A revocation was acknowledged on two disks](a-revocation-on-two-disks.md)
 - [Stopping a run as a service left its secrets in the record](a-service-stop-left-secrets.md)
 - [A stalled host taken for a killed one](a-stalled-host-taken-for-a-killed-one.md)
+- [What a stolen box said of a switch could never be corrected](a-stolen-box-jammed-a-switch.md)
 - [Account misses other leg](account-misses-other-leg.md)
 - [A restore mixed up accounts](accounts-by-name.md)
 - [A month's accounts were never written](accounts-never-written.md)
@@ -188,6 +197,10 @@ Each entry is as it was written, so its names and figures are those of its commi
 - [An acknowledged engage was undone at once](agents-probed-in-vain.md)
 - [A retirement at a start was never acknowledged](agents-retired-at-start.md)
 - [An agent showed what its inverter did not](agents-wrong-readings.md)
+- [`validate` underrated the air beside own regulators](airtime-beside-taps.md)
+- [`engage NAME --all` engaged every box](all-ignored-the-names.md)
+- [A machine that missed a revocation took the token](an-old-disk-took-a-revoked-token.md)
+- [An outdated copy of the folder gave false answers](an-outdated-folder-gave-false-answers.md)
 - [Another description was answered "installed"](another-description-called-installed.md)
 - [A battery took another roof's sun for that of its own service](another-roofs-sun.md)
 - [Answers about switches and orders that were not true](answers-about-facts.md)
@@ -204,7 +217,11 @@ Each entry is as it was written, so its names and figures are those of its commi
 - [Breaches after a break were dropped without a doubt](breaches-dropped-at-seams.md)
 - [A box that was held up for 2 s ramped from nothing](bug-a-thawed-box-ramped-from-nothing.md)
 - [A roof lost sun before it was enrolled](bug-accounts-absent-roof-derated.md)
+- [A new edition forgot what control had taken from a job](bug-accounts-edition-forgets-bought.md)
 - [An installation that was made again at another size rewrote its past](bug-accounts-installed-again-at-another-size.md)
+- [SIGTERM left the last minutes out of the accounts](bug-accounts-not-written-at-sigterm.md)
+- [Older findings that were put back lost sound accounts](bug-accounts-old-findings-put-back.md)
+- [Another time zone booked the same time to two months](bug-accounts-time-zone-doubles.md)
 - [The standby curve was not in the inverter's volts](bug-agent-curve-in-wrong-volts.md)
 - [A release lost part of the installer's curve](bug-agent-curve-not-back-whole.md)
 - [Work on the curve let a cut lapse](bug-agent-curve-work-let-cuts-lapse.md)
@@ -221,16 +238,24 @@ Each entry is as it was written, so its names and figures are those of its commi
 - [Each start renewed the spare writes](bug-agent-spare-writes-renewed.md)
 - [A true answer of zeros was taken for a fault](bug-agent-true-zeros.md)
 - [A charge rate of 0 was ignored, or stopped a discharge](bug-agent-zero-charge-rate.md)
+- [Lateness that never was erased a breach](bug-audit-false-lateness-erases-breach.md)
+- [A rolling audit forgot who had an order](bug-audit-forgets-who-has-an-order.md)
+- [Four ways for a true breach to pass](bug-audit-four-lenient-rules.md)
 - [A ramp toward neutral was called disobedience](bug-audit-ramp-called-disobedience.md)
+- [A stop and start of all processes was called unfair](bug-audit-restart-of-all-called-unfair.md)
+- [A judge could leave out what it remembers, unnoticed](bug-audit-state-left-out-at-seams.md)
 - [A band that nobody had heard hid a zone's swings](bug-audit-unheard-band.md)
 - [A reserve that no battery had heard excused them all](bug-audit-unheard-reserve.md)
 - [Curves and caps that were not put back, or not as the answer said](bug-curves-and-caps-not-put-back.md)
+- [A cut was acknowledged while a cap hid the output](bug-cut-acknowledged-under-a-cap.md)
 - [A first command trusted an output that had stood still](bug-first-command-between-polls.md)
+- [A clock that stepped ahead could remove a piece while it was written](bug-record-clock-step-removes-draft.md)
 - [A release had parts of two curves adopted, and was slow to say why it waited](bug-release-adopted-parts-of-two-curves.md)
 - [Tests that a busy machine excused, so that CI checked nothing](bug-tests-that-ci-excused.md)
 - [A busy device stopped acknowledging](busy-device-stuck-at-version-999.md)
 - ["Busy" was taken for "has no nameplate"](busy-hides-nameplate.md)
 - [A campaign on feeders said "99%, 1 s left" from its start](campaign-stuck-at-99.md)
+- [A capacitor's control read a current that did not flow](capacitor-read-old-admittance.md)
 - [The yardstick took polled power for true](central-took-polled-power.md)
 - [The chart of messages peaked below the worst second](chart-misses-worst-second.md)
 - [Clipping counted as curtailed](clipping-counted-as-curtailed.md)
@@ -249,6 +274,8 @@ Each entry is as it was written, so its names and figures are those of its commi
 - [Copies on another grid process's hosts were never asked for](copies-beside-another-grid.md)
 - [An agent's crash passed for a fence](crash-taken-for-a-fence.md)
 - [A crash at a host's first start kept it from ever starting](crash-while-the-store-is-made.md)
+- [Commands went on sending after Ctrl-C](ctrl-c-kept-sending.md)
+- [A slow ramp kept its standby curve in a pause](curve-outlasted-pause.md)
 - [A cut with its epoch's last version was acknowledged early](cut-at-the-end-of-an-epoch.md)
 - [An agent called a cut "in force" while its inverter read past it](cut-called-in-force.md)
 - [A cut that was never written](cut-not-below-commissioned.md)
@@ -286,6 +313,7 @@ Each entry is as it was written, so its names and figures are those of its commi
 - [A cluster's end lost its changes](ended-cluster-lost-its-changes.md)
 - [`enroll --csv` dropped a new device's limits](enroll-drops-limits.md)
 - [An epoch was granted twice](epoch-used-before-it-was-saved.md)
+- [The list of events was not what happened](events-not-as-they-happened.md)
 - [Two excuses had no end, and one was missing](excuses-without-end.md)
 - [Exit 2, "nothing was sent", after the change was in force](exit-2-after-the-change.md)
 - [Fallback, by two judges](fallback-by-two-judges.md)
@@ -309,6 +337,7 @@ Each entry is as it was written, so its names and figures are those of its commi
 - [A proposal from a forgotten run undid an acknowledged change](forgotten-proposal-comes-into-force.md)
 - [Three boxes of four did not come back from a power cut](four-boxes-one-dead.md)
 - [Four spills that were wrongly asked for, or dropped](four-wrong-spills.md)
+- [A frozen controller kept a band that had ended](frozen-band.md)
 - [Two customers came back late while a host was frozen](frozen-host-late-on-the-8500.md)
 - [A start on a full disk hid the records](full-disk-at-start-hides-records.md)
 - [A full disk under the record ended all control](full-record-disk-ends-control.md)
@@ -327,6 +356,7 @@ Each entry is as it was written, so its names and figures are those of its commi
 - [One opt-out made a zone spill all of its sun](help-that-is-not-given.md)
 - [A holder vouched for other content](holder-checks-content.md)
 - [A hole at the end of a month or run was unseen](hole-at-the-end.md)
+- [A battery saw one phase of its home](home-of-one-phase.md)
 - [A host that missed an upgrade loses its changes with the grid process's data](host-that-missed-the-upgrade.md)
 - [Hosting called the largest size that it tried the most](hosting-no-limit-met.md)
 - [Hosting called an overload within every limit](hosting-overload-called-within.md)
@@ -339,16 +369,20 @@ Each entry is as it was written, so its names and figures are those of its commi
 - [A bad read of an inverter's identity](identity-in-part.md)
 - [An agent with no command in force answered 503 for ever](idle-agent-never-acknowledges.md)
 - [A battery that gave nothing passed, because a roof pulled the next phase](idle-beside-a-pulling-roof.md)
+- [An idle wire blocked every outage above it](idle-wire-never-died.md)
 - [On a channel, members pulled the IEEE 34 to 0.93 pu](ieee34-harm-on-the-channel.md)
 - [The IEEE 34 spends reserve on a held bus at noon](ieee34-reserve-in-vain.md)
 - [A feeder's file could overwrite files and load a library](import-runs-export.md)
+- [A breach of fairness gave an impossible median](impossible-median.md)
 - [The independent judge's own errors](independent-judge-errors.md)
 - [A frozen box's write outlasted a release](inflight-write-after-release.md)
 - [An installation changed the regulators' standby settings](installation-changes-standby.md)
 - [A handover erased an acknowledged installation](installation-lost-at-a-handover.md)
+- [An installed device followed a neighbor across a switch](installed-across-a-switch.md)
 - [An installed battery passed its floor](installed-battery-passes-floor.md)
 - [Installed devices were slow to return](installed-devices-slow-to-return.md)
 - [Installed roofs made a zone spill](installed-devices-spill-in-vain.md)
+- [An island was refused with a false reason](island-called-dead.md)
 - [Islands excused each other's spills](islands-excuse-each-other.md)
 - [Jitter passes as fair](jitter-passes-as-fair.md)
 - [A restarted battery took its own command for its job](job-mistaken-after-a-restart.md)
@@ -373,6 +407,7 @@ Each entry is as it was written, so its names and figures are those of its commi
 - [A link to a folder led writes out of a folder from somebody else](links-to-folders.md)
 - [A link named `.fairvolt-files` was written through](list-is-a-link.md)
 - [`status --all` left out an installed device, and exited with 0](list-omits-installed.md)
+- [The live audit missed real cuts](live-audit-missed-cuts.md)
 - [A load's jump was called a collapse](load-jump-called-collapse.md)
 - [Loads that drew other than their script says](loads-not-as-written.md)
 - [With one host, an upgrade on lost grid data lost the changes of installed devices](lone-host-hides-its-installed-devices.md)
@@ -380,6 +415,7 @@ Each entry is as it was written, so its names and figures are those of its commi
 - [`make test` failed in a fresh clone](make-test-without-extras.md)
 - [Buses left out of band beside member regulators](members-leave-a-bus-out.md)
 - [Hosts grew with every change](memory-under-changes.md)
+- [A mesh on one phase went unseen](mesh-on-one-phase.md)
 - [A meter's offset passed for a gain](meter-offset-teaches-a-gain.md)
 - [A corrected `meter_var_sign` left the vars reversed](meter-sign-corrected-late.md)
 - [Inputs that were read without a word, and wrongly](misread-inputs.md)
@@ -393,9 +429,11 @@ Each entry is as it was written, so its names and figures are those of its commi
 - [A battery that lent no kW gave no vars for ten minutes after an outage](no-vars-after-an-outage.md)
 - [Preparing again dropped a corrected nominal voltage](nominal-voltage-kept-for-an-edit.md)
 - [Obeyed orders were called breaches](obeyed-orders-called-breaches.md)
+- [Zones were "ok" beside a dead host](ok-with-a-dead-host.md)
 - [A cut was acknowledged on copies that old disks had lost during its ramp](old-disks-during-a-ramp.md)
 - [Old disks in turn lost a change](old-disks-in-turn.md)
 - [An old folder engaged again](old-folder-engages-again.md)
+- [If over 140 machines missed a rotation, all old keys stayed good](old-keys-outlasted-a-rotation.md)
 - [An old release was obeyed again in an island](old-release-in-an-island.md)
 - [One dead grid process made the whole record unreadable](one-dead-grid-spoils-the-record.md)
 - [One device one disk](one-device-one-disk.md)
@@ -403,17 +441,24 @@ Each entry is as it was written, so its names and figures are those of its commi
 - [Two grid processes gave out one name](one-name-on-two-grids.md)
 - [Breaches that random runs found, and that are still open](open-breaches.md)
 - [An open load injected whatever memory held](open-loads-inject-stray-memory.md)
+- [Anybody could read a home's metrics, and scripts handed their token on](open-metrics.md)
 - [Open breaches on imported feeders](open-on-feeders.md)
 - [Open switches and capacitors closed at import](open-switch-closes.md)
 - [A crash of OpenDSS ended the command without a word](opendss-crash-ends-the-command.md)
 - [A silent zone dropped an opted-out home](opted-out-home-in-silence.md)
+- [Nothing outside a disk showed which orders it had held](order-marks.md)
+- [New tables dropped pauses and switch states](orders-through-new-tables.md)
 - [Ordinary scripts were refused](ordinary-scripts-refused.md)
 - [A spill outlasted the section that needed it](orphaned-spill.md)
 - [An overloaded box kept its command alive, and passed the ramp](overloaded-boxes.md)
+- [One's own kernel ran stale code](own-kernel-stale.md)
 - [A scenario of one's own lost the feeder's source voltage](own-scenario-loses-source.md)
 - [A rule's own silence excused it](own-silence-excuses-voltage.md)
 - [A test of own taps hid two breaches](own-taps-test-hides-breaches.md)
+- [The pages left out a battery's floor and job](pages-misdrew-batteries.md)
+- [The pages misdrew outages and transfers](pages-misdrew-switching.md)
 - [Small untruths on the pages](pages-small-untruths.md)
+- [A partitioned `devices.parquet` was refused](partitioned-table-refused.md)
 - [A scenario's past events were played again](past-events-were-played-again.md)
 - [An acknowledged pause or reserve lapsed](pause-lapses.md)
 - [Pauses excused too much](pauses-that-excused-too-much.md)
@@ -430,6 +475,7 @@ Each entry is as it was written, so its names and figures are those of its commi
 - [The probe passed a cut, and a battery's ceiling](probe-past-its-bounds.md)
 - [A profile that ended at midday was held in silence](profile-ends-at-midday.md)
 - [A span of time was read as a time zone](profile-interval-read-as-zone.md)
+- [A column `programme` was ignored](programme-ignored.md)
 - [Provoked taps as shocks](provoked-taps-as-shocks.md)
 - [The public feeders with their own regulators](public-feeders-with-own-taps.md)
 - [Purchases were invented after an outage](purchases-after-an-outage.md)
@@ -445,12 +491,14 @@ Each entry is as it was written, so its names and figures are those of its commi
 - [A power cut disengaged a whole street](reboot-lost-engagements.md)
 - [Recharging widened the extremes](recharge-widens-extremes.md)
 - [A record replaced a prepared cluster's scenario](record-in-a-clusters-folder.md)
+- [A box that had just started took recorded frames](recorded-frames-after-a-start.md)
 - [A recovering host made the grid process drop a change](recovering-host-closes-its-change.md)
 - [Redirects named a moved host's old address](redirect-to-a-moved-host.md)
 - [A bus's name could still load a library or write a file](reduce-pastes-bus-names.md)
 - [Re-entry excused everything](reentry-excused-everything.md)
 - [The reflex let silent zones' customers out again](reflex-in-silence.md)
 - [A refused request made the audit call durability broken](refusal-gives-a-false-breach.md)
+- [A change that was made was called refused](refused-but-applied.md)
 - [A refused installation was accepted when it was repeated](refused-by-an-unstored-installation.md)
 - [A refused `engage` came back](refused-engage-comes-back.md)
 - [A regulator fed from behind](regulator-fed-from-behind.md)
@@ -467,12 +515,14 @@ Each entry is as it was written, so its names and figures are those of its commi
 - [A replaced box kept ending its replacement's cut](replaced-box-ended-a-cut.md)
 - [A replaced host was believed by a grid process that had lost its data](replaced-host-believed.md)
 - [`replay` rejected a right record after an operator had raised a rating](replay-after-a-raise.md)
+- [Replay opened a tie at both ends](replay-opened-both-ends.md)
 - [Replay disagreed where one load's phases had different multipliers](replay-splits-loads.md)
 - [A run that went on kept the report of its interrupted half](report-of-an-interrupted-half.md)
 - [After a reseed, old requests took effect again](reseed-takes-old-requests-again.md)
 - [A reseed undid a record that others held](reseed-undoes-findable-record.md)
 - [A restart amid reversals spilled sun](restart-amid-reversals.md)
 - [A controller that restarted in a silence began its fallback anew](restart-in-a-silence.md)
+- [A restart crashed a run with members](restart-with-no-section.md)
 - [A restarted grid process was of no use for a third of its downtime](restarted-grid-replays.md)
 - [A fleet that kept restarting was excused for idling](restarts-excuse-idling.md)
 - [A study went on with the results of other options](resume-after-new-options.md)
@@ -531,10 +581,14 @@ Each entry is as it was written, so its names and figures are those of its commi
 - [`report` said "kept" where `check` said broken](stale-verdict-after-copy.md)
 - [An inverter that had stopped for 12 s was asked for no vars for 10 minutes](standby-called-disobedience.md)
 - [Standby held upstream](standby-held-upstream.md)
+- [A standby supply's regulator was locked](standby-regulator-locked.md)
+- [The standing page showed old and missing readings as "ok"](standing-page-said-ok.md)
 - [A process that started before its machine had its address was never restarted](start-before-the-address.md)
+- [`status --all` left out devices that had just been installed](status-left-out-installed-devices.md)
 - [Ctrl-C broke the promise of voltage](stop-grids-first.md)
 - [A host's store kept its format when its records changed](store-format-not-raised.md)
 - [A damaged store passed for a new one, and stayed read-only](store-that-stayed-read-only.md)
+- [Kept machine code was run, whoever had written it](strangers-machine-code.md)
 - [`Solve snap` stopped an import](stray-word-after-solve.md)
 - [Two verdicts of "late" that the promises do not give](stricter-than-promised.md)
 - [A stuck meter that is polled](stuck-meter-unfair.md)
@@ -573,6 +627,7 @@ Each entry is as it was written, so its names and figures are those of its commi
 - [A raise that was given up came back](v-given-up-raise-comes-back.md)
 - [A release in an island never got its turn](v-island-release-starved.md)
 - [An old `release` was carried out twice](v-old-release-applied-twice.md)
+- [`validate` missed a scenario's own switchings](validate-missed-own-switchings.md)
 - [Which "maximum reactive power"?](var-percent-base.md)
 - [A verdict named few of its buses](verdict-names-few-buses.md)
 - [A volt-watt InvControl made OpenDSS disagree](volt-watt-false-alarm.md)
@@ -586,5 +641,6 @@ Each entry is as it was written, so its names and figures are those of its commi
 - [Worse than no control](worse-than-no-control.md)
 - [Only one phase, or the average, was read](worst-phase.md)
 - [Harm through wound-up taps](wound-up-taps.md)
+- [A box's wrong clock ended a pause early, or revived one](wrong-clocks-ended-orders.md)
 - [A battery that is slower than recorded passed its floor](wrong-lag-passes-floor.md)
 - [Zones that spanned substations](zones-across-substations.md)

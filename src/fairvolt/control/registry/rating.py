@@ -22,6 +22,7 @@ class Rating(NamedTuple):
     kw: float
     reading_delay_ticks: int = 0  # the longest from a set-point to a reading that shows the output following it
     settling_ticks: int = 0  # an output that comes no nearer in this long has arrived
+    lag_ticks: float = 0.0
     meter_share: float = 0.0  # a simulated meter is exact
 
     def holds_command(self, record: Record, kw: float, kvar: float) -> bool:
@@ -46,6 +47,13 @@ class OutputWatch:
     def __init__(self, rating: Rating) -> None:
         self._rating = rating
         self._version, self._least, self._since_tick = 0, math.inf, 0
+        self._lagging, self._followed_tick = np.zeros(2), -math.inf  # kW and kvar
+
+    def follow(self, tick: int, measurement: np.void) -> None:
+        """A trip, or the cap after one, hides an output on its way down, and may end at any time."""
+        set_point = np.array([measurement["cmd_kw"] * (self._rating.kind == BATTERY), measurement["cmd_kvar"]])
+        left = math.exp((self._followed_tick - tick) / self._rating.lag_ticks) if self._rating.lag_ticks else 0
+        self._lagging, self._followed_tick = set_point + (self._lagging - set_point) * left, tick
 
     def is_inside(self, tick: int, record: Record, measurement: np.void) -> bool:
         """The set-point is inside `record` already."""
@@ -53,4 +61,6 @@ class OutputWatch:
         if record.version != self._version or excess < self._least - _STILL_SHARE * rating.kva:
             self._version, self._least, self._since_tick = record.version, excess, tick
         arrived = tick - self._since_tick >= rating.settling_ticks
-        return excess <= rating.meter_share * rating.kva * arrived
+        unseen = np.maximum(abs(self._lagging) - max(rating.meter_share, _ROUNDING) * rating.kva, 0)
+        is_under_way = record.enrolled and not rating.holds_command(record, *unseen)
+        return excess <= rating.meter_share * rating.kva * arrived and not is_under_way
