@@ -4,7 +4,7 @@
 
 **Cause.** Facts came only by radio, and a controller's doubt of its disk ended after 2, 5 or 25 s.
 
-**Fix.** A starting host asks all others for its zones' facts (`facts/catching_up.py`). A controller [in doubt](order-marks.md) waits until all have answered, or all but one if a host with the zone's own devices is among them. A host that an operator has told something asks too, until each has answered. The checksum in that question makes the others fetch it for controllers that no digest reaches.
+**Fix.** A starting host asks all others for its zones' facts (`facts/catching_up.py`). A controller [in doubt](order-marks.md) waits until all have answered, or all but one if a host with the zone's own devices is among them. A host that an operator has told something asks too, until each has answered. The checksum in that question makes the others fetch it. Doing so only for controllers that no digest reaches would leave a host that had been cut off to the radio, which floods.
 
 **Tried.**
 - Asking only the zone's hosts: hosts have no `zones.json`.

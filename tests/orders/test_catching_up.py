@@ -10,6 +10,7 @@ from orders.test_order_facts import KEY
 
 from fairvolt.commissioning.placement import place
 from fairvolt.control.facts.catching_up import is_quorum
+from fairvolt.control.facts.holder import Holder
 from fairvolt.control.orders.order import Order, OrderKind
 from fairvolt.control.orders.signatures import public_key_of, signed
 from fairvolt.operator.spreading import counted_disks
@@ -93,3 +94,19 @@ def test_a_pause_takes_the_curve_off_an_inverter_that_ramps_slowly():
     run = Ordered(sunny(60, order(40, "pause"), devices=slow))
     assert run.acting(44, 45).any() and run.answers[0]["ramping_down"]
     assert not run.column("curve", 43, 60).any()
+
+
+def test_a_host_that_is_handing_over_many_orders_draws_no_flood_of_them_by_radio(monkeypatch):
+    monkeypatch.setattr("fairvolt.control.facts.backlog._COPIES_PER_TICK", 10)
+    hosts = place(NOON, 4)
+    scenario = sunny(30, crash(3, NOON.devices.name[hosts == 3].tolist(), 1, "lost"))
+    cluster, letters = VirtualCluster(scenario, "corridor", hosts, 4), []
+    core, run = cluster.node.core, RegionRun(scenario, cluster, lambda block: None)
+    core.orders.public_key, next_letter = public_key_of(KEY), Holder.next_letter
+    for id_ in range(100):
+        fact = signed(Order(0, id_, OrderKind.OPT_OUT, 0, 0).fact(), KEY)
+        core.facts.start(map(fact.entry, core.ids.tolist()))
+    monkeypatch.setattr(Holder, "next_letter", lambda holder: letters.append(1) or next_letter(holder))
+    run.run()
+    assert {len(core.facts.held_by(device)) for device in core.ids.tolist()} == {100}
+    assert len(letters) < 300

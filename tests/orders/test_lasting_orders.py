@@ -123,3 +123,10 @@ def test_no_version_leaves_a_switch_without_a_later_one():
     assert tell(state="open", version=2**64 - 1)["status"] == "refused"
     tell(state="open", version=2**63 - 1)
     assert not tell(state="closed", version=tell()["version"])["overruled"]
+
+
+def test_a_resume_is_not_refused_while_silent_machines_may_hold_its_order():
+    bench = on_time()
+    giving = Giving({"order": "resume", "ends": ["crew"]}, bench._zone._replace(hosts=[*range(6)]), KEY)
+    giving.take([reply(bench, giving.message)], NOW_S)
+    assert giving.answer["status"] == "retry"

@@ -81,3 +81,8 @@ def test_bad_input_is_named_before_anything_is_sent(tmp_path, capsys, words, com
     folder = prepare(sunny(10), tmp_path / "cluster", "corridor")
     assert main([*words, "--zone", ZONE, "--cluster", str(folder.path)]) == 2
     assert complaint in capsys.readouterr().err
+
+
+def test_an_opt_out_of_a_device_that_may_be_installed_is_to_be_tried_again_while_nobody_answers(tmp_path):
+    folder = prepare(sunny(10), tmp_path / "cluster", "corridor")
+    assert main(["opt-out", "barn", "--timeout", "0", "--cluster", str(folder.path)]) == 3

@@ -83,7 +83,9 @@ class Giving:
                 self.answer = {"status": "retry", "reason": "it is on its way"}
         except _Refused as reason:
             states = [state for reply in heard for state in reply["devices"]]
-            is_open = isinstance(reason, _NotFound) and counted_disks(states, self.hosts)["status"] == "retry"
+            silent = len({*self.hosts} - {state["host"] for state in states})
+            may_be_hidden = silent >= OTHER_COPIES or counted_disks(states, self.hosts)["status"] == "retry"
+            is_open = isinstance(reason, _NotFound) and may_be_hidden
             self.answer = {"status": "retry" if is_open else "refused", "reason": str(reason)}
 
     def _require_unbeaten(self, heard: Sequence[Json]) -> None:

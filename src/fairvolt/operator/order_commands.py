@@ -5,12 +5,13 @@ import json
 import re
 import secrets
 import sys
+import time
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import suppress
 from pathlib import Path
-from typing import Any
+from typing import TYPE_CHECKING, Any
 
-from fairvolt.errors import InputError
+from fairvolt.errors import CutShort, InputError
 from fairvolt.operator.commands import (
     EXIT_CODES,
     add_common_options,
@@ -23,6 +24,9 @@ from fairvolt.operator.commands import (
 from fairvolt.operator.log import Json
 from fairvolt.wire.zones import Zone, read_zones
 
+if TYPE_CHECKING:
+    from fairvolt.operator.client import Client
+
 _UNITS_S = {"s": 1, "sec": 1, "second": 1, "m": 60, "min": 60, "minute": 60, "h": 3600, "hour": 3600}
 _UNITS_S |= {"d": 86_400, "day": 86_400}
 _OPTIONS = {"for_s": "--for, in seconds", "band_pu": "the band", "soc": "the charge"}
@@ -31,6 +35,7 @@ _LISTS = {
     "not_yet": "Not yet",
     "no_answer": "No answer, so they take it from their neighbors",
     "may_hold_curve": "May still hold a standby curve",
+    "ramping_down": "Still ramping to neutral",
     "winding_down": "Still winding their vars down, for up to 3 minutes",
     "wrong_clock": "Their clocks differ from this one, so it may end early or late on",
 }
@@ -67,7 +72,7 @@ def order(args: argparse.Namespace, kind: str, **terms: Any) -> int:
         raise InputError(f"there is no zone {unknown[0]!r}. The zones are {_listed([*map(repr, zones)])}")
     for device in (fields[role] for role in ("member", "via") if role in fields):
         if not any(device in zone.ids for zone in zones.values()):
-            _add_installed(zones, device, client.status(device))
+            _add_installed(zones, device, client, args.timeout)
         home = next(name for name, zone in zones.items() if device in zone.ids)
         if (names := names or [home]) != [home]:
             raise InputError(f"{device!r} is a device of zone {home!r}")
@@ -117,9 +122,15 @@ def _checked(fields: Json) -> Json:
     return clean
 
 
-def _add_installed(zones: dict[str, Zone], device: str, state: Json) -> None:
-    if "id" not in state:
-        raise InputError(f"{device!r}: {state.get('reason', 'its controller is not running; try again')}")
+def _add_installed(zones: dict[str, Zone], device: str, client: "Client", timeout_s: float) -> None:
+    from fairvolt.operator.client import insist
+
+    def ask() -> Json:
+        state = client.status(device)
+        return state if "id" in state else {"status": "retry", "reason": "its controller is not running"} | state
+
+    if "id" not in (state := insist(ask, time.monotonic() + timeout_s)):
+        raise (CutShort if state["status"] == "retry" else InputError)(f"{device!r}: {state['reason']}")
     next(zone for zone in zones.values() if zone.number == state["home_zone"]).ids[device] = state["id"]
 
 

@@ -22,6 +22,8 @@ class Backlog:
                 self._facts.catch_up(member, fact)
             self._due.setdefault(fact, set()).update(devices)
             self.binds = True
+        if self._due:
+            self._facts.supplied.update(devices)
 
     def forget(self, devices: Collection[int]) -> None:
         for due in self._due.values():
@@ -40,3 +42,4 @@ class Backlog:
                 self.binds = urgency(fact) >= Urgency.BINDS_ALL
                 return
             del self._due[fact]
+        self._facts.supplied.clear()

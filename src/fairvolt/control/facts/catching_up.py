@@ -9,15 +9,13 @@ from collections.abc import Collection, Iterable, Iterator, Sequence
 from dataclasses import dataclass, field
 from functools import cache
 
-import numpy as np
-
 from fairvolt.control.facts.backlog import Backlog
 from fairvolt.control.facts.fact import Fact, decoded
 from fairvolt.control.facts.gossip import Facts
 from fairvolt.control.registry.placement import OTHER_COPIES, Placement
 from fairvolt.control.registry.records import RECORD_LIMIT_BYTES
 from fairvolt.control.registry.transport import HostMail, Message, MessageType
-from fairvolt.units import STEPPER, Array
+from fairvolt.units import Array
 
 _REPEAT_TICKS = 5
 _NEWS_TICKS = 10  # by when the operator has told all hosts that it can reach
@@ -50,9 +48,8 @@ class CatchingUp:
 
     share_a_clock = True  # the grid's
 
-    def __init__(self, facts: Facts, backlog: Backlog, nonce: int, has_frames: bool) -> None:
-        self._facts, self._backlog, self._number, self._has_frames = facts, backlog, nonce, has_frames
-        self._tick = 0
+    def __init__(self, facts: Facts, backlog: Backlog, nonce: int) -> None:
+        self._facts, self._backlog, self._number, self._tick = facts, backlog, nonce, 0
         self._rounds: dict[tuple[int, int], _Round] = {}  # by host and zone, as are the next
         self._asking: dict[tuple[int, int], set[int]] = defaultdict(set)
         self._news_ticks: dict[tuple[int, int], int] = {}
@@ -115,15 +112,10 @@ class CatchingUp:
                 is_home = bool(((placement.hosts == host) & (own["zone"] == zone)).any())
                 mail += _pages(host, message, bytes([is_home]) + held * differs)
                 if differs and message.committed not in (0, self._told.get((host, zone, message.host))):
-                    self._ask_for_the_deaf(host, zone, own, running, placement)
+                    for device in own["id"][(placement.hosts == host) & running & self._facts.follows(zone)].tolist():
+                        self.ask(host, device, [zone])
                 self._told[host, zone, message.host] = message.committed
         return mail
-
-    def _ask_for_the_deaf(self, host: int, zone: int, own: Array, running: Array, placement: Placement) -> None:
-        """Those to whom no frame from another host shows that they have missed something."""
-        for row in np.flatnonzero((placement.hosts == host) & running & self._facts.follows(zone)).tolist():
-            if not self._has_frames or own["kind"][row] == STEPPER or not placement.other_neighbor_hosts(row):
-                self.ask(host, int(own["id"][row]), [zone])
 
     def _begin(self, host: int, zone: int, devices: set[int], held: bytes, placement: Placement) -> None:
         """Earlier answers say nothing of what has been acknowledged since."""

@@ -44,6 +44,7 @@ class Facts:
         self._overhears = overhears
         self.admits: Callable[[Fact], bool] = admit_all  # asked before a row takes one, as for a signature
         self.unsure: Collection[int] = ()  # the devices whose frames must not vouch for their facts
+        self.supplied: set[int] = set()  # their machine is handing them facts, which the radio then need not
         self.changed: set[int] = set()  # the devices whose facts have changed, until `take_changed`
         self.differing = np.empty(0, np.intp)  # those of this tick's deliveries whose digest is not their hearer's
         self._holders: dict[int, Holder] = {}  # by device id, as is all that outlives a change of rows
@@ -251,7 +252,7 @@ class Facts:
         self._mail.append(Mail(holder.device, to, Summary(zone, is_reply, holder.buckets(zone)).encode()))
 
     def _answer(self, row: int, asker: int, summary: Summary) -> None:
-        if summary.zone not in self._digests.zones_of(row):
+        if summary.zone not in self._digests.zones_of(row) or self._ids.item(row) in self.supplied:
             return
         holder = self._holder(row)
         differing = {at for at, own in enumerate(holder.buckets(summary.zone)) if own != summary.buckets[at]}
@@ -261,9 +262,14 @@ class Facts:
             self._summarize(holder, asker, summary.zone, is_reply=True)
 
     def _send(self, running: Array) -> None:
+        urgent: dict[tuple[int, ...], list[Key]] = {}  # most who ask hold the same
         for row, whom, zone in self._asking.questions(self._tick, running):
+            if self._ids.item(row) in self.supplied:
+                continue
             self._summarize(holder := self._holder(row), whom, zone, is_reply=False)
-            if keys := latest_order(held := holder.of_zone(zone)) + _latest_of_the_wires(held):
+            if (marks := holder.marks(zone)) not in urgent:
+                urgent[marks] = latest_order(held := holder.of_zone(zone)) + _latest_of_the_wires(held)
+            if keys := [key for key in urgent[marks] if key in holder.facts]:
                 holder.tell(keys, is_news=False)
                 self._sending.setdefault(holder.device, self._tick)
         for holder, key in self._pushes.pop(self._tick, ()):
