@@ -3,6 +3,8 @@
 import calendar
 import errno
 import math
+import pickle
+import random
 import shutil
 import threading
 import time
@@ -207,3 +209,27 @@ def test_a_clock_that_steps_ahead_takes_no_draft_from_its_writer(tmp_path, monke
         roller.reach(2 * rolling.PERIOD_TICKS)
         assert trimmed.wait(60)
     assert draft.exists()
+
+
+@pytest.mark.parametrize("kind", range(2))
+def test_a_flipped_bit_makes_a_hole_of_its_piece_or_changes_nothing(tmp_path, kind):
+    run, record = sunny(tmp_path).run(2), Record(tmp_path)
+    [pieces], [region] = record.detail.values(), record.regions()
+
+    def read():
+        return pickle.dumps([vars(block) for block in record.blocks_of(region, pieces)])
+
+    sound, content = read(), (path := pieces[0].paths[kind]).read_bytes()
+    for bit in random.Random(1).sample(range(8 * len(content)), 300):
+        (damaged := bytearray(content))[bit // 8] ^= 1 << bit % 8
+        path.write_bytes(damaged)
+        assert read() in (sound, pickle.dumps([]))
+    assert check(run.run(5).stop().out, 1)["record"]["counts"] == {"ticks missing": 20}
+
+
+def test_an_installation_that_a_restore_has_undone_loses_no_sun(tmp_path):
+    def undone(block):
+        return replace(block, enrolled=block.enrolled & (block.first_tick < 20))
+
+    check(sunny(tmp_path, doctor=undone).run(5).out, 1)
+    assert not pd.read_csv(tmp_path / layout.ACCOUNTS).derated_kwh.any()

@@ -15,11 +15,11 @@ from fairvolt.record.write import finish_record
 SEAM_S = 20
 
 
-def in_two_editions(out, control, sunny_until_s):
+def in_two_editions(out, control, sunny_until_s, **options):
     """The sun comes out 7 s before the second. Returns the first one's record."""
     suns = (0, 0.1), (SEAM_S - 7, 1.0), (sunny_until_s, 0.1)
     scenario = endless([{"at_s": at_s, "kind": "solar", "to": to} for at_s, to in suns])
-    RollingRun(out, scenario, control).run(SEAM_S).run(2 * SEAM_S)
+    RollingRun(out, scenario, control, **options).run(SEAM_S).run(2 * SEAM_S)
     shutil.copytree(out, earlier := out / rolling.SHELF / "edition-0.0")
     for folder in (out, earlier):
         for piece in [piece for own in Record(folder).detail.values() for piece in own]:
@@ -49,4 +49,12 @@ def test_a_new_edition_may_raise_a_floor_past_a_batterys_charge(tmp_path):
     devices.assign(soc_reserve=devices.soc_max).to_csv(table, index=False)
     assert not check(tmp_path, 1)["promises"]["safety"]["counts"]
     run.run(3 * SEAM_S + 2)
+    assert "charge" in check(tmp_path, 1)["promises"]["safety"]["counts"]
+
+
+def test_a_floor_that_is_passed_between_two_editions_with_the_same_limits_is_a_breach(tmp_path):
+    def spent(block):
+        return replace(block, soc=block.soc * (block.first_tick < 10 * SEAM_S))
+
+    in_two_editions(tmp_path, "none", SEAM_S, doctor=spent)
     assert "charge" in check(tmp_path, 1)["promises"]["safety"]["counts"]

@@ -10,6 +10,7 @@ import numpy as np
 from fairvolt import files
 from fairvolt.audit.asked import Asked, asked_by_hand, asked_unlogged
 from fairvolt.audit.auditor import Auditor
+from fairvolt.audit.editions import charge_in_same_range, last_edition
 from fairvolt.audit.findings import Findings
 from fairvolt.audit.hearing import HostLink, host_links
 from fairvolt.audit.roster import loses_disks
@@ -18,6 +19,7 @@ from fairvolt.audit.summary import FILE, Summary, exit_code, summarize, without_
 from fairvolt.errors import InputError
 from fairvolt.record import first_placement, layout
 from fairvolt.record.read import Record
+from fairvolt.record.starts import grid_starts
 from fairvolt.scenario.load import load_scenario
 from fairvolt.scenario.model import Scenario
 from fairvolt.units import Array
@@ -84,11 +86,13 @@ def _hosts(record: Record) -> Array:
 def _audit(record: Record, links: list[HostLink], asked: list[Asked], task: tuple[Scenario, Array]) -> Findings:
     region, hosts = task
     auditor, rows = Auditor(region, hosts, links), {name: row for row, name in enumerate(region.devices.name)}
+    auditor.note_grid_starts(grid_starts(record.info, 0))
     for device, *ticks in asked:
         if device in rows:
             auditor.add_request(rows[device], *ticks)
     for number, block in enumerate(record.blocks(region)):
         if not number and record.info.get("edition"):
-            auditor.note_new_ranges(block)
+            earlier = last_edition(record, block.first_tick)
+            auditor.note_new_ranges(block.first_tick, charge_in_same_range(earlier, region))
         auditor.feed(block)
     return auditor.findings()

@@ -123,6 +123,11 @@ def read_judged(path: Path, blank: Findings, bus_names: Array) -> Judged:
     return replace(judged, findings=replace(judged.findings, series=replace(series, group_history=history)))
 
 
+def end_tick_in(path: Path) -> int:
+    with np.load(path) as arrays:
+        return json.loads(arrays["tree"].tobytes())["judged"][1]["findings"][1]["ticks"]
+
+
 def _by_name(judged: Judged, content: tuple[Any, Mapping[str, Array]], blank: Findings) -> Judged:
     """Where rows have changed hands, accounts follow the names, and nothing else is remembered of those rows."""
     (_, tree), arrays = content

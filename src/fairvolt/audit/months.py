@@ -10,14 +10,13 @@ from pathlib import Path
 import numpy as np
 
 from fairvolt import files
+from fairvolt.audit.editions import last_edition, sharing_devices
 from fairvolt.audit.judged import Damaged, Judged, joined, united, write_judged
 from fairvolt.audit.periods import RollingRegion
 from fairvolt.audit.tally import Breach
-from fairvolt.errors import InputError
 from fairvolt.grid.lasting import Memory
 from fairvolt.record import layout, rolling
 from fairvolt.record.accounts import Book, in_one_book, stored_accounts, write_accounts
-from fairvolt.record.read import Record
 from fairvolt.saving import set_aside, write_whole
 from fairvolt.units import TICKS_PER_S
 
@@ -89,12 +88,10 @@ def _left_out(own: RollingRegion, months: Mapping[str, Judged]) -> dict[str, lis
 
 def _inherited(own: RollingRegion) -> Memory:
     """From the last edition's findings, by name: it may have had other regions, and its ticks may be gone."""
-    if not (own.region.has_job.any() and (record := _last_edition(own))):
+    if not (own.region.has_job.any() and (record := last_edition(own.record, own.first_tick))):
         return {}
     books = []
-    for number, region in enumerate(record.regions()):
-        if set(region.devices.name).isdisjoint(own.region.devices.name):
-            continue
+    for number in sharing_devices(record, own.region):
         earlier = RollingRegion(record, number)
         with rolling.region_locked(record.folder, earlier.prefix, writing=False):
             last = latest(earlier, sound_months(earlier))
@@ -103,18 +100,6 @@ def _inherited(own: RollingRegion) -> Memory:
         kept = {key: each for key, each in last.memory.items() if key.startswith(_THROUGH_EDITIONS)}
         books.append(Book(last.findings.devices[: min(map(len, kept.values()), default=0)], kept))
     return dict(in_one_book(books).of(own.region.devices.name).columns)
-
-
-def _last_edition(own: RollingRegion) -> Record | None:
-    """The latest shelved record that began before this one, and has any time in it."""
-    begun = {}
-    for folder in rolling.other_records(own.record.folder):
-        with suppress(InputError):
-            record = Record(folder)
-            first_tick = min(record.info.get("first_ticks", {}).values(), default=0)
-            if first_tick < own.first_tick and (record.last_tick or rolling.has_findings(folder)):
-                begun[first_tick] = record
-    return begun[max(begun)] if begun else None
 
 
 def _with_hole(judged: Judged, first_tick: int, end_tick: int) -> Judged:

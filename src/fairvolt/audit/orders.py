@@ -142,6 +142,11 @@ class Orders:
     def _begin(self, event: Event) -> None:
         fields = with_id(event)
         named = [(fields["zone"], order_id(name)) for name in fields.get("ends", [fields["id"]])]
+        if fields.get("by_restore"):
+            for key in [key for key in self._given if key[:2] in named]:
+                self._forget(key, event.tick)
+            if "ends" in fields:
+                return
         terms = str([fields.get(name) for name in ("order", "band_pu", "soc", "member")])  # an id may be reused
         for key in [key for key in self._given if key[:2] in named] if "ends" in fields else [(*named[0], terms)]:
             if key in self._given and ("ends" in fields or not self._given[key].is_long_over(event.tick)):
@@ -158,7 +163,7 @@ class Orders:
         commanding = block.command_age_ticks <= COMMAND_LIFE_TICKS
         acts = np.maximum(abs(block.cmd_kw), abs(block.cmd_kvar)) > 10 * plant.rounding_kw
         acts &= ~plant.is_stepper & (bound_ticks > stretch.excuse_ticks - EXCUSE_TICKS)
-        acts &= ~_is_letting_go(stretch) & ~_is_ramping_down(stretch)
+        acts &= ~_is_letting_go(stretch) & ~(_is_falling(stretch, "cmd_kw") & _is_falling(stretch, "cmd_kvar"))
         self._flag(stretch, acts & stretch.accepted, order, "its command is not neutral")
         is_long_up = (stretch.ticks[:, None] - stretch.standing.back_at > DEADLINE_TICKS) & stretch.accepted
         keeps_curve = (block.curve != 0) & block.enrolled & is_long_up & (bound_ticks > DEADLINE_TICKS)
@@ -170,6 +175,7 @@ class Orders:
     def _check_reserve(self, stretch: Stretch, order: GivenOrder) -> None:
         plant, block = self._plant, stretch.block
         spends = (block.cmd_kw > 10 * plant.rounding_kw) & (block.soc < plant.soc_kept - _SOC_SLACK) & plant.is_battery
+        spends &= stretch.accepted & ~_is_falling(stretch, "cmd_kw")
         is_due = stretch.ticks[:, None] > order.bound_since + stretch.excuse_ticks
         self._flag(stretch, spends & is_due, order, "it is commanded to discharge below the reserve")
 
@@ -200,14 +206,10 @@ class Orders:
         self._flag(stretch, wrong, order, "its bus has been outside that band for 30 s, and its group has vars left")
 
 
-def _is_ramping_down(stretch: Stretch) -> Array:
-    """On both axes, as fast as it safely can."""
-    plant, block = stretch.plant, stretch.block
-    kw, kvar = (
-        abs(getattr(block, name)) <= np.maximum(abs(stretch.before(name)) - plant.step_kw, 0) + plant.rounding_kw
-        for name in ("cmd_kw", "cmd_kvar")
-    )
-    return kw & kvar
+def _is_falling(stretch: Stretch, axis: str) -> Array:
+    """As fast as it safely can. An epoch's first command counts from the output, which may lag behind the last."""
+    plant, step_kw = stretch.plant, stretch.plant.step_kw * ~stretch.changed("epoch")
+    return abs(getattr(stretch.block, axis)) <= np.maximum(abs(stretch.before(axis)) - step_kw, 0) + plant.rounding_kw
 
 
 def _is_letting_go(stretch: Stretch) -> Array:

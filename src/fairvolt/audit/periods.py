@@ -18,6 +18,7 @@ import numpy as np
 from fairvolt.audit.asked import Asked, asked_by_hand, asked_unlogged
 from fairvolt.audit.auditor import Auditor
 from fairvolt.audit.durability import State
+from fairvolt.audit.editions import charge_in_same_range, last_edition
 from fairvolt.audit.findings import Findings
 from fairvolt.audit.hearing import host_links
 from fairvolt.audit.judged import Judged, read_judged
@@ -182,7 +183,9 @@ class _PeriodAudit:
         auditor = Auditor(self._region, own_hosts, self._links)
         auditor.begin_at(self._first_tick, self._before.memory)
         auditor.note_grid_starts(grid_starts(self._record.info, self._number))
-        auditor.note_edition(self._edition_tick)
+        auditor.note_edition(tick := self._edition_tick)
+        if tick and self._first_tick <= tick:
+            auditor.note_new_ranges(tick, charge_in_same_range(last_edition(self._record, tick), self._region))
         for device, tick, commit_tick in asked_by_hand(self._lines) + unlogged:
             if max(tick, commit_tick) >= self._first_tick:
                 auditor.add_request(self._rows[device], tick, commit_tick)

@@ -19,7 +19,7 @@ from fairvolt.errors import CutShort, InputError, require_format
 from fairvolt.grid.block import Block
 from fairvolt.grid.live_network import LiveNetwork
 from fairvolt.grid.weather import Weather
-from fairvolt.record import joined, layout, public, rolling
+from fairvolt.record import checksums, joined, layout, public, rolling
 from fairvolt.record.bundles import bundled_regions
 from fairvolt.scenario.events import parse_event
 from fairvolt.scenario.join import Join, read_joins, with_device
@@ -171,6 +171,8 @@ class Record:
             names = pa.array(region.devices.name.tolist(), pa.string())
             for public_path, signals_path in (piece.paths for piece in pieces):
                 with _unless_lost(public_path):
+                    for path in (public_path, signals_path):
+                        checksums.verify(path)
                     table = public.open_table(public_path)
                     for group, (ticks, read) in enumerate(_signals(signals_path)):
                         progress.advance(len(ticks) * (len(names) + 1))

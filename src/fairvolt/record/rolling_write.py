@@ -13,6 +13,8 @@ _LIGHT_GROUP_TICKS = 30
 
 
 class DetailRecorder(Recorder):
+    has_checksums = True
+
     def __init__(self, out: Path, region: Scenario, origin_unix_s: Callable[[], float]) -> None:
         super().__init__(out, region)
         self._origin_unix_s = origin_unix_s  # of tick 0, by the present beat
@@ -29,6 +31,8 @@ class DetailRecorder(Recorder):
 
 class LightRecorder(Recorder):
     """Writes one piece, in place of any that a killed process has left of the same period."""
+
+    has_checksums = True
 
     def __init__(self, piece: rolling.Piece, region: Scenario) -> None:
         super().__init__(piece.shelf, region, light=True, piece_ticks=2 * rolling.PERIOD_TICKS)

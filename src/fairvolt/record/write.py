@@ -14,7 +14,7 @@ from fairvolt import files
 from fairvolt.errors import InputError
 from fairvolt.grid.block import Block
 from fairvolt.grid.unbalanced.network import standby_settings
-from fairvolt.record import layout, rolling
+from fairvolt.record import checksums, layout, rolling
 from fairvolt.record.size import require_budget, require_room
 from fairvolt.scenario.model import Scenario
 from fairvolt.scenario.write import write_scenario
@@ -43,7 +43,7 @@ def claim_record(out: Path | str, with_cluster: bool = False, cluster: str | Non
         raise InputError(
             f"{out}: is a cluster's folder, whose {layout.SCENARIO}/ a record would replace; choose another"
         )
-    if rolling.pieces_on(out / rolling.DETAIL) or any(out.glob(f"{rolling.AUDIT}/region*/months")):
+    if rolling.pieces_on(out / rolling.DETAIL) or rolling.has_findings(out):
         raise InputError(
             f"{out}: holds a record that rolls, whose accounts would be lost; remove it, or choose another folder"
         )
@@ -155,6 +155,8 @@ class Recorder:
     So does one that loses power, if it `syncs`. A simulation need not, since it can be run again.
     """
 
+    has_checksums = False
+
     def __init__(
         self,
         out: Path | str,
@@ -179,7 +181,7 @@ class Recorder:
         if not len(ticks):
             return
         if self._piece is None:
-            self._piece = _Piece(self._out, block.first_tick)
+            self._piece = _Piece(self._out, block.first_tick, self.has_checksums)
         may_wait = self._group_ticks > 1 or None  # a view would keep its whole block alive meanwhile
         columns = {
             name: np.array(getattr(block, name)[kept], kind, copy=may_wait).ravel()
@@ -234,8 +236,8 @@ class Recorder:
 
 
 class _Piece:
-    def __init__(self, out: Path, first_tick: int) -> None:
-        self.first_tick = first_tick
+    def __init__(self, out: Path, first_tick: int, has_checksums: bool) -> None:
+        self.first_tick, self._has_checksums = first_tick, has_checksums
         out.mkdir(parents=True, exist_ok=True)
         # Not beside the pieces, where DuckDB and Polars would trip over them.
         self.drafts = public, signals = files.draft_in(out), files.draft_in(out)
@@ -250,7 +252,11 @@ class _Piece:
         )
         self._file = pa.OSFile(layout.for_arrow(signals), "wb")
         options = pa.ipc.IpcWriteOptions(compression="lz4", use_threads=False)
-        self._signals = pa.ipc.new_file(self._file, _SIGNAL_SCHEMA, options=options)
+        schema = _SIGNAL_SCHEMA
+        if has_checksums:
+            schema = schema.with_metadata(checksums.BLANK)
+            self._public.add_key_value_metadata(checksums.BLANK)
+        self._signals = pa.ipc.new_file(self._file, schema, options=options)
 
     def write(self, ticks: Array, names: pa.Array, columns: dict[str, Array]) -> None:
         t_s = np.repeat(ticks / TICKS_PER_S, len(names))
@@ -265,6 +271,8 @@ class _Piece:
         self._public.close()
         self._signals.close()
         self._file.close()
+        for draft in self.drafts * self._has_checksums:
+            checksums.stamp(draft)
         return self.drafts
 
 

@@ -207,6 +207,7 @@ class GridProcess:
         self._keepers += former.difference(hosts, self._keepers)
         state.begin(part, self._site.backing, send, holders, given_up, recorded_ticks, former)
         self._held.callback(state.close)
+        self._saved_tick = state.found.tick if state.found and not given_up else None
         self._recollection, self._hearing = state.recollection, HearingLog(resumed=self._tick > 0)
         self._scout = self._held.enter_context(closing(Scout(folder, self._keyring, self._endpoint.generations)))
         self._recollection.await_new_hosts(self._scout.awaited())
@@ -401,7 +402,14 @@ class GridProcess:
         elif was_behind:
             self._feed.put("restart", self._blocks[0][1].first_tick)
 
+    def _note_age_of_disks(self) -> None:
+        """Once, when all of its hosts have told theirs."""
+        if self._saved_tick is not None and not self._recollection.silent:
+            self._feed.put("held_until", max(self._saved_tick, self._recollection.reached_tick), self._first_tick)
+            self._saved_tick = None
+
     def _report(self) -> None:
+        self._note_age_of_disks()
         self._tell_pace()
         self._endpoint.greet_silent()
         self._feed.put("origin", self._pace.origin_s, self._endpoint.moved)

@@ -7,6 +7,7 @@ from typing import Any
 
 import numpy as np
 
+from fairvolt.cluster.grid_process.record_backup import label_findings, sealed_end_tick, shelve_backup, take_up_backup
 from fairvolt.cluster.grid_process.shelving import (
     carry_events,
     copy_list,
@@ -20,6 +21,7 @@ from fairvolt.files import Lock, shorten_list
 from fairvolt.record import layout, rolling
 from fairvolt.record.budget import budget_bytes
 from fairvolt.record.read import Record
+from fairvolt.record.starts import with_start
 from fairvolt.record.write import finish_record, start_record
 from fairvolt.saving import append_synced, write_whole
 from fairvolt.scenario.join import Join, read_joins
@@ -84,7 +86,11 @@ def _begun(out: Path, scenario: Scenario, plan: dict[str, Any], host: Array, bud
     if last_record(out, plan["cluster"]) and not (out / layout.INFO).exists():
         copy_list(out, out)  # readers of the last record are left with their lock on the old one
         info["first_ticks"] = {}
-    return start_record(out, scenario, kind, placement=host, mode="run", **info)
+    backup = shelve_backup(out)
+    lock = start_record(out, scenario, kind, placement=host, mode="run", **info)
+    if backup:
+        take_up_backup(backup, out, plan, bool(budget_bytes))
+    return lock
 
 
 def note_running(out: Path, index: int, is_running: bool, **more: Any) -> None:
@@ -111,7 +117,7 @@ def _has_changes_of_an_unfinished_run(out: Path) -> bool:
 def recorded_end_tick(out: Path, regions: Sequence[Scenario]) -> int:
     """How far earlier lives of this process have come."""
     with suppress(InputError):  # the hosts know it too
-        return max(map(Record(out).end_tick, regions))
+        return max(map(Record(out).end_tick, regions)) or sealed_end_tick(out, regions)
     return 0
 
 
@@ -176,7 +182,10 @@ def note_restart(out: Path, index: int, tick: int) -> None:
             finish_record(out, complete=False, first_ticks=first_ticks | {str(index): tick})
         if tick:
             notes = [*info["notes"], f"Grid process {index} started again at {tick / TICKS_PER_S:g} s."]
-            finish_record(out, complete=False, grid_restarted=True, notes=notes[-_MOST_NOTES:])
+            finish_record(
+                out, complete=False, grid_restarted=True, notes=notes[-_MOST_NOTES:], **with_start(info, index, tick)
+            )
+        label_findings(out)
 
 
 def close_record(out: Path, index: int, ticks: int, wall_s: float) -> None:

@@ -24,6 +24,7 @@ from fairvolt.cluster.grid_process.record import (
 from fairvolt.cluster.grid_process.record_disk import RecordDisk
 from fairvolt.cluster.grid_process.roller import Roller, note_reached
 from fairvolt.cluster.grid_process.undone_joins import UndoneJoins
+from fairvolt.cluster.grid_process.undone_orders import note_undone_orders
 from fairvolt.cluster.grid_process.whole_fleet import whole_fleet
 from fairvolt.errors import InputError
 from fairvolt.files import append_lines
@@ -120,6 +121,8 @@ def _serve(brief: Brief, inbox: Iterator[tuple], disk: RecordDisk, watch_fd: int
                     has_listed = True
                 case ("restart", tick):
                     disk.write(note_restart, brief.out, brief.index, tick)
+                case ("held_until", tick, first_tick):
+                    disk.write(note_undone_orders, brief.out, regions.values(), tick, first_tick)
                 case ("ended",) if roller:
                     disk.write(note_running, brief.out, brief.index, False)
                 case ("widen", part, region):

@@ -1,0 +1,44 @@
+"""Orders, and ends of orders, that a record holds and a restore of every disk has undone."""
+
+from collections.abc import Iterable, Sequence
+from pathlib import Path
+
+from fairvolt.files import append_lines
+from fairvolt.host.shown import SAVING_GAP_TICKS
+from fairvolt.record import layout
+from fairvolt.record.read import Record
+from fairvolt.scenario.model import Event, Scenario
+from fairvolt.scenario.order_events import order_id, with_id
+from fairvolt.units import TICKS_PER_S
+
+_UNSAVED_TICKS = SAVING_GAP_TICKS + TICKS_PER_S  # what a power cut can take from all disks
+
+
+def note_undone_orders(out: Path, regions: Iterable[Scenario], held_tick: int, first_tick: int) -> None:
+    """No disk has a tick after `held_tick`. It goes by that alone: an order that is lost otherwise is a breach."""
+    if first_tick <= held_tick + _UNSAVED_TICKS:
+        return
+    scenario, at_s, lines = Record(out).scenario, first_tick / TICKS_PER_S, []
+    zones = {scenario.zones[zone] for region in regions for zone in region.devices.zone.tolist()}
+    orders = [event for event in scenario.events if event.kind == "order" and event.fields["zone"] in zones]
+    held, recorded = _standing(orders, held_tick + 1), _standing(orders, first_tick - 1)
+    for key in sorted(recorded.keys() - held.keys()):
+        lines.append({"order": "resume", "zone": key[0], "ends": [with_id(recorded[key])["id"]], "held_by": []})
+    for event in (held[key] for key in sorted(held.keys() - recorded.keys())):
+        in_zone = scenario.devices.zone == scenario.zones.index(event.fields["zone"])
+        fields = {"held_by": scenario.devices.name[in_zone].tolist()} | with_id(event)
+        if "for_s" in fields:
+            fields["for_s"] += event.at_s - at_s
+        lines += [fields] * (fields.get("for_s", 1) >= 1)
+    append_lines(out / layout.EVENTS, [{"at_s": at_s, "kind": "order", **each, "by_restore": True} for each in lines])
+
+
+def _standing(orders: Sequence[Event], tick: int) -> dict[tuple[str, int], Event]:
+    standing = {}
+    for event in (event for event in orders if event.tick <= tick):
+        fields = with_id(event)
+        if "ends" not in fields:
+            standing[fields["zone"], order_id(fields["id"])] = event
+        for name in fields.get("ends", ()):
+            standing.pop((fields["zone"], order_id(name)), None)
+    return standing
