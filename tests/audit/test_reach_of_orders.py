@@ -50,3 +50,11 @@ def test_a_battery_that_may_have_a_reserve_answers_by_either_floor(floor, ratio,
 def test_such_batteries_are_no_new_group_for_good():
     world = tiny([-1, 0], [{"bus": 1}], duration_s=30, load_kw=[0, 70])
     assert broken(audit(ordered(world, UNCONFIRMED_RESERVE)), "voltage") == broken(audit(world), "voltage") != set()
+
+
+@pytest.mark.parametrize(("falls_in_s", "breaches"), [(1, set()), (80, {"order not obeyed"})])
+def test_a_battery_under_a_reserve_has_the_time_of_its_ramp_too(falls_in_s, breaches):
+    reserve = {"at_s": 30, "order": "reserve", "soc": 0.9}
+    world = ordered(feeder(ramp_kw_s=0.3), reserve, {"at_s": 35, "kind": "silence"})
+    summary = audit(world, ratio=lambda t_s: 2 * min(max(1 - (t_s - 30) / falls_in_s, 0), 1), silent=steps((35, 1)))
+    assert broken(summary, "durability") == breaches

@@ -25,6 +25,7 @@ from fairvolt.cluster.grid_process.shelving import seal_shelved, shelve_earlier
 from fairvolt.cluster.grid_process.undone_joins import UndoneJoins
 from fairvolt.errors import InputError
 from fairvolt.record import layout, public, rolling
+from fairvolt.record.read import Record
 from fairvolt.record.write import finish_record
 from fairvolt.scenario.generate import harrowmere
 from fairvolt.scenario.join import Join, with_device
@@ -220,7 +221,7 @@ def test_a_flipped_bit_makes_a_hole_of_its_piece_or_changes_nothing(tmp_path, ki
         return pickle.dumps([vars(block) for block in record.blocks_of(region, pieces)])
 
     sound, content = read(), (path := pieces[0].paths[kind]).read_bytes()
-    for bit in random.Random(1).sample(range(8 * len(content)), 300):
+    for bit in [*random.Random(1).sample(range(8 * len(content)), 300), 4 * len(content)]:
         (damaged := bytearray(content))[bit // 8] ^= 1 << bit % 8
         path.write_bytes(damaged)
         assert read() in (sound, pickle.dumps([]))

@@ -1,0 +1,106 @@
+"""The manual's backups and stops, on real processes."""
+
+import shutil
+from contextlib import contextmanager
+from dataclasses import replace
+
+import pandas as pd
+import pytest
+from real_cluster import PATIENCE_S, fairvolt, logged, started, until
+from rolling_runs import endless
+
+from fairvolt.audit.check import check
+from fairvolt.cluster.grid_process.record import open_record
+from fairvolt.cluster.grid_process.undone_orders import note_undone_orders
+from fairvolt.cluster.prepare import prepare
+from fairvolt.record.read import Record
+from fairvolt.record.write import append_event
+from fairvolt.simulation.simulate import simulate
+
+SUN = {"at_s": 0, "kind": "solar", "to": 1.0}
+TOWN = endless([SUN])
+
+
+@pytest.fixture
+def running(tmp_path):
+    """One life of a grid process and its host, which get SIGTERM together, as at a shutdown."""
+    folder, log = prepare(TOWN, tmp_path / "cluster", "corridor", hosts=1), tmp_path / "grid.log"
+
+    def ticks():
+        return [entry["tick"] for entry in logged(log, "progress")]
+
+    @contextmanager
+    def for_at_least(seconds):
+        with started() as start:
+            earlier = len(ticks())
+            host = start(tmp_path / "host.log", "host", folder.path, "--index", 0)
+            grid = start(log, "grid", folder.path, "--out", tmp_path / "out", "--wait-s", PATIENCE_S)
+            first_tick = until(lambda: ticks()[earlier:])[0]
+            yield
+            until(lambda: ticks()[-1] >= first_tick + 10 * seconds)
+            for process in (host, grid):
+                process.terminate()
+            assert [process.wait(PATIENCE_S) for process in (host, grid)] == [0, 0]
+
+    return for_at_least
+
+
+def test_accounts_go_on_from_their_backup(tmp_path, running):
+    with running(2):
+        out = tmp_path / "out"
+    lost = out.rename(tmp_path / "lost")
+    for name in ("audit", "accounts"):
+        shutil.copytree(lost / name, out / name)
+    with running(2):
+        before = check(lost, 1)
+    after = check(out, 1)
+    booked_kwh = sum(pd.read_csv(path).sun_kwh.sum() for path in out.glob("accounts/*/accounts.csv"))
+    assert after["audited_s"] == after["duration_s"] > before["audited_s"]
+    assert booked_kwh == pytest.approx(before["sun_kwh"] * after["audited_s"] / before["audited_s"], rel=0.01)
+
+
+def test_a_backup_of_another_record_is_kept_and_holds_up_no_start(tmp_path):
+    (month := tmp_path / "audit" / "region0000000" / "months" / "2031-07.npz").parent.mkdir(parents=True)
+    month.write_bytes(b"theirs")
+    plan = {"cluster": "town", "grids": 1, "region_grids": [0]}
+    open_record(tmp_path, TOWN, plan, 0 * TOWN.devices.id, 10**8).close()
+    assert (tmp_path / "earlier-records" / "backup-1" / month.relative_to(tmp_path)).read_bytes() == b"theirs"
+    assert not month.exists()
+
+
+def test_a_restore_ends_later_orders_in_the_record_and_a_plain_restart_does_not(tmp_path, running):
+    def ended():
+        return [event.fields["zone"] for event in Record(tmp_path / "out").scenario.events if "ends" in event.fields]
+
+    with running(1):
+        cluster = tmp_path / "cluster"
+        assert fairvolt("pause", "--zone", "F02", "--cluster", cluster).returncode == 0
+    shutil.copytree(cluster, tmp_path / "backup")
+    with running(7):
+        assert fairvolt("pause", "--zone", "F01", "--cluster", cluster).returncode == 0
+    assert not ended()
+    shutil.rmtree(cluster)
+    (tmp_path / "backup").rename(cluster)
+    with running(0):
+        assert until(ended) == ["F01"]
+
+
+@pytest.mark.parametrize(("held_s", "is_broken"), [(0, False), (3, True)])
+def test_the_audit_goes_by_the_orders_of_the_backup(tmp_path, held_s, is_broken):
+    """Nobody obeys this pause, which is resumed before that is due."""
+    simulate(replace(TOWN, duration_s=30), tmp_path, jobs=1)
+    given = {"kind": "order", "zone": "F01", "held_by": TOWN.devices.name.tolist()}
+    append_event(tmp_path, given | {"at_s": 3, "order": "pause", "id": "crew", "for_s": 60})
+    append_event(tmp_path, given | {"at_s": 3.2, "order": "resume", "ends": ["crew"]})
+    append_event(tmp_path, given | {"at_s": 14.8, "order": "pause", "id": "later"})
+    note_undone_orders(tmp_path, [TOWN], 10 * held_s, 150)
+    assert ("order not obeyed" in check(tmp_path, 1)["promises"]["durability"]["counts"]) == is_broken
+
+
+@pytest.mark.real_time
+def test_a_host_commands_until_the_grid_process_has_stopped_too(tmp_path, running):
+    with running(3):
+        out = tmp_path / "out"
+    record = Record(out)
+    [pieces], [region] = record.detail.values(), record.regions()
+    assert [*record.blocks_of(region, pieces)][-1].running.all()
