@@ -217,7 +217,9 @@ Each entry is as it was written, so its names and figures are those of its commi
 - [Breaches after a break were dropped without a doubt](breaches-dropped-at-seams.md)
 - [A box that was held up for 2 s ramped from nothing](bug-a-thawed-box-ramped-from-nothing.md)
 - [A roof lost sun before it was enrolled](bug-accounts-absent-roof-derated.md)
+- [A backup of the accounts could not be put back](bug-accounts-backup-stops-grid.md)
 - [A new edition forgot what control had taken from a job](bug-accounts-edition-forgets-bought.md)
+- [One flipped bit stopped all accounts and verdicts](bug-accounts-flipped-bit-stops-all.md)
 - [An installation that was made again at another size rewrote its past](bug-accounts-installed-again-at-another-size.md)
 - [SIGTERM left the last minutes out of the accounts](bug-accounts-not-written-at-sigterm.md)
 - [Older findings that were put back lost sound accounts](bug-accounts-old-findings-put-back.md)
@@ -238,11 +240,16 @@ Each entry is as it was written, so its names and figures are those of its commi
 - [Each start renewed the spare writes](bug-agent-spare-writes-renewed.md)
 - [A true answer of zeros was taken for a fault](bug-agent-true-zeros.md)
 - [A charge rate of 0 was ignored, or stopped a discharge](bug-agent-zero-charge-rate.md)
+- [A falling command was called disobedient](bug-audit-falling-command-disobeys.md)
 - [Lateness that never was erased a breach](bug-audit-false-lateness-erases-breach.md)
+- [A floor that was passed between two editions was forgiven](bug-audit-floor-passed-between-editions.md)
 - [A rolling audit forgot who had an order](bug-audit-forgets-who-has-an-order.md)
 - [Four ways for a true breach to pass](bug-audit-four-lenient-rules.md)
 - [A ramp toward neutral was called disobedience](bug-audit-ramp-called-disobedience.md)
+- [A cut in an outage gave a false breach of safety](bug-audit-ramp-off-the-grid.md)
 - [A stop and start of all processes was called unfair](bug-audit-restart-of-all-called-unfair.md)
+- [A pause that a restore had undone stood in the audit for good](bug-audit-restored-pause-stands.md)
+- [SIGTERM to all processes broke the promise of voltage](bug-audit-service-stop-breaks-voltage.md)
 - [A judge could leave out what it remembers, unnoticed](bug-audit-state-left-out-at-seams.md)
 - [A band that nobody had heard hid a zone's swings](bug-audit-unheard-band.md)
 - [A reserve that no battery had heard excused them all](bug-audit-unheard-reserve.md)
@@ -555,6 +562,7 @@ Each entry is as it was written, so its names and figures are those of its commi
 - [A shared disk from a moment ago lost a change](shared-disk-from-a-moment-ago.md)
 - [A shelved full record had no accounts](shelved-full-record.md)
 - [Quick drifts and shocks beside member regulators](shocks-beside-members.md)
+- [An order was refused when it should have been tried again](silence-taken-for-a-refusal.md)
 - [Silent roofs that lurch](silent-lurches.md)
 - [Spills in a silent zone](silent-spills.md)
 - [Slow ramp called oscillation](slow-ramp-called-oscillation.md)

@@ -4,9 +4,10 @@
 
 **Cause.** A reading that had not changed for a poll passed for the present output, at any point of the poll.
 
-**Fix.** A real box knows when it has polled, so a start's measurements now say whether their readings are new. A first command goes only then, unless the set-point is within a step of neutral.
+**Fix.** A real box knows when it has polled, so a start's measurements now say whether their readings are new. A first command goes only then. That replaces the three guesses of `output_age.py`.
 
 **What failed.** Inferring the beat from readings that change mended 20000 alone. In 21056 a meter with 0.1 V steps showed one voltage for 8 s.
+Still trusting a reading at rest beside a neutral set-point failed in 30112, where a roof re-entered.
 A new field of the measurement worked, but would have ended rolling upgrades, so the mark is in its `position`.
 
 **Cost.** A first command that is lost is followed a poll later.

@@ -73,7 +73,7 @@ def test_a_start_beside_a_tripped_roof_takes_a_retirement_at_once():
 
 
 def test_a_cut_waits_for_an_output_that_falls_unseen_beneath_the_cap_after_a_trip():
-    cut = event(21, "capacity", devices=[0], scale=0.2)
-    run = play(tripping([{"bus": 1}] * 3, cut, reenter_s=2, reenter_ramp_s=20, **REAL_METERS), 50)
-    assert run[20:21].cmd_kw.min() > 3 and run.summary["requests"]["acknowledged"] == 1
+    cut = event(18, "capacity", devices=[0], scale=0)
+    run = play(tripping([{"bus": 1}] * 3, cut, reenter_s=2, reenter_ramp_s=20, **REAL_METERS), 65)
+    assert run[17:18].cmd_kw.min() > 3 and run.summary["requests"]["acknowledged"] == 1
     assert_safe_and_durable(run)

@@ -73,6 +73,14 @@ def test_tripped_inverters_are_no_capacity_until_they_are_back(down, due_s):
     assert due_s <= first_breach(audit(scenario, down=steps((0, down))), "voltage")["t_s"] < due_s + 1
 
 
+def test_a_cut_does_not_shorten_the_ramp_to_neutral_off_the_grid():
+    scenario = two_feeders(opens(20, "S1"), duration_s=40)
+    scenario = replace(scenario, devices=replace(scenario.devices, ramp_kw_s=0.03 * scenario.devices.kva))
+    block = play(scenario, ratio=steps((0, 1), (20, 0)))
+    block.scale[330:] = 0.05
+    assert "commanded off the grid" not in broken(judge(scenario, block), "safety")
+
+
 def test_a_command_off_the_grid_breaks_safety():
     scenario = two_feeders(opens(5, "S1"), duration_s=20)
     assert broken(audit(scenario, ratio=steps((0, 0.3))), "safety") == {"commanded off the grid"}

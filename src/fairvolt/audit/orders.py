@@ -163,7 +163,7 @@ class Orders:
         commanding = block.command_age_ticks <= COMMAND_LIFE_TICKS
         acts = np.maximum(abs(block.cmd_kw), abs(block.cmd_kvar)) > 10 * plant.rounding_kw
         acts &= ~plant.is_stepper & (bound_ticks > stretch.excuse_ticks - EXCUSE_TICKS)
-        acts &= ~_is_letting_go(stretch) & ~(_is_falling(stretch, "cmd_kw") & _is_falling(stretch, "cmd_kvar"))
+        acts &= ~_is_letting_go(stretch) & ~(stretch.is_falling("cmd_kw") & stretch.is_falling("cmd_kvar"))
         self._flag(stretch, acts & stretch.accepted, order, "its command is not neutral")
         is_long_up = (stretch.ticks[:, None] - stretch.standing.back_at > DEADLINE_TICKS) & stretch.accepted
         keeps_curve = (block.curve != 0) & block.enrolled & is_long_up & (bound_ticks > DEADLINE_TICKS)
@@ -175,7 +175,7 @@ class Orders:
     def _check_reserve(self, stretch: Stretch, order: GivenOrder) -> None:
         plant, block = self._plant, stretch.block
         spends = (block.cmd_kw > 10 * plant.rounding_kw) & (block.soc < plant.soc_kept - _SOC_SLACK) & plant.is_battery
-        spends &= stretch.accepted & ~_is_falling(stretch, "cmd_kw")
+        spends &= stretch.accepted & ~stretch.is_falling("cmd_kw")
         is_due = stretch.ticks[:, None] > order.bound_since + stretch.excuse_ticks
         self._flag(stretch, spends & is_due, order, "it is commanded to discharge below the reserve")
 
@@ -204,12 +204,6 @@ class Orders:
         order.slack_since[:] = np.where(slack & (order.bound_since < NEVER), np.minimum(order.slack_since, tick), NEVER)
         wrong = stretch.ticks[:, None] > order.slack_since + SETTLE_TICKS
         self._flag(stretch, wrong, order, "its bus has been outside that band for 30 s, and its group has vars left")
-
-
-def _is_falling(stretch: Stretch, axis: str) -> Array:
-    """As fast as it safely can. An epoch's first command counts from the output, which may lag behind the last."""
-    plant, step_kw = stretch.plant, stretch.plant.step_kw * ~stretch.changed("epoch")
-    return abs(getattr(stretch.block, axis)) <= np.maximum(abs(stretch.before(axis)) - step_kw, 0) + plant.rounding_kw
 
 
 def _is_letting_go(stretch: Stretch) -> Array:

@@ -30,4 +30,5 @@ class Outages:
             return f"command of {command} on a bus that has been dead for {off_ticks[at, row] / TICKS_PER_S} s"
 
         wrong = commanded & (off_ticks > excuse_ticks)
+        wrong &= ~(stretch.is_falling("cmd_kw") & stretch.is_falling("cmd_kvar"))
         self._safety.flag("commanded off the grid", wrong, plant.scenario, block.first_tick, detail)

@@ -242,6 +242,11 @@ class Stretch:
         block = self.block
         return Point(block.p_kw[at].copy(), block.q_kvar[at].copy(), *self.skies[at][1:], block.steppers[at])
 
+    def is_falling(self, axis: str) -> Array:
+        """As fast as it safely can. An epoch's first command counts from the output, which may lag behind the last."""
+        left_kw = np.maximum(abs(self.before(axis)) - self.plant.step_kw * ~self.changed("epoch"), 0)
+        return abs(getattr(self.block, axis)) <= left_kw + self.plant.rounding_kw
+
     def changed(self, name: str) -> Array:
         """For each device, whether one of the columns of `Changes` differs from the tick before these."""
         if name not in self.changes:

@@ -5,9 +5,8 @@ import numpy as np
 from fairvolt.compiled import F32, Flag, compiled, inlined, maximum, minimum
 from fairvolt.control import guards
 from fairvolt.control.measured import U16, U32, Measured
-from fairvolt.control.output_age import OutputAge
 from fairvolt.control.rows import LaneState
-from fairvolt.signals import ON_STANDBY
+from fairvolt.signals import BETWEEN_POLLS, ON_STANDBY
 from fairvolt.units import COMMAND_LIFE_TICKS, TICK_S, Array
 
 # A set-point that stays this long, beyond the hardware's delay, is being renewed, or is neutral and has been reached.
@@ -30,14 +29,12 @@ class FirstCommand(LaneState):
     _enough_ticks: F32
     _apart_ticks: U32
     _following_ticks: F32
-    _output: OutputAge
 
     def start(self, settings: Array) -> None:
         self._step, self._sent_kw, self._sent_kvar = settings["ramp_kw_s"] * np.float32(TICK_S), np.nan, np.nan
         delay_ticks = (settings["poll_s"] + settings["dead_s"]) / TICK_S
         self._enough_ticks = _STEADY_TICKS + delay_ticks
         self._following_ticks = delay_ticks + _LAGS_TO_FOLLOW * settings["lag_s"] / TICK_S
-        self._output.start(settings)
 
     @inlined
     def is_settled(self, seen: Measured) -> bool:
@@ -51,7 +48,6 @@ class FirstCommand(LaneState):
             self._epoch, self.taken, self._steady_ticks = seen.epoch, False, 0
             self._sent_kw = self._sent_kvar = np.nan
         if not self.taken:
-            self._output.watch(seen)
             if seen.position >= ON_STANDBY:  # a curve may chance on what was sent, so only the inverter's word counts
                 self.taken = seen.position == ON_STANDBY
             else:
@@ -68,8 +64,8 @@ class FirstCommand(LaneState):
 
     @inlined
     def knows_output(self, seen: Measured) -> bool:
-        """Well enough to ramp from it. Before the first epoch nothing of ours has moved it."""
-        return seen.epoch <= 1 or self._output.is_known(seen, self._step)
+        """Between polls, a trip or the sun can make it jump. Before the first epoch nothing of ours has moved it."""
+        return seen.epoch <= 1 or not seen.position & BETWEEN_POLLS
 
     @compiled
     def marked(self, kw: float, kvar: float, seen: Measured) -> tuple[float, float]:

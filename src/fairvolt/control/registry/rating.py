@@ -50,7 +50,7 @@ class OutputWatch:
         self._lagging, self._followed_tick = np.zeros(2), -math.inf  # kW and kvar
 
     def follow(self, tick: int, measurement: np.void) -> None:
-        """A trip, or the cap after one, hides an output on its way down, and may end at any time."""
+        """The cap after a trip hides an output on its way down, and may end at any time."""
         set_point = np.array([measurement["cmd_kw"] * (self._rating.kind == BATTERY), measurement["cmd_kvar"]])
         left = math.exp((self._followed_tick - tick) / self._rating.lag_ticks) if self._rating.lag_ticks else 0
         self._lagging, self._followed_tick = set_point + (self._lagging - set_point) * left, tick
