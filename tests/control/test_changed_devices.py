@@ -86,17 +86,38 @@ def test_slow_silent_lanes_come_to_rest_in_time_after_a_step_of_load(street):
     assert_kept(run.summary)
 
 
-@still_broken("the swing is that of the ratings which were commissioned")
+@still_broken("raised devices keep their ramps, and lanes further off hear of few of them")
 def test_a_zone_whose_far_end_was_raised_does_not_overshoot(street):
     world = street(12, 18, [3, 6, 9, 12], REAL_METERS, source_pu=1.03, solar=0, load=0.25)
     far_end = ["roof9", "roof10", "roof11", "roof12", "battery9", "battery12"]
     events = [rerate(device, 3, 3) for device in far_end] + [{"at_s": 10, "kind": "solar", "to": 1}]
     known = "harm: pushed out of band", "voltage: out too often", "fairness: unfair"
-    assert_kept(play(world, 70, events, every_ticks=10).summary, *known, most=629)
+    assert_kept(play(world, 70, events, every_ticks=10).summary, *known)
 
 
-@still_broken("the swing still counts the roofs that were cut, so the spill goes too slowly")
 def test_a_spill_ends_once_most_roofs_are_cut(street):
     world = street(14, 14, [3, 6, 9, 12], source_pu=1.044, solar=0.3, load=0.1)
     events = [{"at_s": 5, "kind": "solar", "to": 1}] + [rerate(f"roof{n}", 0.1, 25) for n in range(5, 15)]
-    assert_kept(play(world, 90, events, every_ticks=10).summary, "harm: needless curtailment", most=1)
+    assert_kept(play(world, 90, events, every_ticks=10).summary)
+
+
+def test_an_opted_out_roof_does_not_count_on_its_own_help(street):
+    run = play(street(14, 4, [7], source_pu=1.047, solar=0.3, load=0.5), 80, [opt_out("roof1", 15)], every_ticks=10)
+    assert_kept(run.summary)
+    assert run.in_band and run.common[-1] > -0.6
+
+
+def test_a_push_does_not_wind_up_during_an_opt_out(street):
+    events = [opt_out("roof1", 5) | {"for_s": 30}, {"at_s": 10, "kind": "silence"}]
+    events += [{"at_s": 18, "kind": "solar", "to": 1}]
+    run = play(street(4, 10, [], source_pu=1.046, solar=0.2, load=0.1), 40, events)[25:]
+    ratio = run.ratio[:, 0]
+    assert run[:33].v_pu[:, 0].min() > 1.05 and ratio[ratio != 0][0] > -1.2
+
+
+def test_a_zone_with_many_raised_roofs_comes_to_rest(street):
+    world = street(12, 16, [3, 6, 9, 12], REAL_METERS, source_pu=1.03, solar=1, load=0.25)
+    events = [rerate(f"roof{n}", 3, 20) for n in (1, 3, 5, 7, 9, 10)]
+    run = play(world, 130, events, every_ticks=10)
+    assert_kept(run.summary)
+    assert run[70:].in_band

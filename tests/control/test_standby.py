@@ -35,6 +35,18 @@ def test_the_band_is_held_with_nine_controllers_in_ten_gone():
     assert play(fitted(world, takes_curve=False), 25, events).summary["recovery_s"] > 10
 
 
+@pytest.mark.parametrize("dead", [slice(None), slice(None, None, 9)], ids=["all", "a few"])
+@pytest.mark.parametrize("kva_per_kw", [0.85, 1.0, 1.04])
+def test_a_curve_takes_no_sun_to_speak_of_from_a_roof_that_fills_its_rating(kva_per_kw, dead):
+    world = zone(20, battery_share=0)
+    stiff = replace(world.buses, r_ohm=world.buses.r_ohm / 20, x_ohm=world.buses.x_ohm / 20)
+    world = replace(world, buses=stiff, source_pu=1.042, solar=1.0)
+    events = [ALL_DIE | {"devices": world.devices.name[dead].tolist()}]
+    run = play(fitted(world, {"kva": world.devices.kw * kva_per_kw}), 50, events, every_ticks=10)
+    assert (run.q_kvar[-1, dead] < -0.29 * run.world.devices.kva[dead]).all()
+    assert_kept(run.summary)
+
+
 @pytest.mark.parametrize("inverters", [{}, REAL_METERS], ids=["ideal", "real"])
 @pytest.mark.parametrize("ramp_share", [1, 0.1])
 def test_a_whole_zone_on_weak_wires_does_not_hunt_at_twice_the_commissioned_swing(inverters, ramp_share):

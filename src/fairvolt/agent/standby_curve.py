@@ -42,8 +42,8 @@ class StandbyCurve:
         return [100 * (pu * share - offset) for pu in self.v_pu if abs(share - 1) < _NEAR_NOMINAL]
 
     def for_rating(self, shown: Curves, scale: float, overrides: bool) -> Curves:
-        kvar = float(self._own["curve_kva_share"].max() * self._own["kva"]) * scale
-        inject, absorb = (self._ratings.within({VAR_CONTROL: way}, scale, None)[VAR_CONTROL] for way in (kvar, -kvar))
+        low, high = (float(share * self._own["kva"]) * scale for share in self._own["curve_kva_share"])
+        inject, absorb = (self._ratings.within({VAR_CONTROL: way}, scale, None)[VAR_CONTROL] for way in (low, -high))
         return self.through(shown, [inject, 0, 0, absorb], float(self._own["curve_response_s"]), overrides)
 
     def through(self, shown: Curves, kvars: list[float], response_s: float, overrides: bool) -> Curves:

@@ -136,7 +136,8 @@ class Reading(Meter):
     shift_pu: BySide
     stuck: Flag
     seeing: Flag
-    _curtail_in_full_sun: F32
+    rerated: F32  # the multiple of its commissioned swings that it goes by
+    _commissioned: Swing  # in full sun
     _last_pu: F32
     _before_pu: F32
     _last_applied: F32
@@ -151,9 +152,9 @@ class Reading(Meter):
 
     def start(self, settings: Array) -> None:
         super().start(settings)
-        swing, self._curtail_in_full_sun = self.swing, settings["swing_pu"][:, 0]
-        swing.curtail, swing.absorb, swing.inject, swing.discharge = settings["swing_pu"].T
-        self.v_pu = self.smooth_pu = self._last_pu = self._before_pu = 1
+        for swing in self.swing, self._commissioned:
+            swing.curtail, swing.absorb, swing.inject, swing.discharge = settings["swing_pu"].T
+        self.rerated = self.v_pu = self.smooth_pu = self._last_pu = self._before_pu = 1
         self._delay_s = delay_s = settings["lag_s"] + settings["dead_s"]
         self._showing_rate = TICK_S / (delay_s + TICK_S)
         self._noisy = settings["noise_pu"] > 0
@@ -190,7 +191,13 @@ class Reading(Meter):
 
     @inlined
     def follow_sun(self, sun: float) -> None:
-        self.swing.follow_sun(self._curtail_in_full_sun, sun)
+        swing, first, times = self.swing, self._commissioned, self.rerated
+        swing.absorb, swing.inject, swing.discharge = (
+            first.absorb * times,
+            first.inject * times,
+            first.discharge * times,
+        )
+        swing.follow_sun(first.curtail * times, sun)
 
     @inlined
     def add_margins(self, sun: float, applied: float, lone_pu: float = 0) -> None:

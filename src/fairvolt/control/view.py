@@ -27,13 +27,15 @@ class LaneView(Lane):
     held_ratio: F32
     retired: Flag
     job_kw: F32
+    scale: F32
+    idle: Flag
     has_sections: Flag  # the next two hold
     regulator_is_own: Flag
     section_strain_pu: Annotated[Any, cells(np.float32, 2)]
 
     def __init__(self, count: int) -> None:
         super().__init__(count)
-        self.section_strain_pu = _NO_STRAIN_PU
+        self.section_strain_pu, self.scale = _NO_STRAIN_PU, 1
 
     @inlined
     def relay_for(self, own: "LaneView") -> None:
@@ -63,6 +65,8 @@ class View:
     section_strain_pu: Array | None = None  # with members, (lanes, side): the worst that it has heard of its section
     retired: Array | bool = False  # its inverter gives nothing at all
     job_kw: Array | float = 0.0  # what a battery feeds in for its owner's program
+    scale: Array | float = 1.0  # the multiple of its commissioned rating that it may use
+    idle: Array | bool = False  # an order, or a rating of 0, keeps its inverter neutral whatever the rule asks
 
     @cached_property
     def lanes(self) -> LaneView:
@@ -90,7 +94,7 @@ class LazyView(View):
 
     now_s, v_pu, member, silent_s = map(_copied, ("now_s", "v_pu", "member", "silent_s"))
     sun, charge_drift, resuming, retired = map(_copied, ("sun", "charge_drift", "resuming", "retired"))
-    job_kw = _copied("job_kw")
+    job_kw, scale, idle = map(_copied, ("job_kw", "scale", "idle"))
     held_ratio = _copied_if("resuming", "held_ratio")
     regulator_is_own = _copied_if("has_sections", "regulator_is_own")
     section_strain_pu = _copied_if("has_sections", "section_strain_pu")

@@ -161,7 +161,7 @@ class Droop(LaneState):
         reflex = conduct.reflex * (~(view.silent_s > SILENCE_S) | (conduct.reflex * (1 - view.v_pu) > 0))
         self.ratio = where(reflex * (reflex - ratio) > 0, reflex, ratio)
         self.local.shift(self.ratio, self._new_base, conduct.spills_first, conduct.given_up)
-        self.applied += clip(self.ratio * view.member - self.applied, -self._slew, self._slew)
+        self.applied += clip(self.ratio * _may_act(view) - self.applied, -self._slew, self._slew)
         # What pushes its bus away falls at the ramp limit, and goes on from there once that is over.
         falling = self._was_alone & (self.ratio == 0) & (self.applied != 0)
         self._base = where(falling, clip(self.applied, -1, 1), self._new_base)
@@ -217,7 +217,7 @@ class Droop(LaneState):
         stance = Stance(self._most_absorbed(view, conduct), conduct.spills_first, alone, settled)
         push = self.local.next_push(voltage, self._new_base, push, stance)
         # If all of an overpowering zone dropped their pushes at 1.0 pu, they would throw their buses to 1.2 and ring.
-        self.push = push * (view.member & (~alone | self._overpowers | (push * (1 - view.v_pu) > 0)))
+        self.push = push * (_may_act(view) & (~alone | self._overpowers | (push * (1 - view.v_pu) > 0)))
         self.state = HOLDING if self.push != 0 else RESTING
 
     @compiled
@@ -237,7 +237,8 @@ class Droop(LaneState):
         pushing = state == PUSHING
         self._moved_s = (self._moved_s + TICK_S) * (state == self.state)
         pace = self._pace(task, voltage, state, where(pushing, error_pu, slack_pu))
-        wanted = abs(push) + clip(pace * TICK_S, -self._slew, self._slew)
+        # A raised rating keeps its ramp, and a push that outran that would wind up.
+        wanted = abs(push) + clip(pace * TICK_S, -self._slew, self._slew / maximum(view.scale, 1))
 
         direction = DIRECTION[side]
         most = where(side == HIGH, self._most_absorbed(view, conduct), RATIO_LIMIT) - direction * base
@@ -246,7 +247,7 @@ class Droop(LaneState):
         sparing = long_alone & sheds_sun & ~self._was_out
         if sparing:
             most = minimum(most, maximum(abs(self.push), 1 + FREE_SPILL + base))
-        most *= view.member & (~alone | (direction * (1 - view.v_pu) > 0))
+        most *= _may_act(view) & (~alone | (direction * (1 - view.v_pu) > 0))
         # It gathers no speed while it may not move, or it would lurch when its bus at last goes out.
         if sparing and pushing and wanted > most:
             self._moved_s = minimum(self._moved_s, _CURVE_TRY_S)
@@ -289,6 +290,7 @@ class Droop(LaneState):
         swing_pu = self._swing_pu
         if task.alone and task.sheds_sun and self.curve.slow:  # a spill can move the voltage far more than vars do
             swing_pu = maximum(swing_pu, self._spill_swing_pu)
+        swing_pu *= voltage.rerated
         if task.long_alone:
             return way * self._solo.pace(voltage, pushing, way * direction, left_pu, swing_pu, moved_s)
         creep = CREEP_PER_S * clip(moved_s / delay_s - 1, 0, MOST_CREEP)
@@ -300,6 +302,12 @@ class Droop(LaneState):
 def slew(settings: Array) -> Array:
     """The most that the ramp limit lets a ratio move in a tick."""
     return TICK_S * clip(settings["ramp_kw_s"] / np.maximum(KVAR_SHARE * settings["kva"], 1e-3), 0.02, 2)
+
+
+@inlined
+def _may_act(view: LaneView) -> bool:
+    """Otherwise a push would wind up, and all of it come at once later."""
+    return view.member & ~view.idle
 
 
 @inlined

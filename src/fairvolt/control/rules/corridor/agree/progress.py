@@ -8,6 +8,7 @@ from fairvolt.compiled import F32, cells, clip, inlined, where
 from fairvolt.control.inverter_model import response_s
 from fairvolt.control.rows import LaneState
 from fairvolt.control.rules.corridor.guard import answer_s
+from fairvolt.control.rules.corridor.sense.values import Voltage
 from fairvolt.control.rules.corridor.thresholds import SPREAD_SHARE
 from fairvolt.units import TICK_S, Array
 
@@ -34,7 +35,7 @@ class Progress(LaneState):
         self.calm_s = np.maximum(answer_s(settings) - _STARTING_S, 0)
 
     @inlined
-    def follow(self, common: float, unplanned: float, reflex: float, crossing_s: float, fresh: bool) -> None:
+    def follow(self, common: float, unplanned: float, reflex: float, crossing_s: float, voltage: Voltage) -> None:
         """A planned change happens everywhere at once; any other takes time to spread over the zone."""
         spread = self._unspread * (TICK_S / (0.5 + SPREAD_SHARE * crossing_s))
         self._unspread = _if_over(1e-4, self._unspread + (unplanned - spread))
@@ -42,10 +43,11 @@ class Progress(LaneState):
         self.undisturbed = where(self.is_disturbed(crossing_s), self.undisturbed, common)
         # If its reflex opposes the common ratio, so do its neighbors', and the room that they make is only lent.
         source = where(reflex * common < 0, clip(reflex, -1, 1), common - self._unspread)
+        rate = self._rate / voltage.rerated  # a raised rating keeps its ramp
         for stage in range(2):
-            source = _if_over(1e-6, self._arriving[stage] + (source - self._arriving[stage]) * self._rate)
+            source = _if_over(1e-6, self._arriving[stage] + (source - self._arriving[stage]) * rate)
             self._arriving[stage] = source
-        reached = where(fresh, source, self.reached)
+        reached = where(voltage.fresh, source, self.reached)
         self.fallen, self.reached = self.reached - reached, reached
         self.lasting = _if_over(1e-6, self.lasting + (reached - self.lasting) * (TICK_S / _LASTING_S))
 

@@ -162,7 +162,7 @@ class Agree(LaneState):
         plan, timetable = self.draft.plan, self.draft.timetable
         common = self.draft.ratio_now()
         unplanned = common - self.prior.ratio
-        self._progress.follow(common, unplanned, needs.effort.reflex, timetable.crossing_s, needs.voltage.fresh)
+        self._progress.follow(common, unplanned, needs.effort.reflex, timetable.crossing_s, needs.voltage)
         # A withdrawn spill ends a moment later, at once for all that have heard by then.
         on_notice = (common <= -1) & (timetable.tick < plan.marks[RESET + HIGH] + SPILL_NOTICE_TICKS)
         ratio = where(on_notice, minimum(common, self._last_ratio), self._held(common, needs))

@@ -2,12 +2,13 @@
 
 from math import inf
 
-from fairvolt.compiled import F32, Flag, clip, inlined, minimum, where
+from fairvolt.compiled import F32, Flag, clip, inlined, maximum, minimum, where
 from fairvolt.control.reading import Reading
 from fairvolt.control.rows import LaneState
 from fairvolt.control.rules.corridor.frame import Said
 from fairvolt.control.rules.corridor.thresholds import LAPSE_S, SHOCK_PU
-from fairvolt.units import TICK_S
+from fairvolt.control.view import LaneView
+from fairvolt.units import TICK_S, Array
 
 _JUMP_PU = 0.02  # a reading that jumps this far alone is doubted
 _JUMP_FADE_PU = 1e-5  # a tick, since it may be a real load
@@ -20,8 +21,12 @@ class Jumps(LaneState):
     since_told_s: F32
     _calm_pu: F32  # unshared, before its latest jumps
     _is_told: Flag  # in this tick
+    _scale: F32
+    _showing_s: F32  # from a new rating until its meter has shown that
+    _explained_s: F32  # counts down: meanwhile a lone jump is its own inverter's
 
-    def start(self) -> None:
+    def start(self, settings: Array) -> None:
+        self._scale, self._showing_s = 1, LAPSE_S + settings["poll_s"] + settings["dead_s"]
         self.since_shock_s = self.since_told_s = inf
 
     @inlined
@@ -30,7 +35,7 @@ class Jumps(LaneState):
             self._is_told = True
 
     @inlined
-    def step(self, reading: Reading, silent_s: float) -> bool:
+    def step(self, reading: Reading, view: LaneView) -> bool:
         """Whether it has just seen a shock."""
         step_pu = reading.step_pu
         shocked = abs(step_pu) > SHOCK_PU + reading.resolution_pu
@@ -38,9 +43,11 @@ class Jumps(LaneState):
         self._calm_pu = where(was_calm, self.unshared_pu, self._calm_pu)
         self.since_shock_s = where(shocked, 0.0, self.since_shock_s + TICK_S)
         self.since_told_s, self._is_told = where(self._is_told, 0.0, self.since_told_s + TICK_S), False
-        jump_pu = self.unshared_pu + step_pu * (abs(step_pu) > _JUMP_PU)
+        self._explained_s = where(view.scale != self._scale, self._showing_s, maximum(self._explained_s - TICK_S, 0))
+        self._scale = view.scale
+        jump_pu = self.unshared_pu + step_pu * ((abs(step_pu) > _JUMP_PU) & (self._explained_s == 0))
         jump_pu -= clip(jump_pu, -_JUMP_FADE_PU, _JUMP_FADE_PU)
-        self.unshared_pu = jump_pu * ((self.since_told_s > LAPSE_S) & (silent_s < 2 * LAPSE_S))
+        self.unshared_pu = jump_pu * ((self.since_told_s > LAPSE_S) & (view.silent_s < 2 * LAPSE_S))
         is_shared = self.since_told_s == 0
         bias_pu, self._calm_pu = self.bias_pu + self._calm_pu * is_shared, self._calm_pu * ~is_shared
         self.bias_pu = bias_pu - clip(bias_pu, -_JUMP_FADE_PU, _JUMP_FADE_PU)

@@ -1,20 +1,19 @@
-"""A roof whose rating is raised lifts its bus further than its guardians were told, also once its controller is dead.
+"""A device whose rating is raised moves its bus further than its guardians were told, also once its controller is dead.
 
-So it tells them its rating, and believes a meter that leads its neighbors by that much more.
+So it tells them its rating, and believes a meter that leads its neighbors by that much more. A cut or a retirement is
+announced too while its zone spills, since that may end the need.
 """
-
-from math import inf
 
 import numpy as np
 
 from fairvolt.compiled import F32, inlined, maximum, minimum, where
-from fairvolt.control.reading import HIGH
+from fairvolt.control.reading import BySide
 from fairvolt.control.rows import LaneState
 from fairvolt.control.rule import Lanes
 from fairvolt.control.rules.corridor.frame import Said
 from fairvolt.control.rules.corridor.sense.reports import MOST_LEAD_PU, leads_pu
 from fairvolt.control.view import LaneView
-from fairvolt.units import KVAR_SHARE, SOLAR, TICK_S
+from fairvolt.units import TICK_S
 
 FIRST_PERMILLE = 1000
 _ANNOUNCING_S = 3.0  # its next heartbeat may be 15 s away, or lost
@@ -26,27 +25,25 @@ class Raises(LaneState):
     permille: F32
     announcing_s: F32  # counts down
     ward_pu: F32  # what its high ward's raise adds in full sun
-    _usual_pu: F32  # its high leads at its first rating,
-    _possible_pu: F32
+    _usual_pu: BySide  # its leads at its first rating,
+    _possible_pu: BySide
     _allowance_pu: F32  # and the most that each multiple of that rating can add
-    _step_kvar: F32
     _ward_sun_pu: F32
+    _scale: F32  # in the last tick
     told_permille: F32  # by that ward in this tick, or 0
 
     def start(self, lanes: Lanes) -> None:
         settings = lanes.settings
-        is_roof = lanes.own & (settings["kind"] == SOLAR) & (settings["kva"] > 0)
-        self._step_kvar = np.where(is_roof, KVAR_SHARE * settings["kva"] / FIRST_PERMILLE, inf)
         self.permille, self._ward_sun_pu = FIRST_PERMILLE, settings["ward_sun_pu"]
-        self._usual_pu, self._possible_pu = (lead_pu[:, HIGH] for lead_pu in leads_pu(settings))
+        self._usual_pu, self._possible_pu = leads_pu(settings)
         self._allowance_pu = np.minimum(settings["allowance_pu"], MOST_LEAD_PU)
 
     @inlined
-    def high_leads_pu(self) -> tuple[float, float]:
+    def leads_pu(self, side: int) -> tuple[float, float]:
         """`Testimony`'s usual and possible ones, at its present rating."""
         added_pu = self._allowance_pu * (self.permille - FIRST_PERMILLE) / FIRST_PERMILLE
-        usual_pu = maximum(self._usual_pu, minimum(self._usual_pu + added_pu, MOST_LEAD_PU))
-        return usual_pu, self._possible_pu + added_pu
+        usual_pu = maximum(self._usual_pu[side], minimum(self._usual_pu[side] + added_pu, MOST_LEAD_PU))
+        return usual_pu, self._possible_pu[side] + added_pu
 
     @inlined
     def hear_ward(self, said: Said) -> None:
@@ -54,10 +51,12 @@ class Raises(LaneState):
         self.told_permille = maximum(self.told_permille, np.float32(said.rating_permille))
 
     @inlined
-    def step(self, view: LaneView) -> None:
-        permille = maximum(np.rint(view.reach.kvar / self._step_kvar), FIRST_PERMILLE)
+    def step(self, view: LaneView, spilling: bool) -> None:
+        permille = maximum(np.rint(view.scale * FIRST_PERMILLE), FIRST_PERMILLE)
         changed = (permille != self.permille) & view.member
         self.permille = where(changed, permille, self.permille)
-        self.announcing_s = where(changed, _ANNOUNCING_S, self.announcing_s - TICK_S)
+        scale = where(view.retired, 0.0, view.scale)
+        frees_sun, self._scale = spilling & (scale < self._scale), scale
+        self.announcing_s = where(changed | frees_sun, _ANNOUNCING_S, self.announcing_s - TICK_S)
         ward_pu = maximum(self._ward_sun_pu * (np.float64(self.told_permille) / FIRST_PERMILLE - 1), 0)
         self.ward_pu, self.told_permille = where(self.told_permille > 0, np.float32(ward_pu), self.ward_pu), 0.0

@@ -5,7 +5,8 @@ So it tells what share of that help it gives, in the place of a raised rating.
 
 import numpy as np
 
-from fairvolt.compiled import F32, Flag, clip, inlined, maximum, minimum, where
+from fairvolt.compiled import F32, Flag, clip, inlined, maximum, minimum, single, where
+from fairvolt.control.reading import HIGH
 from fairvolt.control.rows import LaneState
 from fairvolt.control.rules.corridor.sense.raises import FIRST_PERMILLE
 from fairvolt.control.view import LaneView
@@ -24,6 +25,7 @@ class Shortfalls(LaneState):
     _is_battery: Flag
     _headroom_kva: F32  # as commissioned. On a service a kW does about as much as a kvar, so they are added
     _reserve_kw: F32
+    _housemate_share: F32
 
     def start(self, settings: Array) -> None:
         below_kwh = (settings["soc_max"] - settings["soc"]) * settings["kwh"]
@@ -32,6 +34,8 @@ class Shortfalls(LaneState):
         first = first.with_vars_first(settings["vars_first"])
         self._headroom_kva, self._reserve_kw = first.kvar + first.absorb_kw, first.absorb_limit_kw - first.absorb_kw
         self._is_battery = settings["kind"] == BATTERY
+        home_pu = settings["margin_pu"][:, HIGH, 3:].sum(axis=1)
+        self._housemate_share = (settings["housemate_help_pu"].sum(axis=1) / np.maximum(home_pu, 1e-6)).clip(0, 1)
         self.permille = self._ward_permille = FIRST_PERMILLE
 
     @inlined
@@ -49,3 +53,8 @@ class Shortfalls(LaneState):
     def ward_lacks(self) -> float:
         """The share of its high ward's help that is not given."""
         return where(self._ward_permille > _NO_HELP_PERMILLE, 1 - self._ward_permille / FIRST_PERMILLE, 1.0)
+
+    @inlined
+    def housemate_share(self) -> float:
+        """Of the help that its margins count on, what is given while it gives none itself."""
+        return single(self._housemate_share * (1 - self.ward_lacks()))

@@ -29,6 +29,7 @@ from fairvolt.control.rules.corridor.frame import News, Said
 from fairvolt.control.rules.corridor.regulators.terms import Terms
 from fairvolt.control.rules.corridor.sense.jumps import Jumps
 from fairvolt.control.rules.corridor.sense.raises import FIRST_PERMILLE, Raises
+from fairvolt.control.rules.corridor.sense.ratings_around import RatingsAround
 from fairvolt.control.rules.corridor.sense.reports import Reports, leads_pu
 from fairvolt.control.rules.corridor.sense.shortfalls import Shortfalls
 from fairvolt.control.rules.corridor.sense.spill_gauge import SpillGauge
@@ -38,7 +39,7 @@ from fairvolt.control.rules.corridor.sense.values import Sensed
 from fairvolt.control.rules.corridor.sense.voices import Voices
 from fairvolt.control.rules.corridor.sense.wards import Around, Rerated, Wards
 from fairvolt.control.rules.corridor.speak.values import Spoken
-from fairvolt.control.rules.corridor.thresholds import LAPSE_S
+from fairvolt.control.rules.corridor.thresholds import LAPSE_S, SPILLING
 from fairvolt.control.view import LaneView
 from fairvolt.units import TICK_S, Array
 
@@ -53,6 +54,7 @@ class Sense(LaneState):
     _voices: Voices
     _wards: Wards
     _raises: Raises
+    _ratings_around: RatingsAround
     _shortfalls: Shortfalls
     _split_margins: SplitMargins
     _sun_news: SunNews
@@ -68,10 +70,11 @@ class Sense(LaneState):
         self._sensed.measured.start(settings)
         self._reports.start(settings)
         self._sensed.testimony.usual_pu, self._sensed.testimony.possible_pu = leads_pu(settings)
-        self._jumps.start()
+        self._jumps.start(settings)
         self._voices.start(lanes)
         self._wards.start(settings, lanes.neighbors, guard_pu)
         self._raises.start(lanes)
+        self._ratings_around.start(lanes)
         self._shortfalls.start(settings)
         self._split_margins.start(settings)
         self._sun_news.start(lanes)
@@ -113,7 +116,7 @@ class Sense(LaneState):
                 i, few = next_of(few)
                 self[tile, i]._testify()
             for i in lanes:
-                self[tile, i]._add_margins(view[tile, i], effort[tile, i].applied)
+                self[tile, i]._add_margins(view[tile, i], prior[tile, i], effort[tile, i].applied)
             for i in lanes:
                 self[tile, i]._reports.step(self[tile, i]._sensed.measured.smooth_pu)
             for i in lanes:
@@ -140,6 +143,7 @@ class Sense(LaneState):
         self._jumps.hear(said)
         self._voices.hear(said)
         self._wards.hear(said)
+        self._ratings_around.hear(said)
         self._sun_news.hear(said, view)
         if self._wards.is_ward(HIGH, said):
             self._raises.hear_ward(said)
@@ -150,25 +154,30 @@ class Sense(LaneState):
 
     @inlined
     def _read(self, view: LaneView, applied: float) -> None:
+        self._ratings_around.step(view.scale)
+        self._sensed.measured.rerated = self._ratings_around.multiple
         self._sensed.measured.read(view, applied)
         # Its own roof may be under a cloud while its zone is not. It would then underrate the swing, and ring.
         self._brightest = fmax(self._brightest * (1 - TICK_S / _SUN_MEMORY_S), view.sun * self._recalls_sun)
         self._sensed.measured.follow_sun(where(self._recalls_sun, (view.sun + self._brightest) / 2, view.sun))
 
     @inlined
-    def _add_margins(self, view: LaneView, applied: float) -> None:
+    def _add_margins(self, view: LaneView, prior: Prior, applied: float) -> None:
         """A part of its voltage may be its own house's or its own sensor's."""
         testimony, witnessed = self._sensed.testimony, self._reports.reported & (view.silent_s < LAPSE_S)
         lone_pu = (testimony.doubt_pu(HIGH).unusual_pu - testimony.doubt_pu(LOW).unusual_pu) * witnessed
-        self._sensed.measured.add_margins(view.sun, applied, lone_pu)
+        at_home = where(view.idle, prior.reached * self._shortfalls.housemate_share(), applied)
+        self._sensed.measured.add_margins(view.sun, at_home, lone_pu)
 
     @inlined
     def _follow_neighbors(self, view: LaneView, prior: Prior, spoken: Spoken) -> None:
-        shocked = self._jumps.step(self._sensed.measured, view.silent_s)
+        shocked = self._jumps.step(self._sensed.measured, view)
         self._wards.step(self._sensed.measured.smooth_pu, shocked, spoken.called)
         self._shortfalls.step(view, prior.reached, self._raises.told_permille)
-        self._raises.step(view)
-        self._sensed.testimony.usual_pu[HIGH], self._sensed.testimony.possible_pu[HIGH] = self._raises.high_leads_pu()
+        self._raises.step(view, prior.reached < -SPILLING)
+        testimony = self._sensed.testimony
+        for side in range(2):
+            testimony.usual_pu[side], testimony.possible_pu[side] = self._raises.leads_pu(side)
 
     @inlined
     def _check_bare_wards(self, view: LaneView, prior: Prior, spoken: Spoken) -> None:
@@ -198,6 +207,7 @@ class Sense(LaneState):
 
     @inlined
     def _gauge_spill(self, view: LaneView, prior: Prior) -> None:
+        self._sensed.measured.swing.derate_spill(self._ratings_around.spill_share)
         self._sensed.measured.swing.derate_spill(self._spill_gauge.share(self._sensed.measured, view.sun, prior))
 
     @inlined
@@ -211,6 +221,6 @@ class Sense(LaneState):
         self._sensed.covering, self._sensed.since_return_s = wards.covering, wards.since_return_s
         self._sensed.covering_bare = wards.covering_bare & (self._uneven_s <= 0)
         self._sensed.deserted = self._voices.are_few(jumps.since_shock_s)
-        permille = where(raises.permille > FIRST_PERMILLE, raises.permille, self._shortfalls.permille)
+        permille = where(self._shortfalls.permille < FIRST_PERMILLE, self._shortfalls.permille, raises.permille)
         self._sensed.rating_permille, self._sensed.rerated = permille, raises.announcing_s > 0
         self._sensed.own_sun, self._sensed.asks_for_sun = self._sun_news.own_sun(view), self._sun_news.asking

@@ -27,6 +27,7 @@ class Voltage(Lane):
     poll_s: F32
     resolution_pu: F32
     swing: Swing
+    rerated: F32  # the multiple of its commissioned swings that this is
 
     @inlined
     def take(self, source: Reading) -> None:
@@ -35,7 +36,7 @@ class Voltage(Lane):
             self.own_strain_pu[side], self.shift_pu[side] = source.own_strain_pu[side], source.shift_pu[side]
         self.smooth_pu, self.step_pu = source.smooth_pu, source.step_pu
         self.seeing, self.stuck, self.fresh = source.seeing, source.stuck, source.fresh
-        self.poll_s, self.resolution_pu = source.poll_s, source.resolution_pu
+        self.poll_s, self.resolution_pu, self.rerated = source.poll_s, source.resolution_pu, source.rerated
         self.swing.take(source.swing)
 
     @inlined
@@ -101,7 +102,7 @@ class Sensed(LaneState):
     covering_bare: Flag  # and holds no standby curve
     deserted: Flag  # it has just seen a shock, and has heard few radios since
     since_return_s: F32  # of a high ward that had seemed dead
-    rating_permille: F32  # of its first rating if that is raised, or else of its commissioned help
+    rating_permille: F32  # of its commissioned help if it gives less, or else of its first rating
     rerated: Flag  # so lately that its guardians may not know
     own_sun: F32  # what it could feed in, as a share of its first rating; NaN without panels
     asks_for_sun: Flag
