@@ -1,8 +1,18 @@
-"""Expected failures that fail on one known breach alone. Any other breach is a plain failure, and so is none at all."""
+"""Expected failures that fail on one known breach alone. Any other breach is a plain failure, and so is none at all.
+
+So is a breach that has outgrown its size in `known_sizes.toml`.
+"""
 
 import math
+import os
+import tomllib
+from pathlib import Path
 
 import pytest
+
+KNOWN_SIZES = tomllib.loads(Path(__file__).with_name("known_sizes.toml").read_text())
+
+_GROWTH = 1.25
 
 
 class StillBroken(AssertionError):
@@ -32,6 +42,8 @@ def assert_kept(summary, *known, most=math.inf):
     assert found <= set(known), (found, details)
     assert sum(count for promise in missed.values() for count in promise["counts"].values()) <= most
     if found:
+        for promise in missed.values():
+            _assert_no_larger(promise["counts"], spare=2)
         raise StillBroken(details)
 
 
@@ -50,4 +62,12 @@ def assert_all_kept(summaries, *known):
 def assert_mended(holds, figures):
     """For a known breach that the audit does not name."""
     if not holds:
+        _assert_no_larger({"size": figures})
         raise StillBroken(figures)
+
+
+def _assert_no_larger(sizes, spare=0):
+    file, test = os.environ["PYTEST_CURRENT_TEST"].rpartition(" ")[0].split("::", 1)
+    known = KNOWN_SIZES.get(file.removeprefix("tests/"), {}).get(test)
+    for name, size in sizes.items() if known else ():
+        assert size <= _GROWTH * known.get(name, 0) + spare, f"a known breach has grown from {known} to {sizes}"

@@ -91,7 +91,7 @@ def test_loss_does_not_raise_traffic():
 @still_broken("links that share no air have a budget that seldom binds")
 def test_nor_does_it_with_no_channel():
     lossy, usual = (at_loss(loss, "none")[20:].message_share for loss in (0.6, 0.2))
-    assert_mended(lossy <= usual, (lossy, usual))
+    assert_mended(lossy <= usual, lossy)
 
 
 def test_a_substation_of_harrowmere_is_fair_on_wisun(shared):
