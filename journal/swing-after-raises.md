@@ -1,9 +1,28 @@
-# The swing does not follow raises (open)
+# The swing did not follow raises (partly open)
 
-**Found by** the outside check of 0a5b6a60, `rule/raises-leave-swing-stale`. With 6 of 16 devices raised threefold and real meters, a step of sun makes control pull customers to 0.92 pu.
+**Found by** the outside check of 0a5b6a60, `rule/raises-leave-swing-stale`. With 6 of 16 devices raised threefold and real meters, a step of sun made control pull customers to 0.92 pu. Generated raises also left zones ringing for good.
 
-**Cause.** A ratio moves the far end about twice as much as the commissioned swing says, and raised devices take three times as long to reach it.
+**Cause.** A ratio moved the voltage about twice as much as the commissioned swing said, and raised devices took longer to reach it, since their ramps stay. A raised roof also took its own jump for a bad sensor.
 
-**Tried, and dropped.** Each lane's slew followed its own rating. That made it worse: 0.912 pu, 94 breaches of no harm where the case reports 20, and voltage broke too. The swing itself must follow, which needs the ratings of the whole zone.
+**Fix.** Frames already carry each device's rating. A lane multiplies its swings, and the time that it allows its zone to answer, by the mean rating of itself and its neighbors (`sense/ratings_around.py`). A raised device pushes no faster than its ramp, is believed further on both sides, and does not doubt a jump that comes with its new rating.
+A sum over the zone would need a new field in each frame, and would still not say whose wires a raise shares.
 
-**Test.** `test_a_zone_whose_far_end_was_raised_does_not_overshoot` in `tests/control/test_changed_devices.py`, an expected failure.
+| seeds that break a promise, with one or two raises on weak streets | 83000 to 83279 | 83300 to 83509 | the case's lowest, pu |
+|---|---|---|---|
+| before | 26 | 21 | 0.921 |
+| swings scaled, and the jump believed | 15 | | 0.932 |
+| and the time to answer | 11 | | 0.938 |
+| and the push within the ramp | 10 | 9 | 0.938 |
+| **and the lead on the low side** | | 9 | 0.938 |
+| dropped: raises count 1.5 times, for those not heard of | 13 | 14 | |
+| dropped: the time weighted by rating | | 10 | 0.938 |
+| dropped: the droop's delay scaled, for the push within the ramp | 10 | | 0.937 |
+| dropped: only the slew scaled, both ways | | | 0.912 |
+
+Both sets guided the choice. In the second, 13 seeds are mended and one is new.
+
+**Still open.** The case does harm for one tick. The same ratings, commissioned rightly, reach 0.940 to 0.943 pu, so most of the rest is the slow ramps.
+
+**Cost.** A few raises in a large zone make their neighbors overrate the swing, which is slower but stable. A raised battery's frames now carry its rating too.
+
+**Tests.** `test_a_zone_with_many_raised_roofs_comes_to_rest` in `tests/control/test_changed_devices.py`; and `test_a_zone_whose_far_end_was_raised_does_not_overshoot`, an expected failure.

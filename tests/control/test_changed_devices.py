@@ -91,8 +91,7 @@ def test_a_zone_whose_far_end_was_raised_does_not_overshoot(street):
     world = street(12, 18, [3, 6, 9, 12], REAL_METERS, source_pu=1.03, solar=0, load=0.25)
     far_end = ["roof9", "roof10", "roof11", "roof12", "battery9", "battery12"]
     events = [rerate(device, 3, 3) for device in far_end] + [{"at_s": 10, "kind": "solar", "to": 1}]
-    known = "harm: pushed out of band", "voltage: out too often", "fairness: unfair"
-    assert_kept(play(world, 70, events, every_ticks=10).summary, *known)
+    assert_kept(play(world, 70, events, every_ticks=10).summary, "harm: pushed out of band")
 
 
 def test_a_spill_ends_once_most_roofs_are_cut(street):

@@ -192,11 +192,8 @@ class Reading(Meter):
     @inlined
     def follow_sun(self, sun: float) -> None:
         swing, first, times = self.swing, self._commissioned, self.rerated
-        swing.absorb, swing.inject, swing.discharge = (
-            first.absorb * times,
-            first.inject * times,
-            first.discharge * times,
-        )
+        swing.absorb, swing.inject = first.absorb * times, first.inject * times
+        swing.discharge = first.discharge * times
         swing.follow_sun(first.curtail * times, sun)
 
     @inlined
