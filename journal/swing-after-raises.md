@@ -1,4 +1,4 @@
-# The swing did not follow raises (partly open)
+# The swing did not follow raises
 
 **Found by** the outside check of 0a5b6a60, `rule/raises-leave-swing-stale`. With 6 of 16 devices raised threefold and real meters, a step of sun made control pull customers to 0.92 pu. Generated raises also left zones ringing for good.
 
@@ -13,16 +13,19 @@ A sum over the zone would need a new field in each frame, and would still not sa
 | swings scaled, and the jump believed | 15 | | 0.932 |
 | and the time to answer | 11 | | 0.938 |
 | and the push within the ramp | 10 | 9 | 0.938 |
-| **and the lead on the low side** | | 9 | 0.938 |
+| and the lead on the low side | | 9 | 0.938 |
+| **and up to 16 neighbors, not the first 8** | | 10 | 0.959 |
 | dropped: raises count 1.5 times, for those not heard of | 13 | 14 | |
 | dropped: the time weighted by rating | | 10 | 0.938 |
 | dropped: the droop's delay scaled, for the push within the ramp | 10 | | 0.937 |
 | dropped: only the slew scaled, both ways | | | 0.912 |
 
-Both sets guided the choice. In the second, 13 seeds are mended and one is new.
+Both sets guided the choice. In the second, 13 seeds are mended and two are new, both with a silence. The dropped rows had 8 neighbors: I took that for all of them, and blamed the ramps for what was left.
 
-**Still open.** The case does harm for one tick. The same ratings, commissioned rightly, reach 0.940 to 0.943 pu, so most of the rest is the slow ramps.
+**It uncovered another.** The margins for dead roofs with no curve left their raises out. `test_a_dead_roof_that_only_its_raise_made_the_highest` had passed only because the zone overshot to a spill of 90%. They now count the rating last heard.
+
+**Still open.** Most of the seeds that are left have real meters and a silence, or a raise of five to ten times.
 
 **Cost.** A few raises in a large zone make their neighbors overrate the swing, which is slower but stable. A raised battery's frames now carry its rating too.
 
-**Tests.** `test_a_zone_with_many_raised_roofs_comes_to_rest` in `tests/control/test_changed_devices.py`; and `test_a_zone_whose_far_end_was_raised_does_not_overshoot`, an expected failure.
+**Tests.** `test_a_zone_with_many_raised_roofs_comes_to_rest` in `tests/control/test_changed_devices.py`, and `test_a_zone_whose_far_end_was_raised_does_not_overshoot`.

@@ -3,7 +3,7 @@
 from dataclasses import replace
 
 import pytest
-from known_faults import assert_kept, still_broken
+from known_faults import assert_kept
 from zone_runs import play
 
 from fairvolt.scenario.embedded import embedded_scenario
@@ -86,12 +86,11 @@ def test_slow_silent_lanes_come_to_rest_in_time_after_a_step_of_load(street):
     assert_kept(run.summary)
 
 
-@still_broken("raised devices keep their ramps, and lanes further off hear of few of them")
 def test_a_zone_whose_far_end_was_raised_does_not_overshoot(street):
     world = street(12, 18, [3, 6, 9, 12], REAL_METERS, source_pu=1.03, solar=0, load=0.25)
     far_end = ["roof9", "roof10", "roof11", "roof12", "battery9", "battery12"]
     events = [rerate(device, 3, 3) for device in far_end] + [{"at_s": 10, "kind": "solar", "to": 1}]
-    assert_kept(play(world, 70, events, every_ticks=10).summary, "harm: pushed out of band")
+    assert_kept(play(world, 70, events, every_ticks=10).summary)
 
 
 def test_a_spill_ends_once_most_roofs_are_cut(street):

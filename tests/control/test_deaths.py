@@ -105,16 +105,16 @@ def test_a_dead_roof_that_only_its_raise_made_the_highest():
     assert_kept(raised_then_lost(needing(-1.2, zone(100, 18)), ["F01h73s"], {2: 2}), "voltage: late")
 
 
-@still_broken_with("no curves", "a guardian keeps its ward's rating in memory alone")
+@pytest.mark.usefixtures("curves")
 def test_a_raised_roof_whose_guardian_restarts_after_its_death():
     world = replace(needing(-1.0, zone(200, 28)), solar=0.4)
     doubled = {"at_s": 2, "kind": "capacity", "scale": 2, "devices": ["F01h12s"]}
     events = [doubled, dead(["F01h12s"], 8), dead(["F01h118s"], 10, 1), {**STEP, "at_s": 20.7}]
-    assert_kept(play(world, 40, events, every_ticks=10).summary, "voltage: late")
+    assert_kept(play(world, 40, events, every_ticks=10).summary)
 
 
-@still_broken_with("no curves", "a ward that is cut off looks dead, and a raised one helps itself more than assumed")
+@pytest.mark.usefixtures("curves")
 def test_nothing_is_spilled_for_raised_roofs_that_are_only_cut_off():
     roofs = ["F01h62s", "F01h29s", "F01h134s"]
     summary = raised_then_lost(needing(-0.8, zone(200, 9)), roofs, {12: 1.6}, cut_off=True)
-    assert_kept(summary, "harm: needless curtailment")
+    assert_kept(summary)

@@ -235,10 +235,12 @@ class Reading(Meter):
         return self.own_strain_pu[side] + minimum(margin_pu, most_ward_margin_pu(side))
 
     @inlined
-    def bare_strain_pu(self, terms_pu: Array, sun: float, has_housemate: bool) -> float:
+    def bare_strain_pu(self, terms_pu: Array, sun: float, has_housemate: bool, raised: float) -> float:
         """The strain of a dead roof with no curve, whose `bare_margin_pu` those are."""
         margin_pu, _ = _margins_pu(terms_pu, self.smooth_pu - 1, sun, -self._shown)
         margin_pu += pushed_pu(terms_pu[5], terms_pu[6], -self._shown) * has_housemate
+        # Its own panels lift it by its lead in the sun, and by what this lane's lift this one, which a spill undoes.
+        margin_pu += raised * maximum(terms_pu[2] + terms_pu[4], 0) * fmax(sun, 0)
         return self.own_strain_pu[HIGH] + minimum(margin_pu, _MOST_HIGH_WARD_PU)
 
 

@@ -15,7 +15,7 @@ from fairvolt.control.rules.corridor.frame import Said
 from fairvolt.control.rules.corridor.sense.raises import FIRST_PERMILLE
 from fairvolt.control.settings import NOBODY
 
-_WATCHED = 8  # of its neighbors
+_WATCHED = 16  # of its neighbors
 _OWN_WEIGHT = 2.0  # its own inverter also acts over its service
 _SEEN_HOPS = 2.0  # from a neighbor on one side to one on the other
 _LEAST_SPILL_SHARE = 0.5  # which is stable even if no other rating has fallen

@@ -175,9 +175,9 @@ class Sense(LaneState):
         self._wards.step(self._sensed.measured.smooth_pu, shocked, spoken.called)
         self._shortfalls.step(view, prior.reached, self._raises.told_permille)
         self._raises.step(view, prior.reached < -SPILLING)
-        testimony = self._sensed.testimony
         for side in range(2):
-            testimony.usual_pu[side], testimony.possible_pu[side] = self._raises.leads_pu(side)
+            usual_pu, possible_pu = self._raises.leads_pu(side)
+            self._sensed.testimony.usual_pu[side], self._sensed.testimony.possible_pu[side] = usual_pu, possible_pu
 
     @inlined
     def _check_bare_wards(self, view: LaneView, prior: Prior, spoken: Spoken) -> None:

@@ -12,6 +12,7 @@ from fairvolt.control.inverter_model import response_s
 from fairvolt.control.reading import BAND_PU, HIGH, LOW, BySide, Reading, direction_of, most_ward_margin_pu, pushed_pu
 from fairvolt.control.rows import LaneState
 from fairvolt.control.rules.corridor.frame import Id, Said, name_of
+from fairvolt.control.rules.corridor.sense.raises import FIRST_PERMILLE
 from fairvolt.control.rules.corridor.sense.reports import LEAD_PU
 from fairvolt.control.rules.corridor.thresholds import LAPSE_S, QUICK_S
 from fairvolt.control.settings import BARE_WARDS, NOBODY
@@ -77,6 +78,7 @@ class Wards(LaneState):
     _calls: Annotated[Any, cells(np.int32, _WARDS)]  # by anyone, since the ward was last heard of
     _apart: _FlagByWard  # when it was last heard, unless a shock came since
     _silent_s: _ByWard
+    _raised: _ByWard  # by so many times its first rating
     _in_earshot: _FlagByWard
     _is_neglected: _FlagByWard
     _is_missed: _FlagByWard  # it seems dead, and that matters
@@ -106,6 +108,8 @@ class Wards(LaneState):
         for ward in range(_WARDS if self.has_bare else _FIRST_BARE):
             if self.is_ward(ward, said) and said.v_pu > 0:
                 self._told_pu[ward] = said.v_pu
+            if self.is_ward(ward, said) and said.rating_permille > 0:
+                self._raised[ward] = maximum(np.float32(said.rating_permille) / FIRST_PERMILLE - 1, 0)
             if said.called and said.called == self._name[ward]:
                 self._is_called[ward] = True
             if said.name and self._name[ward] in (said.sender_name, where(said.called, said.sender_name, said.name)):
@@ -172,7 +176,8 @@ class Wards(LaneState):
         worst_pu, has_housemate = single(-inf), self._heard_housemate & (self._calls[HIGH] < _CALLS_ALONE)
         for ward in range(_FIRST_BARE, _WARDS):
             self._follow(ward, reading.smooth_pu, shocked, called)
-            ward_pu = reading.bare_strain_pu(self._bare_terms_pu[ward - _FIRST_BARE], view.sun, has_housemate)
+            terms_pu = self._bare_terms_pu[ward - _FIRST_BARE]
+            ward_pu = reading.bare_strain_pu(terms_pu, view.sun, has_housemate, self._raised[ward])
             matters = (ward_pu > maximum(self._aim_pu[HIGH], worst_pu)) & ~around.uneven
             # Among so many dead, one that it cannot hear is likely dead too, unless somebody vouches for it.
             matters &= self._in_earshot[ward] | around.deserted
