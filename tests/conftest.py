@@ -30,6 +30,11 @@ def pytest_sessionstart(session):
         precompile()
 
 
+@pytest.fixture(autouse=True, scope="session")
+def own_state_folder(tmp_path_factory):
+    os.environ["XDG_STATE_HOME"] = str(tmp_path_factory.mktemp("state"))
+
+
 @pytest.fixture
 def clock():
     with steady_clock() as clock:

@@ -142,6 +142,26 @@ def test_a_scenarios_order_keeps_its_id_wherever_it_stands_in_the_file(cluster):
     assert ids[0][5] == ids[1][5] == ids[2][5] == written[-1].fields["ends"][0] != ids[1][3]
 
 
+@pytest.mark.parametrize("terms", [{"order": "pause"}, {"order": "reserve", "soc": 0.8, "for_s": 600}])
+def test_an_order_that_an_edition_left_out_comes_back_under_its_id(cluster, terms):
+    order, ids = {"at_s": 5, "kind": "order", "zone": TOWN.zones[0]} | terms, []
+    for events in ([order], [order], [], [order]):
+        written = whole_fleet(prepared_again(cluster, tables=with_events(TOWN, events))).regions.scenario.events
+        ids += [with_id(event)["id"] for event in written]
+    assert ids == ids[:1] * 3
+
+
+def test_an_order_that_awaits_its_resume_can_be_edited_only_until_it_is_given():
+    order = {"at_s": 5, "kind": "order", "zone": TOWN.zones[0]}
+    resume = order | {"at_s": 50, "order": "resume", "ends": ["event-0"]}
+    earlier, new = (with_events(TOWN, [order | {"order": "reserve", "soc": soc}, resume]) for soc in (0.8, 0.9))
+    reserve, resume = continued(new, earlier, [], 10).events
+    assert list(resume.fields["ends"]) == [reserve.fields["id"]]
+    assert continued(earlier, earlier, [], 100).events[0].fields["id"] == "event-0"
+    with pytest.raises(InputError, match="the reserve at 5 s has been given"):
+        continued(new, earlier, [], 100)
+
+
 @pytest.mark.parametrize(("days", "is_given"), [(6, True), (8, False)])
 def test_a_start_repeats_no_order_whose_end_may_have_been_swept(days, is_given, cluster, monkeypatch):
     pause, started = {"at_s": 5, "kind": "order", "order": "pause", "zone": TOWN.zones[0]}, []
@@ -169,6 +189,13 @@ def test_an_added_host_refuses_the_folder_that_added_it_once_it_has_run_a_later_
     with pytest.raises(InputError, match="knows nothing of"):
         runs(first, 3, tmp_path / "data")
     assert not any(tmp_path.glob("data/before-*"))
+
+
+def test_a_handover_that_a_dropped_history_has_left_in_the_folder_is_ignored(cluster, tmp_path):
+    dropped = prepared_again(shutil.copytree(cluster, tmp_path / "dropped"), 4)
+    folder = prepared_again(cluster)
+    shutil.copytree(dropped.path / "next", cluster / "next")
+    assert dropped.following() and not folder.following()
 
 
 def test_a_request_has_an_id_of_its_own_whatever_earlier_editions_had_in_its_place(cluster, monkeypatch):

@@ -56,6 +56,33 @@ def find_each_other_through_a_third():
         assert not ends[2].moved
 
 
+def meet_after_a_cut():
+    """Meanwhile only another network's route leads toward the peer, and the address on that goes with it."""
+
+    def ip(*commands):
+        for command in commands:
+            subprocess.run(["ip", *command.split()], check=True)
+
+    ip("addr add 10.9.0.1/32 dev lo", "route add 10.1.0.0/24 dev lo src 10.9.0.1")
+    with closing(Endpoint(0, ("0.0.0.0", 7400), bytes(32))) as early:
+        early.add_peer(1, ("10.1.0.2", 7401), {})
+        ip("addr del 10.9.0.1/32 dev lo", "addr add 10.1.0.2/32 dev lo")
+        with closing(Endpoint(1, ("10.1.0.2", 7401), bytes(32))) as peer:
+            peer.add_peer(0, ("10.1.0.2", 7400), {})
+
+            def have_met():
+                for end in (early, peer):
+                    end.greet_silent()
+                    end.receive(0)
+                return early.reaches(1) and not peer.missing()
+
+            until(have_met)
+
+
+def test_a_process_that_starts_while_cut_off_reaches_its_peer_once_that_heals():
+    in_a_network_of_its_own(meet_after_a_cut)
+
+
 def test_a_cluster_runs_on_them(tmp_path):
     in_a_network_of_its_own(change_a_device, tmp_path)
 

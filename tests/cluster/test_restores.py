@@ -5,8 +5,10 @@ import shutil
 
 import pytest
 from changing_fleet import Hosts, cloudy_town, cut_all
+from known_faults import assert_mended, still_broken
 from real_cluster import logged, until
 
+from fairvolt.host.placements import shows_handover
 from fairvolt.wire.addresses import address_text
 from fairvolt.wire.folder import ClusterFolder
 
@@ -60,6 +62,12 @@ def test_a_handover_that_is_repeated_after_a_restore_undoes_no_change(tmp_path, 
         until(lambda: logged(fleet.log("host-3"), "data_set_aside"))
         fleet.ask("handover", "--timeout", 100)
         assert {state["host"] for state in fleet.assert_nothing_lost().values()} == {0, 1, 2, 3}
+
+
+@still_broken("added hosts cannot tell a restore from lost disks, unless two earlier hosts answer")
+@pytest.mark.parametrize(("placements", "before"), [({3: 1, 4: 1}, {0, 1, 2}), ({0: 0, 3: 1}, {0})])
+def test_added_hosts_alone_do_not_bring_a_dropped_handover_back(placements, before):
+    assert_mended(not shows_handover(placements, 1, before, {3, 4, 5}), "the grid process moves to them")
 
 
 def test_a_host_that_runs_on_a_dropped_folder_undoes_no_change(tmp_path):

@@ -15,6 +15,7 @@ from pathlib import Path
 from types import SimpleNamespace
 
 import pytest
+from known_faults import assert_mended, still_broken
 
 pytest.importorskip("pymodbus", reason="needs fairvolt[sunspec]")
 pytest.importorskip("sunspec2", reason="needs fairvolt[sunspec]")
@@ -271,6 +272,28 @@ def test_a_box_that_no_longer_takes_part_leaves_the_others_their_cluster_and_num
     assert prepare(site, "pilot") == 0
     after = settings_in(site / "pilot", 3)
     assert (after.cluster, after.name, {id_ for id_, _ in after.neighbors}) == (before.cluster, before.name, {0, 2})
+
+
+@pytest.mark.parametrize("slip", ["moved table", "new addresses"])
+def test_a_scenarios_boxes_begin_a_new_cluster_only_when_that_is_asked_for(site, capsys, slip):
+    assert prepare(site, "pilot") == 0
+    table = site / "boxes.csv"
+    if slip == "moved table":
+        (site / "far").mkdir()
+        table = table.rename(site / "far" / "boxes.csv")
+    else:
+        table.write_text(re.sub(r":(\d+)", lambda port: f":{int(port[1]) + 100}", table.read_text()))
+    assert prepare(site, out := table.with_name("away"), table) == 2 and not out.exists()
+    assert f"prepared in {site / 'pilot'}" in capsys.readouterr().err
+    assert main([*map(str, ["prepare", site / "street", "--agents", table, "--out", out, "--new"])]) == 0
+    assert settings_in(out, 0).cluster != settings_in(site / "pilot", 0).cluster
+
+
+@still_broken("nothing has noted where these boxes were prepared")
+def test_boxes_of_an_earlier_release_begin_no_new_cluster_when_their_table_has_moved(site):
+    (site / "far").mkdir()
+    (site / "boxes.csv").rename(site / "far" / "boxes.csv")
+    assert_mended(prepare(site, "far/away", "far/boxes.csv") == 2, "they are a new cluster")
 
 
 def test_boxes_prepared_elsewhere_are_told_how_to_keep_their_data(site, capsys):

@@ -17,8 +17,13 @@ def configure(parser: argparse.ArgumentParser) -> None:
 
 def main(args: argparse.Namespace) -> int:
     from fairvolt.operator.handover import Handover, Unfinished
+    from fairvolt.wire.last_edition import KEPT
 
     check_timeout(args)
+    if (args.cluster / KEPT).is_dir():
+        raise InputError(
+            f"{args.cluster}: `fairvolt prepare` is at work there, or was cut short; first see that through"
+        )
     addresses = (folder := cluster_folder(args)).addresses()
     if not addresses.grids:
         raise InputError(f"{args.cluster}: agents need no handover; each takes up its file when it is restarted")

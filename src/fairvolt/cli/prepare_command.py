@@ -31,6 +31,7 @@ def configure(parser: argparse.ArgumentParser) -> None:
     where.add_argument(
         "--broadcast", metavar="ADDRESS[:PORT]", help="with --agents: a multicast or broadcast address for all, or none"
     )
+    parser.add_argument("--new", action="store_true", help="with --agents: other boxes than this scenario had so far")
     # Keeps a pilot's links as they are, for radios that reach no more boxes. Off because a box with one neighbor can
     # lose changes. No gain was measured. journal/enough-neighbors.md
     parser.add_argument(
@@ -44,8 +45,8 @@ def main(args: argparse.Namespace) -> int:
 
     if args.agents:
         return _prepare_agents(args)
-    if args.few_neighbors or args.broadcast:
-        raise InputError(f"{'--broadcast' if args.broadcast else '--few-neighbors'} goes with --agents")
+    for option in filter(vars(args).get, ("broadcast", "few_neighbors", "new")):
+        raise InputError(f"--{option.replace('_', '-')} goes with --agents")
     if is_prepared(args.out):
         return _prepare_again(args)
     if args.add_host or args.drain:
@@ -88,7 +89,8 @@ def _prepare_again(args: argparse.Namespace) -> int:
 
 def _prepare_agents(args: argparse.Namespace) -> int:
     from fairvolt.cluster.box_links import plan_links
-    from fairvolt.cluster.earlier_agents import find_earlier
+    from fairvolt.cluster.earlier_agents import find_earlier, refuse_if_prepared_in
+    from fairvolt.cluster.last_pilots import last_pilot, note_pilot
     from fairvolt.cluster.prepare_agents import agent_path, prepare_agents, read_sites
 
     if args.host or args.grid or args.addresses or args.hosts or args.grids or args.add_host or args.drain:
@@ -99,6 +101,8 @@ def _prepare_agents(args: argparse.Namespace) -> int:
     scenario, names = replace(scenario, links=links), scenario.devices.name
     boxes = [(names[row], at) for row, (listen, inverter) in sites.items() for at in (listen, inverter.address)]
     earlier = find_earlier(args.out, args.agents, boxes, scenario.name)
+    if not (earlier or args.new):
+        refuse_if_prepared_in(last_pilot(Path(args.scenario), scenario.name))
     usual = earlier.control if earlier else DEFAULT_RULE
     group = earlier.broadcast if earlier else None
     if args.broadcast is not None:
@@ -110,6 +114,10 @@ def _prepare_agents(args: argparse.Namespace) -> int:
         )
     control, groups = usual if args.control is None else args.control, dict.fromkeys(sites, group) if group else {}
     prepare_agents(scenario, args.out, control, sites, earlier=earlier, groups=groups)
+    try:
+        note_pilot(Path(args.scenario), scenario.name, args.out)
+    except OSError as error:
+        warnings.append(f"cannot note where these boxes were prepared, so always give this --out: {error}")
     for warning in warnings + link_warnings + (earlier.warnings if earlier else []):
         print(f"warning: {warning}", file=sys.stderr)
     if earlier:

@@ -1,18 +1,17 @@
 """New tables for a running cluster. Records go by a device's id and orders by a zone's number, so those stay."""
 
-import secrets
 from collections.abc import Sequence
 from dataclasses import replace
 
 import numpy as np
 
+from fairvolt.cluster.order_ids import with_earlier_order_ids
 from fairvolt.cluster.zone_changes import with_zones_of
 from fairvolt.errors import InputError
 from fairvolt.grid.distance import nearest_device
 from fairvolt.scenario.join import Join, with_device
 from fairvolt.scenario.limits import NEVER_S
 from fairvolt.scenario.model import Event, Scenario
-from fairvolt.scenario.order_events import with_id
 from fairvolt.scenario.regions import take
 from fairvolt.scenario.tables import rows_by_name
 
@@ -20,7 +19,9 @@ _BASIS = ("kind", "kva", "kw", "kwh", "soc", "efficiency")  # a record's rating 
 _REQUESTS = ("enroll", "retire", "capacity")
 
 
-def continued(new: Scenario, earlier: Scenario, joins: Sequence[Join], tick: int = -1) -> Scenario:
+def continued(
+    new: Scenario, earlier: Scenario, joins: Sequence[Join], tick: int = -1, earlier_orders: Sequence[Sequence] = ()
+) -> Scenario:
     """`new`, with every installed device as a row of its tables. `earlier` has these `joins`, and has run to `tick`."""
     known = rows_by_name(earlier.devices.name)
     name_of = dict(zip(earlier.devices.id.tolist(), earlier.devices.name.tolist(), strict=True))
@@ -44,7 +45,7 @@ def continued(new: Scenario, earlier: Scenario, joins: Sequence[Join], tick: int
     members = {zone: earlier.devices.name[earlier.devices.zone == at].tolist() for at, zone in enumerate(earlier.zones)}
     new = _by_id(with_zones_of(new, members), ids)
     earlier = _with_zones_named(earlier, new.zones)
-    new = _with_earlier_order_ids(_with_past_requests_as_done(new, earlier, tick), earlier)
+    new = with_earlier_order_ids(_with_past_requests_as_done(new, earlier, tick), earlier, earlier_orders, tick)
     if len(rows := np.flatnonzero([name in installed for name in new.devices.name])):
         # As when it was installed, it is absent until a request enrolls it.
         absent = Event(NEVER_S, "enroll", np.unique(new.devices.bus[rows]), rows, number=len(new.events))
@@ -89,29 +90,6 @@ def _with_past_requests_as_done(new: Scenario, earlier: Scenario, tick: int) -> 
         return replace(event, buses=np.unique(new.devices.bus[rows]), devices=rows)
 
     return replace(new, events=tuple(map(as_done, new.events)))
-
-
-def _with_earlier_order_ids(new: Scenario, earlier: Scenario) -> Scenario:
-    """Only its id tells controllers that an order was given and ended. By default that is its place in the file."""
-    given = [event for event in earlier.events if event.kind == "order"]
-    stated = {(event.fields["zone"], event.fields.get("id")) for event in new.events if event.kind == "order"}
-    given = [event for event in given if (event.fields["zone"], with_id(event)["id"]) not in stated]
-    ids: dict[tuple[str, str], str] = {}
-
-    def named(event: Event) -> Event:
-        if event.kind != "order":
-            return event
-        fields, zone = dict(event.fields), event.fields["zone"]
-        if "ends" in fields:
-            fields["ends"] = type(fields["ends"])(ids.get((zone, name), name) for name in fields["ends"])
-        if "id" not in fields:
-            terms = [(each.at_s, {**each.fields, "id": ""}) for each in given]
-            is_known = (own := (event.at_s, fields | {"id": ""})) in terms
-            fields["id"] = with_id(given.pop(terms.index(own)))["id"] if is_known else secrets.token_hex(4)
-            ids[zone, with_id(event)["id"]] = fields["id"]
-        return replace(event, fields=fields)
-
-    return replace(new, events=tuple(map(named, new.events)))
 
 
 def _with_installed(new: Scenario, joins: Sequence[Join], name_of: dict[int, str]) -> Scenario:

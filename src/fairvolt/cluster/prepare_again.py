@@ -11,6 +11,7 @@ import numpy as np
 from fairvolt.cluster.continued_scenario import as_present, continued
 from fairvolt.cluster.grid_process.closing import CLOSING_PATH
 from fairvolt.cluster.new_hosts import hosts_for_new_devices, placed_anew
+from fairvolt.cluster.order_ids import with_orders_of
 from fairvolt.cluster.prepare import grids_of_devices, write_placed
 from fairvolt.cluster.zone_changes import ask_to_leave, leavers
 from fairvolt.commissioning.commission import commission
@@ -148,7 +149,8 @@ def _require_runnable(draft: ClusterFolder) -> None:
 
 def _checked(new: Scenario, earlier: Edition, addresses: Addresses) -> tuple[Scenario, Array]:
     """With the grid process of each device."""
-    scenario, hosts = continued(new, earlier.scenario, earlier.joins, earlier.tick), len(addresses.serving)
+    scenario = continued(new, earlier.scenario, earlier.joins, earlier.tick, earlier.plan.get("orders", ()))
+    hosts = len(addresses.serving)
     if not 1 <= hosts <= len(scenario.devices):
         raise InputError(f"hosts: must be from 1 to {len(scenario.devices):,}, not {hosts}")
     if scenario.ticks <= earlier.tick:
@@ -198,6 +200,7 @@ def _write(
     ids = scenario.devices.id[[name in names for name in scenario.devices.name]]
     plan["changed_limits"] = ChangedLimits(earlier.plan["changed_limits"]).with_next(number, ids)
     plan["requests"] = with_those_of(scenario, with_those_of(earlier.scenario, earlier.plan.get("requests", ())))
+    plan["orders"] = with_orders_of(earlier.scenario, earlier.plan.get("orders", ()))
     present = as_present(scenario)
     fleet = commission(present)
     fleet.settings["enrolled"] = scenario.enrolled_at_start

@@ -81,7 +81,8 @@ class ClusterFolder:
         """As it is after its handover, if this edition has one. Copying may have left an earlier edition's behind."""
         later = self._as_following()
         is_there = self.placed_path == self.path and later.plan_path.exists()
-        return later if is_there and later.plan()["edition"] == self.plan()["edition"] else None
+        plans = (self.plan(), later.plan()) if is_there else ()
+        return later if len({(plan["edition"], edition_id(plan, plan["edition"])) for plan in plans}) == 1 else None
 
     def moves(self) -> Moves | None:
         """Those that have led to this placement, if this edition has brought it in."""
@@ -216,7 +217,7 @@ class ClusterFolder:
 
     def _as_following(self) -> "ClusterFolder":
         later = ClusterFolder(self.path, self.addresses_path, is_following=True)
-        later._pinned = self._pinned
+        later._pinned, later.keys, later._token_path = self._pinned, self.keys, self._token_path
         return later
 
     def _read(self, path: Path) -> bytes:

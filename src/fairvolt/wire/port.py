@@ -1,5 +1,6 @@
 """UDP sockets that share one port, and move a whole train of datagrams in one system call where the kernel can."""
 
+import contextlib
 import errno
 import functools
 import socket
@@ -35,6 +36,14 @@ class Port:
         sock.setblocking(False)
         sock.bind(for_socket(self.address))
         return sock
+
+    def has_other_route(self, sock: socket.socket, peer: Address) -> bool:
+        """Whether a new socket would send to that peer from another address of this machine."""
+        with contextlib.suppress(OSError), socket.socket(family(self.address), socket.SOCK_DGRAM) as probe:
+            probe.bind(for_socket((self.address[0], 0)))
+            probe.connect(for_socket(peer))
+            return probe.getsockname()[0] != sock.getsockname()[0]
+        return False
 
     def send(self, sock: socket.socket, datagrams: list[bytes]) -> int:
         """All but the last have one length. Returns how many went."""
