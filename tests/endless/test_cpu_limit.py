@@ -1,6 +1,6 @@
 import time
 
-from fairvolt.cpu_limit import given_up_after
+from fairvolt.cli.cpu_limit import given_up_after
 
 
 def test_work_is_given_up_and_waiting_is_not():

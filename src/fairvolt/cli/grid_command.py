@@ -33,7 +33,7 @@ def configure(parser: argparse.ArgumentParser) -> None:
 
 
 def main(args: argparse.Namespace) -> int:
-    from fairvolt.cpu_limit import given_up_after
+    from fairvolt.cli.cpu_limit import given_up_after
     from fairvolt.wire.service import service
 
     with service(args.die_with_parent, grid=args.index) as stop:
