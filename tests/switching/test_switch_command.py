@@ -10,6 +10,8 @@ from switched_grids import transfer, two_feeders
 
 from fairvolt.cluster.prepare import prepare
 from fairvolt.operator.client import Client
+from fairvolt.record.read import Record
+from fairvolt.web.events import events_for_page
 
 
 def test_hosts_follow_reports_and_an_operator_through_a_kill(tmp_path):
@@ -39,6 +41,8 @@ def test_hosts_follow_reports_and_an_operator_through_a_kill(tmp_path):
         until(lambda: all_hold("S1"))
         assert switch("S1", "close").returncode == 0
         until(all_hold)
+        record = Record(tmp_path / "out")
+        assert events_for_page(record.regions(), [record.scenario.events])[-1]["text"].endswith("switch S1 is closed")
         unknown = switch("S9", "open")
         assert (unknown.returncode, unknown.stdout) == (1, "S9: refused: no switch 'S9' concerns any controller\n")
         for message in ({"switch": "S1", "state": "ajar"}, {"switch": 1, "state": "open"}, {"state": ["open"]}):

@@ -24,6 +24,6 @@ def main(args: argparse.Namespace) -> int:
     with closing(FleetDashboard(folder.plan(), args.port)) as dashboard:
         print(f"Dashboard: {dashboard.url}  Ctrl-C ends it, and leaves the fleet running.", flush=True)
         while not stop.asked:
-            dashboard.show(fleet_standing(folder, _EVERY_S, args.token))
+            dashboard.show(fleet_standing(folder, _EVERY_S, args.token), folder.plan())
             time.sleep(_EVERY_S)
     return 0

@@ -4,6 +4,7 @@ import argparse
 import time
 
 from fairvolt.operator.commands import add_common_options, cluster_path, code_of_whole, connect, sending, show
+from fairvolt.units import TICKS_PER_S
 from fairvolt.wire.zones import read_zones
 
 _STATES = {"open": "open", "close": "closed", "closed": "closed"}
@@ -26,6 +27,10 @@ def main(args: argparse.Namespace) -> int:
     if answer.get("status") != "refused":
         with sending("Repeat the command"):
             answer = give(client, telling, lambda: time.monotonic() > deadline_s)
+    if answer["status"] == "acknowledged" and "tick" in (witness := client.status(answer["witnesses"][0])):
+        client.record_order(
+            {"at_s": witness["tick"] / TICKS_PER_S, "kind": "told", "switch": args.switch, "state": state}
+        )
     texts = {
         "acknowledged": f"acknowledged: controllers take {args.switch} to be {state}",
         "retry": f"not acknowledged: {answer.get('reason')}. Try again",

@@ -20,7 +20,7 @@ def settle(
             if is_new and "version" in state:
                 left[name]["seen_version"] = state["version"]
             origins_s[name] = time.monotonic() - state["tick"] / 10
-        log([log_line(left[name], state["tick"] / 10) for name, state in states.items()])
+        log([log_line(left[name], state["tick"] / 10) | {"by_hand": True} for name, state in states.items()])
 
     def finished(answers: Answers) -> Answers:
         requests, lines = {name: left.pop(name) for name in answers}, []

@@ -226,7 +226,7 @@ class _Launcher:
     def _follow_orders(self) -> None:
         """A grid process adds those that are given by hand to the record's events."""
         for table in sound_lines(self._recorded_events.lines()):
-            if table["kind"] == "order":
+            if table["kind"] in ("order", "told"):
                 self._events += 1
                 if self.watch:
                     self.watch.add(parse_event(table, self._scenario, self._events - 1))

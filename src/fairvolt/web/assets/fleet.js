@@ -54,7 +54,7 @@ function showStale(ageS) {
 function showAbout({ name, about, band_pu, start_s }) {
   [V_LOW, V_HIGH] = band_pu;
   START_OF_RUN_S = start_s;
-  if (byId("name").textContent) document.title = document.title.replace(byId("name").textContent, () => name);
+  document.title = `${name} · fairvolt`;
   byId("name").textContent = name;
   byId("about").textContent = about;
 }
