@@ -9,6 +9,7 @@ import pytest
 from changing_fleet import Hosts, cloudy_town, cut_all
 from real_cluster import fairvolt, logged, until
 
+from fairvolt.operator.client import Client
 from fairvolt.wire.addresses import loopback_addresses
 from fairvolt.wire.folder import ClusterFolder
 
@@ -110,6 +111,30 @@ def test_installations_wait_for_a_handover_and_that_follows_a_replaced_host(tmp_
         fleet.await_controllers()
         assert "Host 3," in fleet.ask("handover", "--timeout", 100)
         fleet.assert_nothing_lost()
+
+
+def test_a_grid_process_on_lost_data_waits_only_a_moment_for_a_dead_host(tmp_path):
+    with Hosts(tmp_path, TOWN) as fleet:
+        cut_all(fleet, 0.5)
+        fleet.stop_together("grid-0", "host-2")
+        shutil.rmtree(fleet.cluster / "data" / "grid-0")
+        (log := fleet.log("grid-0")).unlink()
+        fleet.run("grid-0")
+        (started,) = until(lambda: logged(log, "started"))
+        assert started["silent_hosts"] == [2] and started["time"] - logged(log, "ready")[-1]["time"] < 30
+
+
+def test_no_record_is_reseeded_while_a_handover_has_yet_to_fetch(tmp_path):
+    with Hosts(tmp_path, TOWN) as fleet:
+        fleet.await_controllers()
+        fleet.prepare_again(TOWN, "--drain", 2)
+        fleet.stop_together(*fleet.names)
+        fleet.start_missing()
+        until(lambda: fleet.tell_to_move(0))
+        following = ClusterFolder(fleet.cluster).following()
+        name = next(name for name, host in following.placement().items() if host == 0)
+        request = {"id": "anew", "device": name, "kind": "enroll", "reseed": True}
+        until(lambda: "may not be lost" in Client(following).attempt(request).get("reason", ""))
 
 
 def test_a_grid_process_skips_to_where_a_dead_one_has_taken_its_hosts(tmp_path):

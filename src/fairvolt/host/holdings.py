@@ -19,6 +19,7 @@ from fairvolt.control.registry.placement import backup_holder
 from fairvolt.control.registry.records import Entry
 from fairvolt.host.access import machines_access
 from fairvolt.host.api_client import call
+from fairvolt.host.api_messages import REQUESTS_PATH, list_field
 from fairvolt.host.api_server import Json, JsonServer, Reply, retry
 from fairvolt.host.changeover import Changeover
 from fairvolt.host.grid_copy import SITE_FILES
@@ -74,6 +75,11 @@ def merge_into(path: Path, entries: Iterable[Entry]) -> None:
             store.execute("COMMIT")
 
 
+def _reseeds(message: Json) -> bool:
+    requests = list_field(message, "requests", dict) if "requests" in message else [message]
+    return any(request.get("reseed") for request in requests)
+
+
 class Holdings:
     """For one start of a host."""
 
@@ -96,6 +102,8 @@ class Holdings:
                     self._fetch(self._moves)
 
     def route(self, path: str, message: Json | None) -> Reply | None:
+        if path == REQUESTS_PATH and message and (reason := self.awaits()) and _reseeds(message):
+            return retry(f"its record may not be lost: {reason}")
         if not path.startswith(f"{_PATH}/"):
             return self._changeover.route(path, message)
         placement, _, rest = path.removeprefix(f"{_PATH}/").partition("/")

@@ -317,7 +317,7 @@ class GridProcess:
             answered_s = math.inf if silent else min(answered_s, turn_ends_s)
             ready = not silent and (self._recollection.has_reserved or turn_ends_s >= answered_s + _GRACE_S)
             # Nobody commands meanwhile, so a restart does not wait for hosts that it can do without.
-            if wait_s is None and silent and self._state.first_tick and self._recollection.knows_epochs:
+            if wait_s is None and silent and self._tick and self._recollection.knows_epochs:
                 until_s = min(until_s, turn_ends_s + _GRACE_S)
             overdue = turn_ends_s >= until_s
             if (ready and self._pace.others_ready) or overdue:
