@@ -74,6 +74,7 @@ def test_a_start_beside_a_tripped_roof_takes_a_retirement_at_once():
 
 def test_a_cut_waits_for_an_output_that_falls_unseen_beneath_the_cap_after_a_trip():
     cut = event(18, "capacity", devices=[0], scale=0)
-    run = play(tripping([{"bus": 1}] * 3, cut, reenter_s=2, reenter_ramp_s=20, **REAL_METERS), 65)
+    world = tripping([{"bus": 1}] * 3, cut, reenter_s=2, reenter_ramp_s=20, **REAL_METERS)
+    run = play(fitted(world, {"kvar_inject": [0.0] * 3, "kvar_absorb": [0.0] * 3}), 65)  # vars would show
     assert run[17:18].cmd_kw.min() > 3 and run.summary["requests"]["acknowledged"] == 1
     assert_safe_and_durable(run)

@@ -11,7 +11,7 @@ def configure(parser: argparse.ArgumentParser) -> None:
     when.add_argument("--month", metavar="YYYY-MM", help="only this month")
     when.add_argument("--hours", type=float, metavar="H", help="only the last hours")
     parser.epilog = (
-        "Exits with 0 if no promise is broken, 1 if one is, 2 if the record is unreadable or incomplete, "
+        "Exits with 0 if no promise is broken, 1 if one is, 2 if one is unproven or the record is unreadable, "
         "and 3 if the audit itself was cut short."
     )
 

@@ -25,7 +25,7 @@ def configure(parser: argparse.ArgumentParser) -> None:
         action="extend",
         default=[],
         metavar="HOST",
-        help="wait for nothing from these hosts, by number, although they may hold the only copies of a change",
+        help="start control without these hosts, by number, though only they may hold a change; changes still wait",
     )
     add_record_options(parser)
     add_process_options(parser)
