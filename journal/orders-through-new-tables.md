@@ -6,6 +6,7 @@
 
 **Fix.**
 - A new name takes the number of the vanished zone that gives it most devices (`cluster/zone_changes.py`).
+- Member regulators' zone moves behind any new one, since they obey the pauses of those before it.
 - `prepare` asks the zone's machines, and not the devices that move.
 - A controller notes its home zone with its first pause. If it starts in another, it stays under the pauses that it holds of the old one, and goes on asking for their ends (`orders/inheritance.py`). That covers a pause between `prepare` and the restart.
 - A switch's state gains the zones that the new map gives it. Its version stays, since one more could outrank a later move; the longer list of zones wins by itself.

@@ -6,8 +6,8 @@ from types import SimpleNamespace
 import numpy as np
 import pytest
 from known_faults import assert_mended, still_broken
-from member_feeders import feeder
-from ordered_zones import order
+from member_feeders import feeder, ganged
+from ordered_zones import Ordered, order
 from orders.test_order_facts import KEY
 from switched_grids import TAIL, two_feeders
 
@@ -22,8 +22,12 @@ from fairvolt.host.order_desk import parse_orders
 from fairvolt.host.switch_desk import parse_switch
 from fairvolt.opendss.zoning import regulators_feeding, with_zones_split_at_regulators
 from fairvolt.operator.giving import Giving
+from fairvolt.scenario.events import with_events
+from fairvolt.scenario.load import load_scenario
 from fairvolt.scenario.order_events import with_id
+from fairvolt.scenario.write import write_scenario
 from fairvolt.simulation.region_run import RegionRun, VirtualCluster
+from fairvolt.units import COMMAND_LIFE_TICKS, STEPPER
 from fairvolt.wire.zones import zones_of
 
 TABLES, HOSTS = two_feeders(duration_s=600), np.arange(6) % 3
@@ -134,6 +138,18 @@ def test_prepare_asks_the_zone_for_the_orders_of_controllers_that_are_down():
         ask_to_leave(running.client(), FIRST_ZONE, moved)
 
 
+def test_member_regulators_obey_the_pause_of_a_zone_that_new_tables_add(tmp_path):
+    earlier = feeder()
+    *phases, regulators = earlier.zones
+    numbers = earlier.devices.zone + (is_stepper := earlier.devices.kind == STEPPER)
+    numbers[0] = len(phases)
+    tables = replace(earlier, zones=(*phases, "new", regulators), devices=replace(earlier.devices, zone=numbers))
+    write_scenario(later := continued(tables, earlier, []), tmp_path)
+    assert load_scenario(tmp_path, any_units=True).devices.zone.tolist() == later.devices.zone.tolist()
+    run = Ordered(with_events(replace(later, duration_s=20), [order(10, "pause", "new")]), hosts=3)
+    assert (run.column("command_age_ticks", 15, 20)[:, is_stepper] > COMMAND_LIFE_TICKS).all()
+
+
 def lender_at(scenario, bus):
     roof = {"device": "barn", "bus": scenario.buses.name[bus], "kind": "solar", "kva": 5, "kw": 5, "ramp_kw_s": 5}
     siting = Siting(scenario, np.zeros(len(scenario.devices), int), [described := read_description(roof)])
@@ -148,7 +164,7 @@ def test_an_installed_device_follows_one_on_its_own_side_of_a_switch():
 
 
 def test_an_installed_device_takes_the_zone_of_its_own_section():
-    scenario = with_zones_split_at_regulators(feeder())
+    scenario = with_zones_split_at_regulators(feeder(((ganged, "reg", 4),)))
     zones = (scenario.buses.feeder + regulators_feeding(scenario)).tolist()
     peopled = {zones[bus] for bus in scenario.devices.bus[scenario.devices.kva > 0]}
     for bus in (bus for bus, zone in enumerate(zones) if zone in peopled):

@@ -15,6 +15,7 @@ from fairvolt.operator.client import CONCURRENT_REQUESTS, Client
 from fairvolt.operator.giving import held_in
 from fairvolt.operator.log import Json
 from fairvolt.operator.spreading import counted_disks, reply_of
+from fairvolt.scenario.members import STEPPER_ZONE
 from fairvolt.scenario.model import Scenario
 from fairvolt.wire.zones import Zone
 
@@ -32,7 +33,11 @@ def with_zones_of(scenario: Scenario, earlier: Mapping[str, Collection[str]]) ->
     for (old, new), _ in moves.most_common():
         if old in names and new not in names:
             names[names.index(old)] = new
-    number = {zone: at for at, zone in enumerate(dict.fromkeys([*names, *scenario.zones]))}
+    names = [*dict.fromkeys([*names, *scenario.zones])]
+    if STEPPER_ZONE in names[:-1]:  # they obey the pauses of the zones before their own
+        names[names.index(STEPPER_ZONE)] += f", until zone {len(names)}"
+        names.append(STEPPER_ZONE)
+    number = {zone: at for at, zone in enumerate(names)}
     zone = np.array([number[name] for name in scenario.zones], int)[scenario.devices.zone]
     return replace(scenario, zones=tuple(number), devices=replace(scenario.devices, zone=zone))
 
