@@ -33,13 +33,16 @@ def sunny(duration_s, *events, **changes):
 def cut_hosts_apart(node):
     """What a silence or a partition cuts off gets no facts from any host either, not even from its own."""
     catching_up = node.core.catching_up
-    ask = catching_up.ask
+    ask, step = catching_up.ask, catching_up.step
+
+    def step_unless_all_down(arrived, own, running, placement):
+        return step([mail for mail in arrived if mail.to_host in placement.hosts[running]], own, running, placement)
 
     def ask_unless_cut_off(host, device, zones):
         if not len(node._network._cut_off(node._tick, np.array([device], np.uint32))):
             ask(host, device, zones)
 
-    catching_up.ask = ask_unless_cut_off
+    catching_up.ask, catching_up.step = ask_unless_cut_off, step_unless_all_down
 
 
 class Ordered:

@@ -3,16 +3,19 @@
 from dataclasses import replace
 from itertools import combinations
 
+import numpy as np
 import pytest
 from member_feeders import feeder
 from ordered_zones import NAMES, NOON, Ordered, crash, order, sunny
 from orders.test_order_facts import KEY
+from switched_grids import two_feeders
 
 from fairvolt.commissioning.placement import place
 from fairvolt.control.facts.catching_up import is_quorum
 from fairvolt.control.facts.holder import Holder
 from fairvolt.control.orders.order import Order, OrderKind
 from fairvolt.control.orders.signatures import public_key_of, signed
+from fairvolt.host.switch_desk import parse_switch
 from fairvolt.operator.spreading import counted_disks
 from fairvolt.scenario.events import with_events
 from fairvolt.simulation.region_run import RegionRun, VirtualCluster
@@ -110,3 +113,42 @@ def test_a_host_that_is_handing_over_many_orders_draws_no_flood_of_them_by_radio
     run.run()
     assert {len(core.facts.held_by(device)) for device in core.ids.tolist()} == {100}
     assert len(letters) < 300
+
+
+def tell_switches(cluster, **states):
+    ids = {f"d{id_}": id_ for id_ in range(6)}
+    for switch, state in states.items():
+        cluster.node.take_switch(parse_switch({"switch": switch, "state": state}), ids)
+
+
+def idle_after_a_transfer(paused_zone, *events):
+    scenario = two_feeders(order(3, "pause", two_feeders().zones[paused_zone]), *events)
+    cluster = VirtualCluster(scenario, "local", np.arange(6), 6)
+    run = RegionRun(scenario, cluster, lambda block: None)
+    for tick in range(200):
+        if tick == 150:
+            tell_switches(cluster, S1="open", tie="closed")
+        run.step()
+    return [bool(cluster.node.core.orders.why_idle(device)) for device in (2, 3)]
+
+
+def test_a_section_without_orders_fetches_the_pause_of_the_zone_that_it_joins():
+    assert idle_after_a_transfer(1) == [True, True]
+
+
+def test_hosts_answer_for_their_dark_controllers_so_that_a_moved_section_leaves_its_old_pause():
+    assert idle_after_a_transfer(0, crash(10, ["d0", "d1"], 40)) == [False, False]
+
+
+def test_inverters_that_lost_their_curves_idle_no_controller_that_has_its_disk_while_two_hosts_are_dead():
+    dead = crash(5, NOON.devices.name[place(NOON, 7) > 4].tolist(), 60)
+    scenario = sunny(30, dead, crash(5, NAMES, 3))
+    cluster = VirtualCluster(scenario, "corridor", place(NOON, 7), 7)
+    run = RegionRun(scenario, cluster, lambda block: None)
+    cluster.node.core.orders.public_key = public_key_of(KEY)
+    for tick in range(150):
+        if tick == 60:
+            run.grid._terminals.curve[:] = 0
+            cluster.node._network._back_at_tick |= {5: 600, 6: 600}
+        run.step()
+    assert cluster.node.core.running.any() and cluster.node.core.orders.idle is None

@@ -180,7 +180,7 @@ class HostedNode:
             self._restart(rows)
 
     def _stop(self, tick: int, rows: Array, disk_state: str) -> None:
-        self.core.stop(rows)
+        self.core.stop(rows, disk_state == "kept")
         self.disk.crash(tick, set(self.core.ids[rows].tolist()), disk_state)
 
     def _restart(self, rows: Array) -> None:

@@ -93,21 +93,18 @@ class CatchingUp:
 
     def _talk(self, arrived: Sequence[HostMail], own: Array, running: Array, placement: Placement) -> list[HostMail]:
         @cache
-        def held_on(host: int, zone: int) -> bytes | None:
-            """None while all that have it on their disk are down."""
-            followers = (is_here := placement.hosts == host) & self._facts.follows(zone)
-            if followers.any() and not running[followers].any():
-                return None
-            return b"".join(map(Fact.encode, self._facts.held_among(own["id"][is_here & running].tolist(), zone)))
+        def held_on(host: int, zone: int) -> bytes:
+            return b"".join(map(Fact.encode, self._facts.held_among(own["id"][placement.hosts == host].tolist(), zone)))
 
         for (host, zone), devices in sorted(self._asking.items()):
-            self._begin(host, zone, devices, held_on(host, zone) or b"", placement)
+            self._begin(host, zone, devices, held_on(host, zone), placement)
         self._asking.clear()
         mail: list[HostMail] = []
         for host, message in arrived:
             if message.kind == MessageType.FACTS:
                 self._take_page(host, message)
-            elif (held := held_on(host, zone := message.device)) is not None:
+            else:
+                held = held_on(host, zone := message.device)
                 differs = zlib.crc32(held) != message.committed
                 is_home = bool(((placement.hosts == host) & (own["zone"] == zone)).any())
                 mail += _pages(host, message, bytes([is_home]) + held * differs)

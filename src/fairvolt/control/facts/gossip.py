@@ -48,6 +48,7 @@ class Facts:
         self.changed: set[int] = set()  # the devices whose facts have changed, until `take_changed`
         self.differing = np.empty(0, np.intp)  # those of this tick's deliveries whose digest is not their hearer's
         self._holders: dict[int, Holder] = {}  # by device id, as is all that outlives a change of rows
+        self._of_stopped: dict[int, Holder] = {}  # what their machine can still tell others
         self._pushes: dict[int, list[tuple[Holder, Key]]] = defaultdict(list)  # by tick
         self._sending: dict[int, int] = {}  # the tick at which each may send its next letter
         self._writes: list[Entry] = []
@@ -88,15 +89,18 @@ class Facts:
         found = [(entry.holder, self._widened(fact)) for entry in stored if (fact := stored_fact(entry))]
         for device, fact in found:
             holder = self._holders.get(device) or self._holder(self._row(device))
+            self._of_stopped.pop(device, None)
             holder.hold(max(fact, holder.facts.get(fact.key, fact)))
             self.changed.add(device)
 
-    def stop(self, rows: Array) -> None:
+    def stop(self, rows: Array, keeps_disk: bool = False) -> None:
         """These controllers lose all that is not on disk."""
         stopped = self._holders.keys() & self._ids[rows].tolist()
         for device in stopped:
-            del self._holders[device]
+            self._of_stopped[device] = self._holders.pop(device)
             self._sending.pop(device, None)
+        for device in () if keeps_disk else self._ids[rows].tolist():
+            self._of_stopped.pop(device, None)
         self._writes = [entry for entry in self._writes if entry.holder not in stopped]
         self.changed |= stopped
         self._digests.values[rows] = 0
@@ -110,7 +114,8 @@ class Facts:
 
     def held_among(self, devices: Iterable[int], zone: int) -> list[Fact]:
         """The latest of each fact of that zone that any of them holds."""
-        unlike = {holder.marks(zone): holder for holder in filter(None, map(self._holders.get, devices))}
+        holders = (self._holders.get(device) or self._of_stopped.get(device) for device in devices)
+        unlike = {holder.marks(zone): holder for holder in holders if holder}
         held = sorted({fact for holder in unlike.values() for fact in holder.of_zone(zone)})
         return [*{fact.key: fact for fact in held}.values()]
 

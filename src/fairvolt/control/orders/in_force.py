@@ -63,6 +63,7 @@ class Orders:
         self._next_end_tick = math.inf
         self._stale: set[int] = set()
         self._starting: set[int] = set()
+        self._blank: set[int] = set()
         self._ungranted: set[int] = set()  # whose inverters show their marks with their new epochs
         self._recalled: dict[int, int] = {}  # marks that have yet to be held against the disk
         self._marks: dict[int, int] = {}
@@ -93,7 +94,8 @@ class Orders:
         self._stale.update(devices)
         self.is_busy |= bool(devices)
 
-    def start(self, devices: Collection[int]) -> None:
+    def start(self, devices: Collection[int], on_empty_disks: Collection[int]) -> None:
+        self._blank = self._blank.difference(devices).union(on_empty_disks)
         for device in devices if self._end_ticks or self._doubts.devices else ():
             self._end_ticks.pop(device, None)
             self._zones.pop(device, None)
@@ -101,6 +103,13 @@ class Orders:
             self._stale.add(device)
         self._starting.update(devices)
         self.is_busy = True
+
+    def note_moves(self, before: Fleet, now: Fleet, placement: Placement) -> None:
+        """Those that a switch has put in another zone ask for its orders."""
+        rows = np.flatnonzero(now.settings["zone"] != before.settings["zone"])
+        for row in rows.tolist() if self.public_key else ():
+            device, zone = now.settings[["id", "zone"]][row].tolist()
+            self._peers.ask(int(placement.hosts[row]), device, [zone])
 
     def recall(self, device: int, mark: int) -> None:
         """The last that was kept for it. Unless its disk gives the same, it keeps to that until it has caught up."""
@@ -223,9 +232,10 @@ class Orders:
             self._peers.ask(host, device, self._facts.zones_of(device))
         has_run = seen["epoch"] > 0
         self._ungranted.update(seen["device"][has_run & (kind != STEPPER)].tolist())
-        # A grid process that has lost its data has no marks, and no curves. An earlier release commissioned none.
+        # A grid process that shared its lost disk has no marks, and no curves. An earlier release commissioned none.
         gets_curve = own["curve_kva_share"].any(1) & (kind < SENSOR) & self.reads_curves
-        shows_nothing = (kind == STEPPER) | (gets_curve & (seen["still_ticks"] == NO_CURVE))
+        has_lost_both = gets_curve & (seen["still_ticks"] == NO_CURVE) & np.isin(seen["device"], [*self._blank])
+        shows_nothing = (kind == STEPPER) | has_lost_both
         for device in seen["device"][has_run & shows_nothing].tolist():
             self.recall(device, SOME_PAUSE)
         for device, nearest in own[(own["mapped_as"] != own["id"]) & ~has_run][["id", "mapped_as"]].tolist():
