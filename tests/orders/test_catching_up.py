@@ -121,9 +121,9 @@ def tell_switches(cluster, **states):
         cluster.node.take_switch(parse_switch({"switch": switch, "state": state}), ids)
 
 
-def idle_after_a_transfer(paused_zone, *events):
+def idle_after_a_transfer(paused_zone, hosts, *events):
     scenario = two_feeders(order(3, "pause", two_feeders().zones[paused_zone]), *events)
-    cluster = VirtualCluster(scenario, "local", np.arange(6), 6)
+    cluster = VirtualCluster(scenario, "local", np.arange(6) % hosts, hosts)
     run = RegionRun(scenario, cluster, lambda block: None)
     for tick in range(200):
         if tick == 150:
@@ -133,11 +133,11 @@ def idle_after_a_transfer(paused_zone, *events):
 
 
 def test_a_section_without_orders_fetches_the_pause_of_the_zone_that_it_joins():
-    assert idle_after_a_transfer(1) == [True, True]
+    assert idle_after_a_transfer(1, 2) == [True, True]
 
 
 def test_hosts_answer_for_their_dark_controllers_so_that_a_moved_section_leaves_its_old_pause():
-    assert idle_after_a_transfer(0, crash(10, ["d0", "d1"], 40)) == [False, False]
+    assert idle_after_a_transfer(0, 6, crash(10, ["d0", "d1"], 40)) == [False, False]
 
 
 def test_inverters_that_lost_their_curves_idle_no_controller_that_has_its_disk_while_two_hosts_are_dead():
