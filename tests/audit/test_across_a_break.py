@@ -111,12 +111,18 @@ def test_no_promise_is_kept_after_one_however_long_ago_and_in_whichever_region(e
     assert exit_code(summary) == 2
 
 
-@still_broken("for a minute after a break, no deadline is judged")
 def test_a_spell_that_lies_wholly_after_a_hole_is_a_breach():
     line = feeder(load(20, 2.4), load(40, 1), duration_s=45)
     block = play(line)
     assert state(judge(line, block, mode="run"), "voltage") == "broken"
-    verdict = state(judge(line, cut(block, 0, 40), cut(block, 70, 450), mode="run"), "voltage")
+    assert state(judge(line, cut(block, 0, 40), cut(block, 70, 450), mode="run"), "voltage") == "broken"
+    assert state(judge(line, cut(block, 0, 40), cut(block, 220, 450), mode="run"), "voltage") == "unproven"
+
+
+@still_broken("for a minute after a break, fairness is not judged")
+def test_unfairness_that_lies_wholly_after_a_hole_is_a_breach():
+    block = play(line := feeder(), ratio=steps((0, [0.5, 0.5, 0.5, 0.2])))
+    verdict = state(judge(line, cut(block, 0, 40), cut(block, 70, 600), mode="run"), "fairness")
     assert verdict in ("broken", "unproven")
     assert_mended(verdict == "broken", verdict)
 

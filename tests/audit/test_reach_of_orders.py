@@ -1,12 +1,14 @@
 """An order excuses only those who can have it, and a ramp toward neutral only at its full pace."""
 
 import math
+from dataclasses import replace
 
 import pytest
-from audit_runs import audit, broken, feeder, judge, play, steps
+from audit_runs import audit, broken, doctored, feeder, judge, play, state, steps
 from tiny_grids import tiny
 
 from fairvolt.scenario.events import with_events
+from fairvolt.signals import Why
 
 
 def ordered(world, *events):
@@ -58,3 +60,22 @@ def test_a_battery_under_a_reserve_has_the_time_of_its_ramp_too(falls_in_s, brea
     world = ordered(feeder(ramp_kw_s=0.3), reserve, {"at_s": 35, "kind": "silence"})
     summary = audit(world, ratio=lambda t_s: 2 * min(max(1 - (t_s - 30) / falls_in_s, 0), 1), silent=steps((35, 1)))
     assert broken(summary, "durability") == breaches
+
+
+@pytest.mark.parametrize(
+    ("says", "holders", "verdict"), [(True, [], "unproven"), (True, ["d0"], "excused"), (False, [], "broken")]
+)
+def test_a_pause_that_only_controllers_speak_of_proves_nothing(says, holders, verdict):
+    pause = {"at_s": 2, "order": "pause", "id": "crew", "held_by": []}
+    sag = {"at_s": 1, "kind": "load", "to": 2.4}
+    world = ordered(feeder(duration_s=40), sag, pause, pause | {"at_s": 30, "held_by": holders})
+    assert state(judge(world, doctored(play(world), "why", 2, 40, ..., Why.PAUSED * says)), "voltage") == verdict
+
+
+def test_one_that_returns_to_a_paused_group_gets_no_crossing_time():
+    crash = {"at_s": 1, "kind": "crash", "devices": ["d3"], "down_s": 39}
+    world = ordered(feeder(duration_s=55), crash, {"at_s": 2, "order": "pause"})
+    world = replace(world, radio=replace(world.radio, delay_ms=(1500, 1500)))
+    script = {"down": steps((1, [0, 0, 0, 1]), (40, 0)), "epoch": steps((40, [0, 0, 0, 1]))}
+    found = [audit(world, ratio=steps((40, [0, 0, 0, 0.2]), (until_s, 0)), **script) for until_s in (43, 47)]
+    assert [broken(summary, "durability") for summary in found] == [set(), {"order not obeyed"}]

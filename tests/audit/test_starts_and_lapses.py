@@ -1,5 +1,6 @@
 """What a start of the grid process, or a restart beside a job, excuses; and what it does not."""
 
+from contextlib import closing
 from dataclasses import replace
 
 import numpy as np
@@ -8,7 +9,10 @@ from audit_runs import audit, broken, doctored, feeder, load, play, steps
 from tiny_grids import event
 
 from fairvolt.audit.auditor import Auditor
+from fairvolt.audit.check import check
 from fairvolt.audit.purchases import Purchases
+from fairvolt.record.strikes import note_late_strike
+from fairvolt.record.write import Recorder, start_record
 from fairvolt.scenario.model import SELF_CONSUMPTION
 from fairvolt.units import BATTERY
 
@@ -52,3 +56,13 @@ def test_charge_that_control_gave_a_job_earlier_excuses_no_push_now(monkeypatch)
 
     monkeypatch.setattr(Purchases, "feed", feed)
     assert broken(audit(feeder(load(0, 2), duration_s=5), ratio=steps((0, -0.65))), "harm") == {"pushed out of band"}
+
+
+def test_a_kill_that_came_after_its_time_asks_no_new_epoch_of_a_host_that_had_only_stalled(tmp_path):
+    world = feeder(event(3, "kill", hosts=[0], down_s=2.0), duration_s=12)
+    start_record(tmp_path, world, placement=np.zeros(4, int), mode="run").close()
+    with closing(Recorder(tmp_path, world)) as recorder:
+        recorder(play(world, down=steps((3, 1), (5, 0), (7, 1), (9, 0)), epoch=steps((9, 1))))
+    assert broken(check(tmp_path, 1), "durability") == {"epoch reused"}
+    note_late_strike(tmp_path, world.events[0], 7.0)
+    assert not broken(check(tmp_path, 1), "durability")

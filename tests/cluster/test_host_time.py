@@ -8,6 +8,7 @@ from newcomer import plan_join
 from fairvolt.control.host_time import HostTime
 from fairvolt.control.rule import Decision, Rule
 from fairvolt.grid.simulator import Grid
+from fairvolt.host.grid_clock import GridClock
 from fairvolt.scenario.join import with_device
 from fairvolt.simulation.region_run import VirtualCluster
 
@@ -79,3 +80,9 @@ def test_a_device_installed_during_a_freeze_keeps_its_hosts_time():
     node.step(21, 5.0, backlog[1])
     node.step(51, 5.1, backlog[31])
     assert seen_s[-1].tolist() == [5.1] * 25
+
+
+@pytest.mark.parametrize(("starts", "tick", "passed_s"), [(2, 1, 0.1), (2, 30, 3), (1, 1, 5)])
+def test_only_a_restart_of_the_grid_process_stops_the_clock_and_only_while_ticks_stand_still(starts, tick, passed_s):
+    clock = GridClock(100)
+    assert [clock.at_step(0, 0, {7: 1}), clock.at_step(5, tick, {7: starts})] == pytest.approx([100, 100 + passed_s])

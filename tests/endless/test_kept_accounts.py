@@ -232,5 +232,5 @@ def test_an_installation_that_a_restore_has_undone_loses_no_sun(tmp_path):
     def undone(block):
         return replace(block, enrolled=block.enrolled & (block.first_tick < 20))
 
-    check(sunny(tmp_path, doctor=undone).run(5).out, 1)
+    check(sunny(tmp_path, doctor=undone).run(2).run(5).out, 1)
     assert not pd.read_csv(tmp_path / layout.ACCOUNTS).derated_kwh.any()

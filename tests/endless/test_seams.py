@@ -94,12 +94,13 @@ def test_what_control_took_from_a_job_is_remembered_in_the_next_edition(tmp_path
     assert (first_kwh + second_kwh).tolist() == pytest.approx(whole_kwh.tolist(), abs=1e-5 + unseen_kwh)
 
 
-def test_a_breach_soon_after_a_hole_is_in_doubt_in_the_next_month_too(tmp_path):
+@pytest.mark.parametrize(("lost", "until_s", "state"), [(250, 45, "unproven"), (100, 60, "broken")])
+def test_a_breach_soon_after_a_hole_is_in_doubt_in_the_next_month_too(tmp_path, lost, until_s, state):
     scenario = endless([{"at_s": 0, "kind": "solar", "to": 0.1}, {"at_s": 32, "kind": "solar", "to": 1.0}])
     run = RollingRun(
-        tmp_path, scenario, "none", unix_s=NEW_YEAR_S - 30, doctor=lambda b: None if b.first_tick == 100 else b
+        tmp_path, scenario, "none", unix_s=NEW_YEAR_S - 30, doctor=lambda b: None if b.first_tick == lost else b
     )
-    assert states(in_month(run.run(60).stop().out, "2032-01"))["voltage"] == "unproven"
+    assert states(in_month(run.run(until_s).stop().out, "2032-01"))["voltage"] == state
 
 
 @pytest.mark.parametrize("lost", [range(0), range(100, 400)])
@@ -126,11 +127,11 @@ def test_a_seam_whose_lead_in_is_gone_proves_nothing(tmp_path):
 @pytest.mark.parametrize(("sun_s", "state"), [(25, "unproven"), (70, "broken")])
 def test_lateness_before_a_seam_leaves_only_a_minute_in_doubt(tmp_path, sun_s, state):
     def behind(block):
-        return replace(block, lag_s=block.lag_s + 3 * (block.first_tick == 0))
+        return replace(block, lag_s=block.lag_s + 3 * (block.first_tick < 200))
 
     scenario = endless([{"at_s": 0, "kind": "solar", "to": 0.1}, {"at_s": sun_s, "kind": "solar", "to": 1.0}])
     run = RollingRun(tmp_path, scenario, "none", unix_s=NEW_YEAR_S - 20, doctor=behind)
-    assert states(in_month(run.run(sun_s + 15).stop().out, "2032-01"))["voltage"] == state
+    assert states(in_month(run.run(sun_s + 13).stop().out, "2032-01"))["voltage"] == state
 
 
 def test_a_time_to_fair_runs_on_through_seams(tmp_path):

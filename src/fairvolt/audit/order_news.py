@@ -105,7 +105,8 @@ class _News:
         reached &= tick >= now.rewired_at + EXCUSE_TICKS
         self._reached_at = np.where(reached, np.minimum(self._reached_at, np.where(now.hearing, tick, NEVER)), NEVER)
         if reached.any():
-            crossing_ticks = groups.spread(groups.crossing_s, 0) * TICKS_PER_S
+            is_the_last = groups.reduce(np.add, open_.astype(int)) == 1  # so any neighbor that it hears has it
+            crossing_ticks = groups.spread(np.where(is_the_last, 0, groups.crossing_s), 0) * TICKS_PER_S
             self.known_since[tick >= self._reached_at + crossing_ticks + EXCUSE_TICKS] = tick
 
 
@@ -138,6 +139,9 @@ class GivenOrder:
         begins = self._news.may_know_since
         ends = np.minimum(self._end.may_know_since if self._end else NEVER, self._until)
         return (begins <= last_tick) & ((begins >= first_tick) | (ends >= first_tick) & (ends <= last_tick))
+
+    def is_hearsay(self, tick: int) -> bool:
+        return not self._news.is_sure and tick > self._news.tick + DEADLINE_TICKS
 
     def stands(self, tick: int) -> bool:
         return self._news.is_sure and not self._end and tick < self._until

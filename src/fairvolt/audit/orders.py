@@ -45,9 +45,11 @@ class Orders:
         self._given: dict[tuple[str, int, str], GivenOrder] = {}
         self._over: Memory | None = None  # of orders that have ended, if a later audit goes on from this one
         self._first_tick = 0
+        self._confirmed: set[tuple[str, int]] = set()  # at any time, by zone and id
         self._radios: Grouping | None = None
         self._reported_at = np.full(len(plant.scenario.zones), -NEVER)
         self.paused_until = np.full(len(plant.scenario.buses), -1)  # each bus is excused before this tick
+        self.hearsay_until = self.paused_until.copy()  # and before this one, on its controllers' word alone
         zones = len(plant.scenario.zones) + 1
         self._unsettled_until, self._strained_until, self._narrowed_until = np.full((3, zones), -1)
         self._narrowed_pu = np.zeros(len(self._narrowed_until))
@@ -61,6 +63,8 @@ class Orders:
             self._radios.add(event)
         if event.kind == "order" and self._plant.scenario.zones.index(event.fields["zone"]) in self._zones:
             insort(self._coming, event, key=lambda queued: queued.tick)
+            if event.fields.get("held_by"):
+                self._confirmed.add((event.fields["zone"], order_id(with_id(event)["id"])))
 
     def begin_at(self, tick: int, memory: Memory | None) -> None:
         """Who has each earlier order does not show in the ticks from here on."""
@@ -92,6 +96,7 @@ class Orders:
         shown = block.silent_ticks[at] == 0, shows_idle, running & ~shows_idle & (block.why[at] != Why.WAITING), radios
         duties = Duties(running.copy(), np.zeros_like(running), plant.soc_min.copy(), plant.soc_min.copy())
         unbound, idled, soc_kept, soc_maybe_kept = duties
+        hearsay, surely_paused = np.zeros((2, len(self.paused_until)), bool)
         for key, order in list(self._given.items()):
             now = Moment(tick, groups, zone, *shown, self._reported_at[order.zone])
             if not order.follow(now):
@@ -112,6 +117,8 @@ class Orders:
                 paused = np.r_[order.may_bind, False][groups.nearest]
                 paused |= (plant.zone_of_bus == order.zone) & order.stands(tick)
                 self.paused_until[paused] = tick + DEADLINE_TICKS
+                (hearsay if order.is_hearsay(tick) and key[:2] not in self._confirmed else surely_paused)[paused] = True
+        self.hearsay_until[hearsay & ~surely_paused] = tick + DEADLINE_TICKS
         if not all(map(np.array_equal, duties, self._duties)):
             self._unordered, self._duties = None, duties
         return self._duties

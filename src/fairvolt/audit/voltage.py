@@ -64,6 +64,7 @@ class Voltage:
         """`paused_until` is kept up to date by the caller."""
         self.tally, self._paused_until = Tally(), paused_until
         self.doubted = np.zeros(len(plant.kind), bool)  # devices that a verdict of this stretch wants at their limit
+        self.hearsay_until = np.full(len(paused_until), -1)  # as in `Orders`
         self.buses_out = 0  # the most at any tick of this stretch
         self._plant, self._shocks, self._prospects = plant, shocks, prospects
         self._judge, self._elsewhere = Judge(plant, grouping, prospects), Elsewhere(plant)
@@ -174,6 +175,9 @@ class Voltage:
             return
         if np.count_nonzero(paused := self._paused_until[overdue] > tick):
             self._judge_overdue(stretch, at, overdue[paused], way, Verdict(PAUSED, True))
+            if (self.hearsay_until[overdue[paused]] > tick).any():
+                detail = "only its controllers say so: no acknowledgment of that pause is in the record"
+                self.tally.doubt(Breach(PAUSED, tick / TICKS_PER_S, detail))
             overdue = overdue[~paused]
         if len(overdue):
             if np.count_nonzero(at_limit):

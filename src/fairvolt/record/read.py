@@ -21,6 +21,7 @@ from fairvolt.grid.live_network import LiveNetwork
 from fairvolt.grid.weather import Weather
 from fairvolt.record import checksums, joined, layout, public, rolling
 from fairvolt.record.bundles import bundled_regions
+from fairvolt.record.strikes import as_struck
 from fairvolt.scenario.events import parse_event
 from fairvolt.scenario.join import Join, read_joins, with_device
 from fairvolt.scenario.load import load_scenario
@@ -76,7 +77,8 @@ class Record:
         except (ValueError, LookupError, TypeError) as error:
             raise InputError(f"{self.folder / layout.JOINS}: cannot add its devices: {error!r}") from error
         live = [parse_event(table, scenario, number) for number, table in enumerate(tables, first_number)]
-        return replace(scenario, events=tuple(sorted([*scenario.events, *live], key=lambda event: event.tick)))
+        events = (as_struck(event, self.info) for event in (*scenario.events, *live))
+        return replace(scenario, events=tuple(sorted(events, key=lambda event: event.tick)))
 
     def joins(self) -> list[Join]:
         path = self.folder / layout.JOINS

@@ -35,6 +35,7 @@ from fairvolt.radio.links import radio_event
 from fairvolt.record import layout
 from fairvolt.record.budget import budget_bytes
 from fairvolt.record.read import Record, sound_lines
+from fairvolt.record.strikes import note_late_strike
 from fairvolt.record.write import append_event, claim_record, finish_record
 from fairvolt.scenario.events import parse_event
 from fairvolt.scenario.limits import MAX_EVENTS
@@ -220,6 +221,8 @@ class _Launcher:
             _, _, event = heapq.heappop(self._agenda)
             hosts, down_s = list(event.fields["hosts"]), event.fields["down_s"]
             processes.hurt(event.kind, hosts, self._origin_s + event.at_s + down_s)
+            if (at_s := self._at_s()) > event.at_s + down_s:
+                self._unwritten.append(partial(note_late_strike, self._out, event, at_s))
             self.progress.say(f"At {event.at_s:g} s: {event.kind} {len(hosts)} host(s) for {down_s:g} s.")
         self.progress.show(processes.hosts_up, len(processes.hosts))
 
