@@ -25,6 +25,20 @@ def test_a_change_is_not_acknowledged_while_a_probe_may_still_command(monkeypatc
     assert "the probe of its inverter has not ended" in answers[0]["reason"]
 
 
+def test_an_enrollment_is_not_in_force_before_its_curve_and_caps_are():
+    street = Street()
+    street.ask(0, "engage")
+    street.ask(0, "retire")
+    standby = street.serving[0].driver.standby
+    standby.delay = lambda *_, **__: "its caps are still off"
+    street.order(0, "enroll")
+    street.run(20)
+    assert street.errands[0]
+    del standby.delay
+    street.run_until(lambda: not street.errands[0], 20)
+    assert street.settled[-1][-1]["in_force"]
+
+
 def test_a_thawed_box_does_not_say_that_it_is_engaged():
     street = Street()
     street.ask(0, "engage")

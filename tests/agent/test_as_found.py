@@ -7,11 +7,14 @@ from pathlib import Path
 import pytest
 from driver_box import ENABLE, LIMIT, SOLAR_ROW, TIMER, after, changed
 from inverter_bench import eventually
-from standby_box import LEGACY, MODERN, change, engaged
+from pymodbus.constants import ExcCodes
+from standby_box import LEGACY, MODERN, change, engaged, pause
 
 from fairvolt.agent.set_points import Allowed
 from fairvolt.agent.state import State
 from fairvolt.control.registry.records import Engagement
+
+each_series = pytest.mark.parametrize(("name", "quirks"), [("705", MODERN), ("126", LEGACY)])
 
 
 def test_a_retired_inverter_is_its_installers_until_it_is_enrolled(box):
@@ -66,8 +69,51 @@ def test_one_that_saves_its_settings_slowly_is_engaged_and_keeps_no_trial(box, h
     assert changed(box) == {}
 
 
-@pytest.mark.parametrize(("name", "quirks"), [("705", MODERN), ("126", LEGACY)])
-def test_a_roof_that_the_last_release_engaged_and_cut_is_driven_and_released_whole(box, name, quirks):
+@pytest.mark.parametrize("theirs", [{TIMER: 600}, {LIMIT: 55}], ids=["a timer", "a limit"])
+def test_a_later_start_tells_an_installers_setting_from_what_the_probe_left(box, theirs):
+    box = engaged(box, MODERN._replace(fixed_caps=True), replace_curve=False)
+    box.restart()
+    box.drive(0, -1, box.gives(4, -1))
+    for point, value in theirs.items():
+        box.server.set(*point, value)
+    box.release()
+    assert changed(box) == theirs
+
+
+def test_a_timer_that_the_inverter_has_lengthened_goes_back_after_the_refusal(box):
+    box = box(SOLAR_ROW, MODERN)
+    box.as_found, store = box.server.settings(), box.driver.registers.store
+    box.driver.registers.store = lambda given: store(
+        {at: max(value, 10) if value and at[1].endswith("RvrtTms") else value for at, value in given.items()}
+    )
+    assert "does not keep" in box.engage()
+    assert changed(box) == {}
+
+
+@pytest.mark.parametrize("answer", [None, ExcCodes.ILLEGAL_VALUE], ids=["dropped", "refused"])
+def test_a_retirement_that_could_put_nothing_back_says_so_and_tries_again(box, answer):
+    box = engaged(box, MODERN._replace(fixed_caps=True), replace_curve=False)
+    box.server._take_write, box.sent = lambda *_: answer, []
+    change(box, 1, enrolled=False)
+    box.drive(0, 0, after(8))
+    assert "keeps an agent's revert timers" in box.driver.standby.caveat(1, False)
+    assert len(box.written(TIMER[1])) <= 9
+    del box.server._take_write
+    box.drive(0, 0, lambda: not box.driver.standby.caveat(1, False))
+    assert changed(box) == {}
+
+
+@pytest.mark.parametrize("drives_on", [True, False])
+def test_a_late_note_of_a_retirement_does_not_make_the_agents_timers_the_installers(box, drives_on):
+    box = engaged(box, MODERN._replace(fixed_caps=True), replace_curve=False)
+    box.state.save(is_put_back=True)
+    if drives_on:
+        box.drive(-1, -1, box.gives(3, -1))
+    box.release()
+    assert changed(box) == {}
+
+
+def engaged_by_the_last_release(box, name, quirks):
     then = json.loads(Path(__file__).with_name("engaged_by_0a5b6a60.json").read_text())[name]
     box = box(SOLAR_ROW, quirks)
     box.driver.close()
@@ -77,6 +123,23 @@ def test_a_roof_that_the_last_release_engaged_and_cut_is_driven_and_released_who
         box.server.set(*point)
     box.state.now = State.of(Engagement(b"", True, bytes.fromhex(then["note"])))
     box.restart()
+    return box
+
+
+@each_series
+def test_a_roof_that_the_last_release_engaged_has_its_curve_again_after_a_pause(box, name, quirks):
+    box = engaged_by_the_last_release(box, name, quirks)
+    change(box, 1)
+    standby_curve = box.server.curves.in_force
+    pause(box)
+    assert box.server.curves.in_force != standby_curve
+    change(box, 1)
+    assert box.server.curves.in_force == standby_curve
+
+
+@each_series
+def test_a_roof_that_the_last_release_engaged_and_cut_is_driven_and_released_whole(box, name, quirks):
+    box = engaged_by_the_last_release(box, name, quirks)
     change(box, 0.4)
     box.drive(0, 0, box.gives(1.99, 0), scale=0.4)
     box.release()

@@ -3,7 +3,8 @@
 import time
 
 import pytest
-from driver_box import BATTERY_ROW, SOLAR_ROW, after, changed, stating
+from driver_box import BATTERY_ROW, ENABLE, SOLAR_ROW, after, changed, stating
+from inverter_bench import eventually
 from known_faults import assert_mended, still_broken
 from standby_box import ALL_KVAR, LEGACY, MODERN, OVERRIDING, change, engaged, pause
 
@@ -13,14 +14,19 @@ from fairvolt.agent.set_points import Allowed
 from fairvolt.agent.volt_var import VoltVar
 
 
+def outputs_from_now(box):
+    step, seen = box.server.step, []
+    box.server.step = lambda *weather: (step(*weather), seen.append(box.server.der.w))
+    return seen
+
+
 def cut_beside_a_job(box, quirks, **options):
     """And a list that gets each output from then on."""
     box = engaged(box, quirks, BATTERY_ROW, **options)
-    box.server.job_w, step, seen = 5000, box.server.step, []
+    box.server.job_w = 5000
     change(box, 0.4)
     box.drive(0, 0, after(3), scale=0.4)
-    box.server.step = lambda *weather: (step(*weather), seen.append(box.server.der.w))
-    return box, seen
+    return box, outputs_from_now(box)
 
 
 @pytest.mark.parametrize(
@@ -82,6 +88,62 @@ def test_a_new_start_has_no_more_writes_to_spare(box, monkeypatch):
     assert box.server.get(702, "WMax") > 3400
     box.release()
     assert changed(box) == {}
+
+
+def test_a_cut_that_is_eased_with_no_write_to_spare_is_never_passed(box, monkeypatch):
+    monkeypatch.setattr(standby, "SPARE_WRITES", 1)
+    box = engaged(box, MODERN, replace_curve=False)
+    change(box, 0.2)
+    box.drive(0, 0, lambda: box.gives(0.995, 0)() and not box.server.get(*ENABLE), scale=0.2)
+    seen, box.driver.order, box.driver.allowed = outputs_from_now(box), None, Allowed(0.4, True)
+    time.sleep(4)  # with no command, only its caps hold it
+    change(box, 0.4)
+    box.drive(0, 0, box.gives(1.99, 0), scale=0.4)
+    assert max(seen) < 2010 and box.server.get(702, "WMax") == 5000
+
+
+@pytest.mark.parametrize("scale", [0.23, 0.01])
+def test_caps_are_known_in_a_second_model_that_shows_them_in_hundreds(box, scale):
+    def in_hundreds(bench):
+        for name, value in (("WMax", 5000), ("VAMax", 5600)):
+            bench.servers[0].set(121, f"{name}_SF", 2)
+            bench.servers[0].set(121, name, value)
+
+    box = engaged(box, MODERN._replace(also=(120, 121)), replace_curve=False, prepare=in_hundreds)
+    box.sent.clear()
+    change(box, scale)
+    box.drive(0, 0, after(3), scale=scale)
+    assert box.server.get(121, "WMax") % 100 == 0
+    assert (box.written("WMax"), box.driver.problem) == ([int(4975 * scale)], "")
+    box.release()
+    assert changed(box) == {}
+
+
+@pytest.mark.parametrize("habit", [{"without": (122,)}, {"fixed_power_factor": True}], ids=["no tie", "power factor"])
+def test_one_that_is_driven_only_for_its_cut_keeps_the_lease_while_its_record_is_in_doubt(box, habit):
+    box = box(BATTERY_ROW, LEGACY._replace(**habit))
+    box.server.job_w, box.driver.allowed = 5000, Allowed(0.4, True)
+    box.assume_probed()
+    eventually(lambda: box.driver.has_lease)
+    box.driver.allowed = None
+    time.sleep(2)
+    box.driver.allowed = Allowed(0.4, True)
+    box.drive(0, 0, box.gives(2, 0), scale=0.4)
+    assert box.driver.lease == 1
+
+
+def test_a_cut_waits_for_a_paused_curve_that_a_scan_has_missed(box, monkeypatch):
+    box = engaged(box, MODERN, BATTERY_ROW)
+    pause(box)
+    box.drive(0, 0, lambda: not box.state.now.marked)
+    with monkeypatch.context() as starting:
+        starting.setattr(VoltVar, "find", lambda _: None)
+        box.restart()
+        box.driver.allowed = Allowed(0.1, True, idle=True)
+        box.drive(0, 0, after(3), scale=0.1)
+        assert box.driver.writing and box.driver.standby.delay(box.driver.allowed, True)
+    pause(box, 0.1)
+    assert not box.server.curves.in_force
 
 
 @still_broken("a battery has no caps, which would bind it in an outage too")

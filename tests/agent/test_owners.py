@@ -126,9 +126,22 @@ def test_an_export_limit_is_lifted_neither_at_rest_nor_by_a_spill(box, quirks):
     assert (max(seen), seen[-1]) == pytest.approx((2, 2), abs=0.02)
 
 
+def test_nor_by_a_cut_of_a_roof_that_has_been_seen_to_rest_below_its_sun(box):
+    box = box(SOLAR_ROW, MODERN, prepare=with_program(own_limit_w=2000))
+    eventually(box.gives(2, 0))
+    box.assume_probed()
+    outputs_kw(box, 0, 4)
+    seen = outputs_kw(box, 0, 3, scale=0.6)
+    assert (min(seen), max(seen)) == pytest.approx((2, 2), abs=0.02)
+    box.server.own_limit_w = None
+    box.drive(0, 0, lambda: box.driver.reading.p_kw > 3.9)
+    outputs_kw(box, 0, 1.5)
+    assert outputs_kw(box, 0, 3, scale=0.6)[-1] == pytest.approx(2.985, abs=0.02)
+
+
 @still_broken("the export limit cannot be read, and a cut needs its limit before the sun comes")
 def test_nor_by_a_cut_of_a_roof_without_caps(box):
-    box = box(SOLAR_ROW, MODERN, prepare=with_program(own_limit_w=2000))
+    box = box(SOLAR_ROW, MODERN._replace(hidden=("WAval",)), prepare=with_program(own_limit_w=2000))
     box.driver.allowed = Allowed(0.6, True)
     box.assume_probed()
     kw = outputs_kw(box, 0, 3)[-1]

@@ -1,11 +1,15 @@
 """What an inverter states binds as SunSpec defines it, and orders bind the probe."""
 
+from contextlib import nullcontext
+from dataclasses import replace
+
 import pytest
-from driver_box import BATTERY_ROW, SOLAR_ROW, after, stating
+from driver_box import BATTERY_ROW, SOLAR_ROW, after, client_of, stating
 from inverter_bench import eventually
 from standby_box import LEGACY, MODERN
 
 from fairvolt.agent.grid_tie import OffGrid, check_tie
+from fairvolt.agent.registers import InverterError
 from fairvolt.agent.set_points import Allowed
 
 
@@ -18,6 +22,15 @@ def test_a_battery_that_may_not_charge_goes_on_with_its_discharge(box, kw, scale
     box.drive(0, 0, after(2))
     box.drive(kw, 1, after(3), scale=scale)
     assert box.gives(3, 1)()
+
+
+def test_a_cut_only_holds_back_one_that_may_not_charge_and_states_no_discharge_rate(box):
+    box = box(BATTERY_ROW, LEGACY)
+    box.assume_probed()
+    box.server.job_w = 3000
+    box.server.set(124, "WChaMax", 0)
+    box.drive(0, 0, after(4), scale=0.4)
+    assert box.gives(2, 0)()
 
 
 def test_a_rate_of_nothing_binds_from_the_first_look(box):
@@ -75,9 +88,39 @@ def test_a_roof_that_always_shows_no_available_sun_still_spills(box):
     box.drive(-1, 0, box.gives(3, 0), limit_s=5)
 
 
-@pytest.mark.parametrize("no_backup", [False, True])
+@pytest.mark.parametrize("no_backup", [False, True, "another serial"])
 def test_a_battery_that_could_island_unseen_is_not_commanded(box, no_backup):
     box = box(BATTERY_ROW, LEGACY._replace(without=(122,)), no_backup=no_backup)
     box.assume_probed()
     box.drive(-1, 1, after(2))
-    assert box.gives(-1, 1)() if no_backup else box.server.writes == 0 and "no_backup" in box.driver.problem
+    assert box.gives(-1, 1)() if no_backup is True else box.server.writes == 0 and "no_backup" in box.driver.problem
+
+
+def test_nor_is_its_power_forced_once_it_is_cut(box):
+    box = box(BATTERY_ROW, LEGACY._replace(without=(122,)))
+    box.driver.allowed = Allowed(0.5, True)
+    box.assume_probed()
+    box.drive(-1, 0, after(3), scale=0.5)
+    assert box.driver.writing and box.gives(0, 0)() and "no_backup" in box.driver.problem
+
+
+@pytest.mark.parametrize("frames", [1, 2])
+def test_zeros_behind_a_sound_head_are_no_empty_battery(box, frames):
+    with client_of(box(BATTERY_ROW, MODERN)) as registers:
+        charge, read, blanks = registers.fetch([(713, "SoC")]), registers._read, iter([4] * frames)
+        registers._read = lambda address, count: read(address, count)[: next(blanks, None)].ljust(2 * count, b"\0")
+        with pytest.raises(InverterError, match="all zeros") if frames > 1 else nullcontext():
+            assert registers.fetch(charge) == charge
+
+
+@pytest.mark.parametrize("key", ["only_client", "no_backup"])
+def test_a_replaced_battery_inherits_neither_what_was_vouched_nor_spent_writes(box, key):
+    box = box(BATTERY_ROW, LEGACY._replace(without=(122,) * (key == "no_backup")), **{"only_client": False, key: True})
+    box.state.save(identity="EPRI OpenDER EARLIER", spent_writes=24)
+    assert f"`inverter.{key}` stands for 'EPRI OpenDER EARLIER'" in box.engage()
+    assert box.server.writes == 0
+    box.settings = replace(box.settings, inverter=replace(box.settings.inverter, **{key: box.server.serial}))
+    box.restart()
+    assert box.driver.standby._spent_writes == 24
+    assert box.engage() == ""
+    assert box.driver.standby._spent_writes == 0

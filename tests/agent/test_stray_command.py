@@ -2,7 +2,7 @@
 
 import pytest
 from driver_box import BATTERY_ROW, SOLAR_ROW, after, poller
-from inverter_bench import MAKES, eventually
+from inverter_bench import MAKES, Quirks, eventually
 from known_faults import assert_mended, still_broken
 from local_state import LocalState
 
@@ -94,6 +94,18 @@ def test_by_default_a_dead_box_leaves_no_command_that_forces_its_battery(box, kw
     box.assume_probed(READS_RENEW, VALUES_RENEW)
     box.drive(kw, -1, after(3), scale=scale)
     assert box.gives(0, -1)() and "only_client" in box.driver.problem
+    with poller(box, 0.5):
+        box.driver.close()
+        eventually(after(2 * box.settings.inverter.revert_s))
+        assert abs(box.server.der.w) < 20
+
+
+def test_nor_does_a_cut_that_only_a_fixed_power_can_hold(box):
+    box = box(BATTERY_ROW, Quirks(any_message_timers=True), only_client=False)
+    box.server.job_w = 3000
+    box.assume_probed(READS_RENEW, VALUES_RENEW)
+    box.drive(0, 0, lambda: box.driver.reading.has_job)
+    box.drive(0, 0, box.gives(0, 0), scale=0.5)
     with poller(box, 0.5):
         box.driver.close()
         eventually(after(2 * box.settings.inverter.revert_s))

@@ -32,14 +32,14 @@ class BatteryPower:
         self.job.follow(reading, is_free=not is_enabled or (is_own and not self._binds))
         return self._base_kw if is_enabled and is_own and self._binds else reading.p_kw
 
-    def aim_kw(self, added_kw: float, reading: Reading, is_cut: bool, takes_span: bool) -> float:
+    def aim_kw(self, added_kw: float, reading: Reading, is_cut: bool, takes_span: bool, may_force: bool) -> float:
         job, is_fixed = self.job, is_cut and not takes_span
         if takes_span and self._has_passed(reading) and not self._overshoots:
             self._passed_kw = job.kw = reading.p_kw
             job.doubt()
         elif abs(added_kw) < self._idle_kw:
             self._passed_kw = None
-        if is_fixed and job.is_stale(reading):  # a look could pass the cut
+        if is_fixed and (job.is_stale(reading) or not may_force):  # a look could pass the cut
             job.kw = 0.0
         if abs(added_kw) < self._idle_kw or (job.needs_look(reading) and not is_fixed):
             added_kw = 0

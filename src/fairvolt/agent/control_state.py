@@ -54,7 +54,13 @@ class Memory(NamedTuple):
     commanded: dict[str, Values]  # this start's values that may be in force; empty after a write that failed
     probed_s: Callable[[], int] = int  # the timers that the probe set, if the record tells
     lasting: Callable[[], Values] = dict  # as in `State`
-    left: Values | None = None  # what agents have left in the points that carry commands, as far as this start knows
+    left: Values | None = None  # what agents' writes have left in its controls, as far as this start knows
+
+    def forget(self) -> None:
+        """Another unit shows."""
+        self.commanded.clear()
+        if self.left:
+            self.left.clear()
 
 
 class ControlState:
@@ -127,7 +133,8 @@ class ControlState:
         for name, found in self._found.items():
             own_timer = {found.timer} if self._is_timed(name, seen) else set()
             made = found.setup | dict.fromkeys(found.priority, VARS_FIRST)
-            changed = {at for at, value in made.items() if seen[at] not in (value, as_found.get(at), 0)} - own_timer
+            changed = {at for at in made if seen[at] not in (made[at], self._left.get(at), as_found.get(at), 0)}
+            changed -= own_timer
             left = {point: self._left[point] for point in found.values if point in self._left}
             has_other_values = self.differing(left, seen) if left else found.timer in changed
             if has_other_values and self.differing({at: as_found.get(at, seen[at]) for at in found.values}, seen):
@@ -176,6 +183,11 @@ class ControlState:
         changes, timers = self.setup_changes(seen), self.timers
         are_earlier = all(point in timers and seen[point] in self._timers_s(seen) for point in changes)
         return bool(changes) and are_earlier and not self.asking(seen)
+
+    def is_set_up(self, seen: Values) -> bool:
+        """It has all of an agent's timers and modes, and was not found so."""
+        as_found = self._as_found()
+        return not self.setup_changes(seen) and any(seen[point] != as_found.get(point) for point in self.setup)
 
     def longest_timer_s(self, seen: Values) -> int:
         """That any start may have commanded under."""

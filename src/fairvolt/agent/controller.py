@@ -134,7 +134,7 @@ class AgentNode(HostedNode):
             elif answer.record and answer.record.enrolled and self._drives and answer.tick <= self._unheld_tick:
                 # It was held back meanwhile, and says nothing of the output.
                 answers.append(Answer(answer.request, "retry", "its command has not been in force throughout"))
-            elif answer.record and answer.request.kind != "enroll" and (delay := self._standby_delay):
+            elif answer.record and (delay := self._standby_delay(answer.request)):
                 answers.append(Answer(answer.request, "retry", delay))
             else:
                 answers.append(answer)
@@ -191,8 +191,9 @@ class AgentNode(HostedNode):
         is_off = allowed and allowed.idle and not self._driver.standby.delay(allowed, drives=False)
         return np.array([not self.registry.is_current or (self._state.now.has_curve and not is_off)])
 
-    @property
-    def _standby_delay(self) -> str:
+    def _standby_delay(self, request: Request) -> str:
+        if request.kind == "enroll" and not self._drives:  # it is answered as not in force
+            return ""
         return self._driver.standby.delay(self._driver.allowed, self._drives)
 
     @property

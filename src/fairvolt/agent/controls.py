@@ -7,7 +7,7 @@ from collections.abc import Callable, Collection, Mapping
 
 from fairvolt.agent.control_state import ControlState
 from fairvolt.agent.percentages import percentage
-from fairvolt.agent.points import BATTERY_CONTROL, UNUSED, VAR_CONTROL, VARS_FIRST, Span
+from fairvolt.agent.points import BATTERY_CONTROL, LIMIT_CONTROL, UNUSED, VAR_CONTROL, VARS_FIRST, Span
 from fairvolt.agent.registers import Fenced, InverterError, Refused, Values
 from fairvolt.logs import log
 
@@ -131,6 +131,11 @@ class Controls(ControlState):
         control, at_kw = self._found[BATTERY_CONTROL].control, self._values(BATTERY_CONTROL, kw, ())
         return all(way * control.values[point[1]] * (seen[point] - value) > 0 for point, value in at_kw.items())
 
+    def limits_to(self, kw: float) -> bool:
+        """This start's limit was in force at the last look, and is no higher."""
+        limit = self._commanded.get(LIMIT_CONTROL, {})
+        return all(limit.get(point, math.inf) <= most for point, most in self._values(LIMIT_CONTROL, kw, ()).items())
+
     def restore(self, seen: Values) -> list[str]:
         """Returns what it would not take back. What another client has set since stays.
 
@@ -148,6 +153,8 @@ class Controls(ControlState):
                         given_up = [*group, found.enable] if group == found.values else group
                         wanted = {point: value for point, value in wanted.items() if point not in given_up}
                     problems, seen = problems + problem, self.read()
+        if problems:  # it is tried again, and what went back may be another client's by then
+            self._left |= wanted
         return problems
 
     def _put_back(self, seen: Values, step: Values) -> list[str]:
@@ -179,7 +186,7 @@ class Controls(ControlState):
 
     def _make(self, seen: Values, wanted: Values, writes: Callable[[Values], list[Values]]) -> Values:
         """A connection may drop, or a scale factor change between the read and the write: it then writes again."""
-        until_s = time.monotonic() + self._revert_s / 2  # by then the last command may lapse
+        before, until_s = seen, time.monotonic() + self._revert_s / 2  # by then the last command may lapse
         for _ in range(_WRITE_ATTEMPTS):
             if not (steps := writes(seen)):
                 return wanted
@@ -200,6 +207,9 @@ class Controls(ControlState):
                 break
         with contextlib.suppress(InverterError):
             self._correct_scale(steps, seen)
+        # It may have made another value of a setting, which is no other client's.
+        settings = {point for found in self._found.values() for point in (*found.setup, *found.priority)}
+        self._left |= {point: seen[point] for point in settings & wanted.keys() if seen[point] != before[point]}
         raise failure or NotKept(f"it does not keep what is written: {wrong[0]}")
 
     def _correct_scale(self, steps: list[Values], seen: Values) -> None:

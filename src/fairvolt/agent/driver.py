@@ -15,10 +15,11 @@ from collections import deque
 from functools import partial
 from typing import NamedTuple
 
+from fairvolt.agent.back_off import BackOff
 from fairvolt.agent.control_state import Memory
 from fairvolt.agent.controls import READS_RENEW, Controls, NotKept, needs_edge
 from fairvolt.agent.custody import Custody
-from fairvolt.agent.fitness import BARRED_FROM_GRID, objections
+from fairvolt.agent.fitness import BARRED_FROM_GRID, NO_TIE, objections
 from fairvolt.agent.grid_tie import OffGrid
 from fairvolt.agent.handing_back import hand_back, put_controls_back, take_controls_again
 from fairvolt.agent.inverter import Inverter, Reading
@@ -58,6 +59,8 @@ _MAY_BE_POLLED = (
     "it gives vars only, since any poller would keep a dead box's command alive past its battery's floor; "
     "if nothing else can ever poll it, set `inverter.only_client`"
 )
+_NOT_BACK = "it has not taken all of its timers and modes back"
+_NO_CURVE_SHOWN = "it no longer shows its volt-var curve"
 _NOT_WRITTEN = 0, 0, 0.0
 _TIMED_READS = 10  # the quickest of so many shows how long this inverter needs
 
@@ -102,6 +105,8 @@ class Driver:
         self._shown_timer_s = 0  # where the record does not tell the probe's
         self._written: Values = {}
         self._alone, self._is_off_grid = True, False
+        self._is_cut = False  # by the last record that it knew, since each new lease puts that in doubt
+        self._rescan, self._putting_back = BackOff(), BackOff()
         self._believed = False  # its voltage has borne out `nominal_v`
         self._unconfirmed = False  # a write was cut short, so the registers may hold the old values or the new
         self._must_lapse = False  # an agent's command may be in force, and is not renewed
@@ -195,6 +200,11 @@ class Driver:
         is_held = state.now.to_restore is not None or state.now.owed
         if self._unit and is_held and not self.registers.has_moved and self._unit.inverter.has_changed():
             self._unit = None
+        if self._unit and not self.standby.misses_curve(self._unit):
+            self._rescan.reset()
+        elif self._unit and self._rescan.is_due:
+            self._unit = None
+            self._rescan.put_off()
         unit, problem = self._present_unit(), ""
         try:
             problem = self._identify(unit)
@@ -242,7 +252,7 @@ class Driver:
         if reason := self.custody.follow(unit, self._hands_back):
             self._note_disengaged(reason)
             if self._state.now.to_restore is None:
-                self._memory.commanded.clear()
+                self._memory.forget()
         self._believed &= not reason and self.custody.stranger in ("", stranger)
         return self.custody.doubt
 
@@ -292,14 +302,22 @@ class Driver:
             if isinstance(error, Hushed) or not (self.writing and unit.ratings.is_cut(allowed.scale)):
                 raise
             return cause(error)  # failures in a row would cost the lease, and so the cut
-        if self.standby.owes_controls and self._state.may_write and not (allowed.enrolled or self.writing):
+        if self.standby.owes_controls and not allowed.enrolled:
+            return self._put_controls_back(unit.controls)
+        self.standby.refuses_controls = False
+        self._putting_back.reset()
+        return _NO_CURVE_SHOWN * self.standby.misses_curve(unit)
+
+    def _put_controls_back(self, controls: Controls) -> str:
+        if self._state.may_write and self._putting_back.is_due and not self.writing:
             try:
-                put_controls_back(unit.controls, self._state)
+                self.standby.refuses_controls = bool(put_controls_back(controls, self._state))
             except Refused as refusal:
                 self.standby.refuses_controls = refusal.for_good
                 return cause(refusal)
-            self.standby.refuses_controls = False
-        return ""
+            if self.standby.refuses_controls:
+                self._putting_back.put_off()
+        return _NOT_BACK * self.standby.refuses_controls
 
     def _poll_if_due(self, unit: Unit, before_write: bool) -> None:
         """A write may take long to be answered, so a poll that is half due goes before it."""
@@ -318,11 +336,13 @@ class Driver:
         seen, now_s = self._look(controls), time.monotonic()
         if self._reads_renew and (prolonged := self._prolonged(controls, seen, now_s)):
             seen = self._evict(controls, seen, prolonged)
+        if not controls.perhaps_agents(seen):
+            controls.note_left(seen)
         if allowed := self.allowed:
-            unit.ratings.reserve_soc = allowed.reserve_soc
+            unit.ratings.reserve_soc, self._is_cut = allowed.reserve_soc, allowed.scale < 1
             self.standby.foresee(unit, allowed, self._is_off_grid)
-        is_cut = self.allowed and self.allowed.scale < 1  # only its commands hold that
-        if not is_cut and (objected := objections(unit.inverter, controls)) and controls.points:
+        objected = objections(unit.inverter, controls)
+        if objected and controls.points and not self._is_cut:  # only its commands hold a cut
             self._lose_lease()
             seen = controls.disable(seen, controls.own(seen))
             self.commands_lapsed |= not (self.controller_waits or controls.perhaps_agents(seen))
@@ -416,9 +436,10 @@ class Driver:
         since_s = 0 if self._unconfirmed else time.monotonic() - self._landed_s
         if doubts_vars := self._meter_sign.has_changed(state):
             wanted = wanted._replace(kvar=0)
-        if why_no_power := self._why_no_power(controls):
+        if why_no_power := self._why_no_power(unit):
             wanted = wanted._replace(kw=0)
         on_edge, capping = needs_edge(LIMIT_CONTROL) in state.habits, self.standby.capping(wanted.scale)
+        self._values.may_force_power = not why_no_power
         commands = self._values.of(
             wanted, reading, unit.ratings, state.quick_battery, since_s, on_edge, controls.takes_span, capping
         )
@@ -460,11 +481,13 @@ class Driver:
         problem = OTHER_METER_SIGN * doubts_vars or unit.ratings.oversized(wanted.scale) or self._values.problem
         return fault.text if fault else problem or why_no_power
 
-    def _why_no_power(self, controls: Controls) -> str:
-        may_be_polled = READS_RENEW in self._state.now.habits and not self._settings.inverter.only_client
-        return (
-            _MAY_BE_POLLED * (may_be_polled and BATTERY_CONTROL in controls.points) or _NO_RATE * controls.has_no_rate
-        )
+    def _why_no_power(self, unit: Unit) -> str:
+        if BATTERY_CONTROL not in unit.controls.points:
+            return ""
+        is_only_client = unit.inverter.identity.is_vouched_by(self._settings.inverter.only_client)
+        if READS_RENEW in self._state.now.habits and not is_only_client:
+            return _MAY_BE_POLLED
+        return NO_TIE * unit.inverter.may_island_unseen or _NO_RATE * unit.controls.has_no_rate
 
     def _mend_settings(self, controls: Controls, seen: Values) -> str:
         """Its timers or modes are not as the probe set them."""

@@ -7,7 +7,7 @@ from fairvolt.agent.registers import Values
 from fairvolt.agent.volt_var import VoltVar
 
 BARRED_FROM_GRID = "its battery may not charge from the grid (`ChaGriSet`), so it can absorb only its own solar"
-_NO_TIE = "it does not show whether its home is on the grid; if it has no backup mode, set `inverter.no_backup`"
+NO_TIE = "it does not show whether its home is on the grid; if it has no backup mode, set `inverter.no_backup`"
 
 
 def objections(inverter: Inverter, controls: ControlState) -> list[str]:
@@ -16,7 +16,7 @@ def objections(inverter: Inverter, controls: ControlState) -> list[str]:
     return [
         *["it is switched to local control (`LocRemCtl`)"] * inverter.is_under_local_control,
         *[f"a fixed power factor is switched on (`{fixed}`), which would fight a command of vars"] * bool(fixed),
-        *[_NO_TIE] * inverter.may_island_unseen,
+        *[NO_TIE] * inverter.may_island_unseen,
     ]
 
 

@@ -11,7 +11,7 @@ from fairvolt.logs import log
 
 def hand_back(unit: Unit, state: State, pace: Pace) -> None:
     controls = unit.controls
-    if state.is_put_back:
+    if state.is_put_back and not controls.is_set_up(controls.read()):
         return _report(put_back(unit, state))
     if not (seen := controls.read()).keys() >= state.as_found.keys():
         raise InverterError("it does not show the controls that were probed")
@@ -23,16 +23,21 @@ def hand_back(unit: Unit, state: State, pace: Pace) -> None:
     _report(problems + controls.restore(controls.read() if state.lasting else seen))
 
 
-def put_controls_back(controls: Controls, state: ReplicatedState) -> None:
-    """For a retirement, once no agent's command is left."""
-    if not controls.perhaps_agents(seen := controls.read()):
-        _report(controls.restore(seen))
+def put_controls_back(controls: Controls, state: ReplicatedState) -> list[str]:
+    """For a retirement, once no agent's command is left. Returns what it would not take back."""
+    if controls.perhaps_agents(seen := controls.read()):
+        return []
+    _report(problems := controls.restore(seen))
+    if not problems:
         state.save(is_put_back=True)
+    return problems
 
 
 def take_controls_again(controls: Controls, seen: Values, state: ReplicatedState) -> None:
     """For an enrollment. Its installer may have changed them since the retirement, so they are noted anew."""
-    state.save(is_put_back=False, to_restore=[[*point, value] for point, value in (seen | state.now.lasting).items()])
+    # A note of the retirement that timed out may have been stored only after they were set up again.
+    found = state.now.as_found if controls.is_set_up(seen) else seen
+    state.save(is_put_back=False, to_restore=[[*point, value] for point, value in (found | state.now.lasting).items()])
     controls.put_vars_first(controls.read())
     if not controls.enabled(seen := controls.read()):
         controls.set_up(seen)

@@ -37,6 +37,9 @@ class Identity(NamedTuple):
     def shows_serial(self) -> bool:
         return not _NO_SERIAL.fullmatch(self.serial)
 
+    def is_vouched_by(self, setting: bool | str) -> bool:
+        return setting is True or (self.shows_serial and str(setting).strip() == self.serial)
+
     def is_model_of(self, recorded: str) -> bool:
         return f"{recorded} ".startswith(f"{self.make} {self.model} ")
 

@@ -21,6 +21,7 @@ _WORSE_PU = 0.005  # so that a high and a low phase do not take turns at each po
 _USUAL_PU = 0.92, 1.09  # 208 V in its band stays below this on a nominal 240, and 240 V above it on a nominal 208
 _SAME_NOMINAL = 0.05  # 230 V and 240 V share the same wires
 _STANDBY_W = 100
+_HELD_BACK_SHARE = 0.85  # `WAval` may leave out its losses
 _SOLAR_PORT = 0  # of model 714
 _NAMEPLATE = (
     points.MOST_VA,
@@ -49,6 +50,7 @@ class Reading(NamedTuple):
     job_kw: float = 0.0  # the part of a battery's `p_kw` that no command of this agent's has brought about
     has_job: bool = False  # its battery has been seen to work by itself
     charge_range: tuple[float, float] = (0.0, 1.0)  # as in `Nameplate`
+    is_held_back: bool = False  # a roof gives much less than its sun, its settings and its vars allow
 
 
 class Nameplate(NamedTuple):
@@ -95,6 +97,7 @@ class Inverter:
         self._switches = [*points.LOCAL_CONTROL, *[points.GRID_CHARGING] * (kind == BATTERY)]
         self.stated: Values = {}  # the points of its nameplate, in W, var and VA, and its reserves in percent
         self.installed: Values = {}  # the same, with the installer's values in place of an agent's caps
+        self.rising_caps: dict[str, float] = {}  # about to be written, so a percentage must count from them already
         self.read_nameplate()
         self._phases = self._best_phases()
         self._kind = kind
@@ -108,7 +111,8 @@ class Inverter:
         self._charge = self._first(points.CHARGE_PERCENT) if kind == BATTERY else None
         self._tie = [*registers.implemented(points.GRID_TIE)]
         shows_tie = not {*points.CONNECTED, points.DER_MODE}.isdisjoint(self._tie)
-        self.may_island_unseen = kind == BATTERY and not (shows_tie or self._access.no_backup)
+        never_islands = self.identity.is_vouched_by(self._access.no_backup)
+        self.may_island_unseen = kind == BATTERY and not (shows_tie or never_islands)
         self._sun = self._first(points.AVAILABLE_WATTS) if kind == SOLAR else None
         labels = registers.implemented((160, f"{row}IDStr") for row in registers.rows(160, "module"))
         self.is_hybrid = kind == BATTERY and self._has_panels(labels)
@@ -140,14 +144,12 @@ class Inverter:
         self.stated_v = next(iter(self.nominals_v.values()), None)
         may_be_zero = _BATTERY_RATES.union(_RESERVES).intersection(known).union(points.RATE_SETTINGS)
         stated = {point: abs(value) for point, value in shown.items() if value or point in may_be_zero}
+        capped = {}
+        for point in shown.keys() & {*stated, *known}:
+            if cap := self._agents_cap(point, shown[point]):
+                capped[point], stated[point] = cap[0], shown[point] or cap[1]
         if missing := [name for model, name in known if (model, name) not in stated]:
             raise InverterError(f"it no longer shows {missing[0]}, which bounds what may be written")
-        capped = {  # both series may show the one setting
-            point: found
-            for (_, name), (found, *written) in self._lasting().items()
-            for point in stated
-            if point[1] == name and any(is_same_cap(stated[point], value) for value in written)
-        }
         self.stated, self.installed = stated, stated | capped
         self.barred_from_grid = switches.get(points.GRID_CHARGING) == 0
         self.is_under_local_control = any(switches[point] == 1 for point in points.LOCAL_CONTROL)
@@ -184,6 +186,15 @@ class Inverter:
                 f"it is not believed until it has once been between {_USUAL_PU[0]} and {_USUAL_PU[1]} pu"
             )
 
+    def _agents_cap(self, point: Point, shown: float) -> tuple[float, float] | None:
+        """As found and as written, if this is one. Both series may show the one setting, each in its own steps."""
+        for cap, (found, *written) in self._lasting().items():
+            step = 0 if point == cap else self._registers.step(point) or 1
+            for value in written * (cap[1] == point[1]):
+                if (shown and is_same_cap(shown, value)) or abs(shown - value) < step:
+                    return found, value
+        return None
+
     def _read(self) -> Reading:
         if not self._phases:
             raise self._no_voltage(self.volts)
@@ -197,7 +208,7 @@ class Inverter:
         if missing := [name for model, name in needed if values[model, name] is None]:
             raise InverterError(f'it shows {missing[0]} as "not implemented"')
         sun_w = values[self._sun] if self._sun else None
-        return Reading(
+        reading = Reading(
             at_s,
             self._worst(phases_pu),
             sum(sign * values[point] for point, sign in self._watts.items()) / 1000,
@@ -206,6 +217,15 @@ class Inverter:
             values[self._charge] / 100 if self._charge else None,
             charge_range=self.nameplate.charge_range,
         )
+        return reading._replace(is_held_back=self._is_held_back(reading))
+
+    def _is_held_back(self, reading: Reading) -> bool:
+        kva, kw = (
+            min(self.stated.get(point, math.inf) for point in part) / 1000
+            for part in (points.MOST_VA, points.MOST_WATTS)
+        )
+        room_kw = math.sqrt(max(kva**2 - reading.q_kvar**2, 0))
+        return reading.sun_kw is not None and reading.p_kw < _HELD_BACK_SHARE * min(reading.sun_kw, kw, room_kw)
 
     def _best_phases(self) -> list[Point]:
         """By choice those that are all near nominal or 0, so not the high leg of a delta."""

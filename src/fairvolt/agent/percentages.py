@@ -3,7 +3,7 @@
 from collections.abc import Collection
 
 from fairvolt.agent.inverter import Inverter, is_fronius
-from fairvolt.agent.points import BATTERY_RATES, CONTROLS, VAR_CONTROL, Control, Point
+from fairvolt.agent.points import BATTERY_RATES, CONTROLS, MOST_OUT_OF_BANK, MOST_WATTS, VAR_CONTROL, Control, Point
 from fairvolt.agent.registers import InverterError
 
 _FIRST_MODERN_MODEL = 700
@@ -21,7 +21,8 @@ def wholes(control: Control, inverter: Inverter) -> tuple[float, ...]:
     def first_stated(points: Collection[Point]) -> float:
         is_modern = control.model >= _FIRST_MODERN_MODEL
         own_series_first = sorted(points, key=lambda point: (point[0] >= _FIRST_MODERN_MODEL) != is_modern)
-        return next(filter(None, map(inverter.stated.get, own_series_first)), 0)
+        point = next(filter(inverter.stated.get, own_series_first), None)
+        return max(inverter.stated[point], inverter.rising_caps.get(point[1], 0)) if point else 0
 
     needed = first_stated(control.percent_of)
     return (needed, first_stated(control.or_percent_of) or needed) if needed else ()
@@ -38,7 +39,9 @@ def percentage(control: Control, name: str, w_or_var: float, inverter: Inverter,
     if control is BATTERY_RATES:  # the standard counts `OutWRte` from the discharge rate; Fronius's register map not
         counts_from_discharge = name == "OutWRte" and not is_fronius(inverter.make)
         discharge = wholes(control._replace(percent_of=control.or_percent_of), inverter) * counts_from_discharge
-        if not (whole := next(iter(discharge + known), 0)):  # its `WChaMax` is 0 just now
+        # Its `WChaMax` may be 0 just now. Only a hybrid's battery can discharge faster than its inverter is rated.
+        most_w = max(inverter.stated.get(point, 0) for point in (*MOST_WATTS, *MOST_OUT_OF_BANK))
+        if not (whole := next(iter(discharge + known), most_w * (counts_from_discharge and not inverter.is_hybrid))):
             return 0
     elif known:
         learned = [each for place, each in enumerate(known) if counts_from(w_or_var, place) in habits]

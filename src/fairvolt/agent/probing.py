@@ -7,13 +7,15 @@ from typing import Any, Protocol
 
 from fairvolt.agent.custody import SHOWS_SERIAL, before_a_probe
 from fairvolt.agent.fitness import objections, obstacles
+from fairvolt.agent.identity import Match
 from fairvolt.agent.inverter import Inverter, Reading, states
 from fairvolt.agent.pace import Closed, Pace
+from fairvolt.agent.points import BATTERY_CONTROL
 from fairvolt.agent.probe import Probed, Stalled, Unfit
 from fairvolt.agent.problems import cause, noted
 from fairvolt.agent.registers import Fenced, InverterError, Registers, Unanswered
 from fairvolt.agent.set_points import Allowed
-from fairvolt.agent.settings import AgentSettings, InverterAccess
+from fairvolt.agent.settings import VOUCHED, AgentSettings, InverterAccess
 from fairvolt.agent.standby import Standby
 from fairvolt.agent.standby_probe import StandbyProbe
 from fairvolt.agent.state import ReplicatedState
@@ -84,6 +86,7 @@ class Probing:
         inverter.check_nominal(self._poll(0))
         if reasons := obstacles(inverter, controls, seen := controls.read()):
             raise Unfit("; ".join(reasons))
+        self._require_own_vouching()
         found = before_a_probe(self._unit, self._state.now, seen) | {"revert_s": self._settings.inverter.revert_s}
         if not controls.points:
             self._save(**found)
@@ -109,6 +112,17 @@ class Probing:
             meter_habit(access.meter_var_sign),
         ]
         return probed._replace(habits=habits + [SHOWS_SERIAL] * inverter.identity.shows_serial)
+
+    def _require_own_vouching(self) -> None:
+        """What an installer has said of one battery need not be true of its replacement."""
+        identity, earlier = self._unit.inverter.identity, self._state.now.identity
+        is_replacement = earlier and identity.shows_serial and identity.match(earlier) == Match.OTHER
+        if is_replacement and BATTERY_CONTROL in self._unit.controls.points:
+            for key in (key for key in VOUCHED if getattr(self._settings.inverter, key) is True):
+                raise Unfit(
+                    f"`inverter.{key}` stands for {earlier!r}: remove it, or set it to "
+                    f'"{identity.serial}" if it is true of this one too, and restart the box'
+                )
 
     def _save(self, **changes: Any) -> None:
         """On a shared channel, every box in range may have its turn first."""

@@ -282,7 +282,7 @@ class Registers(SunSpecModbusClientDevice):
         first, end = model.model_addr, max(address + point.len for address, point in held.items())
         try:
             if end - first <= _MOST_READ and model.model_id not in self._with_holes:
-                data = self._read_from_head(model, end - first)
+                data = self._read_with_body(model, end - first, held.values())
             else:
                 data = self._read_inside(model, first := min(held), end - first)
         except Refused as refusal:
@@ -305,6 +305,16 @@ class Registers(SunSpecModbusClientDevice):
         if not (self.has_moved or any(data)):
             raise InverterError("it answers with all zeros")
         raise self._moved()
+
+    def _read_with_body(self, model: Any, count: int, held: Iterable[Any]) -> bytes:
+        """A gateway may know the head and not the values. New zeros must come twice, and leave its scale factors."""
+        span, data = (model.model_addr, count), self._read_from_head(model, count)
+        if _has_no_body(data) and span not in self._blank:
+            data = self._read_from_head(model, count)
+            if _has_no_body(data) and any(point.value for point in held if point.pdef["type"] == "sunssf"):
+                raise InverterError(f"it answers with all zeros in model {model.model_id}")
+        self._blank = self._blank | {span} if _has_no_body(data) else self._blank - {span}
+        return data
 
     def _read_inside(self, model: Any, *span: int) -> bytes:
         """Zeros are believed only if they come both before and after a sound answer."""
@@ -396,3 +406,7 @@ class Registers(SunSpecModbusClientDevice):
         self._quick_answers = (self._quick_answers + 1) * (self.asked_s - self.sent_s < brief_s)
         if self._quick_answers >= _QUICK_ANSWERS and self._client and self._client.timeout_s > brief_s:
             self.close()
+
+
+def _has_no_body(data: bytes) -> bool:
+    return not any(data[2 * HEAD_REGISTERS :])

@@ -9,6 +9,7 @@ from fairvolt.agent.battery_power import IDLE_SHARE, BatteryPower
 from fairvolt.agent.fading_vars import FadingVars
 from fairvolt.agent.inverter import Reading
 from fairvolt.agent.kept_limit import KeptLimit
+from fairvolt.agent.own_limit import OwnLimit
 from fairvolt.agent.points import BATTERY_CONTROL, LIMIT_CONTROL, UNUSED, VAR_CONTROL, Span
 from fairvolt.agent.ratings import Commands, Ratings
 from fairvolt.agent.settings import AgentSettings
@@ -50,10 +51,11 @@ class ControlValues:
         self._poll_s = settings.poll_s
         self._sun, self._fading, self._battery = Sun(settings), FadingVars(settings), BatteryPower(settings)
         self.span: Span | None = None  # that the last commands leave to a battery's own job
+        self.may_force_power = True  # else a battery that a cut holds to one power is brought to rest
         self._last: Commands = {}
         self._curtailed_kw = 0.0  # by the last limit
         self._ramp_kw_s, self._trims = float(settings.controller["ramp_kw_s"][0]), Trims(settings)
-        self._kept = KeptLimit(settings)
+        self._kept, self._own_limit = KeptLimit(settings), OwnLimit(settings)
         self._was_left_to_caps = False
         self._passed_scale: float | None = None  # at which its caps did not hold it
         self.scale = 1.0  # that its last commands were inside
@@ -75,6 +77,7 @@ class ControlValues:
         if self._kind == SOLAR:
             curtails = self._curtailed_kw > 0 and self._uses(LIMIT_CONTROL)
             self._sun.follow(reading, self._last.get(LIMIT_CONTROL, UNUSED), LIMIT_CONTROL in in_force, curtails)
+            self._own_limit.follow(reading, LIMIT_CONTROL in in_force)
             self._fading.follow(reading, self._last.get(VAR_CONTROL, 0))
             return reading._replace(sun_kw=self._sun.kw)
         job_kw = self._battery.follow(reading, BATTERY_CONTROL in in_force, self._uses(BATTERY_CONTROL))
@@ -108,7 +111,7 @@ class ControlValues:
         from_kw = self._last[BATTERY_CONTROL] if self._uses(BATTERY_CONTROL) else reading.p_kw
         asked: Commands = {}
         if self._kind == BATTERY:
-            kw = self._battery.aim_kw(wanted.kw, reading, is_cut, takes_span)
+            kw = self._battery.aim_kw(wanted.kw, reading, is_cut, takes_span, self.may_force_power)
             asked = {VAR_CONTROL: wanted.kvar, BATTERY_CONTROL: self._slowed(kw, from_kw) if quick_battery else kw}
         elif self._kind == SOLAR:
             limit_kw = self._limit_kw(wanted._replace(kw=0) if keeps_limit else wanted, reading, step)
@@ -126,6 +129,9 @@ class ControlValues:
         }
         self._last, self.scale = self._bounded(aims | ramped, ratings, wanted.scale, reading)
         self.are_final = self.scale == wanted.scale and not trims.are_at_work
+        has_cuts_limit = capping is Capping.NONE and ratings.is_cut(wanted.scale)  # which stays on whatever the sun
+        if has_cuts_limit and self._uses(LIMIT_CONTROL):
+            self._last[LIMIT_CONTROL] = min(self._last[LIMIT_CONTROL], self._own_limit.kw)
         if keeps_limit:
             self._last[LIMIT_CONTROL] = self._kept.of(reading, ratings, wanted.scale, self._last[LIMIT_CONTROL])
             self.are_final &= self._kept.has_shown and not self._curtailed_kw  # or more edges follow

@@ -25,7 +25,7 @@ FORMAT = 1
 MODBUS_PORT = 502
 
 _REQUIRED = ("id", "kind", "poll_s")
-_VOUCHED = ("only_client", "no_backup")
+VOUCHED = ("only_client", "no_backup")
 _PUBLIC_KEY = "operator_public_key"
 
 
@@ -45,8 +45,9 @@ class InverterAccess:
     meter_var_sign: int = 1  # -1 if its meter shows absorbed vars as positive
     # What no register shows, and only an installer can vouch for. Each lets one kind of battery give its kW, and is
     # off because it is unsafe if untrue. journal/batteries-that-no-timer-protects.md
-    only_client: bool = False  # nothing else can ever poll it
-    no_backup: bool = False  # it never carries its home off the grid
+    # True stands for the box's first inverter, and a serial number for the one that has it.
+    only_client: bool | str = False  # nothing else can ever poll it
+    no_backup: bool | str = False  # it never carries its home off the grid
 
 
 @dataclass(frozen=True)
@@ -157,6 +158,11 @@ class _Table:
     def key(self, key: str, size: int) -> bytes:
         return bytes.fromhex(self.take(key, str, lambda text: len(text) == 2 * size, f"{2 * size} hex digits"))
 
+    def vouching(self, key: str) -> bool | str:
+        kind = bool if type(self.values[key]) is bool else str
+        wanted = "true or false, or its inverter's serial number in quotes"
+        return self.take(key, kind, lambda value: kind is bool or value.lower() not in ("", "true", "false"), wanted)
+
     def table(self, key: str) -> "_Table":
         return _Table(self.take(key, dict), f"{key}.")
 
@@ -183,7 +189,7 @@ def _parsed(top: _Table) -> AgentSettings:
             inverter.number("nominal_v", float, 50, 50_000),
             inverter.number("revert_s", int, math.ceil(2 * row["poll_s"][0]), 600),
             inverter.take("meter_var_sign", int, lambda sign: abs(sign) == 1, "1 or -1"),
-            **{key: inverter.take(key, bool, wanted="true or false") for key in _VOUCHED if key in inverter.values},
+            **{key: inverter.vouching(key) for key in VOUCHED if key in inverter.values},
         ),
         controller=row,
         neighbors=[Neighbor(int(id_), neighbors.address(id_, HOST_PORT)) for id_ in [*neighbors.values]],

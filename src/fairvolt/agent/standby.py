@@ -11,10 +11,11 @@ from concurrent.futures import Future
 from functools import partial
 from typing import Any, NamedTuple
 
+from fairvolt.agent.back_off import BackOff
 from fairvolt.agent.controls import NotKept
 from fairvolt.agent.fitness import objections
 from fairvolt.agent.inverter import is_same_cap
-from fairvolt.agent.points import Point
+from fairvolt.agent.points import LIMIT_CONTROL, UNUSED, Point
 from fairvolt.agent.registers import InverterError, Refused
 from fairvolt.agent.set_points import Allowed, Capping
 from fairvolt.agent.standby_curve import CURVE_OVERRIDES, OTHER_NOMINAL, Entry, StandbyCurve
@@ -26,7 +27,6 @@ from fairvolt.logs import log
 SPARE_WRITES, WRITE_EVERY_S = 24, 3600.0  # so at most 9,000 a year
 
 _LOOK_EVERY_S = 60.0  # at the curve; the caps are read at each poll
-_FIRST_RETRY_S, _LONGEST_RETRY_S = 2.0, 3600.0
 _SOON_S = 10.0
 _SILENT_TIMERS = 3
 _BLOCK_WRITES = 6
@@ -52,7 +52,8 @@ class Standby:
     def __init__(self, state: ReplicatedState, revert_s: int) -> None:
         self.may_replace_curve, self.rule_has_curves = False, True
         self._state, self._revert_s = state, revert_s
-        self._rested_s: float | None = None  # by then it has all of its spare writes again
+        self._rested_s = 0.0  # by then it has all of its spare writes again
+        self._resting: str | None = None  # the identity of that inverter
         self._orders_noted: Future[None] | None = None
         self.forget()
 
@@ -64,9 +65,10 @@ class Standby:
         self._caps_agree: Allowed | None = None  # as far as they can
         self._capped_scale, self._caps_fall_short, self._why_off = math.inf, False, ""
         self._noted: tuple[list[Any], Future[None]] | None = None
-        self._noted_s = self._look_s = self._retry_s = self._caps_due_s = -math.inf
+        self._noted_s = self._look_s = self._caps_due_s = -math.inf
         self._answered_s, self.refuses_controls = -math.inf, False
-        self._gap_s, self._lease = _FIRST_RETRY_S, 0
+        self._retry, self._lease = BackOff(), 0
+        self._lifts_caps = False  # past a cut, which a limit must hold first
 
     def delay(self, allowed: Allowed | None, drives: bool) -> str:
         """Why the record in force cannot be acknowledged yet."""
@@ -113,7 +115,8 @@ class Standby:
         """Before each command, which depends on `capping`. It asks the inverter nothing."""
         self._answered_s = time.monotonic()
         if allowed != self._allowed:
-            self._allowed, self._retry_s, self.problem = allowed, -math.inf, ""
+            self._allowed, self.problem = allowed, ""
+            self._retry.make_due()
             self._curve_agrees = self._caps_agree = None
         _require_shown(unit, self._state.now)
         self._cap_changes(unit, allowed, is_off_grid)
@@ -129,7 +132,9 @@ class Standby:
             unit.caps.put_back()
         changes = self._cap_changes(unit, allowed, is_off_grid)
         self._caps_agree = allowed if not changes or (self.problem and allowed.enrolled) else None
-        if self._curve_agrees != allowed or lease != self._lease or time.monotonic() > self._look_s:
+        if self.misses_curve(unit) and allowed.enrolled and (allowed.scale < 1 or not allowed.idle):
+            self._curve_agrees = None
+        elif self._curve_agrees != allowed or lease != self._lease or time.monotonic() > self._look_s:
             if change := self._curve_change(unit, allowed):
                 self._curve_agrees = None
                 changes.insert(0, change)
@@ -139,8 +144,25 @@ class Standby:
             self.problem, self._noted = "", None
             if is_noted:
                 self._note_rest(unit)
-        elif is_noted and time.monotonic() >= self._retry_s and self._are_noted(changes):
+        elif is_noted and self._retry.is_due:
+            self._make(unit, changes, allowed.scale)
+
+    def misses_curve(self, unit: Unit) -> bool:
+        """A scan may end early, as while the inverter starts."""
+        return self._allowed is not None and self._state.now.has_curve and not unit.curve
+
+    def _make(self, unit: Unit, changes: list[_Change], scale: float) -> None:
+        cut_kw, inverter = unit.ratings.within({LIMIT_CONTROL: UNUSED}, scale, None)[LIMIT_CONTROL], unit.inverter
+        lifts = [each for each in changes if each.point in unit.caps.points and self._lifts_caps and cut_kw != UNUSED]
+        if lifts and not unit.controls.limits_to(cut_kw):
+            changes, lifts = [each for each in changes if each not in lifts], []
+        if not (changes and self._are_noted(changes)):
+            return
+        if lifts and not inverter.rising_caps:  # only now, since the roof gives too little until they are written
+            inverter.rising_caps = {each.point[1]: each.value for each in lifts}
+        else:
             self._write(unit, changes)
+            inverter.rising_caps = {}
             if unit.curve and changes[0].point == unit.curve.point:
                 self._look_at(unit.curve, changes[0].entry)
 
@@ -175,8 +197,8 @@ class Standby:
     @property
     def _rest_left_s(self) -> float:
         """Time for which the box was down does not count, since no clock is sure to tell it."""
-        if self._rested_s is None:
-            self._rested_s = time.monotonic() + self._state.now.spent_writes * WRITE_EVERY_S
+        if (state := self._state.now).identity != self._resting:
+            self._resting, self._rested_s = state.identity, time.monotonic() + state.spent_writes * WRITE_EVERY_S
         return max(self._rested_s - time.monotonic(), 0)
 
     @property
@@ -202,9 +224,13 @@ class Standby:
         are_too_high = any(value < shown[point] for point, value in wanted.items())
         is_stuck = bool(self.problem) or not self._has_spare_write
         self._caps_fall_short = (are_too_high and is_stuck) or not allowed.enrolled
+        needed = wanted
         if not self._has_spare_write:
-            wanted = {point: installers[point] for point, value in wanted.items() if value > shown[point]}
-        if self.problem or not wanted:
+            wanted = {point: installers[point] for point, value in needed.items() if value > shown[point]}
+        self._lifts_caps = any(value > needed[point] for point, value in wanted.items())
+        if not self._lifts_caps:
+            unit.inverter.rising_caps = {}
+        if self.problem or self._lifts_caps or not wanted:
             self._caps_due_s = now_s if is_bound else -math.inf
         return [
             _Change(point, [installers[point], shown[point], value], value, partial(caps.write, point))
@@ -235,7 +261,7 @@ class Standby:
             if not differing(found, shown) or (is_spared and not (would_disobey and volt_var.is_enabled(shown))):
                 self._curve_is_back = not differing(curve.found(entry), shown)
                 return None
-            is_due = is_held or time.monotonic() >= self._retry_s
+            is_due = is_held or self._retry.is_due
             entry = entry if entry[1:] else [*entry, _SWITCHED_OFF]
             return _Change(curve.point, entry, found, partial(curve.put_back, entry)) if is_due else None
         wanted = curve.for_rating(shown, allowed.scale, overrides)
@@ -290,9 +316,9 @@ class Standby:
                 self._rested_s = now_s + min(self._rest_left_s, SPARE_WRITES * WRITE_EVERY_S) + WRITE_EVERY_S
         self.problem = next(iter(problems), "")
         if problems:
-            self._retry_s, self._gap_s = time.monotonic() + self._gap_s, min(2 * self._gap_s, _LONGEST_RETRY_S)
+            self._retry.put_off()
         else:
-            self._gap_s = _FIRST_RETRY_S
+            self._retry.reset()
             log("standby_set", settings=[change.point[1] for change in changes])
 
 

@@ -52,6 +52,11 @@ class VoltVar:
     def is_enabled(self, curves: Curves) -> bool:
         return bool(curves.head[self.model.enable] and curves.active.get("ActPt"))
 
+    def has_other_active(self, shown: Curves, noted: Curves) -> bool:
+        """What an earlier release did not note is no difference."""
+        unnoted = set(self.model.carried) - noted.active.keys()
+        return {name: value for name, value in shown.active.items() if name not in unnoted} != noted.active
+
     def can_revert(self, curves: Curves) -> bool:
         return None not in (curves.head["RvrtTms"], curves.head.get("RvrtCrv"))
 
