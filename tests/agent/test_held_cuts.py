@@ -93,6 +93,7 @@ def test_a_new_start_has_no_more_writes_to_spare(box, monkeypatch):
 def test_a_cut_that_is_eased_with_no_write_to_spare_is_never_passed(box, monkeypatch):
     monkeypatch.setattr(standby, "SPARE_WRITES", 1)
     box = engaged(box, MODERN, replace_curve=False)
+    monkeypatch.setattr(standby, "LEAP_S", 3)  # this model needs 1.5 s
     change(box, 0.2)
     box.drive(0, 0, lambda: box.gives(0.995, 0)() and not box.server.get(*ENABLE), scale=0.2)
     seen, box.driver.order, box.driver.allowed = outputs_from_now(box), None, Allowed(0.4, True)

@@ -10,7 +10,7 @@ from fairvolt.agent.settings import AgentSettings
 from fairvolt.agent.trim import FLAT, MOST_TRIM, answer_s, power_share
 from fairvolt.control.registry.rating import METER_SHARE
 
-_LEAP_S = 15.0  # beyond its own lag: by then an output that was freed is back at its limit
+LEAP_S = 15.0  # beyond its own lag: by then an output that was freed is back at its limit
 
 
 class KeptLimit:
@@ -19,7 +19,7 @@ class KeptLimit:
     def __init__(self, settings: AgentSettings) -> None:
         self._kva, self._kw = (float(settings.controller[name][0]) for name in ("kva", "kw"))
         self._answer_s = answer_s(settings)
-        self._past: deque[float] = deque(maxlen=math.ceil((_LEAP_S + self._answer_s) / settings.poll_s))
+        self._past: deque[float] = deque(maxlen=math.ceil((LEAP_S + self._answer_s) / settings.poll_s))
         self._scale, self._trim = 1.0, 0.0
         self._last_kw = self._changed_s = -math.inf
         self.has_shown = False  # the reading would show a leap from its last change

@@ -12,7 +12,7 @@ _TRIPPED_SHARE = 0.03  # of its kw: one that gives less may only be waiting to r
 
 
 class OwnLimit:
-    """It shows as an output that rests well below the sun while no client limits it. journal/bug-agent-export-limit.md"""
+    """It shows as an output that rests well below the sun by itself. journal/bug-agent-export-limit.md"""
 
     def __init__(self, settings: AgentSettings) -> None:
         self.kw = math.inf
@@ -22,18 +22,11 @@ class OwnLimit:
     def follow(self, reading: Reading, is_limited: bool) -> None:
         """Once a poll."""
         held_kw = self._held_kw
-        if is_limited:
+        if not is_limited and reading.p_kw > self.kw + _FLAT_SHARE * self._rated_kw:
+            self.kw = math.inf
+        if is_limited or not reading.is_held_back or reading.p_kw < _TRIPPED_SHARE * self._rated_kw:
             held_kw.clear()
-        elif reading.is_held_back and reading.p_kw > _TRIPPED_SHARE * self._rated_kw:
-            held_kw.append(reading.p_kw)
-            if len(held_kw) == held_kw.maxlen:
-                self.kw = math.inf if _is_rising(held_kw) else min(held_kw)
-        else:
-            held_kw.clear()
-            if reading.p_kw > self.kw + _FLAT_SHARE * self._rated_kw:
-                self.kw = math.inf
-
-
-def _is_rising(outputs_kw: deque[float]) -> bool:
-    """As on the slow ramp after a trip."""
-    return outputs_kw[-1] > outputs_kw[0] and sorted(outputs_kw) == [*outputs_kw]
+            return
+        held_kw.append(reading.p_kw)
+        if len(held_kw) == held_kw.maxlen and held_kw[-1] <= held_kw[0]:  # unlike the slow ramp after a trip
+            self.kw = min(held_kw)

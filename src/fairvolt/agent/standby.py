@@ -15,6 +15,7 @@ from fairvolt.agent.back_off import BackOff
 from fairvolt.agent.controls import NotKept
 from fairvolt.agent.fitness import objections
 from fairvolt.agent.inverter import is_same_cap
+from fairvolt.agent.kept_limit import LEAP_S
 from fairvolt.agent.points import LIMIT_CONTROL, UNUSED, Point
 from fairvolt.agent.registers import InverterError, Refused
 from fairvolt.agent.set_points import Allowed, Capping
@@ -69,6 +70,7 @@ class Standby:
         self._answered_s, self.refuses_controls = -math.inf, False
         self._retry, self._lease = BackOff(), 0
         self._lifts_caps = False  # past a cut, which a limit must hold first
+        self._limited_s = math.inf  # since when it has been on; an inverter may ramp down to it from its whole rating
 
     def delay(self, allowed: Allowed | None, drives: bool) -> str:
         """Why the record in force cannot be acknowledged yet."""
@@ -154,7 +156,10 @@ class Standby:
     def _make(self, unit: Unit, changes: list[_Change], scale: float) -> None:
         cut_kw, inverter = unit.ratings.within({LIMIT_CONTROL: UNUSED}, scale, None)[LIMIT_CONTROL], unit.inverter
         lifts = [each for each in changes if each.point in unit.caps.points and self._lifts_caps and cut_kw != UNUSED]
-        if lifts and not unit.controls.limits_to(cut_kw):
+        is_limited = lifts and unit.controls.limits_to(cut_kw)
+        self._limited_s = min(self._limited_s, time.monotonic()) if is_limited else math.inf
+        if time.monotonic() < self._limited_s + LEAP_S:
+            inverter.rising_caps = {}
             changes, lifts = [each for each in changes if each not in lifts], []
         if not (changes and self._are_noted(changes)):
             return
@@ -229,7 +234,7 @@ class Standby:
             wanted = {point: installers[point] for point, value in needed.items() if value > shown[point]}
         self._lifts_caps = any(value > needed[point] for point, value in wanted.items())
         if not self._lifts_caps:
-            unit.inverter.rising_caps = {}
+            unit.inverter.rising_caps, self._limited_s = {}, math.inf
         if self.problem or self._lifts_caps or not wanted:
             self._caps_due_s = now_s if is_bound else -math.inf
         return [
