@@ -64,7 +64,7 @@ class StandbyCurve:
 
     def follows_agents(self, shown: Curves, entry: Entry) -> bool:
         """An installer's may have the same voltages."""
-        is_new = shown.active != self.found(entry).active
+        is_new = self.volt_var.has_other_active(shown, self.found(entry))
         return is_new and self.is_agents(shown, entry) and self.volt_var.is_enabled(shown)
 
     def is_another_clients(self, shown: Curves, entry: Entry) -> bool:
@@ -74,7 +74,7 @@ class StandbyCurve:
         is_half_written = not is_enabled and (points == volt_var.first_points(found) or points[::2] in entry[1:])
         if is_half_written or self.is_agents(shown, entry) or not volt_var.volts(shown):
             return False
-        return shown.active != found.active or is_enabled > volt_var.is_enabled(found)
+        return volt_var.has_other_active(shown, found) or is_enabled > volt_var.is_enabled(found)
 
     def put_back(self, entry: Entry, wanted: Curves | None = None) -> None:
         """An agent's goes off first: the old one may be refused, and half of it must not pass for another client's."""
