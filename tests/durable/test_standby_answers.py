@@ -20,9 +20,14 @@ def with_curve():
 
 
 @pytest.mark.parametrize(
-    ("kind", "fields", "allowed"), [("capacity", {"scale": 0.5}, Allowed(0.5, True)), ("retire", {}, Allowed(1, False))]
+    ("kind", "fields", "allowed"),
+    [
+        ("capacity", {"scale": 0.5}, Allowed(0.5, True)),
+        ("retire", {}, Allowed(1, False)),
+        ("enroll", {}, Allowed(1, True)),
+    ],
 )
-def test_a_cut_or_a_retirement_waits_until_the_curve_agrees(kind, fields, allowed):
+def test_a_change_waits_until_the_curve_agrees(kind, fields, allowed):
     street = with_curve()
     answers = [street.attempt(0, kind, id="x", **fields) for _ in range(5)]
     assert {answer["status"] for answer in answers} == {"retry"}
@@ -31,8 +36,12 @@ def test_a_cut_or_a_retirement_waits_until_the_curve_agrees(kind, fields, allowe
     assert street.insist(0, kind, id="x", **fields)["status"] == "acknowledged"
 
 
-def test_an_enrollment_does_not():
-    assert with_curve().insist(0, "enroll", id="x")["status"] == "acknowledged"
+def test_but_an_enrollment_of_a_dead_inverter_is_acknowledged_as_not_in_force():
+    street = with_curve()
+    driver = street.serving[0].driver
+    driver.poll, driver.has_lease, driver.writing, driver.commands_lapsed = lambda: None, False, False, True
+    answer = street.insist(0, "enroll", id="x")
+    assert (answer["status"], answer["in_force"]) == ("acknowledged", False)
 
 
 @still_broken("only a majority can show that its record is current")
