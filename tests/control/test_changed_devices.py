@@ -3,7 +3,7 @@
 from dataclasses import replace
 
 import pytest
-from known_faults import assert_kept
+from known_faults import assert_kept, still_broken
 from zone_runs import play
 
 from fairvolt.scenario.embedded import embedded_scenario
@@ -119,3 +119,29 @@ def test_a_zone_with_many_raised_roofs_comes_to_rest(street):
     run = play(world, 130, events, every_ticks=10)
     assert_kept(run.summary)
     assert run[70:].in_band
+
+
+def retire(roofs, at_s):
+    return {"at_s": at_s, "kind": "retire", "devices": [f"roof{n}" for n in roofs]}
+
+
+@still_broken("a roof ends its spill before it leaves, and the zone claims for that")
+def test_retiring_most_roofs_of_a_spilling_zone_breaks_no_promise(street):
+    world = street(14, 14, [3, 6, 9, 12], source_pu=1.046, solar=1, load=0.1)
+    run = play(world, 85, [retire([3, *range(5, 15)], 45)], every_ticks=10)
+    assert_kept(run.summary, "fairness: unfair", "harm: needless curtailment", most=8)
+
+
+@still_broken("a retired device's reading does not count, and guardians reach only their neighbors")
+def test_a_far_end_whose_devices_are_all_retired_is_held(street):
+    world = street(30, 4, range(1, 13), source_pu=0.995, solar=0, load=1)
+    run = play(world, 45, [retire(range(13, 31), 15)], every_ticks=10)
+    assert_kept(run.summary, "voltage: late", "voltage: out too often", most=220)
+
+
+@still_broken("a silent guardian stands in for one opted-out home, by the lead that it last heard")
+def test_a_silent_zone_holds_a_far_end_that_has_opted_out(street):
+    world = street(16, 10, [3, 7, 11], source_pu=1.04, solar=0.3, load=0.15)
+    events = [opt_out(f"roof{n}", 10) for n in range(12, 17)]
+    events += [{"at_s": 20, "kind": "silence"}, {"at_s": 30, "kind": "solar", "to": 1}]
+    assert_kept(play(world, 60, events, every_ticks=10).summary, "voltage: not at limit", most=210)

@@ -102,6 +102,15 @@ def test_with_real_meters_the_ieee_8500_answers_a_noon_step_in_time_and_mostly_b
     assert_kept(summary, "fairness: unfair")
 
 
+@still_broken("each round of taps and capacitors against its vars puts customers out again")
+def test_with_real_meters_the_ieee_8500_stays_in_band_through_a_light_noon(ieee8500):
+    meters = replace(ieee8500.inverters, step_pu=0.00042, poll_s=1.0, dead_s=0.5, lag_s=2.0)
+    world = replace(ieee8500, solar=0.4, load=0.25, inverters=meters)
+    summary = run(world, 130, [{"at_s": 30.7, "kind": "solar", "to": 1.0}]).summary
+    assert summary["recovery_s"] < 20 and summary["curtailed_kwh"] < 0.13 * summary["sun_kwh"]
+    assert_kept(summary, "voltage: out too often", "voltage: late", "fairness: unfair", most=1800)
+
+
 @still_broken("the taps have answered the vars, which end at once")
 def test_retiring_all_of_the_ieee_8500_is_no_worse_than_no_control(ieee8500):
     retire = {"at_s": 80, "kind": "retire", "devices": ieee8500.devices.name.tolist()}
