@@ -22,6 +22,8 @@ A sum over the zone would need a new field in each frame, and would still not sa
 
 Both sets guided the choice. In the second, 13 seeds are mended and two are new, both with a silence. The dropped rows had 8 neighbors: I took that for all of them, and blamed the ramps for what was left.
 
+On seeds that guided nothing, `brief` keeps every promise in 135 of 140 and `hardware` in 64 of 70, the same ones before and after (from 8620000). Of 280 runs with all kinds of acts (from 85000), 11 break a promise, and none is new; 18 did before this and [the margins' fix](help-that-is-not-given.md).
+
 **It uncovered another.** The margins for dead roofs with no curve left their raises out. `test_a_dead_roof_that_only_its_raise_made_the_highest` had passed only because the zone overshot to a spill of 90%. They now count the rating last heard.
 
 **Still open.** Most of the seeds that are left have real meters and a silence, or a raise of five to ten times.

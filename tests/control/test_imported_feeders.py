@@ -108,7 +108,7 @@ def test_with_real_meters_the_ieee_8500_stays_in_band_through_a_light_noon(ieee8
     world = replace(ieee8500, solar=0.4, load=0.25, inverters=meters)
     summary = run(world, 130, [{"at_s": 30.7, "kind": "solar", "to": 1.0}]).summary
     assert summary["recovery_s"] < 20 and summary["curtailed_kwh"] < 0.13 * summary["sun_kwh"]
-    assert_kept(summary, "voltage: out too often", "voltage: late", "fairness: unfair", most=1800)
+    assert_kept(summary, "voltage: out too often", "fairness: unfair", "fallback: pushes away")
 
 
 @still_broken("the taps have answered the vars, which end at once")
