@@ -54,7 +54,7 @@ function showStale(ageS) {
 function showAbout({ name, about, band_pu, start_s }) {
   [V_LOW, V_HIGH] = band_pu;
   START_OF_RUN_S = start_s;
-  document.title = `${name} · fairvolt`;
+  document.title = `fairvolt: ${name}, fleet`;
   byId("name").textContent = name;
   byId("about").textContent = about;
 }
