@@ -6,6 +6,7 @@ import os
 import shutil
 import threading
 from contextlib import closing
+from dataclasses import replace
 from pathlib import Path
 from types import SimpleNamespace
 
@@ -29,6 +30,7 @@ from fairvolt.record import layout
 from fairvolt.scenario.events import with_events
 from fairvolt.scenario.join import Join
 from fairvolt.scenario.order_events import with_id
+from fairvolt.scenario.write import write_scenario
 from fairvolt.wire.folder import ClusterFolder
 
 TOWN = cloudy_town(24, duration_s=math.inf)
@@ -169,6 +171,15 @@ def test_a_start_repeats_no_order_whose_end_may_have_been_swept(days, is_given, 
     events = scripted_orders.scripted_orders(with_events(TOWN, [pause]))
     scripted_orders.give_in_real_time(events, ClusterFolder(cluster), None, lambda: days * 86_400, threading.Event())
     assert len(started) == is_given
+
+
+def test_prepare_advises_one_restart_until_every_machine_runs_the_new_limits(cluster, tmp_path, monkeypatch, capsys):
+    slower = replace(TOWN, devices=replace(TOWN.devices, ramp_kw_s=TOWN.devices.ramp_kw_s / 2))
+    write_scenario(slower, tmp_path / "tables")
+    for running, is_advised in ((0, True), (0, True), (1, False)):
+        monkeypatch.setattr("fairvolt.operator.handover.call", lambda *_, edition=running: (200, {"edition": edition}))
+        assert main(["prepare", str(tmp_path / "tables"), "--out", str(cluster)]) == 0
+        assert ("all processes together" in capsys.readouterr().out) == is_advised
 
 
 def test_the_launcher_keeps_an_event_until_the_disk_has_room(cluster, tmp_path):

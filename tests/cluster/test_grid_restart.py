@@ -128,10 +128,23 @@ def test_an_inherited_output_shrinks_to_a_cut_that_only_hosts_had_saved(scale, e
     (cut := restarted()).catch_up(shown)
     (presumed := restarted()).presume(shown[:1])
     presumed.presume(shown[:1])
-    (uncut := restarted()).step()
+    (uncut := restarted(40)).step()
     for grid in (cut, presumed):
+        grid.skip_to(40)
         assert grid.step()[["cmd_kw", "cmd_kvar"]].tolist() == [(kw, -kw / 4), (4, -1)]
         assert np.allclose(grid.true_powers[:2], np.array(uncut.true_powers[:2]) * [kw / 4, 1])
+
+
+def test_a_cut_that_is_learned_between_two_ticks_ends_the_inherited_command_but_not_a_curves_vars():
+    driver, restarted = discharging()
+    shown = shown_by(driver.grid)
+    shown[["version", "scale"]][0] = 1001, 0.97
+    (commanded := restarted()).catch_up(shown)
+    assert commanded.step()["cmd_kw"].tolist() == [0, 4] and commanded.true_powers[0][0] == 0
+    kvar = (standing_by := restarted(250)).true_powers[1][0]
+    standing_by.catch_up(shown)
+    standing_by.step()
+    assert standing_by.true_powers[1][0] > 0.99 * kvar > 0
 
 
 def test_nothing_is_inherited_from_an_old_disk():

@@ -5,6 +5,7 @@ import pytest
 from grid_schedules import GRID, Schedule
 
 from fairvolt.cluster.grid_process.inverter_state import InverterState
+from fairvolt.grid import nameplates
 from fairvolt.units import TICKS_PER_S
 
 
@@ -65,3 +66,15 @@ def test_a_handover_may_begin_as_soon_as_a_start_has_caught_up(tmp_path):
         world._crash(GRID, 1)
         world._wait(4 * TICKS_PER_S)
         assert world.machines[GRID].recollection.handover_wait() == ""
+
+
+def test_a_controller_begins_from_the_output_again_if_its_first_command_went_unsaved(tmp_path):
+    with (world := Schedule(0, tmp_path, hosts=3))._started():
+        world.loss = 0
+        world._crash(GRID, 1)
+        saved = nameplates.load(path := tmp_path / str(GRID) / nameplates.FILE_NAME)
+        saved.memory["motion0"]["epoch"][0] -= 1
+        nameplates.save(path, saved)
+        world._settle()
+        has_risen = world.machines[GRID].part.state(0).nameplates["epoch"] > saved.nameplates["epoch"]
+        assert np.flatnonzero(has_risen).tolist() == [0]

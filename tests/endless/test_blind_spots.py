@@ -1,6 +1,7 @@
 import json
 
 import numpy as np
+from drill_agents import Street
 from rolling_runs import endless
 
 from fairvolt.cluster.prepare import prepare
@@ -19,6 +20,18 @@ def test_a_gap_in_the_readings_does_not_make_a_long_spell_ok():
         watch.tend(second)
         states.append(zones._row("F01", [watch.zones["F01"]])["state"])
     assert (states[5], states[15], states[-1]) == ("ok", "OUT OF BAND", "ok") and "ok" not in states[15:35]
+
+
+def test_an_agent_is_not_ok_while_it_recovers():
+    (street := Street(5)).settle()
+    street.kill(1)
+    street.kill(0, "lost")
+    watch, seen = ZoneWatch(node := street.start(0).node, ["street"], {}), set()
+    for tick in range(300):
+        street.step()
+        watch.tend(tick, node.commanding, node.registry.is_collecting)
+        seen.add((street.status(0)["state"], zones._row("street", [watch.zones["street"]])["state"]))
+    assert {("recovering", "unseen"), ("enrolled", "ok")} <= seen and ("recovering", "ok") not in seen
 
 
 def test_an_earlier_folder_names_its_zones_as_orders_do(tmp_path, monkeypatch):

@@ -65,6 +65,7 @@ def main(args: argparse.Namespace) -> int:
 def _prepare_again(args: argparse.Namespace) -> int:
     from fairvolt.cluster.new_hosts import next_addresses
     from fairvolt.cluster.prepare_again import Edition, prepare_again
+    from fairvolt.operator.handover import Handover
 
     earlier, added = Edition(args.out), [parse_address(text, HOST_PORT, "--add-host") for text in args.add_host]
     for name, asked in (("control", args.control), ("grids", args.grids)):
@@ -77,7 +78,8 @@ def _prepare_again(args: argparse.Namespace) -> int:
     if names := earlier.with_other_limits(scenario):
         print(f"{len(names):,} device(s), such as {names[0]!r}, have other limits.", end=" ")
         print("Each gets no commands while its host and its grid process run different editions.")
-        how = "restart all processes together, to keep that short"
+    if names or Handover(earlier.folder).may_mix_limits():
+        how = "restart all processes together"
     print(f"Copy it to each machine and {how}. Installations wait until you have run:")
     print(f"  fairvolt handover --cluster {folder}")
     for host in sorted(addresses.serving.keys() - earlier.addresses.serving.keys()):

@@ -26,9 +26,13 @@ def limits_digest(scenario: Scenario) -> Array:
     return digest
 
 
-def shrink(motion: Motion, rows: Array, share: Array) -> None:
-    for values in (*_powers(motion, "kw"), *_powers(motion, "kvar")):
-        values[..., rows] *= share
+def shrink(motion: Motion, rows: Array, share: Array) -> Array:
+    """Returns the rows whose set-points have jumped. A standby curve holds its vars to the rating by itself."""
+    before = motion["set_point"][:, rows]
+    for unit, own_share in (("kw", share), ("kvar", np.where(motion["on_standby"][rows], 1, share))):
+        for values in _powers(motion, unit):
+            values[..., rows] *= own_share
+    return rows[(motion["set_point"][:, rows] != before).any(axis=0)]
 
 
 def end_commands(motion: Motion, keeps_kvar: Array) -> None:

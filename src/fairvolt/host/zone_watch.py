@@ -38,7 +38,7 @@ class ZoneWatch:
         self._watched["sent_bytes"] += self._node.radio.log.sent_bytes
         self._watched["frames"] += self._node.radio.log.transmissions
 
-    def tend(self, now_s: float, is_driving: bool = True) -> None:
+    def tend(self, now_s: float, is_driving: bool = True, is_recovering: bool = False) -> None:
         if now_s - self._looked_s < _EVERY_S:
             return
         self._follow_rows()
@@ -46,7 +46,8 @@ class ZoneWatch:
         if passed_s >= _LONGEST_GAP_S:
             self._watched["was_inside"], passed_s = 0, _EVERY_S
         figures, (measured, reports, fresh) = blank_figures(len(self._numbers)), self._node.core.readings()
-        devices = self._watched, self._fleet.settings, measured, reports, fresh & self._node.up_to_date
+        is_known = self._node.up_to_date and not is_recovering
+        devices = self._watched, self._fleet.settings, measured, reports, fresh & is_known
         add_up(figures, self._places, *devices, now_s, passed_s, is_driving)
 
         zones = {name: {key: old[key] for key in old if key.endswith("_total")} for name, old in self.zones.items()}

@@ -44,6 +44,12 @@ class Handover:
         stands = filter(self._is_of_this_history, self._ask(self._staying if self._following else (), None))
         return not self._following or any(stand.get("finished") == placement for stand in stands)
 
+    def may_mix_limits(self) -> bool:
+        """Whether any machine may run an edition in which a device has other limits."""
+        since = max(map(int, self.plan["changed_limits"]), default=0)
+        running = self._everyone.keys() - {f"host {number}" for number in self._folder.plan()["spare"]}
+        return bool(since) and any(stand.get("edition", 0) < since for stand in self._ask(running, None))
+
     def carry_out(self, deadline_s: float) -> None:
         placement = self.plan["placement"]
         if not self.is_finished():

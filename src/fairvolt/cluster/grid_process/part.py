@@ -101,6 +101,9 @@ class Part:
             for grid in self._grids.values():
                 grid.go_on_from(motions, saved.tick)
 
+    def lacks_first_command(self) -> Array:
+        return np.concatenate([grid.lacks_first_command for grid in self._grids.values()])
+
     def disinherit(self) -> None:
         for grid in self._grids.values():
             grid.disinherit()

@@ -450,7 +450,10 @@ class Recollection:
             return rows[:0]
         self._since_tick[rows] = _AT_ONCE
         self._seen_epochs[rows] = seen["epoch"]
-        return rows[:0] if has_all_holders and self._own.is_confirmed_by(tick, self.reached_tick) else rows
+        if has_all_holders and self._own.is_confirmed_by(tick, self.reached_tick):
+            # Their controllers may have seen a first command taken, and must give one again.
+            return rows[self._part.lacks_first_command()[rows]]
+        return rows
 
     def _by_copies_needed(self, host: int, rows: Array, is_whole: bool) -> list[tuple[Array, int]]:
         """Under an earlier release a host noted no commit, and one of its holders may have shared the lost disk."""
