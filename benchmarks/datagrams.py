@@ -11,6 +11,7 @@ from unittest.mock import patch
 
 import numpy as np
 from arguments import arguments
+from key_costs import keyring
 
 from fairvolt.signals import MEASUREMENT
 from fairvolt.wire import port
@@ -23,7 +24,7 @@ KEY, ROWS, TICKS = bytes(32), np.zeros(2850, MEASUREMENT), 500
 
 def each_datagram_us():
     addresses = loopback_addresses(2, 0).hosts
-    ends = sender, receiver = [Endpoint(number, address, KEY) for number, address in enumerate(addresses)]
+    ends = sender, receiver = [Endpoint(number, address, keyring(number)) for number, address in enumerate(addresses)]
     for number, end in enumerate(ends):
         end.add_peer(1 - number, addresses[1 - number], {Kind.MEASUREMENTS: MEASUREMENT})
     while not sender.reaches(1):

@@ -78,8 +78,7 @@ def call_us(keys, access):
 if __name__ == "__main__":
     arguments(__doc__)
     for rows in (11, 2850):
-        shared, own = datagram_us(lambda _: bytes(32), rows), datagram_us(keyring, rows)
-        print(f"a datagram of a tick with {rows} rows, both ends: {shared:.1f} µs shared, {own:.1f} µs own")
+        print(f"a datagram of a tick with {rows} rows, both ends: {datagram_us(keyring, rows):.1f} µs")
     print(f"meeting a peer, at each end: {meeting_us():.0f} µs")
     token = AUTHORITY.token("operator", Right.CHANGE, 1)
     access = partial(
@@ -89,5 +88,5 @@ if __name__ == "__main__":
         Revocations,
         lambda: token,
     )
-    print(f"a call, both ends: {call_us('token', lambda: 'token'):.0f} µs plain")
+    print("a call, both ends")
     print(f"  over TLS: {call_us(keyring(0), access):.0f} µs first, {call_us(keyring(0), cache(access)):.0f} later")

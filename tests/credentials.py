@@ -3,15 +3,20 @@
 import http.client
 import json
 import secrets
+import ssl
 from contextlib import closing
 
+from fairvolt.host.api_client import Access
 from fairvolt.keys.authority import Authority
+from fairvolt.keys.badge import Right
 from fairvolt.keys.keyring import Keyring
 from fairvolt.keys.machine import Machine
 from fairvolt.keys.revocations import Revocations
 
 AUTHORITY = Authority(bytes(range(32)))
 NONE_REVOKED = Revocations()
+OPERATOR = AUTHORITY.token("operator", Right.CHANGE, 1)
+TOKEN = OPERATOR.text()
 
 
 def credential_of(number, role="host", serial=1, revocations=NONE_REVOKED, authority=AUTHORITY):
@@ -20,6 +25,16 @@ def credential_of(number, role="host", serial=1, revocations=NONE_REVOKED, autho
 
 def keyring_of(number, role="host", **options):
     return Keyring(credential_of(number, role, **options))
+
+
+def access_to_host_0():
+    """At any address."""
+    certificate = ssl.PEM_cert_to_DER_cert(AUTHORITY.certificate().decode())
+    return Access(certificate, lambda address: Machine("host", 0, 0, address), Revocations, lambda: OPERATOR)
+
+
+def token_of(folder):
+    return (folder.path / "token").read_text().strip()
 
 
 def plain_call(address, token, path, message=None, timeout_s=30):

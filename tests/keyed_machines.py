@@ -80,4 +80,5 @@ class Machines(ExitStack):
         return [machine.name for machine in self.all if plain_call(machine.address, token, "/", message)[0] == 200]
 
     def codes(self, access, message=None):
-        return {call(machine.address, access, "/v1/requests", message, 30)[0] for machine in self._running}
+        ask = plain_call if isinstance(access, str) else call
+        return {ask(machine.address, access, "/v1/requests", message, 30)[0] for machine in self._running}

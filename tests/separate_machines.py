@@ -17,8 +17,7 @@ class Machines(Hosts):
     def copy_folder(self, name):
         """Over the last copy, as rsync does."""
         own = _FOR_GRIDS if "grid" in name else ("operator-key.pub", f"shares/{name}.npz", f"next/shares/{name}.npz")
-        shared = ("key", "token") * (self.cluster / "key").exists()
-        for path in (*_FOR_ALL, f"credentials/{name}", *own, *shared):
+        for path in (*_FOR_ALL, f"credentials/{name}", *own):
             if (source := self.cluster / path).exists():
                 (target := self.home(name) / "cluster" / path).parent.mkdir(parents=True, exist_ok=True)
                 shutil.copytree(source, target, dirs_exist_ok=True) if source.is_dir() else shutil.copy(source, target)

@@ -6,6 +6,7 @@ from contextlib import closing
 
 import numpy as np
 import pytest
+from credentials import keyring_of
 from real_cluster import metrics_page, until
 
 from fairvolt.errors import InputError
@@ -23,7 +24,10 @@ def test_a_port_that_was_given_out_is_kept_for_its_process(monkeypatch):
     monkeypatch.setattr(addresses, "_FREE_PORTS", range(address[1], address[1] + 1))
     with pytest.raises(InputError, match="only 0 free ports"):
         loopback_addresses(1, 0)
-    with closing(Endpoint(0, address, KEY)), closing(JsonServer(address, "token", None, {"/metrics": lambda: "up"})):
+    with (
+        closing(Endpoint(0, address, keyring_of(0))),
+        closing(JsonServer(address, keyring_of(0), None, {"/metrics": lambda: "up"})),
+    ):
         assert metrics_page(address) == "up"
 
 
@@ -49,7 +53,10 @@ def failing(code):
 
 @pytest.fixture
 def ends():
-    with closing(Endpoint(0, (LOOPBACK, 0), KEY)) as first, closing(Endpoint(1, (LOOPBACK, 0), KEY)) as second:
+    with (
+        closing(Endpoint(0, (LOOPBACK, 0), keyring_of(0))) as first,
+        closing(Endpoint(1, (LOOPBACK, 0), keyring_of(1))) as second,
+    ):
         yield first, second
 
 
@@ -85,4 +92,4 @@ def test_nothing_waits_for_a_slow_name_and_its_owner_may_call_first(names, ends)
 def test_its_own_name_is_bad_input_only_if_a_name_server_says_so(names, code, error):
     names["own.invalid"] = failing(code)
     with pytest.raises(error, match=r"own\.invalid"):
-        Endpoint(0, ("own.invalid", 0), KEY)
+        Endpoint(0, ("own.invalid", 0), keyring_of(0))

@@ -17,6 +17,7 @@ from types import SimpleNamespace
 import numpy as np
 import pytest
 from changing_fleet import Hosts, cloudy_town
+from credentials import access_to_host_0, keyring_of
 from drill import village
 from real_cluster import FAIRVOLT, PATIENCE_S, logged, until
 
@@ -62,11 +63,11 @@ def planned(messages):
 
 
 def start(path, company=None):
-    return closing(InstallApi((LOOPBACK, 0), "token", WORLD, HOSTS, range(24, 10**6), path, {"far"}, company))
+    return closing(InstallApi((LOOPBACK, 0), keyring_of(0), WORLD, HOSTS, range(24, 10**6), path, {"far"}, company))
 
 
 def install(api, devices):
-    groups = call_about(len(devices), (LOOPBACK, api.port), "token", INSTALL_PATH, {"devices": devices}, 60)
+    groups = call_about(len(devices), (LOOPBACK, api.port), access_to_host_0(), INSTALL_PATH, {"devices": devices}, 60)
     return [code for _, code, _ in sorted(answer for group in groups for answer in group)]
 
 
@@ -76,7 +77,7 @@ def test_each_of_a_list_of_installations_gets_its_own_answer(tmp_path):
     with start(tmp_path / "joins") as api:
         assert install(api, devices) == install(api, devices) == [200, 404, 400, 400, 400, 409, 200, 409, 200]
         assert [(join.id, join.name) for join in api.poll()] == [(24, "new0"), (25, "new9")]
-        assert call((LOOPBACK, api.port), "token", INSTALL_PATH, {"devices": [3]}, 60)[0] == 400
+        assert call((LOOPBACK, api.port), access_to_host_0(), INSTALL_PATH, {"devices": [3]}, 60)[0] == 400
 
 
 def test_a_name_that_is_twice_in_a_list_is_not_told_to_try_again_for_ever(tmp_path):
@@ -234,9 +235,9 @@ class SlowAndQuick:
 
 def test_a_slow_device_holds_up_no_other_answer_of_its_list():
     node, requests = SlowAndQuick(), [{"id": "a", "device": name, "kind": "enroll"} for name in ("slow", "quick", "?")]
-    api = HostApi((LOOPBACK, 0), "token", {"slow": 0, "quick": 1}, lambda _: None)
+    api = HostApi((LOOPBACK, 0), keyring_of(0), {"slow": 0, "quick": 1}, lambda _: None)
     with closing(api), ThreadPoolExecutor(1) as pool:
-        groups = call_about(3, (LOOPBACK, api.port), "token", REQUESTS_PATH, {"requests": requests}, 60)
+        groups = call_about(3, (LOOPBACK, api.port), access_to_host_0(), REQUESTS_PATH, {"requests": requests}, 60)
 
         def next_codes(count):
             codes = {}

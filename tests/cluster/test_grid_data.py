@@ -9,7 +9,7 @@ from pathlib import Path
 
 import numpy as np
 import pytest
-from credentials import share_one_key
+from credentials import plain_call, share_one_key, token_of
 from real_cluster import PATIENCE_S, fairvolt, logged, scenario_folder, started, until
 from tiny_grids import tiny
 
@@ -21,7 +21,6 @@ from fairvolt.cluster.grid_process.record import (
     recorded_joins,
 )
 from fairvolt.cluster.launcher.processes import read_log
-from fairvolt.host.api_client import call
 from fairvolt.host.api_messages import INSTALL_PATH
 from fairvolt.host.share import read_share
 from fairvolt.operator.client import Client
@@ -164,6 +163,7 @@ def released(tmp_path, cluster):
         shutil.copytree(SAMPLES / name, tmp_path / name)
     share_one_key(cluster.folder)
     cluster.folder.addresses_path.write_text(loopback_addresses(3, 1).text())
+    cluster.folder.split_key()
     return cluster
 
 
@@ -220,7 +220,9 @@ def stop_grid(upgraded):
 
 
 def ask_grid(upgraded, path, message=None):
-    return call(upgraded.folder.addresses().grids[0], upgraded.folder.token(), INSTALL_PATH + path, message, PATIENCE_S)
+    return plain_call(
+        upgraded.folder.addresses().grids[0], token_of(upgraded.folder), INSTALL_PATH + path, message, PATIENCE_S
+    )
 
 
 def ids(record):

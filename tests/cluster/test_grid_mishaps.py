@@ -10,12 +10,12 @@ import sys
 from contextlib import suppress
 
 import pytest
+from credentials import plain_call, token_of
 from drill import Drill, village
 from real_cluster import PATIENCE_S, fairvolt, logged, scenario_folder, started, until
 
 from fairvolt.grid import nameplates
 from fairvolt.grid.simulator import Grid
-from fairvolt.host.api_client import call
 from fairvolt.operator.client import Client
 from fairvolt.record.read import Record
 from fairvolt.wire.addresses import Addresses, address_text, loopback_addresses
@@ -195,7 +195,7 @@ def test_redirects_and_the_scenarios_operator_follow_a_host_and_a_grid_process_t
     cluster.start_grid(0, "--addresses", cluster.path / "grid.txt")
 
     def ask_another(device):
-        return call(old.hosts[host - 1], cluster.folder.token(), f"/v1/devices/{device}", None, 10)
+        return plain_call(old.hosts[host - 1], token_of(cluster.folder), f"/v1/devices/{device}", None, 10)
 
     until(lambda: address_text(new.hosts[0]) in ask_another(name)[1].get("host", ""))
     until(lambda: ask_another("nobody")[0] == 404)

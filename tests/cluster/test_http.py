@@ -4,6 +4,7 @@ import socket
 from contextlib import closing
 
 import pytest
+from credentials import TOKEN, keyring_of
 
 from fairvolt.host.api_server import JsonServer, Reply
 
@@ -11,7 +12,7 @@ from fairvolt.host.api_server import JsonServer, Reply
 def ask(line, authorization=""):
     with (
         closing(
-            JsonServer(("127.0.0.1", 0), "Key", lambda path, _: Reply(200, path), {"/up": lambda: "yes"})
+            JsonServer(("127.0.0.1", 0), keyring_of(0), lambda path, _: Reply(200, path), {"/up": lambda: "yes"})
         ) as server,
         socket.create_connection(("127.0.0.1", server.port), 30) as link,
         link.makefile("rb") as answer,
@@ -27,7 +28,7 @@ def test_only_the_path_of_a_target_counts(target):
 
 
 def test_an_encoded_question_mark_is_part_of_a_name():
-    assert ask("GET /devices/a%3Fb?c", "Bearer Key")[:2] == (200, '"/devices/a%3Fb"')
+    assert ask("GET /devices/a%3Fb?c", f"Bearer {TOKEN}")[:2] == (200, '"/devices/a%3Fb"')
 
 
 def test_a_target_that_is_no_url_is_refused():
@@ -42,4 +43,4 @@ def test_head_gets_the_headers_of_a_get_and_no_body():
 
 @pytest.mark.parametrize(("given", "code"), [("BEARER  Key ", 200), ("bearer key", 401), ("Basic Key", 401), ("", 401)])
 def test_the_scheme_has_any_letter_case_but_the_token_has_not(given, code):
-    assert ask("GET /devices", given)[0] == code
+    assert ask("GET /devices", given.replace("key", TOKEN.lower()).replace("Key", TOKEN))[0] == code

@@ -11,6 +11,7 @@ from unittest import mock
 
 import numpy as np
 import pytest
+from credentials import access_to_host_0, keyring_of
 from drill import village
 from hypothesis import given
 from hypothesis import strategies as st
@@ -85,13 +86,13 @@ def site(tmp_path):
 
         def start(name="joins.jsonl", company=None):
             given = WORLD, np.zeros(24, int), range(24, 10**6), tmp_path / name, (), company
-            return held.enter_context(closing(InstallApi((LOOPBACK, 0), "token", *given)))
+            return held.enter_context(closing(InstallApi((LOOPBACK, 0), keyring_of(0), *given)))
 
         yield start
 
 
 def post(api, description):
-    return call((LOOPBACK, api.port), "token", INSTALL_PATH, description, 60)[0]
+    return call((LOOPBACK, api.port), access_to_host_0(), INSTALL_PATH, description, 60)[0]
 
 
 def insist(api, description):
@@ -204,7 +205,7 @@ def test_a_name_that_was_called_free_does_not_come_back(site, tmp_path, holder):
             hosts.copies = list(map(hosts.start, range(5)))
             api = site("old" if holder == "an old disk" else "joins.jsonl", company)
         if holder == "an old disk":
-            assert call((LOOPBACK, api.port), "token", f"{INSTALL_PATH}/barn", None, 60)[0] == 503
+            assert call((LOOPBACK, api.port), access_to_host_0(), f"{INSTALL_PATH}/barn", None, 60)[0] == 503
             with pytest.raises(Superseded):
                 until(lambda: hosts.call_free(api, "barn"))
             api = site("old", company)
@@ -217,7 +218,7 @@ def test_an_installed_device_is_found_without_a_majority_once_the_rest_are_given
     write_ledger(tmp_path / "joins.jsonl", [plan_join(WORLD, np.zeros(24, int), 24, ROOF).encode()])
     api = site(company=Company([0, 1]))
     api.backing.given_up = set(given_up)
-    assert call((LOOPBACK, api.port), "token", f"{INSTALL_PATH}/barn", None, 60)[0] == code
+    assert call((LOOPBACK, api.port), access_to_host_0(), f"{INSTALL_PATH}/barn", None, 60)[0] == code
 
 
 LINES = [b"%d" % number * (90 * number) for number in range(1, 8)]

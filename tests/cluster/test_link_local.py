@@ -6,6 +6,7 @@ from contextlib import ExitStack, closing
 from pathlib import Path
 
 import pytest
+from credentials import keyring_of
 from real_cluster import PATIENCE_S, fairvolt, scenario_folder, started, until
 
 from fairvolt.errors import InputError
@@ -40,7 +41,7 @@ def change_a_device(work):
 
 def find_each_other_through_a_third():
     with ExitStack() as held:
-        ends = [held.enter_context(closing(Endpoint(n, (f"fe80::{n + 1}%lo", 7400), bytes(32)))) for n in range(3)]
+        ends = [held.enter_context(closing(Endpoint(n, (f"fe80::{n + 1}%lo", 7400), keyring_of(n)))) for n in range(3)]
         for number in range(2):
             ends[number].add_peer(1 - number, ("fe80::1%lo", 7500), {})  # where it no longer is
             ends[number].add_peer(2, ends[2].address, {})

@@ -43,6 +43,7 @@ def test_the_cluster_goes_on_with_its_changes_its_request_ids_and_its_members(tm
     folder = ClusterFolder(shutil.copytree(SAMPLES / "cluster", tmp_path / "cluster"))
     share_one_key(folder)
     folder.addresses_path.write_text(loopback_addresses(3, 1).text())
+    folder.split_key()
     retired, halved = list(folder.placement())[:2]
 
     def status(name):

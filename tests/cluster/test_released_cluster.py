@@ -1,5 +1,6 @@
 """A cluster's folder, its hosts' databases, and datagrams, as commit 870f34c wrote them."""
 
+import hashlib
 import json
 import shutil
 from contextlib import closing
@@ -36,6 +37,7 @@ def folder(tmp_path):
     folder = ClusterFolder(shutil.copytree(SAMPLES / "cluster", tmp_path / "cluster"))
     share_one_key(folder)
     folder.addresses_path.write_text(loopback_addresses(3, 1).text())
+    folder.split_key()
     return folder
 
 
@@ -92,7 +94,11 @@ def test_a_host_says_that_it_may_have_run_without_witnesses_unless_its_data_is_n
     if not kept:
         shutil.rmtree(folder.data_path("host", 0))
     addresses = folder.addresses()
-    with started() as start, closing(Endpoint(grid_number(0), addresses.grids[0], folder.key())) as grid:
+    with (
+        started() as start,
+        folder.keyring("grid", 0) as keys,
+        closing(Endpoint(grid_number(0), addresses.grids[0], keys)) as grid,
+    ):
         grid.add_peer(0, addresses.hosts[0], {Kind.RECALLED: RECALLED})
         start(tmp_path / "host.log", "host", folder.path, "--index", 0)
 
@@ -104,11 +110,16 @@ def test_a_host_says_that_it_may_have_run_without_witnesses_unless_its_data_is_n
         assert (Source.UPGRADED in rows_of(until(answer), RECALLED)["source"]) == kept
 
 
+class SealOfThen(Seal):
+    def mac(self, text):
+        return hashlib.blake2b(text, key=bytes(range(32)), digest_size=self.mac_bytes).digest()
+
+
 @pytest.mark.parametrize("name", sorted(DATAGRAMS.keys() - {"FRAMES schedule"}))  # that rule is gone
 def test_a_datagram_reads_and_is_written_as_it_was(name):
     kind, *rule = name.split()
     row_type = {"MEASUREMENTS": MEASUREMENT, "ANSWERS": ANSWER, "MAIL": LETTER}.get(kind)
-    seal, data = Seal(bytes(range(32))), bytes.fromhex(DATAGRAMS[name]["hex"])
+    seal, data = SealOfThen(bytes(32)), bytes.fromhex(DATAGRAMS[name]["hex"])
     (datagram,) = seal.open(data, len(data))
     assert datagram == Datagram(Kind[kind], 1, 2, 3, 4, 2, 5, datagram.rows)
     assert seal.close(datagram) == [data]

@@ -6,6 +6,7 @@ from types import SimpleNamespace
 
 import numpy as np
 import pytest
+from credentials import keyring_of
 from grid_schedules import WAIT_TICKS, ChangeLost, Schedule
 from known_faults import assert_mended, still_broken
 
@@ -30,7 +31,9 @@ class Network:
 
     def start(self, number, *peers, generation=0, data=None):
         """It and these know each other. One that knew an earlier start of it learns of this one when it calls."""
-        end = self._stack.enter_context(closing(endpoint.Endpoint(number, self._free.pop(), bytes(32), generation)))
+        end = self._stack.enter_context(
+            closing(endpoint.Endpoint(number, self._free.pop(), keyring_of(number), generation))
+        )
         end.number = number
         if data:
             end.generations.keep_in(data)

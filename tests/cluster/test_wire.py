@@ -5,6 +5,7 @@ from contextlib import closing, suppress
 
 import numpy as np
 import pytest
+from credentials import keyring_of
 from hypothesis import given, settings
 from hypothesis import strategies as st
 from real_cluster import metrics_page
@@ -18,7 +19,7 @@ from fairvolt.wire.addresses import LOOPBACK, loopback_addresses, read_addresses
 from fairvolt.wire.channel import Inbound, Outbound, Verdict
 from fairvolt.wire.datagram import MOST_BYTES, Datagram, Kind, Refused, Seal
 from fairvolt.wire.endpoint import Endpoint, rows_of
-from fairvolt.wire.seals import LinkSeal, LoopbackSeal
+from fairvolt.wire.seals import LoopbackSeal, Seals
 
 KEY = bytes(range(32))
 ROW = np.dtype([("a", "<u4"), ("b", "<f8")])
@@ -36,7 +37,7 @@ def test_random_bytes_are_refused(data, each_bytes):
     assert {*opened(data), *opened(data, each_bytes)} <= {"malformed", "forged"}
 
 
-@pytest.mark.parametrize("seal", [Seal, LinkSeal, LoopbackSeal])
+@pytest.mark.parametrize("seal", [Seal, LoopbackSeal])
 def test_every_flipped_bit_cut_and_extension_is_refused(seal):
     (data,) = seal(KEY).close(sample := SAMPLE._replace(rows=bytes(36)))
     assert opened(data, seal=seal) == [sample]
@@ -46,7 +47,7 @@ def test_every_flipped_bit_cut_and_extension_is_refused(seal):
 
 
 def test_a_links_mac_is_the_standard_one():
-    (data,) = LinkSeal(KEY).close(SAMPLE)
+    (data,) = Seal(KEY).close(SAMPLE)
     assert data[-16:] == hmac.digest(KEY, data[:-16], "sha256")[:16]
 
 
@@ -58,9 +59,10 @@ def test_no_nonce_comes_twice_even_from_twins_that_send_the_same():
 def test_only_a_launchers_processes_take_long_datagrams(is_launched):
     addresses, rows, arrived = loopback_addresses(2, 0).hosts, np.zeros(6000, ROW), []
     with (
-        closing(Endpoint(0, addresses[0], KEY, is_launched=True)) as sender,
-        closing(Endpoint(1, addresses[1], KEY, is_launched=is_launched)) as receiver,
+        closing(Endpoint(0, addresses[0], keyring_of(0), is_launched=True)) as sender,
+        closing(Endpoint(1, addresses[1], keyring_of(1), is_launched=is_launched)) as receiver,
     ):
+        receiver._seals = Seals(1, keyring_of(1), is_launched=True)  # so that only the length differs
         sender.add_peer(1, addresses[1], {})
         receiver.add_peer(0, addresses[0], {Kind.FRAMES: ROW})
         while not sender.reaches(1):
@@ -127,7 +129,7 @@ class Tapped:
     def restart(self, number, settle=True):
         if self.ends[number]:
             self.ends[number].close()
-        self.ends[number] = Endpoint(number, self.addresses[number], KEY)
+        self.ends[number] = Endpoint(number, self.addresses[number], keyring_of(number))
         self.ends[number].add_peer(1 - number, self.addresses[1 - number], {Kind.FRAMES: ROW})
         if settle:
             self.talk()
@@ -184,7 +186,7 @@ def test_a_recording_is_never_taken_again(pair, restarted):
     pair.replay(tape)
     assert pair.talk() + pair.talk() == []
     assert pair.ends[1].counts["replayed"] > 0
-    assert pair.ends[0].counts["misaddressed"] > 0
+    assert pair.ends[0].counts["unknown_key"] > 0  # it has no link to itself
 
 
 def test_rows_of_the_wrong_size_or_kind_are_dropped(pair):
@@ -195,7 +197,7 @@ def test_rows_of_the_wrong_size_or_kind_are_dropped(pair):
 
 
 def test_a_flood_loses_no_row_and_is_read_only_in_small_portions(pair):
-    junk = np.random.default_rng(1).bytes(MOST_BYTES)
+    junk = bytes(4) + np.random.default_rng(1).bytes(MOST_BYTES - 4)  # in the peer's name
     with socket.socket(type=socket.SOCK_DGRAM) as stranger:
         for _ in range(20_000):  # several times what a socket's buffer holds
             stranger.sendto(junk, pair.addresses[1])
@@ -249,7 +251,7 @@ def test_a_twin_behind_its_successors_address_takes_neither_direction(monkeypatc
         ends = []
 
         def start(number):
-            ends.append(Endpoint(number, free[len(ends)], KEY))
+            ends.append(Endpoint(number, free[len(ends)], keyring_of(number)))
             ends[-1].add_peer(1 - number, gateway.getsockname(), {Kind.FRAMES: ROW})
             return ends[-1]
 
@@ -295,7 +297,7 @@ def test_a_peer_that_has_moved_calls_on_one_that_restarts_with_its_old_address(p
 def test_two_peers_that_have_both_moved_meet_through_a_third(monkeypatch):
     monkeypatch.setattr(endpoint, "_MISSING_S", 0.2)
     free = loopback_addresses(5, 0).hosts
-    listed, ends = free[:3], [Endpoint(number, free[(3, 4, 2)[number]], KEY) for number in range(3)]
+    listed, ends = free[:3], [Endpoint(number, free[(3, 4, 2)[number]], keyring_of(number)) for number in range(3)]
     for number, end in enumerate(ends):
         for other in {0, 1, 2} - {number}:
             end.add_peer(other, listed[other], {Kind.FRAMES: ROW})
@@ -309,14 +311,14 @@ def test_two_peers_that_have_both_moved_meet_through_a_third(monkeypatch):
 
 def test_ipv6_carries_rows_and_http():
     try:
-        ends = [Endpoint(number, ("::1", 0), KEY) for number in (0, 1)]
+        ends = [Endpoint(number, ("::1", 0), keyring_of(number)) for number in (0, 1)]
     except InputError:
         pytest.skip("this machine has no IPv6 loopback")
     with steady_clock():
         for number, end in enumerate(ends):
             end.add_peer(1 - number, ends[1 - number].address, {Kind.FRAMES: ROW})
         assert set(turns(ends, 0.5)) == {ends[1].address[1]}
-    server = JsonServer(ends[0].address, "token", None, {"/metrics": lambda: "up 1"})
+    server = JsonServer(ends[0].address, keyring_of(0), None, {"/metrics": lambda: "up 1"})
     assert metrics_page(ends[0].address) == "up 1"
     with pytest.raises(InputError, match="IPv6 address of '127"):
         ends[0].add_peer(2, (LOOPBACK, 9), {})
@@ -326,7 +328,7 @@ def test_ipv6_carries_rows_and_http():
 
 def test_a_port_in_use_is_refused(pair):
     with pytest.raises(InputError, match="cannot listen"):
-        Endpoint(0, pair.addresses[0], KEY)
+        Endpoint(0, pair.addresses[0], keyring_of(0))
 
 
 def test_an_address_file(tmp_path):

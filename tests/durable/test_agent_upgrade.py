@@ -20,6 +20,7 @@ from known_faults import assert_mended, still_broken
 pytest.importorskip("pymodbus", reason="needs fairvolt[sunspec]")
 pytest.importorskip("sunspec2", reason="needs fairvolt[sunspec]")
 
+from credentials import credential_of
 from drill_agents import Standing, Street, copy_of
 from drill_inverter import REVERT_S
 
@@ -48,6 +49,10 @@ def prepare(site, out, table="boxes.csv"):
 
 def settings_in(folder, device):
     return read_settings(folder / "agents" / f"agent-{device}.toml")
+
+
+def with_own_key(settings):
+    return replace(settings, credential=credential_of(settings.id, "agent"))
 
 
 def edit(path, old, new):
@@ -109,6 +114,11 @@ def test_an_installers_settings_outlast_preparing_again(site):
     before = read_settings(path).inverter
     assert prepare(site, "pilot") == 0
     assert read_settings(path).inverter == before
+
+
+def test_a_box_refuses_the_shared_key(site):
+    with pytest.raises(InputError, match="prepare --agents"):
+        AgentProcess(settings_in(site / "pilot", 0), site / "data")
 
 
 def test_so_does_a_shorter_revert_time(site):
@@ -333,7 +343,7 @@ def test_the_old_engagement_is_not_inherited_a_second_time(site):
         inverter = replace(settings.inverter, address=deaf_inverter.getsockname())
         settings = replace(settings, neighbors=[], listen=loopback_addresses(1, 0).hosts[0], inverter=inverter)
         assert claim_folder(data, owner_of(settings)).engagement.engaged
-        AgentProcess(settings, data).serve(Stop())
+        AgentProcess(with_own_key(settings), data).serve(Stop())
     assert claim_folder(data, owner_of(settings)) == Inheritance()
     street = Street(1)
     street.acknowledged[0], street.inverters[0].timer_s = ACKNOWLEDGED[0], REVERT_S
@@ -359,7 +369,7 @@ def test_a_box_outwaits_a_replaced_twin_that_has_taken_its_place_on_the_radio(si
         settings = settings_in(site / "pilot", 3)
         inverter = replace(settings.inverter, address=deaf_inverter.getsockname())
         settings = replace(settings, neighbors=[], listen=loopback_addresses(1, 0).hosts[0], inverter=inverter)
-        process = AgentProcess(settings, site / "pilot" / "agents" / "agent-3-data")
+        process = AgentProcess(with_own_key(settings), site / "pilot" / "agents" / "agent-3-data")
         assert process.serve(stop) == code
 
 
@@ -369,5 +379,5 @@ def test_a_box_outwaits_a_replaced_twin_that_has_taken_its_place_on_the_radio(si
 def test_a_box_that_crashes_asks_for_a_restart_unlike_a_fenced_one(site, monkeypatch, part):
     monkeypatch.setattr(*part, lambda *_: 1 / 0)
     settings = replace(settings_in(site / "pilot", 3), neighbors=[], listen=loopback_addresses(1, 0).hosts[0])
-    process = AgentProcess(settings, site / "pilot" / "agents" / "agent-3-data")
+    process = AgentProcess(with_own_key(settings), site / "pilot" / "agents" / "agent-3-data")
     assert process.serve(SimpleNamespace(asked=False)) == 1

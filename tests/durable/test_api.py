@@ -10,6 +10,7 @@ from contextlib import ExitStack, closing, suppress
 
 import numpy as np
 import pytest
+from credentials import TOKEN, access_to_host_0, keyring_of
 from drill import village
 from hypothesis import given, settings
 from hypothesis import strategies as st
@@ -24,7 +25,6 @@ from fairvolt.simulation.region_run import VirtualCluster
 
 WORLD = village()
 HOSTS = np.arange(24) % 3
-TOKEN = "secret"
 NAME, OTHER = WORLD.devices.name[:2]
 ODD_NAME = "<b>=1+1 /\u00e9?"
 SOLAR = {"device": "new", "bus": WORLD.buses.name[-1], "kind": "solar", "kva": 5, "kw": 4, "ramp_kw_s": 2}
@@ -40,7 +40,7 @@ values = st.recursive(
 def port():
     node, grid = VirtualCluster(WORLD, "none", HOSTS, 3).node, Grid(WORLD, lambda block: None)
     names, directory = {NAME: 0, OTHER: 1, ODD_NAME: 2}, {"far": ("127.0.0.1", 9)}
-    host = HostApi(("127.0.0.1", 0), TOKEN, names, directory.get, {"/metrics": lambda: "up 1\n"})
+    host = HostApi(("127.0.0.1", 0), keyring_of(0), names, directory.get, {"/metrics": lambda: "up 1\n"})
     ready, stop = threading.Event(), threading.Event()
 
     def loop():
@@ -65,7 +65,7 @@ def port():
 @pytest.fixture(scope="module")
 def site(tmp_path_factory):
     log = tmp_path_factory.mktemp("site") / "joins.jsonl"
-    with closing(InstallApi(("127.0.0.1", 0), TOKEN, WORLD, HOSTS, range(24, 10**6), log, {"far"})) as site:
+    with closing(InstallApi(("127.0.0.1", 0), keyring_of(0), WORLD, HOSTS, range(24, 10**6), log, {"far"})) as site:
         yield site
 
 
@@ -104,11 +104,13 @@ def test_only_the_grid_processes_together_can_deny_a_name(site):
     host = call(site.port, "/v1/installations", SOLAR | {"device": ODD_NAME})[1]["host"]
     with socket.create_server(("127.0.0.1", 0)) as closed:
         up, down = ("127.0.0.1", site.port), closed.getsockname()
-    assert Directory(dict, [down, up], TOKEN).host_of(ODD_NAME) == host
-    assert Directory(dict, [up], TOKEN).host_of("nobody") is None
+    assert Directory(dict, [down, up], access_to_host_0()).host_of(ODD_NAME) == host
+    assert Directory(dict, [up], access_to_host_0()).host_of("nobody") is None
     with pytest.raises(NotKnownYet):
-        Directory(dict, [up, down], TOKEN).host_of("nobody")
-    with closing(HostApi(("127.0.0.1", 0), TOKEN, {}, Directory(dict, [down], TOKEN).host_of)) as restarted:
+        Directory(dict, [up, down], access_to_host_0()).host_of("nobody")
+    with closing(
+        HostApi(("127.0.0.1", 0), keyring_of(0), {}, Directory(dict, [down], access_to_host_0()).host_of)
+    ) as restarted:
         assert call(restarted.port, "/v1/devices/nobody")[0] == 503
 
 
@@ -116,7 +118,7 @@ def test_any_name_can_be_asked_for(port):
     assert call(port, "/v1/devices/%3Cb%3E%3D1%2B1%20%2F%C3%A9%3F")[1]["device"] == ODD_NAME
 
 
-@pytest.mark.parametrize("token", ["", "secre", "secret2", "\xe9"])
+@pytest.mark.parametrize("token", ["", TOKEN[:-1], TOKEN + "2", "\xe9"])
 def test_nothing_but_metrics_is_served_without_the_token(port, token):
     assert call(port, "/v1/requests", {"id": "x", "device": OTHER, "kind": "retire"}, token)[0] == 401
     assert call(port, f"/v1/devices/{OTHER}", token=token)[0] == 401
@@ -124,7 +126,7 @@ def test_nothing_but_metrics_is_served_without_the_token(port, token):
 
 
 def test_a_host_points_to_the_one_that_has_the_device(port):
-    reply = raw(port, b"GET /v1/devices/far HTTP/1.1\r\nAuthorization: Bearer secret\r\n\r\n")
+    reply = raw(port, b"GET /v1/devices/far HTTP/1.1\r\nAuthorization: Bearer %s\r\n\r\n" % TOKEN.encode())
     assert reply.startswith(b"HTTP/1.0 307")
     assert b"Location: http://127.0.0.1:9/v1/devices/far\r\n" in reply
     assert call(port, "/v1/requests", {"id": "x", "device": "far", "kind": "retire"})[0] == 307
@@ -195,7 +197,7 @@ def test_idle_connections_are_dropped_and_cannot_hold_the_server(port, monkeypat
 
 def test_a_host_that_is_not_stepping_says_try_again(monkeypatch):
     monkeypatch.setattr(api, "WAIT_S", 0.05)
-    with closing(HostApi(("127.0.0.1", 0), TOKEN, {NAME: 0}, lambda name: None)) as host:
+    with closing(HostApi(("127.0.0.1", 0), keyring_of(0), {NAME: 0}, lambda name: None)) as host:
         code, answer = call(host.port, "/v1/requests", {"id": "a", "device": NAME, "kind": "retire"})
     assert (code, answer["status"]) == (503, "retry")
 
@@ -212,7 +214,7 @@ def test_an_installation_is_made_once_and_outlasts_a_restart(site):
     at_the_source = {"bus": str(WORLD.buses.name[1]), "kva": 5000, "kw": 5000}
     for watts in ({"kw": 4000}, {"kva": 5000}, {"ramp_kw_s": 2000}, battery, at_the_source):
         assert "not watts" in call(site.port, "/v1/installations", SOLAR | {"device": "big"} | watts)[1]["reason"]
-    with closing(InstallApi(("127.0.0.1", 0), TOKEN, WORLD, HOSTS, range(24, 10**6), site._log)) as again:
+    with closing(InstallApi(("127.0.0.1", 0), keyring_of(0), WORLD, HOSTS, range(24, 10**6), site._log)) as again:
         assert list(again.poll()) == list(site.poll())
         assert "new" in again.scenario.devices.name[24:]
 
@@ -226,7 +228,7 @@ def test_fuzzed_installations_are_answered(site, change, name):
 def test_a_host_without_its_grid_process_says_so_however_often_it_is_asked():
     node = VirtualCluster(WORLD, "none", HOSTS, 3).node
     node.up_to_date = False
-    with closing(HostApi(("127.0.0.1", 0), TOKEN, {NAME: 0}, {}.get)) as host, ThreadPoolExecutor(1) as pool:
+    with closing(HostApi(("127.0.0.1", 0), keyring_of(0), {NAME: 0}, {}.get)) as host, ThreadPoolExecutor(1) as pool:
         host.admission.note_step(1.0)
         for _ in range(20):
             asked = pool.submit(call, host.port, "/v1/requests", {"id": "a", "device": NAME, "kind": "retire"})

@@ -114,6 +114,10 @@ class ByHand(Cluster):
         for node, port in self.prepared_ports.items():
             self._launch(node, port)
 
+    def upgrade(self):
+        self.environment = None
+        fairvolt("split-key", "--cluster", self.folder)
+
     def data(self, node):
         return self.work / f"data-{node}-{self.ports[node]}"
 

@@ -5,6 +5,7 @@ import subprocess
 from pathlib import Path
 
 RELEASES = ["870f34c", "b27fd7b", "00ae572"]
+WITH_OWN_KEYS = "0a5b6a60"  # the first that can run beside today's code
 
 
 def environment_of(release, work):

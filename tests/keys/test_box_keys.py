@@ -5,12 +5,12 @@ import shutil
 from dataclasses import replace
 
 import pytest
+from credentials import plain_call
 from inverter_bench import Quirks, bench, street
 from real_cluster import logged, started, until
 
 from fairvolt.agent.settings import read_settings
 from fairvolt.cli import main
-from fairvolt.host.api_client import call
 from fairvolt.keys.store import KeyStore
 from fairvolt.scenario.write import write_scenario
 from fairvolt.wire.addresses import address_text, loopback_addresses
@@ -54,7 +54,10 @@ def test_a_box_that_was_down_learns_who_is_revoked_and_the_replacement_has_the_c
         until(lambda: all(map(scale, range(4))))
         first_token = (out / "token").read_text().strip()
         assert first_token.partition(".")[2] not in (tmp_path / "agent-0.toml").read_text()
-        assert call(ports[1], read_settings(tmp_path / "agent-0.toml").credential.api.text(), "/", None, 30)[0] == 403
+        assert (
+            plain_call(ports[1], read_settings(tmp_path / "agent-0.toml").credential.api.text(), "/", None, 30)[0]
+            == 403
+        )
         assert says("rotate-keys")[0] == 0
         assert read_settings(tmp_path / "agent-0.toml").credential.serial > 1
         assert says("set-capacity", NAMES[3], "--scale", 0.5, "--timeout", 90)[0] == 4  # it only watches
@@ -66,7 +69,7 @@ def test_a_box_that_was_down_learns_who_is_revoked_and_the_replacement_has_the_c
         assert main([*map(str, preparing)]) == 0 and f"({NAMES[3]}): revoked" in says("keys")[1]
         assert not any(out.glob("earlier-*"))
         switch_on(0)
-        until(lambda: call(ports[0], second_token, "/", None, 30)[0] == 401)
+        until(lambda: plain_call(ports[0], second_token, "/", None, 30)[0] == 401)
         until(lambda: says("keys")[0] == 0)
         assert logged(tmp_path / "0.log", "keys")
 

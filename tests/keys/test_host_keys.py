@@ -6,11 +6,10 @@ import signal
 import subprocess
 
 import pytest
-from credentials import plain_call
+from credentials import plain_call, token_of
 from real_cluster import logged, metrics, scenario_folder, started, until
 
 from fairvolt.cli import main
-from fairvolt.host.api_client import call
 from fairvolt.keys.authority import Authority
 from fairvolt.keys.badge import Right, person
 from fairvolt.keys.credential_file import read_credential
@@ -68,7 +67,7 @@ class Fleet:
         return self.state(host).get("state") == "enrolled"
 
     def code_for(self, token, host):
-        return call(self.addresses[host], token, "/v1/devices/nobody-else", None, 30)[0]
+        return plain_call(self.addresses[host], token, "/v1/devices/nobody-else", None, 30)[0]
 
 
 @pytest.fixture
@@ -78,7 +77,7 @@ def fleet(tmp_path, capsys):
 
 
 def test_keys_rotate_under_control_and_reach_a_host_that_was_down(fleet):
-    first_token, epochs = fleet.folder.token(), [fleet.state(host)["epoch"] for host in range(4)]
+    first_token, epochs = token_of(fleet.folder), [fleet.state(host)["epoch"] for host in range(4)]
     shutil.copytree(fleet.machine(0), backup := fleet.path / "backup")
     fleet.kill(4)
     code, said = fleet.says("rotate-keys")
@@ -108,7 +107,7 @@ def test_keys_rotate_under_control_and_reach_a_host_that_was_down(fleet):
     until(lambda: fleet.state(0).get("scale") == 0.5)
 
     logs = "".join(path.read_text() for path in fleet.path.glob("*.log"))
-    secrets = [first_token, fleet.folder.token(), read_credential(fleet.machine(2) / "credentials/host-2").text()]
+    secrets = [first_token, token_of(fleet.folder), read_credential(fleet.machine(2) / "credentials/host-2").text()]
     assert not any(part in logs for secret in secrets for part in secret.split(".") if len(part) == 43)
     assert {path.stat().st_mode & 0o777 for path in fleet.path.glob("machine-*/**/credential*") if path.is_file()} == {
         0o600
@@ -132,7 +131,7 @@ def test_a_revoked_host_is_shut_out_and_its_replacement_has_its_changes(fleet):
     until(lambda: fleet.state(2).get("scale") == 0.5)
 
     if shutil.which("curl"):
-        header, authority = f"Authorization: Bearer {fleet.folder.token()}", fleet.folder.keys.authority_path
+        header, authority = f"Authorization: Bearer {token_of(fleet.folder)}", fleet.folder.keys.authority_path
         elsewhere = f"https://{address_text(fleet.addresses[0])}/v1/devices/{fleet.device(2)}"
         words = ["curl", "-sS", "--noproxy", "*", "--location-trusted", "--cacert", authority, "-H", header, elsewhere]
         assert json.loads(subprocess.run(words, capture_output=True, check=True).stdout)["scale"] == 0.5
@@ -143,9 +142,9 @@ def test_lists_that_were_made_unaware_of_each_other_reach_every_machine(fleet):
     for host, name, version in ((0, "ann", 7), (1, "bo", 9), (2, "cy", 8)):
         token = authority.token(name, Right.CHANGE, 1).text()
         signed = authority.signed(Revocations(version, exceptions={person(name): version})).encode().hex()
-        assert call(fleet.addresses[host], token, "/v1/keys", {"revocations": signed}, 30)[0] == 200
+        assert plain_call(fleet.addresses[host], token, "/v1/keys", {"revocations": signed}, 30)[0] == 200
     tokens = [authority.token(name, Right.CHANGE, 1).text() for name in ("ann", "bo", "cy")]
-    until(lambda: all(call(at, token, "/v1/keys", None, 30)[0] == 401 for at in everywhere for token in tokens))
+    until(lambda: all(plain_call(at, token, "/v1/keys", None, 30)[0] == 401 for at in everywhere for token in tokens))
 
 
 def test_a_host_that_missed_a_revocation_lets_no_token_change_anything_until_it_has_heard_its_peers(fleet):

@@ -10,7 +10,7 @@ from itertools import count
 from pathlib import Path
 
 import pytest
-from credentials import credential_of, keyring_of, share_one_key
+from credentials import credential_of, keyring_of, plain_call, share_one_key, token_of
 from cryptography import x509
 
 from fairvolt.errors import InputError
@@ -33,7 +33,7 @@ def test_a_read_only_token_and_a_hosts_own_change_nothing(machines):
 
 def test_what_a_machine_sees_of_a_token_is_of_no_use_at_another(machines):
     seen = machines.access().token().proof_for("host-0", 1)
-    assert [call(machine.address, seen, "/", {}, 30)[0] for machine in machines.all] == [200, 401, 401, 401, 401]
+    assert [plain_call(machine.address, seen, "/", {}, 30)[0] for machine in machines.all] == [200, 401, 401, 401, 401]
 
 
 def test_the_commands_talk_to_no_other_machine_than_the_one_meant(machines):
@@ -68,7 +68,7 @@ def test_a_certificate_passes_the_strict_checks_by_its_address(machines):
 )
 def test_only_loopback_may_do_without_tls(machines, source, is_secure, code):
     headers = Message()
-    headers["Authorization"] = f"Bearer {machines.folder.token()}"
+    headers["Authorization"] = f"Bearer {token_of(machines.folder)}"
     assert (
         judge(HttpRequest("/", headers, b"{}", "", source, is_secure), machines.keyrings[machines.all[0]]).code == code
     )
@@ -83,7 +83,7 @@ def test_the_log_says_who_asked_for_what_and_has_no_secret(machines, caplog):
     assert (answered["id"], answered["code"]) == ('"}\n=1+1', 200)
     assert machines.keyrings[machines.all[0]].credential.text()[:60] not in caplog.text
     caplog.clear()
-    assert {call(machines.all[0].address, "guess", "/", None, 30)[0] for _ in range(20)} == {401}
+    assert {plain_call(machines.all[0].address, "guess", "/", None, 30)[0] for _ in range(20)} == {401}
     assert 1 <= len(caplog.records) < 10
 
 
@@ -177,20 +177,31 @@ def test_a_bad_name_changes_nothing(machines, words):
     assert machines.do(*words) == 2 and sorted(machines.folder.path.rglob("*")) == before
 
 
-def test_an_earlier_releases_folder_keeps_its_key_until_that_is_split(machines):
+def test_an_earlier_releases_folder_is_refused_until_its_key_is_split(machines, capsys):
     folder = machines.folder
     shutil.rmtree(folder.path / "credentials")
     for name in ("authority.pem", "operator-key", "operator-key.pub", "read-token"):
         (folder.path / name).unlink()
     share_one_key(folder)
-    shared_token = folder.token()
-    folder.make_secrets()
-    assert folder.keys.is_shared and machines.do("rotate-keys") == 2
+    shared_token = token_of(folder)
+    assert machines.do("rotate-keys") == machines.do("status", "--all") == 2
+    assert capsys.readouterr().err.count("`fairvolt split-key`") == 2
+    with pytest.raises(InputError, match="split-key"), folder.keyring("host", 0):
+        pass
     assert machines.do("split-key") == 0 and not (folder.path / "key").exists()
     machines.theirs = folder
     for machine in machines.all:
         machines.start(machine)
-    assert (machines.codes(shared_token), machines.codes(machines.access(), {})) == ({401}, {200})
+    assert (machines.taking(shared_token), machines.codes(machines.access(), {})) == ([], {200})
+
+
+def test_preparing_again_puts_a_new_address_in_the_certificate(machines):
+    folder = machines.folder
+    folder.addresses_path.write_text(folder.addresses_path.read_text().replace("127.0.0.1", "127.0.0.2"))
+    folder.make_secrets()
+    certificate = x509.load_der_x509_certificate(folder.keys.credential(machines.all[0]).certificate)
+    names = certificate.extensions.get_extension_for_class(x509.SubjectAlternativeName).value
+    assert [*map(str, names.get_values_for_type(x509.IPAddress))] == ["127.0.0.2"]
 
 
 def test_a_read_only_token_reads_many_devices_at_once(machines):

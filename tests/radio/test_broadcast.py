@@ -6,10 +6,12 @@ from contextlib import ExitStack, closing
 from types import SimpleNamespace
 
 import pytest
+from credentials import AUTHORITY, keyring_of
 from known_faults import assert_mended, still_broken
 
 from fairvolt.errors import InputError
-from fairvolt.wire import broadcast
+from fairvolt.keys.authority import Authority
+from fairvolt.wire import broadcast, cast_keys
 from fairvolt.wire.addresses import LOOPBACK, loopback_addresses
 from fairvolt.wire.broadcast import Broadcaster, Cargo
 from fairvolt.wire.generations import Generations
@@ -21,14 +23,20 @@ class Network(ExitStack):
         super().__init__()
         self.address, self.now_s, self.error_s = (ip, loopback_addresses(1, 0).hosts[0][1]), 100.0, 0
         clock = SimpleNamespace(monotonic=lambda: self.now_s, time=lambda: 1.8e9 + self.now_s + self.error_s)
-        monkeypatch.setattr(broadcast, "time", clock)
+        for module in (broadcast, cast_keys):
+            monkeypatch.setattr(module, "time", clock)
         self.tap = self.group()
 
     def group(self):
         return self.enter_context(closing(Group(self.address, LOOPBACK)))
 
-    def box(self, number, neighbors=(), generation=0, key=bytes(32), gap_s=0):
-        return Broadcaster(number, self.group(), key, Generations(number, generation), Counter(), neighbors, gap_s)
+    def box(self, number, neighbors=(), generation=0, authority=AUTHORITY, gap_s=0):
+        keys = keyring_of(number, "agent", authority=authority)
+        box = Broadcaster(number, self.group(), keys, Generations(number, generation), Counter(), neighbors, gap_s)
+        for other in neighbors:  # introductions are tested in keys/test_links.py
+            box._keys.hear(other, cast_keys.CastKeys(keyring_of(other, "agent"), ()).introduction(), 0)
+        box._keys.introduction()
+        return box
 
     def told(self, sender, hearer, error_s=0):
         """Whether a frame is proven and recent. The sender's clock is off by `error_s`."""
@@ -51,7 +59,7 @@ def test_neighbors_prove_themselves_in_two_greetings_and_then_keep_quiet(ip, mon
         a, b = network.box(0, [1]), network.box(1, [0])
         assert [network.told(a, b) for _ in range(9)] == [(False, True)] + [(True, True)] * 8
         assert network.told(b, a) == (True, True)
-        assert [data[0] for data in network.tap.receive(99)].count(Cargo.GREETING) == 2
+        assert [broadcast.peek(data).kind for data in network.tap.receive(99)].count(Cargo.GREETING) == 2
 
 
 def test_a_stranger_is_greeted_only_if_its_clock_is_off(network):
@@ -76,7 +84,7 @@ def test_damaged_datagrams_and_another_clusters_are_counted(network):
     a, b, pick = network.box(0), network.box(1), random.Random(1)
     a.send(Cargo.FRAME, b"news")
     (good,), _ = network.tap.receive(9), b.receive()
-    network.box(2, key=b"another").send(Cargo.FRAME, b"news")
+    network.box(2, authority=Authority(bytes(32))).send(Cargo.FRAME, b"news")
     for at in range(len(good)):
         network.tap.send(good[:at])
         network.tap.send(good[:at] + bytes([good[at] ^ 1]) + good[at + 1 :])

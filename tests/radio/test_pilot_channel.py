@@ -6,6 +6,7 @@ from contextlib import ExitStack, closing
 from dataclasses import replace
 
 import numpy as np
+from credentials import keyring_of
 from tiny_grids import tiny
 
 from fairvolt.launch.pilot.air import corrected
@@ -25,7 +26,7 @@ async def passed_on(kind, bodies, silenced=()):
         air = held.enter_context(closing(SharedAir(scenario, dict(enumerate(loopback_addresses(4, 0).hosts)), True)))
         air.silenced = set(silenced)
         own, *others = (held.enter_context(closing(Group(each, LOOPBACK))) for each in air.groups.values())
-        sender = Broadcaster(0, own, bytes(32), Generations(0, 0), Counter(), [], 0)
+        sender = Broadcaster(0, own, keyring_of(0, "agent"), Generations(0, 0), Counter(), [], 0)
         for body in bodies:
             sender.send(kind, body)
         while air._last_ticket < len(bodies) or air._datagrams:

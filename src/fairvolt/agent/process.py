@@ -32,6 +32,7 @@ from fairvolt.host.revocation_facts import RevocationFacts
 from fairvolt.host.store_sqlite import SqliteDisk
 from fairvolt.host.zone_watch import ZoneWatch
 from fairvolt.keys.keyring import Keyring
+from fairvolt.keys.store import ON_A_SHARED_KEY
 from fairvolt.logs import log
 from fairvolt.precompile import ready_kernels_frugally
 from fairvolt.units import TICK_S, TICKS_PER_S
@@ -64,18 +65,18 @@ class AgentProcess:
 
         `file` has the settings, and gets each new credential.
         """
+        if not settings.credential:
+            raise InputError(f"{file}: {ON_A_SHARED_KEY}")
         logging.getLogger("pymodbus").setLevel(logging.CRITICAL)  # the driver logs each problem once
         rule = find_rule(settings.control, data.parent)
         ready_kernels_frugally()
         self._settings, self._trace_port, self._steps = settings, trace_port, StepTimes()
         self._turned_away_ticks, self._missing = 0, set[int]()
         self._clock_offset_s = time.time() - time.monotonic()
-        self._keyring = keyring = settings.credential and Keyring(settings.credential, file)
-        if not keyring:
-            log("shared_key", level="warning", advice="whoever has this box can speak as any: prepare them again")
+        self._keyring = keyring = Keyring(settings.credential, file)
         with ExitStack() as held:
             # The port comes first: a second copy on this box must not touch the first one's data.
-            self._endpoint = Endpoint(settings.id, settings.listen, keyring or settings.key, generation)
+            self._endpoint = Endpoint(settings.id, settings.listen, keyring, generation)
             held.callback(self._endpoint.close)
             try:
                 inherited = claim_folder(data, owner_of(settings))
@@ -83,16 +84,15 @@ class AgentProcess:
                 raise InputError(f"{data}: cannot keep data here: {error.strerror}") from error
             self._data, self._has_inheritance = data, inherited != Inheritance()
             self._endpoint.generations.keep_in(data)
-            if keyring:
-                keyring.peers.update(number for number, _ in settings.neighbors)
-                keyring.keep_in(data)
-                held.callback(keyring.close)
+            keyring.peers.update(number for number, _ in settings.neighbors)
+            keyring.keep_in(data)
+            held.callback(keyring.close)
             inherited = inherited.in_generation(self._endpoint.generations.own)
             disk = held.enter_context(contextlib.closing(SqliteDisk(data)))
             state = ReplicatedState(settings.id)
             self._driver = held.enter_context(contextlib.closing(Driver(settings, state, waiting=True)))
             self._node = AgentNode(settings, rule, disk, state, self._driver, inherited, secrets.randbits(32))
-            self._revocations = keyring and RevocationFacts(self._node.core, keyring)
+            self._revocations = RevocationFacts(self._node.core, keyring)
             self._link = self._new_link(rule, held)
             self._newcomers = file and Newcomers(file, settings, self._node, self._link.add_neighbor)
             parsers = {
@@ -103,9 +103,8 @@ class AgentProcess:
             self._peers = PeerWatch(self._link.missing, "agent")
             metrics = Metrics(settings.cluster, self._numbers, self._endpoint.dropped, self._steps, self._zones)
             names, pages = {settings.name: settings.id}, {"/metrics": metrics.page}
-            keys = keyring or settings.token
             with listening(self._endpoint.address):
-                self._api = HostApi(self._endpoint.address, keys, names, lambda name: None, pages, parsers)
+                self._api = HostApi(self._endpoint.address, keyring, names, lambda name: None, pages, parsers)
             held.callback(self._api.close)
             self._tracer = held.enter_context(socket.socket(type=socket.SOCK_DGRAM))
             self._held = held.pop_all()
@@ -139,7 +138,7 @@ class AgentProcess:
         if not settings.broadcast:
             return NeighborLink(settings.id, endpoint, node, dict(settings.neighbors), rule)
         group = held.enter_context(contextlib.closing(Group(settings.broadcast, endpoint.address[0])))
-        return BroadcastLink(endpoint, group, self._keyring or settings.key, node.fleet, rule, node.open_radio)
+        return BroadcastLink(endpoint, group, self._keyring, node.fleet, rule, node.open_radio)
 
     def _wake(self, last: int) -> bool:
         """Steps the ticks up to that one. True if a later start has taken over."""
@@ -152,8 +151,7 @@ class AgentProcess:
                 is_talking = tick < self._talk_until_tick or self._turned_away_ticks
                 self._endpoint.greet_all() if is_talking else self._endpoint.greet_silent()
                 self._ask_again()
-                if self._revocations:
-                    self._revocations.tend()
+                self._revocations.tend()
                 if self._newcomers:
                     self._newcomers.tend()
                 displaced = self._is_displaced()

@@ -80,7 +80,7 @@ def _prepare_again(args: argparse.Namespace) -> int:
         print("Each gets no commands while its host and its grid process run different editions.")
     if names or Handover(earlier.folder).may_mix_limits():
         how = "restart all processes together"
-    print(f"Copy it to each machine and {how}. Installations wait until you have run:")
+    print(f"Copy its public and own files to each machine and {how}. Installations wait until you have run:")
     print(f"  fairvolt handover --cluster {folder}")
     for host in sorted(addresses.serving.keys() - earlier.addresses.serving.keys()):
         print(f"Before that, on {address_text(addresses.hosts[host])}: fairvolt host {folder} --index {host}")

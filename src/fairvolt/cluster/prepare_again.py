@@ -121,7 +121,8 @@ def prepare_again(new: Scenario, earlier: Edition, addresses: Addresses) -> Clus
     """`addresses` are the earlier ones, with any more after them, and with those that are to be drained as spare."""
     folder = earlier.folder
     added = addresses.serving.keys() - earlier.addresses.serving.keys()
-    if added and not folder.keys.is_shared:
+    folder.keys.require_own_keys()
+    if added:
         folder.operator_key()  # for their credentials
     with last_edition.claim_edition(folder.path) as claim:
         earlier.ask_for_installations()

@@ -17,19 +17,16 @@ from fairvolt.wire.folder import ClusterFolder
 _READ_AGAIN_S = 0.05
 
 
-def persons_access(folder: ClusterFolder, addresses: Addresses, token_path: Path | None = None) -> Access | str:
+def persons_access(folder: ClusterFolder, addresses: Addresses, token_path: Path | None = None) -> Access:
     """By default with the operator's token, or with the read-only one if the folder has only that."""
-    if (store := folder.keys).is_shared:
-        return folder.token()
+    store = folder.keys
     usual = [path for name in ("operator", "reader") if (path := folder.keys.token_path(name)).exists()]
     token = _latest_token(token_path or next(iter(usual), folder.path / "token"), authority := store.authority_key())
     revocations = store.revocations(authority)
     return Access(store.authority_certificate(), _finder(folder, addresses), lambda: revocations, token)
 
 
-def machines_access(folder: ClusterFolder, addresses: Addresses, keyring: Keyring | None) -> Access | str:
-    if not keyring:
-        return folder.token()
+def machines_access(folder: ClusterFolder, addresses: Addresses, keyring: Keyring) -> Access:
     certificate, finder = folder.keys.authority_certificate(), _finder(folder, addresses)
     return Access(certificate, finder, lambda: keyring.revocations, lambda: keyring.credential.api)
 

@@ -59,7 +59,7 @@ class HostApi:
     def __init__(
         self,
         address: tuple[str, int],
-        keys: Keyring | str,
+        keys: Keyring,
         names: Mapping[str, int],
         locate: Callable[[str], tuple[str, int] | None],
         pages: Mapping[str, Callable[[], str]] | None = None,

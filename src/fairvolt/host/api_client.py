@@ -7,7 +7,7 @@ import threading
 import time
 import weakref
 from collections.abc import Callable, Iterator
-from contextlib import ExitStack, closing, contextmanager, suppress
+from contextlib import ExitStack, contextmanager, suppress
 from functools import lru_cache
 from http import HTTPStatus
 from http.client import HTTPResponse
@@ -45,7 +45,7 @@ class Access:
         authority_certificate: bytes,
         machine_at: Callable[[Address], Machine],
         revocations: Callable[[], Revocations],
-        token: Callable[[], Secret] | None = None,
+        token: Callable[[], Secret],
     ) -> None:
         self.revocations, self.token = revocations, token
         self.runs_on: dict[Machine, str] = {}  # by the latest answer of each
@@ -65,7 +65,7 @@ class Access:
                 if serial < self.revocations().least(machine.number):
                     raise ConnectionError(f"the credential of {machine.name} there {IS_VOID}")
                 connection.sock.settimeout(timeout_s)
-                return _ask(connection, _proof(self.token(), machine.name, serial) if self.token else "", path, body)
+                return _ask(connection, _proof(self.token(), machine.name, serial), path, body)
 
             response = None
             if line := self._idle_line(address):
@@ -97,14 +97,14 @@ class Access:
             return None if at is None else self._idle.pop(at)[2]
 
 
-def fetch(address: Address, access: Access | str, path: str, body: bytes | None, timeout_s: float) -> tuple[int, bytes]:
-    """`access` may be the one token of an earlier release's folder, which has no TLS. It follows no redirect."""
-    with _response(address, access, path, body, timeout_s) as response:
+def fetch(address: Address, access: Access, path: str, body: bytes | None, timeout_s: float) -> tuple[int, bytes]:
+    """It follows no redirect."""
+    with access.response(address, path, body, timeout_s) as response:
         return response.status, response.read(_ANSWER_LIMIT_BYTES)
 
 
 def call(
-    address: Address, access: Access | str, path: str, message: dict[str, Any] | None, timeout_s: float
+    address: Address, access: Access, path: str, message: dict[str, Any] | None, timeout_s: float
 ) -> tuple[int, dict[str, Any]]:
     """The code and the answer; code 0 and a "retry" if none came."""
     try:
@@ -115,12 +115,12 @@ def call(
 
 
 def call_about(
-    count: int, address: Address, access: Access | str, path: str, message: dict[str, Any], timeout_s: float
+    count: int, address: Address, access: Access, path: str, message: dict[str, Any], timeout_s: float
 ) -> Iterator[list[tuple[int, int, dict[str, Any]]]]:
     """For a message with that many questions: each one's place, code and answer, in groups as they come."""
     unanswered, code, answer = set(range(count)), 0, _no_answer(address, "it hung up")
     try:
-        with _response(address, access, path, json.dumps(message).encode(), timeout_s) as response:
+        with access.response(address, path, json.dumps(message).encode(), timeout_s) as response:
             if response.status != HTTPStatus.OK:
                 code, answer = response.status, json.loads(response.read(_ANSWER_LIMIT_BYTES))
             unfinished = b""
@@ -136,18 +136,6 @@ def call_about(
 
 def _no_answer(address: Address, why: object) -> dict[str, Any]:
     return {"status": "retry", "reason": f"no answer from {address_text(address)}: {why}"}
-
-
-@contextmanager
-def _response(
-    address: Address, access: Access | str, path: str, body: bytes | None, timeout_s: float
-) -> Iterator[HTTPResponse]:
-    with ExitStack() as held:
-        if isinstance(access, Access):
-            yield held.enter_context(access.response(address, path, body, timeout_s))
-        else:
-            connection = held.enter_context(closing(http.client.HTTPConnection(*address, timeout=timeout_s)))
-            yield held.enter_context(_ask(connection, access, path, body))
 
 
 def _ask(connection: http.client.HTTPConnection, token: str, path: str, body: bytes | None) -> HTTPResponse:

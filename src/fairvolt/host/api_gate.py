@@ -36,10 +36,7 @@ def is_local(request: HttpRequest) -> bool:
     return ipaddress.ip_address(request.source).is_loopback
 
 
-def judge(request: HttpRequest, keys: Keyring | str) -> Entry:
-    """The folder of an earlier release has one token, and no TLS."""
-    if isinstance(keys, str):
-        return Entry("operator") if request.carries(keys) else Entry(None, HTTPStatus.UNAUTHORIZED, _NO_TOKEN)
+def judge(request: HttpRequest, keys: Keyring) -> Entry:
     if not (request.is_secure or is_local(request)):
         return Entry(None, HTTPStatus.FORBIDDEN, "use https, and change any token that you sent without it")
     own = keys.credential

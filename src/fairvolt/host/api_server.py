@@ -8,7 +8,6 @@ from collections.abc import Callable, Iterator, Mapping
 from http import HTTPStatus
 from typing import Any, NamedTuple
 
-from fairvolt.errors import InputError
 from fairvolt.host.api_client import RUNS_ON
 from fairvolt.host.api_gate import Entry, answer_keys, is_local, judge
 from fairvolt.host.api_messages import KEYS_PATH
@@ -55,12 +54,10 @@ class JsonServer(HttpServer):
     def __init__(
         self,
         address: tuple[str, int],
-        keys: Keyring | str,
+        keys: Keyring,
         route: Callable[[str, Json | None], Reply | Replies],
         pages: Mapping[str, Callable[[], str]] | None = None,
     ) -> None:
-        if not keys:
-            raise InputError("the API's token is empty")
         self._keys, self._route, self._pages = keys, route, pages or {}
         self._strangers, self._stranger_logged_s = 0, -math.inf
         super().__init__(address)
@@ -79,12 +76,12 @@ class JsonServer(HttpServer):
             response = _encoded(_as_secure(reply, request))
         else:
             response = HttpResponse(HTTPStatus.OK, _lines(reply, request, about), "application/x-ndjson")
-        runs_on = {RUNS_ON: json.dumps(self._keys.runs_on)} if isinstance(self._keys, Keyring) else {}
+        runs_on = {RUNS_ON: json.dumps(self._keys.runs_on)}
         return response._replace(headers={**response.headers, **runs_on}, is_for_insider=not page)
 
     def _reply(self, request: HttpRequest, about: Json) -> Reply | Replies:
         message = None if request.body is None else request.json_object()
-        if request.path == KEYS_PATH and isinstance(self._keys, Keyring):
+        if request.path == KEYS_PATH:
             log("asked", **about)  # without its secrets
             return Reply(HTTPStatus.OK, answer_keys(self._keys, message))
         if message is None:
@@ -95,8 +92,8 @@ class JsonServer(HttpServer):
             log("answered", **about, **{name: str(message.get(name, "")) for name in ("id", "device")}, code=reply.code)
         return reply
 
-    def tls(self) -> ssl.SSLContext | None:
-        return self._keys.tls if isinstance(self._keys, Keyring) else None
+    def tls(self) -> ssl.SSLContext:
+        return self._keys.tls
 
     def refuse(self, code: int, reason: str) -> HttpResponse:
         return _encoded(retry(reason) if code == HTTPStatus.SERVICE_UNAVAILABLE else refusal(code, reason))

@@ -30,7 +30,7 @@ def letter_in(cast: Cast) -> Mail:
 
 class BroadcastLink:
     def __init__(
-        self, endpoint: Endpoint, group: Group, keys: Keyring | bytes, fleet: Fleet, rule: type[Rule], radio: OpenRadio
+        self, endpoint: Endpoint, group: Group, keys: Keyring, fleet: Fleet, rule: type[Rule], radio: OpenRadio
     ) -> None:
         """The endpoint gets no peers. It keeps the counts and the generations."""
         own, self._neighbors = fleet.settings[0], fleet.neighbors[0].tolist()

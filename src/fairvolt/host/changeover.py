@@ -149,7 +149,7 @@ class Changeover(Stop):
         if is_undone:
             self._is_undone = self._begins_again = True
 
-    def _ask_if_undone(self, earlier: Addresses, access: Access | str, plan: dict[str, Any]) -> bool | None:
+    def _ask_if_undone(self, earlier: Addresses, access: Access, plan: dict[str, Any]) -> bool | None:
         """One host alone may only be on an old disk."""
         hosts, unmoved = earlier.serving, set[int]()
         grids = {grid_number(index): address for index, address in enumerate(earlier.grids)}
@@ -160,7 +160,7 @@ class Changeover(Stop):
         had_moved = set(hosts if self.taken_up.finished == self._latest else self.taken_up.fetched)
         return (len(unmoved & had_moved) > 1 and 2 * len(unmoved) > len(hosts)) or None
 
-    def access(self) -> Access | str:
+    def access(self) -> Access:
         with self.folder.keyring(self._role, self._index, self.data) as keyring:
             return machines_access(self.folder, self.folder.addresses(), keyring)
 

@@ -18,7 +18,7 @@ class NotKnownYet(Exception):
 
 
 class Directory:
-    def __init__(self, table: Callable[[], dict[str, int]], grids: Sequence[Address], access: Access | str) -> None:
+    def __init__(self, table: Callable[[], dict[str, int]], grids: Sequence[Address], access: Access) -> None:
         """`table` gives the hosts of the devices of devices.csv, and is read at the first need."""
         self._table, self._grids, self._access = table, grids, access
 

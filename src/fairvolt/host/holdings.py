@@ -97,7 +97,7 @@ class Holdings:
             with folder.keyring("host", index, changeover.data) as keyring:
                 self._access = self._access_by(keyring)
                 with listening(address):
-                    server = JsonServer(address, keyring or folder.token(), self._route_at_first)
+                    server = JsonServer(address, keyring, self._route_at_first)
                 with closing(server):
                     self._fetch(self._moves)
 

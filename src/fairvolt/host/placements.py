@@ -13,9 +13,7 @@ _TIMEOUT_S = 2.0
 _AT_ONCE = 16
 
 
-def placements_of(
-    hosts: Mapping[int, Address], access: Access | str, plan: dict[str, Any]
-) -> Iterator[tuple[int, int]]:
+def placements_of(hosts: Mapping[int, Address], access: Access, plan: dict[str, Any]) -> Iterator[tuple[int, int]]:
     """Each host with its placement, as they answer. One of another history, or of a later edition, cannot say."""
     pool = ThreadPoolExecutor(_AT_ONCE)
     try:

@@ -35,14 +35,13 @@ def serve_spare(
     with ExitStack() as held:
         name, port = addresses.hosts[index]
         keyring = held.enter_context(folder.keyring("host", index, changeover.data))
-        keys = keyring or folder.key()
-        endpoint = held.enter_context(closing(Endpoint(index, (listen or name, port), keys, generation)))
+        endpoint = held.enter_context(closing(Endpoint(index, (listen or name, port), keyring, generation)))
         endpoint.generations.keep_in(changeover.data)
         changeover.generations = endpoint.generations
         records = [entry for entry in read_store(changeover.data / FILE_NAME).entries if not is_fact(entry)]
         copy = held.enter_context(closing(GridCopy(changeover.data, (), records.copy, endpoint.send, endpoint.wake)))
         with listening(endpoint.address):
-            held.enter_context(closing(JsonServer(endpoint.address, keyring or folder.token(), answer)))
+            held.enter_context(closing(JsonServer(endpoint.address, keyring, answer)))
         log("ready", devices=0)
         while is_needed() and not (changeover.asked or endpoint.generations.why_outranked):
             try:

@@ -51,6 +51,9 @@ class Authority:
             self.frame_key(revocations) if machine.is_box else None,
         )
 
+    def at_its_address(self, credential: Credential, machine: Machine) -> Credential:
+        return credential._replace(certificate=self._certificate_of(machine, credential.api.badge))
+
     def signed(self, revocations: Revocations) -> Fact:
         return signed(revocations.fact(), self._key)
 

@@ -23,6 +23,10 @@ if TYPE_CHECKING:
 
 AUTHORITY, REVOCATIONS, CREDENTIALS, TOKENS = "authority.pem", "revocations", "credentials", "tokens"
 SHARED_KEY = "key"  # of an earlier release
+ON_A_SHARED_KEY = (
+    "is from before 0.2.0, when all machines shared one key. Give each its own, which keeps every change: "
+    "for hosts by `fairvolt split-key`, and for agents by `fairvolt prepare --agents` with the same --out"
+)
 USUAL_TOKENS = {"operator": ("token", Right.CHANGE), "reader": ("read-token", Right.READ)}
 
 
@@ -30,10 +34,9 @@ class KeyStore:
     def __init__(self, path: Path) -> None:
         self.path, self.authority_path = path, path / AUTHORITY
 
-    @property
-    def is_shared(self) -> bool:
-        """An earlier release prepared it, with one key and one token for all."""
-        return (self.path / SHARED_KEY).exists() and not self.authority_path.exists()
+    def require_own_keys(self) -> None:
+        if (self.path / SHARED_KEY).exists() and not self.authority_path.exists():
+            raise InputError(f"{self.path}: {ON_A_SHARED_KEY}")
 
     def credential_path(self, machine: Machine) -> Path:
         if machine.is_box:
@@ -81,6 +84,7 @@ class KeyStore:
         return proofs
 
     def authority_certificate(self) -> bytes:
+        self.require_own_keys()
         try:
             return ssl.PEM_cert_to_DER_cert(text_in(self.authority_path))
         except ValueError:
@@ -89,8 +93,9 @@ class KeyStore:
     def authority_key(self) -> bytes:
         from cryptography import x509  # hosts have no use for it
 
+        certificate = self.authority_certificate()
         try:
-            key = x509.load_der_x509_certificate(self.authority_certificate()).public_key()
+            key = x509.load_der_x509_certificate(certificate).public_key()
             return key.public_bytes(Encoding.Raw, PublicFormat.Raw)
         except ValueError:
             raise InputError(f"{self.authority_path}: is not as `fairvolt prepare` wrote it") from None

@@ -14,7 +14,7 @@ from urllib.parse import quote
 from fairvolt.errors import InputError
 from fairvolt.host.access import persons_access
 from fairvolt.host.api import WAIT_S
-from fairvolt.host.api_client import Access, call, call_about
+from fairvolt.host.api_client import call, call_about
 from fairvolt.host.api_messages import DEVICES_PATH, INSTALL_PATH, ORDERS_PATH, REQUESTS_PATH
 from fairvolt.host.directory import Directory, NotKnownYet
 from fairvolt.operator.log import Json
@@ -56,7 +56,7 @@ class Client:
     @property
     def why_outdated(self) -> str:
         """By the answers so far."""
-        return why_outdated(self._plan, self._access.runs_on) if isinstance(self._access, Access) else ""
+        return why_outdated(self._plan, self._access.runs_on)
 
     @property
     def has_agents(self) -> bool:

@@ -8,7 +8,6 @@ from contextlib import contextmanager
 from pathlib import Path
 from typing import TYPE_CHECKING
 
-from fairvolt.errors import InputError
 from fairvolt.operator.commands import EXIT_CODES, add_cluster_option, check_timeout, cluster_folder, harmless
 
 if TYPE_CHECKING:
@@ -40,9 +39,7 @@ def keeper(args: argparse.Namespace, shunned: Sequence[int] = ()) -> Iterator["K
     from fairvolt.keys.authority import Authority
     from fairvolt.operator.keeping_keys import KeyKeeper
 
-    if (folder := cluster_folder(args)).keys.is_shared:
-        step = "`fairvolt split-key`" if folder.plan()["grids"] else "`fairvolt prepare --agents` with the same --out"
-        raise InputError(f"{args.cluster}: all its machines share one key. First give each its own, by {step}")
+    (folder := cluster_folder(args)).keys.require_own_keys()
     authority = Authority(folder.operator_key(args.key))
     with folder.keys.authority_path.open() as lock:
         fcntl.flock(lock, fcntl.LOCK_EX)

@@ -55,7 +55,7 @@ def fleet_standing(folder: ClusterFolder, timeout_s: float, token_path: Path | N
     is_placed = all(
         prepared[at] for at, answer in zip(addresses.serving, answers, strict=True) if isinstance(answer, str)
     )
-    if outdated := why_outdated(plan, access.runs_on) if isinstance(access, Access) else "":
+    if outdated := why_outdated(plan, access.runs_on):
         silent.append(outdated)
     knows_all = is_placed and not outdated  # or else any zone may have devices that nobody has counted
     zones = [row for zone in sorted(parts) if (row := _row(zone, parts[zone], knows_all))["devices"]]
@@ -80,7 +80,7 @@ def _prepared(folder: ClusterFolder) -> dict[int, Counter[str]]:
     return counts
 
 
-def _ask(address: Address, access: Access | str, cluster: str, timeout_s: float) -> dict[str, Figures] | str:
+def _ask(address: Address, access: Access, cluster: str, timeout_s: float) -> dict[str, Figures] | str:
     """By zone, or else why not."""
     zones, clusters = defaultdict[str, Figures](dict), []
     try:

@@ -19,7 +19,7 @@ from typing import NamedTuple
 
 from fairvolt.keys.keyring import Keyring
 from fairvolt.keys.links import Void
-from fairvolt.wire.cast_keys import TAG_BYTES, CastKeys, SharedCastKey, tag
+from fairvolt.wire.cast_keys import TAG_BYTES, CastKeys, tag
 from fairvolt.wire.generations import Generations
 from fairvolt.wire.group import Group
 
@@ -76,7 +76,7 @@ class Broadcaster:
         self,
         number: int,
         group: Group,
-        keys: Keyring | bytes,
+        keys: Keyring,
         generations: Generations,
         counts: Counter[str],
         neighbors: Collection[int],
@@ -85,7 +85,7 @@ class Broadcaster:
         self.has_twin = False  # another start of this box has spoken, or was spoken to. For the caller to clear
         self.heard_s = dict.fromkeys(neighbors, float("-inf"))
         self._number, self._group, self._generations, self._counts = number, group, generations, counts
-        self._keys = SharedCastKey(keys) if isinstance(keys, bytes) else CastKeys(keys, neighbors)
+        self._keys = CastKeys(keys, neighbors)
         self._start, self._started_s, self._stamp = secrets.randbits(32), time.monotonic(), 0
         self._proven: dict[tuple[int, int], _Start] = {}  # for good, or a recording would prove it again
         self._unproven: dict[tuple[int, int], _Start] = {}

@@ -39,39 +39,6 @@ class _Link(NamedTuple):
     for_wrapping: bytes
 
 
-class SharedCastKey:
-    """The settings of an earlier release have one key for everything."""
-
-    owes_introduction = False
-
-    def __init__(self, key: bytes) -> None:
-        self.for_frames = key
-
-    def of(self, box: int) -> bytes | None:
-        return self.for_frames
-
-    def frame_keys(self) -> Iterator[bytes]:
-        yield self.for_frames
-
-    def note_heard(self, box: int, key: bytes) -> None:
-        pass
-
-    def note_trouble(self, box: int) -> None:
-        pass
-
-    def tend(self) -> None:
-        pass
-
-    def catch_up(self, heard_s: Mapping[int, float]) -> bool:
-        return True
-
-    def hear(self, box: int, introduction: bytes, heard_s: float) -> None:
-        raise ValueError("it has no credential")
-
-    def introduction(self) -> bytes:
-        raise NotImplementedError
-
-
 class CastKeys:
     def __init__(self, keyring: Keyring, neighbors: Collection[int]) -> None:
         self._keyring, self._neighbors = keyring, neighbors

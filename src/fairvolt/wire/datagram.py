@@ -4,12 +4,14 @@ Rows that need several datagrams go as a train, which differs only in rows and s
 train stands alone, so losing one loses only its own rows.
 """
 
-import hashlib
 import struct
 from collections.abc import Iterator, Sequence
 from enum import IntEnum
 from hmac import compare_digest
 from typing import NamedTuple
+
+from cryptography.hazmat.primitives.hashes import SHA256
+from cryptography.hazmat.primitives.hmac import HMAC
 
 WIRE_VERSION = 1
 MOST_BYTES = 1400
@@ -67,17 +69,17 @@ class Refused(Exception):
 
 
 class Seal:
-    """Under the one key that a cluster of an earlier release shares."""
+    """HMAC-SHA-256, for which most processors have instructions. It needs no nonce."""
 
     mac_bytes = MAC_BYTES
 
     def __init__(self, key: bytes) -> None:
-        self._new_mac = hashlib.blake2b(key=key, digest_size=MAC_BYTES).copy
+        self._new_mac = HMAC(key, SHA256()).copy
 
     def mac(self, text: bytes | memoryview) -> bytes:
         mac = self._new_mac()
         mac.update(text)
-        return mac.digest()
+        return mac.finalize()[:MAC_BYTES]
 
     def is_authentic(self, text: memoryview, mac: bytes) -> bool:
         return compare_digest(self.mac(text), mac)

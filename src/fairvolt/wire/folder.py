@@ -18,10 +18,8 @@ from fairvolt.keys.credential_file import write_secret
 from fairvolt.keys.keyring import Keyring
 from fairvolt.keys.machine import Machine
 from fairvolt.keys.store import SHARED_KEY, KeyStore
-from fairvolt.logs import log
 from fairvolt.saving import write_whole
 from fairvolt.wire.addresses import Addresses, grid_number, read_addresses
-from fairvolt.wire.datagram import KEY_BYTES
 from fairvolt.wire.moves import Moves
 
 FORMAT, EDITIONS_FORMAT = 1, 3  # a release that notes no edition's id must not run one that has it. In 2 none has
@@ -39,7 +37,7 @@ class ClusterFolder:
         self.placement_path = self.placed_path / "placement.json"
         self.scenario_path = path / "scenario"
         self.live_events_path = path / "host-events.jsonl"
-        self.keys, self._token_path = KeyStore(path), path / "token"
+        self.keys = KeyStore(path)
         self._pinned: dict[Path, bytes] = {}
 
     def pinned(self) -> "ClusterFolder":
@@ -54,7 +52,7 @@ class ClusterFolder:
     def as_kept_in(self, copied: Path) -> "ClusterFolder":
         """With that copy's edition, and its own secrets."""
         kept = ClusterFolder(copied)
-        kept.keys, kept._token_path = self.keys, self._token_path
+        kept.keys = self.keys
         return kept
 
     def share_path(self, host: int) -> Path:
@@ -143,12 +141,8 @@ class ClusterFolder:
         return hosts + [Machine("grid", n, grid_number(n), address) for n, address in enumerate(addresses.grids)]
 
     @contextmanager
-    def keyring(self, role: str, index: int, data: Path | None = None) -> Iterator[Keyring | None]:
-        """None if it has only the shared `key` and `token` of an earlier release."""
-        if self.keys.is_shared:
-            log("shared_key", level="warning", advice="whoever has this folder can speak as any machine: see split-key")
-            yield None
-            return
+    def keyring(self, role: str, index: int, data: Path | None = None) -> Iterator[Keyring]:
+        self.keys.require_own_keys()
         machine = next(each for each in self.machines() if (each.role, each.place) == (role, index))
         with closing(Keyring(self.keys.credential(machine), self.keys.credential_path(machine))) as keyring:
             plan = self.plan()
@@ -157,9 +151,6 @@ class ClusterFolder:
             keyring.edition["edition_id"] = edition_id(plan, plan["edition"])
             keyring.keep_in(self.claim_data(role, index, data))
             yield keyring
-
-    def key(self) -> bytes:
-        return _key_in(self.path / SHARED_KEY, KEY_BYTES)
 
     def public_key(self) -> bytes:
         """The operator's. Empty in the folder of an earlier release."""
@@ -178,15 +169,16 @@ class ClusterFolder:
                 write_secret(self.path / PRIVATE_KEY, secrets.token_hex(signatures.KEY_BYTES))
             write_whole(self.path / PUBLIC_KEY, f"{signatures.public_key_of(self.operator_key()).hex()}\n".encode())
 
-    def token(self) -> str:
-        if not (token := _secret_in(self._token_path)):
-            raise InputError(f"{self._token_path}: is empty")
-        return token
-
     def make_secrets(self) -> None:
-        """Those that its hosts and grid processes lack, unless they share the key of an earlier release."""
-        if not self.keys.is_shared:
-            self.split_key()
+        """Those that its hosts and grid processes lack. With `operator-key`, certificates follow addresses."""
+        from fairvolt.keys.authority import Authority  # hosts have no use for it
+
+        self.split_key()
+        for machine in self.machines():
+            with suppress(InputError):
+                own = self.keys.credential(machine)
+                if (moved := Authority(self.operator_key()).at_its_address(own, machine)) != own:
+                    self.keys.write_credential(machine, moved)
 
     def split_key(self, operator_key: Path | None = None) -> None:
         from fairvolt.keys.authority import Authority  # hosts have no use for it

@@ -8,8 +8,6 @@ from collections.abc import Iterable, Iterator
 
 from cryptography.exceptions import InvalidTag
 from cryptography.hazmat.primitives.ciphers.aead import AESGCM
-from cryptography.hazmat.primitives.hashes import SHA256
-from cryptography.hazmat.primitives.hmac import HMAC
 
 from fairvolt.control.facts.fact import Fact
 from fairvolt.keys.badge import NAMELESS_BYTES
@@ -23,25 +21,13 @@ _KIND_AT = 1
 _NONCE_BYTES = 12
 
 
-class LinkSeal(Seal):
-    """HMAC-SHA-256, for which most processors have instructions. It needs no nonce."""
-
-    def __init__(self, key: bytes) -> None:
-        self._new_hmac = HMAC(key, SHA256()).copy
-
-    def mac(self, text: bytes | memoryview) -> bytes:
-        mac = self._new_hmac()
-        mac.update(text)
-        return mac.finalize()[:MAC_BYTES]
-
-
 class LoopbackSeal(Seal):
     """AES-GMAC behind a random nonce (NIST SP 800-38D, 8.2.2). On long datagrams it is ten times as quick as HMAC."""
 
     mac_bytes = _NONCE_BYTES + MAC_BYTES
 
     def __init__(self, key: bytes) -> None:
-        self._cipher = AESGCM(LinkSeal(key).mac(b"gmac"))
+        self._cipher = AESGCM(Seal(key).mac(b"gmac"))
 
     def mac(self, text: bytes | memoryview) -> bytes:
         nonce = os.urandom(_NONCE_BYTES)
@@ -56,38 +42,26 @@ class LoopbackSeal(Seal):
 
 
 class Seals:
-    def __init__(self, number: int, keys: Keyring | bytes, is_launched: bool = False) -> None:
-        """The folder of an earlier release has one key for all, and nobody is introduced."""
-        self._number = number
-        self._shared = Seal(keys) if isinstance(keys, bytes) else None
-        if isinstance(keys, Keyring):
-            seal = LoopbackSeal if is_launched else LinkSeal
-            self._keyring, self._links = keys, Links(keys, lambda secret: seal(secret[:KEY_BYTES]))
-
-    @property
-    def is_shared(self) -> bool:
-        return self._shared is not None
+    def __init__(self, number: int, keys: Keyring, is_launched: bool = False) -> None:
+        seal = LoopbackSeal if is_launched else Seal
+        self._number, self._keyring, self._links = number, keys, Links(keys, lambda secret: seal(secret[:KEY_BYTES]))
 
     def of(self, peer: int) -> Seal | None:
-        return self._shared or self._links.of.get(peer)
+        return self._links.of.get(peer)
 
     def note_peer(self, peer: int) -> None:
-        if not self._shared:
-            self._keyring.linked.add(peer)
+        self._keyring.linked.add(peer)
 
     def note_alive(self, peer: int) -> None:
         """Its seal came with its revocations."""
-        if not self._shared:
-            self._keyring.consulted.add(peer)
+        self._keyring.consulted.add(peer)
 
     def vouches_for(self, peer: int) -> bool:
-        return self.is_shared or (self._keyring.has_caught_up and peer in self._links.of)
+        return self._keyring.has_caught_up and peer in self._links.of
 
     def open(self, data: bytes, each_bytes: int) -> Iterator[Datagram | Refused]:
         """As `Seal.open`. An introduction comes out unchecked, for `meet`."""
-        if self._shared:
-            yield from self._shared.open(data, each_bytes)
-        elif Kind.INTRODUCTION in data[_KIND_AT :: each_bytes or 1]:
+        if Kind.INTRODUCTION in data[_KIND_AT :: each_bytes or 1]:
             if len(data) <= each_bytes:
                 yield from_bare(data)
                 return
@@ -121,7 +95,7 @@ class Seals:
 
     def owed_news(self, peers: Iterable[int]) -> list[int]:
         """Follows the keyring, and returns those of the peers that must be told of a change in it."""
-        if self._shared or (before := self._links.credential) is self._keyring.credential:
+        if (before := self._links.credential) is self._keyring.credential:
             return []
         self._links.follow()
         # Revocations spread among controllers as a fact, but a grid process has no controller.

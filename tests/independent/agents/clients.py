@@ -13,8 +13,8 @@ PATIENCE_S = 200  # a Fronius is probed for 90 s
 
 
 class Clients:
-    def __init__(self, boxes, homes, token, seed):
-        self.boxes, self.homes, self.token, self.seed = boxes, homes, token, seed
+    def __init__(self, boxes, homes, token_file, seed):
+        self.boxes, self.homes, self.token_file, self.seed = boxes, homes, token_file, seed
         self.calls, self.acknowledged = [], [[] for _ in homes]
         self.no_new_work, self.over = threading.Event(), threading.Event()
         self._engaging, self._numbers, self._workers, self._watchers = set(), count(), [], []
@@ -26,7 +26,7 @@ class Clients:
             target = f"/v1/{kind}", {"id": request["id"], "device": name, "alone": False}
         else:
             target = ("/v1/requests", request) if kind else (f"/v1/devices/{name}", None)
-        code, answer = http(start.port, *target, self.token, timeout_s)
+        code, answer = http(start.port, *target, self.token_file.read_text().strip(), timeout_s)
         times = {"sent_s": sent_s, "answered_s": time.monotonic()}
         self.calls.append({"row": row, "port": start.port, "request": request, "code": code, "answer": answer} | times)
         return code, answer

@@ -11,7 +11,7 @@ from typing import NamedTuple
 from ..aimed.stage import until
 from ..cluster import fairvolt
 from ..drills import outage, pause
-from ..releases import RELEASES, environment_of
+from ..releases import RELEASES, WITH_OWN_KEYS, environment_of
 from .air import Air
 from .boxes import Boxes
 from .clients import Clients
@@ -195,7 +195,7 @@ def late_enable(row, point):
 def upgrade(rows):
     """An earlier release wrote the settings and the disks. One box comes back on an empty one."""
     steps = [*(("cut", row) for row in rows), ("ask", rows[0], "release"), ("wait", 10)]
-    steps += [*(("kill", row) for row in rows), ("upgrade",)]
+    steps += [*(("kill", row) for row in rows), ("upgrade",), ("prepare_again",)]
     steps += [*(("restart", row, "empty" if row == rows[1] else "kept") for row in rows), ("await_all",), ("wait", 10)]
     return [*steps, *(("repeat_old", row, "engage", "capacity") for row in rows), *bounce(rows[2], "empty")]
 
@@ -251,7 +251,7 @@ def agent_drills(seed):
         "agents-late-vars": Drill(late_enable(rows[0], "VarSetEna"), lossy=False, homes=HOMES[:4], clients=0),
         "agents-late-limit": Drill(late_enable(rows[0], "WMaxLimPctEna"), lossy=False, homes=HOMES[:4], clients=0),
         "agents-upgrade": Drill(upgrade(rows[:4]), homes=HOMES[:4], release=RELEASES[-1]),
-        "agents-upgrade-in-turn": Drill(upgrade_in_turn(rows[:4]), homes=HOMES[:4], release=RELEASES[-1]),
+        "agents-upgrade-in-turn": Drill(upgrade_in_turn(rows[:4]), homes=HOMES[:4], release=WITH_OWN_KEYS),
         "agents-prepared-again-00ae572": Drill(prepared_again(rows[:3]), homes=HOMES[:3], release="00ae572"),
         "agents-prepared-again-b27fd7b": Drill(
             prepared_again(rows[:3]), homes=HOMES[:3], clients=0, release="b27fd7b", not_asked=BROKEN_BY_B27FD7B
@@ -365,7 +365,7 @@ def perform_on_agents(drill, work, seed, options=()):
         plant = held.enter_context(closing(Plant(work / "as-built", drill.homes, drill.pace)))
         air = held.enter_context(closing(Air(plant.loop, len(ports), seed))) if drill.lossy else None
         boxes = held.enter_context(closing(Boxes(work, ports, plant, air, seed, environment)))
-        token = (work / "pilot" / "token").read_text().strip()
+        token = work / "pilot" / "token"
         clients = held.enter_context(closing(Clients(boxes, drill.homes, token, seed)))
         street = Street(boxes, clients)
         calm_s = street.follow(drill)

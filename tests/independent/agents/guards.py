@@ -34,7 +34,7 @@ def try_the_guards(work, seed):
         plant = held.enter_context(closing(Plant(work / "as-built", HOMES, QUICK)))
         check_inverters(plant, verdicts)
         boxes = held.enter_context(closing(Boxes(work, ports, plant, None, seed, None)))
-        token = (work / "pilot" / "token").read_text().strip()
+        token = work / "pilot" / "token"
         change_inverters(plant, held.enter_context(closing(Clients(boxes, HOMES, token, seed))), work, verdicts)
     return verdicts
 

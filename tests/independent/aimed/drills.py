@@ -11,7 +11,7 @@ import pandas as pd
 from ..cluster import Relayed, is_grid
 from ..damage import change_a_digit, cut_in_half
 from ..drills import drain
-from ..releases import RELEASES
+from ..releases import RELEASES, WITH_OWN_KEYS
 from ..scenarios import SLOW_METERS
 from ..service import BACK_S, SETTLE_S
 from ..world import read_table
@@ -400,7 +400,7 @@ def upgrade(stage):
     change_quiet_devices(stage, "before")
     time.sleep(5)
     stage.cut_all_power()
-    cluster.environment = None
+    cluster.upgrade()
     stage.restart_all()
     stage.await_devices("after the upgrade")
     for name in stage.quiet_devices()[:6]:
@@ -414,7 +414,7 @@ def upgrade_in_turn(stage):
     cluster = stage.cluster
     begin_installing(stage, "before", 4)
     change_quiet_devices(stage, "before")
-    cluster.environment = None
+    cluster.upgrade()
     for node in stage.chance.sample(["grid", *stage.hosts[:-1]], len(stage.hosts)):
         cluster.kill(node, signal.SIGTERM)
         cluster.restart(node)
@@ -431,7 +431,7 @@ def upgrade_in_trouble(stage):
     change_quiet_devices(stage, "before")
     time.sleep(COPIED_AGAIN_S)
     stage.cut_all_power()
-    cluster.environment = None
+    cluster.upgrade()
     for node in cluster.ports:
         cluster.restart(node, "lost" if node == lost else "full")
     time.sleep(6)
@@ -449,7 +449,7 @@ def grid_lost_after_upgrade(stage):
     change_quiet_devices(stage, "before")
     time.sleep(5)
     stage.cut_all_power()
-    stage.cluster.environment = None
+    stage.cluster.upgrade()
     stage.restart_all()
     stage.await_devices("after the upgrade")
     stage.cut_all_power()
@@ -526,7 +526,7 @@ AIMED = {
     "slow-disks": Aimed(slow_disks, 4),
     "recent-snapshots": Aimed(recent_snapshots, 4),
     "recent-snapshots-of-three": Aimed(recent_snapshots, 3),
-    "upgrade-in-turn": Aimed(upgrade_in_turn, 5, release=RELEASES[-1]),
+    "upgrade-in-turn": Aimed(upgrade_in_turn, 5, release=WITH_OWN_KEYS),
 }
 for suffix, script in ("", upgrade), ("-in-trouble", upgrade_in_trouble), ("-grid-lost", grid_lost_after_upgrade):
     AIMED |= {f"upgrade-{release}{suffix}": Aimed(script, 4, release=release) for release in RELEASES}

@@ -58,7 +58,7 @@ class InstallApi:
     def __init__(
         self,
         address: tuple[str, int],
-        keys: Keyring | str,
+        keys: Keyring,
         scenario: Scenario,
         hosts: Array,
         ids: range,

@@ -121,8 +121,9 @@ class GridProcess:
         self._is_idle.set()
         with ExitStack() as self._held:
             self._keyring = keyring = self._held.enter_context(folder.keyring("grid", index, data))
-            keys = keyring or folder.key()
-            self._endpoint = Endpoint(grid_number(index), (listen or name, port), keys, generation, "launched" in plan)
+            self._endpoint = Endpoint(
+                grid_number(index), (listen or name, port), keyring, generation, "launched" in plan
+            )
             self._held.callback(self._endpoint.close)
             self._start_recorder(watch_fd)
             self._load(folder.claim_data("grid", index, data), given_up)
@@ -187,12 +188,11 @@ class GridProcess:
         ids = range(int(scenario.devices.id[-1]) + 1 + index, _END_OF_IDS, self._plan["grids"])
         self._keepers = keepers_of(holders := holders_of(part, plan["hosts"], plan["spare"], plan["edition"] > 0))
         send = self._endpoint.send
-        keys = self._keyring or folder.token()
         planner = self._held.enter_context(closing(Planner()))
         voting, await_idle = voters(hosts, self._keepers), partial(self._is_idle.wait, TICK_S)
         company = Company(voting, self._others, send, self._endpoint.wake, planner.plan, await_idle)
         with listening(address):
-            self._site = InstallApi(address, keys, own, part.hosts_of(own), ids, ledger, placement, company)
+            self._site = InstallApi(address, self._keyring, own, part.hosts_of(own), ids, ledger, placement, company)
         self._held.callback(self._site.close)
         self._site.recorded = recorded
         self._site.closing.edition = plan["edition"]

@@ -15,7 +15,7 @@ _GAP_S = 0.5
 class Scout:
     """Asks the hosts of the following placement until they show that it is in force, or a majority has not moved."""
 
-    def __init__(self, folder: ClusterFolder, keyring: Keyring | None, generations: Generations) -> None:
+    def __init__(self, folder: ClusterFolder, keyring: Keyring, generations: Generations) -> None:
         self._closed, self._generations = threading.Event(), generations
         self._unasked: set[int] = set()
         # With more hosts, each quorum has a second disk, whose host tells of the handover in its greeting.
