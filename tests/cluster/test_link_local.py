@@ -65,10 +65,10 @@ def meet_after_a_cut():
             subprocess.run(["ip", *command.split()], check=True)
 
     ip("addr add 10.9.0.1/32 dev lo", "route add 10.1.0.0/24 dev lo src 10.9.0.1")
-    with closing(Endpoint(0, ("0.0.0.0", 7400), bytes(32))) as early:
+    with closing(Endpoint(0, ("0.0.0.0", 7400), keyring_of(0))) as early:
         early.add_peer(1, ("10.1.0.2", 7401), {})
         ip("addr del 10.9.0.1/32 dev lo", "addr add 10.1.0.2/32 dev lo")
-        with closing(Endpoint(1, ("10.1.0.2", 7401), bytes(32))) as peer:
+        with closing(Endpoint(1, ("10.1.0.2", 7401), keyring_of(1))) as peer:
             peer.add_peer(0, ("10.1.0.2", 7400), {})
 
             def have_met():

@@ -2,9 +2,11 @@
 
 import errno
 import os
+from dataclasses import replace
 from pathlib import Path
 
 import pytest
+from credentials import credential_of
 
 from fairvolt.cli import main
 from fairvolt.cluster.prepare import prepare
@@ -58,6 +60,9 @@ def test_nor_is_an_agents(spoil_disk, tmp_path):
     from fairvolt.wire.addresses import loopback_addresses
 
     (address,) = loopback_addresses(1, 0).hosts
-    (tmp_path / "agent.toml").write_text(settings_text(settings_of(SOLAR_ROW, address)))
+    settings = settings_of(SOLAR_ROW, address)
+    (tmp_path / "agent.toml").write_text(
+        settings_text(replace(settings, credential=credential_of(settings.id, "agent")))
+    )
     spoil_disk(errno.ENOSPC)
     assert exit_code("agent", tmp_path / "agent.toml") == 1

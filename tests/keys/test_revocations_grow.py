@@ -195,3 +195,14 @@ def test_whatever_a_stolen_box_said_of_a_switch_can_be_outranked_once_it_is_revo
         highest |= admits(highest | 1 << bit) << bit
     keyring.take_revocations(AUTHORITY.signed(Revocations().without([2])))
     assert 2**63 + 2**40 < highest < 2**64 - 2**20 and admits(highest + 2**20)
+
+
+@still_broken("a reissue leaves no trace outside its folder")
+def test_a_copy_that_rotates_names_what_it_leaves_void_and_spares_a_silent_replacement(machines, backup, capsys):
+    assert machines.do("revoke", "host-3", "operator") == machines.do("reissue", "host-3", "--send") == 0
+    run_only(machines, 0, 1, 2, 4)
+    machines.do("rotate-keys", folder=backup.path)
+    said = capsys.readouterr().out
+    assert "needs `reissue`: host-3" in said and "until `fairvolt token operator`" in said
+    badge = machines.keyrings[machines.all[3]].credential.link.badge
+    assert_mended(not machines.keyrings[machines.all[0]].revocations.voids(badge), said)

@@ -1,10 +1,11 @@
 """fairvolt rotate-keys"""
 
 import argparse
+from contextlib import suppress
 
 from fairvolt.errors import InputError
 from fairvolt.operator import key_commands
-from fairvolt.operator.commands import sending
+from fairvolt.operator.commands import harmless, sending
 
 _REPEAT = "  Repeat this once they answer, or revoke those that are gone for good."
 
@@ -32,6 +33,12 @@ def main(args: argparse.Namespace) -> int:
     void = [*filter(keeper.shows_void_credential, behind)]
     spread = spread._replace(missed=[machine for machine in spread.missed if machine not in void])
     code = key_commands.report(args, spread, "the folder has new tokens, and all others are void")
+    if left_out := [*filter(keeper.is_revoked, keeper.machines)]:
+        print(f"  Revoked, so any replacement needs `reissue`: {key_commands.listed(args, left_out)}")
+    for name in keeper.store.token_names():
+        with suppress(InputError):
+            if keeper.revocations.voids(keeper.token(name)):
+                print(harmless(f"  The token of {name} stays void, until `fairvolt token {name}`."))
     if void:
         print(f"  These are shut out, since their credentials are void: {key_commands.listed(args, void)}")
         print(f"  For each, {key_commands.LET_IN}.")
@@ -40,5 +47,5 @@ def main(args: argparse.Namespace) -> int:
         print(_REPEAT)
     if behind:
         return key_commands.NOT_DONE
-    print("  Every machine has a new key, and its earlier ones are void.")
+    print("  Every machine that is not revoked has a new key, and its earlier ones are void.")
     return code

@@ -209,7 +209,7 @@ class ClusterFolder:
 
     def _as_following(self) -> "ClusterFolder":
         later = ClusterFolder(self.path, self.addresses_path, is_following=True)
-        later._pinned, later.keys, later._token_path = self._pinned, self.keys, self._token_path
+        later._pinned, later.keys = self._pinned, self.keys
         return later
 
     def _read(self, path: Path) -> bytes:
