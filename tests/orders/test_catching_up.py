@@ -5,6 +5,7 @@ from itertools import combinations
 
 import numpy as np
 import pytest
+from known_faults import assert_mended, still_broken
 from member_feeders import feeder
 from ordered_zones import NAMES, NOON, Ordered, crash, order, sunny
 from orders.test_order_facts import KEY
@@ -140,8 +141,9 @@ def test_hosts_answer_for_their_dark_controllers_so_that_a_moved_section_leaves_
     assert idle_after_a_transfer(0, 6, crash(10, ["d0", "d1"], 40)) == [False, False]
 
 
-def test_inverters_that_lost_their_curves_idle_no_controller_that_has_its_disk_while_two_hosts_are_dead():
-    dead = crash(5, NOON.devices.name[place(NOON, 7) > 4].tolist(), 60)
+@pytest.mark.parametrize("live", [5, pytest.param(1, marks=still_broken("no other host can bear out its disk"))])
+def test_inverters_that_lost_their_curves_idle_no_controller_that_has_its_disk_while_hosts_are_dead(live):
+    dead = crash(5, NOON.devices.name[place(NOON, 7) >= live].tolist(), 60)
     scenario = sunny(30, dead, crash(5, NAMES, 3))
     cluster = VirtualCluster(scenario, "corridor", place(NOON, 7), 7)
     run = RegionRun(scenario, cluster, lambda block: None)
@@ -149,6 +151,7 @@ def test_inverters_that_lost_their_curves_idle_no_controller_that_has_its_disk_w
     for tick in range(150):
         if tick == 60:
             run.grid._terminals.curve[:] = 0
-            cluster.node._network._back_at_tick |= {5: 600, 6: 600}
+            cluster.node._network._back_at_tick |= dict.fromkeys(range(live, 7), 600)
         run.step()
-    assert cluster.node.core.running.any() and cluster.node.core.orders.idle is None
+    assert cluster.node.core.running.any()
+    assert_mended((idle := cluster.node.core.orders.idle) is None, idle)

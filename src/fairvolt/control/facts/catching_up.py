@@ -38,6 +38,7 @@ class _Round:
     silent: set[int]
     devices: set[int]
     handed: set[Fact]  # to those
+    answers: int = 0
     has_heard_home: bool = False
     pages: dict[int, tuple[int, dict[int, bytes]]] = field(default_factory=dict)  # by host, with the whole's CRC
     due_tick: int = 0
@@ -64,12 +65,13 @@ class CatchingUp:
         for key in ((host, zone) for host in hosts for zone in zones):
             self._news_ticks.setdefault(key, self._tick + _NEWS_TICKS)
 
-    def has_caught_up(self, host: int, device: int, zone: int) -> bool:
+    def has_caught_up(self, host: int, device: int, zone: int, has_grounds: bool) -> bool:
         round_ = self._rounds.get((host, zone))
         if not round_ or device not in round_.devices:
             self.ask(host, device, [zone])
             return False
-        return is_quorum(len(round_.silent), round_.has_heard_home) and not self._backlog.binds
+        will_do = not has_grounds and (round_.has_heard_home or round_.answers >= len(round_.silent))
+        return (will_do or is_quorum(len(round_.silent), round_.has_heard_home)) and not self._backlog.binds
 
     def forget(self, devices: Collection[int]) -> None:
         for each in (*self._asking.values(), *(round_.devices for round_ in self._rounds.values())):
@@ -133,6 +135,7 @@ class CatchingUp:
         parts = (parts if check == page.committed else {}) | {page.served_host: page.body}
         if zlib.crc32(whole := b"".join(parts[at] for at in sorted(parts))) == page.committed:
             round_.silent.remove(page.host)
+            round_.answers += 1
             round_.has_heard_home |= any(whole[:1])
             news = [fact for fact in decoded(whole[1:]) if fact not in round_.handed]
             self._backlog.add(round_.devices, news)

@@ -43,7 +43,7 @@ class NeighborPoll:
         self._number, self._leads_s, self._knows_clocks = (self._number + 1) % 2**32, {}, False
         self._rounds |= {zone: _Round(self._number) for zone in zones}
 
-    def has_caught_up(self, host: int, device: int, zone: int) -> bool:
+    def has_caught_up(self, host: int, device: int, zone: int, has_grounds: bool) -> bool:
         if zone not in self._rounds:
             self.ask(host, device, [zone])
         return self._rounds[zone].is_over and self._knows_clocks

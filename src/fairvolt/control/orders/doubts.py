@@ -21,8 +21,8 @@ class Peers(Protocol):
 
     def ask(self, host: int, device: int, zones: Iterable[int]) -> None: ...
 
-    def has_caught_up(self, host: int, device: int, zone: int) -> bool:
-        """It asks, if it has not yet."""
+    def has_caught_up(self, host: int, device: int, zone: int, has_grounds: bool) -> bool:
+        """It asks, if it has not yet. Without grounds to think that it lacks an order, fewer answers may do."""
 
     def forget(self, devices: Collection[int]) -> None:
         """What they have been told no longer shows that they have caught up."""
@@ -38,6 +38,7 @@ class Doubts:
         self._following, self._peers = following, peers
         self.starts: dict[int, int] = {}  # the mark that its disk does not bear out
         self.moves: dict[int, int] = {}  # the zone that it has left, to whose orders it keeps
+        self.groundless: set[int] = set()  # their inverters show nothing, but their disks were not empty
         self.devices: Mapping[int, int] = ChainMap(self.starts, self.moves)
 
     def note_move(self, device: int, left_zone: int) -> None:
@@ -57,7 +58,8 @@ class Doubts:
         welcomed = None if placement.backups else self._welcomed(heard, facts, fleet)
         for device, row, (zone, kind) in zip(devices, rows.tolist(), own, strict=True):
             zones = facts.zones_of(device) if kind == STEPPER else {zone, int(homes[row])}
-            awaited = [each for each in zones if not self._peers.has_caught_up(int(placement.hosts[row]), device, each)]
+            host, has_grounds = int(placement.hosts[row]), device in self.moves or device not in self.groundless
+            awaited = [each for each in zones if not self._peers.has_caught_up(host, device, each, has_grounds)]
             has_arrived = not awaited if welcomed is None else device in welcomed
             for doubts, is_over in ((self.starts, not awaited), (self.moves, has_arrived)):
                 if is_over and doubts.pop(device, None) is not None:

@@ -114,6 +114,7 @@ class Orders:
     def recall(self, device: int, mark: int) -> None:
         """The last that was kept for it. Unless its disk gives the same, it keeps to that until it has caught up."""
         self._recalled[device] = mark
+        self._doubts.groundless.discard(device)
         self.note_news([device])
 
     def mark(self, device: int) -> int:
@@ -232,12 +233,12 @@ class Orders:
             self._peers.ask(host, device, self._facts.zones_of(device))
         has_run = seen["epoch"] > 0
         self._ungranted.update(seen["device"][has_run & (kind != STEPPER)].tolist())
-        # A grid process that shared its lost disk has no marks, and no curves. An earlier release commissioned none.
+        # A grid process that has lost its data has no marks, and no curves. An earlier release commissioned none.
         gets_curve = own["curve_kva_share"].any(1) & (kind < SENSOR) & self.reads_curves
-        has_lost_both = gets_curve & (seen["still_ticks"] == NO_CURVE) & np.isin(seen["device"], [*self._blank])
-        shows_nothing = (kind == STEPPER) | has_lost_both
-        for device in seen["device"][has_run & shows_nothing].tolist():
+        lacks_curve = gets_curve & (seen["still_ticks"] == NO_CURVE) & has_run
+        for device in seen["device"][lacks_curve | (has_run & (kind == STEPPER))].tolist():
             self.recall(device, SOME_PAUSE)
+        self._doubts.groundless |= set(seen["device"][lacks_curve].tolist()) - self._blank
         for device, nearest in own[(own["mapped_as"] != own["id"]) & ~has_run][["id", "mapped_as"]].tolist():
             self._install(device, nearest)
 
