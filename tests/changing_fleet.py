@@ -288,7 +288,8 @@ class Hosts(Operated):
         return "placement" in Client(folder).tell(host, HANDOVER_PATH, message)
 
     def install(self, name, bus):
-        self.ask("enroll", name, "--bus", bus, "--kind", "solar", "--kva", 5, "--kw", 5, "--ramp-kw-s", 5)
+        roof = "--kind", "solar", "--kva", 5, "--kw", 5, "--ramp-kw-s", 5
+        self.ask("enroll", name, "--bus", bus, *roof, "--timeout", 100)
         self.ask("set-capacity", name, "--scale", 0.5, "--id", "halve")
         self.scales[name] = 0.5
 
