@@ -70,7 +70,7 @@ class CatchingUp:
         if not round_ or device not in round_.devices:
             self.ask(host, device, [zone])
             return False
-        will_do = not has_grounds and (round_.has_heard_home or round_.answers >= len(round_.silent))
+        will_do = not has_grounds and (round_.has_heard_home or round_.answers > len(round_.silent))
         return (will_do or is_quorum(len(round_.silent), round_.has_heard_home)) and not self._backlog.binds
 
     def forget(self, devices: Collection[int]) -> None:
