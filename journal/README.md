@@ -4,10 +4,15 @@ Each entry is as it was written, so its names and figures are those of its commi
 
 ## Decisions and studies
 
+- [A kill of the grid process took back a controller's first command](a-first-command-that-went-unsaved.md)
+- [A `prepare` that was killed after a handover could not be repeated](a-killed-prepare-after-a-handover.md)
+- [A grid process on lost data waited a minute for a dead host](a-minute-s-wait-on-lost-data.md)
 - [A record that rolls, and an audit that follows it](a-record-that-rolls.md)
+- [A recovering agent's summary was "ok"](a-recovering-agent-looked-ok.md)
 - [A scenario's new retirement was acknowledged and never applied](a-request-s-id-came-again.md)
 - [A restored first edition stayed unproven](a-restored-first-edition-stayed-unproven.md)
 - [A second `prepare` dropped the warning about other limits](a-second-prepare-dropped-the-warning.md)
+- [A host that started during a cut never reached its peer](a-start-during-a-cut.md)
 - [A thousand hosts](a-thousand-hosts.md)
 - [A tick's fixed cost, and a last try for a third](a-tick-s-fixed-cost.md)
 - [A whole utility, again](a-utility-again.md)
@@ -94,6 +99,7 @@ Each entry is as it was written, so its names and figures are those of its commi
 - [One opt-out erased another](order-keys-collided.md)
 - [Many orders stalled hosts, and a pause waited behind them](orders-stalled-hosts.md)
 - [Resumes, small zones and switch versions were refused](orders-that-could-not-end.md)
+- [A scenario's order came back, or never ended](orders-through-editions.md)
 - [Orders to a zone](orders.md)
 - [Needs that a slide outdates, the table's corners, and a rising sun](outdated-needs-and-corners.md)
 - [A grid process's start still dropped outputs, and a handover waited 5 s](outputs-through-a-start.md)
@@ -120,6 +126,7 @@ Each entry is as it was written, so its names and figures are those of its commi
 - [Sustained changes](registry-load.md)
 - [The schedule rule on a feeder with regulators](regulated-feeders.md)
 - [Knowing a repeat after many changes](request-ids.md)
+- [`--reseed` was taken in an unfinished handover](reseed-in-a-handover.md)
 - [After a restore, a host that had been added undid changes](restores-and-added-hosts.md)
 - [Who gives way: the zone, or the taps](room-from-taps.md)
 - [The default rule in stages](rule-in-stages.md)
@@ -179,9 +186,11 @@ Each entry is as it was written, so its names and figures are those of its commi
 - [A later list undid a revocation](a-later-list-undid-a-revocation.md)
 - [`--timeout` counted anew for every 80 devices](a-list-ignored-its-timeout.md)
 - [A lost disk forgot that the handover had taken place](a-lost-disk-forgot-the-handover.md)
+- [A machine that had moved kept a certificate for its old address](a-moved-machines-certificate.md)
 - [A region outgrew its share of the record](a-region-outgrew-its-share.md)
 - [A revocation never reached a street that was down](a-revocation-missed-a-street.md)
 - [A revocation was acknowledged on two disks](a-revocation-on-two-disks.md)
+- [A rotation did not say what it left void](a-rotation-did-not-say-what-stayed-void.md)
 - [Stopping a run as a service left its secrets in the record](a-service-stop-left-secrets.md)
 - [A stalled host taken for a killed one](a-stalled-host-taken-for-a-killed-one.md)
 - [What a stolen box said of a switch could never be corrected](a-stolen-box-jammed-a-switch.md)
@@ -224,22 +233,36 @@ Each entry is as it was written, so its names and figures are those of its commi
 - [SIGTERM left the last minutes out of the accounts](bug-accounts-not-written-at-sigterm.md)
 - [Older findings that were put back lost sound accounts](bug-accounts-old-findings-put-back.md)
 - [Another time zone booked the same time to two months](bug-accounts-time-zone-doubles.md)
+- [A refused probe left a timer that the inverter had lengthened](bug-agent-clamped-timer-stayed.md)
 - [The standby curve was not in the inverter's volts](bug-agent-curve-in-wrong-volts.md)
 - [A release lost part of the installer's curve](bug-agent-curve-not-back-whole.md)
 - [Work on the curve let a cut lapse](bug-agent-curve-work-let-cuts-lapse.md)
 - [A roof at its caps was said to disobey](bug-agent-cut-called-disobeyed.md)
+- [A cut forced kW on a battery that no timer protects](bug-agent-cut-forced-kw.md)
+- [With `WChaMax` at 0, any cut stopped the owner's discharge](bug-agent-cut-stopped-unrated-job.md)
+- [A new lease ended the cut of an inverter that is driven only for it](bug-agent-doubt-ended-cut.md)
+- [A cut that was eased with no write to spare surged](bug-agent-eased-cut-surged.md)
+- [An enrollment was in force before its caps](bug-agent-enrolled-before-caps.md)
+- [A cut's limit lifted an export limit that had shown](bug-agent-export-limit.md)
 - [Handing back overwrote an installer's setting](bug-agent-hand-back-overwrote.md)
+- [A cap that a second model shows in tens passed for the nameplate](bug-agent-mirrored-cap-steps.md)
 - [`ECPConn` and a `WAval` of 0 were misread](bug-agent-misread-points.md)
+- [A curve that a scan had missed counted as agreeing with a cut](bug-agent-missed-curve-agreed.md)
 - [An agent wrote to the old addresses of a map that had moved](bug-agent-moved-map.md)
 - [A cut that was not in force exited with 0](bug-agent-not-in-force-exited-0.md)
+- [After an upgrade, the installer's curve passed for another client's](bug-agent-old-curve-note.md)
 - [An agent took its own cap for the nameplate](bug-agent-own-cap-as-nameplate.md)
 - [The probe ignored a pause and a reserve](bug-agent-probe-ignored-orders.md)
+- [A replaced inverter inherited what was true of the old one](bug-agent-replacement-inherited.md)
+- [After a restart, a release overwrote an installer's limit](bug-agent-restart-forgot-left.md)
+- [A retirement that put nothing back was taken for done](bug-agent-retirement-forgot-unrestored.md)
 - [A retirement left timers and caps, and went on writing](bug-agent-retirement-left-settings.md)
 - [A roof with model 713 got no caps](bug-agent-roof-with-713.md)
 - [An inverter that saves slowly was refused, or kept a trial](bug-agent-slow-settings.md)
 - [Each start renewed the spare writes](bug-agent-spare-writes-renewed.md)
 - [A true answer of zeros was taken for a fault](bug-agent-true-zeros.md)
 - [A charge rate of 0 was ignored, or stopped a discharge](bug-agent-zero-charge-rate.md)
+- [Zeros behind a sound head were believed](bug-agent-zeros-behind-a-head.md)
 - [A falling command was called disobedient](bug-audit-falling-command-disobeys.md)
 - [Lateness that never was erased a breach](bug-audit-false-lateness-erases-breach.md)
 - [A floor that was passed between two editions was forgiven](bug-audit-floor-passed-between-editions.md)
@@ -253,9 +276,11 @@ Each entry is as it was written, so its names and figures are those of its commi
 - [A judge could leave out what it remembers, unnoticed](bug-audit-state-left-out-at-seams.md)
 - [A band that nobody had heard hid a zone's swings](bug-audit-unheard-band.md)
 - [A reserve that no battery had heard excused them all](bug-audit-unheard-reserve.md)
+- [Three allowances were wider than the promises, and a late kill was misjudged](bug-audit-wide-allowances.md)
 - [Curves and caps that were not put back, or not as the answer said](bug-curves-and-caps-not-put-back.md)
 - [A cut was acknowledged while a cap hid the output](bug-cut-acknowledged-under-a-cap.md)
 - [A first command trusted an output that had stood still](bug-first-command-between-polls.md)
+- [A restart of the grid process broke fairness](bug-grid-restart-taken-for-silence.md)
 - [A clock that stepped ahead could remove a piece while it was written](bug-record-clock-step-removes-draft.md)
 - [A release had parts of two curves adopted, and was slow to say why it waited](bug-release-adopted-parts-of-two-curves.md)
 - [Tests that a busy machine excused, so that CI checked nothing](bug-tests-that-ci-excused.md)
@@ -283,6 +308,7 @@ Each entry is as it was written, so its names and figures are those of its commi
 - [A crash at a host's first start kept it from ever starting](crash-while-the-store-is-made.md)
 - [Commands went on sending after Ctrl-C](ctrl-c-kept-sending.md)
 - [A slow ramp kept its standby curve in a pause](curve-outlasted-pause.md)
+- [Standby curves took a tenth of the sun for nobody](curve-took-the-sun.md)
 - [A cut with its epoch's last version was acknowledged early](cut-at-the-end-of-an-epoch.md)
 - [An agent called a cut "in force" while its inverter read past it](cut-called-in-force.md)
 - [A cut that was never written](cut-not-below-commissioned.md)
@@ -377,6 +403,7 @@ Each entry is as it was written, so its names and figures are those of its commi
 - [An agent with no command in force answered 503 for ever](idle-agent-never-acknowledges.md)
 - [A battery that gave nothing passed, because a roof pulled the next phase](idle-beside-a-pulling-roof.md)
 - [An idle wire blocked every outage above it](idle-wire-never-died.md)
+- [The IEEE 8500's noon beside own regulators (open)](ieee-8500-at-noon.md)
 - [On a channel, members pulled the IEEE 34 to 0.93 pu](ieee34-harm-on-the-channel.md)
 - [The IEEE 34 spends reserve on a held bus at noon](ieee34-reserve-in-vain.md)
 - [A feeder's file could overwrite files and load a library](import-runs-export.md)
@@ -409,6 +436,7 @@ Each entry is as it was written, so its names and figures are those of its commi
 - [A replaced box ended its replacement's command](late-release-to-a-twin.md)
 - [A device that ramped into its retirement was said to oscillate](late-request-in-a-silence.md)
 - [The kernel resent a write that had timed out](late-write-after-outage.md)
+- [Lending a job's charge can leave a later peak worse (open)](lent-charge.md)
 - [A battery could hold back unseen after its job had moved](limit-beside-a-moved-job.md)
 - [Limits that were not read](limits-that-were-not-read.md)
 - [A link to a folder led writes out of a folder from somebody else](links-to-folders.md)
@@ -453,6 +481,7 @@ Each entry is as it was written, so its names and figures are those of its commi
 - [Open switches and capacitors closed at import](open-switch-closes.md)
 - [A crash of OpenDSS ended the command without a word](opendss-crash-ends-the-command.md)
 - [A silent zone dropped an opted-out home](opted-out-home-in-silence.md)
+- [An opted-out device reckoned with a push that it did not give](opted-out-push.md)
 - [Nothing outside a disk showed which orders it had held](order-marks.md)
 - [New tables dropped pauses and switch states](orders-through-new-tables.md)
 - [Ordinary scripts were refused](ordinary-scripts-refused.md)
@@ -486,6 +515,7 @@ Each entry is as it was written, so its names and figures are those of its commi
 - [Provoked taps as shocks](provoked-taps-as-shocks.md)
 - [The public feeders with their own regulators](public-feeders-with-own-taps.md)
 - [Purchases were invented after an outage](purchases-after-an-outage.md)
+- [The orders' quorum was not asked, or waited in vain](quorum-waited-needlessly.md)
 - [A valid raise was refused at a start](raise-refused-at-start.md)
 - [A raised roof doubted its own meter](raised-roof-doubted.md)
 - [A restarted roof's first command passed its ramp](ramp-after-restart.md)
@@ -538,6 +568,7 @@ Each entry is as it was written, so its names and figures are those of its commi
 - [Resume with missing pieces](resume-with-missing-pieces.md)
 - [A retirement was in force while the probe commanded](retire-during-probe.md)
 - [A pause warned of retired devices' curves](retired-device-named-in-a-pause.md)
+- [Nobody holds a far end whose devices are all retired (open)](retired-far-end.md)
 - [A retirement waited for a tripped roof](retirement-beside-a-tripped-roof.md)
 - [A battery that returned from a trip passed its edge](returning-battery-passes-edge.md)
 - [A quick reversal taught a false gain](reversal-teaches-a-gain.md)
@@ -609,6 +640,7 @@ Each entry is as it was written, so its names and figures are those of its commi
 - [The guard ratchets the taps](taps-ratchet.md)
 - [Taps that started at rest in another weather](taps-start-in-other-weather.md)
 - [A replaced box said "engaged"](thawed-box-says-engaged.md)
+- [An upgraded folder ran on one key, without TLS](the-shared-key-is-gone.md)
 - [Ties on the wrong conductors](ties-on-the-wrong-conductors.md)
 - [A capacitor on a clock crashed the import](time-capcontrol-crash.md)
 - [A start did not know the timer of the one before](timer-of-an-earlier-start.md)
