@@ -63,6 +63,7 @@ class Orders:
         self._next_end_tick = math.inf
         self._stale: set[int] = set()
         self._starting: set[int] = set()
+        self._seemed_new: set[int] = set()  # their inverters showed no epoch
         self._blank: set[int] = set()
         self._ungranted: set[int] = set()  # whose inverters show their marks with their new epochs
         self._recalled: dict[int, int] = {}  # marks that have yet to be held against the disk
@@ -156,6 +157,8 @@ class Orders:
     ) -> bool:
         """`heard` still has its digests. Returns whether `limited` would give other settings."""
         self._tick, moves_limits = tick, False
+        if self._seemed_new:
+            self._see_first_grants(fleet, measured, flags.fresh & flags.granted)
         if self._starting:
             self._see_inverters(fleet, placement, measured, flags.fresh)
         if self._ungranted:
@@ -180,7 +183,7 @@ class Orders:
                 self._stale.remove(place.device)
                 moves_limits |= self._review(place)
             self.lay_out(fleet)
-        is_starting = self._starting or self._ungranted or self._untimed
+        is_starting = self._starting or self._seemed_new or self._ungranted or self._untimed
         self.is_busy = bool(is_starting or self._stale or self._in_force or self._doubts.devices or self._blind_until)
         return moves_limits
 
@@ -232,6 +235,7 @@ class Orders:
         for device, host in zip(seen["device"].tolist(), placement.hosts[rows].tolist(), strict=True):
             self._peers.ask(host, device, self._facts.zones_of(device))
         has_run = seen["epoch"] > 0
+        self._seemed_new.update(seen["device"][~has_run].tolist())
         self._ungranted.update(seen["device"][has_run & (kind != STEPPER)].tolist())
         # A grid process that has lost its data has no marks, and no curves. An earlier release commissioned none.
         gets_curve = own["curve_kva_share"].any(1) & (kind < SENSOR) & self.reads_curves
@@ -241,6 +245,13 @@ class Orders:
         self._doubts.groundless |= set(seen["device"][lacks_curve].tolist()) - self._blank
         for device, nearest in own[(own["mapped_as"] != own["id"]) & ~has_run][["id", "mapped_as"]].tolist():
             self._install(device, nearest)
+
+    def _see_first_grants(self, fleet: Fleet, measured: Array, granted: Array) -> None:
+        """A grid process on lost data shows no epochs until hosts have told it of them."""
+        rows = _rows(fleet, self._seemed_new)
+        seen = measured[rows[granted[rows]]]
+        self._seemed_new.difference_update(seen["device"].tolist())
+        self._starting.update(seen["device"][seen["epoch"] > 1].tolist())
 
     def _see_marks(self, fleet: Fleet, measured: Array, granted: Array) -> None:
         rows = _rows(fleet, self._ungranted)
