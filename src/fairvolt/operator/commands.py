@@ -9,7 +9,7 @@ import sys
 import threading
 from collections.abc import Callable, Iterable, Iterator, Sequence
 from concurrent.futures import ThreadPoolExecutor
-from contextlib import closing, contextmanager, suppress
+from contextlib import closing, contextmanager
 from functools import partial
 from pathlib import Path
 from typing import TYPE_CHECKING
@@ -154,10 +154,8 @@ def sending(advice: str) -> Iterator[None]:
     doubt = f"Some changes may have been made. {advice}"
 
     def end_at_once(*_: object) -> None:
-        """Other threads would go on sending while this one unwinds. A command may be killed at any point."""
-        with suppress(OSError):
-            os.write(2, f"fairvolt: interrupted. {doubt}\n".encode(errors="replace"))
-        os._exit(128 + signal.SIGINT)
+        """Other threads would go on sending while this one prints or unwinds. An exec ends them all first."""
+        os.execlp("sh", "sh", "-c", 'printf "%s\\n" "$0" >&2; exit 130', f"fairvolt: interrupted. {doubt}")
 
     is_main = threading.current_thread() is threading.main_thread()
     if hears_ctrl_c := is_main and signal.getsignal(signal.SIGINT) is signal.default_int_handler:
