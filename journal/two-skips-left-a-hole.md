@@ -10,3 +10,6 @@ The first skip now goes at least to the end of the shelved record, which no host
 Not taken: to wait with the skip until every host has told, since one may stay silent. If the record is lost too, two skips can still leave a hole, which `check` reports.
 
 Test: `tests/cluster/test_changeover.py::test_a_grid_process_that_begins_a_record_skips_once_whatever_its_hosts_have_saved`.
+
+Later, on busy cores, that handover's test failed 4 of 4 times with a hole. The grid process had lost its data, and began at tick 0 before any host that knew better had started.
+On empty data it now begins where its shelved record ends.

@@ -77,7 +77,7 @@ class InverterState:
             provisional = changed.union(map(int, found.memory.get(_PROVISIONAL, ()))).intersection(holders)
             own = OwnData(found.tick, caught_up_tick, recorded_ticks, doubted | changed, is_blank, provisional)
         part.wait_for_disk()
-        self._go_on_after(whole_second_from(recorded_ticks))
+        self._go_on_after(whole_second_from(recorded_ticks if found else recorded_ticks or self.shelved_ticks()))
         if found and found.tick + 1 < recorded_ticks == self.tick and not self._is_old:
             self.skip_to(self.tick + TICKS_PER_S)  # the record's last commands are not those that it goes on from
         self.recollection = Recollection(part, backing, send, holders, own, given_up, former)
