@@ -7,6 +7,7 @@ from pathlib import Path
 import pytest
 from driver_box import ENABLE, LIMIT, SOLAR_ROW, TIMER, after, changed
 from inverter_bench import eventually
+from known_faults import assert_mended, still_broken
 from pymodbus.constants import ExcCodes
 from standby_box import LEGACY, MODERN, change, engaged, pause
 
@@ -78,6 +79,17 @@ def test_a_later_start_tells_an_installers_setting_from_what_the_probe_left(box,
         box.server.set(*point, value)
     box.release()
     assert changed(box) == theirs
+
+
+@still_broken("the record does not have an earlier start's last command")
+def test_so_it_does_a_limit_that_was_set_while_the_box_was_down(box):
+    box = engaged(box, MODERN._replace(fixed_caps=True), replace_curve=False)
+    box.driver.close()
+    box.server.set(*LIMIT, 55)
+    box.restart()
+    box.release()
+    assert changed(box).keys() <= {LIMIT}
+    assert_mended(changed(box) == {LIMIT: 55}, changed(box))
 
 
 def test_a_timer_that_the_inverter_has_lengthened_goes_back_after_the_refusal(box):

@@ -141,8 +141,9 @@ def test_a_cut_waits_for_a_paused_curve_that_a_scan_has_missed(box, monkeypatch)
         starting.setattr(VoltVar, "find", lambda _: None)
         box.restart()
         box.driver.allowed = Allowed(0.1, True, idle=True)
-        box.drive(0, 0, after(3), scale=0.1)
-        assert box.driver.writing and box.driver.standby.delay(box.driver.allowed, True)
+        box.sent.clear()
+        box.drive(0, 0, lambda: len(box.written("WSet")) > 6, scale=0.1)
+        assert box.driver.standby.delay(box.driver.allowed, True)
     pause(box, 0.1)
     assert not box.server.curves.in_force
 

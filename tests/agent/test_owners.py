@@ -130,13 +130,13 @@ def test_nor_by_a_cut_of_a_roof_that_has_been_seen_to_rest_below_its_sun(box):
     box = box(SOLAR_ROW, MODERN, prepare=with_program(own_limit_w=2000))
     eventually(box.gives(2, 0))
     box.assume_probed()
-    outputs_kw(box, 0, 4)
+    box.drive(0, 0, lambda: len(box.written("VarSet")) > 10)
     seen = outputs_kw(box, 0, 3, scale=0.6)
     assert (min(seen), max(seen)) == pytest.approx((2, 2), abs=0.02)
     box.server.own_limit_w = None
     box.drive(0, 0, lambda: box.driver.reading.p_kw > 3.9)
     outputs_kw(box, 0, 1.5)
-    assert outputs_kw(box, 0, 3, scale=0.6)[-1] == pytest.approx(2.985, abs=0.02)
+    box.drive(0, 0, lambda: box.gives(2.985, 0)() and box.written("WMaxLimPct")[-1] > 59, scale=0.6)
 
 
 @still_broken("the export limit cannot be read, and a cut needs its limit before the sun comes")

@@ -6,6 +6,7 @@ from dataclasses import replace
 import pytest
 from driver_box import BATTERY_ROW, SOLAR_ROW, after, client_of, stating
 from inverter_bench import eventually
+from known_faults import assert_mended, still_broken
 from standby_box import LEGACY, MODERN
 
 from fairvolt.agent.grid_tie import OffGrid, check_tie
@@ -29,8 +30,20 @@ def test_a_cut_only_holds_back_one_that_may_not_charge_and_states_no_discharge_r
     box.assume_probed()
     box.server.job_w = 3000
     box.server.set(124, "WChaMax", 0)
-    box.drive(0, 0, after(4), scale=0.4)
+    box.drive(0, 0, box.gives(2, 0), scale=0.4)
+    box.drive(0, 0, after(1), scale=0.4)
     assert box.gives(2, 0)()
+
+
+@still_broken("nothing tells what its percentage counts from, so only 0 is sure to hold the cut")
+def test_so_it_does_a_hybrid(box):
+    box = box(BATTERY_ROW, LEGACY._replace(hybrid=True))
+    box.assume_probed()
+    box.server.job_w = 3000
+    box.server.set(124, "WChaMax", 0)
+    box.drive(0, 0, lambda: len(box.written("OutWRte")) > 3, scale=0.4)
+    assert box.server.der.w < 2010
+    assert_mended(box.gives(2, 0)(), box.server.der.w)
 
 
 def test_a_rate_of_nothing_binds_from_the_first_look(box):
@@ -100,7 +113,7 @@ def test_nor_is_its_power_forced_once_it_is_cut(box):
     box = box(BATTERY_ROW, LEGACY._replace(without=(122,)))
     box.driver.allowed = Allowed(0.5, True)
     box.assume_probed()
-    box.drive(-1, 0, after(3), scale=0.5)
+    box.drive(-1, 0, lambda: len(box.written("OutWRte")) > 6, scale=0.5)
     assert box.driver.writing and box.gives(0, 0)() and "no_backup" in box.driver.problem
 
 
