@@ -5,5 +5,6 @@
 **Cause.** The time for the ramp counted from the order, but its length only from the latest silence or change. A command that a dead controller had left in force counted too.
 
 **Fix.** Each command that comes into force must be neutral, or a whole step nearer on both axes. A slower fall is still a breach.
+A second reader then got 82 s through with one command in 1.9 s. So the allowance ends with the time of a whole ramp, and a running controller answers for a command that it leaves standing.
 
 **Test.** `tests/audit/test_reach_of_orders.py`.

@@ -7,6 +7,7 @@ from dataclasses import replace
 import numpy as np
 import pytest
 from inverter_bench import MAKES
+from real_cluster import QUIET_CORES
 
 pytest.importorskip("opendssdirect", reason="needs fairvolt[pilot]")
 
@@ -59,6 +60,7 @@ def test_a_few_boxes_on_a_feeder_are_rehearsed_and_their_logs_summed_up(tmp_path
     names, out = few_boxes(tmp_path / "feeder", [2, 9, 20]), tmp_path / "out"
     code = main(["pilot", "--scenario", str(tmp_path / "feeder"), "--out", str(out)])
     printed, seen = capsys.readouterr().out, json.loads((out / "rehearsal" / "pilot.json").read_text())
+    assert not (QUIET_CORES and seen["fell_behind"]), printed
     assert (code, "THE RIG FELL BEHIND" in printed) == ((2, True) if seen["fell_behind"] else (0, False)), printed
     assert ([*seen["not_engaged"]], seen["not_put_back"]) == ([names[1]], [])
     assert main(["pilot", "--json", "--report", str(out / "rehearsal")]) == 0

@@ -79,3 +79,9 @@ def test_one_that_returns_to_a_paused_group_gets_no_crossing_time():
     script = {"down": steps((1, [0, 0, 0, 1]), (40, 0)), "epoch": steps((40, [0, 0, 0, 1]))}
     found = [audit(world, ratio=steps((40, [0, 0, 0, 0.2]), (until_s, 0)), **script) for until_s in (43, 47)]
     assert [broken(summary, "durability") for summary in found] == [set(), {"order not obeyed"}]
+
+
+def test_whole_steps_that_come_seldom_are_no_ramp():
+    world = ordered(feeder(ramp_kw_s=1, duration_s=80), {"at_s": 30, "order": "pause"})
+    summary = audit(world, ratio=steps((0, 1), (30, 0)), down=lambda t_s: t_s >= 30 and round(t_s * 10) % 19 != 0)
+    assert "order not obeyed" in broken(summary, "durability")

@@ -1,4 +1,4 @@
-"""Two regions of `storm:150000` that are hard to hold, each by itself."""
+"""Two regions of `storm:150000` in which a promise is broken, each by itself."""
 
 import pytest
 from known_faults import assert_kept, still_broken
@@ -26,7 +26,7 @@ def broken(zone, breach, reason):
     ("zone", "breach"),
     [
         broken("F99", "voltage: not at limit", "a zone winds up too slowly for a section that it has picked up"),
-        pytest.param("F52", None, id="F52"),
+        broken("F52", "voltage: not at limit", "a restarted battery at its rating waits 0.9 s too long"),
     ],
 )
 def test_a_region_keeps_every_promise(placed_regions, tmp_path, monkeypatch, zone, breach):

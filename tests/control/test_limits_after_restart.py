@@ -78,3 +78,13 @@ def test_a_cut_waits_for_an_output_that_falls_unseen_beneath_the_cap_after_a_tri
     run = play(fitted(world, {"kvar_inject": [0.0] * 3, "kvar_absorb": [0.0] * 3}), 65)  # vars would show
     assert run[17:18].cmd_kw.min() > 3 and run.summary["requests"]["acknowledged"] == 1
     assert_safe_and_durable(run)
+
+
+def test_a_first_command_does_not_ramp_from_a_reading_that_is_older_than_a_trip():
+    starts = [event(19.5 + at / 10, "crash", devices=[at], down_s=0.3, disk="kept") for at in range(20)]
+    sag, surge = (event(at_s, "source", buses=[0, 1], to=to) for at_s, to in ((0, 0.9), (20, 1.25)))
+    events, links = sorted([sag, surge, *starts], key=lambda each: each.at_s), [(at, at + 1) for at in range(19)]
+    world = tiny([-1, 0], [{"bus": 1}] * 20, events=events, links=links, r_ohm=0.01, x_ohm=0.01)
+    run = play(fitted(world, trip_pu=1.1, **REAL_METERS | {"lag_s": 0.2}), 25)
+    assert run[18:19].q_kvar.min() > 1 and not run[23:].q_kvar.any()
+    assert_safe_and_durable(run)

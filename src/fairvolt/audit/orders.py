@@ -21,7 +21,7 @@ from fairvolt.grid.live_wires import possible_zones
 from fairvolt.scenario.model import Event
 from fairvolt.scenario.order_events import order_id, with_id
 from fairvolt.signals import Why
-from fairvolt.units import COMMAND_LIFE_TICKS, Array
+from fairvolt.units import COMMAND_LIFE_TICKS, TICKS_PER_S, Array
 
 _RULE = "order not obeyed"
 _BAND_SLACK_PU, _NEAR_PU = 0.002, 0.01
@@ -170,8 +170,8 @@ class Orders:
         commanding = block.command_age_ticks <= COMMAND_LIFE_TICKS
         acts = np.maximum(abs(block.cmd_kw), abs(block.cmd_kvar)) > 10 * plant.rounding_kw
         acts &= ~plant.is_stepper & (bound_ticks > stretch.excuse_ticks - EXCUSE_TICKS)
-        acts &= ~_is_letting_go(stretch) & ~(stretch.is_falling("cmd_kw") & stretch.is_falling("cmd_kvar"))
-        self._flag(stretch, acts & stretch.accepted, order, "its command is not neutral")
+        acts &= ~_is_letting_go(stretch) & ~_is_ramping_down(stretch, order, "cmd_kw", "cmd_kvar")
+        self._flag(stretch, acts & _is_its_doing(stretch), order, "its command is not neutral")
         is_long_up = (stretch.ticks[:, None] - stretch.standing.back_at > DEADLINE_TICKS) & stretch.accepted
         keeps_curve = (block.curve != 0) & block.enrolled & is_long_up & (bound_ticks > DEADLINE_TICKS)
         sets_curve = (block.curve != 0) & (stretch.before("curve") == 0) & (bound_ticks > 0) & commanding
@@ -182,7 +182,7 @@ class Orders:
     def _check_reserve(self, stretch: Stretch, order: GivenOrder) -> None:
         plant, block = self._plant, stretch.block
         spends = (block.cmd_kw > 10 * plant.rounding_kw) & (block.soc < plant.soc_kept - _SOC_SLACK) & plant.is_battery
-        spends &= stretch.accepted & ~stretch.is_falling("cmd_kw")
+        spends &= _is_its_doing(stretch) & ~_is_ramping_down(stretch, order, "cmd_kw")
         is_due = stretch.ticks[:, None] > order.bound_since + stretch.excuse_ticks
         self._flag(stretch, spends & is_due, order, "it is commanded to discharge below the reserve")
 
@@ -211,6 +211,19 @@ class Orders:
         order.slack_since[:] = np.where(slack & (order.bound_since < NEVER), np.minimum(order.slack_since, tick), NEVER)
         wrong = stretch.ticks[:, None] > order.slack_since + SETTLE_TICKS
         self._flag(stretch, wrong, order, "its bus has been outside that band for 30 s, and its group has vars left")
+
+
+def _is_ramping_down(stretch: Stretch, order: GivenOrder, *axes: str) -> Array:
+    """For no longer than a ramp from one limit to the other takes."""
+    until = order.bound_since + EXCUSE_TICKS + stretch.plant.settle_s(np.maximum(stretch.scale, 1)) * TICKS_PER_S
+    return np.all([stretch.is_falling(axis) for axis in axes], axis=0) & (stretch.ticks[:, None] <= until)
+
+
+def _is_its_doing(stretch: Stretch) -> Array:
+    """It has just given the command in force, or has long been running and leaves that standing."""
+    age_ticks = stretch.block.command_age_ticks
+    is_up = stretch.running & (stretch.ticks[:, None] - stretch.standing.back_at > EXCUSE_TICKS)
+    return stretch.accepted | is_up & (age_ticks > COMMAND_LIFE_TICKS // 2) & (age_ticks <= COMMAND_LIFE_TICKS)
 
 
 def _is_letting_go(stretch: Stretch) -> Array:

@@ -6,7 +6,7 @@ from fairvolt.compiled import F32, Flag, compiled, inlined, maximum, minimum
 from fairvolt.control import guards
 from fairvolt.control.measured import U16, U32, Measured
 from fairvolt.control.rows import LaneState
-from fairvolt.signals import BETWEEN_POLLS, ON_STANDBY
+from fairvolt.signals import BETWEEN_POLLS, DISCONNECTED, ON_STANDBY
 from fairvolt.units import COMMAND_LIFE_TICKS, TICK_S, Array
 
 # A set-point that stays this long, beyond the hardware's delay, is being renewed, or is neutral and has been reached.
@@ -65,7 +65,8 @@ class FirstCommand(LaneState):
     @inlined
     def knows_output(self, seen: Measured) -> bool:
         """Between polls, a trip or the sun can make it jump. Before the first epoch nothing of ours has moved it."""
-        return seen.epoch <= 1 or not seen.position & BETWEEN_POLLS
+        has_tripped_since = seen.position == DISCONNECTED and (seen.read_kw != 0 or seen.q_kvar != 0)
+        return seen.epoch <= 1 or not (seen.position & BETWEEN_POLLS != 0 or has_tripped_since)
 
     @compiled
     def marked(self, kw: float, kvar: float, seen: Measured) -> tuple[float, float]:
