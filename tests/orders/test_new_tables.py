@@ -16,8 +16,10 @@ from fairvolt.cluster.grid_process.description import read_description
 from fairvolt.cluster.grid_process.siting import Siting
 from fairvolt.cluster.zone_changes import ask_to_leave
 from fairvolt.control.facts.fact import is_fact
-from fairvolt.control.orders.signatures import public_key_of
+from fairvolt.control.orders.order import Order, OrderKind
+from fairvolt.control.orders.signatures import public_key_of, signed
 from fairvolt.errors import InputError
+from fairvolt.host.holdings import due_to
 from fairvolt.host.order_desk import parse_orders
 from fairvolt.host.switch_desk import parse_switch
 from fairvolt.opendss.zoning import regulators_feeding, with_zones_split_at_regulators
@@ -28,6 +30,7 @@ from fairvolt.scenario.order_events import with_id
 from fairvolt.scenario.write import write_scenario
 from fairvolt.simulation.region_run import RegionRun, VirtualCluster
 from fairvolt.units import COMMAND_LIFE_TICKS, STEPPER
+from fairvolt.wire.moves import Moves
 from fairvolt.wire.zones import zones_of
 
 TABLES, HOSTS = two_feeders(duration_s=600), np.arange(6) % 3
@@ -185,3 +188,9 @@ def test_a_moved_device_stays_under_that_pause_on_a_lost_disk():
 def test_the_first_device_behind_a_switch_follows_none_before_it():
     devices = replace(TABLES.devices, bus=np.array([1, 1, 2, 2, 6, 7]))
     assert_mended((lender := lender_at(replace(TABLES, devices=devices), 3)) not in range(4), lender)
+
+
+def test_each_source_of_a_handover_gives_a_host_all_the_orders_that_it_has():
+    pause = signed(Order(0, 1, OrderKind.PAUSE, 0, 0).fact(), KEY)
+    moves = Moves(np.arange(3), before=np.arange(3), after=np.arange(3) + 3)
+    assert [*due_to(3, 1, [pause.entry(1)], moves)] == [pause.entry(0)]

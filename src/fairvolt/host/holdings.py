@@ -15,6 +15,7 @@ from http import HTTPStatus
 from pathlib import Path
 
 from fairvolt.control.facts.fact import is_fact, stored_fact
+from fairvolt.control.orders.order import needs_signature
 from fairvolt.control.registry.placement import backup_holder
 from fairvolt.control.registry.records import Entry
 from fairvolt.host.access import machines_access
@@ -53,9 +54,15 @@ def due_to(host: int, source: int, entries: Iterable[Entry], moves: Moves) -> It
     is_own = moves.after == host
     own, moved = set(moves.ids[is_own].tolist()), set(moves.ids[is_own & (moves.before == source)].tolist())
     backed_up = set(moves.ids[moves.backed_up_on(host)].tolist())
+    seen: set[bytes | None] = set()
     for entry in entries:
         if entry.holder in moved:
             yield entry
+        elif own and is_fact(entry) and entry.body not in seen:
+            # Or a host that starts without one source could vouch to others that the zone has no orders.
+            seen.add(entry.body)
+            if (fact := stored_fact(entry)) and needs_signature(fact):
+                yield fact.entry(min(own))
         if entry.version and not is_fact(entry) and (entry.device in own or entry.device in backed_up):
             yield entry._replace(holder=entry.device if entry.device in own else backup_holder(host))
 
