@@ -22,7 +22,9 @@ def test_a_pause_is_known_in_every_period_that_it_lasts(tmp_path):
 
 @pytest.mark.parametrize(("resumed", "state"), [(False, "excused"), (True, "broken")])
 def test_an_order_outlives_the_device_by_which_it_came(tmp_path, resumed, state):
-    orders = [order(3, "pause", id="a", via=NAMES[0]), order(15, "resume", ends=["a"], via=NAMES[0])][: 1 + resumed]
+    orders = [order(3, "pause", id="a", via=NAMES[resumed]), order(15, "resume", ends=["a"], via=NAMES[0])][
+        : 1 + resumed
+    ]
     events = [SUN | {"to": 0.1}, *orders, {"at_s": 28, "kind": "retire", "devices": NAMES[:1]}, SUN | {"at_s": 165}]
     run = RollingRun(tmp_path, endless(events, "noon:60"), "none").run(160).stop().run(185)
     assert states(check(run.out, jobs=1))["voltage"] == state
