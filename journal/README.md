@@ -163,6 +163,7 @@ Each entry is as it was written, so its names and figures are those of its commi
 - [Covering for the dead](wards.md)
 - [Finding wrong records with a watermark](watermark.md)
 - [What each mechanism of the rule is worth](what-each-mechanism-is-worth.md)
+- [What the mends of 0.3.0 cost](what-the-mends-cost.md)
 - [What was kept of the refused work](what-was-kept-of-the-refused-work.md)
 - [A zone spans ten hosts](wide-teams.md)
 - [Wide zones](wide-zones.md)
