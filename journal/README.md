@@ -382,6 +382,7 @@ Each entry is as it was written, so its names and figures are those of its commi
 - [An island was called dead](grid-forming-island.md)
 - [Two records lost after a grid process went back under load](grid-lost-busy.md)
 - [A restart deleted the installations](grid-restart-deletes-installations.md)
+- [In a handover, two new hosts told each other that there was no pause](handover-hid-a-pause.md)
 - [Harm at the limit](harm-at-the-limit.md)
 - [Harm by standby curves and drained jobs was unseen](harm-unseen.md)
 - [A harmless bias still excuses](harmless-bias-still-excuses.md)

@@ -140,8 +140,9 @@ def test_nor_by_a_cut_of_a_roof_that_has_been_seen_to_rest_below_its_sun(box):
 
 
 @still_broken("the export limit cannot be read, and a cut needs its limit before the sun comes")
-def test_nor_by_a_cut_of_a_roof_without_caps(box):
-    box = box(SOLAR_ROW, MODERN._replace(hidden=("WAval",)), prepare=with_program(own_limit_w=2000))
+@pytest.mark.parametrize("hidden", [(), ("WAval",)], ids=["WAval", "no WAval"])
+def test_nor_by_a_cut_of_a_roof_without_caps(box, hidden):
+    box = box(SOLAR_ROW, MODERN._replace(hidden=hidden), prepare=with_program(own_limit_w=2000))
     box.driver.allowed = Allowed(0.6, True)
     box.assume_probed()
     kw = outputs_kw(box, 0, 3)[-1]

@@ -9,7 +9,7 @@ from local_state import LocalState
 from standby_box import ALL_KVAR, LEGACY, MODERN, OVERRIDING, change, engaged, pause
 
 from fairvolt.agent import standby
-from fairvolt.agent.registers import InverterError
+from fairvolt.agent.registers import InverterError, Unanswered
 from fairvolt.agent.set_points import Allowed
 from fairvolt.agent.volt_var import VoltVar
 
@@ -33,10 +33,10 @@ def engaged_over(box, quirks, volts):
     return box
 
 
-def lose_answers_to_writes(box):
+def lose_answers_to_writes(box, error):
     def store(adjacent, store=box.driver.registers.store):
         store(adjacent)
-        raise InverterError("cut short")
+        raise error("cut short")
 
     box.driver.registers.store = store
 
@@ -51,9 +51,10 @@ def ignore_writes(box, models):
 
 
 @each_kind
-def test_a_release_that_is_cut_short_after_each_write_puts_the_installers_curve_back(box, quirks):
+@pytest.mark.parametrize("error", [Unanswered, InverterError])
+def test_a_release_that_is_cut_short_after_each_write_puts_the_installers_curve_back(box, quirks, error):
     box = engaged_over(box, quirks, THEIR_VOLTS)
-    lose_answers_to_writes(box)
+    lose_answers_to_writes(box, error)
     box.driver.release_wanted = True
     eventually(lambda: box.state.now.to_restore is None, 90)
     assert changed(box) == {}

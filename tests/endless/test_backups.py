@@ -6,6 +6,7 @@ from dataclasses import replace
 
 import pandas as pd
 import pytest
+from known_faults import assert_mended, still_broken
 from real_cluster import PATIENCE_S, fairvolt, logged, started, until
 from rolling_runs import endless
 
@@ -104,3 +105,21 @@ def test_a_host_commands_until_the_grid_process_has_stopped_too(tmp_path, runnin
     record = Record(out)
     [pieces], [region] = record.detail.values(), record.regions()
     assert [*record.blocks_of(region, pieces)][-1].running.all()
+
+
+@still_broken("the events of a backup pass for whole, though a hole follows them")
+def test_a_pause_that_was_resumed_since_the_backup_is_not_disobeyed(tmp_path, running):
+    out, backup, zone = tmp_path / "out", tmp_path / "backup", ("--zone", "F01", "--cluster", tmp_path / "cluster")
+    with running(1):
+        assert fairvolt("pause", "--id", "crew", *zone).returncode == 0
+    for name in ("audit", "accounts"):
+        shutil.copytree(out / name, backup / name)
+    shutil.copy(out / "events.jsonl", backup)
+    with running(1):
+        assert fairvolt("resume", "crew", *zone).returncode == 0
+    shutil.rmtree(out)
+    backup.rename(out)
+    with running(12):
+        pass
+    counts = check(out, 1)["promises"]["durability"]["counts"]
+    assert_mended("order not obeyed" not in counts, counts)

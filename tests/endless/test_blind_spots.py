@@ -1,7 +1,7 @@
 import json
 
 import numpy as np
-from drill_agents import Street
+import pytest
 from rolling_runs import endless
 
 from fairvolt.cluster.prepare import prepare
@@ -23,6 +23,9 @@ def test_a_gap_in_the_readings_does_not_make_a_long_spell_ok():
 
 
 def test_an_agent_is_not_ok_while_it_recovers():
+    pytest.importorskip("pymodbus", reason="needs fairvolt[sunspec]")
+    from drill_agents import Street
+
     (street := Street(5)).settle()
     street.kill(1)
     street.kill(0, "lost")

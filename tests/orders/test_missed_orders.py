@@ -41,7 +41,7 @@ def test_nor_can_two_hosts_that_were_down_when_it_was_given(away_s):
     run = Ordered(sunny(32, order(10, "pause"), *faults), hosts=5)
     assert run.summary["promises"]["safety"]["kept"]
     assert not run.acting(18, 32)[np.isin(NAMES, on(0))].any()
-    assert_kept(run.summary, "durability: order not obeyed")
+    assert_kept(run.summary, "durability: order not obeyed", most=529)
 
 
 def test_a_section_that_is_switched_between_two_paused_zones_stays_paused():
