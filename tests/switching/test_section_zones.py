@@ -1,0 +1,36 @@
+"""The IEEE 123 with few devices and real meters, on an evening when Sw7 takes over a section."""
+
+from dataclasses import replace
+
+import pytest
+
+pytest.importorskip("opendssdirect", reason="the extra `opendss` is not installed")
+
+from known_faults import assert_kept, still_broken
+from member_feeders import SLOW, run
+from switched_grids import closes, opens
+from tiny_grids import fitted
+
+from fairvolt.opendss.importer import FleetOrder, import_feeder
+from fairvolt.opendss.zoning import with_zones_split_at_regulators
+from fairvolt.scenario.events import with_events
+from fairvolt.scenario.tie_links import with_tie_links
+
+
+def transfer(shared, order, opened, zones):
+    master, events = shared / "feeders/ieee123/IEEE123Master.dss", [closes(40, "sw7"), opens(40, opened)]
+    world = replace(import_feeder(master, order, ties=["Sw7=300", "Sw8=94"]).scenario, solar=0.0)
+    if zones == "section":
+        world = with_zones_split_at_regulators(world)
+    return run(with_tie_links(with_events(fitted(world, **SLOW), events)), 80, events).summary
+
+
+@pytest.mark.parametrize("zones", ["phase", pytest.param("section", marks=still_broken("the cause is not traced"))])
+def test_a_transfer_leaves_no_customer_out(shared, zones):
+    assert_kept(transfer(shared, FleetOrder(30, 10, seed=21), "sw5", zones), "voltage: late", most=65)
+
+
+@still_broken("a device stays short of its limit while customers are at 0.936 pu; the cause is not traced")
+@pytest.mark.parametrize("zones", ["phase", "section"])
+def test_twenty_devices_give_all_that_they_have_after_a_transfer(shared, zones):
+    assert_kept(transfer(shared, FleetOrder(15, 5, seed=23), "sw4", zones), "voltage: not at limit", most=375)
