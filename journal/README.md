@@ -284,6 +284,7 @@ Each entry is as it was written, so its names and figures are those of its commi
 - [A restart of the grid process broke fairness](bug-grid-restart-taken-for-silence.md)
 - [A clock that stepped ahead could remove a piece while it was written](bug-record-clock-step-removes-draft.md)
 - [A release had parts of two curves adopted, and was slow to say why it waited](bug-release-adopted-parts-of-two-curves.md)
+- [A silent roof spilled its sun for a pause that was over](bug-spill-for-an-ended-pause.md)
 - [Tests that a busy machine excused, so that CI checked nothing](bug-tests-that-ci-excused.md)
 - [A busy device stopped acknowledging](busy-device-stuck-at-version-999.md)
 - ["Busy" was taken for "has no nameplate"](busy-hides-nameplate.md)

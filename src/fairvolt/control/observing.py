@@ -23,11 +23,12 @@ from fairvolt.control.few import NONE, lane_if, next_of
 from fairvolt.control.measured import Measurements
 from fairvolt.control.resumption import held_ratio
 from fairvolt.control.view import LaneView
-from fairvolt.signals import OFF_GRID
+from fairvolt.signals import OFF_GRID, Why
 from fairvolt.table import corners
 from fairvolt.units import BATTERY, STEPPER, TICK_S, Array
 
 MEASUREMENT_LIFE_S = 1.0
+_PAUSED = np.uint8(Why.PAUSED)
 
 
 class Tick(NamedTuple):
@@ -114,6 +115,7 @@ def _fill_view(device: Device, memory: Memory, view: LaneView, tick: Tick, stand
     reach.inject_limit_kw, reach.absorb_limit_kw = inject_limit_kw * is_free, absorb_limit_kw * is_free
     view.v_pu = where(tick.blind[row], device.mid_band_pu, device.seen.v_pu)
     view.sun, view.job_kw = memory.sunshine.share(sun_kw, standing.inverter_scale[row], scale), device.job_kw
+    view.paused = tick.idle[row] == _PAUSED
     view.scale, view.idle = where(device.member, scale, 1.0), ~is_free | (device.member & (scale == 0))
     view.charge_drift = np.float32(soc - device.soc_target) * (device.recharges & is_free)
 

@@ -29,6 +29,7 @@ class LaneView(Lane):
     job_kw: F32
     scale: F32
     idle: Flag
+    paused: Flag
     has_sections: Flag  # the next two hold
     regulator_is_own: Flag
     section_strain_pu: Annotated[Any, cells(np.float32, 2)]

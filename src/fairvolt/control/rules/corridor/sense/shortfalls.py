@@ -46,7 +46,9 @@ class Shortfalls(LaneState):
         first_kva = self._headroom_kva + reserve * self._reserve_kw
         lacking = (first_kva - now.kvar - kw) / maximum(first_kva, 1e-6)
         lacking_permille = np.floor(lacking * _STEPS) * (FIRST_PERMILLE / _STEPS)
-        self.permille = clip(FIRST_PERMILLE - lacking_permille, _NO_HELP_PERMILLE, FIRST_PERMILLE)
+        permille = clip(FIRST_PERMILLE - lacking_permille, _NO_HELP_PERMILLE, FIRST_PERMILLE)
+        # A pause stops its guardian too, who may hear nothing more once that is over.
+        self.permille = where(view.paused, self.permille, permille)
         self._ward_permille = where(told_permille > 0, minimum(told_permille, FIRST_PERMILLE), self._ward_permille)
 
     @inlined

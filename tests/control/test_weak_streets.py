@@ -1,0 +1,62 @@
+"""Weak streets with dead controllers, ended pauses and trips."""
+
+from known_faults import assert_kept, still_broken
+from zone_runs import play
+
+from fairvolt.scenario.load import load_scenario
+
+
+def street(folder, homes, span_ohm, charges, toml, unmetered_at=0, roof_kw=8):
+    buses = ["bus,parent,kv,r_ohm,x_ohm,load_kw,load_kvar,x_m,y_m,feeder,customer", "pole0,,12.47,0,0,0,0,0,0,,0"]
+    devices = ["device,bus,kind,kva,kw,ramp_kw_s,kwh,soc,soc_min,soc_max"]
+    for n in range(1, homes + 1):
+        buses.append(f"pole{n},pole{n - 1},12.47,{span_ohm},{0.9 * span_ohm},0,0,{90 * n},0,A,0")
+        buses.append(f"home{n},pole{n},0.24,0.055,0.03,4,0.8,{90 * n},25,A,1")
+        devices.append(f"roof{n},home{n},solar,8,{roof_kw},3,,,,")
+    buses += [f"unmetered,pole{unmetered_at},0.24,0.03,0.03,3,0.8,90,-25,A,1"] * bool(unmetered_at)
+    devices += [f"battery{n},home{n},battery,5.6,5,2.5,13.5,{soc},0.2,0.95" for n, soc in charges.items()]
+    (folder / "buses.csv").write_text("\n".join(buses))
+    (folder / "devices.csv").write_text("\n".join(devices))
+    (folder / "scenario.toml").write_text("\n".join(toml))
+    return load_scenario(folder)
+
+
+METERS = ["[inverters]", "step_pu = 0.00042", "poll_s = 1", "dead_s = 0.5", "lag_s = 2"]
+
+
+@still_broken("its curve absorbs 30% of its kVA, and its guardians do not make up for it")
+def test_dead_roofs_that_fill_their_ratings_are_held(tmp_path):
+    world = street(tmp_path, 6, 27.78, {4: 0.9}, ["source_pu = 1.04", "solar = 0.2", "load = 0.15", *METERS], 3)
+    deaths = {"at_s": 15, "kind": "crash", "devices": ["roof4", "roof5", "roof6"], "down_s": 500}
+    assert_kept(
+        play(world, 100, [{"at_s": 5, "kind": "solar", "to": 1}, deaths], every_ticks=10).summary,
+        "voltage: late",
+        "voltage: out too often",
+        most=750,
+    )
+
+
+@still_broken("its guardians overrate what a weaker curve leaves to them")
+def test_nothing_needless_is_spilled_for_one_such_roof(tmp_path):
+    world = street(tmp_path, 6, 11.11, {1: 0.201}, ["source_pu = 1.04", "solar = 0.2", "load = 0.3", *METERS])
+    death = {"at_s": 15, "kind": "crash", "devices": ["roof6"], "down_s": 500}
+    assert_kept(
+        play(world, 100, [death, {"at_s": 40, "kind": "solar", "to": 1}], every_ticks=10).summary,
+        "harm: needless curtailment",
+        most=2,
+    )
+
+
+def test_nothing_is_spilled_in_a_silence_for_a_pause_that_has_ended(tmp_path):
+    charges = {2: 0.201, 3: 0.5, 5: 0.5, 9: 0.5, 10: 0.949, 13: 0.5, 16: 0.5}
+    world = street(tmp_path, 16, 7.03, charges, ["seed = 2", "source_pu = 1.02", "solar = 0.6", "load = 0.3"], 10, 7.2)
+    events = [{"at_s": 8, "kind": "order", "order": "pause", "zone": "A", "for_s": 25}]
+    events += [{"at_s": 30, "kind": "silence"}, {"at_s": 45, "kind": "solar", "to": 1}]
+    assert_kept(play(world, 100, events, every_ticks=10).summary)
+
+
+def test_a_first_command_ramps_from_no_reading_before_a_trip(tmp_path):
+    meters = ["[inverters]", "step_pu = 0.00042", "poll_s = 1", "dead_s = 0.5", "lag_s = 2", "trip_pu = 1.1"]
+    world = street(tmp_path, 6, 20, {}, ["source_pu = 1.045", "load = 0.2", *meters], roof_kw=7.2)
+    events = [{"at_s": 15, "kind": "source", "to": 1.13}, {"at_s": 15.5, "kind": "crash", "down_s": 1}]
+    assert_kept(play(world, 20, events).summary)
