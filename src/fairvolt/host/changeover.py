@@ -218,6 +218,7 @@ class Changeover(Stop):
     def _stand(self) -> Reply:
         stand = {name: getattr(self.taken_up, name) for name in ("edition", "edition_id", "placement", "finished")}
         stand["lacking"] = sorted(self.lacking)[:_MOST_NAMED]
+        stand["fetched"] = len(self.taken_up.fetched)
         return Reply(
             HTTPStatus.OK,
             stand | {"can_take": self._latest, "awaits": "it is moving" if self.goes_on else self.awaits()},

@@ -18,6 +18,7 @@ from fairvolt.wire.folder import FOLLOWING, ClusterFolder, edition_id
 _TIMEOUT_S = 2.0
 _ROUND_S = 0.2
 _BY_PLACEMENT = ("cluster.json", "placement.json", zones.FILE_NAME)  # all that the operator's commands read of one
+_STRAY = "it has data of a handover that no earlier machine knows of; restart it, and after a restore on empty data"
 
 
 class Unfinished(Exception):
@@ -37,11 +38,14 @@ class Handover:
         self._staying = {f"grid process {number}": at for number, at in enumerate(addresses.grids)}
         self._staying |= {f"host {number}": at for number, at in hosts.items()}
         self._everyone = self._staying | {f"host {number}": addresses.hosts[number] for number in self.drained}
+        # Until the folder is switched, these may be left from before a restore, so their word shows no handover.
+        self._added = self._staying.keys() & {f"host {number}" for number in addresses.spare}
 
     def is_finished(self) -> bool:
         """Whether no device has yet to move, and nothing rests on a drained host."""
         placement = self.plan["placement"]
-        stands = filter(self._is_of_this_history, self._ask(self._staying if self._following else (), None))
+        witnesses = self._staying.keys() - self._added if self._following else ()
+        stands = filter(self._is_of_this_history, self._ask(witnesses, None))
         return not self._following or any(stand.get("finished") == placement for stand in stands)
 
     def may_mix_limits(self) -> bool:
@@ -76,6 +80,10 @@ class Handover:
     def _is_of_this_history(self, stand: Json) -> bool:
         return stand.get("edition_id", "") == edition_id(self.plan, stand.get("edition", 0))
 
+    def _has_taken_over(self, stand: Json) -> bool:
+        placement = self.plan["placement"]
+        return stand.get("placement") == placement and (stand["finished"] == placement or bool(stand.get("fetched")))
+
     def _why_not_moved(self, stand: Json) -> str:
         return stand["awaits"] if stand["placement"] == self.plan["placement"] else "it is moving"
 
@@ -87,6 +95,7 @@ class Handover:
             with files.Claim(folder, _BY_PLACEMENT, _BY_PLACEMENT) as claim, claim.replacing() as draft:
                 for name in _BY_PLACEMENT:
                     shutil.copy(new / name, draft)
+        self._added = set()
 
     def _until(
         self,
@@ -98,10 +107,13 @@ class Handover:
     ) -> None:
         while True:
             stands = dict(zip(names, self._ask(names, message), strict=True))
-            ours = filter(self._is_of_this_history, stands.values())
-            if any(stand.get("placement") == self.plan["placement"] for stand in ours):
-                once_any_has_moved()
             reasons = {name: stand.get("reason") or why_not(stand) for name, stand in stands.items()}
+            earlier = [stand for name, stand in stands.items() if name not in self._added]
+            placements = [stand.get("placement") if self._is_of_this_history(stand) else None for stand in earlier]
+            if self.plan["placement"] in placements:
+                once_any_has_moved()
+            elif None not in placements:
+                reasons |= {name: reasons[name] or _STRAY for name in self._added if self._has_taken_over(stands[name])}
             if not any(reasons.values()):
                 return
             if time.monotonic() > deadline_s:
