@@ -17,6 +17,7 @@ Each entry is as it was written, so its names and figures are those of its commi
 - [A tick's fixed cost, and a last try for a third](a-tick-s-fixed-cost.md)
 - [A whole utility, again](a-utility-again.md)
 - [A whole utility on one machine](a-utility-on-one-machine.md)
+- [An added host that ran on through a restore undid changes](added-host-ran-through-a-restore.md)
 - [Epochs and versions without an inverter that keeps them](agent-fencing.md)
 - [Agents recover through a majority of their neighbors](agent-witnesses.md)
 - [Agents on a network with broadcast](agents-broadcast.md)
