@@ -9,6 +9,7 @@ from fairvolt.wire.addresses import Address
 from fairvolt.wire.folder import edition_id
 
 HANDOVER_PATH = "/v1/handover"
+FORGOTTEN = -1  # the placement of a host that began on empty data, and has heard of no handover since
 _TIMEOUT_S = 2.0
 _AT_ONCE = 16
 
@@ -22,7 +23,8 @@ def placements_of(hosts: Mapping[int, Address], access: Access, plan: dict[str, 
             stand = answer.result()[1]
             is_known = "placement" in stand and stand["edition"] <= plan["edition"]
             if is_known and stand.get("edition_id", "") == edition_id(plan, stand["edition"]):
-                yield asked[answer], stand["placement"]
+                has_forgotten = stand.get("began_empty") and stand["placement"] < stand["can_take"]
+                yield asked[answer], FORGOTTEN if has_forgotten else stand["placement"]
     finally:
         pool.shutdown(wait=False, cancel_futures=True)
 
@@ -32,4 +34,6 @@ def shows_handover(placements: Mapping[int, int], later: int, before: Set[int], 
     moved = {host for host, placement in placements.items() if placement == later}
     if moved & before or len(before) == 1:
         return bool(moved)
+    emptied = {host for host in before if placements.get(host) == FORGOTTEN}
+    before, after = before - emptied, after - emptied
     return 2 * len(moved) > len(after) and 2 * len(placements.keys() & before) <= len(before)
