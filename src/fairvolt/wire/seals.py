@@ -54,7 +54,8 @@ class Seals:
 
     def note_alive(self, peer: int) -> None:
         """Its seal came with its revocations."""
-        self._keyring.consulted.add(peer)
+        if peer in self._keyring.linked:
+            self._keyring.consulted.add(peer)
 
     def vouches_for(self, peer: int) -> bool:
         return self._keyring.has_caught_up and peer in self._links.of

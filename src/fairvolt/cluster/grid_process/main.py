@@ -130,7 +130,8 @@ class GridProcess:
             load_kernels()  # its kind of network has brought more
             self._endpoint.unjudged.update(self._part.host_rows)
             for host in (*self._part.host_rows, *self._keepers):
-                self._endpoint.add_peer(host, addresses.hosts[host], _FROM_HOST)
+                # A drained host may be switched off for good.
+                self._endpoint.add_peer(host, addresses.hosts[host], _FROM_HOST, vouches=host not in plan["spare"])
             for number, address in others.items():
                 self._endpoint.add_peer(number, address, {Kind.PACE: PACE, Kind.NAME: NAME})
             self._recorder_ready.read()
