@@ -21,6 +21,7 @@ Each entry is as it was written, so its names and figures are those of its commi
 - [Epochs and versions without an inverter that keeps them](agent-fencing.md)
 - [Agents recover through a majority of their neighbors](agent-witnesses.md)
 - [Agents on a network with broadcast](agents-broadcast.md)
+- [An empty disk outvoted a handover](an-empty-disk-outvoted-a-handover.md)
 - [Answering a tap at an agreed instant: tried, and not taken](appointments.md)
 - [Every allowance of the two judges](audit-allowances.md)
 - [Attacking the audit](audit-attack.md)
@@ -61,6 +62,7 @@ Each entry is as it was written, so its names and figures are those of its commi
 - [Day in parts default](day-in-parts-default.md)
 - [A day on every core](day-in-parts.md)
 - [Deep conflicts: harm as a cut heals, and trades that stop short](deep-conflicts.md)
+- [Drained hosts held up installations](drained-hosts-held-up-installations.md)
 - [Which record is in force](durable-commit-point.md)
 - [Getting copies over a lossy radio](durable-copies.md)
 - [Enough neighbors, and generations of boxes](enough-neighbors.md)
