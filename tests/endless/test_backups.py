@@ -6,16 +6,20 @@ from dataclasses import replace
 
 import pandas as pd
 import pytest
-from known_faults import assert_mended, still_broken
 from real_cluster import PATIENCE_S, fairvolt, logged, started, until
 from rolling_runs import endless
 
 from fairvolt.audit.check import check
+from fairvolt.cluster.grid_process.missed_orders import missed
 from fairvolt.cluster.grid_process.record import open_record
-from fairvolt.cluster.grid_process.undone_orders import note_undone_orders
+from fairvolt.cluster.grid_process.undone_orders import note_undone_orders, recorded_orders, standing_orders
 from fairvolt.cluster.prepare import prepare
+from fairvolt.control.orders.order import Sweep
+from fairvolt.control.orders.signatures import KEY_BYTES, signed
 from fairvolt.record.read import Record
 from fairvolt.record.write import append_event
+from fairvolt.scenario.events import parse_event
+from fairvolt.scenario.order_events import order_id
 from fairvolt.simulation.simulate import simulate
 
 SUN = {"at_s": 0, "kind": "solar", "to": 1.0}
@@ -94,7 +98,7 @@ def test_the_audit_goes_by_the_orders_of_the_backup(tmp_path, held_s, is_broken)
     append_event(tmp_path, given | {"at_s": 3, "order": "pause", "id": "crew", "for_s": 60})
     append_event(tmp_path, given | {"at_s": 3.2, "order": "resume", "ends": ["crew"]})
     append_event(tmp_path, given | {"at_s": 14.8, "order": "pause", "id": "later"})
-    note_undone_orders(tmp_path, [TOWN], 10 * held_s, 150)
+    note_undone_orders(tmp_path, TOWN.zones, 10 * held_s, 150)
     assert ("order not obeyed" in check(tmp_path, 1)["promises"]["durability"]["counts"]) == is_broken
 
 
@@ -107,19 +111,40 @@ def test_a_host_commands_until_the_grid_process_has_stopped_too(tmp_path, runnin
     assert [*record.blocks_of(region, pieces)][-1].running.all()
 
 
-@still_broken("the events of a backup pass for whole, though a hole follows them")
-def test_a_pause_that_was_resumed_since_the_backup_is_not_disobeyed(tmp_path, running):
-    out, backup, zone = tmp_path / "out", tmp_path / "backup", ("--zone", "F01", "--cluster", tmp_path / "cluster")
+def test_a_record_learns_of_the_orders_and_resumes_since_its_backup(tmp_path, running):
+    out, backup = tmp_path / "out", tmp_path / "backup"
+    member = TOWN.devices.name[TOWN.devices.zone == TOWN.zones.index("F01")][0]
+
+    def give(*words):
+        assert fairvolt(*words, "--cluster", tmp_path / "cluster").returncode == 0
+
+    def standing():
+        orders = standing_orders(recorded_orders(Record(out).scenario, TOWN.zones), 10**6).values()
+        return {(each.fields["zone"], each.fields["order"], each.fields.get("member")) for each in orders}
+
     with running(1):
-        assert fairvolt("pause", "--id", "crew", *zone).returncode == 0
+        give("pause", "--id", "crew", "--zone", "F01")
     for name in ("audit", "accounts"):
         shutil.copytree(out / name, backup / name)
     shutil.copy(out / "events.jsonl", backup)
     with running(1):
-        assert fairvolt("resume", "crew", *zone).returncode == 0
+        give("resume", "crew", "--zone", "F01")
+        give("pause", "--zone", "F02", "--for", "1h")
+        give("opt-out", member)
+    given = standing()
+    assert len(given) == 2
     shutil.rmtree(out)
     backup.rename(out)
     with running(12):
-        pass
-    counts = check(out, 1)["promises"]["durability"]["counts"]
-    assert_mended("order not obeyed" not in counts, counts)
+        until(lambda: standing() == given)
+    assert not check(out, 1)["promises"]["durability"]["counts"]
+
+
+def test_an_order_that_a_host_has_lost_stays_in_the_record():
+    pause = {"at_s": 3, "kind": "order", "order": "pause", "zone": "F01", "id": "crew", "held_by": ["a"]}
+    reply = {"signed": [], "devices": [{"device": "a", "id": 0, "running": True, "in_force": []}]}
+    recorded = [parse_event(pause, TOWN, 0)]
+    assert not missed(recorded, "F01", 0, reply, 100)
+    for kept, ends in ((frozenset([order_id("crew")]), []), (frozenset(), ["resume"])):
+        sweep = signed(Sweep(0, 5, kept).fact(), bytes(KEY_BYTES)).encode().hex()
+        assert [line["order"] for line in missed(recorded, "F01", 0, reply | {"signed": [sweep]}, 100)] == ends

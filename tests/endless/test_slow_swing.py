@@ -4,7 +4,6 @@ from dataclasses import replace
 
 import numpy as np
 from audit_runs import broken, feeder, judge, load, play, steps
-from known_faults import assert_mended, still_broken
 
 from fairvolt.audit.auditor import Auditor
 from fairvolt.audit.summary import summarize
@@ -18,7 +17,6 @@ def part(block, first_tick, until_tick):
     return replace(block, first_tick=first_tick, **columns)
 
 
-@still_broken("how far a device has moved is not carried between periods")
 def test_a_swing_is_found_across_a_seam():
     world = feeder(load(0, 2), duration_s=300)
     block = play(world, ratio=lambda t_s: 0.2 + 0.00022 * t_s, silent=steps((5, 1)))
@@ -31,5 +29,4 @@ def test_a_swing_is_found_across_a_seam():
     since.take_over(memory, SEAM_TICK)
     since.feed(part(block, SEAM_TICK, world.ticks))
     found = [broken(summarize([each.findings()], (), {"mode": "simulate"}), "fallback") for each in (before, since)]
-    assert not found[0] and found[1] <= {"oscillates"}
-    assert_mended(found[1], found)
+    assert found == [set(), {"oscillates"}]

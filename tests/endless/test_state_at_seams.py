@@ -21,8 +21,8 @@ MAY_DIFFER = {
         Excuses._caused_at Excuses._last_away Excuses._by_silence Excuses._joined_at Ramps._next_tick
         Safety._last_accepted Answerable._judged_until Answerable._answered_at HeldVerdicts._reserve_needed_at
         Voltage._side Voltage._last_out Voltage._answered ShortSpells._ticks_out ShortSpells._out_at
-        ExcuseTime._least ExcuseTime._most Recharges._right_until Purchases.undone_job_kw""",
-    "only a swing that takes minutes depends on it; see docs/known-issues.md": "Swings ForcedMoves Leeway",
+        ExcuseTime._least ExcuseTime._most Recharges._right_until Purchases.undone_job_kw
+        Swings._bare_pu Swings._ring_of Swings._excused_at""",
 }
 
 

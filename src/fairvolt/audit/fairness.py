@@ -103,6 +103,15 @@ class Fairness:
         self._counts["in_a_group"] += member_ticks
         return fair
 
+    def doubt_beside(self, stretch: Stretch, on_its_word: Array) -> None:
+        """These stand aside, and only their own word says that they may. That matters once their zone is at work."""
+        if np.count_nonzero(on_its_word):
+            scenario, t_s = self._plant.scenario, stretch.first_tick / TICKS_PER_S
+            at_work = scenario.devices.zone[stretch.active & stretch.groups.member]
+            if len(rows := np.flatnonzero(on_its_word & np.isin(scenario.devices.zone, at_work))):
+                detail = "a controller says that it is paused, but no acknowledgment of that order is in the record"
+                self.tally.doubt(Breach("unfair", t_s, detail, devices=names(scenario.devices.name, rows)))
+
     @property
     def _times(self) -> Array:
         """For each device, when its group was last disturbed, and last fair."""

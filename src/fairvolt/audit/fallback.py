@@ -25,6 +25,8 @@ _OUTPUT_SLACK = 0.005  # of kva
 
 
 class Fallback:
+    lasting = ("_swings", "_hunting")
+
     def __init__(self, plant: Plant, safety: Tally) -> None:
         self.tally = Tally()
         self._plant = plant

@@ -16,6 +16,8 @@ _WAYS = np.array([[1], [-1]])
 
 
 class ForcedMoves:
+    lasting = ("_moved_pu", "_pending_pu", "_travel_pu", "_by_taps_pu", "_leeway", "stirred_at")
+
     def __init__(self, plant: Plant) -> None:
         self._plant = plant
         # (up and down, devices): how far the watched devices have moved its voltage, from where they held it least.

@@ -18,6 +18,8 @@ _WAYS = np.array([[1], [-1]], np.float32)
 
 
 class Hunting:
+    lasting = ("_still_ticks", "_furthest_pu", "_turned_at", "_moved")
+
     def __init__(self, plant: Plant, tally: Tally) -> None:
         self._plant, self._tally = plant, tally
         self._still_ticks = np.zeros(len(plant.kind), np.int64)

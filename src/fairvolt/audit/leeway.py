@@ -12,6 +12,8 @@ _SPILL_MAY_WAIT_TICKS = 20 * TICKS_PER_S  # of promise 6's 30 s; the rest is for
 class Leeway:
     """(down and up, devices): how far the silent devices may shift its voltage; if negative, they must go back."""
 
+    lasting = ("_now_pu", "_all_along_pu", "_ended_spill_at")
+
     def __init__(self, count: int) -> None:
         self._now_pu, self._all_along_pu = np.full((2, 2, count), np.inf)
         self._ends_spill, self._ended_spill_at = np.zeros(count, bool), np.full(count, -NEVER)

@@ -15,6 +15,8 @@ from fairvolt.audit.roster import NEVER
 from fairvolt.audit.shocks import SETTLE_TICKS
 from fairvolt.audit.stretch import Stretch
 from fairvolt.audit.tally import Tally
+from fairvolt.audit.upstream import HELD_PU, Resting
+from fairvolt.audit.whatif import WhatIf
 from fairvolt.grid.block import Block
 from fairvolt.grid.lasting import Memory
 from fairvolt.grid.live_wires import possible_zones
@@ -34,8 +36,13 @@ class Duties(NamedTuple):
 
     sharing: Array  # it runs, and its share of the work is known: no order may have changed it unseen
     idled: Array
+    on_its_word: Array  # it is idled by an order that nobody has acknowledged
     soc_kept: Array
     soc_maybe_kept: Array
+
+    @classmethod
+    def of_no_order(cls, running: Array, plant: Plant) -> "Duties":
+        return cls(running, np.zeros_like(running), np.zeros_like(running), plant.soc_min.copy(), plant.soc_min.copy())
 
 
 class Orders:
@@ -53,7 +60,8 @@ class Orders:
         zones = len(plant.scenario.zones) + 1
         self._unsettled_until, self._strained_until, self._narrowed_until = np.full((3, zones), -1)
         self._narrowed_pu = np.zeros(len(self._narrowed_until))
-        self._duties = Duties(np.zeros(0, bool), np.zeros(0, bool), plant.soc_min, plant.soc_min)
+        self._resting = {side: Resting(plant) for side in (-1, 0, 1)}
+        self._duties = Duties.of_no_order(np.zeros(0, bool), plant)
         self._unordered: Array | None = None  # the running devices, while those duties are of no order
         for event in plant.scenario.events:
             self.add(event)
@@ -88,18 +96,19 @@ class Orders:
         if not self._given:
             if running is not self._unordered:
                 self._unordered = running
-                self._duties = Duties(running, np.zeros_like(running), plant.soc_min, plant.soc_min)
+                self._duties = Duties.of_no_order(running, plant)
             return self._duties
         self._radios = self._radios or Grouping(plant.scenario, new_mesh())
         groups, zone = self._radios.at(tick, running, radios), plant.scenario.devices.zone
         shows_idle = np.isin(block.why[at], (Why.PAUSED, Why.OPTED_OUT)) & running
         shown = block.silent_ticks[at] == 0, shows_idle, running & ~shows_idle & (block.why[at] != Why.WAITING), radios
-        duties = Duties(running.copy(), np.zeros_like(running), plant.soc_min.copy(), plant.soc_min.copy())
-        unbound, idled, soc_kept, soc_maybe_kept = duties
+        duties = Duties.of_no_order(running.copy(), plant)
+        unbound, idled, on_its_word, soc_kept, soc_maybe_kept = duties
         hearsay, surely_paused = np.zeros((2, len(self.paused_until)), bool)
         for key, order in list(self._given.items()):
             now = Moment(tick, groups, zone, *shown, self._reported_at[order.zone])
-            if not order.follow(now):
+            matters, is_hearsay = order.follow(now), order.is_hearsay(tick) and key[:2] not in self._confirmed
+            if not matters:
                 self._forget(key, tick)
             elif order.kind == "reserve":
                 is_bound = order.bound_since < NEVER
@@ -112,12 +121,14 @@ class Orders:
                 self._unsettled_until[order.zone] = max(until, self._unsettled_until[order.zone])
             else:
                 unbound &= ~order.may_bind
-                idled |= order.may_bind
+                (on_its_word if is_hearsay else idled)[order.may_bind] = True
             if order.kind == "pause":
                 paused = np.r_[order.may_bind, False][groups.nearest]
                 paused |= (plant.zone_of_bus == order.zone) & order.stands(tick)
                 self.paused_until[paused] = tick + DEADLINE_TICKS
-                (hearsay if order.is_hearsay(tick) and key[:2] not in self._confirmed else surely_paused)[paused] = True
+                (hearsay if is_hearsay else surely_paused)[paused] = True
+        on_its_word &= ~idled
+        idled |= on_its_word
         self.hearsay_until[hearsay & ~surely_paused] = tick + DEADLINE_TICKS
         if not all(map(np.array_equal, duties, self._duties)):
             self._unordered, self._duties = None, duties
@@ -200,17 +211,30 @@ class Orders:
         v_pu = stretch.voltages.judged_pu[:, (plant.zone_of_bus == zone) & plant.scenario.buses.watched]
         if v_pu.min(initial=2) < low_pu + _NEAR_PU and v_pu.max(initial=0) > high_pu - _NEAR_PU:
             self._strained_until[zone] = tick + SETTLE_TICKS
-        source_pu = np.broadcast_to(stretch.skies[-1][2], plant.zone_of_bus.shape)[plant.zone_of_bus == zone]
-        may_be_held = block.steppers.size or ((source_pu < low_pu) | (source_pu > high_pu)).any()
         way = 1 * (block.v_pu[-1] < low_pu - _BAND_SLACK_PU) - (block.v_pu[-1] > high_pu + _BAND_SLACK_PU)
         used = block.cmd_kvar[-1] / np.maximum(VAR_SHARE * plant.kva * block.scale[-1], plant.rounding_kw)
         most_used = np.where(way > 0, *(groups.spread(groups.reduce(np.maximum, each), 1) for each in (used, -used)))
         slack = (way != 0) & (most_used < _NEARLY_ALL) & ~stretch.standing.faulty
         slack &= plant.scenario.buses.watched[plant.scenario.devices.bus]
-        slack &= not may_be_held and tick > self._strained_until[zone]
-        order.slack_since[:] = np.where(slack & (order.bound_since < NEVER), np.minimum(order.slack_since, tick), NEVER)
+        slack &= (order.bound_since < NEVER) & (tick > self._strained_until[zone])
+        order.slack_since[:] = np.where(slack, np.minimum(order.slack_since, tick), NEVER)
         wrong = stretch.ticks[:, None] > order.slack_since + SETTLE_TICKS
+        source_pu = np.broadcast_to(stretch.skies[-1][2], plant.zone_of_bus.shape)[plant.zone_of_bus == zone]
+        if block.steppers.size or ((source_pu < low_pu) | (source_pu > high_pu)).any():
+            wrong &= self._gain_pu(stretch, way * wrong[-1]) >= HELD_PU
         self._flag(stretch, wrong, order, "its bus has been outside that band for 30 s, and its group has vars left")
+
+    def _gain_pu(self, stretch: Stretch, way: Array) -> Array:
+        """How far its group's headroom would move each device's bus that way, once the taps had come to rest."""
+        groups, at, gain_pu = stretch.groups, len(stretch) - 1, np.zeros(len(way))
+        asked = groups.member & (way != 0)
+        for group, side in set(zip(groups.label[asked].tolist(), way[asked].tolist(), strict=True)):
+            rows, now = groups.rows(group), stretch.point(at)
+            pushed = WhatIf(stretch, at, rows, rows[:0]).at_ratio(side, now, rows)
+            moved_pu = self._resting[side].at(pushed).v_pu - self._resting[0].at(now).v_pu
+            own = rows[way[rows] == side]
+            gain_pu[own] = side * self._plant.network.at_devices(moved_pu)[own]
+        return gain_pu
 
 
 def _is_ramping_down(stretch: Stretch, order: GivenOrder, *axes: str) -> Array:

@@ -55,6 +55,11 @@ class _Moves(NamedTuple):
 
 
 class Swings:
+    lasting = (
+        *("_forced", "_steady_since", "_held_ticks", "_covered", "_watching", "_flagged", "_answered"),
+        *("_base", "_turned_at", "_moved", "_strayed", "_narrowness"),
+    )
+
     def __init__(self, plant: Plant, tally: Tally) -> None:
         self._plant, self._tally, self._forced = plant, tally, ForcedMoves(plant)
         count = len(plant.kind)

@@ -14,6 +14,7 @@ from functools import cache, partial
 from pathlib import Path
 
 from fairvolt.cluster.grid_process.feed import Feed, messages
+from fairvolt.cluster.grid_process.missed_orders import MissedOrders
 from fairvolt.cluster.grid_process.record import (
     note_joins,
     note_more_joins,
@@ -86,14 +87,18 @@ def _serve(brief: Brief, inbox: Iterator[tuple], disk: RecordDisk, watch_fd: int
     def log_request(line: Json) -> None:
         disk.write(append_lines, brief.out / layout.REQUESTS, [line])
 
+    def note_events(lines: list[Json]) -> None:
+        disk.write(append_lines, brief.out / layout.EVENTS, lines)
+
     if not brief.has_record:
         disk.give_up()
     disk.write(note_writer, brief.out, brief.index)
     if brief.budget:
         disk.write(partial(note_running, budget_bytes=brief.budget.total_bytes), brief.out, brief.index, True)
-    undone, reached_tick = UndoneJoins(brief.out, list(brief.regions)), 0
+    undone, missed, reached_tick = UndoneJoins(brief.out, list(brief.regions)), None, 0
     with ExitStack() as held:
         regions = {part: region or every_region()[part] for part, region in brief.regions.items()}
+        zones = {region.zones[zone] for region in regions.values() for zone in set(region.devices.zone.tolist())}
         roller = brief.budget and held.enter_context(closing(Roller(brief.out, brief.index, regions, brief.budget)))
         recorders = {
             part: DetailRecorder(brief.out, region, origin_unix_s) if roller else Recorder(brief.out, region)
@@ -121,8 +126,11 @@ def _serve(brief: Brief, inbox: Iterator[tuple], disk: RecordDisk, watch_fd: int
                     has_listed = True
                 case ("restart", tick):
                     disk.write(note_restart, brief.out, brief.index, tick)
+                    if tick and not missed:
+                        missed = MissedOrders(brief.folder, brief.out, zones, tick, note_events)
+                        held.callback(missed.close)
                 case ("held_until", tick, first_tick):
-                    disk.write(note_undone_orders, brief.out, regions.values(), tick, first_tick)
+                    disk.write(note_undone_orders, brief.out, zones, tick, first_tick)
                 case ("ended",) if roller:
                     disk.write(note_running, brief.out, brief.index, False)
                 case ("widen", part, region):

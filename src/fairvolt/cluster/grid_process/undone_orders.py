@@ -1,6 +1,6 @@
 """Orders, and ends of orders, that a record holds and a restore of every disk has undone."""
 
-from collections.abc import Iterable, Sequence
+from collections.abc import Collection, Sequence
 from pathlib import Path
 
 from fairvolt.files import append_lines
@@ -14,14 +14,13 @@ from fairvolt.units import TICKS_PER_S
 _UNSAVED_TICKS = SAVING_GAP_TICKS + TICKS_PER_S  # what a power cut can take from all disks
 
 
-def note_undone_orders(out: Path, regions: Iterable[Scenario], held_tick: int, first_tick: int) -> None:
+def note_undone_orders(out: Path, zones: Collection[str], held_tick: int, first_tick: int) -> None:
     """No disk has a tick after `held_tick`. It goes by that alone: an order that is lost otherwise is a breach."""
     if first_tick <= held_tick + _UNSAVED_TICKS:
         return
     scenario, at_s, lines = Record(out).scenario, first_tick / TICKS_PER_S, []
-    zones = {scenario.zones[zone] for region in regions for zone in region.devices.zone.tolist()}
-    orders = [event for event in scenario.events if event.kind == "order" and event.fields["zone"] in zones]
-    held, recorded = _standing(orders, held_tick + 1), _standing(orders, first_tick - 1)
+    orders = recorded_orders(scenario, zones)
+    held, recorded = standing_orders(orders, held_tick + 1), standing_orders(orders, first_tick - 1)
     for key in sorted(recorded.keys() - held.keys()):
         lines.append({"order": "resume", "zone": key[0], "ends": [with_id(recorded[key])["id"]], "held_by": []})
     for event in (held[key] for key in sorted(held.keys() - recorded.keys())):
@@ -33,7 +32,11 @@ def note_undone_orders(out: Path, regions: Iterable[Scenario], held_tick: int, f
     append_lines(out / layout.EVENTS, [{"at_s": at_s, "kind": "order", **each, "by_restore": True} for each in lines])
 
 
-def _standing(orders: Sequence[Event], tick: int) -> dict[tuple[str, int], Event]:
+def recorded_orders(scenario: Scenario, zones: Collection[str]) -> list[Event]:
+    return [event for event in scenario.events if event.kind == "order" and event.fields["zone"] in zones]
+
+
+def standing_orders(orders: Sequence[Event], tick: int) -> dict[tuple[str, int], Event]:
     standing = {}
     for event in (event for event in orders if event.tick <= tick):
         fields = with_id(event)

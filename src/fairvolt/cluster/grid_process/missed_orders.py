@@ -1,0 +1,90 @@
+"""Orders, and ends of orders, that a record lacks: its grid process was down, or its disk has been lost since.
+
+It takes only what the operator has signed, so an order that hosts have lost stays a breach.
+"""
+
+import threading
+from collections.abc import Callable, Collection, Sequence
+from pathlib import Path
+
+from fairvolt.cluster.grid_process.undone_orders import recorded_orders, standing_orders
+from fairvolt.control.orders.order import Order, OrderKind, orders_in, sweep_of
+from fairvolt.errors import InputError
+from fairvolt.host.api_messages import ORDERS_PATH
+from fairvolt.logs import log
+from fairvolt.operator.client import Client
+from fairvolt.operator.giving import held_in
+from fairvolt.operator.log import Json
+from fairvolt.record.read import Record
+from fairvolt.scenario.model import Event
+from fairvolt.scenario.order_events import order_id, with_id
+from fairvolt.units import TICKS_PER_S
+from fairvolt.wire.folder import ClusterFolder
+from fairvolt.wire.zones import read_zones
+
+_ASK_AGAIN_S = 1.0
+
+
+class MissedOrders:
+    """Asks each host of these zones until it has answered once."""
+
+    def __init__(
+        self, folder: ClusterFolder, out: Path, zones: Collection[str], tick: int, note: Callable[[list[Json]], object]
+    ) -> None:
+        self._folder, self._out, self._zones, self._tick, self._note = folder, out, zones, tick, note
+        self._noted: list[Json] = []
+        self._closed = threading.Event()
+        threading.Thread(target=self._work, name="missed orders", daemon=True).start()
+
+    def close(self) -> None:
+        self._closed.set()
+
+    def _work(self) -> None:
+        try:
+            self._ask(Client(self._folder), recorded_orders(Record(self._out).scenario, self._zones))
+        except (InputError, OSError) as error:
+            log("orders_not_fetched", level="warning", problem=f"{error}. The audit may not know of some orders")
+
+    def _ask(self, client: Client, recorded: Sequence[Event]) -> None:
+        zones = {name: zone for name, zone in read_zones(self._folder.placed_path).items() if name in self._zones}
+        unasked = {host: [name for name, zone in zones.items() if host in zone.hosts] for host in client.hosts}
+        while any(unasked.values()) and not self._closed.wait(_ASK_AGAIN_S):
+            for host, names in unasked.items():
+                for name in names.copy():
+                    if "devices" not in (reply := client.tell(host, ORDERS_PATH, {"zone": zones[name].number})):
+                        break
+                    if any(each["running"] for each in reply["devices"]) or not reply["devices"]:
+                        names.remove(name)
+                        self._note_new(missed(recorded, name, zones[name].number, reply, self._tick))
+
+    def _note_new(self, lines: list[Json]) -> None:
+        if lines := [line for line in lines if line | {"held_by": []} not in self._noted]:
+            self._noted += [line | {"held_by": []} for line in lines]
+            self._note(lines)
+
+
+def missed(recorded: Sequence[Event], zone: str, number: int, reply: Json, tick: int) -> list[Json]:
+    """The events that one host's reply adds at the tick of a start. Whatever is signed later is noted by its giver."""
+    held, at_s = held_in([reply]), tick / TICKS_PER_S
+    recorded = [event for event in recorded if event.fields["zone"] == zone]
+    known = {order_id(with_id(event)["id"]) for event in recorded if "ends" not in event.fields}
+    orders, sweep = [order for order in orders_in(held) if order.given_s <= at_s], sweep_of(number, held)
+    running = [each for each in reply["devices"] if each["running"]]
+    ended = {order.id for order in orders if order.ended} - {order.id for order in orders if not order.ended}
+    lines: list[Json] = []
+    for (_, id_), event in standing_orders(recorded, tick).items():
+        if id_ in ended or (event.at_s < sweep.before_s and id_ not in sweep.kept):
+            free = [each["device"] for each in running if f"{id_:08x}" not in each["in_force"]]
+            lines.append({"order": "resume", "ends": [f"{id_:08x}"], "held_by": free})
+    for order in orders:
+        if order.id not in known and order.stands(at_s + 1):
+            lines += _as_given(order, running, at_s)
+    return [{"at_s": at_s, "kind": "order", "zone": zone, **line} for line in lines]
+
+
+def _as_given(order: Order, running: Sequence[Json], at_s: float) -> list[Json]:
+    fields = order.described() | ({} if order.until_s is None else {"for_s": order.until_s - at_s})
+    fields["held_by"] = [each["device"] for each in running if fields["id"] in each["in_force"]]
+    if order.kind == OrderKind.OPT_OUT:  # the member's own host tells of it
+        return [fields | {"member": each["device"]} for each in running if each["id"] == order.terms]
+    return [fields]
