@@ -267,6 +267,8 @@ Each entry is as it was written, so its names and figures are those of its commi
 - [A true answer of zeros was taken for a fault](bug-agent-true-zeros.md)
 - [A charge rate of 0 was ignored, or stopped a discharge](bug-agent-zero-charge-rate.md)
 - [Zeros behind a sound head were believed](bug-agent-zeros-behind-a-head.md)
+- [An ordered band was not judged beside a regulator](bug-audit-band-beside-a-regulator.md)
+- [Fairness was called kept on an idle controller's word](bug-audit-fairness-on-a-controllers-word.md)
 - [A falling command was called disobedient](bug-audit-falling-command-disobeys.md)
 - [Lateness that never was erased a breach](bug-audit-false-lateness-erases-breach.md)
 - [A floor that was passed between two editions was forgiven](bug-audit-floor-passed-between-editions.md)
@@ -274,9 +276,11 @@ Each entry is as it was written, so its names and figures are those of its commi
 - [Four ways for a true breach to pass](bug-audit-four-lenient-rules.md)
 - [A ramp toward neutral was called disobedience](bug-audit-ramp-called-disobedience.md)
 - [A cut in an outage gave a false breach of safety](bug-audit-ramp-off-the-grid.md)
+- [A record missed the orders that were given while it was not written](bug-audit-record-misses-orders.md)
 - [A stop and start of all processes was called unfair](bug-audit-restart-of-all-called-unfair.md)
 - [A pause that a restore had undone stood in the audit for good](bug-audit-restored-pause-stands.md)
 - [SIGTERM to all processes broke the promise of voltage](bug-audit-service-stop-breaks-voltage.md)
+- [A rolling audit missed a swing that took minutes](bug-audit-slow-swing-across-a-seam.md)
 - [A judge could leave out what it remembers, unnoticed](bug-audit-state-left-out-at-seams.md)
 - [A band that nobody had heard hid a zone's swings](bug-audit-unheard-band.md)
 - [A reserve that no battery had heard excused them all](bug-audit-unheard-reserve.md)
