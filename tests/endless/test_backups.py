@@ -135,6 +135,8 @@ def test_a_record_learns_of_the_orders_and_resumes_since_its_backup(tmp_path, ru
     assert len(given) == 2
     shutil.rmtree(out)
     backup.rename(out)
+    for name in ("token", "read-token"):  # it needs neither for this, nor to run
+        (tmp_path / "cluster" / name).unlink()
     with running(12):
         until(lambda: standing() == given)
     assert not check(out, 1)["promises"]["durability"]["counts"]

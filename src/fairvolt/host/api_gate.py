@@ -1,6 +1,7 @@
 """Who may ask a machine for what, and the keys that an operator hands it."""
 
 import ipaddress
+from contextlib import suppress
 from http import HTTPStatus
 from typing import Any, NamedTuple
 
@@ -46,7 +47,7 @@ def judge(request: HttpRequest, keys: Keyring) -> Entry:
         return Entry(None, HTTPStatus.UNAUTHORIZED, _NO_TOKEN)
     if keys.revocations.voids(badge):
         return Entry(badge.name, HTTPStatus.UNAUTHORIZED, f"the token of {badge.name} was revoked or rotated out")
-    only_reads = request.body is None or request.path == DEVICES_PATH
+    only_reads = request.body is None or request.path == DEVICES_PATH or _asks_for_orders(request)
     needed, verb = (Right.READ, "read") if only_reads else (Right.CHANGE, "change")
     if badge.right < needed:
         return Entry(badge.name, HTTPStatus.FORBIDDEN, f"the token of {badge.name} may {verb} nothing")
@@ -77,3 +78,9 @@ def answer_keys(keyring: Keyring, message: dict[str, Any] | None) -> dict[str, A
         "saved_serial": saved.serial,
         "peers": [*keyring.peers],
     }
+
+
+def _asks_for_orders(request: HttpRequest) -> bool:
+    with suppress(InputError):
+        return request.path == ORDERS_PATH and request.json_object().keys() == {"zone"}
+    return False

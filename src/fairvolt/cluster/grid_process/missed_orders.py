@@ -10,9 +10,11 @@ from pathlib import Path
 from fairvolt.cluster.grid_process.undone_orders import recorded_orders, standing_orders
 from fairvolt.control.orders.order import Order, OrderKind, orders_in, sweep_of
 from fairvolt.errors import InputError
+from fairvolt.host.access import machines_access
+from fairvolt.host.api_client import call
 from fairvolt.host.api_messages import ORDERS_PATH
+from fairvolt.keys.keyring import Keyring
 from fairvolt.logs import log
-from fairvolt.operator.client import Client
 from fairvolt.operator.giving import held_in
 from fairvolt.operator.log import Json
 from fairvolt.record.read import Record
@@ -22,16 +24,23 @@ from fairvolt.units import TICKS_PER_S
 from fairvolt.wire.folder import ClusterFolder
 from fairvolt.wire.zones import read_zones
 
-_ASK_AGAIN_S = 1.0
+_ASK_AGAIN_S, _WAIT_S = 1.0, 5.0
 
 
 class MissedOrders:
     """Asks each host of these zones until it has answered once."""
 
     def __init__(
-        self, folder: ClusterFolder, out: Path, zones: Collection[str], tick: int, note: Callable[[list[Json]], object]
+        self,
+        folder: ClusterFolder,
+        index: int,
+        out: Path,
+        zones: Collection[str],
+        tick: int,
+        note: Callable[[list[Json]], object],
     ) -> None:
         self._folder, self._out, self._zones, self._tick, self._note = folder, out, zones, tick, note
+        self._index = index
         self._noted: list[Json] = []
         self._closed = threading.Event()
         threading.Thread(target=self._work, name="missed orders", daemon=True).start()
@@ -41,17 +50,21 @@ class MissedOrders:
 
     def _work(self) -> None:
         try:
-            self._ask(Client(self._folder), recorded_orders(Record(self._out).scenario, self._zones))
+            self._ask(recorded_orders(Record(self._out).scenario, self._zones))
         except (InputError, OSError) as error:
             log("orders_not_fetched", level="warning", problem=f"{error}. The audit may not know of some orders")
 
-    def _ask(self, client: Client, recorded: Sequence[Event]) -> None:
-        zones = {name: zone for name, zone in read_zones(self._folder.placed_path).items() if name in self._zones}
-        unasked = {host: [name for name, zone in zones.items() if host in zone.hosts] for host in client.hosts}
+    def _ask(self, recorded: Sequence[Event]) -> None:
+        folder, addresses = self._folder, self._folder.addresses()
+        own = next(each for each in folder.machines() if (each.role, each.place) == ("grid", self._index))
+        access = machines_access(folder, addresses, Keyring(folder.keys.credential(own)))
+        zones = {name: zone for name, zone in read_zones(folder.placed_path).items() if name in self._zones}
+        unasked = {host: [name for name, zone in zones.items() if host in zone.hosts] for host in addresses.serving}
         while any(unasked.values()) and not self._closed.wait(_ASK_AGAIN_S):
             for host, names in unasked.items():
                 for name in names.copy():
-                    if "devices" not in (reply := client.tell(host, ORDERS_PATH, {"zone": zones[name].number})):
+                    _, reply = call(addresses.serving[host], access, ORDERS_PATH, {"zone": zones[name].number}, _WAIT_S)
+                    if "devices" not in reply:
                         break
                     if any(each["running"] for each in reply["devices"]) or not reply["devices"]:
                         names.remove(name)

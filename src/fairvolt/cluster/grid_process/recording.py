@@ -90,6 +90,18 @@ def _serve(brief: Brief, inbox: Iterator[tuple], disk: RecordDisk, watch_fd: int
     def note_events(lines: list[Json]) -> None:
         disk.write(append_lines, brief.out / layout.EVENTS, lines)
 
+    @cache
+    def warn_once(problem: str) -> None:
+        log("requests_not_sent", level="error", problem=f"{problem}. The scenario's changes and orders wait for it")
+
+    def new_operator(held: ExitStack) -> HttpOperator | None:
+        scenario = brief.scenario or every_region().scenario
+        try:
+            return held.enter_context(closing(HttpOperator(scenario, brief.folder, log_request, now_s)))
+        except InputError as error:
+            warn_once(str(error))
+            return None
+
     if not brief.has_record:
         disk.give_up()
     disk.write(note_writer, brief.out, brief.index)
@@ -127,7 +139,7 @@ def _serve(brief: Brief, inbox: Iterator[tuple], disk: RecordDisk, watch_fd: int
                 case ("restart", tick):
                     disk.write(note_restart, brief.out, brief.index, tick)
                     if tick and not missed:
-                        missed = MissedOrders(brief.folder, brief.out, zones, tick, note_events)
+                        missed = MissedOrders(brief.folder, brief.index, brief.out, zones, tick, note_events)
                         held.callback(missed.close)
                 case ("held_until", tick, first_tick):
                     disk.write(note_undone_orders, brief.out, zones, tick, first_tick)
@@ -142,9 +154,7 @@ def _serve(brief: Brief, inbox: Iterator[tuple], disk: RecordDisk, watch_fd: int
                 case ("origin", seconds, moved):
                     origin_s = seconds
                     if brief.index == 0 and not operator:
-                        scenario = brief.scenario or every_region().scenario
-                        operator = HttpOperator(scenario, brief.folder, log_request, now_s)
-                        held.callback(operator.close)
+                        operator = new_operator(held)
                     if operator:
                         operator.client.follow(moved)
                 case ("event", event) if operator:
