@@ -1,10 +1,13 @@
 import json
+from types import SimpleNamespace
 
 import numpy as np
 import pytest
 from rolling_runs import endless
 
 from fairvolt.cluster.prepare import prepare
+from fairvolt.host import zone_watch
+from fairvolt.host.metrics import Metrics, StepTimes
 from fairvolt.host.zone_watch import ZoneWatch
 from fairvolt.operator import zones
 from fairvolt.simulation.region_run import RegionRun, VirtualCluster
@@ -20,6 +23,22 @@ def test_a_gap_in_the_readings_does_not_make_a_long_spell_ok():
         watch.tend(second)
         states.append(zones._row("F01", [watch.zones["F01"]])["state"])
     assert (states[5], states[15], states[-1]) == ("ok", "OUT OF BAND", "ok") and "ok" not in states[15:35]
+
+
+def test_a_host_whose_loop_hangs_is_not_ok(monkeypatch):
+    cluster, clock = VirtualCluster(scenario := endless(), "none", np.zeros(24, int), 1), SimpleNamespace()
+    monkeypatch.setattr(zone_watch, "time", clock)
+    clock.monotonic, states = lambda: 100, []
+    RegionRun(scenario, cluster, lambda block: None).run(30)
+    (watch := ZoneWatch(cluster.node, scenario.zones, {})).tend(3)
+    for now_s in (102, 104):
+        clock.monotonic = lambda now_s=now_s: now_s
+        samples = [each for family in Metrics("", dict, dict, StepTimes(), watch).collect() for each in family.samples]
+        own = {
+            each.name.removeprefix("fairvolt_zone_"): each.value for each in samples if each.labels == {"zone": "F01"}
+        }
+        states.append([zones._row("F01", [own])[key] for key in ("state", "measured")])
+    assert states == [["ok", 6], ["unseen", 0]]
 
 
 def test_an_agent_is_not_ok_while_it_recovers():

@@ -139,7 +139,7 @@ class Metrics(ProcessMetrics):
         yield HistogramMetricFamily(
             "fairvolt_step_seconds", "The time taken to answer a tick.", buckets, self._steps.total_s
         )
-        zones = self._watch.zones
+        zones = self._watch.figures()
         for name, meaning in OF_ZONES.items():
             if values := {zone: own[name] for zone, own in zones.items() if name in own}:
                 yield _labelled(f"zone_{name}", meaning, "zone", values)

@@ -1,6 +1,7 @@
 """What a host's or an agent's controllers see of their zones, for its operator. Control reads none of it."""
 
 import math
+import time
 from collections.abc import Sequence
 
 import numpy as np
@@ -16,10 +17,11 @@ _EVERY_S = 1.0
 _LONGEST_GAP_S = 3.0  # nothing is known of more time than this between two looks
 _AIR_RECALL_S = 10.0
 _NAMED = 5
+_LASTING = {"devices", "spell_seconds", *(name for name in FIGURES.names or () if name.endswith("_total"))}
 
 
 class ZoneWatch:
-    """Looks once a second. Other threads may read `zones`, which is replaced whole."""
+    """Looks once a second. Other threads may call `figures`, since `zones` is replaced whole."""
 
     def __init__(self, node: HostedNode, zone_names: Sequence[str], device_names: dict[int, str]) -> None:
         self.zones: dict[str, dict[str, float]] = {}
@@ -31,6 +33,15 @@ class ZoneWatch:
         self._long: dict[str, float] = {}
         self.tend(0.0)
         self._looked_s = -np.inf
+
+    def figures(self) -> dict[str, dict[str, float]]:
+        """While the control loop hangs, no device is measured."""
+        if time.monotonic() - self._renewed_s < _LONGEST_GAP_S:
+            return self.zones
+        return {
+            name: {key: value * (key in _LASTING) for key, value in own.items() if not key.startswith("voltage")}
+            for name, own in self.zones.items()
+        }
 
     def count_sent(self) -> None:
         """After each step."""
@@ -61,7 +72,7 @@ class ZoneWatch:
             zones[name] = {key: value + totals.get(key, 0) for key, value in new.items() if not math.isnan(value)}
             if new["spell_seconds"] > LONG_SPELL_S:
                 self._warn(name, new, (self._places == at) & (self._watched["spell_s"] > LONG_SPELL_S))
-        self.zones = zones
+        self.zones, self._renewed_s = zones, time.monotonic()
         for name in [name for name in self._long if zones[name].get("spell_seconds", 0) <= LONG_SPELL_S]:
             log(
                 "spell_ended",

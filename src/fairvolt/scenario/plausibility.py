@@ -1,10 +1,12 @@
 """Numbers that are each in range, but together show that a column is in the wrong unit."""
 
-from collections.abc import Iterator
+from collections.abc import Iterator, Mapping
+from contextlib import suppress
 from pathlib import Path
 
 import numpy as np
 
+from fairvolt.errors import InputError
 from fairvolt.scenario.model import Scenario
 from fairvolt.scenario.problems import Problems, quoted
 from fairvolt.scenario.tree import sums_along, sums_below
@@ -46,6 +48,8 @@ def check_units(scenario: Scenario, tables: Path, problems: Problems) -> None:
         )
         if problems.count == before:
             _check_voltages(scenario, tables, problems)
+    else:
+        _check_return_paths(scenario, scenario.circuit, tables / "devices.csv", problems)
 
 
 def doubts(scenario: Scenario) -> Iterator[tuple[str, str]]:
@@ -93,6 +97,15 @@ def doubts(scenario: Scenario) -> Iterator[tuple[str, str]]:
             yield where, f"its rows run from {t_s[0]:g} to {t_s[-1]:g} s, so it hardly moves in this run"
         elif len(t_s) >= 12 and 3600 <= left_s < np.inf and t_s[-1] < left_s / 50:
             yield where, f"it ends after {t_s[-1]:g} s; t_s is in seconds, not minutes or hours"
+
+
+def _check_return_paths(scenario: Scenario, circuit: Mapping[str, Array], table: Path, problems: Problems) -> None:
+    from fairvolt.grid.unbalanced.return_paths import NO_RETURN, ReturnPaths
+
+    devices, buses = scenario.devices, scenario.buses.name[scenario.devices.bus]
+    with suppress(InputError):  # the network refuses a circuit that is incomplete
+        for row in ReturnPaths(circuit).lacking(buses, devices.kva):
+            problems.add(f"{table}, {quoted(devices.name[row])}: bus {quoted(buses[row])} {NO_RETURN}")
 
 
 def _check_voltages(scenario: Scenario, tables: Path, problems: Problems) -> None:

@@ -7,6 +7,7 @@ import numpy as np
 from fairvolt.cluster.grid_process.description import Description
 from fairvolt.errors import InputError
 from fairvolt.grid.distance import nearest_by
+from fairvolt.grid.unbalanced.return_paths import NO_RETURN, ReturnPaths
 from fairvolt.opendss.zoning import regulators_feeding
 from fairvolt.scenario.join import Join, bus_rows, with_device
 from fairvolt.scenario.line_switches import segment_heads
@@ -34,6 +35,7 @@ class Siting:
             sums_along(buses.parent, np.where(buses.parent < 0, 0, ohm / (1000 * buses.kv**2)))
             for ohm in (buses.r_ohm, buses.x_ohm)
         )
+        self._paths = None if scenario.circuit is None else ReturnPaths(scenario.circuit)
         self._nearest_by_zone: dict[str | None, Array] = {}
         # For each device, with room for the new ones.
         later_links = scenario.links[~scenario.in_table[scenario.links[:, 1]], 0]
@@ -48,6 +50,10 @@ class Siting:
         scenario, bus = self._scenario, self._bus_rows[bus_name]
         if (nearest := self._nearest(bus, zone)) < 0:
             raise InputError(f"no device{' of that zone' * bool(zone)} shares a source with bus {bus_name!r}")
+        if zone:
+            self._check_zone(bus, nearest)
+        if self._paths and self._paths.lacking(scenario.buses.name[[bus]], np.array([ratings["kva"]])):
+            raise InputError(f"bus {bus_name!r} {NO_RETURN}")
         self._check_size(bus, ratings, float(scenario.devices.kva[nearest]))
         row = len(scenario.devices) + len(self.joins)
         has_room = (self._zones[:row] == self._zones[nearest]) & (self._later_links[:row] < _LINKS_LIMIT)
@@ -70,6 +76,17 @@ class Siting:
             eligible = (of_device == (zones.index(zone) if zone in zones else -1)) | (zone is None)
             self._nearest_by_zone[zone] = _nearest_alike(self._scenario, eligible)
         return int(self._nearest_by_zone[zone][bus])
+
+    def _check_zone(self, bus: int, nearest: int) -> None:
+        """It follows that device from zone to zone, so a transfer must not part the two."""
+        scenario, devices, beside = self._scenario, self._scenario.devices, self._nearest(bus, None)
+        if nearest != beside and not scenario.line_switches.normally_closed.all():
+            own, named, usual = segment_heads(scenario)[[bus, devices.bus[nearest], devices.bus[beside]]]
+            if own == usual != named:
+                raise InputError(
+                    f"bus {scenario.buses.name[bus]!r} is in zone {scenario.zones[devices.zone[beside]]!r} while the "
+                    "switches are in their normal state. Name that zone, or none: the device then follows its section"
+                )
 
     def _check_size(self, bus: int, ratings: dict[str, float], nearest_kva: float) -> None:
         for name, most_per_kva in _MOST_PER_KVA.items():
