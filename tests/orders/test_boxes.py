@@ -86,6 +86,18 @@ def test_neighbors_that_missed_a_pause_cannot_talk_an_empty_disk_out_of_it():
     assert street.idles_during(90) == {True}
 
 
+def test_nor_can_most_of_its_neighbors():
+    street = OrderedStreet(6)
+    street.unheard = {3, 4, 5}
+    street.give(OrderKind.PAUSE, to=[0, 1, 2])
+    street.unheard = {1, 2}
+    street.restart("lost")
+    assert street.idles_during(30) == {True}
+    street.give(OrderKind.PAUSE, ended=True, to=[3])
+    street.run(5)
+    assert street.idles_during(1) == {False}
+
+
 @pytest.mark.parametrize("disk", ["kept", "lost"])
 def test_it_learns_of_the_resume_that_it_missed_with_a_neighbor_down(disk):
     street = OrderedStreet(5)

@@ -5,9 +5,8 @@ from itertools import combinations
 
 import numpy as np
 import pytest
-from known_faults import assert_mended, still_broken
 from member_feeders import feeder
-from ordered_zones import NAMES, NOON, Ordered, crash, order, sunny
+from ordered_zones import NAMES, NOON, Ordered, crash, cut_hosts_apart, order, sunny
 from orders.test_order_facts import KEY
 from switched_grids import two_feeders
 
@@ -19,6 +18,7 @@ from fairvolt.control.orders.signatures import public_key_of, signed
 from fairvolt.host.switch_desk import parse_switch
 from fairvolt.operator.spreading import counted_disks
 from fairvolt.scenario.events import with_events
+from fairvolt.signals import Why
 from fairvolt.simulation.region_run import RegionRun, VirtualCluster
 from fairvolt.units import COMMAND_LIFE_TICKS, STEPPER
 
@@ -141,17 +141,50 @@ def test_hosts_answer_for_their_dark_controllers_so_that_a_moved_section_leaves_
     assert idle_after_a_transfer(0, 6, crash(10, ["d0", "d1"], 40)) == [False, False]
 
 
-@pytest.mark.parametrize("live", [5, pytest.param(1, marks=still_broken("no other host can bear out its disk"))])
-def test_inverters_that_lost_their_curves_idle_no_controller_that_has_its_disk_while_hosts_are_dead(live):
+def idle_after_lost_curves(live, given_up=0, disk="kept", slow=()):
+    """Of seven hosts. The `slow` can be reached, but have yet to answer."""
     dead = crash(5, NOON.devices.name[place(NOON, 7) >= live].tolist(), 60)
-    scenario = sunny(30, dead, crash(5, NAMES, 3))
+    scenario = sunny(30, dead, crash(5, NAMES, 3), crash(5, NOON.devices.name[place(NOON, 7) == 0].tolist(), 3, disk))
     cluster = VirtualCluster(scenario, "corridor", place(NOON, 7), 7)
-    run = RegionRun(scenario, cluster, lambda block: None)
-    cluster.node.core.orders.public_key = public_key_of(KEY)
+    core, run = cluster.node.core, RegionRun(scenario, cluster, lambda block: None)
+    core.orders.public_key, core.catching_up.given_up, talk = public_key_of(KEY), given_up, core.catching_up.talk
     for tick in range(150):
         if tick == 60:
             run.grid._terminals.curve[:] = 0
             cluster.node._network._back_at_tick |= dict.fromkeys(range(live, 7), 600)
+            core.catching_up.talk = lambda mail, *rest: talk([each for each in mail if each.to_host not in slow], *rest)
         run.step()
-    assert cluster.node.core.running.any()
-    assert_mended((idle := cluster.node.core.orders.idle) is None, idle)
+    own = core.placement.hosts == 0
+    assert core.running[own].all()
+    return {bool(core.orders.why_idle(device)) for device in core.ids[own].tolist()}
+
+
+@pytest.mark.parametrize(("live", "given_up", "disk"), [(5, 0, "kept"), (1, 6, "kept"), (3, 4, "lost")])
+def test_inverters_that_lost_their_curves_idle_nobody_for_hosts_that_are_dead_or_given_up(live, given_up, disk):
+    assert idle_after_lost_curves(live, given_up, disk) == {False}
+
+
+@pytest.mark.parametrize(("live", "given_up", "slow"), [(1, 0, ()), (1, 2, ()), (6, 0, (4, 5)), (3, 4, (2,))])
+def test_but_they_wait_for_hosts_that_may_yet_tell_of_a_pause(live, given_up, slow):
+    assert idle_after_lost_curves(live, given_up, slow=slow) == {True}
+
+
+def on(*hosts):
+    return NOON.devices.name[np.isin(place(NOON, 5), hosts)].tolist()
+
+
+def test_giving_up_hosts_ends_no_pause_that_an_inverter_shows():
+    scenario = sunny(20, order(3, "pause"), crash(8, on(1, 2, 3, 4), 60), crash(8, on(0), 1, "lost"))
+    cluster = VirtualCluster(scenario, "corridor", place(NOON, 5), 5)
+    cut_hosts_apart(cluster.node)
+    cluster.node.core.catching_up.given_up, cluster.node.unreached = 4, lambda: range(1, 5)
+    RegionRun(scenario, cluster, lambda block: None).run()
+    assert (cluster.node.core.orders.idle[place(NOON, 5) == 0] == Why.WAITING).all()
+
+
+@pytest.mark.parametrize(("disk", "down_s"), [("kept", 8), ("lost", 1)])
+def test_a_host_whose_mark_is_borne_out_is_resumed_though_two_others_are_dead(disk, down_s):
+    orders = order(3, "pause", id="a"), order(13, "resume", ends=["a"])
+    run = Ordered(sunny(25, *orders, crash(8, on(3, 4), 60), crash(8, on(0), down_s, disk)), hosts=5)
+    assert not run.acting(8, 13).any()
+    assert run.acting(24, 25)[place(NOON, 5) < 3].all()

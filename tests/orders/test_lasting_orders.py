@@ -3,6 +3,7 @@
 from pathlib import Path
 from types import SimpleNamespace
 
+import pytest
 from ordered_zones import Ordered, order
 from orders.test_order_facts import DAY_S, KEY, NOW_S, Bench
 from orders.test_stale_views import reply
@@ -10,7 +11,7 @@ from switched_grids import TAIL, transfer, two_feeders
 
 from fairvolt.control.facts.fact import decoded
 from fairvolt.control.facts.holder import Holder
-from fairvolt.control.orders.order import Order, OrderKind, orders_in
+from fairvolt.control.orders.order import Order, OrderKind, Sweep, orders_in
 from fairvolt.control.orders.signatures import signed
 from fairvolt.host.switch_desk import parse_switch
 from fairvolt.operator.giving import Giving
@@ -79,6 +80,18 @@ def test_nothing_is_swept_while_the_silent_machines_could_hide_an_order():
     bench.set_clock(now_s := NOW_S + 8 * DAY_S)
     giving.take([reply(bench, giving.message)], now_s)
     assert len(giving.message["signed"]) == 1
+
+
+@pytest.mark.parametrize(("boxes_s", "swept_in_round"), [(NOW_S, 4), (NOW_S - 9 * DAY_S, 0)])
+def test_a_pause_from_a_clock_that_is_over_a_week_behind_outlasts_a_sweep_that_it_did_not_see(boxes_s, swept_in_round):
+    (bench := Bench()).set_clock(boxes_s)
+    giving = Giving({"order": "pause", "id": "crew"}, bench._zone, KEY)
+    for round_ in range(5):
+        giving.take([reply(bench, giving.message)], NOW_S - 9 * DAY_S)
+        if round_ == swept_in_round:
+            bench.facts.give([0, 1, 2, 3], signed(Sweep(0, NOW_S - 7 * DAY_S).fact(), KEY))
+        bench.wait(0.6)
+    assert giving.answer["status"] == "acknowledged" and bench.orders.why_idle(0)
 
 
 def test_a_pause_is_told_before_later_opt_outs():

@@ -4,8 +4,9 @@ from types import SimpleNamespace
 
 import numpy as np
 import pytest
-from known_faults import assert_kept, still_broken
+from known_faults import assert_kept, assert_mended, still_broken
 from ordered_zones import EVENING, NAMES, NOON, SLOW, Ordered, crash, cut_hosts_apart, order, sunny
+from orders.test_catching_up import on
 from switched_grids import TAIL, transfer, two_feeders
 
 from fairvolt.commissioning.placement import place
@@ -29,19 +30,33 @@ def test_controllers_that_share_a_disk_cannot_talk_each_other_out_of_a_pause(dis
     assert run.breaches == []
 
 
-@pytest.mark.parametrize(
-    "away_s",
-    [3, pytest.param(9, marks=still_broken("hosts that never had it command while all that have it are down"))],
-)
+@pytest.mark.parametrize("away_s", [3, 9])
 def test_nor_can_two_hosts_that_were_down_when_it_was_given(away_s):
-    def on(*hosts):
-        return NOON.devices.name[np.isin(place(NOON, 5), hosts)].tolist()
-
     faults = crash(8, on(3, 4), 13), crash(20, on(0), 1, "lost"), crash(20, on(1), 30), crash(20, on(2), away_s)
     run = Ordered(sunny(32, order(10, "pause"), *faults), hosts=5)
-    assert run.summary["promises"]["safety"]["kept"]
     assert not run.acting(18, 32)[np.isin(NAMES, on(0))].any()
-    assert_kept(run.summary, "durability: order not obeyed", most=529)
+    assert not run.acting(25, 32).any()
+    assert_kept(run.summary)
+
+
+def test_a_lost_opt_out_idles_no_other_host():
+    faults = crash(8, on(3, 4), 13), crash(20, on(0), 1, "lost"), crash(20, on(1, 2), 30)
+    run = Ordered(sunny(32, order(10, "opt_out", member=on(0)[0]), *faults), hosts=5)
+    assert run.acting(31, 32)[np.isin(NAMES, on(3, 4))].all()
+
+
+@still_broken("to them it looks just like three dead hosts and no pause, where they must droop")
+def test_two_hosts_that_missed_a_pause_do_not_command_while_all_that_had_it_are_down():
+    run = Ordered(sunny(32, order(10, "pause"), crash(8, on(3, 4), 13), crash(20, on(0, 1, 2), 6)), hosts=5)
+    assert run.summary["promises"]["safety"]["kept"] and not run.acting(31, 32).any()
+    assert_mended(not (acting := run.acting(25, 26).sum()), acting)
+
+
+def test_a_reserve_ramps_a_discharge_down_as_soon_as_a_pause_does():
+    runs = [Ordered(sunny(26, *EVENING, SAG | {"at_s": 3}, order(20, **terms))) for terms in (PAUSE, RESERVE)]
+    paused_kw, reserved_kw = (run.column("cmd_kw", 20, 26).clip(0).sum() for run in runs)
+    assert 0 < reserved_kw < 1.05 * paused_kw
+    assert runs[1].summary["promises"]["safety"]["kept"] and runs[1].summary["promises"]["durability"]["kept"]
 
 
 def test_a_section_that_is_switched_between_two_paused_zones_stays_paused():
@@ -97,6 +112,18 @@ def test_a_reserve_holds_through_a_lost_disk_while_it_hears_nobody(disk):
 def test_a_battery_that_restarts_in_silence_gives_what_no_reserve_withholds(reserve, disk):
     run = Ordered(sunny(45, *EVENING, order(10, "reserve", **reserve), DEAF, crash(25, FAR, 1, disk), SAG))
     assert (run.column("cmd_kw", 44, 45)[:, FAR_BATTERIES] > 0).all()
+
+
+@pytest.mark.parametrize("beside", [(), (order(5, "band", band_pu=[0.96, 1.04]),)])
+def test_a_reserve_that_runs_out_during_a_restart_in_silence_binds_no_longer(beside):
+    events = order(10, "reserve", soc=1.0, for_s=17), *beside, DEAF, crash(25, FAR, 5), SAG
+    assert (Ordered(sunny(45, *EVENING, *events)).column("cmd_kw", 44, 45)[:, FAR_BATTERIES] > 0).all()
+
+
+def test_an_equal_reserve_that_has_run_out_on_an_old_disk_does_not_pass_for_the_one_in_force():
+    orders = order(2, "reserve", soc=1.0, for_s=8), order(15, "reserve", soc=1.0, for_s=100)
+    run = Ordered(sunny(50, *EVENING, *orders, DEAF, SAG, crash(36, FAR, 1, "old")))
+    assert not run.column("cmd_kw", 25, 50).max()
 
 
 def test_the_higher_of_two_reserves_holds_through_an_old_disk_while_it_hears_nobody():

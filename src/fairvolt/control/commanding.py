@@ -219,6 +219,12 @@ def _aim_within_reach(device: Device, reach: LaneReach) -> None:
 def _leave_room_to_stop(device: Device, memory: Memory, falling: float) -> None:
     memory.stopping.follow(device.seen, falling)
     device.kw, least_kw, most_kw = memory.stopping.bounded(device.kw, device.above_kwh, device.below_kwh)
+    # A new reserve may leave no room to stop. To ramp down at once then spends less than to let the command expire.
+    ordered_kwh = maximum(device.soc_min - maximum(device.bare_soc_min, device.own_reserve), 0.0) * device.kwh
+    next_kw = device.seen.cmd_kw - device.step
+    if (ordered_kwh > 0) & (most_kw < next_kw):
+        _, _, own_most_kw = memory.stopping.bounded(device.kw, device.above_kwh + ordered_kwh, device.below_kwh)
+        most_kw = minimum(own_most_kw, next_kw)
     device.safe_kw.narrow(least_kw, most_kw)
 
 

@@ -42,7 +42,9 @@ class Device(Lane):
     step: F32  # of its ramp, in a tick
     mid_band_pu: F32
     soc_target: F64
-    soc_min: F64  # these five follow its owner too
+    own_reserve: F64  # with no order
+    soc_min: F64  # these six follow its owner too
+    bare_soc_min: F64  # with no reserve in the settings
     soc_max: F64
     recharges: Flag
     vars_first: Flag
@@ -67,6 +69,7 @@ class Device(Lane):
         self.lent_kw, self.step = settings["kw"] * ~settings["vars_only"], settings["ramp_kw_s"] * np.float32(TICK_S)
         self.mid_band_pu = settings["band_pu"].mean(axis=1)
         self.soc_target = np.where(np.isnan(settings["soc_target"]), settings["soc"], settings["soc_target"])
+        self.own_reserve = settings["soc_reserve"]
         self.follow_owners(settings, False, 0.0, np.inf, False)
 
     def follow_owners(
@@ -76,7 +79,8 @@ class Device(Lane):
         self.vars_first = sparing = settings["vars_first"] | vars_first
         is_free = ~(has_job | sparing | settings["has_job"] | settings["vars_only"])
         self.recharges = (settings["kind"] == BATTERY) & is_free & (self.soc_target[:] >= reserve)
-        self.soc_min = np.maximum(np.maximum(settings["soc_min"], reserve), floor)
+        self.bare_soc_min = bare = np.maximum(settings["soc_min"], floor)
+        self.soc_min = np.maximum(bare, reserve)
         self.soc_max = np.minimum(settings["soc_max"], ceiling)
 
 

@@ -67,7 +67,7 @@ class _Site:
         self.theirs: np.void | None = None  # the grid process's last word on its own
         self.words = 0  # how many of those it has heard
         self.may_give_up = True  # until this start of the grid process has said that it does not
-        self.taken = 0
+        self.given_up = self.taken = 0
         self.missed = math.inf  # how many lines the grid process had when this start first heard it
         self.told, self.told_s, self.alike = b"", -math.inf, False
         self.reminded_s, self.reminders = -math.inf, 0
@@ -129,7 +129,7 @@ class GridCopy:
         elif datagram.kind == Kind.WITNESSED:
             self._witnessed.update(rows_of([datagram], WITNESSED).tolist())
         else:
-            site.may_give_up = bool(datagram.tick)
+            site.may_give_up, site.given_up = bool(datagram.tick), max(datagram.tick - 1, 0)
             self._compare(grid, site, rows_of([datagram], HELD)[0])
 
     def is_noted(self, record: Record) -> bool:
@@ -184,6 +184,11 @@ class GridCopy:
             if (held := site.held()) != site.told or now_s - site.told_s >= gap_s:
                 site.told, site.told_s, site.alike = held, now_s, False
                 self._send(grid, Kind.LEDGER_HELD, 0, np.frombuffer(held, HELD))
+
+    @property
+    def given_up(self) -> int:
+        """How many hosts a grid process goes on without, at the operator's word."""
+        return max((site.given_up for site in self._sites.values()), default=0)
 
     @property
     def awaits_joins(self) -> bool:

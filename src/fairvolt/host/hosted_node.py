@@ -1,6 +1,6 @@
 """A node joined to a radio and a disk. This is all that a real host needs around the pure step."""
 
-from collections.abc import Callable, Iterator, Mapping, Sequence
+from collections.abc import Callable, Collection, Iterator, Mapping, Sequence
 from typing import Any, Protocol
 
 import numpy as np
@@ -45,6 +45,7 @@ class HostedNode:
         self.core, self.radio, self.disk = core, radio, disk
         self.frame_type = core.frame_type
         self.up_to_date = True  # whoever has a real clock clears this when the last measurements are old
+        self.unreached: Callable[[], Collection[int]] = tuple  # the hosts that do not even answer greetings
         self.hindrance = ""  # why measurements or changes are withheld, if that is known
         # Whether this host's disk says that the record is in force, should the inverter forget it.
         self.is_noted: Callable[[Record], bool] = needs_no_note
@@ -75,6 +76,7 @@ class HostedNode:
         """One tick. The caller sends the commands, frames and mail; the writes are begun here."""
         self._tick = tick
         self._reclaim(tick)
+        self.core.catching_up.unreached = self._unreached_hosts()
         heard = self.radio.deliver(tick, self.core.running)
         host_mail, self._host_mail = self._host_mail, []
         written = self.disk.poll(tick)
@@ -170,6 +172,9 @@ class HostedNode:
         self.radio.relink(self.core.ids, fleet.neighbors)
         self._load(np.delete(np.arange(len(fleet)), old_rows))
         return old_rows
+
+    def _unreached_hosts(self) -> set[int]:
+        return set(self.unreached())
 
     def _reclaim(self, tick: int) -> None:
         """A successor takes over every row. If only some stay fenced, twins have split them, and one must win all."""

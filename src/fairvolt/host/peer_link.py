@@ -1,12 +1,15 @@
 """A node's frames and letters to and from the processes that run its neighbors, be they hosts or agents."""
 
 import contextlib
-from collections.abc import Iterable, Mapping
+from collections.abc import Iterable, Mapping, Sequence
+from itertools import filterfalse
 
 import numpy as np
 
+from fairvolt.control.facts.catching_up import is_about_catching_up
 from fairvolt.control.facts.letters import is_about_facts
 from fairvolt.control.node import Output
+from fairvolt.control.registry.transport import HostMail
 from fairvolt.errors import InputError
 from fairvolt.host.hosted_node import HostedNode
 from fairvolt.host.routes import HOST_LETTER, LETTER, Routes, host_letters, host_mail_of, mail_of
@@ -18,6 +21,7 @@ from fairvolt.wire.endpoint import DISPLACED_S, Endpoint, rows_of
 class PeerLink:
     def __init__(self, number: int, endpoint: Endpoint, node: HostedNode, addresses: Mapping[int, Address]) -> None:
         self._number, self._endpoint, self._node, self._addresses = number, endpoint, node, addresses
+        node.unreached = endpoint.missing
         self.relink()
 
     @property
@@ -36,9 +40,7 @@ class PeerLink:
         self._send_frames(tick, output)
         for peer, letters in self._routes.letters(output.mail):
             self._endpoint.send(peer, Kind.MAIL, tick, letters)
-        for peer, letters in host_letters(output.host_mail):
-            if self._meet(peer):
-                self._endpoint.send(peer, Kind.HOST_MAIL, tick, letters)
+        self._send_host_mail(tick, output.host_mail)
 
     def deliver(self, arrived: Iterable[Datagram]) -> list[Datagram]:
         """Hands the node what its peers sent, and returns the rest."""
@@ -54,8 +56,7 @@ class PeerLink:
                     letters = [letter for letter in letters if is_about_facts(letter.body)]
                 node.arrive(datagram.tick, rows_of([], node.frame_type), letters)
             elif datagram.kind == Kind.HOST_MAIL:
-                if self._endpoint.vouches_for(datagram.sender):
-                    node.arrive_from_hosts(host_mail_of(self._number, rows_of([datagram], HOST_LETTER)))
+                self._deliver_host_mail(datagram)
             else:
                 rest.append(datagram)
         for tick, datagrams in frames.items():
@@ -71,6 +72,21 @@ class PeerLink:
 
     def numbers(self) -> dict[str, float]:
         return traffic(len(self._endpoint.missing()), self._endpoint.counts)
+
+    def _send_host_mail(self, tick: int, mail: Sequence[HostMail]) -> None:
+        for peer, letters in host_letters(mail):
+            if self._meet(peer):
+                self._endpoint.send(peer, Kind.HOST_MAIL, tick, letters)
+
+    def _deliver_host_mail(self, datagram: Datagram) -> None:
+        mail = host_mail_of(self._number, rows_of([datagram], HOST_LETTER))
+        about_facts = [*filter(is_about_catching_up, mail)]
+        if self._endpoint.vouches_for(datagram.sender):
+            self._node.arrive_from_hosts([*filterfalse(is_about_catching_up, mail)])
+        if self._node.up_to_date:
+            self._node.arrive_from_hosts(about_facts)
+        elif about_facts:
+            self._send_host_mail(datagram.tick, self._node.core.answer_hosts(about_facts))
 
     def _send_frames(self, tick: int, output: Output) -> None:
         for peer, frames in self._routes.frames(output.sender_rows, output.frames):

@@ -30,8 +30,11 @@ class ScriptedNetwork:
         for host in fault.hosts:
             self._back_at_tick[host] = max(self._back_at_tick.get(host, 0), fault.end_tick)
 
+    def down(self, tick: int) -> set[int]:
+        return {host for host, back in self._back_at_tick.items() if tick < back}
+
     def passing(self, tick: int, mail: Sequence[HostMail]) -> list[HostMail]:
-        down = {host for host, back in self._back_at_tick.items() if tick < back}
+        down = self.down(tick)
         callers = [item.message.device for item in mail if item.message.kind in _CALLS]
         cut = set(self._cut_off(tick, np.unique(np.array(callers, np.uint32))).tolist())
         return [

@@ -89,6 +89,9 @@ class ScriptedNode(HostedNode):
         self._freeze()
         return old_rows
 
+    def _unreached_hosts(self) -> set[int]:
+        return super()._unreached_hosts() | self._network.down(self._tick)
+
     def _suffer(self, tick: int) -> None:
         due = self._agenda.due(tick)
         if not due and tick < self._next_waking_tick:

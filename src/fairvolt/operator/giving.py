@@ -19,6 +19,7 @@ from fairvolt.wire.zones import Zone
 KEPT_S = 7 * 86_400  # what has ended is swept after this, by when any order has spread
 MOST_STANDING = 400  # in one zone, so that a sweep can name them
 _ROOM_FOR_PAUSES = 20
+_LAST_DATE_S = 2**32 - 1
 _SPREADING_TICKS = 5 * TICKS_PER_S  # leaves the other half of promise 2's time to act
 _ENDED, _TAKEN = "the order with that id has ended; a new one needs a new id", "a different order has that id"
 
@@ -73,6 +74,8 @@ class Giving:
         try:
             if refusal and not heard:
                 raise _Refused(refusal)
+            if self.orders and self._is_swept(heard):
+                self.orders, self._signed = [], []
             if self.orders:
                 self._require_unbeaten(heard)
                 self.answer = self._counted(replies) | ({"problem": refusal} if refusal else {})
@@ -88,6 +91,10 @@ class Giving:
             is_open = isinstance(reason, _NotFound) and may_be_hidden
             self.answer = {"status": "retry" if is_open else "refused", "reason": str(reason)}
 
+    def _is_swept(self, heard: Sequence[Json]) -> bool:
+        """Those that answered first may have missed a sweep, which then voids what they dated."""
+        return any(map(sweep_of(self.zone.number, held_in(heard)).voids, self.orders))
+
     def _require_unbeaten(self, heard: Sequence[Json]) -> None:
         """Those that answered first may have missed an earlier use of its id."""
         own = self.orders[0]
@@ -99,6 +106,9 @@ class Giving:
         held = held_in(heard)
         known, sweep = orders_in(held), sweep_of(self.zone.number, held)
         given_s = max(int(self.now_s), sweep.before_s)
+        if "for_s" not in self.fields:  # its date only ranks it, and the operator's clock may be behind a sweep's
+            theirs_s = statistics.median_low(reply["clock_s"] for reply in heard) - CLOCK_ERROR_S
+            given_s = max(given_s, int(min(theirs_s, _LAST_DATE_S)))
         if self.fields["order"] == "resume":
             end: Json = {"ended": True, "length_ticks": _SPREADING_TICKS * ("via" in self.fields)}
             self.orders = [

@@ -78,7 +78,8 @@ class Backing:
         word = self._ledger.held(self._held.get(host))
         word["settled"] = self._is_final
         word["epochs"] = self.reservation.wanted * (host in self._held)  # it says first what it had before
-        self._send(host, Kind.LEDGER_HELD, int(self.gives_up), word)
+        # In place of a tick: 0, or 1 more than the number of given-up hosts that it still goes on without.
+        self._send(host, Kind.LEDGER_HELD, self.gives_up + len(self.given_up - self._held.keys()), word)
 
     def tend(self) -> None:
         """Hands on at once what has just been synced here. What is lost on the way, a host's next word asks for."""

@@ -1,7 +1,7 @@
 """A box asks its radio neighbors which orders they hold, and what their clocks say."""
 
 import struct
-from collections.abc import Collection, Iterable, Sequence
+from collections.abc import Collection, Iterable, Mapping, Sequence
 from dataclasses import dataclass, field
 from functools import reduce
 from operator import xor
@@ -9,6 +9,7 @@ from operator import xor
 from fairvolt.control.facts.gossip import Facts
 from fairvolt.control.facts.letters import POLL_ANSWER, POLL_QUESTION
 from fairvolt.control.frames import Mail
+from fairvolt.control.orders.doubts import Grounds
 from fairvolt.control.orders.order import needs_signature
 from fairvolt.control.settings import NOBODY
 from fairvolt.units import TICK_S, Array
@@ -43,10 +44,13 @@ class NeighborPoll:
         self._number, self._leads_s, self._knows_clocks = (self._number + 1) % 2**32, {}, False
         self._rounds |= {zone: _Round(self._number) for zone in zones}
 
-    def has_caught_up(self, host: int, device: int, zone: int, has_grounds: bool) -> bool:
+    def has_caught_up(self, host: int, device: int, zone: int, grounds: Grounds) -> bool:
         if zone not in self._rounds:
             self.ask(host, device, [zone])
         return self._rounds[zone].is_over and self._knows_clocks
+
+    def warn(self, lost_marks: Mapping[tuple[int, int], list[int]]) -> None:
+        """One box's mark may be that of its own opt-out, so it shows its neighbors nothing."""
 
     def forget(self, devices: Collection[int]) -> None:
         self._rounds.clear()

@@ -2,6 +2,7 @@
 
 from collections import ChainMap
 from collections.abc import Collection, Iterable, Mapping
+from enum import Enum, auto
 from typing import Protocol
 
 import numpy as np
@@ -9,9 +10,18 @@ import numpy as np
 from fairvolt.control.facts.gossip import Facts
 from fairvolt.control.following import Following
 from fairvolt.control.frames import Delivery
+from fairvolt.control.orders.marks import SOME_PAUSE, is_accounted_for
 from fairvolt.control.registry.placement import Placement
 from fairvolt.control.settings import Fleet
 from fairvolt.units import STEPPER
+
+
+class Grounds(Enum):
+    """To think that a controller lacks an order."""
+
+    NONE = auto()  # its inverter shows nothing, but its disk was not empty
+    UNKNOWN = auto()  # nothing of its own could show one
+    MARK = auto()  # it has had one
 
 
 class Peers(Protocol):
@@ -21,8 +31,11 @@ class Peers(Protocol):
 
     def ask(self, host: int, device: int, zones: Iterable[int]) -> None: ...
 
-    def has_caught_up(self, host: int, device: int, zone: int, has_grounds: bool) -> bool:
-        """It asks, if it has not yet. Without grounds to think that it lacks an order, fewer answers may do."""
+    def has_caught_up(self, host: int, device: int, zone: int, grounds: Grounds) -> bool:
+        """It asks, if it has not yet. On weaker grounds, fewer answers may do."""
+
+    def warn(self, lost_marks: Mapping[tuple[int, int], list[int]]) -> None:
+        """By host and zone: for each device, an idle mark that its disk does not bear out, or 0."""
 
     def forget(self, devices: Collection[int]) -> None:
         """What they have been told no longer shows that they have caught up."""
@@ -39,6 +52,7 @@ class Doubts:
         self.starts: dict[int, int] = {}  # the mark that its disk does not bear out
         self.moves: dict[int, int] = {}  # the zone that it has left, to whose orders it keeps
         self.groundless: set[int] = set()  # their inverters show nothing, but their disks were not empty
+        self.named: dict[int, int] = {}  # the order that it has had, by `marks.name_of_latest`
         self.devices: Mapping[int, int] = ChainMap(self.starts, self.moves)
 
     def note_move(self, device: int, left_zone: int) -> None:
@@ -58,13 +72,27 @@ class Doubts:
         welcomed = None if placement.backups else self._welcomed(heard, facts, fleet)
         for device, row, (zone, kind) in zip(devices, rows.tolist(), own, strict=True):
             zones = facts.zones_of(device) if kind == STEPPER else {zone, int(homes[row])}
-            host, has_grounds = int(placement.hosts[row]), device in self.moves or device not in self.groundless
-            awaited = [each for each in zones if not self._peers.has_caught_up(host, device, each, has_grounds)]
+            host, grounds = int(placement.hosts[row]), self._grounds(device)
+            awaited = [each for each in zones if not self._peers.has_caught_up(host, device, each, grounds)]
+            is_missing = (name := self.named.get(device)) and not is_accounted_for(name, facts.held_by(device))
             has_arrived = not awaited if welcomed is None else device in welcomed
-            for doubts, is_over in ((self.starts, not awaited), (self.moves, has_arrived)):
+            for doubts, is_over in ((self.starts, not (awaited or is_missing)), (self.moves, has_arrived)):
                 if is_over and doubts.pop(device, None) is not None:
                     ended.add(device)
         return ended
+
+    def warn_peers(self, fleet: Fleet, placement: Placement) -> None:
+        lost = {device: mark for device, mark in self.starts.items() if mark > SOME_PAUSE}
+        ids, zones, hosts = fleet.settings["id"], fleet.settings["zone"], placement.hosts
+        rows = ids.searchsorted(np.array([*lost], np.uint32))
+        places = set(zip(hosts[rows].tolist(), zones[rows].tolist(), strict=True))
+        members = {(host, zone): ids[(hosts == host) & (zones == zone)].tolist() for host, zone in places}
+        self._peers.warn({place: [lost.get(device, 0) for device in own] for place, own in members.items()})
+
+    def _grounds(self, device: int) -> Grounds:
+        if self.starts.get(device, SOME_PAUSE) != SOME_PAUSE:
+            return Grounds.MARK
+        return Grounds.NONE if device in self.groundless and device not in self.moves else Grounds.UNKNOWN
 
     def _welcomed(self, heard: Delivery, facts: Facts, fleet: Fleet) -> set[int]:
         """Those whose facts a member of their new zone bears out, that has no doubt itself."""

@@ -4,6 +4,7 @@ import math
 import statistics
 from collections.abc import Collection
 from dataclasses import replace
+from itertools import filterfalse
 from typing import Any, NamedTuple
 
 import numpy as np
@@ -14,7 +15,16 @@ from fairvolt.control.following import Following
 from fairvolt.control.frames import Delivery
 from fairvolt.control.orders.doubts import Doubts, Peers
 from fairvolt.control.orders.inheritance import inherited
-from fairvolt.control.orders.marks import PRESUMED, SOME_PAUSE, idle_mark, is_idle, mark_of, presumed_limits
+from fairvolt.control.orders.marks import (
+    MARKS,
+    PRESUMED,
+    SOME_PAUSE,
+    is_idle,
+    mark_of,
+    name_of_latest,
+    past_marks,
+    presumed_limits,
+)
 from fairvolt.control.orders.order import CLOCK_ERROR_S, Order, OrderKind, needs_signature, orders_in
 from fairvolt.control.orders.signatures import is_signed
 from fairvolt.control.registry.placement import Placement
@@ -68,6 +78,7 @@ class Orders:
         self._ungranted: set[int] = set()  # whose inverters show their marks with their new epochs
         self._recalled: dict[int, int] = {}  # marks that have yet to be held against the disk
         self._marks: dict[int, int] = {}
+        self._first_end_ticks: dict[int, dict[Order, float]] = {}  # as each started, before any news
         self._untimed: set[Order] = set()  # whose ends rest on this machine's clock alone
         self._former_zones: dict[int, set[int]] = {}  # whose orders bind it, though no digest covers them
         self._limits: dict[int, set[Order]] = {}
@@ -102,6 +113,8 @@ class Orders:
             self._zones.pop(device, None)
             self._doubts.forget(device)
             self._stale.add(device)
+        for device in devices if self._first_end_ticks else ():
+            self._first_end_ticks.pop(device, None)
         self._starting.update(devices)
         self.is_busy = True
 
@@ -114,12 +127,20 @@ class Orders:
 
     def recall(self, device: int, mark: int) -> None:
         """The last that was kept for it. Unless its disk gives the same, it keeps to that until it has caught up."""
-        self._recalled[device] = mark
+        self._doubts.named[device], self._recalled[device] = divmod(mark, MARKS)
         self._doubts.groundless.discard(device)
         self.note_news([device])
 
+    def suspect(self, devices: Collection[int]) -> None:
+        """They may have missed a pause."""
+        for device in filterfalse(self.why_idle, devices):
+            self.recall(device, SOME_PAUSE)
+
     def mark(self, device: int) -> int:
-        return self._recalled.get(device) or self._marks.get(device, 0)
+        """For a box's record, so it also names an order."""
+        is_doubted = is_idle(self._presumed(device))
+        name = self._doubts.named[device] if is_doubted else name_of_latest(self.in_force(device))
+        return name * MARKS + (self._recalled.get(device) or self._marks.get(device, 0))
 
     def in_force(self, device: int) -> list[Order]:
         return self._in_force.get(device, [])
@@ -182,6 +203,7 @@ class Orders:
             for place in map(_Place, *(column.tolist() for column in columns)):
                 self._stale.remove(place.device)
                 moves_limits |= self._review(place)
+            self._doubts.warn_peers(fleet, placement)
             self.lay_out(fleet)
         is_starting = self._starting or self._seemed_new or self._ungranted or self._untimed
         self.is_busy = bool(is_starting or self._stale or self._in_force or self._doubts.devices or self._blind_until)
@@ -310,10 +332,12 @@ class Orders:
         own = pauses if place.is_stepper else inherited(self._facts, place.device, place.home, pauses)
         return own | {order for order in unended if order.kind == OrderKind.OPT_OUT}
 
-    def _check_disk(self, device: int, standing: Collection[Order], unended: Collection[Order]) -> None:
-        if mark := self._recalled.pop(device, 0):
-            has_run_out = mark == idle_mark(unended) and self._untimed.isdisjoint(unended)
-            if has_run_out or mark == mark_of(standing, unended):
+    def _check_disk(self, device: int, standing: Collection[Order], end_ticks: dict[Order, float]) -> None:
+        at_start = self._first_end_ticks.setdefault(device, end_ticks)
+        if mark := self._recalled.pop(device, 0) or self._doubts.starts.get(device, 0):
+            timed = (each for each in (at_start, end_ticks) if self._untimed.isdisjoint(each))
+            past = (past_marks(tuple(sorted(each, key=each.__getitem__))) for each in timed)
+            if mark == mark_of(standing, end_ticks) or any(mark in marks for marks in past):
                 self._doubts.starts.pop(device, None)
             else:
                 self._doubts.starts[device] = mark

@@ -1,16 +1,23 @@
 """What binds a controller, in 15 bits that are kept outside its disk: by its inverter, or in a box's record."""
 
 import math
+import struct
 import zlib
-from collections.abc import Collection, Iterable
+from collections.abc import Collection, Iterable, Mapping
+from functools import lru_cache
 
-from fairvolt.control.orders.order import Order, OrderKind, packed
+from fairvolt.control.facts.fact import Fact, Key
+from fairvolt.control.orders.order import Order, OrderKind, orders_in, packed, sweep_of
 
 PRESUMED = -1  # the id of an order that only a mark shows
 
-_PERCENTS, _BAND_STEPS, _BAND_STEP_PU, _WIDEST_PU = 101, 16, 0.002, (0.95, 1.05)
-SOME_PAUSE = _PERCENTS * _BAND_STEPS**2  # or opt-out. The marks above it also say which
-_CHECKS = 2**15 - SOME_PAUSE - 1
+_RESERVE_STEPS, _RESERVE_STEP = 51, 0.02
+_BAND_STEPS, _BAND_STEP_PU, _WIDEST_PU = 4, 0.01, (0.95, 1.05)
+_LIMITS = _RESERVE_STEPS * _BAND_STEPS**2
+SOME_PAUSE = 25_856  # or opt-out. The marks above it say which, and those below it give limits, and a check of theirs
+MARKS = 2**15
+_CHECKS = MARKS - SOME_PAUSE - 1
+_NAME = struct.Struct("<HII")
 
 
 def mark_of(in_force: Collection[Order], unended: Iterable[Order]) -> int:
@@ -20,15 +27,36 @@ def mark_of(in_force: Collection[Order], unended: Iterable[Order]) -> int:
     soc = max((order.soc for order in in_force if order.kind == OrderKind.RESERVE), default=0)
     lows, highs = zip(_WIDEST_PU, *(order.band_pu for order in in_force if order.kind == OrderKind.BAND), strict=True)
     low, high = _steps(max(lows) - _WIDEST_PU[0], _BAND_STEP_PU), _steps(_WIDEST_PU[1] - min(highs), _BAND_STEP_PU)
-    return reserve_mark(soc) + _PERCENTS * (low + _BAND_STEPS * high)
+    limits = reserve_mark(soc) + _RESERVE_STEPS * (low + _BAND_STEPS * high)
+    return limits and limits + _LIMITS * (sum(map(_check_of, in_force)) % (SOME_PAUSE // _LIMITS))
+
+
+@lru_cache(maxsize=64)
+def past_marks(unended: tuple[Order, ...]) -> set[int]:
+    """All that these have given, as one after the other ran out."""
+    limits = [order for order in unended if not order.idles]
+    return {idle_mark(unended), *(mark_of(limits[first:], ()) for first in range(len(limits)))}
 
 
 def idle_mark(unended: Iterable[Order]) -> int:
-    return SOME_PAUSE + 1 + zlib.crc32(b"".join(sorted(order.fact().encode() for order in unended))) % _CHECKS
+    return SOME_PAUSE + 1 + sum(map(_check_of, unended)) % _CHECKS
+
+
+def name_of_latest(in_force: Iterable[Order]) -> int:
+    """Of those that idle it, or else 0. A box's record has room for that beside the mark."""
+    last = max((order for order in in_force if order.idles), key=lambda order: order.given_s, default=None)
+    return int.from_bytes(_NAME.pack(last.zone, last.id, last.given_s)) if last else 0
+
+
+def is_accounted_for(name: int, held: Mapping[Key, Fact]) -> bool:
+    """These have that order, its end, or a sweep that voids it."""
+    zone, id_, given_s = _NAME.unpack(name.to_bytes(_NAME.size))
+    is_swept = sweep_of(zone, held).voids(Order(zone, id_, OrderKind.PAUSE, 0, given_s))
+    return is_swept or any(order.id == id_ for order in orders_in(held))
 
 
 def reserve_mark(soc: float) -> int:
-    return _steps(soc, 0.01)
+    return _steps(soc, _RESERVE_STEP)
 
 
 def is_idle(mark: int) -> bool:
@@ -37,11 +65,16 @@ def is_idle(mark: int) -> bool:
 
 def presumed_limits(mark: int) -> list[Order]:
     """A reserve and a band that are no looser than those that it was made from."""
-    band, percent = divmod(0 if is_idle(mark) else mark, _PERCENTS)
+    band, reserve = divmod(0 if is_idle(mark) else mark % _LIMITS, _RESERVE_STEPS)
     high, low = divmod(band, _BAND_STEPS)
     band_pu = _WIDEST_PU[0] + low * _BAND_STEP_PU, _WIDEST_PU[1] - high * _BAND_STEP_PU
-    shown = (OrderKind.RESERVE, packed(percent / 100)), (OrderKind.BAND, band and packed(*band_pu))
+    shown = (OrderKind.RESERVE, packed(reserve * _RESERVE_STEP)), (OrderKind.BAND, band and packed(*band_pu))
     return [Order(0, PRESUMED, kind, terms, 0) for kind, terms in shown if terms]
+
+
+@lru_cache(maxsize=4096)
+def _check_of(order: Order) -> int:
+    return zlib.crc32(struct.pack(f"<{len(order)}q", *order))
 
 
 def _steps(amount: float, step: float) -> int:
