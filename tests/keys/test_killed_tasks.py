@@ -11,7 +11,6 @@ from credentials import share_one_key
 from keyed_machines import Machines
 
 from fairvolt.operator import keeping_keys
-from fairvolt.operator.keeping_keys import KeyKeeper
 
 
 class Killed(BaseException):
@@ -34,7 +33,7 @@ def killed_at(step):
 
     own_thread = threading.current_thread()
     with pytest.MonkeyPatch.context() as patch, suppress(Killed):
-        for owner, name in ((os, "replace"), (KeyKeeper, "_ask")):
+        for owner, name in ((os, "replace"), (keeping_keys, "ask_keys")):
             patch.setattr(owner, name, mortal(getattr(owner, name)))
         yield kills
 

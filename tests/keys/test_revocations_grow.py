@@ -149,15 +149,49 @@ def test_a_rotation_that_hundreds_miss_voids_the_old_keys_of_the_rest(machines, 
     assert [each for each in machines.all + silent if keyring.revocations.least(each.number) > 1] == machines.all
 
 
-@still_broken("a rotation cannot wait for all but two of a larger fleet")
-def test_a_rotation_of_seven_machines_renews_none_that_only_the_silent_know_as_revoked(tmp_path):
+def counting(machines, at=0):
+    voids = machines.keyrings[machines.all[at]].revocations.voids
+    return [each.name for each, own in machines.keyrings.items() if not voids(own.credential.link.badge)]
+
+
+@pytest.fixture
+def unaware(tmp_path):
+    """Seven machines, and a folder. Only three that are down know that host-3 is revoked."""
     with Machines(tmp_path, hosts=6) as machines:
         backup = shutil.copytree(machines.folder.path, tmp_path / "backup")
         run_only(machines, 0, 1, 2)
         assert machines.do("revoke", "host-3") == 0
         run_only(machines, 3, 4, 5, 6)
+        yield machines, backup
+
+
+@pytest.mark.parametrize("rotations", [1, 2])
+def test_a_revocation_that_only_the_silent_knew_of_voids_what_a_rotation_gave_that_machine(unaware, rotations):
+    machines, backup = unaware
+    for _ in range(rotations):
         assert machines.do("rotate-keys", "--timeout", 0, folder=backup) == 3
-        assert_mended((serial := machines.keyrings[machines.all[3]].credential.serial) == 1, serial)
+    knowing, renewed = (machines.keyrings[machines.all[at]] for at in (0, 4))
+    renewed.take_revocations(knowing.credential.revocations)
+    others = [each.name for each in machines.all if each.name != "host-3"]
+    assert counting(machines, 4) == others
+    run_only(machines, *range(7))
+    for folder in (backup, None):
+        assert machines.do("rotate-keys", folder=folder) == 0
+        assert counting(machines) == others
+    assert machines.do("reissue", "host-3", "--send") == machines.do("rotate-keys", folder=backup) == 0
+    machines.keyrings[machines.all[0]].take_revocations(knowing.credential.revocations)
+    assert "host-3" in counting(machines)
+
+
+@still_broken("only the list that ends a rotation shows of what it was unaware")
+def test_so_it_does_if_that_rotation_was_cut_short(unaware, monkeypatch):
+    machines, backup = unaware
+    with monkeypatch.context() as cut, pytest.raises(ZeroDivisionError):
+        cut.setattr(KeyKeeper, "_write_credentials", lambda *_: 1 / 0)
+        KeyKeeper(ClusterFolder(backup), Authority(machines.folder.operator_key())).rotate()
+    run_only(machines, *range(7))
+    assert machines.do("rotate-keys", folder=backup) == 0
+    assert_mended("host-3" not in (names := counting(machines)), names)
 
 
 @pytest.mark.parametrize(
@@ -197,12 +231,38 @@ def test_whatever_a_stolen_box_said_of_a_switch_can_be_outranked_once_it_is_revo
     assert 2**63 + 2**40 < highest < 2**64 - 2**20 and admits(highest + 2**20)
 
 
-@still_broken("a reissue leaves no trace outside its folder")
-def test_a_copy_that_rotates_names_what_it_leaves_void_and_spares_a_silent_replacement(machines, backup, capsys):
-    assert machines.do("revoke", "host-3", "operator") == machines.do("reissue", "host-3", "--send") == 0
+@pytest.mark.parametrize("then", [(), ("rotate-keys",)])
+def test_a_copy_that_rotates_spares_a_silent_replacement_and_says_that_it_is_not_done(machines, backup, capsys, then):
+    assert machines.do("revoke", "host-3", "operator") == machines.do("keys", folder=backup.path) == 0
+    assert machines.do("reissue", "host-3", "--send") == 0
+    assert not (then and machines.do(*then))
     run_only(machines, 0, 1, 2, 4)
-    machines.do("rotate-keys", folder=backup.path)
+    capsys.readouterr()
+    assert machines.do("rotate-keys", folder=backup.path) == 3
     said = capsys.readouterr().out
-    assert "needs `reissue`: host-3" in said and "until `fairvolt token operator`" in said
-    badge = machines.keyrings[machines.all[3]].credential.link.badge
-    assert_mended(not machines.keyrings[machines.all[0]].revocations.voids(badge), said)
+    assert "keep their earlier keys: host-3" in said and ("until `fairvolt token operator`" in said) != bool(then)
+    run_only(machines, *range(5))
+    assert machines.do("rotate-keys", folder=backup.path) == 0
+    assert len(counting(machines)) == 5
+
+
+def test_a_second_revocation_outranks_a_reissue(machines, backup, capsys):
+    assert machines.do("revoke", "host-3") == machines.do("reissue", "host-3", "--send") == 0
+    assert machines.do("revoke", "host-3") == machines.do("rotate-keys", folder=backup.path) == 0
+    assert "needs `reissue`: host-3" in capsys.readouterr().out and "host-3" not in counting(machines)
+
+
+def test_a_copy_gets_the_token_that_has_replaced_a_revoked_one(machines, backup):
+    void = backup.keys.token_path("operator").read_text().strip()
+    assert machines.do("revoke", "operator") == machines.do("token", "operator") == 0
+    for task in ("keys", "rotate-keys"):
+        assert machines.do(task, folder=backup.path) == 0
+        assert machines.codes(backup.keys.token_path("operator").read_text().strip()) == {200}
+    assert machines.codes(void) == {401}
+
+
+def test_keys_says_that_a_copy_lacks_an_edition(machines, capsys):
+    for keyring in machines.keyrings.values():
+        keyring.edition = keyring.edition | {"edition": 1, "edition_id": "ab"}
+    assert machines.do("keys") == 3
+    assert "outdated" in "".join(capsys.readouterr())

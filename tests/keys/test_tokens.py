@@ -144,7 +144,7 @@ def test_a_rotation_that_is_cut_short_at_any_step_locks_nobody_out(machines, mon
     monkeypatch.setattr(store, "write_whole", counted(store.write_whole))
     monkeypatch.setattr(store, "write_secret", counted(credential_file.write_secret))
     monkeypatch.setattr(store, "write_credential", counted(credential_file.write_credential))
-    monkeypatch.setattr(keeping_keys.KeyKeeper, "_ask", counted(keeping_keys.KeyKeeper._ask))
+    monkeypatch.setattr(keeping_keys, "ask_keys", counted(keeping_keys.ask_keys))
     for steps in count():
         steps_left = count(steps, -1)
         code = machines.do("rotate-keys")

@@ -4,14 +4,11 @@ import re
 import shutil
 
 import pytest
-from known_faults import assert_mended, still_broken
 
 from fairvolt.cli import main
 
-STALE = still_broken("a stand-in is made for the serial number in the folder's `revocations`, even if that is outdated")
 
-
-@pytest.mark.parametrize("handed_out", [pytest.param("read-token", marks=STALE), "read-token revocations"])
+@pytest.mark.parametrize("handed_out", ["read-token", "read-token revocations"])
 def test_a_stand_in_that_is_made_after_a_rotation_outlasts_a_restart(machines, tmp_path_factory, handed_out):
     watcher, out = (work := tmp_path_factory.mktemp("watcher")) / "cluster", work / "monitoring"
     shutil.copytree(
@@ -25,4 +22,13 @@ def test_a_stand_in_that_is_made_after_a_rotation_outlasts_a_restart(machines, t
     assert machines.taking(stand_in) == [first.name]
     machines.stop(first)
     machines.start(first)
-    assert_mended(machines.taking(stand_in) == [first.name], "the machine refuses it after its restart")
+    assert machines.taking(stand_in) == [first.name]
+
+
+def test_no_stand_in_is_guessed_while_no_machine_can_tell_of_the_rotation(machines, tmp_path):
+    watcher = shutil.copytree(machines.folder.path, tmp_path / "watcher")
+    assert machines.do("rotate-keys") == 0
+    shutil.copy(machines.folder.path / "read-token", watcher)
+    for machine in machines.all:
+        machines.stop(machine)
+    assert machines.do("token", "reader", "--at", "host-0", folder=watcher) == 3

@@ -36,13 +36,14 @@ def configure(parser: argparse.ArgumentParser) -> None:
 
 def main(args: argparse.Namespace) -> int:
     from fairvolt.keys.store import AUTHORITY
+    from fairvolt.operator.stand_ins import stand_ins
 
     folder = cluster_folder(args)
     spare = folder.addresses().spare
     machines = [each for each in folder.machines() if each.number not in spare]
     jobs = [
         _JOB.format(name=each.name, authority=AUTHORITY, proof=proof, target=json.dumps(address_text(each.address)))
-        for each, proof in folder.keys.proofs(args.token or folder.keys.token_path("reader"), machines).items()
+        for each, proof in stand_ins(folder, args.token or folder.keys.token_path("reader"), machines).items()
     ]
     with files.Claim(args.out, ("prometheus.yml", "alerts.yml", AUTHORITY)) as claim, claim.replacing() as draft:
         (draft / AUTHORITY).write_bytes(folder.keys.authority_path.read_bytes())

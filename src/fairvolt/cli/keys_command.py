@@ -42,7 +42,7 @@ def main(args: argparse.Namespace) -> int:
             except InputError as error:
                 said = str(error)
             print(harmless(f"{name}: {said}"))
-    return code_of_whole(keeper.why_outdated, code)
+    return code_of_whole(keeper.why_outdated or keeper.why_plan_is_outdated, code)
 
 
 def _standing(token: "Badge", revocations: "Revocations") -> str:

@@ -22,6 +22,7 @@ def configure(parser: argparse.ArgumentParser) -> None:
 
 def main(args: argparse.Namespace) -> int:
     from fairvolt.keys.badge import Right
+    from fairvolt.operator.stand_ins import stand_ins
 
     if not _NAME.fullmatch(args.name):
         raise InputError(f"{args.name!r}: a token's name is up to 40 letters and digits, and . _ - @ among them")
@@ -30,7 +31,7 @@ def main(args: argparse.Namespace) -> int:
     if args.at is not None:
         if not (machine := key_commands.machine_named(folder := cluster_folder(args), args.at)):
             raise InputError(f"there is no machine {args.at!r}; `fairvolt keys` lists them")
-        print(folder.keys.proofs(folder.keys.token_path(args.name), [machine])[machine])
+        print(stand_ins(folder, folder.keys.token_path(args.name), [machine])[machine])
         return 0
     with key_commands.keeper(args) as keeper:
         keeper.issue_token(args.name, Right.READ if args.read_only or args.name == "reader" else Right.CHANGE)

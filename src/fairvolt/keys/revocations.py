@@ -20,6 +20,7 @@ NAMES_KEPT = FIRST_PERSON - 1
 _PAIR = struct.Struct("<II")
 # In place of a holder, plus the size in pairs of the bitmap that follows. That has the machines of one serial number.
 _BITMAP, _BITS_IN_A_PAIR = 1 << 30, 8 * _PAIR.size
+_REISSUED = 1 << 29  # in place of a holder, plus that holder's lower bits
 
 
 @dataclass(frozen=True)
@@ -28,17 +29,20 @@ class Revocations:
 
     An exception is higher than usual if revoked, and lower if it missed a rotation. One that is as usual only names a
     machine that was revoked before the rotation, so that a folder which missed both does not renew it.
+    A rotation keeps the reissues too. So if it has neither for a revoked machine, it was unaware, and its key is void.
     """
 
     version: int = 0
     least_of_machines: int = FIRST_SERIAL
     least_of_people: int = FIRST_SERIAL
     exceptions: Mapping[int, int] = field(default_factory=dict)
+    reissues: Mapping[int, int] = field(default_factory=dict)  # their serial numbers, by `_as_reissued`
 
     @property
     def room(self) -> int:
         """For so many more exceptions. Negative if it has too many."""
-        return MOST_EXCEPTIONS + (NAMES_KEPT in self.exceptions) - len(_packed(self.exceptions)) // _PAIR.size
+        taken = len(_packed(self.exceptions)) // _PAIR.size + len(self.reissues)
+        return MOST_EXCEPTIONS + (NAMES_KEPT in self.exceptions) - taken
 
     @property
     def fits(self) -> bool:
@@ -54,9 +58,22 @@ class Revocations:
         """As revoked, though it may have been reissued since."""
         return self.exceptions.get(holder, 0) >= self._usual(holder)
 
+    def last_reissue(self, holder: int) -> int:
+        return self.reissues.get(_as_reissued(holder), 0)
+
+    def is_reissued(self, holder: int) -> bool:
+        return self.last_reissue(holder) >= self.least(holder)
+
+    def has_renewed(self, machine: int, since_serial: int) -> bool:
+        """That machine has a credential that counts, though the one with that serial number may not."""
+        if machine in self.exceptions:
+            return self.is_reissued(machine) or not self.names(machine)
+        return self.is_reissued(machine) or self.least(NAMES_KEPT) <= max(since_serial, FIRST_SERIAL)
+
     def covers(self, other: "Revocations") -> bool:
         """It voids all that the other does."""
-        return replace(self.merged(other), version=self.version) == self.merged(self)
+        own = self.merged(self)
+        return replace(self.merged(other), version=own.version, reissues=own.reissues) == own
 
     def serial_to_issue(self, holder: int) -> int:
         return max(self.least(holder), self._usual(holder))
@@ -67,9 +84,13 @@ class Revocations:
 
     def without(self, holders: Iterable[int]) -> "Revocations":
         later = self.advanced()
-        later = replace(later, exceptions={**later.exceptions, **dict.fromkeys(holders, later.version)})
-        dropped = () if later.fits else {*later._mere_names(), NAMES_KEPT}
-        return replace(later, exceptions={each: own for each, own in later.exceptions.items() if each not in dropped})
+        return replace(later, exceptions={**later.exceptions, **dict.fromkeys(holders, later.version)})._with_room()
+
+    def with_reissued(self, holders: Iterable[int]) -> "Revocations":
+        """As far as there is room."""
+        serials = {_as_reissued(holder): self.serial_to_issue(holder) for holder in holders}
+        later = replace(self.advanced(), reissues={**self.reissues, **serials})
+        return later if later.fits else self.advanced()
 
     def merged(self, other: "Revocations") -> "Revocations":
         """It voids what either does."""
@@ -79,21 +100,39 @@ class Revocations:
             max(self.least_of_people, other.least_of_people),
         )
         least = {
-            holder: max(self.least(holder), other.least(holder)) for holder in {*self.exceptions, *other.exceptions}
+            holder: max(self._least_knowing(other, holder), other._least_knowing(self, holder))
+            for holder in {*self.exceptions, *other.exceptions}
         }
         kept = {holder for holder, own in least.items() if own != both._usual(holder)}
         for each in (self, other):
             if NAMES_KEPT in kept and each.least_of_machines == both.least_of_machines:
                 kept |= each._mere_names()
-        return replace(both, exceptions={holder: least[holder] for holder in kept})
+        both = replace(both, exceptions={holder: least[holder] for holder in kept})
+        reissues = sorted((*self.reissues.items(), *other.reissues.items()))
+        noted = replace(both, reissues={each: serial for each, serial in reissues if serial >= both.least(NAMES_KEPT)})
+        return noted if noted.fits else both
 
     def fact(self) -> Fact:
         """Unsigned."""
-        is_short = len(self.exceptions) <= MOST_EXCEPTIONS  # then machines of 0a5b6a60 can read it too
-        value = _PAIR.pack(self.least_of_machines, self.least_of_people) + (_pairs if is_short else _packed)(
-            self.exceptions
-        )
+        is_short = len(self.exceptions) + len(self.reissues) <= MOST_EXCEPTIONS  # then 0a5b6a60 can read it too
+        listed = (_pairs if is_short else _packed)(self.exceptions) + _pairs(self.reissues)
+        value = _PAIR.pack(self.least_of_machines, self.least_of_people) + listed
         return Fact(FactKind.REVOCATIONS.value, 0, self.version, (), value)
+
+    def _least_knowing(self, earlier: "Revocations", holder: int) -> int:
+        """Above its last rotation's, if that has renewed a machine which the other list revokes."""
+        revoked = earlier.exceptions.get(holder, 0)
+        has_rotated = holder < _REISSUED and earlier.least_of_machines < self.least_of_machines
+        would_name = has_rotated and earlier.names(holder) and revoked > self.least(NAMES_KEPT)
+        is_aware = self.names(holder) or max(self.last_reissue(holder), earlier.last_reissue(holder)) >= revoked
+        return self.least_of_machines + 1 if would_name and not is_aware else self.least(holder)
+
+    def _with_room(self) -> "Revocations":
+        if self.fits:
+            return self
+        dropped = {*self._mere_names(), NAMES_KEPT}
+        kept = {each: own for each, own in self.exceptions.items() if each not in dropped}
+        return replace(self, exceptions=kept, reissues={})
 
     def _mere_names(self) -> set[int]:
         return {holder for holder, own in self.exceptions.items() if own == self._usual(holder)}
@@ -124,6 +163,10 @@ def uncovered(lists: Iterable[Fact]) -> list[Fact]:
     return kept
 
 
+def _as_reissued(holder: int) -> int:
+    return _REISSUED + holder % _REISSUED
+
+
 def _pairs(exceptions: Mapping[int, int]) -> bytes:
     return b"".join(_PAIR.pack(*pair) for pair in sorted(exceptions.items()))
 
@@ -145,13 +188,13 @@ def _packed(exceptions: Mapping[int, int]) -> bytes:
 
 
 def _listed_in(fact: Fact) -> Revocations:
-    listed, exceptions = io.BytesIO(fact.value[:-SIGNATURE_BYTES]), {}
+    listed, exceptions, reissues = io.BytesIO(fact.value[:-SIGNATURE_BYTES]), dict[int, int](), dict[int, int]()
     of_machines, of_people = _PAIR.unpack(listed.read(_PAIR.size))
     while pair := listed.read(_PAIR.size):
         holder, serial = _PAIR.unpack(pair)
         if not _BITMAP <= holder < NAMES_KEPT:
-            exceptions[holder] = serial
+            (reissues if _REISSUED <= holder < _BITMAP else exceptions)[holder] = serial
             continue
         bits = int.from_bytes(listed.read((holder - _BITMAP) * _PAIR.size))
         exceptions |= {machine: serial for machine in range(bits.bit_length()) if bits >> machine & 1}
-    return Revocations(fact.version, of_machines, of_people, exceptions)
+    return Revocations(fact.version, of_machines, of_people, exceptions, reissues)

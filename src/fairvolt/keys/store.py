@@ -71,17 +71,12 @@ class KeyStore:
         with staying_listed(self.path, path := self.token_path(token.badge.name)):
             write_secret(path, token.text())
 
-    def proofs(self, token_path: Path, machines: Iterable[Machine]) -> dict[Machine, str]:
-        """Each serves as that token at its machine alone, until either is revoked or rotated."""
-        token, proofs = token_in(token_path, authority := self.authority_key()), {}
-        if (revocations := self.revocations(authority)).voids(token.badge):
-            raise InputError(f"{token_path}: was revoked or rotated out; `fairvolt token` writes a new one")
-        for machine in machines:
-            serial = revocations.least(machine.number)
-            if self.credential_path(machine).exists():  # a thief must not get what its replacement would take
-                serial = min(serial, self.credential(machine).serial)
-            proofs[machine] = token.proof_for(machine.name, serial)
-        return proofs
+    def is_revoked(self, machine: Machine, revocations: Revocations) -> bool:
+        """And not reissued since. Once its name is dropped from those, only its credential here shows that."""
+        with suppress(InputError):
+            badge = self.credential(machine).link.badge
+            return revocations.voids(badge) and not revocations.has_renewed(machine.number, badge.serial)
+        return revocations.names(machine.number) and not revocations.is_reissued(machine.number)
 
     def authority_certificate(self) -> bytes:
         self.require_own_keys()

@@ -2,16 +2,15 @@
 
 import time
 from collections.abc import Callable, Collection, Iterable
-from concurrent.futures import ThreadPoolExecutor
 from contextlib import suppress
 from dataclasses import replace
 from functools import reduce
+from itertools import filterfalse
 from typing import NamedTuple
 
 from fairvolt.control.registry.placement import OTHER_COPIES
 from fairvolt.errors import InputError
-from fairvolt.host.api_client import IS_VOID, Access, call
-from fairvolt.host.api_messages import KEYS_PATH
+from fairvolt.host.api_client import IS_VOID, Access
 from fairvolt.keys.authority import Authority
 from fairvolt.keys.badge import FIRST_PERSON, Badge, Right, person
 from fairvolt.keys.credential import Credential
@@ -21,17 +20,15 @@ from fairvolt.keys.revocations import (
     MOST_EXCEPTIONS,
     NAMES_KEPT,
     Revocations,
-    revocations_in,
-    signed_list,
 )
 from fairvolt.keys.store import USUAL_TOKENS, token_in
-from fairvolt.operator.client import CONCURRENT_REQUESTS
+from fairvolt.operator.asking_keys import ask_keys, lists_in
 from fairvolt.operator.handover import Handover
 from fairvolt.operator.log import Json
-from fairvolt.operator.outdated import outdated
+from fairvolt.operator.outdated import outdated, why_outdated
 from fairvolt.wire.folder import ClusterFolder
 
-_CALL_S, _ROUND_S = 3.0, 0.1
+_ROUND_S = 0.1
 _SAVING_S = 5.0  # for a machine that has answered
 _LAST_SERIAL = 2**32 - 1
 _ROOM_TO_REVOKE = 10  # that those who miss a rotation must leave in the list
@@ -72,7 +69,8 @@ class KeyKeeper:
             self.store.authority_certificate(), at.__getitem__, lambda: self.revocations, lambda: token
         )
         self.states: dict[Machine, Json] = {machine: {"status": "retry"} for machine in self.machines}
-        self.states |= self._ask([each for each in self.machines if each.number not in shunned], lambda _: None)
+        self.states |= ask_keys(self._access, [each for each in self.machines if each.number not in shunned])
+        self._plan = folder.plan()
         bases = folder.plan().get("bases", {})  # also of boxes that were left out since
         drained = {*folder.plan()["spare"]} & {*(folder.following() or folder).plan()["spare"]}
         self.gone = {  # drained, and off
@@ -88,10 +86,15 @@ class KeyKeeper:
         before = self.revocations
         self._learn(self.states.values())
         if self.revocations != before:  # some may have answered with a credential that is void
-            self.states |= self._ask(self._heard(), lambda _: None)
-        for machine in filter(self.is_revoked, self._heard()):  # then it was reissued from another folder
+            self.states |= ask_keys(self._access, self._heard())
+        for machine in {*self._heard(), *filterfalse(self.is_revoked, self.machines)}:
             with suppress(InputError):
-                self.reissue(machine)
+                if self.revocations.voids(self.store.credential(machine).link.badge):  # another folder has reissued it
+                    self._write_credential(machine)
+        for name, (_, right) in USUAL_TOKENS.items():
+            with suppress(InputError):
+                if self.revocations.voids(self.token(name)) and self.revocations.is_reissued(person(name)):
+                    self.issue_token(name, right)
 
     def _heard(self) -> list[Machine]:
         return [machine for machine, state in self.states.items() if state["status"] == "heard"]
@@ -100,14 +103,15 @@ class KeyKeeper:
         return str(self.states[machine].get("reason")).endswith(IS_VOID)
 
     def is_revoked(self, machine: Machine) -> bool:
-        """And not reissued since, as far as the folder shows."""
-        with suppress(InputError):
-            return self.revocations.voids(self.store.credential(machine).link.badge)
-        return self.revocations.names(machine.number) and self.states[machine]["status"] != "heard"
+        """And not reissued since."""
+        is_shown_to_count = (
+            self.states[machine]["status"] == "heard" and not self.store.credential_path(machine).exists()
+        )
+        return self.store.is_revoked(machine, self.revocations) and not is_shown_to_count
 
     def lacks_revocations(self, machine: Machine) -> bool:
         """Of one that answered. A rotation that was cut short leaves a later version that voids no more."""
-        theirs = self._lists_in(self.states[machine])
+        theirs = lists_in(self.states[machine], self._authority.public_key)
         return not (theirs and reduce(Revocations.merged, theirs).covers(self.revocations))
 
     def token(self, name: str) -> Badge:
@@ -123,7 +127,10 @@ class KeyKeeper:
     def rotate(self) -> list[Machine]:
         """Returns the machines whose earlier credentials will still count after `spread`. Raises TooFewAnswer."""
         # Announced first, so a revocation from any folder is either seen here, or covers this serial number.
-        self._keep(self.revocations.advanced())
+        # An earlier release has listed no reissue.
+        self._keep(
+            self.revocations.with_reissued(filter(self.revocations.names, (each.number for each in self._current())))
+        )
         missed = {*self.spread(0).missed}
         before, serial = self.revocations, self.revocations.version
         current = self._current()
@@ -135,11 +142,14 @@ class KeyKeeper:
         later = replace(self.revocations.advanced(), least_of_people=serial)
         exceptions = {machine.number: later.least(machine.number) for machine in behind}
         exceptions |= {holder: least for holder, least in later.exceptions.items() if least > serial}
-        if (rotated := replace(later, least_of_machines=serial, exceptions=exceptions)).room >= _ROOM_TO_REVOKE:
+        rotated = replace(later, least_of_machines=serial, exceptions=exceptions, reissues={})
+        if rotated.room >= _ROOM_TO_REVOKE:
             revoked = {holder for holder in before.exceptions if holder < FIRST_PERSON and before.names(holder)}
             revoked = (revoked | {each.number for each in self.machines}) - {each.number for each in current}
             names = dict.fromkeys(revoked, serial) | {NAMES_KEPT: later.least(NAMES_KEPT)}
-            later = named if (named := replace(rotated, exceptions=names | exceptions)).fits else rotated
+            named = replace(rotated, exceptions=names | exceptions, reissues=later.reissues)
+            has_all_reissues = all(before.is_reissued(each.number) for each in current if before.names(each.number))
+            later = named if named.fits and has_all_reissues else rotated
         else:
             of_machines = {holder: least for holder, least in later.exceptions.items() if holder < FIRST_PERSON}
             later, behind = replace(later, exceptions=of_machines), current
@@ -153,6 +163,16 @@ class KeyKeeper:
         return behind
 
     def reissue(self, machine: Machine) -> Credential:
+        if self.is_revoked(machine) or self.revocations.names(machine.number):
+            self._tell_of_reissue(machine.number)
+        return self._write_credential(machine)
+
+    def _tell_of_reissue(self, holder: int) -> None:
+        """So that every copy of the folder learns of it. A machine's new credential tells its peers too."""
+        self._keep(self.revocations.with_reissued([holder]))
+        self.spread(0)
+
+    def _write_credential(self, machine: Machine) -> Credential:
         serial = self.revocations.serial_to_issue(machine.number)
         self.store.write_credential(
             machine, credential := self._authority.credential(machine, serial, self.revocations)
@@ -171,6 +191,12 @@ class KeyKeeper:
         if earlier and earlier.right > right and not self.revocations.voids(earlier):
             raise InputError(f"{name!r} has a token that may make changes; revoke that first")
         self.store.write_token(self._authority.token(name, right, self.revocations.serial_to_issue(person(name))))
+        if (
+            name in USUAL_TOKENS
+            and self.revocations.names(holder := person(name))
+            and not self.revocations.is_reissued(holder)
+        ):
+            self._tell_of_reissue(holder)
 
     def spread(self, deadline_s: float) -> Spread:
         """To every machine that answers, until enough have saved the revocations. The rest get them from those."""
@@ -196,6 +222,11 @@ class KeyKeeper:
                 return outdated(machine, f"knows of a machine {min(unknown)} that it lacks")
         return ""
 
+    @property
+    def why_plan_is_outdated(self) -> str:
+        """That alone holds up no task."""
+        return why_outdated(self._plan, self._access.runs_on)
+
     def _apart(self, missed: list[Machine], saved: set[Machine]) -> list[Machine]:
         """Hosts are all joined by their grid processes."""
         links = {box: self.store.neighbors(box) for box in missed if box.is_box}
@@ -216,7 +247,9 @@ class KeyKeeper:
         saved, until_s = set[Machine](), None
         while machines and (until_s is None or time.monotonic() < until_s):
             answers = {
-                each: answer for each, answer in self._ask(machines, message).items() if answer["status"] == "heard"
+                each: answer
+                for each, answer in ask_keys(self._access, machines, message).items()
+                if answer["status"] == "heard"
             }
             self._learn(answers.values())
             saved |= {machine for machine, answer in answers.items() if answer.get(f"saved_{what}", 0) >= least}
@@ -226,17 +259,9 @@ class KeyKeeper:
             time.sleep(_ROUND_S * bool(machines))
         return saved
 
-    def _ask(self, machines: list[Machine], message: Callable[[Machine], Json | None]) -> dict[Machine, Json]:
-        def ask(machine: Machine) -> Json:
-            answer = call(machine.address, self._access, KEYS_PATH, message(machine), _CALL_S)[1]
-            return answer if isinstance(answer, dict) and "status" in answer else {"status": "retry"}
-
-        with ThreadPoolExecutor(CONCURRENT_REQUESTS) as pool:
-            return dict(zip(machines, pool.map(ask, machines), strict=True))
-
     def _learn(self, answers: Iterable[Json]) -> None:
         """Whatever another operator has revoked stays so."""
-        for theirs in (each for answer in answers for each in self._lists_in(answer)):
+        for theirs in (each for answer in answers for each in lists_in(answer, self._authority.public_key)):
             merged = self.revocations.merged(theirs)
             is_rival = theirs.version == self.revocations.version and theirs != self.revocations
             if merged != self.revocations or is_rival:
@@ -264,7 +289,7 @@ class KeyKeeper:
     def _shown_to_count(self, machines: list[Machine], later: Revocations) -> list[Machine]:
         """Where a rotation has dropped names, any other may have been revoked."""
         usual, self._access.revocations = self._access.revocations, lambda: later
-        answers = self._ask(machines, lambda _: None)
+        answers = ask_keys(self._access, machines)
         self._access.revocations = usual
         return [each for each in machines if answers[each]["status"] == "heard" or each.number in later.exceptions]
 
@@ -280,12 +305,6 @@ class KeyKeeper:
 
     def _current(self) -> list[Machine]:
         return [machine for machine in self.machines if machine not in self.gone and not self.is_revoked(machine)]
-
-    def _lists_in(self, answer: Json) -> list[Revocations]:
-        with suppress(ValueError, TypeError):
-            texts = *answer.get("rivals_before", ()), answer.get("revocations_before", "")
-            return [revocations_in(signed_list(bytes.fromhex(text), self._authority.public_key)) for text in texts]
-        return []
 
     def _keep(self, revocations: Revocations) -> None:
         self.store.write_revocations(self._authority, revocations)

@@ -1,0 +1,32 @@
+"""Calls to the machines about their keys."""
+
+from collections.abc import Callable, Sequence
+from concurrent.futures import ThreadPoolExecutor
+from contextlib import suppress
+
+from fairvolt.host.api_client import Access, call
+from fairvolt.host.api_messages import KEYS_PATH
+from fairvolt.keys.machine import Machine
+from fairvolt.keys.revocations import Revocations, revocations_in, signed_list
+from fairvolt.operator.client import CONCURRENT_REQUESTS
+from fairvolt.operator.log import Json
+
+_CALL_S = 3.0
+
+
+def ask_keys(
+    access: Access, machines: Sequence[Machine], message: Callable[[Machine], Json | None] = lambda _: None
+) -> dict[Machine, Json]:
+    def ask(machine: Machine) -> Json:
+        answer = call(machine.address, access, KEYS_PATH, message(machine), _CALL_S)[1]
+        return answer if isinstance(answer, dict) and "status" in answer else {"status": "retry"}
+
+    with ThreadPoolExecutor(CONCURRENT_REQUESTS) as pool:
+        return dict(zip(machines, pool.map(ask, machines), strict=True))
+
+
+def lists_in(answer: Json, authority: bytes) -> list[Revocations]:
+    with suppress(ValueError, TypeError):
+        texts = *answer.get("rivals_before", ()), answer.get("revocations_before", "")
+        return [revocations_in(signed_list(bytes.fromhex(text), authority)) for text in texts]
+    return []
