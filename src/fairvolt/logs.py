@@ -63,5 +63,5 @@ class _JsonLines(logging.Handler):
 
     def _write(self) -> None:
         while (line := self._lines.get()) is not None:
-            with contextlib.suppress(OSError):
-                os.write(sys.stdout.fileno(), (json.dumps(line, default=str) + "\n").encode())
+            with contextlib.suppress(Exception):  # or all later lines would be lost with this one
+                os.write(sys.stdout.fileno(), (json.dumps(line, default=str, skipkeys=True) + "\n").encode())

@@ -1,5 +1,6 @@
 """State that must outlive a power cut, saved without a tick ever waiting for the disk."""
 
+import errno
 import itertools
 import threading
 import time
@@ -64,7 +65,8 @@ class Saver(Generic[State]):
     def _attempt(self, state: State) -> None:
         try:
             self._save(state)
-        except OSError as error:
+        except Exception as failure:  # such as a MemoryError. If this thread ended, nothing would be saved again
+            error = failure if isinstance(failure, OSError) else OSError(errno.EIO, repr(failure))
             Saver.failures += 1
             if not self.problem:
                 self._failed(error)

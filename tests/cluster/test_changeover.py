@@ -10,6 +10,7 @@ from dataclasses import replace
 from pathlib import Path
 from types import SimpleNamespace
 
+import numpy as np
 import pytest
 from changing_fleet import cloudy_town, rewired
 from grid_schedules import GRID, Schedule
@@ -25,13 +26,16 @@ from fairvolt.cluster.prepare_again import Edition, prepare_again
 from fairvolt.errors import CutShort, InputError
 from fairvolt.host.changeover import Changeover
 from fairvolt.operator import scripted_orders
-from fairvolt.operator.scripted import HttpOperator
+from fairvolt.operator.scripted import HttpOperator, _Schedule
 from fairvolt.record import layout
 from fairvolt.scenario.events import with_events
 from fairvolt.scenario.join import Join
 from fairvolt.scenario.order_events import with_id
 from fairvolt.scenario.write import write_scenario
+from fairvolt.signals import MEASUREMENT
+from fairvolt.wire.changed_limits import ChangedLimits, edition_on_wire
 from fairvolt.wire.folder import ClusterFolder
+from fairvolt.wire.generations import Generations, edition_in
 
 TOWN = cloudy_town(24, duration_s=math.inf)
 
@@ -133,6 +137,58 @@ def test_a_past_request_keeps_its_devices_and_a_coming_one_does_not():
         for hit in (names[:1], names[:2])
     )
     assert [event.devices.tolist() for event in continued(new, earlier, [], 100).events] == [[0], [0, 1]]
+
+
+@pytest.mark.parametrize(("first_tick", "count"), [(500, 2), (9000, 1)])
+def test_a_request_that_fell_due_before_the_restart_keeps_its_devices(cluster, first_tick, count):
+    names = TOWN.devices.name.tolist()
+    for hit in (names[:1], names[:2], names[:2]):
+        tables = with_events(TOWN, [{"at_s": 60, "kind": "retire", "devices": hit}])
+        folder = prepared_again(cluster, tables=tables)
+    schedule = _Schedule(whole_fleet(folder).regions.scenario, folder.plan(), first_tick)
+    assert [pending.message["device"] for pending in schedule.due(9000)] == names[:count]
+
+
+def test_no_device_is_measured_across_editions_of_different_histories(cluster, tmp_path, monkeypatch):
+    same_number, passing_over = (shutil.copytree(cluster, tmp_path / name) for name in "ab")
+    ours, measured = prepared_again(cluster).plan(), np.zeros(3, MEASUREMENT)
+    (generations := Generations(0, 0)).edition = edition_on_wire(ours, 1)
+    told = edition_in(generations.greeting(0))
+    plans = [ours, prepared_again(cluster).plan(), prepared_again(same_number).plan()]
+    monkeypatch.setattr(Edition, "_ask", lambda *_: {"joins": [], "edition": 0, "closed_until": 1, "tick": 100})
+    plans.append(prepared_again(passing_over).plan())
+    assert [len(ChangedLimits(plan).same_in(told, measured)) for plan in plans] == [3, 3, 0, 0]
+
+
+def test_a_change_of_hosts_whose_files_are_gone_is_not_called_done_and_can_be_dropped(cluster, capsys):
+    shutil.rmtree(prepared_again(cluster, 4).path / "next")
+    assert main(["handover", "--cluster", str(cluster), "--timeout", "0"]) == 2
+    assert "lacks next/" in capsys.readouterr().err
+    assert prepared_again(cluster).plan()["coming_placement"] == 0, "or installations would wait for it"
+
+
+@pytest.mark.parametrize("word", [{"may_move": True}, {"placement": 1}])
+def test_no_change_of_hosts_is_dropped_while_a_grid_process_knows_of_it(cluster, monkeypatch, word):
+    shutil.rmtree(prepared_again(cluster, 4).path / "next")
+    monkeypatch.setattr(Edition, "_ask", lambda *_: {"joins": [], "edition": 0, "closed_until": 1, "tick": 100} | word)
+    with pytest.raises(InputError, match="knows of a change of hosts"):
+        prepared_again(cluster)
+
+
+def test_the_dashboard_outlasts_a_folder_that_is_being_replaced(cluster, monkeypatch, capsys):
+    plan, aside, stop = cluster / "cluster.json", cluster / "aside", SimpleNamespace(asked=False)
+    steps = [lambda: plan.rename(aside), lambda: aside.rename(plan), lambda: vars(stop).update(asked=True)]
+    monkeypatch.setattr("fairvolt.wire.service.Stop", lambda: stop)
+    monkeypatch.setattr("fairvolt.operator.zones._ask", lambda *_: "no answer")
+    monkeypatch.setattr("fairvolt.cli.dashboard_command.time", SimpleNamespace(sleep=lambda _: steps.pop(0)()))
+    assert main(["dashboard", "--cluster", str(cluster)]) == 0
+    assert not steps and "warning: " in capsys.readouterr().err
+
+
+def test_a_summary_is_not_ok_while_devices_have_no_power(cluster, monkeypatch, capsys):
+    monkeypatch.setattr("fairvolt.operator.zones._ask", lambda *_: {"F01": {"devices": 8, "measured": 6, "dark": 2}})
+    assert main(["status", "--summary", "--cluster", str(cluster)]) == 3
+    assert capsys.readouterr().out.startswith("F01: OUTAGE; 18 of 24 measured; 6 without power")
 
 
 def test_a_scenarios_order_keeps_its_id_wherever_it_stands_in_the_file(cluster):

@@ -9,10 +9,12 @@ from changing_fleet import cloudy_town
 from fairvolt.cluster.new_hosts import next_addresses
 from fairvolt.cluster.prepare import prepare
 from fairvolt.cluster.prepare_again import Edition, prepare_again
+from fairvolt.grid import nameplates
 from fairvolt.host import placements, serve
 from fairvolt.host.store_file import FILE_NAME
 from fairvolt.wire.folder import edition_id
 from fairvolt.wire.generations import Generations
+from fairvolt.wire.taken_up import TakenUp
 
 
 @pytest.mark.parametrize(
@@ -31,10 +33,12 @@ def test_an_empty_disk_is_no_word_against_a_handover(tmp_path, monkeypatch, has_
         return SimpleNamespace(generations=Generations(index, 0), serve=lambda stop: 0)
 
     monkeypatch.setattr(serve, "HostProcess", answer_once)
-    for index, has_store in has_data.items():
+    for index, was_measured in has_data.items():
         (data := tmp_path / f"host-{index}").mkdir()
-        if has_store:
-            (data / FILE_NAME).touch()
+        (data / FILE_NAME).touch()  # as any earlier start leaves it
+        if was_measured:
+            (data / nameplates.FILE_NAME).touch()
+            TakenUp(1, edition_id=edition_id(plan, 1), runs=(8,)).write(data)  # in a run since a restore
         serve.serve_host(folder, index, data, None, False, 0, SimpleNamespace(asked=False))
     monkeypatch.setattr(placements, "call", lambda at, *_: stands.get(at, (0, {})))
     told = dict(placements.placements_of(dict(enumerate(addresses)), None, plan))

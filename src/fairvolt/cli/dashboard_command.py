@@ -1,9 +1,11 @@
 """fairvolt dashboard"""
 
 import argparse
+import sys
 import time
 from contextlib import closing
 
+from fairvolt.errors import InputError
 from fairvolt.operator.commands import add_cluster_option, add_token_option, cluster_folder
 
 _EVERY_S = 2.0
@@ -21,9 +23,17 @@ def main(args: argparse.Namespace) -> int:
     from fairvolt.wire.service import Stop
 
     folder, stop = cluster_folder(args), Stop()
+    problem: str | None = None  # until the folder has been read once
     with closing(FleetDashboard(folder.plan(), args.port)) as dashboard:
         print(f"Dashboard: {dashboard.url}  Ctrl-C ends it, and leaves the fleet running.", flush=True)
         while not stop.asked:
-            dashboard.show(fleet_standing(folder, _EVERY_S, args.token), folder.plan())
+            try:
+                dashboard.show(fleet_standing(folder, _EVERY_S, args.token), folder.plan())
+                problem = ""
+            except InputError as error:  # as while `prepare` replaces the files. The rows turn stale if it lasts
+                if problem is None:
+                    raise
+                if problem != (problem := str(error)):
+                    print(f"warning: {problem}", file=sys.stderr)
             time.sleep(_EVERY_S)
     return 0

@@ -47,7 +47,7 @@ def configure(parser: argparse.ArgumentParser) -> None:
     parser.add_argument(
         "--summary",
         action="store_true",
-        help="a line for each zone; exits with 1 if a spell has passed 10 s, or else with 3 if any device is unseen",
+        help="a line for each zone; exits with 1 if a spell has passed 10 s, or with 3 if a device is unseen or dark",
     )
 
 

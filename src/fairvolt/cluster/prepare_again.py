@@ -22,7 +22,7 @@ from fairvolt.host.api_client import call
 from fairvolt.operator.client import Client, insist
 from fairvolt.operator.handover import Handover
 from fairvolt.operator.log import Json
-from fairvolt.operator.request_labels import with_those_of
+from fairvolt.operator.request_labels import latecomers, with_those_of
 from fairvolt.scenario.join import Join, read_joins, with_device
 from fairvolt.scenario.load import load_scenario
 from fairvolt.scenario.model import Scenario
@@ -32,7 +32,7 @@ from fairvolt.units import TICKS_PER_S, Array
 from fairvolt.wire import last_edition
 from fairvolt.wire.addresses import Address, Addresses
 from fairvolt.wire.changed_limits import ChangedLimits
-from fairvolt.wire.folder import EDITIONS_FORMAT, ClusterFolder, edition_id
+from fairvolt.wire.folder import EDITIONS_FORMAT, FOLLOWING, ClusterFolder, edition_id
 from fairvolt.wire.moves import Moves
 from fairvolt.wire.zones import zones_of
 
@@ -83,6 +83,12 @@ class Edition:
                 raise InputError(
                     f"{self.folder.path}: the cluster runs on another copy of this folder, so prepare that one again. "
                     f"If it is this one, a `prepare` was killed at its very end: remove {last_edition.KEPT} from it"
+                )
+            if answer.get("may_move") or answer.get("placement", 0) > self.plan["placement"]:
+                raise InputError(
+                    f"{self.folder.path}: grid process {index} knows of a change of hosts that is not seen through. "
+                    f"If this folder lacks {FOLLOWING}/, copy it back from that machine. Then run `fairvolt handover`. "
+                    "If no machine has it any more, restart them all, and prepare again"
                 )
             self.number, self.tick = max(self.number, answer["closed_until"]), max(self.tick, answer["tick"])
             joins += [Join.decode(line.encode()) for line in answer["joins"]]
@@ -199,15 +205,18 @@ def _write(
     plan["edition_ids"] = earlier.plan["edition_ids"] | {str(number): secrets.token_hex(8)}
     names = set(earlier.with_other_limits(scenario))
     ids = scenario.devices.id[[name in names for name in scenario.devices.name]]
-    plan["changed_limits"] = ChangedLimits(earlier.plan["changed_limits"]).with_next(number, ids)
-    plan["requests"] = with_those_of(scenario, with_those_of(earlier.scenario, earlier.plan.get("requests", ())))
+    plan["changed_limits"] = ChangedLimits(earlier.plan).with_next(number, ids)
+    plan["requests"] = requests = with_those_of(
+        scenario, with_those_of(earlier.scenario, earlier.plan.get("requests", ()))
+    )
+    plan["latecomers"] = latecomers(scenario, earlier.scenario, requests, earlier.plan.get("latecomers", {}))
     plan["orders"] = with_orders_of(earlier.scenario, earlier.plan.get("orders", ()))
     present = as_present(scenario)
     fleet = commission(present)
     fleet.settings["enrolled"] = scenario.enrolled_at_start
     host = hosts_for_new_devices(scenario, earlier.hosts, grid)
-    if has_handover := (staying := sorted(addresses.serving)) != np.unique(host).tolist():
-        plan["coming_placement"] = number
+    has_handover = (staying := sorted(addresses.serving)) != np.unique(host).tolist()
+    plan["coming_placement"] = number if has_handover else plan["placement"]
     write_placed(scenario, fleet, folder, plan, host, grid)
     if has_handover:
         moves = Moves(scenario.devices.id, host, placed_anew(present, host, staying))

@@ -6,9 +6,9 @@ Processes of different placements take no datagram from each other, so the proto
 import tempfile
 import threading
 import time
-from collections.abc import Callable, Iterator
+from collections.abc import Callable, Iterable, Iterator
 from contextlib import contextmanager, suppress
-from functools import partial
+from functools import cached_property, partial
 from http import HTTPStatus
 from pathlib import Path
 from typing import Any
@@ -19,13 +19,14 @@ from fairvolt.grid import nameplates
 from fairvolt.host import counters
 from fairvolt.host.access import machines_access
 from fairvolt.host.api_client import Access
-from fairvolt.host.api_messages import text_field
+from fairvolt.host.api_messages import list_field, text_field
 from fairvolt.host.api_server import Json, Reply, refusal, retry
 from fairvolt.host.grid_copy import SITE_FILES
-from fairvolt.host.placements import HANDOVER_PATH, placements_of
+from fairvolt.host.placements import HANDOVER_PATH, MOST_RUNS, placements_of
 from fairvolt.host.share import read_share
 from fairvolt.host.store_file import FILE_NAME as STORE_FILE
 from fairvolt.logs import log
+from fairvolt.saving import Saver, log_failure
 from fairvolt.wire import last_edition
 from fairvolt.wire.addresses import HOST_PORT, Address, Addresses, grid_number, parse_address
 from fairvolt.wire.folder import ClusterFolder, edition_id
@@ -57,7 +58,7 @@ class Changeover(Stop):
         self._begins_again = False
         self._ordered = self._latest = 0  # placements: by the operator, and of the folder
         self._is_undone: bool | None = None  # the handover that added this host, once it has asked
-        self._noting = threading.Lock()
+        self._noting = threading.RLock()
 
     @property
     def asked(self) -> bool:  # type: ignore[override]
@@ -106,6 +107,22 @@ class Changeover(Stop):
                 self.note(**self._edition)
             self.taken_up = self.taken_up._replace(**self._edition)
 
+    def has_noted_run(self, run: int) -> bool:
+        """If not, it begins to. Without a handover to come, there is no need."""
+        if not run or self._latest <= self.taken_up.placement or run in self.taken_up.runs:
+            return True
+        self._run_saver.offer((run,))
+        return False
+
+    @cached_property
+    def _run_saver(self) -> Saver[tuple[int, ...]]:
+        return Saver(self._note_runs, (), log_failure)
+
+    def _note_runs(self, runs: Iterable[int]) -> None:
+        with self._noting:
+            if (known := (*dict.fromkeys((*self.taken_up.runs, *runs)),)[-MOST_RUNS:]) != self.taken_up.runs:
+                self.note(runs=known)
+
     @contextmanager
     def starting(self) -> Iterator[None]:
         """A start that `prepare` has overtaken has met no bad input, and only needs to be repeated."""
@@ -118,7 +135,8 @@ class Changeover(Stop):
 
     @property
     def _edition(self) -> dict[str, Any]:
-        return {"edition": self._plan["edition"], "edition_id": edition_id(self._plan, self._plan["edition"])}
+        number = self._plan["edition"]
+        return {"edition": number, "edition_id": edition_id(self._plan, number), "runs": self.taken_up.runs_in(number)}
 
     def _is_of_this_history(self) -> bool:
         plan, noted = self._plan, self.taken_up
@@ -153,8 +171,8 @@ class Changeover(Stop):
         """One host alone may only be on an old disk."""
         hosts, unmoved = earlier.serving, set[int]()
         grids = {grid_number(index): address for index, address in enumerate(earlier.grids)}
-        for number, placement in placements_of(grids | hosts, access, plan):
-            if placement == self._latest:
+        for number, word in placements_of(grids | hosts, access, plan):
+            if word.placement == self._latest:
                 return False
             unmoved |= {number} & hosts.keys()
         had_moved = set(hosts if self.taken_up.finished == self._latest else self.taken_up.fetched)
@@ -200,6 +218,9 @@ class Changeover(Stop):
         try:
             if message is None:
                 return self._stand()
+            # One that has moved before the rest are ready may be left from a restore, which the runs must show.
+            if "runs" in message and not (message.get("get_ready") and self.taken_up.placement == self._latest):
+                self._note_runs(list_field({"runs": message["runs"]}, "runs", int))
             if message.get("move_to") == self._latest:
                 self._ordered = self._latest
                 for host in self.lacking:
@@ -218,7 +239,8 @@ class Changeover(Stop):
     def _stand(self) -> Reply:
         stand = {name: getattr(self.taken_up, name) for name in ("edition", "edition_id", "placement", "finished")}
         stand["lacking"] = sorted(self.lacking)[:_MOST_NAMED]
-        stand["fetched"] = len(self.taken_up.fetched)
+        stand["fetched"], stand["runs"] = len(self.taken_up.fetched), self.taken_up.runs
+        stand["began_empty"] = self._role == "host" and not (self.data / nameplates.FILE_NAME).exists()
         return Reply(
             HTTPStatus.OK,
             stand | {"can_take": self._latest, "awaits": "it is moving" if self.goes_on else self.awaits()},

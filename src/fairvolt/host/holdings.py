@@ -90,10 +90,7 @@ def _reseeds(message: Json) -> bool:
 class Holdings:
     """For one start of a host."""
 
-    def __init__(
-        self, folder: ClusterFolder, index: int, listen: str | None, changeover: Changeover, began_empty: bool = False
-    ) -> None:
-        self._began_empty = began_empty
+    def __init__(self, folder: ClusterFolder, index: int, listen: str | None, changeover: Changeover) -> None:
         self._folder, self._index, self._changeover = folder, index, changeover
         self._moves = None if self._is_over else folder.moves()
         self._closed, self._is_refused, changeover.lacking = threading.Event(), False, set()
@@ -115,8 +112,7 @@ class Holdings:
         if path == REQUESTS_PATH and message and (reason := self.awaits()) and _reseeds(message):
             return retry(f"its record may not be lost: {reason}")
         if not path.startswith(f"{_PATH}/"):
-            reply = self._changeover.route(path, message)
-            return reply and reply._replace(body=reply.body | {"began_empty": self._began_empty})
+            return self._changeover.route(path, message)
         placement, _, rest = path.removeprefix(f"{_PATH}/").partition("/")
         host, _, first = rest.partition("/")
         if placement != str(self._changeover.taken_up.placement) or not (host.isdecimal() and first.isdecimal()):

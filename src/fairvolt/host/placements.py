@@ -1,21 +1,27 @@
 """Asks other machines under which placement they run. One disk cannot tell whether it is behind theirs, or ahead."""
 
-from collections.abc import Iterator, Mapping, Set
+from collections.abc import Collection, Iterator, Mapping, Set
 from concurrent.futures import ThreadPoolExecutor, as_completed
-from typing import Any
+from typing import Any, NamedTuple
 
 from fairvolt.host.api_client import Access, call
 from fairvolt.wire.addresses import Address
 from fairvolt.wire.folder import edition_id
 
 HANDOVER_PATH = "/v1/handover"
-FORGOTTEN = -1  # the placement of a host that began on empty data, and has heard of no handover since
+FORGOTTEN = -1  # the placement of a host whose data has never been measured, and that has heard of no handover
+MOST_RUNS = 200  # so many fit a request
 _TIMEOUT_S = 2.0
 _AT_ONCE = 16
 
 
-def placements_of(hosts: Mapping[int, Address], access: Access, plan: dict[str, Any]) -> Iterator[tuple[int, int]]:
-    """Each host with its placement, as they answer. One of another history, or of a later edition, cannot say."""
+class Word(NamedTuple):
+    placement: int
+    runs: Collection[int] = ()  # as in `TakenUp`
+
+
+def placements_of(hosts: Mapping[int, Address], access: Access, plan: dict[str, Any]) -> Iterator[tuple[int, Word]]:
+    """Each host with its word, as they answer. One of another history, or of a later edition, cannot say."""
     pool = ThreadPoolExecutor(_AT_ONCE)
     try:
         asked = {pool.submit(call, at, access, HANDOVER_PATH, None, _TIMEOUT_S): host for host, at in hosts.items()}
@@ -24,16 +30,26 @@ def placements_of(hosts: Mapping[int, Address], access: Access, plan: dict[str, 
             is_known = "placement" in stand and stand["edition"] <= plan["edition"]
             if is_known and stand.get("edition_id", "") == edition_id(plan, stand["edition"]):
                 has_forgotten = stand.get("began_empty") and stand["placement"] < stand["can_take"]
-                yield asked[answer], FORGOTTEN if has_forgotten else stand["placement"]
+                runs = stand.get("runs", ()) if stand["edition"] == plan["edition"] else ()
+                yield asked[answer], Word(FORGOTTEN if has_forgotten else stand["placement"], runs)
     finally:
         pool.shutdown(wait=False, cancel_futures=True)
 
 
-def shows_handover(placements: Mapping[int, int], later: int, before: Set[int], after: Set[int]) -> bool:
-    """Hosts that it adds may be left from before a restore, so their word counts only against no better one."""
-    moved = {host for host, placement in placements.items() if placement == later}
-    if moved & before or len(before) == 1:
+def shows_handover(
+    words: Mapping[int, Word], later: int, before: Set[int], after: Set[int], own_runs: Collection[int] = ()
+) -> bool:
+    """Hosts that it adds may be left from before a restore, so their word counts only against no better one.
+
+    An old disk knows only of runs that led to the handover. One that was restored, and has been at work, knows of more.
+    """
+    moved = {host for host, word in words.items() if word.placement == later}
+    if not moved or moved & before:
         return bool(moved)
-    emptied = {host for host in before if placements.get(host) == FORGOTTEN}
-    before, after = before - emptied, after - emptied
-    return 2 * len(moved) > len(after) and 2 * len(placements.keys() & before) <= len(before)
+    runs = set(own_runs).union(*(word.runs for word in words.values()))
+    if runs.difference(*(words[host].runs for host in moved)):
+        return False
+    emptied = {host for host in before & words.keys() if words[host].placement == FORGOTTEN}
+    are_enough = 2 * len(moved) + (after <= words.keys()) > len(after - emptied)  # of two, one disk may be old
+    is_gainsaid = 2 * len(words.keys() & before - emptied) > len(before - emptied)
+    return len(before) == 1 or (are_enough and not is_gainsaid)

@@ -1,6 +1,5 @@
 """Runs one host, through any handovers."""
 
-import os
 from contextlib import closing
 from pathlib import Path
 
@@ -8,7 +7,6 @@ from fairvolt.host.changeover import Changeover
 from fairvolt.host.holdings import Holdings, migrate
 from fairvolt.host.process import HostProcess
 from fairvolt.host.spare import serve_spare
-from fairvolt.host.store_file import FILE_NAME
 from fairvolt.wire.folder import ClusterFolder
 from fairvolt.wire.service import Stop
 
@@ -17,17 +15,16 @@ def serve_host(
     folder: ClusterFolder, index: int, data: Path | None, listen: str | None, direct: bool, generation: int, stop: Stop
 ) -> int:
     changeover = Changeover(folder, "host", index, data, stop)
-    began_empty = not os.path.exists(changeover.data / FILE_NAME)
     while True:
         placed = changeover.begin(migrate)
-        with changeover.starting(), closing(Holdings(placed, index, listen, changeover, began_empty)) as holdings:
+        with changeover.starting(), closing(Holdings(placed, index, listen, changeover)) as holdings:
             changeover.awaits = holdings.awaits
             if index in placed.plan()["spare"]:
                 changeover.note_edition()
                 code = serve_spare(placed, index, listen, generation, changeover, holdings.route)
             else:
                 process = HostProcess(placed, index, data, listen, direct, generation, holdings.route)
-                changeover.generations = process.generations
+                changeover.generations, process.note_run = process.generations, changeover.has_noted_run
                 changeover.note_edition()
                 code = process.serve(changeover)
         if not changeover.goes_on:

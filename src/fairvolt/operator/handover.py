@@ -6,9 +6,10 @@ from collections.abc import Callable, Collection
 from concurrent.futures import ThreadPoolExecutor
 
 from fairvolt import files
+from fairvolt.errors import InputError
 from fairvolt.host.access import persons_access
 from fairvolt.host.api_client import Access, call
-from fairvolt.host.placements import HANDOVER_PATH
+from fairvolt.host.placements import HANDOVER_PATH, MOST_RUNS
 from fairvolt.operator.client import CONCURRENT_REQUESTS
 from fairvolt.operator.log import Json
 from fairvolt.wire import zones
@@ -31,6 +32,7 @@ class Handover:
         self._access = access or persons_access(folder, addresses)
         self._following, self._hosts = folder.following(), addresses.hosts
         self._lacking: dict[str, Collection[int]] = {}  # by host: its silent sources, which may have moved
+        self._runs: dict[int, None] = {}  # that lead to this handover, as far as machines have named them
         self.plan = (self._following or folder).plan()
         moves = self._following.moves() if self._following else None
         self.drained: list[int] = sorted({*moves.before.tolist()} & {*self.plan["spare"]}) if moves else []
@@ -56,6 +58,11 @@ class Handover:
 
     def carry_out(self, deadline_s: float) -> None:
         placement = self.plan["placement"]
+        if self.plan["coming_placement"] > placement:
+            raise InputError(
+                f"{self._folder.path}: its hosts are to change, but it lacks {FOLLOWING}/. Copy that back from a "
+                "machine's folder. If none has it, prepare again"
+            )
         if not self.is_finished():
             self._until(deadline_s, self._everyone, {"get_ready": True}, self._why_not_ready, self._switch_folder)
             self._ask(self._everyone, {"move_to": placement})
@@ -121,12 +128,17 @@ class Handover:
             time.sleep(_ROUND_S)
 
     def _ask(self, names: Collection[str], message: Json | None) -> list[Json]:
+        runs = {"runs": [*self._runs][-MOST_RUNS:]} if self._runs else {}
+
         def ask(name: str) -> Json:
             sources = {f"host_{host}": address_text(self._hosts[host]) for host in self._lacking.get(name, ())}
-            own = message and message | sources
+            own = message and message | sources | runs
             stand = call(self._everyone[name], self._access, HANDOVER_PATH, own, _TIMEOUT_S)[1]
             self._lacking[name] = stand.get("lacking", ()) if self._is_of_this_history(stand) else ()
             return stand
 
         with ThreadPoolExecutor(CONCURRENT_REQUESTS) as pool:
-            return list(pool.map(ask, names))
+            stands = list(pool.map(ask, names))
+        for stand in filter(self._is_of_this_history, stands):
+            self._runs |= dict.fromkeys(stand.get("runs", ()))
+        return stands

@@ -1,6 +1,6 @@
 """A device remembers a request's id for good, so each of a scenario's requests keeps its own through all editions."""
 
-from collections.abc import Sequence
+from collections.abc import Mapping, Sequence
 from typing import NamedTuple
 
 from fairvolt.scenario.limits import NEVER_S
@@ -33,6 +33,23 @@ def labeled(scenario: Scenario, earlier: Sequence[Sequence]) -> dict[int, Labele
 
 def with_those_of(scenario: Scenario, earlier: Sequence[Sequence]) -> list[tuple]:
     return list(dict.fromkeys([*map(tuple, earlier), *labeled(scenario, earlier).values()]))
+
+
+def latecomers(
+    new: Scenario, earlier: Scenario, requests: Sequence[Sequence], known: Mapping[str, Sequence[int]]
+) -> dict[str, list[int]]:
+    """By label, the devices that came under a request in a later edition, which may start only after it was due."""
+
+    def hit_in(scenario: Scenario) -> dict[str, set[int]]:
+        labels = labeled(scenario, requests)
+        events = (event for event in scenario.events if event.number in labels)
+        return {labels[event.number].label: set(scenario.devices.id[event.devices].tolist()) for event in events}
+
+    before, found = hit_in(earlier), {label: list(ids) for label, ids in known.items()}
+    for label, ids in hit_in(new).items():
+        if added := ids - before.get(label, ids):
+            found[label] = sorted(added.union(known.get(label, ())))
+    return found
 
 
 def _content(event: Event) -> str:

@@ -4,9 +4,9 @@ import heapq
 import itertools
 import threading
 from collections import deque
-from collections.abc import Callable, Sequence
+from collections.abc import Callable, Mapping
 from concurrent.futures import ThreadPoolExecutor
-from typing import TYPE_CHECKING, NamedTuple
+from typing import TYPE_CHECKING, Any, NamedTuple
 
 from fairvolt.control.registry.records import Request
 from fairvolt.host.api_messages import answer_message, parse_request
@@ -35,9 +35,10 @@ class _Pending(NamedTuple):
 class _Schedule:
     """One request at a time for each device, in the order of the events."""
 
-    def __init__(self, scenario: Scenario, of_all_editions: Sequence[Sequence] = ()) -> None:
+    def __init__(self, scenario: Scenario, plan: Mapping[str, Any] = {}, first_tick: int = 0) -> None:
+        self._latecomers, self._first_tick = plan.get("latecomers", {}), first_tick
         self._devices = scenario.devices
-        self._labels = {place: each.label for place, each in labeled(scenario, of_all_editions).items()}
+        self._labels = {place: each.label for place, each in labeled(scenario, plan.get("requests", ())).items()}
         self._order = itertools.count()
         self._timed: list[tuple[int, int, _Pending]] = []
         self._queues: dict[int, deque[_Pending]] = {}
@@ -49,10 +50,13 @@ class _Schedule:
         if event.kind in REQUEST_KINDS:
             label = self._labels.get(event.number, event.number)
             asks = {"scale": float(event.fields["scale"])} if event.kind == "capacity" else {}
+            is_past = event.tick + _FRESH_TICKS < self._first_tick
+            missed = set(self._latecomers.get(label, ()) if is_past else ())
             for row in event.devices:
                 device, name = int(self._devices.id[row]), str(self._devices.name[row])
                 message = {"id": f"event-{label}-{device}", "device": name, "kind": event.kind, **asks}
-                self._at(event.tick, _Pending(device, message, event.tick))
+                if device not in missed:
+                    self._at(event.tick, _Pending(device, message, event.tick))
 
     def due(self, tick: int) -> list[_Pending]:
         due = []
@@ -118,8 +122,8 @@ class HttpOperator:
         log: Callable[[Json], None],
         now_s: Callable[[], float],
     ) -> None:
-        self._schedule = _Schedule(scenario, cluster.plan().get("requests", ()))
         self.client, self._log, self._now_s = Client(cluster), log, now_s
+        self._schedule = _Schedule(scenario, cluster.plan(), self._tick())
         self._lock = threading.Lock()
         self._closed = threading.Event()
         self._senders = ThreadPoolExecutor(CONCURRENT_REQUESTS, "operator")

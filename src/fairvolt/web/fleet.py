@@ -10,7 +10,7 @@ import numpy as np
 
 from fairvolt.errors import InputError
 from fairvolt.operator.log import Json
-from fairvolt.operator.zones import OUT_OF_BAND, UNSEEN, Standing
+from fairvolt.operator.zones import OUT_OF_BAND, OUTAGE, UNSEEN, Standing
 from fairvolt.units import V_HIGH_PU, V_LOW_PU, Array
 from fairvolt.web.packing import pack, pack_times
 from fairvolt.web.page import fleet_page
@@ -28,7 +28,6 @@ _CHARTED = {
 }
 _KEPT_LOOKS = 900
 _STALE_S = 10.0
-_OUTAGE = "OUTAGE"
 
 
 class FleetDashboard:
@@ -88,7 +87,7 @@ def _for_page(row: Json) -> Json:
     count = row["out_of_band"]
     is_counted = row["measured"] >= max(row["devices"] - row["dark"], 1) and (count or row["state"] != UNSEEN)
     return row | {
-        "state": _OUTAGE if row["dark"] and row["state"] != OUT_OF_BAND else row["state"],
+        "state": OUTAGE if row["dark"] and row["state"] != OUT_OF_BAND else row["state"],
         "out_of_band": count if is_counted else None,
         "out_at_least": count if count and not is_counted else None,
     }

@@ -5,6 +5,7 @@ They name their placement too, and give a ticket to no process of another. Last 
 """
 
 from pathlib import Path
+from typing import NamedTuple
 
 from fairvolt.saving import Saver, log_failure
 from fairvolt.wire.datagram import Refused
@@ -19,8 +20,16 @@ def generation_in(rows: bytes) -> int:
     return int.from_bytes(rows[:_BYTES], "little")
 
 
-def edition_in(greeting: bytes) -> int:
-    return generation_in(greeting[2 * _BYTES :])
+class WireEdition(NamedTuple):
+    number: int = 0
+    mark: int = 0  # part of its id. Earlier releases name none
+
+    def may_be(self, other: "WireEdition") -> bool:
+        return other.number == self.number and other.mark in (0, self.mark)
+
+
+def edition_in(greeting: bytes) -> WireEdition:
+    return WireEdition(generation_in(greeting[2 * _BYTES :]), generation_in(greeting[3 * _BYTES :]))
 
 
 class Generations:
@@ -28,7 +37,7 @@ class Generations:
         self.own = own
         self.why_outranked = ""  # once a peer has heard a later generation of this process
         self.placement = self.latest_placement = 0  # its own, and of any peer
-        self.edition = 0
+        self.edition = WireEdition()
         self._number = number
         self._highest: dict[int, int] = {}  # by number on the wire
         self._saver: Saver[dict[int, int]] | None = None
@@ -43,7 +52,7 @@ class Generations:
 
     def greeting(self, generation: int) -> bytes:
         """Without the numbers at its end that are 0."""
-        numbers = [generation, self.placement, self.edition]
+        numbers = [generation, self.placement, *self.edition]
         while numbers and not numbers[-1]:
             numbers.pop()
         return b"".join(number.to_bytes(_BYTES, "little") for number in numbers)

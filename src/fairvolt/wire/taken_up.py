@@ -18,12 +18,16 @@ class TakenUp(NamedTuple):
     finished: int = 0  # the latest whose handover is known to be over
     fetched: tuple[int, ...] = ()  # the hosts that have given it what it needs under `placement`
     edition_id: str = ""
+    runs: tuple[int, ...] = ()  # starts of grid processes that had a quorum while this edition's handover was to come
 
     @classmethod
     def read(cls, data: Path) -> "TakenUp":
         lines = read_ledger(data / FILE_NAME) if data.is_dir() else []
         found = json.loads(lines[0]) if lines else {}
-        return cls(**found | {"fetched": tuple(found.get("fetched", ()))})
+        return cls(**found | {name: tuple(found.get(name, ())) for name in ("fetched", "runs")})
+
+    def runs_in(self, edition: int) -> tuple[int, ...]:
+        return self.runs if edition == self.edition else ()
 
     def write(self, data: Path) -> None:
         write_ledger(data / FILE_NAME, [json.dumps(self._asdict()).encode()])

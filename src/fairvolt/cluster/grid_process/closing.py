@@ -27,6 +27,7 @@ _PATIENCE_S = 1.5
 class Closing:
     def __init__(self, ledger: Ledger, backing: Backing, joins: Callable[[], Sequence[Join]], doubt: Callable[[], str]):
         self.edition, self.edition_id, self.awaits_handover = 0, "", False
+        self.placement, self.may_move = 0, False  # to the next, which its folder has
         self.tick: Callable[[], int] = lambda: 0
         self._ledger, self._backing, self._joins, self._doubt = ledger, backing, joins, doubt
         self._until = self._lines_read = 0
@@ -45,6 +46,7 @@ class Closing:
         if not self._backing.wait_for(len(self._ledger), _PATIENCE_S):
             return retry("too few of its hosts have stored its installations")
         stand = {"edition": self.edition, "closed_until": self._closed_until(), "tick": self.tick()}
+        stand |= {"placement": self.placement, "may_move": self.may_move}
         return Reply(HTTPStatus.OK, stand | {"edition_id": self.edition_id, "joins": joins})
 
     def _closed_until(self) -> int:

@@ -3,9 +3,11 @@
 import json
 import math
 import os
+import secrets
+import signal
 import threading
 import time
-from collections.abc import Collection
+from collections.abc import Callable, Collection
 from contextlib import ExitStack, closing, suppress
 from functools import cache, partial
 from operator import attrgetter
@@ -54,10 +56,10 @@ from fairvolt.record.budget import Budget
 from fairvolt.record.read import Record
 from fairvolt.scenario.events import parse_event
 from fairvolt.scenario.join import Join
-from fairvolt.units import TICK_S, TICKS_PER_S
+from fairvolt.units import TICK_S, TICKS_PER_S, Array
 from fairvolt.wire.addresses import grid_number, listening
 from fairvolt.wire.answers import ANSWER
-from fairvolt.wire.changed_limits import ChangedLimits
+from fairvolt.wire.changed_limits import ChangedLimits, edition_on_wire
 from fairvolt.wire.datagram import Datagram, Kind
 from fairvolt.wire.endpoint import DISPLACED_S, Endpoint, rows_of
 from fairvolt.wire.folder import ClusterFolder, edition_id
@@ -117,6 +119,8 @@ class GridProcess:
         self._round_ticks, self._awaited = 0, set[int]()  # the hosts that answered the last tick, but not this one yet
         self._arriving: list[Join] = []
         self._blocks: list[tuple] = []  # each with its region's number
+        self._run = secrets.randbits(31) + 1  # names this start, for `shows_handover`
+        self._has_noted_run: Callable[[int], bool] = lambda run: True
         self._is_idle = threading.Event()
         self._is_idle.set()
         with ExitStack() as self._held:
@@ -148,16 +152,30 @@ class GridProcess:
         self._recorder = start_helper(["-c", _RECORDER, its_end, *filter(None, [watch_fd])], {0: its_input})
         os.close(its_end)
         os.close(its_input)
-        self._held.callback(self._recorder.wait)
         most_waiting = _RECORD_BACKLOG_S * (len(self._numbers) + 1)
         self._feed = Feed(os.fdopen(feed_fd, "wb"), most_waiting, waits="launched" in self._plan)
-        self._drops_blocks = False
-        self._held.callback(self._feed.close)
+        self._drops_blocks = self._has_run_its_course = False
+        self._held.callback(self._end_recorder)
+
+    def _end_recorder(self) -> None:
+        """Nobody commands until this process has begun again, so a recorder that hangs is not waited for."""
+        if "launched" in self._plan or self._has_run_its_course:
+            self._feed.close()
+            self._recorder.wait()
+            return
+        patience_s = _GRACE_S if self._feed.full else _RECORD_BACKLOG_S
+        until_s = time.monotonic() + patience_s
+        self._feed.close(patience_s)
+        while self._recorder.poll() is None and time.monotonic() < until_s:
+            time.sleep(0.01)
+        if self._recorder.poll() is None:
+            self._recorder.send_signal(signal.SIGKILL)
+            log("record_failed", level="error", problem="its writer hangs, so the last ticks go unrecorded")
 
     def _load(self, data: Path, given_up: Collection[int]) -> None:
         folder, index, out, plan = self._folder, self._index, self._out, self._plan
         self._endpoint.generations.keep_in(data)
-        self._endpoint.generations.edition, self._limits = plan["edition"], ChangedLimits(plan["changed_limits"])
+        self._endpoint.generations.edition, self._limits = edition_on_wire(plan, plan["edition"]), ChangedLimits(plan)
         regions, placement, host = whole_fleet(folder)
         self._scenario = scenario = regions.scenario
         asked_bytes = asked_budget(out, plan["cluster"], scenario, *self._record_options)
@@ -196,7 +214,8 @@ class GridProcess:
             self._site = InstallApi(address, self._keyring, own, part.hosts_of(own), ids, ledger, placement, company)
         self._held.callback(self._site.close)
         self._site.recorded = recorded
-        self._site.closing.edition = plan["edition"]
+        self._site.closing.edition, self._site.closing.placement = plan["edition"], plan["placement"]
+        self._site.closing.may_move = bool(folder.following()) and plan["coming_placement"] > plan["placement"]
         self._site.closing.edition_id = edition_id(plan, plan["edition"])
         self._site.closing.awaits_handover = plan["coming_placement"] > plan["placement"] or bool(folder.following())
         self._site.closing.tick = lambda: self._tick
@@ -206,11 +225,11 @@ class GridProcess:
             state.shelved_ticks = cache(partial(shelved_end_tick, out, plan["cluster"]))
         former = moves.former_holders(np.isin(moves.ids, part.ids)) if (moves := folder.moves()) else set()
         self._keepers += former.difference(hosts, self._keepers)
-        state.begin(part, self._site.backing, send, holders, given_up, recorded_ticks, former)
+        state.begin(part, self._site.backing, self._send_in_run, holders, given_up, recorded_ticks, former)
         self._held.callback(state.close)
         self._saved_tick = state.found.tick if state.found and not given_up else None
         self._recollection, self._hearing = state.recollection, HearingLog(resumed=self._tick > 0)
-        self._scout = self._held.enter_context(closing(Scout(folder, self._keyring, self._endpoint.generations)))
+        self._scout = self._held.enter_context(closing(Scout(folder, self._keyring, self._endpoint.generations, data)))
         self._recollection.await_new_hosts(self._scout.awaited())
 
     def _budget_of(self, asked_bytes: int | None) -> Budget | None:
@@ -232,7 +251,14 @@ class GridProcess:
 
     def take_part_in(self, changeover: Changeover) -> None:
         changeover.generations, changeover.awaits = self._endpoint.generations, self._recollection.handover_wait
-        self._site.first_route = changeover.route
+        self._site.first_route, self._has_noted_run = changeover.route, changeover.has_noted_run
+
+    def _send_in_run(self, host: int, kind: Kind, tick: int, rows: Array) -> None:
+        """No change is acknowledged in a run that has left no trace. A host asks until it is answered."""
+        if kind != Kind.WITNESSED:
+            self._endpoint.send(host, kind, tick, rows)
+        elif self._has_noted_run(self._run):
+            self._endpoint.send(host, kind, self._run, rows)
 
     def serve(self, stop: Stop, wait_s: float | None) -> int:
         try:
@@ -263,6 +289,7 @@ class GridProcess:
                 stepped_s = time.monotonic()
                 self._step()
             wall_s = time.monotonic() - began_s
+            self._has_run_its_course = self._tick >= self._scenario.ticks
             self._part.close()
             self._record_blocks()
         has_ended = self._tick >= self._scenario.ticks or (self._scenario.is_endless and stop.asked)
@@ -464,6 +491,8 @@ class GridProcess:
         tick = self._tick
         self._recollection.await_new_hosts(self._scout.awaited())
         self._state.catch_up(self._install())
+        if self._recollection.has_a_quorum:
+            self._has_noted_run(self._run)
         # It is no use to replay what the others ran without it: a restart has left its record incomplete anyway.
         if self._others and self._first_tick and (lag_s := self._lag_s(tick)) > _MOST_LAG_S:
             beat_tick = min(tick + int(lag_s / TICK_S), self._scenario.ticks - 1)

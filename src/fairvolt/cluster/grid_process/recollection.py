@@ -108,6 +108,11 @@ class Recollection:
         return self._reservation.is_made
 
     @property
+    def has_a_quorum(self) -> bool:
+        """Which shows that this placement is still in force."""
+        return self._has_quorum_told and not self._new_hosts
+
+    @property
     def doubted(self) -> list[int]:
         """To be saved. While some devices of such a host wait, changes of the others may hide what those lack."""
         is_undecided = self._since_tick == _UNDECIDED

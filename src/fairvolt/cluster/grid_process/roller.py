@@ -91,8 +91,8 @@ class Roller:
             try:
                 self._trim(is_behind=False)  # first, in case the disk is full
                 self._trim(is_behind=self._seal_fails())
-            except (OSError, InputError) as error:
-                log("audit_failed", level="error", problem=str(error))
+            except Exception as error:  # if this thread ended, the record would outgrow its budget
+                log("audit_failed", level="error", problem=str(error) or repr(error))
             if self._closing:
                 return
 

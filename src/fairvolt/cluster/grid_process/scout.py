@@ -1,6 +1,7 @@
 """A folder cannot say whether its handover has taken place, and neither can an old or empty disk. The new hosts can."""
 
 import threading
+from pathlib import Path
 
 from fairvolt.host.access import machines_access
 from fairvolt.host.placements import placements_of, shows_handover
@@ -8,6 +9,7 @@ from fairvolt.keys.keyring import Keyring
 from fairvolt.wire.addresses import Address
 from fairvolt.wire.folder import ClusterFolder
 from fairvolt.wire.generations import Generations
+from fairvolt.wire.taken_up import TakenUp
 
 _GAP_S = 0.5
 
@@ -15,8 +17,8 @@ _GAP_S = 0.5
 class Scout:
     """Asks the hosts of the following placement until they show that it is in force, or a majority has not moved."""
 
-    def __init__(self, folder: ClusterFolder, keyring: Keyring, generations: Generations) -> None:
-        self._closed, self._generations = threading.Event(), generations
+    def __init__(self, folder: ClusterFolder, keyring: Keyring, generations: Generations, data: Path) -> None:
+        self._closed, self._generations, self._data = threading.Event(), generations, data
         self._unasked: set[int] = set()
         # With more hosts, each quorum has a second disk, whose host tells of the handover in its greeting.
         self._has_one_host = len(earlier := folder.addresses().serving) == 1
@@ -36,11 +38,12 @@ class Scout:
     def _ask_around(self, earlier: dict[int, Address]) -> None:
         later = self._plan["placement"]
         while 2 * len(self._unasked) >= len(self._hosts):
-            placements = dict(placements_of(earlier | self._hosts, self._access, self._plan))
-            if shows_handover(placements, later, earlier.keys(), self._hosts.keys()):
+            words = dict(placements_of(earlier | self._hosts, self._access, self._plan))
+            runs = TakenUp.read(self._data).runs_in(self._plan["edition"])
+            if shows_handover(words, later, earlier.keys(), self._hosts.keys(), runs):
                 self._generations.latest_placement = max(self._generations.latest_placement, later)
                 return
-            self._unasked = {host for host in self._unasked if placements.get(host, later) == later}
+            self._unasked = self._unasked - {host for host, word in words.items() if word.placement != later}
             if self._closed.wait(_GAP_S):
                 return
         self._unasked = set()

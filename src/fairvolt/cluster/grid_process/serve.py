@@ -20,9 +20,9 @@ def _follow_the_record(changeover: Changeover, out: Path) -> None:
     folder, following = changeover.folder, changeover.folder.following()
     if following and stage_in(out, (plan := following.plan())["cluster"]) == stage_of(plan):
         before, after, later = folder.addresses().serving, following.addresses().serving, plan["placement"]
-        if max(folder.plan()["placement"], TakenUp.read(changeover.data).placement) < later:
-            placements = dict(placements_of(before | after, changeover.access(), plan))
-            if shows_handover(placements, later, before.keys(), after.keys()):
+        if max(folder.plan()["placement"], (own := TakenUp.read(changeover.data)).placement) < later:
+            words = dict(placements_of(before | after, changeover.access(), plan))
+            if shows_handover(words, later, before.keys(), after.keys(), own.runs_in(plan["edition"])):
                 changeover.generations.latest_placement = later
 
 
