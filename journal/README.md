@@ -287,8 +287,13 @@ Each entry is as it was written, so its names and figures are those of its commi
 - [Three allowances were wider than the promises, and a late kill was misjudged](bug-audit-wide-allowances.md)
 - [Curves and caps that were not put back, or not as the answer said](bug-curves-and-caps-not-put-back.md)
 - [A cut was acknowledged while a cap hid the output](bug-cut-acknowledged-under-a-cap.md)
+- [A device could be installed where its current has no way back](bug-device-on-an-unearthed-delta.md)
 - [A first command trusted an output that had stood still](bug-first-command-between-polls.md)
+- [A grid process could miss a revocation for good](bug-grid-process-never-learns-a-revocation.md)
+- [Grid process 0 stopped every second if its token was missing](bug-grid-process-without-a-token.md)
 - [A restart of the grid process broke fairness](bug-grid-restart-taken-for-silence.md)
+- [A host whose loop hung was shown as ok](bug-hung-host-shown-ok.md)
+- [A device that was installed during a transfer stayed in the lent zone](bug-installed-in-a-lent-zone.md)
 - [A clock that stepped ahead could remove a piece while it was written](bug-record-clock-step-removes-draft.md)
 - [A release had parts of two curves adopted, and was slow to say why it waited](bug-release-adopted-parts-of-two-curves.md)
 - [A silent roof spilled its sun for a pause that was over](bug-spill-for-an-ended-pause.md)

@@ -16,7 +16,7 @@ from fairvolt.keys import links
 from fairvolt.keys.authority import Authority
 from fairvolt.keys.revocations import MOST_EXCEPTIONS, Revocations
 from fairvolt.wire import broadcast, cast_keys
-from fairvolt.wire.addresses import LOOPBACK, loopback_addresses
+from fairvolt.wire.addresses import LOOPBACK, grid_number, loopback_addresses
 from fairvolt.wire.broadcast import TO_ALL, Broadcaster, Cargo
 from fairvolt.wire.datagram import MOST_BYTES, Datagram, Kind, Refused, from_bare
 from fairvolt.wire.endpoint import Endpoint
@@ -103,6 +103,33 @@ def test_links_outlast_a_new_credential_and_end_with_a_revocation():
         with socket.socket(type=socket.SOCK_DGRAM) as tap:
             tap.sendto(Seals(2, keyrings[2]).introduction(0, 1), addresses[0])
         assert heard_by_first({1}) == {1} and ends[0].counts["revoked"]
+
+
+@pytest.mark.parametrize("told", ["host", "grid"])
+def test_a_revocation_is_repeated_to_a_peer_that_is_heard_until_that_shows_it(told, monkeypatch):
+    found, numbers = loopback_addresses(1, 1), (0, grid_number(0))
+    addresses, keyrings = [*found.hosts, *found.grids], [*map(keyring_of, numbers)]
+    with ExitStack() as held:
+        ends = [held.enter_context(closing(Endpoint(*each))) for each in zip(numbers, addresses, keyrings, strict=True)]
+        for own, other in ((0, 1), (1, 0)):
+            ends[own].add_peer(numbers[other], addresses[other], {Kind.FRAMES: ROW.dtype})
+
+        def talk_until(is_done):
+            heard, deadline_s = Counter(), time.monotonic() + 30
+            while min(heard[0], heard[1]) < 5 or not is_done():
+                assert time.monotonic() < deadline_s
+                for own, other in ((0, 1), (1, 0)):
+                    ends[own].greet_silent()
+                    ends[own].send(numbers[other], Kind.FRAMES, 0, ROW)
+                    heard[other] += len(ends[other].receive(0.01))
+
+        talk_until(lambda: True)
+        with monkeypatch.context() as lost:
+            lost.setattr(Seals, "introductions", lambda *_: [])
+            keyrings[told == "grid"].take_revocations(AUTHORITY.signed(WITHOUT_2))
+            talk_until(lambda: True)
+        talk_until(lambda: {keyring.revocations.version for keyring in keyrings} == {WITHOUT_2.version})
+        talk_until(lambda: not any(ends[n]._seals.may_lack_revocations(numbers[1 - n]) for n in (0, 1)))
 
 
 @pytest.mark.parametrize(

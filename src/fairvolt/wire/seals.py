@@ -45,6 +45,7 @@ class Seals:
     def __init__(self, number: int, keys: Keyring, is_launched: bool = False) -> None:
         seal = LoopbackSeal if is_launched else Seal
         self._number, self._keyring, self._links = number, keys, Links(keys, lambda secret: seal(secret[:KEY_BYTES]))
+        self._shown: dict[int, set[Fact]] = {}  # those of our lists of revocations that each peer is known to have
 
     def of(self, peer: int) -> Seal | None:
         return self._links.of.get(peer)
@@ -88,10 +89,13 @@ class Seals:
         rows = own.link.badge.encode() + (rival or own.revocations).encode()
         return bare(Datagram(Kind.INTRODUCTION, self._number, peer, 0, wish, 0, 0, rows))
 
-    def meet(self, introduction: Datagram, heard_s: float) -> bool:
+    def meet(self, introduction: Datagram, heard_s: float, is_from_its_address: bool = False) -> bool:
         """As `Links.meet`."""
         badge, revocations = introduction.rows[:NAMELESS_BYTES], introduction.rows[NAMELESS_BYTES:]
-        self._keyring.take_revocations(signed_list(revocations, self._links.credential.authority))
+        self._keyring.take_revocations(signed := signed_list(revocations, self._links.credential.authority))
+        if is_from_its_address:
+            shown = self._shown.get(introduction.sender, set()) | {signed}
+            self._shown[introduction.sender] = shown if signed in self._keyring.credential.lists else set()
         return self._links.meet(badge, introduction.sender, heard_s)
 
     def owed_news(self, peers: Iterable[int]) -> list[int]:
@@ -99,9 +103,14 @@ class Seals:
         if (before := self._links.credential) is self._keyring.credential:
             return []
         self._links.follow()
-        # Revocations spread among controllers as a fact, but a grid process has no controller.
-        is_for_all = before.serial != self._links.credential.serial or self._number >= MOST_HOSTS
-        return [peer for peer in peers if is_for_all or peer >= MOST_HOSTS]
+        is_renewed = before.serial != self._links.credential.serial
+        return [peer for peer in peers if is_renewed or self.may_lack_revocations(peer)]
+
+    def may_lack_revocations(self, peer: int) -> bool:
+        """They spread among controllers as a fact, but a grid process has no controller."""
+        if max(self._number, peer) < MOST_HOSTS:
+            return False
+        return not self._shown.get(peer, set()).issuperset(self._links.credential.lists)
 
 
 def _fits(seal: Seal, datagram: bytes) -> bool:
