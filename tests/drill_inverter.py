@@ -33,7 +33,7 @@ class Driver:
         self.reading = self.order = self.nameplate = self.allowed = None
         self.lease, self.read_s, self._first_written, self._held_until_s = 0, 0.0, (0, 0, 0.0), 0.0
         self.has_lease = self.writing = self.probe_wanted = self.release_wanted = self.commands_lapsed = False
-        self.problem = self.refusal = ""
+        self.problem = self.refusal = self.why_no_spill = ""
         self.custody, self.standby = Custody(state, REVERT_S), Standby(state, REVERT_S)
         self.controller_waits, self.sees_twin, self.only_settings_remain = True, False, False
         self._inverter, self._state, self._clock, self._see_write = inverter, state, clock, see_write

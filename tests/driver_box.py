@@ -40,6 +40,7 @@ class Box:
         self._held = held
         (self.address,) = loopback_addresses(1, 0).hosts
         self.bench = held.enter_context(bench(WORLD, [row], [quirks], [self.address]))
+        options.setdefault("no_export_limit", f"{quirks.make} OpenDER {row}")
         self.server, self.settings = self.bench.servers[0], settings_of(row, self.address, **options)
         prepare(self.bench)
         self.sent = []  # the time, point name and value of each write

@@ -54,7 +54,7 @@ def cut_to(scale, kva=5.6):
 def test_a_meter_that_reads_high_needs_no_second_limit(scale, kva, gain):
     shown = polls(cut_to(scale, kva), kva, gain, sun=lambda second: 0.5 if 130 < second < 170 else KW)
     assert len(limits(shown)) == 1
-    assert shown[0].limit_kw > 0.84 * scale * KW
+    assert shown[0].limit_kw > 0.89 * scale * KW - 0.05 * kva
     for poll in shown[20:]:
         assert poll.read_kw <= scale * KW and math.hypot(poll.read_kw, poll.read_kvar) <= scale * kva
         assert not poll.problem
@@ -65,20 +65,29 @@ def test_a_meter_that_reads_high_needs_no_second_limit(scale, kva, gain):
 def test_the_room_for_a_meter_sends_no_roof_to_standby_and_no_deep_cut_follows_the_vars(scale, kva):
     (limit_kw,) = limits(polls(cut_to(scale, kva), kva))
     room_kw = 0.995 * scale * min(KW, kva * math.sqrt(1 - KVAR_SHARE**2))
-    assert limit_kw == pytest.approx(min(max(0.95 * room_kw, 0.1 * KW), room_kw))
+    assert limit_kw == pytest.approx(min(max(room_kw - 0.05 * kva, 0.1 * KW), room_kw))
 
 
-def test_a_reading_that_a_meter_explains_is_reported_and_not_trimmed():
-    shown = polls(cut_to(0.5), offset_kw=0.25)
+@pytest.mark.parametrize("error", [{"offset_kw": 0.25}, {"gives": 1.12}])
+def test_what_a_meter_could_explain_stays_inside_the_cut_with_no_second_limit(error):
+    shown = polls(cut_to(0.5), **error)
     assert len(limits(shown)) == 1
-    assert shown[-1].is_final and "reads past its rating" in shown[-1].problem
+    assert max(poll.read_kw for poll in shown[20:]) <= 0.5 * KW
+    assert shown[-1].is_final and not shown[-1].problem
 
 
-def test_an_output_that_no_meter_explains_is_trimmed_once():
-    shown = polls(cut_to(0.5), gives=1.2)
+@pytest.mark.parametrize(("scale", "gives"), [(0.5, 1.15), (0.5, 1.2), (0.5, 1.35), (0.11, 1.2), (0.9, 1.1)])
+def test_an_output_that_stays_past_the_cut_is_trimmed_once(scale, gives):
+    shown = polls(cut_to(scale), gives=gives)
     assert len(limits(shown)) == 2
-    assert max(poll.read_kw for poll in shown[80:]) <= 0.5 * KW
+    assert max(poll.read_kw for poll in shown[80:]) <= scale * KW
     assert not shown[-1].problem
+
+
+def test_one_that_no_trim_could_hold_is_reported():
+    shown = polls(cut_to(0.5), gives=1.6)
+    assert len(limits(shown)) == 1
+    assert "reads past its rating" in shown[-1].problem
 
 
 @pytest.mark.parametrize("ramp_kw_s", [0.25, 0.5, 2])
@@ -89,7 +98,7 @@ def test_a_cut_that_ends_a_curtailment_is_final_only_once_its_last_leap_would_sh
     )
     final = next(second for second in range(40, 300) if shown[second].is_final)
     assert len(limits(shown[final - 2 :])) == 1
-    assert shown[-1].limit_kw > 0.94 * 0.8 * KW
+    assert shown[-1].limit_kw > 0.99 * 0.8 * KW - 0.05 * 5.6
 
 
 def test_a_start_under_a_cut_does_not_climb_from_an_output_that_is_below_its_sun():

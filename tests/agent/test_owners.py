@@ -8,9 +8,10 @@ from inverter_bench import MAKES, Quirks, eventually
 from known_faults import assert_mended, still_broken
 from local_state import LocalState
 
-from fairvolt.agent.set_points import Allowed
+from fairvolt.agent.controls import needs_edge
 
 MODERN, LEGACY, GEN24 = Quirks(), Quirks(legacy=True), MAKES["Fronius GEN24"]
+DRIVEN = ("EPRI", "Fronius", "Fronius GEN24", "FIMER")
 BANK = Quirks(charge_in_802=True)
 
 
@@ -126,39 +127,64 @@ def test_an_export_limit_is_lifted_neither_at_rest_nor_by_a_spill(box, quirks):
     assert (max(seen), seen[-1]) == pytest.approx((2, 2), abs=0.02)
 
 
-def test_nor_by_a_cut_of_a_roof_that_has_been_seen_to_rest_below_its_sun(box):
-    box = box(SOLAR_ROW, MODERN, prepare=with_program(own_limit_w=2000))
-    eventually(box.gives(2, 0))
-    box.assume_probed()
-    box.drive(0, 0, lambda: len(box.written("VarSet")) > 10)
+def by_default(box, make, **watts):
+    """Nobody has said whether its home has an export limit."""
+    box = box(SOLAR_ROW, quirks := MAKES.get(make, MODERN), prepare=with_program(**watts), no_export_limit=False)
+    eventually(box.gives(watts.get("own_limit_w", 4000) / 1000, 0))
+    box.assume_probed(*[needs_edge("curtailment")] * quirks.limit_on_edge)
+    return box
+
+
+@pytest.mark.parametrize("make", DRIVEN)
+def test_nor_by_a_cut_of_a_roof_without_caps(box, make):
+    box = by_default(box, make, own_limit_w=2000)
     seen = outputs_kw(box, 0, 3, scale=0.6)
     assert (min(seen), max(seen)) == pytest.approx((2, 2), abs=0.02)
+    assert "no_export_limit" in box.driver.problem
     box.server.own_limit_w = None
-    box.drive(0, 0, lambda: box.driver.reading.p_kw > 3.9)
-    outputs_kw(box, 0, 1.5)
-    box.drive(0, 0, lambda: box.gives(2.985, 0)() and box.written("WMaxLimPct")[-1] > 59, scale=0.6)
+    assert max(outputs_kw(box, 0, 2, scale=0.6)) <= 3
 
 
-@still_broken("the export limit cannot be read, and a cut needs its limit before the sun comes")
-@pytest.mark.parametrize("hidden", [(), ("WAval",)], ids=["WAval", "no WAval"])
-def test_nor_by_a_cut_of_a_roof_without_caps(box, hidden):
-    box = box(SOLAR_ROW, MODERN._replace(hidden=hidden), prepare=with_program(own_limit_w=2000))
-    box.driver.allowed = Allowed(0.6, True)
-    box.assume_probed()
-    kw = outputs_kw(box, 0, 3)[-1]
-    assert kw <= 3
-    assert_mended(kw < 2.02, kw)
-
-
-@still_broken("a spill's limit hides that the home's load has fallen")
-def test_nor_if_the_homes_load_falls_during_a_spill(box):
-    box = box(SOLAR_ROW, MODERN)
-    box.assume_probed()
-    box.drive(-1, 0, box.gives(3, 0))
+@pytest.mark.parametrize("make", DRIVEN)
+def test_nor_if_the_homes_load_falls_while_its_zone_spills(box, make):
+    box = by_default(box, make)
+    box.drive(-1, -1, lambda: box.gives(4, -1)() and "no_export_limit" in box.driver.problem)
     box.server.own_limit_w = 2000
-    kw = outputs_kw(box, -1, 3)[-1]
+    assert outputs_kw(box, -1, 3)[-1] < 2.02
+    box.drive(0, -1, lambda: not box.driver.problem)
+    assert not box.written("WMaxLimPct")
+
+
+def test_a_cut_leaves_a_roof_what_it_gave_before_though_its_command_lapses_at_night(box):
+    box = by_default(box, "FIMER")
+    box.drive(0, 0, box.gives(2.985, 0), scale=0.6)
+    box.bench.sun = 0
+    eventually(lambda: box.driver.lease > 1)
+    outputs_kw(box, 0, 1.5, scale=0.6)
+    box.bench.sun = 0.8
+    assert max(outputs_kw(box, 0, 2, scale=0.6)) == pytest.approx(2.985, abs=0.01)
+    assert not box.driver.problem
+
+
+@still_broken("only a limit of 0 holds a cut and can lift no export limit")
+def test_nor_if_the_homes_load_falls_under_a_cut_without_caps(box):
+    box = by_default(box, "FIMER")
+    box.drive(0, 0, box.gives(2.985, 0), scale=0.6)
+    box.server.own_limit_w = 2000
+    kw = outputs_kw(box, 0, 3, scale=0.6)[-1]
     assert kw < 3.02
     assert_mended(kw < 2.02, kw)
+
+
+def test_a_replaced_roof_does_not_inherit_what_the_old_one_was_allowed(box):
+    box = by_default(box, "FIMER")
+    box.drive(0, 0, box.gives(2.985, 0), scale=0.6)
+    box.server.serial, box.server.own_limit_w = "NEW", 2000
+    box.server.set(1, "SN", "NEW")
+    eventually(lambda: box.gives(2, 0)() and box.driver.reading.p_kw < 2.01)
+    box.assume_probed()
+    assert max(outputs_kw(box, 0, 3, scale=0.6)) < 2.02
+    assert box.driver.writing
 
 
 @pytest.mark.parametrize(("quirks", "job_kw", "source_pu"), [(LEGACY, 3, 0.955), (MODERN, -3, 1.045)])

@@ -137,3 +137,16 @@ def test_a_replaced_battery_inherits_neither_what_was_vouched_nor_spent_writes(b
     assert box.driver.standby._spent_writes == 24
     assert box.engage() == ""
     assert box.driver.standby._spent_writes == 0
+
+
+@pytest.mark.parametrize(
+    ("earlier", "serial"), [("Other Six 17", ""), ("EPRI OpenDER 17", ""), ("EPRI Six 000", "000")]
+)
+@pytest.mark.parametrize(("row", "key"), [(BATTERY_ROW, "no_backup"), (SOLAR_ROW, "no_export_limit")])
+def test_nor_does_a_replacement_that_has_no_serial_number(box, row, key, earlier, serial):
+    box = box(row, LEGACY, prepare=stating(1, SN=serial or " "), **{"only_client": False, key: True})
+    box.state.save(identity=earlier)
+    name = f"EPRI OpenDER {serial}".strip()
+    assert f'`inverter.{key}` stands for {earlier!r}: remove it, or set it to "{name}"' in box.engage()
+    assert box.server.writes == 0
+    assert box.driver._unit.inverter.identity.is_vouched_by(name)

@@ -150,12 +150,12 @@ class AgentNode(HostedNode):
             return message
         if isinstance(request, EngagementRequest):
             vars_reversed = var_sign(self._state.now, self._settings.inverter) < 0
-            reason = {"reason": answer.reason} if answer.reason else {}
+            reason = answer.reason or self._driver.why_no_spill * (self.engager.mode == "engaged")
             return {
                 "status": answer.status,
                 "mode": self.engager.mode,
                 "vars_reversed": vars_reversed,
-                **reason,
+                **({"reason": reason} if reason else {}),
                 **self._standby,
             }
         in_force = self._drives if answer.record.enrolled else request.kind == "retire"

@@ -22,6 +22,7 @@ from fairvolt.agent.custody import Custody
 from fairvolt.agent.fitness import BARRED_FROM_GRID, NO_TIE, objections
 from fairvolt.agent.grid_tie import OffGrid
 from fairvolt.agent.handing_back import hand_back, put_controls_back, take_controls_again
+from fairvolt.agent.identity import Identity, Match
 from fairvolt.agent.inverter import Inverter, Reading
 from fairvolt.agent.lost_settings import LostSettings, are_lost
 from fairvolt.agent.obedience import Obedience
@@ -32,7 +33,7 @@ from fairvolt.agent.probing import Cancelled, Probing, nominal_habit
 from fairvolt.agent.problems import cause, noted
 from fairvolt.agent.ratings import Rating, Ratings
 from fairvolt.agent.registers import InverterError, Refused, Registers, Values
-from fairvolt.agent.set_points import Allowed, ControlValues, SetPoint
+from fairvolt.agent.set_points import NO_SPILL, Allowed, ControlValues, SetPoint
 from fairvolt.agent.settings import AgentSettings
 from fairvolt.agent.silence import Hushed, Silence
 from fairvolt.agent.standby import Standby, StillHeld
@@ -84,7 +85,7 @@ class Driver:
         self.has_lease = self.writing = self.probe_wanted = self.release_wanted = False
         self.commands_lapsed = False  # no agent's command can be in force, whether or not the inverter answers
         self.only_settings_remain = False  # it refuses to be handed back, but shows no agent's command
-        self.problem = self.refusal = ""
+        self.problem = self.refusal = self.why_no_spill = ""
         self.custody = Custody(state, settings.inverter.revert_s)
         self.standby = Standby(state, settings.inverter.revert_s)
         self.answer_wanted_s = -math.inf  # when an operator last asked for a change
@@ -102,6 +103,7 @@ class Driver:
         self._unit: Unit | None = None
         self._memory = Memory(lambda: state.now.as_found, {}, lambda: state.now.revert_s, lambda: state.now.lasting, {})
         self._described: object = None
+        self._identity: Identity | None = None
         self._shown_timer_s = 0  # where the record does not tell the probe's
         self._written: Values = {}
         self._alone, self._is_off_grid = True, False
@@ -230,12 +232,23 @@ class Driver:
         self._unit = None  # a scan that fails leaves it none of its models
         inverter, controls, *_ = self._unit = discover(self._settings, self.registers, self._memory)
         self.nameplate = self._unit.ratings.nameplate
+        may_spill = inverter.identity.is_vouched_by(self._settings.inverter.no_export_limit)
+        self.why_no_spill = NO_SPILL * (LIMIT_CONTROL in controls.points and not may_spill)
+        self._forget_earlier_unit(inverter.identity)
         if self._state.now.to_restore and not self._state.now.revert_s:
             self._shown_timer_s = controls.longest_timer_s(controls.read())
         if (described := (str(inverter.identity), controls.lacking)) != self._described:
             log("inverter", identity=str(inverter.identity), lacks=controls.lacking)
         self._described = described
         return self._unit
+
+    def _forget_earlier_unit(self, identity: Identity) -> None:
+        """Its job, its sun, its trims and what its export limit allowed say nothing of a replacement."""
+        match = identity.match(str(self._identity or identity))
+        if match == Match.OTHER:
+            self._values = ControlValues(self._settings)
+        if match != Match.PARTIAL:
+            self._identity = identity
 
     def _probed_timer_s(self) -> int:
         state = self._state.now
@@ -436,6 +449,7 @@ class Driver:
         since_s = 0 if self._unconfirmed else time.monotonic() - self._landed_s
         if doubts_vars := self._meter_sign.has_changed(state):
             wanted = wanted._replace(kvar=0)
+        misses_power = BATTERY_CONTROL in controls.points or wanted.kw < -_IDLE_KW  # most roofs never need to spill
         if why_no_power := self._why_no_power(unit):
             wanted = wanted._replace(kw=0)
         on_edge, capping = needs_edge(LIMIT_CONTROL) in state.habits, self.standby.capping(wanted.scale)
@@ -479,11 +493,11 @@ class Driver:
         if self._first_written[:2] != (self.lease, wanted.version) and self._values.are_final:
             self._first_written = self.lease, wanted.version, time.monotonic()
         problem = OTHER_METER_SIGN * doubts_vars or unit.ratings.oversized(wanted.scale) or self._values.problem
-        return fault.text if fault else problem or why_no_power
+        return fault.text if fault else problem or why_no_power * misses_power
 
     def _why_no_power(self, unit: Unit) -> str:
         if BATTERY_CONTROL not in unit.controls.points:
-            return ""
+            return self.why_no_spill
         is_only_client = unit.inverter.identity.is_vouched_by(self._settings.inverter.only_client)
         if READS_RENEW in self._state.now.habits and not is_only_client:
             return _MAY_BE_POLLED

@@ -37,8 +37,13 @@ class Identity(NamedTuple):
     def shows_serial(self) -> bool:
         return not _NO_SERIAL.fullmatch(self.serial)
 
+    @property
+    def name(self) -> str:
+        """By which an installer vouches for it."""
+        return self.serial if self.shows_serial else str(self)
+
     def is_vouched_by(self, setting: bool | str) -> bool:
-        return setting is True or (self.shows_serial and str(setting).strip() == self.serial)
+        return setting is True or str(setting).strip() == self.name
 
     def is_model_of(self, recorded: str) -> bool:
         return f"{recorded} ".startswith(f"{self.make} {self.model} ")

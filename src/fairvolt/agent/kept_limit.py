@@ -14,7 +14,7 @@ LEAP_S = 15.0  # beyond its own lag: by then an output that was freed is back at
 
 
 class KeptLimit:
-    """It leaves room for a meter's error from the start, and is trimmed only for an excess that no meter explains."""
+    """It leaves room for a meter's error, so a reading that stays past its rating is worth a new limit."""
 
     def __init__(self, settings: AgentSettings) -> None:
         self._kva, self._kw = (float(settings.controller[name][0]) for name in ("kva", "kw"))
@@ -36,8 +36,8 @@ class KeptLimit:
             self._past.clear()
         self._follow(power_share(reading, self._kw, self._kva) - scale)
         steady_kw = ratings.steady_limit_kw(scale)
-        roomy_kw = steady_kw * (1 - METER_SHARE) - self._trim * self._kw
-        kw = min(ratings.within({LIMIT_CONTROL: roomy_kw}, scale, None)[LIMIT_CONTROL], steady_kw, most_kw)
+        roomy_kw = ratings.within({LIMIT_CONTROL: steady_kw - METER_SHARE * self._kva}, scale, None)[LIMIT_CONTROL]
+        kw = min(max(min(roomy_kw, steady_kw) - self._trim * self._kva, 0), most_kw)
         if kw != self._last_kw:
             self._last_kw, self._changed_s = kw, reading.at_s
             self._past.clear()
@@ -49,7 +49,7 @@ class KeptLimit:
         past.append(share_past)
         if len(past) != past.maxlen or min(past) <= 0:
             return
-        if METER_SHARE < min(past) <= MOST_TRIM - self._trim and max(past) - min(past) < 2 * FLAT:
+        if min(past) <= MOST_TRIM - self._trim and max(past) - min(past) < 2 * FLAT:
             self._trim += max(past) + FLAT
         else:
             self.problem = "it reads past its rating, and a lower limit would first free it from that rating"

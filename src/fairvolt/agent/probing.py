@@ -10,12 +10,12 @@ from fairvolt.agent.fitness import objections, obstacles
 from fairvolt.agent.identity import Match
 from fairvolt.agent.inverter import Inverter, Reading, states
 from fairvolt.agent.pace import Closed, Pace
-from fairvolt.agent.points import BATTERY_CONTROL
+from fairvolt.agent.points import BATTERY_CONTROL, LIMIT_CONTROL
 from fairvolt.agent.probe import Probed, Stalled, Unfit
 from fairvolt.agent.problems import cause, noted
 from fairvolt.agent.registers import Fenced, InverterError, Registers, Unanswered
 from fairvolt.agent.set_points import Allowed
-from fairvolt.agent.settings import VOUCHED, AgentSettings, InverterAccess
+from fairvolt.agent.settings import AgentSettings, InverterAccess
 from fairvolt.agent.standby import Standby
 from fairvolt.agent.standby_probe import StandbyProbe
 from fairvolt.agent.state import ReplicatedState
@@ -29,6 +29,7 @@ _ATTEMPTS = 3
 _LONGEST_OUTAGE_S = 30.0
 _RETURNING_LAGS = 3
 _STALLS = (Stalled, Fenced, Unanswered)
+_VOUCHED = {BATTERY_CONTROL: ("only_client", "no_backup"), LIMIT_CONTROL: ("no_export_limit",)}
 
 
 class Cancelled(Exception):
@@ -114,14 +115,16 @@ class Probing:
         return probed._replace(habits=habits + [SHOWS_SERIAL] * inverter.identity.shows_serial)
 
     def _require_own_vouching(self) -> None:
-        """What an installer has said of one battery need not be true of its replacement."""
+        """What an installer has said of one inverter need not be true of its replacement."""
         identity, earlier = self._unit.inverter.identity, self._state.now.identity
-        is_replacement = earlier and identity.shows_serial and identity.match(earlier) == Match.OTHER
-        if is_replacement and BATTERY_CONTROL in self._unit.controls.points:
-            for key in (key for key in VOUCHED if getattr(self._settings.inverter, key) is True):
+        match = identity.match(earlier)
+        if not earlier or match == Match.SAME or (match == Match.NEW_FIRMWARE and identity.shows_serial):
+            return
+        for key in (key for control in self._unit.controls.points for key in _VOUCHED.get(control, ())):
+            if getattr(self._settings.inverter, key) is True:
                 raise Unfit(
                     f"`inverter.{key}` stands for {earlier!r}: remove it, or set it to "
-                    f'"{identity.serial}" if it is true of this one too, and restart the box'
+                    f'"{identity.name}" if it is true of this one too, and restart the box'
                 )
 
     def _save(self, **changes: Any) -> None:

@@ -9,14 +9,17 @@ from fairvolt.agent.battery_power import IDLE_SHARE, BatteryPower
 from fairvolt.agent.fading_vars import FadingVars
 from fairvolt.agent.inverter import Reading
 from fairvolt.agent.kept_limit import KeptLimit
-from fairvolt.agent.own_limit import OwnLimit
 from fairvolt.agent.points import BATTERY_CONTROL, LIMIT_CONTROL, UNUSED, VAR_CONTROL, Span
 from fairvolt.agent.ratings import Commands, Ratings
 from fairvolt.agent.settings import AgentSettings
 from fairvolt.agent.sun import Sun
-from fairvolt.agent.trim import Trims
+from fairvolt.agent.trim import FLAT, Trims
 from fairvolt.control.registry.rating import METER_SHARE
 from fairvolt.units import BATTERY, SOLAR
+
+_EXPORT_ADVICE = "could lift an export limit; if it has none, or that outranks Modbus, set `inverter.no_export_limit`"
+NO_SPILL = f"it spills no sun, and under a cut gives no more than it has by itself, since a limit {_EXPORT_ADVICE}"
+_HELD_LOW = f"it is held below its rating, where it last was by itself, since a higher limit {_EXPORT_ADVICE}"
 
 
 class SetPoint(NamedTuple):
@@ -51,11 +54,13 @@ class ControlValues:
         self._poll_s = settings.poll_s
         self._sun, self._fading, self._battery = Sun(settings), FadingVars(settings), BatteryPower(settings)
         self.span: Span | None = None  # that the last commands leave to a battery's own job
-        self.may_force_power = True  # else a battery that a cut holds to one power is brought to rest
+        self.may_force_power = True  # else only a cut uses its control of power, and as mildly as it can
         self._last: Commands = {}
         self._curtailed_kw = 0.0  # by the last limit
         self._ramp_kw_s, self._trims = float(settings.controller["ramp_kw_s"][0]), Trims(settings)
-        self._kept, self._own_limit = KeptLimit(settings), OwnLimit(settings)
+        self._kept = KeptLimit(settings)
+        self._allowed_kw = 0.0  # the most that a roof has given by itself since its rating began to need a limit
+        self._is_held_low = False
         self._was_left_to_caps = False
         self._passed_scale: float | None = None  # at which its caps did not hold it
         self.scale = 1.0  # that its last commands were inside
@@ -63,7 +68,7 @@ class ControlValues:
 
     @property
     def problem(self) -> str:
-        return self._kept.problem or self._battery.problem
+        return self._kept.problem or self._battery.problem or _HELD_LOW * self._is_held_low
 
     def forget(self, but: Collection[str] = ()) -> None:
         """No other control holds a command."""
@@ -77,7 +82,6 @@ class ControlValues:
         if self._kind == SOLAR:
             curtails = self._curtailed_kw > 0 and self._uses(LIMIT_CONTROL)
             self._sun.follow(reading, self._last.get(LIMIT_CONTROL, UNUSED), LIMIT_CONTROL in in_force, curtails)
-            self._own_limit.follow(reading, LIMIT_CONTROL in in_force)
             self._fading.follow(reading, self._last.get(VAR_CONTROL, 0))
             return reading._replace(sun_kw=self._sun.kw)
         job_kw = self._battery.follow(reading, BATTERY_CONTROL in in_force, self._uses(BATTERY_CONTROL))
@@ -102,8 +106,9 @@ class ControlValues:
         trims = self._trims
         if not self._last or wanted.scale < self.scale:
             trims.forget()
+        steady_kw = ratings.steady_limit_kw(wanted.scale)
         # Each new limit would let it pass its rating for a moment, and safety comes before voltage.
-        keeps_limit = limit_needs_edge and ratings.steady_limit_kw(wanted.scale) < math.inf
+        keeps_limit = limit_needs_edge and steady_kw < math.inf
         if not (keeps_limit and self._uses(LIMIT_CONTROL)):
             self._kept.forget()
         trims.follow(reading, wanted.scale, ratings.is_cut(wanted.scale), keeps_limit)
@@ -115,9 +120,9 @@ class ControlValues:
             asked = {VAR_CONTROL: wanted.kvar, BATTERY_CONTROL: self._slowed(kw, from_kw) if quick_battery else kw}
         elif self._kind == SOLAR:
             limit_kw = self._limit_kw(wanted._replace(kw=0) if keeps_limit else wanted, reading, step)
+            if not self.may_force_power or (keeps_limit and not self._uses(LIMIT_CONTROL)):
+                self._curtailed_kw, limit_kw = 0, UNUSED  # no spill holds it down, so it ramps up from none
             asked = {VAR_CONTROL: wanted.kvar, LIMIT_CONTROL: limit_kw}
-        if keeps_limit and not self._uses(LIMIT_CONTROL):  # no limit holds it down, so it ramps up from none
-            self._curtailed_kw, asked[LIMIT_CONTROL] = 0, math.inf
         aims, untrimmed = trims.within(asked, ratings, reading.soc), ratings.within(asked, wanted.scale, reading.soc)
         trims.note_held([name for name in aims if abs(aims[name]) < abs(untrimmed[name])])
         # A first command ramps from the output, unless that is past a cut.
@@ -129,14 +134,14 @@ class ControlValues:
         }
         self._last, self.scale = self._bounded(aims | ramped, ratings, wanted.scale, reading)
         self.are_final = self.scale == wanted.scale and not trims.are_at_work
-        has_cuts_limit = capping is Capping.NONE and ratings.is_cut(wanted.scale)  # which stays on whatever the sun
-        if has_cuts_limit and self._uses(LIMIT_CONTROL):
-            self._last[LIMIT_CONTROL] = min(self._last[LIMIT_CONTROL], self._own_limit.kw)
         if keeps_limit:
-            self._last[LIMIT_CONTROL] = self._kept.of(reading, ratings, wanted.scale, self._last[LIMIT_CONTROL])
+            most_kw = self._inside_export_limit(min(self._last[LIMIT_CONTROL], steady_kw), needs_limit=True)
+            self._last[LIMIT_CONTROL] = self._kept.of(reading, ratings, wanted.scale, most_kw)
             self.are_final &= self._kept.has_shown and not self._curtailed_kw  # or more edges follow
-        elif self._kind == SOLAR and self._would_lift_own_limit(ratings, wanted.scale, reading, capping):
-            self._last[LIMIT_CONTROL] = UNUSED
+        elif self._kind == SOLAR:
+            if self._would_lift_own_limit(ratings, wanted.scale, reading, capping):
+                self._last[LIMIT_CONTROL] = UNUSED
+            self._last[LIMIT_CONTROL] = self._inside_export_limit(self._last[LIMIT_CONTROL], steady_kw < math.inf)
         elif self._kind == BATTERY:
             scale = trims.power_scale if self.scale == wanted.scale else self.scale
             cut = ratings.battery_cut(scale, self._last[VAR_CONTROL]) if is_cut else None
@@ -162,6 +167,13 @@ class ControlValues:
         last_kw = self._curtailed_kw if LIMIT_CONTROL in self._last else max(sun_kw - reading.p_kw, 0)
         kw = self._curtailed_kw = _toward(min(-wanted.kw, max(sun_kw - self._fading.least_kw, 0)), last_kw, step)
         return sun_kw - kw if kw > IDLE_SHARE * self._kw else UNUSED
+
+    def _inside_export_limit(self, limit_kw: float, needs_limit: bool) -> float:
+        """No register has that, and a roof under a cut cannot be let go to see what it allows now."""
+        self._allowed_kw = max(self._sun.free_kw, self._allowed_kw * needs_limit)
+        kw = limit_kw if self.may_force_power or limit_kw == UNUSED else min(limit_kw, self._allowed_kw)
+        self._is_held_low = kw < limit_kw - FLAT * self._kw
+        return kw
 
     def _would_lift_own_limit(self, ratings: Ratings, scale: float, reading: Reading, capping: Capping) -> bool:
         """A client's limit may outrank the inverter's export limit.

@@ -25,7 +25,7 @@ FORMAT = 1
 MODBUS_PORT = 502
 
 _REQUIRED = ("id", "kind", "poll_s")
-VOUCHED = ("only_client", "no_backup")
+_VOUCHED = ("only_client", "no_backup", "no_export_limit")
 _PUBLIC_KEY = "operator_public_key"
 
 
@@ -45,9 +45,11 @@ class InverterAccess:
     meter_var_sign: int = 1  # -1 if its meter shows absorbed vars as positive
     # What no register shows, and only an installer can vouch for. Each lets one kind of battery give its kW, and is
     # off because it is unsafe if untrue. journal/batteries-that-no-timer-protects.md
-    # True stands for the box's first inverter, and a serial number for the one that has it.
+    # True stands for the box's first inverter, and a serial number or a whole identity for the one that has it.
     only_client: bool | str = False  # nothing else can ever poll it
     no_backup: bool | str = False  # it never carries its home off the grid
+    # Likewise. It lets a roof spill, and give all that a cut leaves it. journal/bug-agent-export-limit.md
+    no_export_limit: bool | str = False  # or none that a Modbus limit outranks
 
 
 @dataclass(frozen=True)
@@ -189,7 +191,7 @@ def _parsed(top: _Table) -> AgentSettings:
             inverter.number("nominal_v", float, 50, 50_000),
             inverter.number("revert_s", int, math.ceil(2 * row["poll_s"][0]), 600),
             inverter.take("meter_var_sign", int, lambda sign: abs(sign) == 1, "1 or -1"),
-            **{key: inverter.vouching(key) for key in VOUCHED if key in inverter.values},
+            **{key: inverter.vouching(key) for key in _VOUCHED if key in inverter.values},
         ),
         controller=row,
         neighbors=[Neighbor(int(id_), neighbors.address(id_, HOST_PORT)) for id_ in [*neighbors.values]],

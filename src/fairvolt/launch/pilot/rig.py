@@ -69,7 +69,7 @@ async def running_rig(case: Case, control: str, folder: Path, free: Addresses) -
         held.callback(air.close)
         held.enter_context(traces.socket)
         sites = {row: site(scenario, row, boxes[row], inverters[row]) for row in boxes}
-        sites = {row: (listen, replace(access, only_client=True)) for row, (listen, access) in sites.items()}
+        sites = {row: (at, replace(own, only_client=True, no_export_limit=True)) for row, (at, own) in sites.items()}
         cluster = prepare_agents(scenario, folder, control, sites, air.addresses(), case.wake_s, groups=air.groups)
         agents = held.enter_context(contextlib.closing(Agents(cluster, list(boxes), traces.port)))
         for device in boxes:
