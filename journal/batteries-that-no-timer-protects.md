@@ -12,6 +12,6 @@ And a battery that shows no tie to the grid may be carrying its home while it is
 These were reasoned, not measured. Chosen: the first kind gives vars only, and the second is not driven, unless an installer sets `inverter.only_client` or `inverter.no_backup`.
 The cost is those batteries' help. The probe still forces a tenth of the battery's power for some seconds.
 
-An export limit has no such default. It cannot be read, the home's load moves it, and the only limit that cannot lift it is none, which would end every spill and every cut without caps.
+An export limit got [such a default](bug-agent-export-limit.md) later.
 
 Tests: `tests/agent/test_stray_command.py` and `tests/agent/test_stated_settings.py`.

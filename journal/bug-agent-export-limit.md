@@ -1,19 +1,23 @@
-# A cut's limit lifted an export limit that had shown
+# A spill or a cut lifted an export limit
 
-**Found** by the outside check of 0a5b6a60, as U9. A roof that kept to 2 kW by itself gave 3 kW under a cut.
+**Found** by the outside check of 0a5b6a60, as U9. A roof that kept to 2 kW by itself gave 3 kW under a cut, and under a spill during which its home's load fell.
 
-**Cause.** Without caps, a cut's limit stays on above the output, and may outrank the inverter's own.
+**Cause.** A client's limit may outrank the inverter's own. No register has that one, and the home's load moves it, so any limit above 0 can lift it.
 
-**Fix.** A roof that rests 15% below its `WAval`, its settings and the room that its vars leave, under no client's limit, has shown a limit of its own. The cut's limit is no higher, until a free output is.
-
-**Cost.** If heat or a stepwise ramp held it, or its home's load rises, it gives too little until the cut ends or its command lapses.
-
-**Still open** where the limit has not shown, as without `WAval`, and where the home's load falls under an agent's limit. These were weighed by argument:
-
-| way | why not |
+| way | result |
 |---|---|
-| No limit unless an installer vouches | By default no roof would spill, and none without caps would keep a cut. |
-| Take a rise just after the limit for a lifted one | So is every clearing cloud, and that roof would stay low for the whole cut. |
-| Keep every limit below a declared export limit | The least spill would drop a roof by its home's load, past its ramp. It also mends no default. |
+| Take an output that rests 15% below `WAval` for an export limit | Built first. No make shows `WAval`, so all three still gave 3 kW. It also carried over to a replaced inverter. |
+| Take a rise just after the limit for a lifted one | By argument: so is every clearing cloud. |
+| Keep every limit below a declared export limit | By argument: the least spill would drop a roof by its home's load, past its ramp. It mends no default. |
+| No spill unless an installer vouches | Chosen. Safety comes before voltage. |
+| A cut's limit is 0 unless an installer vouches | The only limit that holds both whatever the load does. Not built: a cut to 90%, or a rating listed just under the nameplate, would switch off every such roof for good, and end its vars too. |
+| A cut's limit is never above what the roof gave by itself | Chosen. All four models stay at 2 kW. |
+
+**Fix.** The two chosen ways, unless `inverter.no_export_limit` is set. The answer to `engage` says so, and `problem` does while it costs anything.
+What the roof gave counts from the start of the cut, or an inverter that sleeps at night would wake to a limit of 0.
+
+**Cost.** By default no roof spills, so a zone that needs its reserve at noon stays high. A roof without caps that is cut under a cloud or at night stays that low, and so does a cut one whose box restarts then.
+
+**Still open.** The home's load can fall under the limit of a cut, or of the probe.
 
 **Test.** `tests/agent/test_owners.py`.

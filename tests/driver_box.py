@@ -8,6 +8,8 @@ from inverter_bench import bench, eventually, street
 from local_state import LocalState
 
 from fairvolt.agent.driver import Driver, Order
+from fairvolt.agent.identity import Identity
+from fairvolt.agent.points import IDENTITY
 from fairvolt.agent.registers import Registers
 from fairvolt.agent.set_points import SetPoint
 from fairvolt.agent.settings import AgentSettings, InverterAccess
@@ -40,9 +42,10 @@ class Box:
         self._held = held
         (self.address,) = loopback_addresses(1, 0).hosts
         self.bench = held.enter_context(bench(WORLD, [row], [quirks], [self.address]))
-        options.setdefault("no_export_limit", f"{quirks.make} OpenDER {row}")
-        self.server, self.settings = self.bench.servers[0], settings_of(row, self.address, **options)
+        self.server = self.bench.servers[0]
         prepare(self.bench)
+        options.setdefault("no_export_limit", Identity(*(self.server.get(1, name) or "" for name in IDENTITY)).name)
+        self.settings = settings_of(row, self.address, **options)
         self.sent = []  # the time, point name and value of each write
         self.state = LocalState()
         self.driver = self.start(self.state)

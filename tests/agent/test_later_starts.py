@@ -178,7 +178,7 @@ def test_an_operator_can_engage_the_other_unit(box):
     eventually(after(3))
     assert (box.server.writes, box.engage()) == (writes, "")
     assert (box.state.now.identity.split()[-1], box.driver.custody.stranger) == ("123456789", "")
-    box.drive(-1, 1, box.gives(3, 1))
+    box.drive(-1, 1, box.gives(4, 1))  # nobody has vouched for its export limit
 
 
 def test_a_release_under_such_a_serial_number_puts_its_settings_back(box):

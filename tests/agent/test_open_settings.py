@@ -1,39 +1,12 @@
 """Settings of an inverter that an agent passes over, or does not put back. Each is in docs/known-issues.md."""
 
-import pytest
-from driver_box import BATTERY_ROW, SOLAR_ROW, after, changed, stating
+from driver_box import SOLAR_ROW, after, changed
 from inverter_bench import eventually
 from known_faults import assert_mended, still_broken
-from standby_box import LEGACY, MODERN, change, engaged
+from standby_box import MODERN, engaged
 
 from fairvolt.agent.pace import Closed
 from fairvolt.agent.set_points import Allowed
-
-
-@pytest.mark.parametrize("first_va", [5000, pytest.param(0, marks=still_broken('a 0 may stand for "not stated"'))])
-def test_a_battery_takes_no_charge_while_vachamax_is_0(box, first_va):
-    box = box(BATTERY_ROW, LEGACY, prepare=stating(124, VAChaMax=first_va))
-    box.assume_probed()
-    box.server.set(124, "VAChaMax", 0)
-    box.drive(0, 0, after(3))
-    box.drive(-2, 0, after(3))
-    assert -2020 < box.server.der.w < 20
-    assert_mended(box.gives(0, 0)(), box.server.der.w)
-
-
-@still_broken("it cannot tell whether its cap is still there")
-def test_a_roof_that_was_cut_is_released_while_wmax_shows_0(box):
-    box = engaged(box, MODERN, replace_curve=False)
-    change(box, 0.5)
-    box.server.set(702, "WMax", 0)
-    box.drive(0, 0, after(3), scale=0.5)
-    box.driver.release_wanted = True
-    eventually(after(8))
-    is_released = box.state.now.to_restore is None
-    box.server.set(702, "WMax", box.as_found[702, "WMax"])
-    box.release()
-    assert changed(box) == {}
-    assert_mended(is_released, is_released)
 
 
 @still_broken("the next start takes a timer that it would not have written for an installer's")

@@ -1,4 +1,4 @@
-"""What a box that was replaced can still do to its inverter. Each is in docs/known-issues.md."""
+"""What a box that was replaced can still do to its inverter."""
 
 import threading
 import time
@@ -24,7 +24,6 @@ def test_its_look_does_not_prolong_the_command_of_a_replacement_that_has_died(bo
     assert_mended(lasted_s <= revert_s + box.settings.poll_s + 0.2, lasted_s)
 
 
-@still_broken("its sender does not undo a request to adopt a curve")
 def test_an_adoption_that_lands_after_a_release_does_not_last(box):
     box = engaged(box, OVERRIDING)
     old_state, write = box.state, box.driver.registers.write
@@ -47,5 +46,4 @@ def test_an_adoption_that_lands_after_a_release_does_not_last(box):
     installers_curve = box.server.curves.in_force
     thaw.set()
     eventually(after(2 * box.settings.inverter.revert_s))
-    assert {model for model, _ in changed(box)} <= {705}
-    assert_mended(box.server.curves.in_force == installers_curve, box.server.curves.in_force)
+    assert (changed(box), box.server.curves.in_force) == ({}, installers_curve)

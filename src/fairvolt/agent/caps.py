@@ -1,5 +1,8 @@
 """A roof's caps: its settings `WMax` and `VAMax`. They hold a cut with no command, and so lift no export limit."""
 
+from collections.abc import Collection
+from itertools import chain
+
 from fairvolt.agent.controls import Controls, NotKept
 from fairvolt.agent.inverter import Inverter, is_same_cap
 from fairvolt.agent.lasting_write import write_lasting
@@ -18,6 +21,10 @@ class Caps:
         return next((pair for pair in CAPS if self._inverter.stated.keys() >= set(pair)), ())
 
     @property
+    def stated(self) -> list[Point]:
+        return [point for point in chain(*CAPS) if point in self._inverter.stated]
+
+    @property
     def would_cap_a_battery(self) -> bool:
         """Which may have to carry its home in an outage, when its box is dead too."""
         charges = self._registers.implemented(CHARGE_PERCENT)
@@ -25,9 +32,13 @@ class Caps:
             return any(self._registers.implemented(STORAGE_RATINGS).values())
         return bool(charges)
 
-    @property
-    def are_agents(self) -> bool:
-        return not all(is_same_cap(self._inverter.stated[point], found) for point, found in self.installers().items())
+    def is_agents(self, point: Point) -> bool:
+        return not is_same_cap(self._inverter.stated[point], self._inverter.installed[point])
+
+    def zeroed(self, points: Collection[Point]) -> set[Point]:
+        """Those caps that show 0. That is an owner's setting, or it hides an agent's for a while."""
+        shown = self._registers.fetch(point for point in chain(*CAPS) if point in points)
+        return {point for point, value in shown.items() if value == 0}
 
     def put_back(self) -> None:
         for cap in self.installers().items():

@@ -95,6 +95,7 @@ def _verdict(registers: Registers, access: InverterAccess, kind: int) -> tuple[l
     lines.append(f"  It would get no standby curve: {no_curve}." if no_curve else "  It could hold a standby curve.")
     if inverter.barred_from_grid:
         lines.append(f"  Note that {BARRED_FROM_GRID}.")
+    lines += [f"  Note that its `{name}` is 0, which binds an agent too." for _, name in sorted(inverter.binding_zeros)]
     if registers.unreadable:
         lines.append(f"  It refuses to read {', '.join(sorted(name for _, name in registers.unreadable))}.")
     lines += (

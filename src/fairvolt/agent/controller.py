@@ -31,7 +31,7 @@ _NO_MEASUREMENT = np.empty(0, MEASUREMENT)
 _ROW = np.array([0])
 _STALL_S = 0.5
 _FOLLOWING_LAGS = 3
-_OVERDUE_S = 1.0  # then `status` shows no reading
+_OVERDUE_S = 1.0  # then no operator is shown the reading
 
 
 class AgentNode(HostedNode):
@@ -172,7 +172,7 @@ class AgentNode(HostedNode):
         status = super().status(device)
         if self.registry.is_collecting:  # it may drive, but a version would say that the next disk may be replaced
             status = {"host": status["host"], "tick": status["tick"], "state": "recovering"}
-        elif "p_kw" in status and self._tick * TICK_S - driver.read_s > self._settings.poll_s + _OVERDUE_S:
+        elif "p_kw" in status and self.is_reading_overdue:
             status = {"host": status["host"], "tick": status["tick"], "state": "unmeasured"}
         if "p_kw" in status and (reading := driver.reading):  # and not as if it obeyed
             status |= {"p_kw": round(reading.p_kw, 4), "q_kvar": round(reading.q_kvar, 4), **command}
@@ -180,6 +180,10 @@ class AgentNode(HostedNode):
         if why_silent := self.registry.why_silent:  # a replacement may have released it
             return status | {"mode": "recovering", "problem": why_silent}
         return status | {"mode": self.engager.mode, "problem": driver.problem or driver.refusal or None} | self._standby
+
+    @property
+    def is_reading_overdue(self) -> bool:
+        return self._tick * TICK_S - self._driver.read_s > self._settings.poll_s + _OVERDUE_S
 
     @property
     def _is_idle(self) -> bool:

@@ -56,6 +56,12 @@ class Custody:
         self._trust()
         return reason
 
+    def release(self, owed_caps: Values) -> None:
+        """Once all else is handed back."""
+        debt: Debt = {**self._debt, "to_restore": State().with_lasting(owed_caps)}
+        owed = self._state.now.owed + [debt] * bool(owed_caps)
+        self._state.save(engaged=False, to_restore=None, owed=owed[-_MOST_OWED:])
+
     @property
     def _debt(self) -> Debt:
         state = self._state.now
@@ -87,6 +93,7 @@ def before_a_probe(unit: Unit, state: State, seen: Values) -> dict[str, Any]:
     return {
         "identity": str(identity),
         "is_put_back": False,
+        "is_partly_back": False,
         "spent_writes": 0 if identity.match(state.identity) == Match.OTHER else state.spent_writes,
         "to_restore": [[*point, value] for point, value in found.items()],
         "owed": [debt for debt in state.owed if identity.match(debt["identity"]) not in _OWN],
@@ -97,6 +104,8 @@ def _reclaiming(unit: Unit, owed: list[Debt]) -> dict[str, Any]:
     """The changes to the record that have this unit handed back, if it is owed that."""
     for debt in owed:
         may_hold_agents = State(**debt).marked  # those outlast a power cut
+        if not State(**debt).as_found and unit.caps.zeroed(may_hold_agents):
+            continue
         if unit.inverter.identity.match(debt["identity"]) in _OWN and (may_hold_agents or any(_traces(unit, debt))):
             # Those with the same settings may be its stand-ins.
             alike = [other for other in owed if other is not debt and State(**other).as_found == State(**debt).as_found]
@@ -116,7 +125,8 @@ def _payable(unit: Unit, debt: Debt) -> Debt:
     """New firmware keeps the old settings, but may lack some of their points."""
     kept = debt["to_restore"]
     if not unit.controls.lacking:  # or it may still be starting
-        shown = {*unit.controls.read(), *unit.lasting_points}
+        unit.inverter.read_nameplate()
+        shown = {*unit.controls.read(), *unit.lasting_points, *unit.caps.zeroed(State(**debt).marked)}
         kept = [[model, name, value] for model, name, value in kept if (model, name) in shown]
     return Debt(identity=str(unit.inverter.identity), to_restore=kept, revert_s=debt["revert_s"])
 

@@ -113,6 +113,7 @@ class Driver:
         self._unconfirmed = False  # a write was cut short, so the registers may hold the old values or the new
         self._must_lapse = False  # an agent's command may be in force, and is not renewed
         self._is_handed_back = False  # and that is not stored yet
+        self._owed_caps: Values = {}  # but for these
         self._still_held: tuple[str, float, float] | None = None  # why, since when, and when to try again
         self._has_evicted = False  # so no lapse has shown that it is the only client
         self._is_rechecking = False  # an idle command is left to lapse, to show that
@@ -387,7 +388,7 @@ class Driver:
             controls.disable(seen, controls.perhaps_agents(seen))
             self._stop_writing()
             self._silence.forget()
-        elif self._state.now.is_put_back:
+        elif self._state.now.is_put_back or self._state.now.is_partly_back:
             take_controls_again(controls, seen, self._state)
         elif now_s >= self._rest_until_s and now_s - reading.at_s < self._settings.inverter.revert_s:
             try:
@@ -571,7 +572,7 @@ class Driver:
         if not self._is_handed_back:  # a box that cannot store that may have been replaced, by one that drives again
             self._must_lapse = True  # if it fails
             try:
-                hand_back(unit, self._state.now, self._pace)
+                self._owed_caps = hand_back(unit, self._state.now, self._pace)
             except Refused as refusal:
                 self.only_settings_remain = refusal.for_good and not controls.perhaps_agents(controls.read())
                 raise
@@ -580,7 +581,7 @@ class Driver:
                 self.only_settings_remain = not controls.perhaps_agents(controls.read())
                 raise
             self._must_lapse, self._is_handed_back, self._still_held = False, True, None
-        self._state.save(engaged=False, to_restore=None)
+        self.custody.release(self._owed_caps)
         self._is_handed_back = False
         log("released")
 
@@ -599,6 +600,7 @@ class Driver:
         self._read_takes_s.append(took_s)
         in_force = self._unit.controls.in_force if self._unit else ()
         self._believed, self.reading = True, self._values.interpret(reading, in_force)
+        inverter.note_job(self._values.job_kw)
         self.read_s = reading.at_s + min(took_s, needs_s)
         return self.reading
 

@@ -117,7 +117,9 @@ class Engager:
                 problem = driver.problem or "slow"
                 return Answer(request, "retry", f"it has stopped commanding, but cannot hand back yet: {problem}")
             if answer.status == "acknowledged" and (owed := self._state.now.owed):
-                reason = f"{owed[-1]['identity']!r} gets its revert timers and modes back if it shows again"
+                is_cap = State(**owed[-1]).marked and not State(**owed[-1]).as_found
+                what = "a cap that reads 0" if is_cap else "its revert timers and modes"
+                reason = f"{owed[-1]['identity']!r} gets {what} back if it shows again"
                 if marked := [repr(debt["identity"]) for debt in owed if State(**debt).marked]:
                     reason += f". Until then, an agent's curve or caps stay in {' and '.join(marked)}"
                 return answer._replace(reason=reason)

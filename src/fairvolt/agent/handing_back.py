@@ -1,5 +1,7 @@
 """A release: every agent's command ends, and all that is not another client's goes back to how the probe found it."""
 
+from dataclasses import replace
+
 from fairvolt.agent.controls import READS_RENEW, Controls
 from fairvolt.agent.pace import Pace
 from fairvolt.agent.registers import InverterError, Values
@@ -9,7 +11,15 @@ from fairvolt.agent.unit import Unit
 from fairvolt.logs import log
 
 
-def hand_back(unit: Unit, state: State, pace: Pace) -> None:
+def hand_back(unit: Unit, state: State, pace: Pace) -> Values:
+    """Returns the part of `lasting` that is still owed, since it shows 0."""
+    owed = {point: state.lasting[point] for point in unit.caps.zeroed(state.marked)}
+    shown = {point: entry for point, entry in state.lasting.items() if point not in owed}
+    _hand_back(unit, replace(state, to_restore=state.with_lasting(shown)), pace)
+    return owed
+
+
+def _hand_back(unit: Unit, state: State, pace: Pace) -> None:
     controls = unit.controls
     if state.is_put_back and not controls.is_set_up(controls.read()):
         return _report(put_back(unit, state))
@@ -27,17 +37,23 @@ def put_controls_back(controls: Controls, state: ReplicatedState) -> list[str]:
     """For a retirement, once no agent's command is left. Returns what it would not take back."""
     if controls.perhaps_agents(seen := controls.read()):
         return []
-    _report(problems := controls.restore(seen))
-    if not problems:
-        state.save(is_put_back=True)
+    is_whole = False
+    try:
+        _report(problems := controls.restore(seen))
+        is_whole = not problems
+    finally:
+        if is_whole or not state.now.is_partly_back:
+            state.save(is_put_back=is_whole, is_partly_back=not is_whole)
     return problems
 
 
 def take_controls_again(controls: Controls, seen: Values, state: ReplicatedState) -> None:
     """For an enrollment. Its installer may have changed them since the retirement, so they are noted anew."""
     # A note of the retirement that timed out may have been stored only after they were set up again.
-    found = state.now.as_found if controls.is_set_up(seen) else seen
-    state.save(is_put_back=False, to_restore=[[*point, value] for point, value in (found | state.now.lasting).items()])
+    is_back = state.now.is_put_back and not controls.is_set_up(seen)
+    found = seen if is_back else state.now.as_found | {point: seen[point] for point in controls.set_by_others(seen)}
+    to_restore = [[*point, value] for point, value in (found | state.now.lasting).items()]
+    state.save(is_put_back=False, is_partly_back=False, to_restore=to_restore)
     controls.put_vars_first(controls.read())
     if not controls.enabled(seen := controls.read()):
         controls.set_up(seen)

@@ -64,6 +64,7 @@ class Nameplate(NamedTuple):
     discharge_kw: float | None
     charge_range: tuple[float, float] = (0.0, 1.0)  # between its owner's and its maker's reserves
     may_charge: bool = True  # on command: from the grid, or from its own panels
+    may_discharge: bool = True
 
 
 def is_fronius(make: str) -> bool:
@@ -98,6 +99,8 @@ class Inverter:
         self.stated: Values = {}  # the points of its nameplate, in W, var and VA, and its reserves in percent
         self.installed: Values = {}  # the same, with the installer's values in place of an agent's caps
         self.rising_caps: dict[str, float] = {}  # about to be written, so a percentage must count from them already
+        self._zeros: set[Point] = set()  # rates that have shown nothing else, and so may not be meant
+        self._unmeant: set[Point] = set()
         self.read_nameplate()
         self._phases = self._best_phases()
         self._kind = kind
@@ -127,8 +130,19 @@ class Inverter:
         kva, kw, inject, absorb, charge, discharge = (min(part, default=None) for part in parts)
         floor = max(self.stated.get(point, 0) for point in points.LEAST_CHARGE) / 100
         ceiling = min(self.stated.get(point) or 100 for point in points.MOST_CHARGE) / 100
-        may_charge = self.is_hybrid or not self.barred_from_grid
-        return Nameplate(kva, kw, inject, absorb, charge, discharge, (floor, ceiling), may_charge)
+        may_charge, may_discharge = map(self.binding_zeros.isdisjoint, (_MOST_IN, _MOST_OUT))
+        may_charge &= self.is_hybrid or not self.barred_from_grid
+        return Nameplate(kva, kw, inject, absorb, charge, discharge, (floor, ceiling), may_charge, may_discharge)
+
+    @property
+    def binding_zeros(self) -> set[Point]:
+        """They bind an agent's commands, and not its job."""
+        return self._zeros - self._unmeant
+
+    def note_job(self, kw: float) -> None:
+        """A 0 that its battery passes by itself stands for "not stated"."""
+        if kw:
+            self._unmeant |= self._zeros.intersection(_MOST_IN if kw < 0 else _MOST_OUT)
 
     def read_nameplate(self, habits: Collection[str] = ()) -> None:
         """Its settings may change at any time.
@@ -151,6 +165,7 @@ class Inverter:
         if missing := [name for model, name in known if (model, name) not in stated]:
             raise InverterError(f"it no longer shows {missing[0]}, which bounds what may be written")
         self.stated, self.installed = stated, stated | capped
+        self._zeros = _BATTERY_RATES & shown.keys() - stated.keys()
         self.barred_from_grid = switches.get(points.GRID_CHARGING) == 0
         self.is_under_local_control = any(switches[point] == 1 for point in points.LOCAL_CONTROL)
 

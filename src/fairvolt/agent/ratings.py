@@ -88,9 +88,8 @@ class Ratings:
             kw_per_soc, soc = own["kwh"] * 3600 / self._longest_flow_s, soc or 0
             out_kw, in_kw = (kw if most is None else most for most in (stated.discharge_kw, stated.charge_kw))
             floor, ceiling = stated.charge_range
-            out_kw = min(
-                max(soc - max(own["soc_min"], floor, self.reserve_soc), 0) * kw_per_soc * own["efficiency"], out_kw
-            )
+            spare_soc = max(soc - max(own["soc_min"], floor, self.reserve_soc), 0)
+            out_kw = min(spare_soc * kw_per_soc * own["efficiency"], out_kw * stated.may_discharge)
             in_kw = min(max(min(own["soc_max"], ceiling) - soc, 0) * kw_per_soc, in_kw * stated.may_charge)
             bounded[BATTERY_CONTROL] = min(max(commands[BATTERY_CONTROL], -in_kw, -most_kw), out_kw, most_kw)
         return {name: bounded[name] for name in commands}

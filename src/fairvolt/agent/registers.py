@@ -184,6 +184,15 @@ class Registers(SunSpecModbusClientDevice):
         finally:
             self._attend = earlier
 
+    @contextlib.contextmanager
+    def undoing(self) -> Iterator[None]:
+        """Each write is as by `undo`."""
+        earlier, self.may_write = self.may_write, lambda: True
+        try:
+            yield
+        finally:
+            self.may_write = earlier
+
     def undo(self, adjacent: Values) -> None:
         """Like `store`, but for a box that may not write. Only to end a command, or take a late write back."""
         self._write(*self._encoded(adjacent), may_write=lambda: True)

@@ -70,6 +70,11 @@ class ControlValues:
     def problem(self) -> str:
         return self._kept.problem or self._battery.problem or _HELD_LOW * self._is_held_low
 
+    @property
+    def job_kw(self) -> float:
+        """As last seen."""
+        return self._battery.job.kw
+
     def forget(self, but: Collection[str] = ()) -> None:
         """No other control holds a command."""
         self._last = {name: value for name, value in self._last.items() if name in but or (but and value == UNUSED)}

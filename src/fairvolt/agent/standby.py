@@ -354,7 +354,8 @@ def put_back(unit: Unit, state: State) -> list[str]:
             writes.append(partial(curve.put_back, entry))
     if state.has_caps:
         unit.inverter.read_nameplate()
-        writes += [partial(unit.caps.write, *cap) for cap in unit.caps.installers().items()]
+    caps = [point for point in unit.caps.stated if point in state.lasting]
+    writes += [partial(unit.caps.write, point, unit.inverter.installed[point]) for point in caps]
     for write in writes:
         try:
             write()
@@ -362,7 +363,7 @@ def put_back(unit: Unit, state: State) -> list[str]:
             if isinstance(problem, Refused) and not problem.of_value:
                 raise
             problems.append(str(problem))
-    if problems and state.has_caps and unit.caps.are_agents:
+    if problems and any(map(unit.caps.is_agents, caps)):
         raise StillHeld(f"it still holds an agent's cap: {problems[-1]}")
     if problems and curve and entry and curve.follows_agents(curve.volt_var.read(), entry):
         raise StillHeld(f"it still holds an agent's curve: {problems[0]}")

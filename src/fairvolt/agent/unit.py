@@ -7,7 +7,7 @@ from fairvolt.agent.caps import Caps
 from fairvolt.agent.control_state import Memory
 from fairvolt.agent.controls import Controls
 from fairvolt.agent.inverter import Inverter
-from fairvolt.agent.lasting_write import write_lasting
+from fairvolt.agent.lasting_write import adopting, write_lasting
 from fairvolt.agent.points import Point
 from fairvolt.agent.ratings import Ratings
 from fairvolt.agent.registers import Registers, Values
@@ -26,7 +26,7 @@ class Unit(NamedTuple):
 
     @property
     def lasting_points(self) -> set[Point]:
-        return {*self.caps.points, *([self.curve.point] if self.curve else [])}
+        return {*self.caps.stated, *([self.curve.point] if self.curve else [])}
 
 
 def discover(settings: AgentSettings, registers: Registers, memory: Memory) -> Unit:
@@ -36,6 +36,7 @@ def discover(settings: AgentSettings, registers: Registers, memory: Memory) -> U
     curve = StandbyCurve(settings, volt_var, inverter, ratings) if (volt_var := VoltVar.find(registers)) else None
     if curve:
         curve.volt_var.store = partial(_write_curve, registers, controls, curve, memory)
+        curve.volt_var.adopting = partial(adopting, registers, controls, curve, memory.lasting)
     return Unit(inverter, controls, ratings, Caps(registers, inverter, controls, ratings), curve, registers)
 
 

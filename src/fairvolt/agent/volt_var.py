@@ -2,6 +2,7 @@
 
 import math
 from collections.abc import Callable, Sequence
+from contextlib import AbstractContextManager, nullcontext
 from typing import Any, NamedTuple
 
 from fairvolt.agent.controls import NotKept
@@ -29,6 +30,7 @@ class VoltVar:
         self._registers, self.model, self._slot = registers, model, slot
         self._rows = registers.rows(model.number, model.group)
         self.store: Callable[[Values], bool] = registers.store_setting
+        self.adopting: Callable[[], AbstractContextManager[None]] = nullcontext
         self._names = ["ActPt", *model.setup, model.response, *model.carried]
         self._names += [name for name in registers.names(model.number, model.group) if name[-1].isdigit()]
 
@@ -114,7 +116,15 @@ class VoltVar:
 
     def hold_off(self) -> None:
         """With each command, where an active curve would override that."""
-        self._registers.store({(self.model.number, "AdptCrvReq"): _NO_CURVE})
+        with self.adopting():
+            self._registers.store({(self.model.number, "AdptCrvReq"): _NO_CURVE})
+
+    def take_back_adoption(self, found: Curves) -> None:
+        """An agent's request leaves it no curve, or that of the slot. Any other is another client's."""
+        self._registers.wait_for(lambda: not self._is_adopting(), _ADOPTION_S)
+        shown = self.read()
+        if self._points(shown.active) in ([], self._points(shown.slot)) and self.has_other_active(shown, found):
+            self.write(shown._replace(active=found.active), restores=True)
 
     def packed(self, curves: Curves) -> list[list[Any]]:
         """For a record, which has little room."""
@@ -143,17 +153,21 @@ class VoltVar:
             if wrong := _differing(points, self._fetch(row, [*points])):  # it would adopt parts of two curves
                 raise self._not_kept(wrong[0])
             self._put(row, curve, restores)
-        self._registers.store_slowly({(self.model.number, "AdptCrvReq"): self._slot if curve["ActPt"] else _NO_CURVE})
+        number = self._slot if curve["ActPt"] else _NO_CURVE
+        with self.adopting():
+            self._registers.store_slowly({(self.model.number, "AdptCrvReq"): number})
         curve = curve if curve["ActPt"] else {"ActPt": 0}
 
         def has_ended() -> bool:
             """At first the result may still be that of the last adoption."""
-            result = self._fetch("", ["AdptCrvRslt"])["AdptCrvRslt"]
-            return result != _IN_PROGRESS and not _differing(curve, self._curve(1))
+            return not (self._is_adopting() or _differing(curve, self._curve(1)))
 
         self._registers.wait_for(has_ended, _ADOPTION_S)
         if curve["ActPt"] and _differing(curve, self._curve(1)):
             raise NotKept("it does not adopt the curve that is written")
+
+    def _is_adopting(self) -> bool:
+        return self._fetch("", ["AdptCrvRslt"])["AdptCrvRslt"] == _IN_PROGRESS
 
     def _points(self, curve: Named) -> list[float]:
         return [value or 0 for name, value in curve.items() if name[-1].isdigit()][: 2 * (curve.get("ActPt") or 0)]

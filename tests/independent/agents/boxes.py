@@ -54,6 +54,7 @@ class Boxes:
     def _launch(self, row, port, data, disk):
         """It is told where its neighbors are now. They are not told if it has moved."""
         number, text = len(self.starts), self._prepared(row)
+        text = text.replace("no_export_limit = false", "no_export_limit = true")  # so that roofs spill
         ports = dict(zip(self._prepared_ports, self.air.ports if self.air else self._prepared_ports, strict=True))
         ports |= {} if self.air else {self._prepared_ports[other]: start.port for other, start in self.newest.items()}
         ports[self._prepared_ports[row]] = port

@@ -162,7 +162,7 @@ class InverterServer:
             ([(1, "Md")], "OpenDER"),
             ([(1, "SN")], self.serial),
             ([(702, "WMaxRtg"), (120, "WRtg"), (124, "WChaMax")], math.floor(der.most_w)),
-            ([(702, "VAMaxRtg"), (120, "VARtg")], der.most_va),
+            ([(702, "VAMaxRtg"), (120, "VARtg"), (124, "VAChaMax")], der.most_va),
             ([(702, "WMax"), (121, "WMax")] * (not der.is_battery), math.floor(der.most_w)),
             ([(702, "VAMax"), (121, "VAMax")] * (not der.is_battery), der.most_va),
             ([(702, "VarMaxInjRtg"), (120, "VArRtgQ1")], der.most_var),
