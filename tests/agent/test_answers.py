@@ -1,5 +1,9 @@
 """What an agent answers while its inverter, or its own record, may not be as it last knew. In virtual time."""
 
+import math
+from dataclasses import replace
+from unittest.mock import Mock
+
 import numpy as np
 import pytest
 
@@ -8,7 +12,9 @@ pytest.importorskip("sunspec2", reason="needs fairvolt[sunspec]")
 import drill_inverter
 from drill_agents import Street
 
+from fairvolt.agent.process import AgentProcess
 from fairvolt.agent.set_points import SetPoint
+from fairvolt.host.zone_watch import ZoneWatch
 
 
 @pytest.mark.parametrize(("kind", "fields"), [("retire", {}), ("capacity", {"scale": 0.5})])
@@ -92,3 +98,17 @@ def test_no_reading_is_shown_once_the_next_is_a_second_overdue():
     street.run_until(lambda: "p_kw" not in street.status(0), 10)
     assert street.status(0)["state"] == "unmeasured"
     assert street.tick / 10 - driver.read_s == pytest.approx(drill_inverter.POLL_TICKS / 10 + 1, abs=0.11)
+
+
+def test_nor_does_it_count_in_its_zones_figures():
+    street, process = Street(), Mock(_clock_offset_s=0, _has_inheritance=False)
+    street.settle()
+    box = street.serving[0]
+    process._node, process._settings = box.node, box.node._settings
+    process._zones, box.driver.poll, measured = ZoneWatch(box.node, ["zone"], {}), lambda: None, {}
+    box.node._settings = replace(process._settings, inverter=replace(process._settings.inverter, revert_s=120))
+    for tick in range(street.tick + 1, street.tick + 50):
+        AgentProcess._step(process, tick)
+        process._zones._looked_s = -math.inf
+        measured[box.node.is_reading_overdue] = process._zones.zones["zone"]["measured"]
+    assert measured == {False: 1, True: 0}
