@@ -6,9 +6,11 @@ import numpy as np
 import pytest
 from zone_runs import play
 
+from fairvolt.opendss.replay import replay
 from fairvolt.scenario.events import with_events
 from fairvolt.scenario.join import Join, with_device
 from fairvolt.scenario.tables import DEVICE_NUMBERS
+from fairvolt.simulation.simulate import simulate
 from fairvolt.units import SOLAR
 
 INSTALLED_S, END_S = 15, 30
@@ -43,3 +45,9 @@ def test_the_least_effort_counts_its_need(feeder):
     grown = with_farm(feeder, {"at_s": INSTALLED_S, "kind": "enroll", "devices": ["farm"]})
     assert play(feeder, rule="none", hosts=1).summary["least"]["kvarh"] == 0
     assert play(grown, rule="none", hosts=1).summary["least"]["kvarh"] > 0
+
+
+def test_a_replay_counts_it_as_the_audit_does(feeder, tmp_path):
+    simulate(with_farm(feeder, {"at_s": INSTALLED_S, "kind": "enroll", "devices": ["farm"]}), tmp_path / "run", "none")
+    for bus_s in replay(tmp_path / "run")["out_of_band_bus_s"].values():
+        assert bus_s == pytest.approx(END_S - INSTALLED_S, abs=1.5)

@@ -1,5 +1,6 @@
 """The standing page never shows old or missing readings as "ok"."""
 
+import json
 import re
 import signal
 from contextlib import closing
@@ -97,3 +98,10 @@ def test_agents_show_a_dead_box_and_a_server_that_has_ended(visit, tmp_path):
         boxes.stop("dashboard")
         until(lambda: all_are(page, "stale"))
         boxes.assert_sound()
+
+
+def test_readings_are_as_old_as_the_round_that_gathered_them():
+    with closing(fleet.FleetDashboard(PLAN, 0)) as dashboard:
+        for age_s, is_stale in ((11, True), (2, False)):
+            dashboard.show(standing("ok", 9, 0), PLAN, age_s)
+            assert json.loads(dashboard._state(""))["is_stale"] == is_stale

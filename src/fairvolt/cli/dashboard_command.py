@@ -28,7 +28,8 @@ def main(args: argparse.Namespace) -> int:
         print(f"Dashboard: {dashboard.url}  Ctrl-C ends it, and leaves the fleet running.", flush=True)
         while not stop.asked:
             try:
-                dashboard.show(fleet_standing(folder, _EVERY_S, args.token), folder.plan())
+                asked_s, standing = time.monotonic(), fleet_standing(folder, _EVERY_S, args.token)
+                dashboard.show(standing, folder.plan(), time.monotonic() - asked_s)
                 problem = ""
             except InputError as error:  # as while `prepare` replaces the files. The rows turn stale if it lasts
                 if problem is None:

@@ -55,4 +55,5 @@ def _print(found: dict[str, Any]) -> None:
         steps, reversals = (sum(count[key] for count in counts) for key in ("steps", "reversals"))
         if counts:
             print(f"  {label} operations: {steps:,}, of which {reversals:,} reversed the one before")
-    print(f"OpenDSS {'confirms' if found['confirmed'] else 'does NOT confirm'} the voltages within {TOLERANCE_PU} pu")
+    verdict, where = "confirms" if found["confirmed"] else "does NOT confirm", ", where it finds a solution"
+    print(f"OpenDSS {verdict} the voltages within {TOLERANCE_PU} pu{where * bool(found['unsolved_instants'])}")

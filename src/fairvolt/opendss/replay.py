@@ -6,6 +6,8 @@ from typing import Any
 
 import numpy as np
 
+from fairvolt.audit.customers import Customers, Enrollment
+from fairvolt.audit.stretch import cut
 from fairvolt.errors import InputError
 from fairvolt.grid.live_network import LiveNetwork
 from fairvolt.grid.weather import Weather
@@ -51,7 +53,8 @@ def replay(folder: Path, master: Path | None = None, every_ticks: int = TICKS_PE
     scenario = record.scenario
     twin = Twin(scenario, master, raised=_raised(record))
     live, weather = LiveNetwork(scenario), Weather(scenario)
-    customers = scenario.buses.watched
+    served, enrollment = Customers(scenario), Enrollment(scenario)
+    customers = served.region.buses.watched
     at_devices, at_customers, regulating = WorstError(), WorstError(), StepperCount(len(live.network.steppers))
     ticks, ours_out, theirs_out, lowest, highest = [], [], [], np.inf, 0.0
     unsolved = 0
@@ -61,7 +64,8 @@ def replay(folder: Path, master: Path | None = None, every_ticks: int = TICKS_PE
             tick = block.first_tick + at
             sun, load, source_pu = weather.at(tick)
             state = block.p_kw[at].astype(float), block.q_kvar[at].astype(float), load, source_pu
-            network, watched = live.at(tick), live.wires.scenario.buses.watched
+            served.admit(enrollment.has_begun(cut(block, at, at + 1)))
+            network, watched = live.at(tick), customers & ~live.wires.dead
             twin.set_switches(live.switchgear.closed)
             network.steppers = block.steppers[at]
             ours = network.voltages(*state)

@@ -42,12 +42,13 @@ class FleetDashboard:
         self._server = Server(port, routes)
         self.url = self._server.url.partition("#")[0]
 
-    def show(self, standing: Standing, plan: Mapping[str, Any] | None = None) -> None:
+    def show(self, standing: Standing, plan: Mapping[str, Any] | None = None, age_s: float = 0) -> None:
         """`plan` is the folder's as it is now: that may have been prepared again, or hold another run."""
         plan = plan or self._plan
         if plan.get("cluster") != self._plan.get("cluster"):
             self._looks.clear()
-        t_s, rows = time.monotonic() - self._began_s, [_for_page(row) for row in (standing.fleet, *standing.zones)]
+        t_s = time.monotonic() - self._began_s - age_s
+        rows = [_for_page(row) for row in (standing.fleet, *standing.zones)]
         columns = [self._columns.setdefault(row["zone"], len(self._columns)) for row in rows]
         table = np.full((len(self._columns), len(_CHARTED)), np.nan, np.float32)
         table[columns] = [[row[name] for name in _CHARTED] for row in rows]
