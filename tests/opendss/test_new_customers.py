@@ -6,6 +6,7 @@ import numpy as np
 import pytest
 from zone_runs import play
 
+from fairvolt.audit.check import check
 from fairvolt.opendss.replay import replay
 from fairvolt.scenario.events import with_events
 from fairvolt.scenario.join import Join, with_device
@@ -49,5 +50,7 @@ def test_the_least_effort_counts_its_need(feeder):
 
 def test_a_replay_counts_it_as_the_audit_does(feeder, tmp_path):
     simulate(with_farm(feeder, {"at_s": INSTALLED_S, "kind": "enroll", "devices": ["farm"]}), tmp_path / "run", "none")
+    audited = check(tmp_path / "run", 1)["out_of_band_bus_s"]
+    assert audited > 10
     for bus_s in replay(tmp_path / "run")["out_of_band_bus_s"].values():
-        assert bus_s == pytest.approx(END_S - INSTALLED_S, abs=1.5)
+        assert bus_s == pytest.approx(audited, abs=1)
