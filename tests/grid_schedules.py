@@ -86,6 +86,9 @@ class Saver:
     def offer(self, state):
         self.newest = state
 
+    def confirm(self, path, nothing):
+        """These disks show only what was synced."""
+
     def flush(self):
         if self.newest is not self.saved:
             self.save(self.newest)

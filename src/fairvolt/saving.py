@@ -44,6 +44,13 @@ class Saver(Generic[State]):
             self._newest = state
             self._change.notify()
 
+    def confirm(self, path: Path, nothing: State) -> None:
+        """Its first state was read from there. If that cannot be synced, it has saved `nothing` yet."""
+        if not is_synced(path):
+            with self._change:
+                self.saved = nothing
+                self._change.notify()
+
     def close(self) -> None:
         """After one last attempt."""
         with self._change:
@@ -96,6 +103,15 @@ def append_synced(path: Path, content: bytes) -> None:
     with path.open("ab") as file:
         file.write(content)
     sync(path)
+
+
+def is_synced(path: Path) -> bool:
+    """What a start reads may be of a save that failed, or was killed before its sync."""
+    try:
+        sync(path, *path.absolute().parents[:2])
+    except OSError as error:
+        return isinstance(error, FileNotFoundError)
+    return True
 
 
 def wait_to_read_again(path: Path, error: BaseException, tries: int) -> None:

@@ -39,9 +39,12 @@ def main(args: argparse.Namespace) -> int:
     with service(args.die_with_parent, grid=args.index) as stop:
         from fairvolt.cluster.grid_process.main import GridProcess
         from fairvolt.cluster.grid_process.serve import serve_grid
+        from fairvolt.compiled import uncompiled_kernels
         from fairvolt.host.changeover import Changeover
         from fairvolt.wire.folder import ClusterFolder
 
+        if not args.die_with_parent and uncompiled_kernels():
+            import fairvolt.audit.sealing  # noqa: F401 (so its kernels are compiled with the rest, and not at a stop)
         options = args.data, args.listen, args.watch_fd, args.give_up, args.generation, args.record, args.record_gb
         changeover = Changeover(ClusterFolder(args.cluster, args.addresses), "grid", args.index, args.data, stop)
         process, code = serve_grid(
@@ -51,7 +54,7 @@ def main(args: argparse.Namespace) -> int:
             return code
         if stop.is_by_hand if stop.asked else code == 0:
             process.log_verdict()
-        elif stop.asked:
+        elif stop.asked and not changeover.has_a_later_edition():  # for which it is surely being restarted
             with given_up_after(_BRIEF_AUDIT_CPU_S):
                 process.log_verdict()
         return code

@@ -129,12 +129,20 @@ class HostedNode:
         return max(self._tick + 1, 0) * VERSIONS_PER_TICK
 
     def take_switch(self, request: SwitchRequest, ids: Mapping[str, int]) -> dict[str, Any]:
-        return answer_switch(self.core, self.switch_version(), request, ids) if self.up_to_date else _NO_CLOCK
+        if not self.up_to_date:
+            return _NO_CLOCK
+        return self._as_synced(answer_switch(self.core, self.switch_version(), request, ids))
 
     def take_orders(self, request: OrderRequest, ids: Mapping[str, int]) -> dict[str, Any]:
-        return (
-            answer_orders(self.core, self._tick, request, ids, self._may_hold_curve) if self.up_to_date else _NO_CLOCK
-        )
+        if not self.up_to_date:
+            return _NO_CLOCK
+        return self._as_synced(answer_orders(self.core, self._tick, request, ids, self._may_hold_curve))
+
+    def _as_synced(self, answer: dict[str, Any]) -> dict[str, Any]:
+        """A controller takes all that it has loaded for saved."""
+        for device in () if self.disk.is_synced() else answer.get("devices", ()):
+            device["saved"] = False
+        return answer
 
     @property
     def _may_hold_curve(self) -> Array:

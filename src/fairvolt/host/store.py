@@ -53,6 +53,10 @@ class Disk(ABC):
     def _restored(self, holders: set[int]) -> None:  # noqa: B027
         """The image of these holders has been put back or erased."""
 
+    def is_synced(self) -> bool:
+        """Whether all that it was found with is known to outlast a power cut. If not, it tries again."""
+        return True
+
     def read_pages(self, holdings: Sequence[Holding]) -> None:  # noqa: B027
         """Begin to read them. `pages_read` reports each holding once."""
 

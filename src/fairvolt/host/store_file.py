@@ -1,6 +1,7 @@
 """The SQLite file of a host's records: its format, and what is done when it is damaged."""
 
 import contextlib
+import errno
 import itertools
 import re
 import sqlite3
@@ -86,6 +87,13 @@ def open_store(path: Path) -> sqlite3.Connection:
         connection.close()
         raise
     return connection
+
+
+def write_log_again(connection: sqlite3.Connection) -> None:
+    """A commit whose sync failed or never came is read like any other, and no later sync need write it."""
+    if connection.execute("PRAGMA wal_checkpoint(RESTART)").fetchone()[0]:
+        raise BlockingIOError(errno.EBUSY, "another process reads the store")
+    connection.execute(f"PRAGMA user_version = {STORE_FORMAT}")  # any commit begins a new log
 
 
 def is_damage(error: BaseException) -> bool:

@@ -25,6 +25,7 @@ from fairvolt.host.store_file import (
     read_unopened,
     readable_pages,
     replace_damaged,
+    write_log_again,
 )
 from fairvolt.logs import log
 
@@ -65,6 +66,7 @@ class SqliteDisk(Disk):
         self._reading, self._reads_at_once = 0, _FEWEST_READS
         self._interrupted: dict[int, int] = {}  # for a holder, the last job from before its crash
         self._losing: set[int] = set()  # their disks, in the last crash
+        self._is_synced = False
         self._thread = threading.Thread(target=self._work, name="store", daemon=True)
         self._thread.start()
 
@@ -76,6 +78,11 @@ class SqliteDisk(Disk):
             self._done.append((job, False))
         else:
             self._jobs.put(job)
+
+    def is_synced(self) -> bool:
+        if not self._is_synced and self._jobs.empty():
+            self._jobs.put(_Job(0, ()))
+        return self._is_synced
 
     def read_pages(self, holdings: Sequence[Holding]) -> None:
         self._unread += holdings
@@ -138,6 +145,9 @@ class SqliteDisk(Disk):
                 connection = connection or open_store(self.path)
                 if read:
                     read |= _pages_of(connection, list(read))
+                if not (self._is_synced or (batch and all(job.read for job in batch))):
+                    write_log_again(connection)
+                    self._is_synced = True
                 if not all(job.read for job in batch):
                     _commit(connection, batch)
                     self.syncs += 1
@@ -146,7 +156,7 @@ class SqliteDisk(Disk):
                 log("store_write_failed", level="error", file=str(self.path), problem=str(error))
                 if connection:
                     connection.close()
-                connection, synced = None, False
+                connection, synced, self._is_synced = None, False, False
                 if is_damage(error):
                     with contextlib.suppress(*FAILURES):
                         replace_damaged(self.path, error, readable_pages(self.path) if self.shelves else ())

@@ -11,13 +11,15 @@ from fairvolt.wire.ledger import read_numbers, write_numbers
 from fairvolt.wire.recall import TALLY
 
 _NONE = np.zeros(0, TALLY)
+_UNCONFIRMED: dict[int, int] = {}
 
 
 class Tallies:
     def __init__(self, path: Path, saved: Callable[[], None]) -> None:
         self._kept = read_numbers(path)
         self._saver = Saver(lambda tallies: write_numbers(path, tallies), self._kept, log_failure, saved)
-        self._answered = self._kept
+        self._saver.confirm(path, _UNCONFIRMED)
+        self._answered = self._saver.saved
         self._asked: set[int] = set()
 
     def keep(self, rows: Array) -> None:
@@ -29,7 +31,9 @@ class Tallies:
 
     def answer(self) -> Array:
         """What is synced, of those that were named or have risen since the last answer."""
-        if (saved := self._saver.saved) is not self._answered:
+        if (saved := self._saver.saved) is _UNCONFIRMED:  # a lower tally would vouch for an old disk
+            return _NONE
+        if saved is not self._answered:
             self._asked.update(host for host, _ in saved.items() - self._answered.items())
         asked, self._asked, self._answered = self._asked, set(), saved
         return np.array([(host, saved.get(host, 0)) for host in sorted(asked)], TALLY) if asked else _NONE

@@ -56,6 +56,7 @@ class Keyring:
                 with contextlib.suppress(OSError):
                     set_aside(path, str(error))
         self._saver = Saver(lambda credential: self._save(path, credential), self.credential, log_failure)
+        self._saver.confirm(path, self._first)
 
     def take(self, offered: Credential) -> None:
         """Whatever is new in it. Raises ValueError if it is another's."""

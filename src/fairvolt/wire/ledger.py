@@ -4,6 +4,7 @@ Each says how many lines it holds, with a checksum of them all. Whoever has thos
 """
 
 import json
+import os
 import re
 import threading
 import zlib
@@ -62,6 +63,7 @@ class Ledger:
         for line in read_ledger(path):
             self._add(line)
         self._saver = Saver(self._save, len(self), log_failure, saved)
+        self._saver.confirm(path, 0)
 
     def __len__(self) -> int:
         return len(self.lines)
@@ -163,9 +165,14 @@ class Ledger:
             text, seal, end = _sealed(self.lines[:count])
             write_whole(self._path, text + seal)
         else:
+            size_bytes = end.size_bytes
             text, seal, end = _sealed(self.lines[self.synced : count], end)
             append_synced(self._path, text)
-            append_synced(self._path, seal)
+            try:
+                append_synced(self._path, seal)
+            except OSError:  # a later sync may succeed without writing it
+                os.truncate(self._path, size_bytes)
+                raise
         self._file_end = end
 
 
