@@ -26,6 +26,8 @@ def main(args: argparse.Namespace) -> int:
             if state["status"] == "heard":
                 lags = keeper.lacks_revocations(machine)
                 said = f"key {_since(state['saved_serial'])}" + "; lacks the latest revocations" * lags
+            elif keeper.is_in_doubt(machine):
+                said, lags = "no answer, and this folder missed a rotation that does not say if it was revoked", True
             elif keeper.is_revoked(machine):
                 said, lags = "revoked", False
             elif machine in keeper.gone:

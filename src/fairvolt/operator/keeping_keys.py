@@ -35,7 +35,7 @@ _ROOM_TO_REVOKE = 10  # that those who miss a rotation must leave in the list
 
 
 class TooFewAnswer(Exception):
-    """The silent might alone know that a machine which does answer was revoked, and a new key would let that in."""
+    """To tell who is revoked. A rotation would let such a machine in, or shut another out."""
 
     def __init__(self, silent: list[Machine]) -> None:
         self.silent = silent
@@ -43,6 +43,11 @@ class TooFewAnswer(Exception):
 
 def _disks_needed(machines: int) -> int:
     return min(1 + OTHER_COPIES, max(machines, 1))
+
+
+def _doubting_serial(revocations: Revocations) -> int:
+    """Of the folder's void credential for a machine that the last rotation may have renewed."""
+    return revocations.least_of_machines - 1
 
 
 class Spread(NamedTuple):
@@ -109,6 +114,15 @@ class KeyKeeper:
         )
         return self.store.is_revoked(machine, self.revocations) and not is_shown_to_count
 
+    def is_in_doubt(self, machine: Machine) -> bool:
+        """It has been silent since the folder learned of a rotation that does not say whom it has renewed."""
+        if machine in self.gone or self.revocations.names(machine.number) or self.shows_void_credential(machine):
+            return False
+        with suppress(InputError):
+            is_marked = self.store.credential(machine).serial == _doubting_serial(self.revocations)
+            return is_marked and self.is_revoked(machine)
+        return False
+
     def lacks_revocations(self, machine: Machine) -> bool:
         """Of one that answered. A rotation that was cut short leaves a later version that voids no more."""
         theirs = lists_in(self.states[machine], self._authority.public_key)
@@ -126,6 +140,8 @@ class KeyKeeper:
 
     def rotate(self) -> list[Machine]:
         """Returns the machines whose earlier credentials will still count after `spread`. Raises TooFewAnswer."""
+        if in_doubt := [*filter(self.is_in_doubt, self.machines)]:
+            raise TooFewAnswer(in_doubt)
         # Announced first, so a revocation from any folder is either seen here, or covers this serial number.
         # An earlier release has listed no reissue.
         self._keep(
@@ -279,9 +295,14 @@ class KeyKeeper:
         """If the folder missed one, its files would otherwise show every machine as revoked."""
         if later.least_of_machines > self.revocations.least_of_machines:
             current = [machine for machine in self._current() if not later.names(machine.number)]
+            in_doubt = [*filter(self.is_in_doubt, self.machines)]
             if later.least(NAMES_KEPT) > self.revocations.least_of_machines:
-                current = self._shown_to_count(current, later)
-            self._write_credentials(current, later.least_of_machines, later)
+                in_doubt += {*current}.difference(self._shown_to_count(current, later))
+            self._write_credentials([*{*current}.difference(in_doubt)], later.least_of_machines, later)
+            for machine in in_doubt:
+                if self.store.credential_path(machine).exists():
+                    void = self._authority.credential(machine, _doubting_serial(later), later)
+                    self.store.write_credential(machine, void)
         for name, (_, right) in USUAL_TOKENS.items():
             if later.least_of_people > self.revocations.least(person(name)):
                 self.store.write_token(self._authority.token(name, right, later.least_of_people))
