@@ -7,11 +7,11 @@ from dataclasses import replace
 import pandas as pd
 import pytest
 from real_cluster import PATIENCE_S, fairvolt, logged, started, until
-from rolling_runs import endless
+from rolling_runs import RollingRun, endless
 
 from fairvolt.audit.check import check
 from fairvolt.cluster.grid_process.missed_orders import missed
-from fairvolt.cluster.grid_process.record import open_record
+from fairvolt.cluster.grid_process.record import note_running, open_record
 from fairvolt.cluster.grid_process.undone_orders import note_undone_orders, recorded_orders, standing_orders
 from fairvolt.cluster.prepare import prepare
 from fairvolt.control.orders.order import Sweep
@@ -150,3 +150,28 @@ def test_an_order_that_a_host_has_lost_stays_in_the_record():
     for kept, ends in ((frozenset([order_id("crew")]), []), (frozenset(), ["resume"])):
         sweep = signed(Sweep(0, 5, kept).fact(), bytes(KEY_BYTES)).encode().hex()
         assert [line["order"] for line in missed(recorded, "F01", 0, reply | {"signed": [sweep]}, 100)] == ends
+
+
+def test_check_books_what_a_stopped_grid_process_had_no_time_for(tmp_path):
+    run = RollingRun(tmp_path, TOWN).run(20)
+    assert fairvolt("check", tmp_path).returncode in (0, 2) and not any(tmp_path.glob("accounts/*")), "it still runs"
+    for number in range(len(run.runs)):
+        note_running(tmp_path, number, False)
+    assert fairvolt("check", tmp_path, "--hours", 1).returncode == 0
+    booked_kwh = sum(pd.read_csv(path).sun_kwh.sum() for path in tmp_path.glob("accounts/*/accounts.csv"))
+    assert booked_kwh == pytest.approx(check(tmp_path, 1)["sun_kwh"], rel=0.001)
+
+
+def test_a_restore_of_an_earlier_edition_repeats_no_order_since_its_backup(tmp_path):
+    def begin(edition, tick):
+        plan = {"cluster": "town", "grids": 1, "region_grids": [0], "edition": edition, "placement": 0}
+        open_record(tmp_path, TOWN, plan, 0 * TOWN.devices.id, 10**8, tick).close()
+        return [event.fields["id"] for event in recorded_orders(Record(tmp_path).scenario, TOWN.zones)]
+
+    begin(0, 0)
+    for name, at_s in (("before", 3), ("after", 30)):
+        append_event(
+            tmp_path, {"kind": "order", "order": "pause", "zone": "F01", "held_by": [], "id": name, "at_s": at_s}
+        )
+    assert begin(1, 100) == ["before", "after"], "an old disk is no restore"
+    assert begin(0, 100) == ["before"]

@@ -190,7 +190,7 @@ class GridProcess:
             take_over_joins(recorded, own, state.found.nameplates["device"], ledger)
         self._budget, has_record = None, True
         try:
-            self._held.enter_context(open_record(out, scenario, plan, host, asked_bytes))
+            self._held.enter_context(open_record(out, scenario, plan, host, asked_bytes, self._tick))
         except (InputError, OSError) as error:
             if not last_record(out, plan["cluster"]):
                 raise

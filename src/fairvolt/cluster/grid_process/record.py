@@ -51,14 +51,14 @@ def run_info(plan: dict[str, Any], budget_bytes: int | None = None) -> dict[str,
 
 
 def open_record(
-    out: Path, scenario: Scenario, plan: dict[str, Any], host: Array, budget_bytes: int | None = None
+    out: Path, scenario: Scenario, plan: dict[str, Any], host: Array, budget_bytes: int | None = None, tick: int = 0
 ) -> ExitStack:
     """Start the record, unless a process of this cluster has. Hold the result while writing."""
     shelve_earlier(out, plan)
     with _locked(out), ExitStack() as held:
         held.enter_context(_begun(out, scenario, plan, host, budget_bytes))
         held.enter_context(writing(out))
-        carry_events(out, scenario, plan)
+        carry_events(out, scenario, plan, tick)
         return held.pop_all()
 
 

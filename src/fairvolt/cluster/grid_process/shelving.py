@@ -3,6 +3,7 @@
 import fcntl
 import itertools
 import json
+import math
 import time
 from collections.abc import Iterator
 from contextlib import ExitStack, contextmanager, suppress
@@ -101,16 +102,21 @@ def _shelf_with_room(out: Path, stage: tuple[int, int], names: list[str]) -> Pat
     return next(shelf for shelf in shelves if not any((shelf / name).exists() for name in names))
 
 
-def carry_events(out: Path, scenario: Scenario, plan: dict[str, Any]) -> None:
-    """The orders and the weather that were added to the last record, as far as they fit the new tables."""
-    stages = ((stage_in(path, plan["cluster"]), path) for path in out.glob(f"{SHELF}/*"))
+def carry_events(out: Path, scenario: Scenario, plan: dict[str, Any], tick: int) -> None:
+    """The orders and the weather that were added to the last record, as far as they fit the new tables.
+
+    A restore of an earlier edition takes time back to `tick`, and what was added after that does not come again.
+    """
+    stages = [(stage_in(path, plan["cluster"]), path) for path in out.glob(f"{SHELF}/*")]
     shelves = [(stage, path) for stage, path in stages if stage and stage <= stage_of(plan)]
     if not shelves or (out / layout.EVENTS).exists() or not (last := max(shelves)[1] / layout.EVENTS).exists():
         return
-    kept = []
+    _, latest = max(((path / layout.INFO).stat().st_mtime_ns, stage) for stage, path in stages if stage)
+    kept, until_tick = [], tick if tick and latest > stage_of(plan) else math.inf
     for line in last.read_bytes().splitlines():
         with suppress(ValueError):
-            kept += [line + b"\n"] * (parse_event(json.loads(line), scenario, 0).kind not in _REQUESTS)
+            event = parse_event(json.loads(line), scenario, 0)
+            kept += [line + b"\n"] * (event.kind not in _REQUESTS and event.tick <= until_tick)
     with files.writing_to(out):
         write_whole(out / layout.EVENTS, b"".join(kept))
 
