@@ -119,6 +119,7 @@ Each entry is as it was written, so its names and figures are those of its commi
 - [Restarts and stalls that are too short to notice](quick-restarts.md)
 - [The radio model](radio-model.md)
 - [Ratio consensus](ratio-consensus.md)
+- [A restarted host took what it read for synced](read-is-not-synced.md)
 - [Driving inverters that people own](real-makes.md)
 - [Learning real partitions from what was heard](real-partitions.md)
 - [Real losses of power](real-power-loss.md)
@@ -130,6 +131,7 @@ Each entry is as it was written, so its names and figures are those of its commi
 - [The schedule rule on a feeder with regulators](regulated-feeders.md)
 - [Knowing a repeat after many changes](request-ids.md)
 - [`--reseed` was taken in an unfinished handover](reseed-in-a-handover.md)
+- [A plain restart of a grid process took 11 s](restart-waited-for-the-compiler.md)
 - [After a restore, a host that had been added undid changes](restores-and-added-hosts.md)
 - [Who gives way: the zone, or the taps](room-from-taps.md)
 - [The default rule in stages](rule-in-stages.md)
@@ -179,6 +181,7 @@ Each entry is as it was written, so its names and figures are those of its commi
 - [A backup of the folder renewed a revoked host](a-backup-renewed-a-revoked-host.md)
 - [A blank at the end of an installed name stopped the cluster](a-blank-in-a-name.md)
 - [A cap after an outage passed for a job](a-cap-passed-for-a-job.md)
+- [A copy of the folder took a silent host for revoked](a-copy-took-silence-for-a-revocation.md)
 - [A `split-key` that was cut short could not be repeated](a-cut-short-split-key.md)
 - [A host's death on a full disk ended a run](a-full-disk-ended-a-run.md)
 - [A regulator went 18 s without news of its section](a-gap-in-a-section.md)
@@ -249,13 +252,17 @@ Each entry is as it was written, so its names and figures are those of its commi
 - [An enrollment was in force before its caps](bug-agent-enrolled-before-caps.md)
 - [A cut's limit lifted an export limit that had shown](bug-agent-export-limit.md)
 - [Handing back overwrote an installer's setting](bug-agent-hand-back-overwrote.md)
+- [A GEN24 stayed past its cut all day](bug-agent-kept-limit-past-cut.md)
+- [A late request to adopt a curve outlasted a release](bug-agent-late-adoption.md)
 - [A cap that a second model shows in tens passed for the nameplate](bug-agent-mirrored-cap-steps.md)
 - [`ECPConn` and a `WAval` of 0 were misread](bug-agent-misread-points.md)
 - [A curve that a scan had missed counted as agreeing with a cut](bug-agent-missed-curve-agreed.md)
 - [An agent wrote to the old addresses of a map that had moved](bug-agent-moved-map.md)
+- [A replacement inherited what was vouched for or learned of the old inverter](bug-agent-nameless-replacement.md)
 - [A cut that was not in force exited with 0](bug-agent-not-in-force-exited-0.md)
 - [After an upgrade, the installer's curve passed for another client's](bug-agent-old-curve-note.md)
 - [An agent took its own cap for the nameplate](bug-agent-own-cap-as-nameplate.md)
+- [An enrollment after a partial retirement ended a cut](bug-agent-partial-retirement.md)
 - [The probe ignored a pause and a reserve](bug-agent-probe-ignored-orders.md)
 - [A replaced inverter inherited what was true of the old one](bug-agent-replacement-inherited.md)
 - [After a restart, a release overwrote an installer's limit](bug-agent-restart-forgot-left.md)
@@ -266,6 +273,7 @@ Each entry is as it was written, so its names and figures are those of its commi
 - [Each start renewed the spare writes](bug-agent-spare-writes-renewed.md)
 - [A true answer of zeros was taken for a fault](bug-agent-true-zeros.md)
 - [A charge rate of 0 was ignored, or stopped a discharge](bug-agent-zero-charge-rate.md)
+- [A rate of 0 was passed over, and a `WMax` of 0 blocked a release](bug-agent-zero-settings.md)
 - [Zeros behind a sound head were believed](bug-agent-zeros-behind-a-head.md)
 - [An ordered band was not judged beside a regulator](bug-audit-band-beside-a-regulator.md)
 - [Fairness was called kept on an idle controller's word](bug-audit-fairness-on-a-controllers-word.md)
@@ -274,6 +282,7 @@ Each entry is as it was written, so its names and figures are those of its commi
 - [A floor that was passed between two editions was forgiven](bug-audit-floor-passed-between-editions.md)
 - [A rolling audit forgot who had an order](bug-audit-forgets-who-has-an-order.md)
 - [Four ways for a true breach to pass](bug-audit-four-lenient-rules.md)
+- [Orders since the backup of an earlier edition came again in the audit](bug-audit-orders-after-an-earlier-editions-backup.md)
 - [A ramp toward neutral was called disobedience](bug-audit-ramp-called-disobedience.md)
 - [A cut in an outage gave a false breach of safety](bug-audit-ramp-off-the-grid.md)
 - [A record missed the orders that were given while it was not written](bug-audit-record-misses-orders.md)
@@ -294,8 +303,11 @@ Each entry is as it was written, so its names and figures are those of its commi
 - [A restart of the grid process broke fairness](bug-grid-restart-taken-for-silence.md)
 - [A host whose loop hung was shown as ok](bug-hung-host-shown-ok.md)
 - [A device that was installed during a transfer stayed in the lent zone](bug-installed-in-a-lent-zone.md)
+- [A cluster that was stopped for good left its last minutes out of the accounts](bug-last-minutes-never-booked.md)
 - [A clock that stepped ahead could remove a piece while it was written](bug-record-clock-step-removes-draft.md)
 - [A release had parts of two curves adopted, and was slow to say why it waited](bug-release-adopted-parts-of-two-curves.md)
+- [A replay left out the bus of an installed device](bug-replay-leaves-out-new-customers.md)
+- [The standing page dated its readings by the end of a slow round](bug-slow-round-shown-live.md)
 - [A silent roof spilled its sun for a pause that was over](bug-spill-for-an-ended-pause.md)
 - [Tests that a busy machine excused, so that CI checked nothing](bug-tests-that-ci-excused.md)
 - [A busy device stopped acknowledging](busy-device-stuck-at-version-999.md)
