@@ -43,6 +43,7 @@ def cut_hosts_apart(node):
             ask(host, device, zones)
 
     catching_up.ask, catching_up.step = ask_unless_cut_off, step_unless_all_down
+    node.unreached = lambda: np.setdiff1d(node.placement.hosts, node.placement.hosts[node.core.running]).tolist()
 
 
 class Ordered:

@@ -157,6 +157,22 @@ def test_after_a_power_cut_two_of_three_hosts_say_whom_they_wait_for_and_go_on_o
     assert cluster.states(name) == [("retired", 1)]
 
 
+def test_a_lone_host_controls_again_beside_lost_grid_data_once_the_others_are_given_up(tmp_path, cluster):
+    folder = cluster.folder
+    assert fairvolt("prepare", scenario_folder(tmp_path / "scenario", 600), "--out", folder.path).returncode == 0
+    name = next(name for name, host in folder.placement().items() if host == 0)
+    cluster.start_hosts()
+    cluster.start_grid("record")
+    cluster.ask("set-capacity", name, "--scale", 0.5)
+    cluster.kill(cluster.grid, *cluster.hosts)
+    shutil.rmtree(folder.data_path("grid", 0))
+    cluster.start(tmp_path / "hosts.log", "host", folder.path, "--index", 0)
+    cluster.start(tmp_path / "grid.log", "grid", folder.path, "--out", tmp_path / "record", "--give-up", 1, 2)
+    first_tick = cluster.status(name)["tick"]
+    until(lambda: (state := cluster.status(name))["tick"] > first_tick + 5 and state["why"] != "waiting")
+    assert cluster.states(name) == [("enrolled", 0.5)]
+
+
 @pytest.fixture
 def released(tmp_path, cluster):
     for name in ("cluster", "record"):

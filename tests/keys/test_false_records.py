@@ -5,24 +5,65 @@ import pytest
 pytest.importorskip("pymodbus", reason="needs fairvolt[sunspec]")
 pytest.importorskip("sunspec2", reason="needs fairvolt[sunspec]")
 
-from drill_agents import settled
+from credentials import keyring_of
+from drill_agents import Street
 from known_faults import assert_mended, still_broken
 
 from fairvolt.control.registry.records import Entry
+from fairvolt.host.revocation_facts import RevocationFacts
+from fairvolt.keys.credential import credential_in
+from fairvolt.keys.keyring import Keyring
 
 
-@pytest.mark.parametrize("lies", [False, pytest.param(True, marks=still_broken("no owner signs its record"))])
-def test_a_cut_outlasts_a_restart_beside_a_stolen_box(lies):
-    street = settled(4)
-    street.ask(0, "capacity", scale=0.5)
-    record = street.serving[0].node.registry.record(0)
-    street.kill(0, down_ticks=100)
-    street.kill(1, down_ticks=5)
-    if lies:
-        false = record._replace(version=record.version + 1, scale=1.0)
-        street.disks[1].write(street.tick, [Entry(1, 0, false.version, false.encode())])
-        street.disks[1].poll(street.tick + 1)
-    street.run(30)
-    scale = street.status(0)["scale"]
-    assert scale in (0.5, 1) and all(map(street.is_as_acknowledged, (1, 2, 3)))
-    assert_mended(scale == 0.5, scale)
+class KeyedStreet(Street):
+    """Box 0 is cut to a half."""
+
+    def __init__(self, has_keys=True):
+        self.has_keys = has_keys
+        super().__init__(4)
+        self.settle()
+        self.run(10)
+        self.ask(0, "capacity", scale=0.5)
+
+    def start(self, device):
+        box = super().start(device)
+        if self.has_keys:
+            RevocationFacts(box.node.core, Keyring(credential_in(keyring_of(device, "agent").credential.text())))
+        return box
+
+    def scale_after_a_lie(self, disk, versions_ahead):
+        record = self.serving[0].node.registry.record(0)
+        self.kill(0, disk, down_ticks=100)
+        self.kill(1, down_ticks=5)
+        false = record._replace(version=record.version + versions_ahead, scale=1.0)
+        self.disks[1].write(self.tick, [Entry(1, 0, false.version, false.encode())])
+        self.disks[1].poll(self.tick + 1)
+        self.run(40)
+        assert all(map(self.is_as_acknowledged, (1, 2, 3)))
+        return self.status(0)["scale"]
+
+
+@pytest.mark.parametrize("disk", ["kept", "lost"])
+@pytest.mark.parametrize("versions_ahead", [0, 1, 5000])
+def test_a_cut_outlasts_a_restart_beside_a_stolen_box(disk, versions_ahead):
+    street = KeyedStreet()
+    assert street.scale_after_a_lie(disk, versions_ahead) == 0.5
+    assert street.ask(0, "capacity", scale=0.5)["new_scale"] == 0.25
+
+
+@pytest.mark.parametrize("lost", [(), (0,), (0, 1), (0, 1, 2)])
+def test_a_record_from_before_the_box_had_its_key_is_taken_back(lost):
+    street = KeyedStreet(has_keys=False)
+    street.run(20)
+    street.has_keys = True
+    for device in street.devices:
+        street.kill(device, "lost" if device in lost else "kept", down_ticks=5)
+    street.settle(60)
+    assert street.status(0)["scale"] == 0.5
+
+
+@still_broken("a record of an earlier release has no seal")
+def test_so_it_does_at_the_first_start_with_that_key():
+    street = KeyedStreet(has_keys=False)
+    street.has_keys = True
+    assert_mended((scale := street.scale_after_a_lie("kept", 1)) == 0.5, scale)

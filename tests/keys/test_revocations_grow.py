@@ -9,15 +9,11 @@ from types import SimpleNamespace
 import numpy as np
 import pytest
 from credentials import AUTHORITY, keyring_of
-from drill import village
 from keyed_machines import Machines
 from known_faults import assert_mended, still_broken
 
-from fairvolt.commissioning.commission import commission
 from fairvolt.control.facts.fact import Fact, FactKind
-from fairvolt.control.facts.gossip import Facts, admit_all
-from fairvolt.control.facts.holder import Holder
-from fairvolt.control.frames import Mail
+from fairvolt.control.facts.gossip import admit_all
 from fairvolt.host.api_client import call
 from fairvolt.host.revocation_facts import RevocationFacts
 from fairvolt.keys.authority import Authority
@@ -121,7 +117,7 @@ def test_revocations_that_the_first_release_stored_stay_in_force(role, tmp_path)
     stored = json.loads(Path(__file__).with_name("released_credentials.json").read_text())[role]
     (tmp_path / FILE_NAME).write_text(stored)
     (keyring := keyring_of(0, role)).keep_in(tmp_path)
-    assert keyring.credential.text() == stored
+    assert keyring.credential._replace(record_key=b"").text() == stored
     keyring.take_revocations(AUTHORITY.signed(Revocations(20, exceptions={4: 20})))
     keyring.close()
     assert [*map(keyring.revocations.least, (1, 2, 3, 4, person("ann"), person("bo")))] == [5, 9, 1, 20, 8, 5]
@@ -147,6 +143,13 @@ def test_a_rotation_that_hundreds_miss_voids_the_old_keys_of_the_rest(machines, 
     keyring = keyring_of(0, revocations=keeper.revocations, authority=authority)
     assert keyring.revocations == keeper.revocations and len(Seals(0, keyring).introduction(1, 0)) <= MOST_BYTES
     assert [each for each in machines.all + silent if keyring.revocations.least(each.number) > 1] == machines.all
+
+
+@pytest.mark.parametrize("missing", [1000, pytest.param(4000, marks=still_broken("a list must fit one datagram"))])
+def test_a_list_has_room_for_those_of_a_whole_town_that_miss_a_rotation(missing):
+    behind = Revocations(9, 5, 5, dict.fromkeys(random.Random(0).sample(range(11_400), missing), 1))
+    assert_mended(behind.room >= 10, -behind.room)
+    assert keyring_of(0, revocations=behind).revocations == behind
 
 
 def counting(machines, at=0):
@@ -204,21 +207,11 @@ def test_a_box_that_has_heard_one_of_three_neighbors_takes_only_what_no_thief_ga
         assert call(first.address, machines.access(), f"/v1/{path}", {}, 30)[0] == expected
 
 
-@still_broken("a switch's state does not say who told it")
-def test_a_switchs_state_ends_with_the_revocation_of_the_box_that_told_it():
-    facts, keyring = Facts(fleet := commission(village(6)), False), keyring_of(0, "agent")
-    carrier = RevocationFacts(SimpleNamespace(facts=facts, ids=fleet.settings["id"], running=slice(None)), keyring)
-    (told := Holder(2)).hold(lie := Fact(FactKind.SWITCH, 1, 5, (), b"\1"))
-    told.tell([lie.key], is_news=True)
-    facts._read(0, Mail(2, 0, told.next_letter()))
-    assert lie.key in facts.held_by(0)
-    keyring.take_revocations(AUTHORITY.signed(Revocations().without([2])))
-    carrier.tend()
-    assert_mended(lie.key not in facts.held_by(0), lie)
-
-
 def test_whatever_a_stolen_box_said_of_a_switch_can_be_outranked_once_it_is_revoked():
-    node, keyring = SimpleNamespace(facts=SimpleNamespace(admits=admit_all), ids=np.empty(0)), keyring_of(0, "agent")
+    node, keyring = (
+        SimpleNamespace(facts=SimpleNamespace(admits=admit_all), ids=np.empty(0), poll=None),
+        keyring_of(0, "agent"),
+    )
     RevocationFacts(node, keyring)
 
     def admits(version):

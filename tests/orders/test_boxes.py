@@ -40,6 +40,9 @@ class OrderedStreet(Street):
         for device in to or self.serving:
             self.serving[device].node.core.facts.give([device], signed(order.fact(), KEY))
         self.run(2)
+        self.note_mark()
+
+    def note_mark(self):
         if (box := self.serving.get(0)) and box not in self.silent:  # as the real driver does
             self.run_until(box.node._state.begin_saving(order_mark=box.driver.allowed.order_mark).done, 20)
 
@@ -145,6 +148,28 @@ def test_one_wrong_clock_is_outvoted(wrong, error_s):
     assert street.idles_during((end_tick - street.tick) // 10 - 1) == {True}
     street.run(3)
     assert street.idles_during(5) == {False}
+
+
+def test_a_clock_that_is_set_late_and_wrong_is_outvoted_too():
+    street = OrderedStreet()
+    street.give(OrderKind.PAUSE, for_s=60)
+    street.clock_errors_s[0] = -NOW_S
+    street.restart()
+    street.run(15)
+    street.serving[0].node.core.orders.set_clock(NOW_S + DAY_S)
+    assert street.idles_during(20) == {True}
+
+
+def test_a_power_cut_that_leaves_no_clock_revives_no_pause():
+    street = OrderedStreet()
+    street.give(OrderKind.PAUSE, for_s=30)
+    street.run(32)
+    street.note_mark()
+    street.clock_errors_s = dict.fromkeys(street.devices, -NOW_S)
+    for device in street.devices:
+        street.kill(device)
+        street.start(device)
+    assert street.idles_during(20) == {False}
 
 
 def test_what_the_first_release_noted_of_its_orders_is_still_read():

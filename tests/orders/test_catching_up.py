@@ -8,7 +8,7 @@ import pytest
 from member_feeders import feeder
 from ordered_zones import NAMES, NOON, Ordered, crash, cut_hosts_apart, order, sunny
 from orders.test_order_facts import KEY
-from switched_grids import two_feeders
+from switched_grids import transfer, two_feeders
 
 from fairvolt.commissioning.placement import place
 from fairvolt.control.facts.catching_up import is_quorum
@@ -177,7 +177,7 @@ def test_giving_up_hosts_ends_no_pause_that_an_inverter_shows():
     scenario = sunny(20, order(3, "pause"), crash(8, on(1, 2, 3, 4), 60), crash(8, on(0), 1, "lost"))
     cluster = VirtualCluster(scenario, "corridor", place(NOON, 5), 5)
     cut_hosts_apart(cluster.node)
-    cluster.node.core.catching_up.given_up, cluster.node.unreached = 4, lambda: range(1, 5)
+    cluster.node.core.catching_up.given_up = 4
     RegionRun(scenario, cluster, lambda block: None).run()
     assert (cluster.node.core.orders.idle[place(NOON, 5) == 0] == Why.WAITING).all()
 
@@ -188,3 +188,46 @@ def test_a_host_whose_mark_is_borne_out_is_resumed_though_two_others_are_dead(di
     run = Ordered(sunny(25, *orders, crash(8, on(3, 4), 60), crash(8, on(0), down_s, disk)), hosts=5)
     assert not run.acting(8, 13).any()
     assert run.acting(24, 25)[place(NOON, 5) < 3].all()
+
+
+@pytest.mark.parametrize("via", [{}, {"via": NAMES[0]}])
+def test_frozen_controllers_get_the_pause_that_they_missed_under_a_rule_with_no_radio(via):
+    frozen = {"at_s": 3, "kind": "pause", "devices": FAR, "down_s": 8}
+    run = Ordered(sunny(15, frozen, order(5, "pause", **via)), control="local")
+    assert run.cluster.node.core.orders.idle.all()
+
+
+def test_so_do_deaf_ones_if_it_was_given_to_one_controller():
+    deaf = {"at_s": 3, "kind": "silence", "devices": on(4)}
+    run = Ordered(sunny(12, deaf, order(5, "pause", via=on(0)[0])), 5, control="local", only_radio_fails=True)
+    assert run.cluster.node.core.orders.idle.all()
+
+
+def test_a_regulator_that_restarts_on_its_own_disk_is_a_member_again_while_two_hosts_are_dead():
+    world = feeder()
+    hosts, is_stepper = place(world, 7), world.devices.kind == STEPPER
+    dead = world.devices.name[np.isin(hosts, np.setdiff1d(hosts, hosts[is_stepper])[:2])].tolist()
+    events = (
+        order(1, "band", "A", band_pu=[0.95, 1.05]),
+        crash(3, dead, 60),
+        crash(5, world.devices.name[is_stepper].tolist(), 1),
+    )
+    run = Ordered(with_events(replace(world, duration_s=15), [*events]), hosts=7)
+    assert run.cluster.node.core.orders.idle is None
+
+
+def test_a_moved_section_leaves_its_old_pause_while_two_hosts_are_dead():
+    events = order(3, "pause", two_feeders().zones[0]), crash(6, ["d0", "d5"], 40), *transfer(10)
+    assert not Ordered(two_feeders(*events, duration_s=20), hosts=6).cluster.node.core.orders.why_idle(3)
+
+
+def test_a_host_that_is_upgraded_in_a_pause_is_resumed_beside_hosts_that_never_answer():
+    scenario = sunny(20, order(3, "pause", id="a"), crash(8, on(0), 2), order(14, "resume", ends=["a"]))
+    cluster = VirtualCluster(scenario, "corridor", place(NOON, 5), 5)
+    core, run = cluster.node.core, RegionRun(scenario, cluster, lambda block: None)
+    core.catching_up.talk = lambda *_: []
+    for tick in range(190):
+        run.grid._terminals.mark[:] = 0
+        run.step()
+        assert tick != 130 or core.orders.idle.all()
+    assert core.orders.idle is None

@@ -120,8 +120,9 @@ def test_a_reserve_that_runs_out_during_a_restart_in_silence_binds_no_longer(bes
     assert (Ordered(sunny(45, *EVENING, *events)).column("cmd_kw", 44, 45)[:, FAR_BATTERIES] > 0).all()
 
 
-def test_an_equal_reserve_that_has_run_out_on_an_old_disk_does_not_pass_for_the_one_in_force():
-    orders = order(2, "reserve", soc=1.0, for_s=8), order(15, "reserve", soc=1.0, for_s=100)
+@pytest.mark.parametrize("for_s", [8, 40])
+def test_an_equal_reserve_on_an_old_disk_does_not_pass_for_its_renewal(for_s):
+    orders = order(2, "reserve", soc=1.0, for_s=for_s), order(15, "reserve", soc=1.0, for_s=100)
     run = Ordered(sunny(50, *EVENING, *orders, DEAF, SAG, crash(36, FAR, 1, "old")))
     assert not run.column("cmd_kw", 25, 50).max()
 

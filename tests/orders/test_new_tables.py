@@ -7,14 +7,14 @@ import numpy as np
 import pytest
 from known_faults import assert_mended, still_broken
 from member_feeders import feeder, ganged
-from ordered_zones import Ordered, order
+from ordered_zones import Ordered, crash, order
 from orders.test_order_facts import KEY
 from switched_grids import TAIL, two_feeders
 
 from fairvolt.cluster.continued_scenario import continued
 from fairvolt.cluster.grid_process.description import read_description
 from fairvolt.cluster.grid_process.siting import Siting
-from fairvolt.cluster.zone_changes import ask_to_leave
+from fairvolt.cluster.zone_changes import ask_to_leave, former_homes
 from fairvolt.control.facts.fact import is_fact
 from fairvolt.control.orders.order import Order, OrderKind
 from fairvolt.control.orders.signatures import public_key_of, signed
@@ -174,14 +174,20 @@ def test_an_installed_device_takes_the_zone_of_its_own_section():
         assert zones[scenario.devices.bus[lender_at(scenario, bus)]] == zones[bus]
 
 
-@still_broken("only its own disk knows which zone it has left")
-def test_a_moved_device_stays_under_that_pause_on_a_lost_disk():
-    first = Running(TABLES)
-    first.give("pause", id="crew")
-    first.node.disk.crash(0, {3}, "lost")
-    idle = Running(with_tail_in(1), first).idle
-    assert idle[:3] == [0, 1, 2]
-    assert_mended(3 in idle, idle)
+@pytest.mark.parametrize("is_earlier", [True, False])
+def test_a_moved_device_stays_under_that_pause_on_a_lost_disk_and_takes_no_later_one(is_earlier):
+    first, moved = Running(TABLES), with_tail_in(1)
+    if is_earlier:
+        first.give("pause", id="crew")
+    second = Running(with_events(moved, [crash(8, [TABLES.devices.name[3]], 1, "lost")]), first)
+    second.core.facts.former_homes = dict(former_homes(moved, TABLES, ()))
+    second.give("pause", id="crew")
+    second.wait(4)
+    for _ in range(50):
+        second.wait(0.1)
+        assert second.idle == ([0, 1, 2, 3] if is_earlier else [0, 1])
+    second.give("resume", ends=["crew"])
+    assert second.idle == []
 
 
 @still_broken("it can only follow another device")

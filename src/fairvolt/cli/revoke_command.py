@@ -31,7 +31,7 @@ def main(args: argparse.Namespace) -> int:
         with sending("Repeat it"):
             code = key_commands.report(args, keeper.spread(deadline_s), harmless(f"revoked {', '.join(args.names)}"))
     if min(holders) < FIRST_PERSON:
-        print("  If it was stolen, tell each switch's state again, and check its neighbors with `fairvolt status`.")
+        print("  If it was stolen, check its neighbors, and which switches they take as moved, with `fairvolt status`.")
     if keeper.why_outdated:
         print(f"  Some machines were not told, and learn it from their peers, since {keeper.why_outdated}.")
     return code

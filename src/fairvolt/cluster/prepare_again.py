@@ -13,7 +13,7 @@ from fairvolt.cluster.grid_process.closing import CLOSING_PATH
 from fairvolt.cluster.new_hosts import hosts_for_new_devices, placed_anew
 from fairvolt.cluster.order_ids import with_orders_of
 from fairvolt.cluster.prepare import grids_of_devices, write_placed
-from fairvolt.cluster.zone_changes import ask_to_leave, leavers
+from fairvolt.cluster.zone_changes import ask_to_leave, former_homes, leavers
 from fairvolt.commissioning.commission import commission
 from fairvolt.errors import CutShort, InputError
 from fairvolt.grid.motion import limits_digest
@@ -211,6 +211,7 @@ def _write(
     )
     plan["latecomers"] = latecomers(scenario, earlier.scenario, requests, earlier.plan.get("latecomers", {}))
     plan["orders"] = with_orders_of(earlier.scenario, earlier.plan.get("orders", ()))
+    plan["former_homes"] = former_homes(scenario, earlier.scenario, earlier.plan.get("former_homes", ()))
     present = as_present(scenario)
     fleet = commission(present)
     fleet.settings["enrolled"] = scenario.enrolled_at_start

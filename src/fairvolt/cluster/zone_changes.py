@@ -1,7 +1,7 @@
 """What new tables do to zones. Orders and switch states go by a zone's number."""
 
 from collections import Counter
-from collections.abc import Collection, Mapping
+from collections.abc import Collection, Iterable, Mapping
 from concurrent.futures import ThreadPoolExecutor
 from dataclasses import replace
 from functools import partial
@@ -46,6 +46,13 @@ def leavers(zone: Zone, new: Scenario) -> dict[int, str]:
     """Its devices that the new tables put in another, by id."""
     elsewhere = set(new.devices.name[new.devices.zone != zone.number].tolist())
     return {id_: name for name, id_ in zone.ids.items() if name in elsewhere}
+
+
+def former_homes(new: Scenario, earlier: Scenario, known: Iterable[tuple[int, int]]) -> list[tuple[int, int]]:
+    """Each device that new tables have ever moved, with the zone that it last left."""
+    ids, zones = earlier.devices.id, earlier.devices.zone
+    has_left = new.devices.zone[new.devices.id.searchsorted(ids)] != zones
+    return [*dict([*known, *zip(ids[has_left].tolist(), zones[has_left].tolist(), strict=True)]).items()]
 
 
 def ask_to_leave(client: Client, zone: Zone, new: Scenario) -> Json:

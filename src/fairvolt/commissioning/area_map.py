@@ -80,8 +80,11 @@ class AreaMap:
         zones = self.concerns[self.switches.index(switch)]
         return Fact(*switch_key(switch), version, tuple(zones[zones != NOBODY].tolist()), CLOSED if closed else OPEN)
 
+    def usual_states(self) -> dict[Key, bytes]:
+        return {key: OPEN if state == CLOSED else CLOSED for key, state in self._abnormal}
+
     def moved(self, facts: Mapping[Key, Fact]) -> frozenset[str]:
-        moved = frozenset(name for key, fact in facts.items() if (name := self._abnormal.get((key, fact.value))))
+        moved = frozenset(name for key, fact in facts.items() if (name := self._abnormal.get((key, fact.value[-1:]))))
         for tie, switch in self._study(moved).loops if moved else ():
             # If that switch has closed since, it is the tie that has opened.
             if _version(facts, switch) < _version(facts, tie) + _FINDINGS:

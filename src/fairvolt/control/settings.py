@@ -158,6 +158,8 @@ class WireMap(Protocol):
     def report(self, switch: str, closed: bool, version: int) -> Fact | None:
         """None if it has no switch of that name."""
 
+    def usual_states(self) -> dict[Key, bytes]: ...
+
     def moved(self, facts: Mapping[Key, Fact]) -> frozenset[str]:
         """Its switches that these facts put in another state than their normal one.
 

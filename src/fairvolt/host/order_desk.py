@@ -56,8 +56,8 @@ def answer_orders(
     for place, fact in enumerate(request.facts):
         facts.give(told[:1] if place else told, fact)
     node.backlog.add(told, request.facts[1:])
-    if request.facts and not request.via:
-        node.announce(told, [request.zone])
+    if request.facts:
+        node.announce(told, [request.zone], by_radio=bool(request.via))
     devices = [
         {
             "device": names[device],

@@ -49,8 +49,11 @@ def answer_switch(node: Node, version_now: int, request: SwitchRequest, ids: Map
             return {"status": "refused", "reason": "`version` is far above both the clock and the version held"}
         fact = fact._replace(version=request.version)
     if request.closed is not None:
-        facts.give([device for device in running if request.via in (None, names[device])], fact)
-        node.announce([] if request.via else running, fact.zones)
+        told = [device for device in running if request.via in (None, names[device])]
+        # A box that has had it by radio then has it at first hand too.
+        confirmed = [device for device in running if node.poll and facts.held_by(device).get(fact.key) == fact]
+        facts.give(told or confirmed, fact)
+        node.announce(told, fact.zones, by_radio=bool(request.via))
     latest = max([fact, *(facts.held_by(device).get(fact.key, fact) for device in running)])
     devices = [
         {
@@ -61,5 +64,5 @@ def answer_switch(node: Node, version_now: int, request: SwitchRequest, ids: Map
         }
         for device in concerned
     ]
-    about = {"version": fact.version, "zones": fact.zones, "overruled": latest.value != fact.value}
+    about = {"version": fact.version, "zones": fact.zones, "overruled": latest.value[-1:] != fact.value}
     return {"status": "heard", **about, "devices": devices}

@@ -13,7 +13,7 @@ from cryptography.hazmat.primitives.serialization import Encoding
 from fairvolt.control.facts.fact import Fact
 from fairvolt.control.orders.signatures import KEY_BYTES, public_key_of, signed
 from fairvolt.keys.badge import Badge, Right, Secret, person
-from fairvolt.keys.credential import Credential
+from fairvolt.keys.credential import RECORD_KEY_BYTES, Credential
 from fairvolt.keys.frame_key import FRAME_KEY_BYTES, FrameKey
 from fairvolt.keys.machine import Machine
 from fairvolt.keys.revocations import Revocations
@@ -49,6 +49,7 @@ class Authority:
             self._certificate_of(machine, api.badge),
             self.signed(revocations),
             self.frame_key(revocations) if machine.is_box else None,
+            record_key=self._derived(b"records %d" % machine.number)[:RECORD_KEY_BYTES] * machine.is_box,
         )
 
     def at_its_address(self, credential: Credential, machine: Machine) -> Credential:

@@ -8,6 +8,8 @@ from fairvolt.keys.badge import Secret, from_text, signed_badge, to_text
 from fairvolt.keys.frame_key import FrameKey, signed_frame_key
 from fairvolt.keys.revocations import signed_list, uncovered
 
+RECORD_KEY_BYTES = 16  # it follows the lists. Shorter than any fact, so 0a5b6a60 passes it over
+
 _FORMAT = b"\x01"
 
 
@@ -19,6 +21,7 @@ class Credential(NamedTuple):
     revocations: Fact  # the latest that it knows of
     frame_key: FrameKey | None  # a box's
     rivals: tuple[Fact, ...] = ()  # earlier revocations, of which the latest were made unaware
+    record_key: bytes = b""  # a box's, which no rotation changes
 
     @property
     def lists(self) -> tuple[Fact, ...]:
@@ -39,7 +42,10 @@ class Credential(NamedTuple):
 
     def text(self) -> str:
         secrets = [part for secret in (self.link, self.api) for part in (secret.badge.encode(), secret.private_key)]
-        news = b"".join(map(Fact.encode, self.lists)), self.frame_key.encode() if self.frame_key else b""
+        news = (
+            b"".join(map(Fact.encode, self.lists)) + self.record_key,
+            self.frame_key.encode() if self.frame_key else b"",
+        )
         parts = _FORMAT, self.authority, *secrets, self.certificate, *news
         return to_text(*parts, _check(b"".join(parts)))
 
@@ -52,6 +58,7 @@ class Credential(NamedTuple):
             revocations=latest,
             rivals=tuple(rivals),
             frame_key=max(filter(None, (self.frame_key, other.frame_key)), default=None),
+            record_key=self.record_key or other.record_key,
         )
 
 
@@ -69,6 +76,7 @@ def credential_in(text: str) -> Credential:
         latest,
         signed_frame_key(frame_key, authority) if frame_key else None,
         tuple(rivals),
+        revocations.rpartition(latest.encode())[2],
     )
 
 

@@ -3,6 +3,7 @@
 import io
 import struct
 import time
+import zlib
 from collections import defaultdict
 from collections.abc import Iterable, Mapping
 from dataclasses import dataclass, field, replace
@@ -20,6 +21,7 @@ NAMES_KEPT = FIRST_PERSON - 1
 _PAIR = struct.Struct("<II")
 # In place of a holder, plus the size in pairs of the bitmap that follows. That has the machines of one serial number.
 _BITMAP, _BITS_IN_A_PAIR = 1 << 30, 8 * _PAIR.size
+_DEFLATED = 1 << 16  # added to that if it is
 _REISSUED = 1 << 29  # in place of a holder, plus that holder's lower bits
 
 
@@ -63,6 +65,10 @@ class Revocations:
 
     def is_reissued(self, holder: int) -> bool:
         return self.last_reissue(holder) >= self.least(holder)
+
+    def is_revoked_since(self, holder: int, serial: int) -> bool:
+        """Though it may have been reissued."""
+        return max(self.least(holder) * self.names(holder), self.last_reissue(holder)) > serial
 
     def has_renewed(self, machine: int, since_serial: int) -> bool:
         """That machine has a credential that counts, though the one with that serial number may not."""
@@ -178,10 +184,11 @@ def _packed(exceptions: Mapping[int, int]) -> bytes:
         if holder < _BITMAP:
             by_serial[serial].append(holder)
     for serial, machines in sorted(by_serial.items()):
-        if 1 + (size := max(machines) // _BITS_IN_A_PAIR + 1) < len(machines):
-            bitmaps += _PAIR.pack(_BITMAP + size, serial) + sum(1 << each for each in machines).to_bytes(
-                size * _PAIR.size
-            )
+        plain = sum(1 << each for each in machines).to_bytes((max(machines) // _BITS_IN_A_PAIR + 1) * _PAIR.size)
+        deflated = zlib.compress(plain, 9)
+        bits = min(plain, deflated + bytes(-len(deflated) % _PAIR.size), key=len)
+        if 1 + (size := len(bits) // _PAIR.size) < len(machines):
+            bitmaps += _PAIR.pack(_BITMAP + _DEFLATED * (bits is not plain) + size, serial) + bits
             for machine in machines:
                 del rest[machine]
     return _pairs(rest) + bitmaps
@@ -195,6 +202,8 @@ def _listed_in(fact: Fact) -> Revocations:
         if not _BITMAP <= holder < NAMES_KEPT:
             (reissues if _REISSUED <= holder < _BITMAP else exceptions)[holder] = serial
             continue
-        bits = int.from_bytes(listed.read((holder - _BITMAP) * _PAIR.size))
+        is_deflated, size = divmod(holder - _BITMAP, _DEFLATED)
+        data = listed.read(size * _PAIR.size)
+        bits = int.from_bytes(zlib.decompress(data) if is_deflated else data)
         exceptions |= {machine: serial for machine in range(bits.bit_length()) if bits >> machine & 1}
     return Revocations(fact.version, of_machines, of_people, exceptions, reissues)

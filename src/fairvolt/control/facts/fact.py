@@ -12,6 +12,7 @@ from fairvolt.control.registry.records import Entry
 FACT_LIMIT_BYTES = 2048
 MOST_ZONES = 900  # of one fact, which leaves room for a value
 MARK_BYTES = 4
+MOST_MARKS = 500  # that a value has room for
 NO_ZONE = 0xFFFF
 
 _HEAD = struct.Struct("<BIQHH")
@@ -29,7 +30,12 @@ class FactKind(IntEnum):
     ORDER_SWEEP = 3
     REVOCATIONS = 4
     IN_SERVICE = 5  # inverters behind a tie are, since the closing that has this version
-    HOME = 6  # never passed on: see `orders.inheritance`
+    HOME = 6  # see `orders.inheritance`
+    RUN_OUT = 7  # see `orders.running_out`
+    HEARSAY = 8  # see `hearsay`
+
+
+NEVER_PASSED_ON = FactKind.HOME, FactKind.RUN_OUT, FactKind.HEARSAY
 
 
 class Fact(NamedTuple):

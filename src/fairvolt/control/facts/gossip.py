@@ -11,7 +11,7 @@ import numpy as np
 from fairvolt import chance
 from fairvolt.control.airtime import is_crowded
 from fairvolt.control.facts.digests import Asking, Digests
-from fairvolt.control.facts.fact import FACT_LIMIT_BYTES, MOST_ZONES, Fact, FactKind, Key, stored_fact
+from fairvolt.control.facts.fact import FACT_LIMIT_BYTES, MOST_ZONES, NEVER_PASSED_ON, Fact, FactKind, Key, stored_fact
 from fairvolt.control.facts.holder import Holder
 from fairvolt.control.facts.letters import Summary, bucket_of, is_about_facts
 from fairvolt.control.frames import Delivery, Mail, addressees
@@ -43,6 +43,9 @@ class Facts:
     def __init__(self, fleet: Fleet, overhears: bool) -> None:
         self._overhears = overhears
         self.admits: Callable[[Fact], bool] = admit_all  # asked before a row takes one, as for a signature
+        # Told a switch's state as it is taken or confirmed, the one that it displaces, and the device that it is from.
+        self.note_switch: Callable[[Fact, Fact | None, int], None] | None = None
+        self.former_homes: Mapping[int, int] = {}  # by device, the zone that new tables last took it out of
         self.unsure: Collection[int] = ()  # the devices whose frames must not vouch for their facts
         self.supplied: set[int] = set()  # their machine is handing them facts, which the radio then need not
         self.changed: set[int] = set()  # the devices whose facts have changed, until `take_changed`
@@ -79,7 +82,7 @@ class Facts:
         for holder in filter(None, map(self._holders.get, rezoned.tolist())):
             zones = self._digests.zones_of(row := self._row(holder.device))
             for fact in [*holder.facts.values()]:
-                if not (fact.concerns(zones) or needs_signature(fact) or fact.kind == FactKind.HOME):
+                if not (fact.concerns(zones) or needs_signature(fact) or fact.kind in NEVER_PASSED_ON):
                     self._writes.append(holder.drop(fact))
                     self.changed.add(holder.device)
             self._digest(row)
@@ -208,18 +211,24 @@ class Facts:
             if fact == holder.facts.get(key := fact.key):
                 holder.note_told(key)
             else:
-                self._learn(row, fact)
+                self._learn(row, fact, teller=mail.sender)
 
-    def _keep(self, row: int, fact: Fact) -> bool:
+    def _keep(self, row: int, fact: Fact, teller: int | None = None) -> bool:
         """Returns whether it took it."""
         holder, fact = self._holder(row), self._widened(fact)
         held = holder.facts.get(fact.key)
-        if (held and held >= fact) or fact.kind == FactKind.HOME:
+        note = self.note_switch if fact.kind == FactKind.SWITCH else None
+        if note and held == fact and teller is None:
+            note(fact, held, holder.device)
+        if (held and held >= fact) or fact.kind in NEVER_PASSED_ON:
             return False
         is_its_own = (held and held.zones == fact.zones) or member_named(fact) == holder.device
-        is_wanted = is_its_own or fact.concerns(self._digests.zones_of(row))
+        is_sought = fact.zones == (self.former_homes.get(holder.device),) and holder.device in self.unsure
+        is_wanted = is_its_own or is_sought or fact.concerns(self._digests.zones_of(row))
         if not is_wanted or not self.admits(fact) or is_swept(holder.facts, fact):
             return False
+        if note:
+            note(fact, held, holder.device if teller is None else teller)
         self._writes.append(holder.keep(fact))
         if fact.kind == FactKind.ORDER_SWEEP:
             self._writes += [holder.drop(old) for old in [*holder.facts.values()] if is_swept(holder.facts, old)]
@@ -233,8 +242,8 @@ class Facts:
         more = tuple(zone for zone in zones if zone not in fact.zones)
         return fact._replace(zones=(fact.zones + more)[:MOST_ZONES]) if more else fact
 
-    def _learn(self, row: int, fact: Fact, is_first: bool = False) -> None:
-        if not self._keep(row, fact):
+    def _learn(self, row: int, fact: Fact, is_first: bool = False, teller: int | None = None) -> None:
+        if not self._keep(row, fact, teller):
             return
         holder = self._holder(row)
         # By lot, and not by counting echoes, which loss would make fewer.

@@ -63,15 +63,17 @@ class Doubts:
         self.starts.pop(device, None)
         self.moves.pop(device, None)
 
-    def step(self, heard: Delivery, facts: Facts, fleet: Fleet, placement: Placement) -> set[int]:
+    def step(self, heard: Delivery, facts: Facts, fleet: Fleet, placement: Placement, unreviewed: set[int]) -> set[int]:
         """Returns those of whom a doubt has ended."""
-        devices, ended = sorted(self.devices.keys() - facts.changed), set()
+        devices, ended = sorted(self.devices.keys() - facts.changed - unreviewed), set()
         rows = fleet.settings["id"].searchsorted(np.array(devices, np.uint32))
         own, homes = fleet.settings[["zone", "kind"]][rows].tolist(), self._following.commissioned.settings["zone"]
         # A box's neighbors may all be as new to the zone as it is.
         welcomed = None if placement.backups else self._welcomed(heard, facts, fleet)
         for device, row, (zone, kind) in zip(devices, rows.tolist(), own, strict=True):
             zones = facts.zones_of(device) if kind == STEPPER else {zone, int(homes[row])}
+            if self.may_have_lost_a_pause(device) and device in facts.former_homes:
+                zones.add(facts.former_homes[device])
             host, grounds = int(placement.hosts[row]), self._grounds(device)
             awaited = [each for each in zones if not self._peers.has_caught_up(host, device, each, grounds)]
             is_missing = (name := self.named.get(device)) and not is_accounted_for(name, facts.held_by(device))
@@ -80,6 +82,9 @@ class Doubts:
                 if is_over and doubts.pop(device, None) is not None:
                     ended.add(device)
         return ended
+
+    def may_have_lost_a_pause(self, device: int) -> bool:
+        return self.starts.get(device, 0) > SOME_PAUSE
 
     def warn_peers(self, fleet: Fleet, placement: Placement) -> None:
         lost = {device: mark for device, mark in self.starts.items() if mark > SOME_PAUSE}
@@ -92,7 +97,7 @@ class Doubts:
     def _grounds(self, device: int) -> Grounds:
         if self.starts.get(device, SOME_PAUSE) != SOME_PAUSE:
             return Grounds.MARK
-        return Grounds.NONE if device in self.groundless and device not in self.moves else Grounds.UNKNOWN
+        return Grounds.NONE if device in self.groundless or device not in self.starts else Grounds.UNKNOWN
 
     def _welcomed(self, heard: Delivery, facts: Facts, fleet: Fleet) -> set[int]:
         """Those whose facts a member of their new zone bears out, that has no doubt itself."""

@@ -26,6 +26,7 @@ from fairvolt.control.orders.marks import (
     presumed_limits,
 )
 from fairvolt.control.orders.order import CLOCK_ERROR_S, Order, OrderKind, needs_signature, orders_in
+from fairvolt.control.orders.running_out import has_run_out, note_run_out
 from fairvolt.control.orders.signatures import is_signed
 from fairvolt.control.registry.placement import Placement
 from fairvolt.control.rows import copied
@@ -38,6 +39,7 @@ NO_CURVE = int(curve_digest(np.zeros(1, np.uint64))[0])
 _CLOCK_STEP_S = 1.0
 _ASK_AGAIN_TICKS = 10 * TICKS_PER_S
 _IN_DOUBT = "it may have been paused, and stays neutral until enough other machines have told it their orders"
+_LIMITED_IN_DOUBT = "it has lost a reserve or a band, and keeps to that until enough other machines have answered"
 
 
 class RowFlags(NamedTuple):
@@ -78,7 +80,7 @@ class Orders:
         self._ungranted: set[int] = set()  # whose inverters show their marks with their new epochs
         self._recalled: dict[int, int] = {}  # marks that have yet to be held against the disk
         self._marks: dict[int, int] = {}
-        self._first_end_ticks: dict[int, dict[Order, float]] = {}  # as each started, before any news
+        self._first_end_ticks: dict[int, tuple[int, dict[Order, float]]] = {}  # as at that tick, before any news
         self._untimed: set[Order] = set()  # whose ends rest on this machine's clock alone
         self._former_zones: dict[int, set[int]] = {}  # whose orders bind it, though no digest covers them
         self._limits: dict[int, set[Order]] = {}
@@ -96,9 +98,10 @@ class Orders:
         if abs(lead_s - self._clock_lead_s) > _CLOCK_STEP_S:
             was_s, self._clock_lead_s = self.clock_s(self._tick), lead_s
             # An order is counted down, so that no leap cuts it short, unless the clock was plainly wrong before.
-            for end_ticks in self._end_ticks.values():
-                for order in [order for order in end_ticks if was_s < order.given_s]:
-                    end_ticks[order] = min(end_ticks[order], self._end_tick(order, lead_s))
+            for device, end_ticks in self._end_ticks.items():
+                for order in [order for order in end_ticks if was_s < order.given_s and order.length_ticks]:
+                    self._untimed.add(order)
+                    self._peers.ask(device, device, [] if self._peers.share_a_clock else [order.zone])
             self.note_news(self._end_ticks)
 
     def note_news(self, devices: Collection[int]) -> None:
@@ -164,7 +167,8 @@ class Orders:
             order.described() | {"left_s": left_s.get(order) if order.length_ticks else None}
             for order in self.in_force(device)
         ]
-        problem = {"problem": _IN_DOUBT} if self.why_idle(device) == Why.WAITING else {}
+        problem = {"problem": _LIMITED_IN_DOUBT} if presumed_limits(self._doubts.starts.get(device, 0)) else {}
+        problem |= {"problem": _IN_DOUBT} if self.why_idle(device) == Why.WAITING else {}
         return {"orders": orders, **problem} if orders else problem
 
     def step(
@@ -194,7 +198,7 @@ class Orders:
         if self._stale or self._doubts.devices or self._blind_until:
             self._blind_until = {device: until for device, until in self._blind_until.items() if until > tick}
             if self._doubts.devices:
-                self._stale |= self._doubts.step(heard, self._facts, fleet, placement)
+                self._stale |= self._doubts.step(heard, self._facts, fleet, placement, self._stale)
             rows = _rows(fleet, sorted(self._stale))
             own = fleet.settings[rows := rows[flags.running[rows]]]  # one that is frozen could not take new limits
             crossings = np.rint(own["hops"] * own["hop_s"] * TICKS_PER_S).astype(int)
@@ -262,9 +266,9 @@ class Orders:
         # A grid process that has lost its data has no marks, and no curves. An earlier release commissioned none.
         gets_curve = own["curve_kva_share"].any(1) & (kind < SENSOR) & self.reads_curves
         lacks_curve = gets_curve & (seen["still_ticks"] == NO_CURVE) & has_run
-        for device in seen["device"][lacks_curve | (has_run & (kind == STEPPER))].tolist():
+        for device in (unsure := seen["device"][lacks_curve | (has_run & (kind == STEPPER))].tolist()):
             self.recall(device, SOME_PAUSE)
-        self._doubts.groundless |= set(seen["device"][lacks_curve].tolist()) - self._blank
+        self._doubts.groundless |= set(unsure) - self._blank
         for device, nearest in own[(own["mapped_as"] != own["id"]) & ~has_run][["id", "mapped_as"]].tolist():
             self._install(device, nearest)
 
@@ -323,21 +327,26 @@ class Orders:
         self._former_zones.pop(device, None)
         if former := personal and {order.zone for order in standing} - self._facts.zones_of(device):
             self._former_zones[device] = former
+        if not self._peers.share_a_clock and self._untimed.isdisjoint(end_ticks):
+            note_run_out(self._facts, device, end_ticks.keys() - standing.keys())
         self._check_disk(device, standing, end_ticks)
         return self._note_limits(device, standing, end_ticks)
 
     def _personal(self, place: _Place, unended: Collection[Order]) -> set[Order]:
         """Those that bind it in whichever zone it is."""
         pauses = {order for order in unended if order.kind == OrderKind.PAUSE}
-        own = pauses if place.is_stepper else inherited(self._facts, place.device, place.home, pauses)
+        has_lost = self._doubts.may_have_lost_a_pause(place.device)
+        own = pauses if place.is_stepper else inherited(self._facts, place.device, place.home, pauses, has_lost)
         return own | {order for order in unended if order.kind == OrderKind.OPT_OUT}
 
     def _check_disk(self, device: int, standing: Collection[Order], end_ticks: dict[Order, float]) -> None:
-        at_start = self._first_end_ticks.setdefault(device, end_ticks)
+        start_tick, at_start = self._first_end_ticks.setdefault(device, (self._tick, end_ticks))
         if mark := self._recalled.pop(device, 0) or self._doubts.starts.get(device, 0):
             timed = (each for each in (at_start, end_ticks) if self._untimed.isdisjoint(each))
             past = (past_marks(tuple(sorted(each, key=each.__getitem__))) for each in timed)
-            if mark == mark_of(standing, end_ticks) or any(mark in marks for marks in past):
+            obeyed = *standing, *(order for order, tick in at_start.items() if tick > start_tick)
+            explains = mark == SOME_PAUSE and any(order.idles for order in obeyed)
+            if explains or mark == mark_of(standing, end_ticks) or any(mark in marks for marks in past):
                 self._doubts.starts.pop(device, None)
             else:
                 self._doubts.starts[device] = mark
@@ -354,6 +363,8 @@ class Orders:
 
     def _first_end_tick(self, place: _Place, order: Order) -> float:
         if order.length_ticks and not self._peers.share_a_clock:
+            if self.clock_s(self._tick) < order.given_s and has_run_out(self._facts, place.device, order):
+                return self._tick
             self._untimed.add(order)
             self._peers.ask(place.host, place.device, [place.zone])
         return self._end_tick(order, self._clock_lead_s)

@@ -48,7 +48,7 @@ class AgentRegistry(Registry):
         self._confirm_tick: int | None = None  # unless that is stored by then
         needed, host = majority(len(ids)), int(placement.hosts[0])
         context = OwnerContext(self._device, host, needed, 1, [], self.transport, self._store)
-        self._context = context._replace(most_hops=1, spare_copies=len(ids) - needed, witnesses=ids)
+        self._context = context._replace(most_hops=1, spare_copies=len(ids) - needed, witnesses=ids, seal=self.seal)
 
     @cached_property
     def recovery(self) -> Recovery:

@@ -15,9 +15,10 @@ from fairvolt.control.registry.briefing import Briefing
 from fairvolt.control.registry.page_collection import PageCollection
 from fairvolt.control.registry.polls import Poll, Witnesses
 from fairvolt.control.registry.records import VERSIONS_PER_EPOCH, Engagement, Record, Request
-from fairvolt.control.registry.replication import OwnerContext, Replication, Search
+from fairvolt.control.registry.replication import OwnerContext, Replication
 from fairvolt.control.registry.roll_call import RollCall
 from fairvolt.control.registry.transport import Message, MessageType
+from fairvolt.control.registry.vetting import Vetting
 from fairvolt.control.registry.witnesses import Memory, WitnessStore, claim, epoch_of
 
 LONG_FREEZE_TICKS = 100  # after a shorter one, a neighbor's plain restart must not call for an operator
@@ -74,7 +75,8 @@ class Recovery:
         self._frozen_ticks = 0  # since it last knew that it had not been replaced
         self.stage: Stage
         self._poll: Poll
-        self._search: Search
+        self._search: Vetting
+        self._liars: set[int] = set()  # witnesses that have given it a false record, and so count as silent
         self._adoption: Replication
         self.claim()
 
@@ -90,6 +92,8 @@ class Recovery:
             return f"it is catching up: it collects its copies of the records of {awaited}"
         if self.stage == Stage.ADOPTING:
             return f"it is catching up: {'it has stored its record' if self._adoption.done else self._adoption.missing}"
+        if self._liars:
+            return f"{sorted(self._liars)} gave it a false record, and may have been stolen; {self._poll.missing}"
         if self._is_misled():
             return "it is catching up: its neighbors must first learn that no other boxes have replaced them"
         if self._is_forgotten():
@@ -123,6 +127,8 @@ class Recovery:
             self._adoption.hosts.discard(witness)
 
     def hear(self, answer: Message) -> None:
+        if answer.host in self._liars:
+            return
         self._briefing.hear(answer)
         if self.stage in (Stage.CLAIMING, Stage.CONFIRMING):
             self._poll.hear(answer)
@@ -174,19 +180,19 @@ class Recovery:
             poll.admit()
             self.granted_tick = tick
             self.roll_call.begin(tick, self.epoch, poll)
-            newest = max((self._store.newest(device, device), *poll.granted.values()))
-            self.stage, self._search = Stage.FETCHING, Search(self._context, newest, urgent=True)
-            self._search.record = self._context.stored(newest) if newest else self._table
+            own_version = self._store.newest(device, device)
+            self.stage, self._search = Stage.FETCHING, Vetting(self._context, own_version, poll.granted, self._table)
         else:
             poll.step(tick)
 
     def _step_fetching(self, tick: int) -> None:
         if found := self._search.record:
             adopted = found.with_engagement(found.engagement) if found.engagement else self._with_inheritance(found)
-            adopted = adopted._replace(version=self.epoch * VERSIONS_PER_EPOCH + 1)
+            adopted = self._context.seal.put_on(adopted._replace(version=self.epoch * VERSIONS_PER_EPOCH + 1))
             self._adoption = Replication(self._context, adopted, found.version, True, not found.engagement)
-            self.stage = Stage.ADOPTING
-        elif self._search.age_ticks > _SEARCH_TICKS:
+            self.stage, self._liars = Stage.ADOPTING, set()
+        elif self._search.liars or self._search.age_ticks > _SEARCH_TICKS:
+            self._liars |= self._search.liars
             self.claim()
         else:
             self._search.step(tick)

@@ -20,6 +20,7 @@ from fairvolt.control.registry.records import Answer, Entry, Record, Request
 from fairvolt.control.registry.replicas import ReplicaStore
 from fairvolt.control.registry.replication import OwnerContext
 from fairvolt.control.registry.restarts import Restarts
+from fairvolt.control.registry.seal import Seal
 from fairvolt.control.registry.timers import BackgroundTimers
 from fairvolt.control.registry.transport import HostMail, Message, MessageType, Transport
 from fairvolt.control.rows import every
@@ -52,6 +53,7 @@ class Registry:
         self._neighbors = fleet.neighbors
         self._ids = np.ascontiguousarray(settings["id"])
         self.epochs = Epochs(self._ids, self._start_seed)
+        self.seal = Seal()
         self.columns = Columns(settings)
 
     def leave_old_pages_on_disk(self) -> ShelvingStore:

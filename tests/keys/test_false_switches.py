@@ -1,0 +1,115 @@
+"""What a box has said of a switch ends with its revocation, and what the operator has said does not."""
+
+from dataclasses import replace
+
+import numpy as np
+import pytest
+from credentials import AUTHORITY, keyring_of
+from known_faults import assert_mended, still_broken
+from switched_grids import two_feeders
+
+from fairvolt.commissioning.commission import commission
+from fairvolt.control.facts.fact import is_fact
+from fairvolt.control.frames import Delivery
+from fairvolt.control.node import Inputs, Node
+from fairvolt.control.registry.placement import Placement
+from fairvolt.control.rules import find_rule
+from fairvolt.host.revocation_facts import RevocationFacts
+from fairvolt.host.switch_desk import answer_switch, parse_switch
+from fairvolt.keys.revocations import Revocations
+from fairvolt.signals import MEASUREMENT
+
+FLEET, BOXES, THIEF = commission(two_feeders()), range(4), 1
+
+
+class Row:
+    """Four boxes, of which each hears those up to `reach` places away."""
+
+    def __init__(self):
+        self.tick, self.reach, self.boxes, self.disks = 0, 1, {}, [{} for _ in BOXES]
+        self.keyrings = [keyring_of(box, "agent") for box in BOXES]
+        self.restart(*BOXES)
+
+    def restart(self, *boxes):
+        placement = replace(Placement.of(FLEET, np.arange(6), 6), backups=0)
+        for box in boxes:
+            node = Node(FLEET.take(rows := np.array([box])), find_rule("local"), placement.take(rows))
+            node.load(np.array([0]), [each for each in self.disks[box].values() if each.body], np.array([False]))
+            self.boxes[box] = node, RevocationFacts(node, self.keyrings[box])
+
+    def tell(self, state, *boxes, version=None):
+        for box in boxes:
+            request = parse_switch({"switch": "S1", "state": state, "version": version or self.tick + 1})
+            answer_switch(self.boxes[box][0], 0, request, {"box": box})
+        self.run()
+
+    def revoke(self):
+        del self.boxes[THIEF]
+        self.reach = 2
+        for keyring in self.keyrings:
+            keyring.take_revocations(AUTHORITY.signed(Revocations().without([THIEF])))
+        self.run()
+
+    def run(self):
+        mail = []
+        for _ in range(60):
+            self.tick, arrived, mail = self.tick + 1, mail, []
+            for box, (node, carrier) in self.boxes.items():
+                own = [(0, letter) for letter in arrived if 0 < abs(letter.sender - box) <= self.reach]
+                heard = Delivery.nothing(1, node.frame_type)._replace(mail=own)
+                output = node.step(Inputs(self.tick, self.tick / 10, np.empty(0, MEASUREMENT), heard))
+                self.disks[box] |= {entry[:3]: entry for entry in filter(is_fact, output.writes)}
+                mail += output.mail
+                carrier.tend()
+
+    @property
+    def beliefs(self):
+        return {"open" if node.following.moved(box) else "closed" for box, (node, _) in self.boxes.items()}
+
+
+@pytest.mark.parametrize(("truth", "lie"), [(None, "open"), ("open", "closed"), ("closed", "open")])
+def test_a_lie_ends_with_the_revocation_even_after_restarts(truth, lie):
+    row = Row()
+    if truth:
+        row.tell(lie, 0)
+        row.tell(truth, 3)
+    row.tell(lie, THIEF, version=2**63)
+    assert row.beliefs == {lie}
+    row.restart(*BOXES)
+    row.revoke()
+    assert row.beliefs == {truth or "closed"}
+
+
+def test_a_true_state_that_it_only_passed_on_stays():
+    row = Row()
+    row.tell("open", 0)
+    row.revoke()
+    assert row.beliefs == {"open"}
+
+
+def test_so_does_one_that_the_operator_told_it_first():
+    row = Row()
+    row.tell("open", THIEF, version=7)
+    row.tell("open", 0, 2, version=7)
+    row.revoke()
+    assert row.beliefs == {"open"}
+
+
+def test_so_does_one_that_an_earlier_release_stored():
+    row = Row()
+    for node, _ in row.boxes.values():
+        node.facts.note_switch = None
+    row.tell("open", THIEF)
+    row.restart(*BOXES)
+    row.tell("closed", THIEF)
+    row.revoke()
+    assert row.beliefs == {"open"}
+
+
+@still_broken("only the boxes that had it from the thief know that")
+def test_a_lie_ends_though_those_who_first_heard_it_are_gone():
+    row = Row()
+    row.tell("open", THIEF)
+    del row.boxes[0], row.boxes[2]
+    row.revoke()
+    assert_mended(row.beliefs == {"closed"}, row.beliefs)
