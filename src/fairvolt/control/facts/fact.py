@@ -31,8 +31,8 @@ class FactKind(IntEnum):
     REVOCATIONS = 4
     IN_SERVICE = 5  # inverters behind a tie are, since the closing that has this version
     HOME = 6  # see `orders.inheritance`
-    RUN_OUT = 7  # see `orders.running_out`
-    HEARSAY = 8  # see `hearsay`
+    RUN_OUT = 128  # see `orders.running_out`
+    HEARSAY = 129  # see `hearsay`
 
 
 NEVER_PASSED_ON = FactKind.HOME, FactKind.RUN_OUT, FactKind.HEARSAY
