@@ -5,6 +5,6 @@
 **Cause.** Only a child shell removed them, and it died of the same signal.
 
 **Fix.** It ignores TERM, HUP and INT, and the launcher runs it again if it was killed. It also removes tokens' drafts, and credentials that were set aside as damaged.
-Nothing can run after SIGKILL to both, or a power cut. **Cost:** none.
+For SIGKILL to both, see [a power cut](a-power-cut-left-secrets.md). **Cost:** none.
 
 **Test.** `tests/keys/test_secrets_on_disk.py`.

@@ -2,11 +2,15 @@
 
 from contextlib import ExitStack, closing
 
+import pytest
 from credentials import keyring_of
 from keys.test_links import Street
 from known_faults import assert_mended, still_broken
 from real_cluster import until
 
+from fairvolt.control.registry.records import VERSIONS_PER_EPOCH, Entry
+from fairvolt.keys.authority import Authority
+from fairvolt.keys.badge import Right
 from fairvolt.wire.addresses import loopback_addresses
 from fairvolt.wire.broadcast import Cargo
 from fairvolt.wire.endpoint import Endpoint
@@ -38,3 +42,23 @@ def test_three_machines_of_six_do_not_vouch_for_each_other():
 
         until(have_met)
     assert_mended(not keyrings[0].has_caught_up, keyrings[0].consulted)
+
+
+@still_broken("every secret is derived from operator-key, which does not rotate")
+def test_a_rotation_shuts_out_whoever_has_copied_the_operators_key(machines):
+    token = Authority(machines.folder.operator_key()).token("thief", Right.CHANGE, 2**32 - 1)
+    assert machines.do("rotate-keys") == 0
+    assert_mended(not (taking := machines.taking(token.text(), {})), taking)
+
+
+@still_broken("a box that was replaced may have only one neighbor to tell it so")
+def test_no_single_neighbor_stops_a_box_as_if_that_was_replaced():
+    street = pytest.importorskip("drill_agents").settled(3)
+    record = (box := street.serving[0]).node.registry.record(0)
+    street.kill(1, down_ticks=5)
+    false = record._replace(version=record.version + VERSIONS_PER_EPOCH)
+    street.disks[1].write(street.tick, [Entry(1, 0, false.version, false.encode())])
+    street.disks[1].poll(street.tick + 1)
+    street.run(30)
+    street.settle()
+    assert_mended(street.serving[0] is box, box.node.registry.recovery.delay)

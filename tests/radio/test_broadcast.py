@@ -57,13 +57,14 @@ def network(monkeypatch):
 def test_neighbors_prove_themselves_in_two_greetings_and_then_keep_quiet(ip, monkeypatch):
     with Network(monkeypatch, ip) as network:
         a, b = network.box(0, [1]), network.box(1, [0])
-        assert [network.told(a, b) for _ in range(9)] == [(False, True)] + [(True, True)] * 8
+        assert [network.told(a, b) for _ in range(9)] == [(False, False)] + [(True, True)] * 8
         assert network.told(b, a) == (True, True)
         assert [broadcast.peek(data).kind for data in network.tap.receive(99)].count(Cargo.GREETING) == 2
 
 
 def test_a_stranger_is_greeted_only_if_its_clock_is_off(network):
     hearer, on_time, off = (network.box(number) for number in range(3))
+    network.now_s += 30
     assert network.told(on_time, hearer) == (False, True) and not hearer._counts["sent"]
     assert [network.told(off, hearer, error_s=-1e9) for _ in range(2)] == [(False, False), (True, True)]
 
@@ -118,12 +119,22 @@ def test_an_address_that_reaches_no_group_is_refused(text):
         parse_group(text, "--broadcast")
 
 
-@pytest.mark.parametrize("ahead_s", [0, pytest.param(10, marks=still_broken("only clocks date an unproven frame"))])
-def test_a_frame_from_just_before_a_start_is_not_taken(network, ahead_s):
+@pytest.mark.parametrize(
+    ("ahead_s", "after_s"),
+    [
+        (0, 0),
+        (10, 0),
+        (29, 0),
+        (29, 31),
+        pytest.param(90, 90, marks=still_broken("only clocks date an unproven frame")),
+    ],
+)
+def test_a_frame_from_just_before_a_start_is_not_taken(network, ahead_s, after_s):
     a, b = network.box(0), network.box(1)
     network.told(a, b, ahead_s)
     network.now_s += 2
     recording, restarted = network.tap.receive(99), network.box(1)
+    network.now_s += after_s
     for data in recording:
         network.tap.send(data)
     (cast,) = restarted.receive()

@@ -21,6 +21,7 @@ from fairvolt.grid.live_network import LiveNetwork
 from fairvolt.grid.weather import Weather
 from fairvolt.record import checksums, joined, layout, public, rolling
 from fairvolt.record.bundles import bundled_regions
+from fairvolt.record.run_secrets import remove_if_left
 from fairvolt.record.strikes import as_struck
 from fairvolt.scenario.events import parse_event
 from fairvolt.scenario.join import Join, read_joins, with_device
@@ -93,6 +94,7 @@ class Record:
         try:
             with files.Lock(self.folder):
                 self.require_in_place()
+                remove_if_left(self.folder / layout.CLUSTER)
                 yield
         finally:
             self.require_in_place()

@@ -1,8 +1,9 @@
 """Short tagged datagrams for every box in range, with no chatter while no box has started.
 
 Each names its sender's start, a random number, and has a stamp that only rises. A start is proven to be no recording
-once it has echoed ours in a greeting. Until then its datagrams count only if stamped lately, and since our start.
-Any box can make a tag under the frame key. So letters and greetings also have one for each neighbor that they are for.
+once it has echoed ours in a greeting. Until then its datagrams count only if stamped lately, and since our start
+even if its clock is ahead. Any box can make a tag under the frame key.
+So letters and greetings also have one for each neighbor that they are for.
 """
 
 import random
@@ -158,7 +159,7 @@ class Broadcaster:
             self._keys.note_trouble(sender)
         is_proven = start.generation >= self._generations.of(sender) and stamp >= start.proving_stamp
         age_s = (_present_stamp() - stamp) / _STAMPS_PER_S
-        is_recent = is_proven or (abs(age_s) < _RECENT_S and age_s <= time.monotonic() - self._started_s)
+        is_recent = is_proven or (abs(age_s) < _RECENT_S and age_s + _RECENT_S <= time.monotonic() - self._started_s)
         if is_proven and sender in self.heard_s:
             self.heard_s[sender] = time.monotonic()
         elif sender in self.heard_s or (kind == Cargo.FRAME and not is_recent):

@@ -1,6 +1,5 @@
 """The cluster of a run on one machine, whose files lie inside the record."""
 
-import subprocess
 from collections.abc import Iterator
 from contextlib import contextmanager, suppress
 from typing import Any
@@ -12,18 +11,12 @@ from fairvolt.grid import nameplates
 from fairvolt.host import counters
 from fairvolt.host.grid_copy import SITE_FILES
 from fairvolt.host.store_file import FILE_NAME, PARTS
-from fairvolt.keys import keyring
-from fairvolt.keys.store import CREDENTIALS, REVOCATIONS, TOKENS
-from fairvolt.record import layout
+from fairvolt.keys.store import REVOCATIONS
+from fairvolt.record import layout, run_secrets
 from fairvolt.record.write import starting_record
 from fairvolt.scenario.model import Scenario
-from fairvolt.wire.folder import PRIVATE_KEY, ClusterFolder
+from fairvolt.wire.folder import ClusterFolder
 
-_SECRETS = ("token", "read-token", PRIVATE_KEY, CREDENTIALS, TOKENS, ".*token.draft", f"data/*/*{keyring.FILE_NAME}")
-# It waits until its input closes, so the secrets also go if the launcher is killed. systemd signals every process.
-_REMOVE_SECRETS = (
-    f'trap "" TERM HUP INT; read _; cd "$0" && rm -rf -- {" ".join(_SECRETS)} data/*/.{keyring.FILE_NAME}.draft'
-)
 _STORED = (*(FILE_NAME + part for part in PARTS), nameplates.FILE_NAME, counters.FILE_NAME, layout.JOINS)
 
 
@@ -37,18 +30,15 @@ def launched_cluster(
     with starting_record(claim, scenario, "light" if budget_bytes else "full", placed.host, info) as draft:
         plan = write_cluster(scenario, draft / layout.CLUSTER, control, hosts, grids, None, placed).plan()
         info |= run_info(plan, budget_bytes)
+        run_secrets.mark_as_passing(draft / layout.CLUSTER)
     del placed  # only the hosts need its settings
     folder = ClusterFolder(claim.folder / layout.CLUSTER)
-    words = ["sh", "-c", _REMOVE_SECRETS, str(folder.path.absolute())]
-    remover = subprocess.Popen(words, stdin=subprocess.PIPE, process_group=0)
     growing = _written_by_processes(hosts, grids)
     try:
-        files.start_growing(claim.folder, growing)
-        yield folder
+        with run_secrets.removed_afterwards(folder.path):
+            files.start_growing(claim.folder, growing)
+            yield folder
     finally:
-        remover.communicate()
-        if remover.returncode:  # it was killed
-            subprocess.run(words, stdin=subprocess.DEVNULL, process_group=0, check=False)
         with suppress(OSError):
             files.stop_growing(claim.folder, [*growing, *layout.GROWING])
 
