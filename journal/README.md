@@ -279,6 +279,7 @@ Each entry is as it was written, so its names and figures are those of its commi
 - [Fairness was called kept on an idle controller's word](bug-audit-fairness-on-a-controllers-word.md)
 - [A falling command was called disobedient](bug-audit-falling-command-disobeys.md)
 - [Lateness that never was erased a breach](bug-audit-false-lateness-erases-breach.md)
+- [A silent controller's first command was called a push away](bug-audit-first-command-called-pushing-away.md)
 - [A floor that was passed between two editions was forgiven](bug-audit-floor-passed-between-editions.md)
 - [A rolling audit forgot who had an order](bug-audit-forgets-who-has-an-order.md)
 - [Four ways for a true breach to pass](bug-audit-four-lenient-rules.md)

@@ -23,6 +23,14 @@ def test_it_stops_pushing_away_two_seconds_into_the_silence(turns_at_s, verdict)
     assert state(summary, "fallback") == verdict
 
 
+@pytest.mark.parametrize(("then", "rules"), [(0, set()), (-0.3, {"pushes away"})])
+def test_a_restart_may_take_up_a_lagging_output_but_not_keep_it(then, rules):
+    line = sagging(event(8, "crash", devices=EVERY_DEVICE, down_s=0.1, disk="kept"), duration_s=14, lag_s=3)
+    block = play(line, ratio=steps((0, -1), (6.5, 0), (8.1, then)), silent=SILENT, epoch=steps((8, 1)), resumes=True)
+    assert not block.cmd_kvar[79].any() and (block.cmd_kvar[80:86].min(axis=0) < -1).all()
+    assert broken(judge(line, block), "fallback") == rules
+
+
 def test_a_small_push_away_later_on():
     summary = audit(sagging(duration_s=12), ratio=steps((10, [0, 0, -0.01, 0])), silent=SILENT)
     assert first_breach(summary, "fallback").items() >= {"rule": "pushes away", "devices": ["d2"], "t_s": 10.1}.items()

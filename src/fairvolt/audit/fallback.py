@@ -8,7 +8,7 @@ from typing import Annotated, NamedTuple
 import numpy as np
 
 from fairvolt.array_types import FlagTable
-from fairvolt.audit.columns import Bytes, Counts, Reals, Truths
+from fairvolt.audit.columns import Bytes, Counts, Numbers, Reals, Truths
 from fairvolt.audit.hunting import Hunting
 from fairvolt.audit.plant import SILENT_TICKS, Plant, Ratings
 from fairvolt.audit.ratios import FULL_RAMP, table_kw
@@ -118,6 +118,7 @@ class _Shown(NamedTuple):
     read_pu: Reals
     silent_ticks: Counts
     command_age_ticks: Bytes
+    epoch: Numbers
 
     @classmethod
     def of(cls, block: Block, kw: Array) -> "_Shown":
@@ -165,6 +166,9 @@ def _find_pushes(
                 hidden = where((side > of_vars) & ratings.is_solar[d] & (now.p_kw[at, d] <= 0), ratings.kw[d], 0)
 
                 cap = where(goes_on, command_cap[d], last_command + _REACTION_STEPS * step)
+                # A restarted controller must ramp from the output, which may lag behind the last command.
+                is_first = now.epoch[at, d] != before.epoch[at - 1, d]
+                cap = where(is_first, maximum(cap, way * last_outputs[at - 1, d] + step), cap)
                 cap = maximum(cap - where(accepted[at, d] | (age_ticks > COMMAND_LIFE_TICKS), step, 0), 0)
                 command_cap[d] = where(barred[side, d], cap, command + _REACTION_STEPS * step)
                 cap = where(goes_on, output_cap[d], maximum(way * last_outputs[at - 1, d], 0) + hidden)

@@ -5,11 +5,11 @@ from typing import Any, NamedTuple
 
 import numpy as np
 
-from fairvolt.audit.customers import Enrollment
 from fairvolt.audit.ratio_table import VAR_SHARE, Charge, Table
 from fairvolt.audit.territory import Territory
 from fairvolt.compiled import Doubles, Flags, Floats, inlined, minimum, single
 from fairvolt.grid import hardware
+from fairvolt.grid.customers import Enrollment
 from fairvolt.grid.live_wires import LiveWires
 from fairvolt.grid.network import Network, build_network
 from fairvolt.grid.polling import Beats

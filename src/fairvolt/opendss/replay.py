@@ -6,9 +6,8 @@ from typing import Any
 
 import numpy as np
 
-from fairvolt.audit.customers import Customers, Enrollment
-from fairvolt.audit.stretch import cut
 from fairvolt.errors import InputError
+from fairvolt.grid.customers import Customers, Enrollment
 from fairvolt.grid.live_network import LiveNetwork
 from fairvolt.grid.weather import Weather
 from fairvolt.opendss.accuracy import TOLERANCE_PU
@@ -64,7 +63,7 @@ def replay(folder: Path, master: Path | None = None, every_ticks: int = TICKS_PE
             tick = block.first_tick + at
             sun, load, source_pu = weather.at(tick)
             state = block.p_kw[at].astype(float), block.q_kvar[at].astype(float), load, source_pu
-            served.admit(enrollment.has_begun(cut(block, at, at + 1)))
+            served.admit(enrollment.has_begun(block, at))
             network, watched = live.at(tick), customers & ~live.wires.dead
             twin.set_switches(live.switchgear.closed)
             network.steppers = block.steppers[at]

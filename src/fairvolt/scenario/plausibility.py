@@ -6,7 +6,6 @@ from pathlib import Path
 
 import numpy as np
 
-from fairvolt.errors import InputError
 from fairvolt.scenario.model import Scenario
 from fairvolt.scenario.problems import Problems, quoted
 from fairvolt.scenario.tree import sums_along, sums_below
@@ -100,10 +99,10 @@ def doubts(scenario: Scenario) -> Iterator[tuple[str, str]]:
 
 
 def _check_return_paths(scenario: Scenario, circuit: Mapping[str, Array], table: Path, problems: Problems) -> None:
-    from fairvolt.grid.unbalanced.return_paths import NO_RETURN, ReturnPaths
+    from fairvolt.scenario.return_paths import NO_RETURN, ReturnPaths
 
     devices, buses = scenario.devices, scenario.buses.name[scenario.devices.bus]
-    with suppress(InputError):  # the network refuses a circuit that is incomplete
+    with suppress(KeyError):  # the network refuses a circuit that is incomplete
         for row in ReturnPaths(circuit).lacking(buses, devices.kva):
             problems.add(f"{table}, {quoted(devices.name[row])}: bus {quoted(buses[row])} {NO_RETURN}")
 

@@ -7,11 +7,11 @@ import numpy as np
 from fairvolt.cluster.grid_process.description import Description
 from fairvolt.errors import InputError
 from fairvolt.grid.distance import nearest_by
-from fairvolt.grid.unbalanced.return_paths import NO_RETURN, ReturnPaths
 from fairvolt.opendss.zoning import regulators_feeding
 from fairvolt.scenario.join import Join, bus_rows, with_device
 from fairvolt.scenario.line_switches import segment_heads
 from fairvolt.scenario.model import Scenario
+from fairvolt.scenario.return_paths import NO_RETURN, ReturnPaths
 from fairvolt.scenario.tree import sums_along
 from fairvolt.units import KVAR_SHARE, Array
 

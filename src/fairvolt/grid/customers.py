@@ -17,9 +17,9 @@ class Enrollment:
             if event.kind == "enroll":
                 self._first_tick[event.devices] = event.tick
 
-    def has_begun(self, block: Block) -> Array:
+    def has_begun(self, block: Block, at: int = 0) -> Array:
         """Perhaps before this record did. A change to a device that is yet to come is no retirement."""
-        return block.enrolled[0] | (block.version[0] > 0) & (block.first_tick > self._first_tick)
+        return block.enrolled[at] | (block.version[at] > 0) & (block.first_tick + at > self._first_tick)
 
 
 class Customers:
