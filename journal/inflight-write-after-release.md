@@ -46,3 +46,6 @@ Never enabling a limit of 100% would not do: the late enable may be that of a re
 
 **Also open is a client that commands just as an agent would.** It leaves the same registers as an earlier box that is cut off, or whose timers have stuck. To learn more takes a wait of `revert_s`,
 in which a dead box's command may outlive its promise: a read restarts a Fronius's timer, and so does the write of a timer that stops a twin. Safety comes first, so both are switched off.
+
+**The first case that showed it no longer meets its write.** It waits for a limit's enable just after `engage`, in a zone that needs none. At 0a5b6a60 the roof was then still 14 W short of its sun, after the trial cap,
+and the agent took that over as a curtailment for two polls. The probe now lasts a poll longer after that cap, and the 5 W that are left are not worth a limit. The case needs a real spill or cut.

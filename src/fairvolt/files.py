@@ -93,10 +93,11 @@ class Claim(Lock):
                 raise
 
     @contextmanager
-    def replacing(self) -> Iterator[Path]:
+    def replacing(self, early: Sequence[str] = ()) -> Iterator[Path]:
         """An empty folder to write in. If all goes well, its files take the place of the claimed names.
 
         After that the claim is a plain Lock, which other readers and writers of the same work may share.
+        Added files that match `early` are in place before any old one goes, since they may hold what that did.
         """
         assert self._handle is not None
         with writing_to(self.folder):
@@ -105,7 +106,7 @@ class Claim(Lock):
             draft.mkdir()
             try:
                 yield draft
-                self._move_in(draft)
+                self._move_in(draft, {path for name in early for path in draft.glob(name)})
             finally:
                 _remove_draft(draft)
             fcntl.flock(self._handle, fcntl.LOCK_SH)
@@ -119,7 +120,7 @@ class Claim(Lock):
                     folder.rmdir()
         super().close()
 
-    def _move_in(self, draft: Path) -> None:
+    def _move_in(self, draft: Path, early: set[Path]) -> None:
         new = {path: self.folder / path.relative_to(draft) for path in sorted(draft.rglob("*"))}
         refuse_links(self.folder, (path.parent.relative_to(draft) for path in new))
         listed = _List(self.folder)
@@ -127,17 +128,21 @@ class Claim(Lock):
         old = set(_files_under(self.folder, [name for name in self._names if name not in aside]))
         in_the_way = [target for path, target in new.items() if path.is_file() and os.path.lexists(target)]
         _refuse(listed, sorted(old.union(in_the_way).difference(_files_under(self.folder, aside))))
-        _set_aside(self.folder, [path for name in aside for path in self.folder.glob(name)], set(in_the_way))
+        unknown = [path for name in aside for path in self.folder.glob(name)]
         lines = [_line(self.folder, target, path) for path, target in new.items() if path.is_file()]
         _append(self.folder, lines)
         sync(self.folder / LIST, *filter(Path.is_file, new))
+        for path in (path for path in early if not os.path.lexists(new[path])):
+            new[path].parent.mkdir(parents=True, exist_ok=True)
+            sync(path.replace(new[path]).parent)
+        _set_aside(self.folder, unknown, set(in_the_way))
         for path in old.difference(new.values()):
             path.unlink()
             _remove_empty(path.parent, self.folder)
         for path, target in new.items():
             if path.is_dir():
                 target.mkdir(exist_ok=True)
-            else:
+            elif path.exists():
                 path.replace(target)
         gone = {path.relative_to(self.folder).as_posix() for path in old.union(new.values())}
         kept = [line for line in listed.lines if "file" in line and line["file"] not in gone]

@@ -156,3 +156,15 @@ def test_a_roof_that_the_last_release_engaged_and_cut_is_driven_and_released_who
     box.drive(0, 0, box.gives(1.99, 0), scale=0.4)
     box.release()
     eventually(lambda: changed(box) == {}, 1)
+
+
+def test_a_value_that_a_coarser_scale_factor_has_rounded_is_still_the_agents(box):
+    box = engaged(box, MODERN._replace(fixed_caps=True), replace_curve=False)
+    box.drive(-0.976, 0, lambda: 60.46 < box.server.get(*LIMIT) < 60.49)
+    eventually(lambda: box.driver.lease > 1)
+    for _ in range(2):
+        box.server.rescale()
+        eventually(after(1.5))
+    assert box.server.get(*LIMIT) == pytest.approx(60.5)
+    box.release()
+    assert changed(box) == {}

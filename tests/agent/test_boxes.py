@@ -4,6 +4,7 @@ import json
 import shutil
 from dataclasses import replace
 from itertools import combinations, pairwise
+from pathlib import Path
 
 import numpy as np
 import pytest
@@ -168,3 +169,22 @@ def test_boxes_share_a_channel_only_if_they_broadcast_and_keep_their_group(prepa
         assert prepared(*options) == (0, {(("ff02::fa%wpan0", 7398), True)}, "")
     assert prepared("--broadcast", "192.168.1.20")[0] == 2
     assert prepared("--broadcast", "none")[1] == {(None, False)}
+
+
+@pytest.mark.parametrize("returns", [False, True], ids=["as it is left out", "as it returns"])
+def test_a_prepare_that_is_cut_short_loses_no_boxs_edits(prepare, tmp_path, monkeypatch, returns):
+    def cut_short(path, target, replace=Path.replace):
+        if Path(target).name == "agent-3.toml":
+            raise SystemExit
+        return replace(path, target)
+
+    prepare(FIVE)
+    file, count = tmp_path / "out" / "agents" / "agent-39.toml", 4 + returns
+    file.write_text(file.read_text().replace("meter_var_sign = 1", "meter_var_sign = -1"))
+    if returns:
+        assert prepare(FIVE[:4], rows=ROWS[:4])[0] == 0
+    with monkeypatch.context() as dying, pytest.raises(SystemExit):
+        dying.setattr(Path, "replace", cut_short)
+        prepare(FIVE[:count], rows=ROWS[:count])
+    assert prepare(FIVE[:count], rows=ROWS[:count])[0] == 0
+    assert prepare(FIVE)[1][39].inverter.meter_var_sign == -1

@@ -119,6 +119,9 @@ class ControlState:
         for name in self.perhaps_agents(seen):
             if not self._is_own(name, seen):  # another start may go on to other values
                 self._forget_left(self._found[name].values)
+        for point in self._left.keys() & seen.keys():
+            if not self.differing({point: self._left[point]}, seen):  # its rounding outlasts a coarse scale factor
+                self._left[point] = seen[point]
         return seen
 
     def note_left(self, seen: Values) -> None:

@@ -179,7 +179,8 @@ class AgentNode(HostedNode):
             status |= {"soc": None} if reading.soc is None else {}  # the controller then has only the table's
         if why_silent := self.registry.why_silent:  # a replacement may have released it
             return status | {"mode": "recovering", "problem": why_silent}
-        return status | {"mode": self.engager.mode, "problem": driver.problem or driver.refusal or None} | self._standby
+        problem = driver.problem or driver.refusal or status.get("problem")
+        return status | {"mode": self.engager.mode, "problem": problem} | self._standby
 
     @property
     def is_reading_overdue(self) -> bool:
