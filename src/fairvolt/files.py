@@ -129,13 +129,15 @@ class Claim(Lock):
         in_the_way = [target for path, target in new.items() if path.is_file() and os.path.lexists(target)]
         _refuse(listed, sorted(old.union(in_the_way).difference(_files_under(self.folder, aside))))
         unknown = [path for name in aside for path in self.folder.glob(name)]
-        lines = [_line(self.folder, target, path) for path, target in new.items() if path.is_file()]
-        _append(self.folder, lines)
-        sync(self.folder / LIST, *filter(Path.is_file, new))
+        lines = {path: _line(self.folder, target, path) for path, target in new.items() if path.is_file()}
         for path in (path for path in early if not os.path.lexists(new[path])):
+            _append(self.folder, [lines[path]])
+            sync(self.folder / LIST, path)
             new[path].parent.mkdir(parents=True, exist_ok=True)
             sync(path.replace(new[path]).parent)
         _set_aside(self.folder, unknown, set(in_the_way))
+        _append(self.folder, [*lines.values()])
+        sync(self.folder / LIST, *filter(Path.is_file, new))
         for path in old.difference(new.values()):
             path.unlink()
             _remove_empty(path.parent, self.folder)
@@ -147,7 +149,7 @@ class Claim(Lock):
         gone = {path.relative_to(self.folder).as_posix() for path in old.union(new.values())}
         kept = [line for line in listed.lines if "file" in line and line["file"] not in gone]
         with open(self.folder / LIST, "r+b", opener=_open_list) as file:  # in place, since it is the lock
-            file.write(_encoded(kept + lines))
+            file.write(_encoded([*kept, *lines.values()]))
             file.truncate()
         sync(self.folder / LIST, *{path.parent for path in (*new.values(), *self._made)})
 
