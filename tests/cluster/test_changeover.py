@@ -15,6 +15,7 @@ import numpy as np
 import pytest
 from changing_fleet import cloudy_town, rewired
 from grid_schedules import GRID, Schedule
+from known_faults import assert_mended, still_broken
 from real_cluster import until
 
 from fairvolt.cli import main
@@ -28,6 +29,7 @@ from fairvolt.errors import CutShort, InputError
 from fairvolt.host.changeover import Changeover
 from fairvolt.operator import scripted_orders
 from fairvolt.operator.scripted import HttpOperator, _Schedule
+from fairvolt.operator.zones import fleet_standing
 from fairvolt.record import layout
 from fairvolt.scenario.events import with_events
 from fairvolt.scenario.join import Join
@@ -205,6 +207,18 @@ def test_a_summary_is_not_ok_while_devices_have_no_power(cluster, monkeypatch, c
     monkeypatch.setattr("fairvolt.operator.zones._ask", lambda *_: {"F01": {"devices": 8, "measured": 6, "dark": 2}})
     assert main(["status", "--summary", "--cluster", str(cluster)]) == 3
     assert capsys.readouterr().out.startswith("F01: OUTAGE; 18 of 24 measured; 6 without power")
+
+
+@still_broken("a zone's number cannot be told from a name that is a number")
+def test_a_summary_joins_the_parts_of_a_zone_that_one_host_knows_only_by_number(cluster, monkeypatch):
+    def rows(*names):
+        answers = [{name: {"devices": 8, "measured": 8}} for name in names]
+        monkeypatch.setattr("fairvolt.operator.zones._ask", lambda *_: answers.pop())
+        return {row["zone"]: row["devices"] for row in fleet_standing(ClusterFolder(cluster), 1).zones}
+
+    whole, mixed = rows("F01", "F01", "F01"), rows("F01", "F01", "0")
+    assert whole == {"F01": 24} and mixed in (whole, {"F01": 16, "0": 8})
+    assert_mended(mixed == whole, len(mixed))
 
 
 def test_a_scenarios_order_keeps_its_id_wherever_it_stands_in_the_file(cluster):

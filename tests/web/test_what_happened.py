@@ -1,19 +1,24 @@
 """The pages tell outages, transfers, jobs, orders and requests as they were."""
 
 import json
+from contextlib import closing
 from dataclasses import replace
 
 import numpy as np
 import pytest
+from audit_runs import feeder, play, steps
+from known_faults import assert_mended, still_broken
 from pages import find, reading, saved, seek, text
 from switched_grids import opens, transfer, two_feeders
 
 from fairvolt.audit import stretch
 from fairvolt.audit.auditor import Auditor
+from fairvolt.audit.check import check
 from fairvolt.audit.requests import parse
 from fairvolt.cluster.launcher.live_audit import LiveAudit
 from fairvolt.operator.log import log_line
 from fairvolt.record.read import Record
+from fairvolt.record.write import Recorder, start_record
 from fairvolt.scenario.order_events import order_id
 from fairvolt.simulation.simulate import simulate
 from fairvolt.web.bus_history import BusHistory
@@ -177,3 +182,21 @@ def test_the_live_audit_shows_no_breach_for_an_unlogged_change_once_it_is_commit
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="while it ramps to a cut, only its controller knows why")
 def test_the_live_audit_shows_no_breach_while_an_unlogged_cut_is_under_way(false_breaches):
     assert not false_breaches[0]
+
+
+@still_broken("hosts report a cut only after 3 s")
+def test_the_live_audit_shows_no_breach_before_hosts_report_a_cut(tmp_path):
+    world, hosts = feeder(duration_s=45), np.array([0, 0, 1, 1])
+    start_record(tmp_path, world, placement=hosts, mode="run").close()
+    with closing(Recorder(tmp_path, world)) as recorder:
+        recorder(play(world, ratio=steps((0, 0.5), (36, [0.5, 0.5, 0.3, 0.3]))))
+    audit, shown = LiveAudit(tmp_path, 0, world, hosts), set()
+    for t_s, block in enumerate(seconds_of(Record(tmp_path))):
+        if t_s == 38:
+            report = {"format": 1, "host": 0, "t_s": 38, "unheard_since_s": {"1": 35}}
+            (tmp_path / "hearing.jsonl").write_text(json.dumps(report) + "\n")
+        audit.feed([block])
+        shown |= {(t_s, rule) for tally in audit.findings().promises.values() for rule in tally.counts}
+    assert not any(promise["counts"] for promise in check(tmp_path, 1)["promises"].values())
+    assert shown <= {(36, "unfair"), (37, "unfair")}
+    assert_mended(not shown, len(shown))

@@ -12,7 +12,11 @@ def configure(parser: argparse.ArgumentParser) -> None:
     add_scenario_options(parser)
     add_control_option(parser)
     parser.add_argument(
-        "--out", type=Path, required=True, metavar="DIR", help="for the record; replaces an earlier one"
+        "--out",
+        type=Path,
+        required=True,
+        metavar="DIR",
+        help="for the record; replaces an earlier one, unless that rolls",,
     )
     parser.add_argument("--hosts", type=int, default=3, metavar="N", help="virtual machines, a disk each (default: 3)")
     parser.add_argument("--jobs", type=int, metavar="N", help="cores to fill (default: all)")

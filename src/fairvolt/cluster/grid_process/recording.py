@@ -130,7 +130,7 @@ def _serve(brief: Brief, inbox: Iterator[tuple], disk: RecordDisk, watch_fd: int
                     if watcher and not watcher.full:
                         watcher.put(part, block)
                 case ("joins", joins):
-                    if roller and (first_id := undone.first_replaced_by(joins)) is not None:
+                    if (first_id := undone.first_replaced_by(joins)) is not None:
                         for recorder in recorders.values():
                             disk.write(recorder.close)
                         disk.write(undone.strike_from, first_id)

@@ -4,8 +4,9 @@ import fcntl
 import itertools
 import json
 import math
+import shutil
 import time
-from collections.abc import Iterator
+from collections.abc import Iterator, Sequence
 from contextlib import ExitStack, contextmanager, suppress
 from pathlib import Path
 from typing import Any
@@ -63,6 +64,26 @@ def _shelve(out: Path, stage: tuple[int, int]) -> None:
     for name in names:
         (out / name).rename(shelf / name)
     files.sync(shelf, shelf.parent, out)
+
+
+def shelve_ticks(out: Path, numbers: Sequence[int]) -> None:
+    """Those of the numbered regions become a record of their own. It goes on where a killed one has stopped."""
+    shelves = (out / SHELF / f"before-restore-{min(numbers)}.{count}" for count in itertools.count(1))
+    regions = Record(out).regions()
+    prefixes = tuple(layout.region_prefix(regions[number]) for number in numbers)
+    with rolling.locked(out):
+        shelf = next(shelf for shelf in shelves if not (shelf / layout.INFO).exists())
+        shutil.copytree(out / layout.SCENARIO, shelf / layout.SCENARIO, dirs_exist_ok=True)
+        for name in (layout.SIGNALS, layout.DEVICES):
+            (shelf / name).mkdir(exist_ok=True)
+            for piece in [path for path in (out / name).iterdir() if path.name.startswith(prefixes)]:
+                piece.rename(shelf / name / piece.name)
+            files.sync(shelf / name, out / name)
+        for path in (path for pattern in (files.LIST, layout.HOSTS, *layout.GROWING) for path in out.glob(pattern)):
+            write_whole(shelf / path.relative_to(out), path.read_bytes())
+        (shelf / _UNSEALED).touch()
+        files.sync(*(shelf / layout.SCENARIO).rglob("*"), shelf / layout.SCENARIO, shelf, shelf.parent, out)
+        write_whole(shelf / layout.INFO, (out / layout.INFO).read_bytes())
 
 
 def copy_list(out: Path, target: Path) -> None:

@@ -6,6 +6,7 @@ from contextlib import suppress
 from pathlib import Path
 
 from fairvolt.cluster.grid_process.record import recorded_joins
+from fairvolt.cluster.grid_process.shelving import shelve_ticks
 from fairvolt.errors import InputError
 from fairvolt.record import layout, rolling
 from fairvolt.record.read import Record
@@ -24,13 +25,15 @@ class UndoneJoins:
         return min(others, default=None)
 
     def strike_from(self, first_id: int) -> None:
-        """Their ticks can be read only while they are on the list, so those go into the accounts first."""
+        """Their ticks can be read only while they are on the list, so those go into the accounts, or onto a shelf."""
         from fairvolt.audit.sealing import seal
 
         if first_id not in self._recorded:
             return
-        record = Record(self._out)
-        seal(self._out, self._regions, record.last_tick)
+        if (record := Record(self._out)).rolls:
+            seal(self._out, self._regions, record.last_tick)
+        else:
+            shelve_ticks(self._out, self._regions)
         undone = range(first_id, max(self._recorded) + 1, record.info["grids"])
         with rolling.locked(self._out):
             lines = [join.for_record() + b"\n" for join in recorded_joins(self._out) if join.id not in undone]
