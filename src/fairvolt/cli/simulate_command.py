@@ -16,7 +16,7 @@ def configure(parser: argparse.ArgumentParser) -> None:
         type=Path,
         required=True,
         metavar="DIR",
-        help="for the record; replaces an earlier one, unless that rolls",,
+        help="for the record; replaces an earlier one, unless that rolls",
     )
     parser.add_argument("--hosts", type=int, default=3, metavar="N", help="virtual machines, a disk each (default: 3)")
     parser.add_argument("--jobs", type=int, metavar="N", help="cores to fill (default: all)")
