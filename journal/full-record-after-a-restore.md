@@ -2,7 +2,7 @@
 
 **Found by** the outside check of 0a5b6a60 (upkeep/restore-mixes-up-accounts). [The first fix](accounts-by-name.md) mended only rolling records.
 
-**How it showed.** After a restore of every disk, a new installation took the id of an undone one, and with it that one's place in the record. The undone one lost its account.
+**How it showed.** After a restore of every disk, a new installation took the id of an undone one, and with it that one's place in the record. `check` then refused the whole record, since the new name had no rows in the old ticks, so it gave no accounts.
 
 **Cause.** A record's columns go by the order of ids, and `check` reads all of a full record with the latest list. Sealing, which mends a rolling record, keeps nothing here.
 

@@ -12,7 +12,7 @@ from typing import TYPE_CHECKING, Any, TextIO
 
 from fairvolt import files
 from fairvolt.cli.channel_option import add_channel_option
-from fairvolt.control.rules import DEFAULT_RULE, rule_names
+from fairvolt.cli.process_options import add_control_option
 from fairvolt.errors import InputError
 from fairvolt.launch.campaign import FAMILIES
 from fairvolt.launch.campaign.traits import Wishes
@@ -33,7 +33,7 @@ def configure(parser: argparse.ArgumentParser) -> None:
     add("--first", type=int, default=1, metavar="N", help="the first seed (default: 1)")
     add("--count", type=int, default=20, metavar="N", help="how many seeds (default: 20)")
     add("--jobs", type=int, metavar="N", help="scenarios to run at once (default: one for each core)")
-    add("--control", default=DEFAULT_RULE, metavar="NAME", help=f"{', '.join(rule_names())} (default: {DEFAULT_RULE})")
+    add_control_option(parser)
     add("--family", choices=FAMILIES, default=FAMILIES[0], help=f"the kind of scenario (default: {FAMILIES[0]})")
     add("--regulators", choices=REGULATOR_CONTROLS, help="on feeders (default: own for even seeds, member for odd)")
     add_channel_option(parser)
