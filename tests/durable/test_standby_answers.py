@@ -54,6 +54,20 @@ def test_a_deaf_box_that_restarts_droops_for_an_inverter_without_a_curve():
     assert_mended(street.serving[0].writes > 0, street.status(0))
 
 
+def test_a_box_that_restarts_on_a_full_disk_commands_inside_its_cut_and_acknowledges_nothing_until_there_is_room():
+    street = settled(3, engage=True)
+    street.ask(0, "capacity", id="cut", scale=0.5)
+    street.disks[0].full.add(0)
+    for _ in range(2):
+        street.kill(0)
+        box = street.start(0)
+        street.run(20)
+        assert box.writes and street.inverters[0].command
+    assert "full" in street.attempt(0, "capacity", id="cut", scale=0.5)["reason"]
+    street.disks[0].full.clear()
+    street.settle()
+
+
 def test_a_release_names_the_unit_that_keeps_an_agents_cap():
     street = settled(4, engage=True)
     debt = {"identity": "A17", "to_restore": [[702, "WMax", [5000, 2487]]], "revert_s": 2}

@@ -16,6 +16,7 @@ from fairvolt.control.orders.marks import is_idle, presumed_limits
 from fairvolt.control.orders.order import Order, OrderKind, packed
 from fairvolt.control.orders.signatures import public_key_of, signed
 from fairvolt.control.registry.records import Engagement
+from fairvolt.host.order_desk import OrderRequest
 
 KEY, NOW_S, DAY_S = b"k" * 32, 1_800_000_000, 86_400
 
@@ -111,6 +112,21 @@ def test_it_learns_of_the_resume_that_it_missed_with_a_neighbor_down(disk):
     street.start(0)
     street.run(20)
     assert street.idles_during(5) == {False}
+
+
+@pytest.mark.parametrize("unheard", [set(), {1, 2, 3}])
+def test_a_box_that_new_tables_have_moved_keeps_its_pause_on_an_empty_disk_and_can_be_resumed(unheard):
+    street = OrderedStreet()
+    street.give(OrderKind.PAUSE)
+    moved, street.unheard = street._settings(0), unheard
+    moved.controller["zone"], street._settings = 1, lambda _: moved
+    street.restart("lost")
+    assert street.idles_during(20) == {True}
+    end = signed(Order(0, 1, OrderKind.PAUSE, 0, NOW_S + 900, ended=True).fact(), KEY)
+    street.serving[0].node.take_orders(OrderRequest(0, (end,), None), {"box": 0})
+    street.unheard = set()
+    street.run(20)
+    assert street.idles_during(1) == {False}
 
 
 def test_a_box_without_frames_gets_the_pause_that_it_was_cut_off_from():

@@ -10,6 +10,8 @@ from orders.test_catching_up import on
 from switched_grids import TAIL, transfer, two_feeders
 
 from fairvolt.commissioning.placement import place
+from fairvolt.control.orders.marks import mark_of
+from fairvolt.control.orders.order import Order, OrderKind, packed
 from fairvolt.signals import Why
 from fairvolt.simulation.region_run import RegionRun, VirtualCluster
 from fairvolt.units import BATTERY
@@ -154,3 +156,36 @@ def test_so_does_one_that_it_was_still_ramping_down_for(terms):
 def test_a_band_holds_through_a_lost_disk_while_it_hears_nobody():
     run = Ordered(sunny(30, order(10, "band", band_pu=[0.97, 1.03]), DEAF, crash(25, FAR, 1, "lost")))
     assert run.cluster.node.fleet.settings["band_pu"].max() == pytest.approx(1.03)
+
+
+@still_broken("a mark has room for a check of only 31 values")
+def test_no_renewal_of_a_reserve_has_the_mark_of_the_first():
+    first, *renewals = (Order(0, id_, OrderKind.RESERVE, packed(0.8), id_, 600) for id_ in range(1001))
+    alike = sum(mark_of([first, each], ()) == mark_of([first], ()) for each in renewals)
+    assert alike < 50
+    assert_mended(not alike, alike)
+
+
+@still_broken("its inverter would show no mark either if the pause had come just before the crash")
+def test_a_resume_holds_through_an_old_disk_while_it_hears_nobody():
+    orders = order(2, "pause", id="a"), order(15, "resume", ends=["a"])
+    run = Ordered(sunny(55, *orders, DEAF, crash(36, FAR, 1, "old"), {"at_s": 45, "kind": "heal"}))
+    assert run.summary["promises"]["safety"]["kept"] and run.acting(54, 55).all()
+    assert_mended(not (idle := (~run.acting(44, 45)).sum()), idle)
+
+
+@still_broken("its disk and its inverters agree that there was none")
+def test_a_pause_holds_through_an_old_disk_and_old_grid_data_while_it_hears_nobody():
+    scenario = sunny(32, order(10, "pause"), DEAF, crash(25, FAR, 1, "old"))
+    run = RegionRun(scenario, VirtualCluster(scenario, "corridor", place(NOON, 4), 4), lambda block: None)
+    cut_hosts_apart(run.control.node)
+    terminals = run.grid._terminals
+    for tick in range(300):
+        if tick == 90:
+            curves = terminals.curve[-20:].copy()
+        if tick == 255:
+            terminals.curve[-20:], terminals.mark[-20:] = curves, 0
+        run.step()
+    idle = run.control.node.core.orders.idle
+    assert idle[:-20].all()
+    assert_mended(idle.all(), (idle == 0).sum())

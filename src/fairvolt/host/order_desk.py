@@ -45,7 +45,8 @@ def answer_orders(
     is_named = np.isin(node.ids, [member for member in map(member_named, request.facts) if member is not None])
     regulates = (node.fleet.settings["kind"] == STEPPER) & facts.follows(request.zone)
     belongs = in_zone | regulates | (node.following.commissioned.settings["zone"] == request.zone)
-    has_left = ~belongs & np.isin(node.ids, facts.keepers(request.zone) + orders.obeying(request.zone))
+    former = facts.keepers(request.zone) + facts.seekers(request.zone) + orders.obeying(request.zone)
+    has_left = ~belongs & np.isin(node.ids, former)
     rows = np.flatnonzero(belongs | has_left | is_named)
     running = node.ids[rows[node.running[rows]]].tolist()
     if len(rows) and not orders.public_key:

@@ -134,6 +134,10 @@ class Facts:
         others = filter(None, map(self._holders.get, self._ids[~self.follows(zone)].tolist()))
         return [each.device for each in others if each.digest(zone) and any(map(needs_signature, each.of_zone(zone)))]
 
+    def seekers(self, zone: int) -> list[int]:
+        """Those that have left that zone, and may have lost orders of it."""
+        return [device for device in self.unsure if self.former_homes.get(device) == zone]
+
     def is_saved(self, device: int, fact: Fact) -> bool:
         return device in self._holders and self._holders[device].has_saved(fact)
 

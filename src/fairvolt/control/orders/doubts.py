@@ -10,7 +10,7 @@ import numpy as np
 from fairvolt.control.facts.gossip import Facts
 from fairvolt.control.following import Following
 from fairvolt.control.frames import Delivery
-from fairvolt.control.orders.marks import SOME_PAUSE, is_accounted_for
+from fairvolt.control.orders.marks import SOME_PAUSE, is_accounted_for, zone_named
 from fairvolt.control.registry.placement import Placement
 from fairvolt.control.settings import Fleet
 from fairvolt.units import STEPPER
@@ -72,11 +72,13 @@ class Doubts:
         welcomed = None if placement.backups else self._welcomed(heard, facts, fleet)
         for device, row, (zone, kind) in zip(devices, rows.tolist(), own, strict=True):
             zones = facts.zones_of(device) if kind == STEPPER else {zone, int(homes[row])}
+            if (name := self.named.get(device)) and zone_named(name) not in zones:  # only its record tells a box
+                facts.former_homes = {**facts.former_homes, device: zone_named(name)}
             if self.may_have_lost_a_pause(device) and device in facts.former_homes:
                 zones.add(facts.former_homes[device])
             host, grounds = int(placement.hosts[row]), self._grounds(device)
             awaited = [each for each in zones if not self._peers.has_caught_up(host, device, each, grounds)]
-            is_missing = (name := self.named.get(device)) and not is_accounted_for(name, facts.held_by(device))
+            is_missing = name and not is_accounted_for(name, facts.held_by(device))
             has_arrived = not awaited if welcomed is None else device in welcomed
             for doubts, is_over in ((self.starts, not (awaited or is_missing)), (self.moves, has_arrived)):
                 if is_over and doubts.pop(device, None) is not None:

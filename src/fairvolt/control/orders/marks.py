@@ -48,6 +48,10 @@ def name_of_latest(in_force: Iterable[Order]) -> int:
     return int.from_bytes(_NAME.pack(last.zone, last.id, last.given_s)) if last else 0
 
 
+def zone_named(name: int) -> int:
+    return _NAME.unpack(name.to_bytes(_NAME.size))[0]
+
+
 def is_accounted_for(name: int, held: Mapping[Key, Fact]) -> bool:
     """These have that order, its end, or a sweep that voids it."""
     zone, id_, given_s = _NAME.unpack(name.to_bytes(_NAME.size))

@@ -72,6 +72,7 @@ class Recovery:
         self.roll_call = RollCall(context, witnesses, forget_copy_on)
         self._last_version = 0  # in force, as far as it knows
         self._collecting_ticks = 0
+        self._is_unsaved = False  # only its witnesses have the adopted record
         self._frozen_ticks = 0  # since it last knew that it had not been replaced
         self.stage: Stage
         self._poll: Poll
@@ -87,6 +88,8 @@ class Recovery:
             return "a later start of this agent has taken over"
         if self.stage == Stage.FETCHING:
             return "it is catching up: no neighbor has given its record back yet"
+        if self.stage == Stage.COLLECTING and self._is_unsaved:
+            return "its disk is full or read-only, so it controls but acknowledges nothing"
         if self.stage == Stage.COLLECTING:
             awaited = sorted({*self._awaited(), *self.pages.awaited})
             return f"it is catching up: it collects its copies of the records of {awaited}"
@@ -156,7 +159,8 @@ class Recovery:
             self._step_fetching(tick)
         if self.stage == Stage.ADOPTING:
             self._adoption.step(tick)
-            if self._adoption.done:
+            self._is_unsaved = self._adoption.lacks_only_its_own and self._does_without_its_disk()
+            if self._adoption.done or self._is_unsaved:
                 self.record, self.stage = self._adoption.record, Stage.COLLECTING
                 latest = self.record
         if self.stage == Stage.COLLECTING:
@@ -167,12 +171,16 @@ class Recovery:
         else:
             self._briefing.stop()
 
+    def _does_without_its_disk(self) -> bool:
+        """To any later start that is an old disk, which two or more witnesses make up for."""
+        return self._store.is_failing and len(self._witnesses.ids) > 1
+
     def _step_claiming(self, tick: int) -> None:
         poll, device = self._poll, self._context.device
         if poll.refused:
             self.claim(above=epoch_of(max(poll.refused.values())))
         elif (
-            self._context.save(self._claim, committed=0)
+            (self._context.save(self._claim, committed=0) or self._does_without_its_disk())
             and poll.won(tick)
             and poll.has_waited
             and not self._is_misled()
@@ -207,7 +215,8 @@ class Recovery:
             self._collecting_ticks += 1
             self.pages.step(tick, page_is_lost)
             self._has_collected = not (self._awaited() or self.pages.awaited)
-        if self._has_collected:
+        self._is_unsaved = self._is_unsaved and not self._context.save(self.record, committed=0)
+        if self._has_collected and not self._is_unsaved:
             self.stage = Stage.CURRENT
 
     def _awaited(self) -> list[int]:

@@ -91,6 +91,7 @@ class WitnessStore(ReplicaStore):
     def __init__(self, send: Callable[[int, Message, int], None], nonce: int) -> None:
         super().__init__(lambda holder, answer, host: send(holder, self._signed(holder, answer), host))
         self.may_be_replaced = False
+        self.is_failing = False  # its disk has refused the last write
         self.unconfirmed_for: dict[int, bool] = {}  # by the device that claims
         self.may_have_twin_for: dict[int, bool] = {}  # likewise, until it has asked its own witnesses
         self.briefers: set[int] = set()  # devices that have admitted this start
@@ -102,6 +103,10 @@ class WitnessStore(ReplicaStore):
         self.load(stored)
         held = self._synced.get(holder, {})
         self._memory = {device: Memory.UNPROVEN for device, versions in held.items() if _newest(versions)}
+
+    def finish(self, entry: Entry, synced: bool, running: bool) -> None:
+        self.is_failing = not synced
+        super().finish(entry, synced, running)
 
     def memory(self, device: int) -> Memory:
         return self._memory.get(device, Memory.BLANK)
