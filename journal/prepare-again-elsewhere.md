@@ -18,3 +18,7 @@ Asking for `--new` at every first `prepare` would have broken each script that f
 Test: `test_a_scenarios_boxes_begin_a_new_cluster_only_when_that_is_asked_for`.
 
 A missing or empty `cluster.json` led the same way. That is now refused, and the message names the file. Test: `test_boxes_whose_cluster_file_is_damaged_do_not_begin_anew`.
+
+A moved scenario, another user and a folder of 0.2.0 were still left. `prepare` now also looks beside the scenario's folder, and notes each box by name and address, unless that is on loopback.
+What remains has no trace that it could read. Calling the boxes was weighed, but they may be off, and a new cluster has no key that theirs would answer.
+Tests: `test_boxes_of_an_earlier_release_begin_no_new_cluster_when_their_table_has_moved` and the two after it.

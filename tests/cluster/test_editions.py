@@ -24,7 +24,7 @@ from fairvolt.scenario.load import load_scenario
 from fairvolt.scenario.regions import split, subset
 from fairvolt.scenario.write import write_scenario
 from fairvolt.wire.addresses import Addresses, read_addresses
-from fairvolt.wire.moves import Moves
+from fairvolt.wire.moves import Moves, ring_of
 
 TOWN = cloudy_town(60, feeders=12)
 NAMES = TOWN.devices.name.tolist()
@@ -52,6 +52,18 @@ def test_ids_zones_and_installations_last_through_editions(tmp_path):
         assert linked_names(later) == linked_names(tables) | {frozenset(("installed", NAMES[n])) for n in (7, 8)}
         assert later.devices.name[~later.enrolled_at_start].tolist() == ["installed"]
         earlier = later
+
+
+@pytest.mark.parametrize("lost", range(6))
+def test_a_handover_leaves_three_copies_of_a_record_whose_controller_is_stopped_and_has_lost_its_disk(lost):
+    moves = Moves(np.arange(6), np.arange(6), np.arange(6, 12))
+    body = Record(lost, 1001, 0.5, True, 0.4, ()).encode()
+    held = {host: [Entry(backup_holder(host), lost, 1001, body)] for host in ring_of(moves.before).backup_hosts(lost)}
+    fetched = [
+        any(list(due_to(host, source, held.get(source, []), moves)) for source in moves.sources(host))
+        for host in moves.after.tolist()
+    ]
+    assert sum(fetched) >= 3
 
 
 RETIRES = with_events(TOWN, [{"at_s": 50, "kind": "retire", "devices": NAMES[:1]}])

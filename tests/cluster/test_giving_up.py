@@ -114,7 +114,7 @@ def test_a_host_that_is_known_to_lack_a_change_waits_all_the_same_and_nobody_is_
     world.give_up_the_holders(unaware=())
     world._wait(4 * WAIT_TICKS)
     assert not world._epochs_in_use(world.host) and world._epochs_in_use((world.host + 3) % 5)
-    assert "has lost a change" in world.advice() and "--give-up" not in world.advice()
+    assert "a change that this one lacks" in world.advice() and "--give-up" not in world.advice()
     assert world.scale_once_all_return() == 1.5
 
 

@@ -6,7 +6,7 @@ from grid_schedules import GRID, Schedule
 
 from fairvolt.cluster.grid_process.inverter_state import InverterState
 from fairvolt.grid import nameplates
-from fairvolt.units import TICKS_PER_S
+from fairvolt.units import BATTERY, TICKS_PER_S
 
 
 def counted_kwh(world):
@@ -48,6 +48,23 @@ def test_outputs_outlast_a_kill_that_leaves_the_record_ahead_of_the_data(tmp_pat
         )
         world._step()
         assert (set_points(world) > 0) == is_kept
+
+
+def test_a_start_on_an_old_disk_shows_no_command_and_no_power(tmp_path):
+    with (world := Schedule(0, tmp_path, hosts=3))._started():
+        world.loss = 0
+        world._crash(GRID, 1)
+        old = (path := tmp_path / str(GRID) / nameplates.FILE_NAME).read_bytes()
+        assert nameplates.load(path).memory["motion0"]["set_point"].any()
+        world._wait(10 * TICKS_PER_S)
+        world._crash(GRID, 1)
+        path.write_bytes(old)
+        world._step()
+        while (grid := world.machines[GRID]).recollection.silent:
+            world._step()
+        measured = grid.part.step()
+        assert not (set_points(world) or measured["cmd_kw"].any() or measured["cmd_kvar"].any())
+        assert not grid.part._grids[0].true_powers[0][world.scenario.devices.kind == BATTERY].any()
 
 
 def test_curves_outlast_a_skip_to_the_beat_of_other_grid_processes(tmp_path):

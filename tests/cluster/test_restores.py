@@ -5,6 +5,7 @@ import shutil
 
 import pytest
 from changing_fleet import Hosts, cloudy_town, cut_all
+from known_faults import assert_mended, still_broken
 from real_cluster import logged, until
 
 from fairvolt.host.placements import Word, shows_handover
@@ -77,6 +78,11 @@ def test_added_hosts_are_believed_against_old_disks_but_not_against_a_later_run(
     assert not shows_handover(words, 1, before, after, own_runs)
     old = {host: word._replace(runs=[7]) for host, word in words.items()}
     assert shows_handover(old, 1, before, after, own_runs[:1])
+
+
+@still_broken("a lost disk after a true handover hears the same")
+def test_added_hosts_are_not_believed_while_all_who_know_of_a_restore_are_down_or_empty():
+    assert_mended(not shows_handover({3: MOVED, 4: MOVED}, 1, {0, 1, 2}, {3, 4, 5}), "the grid process moves to them")
 
 
 @pytest.mark.parametrize("loses_its_data", [False, True])

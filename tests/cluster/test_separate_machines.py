@@ -14,6 +14,7 @@ from separate_machines import Machines
 
 from fairvolt.audit.check import check
 from fairvolt.cli import main
+from fairvolt.grid import nameplates
 from fairvolt.scenario.events import with_events
 from fairvolt.scenario.write import write_scenario
 from fairvolt.wire.folder import ClusterFolder
@@ -209,9 +210,10 @@ def test_a_cluster_that_has_ended_is_prepared_again(fleet):
     """Its end even comes before a handover."""
     fleet.ask("set-capacity", NAMES[0], "--scale", 0.5)
     fleet.scales[NAMES[0]] = 0.5
-    end_s = fleet.statuses()[NAMES[0]]["tick"] // 10 + 12
-    fleet.prepare_again(replace(with_events(TOWN, []), duration_s=end_s), "--hosts", 4)
+    fleet.prepare_again(ending := replace(with_events(TOWN, []), duration_s=600), "--hosts", 4)
     fleet.stop("grid-0")
+    saved = fleet.home("grid-0") / "data" / nameplates.FILE_NAME
+    nameplates.save(saved, nameplates.load(saved)._replace(tick=ending.ticks - 51))
     fleet.run("grid-0")
     until(lambda: ("grid-0", 0) in fleet.exits)
     info = (fleet.records[-1] / "run.json").read_text()

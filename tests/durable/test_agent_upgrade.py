@@ -43,8 +43,8 @@ def site(request, tmp_path):
     return shutil.copytree(Path(__file__).parent / f"agents_of_{request.param}", tmp_path / "site")
 
 
-def prepare(site, out, table="boxes.csv"):
-    return main([*map(str, ["prepare", site / "street", "--agents", site / table, "--out", site / out])])
+def prepare(site, out, table="boxes.csv", *options):
+    return main([*map(str, ["prepare", site / "street", "--agents", site / table, "--out", site / out]), *options])
 
 
 def settings_in(folder, device):
@@ -299,17 +299,35 @@ def test_a_scenarios_boxes_begin_a_new_cluster_only_when_that_is_asked_for(site,
     assert settings_in(out, 0).cluster != settings_in(site / "pilot", 0).cluster
 
 
-@still_broken("nothing has noted where these boxes were prepared")
 def test_boxes_of_an_earlier_release_begin_no_new_cluster_when_their_table_has_moved(site):
     (site / "far").mkdir()
     (site / "boxes.csv").rename(site / "far" / "boxes.csv")
-    assert_mended(prepare(site, "far/away", "far/boxes.csv") == 2, "they are a new cluster")
+    assert prepare(site, "far/away", "far/boxes.csv") == 2
+
+
+def moved_tables(site):
+    (far := site.parent / "far" / "away").mkdir(parents=True)
+    for name in ("street", "boxes.csv"):
+        (site / name).rename(far / name)
+    return far
+
+
+def test_boxes_begin_no_new_cluster_when_all_tables_have_moved(site, tmp_path, monkeypatch):
+    monkeypatch.setenv("XDG_STATE_HOME", str(tmp_path / "state"))
+    edit(site / "boxes.csv", LOOPBACK, "192.0.2.1")
+    assert prepare(site, "pilot") == 0
+    assert prepare(moved_tables(site), "pilot") == 2
+
+
+@still_broken("nothing that `prepare` can read tells of them")
+def test_boxes_that_were_prepared_on_another_machine_begin_no_new_cluster(site):
+    assert_mended(prepare(moved_tables(site), "pilot") == 2, "they are a new cluster")
 
 
 def test_boxes_prepared_elsewhere_are_told_how_to_keep_their_data(site, capsys):
     (site / "far").mkdir()
     shutil.copy(site / "boxes.csv", site / "far")
-    assert prepare(site, "far/away", "far/boxes.csv") == 0
+    assert prepare(site, "far/away", "far/boxes.csv", "--new") == 0
     cluster = settings_in(site / "pilot", 0).cluster
     with pytest.raises(InputError, match=f'set `cluster = "{cluster}"`'):
         claim_folder(site / "pilot" / "agents" / "agent-0-data", owner_of(settings_in(site / "far" / "away", 0)))

@@ -1,6 +1,7 @@
 """The commands report no part as the whole, and stop when they are told to."""
 
 import json
+import shutil
 import signal
 import subprocess
 import threading
@@ -9,14 +10,15 @@ from collections import Counter
 
 import pytest
 from keyed_machines import Machines
-from known_faults import assert_mended, still_broken
 from real_cluster import FAIRVOLT, PATIENCE_S
 
+from fairvolt.agent.newcomers import Newcomers
+from fairvolt.agent.settings import read_settings
 from fairvolt.cli import main
+from fairvolt.cluster.prepare_agents import agent_path
 from fairvolt.host.api_client import Access
 from fairvolt.host.api_messages import DEVICES_PATH, INSTALL_PATH, ORDERS_PATH, RELEASE_PATH
 from fairvolt.host.api_server import Reply, retry
-from fairvolt.wire.addresses import Addresses
 from fairvolt.wire.zones import read_zones
 
 STATE = {"state": "stopped", "host": 0, "tick": 0}
@@ -95,19 +97,25 @@ def test_release_of_all_acts_on_those_it_knows_and_names_a_box_that_it_lacks(tmp
         assert (boxes.do("release", "roof1"), boxes.do("keys")) == (0, 3)
 
 
-@still_broken("only its neighbors know of a new box")
-def test_release_of_all_notices_a_new_street(tmp_path):
+def test_release_of_all_notices_a_street_that_is_new_or_back(tmp_path, capsys):
     with Machines(tmp_path, boxes=[3, 3]) as boxes:
         boxes.answer = lambda *_: Reply(200, {"status": "acknowledged", "mode": "watching"})
-        plan, first = boxes.folder.plan(), [*boxes.folder.placement()][:3]
-        boxes.folder.addresses_path.write_text(Addresses([box.address for box in boxes.all[:3]], []).text())
-        boxes.folder.plan_path.write_text(
-            json.dumps(plan | {"hosts": 3, "bases": {name: plan["bases"][name] for name in first}})
-        )
-        boxes.folder.write_placement(first, [0, 1, 2])
-        code = boxes.do("release", "--all")
-    assert code in (0, 3)
-    assert_mended(code == 3, code)
+        table, devices = tmp_path / "boxes.csv", next(tmp_path.glob("*/devices.csv"))
+        sites, (head, *rows) = table.read_text().splitlines(), devices.read_text().splitlines()
+
+        def prepared_with(count):
+            table.write_text("\n".join(sites[: count + 1]))
+            listed = (f"{row},{'yes' if at < count else 'no'}" for at, row in enumerate(rows))
+            devices.write_text("\n".join([f"{head},takes_part", *listed]))
+            assert main([*map(str, ["prepare", devices.parent, "--agents", table, "--out", boxes.folder.path])]) == 0
+            return shutil.copytree(boxes.folder.path, tmp_path / "copies" / str(count), dirs_exist_ok=True)
+
+        outdated, whole = prepared_with(3), prepared_with(6)
+        assert boxes.do("release", "--all", folder=outdated) == 0, "no box can know yet"
+        file = agent_path(boxes.folder.path, 0)
+        Newcomers(file, read_settings(file), None, None, boxes.keyrings[boxes.all[0]]).tend()
+        assert [boxes.do("release", "--all", folder=each) for each in (whole, outdated)] == [0, 3]
+        assert "was prepared with a box that it lacks" in capsys.readouterr().err
 
 
 @pytest.mark.parametrize("command", ["engage", "release", "status"])

@@ -11,6 +11,7 @@ from typing import Any
 from fairvolt.agent.settings import AgentSettings, read_settings
 from fairvolt.errors import InputError
 from fairvolt.host.hosted_node import HostedNode
+from fairvolt.keys.keyring import Keyring
 from fairvolt.logs import log
 from fairvolt.wire.addresses import Address
 
@@ -29,9 +30,15 @@ class _Neighbor:
 
 class Newcomers:
     def __init__(
-        self, path: Path, settings: AgentSettings, node: HostedNode, meet: Callable[[int, Address], None]
+        self,
+        path: Path,
+        settings: AgentSettings,
+        node: HostedNode,
+        meet: Callable[[int, Address], None],
+        keyring: Keyring,
     ) -> None:
         self._path, self._settings, self._node, self._meet = path, settings, node, meet
+        self._keyring = keyring
         self._known, self._read_ns = {neighbor.id for neighbor in settings.neighbors}, 0
 
     def tend(self) -> None:
@@ -42,7 +49,10 @@ class Newcomers:
         except (OSError, InputError):  # it may be half copied
             return
         own = self._settings.id
-        for neighbor in later.neighbors if (later.cluster, later.id) == (self._settings.cluster, own) else ():
+        if (later.cluster, later.id) != (self._settings.cluster, own):
+            return
+        self._keyring.roster = later.roster
+        for neighbor in later.neighbors:
             if neighbor.id not in self._known:
                 self._known.add(neighbor.id)
                 self._node.join(_Neighbor(neighbor.id, neighbor.id, [neighbor.id, own], [neighbor.id, own]))

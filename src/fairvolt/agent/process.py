@@ -85,6 +85,7 @@ class AgentProcess:
             self._data, self._has_inheritance = data, inherited != Inheritance()
             self._endpoint.generations.keep_in(data)
             keyring.peers.update(number for number, _ in settings.neighbors)
+            keyring.roster = settings.roster
             keyring.keep_in(data)
             held.callback(keyring.close)
             inherited = inherited.in_generation(self._endpoint.generations.own)
@@ -94,7 +95,7 @@ class AgentProcess:
             self._node = AgentNode(settings, rule, disk, state, self._driver, inherited, secrets.randbits(32))
             self._revocations = RevocationFacts(self._node.core, keyring)
             self._link = self._new_link(rule, held)
-            self._newcomers = file and Newcomers(file, settings, self._node, self._link.add_neighbor)
+            self._newcomers = file and Newcomers(file, settings, self._node, self._link.add_neighbor, keyring)
             parsers = {
                 ENGAGE_PATH: partial(parse_engagement, "engage"),
                 RELEASE_PATH: partial(parse_engagement, "release"),

@@ -74,6 +74,7 @@ class AgentSettings:
     operator_public_key: bytes = b""  # without it, as from an earlier release, it takes no orders
     zones: tuple[str, ...] = ()  # their names, for metrics and logs
     credential: Credential | None = None  # none from an earlier release
+    roster: str = ""  # drawn by the last `prepare` that gave the pilot another box
 
     @property
     def id(self) -> int:
@@ -102,6 +103,7 @@ def settings_text(settings: AgentSettings) -> str:
     own = settings.credential
     secrets = {"credential": own.text()} if own else {"token": settings.token, "key": settings.key.hex()}
     top |= {"broadcast": address_text(settings.broadcast)} if settings.broadcast else {}
+    top |= {"roster": settings.roster} if settings.roster else {}
     top["zones"] = list(settings.zones)
     tables = {
         "": {"format": FORMAT, **top, "listen": address_text(settings.listen), **secrets},
@@ -198,6 +200,7 @@ def _parsed(top: _Table) -> AgentSettings:
         relays=relays,
         mesh_size=top.number("mesh_size", int, 1, MOST_HOSTS),
         zones=tuple(map(str, top.take("zones", list))) if "zones" in top.values else (),
+        roster=top.take("roster", str) if "roster" in top.values else "",
         wake_s=top.number("wake_s", float, TICK_S, 1),
         maps=(_wire_map(top.table("wires")),) if "wires" in top.values else (),
         broadcast=parse_group(top.take("broadcast", str), "`broadcast`") if "broadcast" in top.values else None,

@@ -91,8 +91,8 @@ def _prepare_again(args: argparse.Namespace) -> int:
 
 def _prepare_agents(args: argparse.Namespace) -> int:
     from fairvolt.cluster.box_links import plan_links
-    from fairvolt.cluster.earlier_agents import find_earlier, refuse_if_prepared_in
-    from fairvolt.cluster.last_pilots import last_pilot, note_pilot
+    from fairvolt.cluster.earlier_agents import find_earlier, refuse_a_second_pilot
+    from fairvolt.cluster.last_pilots import note_pilot
     from fairvolt.cluster.prepare_agents import agent_path, prepare_agents, read_sites
 
     if args.host or args.grid or args.addresses or args.hosts or args.grids or args.add_host or args.drain:
@@ -104,7 +104,7 @@ def _prepare_agents(args: argparse.Namespace) -> int:
     boxes = [(names[row], at) for row, (listen, inverter) in sites.items() for at in (listen, inverter.address)]
     earlier = find_earlier(args.out, args.agents, boxes, scenario.name)
     if not (earlier or args.new):
-        refuse_if_prepared_in(last_pilot(Path(args.scenario), scenario.name))
+        refuse_a_second_pilot(Path(args.scenario), scenario.name, boxes)
     usual = earlier.control if earlier else DEFAULT_RULE
     group = earlier.broadcast if earlier else None
     if args.broadcast is not None:
@@ -117,7 +117,7 @@ def _prepare_agents(args: argparse.Namespace) -> int:
     control, groups = usual if args.control is None else args.control, dict.fromkeys(sites, group) if group else {}
     prepare_agents(scenario, args.out, control, sites, earlier=earlier, groups=groups)
     try:
-        note_pilot(Path(args.scenario), scenario.name, args.out)
+        note_pilot(Path(args.scenario), scenario.name, boxes, args.out)
     except OSError as error:
         warnings.append(f"cannot note where these boxes were prepared, so always give this --out: {error}")
     for warning in warnings + link_warnings + (earlier.warnings if earlier else []):

@@ -29,6 +29,7 @@ class Keyring:
         self.linked: set[int] = set()  # its peers in this start,
         self.consulted: set[int] = set()  # and those that have proved to be alive, and whose revocations it has
         self.edition: dict[str, object] = {}  # of a host's or a grid process's folder
+        self.roster = ""  # of a box's file
         self.tls: ssl.SSLContext = server_context(credential)
         self._source, self._lock = source, threading.Lock()
         self._saver: Saver[Credential] | None = None
@@ -40,7 +41,7 @@ class Keyring:
     @property
     def runs_on(self) -> dict[str, object]:
         """A caller sees by it whether its own folder is outdated."""
-        return self.edition or {"boxes": [*self.peers]}
+        return self.edition or {"boxes": [*self.peers], "roster": self.roster}
 
     @property
     def has_caught_up(self) -> bool:

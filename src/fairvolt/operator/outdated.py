@@ -27,7 +27,9 @@ def why_outdated(plan: Json, runs_on: Mapping[Machine, str]) -> str:
 
 def _difference(plan: Json, boxes: set[int], theirs: Json) -> str:
     if not plan["grids"]:
-        return f"knows of agent-{min(unknown)}" if (unknown := {*theirs["boxes"]} - boxes) else ""
+        if unknown := {*theirs["boxes"]} - boxes:
+            return f"knows of agent-{min(unknown)}"
+        return "was prepared with a box that it lacks" * (theirs["roster"] not in ("", *plan.get("rosters", ())))
     if theirs["edition"] > plan["edition"] or theirs["edition_id"] != edition_id(plan, theirs["edition"]):
         return "runs an edition that it lacks"
     return "has been through a handover" * (theirs["placement"] > plan["placement"])

@@ -30,7 +30,7 @@ class Moves:
         """The others from which a host gets its new controllers' disks, and the copies that it is to back up."""
         if host not in self.after:
             return set()
-        return self.former_holders(self.after == host).union(self.before[self.backed_up_on(host)].tolist()) - {host}
+        return self.former_holders((self.after == host) | self.backed_up_on(host)) - {host}
 
     def write(self, path: Path) -> None:
         np.savez_compressed(path, ids=self.ids, before=self.before, after=self.after)

@@ -47,7 +47,7 @@ def advice(wait: Wait, awaited: Sequence[int]) -> str:
     numbers = " ".join(map(str, awaited))
     remedy = "Start them on the data that they had, with room on their disks"
     if wait == Wait.FOR_A_LOST_CHANGE:
-        return f"this host has lost a change that these hosts may have: {numbers}. {remedy}"
+        return f"these hosts may have a change that this one lacks, after a handover or lost disk: {numbers}. {remedy}"
     if wait == Wait.TO_TAKE_CHANGES:
         return f"changes wait for these hosts, which may have the only copies of an earlier one: {numbers}. {remedy}"
     return (
