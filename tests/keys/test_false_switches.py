@@ -1,23 +1,32 @@
 """What a box has said of a switch ends with its revocation, and what the operator has said does not."""
 
+import shutil
 from dataclasses import replace
+from itertools import combinations
 
 import numpy as np
 import pytest
 from credentials import AUTHORITY, keyring_of
+from inverter_bench import Quirks, bench
 from known_faults import assert_mended, still_broken
+from real_cluster import started, until
 from switched_grids import two_feeders
 
+from fairvolt.cli import main
+from fairvolt.cluster.prepare_agents import prepare_agents, site
 from fairvolt.commissioning.commission import commission
 from fairvolt.control.facts.fact import is_fact
 from fairvolt.control.frames import Delivery
 from fairvolt.control.node import Inputs, Node
 from fairvolt.control.registry.placement import Placement
 from fairvolt.control.rules import find_rule
+from fairvolt.host.api_messages import SWITCHES_PATH
 from fairvolt.host.revocation_facts import RevocationFacts
 from fairvolt.host.switch_desk import answer_switch, parse_switch
 from fairvolt.keys.revocations import Revocations
+from fairvolt.operator.client import Client
 from fairvolt.signals import MEASUREMENT
+from fairvolt.wire.addresses import loopback_addresses
 
 FLEET, BOXES, THIEF = commission(two_feeders()), range(4), 1
 
@@ -113,3 +122,44 @@ def test_a_lie_ends_though_those_who_first_heard_it_are_gone():
     del row.boxes[0], row.boxes[2]
     row.revoke()
     assert_mended(row.beliefs == {"closed"}, row.beliefs)
+
+
+@still_broken("only the box that was told a state can vouch for it")
+def test_a_true_state_stays_though_the_box_that_was_told_it_has_lost_its_disk():
+    row = Row()
+    row.tell("open", 0)
+    row.disks[0].clear()
+    row.restart(0)
+    row.revoke()
+    assert_mended(row.beliefs == {"open"}, row.beliefs)
+
+
+@pytest.mark.parametrize("broadcasts", [False, True])
+def test_real_boxes_go_back_to_what_they_had_at_first_hand(tmp_path, broadcasts):
+    scenario = replace(two_feeders(poll_s=1.0), links=np.array([*combinations(BOXES, 2), (4, 5)]))
+    *ports, group = loopback_addresses(13, 0).hosts
+    sites = {row: site(scenario, row, ports[row], ports[6 + row]) for row in range(6)}
+    groups = dict.fromkeys(range(6 * broadcasts), ("239.255.74.1", group[1]))
+    folder = prepare_agents(scenario, tmp_path / "out", "corridor", sites, groups=groups)
+    client = Client(folder)
+
+    def all_hold(boxes, *moved):
+        return all(client.status(name).get("moved_switches") == [*moved] for name in scenario.devices.name[:boxes])
+
+    def tell(box, switch, state):
+        until(lambda: client.tell(box, SWITCHES_PATH, {"switch": switch, "state": state})["status"] == "heard")
+
+    with bench(scenario, BOXES, [Quirks()] * 4, ports[6:10]), started() as start:
+        for box in BOXES:
+            start(tmp_path / "log", "agent", shutil.copy(folder.path / f"agents/agent-{box}.toml", tmp_path))
+        for box in BOXES:
+            tell(box, "breaker", "closed")
+        tell(0, "S1", "open")
+        tell(1, "tie", "closed")
+        until(lambda: all_hold(4, "S1", "tie"))
+        tell(3, "tie", "open")  # the others cannot tell this from a thief's own word
+        tell(3, "breaker", "open")
+        until(lambda: all_hold(4, "S1", "breaker"))
+        # The last two were never started, and nobody could tell them.
+        assert main(["revoke", "agent-3", "agent-4", "agent-5", "--timeout", "90", "--cluster", str(folder.path)]) == 0
+        until(lambda: all_hold(3, "S1", "tie"))

@@ -186,7 +186,6 @@ def test_a_revocation_that_only_the_silent_knew_of_voids_what_a_rotation_gave_th
     assert "host-3" in counting(machines)
 
 
-@still_broken("only the list that ends a rotation shows of what it was unaware")
 def test_so_it_does_if_that_rotation_was_cut_short(unaware, monkeypatch):
     machines, backup = unaware
     with monkeypatch.context() as cut, pytest.raises(ZeroDivisionError):
@@ -194,7 +193,7 @@ def test_so_it_does_if_that_rotation_was_cut_short(unaware, monkeypatch):
         KeyKeeper(ClusterFolder(backup), Authority(machines.folder.operator_key())).rotate()
     run_only(machines, *range(7))
     assert machines.do("rotate-keys", folder=backup) == 0
-    assert_mended("host-3" not in (names := counting(machines)), names)
+    assert counting(machines) == [each.name for each in machines.all if each.name != "host-3"]
 
 
 @pytest.mark.parametrize(

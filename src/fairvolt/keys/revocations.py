@@ -23,6 +23,7 @@ _PAIR = struct.Struct("<II")
 _BITMAP, _BITS_IN_A_PAIR = 1 << 30, 8 * _PAIR.size
 _DEFLATED = 1 << 16  # added to that if it is
 _REISSUED = 1 << 29  # in place of a holder, plus that holder's lower bits
+_ALL_REISSUED = 2 * _REISSUED - 1  # by a rotation that has not ended
 
 
 @dataclass(frozen=True)
@@ -98,6 +99,11 @@ class Revocations:
         later = replace(self.advanced(), reissues={**self.reissues, **serials})
         return later if later.fits else self.advanced()
 
+    def handing_out(self, serial: int) -> "Revocations":
+        """For the credentials of a rotation, so that they show of what it was unaware even if it is cut short."""
+        later = replace(self.advanced(), reissues={**self.reissues, _ALL_REISSUED: serial})
+        return later if later.fits else self
+
     def merged(self, other: "Revocations") -> "Revocations":
         """It voids what either does."""
         both = Revocations(
@@ -115,8 +121,14 @@ class Revocations:
                 kept |= each._mere_names()
         both = replace(both, exceptions={holder: least[holder] for holder in kept})
         reissues = sorted((*self.reissues.items(), *other.reissues.items()))
-        noted = replace(both, reissues={each: serial for each, serial in reissues if serial >= both.least(NAMES_KEPT)})
+        lasting = {each: serial for each, serial in reissues if serial >= both.least(NAMES_KEPT)}
+        noted = replace(both, reissues=lasting).without_ended_rotation()
         return noted if noted.fits else both
+
+    def without_ended_rotation(self) -> "Revocations":
+        has_ended = self.reissues.get(_ALL_REISSUED, 0) <= self.least_of_machines
+        others = {each: serial for each, serial in self.reissues.items() if each != _ALL_REISSUED}
+        return replace(self, reissues=others) if has_ended else self
 
     def fact(self) -> Fact:
         """Unsigned."""
@@ -131,7 +143,9 @@ class Revocations:
         has_rotated = holder < _REISSUED and earlier.least_of_machines < self.least_of_machines
         would_name = has_rotated and earlier.names(holder) and revoked > self.least(NAMES_KEPT)
         is_aware = self.names(holder) or max(self.last_reissue(holder), earlier.last_reissue(holder)) >= revoked
-        return self.least_of_machines + 1 if would_name and not is_aware else self.least(holder)
+        least = self.least_of_machines + 1 if would_name and not is_aware else self.least(holder)
+        handed_out = self.reissues.get(_ALL_REISSUED, 0) * (holder < _REISSUED and earlier.names(holder))
+        return max(least, handed_out + 1) if handed_out and not is_aware else least
 
     def _with_room(self) -> "Revocations":
         if self.fits:

@@ -153,7 +153,8 @@ class KeyKeeper:
         silent = [each for each in current if each in missed and self.states[each]["status"] != "heard"]
         if len(silent) >= max(_disks_needed(len(current) - 1), len(current) / 2):
             raise TooFewAnswer(silent)
-        renewed = self._hand_over({each: self._authority.credential(each, serial, before) for each in current})
+        self._keep(handed := before.handing_out(serial))
+        renewed = self._hand_over({each: self._authority.credential(each, serial, handed) for each in current})
         behind = [machine for machine in current if machine not in renewed]
         later = replace(self.revocations.advanced(), least_of_people=serial)
         exceptions = {machine.number: later.least(machine.number) for machine in behind}
@@ -163,7 +164,7 @@ class KeyKeeper:
             revoked = {holder for holder in before.exceptions if holder < FIRST_PERSON and before.names(holder)}
             revoked = (revoked | {each.number for each in self.machines}) - {each.number for each in current}
             names = dict.fromkeys(revoked, serial) | {NAMES_KEPT: later.least(NAMES_KEPT)}
-            named = replace(rotated, exceptions=names | exceptions, reissues=later.reissues)
+            named = replace(rotated, exceptions=names | exceptions, reissues=later.reissues).without_ended_rotation()
             has_all_reissues = all(before.is_reissued(each.number) for each in current if before.names(each.number))
             later = named if named.fits and has_all_reissues else rotated
         else:
