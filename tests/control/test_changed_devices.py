@@ -132,11 +132,10 @@ def test_retiring_most_roofs_of_a_spilling_zone_breaks_no_promise(street):
     assert_kept(run.summary, "fairness: unfair", "harm: needless curtailment", most=8)
 
 
-@still_broken("a retired device's reading does not count, and guardians reach only their neighbors")
 def test_a_far_end_whose_devices_are_all_retired_is_held(street):
     world = street(30, 4, range(1, 13), source_pu=0.995, solar=0, load=1)
     run = play(world, 45, [retire(range(13, 31), 15)], every_ticks=10)
-    assert_kept(run.summary, "voltage: late", "voltage: out too often", most=220)
+    assert_kept(run.summary)
 
 
 @still_broken("a silent guardian stands in for one opted-out home, by the lead that it last heard")

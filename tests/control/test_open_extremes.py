@@ -39,7 +39,6 @@ def test_no_needless_spill_follows_inverters_that_reenter_before_their_boxes(tmp
     assert_kept(play(world, 75, events, every_ticks=50).summary, "harm: needless curtailment", most=1)
 
 
-@still_broken("on some draws of the radio its two devices are excused for silence too often")
 def test_a_zone_of_two_keeps_in_touch_on_a_channel(tmp_path):
     folder = tmp_path / "feeder"
     assert main(["new", str(folder)]) == 0
@@ -54,7 +53,7 @@ def test_a_zone_of_two_keeps_in_touch_on_a_channel(tmp_path):
         {"at_s": 60, "kind": "load", "to": 1.6, "over_s": 20},
     ]
     summaries = [play(replace(world, seed=seed), 130, events, every_ticks=50).summary for seed in (6, 8, 242)]
-    assert_all_kept(summaries, "fairness: too often silent")
+    assert_all_kept(summaries)
 
 
 @still_broken("a few ticks of a cloud are unfair on so slow a channel")

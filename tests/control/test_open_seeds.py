@@ -24,6 +24,10 @@ def test_a_drawn_scenario_keeps_every_promise(seed, family, seconds, known):
     assert_kept(play(draw_case(seed, family).scenario, seconds, every_ticks=10).summary, *known)
 
 
+def test_a_device_keeps_pushing_for_an_unmetered_bus_as_a_silence_ends():
+    assert_kept(play(draw_case(9500532, "brief").scenario, 110, every_ticks=10).summary)
+
+
 @pytest.mark.usefixtures("curves")
 def test_an_island_is_fair_as_it_enters_the_reserve():
     assert_kept(play(draw_case(900014, "brief").scenario, 55, every_ticks=10).summary)

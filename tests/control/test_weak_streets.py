@@ -1,6 +1,7 @@
 """Weak streets with dead controllers, ended pauses and trips."""
 
-from known_faults import assert_kept, still_broken
+import pytest
+from known_faults import assert_kept
 from zone_runs import play
 
 from fairvolt.scenario.load import load_scenario
@@ -24,27 +25,24 @@ def street(folder, homes, span_ohm, charges, toml, unmetered_at=0, roof_kw=8):
 METERS = ["[inverters]", "step_pu = 0.00042", "poll_s = 1", "dead_s = 0.5", "lag_s = 2"]
 
 
-@still_broken("its curve absorbs 30% of its kVA, and its guardians do not make up for it")
 def test_dead_roofs_that_fill_their_ratings_are_held(tmp_path):
     world = street(tmp_path, 6, 27.78, {4: 0.9}, ["source_pu = 1.04", "solar = 0.2", "load = 0.15", *METERS], 3)
     deaths = {"at_s": 15, "kind": "crash", "devices": ["roof4", "roof5", "roof6"], "down_s": 500}
-    assert_kept(
-        play(world, 100, [{"at_s": 5, "kind": "solar", "to": 1}, deaths], every_ticks=10).summary,
-        "voltage: late",
-        "voltage: out too often",
-        most=750,
-    )
+    assert_kept(play(world, 100, [{"at_s": 5, "kind": "solar", "to": 1}, deaths], every_ticks=10).summary)
 
 
-@still_broken("its guardians overrate what a weaker curve leaves to them")
 def test_nothing_needless_is_spilled_for_one_such_roof(tmp_path):
     world = street(tmp_path, 6, 11.11, {1: 0.201}, ["source_pu = 1.04", "solar = 0.2", "load = 0.3", *METERS])
     death = {"at_s": 15, "kind": "crash", "devices": ["roof6"], "down_s": 500}
-    assert_kept(
-        play(world, 100, [death, {"at_s": 40, "kind": "solar", "to": 1}], every_ticks=10).summary,
-        "harm: needless curtailment",
-        most=2,
-    )
+    assert_kept(play(world, 100, [death, {"at_s": 40, "kind": "solar", "to": 1}], every_ticks=10).summary)
+
+
+@pytest.mark.parametrize("meters", [[], METERS], ids=["ideal", "real"])
+def test_silent_roofs_that_fill_their_ratings_keep_their_sun(tmp_path, meters):
+    world = street(tmp_path, 10, 6.88, {}, ["source_pu = 1.025", "solar = 1", "load = 0.3", *meters])
+    run = play(world, 70, [{"at_s": 5, "kind": "silence"}], every_ticks=10)
+    assert run.v_pu[-1].max() > 1.04 and run.p_kw[-1].min() > 0.95 * 8
+    assert_kept(run.summary)
 
 
 def test_nothing_is_spilled_in_a_silence_for_a_pause_that_has_ended(tmp_path):

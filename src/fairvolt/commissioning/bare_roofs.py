@@ -5,6 +5,7 @@ Whether sun must be spilled for it turns on a few 0.0001 pu, so these margins ar
 
 import numpy as np
 
+from fairvolt.commissioning.ward_rows import ranks
 from fairvolt.control.reading import HIGH
 from fairvolt.control.settings import BARE_WARDS, MOST_WARD_MARGIN_PU
 from fairvolt.grid.balanced import branch_pu
@@ -63,7 +64,7 @@ def commission_bare_wards(
     size_pu = base_pu + sun_pu + pushed_pu[:, 0]
     order = np.lexsort((-size_pu, guardian))
     order = order[((size_pu > 0) & (size_pu < MOST_WARD_MARGIN_PU[HIGH]))[order]]
-    rank = np.arange(len(order)) - np.searchsorted(guardian[order], guardian[order])
+    rank = ranks(guardian[order])
     order, rank = order[rank < BARE_WARDS], rank[rank < BARE_WARDS]
     settings["bare_wards"][guardian[order], rank] = devices.id[ward[order]]
     settings["bare_margin_pu"][guardian[order], rank] = margin_pu[order]

@@ -2,8 +2,9 @@
 
 import numpy as np
 
+from fairvolt.control.displacement import KEPT_SUN, filled_share
 from fairvolt.control.reading import HIGH
-from fairvolt.units import KVAR_SHARE, SENSOR, SOLAR, TICK_S, Array
+from fairvolt.units import KVAR_SHARE, SENSOR, TICK_S, Array
 
 # What IEEE 1547-2018, 5.3.3, lets a curve be.
 _WIDEST_DEAD_BAND_PU, _NARROWEST_SLOPE_PU, _FURTHEST_PU = 0.03, 0.02, 0.18
@@ -13,7 +14,6 @@ _SPARE_PU = 0.01  # inside the band, for customers who lie further out than any 
 _LAGS_TO_90_PERCENT = np.log(10)
 # Gain times delay over the time constant. A zone hunts from 1.57, so this leaves room for twice the swing.
 _LOOP_PHASE = 0.65
-_KEPT_SUN = 0.953  # to give up 5% for no bus would be harm
 
 
 def commission_curves(settings: Array) -> None:
@@ -35,5 +35,5 @@ def commission_curves(settings: Array) -> None:
 
 def absorbed_kva_share(settings: Array) -> Array:
     """Vars displace the sun of a roof that fills its rating, and a curve cannot tell whether any bus needs that."""
-    sun_share = np.minimum(settings["kw"] / np.maximum(settings["kva"], 1e-6), 1) * (settings["kind"] == SOLAR)
-    return np.minimum(np.floor(100 * np.sqrt(1 - (_KEPT_SUN * sun_share.astype(float)) ** 2)) / 100, KVAR_SHARE)
+    kept_share = KEPT_SUN * filled_share(settings).astype(float)
+    return np.minimum(np.floor(100 * np.sqrt(1 - kept_share**2)) / 100, KVAR_SHARE)

@@ -28,6 +28,7 @@ from fairvolt.table import corners
 from fairvolt.units import BATTERY, STEPPER, TICK_S, Array
 
 MEASUREMENT_LIFE_S = 1.0
+_LIVE_PU = 0.5
 _PAUSED = np.uint8(Why.PAUSED)
 
 
@@ -98,6 +99,8 @@ def _keep_time(device: Device, memory: Memory, view: LaneView, tick: Tick, stand
     device.seeing = measuring & ~(is_stepper & (tick.idle[row] != 0))
     view.member = measuring & ~(is_stepper & view.has_sections)  # which has a layer of its own
     view.retired = (standing.inverter_scale[row] == 0) | off_grid
+    is_live = ~off_grid & (memory.unmeasured_s < MEASUREMENT_LIFE_S) & (device.seen.v_pu > _LIVE_PU)
+    view.still_reads = view.retired & is_live & ~is_stepper
     view.resuming, view.held_ratio = memory.resumption.holding, 0.0
 
 

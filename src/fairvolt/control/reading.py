@@ -21,6 +21,7 @@ from fairvolt.compiled import (
     where,
     width,
 )
+from fairvolt.control.displacement import Displacement
 from fairvolt.control.rows import LaneState
 from fairvolt.control.settings import MOST_WARD_MARGIN_PU
 from fairvolt.control.view import LaneView
@@ -61,11 +62,14 @@ class Swing(LaneState):
     absorb: F32
     inject: F32
     discharge: F32
+    displaced: F32  # the share of the sun that all the vars take anyway, so that a spill does nothing up to there
+    free_push: F32  # see `Displacement`
 
     @inlined
     def take(self, other: "Swing") -> None:
         self.curtail, self.absorb = other.curtail, other.absorb
         self.inject, self.discharge = other.inject, other.discharge
+        self.displaced, self.free_push = other.displaced, other.free_push
 
     @inlined
     def follow_sun(self, curtail_in_full_sun: float, sun: float) -> None:
@@ -147,6 +151,7 @@ class Reading(Meter):
     _delay_s: F32
     _showing_rate: F32
     _noisy: Flag
+    _displacement: Displacement
     _margin_terms_pu: _MarginTerms  # all 0 for a lane with no unmetered buses in its care
     _ward_terms_pu: _MarginTerms
 
@@ -157,6 +162,7 @@ class Reading(Meter):
         self.rerated = self.v_pu = self.smooth_pu = self._last_pu = self._before_pu = 1
         self._delay_s = delay_s = settings["lag_s"] + settings["dead_s"]
         self._showing_rate = TICK_S / (delay_s + TICK_S)
+        self._displacement.start(settings)
         self._noisy = settings["noise_pu"] > 0
         self._margin_terms_pu, self._ward_terms_pu = settings["margin_pu"], settings["ward_margin_pu"]
         self.shift_pu = np.round(BAND_PU - abs(settings["band_pu"] - 1), 6)
@@ -166,23 +172,23 @@ class Reading(Meter):
         for tile in range(tiles(self)):
             for i in range(width(self, tile)):
                 lane = self[tile, i]
-                lane.read(view[tile, i], applied[lane.row])
+                lane.read(view[tile, i], applied[lane.row], view[tile, i].member)
             for i in range(width(self, tile)):
                 lane = self[tile, i]
                 lane.add_margins(view[tile, i].sun, applied[lane.row])
 
     @inlined
-    def read(self, view: LaneView, applied: float) -> None:
+    def read(self, view: LaneView, applied: float, counts: bool) -> None:
         """`applied` is the ratio that this lane's inverter has reached. `add_margins` must follow."""
-        v_pu, member = view.v_pu, view.member
-        read_pu, opening = where(member & np.isfinite(v_pu), clip(v_pu, 0, 2), 1.0), member & ~self.seeing
+        v_pu = view.v_pu
+        read_pu, opening = where(counts & np.isfinite(v_pu), clip(v_pu, 0, 2), 1.0), counts & ~self.seeing
         last_pu, before_pu = where(opening, read_pu, self._last_pu), where(opening, read_pu, self._before_pu)
-        smooth_pu, self.seeing = where(opening, read_pu, self.smooth_pu), member
+        smooth_pu, self.seeing = where(opening, read_pu, self.smooth_pu), counts
         self._watch_meter(read_pu - last_pu)
         self._find_stuck((read_pu == last_pu) & ~opening, applied)
         # The median of three readings ignores a spike, and costs one tick.
         median_pu = clip(read_pu, minimum(last_pu, before_pu), maximum(last_pu, before_pu))
-        self.v_pu, self.step_pu = median_pu, (median_pu - self.v_pu) * (member & ~opening)
+        self.v_pu, self.step_pu = median_pu, (median_pu - self.v_pu) * (counts & ~opening)
         self._before_pu, self._last_pu, self._last_applied = last_pu, read_pu, applied
         # Noise is smoothed; a change too large to be noise passes at once.
         change_pu = median_pu - smooth_pu
@@ -195,6 +201,7 @@ class Reading(Meter):
         swing.absorb, swing.inject = first.absorb * times, first.inject * times
         swing.discharge = first.discharge * times
         swing.follow_sun(first.curtail * times, sun)
+        swing.displaced, swing.free_push = self._displacement.share(sun, single(1)), self._displacement.free_push(sun)
 
     @inlined
     def add_margins(self, sun: float, applied: float, lone_pu: float = 0) -> None:
@@ -231,8 +238,24 @@ class Reading(Meter):
         own_pu, push = direction_of(side) * (1 - self.smooth_pu), direction_of(side) * self._shown
         margin_pu, _ = _margins_pu(self._ward_terms_pu[side], own_pu, sun, push)
         if side == HIGH:
-            margin_pu += raised_pu * fmax(sun, 0)
+            margin_pu += raised_pu * fmax(sun, 0) + self._ward_terms_pu[HIGH, 4] * self._unasked_spill(sun)
         return self.own_strain_pu[side] + minimum(margin_pu, most_ward_margin_pu(side))
+
+    @inlined
+    def ward_per_reserve_pu(self) -> float:
+        return self._ward_terms_pu[HIGH, 4]
+
+    @inlined
+    def far_strain_pu(self, terms_pu: Array, sun: float) -> float:
+        """The strain of a dead roof whose high margin has these terms."""
+        margin_pu, _ = _margins_pu(terms_pu, self.smooth_pu - 1, sun, -self._shown)
+        margin_pu += terms_pu[4] * self._unasked_spill(sun)
+        return self.own_strain_pu[HIGH] + minimum(margin_pu, _MOST_HIGH_WARD_PU)
+
+    @inlined
+    def _unasked_spill(self, sun: float) -> float:
+        """The share of its sun that its vars take, beyond what its ratio spills."""
+        return maximum(self._displacement.share(sun, -self._shown) - maximum(-self._shown - 1, 0), 0)
 
     @inlined
     def bare_strain_pu(self, terms_pu: Array, sun: float, has_housemate: bool, raised: float) -> float:

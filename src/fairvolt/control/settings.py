@@ -16,6 +16,7 @@ USUAL_FRAME_BYTES = 30
 DISTRICTS = 16
 TELLING_ROOFS = 3
 BARE_WARDS = 3
+ROW_LENGTH = 8
 # A bus further off cannot be told from a lane's own voltage. To overrate a low one [0] costs no sun.
 MOST_WARD_MARGIN_PU = (0.06, 0.03)
 
@@ -65,6 +66,10 @@ SETTINGS = np.dtype(
         ("ward_lacks_curve", "?"),  # its high ward holds no standby curve
         ("ward_sun_pu", "<f4"),  # what its high ward's own roof adds to that margin, in full sun at its first rating
         ("housemate_help_pu", "<f4", 2),  # if its high ward shares its bus: what that adds to its margin's last terms
+        ("ward_row", "<u4", ROW_LENGTH),  # the neighbor that would be the highest if dead, and those on the way to it
+        ("row_margin_pu", "<f4", 5),  # that one's high margin while the others run
+        # What each of them takes off that margin: with its headroom, with its reserve, and on its standby curve.
+        ("row_help_pu", "<f4", (ROW_LENGTH, 3)),
         ("bare_wards", "<u4", BARE_WARDS),  # more high wards, the worst first: roofs that hold no standby curve
         ("bare_margin_pu", "<f4", (BARE_WARDS, 7)),  # the same terms, and what a live housemate adds to the last two
         # For another phase of its service that it pulls down: how far, for a kW and a kvar; its own rise for
@@ -107,7 +112,7 @@ def blank_settings(count: int) -> Array:
     settings = np.zeros(count, SETTINGS)
     settings["soc_target"], settings["most_kvar"], settings["band_pu"] = np.nan, np.inf, (V_LOW_PU, V_HIGH_PU)
     settings["most_absorbed"], settings["ward"] = RATIO_LIMIT, NOBODY
-    settings["next_phase_roofs"] = settings["bare_wards"] = NOBODY
+    settings["next_phase_roofs"] = settings["bare_wards"] = settings["ward_row"] = NOBODY
     return settings
 
 

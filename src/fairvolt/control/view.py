@@ -26,6 +26,7 @@ class LaneView(Lane):
     resuming: Flag
     held_ratio: F32
     retired: Flag
+    still_reads: Flag  # it is retired, but its meter shows the grid
     job_kw: F32
     scale: F32
     idle: Flag

@@ -14,7 +14,7 @@ _SURVEYED = ("hops", "hop_s", "thinness", "peers", "round_s", "beacons_round_s")
 _LENT = ("zone", "mapped_as", "district", "sway", "outswayed", "slowest_s", *_SURVEYED)
 # Duties were dealt among the table's devices. A second guardian would take a ward that it cannot hear for a dead one.
 _WARDS = ("ward", "ward_margin_pu", "ward_sun_pu", "ward_lacks_curve", "bare_wards", "bare_margin_pu")
-_DUTIES = (*_WARDS, "housemate_help_pu", "beacon", "sole_link")
+_DUTIES = (*_WARDS, "ward_row", "row_margin_pu", "row_help_pu", "housemate_help_pu", "beacon", "sole_link")
 OWN_SETTINGS = tuple(name for name in SETTINGS.names or () if name not in (*_LENT, *_DUTIES))
 
 

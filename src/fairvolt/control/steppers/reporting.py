@@ -53,7 +53,7 @@ class Reporter(LaneState):
         head = where(view.reach.kvar > 0, device.seen.q_kvar / view.reach.kvar, ratio)
         self._applied = clip(head, -1, 1) + ratio - clip(ratio, -1, 1)
         sight: Any = _Sight(device.seen.v_pu, device.seeing, view.sun)
-        self.reading.read(sight, self._applied)
+        self.reading.read(sight, self._applied, sight.member)
 
     @compiled
     def report(self, passed_s: float, sun: float) -> None:

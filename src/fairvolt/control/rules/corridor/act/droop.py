@@ -78,6 +78,7 @@ class Droop(LaneState):
     _left_to_push: Flag
     _overpowers: Flag
     _was_alone: Flag  # for more than a lapse
+    _is_handing_over: Flag  # such a silence took its reserve for a bus in its care, and its zone has yet to
     _unheard: Flag  # since it started, and it has yet to fall back
     _was_out: Flag  # since it began to push
     _eased_s: F32  # counts down,
@@ -145,6 +146,7 @@ class Droop(LaneState):
     @inlined
     def _keep_time(self, voltage: Voltage, view: LaneView, conduct: Conduct) -> None:
         self._solo.watch(voltage)
+        self._is_handing_over &= self.push != 0
         self._was_alone = view.silent_s > LAPSE_S
         self._eased_s = maximum(self._eased_s - TICK_S, 0)
         rang_s = maximum(self._rang_s - where(self.push == 0, TICK_S, 0.0), 0)
@@ -183,19 +185,22 @@ class Droop(LaneState):
     def _hand_over(self, voltage: Voltage) -> None:
         """Its zone's plan may be as old as the silence. What the curve did beyond it becomes a push, and eases."""
         before, base = self._base + self.push, self._new_base
-        if before * (before - base) > 0 and voltage.own_strain_pu[HIGH if before < 0 else LOW] > self.curve.foot_pu:
+        side = HIGH if before < 0 else LOW
+        self._is_handing_over = (abs(before) > 1) & (voltage.strain_pu[side] > EDGE_PU - _HOLD_PU)
+        if before * (before - base) > 0 and (self._is_handing_over or voltage.own_strain_pu[side] > self.curve.foot_pu):
             self.push, self._base, self.state = before - base, base, HOLDING
 
     @inlined
     def _follow_curve(self, voltage: Voltage, view: LaneView, conduct: Conduct) -> float:
         """It moves there from what it was doing, and through a lapse only if that does its bus harm."""
         silent_s, base, common = view.silent_s, self._base, conduct.common
-        if silent_s >= LAPSE_S and abs(base) > 1:  # the reserve goes only as the bus has slack
-            base = clip(base, -1, 1)
+        free = voltage.swing.free_push  # a curve cannot tell whether any bus needs the sun that more would take
+        if silent_s >= LAPSE_S and not -free <= base <= 1:  # the rest goes only as the bus has slack
+            base = clip(base, -free, 1)
             self.push, self.state = self.push + (self._base - base), HOLDING
         lapsing = silent_s < LAPSE_S
         asked = self.curve.ratio(voltage, silent_s, self._most_absorbed(view, conduct))
-        moved = self.curve.approach(base, asked)
+        moved = maximum(self.curve.approach(base, asked), -free)
         still = self._stillness.step(voltage, view, lapsing)
         if abs(moved) < abs(base):
             # Its push goes before its curve, or both would let go of the same slack. A settled curve only rises.
@@ -226,7 +231,7 @@ class Droop(LaneState):
         base, alone, long_alone = self._new_base, view.silent_s > SILENCE_S, view.silent_s > LAPSE_S
         # What its base takes over, it need not do as well.
         push = clip(self.push - (base - self._base), minimum(self.push, 0), maximum(self.push, 0))
-        side, strain_pu = _side_served(voltage, push, long_alone)
+        side, strain_pu = _side_served(voltage, push, long_alone | self._is_handing_over)
         room_pu = EDGE_PU - voltage.strain_pu[1 - side]  # it stops short of its other limit
         error_pu = minimum(strain_pu - EDGE_PU, room_pu - _HOLD_PU)
         sheds_sun = (side == HIGH) & (base + push < -0.99) & ~np.isnan(view.sun)
@@ -259,7 +264,7 @@ class Droop(LaneState):
         """Beyond what it holds over."""
         calm_s, out_s = self._stillness.calm_s * task.long_alone, self._moved_s * self._was_out
         self._solo.note(calm_s, task.settled, out_s, self.state == EASING, -error_pu)
-        hold_pu = self._solo.spill_hold_pu(ratio, self._spill_swing_pu)
+        hold_pu = self._solo.spill_hold_pu(ratio + voltage.swing.displaced, self._spill_swing_pu)
         if not (task.long_alone and task.sheds_sun):
             hold_pu = np.float64(where(task.side == LOW, _HOLD_PU, _HOLD_PU / 2)) * task.alone
         if self._rang_s > 0 and not task.alone:
@@ -285,7 +290,8 @@ class Droop(LaneState):
         pushing, way = state == PUSHING, where(state == PUSHING, 1, where(state == EASING, -1, 0))
         delay_s = np.float64(self._delay_s) * where(task.long_alone, 2.0, 1.0)
         moved_s, direction = np.float64(self._moved_s), DIRECTION[task.side]
-        if task.long_alone and pushing and moved_s < _CURVE_TRY_S and direction * self._new_base < 0.99:
+        is_curve_full = direction * self._new_base >= 0.99 * where(task.side == HIGH, voltage.swing.free_push, 1.0)
+        if task.long_alone and pushing and moved_s < _CURVE_TRY_S and not is_curve_full:
             return 0.0
         swing_pu = self._swing_pu
         if task.alone and task.sheds_sun and self.curve.slow:  # a spill can move the voltage far more than vars do

@@ -1,7 +1,7 @@
 """A device whose rating is raised moves its bus further than its guardians were told, also once its controller is dead.
 
-So it tells them its rating, and believes a meter that leads its neighbors by that much more. A cut or a retirement is
-announced too while its zone spills, since that may end the need.
+So it tells them its rating, and believes a meter that leads its neighbors by that much more. A retirement is
+announced too, and so is a cut while its zone spills, since that may end the need.
 """
 
 import numpy as np
@@ -56,7 +56,7 @@ class Raises(LaneState):
         changed = (permille != self.permille) & view.member
         self.permille = where(changed, permille, self.permille)
         scale = where(view.retired, 0.0, view.scale)
-        frees_sun, self._scale = spilling & (scale < self._scale), scale
-        self.announcing_s = where(changed | frees_sun, _ANNOUNCING_S, self.announcing_s - TICK_S)
+        matters, self._scale = (spilling | view.still_reads) & (scale < self._scale), scale
+        self.announcing_s = where(changed | matters, _ANNOUNCING_S, self.announcing_s - TICK_S)
         ward_pu = maximum(self._ward_sun_pu * (np.float64(self.told_permille) / FIRST_PERMILLE - 1), 0)
         self.ward_pu, self.told_permille = where(self.told_permille > 0, np.float32(ward_pu), self.ward_pu), 0.0

@@ -52,6 +52,10 @@ class RatingsAround(LaneState):
                 self._any_differs |= self._added[neighbor] != 0
 
     @inlined
+    def have_all_retired(self) -> bool:
+        return self._any_differs & (self._added_by_all <= _OWN_WEIGHT - self._weights)
+
+    @inlined
     def step(self, own_scale: float) -> None:
         added = (self._added_by_all + _OWN_WEIGHT * (own_scale - 1)) / self._weights
         self.multiple = 1 + maximum(added, 0)

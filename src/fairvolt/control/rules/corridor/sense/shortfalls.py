@@ -14,7 +14,8 @@ from fairvolt.table import reach
 from fairvolt.units import BATTERY, Array
 
 _STEPS = 10  # it is rounded up to these, so that a drifting charge costs no airtime and no margin
-_NO_HELP_PERMILLE = 1  # since 0 tells nothing
+NO_HELP_PERMILLE = 1  # since 0 tells nothing
+_UNRATED_PERMILLE = 2  # no help either, but nor does it lift its bus
 
 
 class Shortfalls(LaneState):
@@ -46,7 +47,8 @@ class Shortfalls(LaneState):
         first_kva = self._headroom_kva + reserve * self._reserve_kw
         lacking = (first_kva - now.kvar - kw) / maximum(first_kva, 1e-6)
         lacking_permille = np.floor(lacking * _STEPS) * (FIRST_PERMILLE / _STEPS)
-        permille = clip(FIRST_PERMILLE - lacking_permille, _NO_HELP_PERMILLE, FIRST_PERMILLE)
+        least_permille = where(view.scale > 0, NO_HELP_PERMILLE, _UNRATED_PERMILLE)
+        permille = clip(FIRST_PERMILLE - lacking_permille, least_permille, FIRST_PERMILLE)
         # A pause stops its guardian too, who may hear nothing more once that is over.
         self.permille = where(view.paused, self.permille, permille)
         self._ward_permille = where(told_permille > 0, minimum(told_permille, FIRST_PERMILLE), self._ward_permille)
@@ -54,7 +56,12 @@ class Shortfalls(LaneState):
     @inlined
     def ward_lacks(self) -> float:
         """The share of its high ward's help that is not given."""
-        return where(self._ward_permille > _NO_HELP_PERMILLE, 1 - self._ward_permille / FIRST_PERMILLE, 1.0)
+        return where(self._ward_permille > _UNRATED_PERMILLE, 1 - self._ward_permille / FIRST_PERMILLE, 1.0)
+
+    @inlined
+    def is_ward_idle(self) -> bool:
+        """Its high ward feeds in as ever, and gives no help."""
+        return self._ward_permille == NO_HELP_PERMILLE
 
     @inlined
     def housemate_share(self) -> float:

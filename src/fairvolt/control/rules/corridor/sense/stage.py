@@ -39,7 +39,7 @@ from fairvolt.control.rules.corridor.sense.values import Sensed
 from fairvolt.control.rules.corridor.sense.voices import Voices
 from fairvolt.control.rules.corridor.sense.wards import Around, Rerated, Wards
 from fairvolt.control.rules.corridor.speak.values import Spoken
-from fairvolt.control.rules.corridor.thresholds import LAPSE_S, SPILLING
+from fairvolt.control.rules.corridor.thresholds import LAPSE_S, LEAST_SWING_SHARE, SPILLING
 from fairvolt.control.view import LaneView
 from fairvolt.units import TICK_S, Array
 
@@ -64,6 +64,7 @@ class Sense(LaneState):
     _near_pu: BySide
     _recalls_sun: Flag
     _brightest: F32
+    _is_lookout: Flag  # it is retired, but claims for low buses
 
     def __init__(self, lanes: Lanes, terms: Terms, guard_pu: Array) -> None:
         super().__init__(len(settings := lanes.settings))
@@ -133,6 +134,12 @@ class Sense(LaneState):
             for i in lanes:
                 self[tile, i]._cover(view[tile, i], prior[tile, i], effort[tile, i].applied)
             for i in lanes:
+                few |= lane_if(self[tile, i]._wards.looks_further(view[tile, i]) & (self[tile, i]._uneven_s <= 0), i)
+            while few:
+                i, few = next_of(few)
+                self[tile, i]._cover_far(view[tile, i])
+            for i in lanes:
+                self[tile, i]._doubt(view[tile, i])
                 self[tile, i]._gauge_spill(view[tile, i], prior[tile, i])
             for i in lanes:
                 self[tile, i]._hand_on(view[tile, i])
@@ -143,6 +150,7 @@ class Sense(LaneState):
         self._jumps.hear(said)
         self._voices.hear(said)
         self._wards.hear(said)
+        self._wards.far.hear(said)
         self._ratings_around.hear(said)
         self._sun_news.hear(said, view)
         if self._wards.is_ward(HIGH, said):
@@ -156,7 +164,9 @@ class Sense(LaneState):
     def _read(self, view: LaneView, applied: float) -> None:
         self._ratings_around.step(view.scale)
         self._sensed.measured.rerated = self._ratings_around.multiple
-        self._sensed.measured.read(view, applied)
+        # Where all its neighbors have retired too, no guardian is left for its customers.
+        self._is_lookout = view.still_reads & self._ratings_around.have_all_retired()
+        self._sensed.measured.read(view, applied, view.member | self._is_lookout)
         # Its own roof may be under a cloud while its zone is not. It would then underrate the swing, and ring.
         self._brightest = fmax(self._brightest * (1 - TICK_S / _SUN_MEMORY_S), view.sun * self._recalls_sun)
         self._sensed.measured.follow_sun(where(self._recalls_sun, (view.sun + self._brightest) / 2, view.sun))
@@ -173,6 +183,7 @@ class Sense(LaneState):
     def _follow_neighbors(self, view: LaneView, prior: Prior, spoken: Spoken) -> None:
         shocked = self._jumps.step(self._sensed.measured, view)
         self._wards.step(self._sensed.measured.smooth_pu, shocked, spoken.called)
+        self._wards.far.step()
         self._shortfalls.step(view, prior.reached, self._raises.told_permille)
         self._raises.step(view, prior.reached < -SPILLING)
         for side in range(2):
@@ -187,19 +198,28 @@ class Sense(LaneState):
     @inlined
     def _cover(self, view: LaneView, prior: Prior, applied: float) -> None:
         reading, blind_below = self._sensed.measured, self._split_margins.is_blind_to_ward()
-        ward = Rerated(self._raises.ward_pu, single(self._shortfalls.ward_lacks()))
+        ward = Rerated(self._raises.ward_pu, single(self._shortfalls.ward_lacks()), self._shortfalls.is_ward_idle())
         low_pu = self._wards.cover(LOW, reading, view, applied, prior.calm_s, blind_below, ward)
         # A conflict is never calm, and there a spill for a ward that is only cut off puts the low side out.
         calm_s = where(prior.at_odds & (self._jumps.since_shock_s > 2 * LAPSE_S), np.inf, prior.calm_s)
         high_pu = self._wards.cover(HIGH, reading, view, applied, calm_s, False, ward)
         low_pu = self._split_margins.correct(low_pu, reading, prior.at_odds)
         self._uneven_s = where(prior.at_odds, _CONFLICT_MEMORY_S, self._uneven_s - TICK_S)
+        self._sensed.measured.strain_pu[LOW], self._sensed.measured.strain_pu[HIGH] = low_pu, high_pu
+
+    @inlined
+    def _cover_far(self, view: LaneView) -> None:
+        self._sensed.measured.strain_pu[HIGH] = self._wards.cover_far(self._sensed.measured, view)
+
+    @inlined
+    def _doubt(self, view: LaneView) -> None:
+        low_pu, high_pu = self._sensed.measured.strain_pu[LOW], self._sensed.measured.strain_pu[HIGH]
         self._sensed.doubted = self._is_doubted(LOW, low_pu) | self._is_doubted(HIGH, high_pu)
         # With a stuck sensor, the group is the better guide.
-        self._stuck_ticks = where(reading.stuck, minimum(self._stuck_ticks + 1, _STUCK_TICKS), 0)
+        self._stuck_ticks = where(self._sensed.measured.stuck, minimum(self._stuck_ticks + 1, _STUCK_TICKS), 0)
         blind = (self._stuck_ticks >= _STUCK_TICKS) & (view.silent_s < LAPSE_S)
         self._sensed.measured.strain_pu[LOW] = where(blind, 0.0, low_pu)
-        self._sensed.measured.strain_pu[HIGH] = where(blind, 0.0, high_pu)
+        self._sensed.measured.strain_pu[HIGH] = where(blind | self._is_lookout, 0.0, high_pu)
 
     @inlined
     def _is_doubted(self, side: int, strain_pu: float) -> bool:
@@ -209,12 +229,14 @@ class Sense(LaneState):
     def _gauge_spill(self, view: LaneView, prior: Prior) -> None:
         self._sensed.measured.swing.derate_spill(self._ratings_around.spill_share)
         self._sensed.measured.swing.derate_spill(self._spill_gauge.share(self._sensed.measured, view.sun, prior))
+        swing = self._sensed.measured.swing
+        swing.derate_spill(minimum(fmax(1 - self._wards.unswung_pu / swing.curtail, LEAST_SWING_SHARE), 1))
 
     @inlined
     def _hand_on(self, view: LaneView) -> None:
         jumps, wards, raises = self._jumps, self._wards, self._raises
         self._sensed.age_ticks += 1
-        self._sensed.seen_ticks = where(view.member, self._sensed.seen_ticks + 1, 0)
+        self._sensed.seen_ticks = where(self._sensed.measured.seeing, self._sensed.seen_ticks + 1, 0)
         self._sensed.since_shock_s, self._sensed.since_told_s = jumps.since_shock_s, jumps.since_told_s
         self._sensed.called, self._sensed.asks_around = wards.called, wards.asks_around
         self._sensed.checking, self._sensed.alarmed = wards.checking, wards.alarmed

@@ -46,7 +46,7 @@ class Voltage(Lane):
     @inlined
     def spilled_pu(self, push: float) -> float:
         """By how much the reserve lowers its bus at this push."""
-        return -self.swing.absorb - self.swing.voltage_pu(-push)
+        return -self.swing.absorb - self.swing.voltage_pu(clip(push - 1, 0, self.swing.displaced) - push)
 
 
 class Doubt(NamedTuple):

@@ -12,6 +12,7 @@ from fairvolt.control.inverter_model import response_s
 from fairvolt.control.reading import BAND_PU, HIGH, LOW, BySide, Reading, direction_of, most_ward_margin_pu, pushed_pu
 from fairvolt.control.rows import LaneState
 from fairvolt.control.rules.corridor.frame import Id, Said, name_of
+from fairvolt.control.rules.corridor.sense.far_ward import FarWard
 from fairvolt.control.rules.corridor.sense.raises import FIRST_PERMILLE
 from fairvolt.control.rules.corridor.sense.reports import LEAD_PU
 from fairvolt.control.rules.corridor.thresholds import LAPSE_S, QUICK_S
@@ -48,6 +49,7 @@ class Rerated(NamedTuple):
 
     raised_pu: float  # in full sun
     lacks: float  # this share of its help
+    is_idle: bool  # it lacks all, and still feeds in
 
 
 class Wards(LaneState):
@@ -63,6 +65,8 @@ class Wards(LaneState):
     asks_around: Flag
     since_return_s: F32
     has_bare: Flag
+    unswung_pu: F32  # a whole spill lowers the highest bus in its care by so much less than its own
+    far: FarWard
     _high_is_bare: Flag
     _ward: Annotated[Any, cells(np.uint32, _WARDS)]
     _name: Annotated[Any, cells(np.uint16, _WARDS)]
@@ -95,6 +99,7 @@ class Wards(LaneState):
         self.has_bare, self._high_is_bare = wards[:, _FIRST_BARE] != NOBODY, settings["ward_lacks_curve"]
         self._aim_pu, self._bare_terms_pu = BAND_PU - guard_pu - LEAD_PU, settings["bare_margin_pu"]
         self._housemate_help_pu, self._all_speak = settings["housemate_help_pu"], all_speak(settings)
+        self.far.start(settings)
         self._is_quick = response_s(settings) <= QUICK_S
 
     @inlined
@@ -159,10 +164,27 @@ class Wards(LaneState):
         own_pu = reading.own_strain_pu[side]
         heard_pu = maximum(strain_pu - maximum(overrated_pu, 0) * ward.lacks, minimum(own_pu, strain_pu))
         strain_pu = where(self._is_missed[side], maximum(strain_pu - overrated_pu, ward_pu), heard_pu)
+        is_worst = is_surely_dead & (strain_pu == ward_pu) & (ward_pu > self._bare_pu)
+        self.unswung_pu = reading.ward_per_reserve_pu() * (is_worst & (side == HIGH))
         # A ward that gives no help has no fallback either.
         is_helpless = (ward.lacks >= 1) & (view.silent_s >= LAPSE_S) & view.member
-        helpless_pu = where(is_helpless, own_pu + minimum(self._high_lead_pu, most_ward_margin_pu(HIGH)), -inf)
+        idle_pu = where(ward.is_idle & ~self._is_housemate(HIGH), ward_pu + self.far.by_curve_pu(), -inf)
+        helpless_pu = maximum(own_pu + minimum(self._high_lead_pu, most_ward_margin_pu(HIGH)), idle_pu)
+        helpless_pu = where(is_helpless, helpless_pu, -inf)
         return where(side == HIGH, maximum(strain_pu, maximum(self._bare_pu, single(helpless_pu))), strain_pu)
+
+    @inlined
+    def looks_further(self, view: LaneView) -> bool:
+        """In a crowd most radios are quiet for long, so it cannot tell who else is dead."""
+        is_bereaved = self._is_missed[HIGH] & (self._calls[HIGH] > _CALLS_ALONE) & self._all_speak
+        return is_bereaved | self.far.is_helpless() & (view.silent_s >= LAPSE_S) & view.member
+
+    @inlined
+    def cover_far(self, reading: Reading, view: LaneView) -> float:
+        """After `cover`, if it `looks_further`: the high strain with its far ward's."""
+        far_pu = self.far.strain_pu(reading, view.sun, self._silent_s[HIGH] - _CALL_AFTER_S, view.silent_s >= LAPSE_S)
+        self.unswung_pu = where(far_pu > reading.strain_pu[HIGH], self.far.per_reserve_pu(), self.unswung_pu)
+        return maximum(reading.strain_pu[HIGH], far_pu)
 
     @compiled
     def check_bare(self, reading: Reading, view: LaneView, around: Around, called: int) -> None:

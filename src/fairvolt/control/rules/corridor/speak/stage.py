@@ -188,7 +188,7 @@ class Speak(LaneState):
         self.spoken.called, speech.named = self._vouching.tell(sensed.called, sensed.asks_around)
         speech.called = self.spoken.called
         speech.rating_permille, speech.sun = sensed.rating_permille * view.member, sensed.own_sun
-        speech.v_pu, speech.measuring = voltage.smooth_pu, voltage.seeing and not voltage.stuck
+        speech.v_pu, speech.measuring = voltage.smooth_pu, view.member and not voltage.stuck
         speech.retired, speech.resuming, speech.shocked = view.retired, view.resuming, sensed.since_shock_s < LAPSE_S
         _, speech.asks, speech.corrects, speech.beacon, speech.stranded = voice
         return True
