@@ -10,6 +10,7 @@ Each entry is as it was written, so its names and figures are those of its commi
 - [A record that rolls, and an audit that follows it](a-record-that-rolls.md)
 - [A recovering agent's summary was "ok"](a-recovering-agent-looked-ok.md)
 - [A scenario's new retirement was acknowledged and never applied](a-request-s-id-came-again.md)
+- [Telling a restore from an old disk](a-restore-or-an-old-disk.md)
 - [A restored first edition stayed unproven](a-restored-first-edition-stayed-unproven.md)
 - [A second `prepare` dropped the warning about other limits](a-second-prepare-dropped-the-warning.md)
 - [A host that started during a cut never reached its peer](a-start-during-a-cut.md)
@@ -59,6 +60,7 @@ Each entry is as it was written, so its names and figures are those of its commi
 - [Corridor consensus: the successor to `schedule`](corridor-consensus.md)
 - [Crews that take turns](crews.md)
 - [Where an imported customer's voltage is read, and what loads a transformer](customers-and-windings.md)
+- [`prepare` ended the dashboard](dashboard-ended-by-prepare.md)
 - [Day in parts default](day-in-parts-default.md)
 - [A day on every core](day-in-parts.md)
 - [Deep conflicts: harm as a cut heals, and trades that stop short](deep-conflicts.md)
@@ -67,6 +69,7 @@ Each entry is as it was written, so its names and figures are those of its commi
 - [Getting copies over a lossy radio](durable-copies.md)
 - [Enough neighbors, and generations of boxes](enough-neighbors.md)
 - [One way to tell a zone a fact](facts.md)
+- [`release --all` missed a far box](far-box-left-out-of-release.md)
 - [The figures anew, after the work on storms and own regulators](figures-anew.md)
 - [The final figures, on fresh seeds](final-figures.md)
 - [The cost of a tick](fixed-costs.md)
@@ -80,6 +83,7 @@ Each entry is as it was written, so its names and figures are those of its commi
 - [Where the harm came from, with real hardware](harm-on-hardware.md)
 - [What a hosting capacity should mean](hosting-capacity.md)
 - [Timers guessed when a disk had its orders back](hosts-fetch-orders.md)
+- [A hung recorder stopped control at a handover](hung-recorder-stops-a-handover.md)
 - [The 8500-node feeder under `schedule`, with its own regulators, at 870f34c](ieee8500-at-870f34c.md)
 - [Importing 100,000 lines](import-speed.md)
 - [The independent check](independent-check.md)
@@ -87,6 +91,7 @@ Each entry is as it was written, so its names and figures are those of its commi
 - [Hearing something every 2 s, cheaply](keeping-company.md)
 - [News that comes late](late-news.md)
 - [A lean protocol](lean-protocol.md)
+- [A host of a rival edition commanded by the wrong limits](limits-of-a-rival-edition.md)
 - [Live wires: switching and outages in the world and the audit](live-wires.md)
 - [Local control in a zone that has given up](local-control.md)
 - [The registry's mail on a shared channel](mail-on-the-channel.md)
@@ -94,7 +99,9 @@ Each entry is as it was written, so its names and figures are those of its commi
 - [Margins for buses without a device](margins.md)
 - [When a member regulator steps](member-taps.md)
 - [Which device a bus belongs to](nearest-device.md)
+- [Deleting `next/` closed installations for good](next-was-deleted.md)
 - [One pure step, and the layout around it](node-step.md)
+- [A handover could leave a record with one copy](one-copy-after-a-handover.md)
 - [One source for status, dashboard and alerts](one-source-of-sight.md)
 - [One stolen box is one box](one-stolen-box.md)
 - [Solving an unbalanced feeder ten times a second](opendss-power-flow.md)
@@ -116,6 +123,7 @@ Each entry is as it was written, so its names and figures are those of its commi
 - [An agent commands power only while its zone or a cut needs it](power-only-on-need.md)
 - [Saying what cannot work before a run](preflight.md)
 - [Reading a meter's clock](profile-clocks.md)
+- [The manual, held against the promises](promises-read-again.md)
 - [Restarts and stalls that are too short to notice](quick-restarts.md)
 - [The radio model](radio-model.md)
 - [Ratio consensus](ratio-consensus.md)
@@ -129,6 +137,7 @@ Each entry is as it was written, so its names and figures are those of its commi
 - [A record could hold up control, or end a cluster](records-held-up-control.md)
 - [Sustained changes](registry-load.md)
 - [The schedule rule on a feeder with regulators](regulated-feeders.md)
+- [A scenario's request hit more devices long after it was due](request-due-before-the-restart.md)
 - [Knowing a repeat after many changes](request-ids.md)
 - [`--reseed` was taken in an unfinished handover](reseed-in-a-handover.md)
 - [A plain restart of a grid process took 11 s](restart-waited-for-the-compiler.md)
@@ -149,17 +158,21 @@ Each entry is as it was written, so its names and figures are those of its commi
 - [Making the simulated hardware honest](simulated-hardware.md)
 - [Slack in place of cleverness](slack.md)
 - [Slides that need the reserve, and dead roofs with no curve](slides-and-dead-roofs.md)
+- [A slow handover logged a lost change](slow-handover-called-a-loss.md)
 - [One ratio on inverters of different speeds](slow-inverters.md)
 - [Spilling no more, and no longer, than is needed](spills.md)
 - [A standby curve in each inverter](standby-curve.md)
 - [What an inverter keeps when its box cannot command](standby-over-sunspec.md)
 - [What a member regulator falls back to](standby-settings.md)
 - [Survivors stand in until the curves take over](standing-in.md)
+- [`status --summary` said "ok" in an outage](summary-ok-in-an-outage.md)
 - [The sweep voided orders that it had not seen](sweep-voided-unseen-orders.md)
 - [Switching imported feeders](switching-feeders.md)
 - [Tests that a busy machine could decide](tests-and-a-busy-machine.md)
+- [The base of the 0.1% limit on silence](the-base-of-the-share-of-silence.md)
 - [The storm at 150,000 devices](the-storm-at-scale.md)
 - [The world around the controllers, once more](the-world-again.md)
+- [Threads ended at their first unforeseen error](threads-that-died-unseen.md)
 - [Voltages on a radial network](tree-sums.md)
 - [Two processes with one number](twins-and-moves.md)
 - [The audit against the independent check](two-judges.md)
@@ -168,6 +181,7 @@ Each entry is as it was written, so its names and figures are those of its commi
 - [Covering for the dead](wards.md)
 - [Finding wrong records with a watermark](watermark.md)
 - [What each mechanism of the rule is worth](what-each-mechanism-is-worth.md)
+- [What no register tells](what-no-register-tells.md)
 - [What the mends of 0.3.0 cost](what-the-mends-cost.md)
 - [What was kept of the refused work](what-was-kept-of-the-refused-work.md)
 - [A zone spans ten hosts](wide-teams.md)
@@ -183,24 +197,34 @@ Each entry is as it was written, so its names and figures are those of its commi
 - [A cap after an outage passed for a job](a-cap-passed-for-a-job.md)
 - [A copy of the folder took a silent host for revoked](a-copy-took-silence-for-a-revocation.md)
 - [A `split-key` that was cut short could not be repeated](a-cut-short-split-key.md)
+- [A false switch state outlasted the revocation of its box](a-false-switch-state-outlasted-its-box.md)
 - [A host's death on a full disk ended a run](a-full-disk-ended-a-run.md)
+- [A box that restarted on a full disk commanded nothing](a-full-disk-kept-a-box-from-commanding.md)
 - [A regulator went 18 s without news of its section](a-gap-in-a-section.md)
 - [A restarted grid process stayed behind one that had died](a-grid-behind-a-dead-grid.md)
 - [A grid process's disk failed, and no alert fired](a-grid-disk-failed-unalerted.md)
 - [A handover did not follow a host to its new address](a-handover-missed-a-moved-host.md)
 - [A killed compiling worker kept a host down](a-killed-compiler-kept-a-host-down.md)
 - [A killed `prepare` stranded the cluster](a-killed-prepare-stranded-the-cluster.md)
+- [A clock that was set late ended a pause, and no clock revived one](a-late-clock-ended-a-pause.md)
 - [A later list undid a revocation](a-later-list-undid-a-revocation.md)
 - [`--timeout` counted anew for every 80 devices](a-list-ignored-its-timeout.md)
 - [A lost disk forgot that the handover had taken place](a-lost-disk-forgot-the-handover.md)
 - [A machine that had moved kept a certificate for its old address](a-moved-machines-certificate.md)
+- [A power cut left a run's secrets in its record for good](a-power-cut-left-secrets.md)
 - [A region outgrew its share of the record](a-region-outgrew-its-share.md)
+- [A new reserve left full discharge in force for 2 s](a-reserve-froze-the-command.md)
 - [A revocation never reached a street that was down](a-revocation-missed-a-street.md)
 - [A revocation was acknowledged on two disks](a-revocation-on-two-disks.md)
 - [A rotation did not say what it left void](a-rotation-did-not-say-what-stayed-void.md)
+- [A rotation renewed a revoked machine](a-rotation-renewed-a-revoked-machine.md)
 - [Stopping a run as a service left its secrets in the record](a-service-stop-left-secrets.md)
 - [A stalled host taken for a killed one](a-stalled-host-taken-for-a-killed-one.md)
+- [A watcher's stand-in was refused after a restart](a-stand-in-died-at-a-restart.md)
+- [A stolen box could give a neighbor a false record](a-stolen-box-forged-a-record.md)
 - [What a stolen box said of a switch could never be corrected](a-stolen-box-jammed-a-switch.md)
+- [A sweep voided an order that was dated over a week back](a-sweep-voided-a-backdated-order.md)
+- [In a fleet of over 8,000, a rotation that 130 missed voided no key](a-town-missed-a-rotation.md)
 - [Account misses other leg](account-misses-other-leg.md)
 - [A restore mixed up accounts](accounts-by-name.md)
 - [A month's accounts were never written](accounts-never-written.md)
@@ -261,6 +285,7 @@ Each entry is as it was written, so its names and figures are those of its commi
 - [A replacement inherited what was vouched for or learned of the old inverter](bug-agent-nameless-replacement.md)
 - [A cut that was not in force exited with 0](bug-agent-not-in-force-exited-0.md)
 - [After an upgrade, the installer's curve passed for another client's](bug-agent-old-curve-note.md)
+- [A silent inverter's zone was shown as ok](bug-agent-overdue-reading.md)
 - [An agent took its own cap for the nameplate](bug-agent-own-cap-as-nameplate.md)
 - [An enrollment after a partial retirement ended a cut](bug-agent-partial-retirement.md)
 - [The probe ignored a pause and a reserve](bug-agent-probe-ignored-orders.md)
@@ -269,6 +294,7 @@ Each entry is as it was written, so its names and figures are those of its commi
 - [A retirement that put nothing back was taken for done](bug-agent-retirement-forgot-unrestored.md)
 - [A retirement left timers and caps, and went on writing](bug-agent-retirement-left-settings.md)
 - [A roof with model 713 got no caps](bug-agent-roof-with-713.md)
+- [A release left a value that a scale factor had rounded](bug-agent-rounded-value-left.md)
 - [An inverter that saves slowly was refused, or kept a trial](bug-agent-slow-settings.md)
 - [Each start renewed the spare writes](bug-agent-spare-writes-renewed.md)
 - [A true answer of zeros was taken for a fault](bug-agent-true-zeros.md)
@@ -304,6 +330,7 @@ Each entry is as it was written, so its names and figures are those of its commi
 - [A restart of the grid process broke fairness](bug-grid-restart-taken-for-silence.md)
 - [A host whose loop hung was shown as ok](bug-hung-host-shown-ok.md)
 - [A device that was installed during a transfer stayed in the lent zone](bug-installed-in-a-lent-zone.md)
+- [A killed `prepare --agents` lost a box's edits](bug-killed-prepare-lost-box-file.md)
 - [A cluster that was stopped for good left its last minutes out of the accounts](bug-last-minutes-never-booked.md)
 - [A clock that stepped ahead could remove a piece while it was written](bug-record-clock-step-removes-draft.md)
 - [A release had parts of two curves adopted, and was slow to say why it waited](bug-release-adopted-parts-of-two-curves.md)
@@ -380,6 +407,7 @@ Each entry is as it was written, so its names and figures are those of its commi
 - [A silent device that follows its neighbors](fallback-follows-neighbors.md)
 - [Fallback hunts in ripple](fallback-hunts-in-ripple.md)
 - [Fallback's 20 s began again too often, and too seldom](fallback-settles-anew.md)
+- [The fallback took a tenth of the sun for nobody](fallback-took-the-sun.md)
 - [Fallback unjudged if mute](fallback-unjudged-if-mute.md)
 - [False breach after grid kill](false-breach-after-grid-kill.md)
 - [False charge breach](false-charge-breach.md)
@@ -400,7 +428,9 @@ Each entry is as it was written, so its names and figures are those of its commi
 - [A frozen controller kept a band that had ended](frozen-band.md)
 - [Two customers came back late while a host was frozen](frozen-host-late-on-the-8500.md)
 - [A start on a full disk hid the records](full-disk-at-start-hides-records.md)
+- [A full record mixed up installations after a restore](full-record-after-a-restore.md)
 - [A full disk under the record ended all control](full-record-disk-ends-control.md)
+- [A guess of a pause waited for hosts that were gone](given-up-hosts-kept-a-host-neutral.md)
 - [Holders that were given up a second time lost a cut for good](given-up-twice.md)
 - [`--give-up` dropped acknowledged changes and installations for good](giving-up-drops-changes.md)
 - [The grid process that was ahead commanded nothing after a power cut](grid-ahead-sleeps.md)
@@ -424,6 +454,7 @@ Each entry is as it was written, so its names and figures are those of its commi
 - [`hosting` let a ramp run on past the scenario's end](hosting-ramp-past-the-end.md)
 - [A feeder with no customer took 571,974 kW](hosting-without-customers.md)
 - [Hosts ignored a restarted grid process](hosts-ignore-restarted-grid.md)
+- [Hosts that had missed a pause commanded while its holders were down](hosts-that-missed-a-pause.md)
 - [Sound hosts waited for dead ones after a mere restart of the grid process](hosts-wait-for-dead-holders.md)
 - [A battery on a dead bus was commanded](hurried-off-the-grid.md)
 - [An inverter that was swapped behind a gateway was driven on](identity-behind-a-gateway.md)
@@ -465,6 +496,7 @@ Each entry is as it was written, so its names and figures are those of its commi
 - [A device that ramped into its retirement was said to oscillate](late-request-in-a-silence.md)
 - [The kernel resent a write that had timed out](late-write-after-outage.md)
 - [Lending a job's charge can leave a later peak worse (open)](lent-charge.md)
+- [A device let go of an unmetered bus as a silence ended](let-go-as-a-silence-ended.md)
 - [A battery could hold back unseen after its job had moved](limit-beside-a-moved-job.md)
 - [Limits that were not read](limits-that-were-not-read.md)
 - [A link to a folder led writes out of a folder from somebody else](links-to-folders.md)
@@ -476,6 +508,7 @@ Each entry is as it was written, so its names and figures are those of its commi
 - [With one host, an upgrade on lost grid data lost the changes of installed devices](lone-host-hides-its-installed-devices.md)
 - [Lost pages of ids came back too slowly](lost-pages.md)
 - [`make test` failed in a fresh clone](make-test-without-extras.md)
+- [A mark did not say which reserve it was of](marks-did-not-say-which-reserve.md)
 - [Buses left out of band beside member regulators](members-leave-a-bus-out.md)
 - [Hosts grew with every change](memory-under-changes.md)
 - [A mesh on one phase went unseen](mesh-on-one-phase.md)
@@ -484,11 +517,13 @@ Each entry is as it was written, so its names and figures are those of its commi
 - [Inputs that were read without a word, and wrongly](misread-inputs.md)
 - [An installation came back under a name that was given out since](name-comes-back-from-a-late-host.md)
 - [Erasing a neighborhood's disks lost its records](neighborhood-erased.md)
+- [Most neighbors could talk a box out of its pause](neighbors-talked-a-box-out-of-its-pause.md)
 - [Changes in force were never acknowledged](never-acknowledged.md)
 - [New group outlasts excuse](new-group-outlasts-excuse.md)
 - [A new inverter where there is no load](new-inverter-where-no-load-is.md)
 - [A hold for the next phase was excused where it spared nobody](next-phase-excuses-too-much.md)
 - [A battery pushed the next phase out once that phase's roof was retired](next-phase-loses-its-roof.md)
+- [Under a rule with no frames, some controllers never got a pause](no-frames-no-pause.md)
 - [A battery that lent no kW gave no vars for ten minutes after an outage](no-vars-after-an-outage.md)
 - [Preparing again dropped a corrected nominal voltage](nominal-voltage-kept-for-an-edit.md)
 - [Obeyed orders were called breaches](obeyed-orders-called-breaches.md)
@@ -607,6 +642,7 @@ Each entry is as it was written, so its names and figures are those of its commi
 - [Disks that were replaced in turn lost a cut](rolling-disks.md)
 - [A torn line or a small disk ended a rolling record's accounts](rolling-record-and-bad-disks.md)
 - [Roofs gave 0 W in full sun, after a dawn or an outage during a spill](roofs-stayed-dark.md)
+- [Customers stayed high beside a row of dead roofs](rows-of-dead-roofs.md)
 - [`run` deleted a backup that was made while the run before it went on](run-deletes-a-backup.md)
 - [A `Run` mixed two runs](run-mixes-two-records.md)
 - [Another request under a used id was acknowledged](same-id-other-request.md)
