@@ -67,3 +67,17 @@ def test_so_it_does_at_the_first_start_with_that_key():
     street = KeyedStreet(has_keys=False)
     street.has_keys = True
     assert_mended((scale := street.scale_after_a_lie("kept", 1)) == 0.5, scale)
+
+
+@still_broken("a start waits for the newest version that any neighbor names")
+def test_a_box_that_names_a_record_and_never_gives_it_holds_up_no_start(monkeypatch):
+    record = (street := KeyedStreet()).serving[0].node.registry.record(0)
+    store = street.serving[1].node.registry.replicas
+    true_newest = store.newest
+    monkeypatch.setattr(store, "newest", lambda holder, of: record.version + 1 if of == 0 else true_newest(holder, of))
+    street.loss = 0
+    street.kill(0, down_ticks=5)
+    street.run(40)
+    status = street.status(0)
+    assert status.get("scale", 0.5) == 0.5 and all(map(street.is_as_acknowledged, (1, 2, 3)))
+    assert_mended("scale" in status, status)

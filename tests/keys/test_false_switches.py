@@ -16,7 +16,8 @@ from fairvolt.cli import main
 from fairvolt.cluster.prepare_agents import prepare_agents, site
 from fairvolt.commissioning.commission import commission
 from fairvolt.control.facts.fact import is_fact
-from fairvolt.control.frames import Delivery
+from fairvolt.control.facts.holder import Holder
+from fairvolt.control.frames import Delivery, Mail
 from fairvolt.control.node import Inputs, Node
 from fairvolt.control.registry.placement import Placement
 from fairvolt.control.rules import find_rule
@@ -132,6 +133,21 @@ def test_a_true_state_stays_though_the_box_that_was_told_it_has_lost_its_disk():
     row.restart(0)
     row.revoke()
     assert_mended(row.beliefs == {"open"}, row.beliefs)
+
+
+@still_broken("a host does not note from whom it has a state")
+def test_a_hosts_lie_ends_with_its_revocation():
+    rows, keyring, thief = np.array([0]), keyring_of(0), Holder(THIEF)
+    node = Node(FLEET.take(rows), find_rule("local"), Placement.of(FLEET, np.arange(6), 6).take(rows))
+    node.load(rows, [], np.array([False]))
+    carrier = RevocationFacts(node, keyring)
+    thief.hold(lie := FLEET.maps[0].report("S1", False, 5))
+    thief.tell([lie.key], is_news=True)
+    node.facts._read(0, Mail(THIEF, 0, thief.next_letter()))
+    assert lie in node.facts.held_by(0).values()
+    keyring.take_revocations(AUTHORITY.signed(Revocations().without([THIEF])))
+    carrier.tend()
+    assert_mended(lie not in node.facts.held_by(0).values(), lie)
 
 
 @pytest.mark.parametrize("broadcasts", [False, True])

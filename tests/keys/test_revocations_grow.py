@@ -186,6 +186,17 @@ def test_a_revocation_that_only_the_silent_knew_of_voids_what_a_rotation_gave_th
     assert "host-3" in counting(machines)
 
 
+@still_broken("a list that keeps no names does not show of what it was unaware")
+def test_so_it_does_if_that_rotation_kept_no_names(unaware, monkeypatch):
+    machines, backup = unaware
+    with monkeypatch.context() as full:
+        full.setattr(Revocations, "fits", False)
+        assert machines.do("rotate-keys", "--timeout", 0, folder=backup) == 3
+    knowing, renewed = (machines.keyrings[machines.all[at]] for at in (0, 4))
+    renewed.take_revocations(knowing.credential.revocations)
+    assert_mended("host-3" not in (names := counting(machines, 4)), names)
+
+
 def test_so_it_does_if_that_rotation_was_cut_short(unaware, monkeypatch):
     machines, backup = unaware
     with monkeypatch.context() as cut, pytest.raises(ZeroDivisionError):
