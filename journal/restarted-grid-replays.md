@@ -4,7 +4,7 @@
 
 **Cause.** It replayed the missed time at four times the speed. A host measured an answer's wait for its witnesses from that process's old tick to the newest of any.
 
-**Fix.** A restarted process skips to the beat. One that has never restarted still replays, since its record can be complete. An answer's wait counts in the host's own ticks.
+**Fix.** A restarted process skips to the beat. At first one that had never restarted still replayed, to keep its record complete. That left devices without control, so now only those of `run` do. The cost is a hole in the record after a pause of over 5 s. An answer's wait counts in the host's own ticks.
 
 **What failed.** A second test stalled a process that had restarted earlier. It skipped with its commands in force, and the audit found them held past their expiry. A skip of over 2 s now ends them, as a restart does.
 

@@ -5,6 +5,7 @@ import math
 import os
 import shutil
 import threading
+import time
 from contextlib import closing
 from dataclasses import replace
 from pathlib import Path
@@ -15,7 +16,7 @@ import numpy as np
 import pytest
 from changing_fleet import cloudy_town, rewired
 from grid_schedules import GRID, Schedule
-from known_faults import assert_mended, still_broken
+from known_faults import assert_mended
 from real_cluster import until
 
 from fairvolt.cli import main
@@ -183,7 +184,7 @@ def test_the_dashboard_outlasts_a_folder_that_is_being_replaced(cluster, monkeyp
     steps = [lambda: plan.rename(aside), lambda: aside.rename(plan), lambda: vars(stop).update(asked=True)]
     monkeypatch.setattr("fairvolt.wire.service.Stop", lambda: stop)
     monkeypatch.setattr("fairvolt.operator.zones._ask", lambda *_: "no answer")
-    monkeypatch.setattr("fairvolt.cli.dashboard_command.time", SimpleNamespace(sleep=lambda _: steps.pop(0)()))
+    monkeypatch.setattr("fairvolt.cli.dashboard_command.time", Mock(wraps=time, sleep=lambda _: steps.pop(0)()))
     assert main(["dashboard", "--cluster", str(cluster)]) == 0
     assert not steps and "warning: " in capsys.readouterr().err
 
@@ -209,7 +210,6 @@ def test_a_summary_is_not_ok_while_devices_have_no_power(cluster, monkeypatch, c
     assert capsys.readouterr().out.startswith("F01: OUTAGE; 18 of 24 measured; 6 without power")
 
 
-@still_broken("a zone's number cannot be told from a name that is a number")
 def test_a_summary_joins_the_parts_of_a_zone_that_one_host_knows_only_by_number(cluster, monkeypatch):
     def rows(*names):
         answers = [{name: {"devices": 8, "measured": 8}} for name in names]

@@ -281,10 +281,6 @@ class Refused(AssertionError):
     pass
 
 
-class Unmeasured(AssertionError):
-    pass
-
-
 @pytest.mark.xfail(strict=True, raises=Refused, reason="an earlier start may have sent it before the reseed")
 def test_an_event_that_is_held_up_is_taken_by_a_reseeded_device(cluster):
     cluster.stop_grid(reseed(cluster, {"at_s": 2003, "kind": "retire"}))
@@ -299,7 +295,6 @@ def test_an_event_that_is_held_up_is_taken_by_a_reseeded_device(cluster):
     assert cluster.status(cluster.names[0])["state"] == "retired"
 
 
-@pytest.mark.xfail(strict=True, raises=Unmeasured, reason="it replays the missed time, to keep its record whole")
 def test_a_grid_process_that_first_starts_far_behind_the_others_beat_has_readings(cluster):
     cluster.prepare("--hosts", 3, "--grids", 2, name=TWO_REGIONS)
     grid = cluster.start_grid(0, "--wait-s", 1)
@@ -310,8 +305,7 @@ def test_a_grid_process_that_first_starts_far_behind_the_others_beat_has_reading
     cluster.await_tick(20_010)
     cluster.start_grid(1)
     cluster.await_tick(200, 1)
-    if cluster.logged("progress", 1)[-1]["tick"] < 20_000:
-        raise Unmeasured
+    assert cluster.logged("progress", 1)[-1]["tick"] >= 20_000
     assert cluster.status(cluster.names[-1])["state"] == "enrolled"
 
 

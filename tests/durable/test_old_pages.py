@@ -4,14 +4,16 @@ import errno
 import sqlite3
 import time
 from contextlib import closing
+from unittest.mock import Mock
 
 import pytest
 from drill import Drill, settle, village
+from known_faults import assert_mended, still_broken
 
 from fairvolt.control.registry import history, old_pages, replicas
 from fairvolt.control.registry.records import Entry
 from fairvolt.control.rules import find_rule
-from fairvolt.host import store_sqlite
+from fairvolt.host import store_file, store_sqlite
 from fairvolt.host.store_sqlite import SqliteDisk
 
 DEVICE, PAGES, PER_PAGE = 3, 7, 32
@@ -60,6 +62,15 @@ def most_pages(entries):
 def in_file(disk):
     with closing(sqlite3.connect(disk.path)) as connection:
         return [Entry(*row) for row in connection.execute("SELECT * FROM records")]
+
+
+@still_broken("the store has one checksum for each page, and no mark of what an earlier start has checked")
+def test_a_start_checks_only_the_pages_that_it_keeps_in_memory(drill, monkeypatch):
+    fill_pages(drill)
+    (disk := drill.disks[0]).close()
+    monkeypatch.setattr(store_file, "_is_sound", checks := Mock(side_effect=store_file._is_sound))
+    kept = store_file.read_store(disk.path, shelves=True).entries
+    assert_mended(checks.call_count == len(kept), checks.call_count - len(kept))
 
 
 def test_memory_holds_few_pages_and_ids_outlast_restarts_and_every_disk(drill):

@@ -44,7 +44,9 @@ def fleet_standing(folder: ClusterFolder, timeout_s: float, token_path: Path | N
         answers = list(pool.map(lambda at: _ask(at, access, plan["cluster"], timeout_s), addresses.serving.values()))
     parts, silent = defaultdict[str, list[Figures]](list), []
     prepared = _prepared(folder) if any(isinstance(answer, str) for answer in answers) else {}
-    names = {} if "zones" in plan or not addresses.grids else _names_by_number(folder)
+    told = {zone for answer in answers if isinstance(answer, dict) for zone in answer}
+    unnamed = told.difference(plan.get("zones", ())) if addresses.grids else set()
+    names = {number: name for number, name in _names_by_number(folder).items() if number in unnamed} if unnamed else {}
     for number, answer in zip(addresses.serving, answers, strict=True):
         if isinstance(answer, str):
             who = f"host {number}" if addresses.grids else "the agent"

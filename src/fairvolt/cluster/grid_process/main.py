@@ -144,6 +144,7 @@ class GridProcess:
         self._answers: list[Datagram] = []
         self._answer_rows = self._first_tick = 0
         self._heard: set[int] = set()
+        self._may_skip = False
 
     def _start_recorder(self, watch_fd: int | None) -> None:
         ready_fd, its_end = os.pipe()
@@ -279,6 +280,8 @@ class GridProcess:
             if self._tick >= self._scenario.ticks:
                 return self._await_next_edition(stop)
             self._first_tick = self._tick
+            # Nobody commands while it replays what the others ran without it. Only a launcher runs for a whole record.
+            self._may_skip = self._tick > 0 or "launched" not in self._plan
             self._feed.put("restart", self._tick)
             began_s, stepped_s = time.monotonic(), -math.inf
             while self._tick < self._scenario.ticks and not self._feed.broken:
@@ -493,8 +496,7 @@ class GridProcess:
         self._state.catch_up(self._install())
         if self._recollection.has_a_quorum:
             self._has_noted_run(self._run)
-        # It is no use to replay what the others ran without it: a restart has left its record incomplete anyway.
-        if self._others and self._first_tick and (lag_s := self._lag_s(tick)) > _MOST_LAG_S:
+        if self._others and self._may_skip and (lag_s := self._lag_s(tick)) > _MOST_LAG_S:
             beat_tick = min(tick + int(lag_s / TICK_S), self._scenario.ticks - 1)
             self._state.skip_to(beat_tick - beat_tick % TICKS_PER_S)
         if skips := self._tick > tick:
