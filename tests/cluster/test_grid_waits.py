@@ -1,7 +1,7 @@
 """What a grid process that has started waits for, and what it must not take from a run that it has forgotten."""
 
 import pytest
-from grid_schedules import FAR_TOO_MUCH, ChangeLost, EpochFell, Schedule
+from grid_schedules import FAR_TOO_MUCH, WAIT_TICKS, ChangeLost, EpochFell, Schedule
 
 
 class StillWaiting(AssertionError):
@@ -246,3 +246,17 @@ def test_and_if_both_holders_are_down_too(tmp_path):
 @pytest.mark.parametrize("installing", [False, True])
 def test_a_replaced_grid_process_that_wakes_stops_and_undoes_no_installation(installing, tmp_path):
     assert Schedule(0, tmp_path, hosts=3).wake_a_replaced_grid_process(installing)
+
+
+@pytest.mark.parametrize(
+    "full",
+    [2, pytest.param(3, marks=pytest.mark.xfail(strict=True, raises=StillWaiting, reason="no epoch is reserved"))],
+)
+def test_five_hosts_command_after_a_power_cut_that_finds_disks_full(full, tmp_path):
+    with (world := Schedule(0, tmp_path, hosts=5))._started():
+        world._cut_power()
+        for host in range(full):
+            world.machines[host].full = True
+        world._wait(4 * WAIT_TICKS)
+        if not all(state.get("epoch") for state in world._states_on(4)):
+            raise StillWaiting

@@ -5,6 +5,7 @@ from itertools import combinations
 
 import numpy as np
 import pytest
+from known_faults import assert_mended, still_broken
 from member_feeders import feeder
 from ordered_zones import NAMES, NOON, Ordered, crash, cut_hosts_apart, order, sunny
 from orders.test_order_facts import KEY
@@ -231,3 +232,17 @@ def test_a_host_that_is_upgraded_in_a_pause_is_resumed_beside_hosts_that_never_a
         run.step()
         assert tick != 130 or core.orders.idle.all()
     assert core.orders.idle is None
+
+
+@still_broken("a radio asks at most once a second, and gets one order in a letter")
+def test_the_radio_alone_brings_missed_orders_within_three_seconds():
+    reserves = [order(3 + n, "reserve", soc=0.3 + n / 10) for n in range(5)]
+    scenario = sunny(40, crash(2, on(0), 13), *reserves)
+    cluster = VirtualCluster(scenario, "corridor", place(NOON, 5), 5)
+    core, run, lacking_ticks = cluster.node.core, RegionRun(scenario, cluster, lambda block: None), 0
+    core.catching_up.talk = lambda *_: []
+    for tick in range(280):
+        run.step()
+        lacking_ticks += tick >= 150 and any(len(core.orders.in_force(each)) < 5 for each in range(len(NAMES)))
+    assert lacking_ticks <= 110
+    assert_mended(lacking_ticks <= 30, lacking_ticks)

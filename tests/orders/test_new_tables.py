@@ -9,10 +9,11 @@ from known_faults import assert_mended, still_broken
 from member_feeders import feeder, ganged
 from ordered_zones import Ordered, crash, order
 from orders.test_order_facts import KEY
-from switched_grids import TAIL, two_feeders
+from switched_grids import TAIL, transfer, two_feeders
 
 from fairvolt.cluster.continued_scenario import continued
 from fairvolt.cluster.grid_process.description import read_description
+from fairvolt.cluster.grid_process.newcomers import commissioned
 from fairvolt.cluster.grid_process.siting import Siting
 from fairvolt.cluster.zone_changes import ask_to_leave, former_homes
 from fairvolt.control.facts.fact import is_fact
@@ -25,6 +26,7 @@ from fairvolt.host.switch_desk import parse_switch
 from fairvolt.opendss.zoning import regulators_feeding, with_zones_split_at_regulators
 from fairvolt.operator.giving import Giving
 from fairvolt.scenario.events import with_events
+from fairvolt.scenario.join import with_device
 from fairvolt.scenario.load import load_scenario
 from fairvolt.scenario.order_events import with_id
 from fairvolt.scenario.write import write_scenario
@@ -153,11 +155,15 @@ def test_member_regulators_obey_the_pause_of_a_zone_that_new_tables_add(tmp_path
     assert (run.column("command_age_ticks", 15, 20)[:, is_stepper] > COMMAND_LIFE_TICKS).all()
 
 
-def lender_at(scenario, bus):
+def sited_at(scenario, bus):
     roof = {"device": "barn", "bus": scenario.buses.name[bus], "kind": "solar", "kva": 5, "kw": 5, "ramp_kw_s": 5}
     siting = Siting(scenario, np.zeros(len(scenario.devices), int), [described := read_description(roof)])
     siting.add(len(scenario.devices), described)
-    return siting.joins[0].neighbors[0]
+    return siting.joins[0]
+
+
+def lender_at(scenario, bus):
+    return sited_at(scenario, bus).neighbors[0]
 
 
 def test_an_installed_device_follows_one_on_its_own_side_of_a_switch():
@@ -190,10 +196,28 @@ def test_a_moved_device_stays_under_that_pause_on_a_lost_disk_and_takes_no_later
     assert second.idle == []
 
 
-@still_broken("it can only follow another device")
-def test_the_first_device_behind_a_switch_follows_none_before_it():
-    devices = replace(TABLES.devices, bus=np.array([1, 1, 2, 2, 6, 7]))
-    assert_mended((lender := lender_at(replace(TABLES, devices=devices), 3)) not in range(4), lender)
+@pytest.mark.parametrize(("buses", "bus", "zone"), [([1, 1, 2, 2], 3, 1), ([3, 3, 4, 4], 2, 0)], ids=["moves", "stays"])
+@pytest.mark.parametrize(
+    ("paused", "is_old"), [(0, False), (1, False), pytest.param(0, True, marks=still_broken("0.2.0 named no switch"))]
+)
+def test_a_device_that_is_alone_on_its_side_of_a_switch_obeys_the_zone_of_its_own_bus(buses, bus, zone, paused, is_old):
+    tables = two_feeders(order(3, "pause", TABLES.zones[paused]), *transfer(12))
+    scenario = replace(tables, devices=replace(tables.devices, bus=np.array([*buses, 6, 7])))
+    run = RegionRun(scenario, VirtualCluster(scenario, "corridor", HOSTS, 3), lambda block: None)
+    (join,) = commissioned(with_device(scenario, sited := sited_at(scenario, bus)), [sited])
+    if is_old:
+        del join.settings["behind"]
+    for _ in range(100):
+        run.step()
+    run.control.node.join(join)
+    for _ in range(80):
+        measured = run.grid.step()[[*range(6), 2]]
+        measured["device"][6] = 6
+        run.control.step(run.grid.tick, measured)
+    core = run.control.node.core
+    assert core.fleet.settings["zone"][2] == 1 - zone
+    assert_mended(core.fleet.settings["zone"][6] == zone, "it has followed a device beyond the switch")
+    assert bool(core.orders.why_idle(6)) == (paused == zone)
 
 
 def test_each_source_of_a_handover_gives_a_host_all_the_orders_that_it_has():

@@ -1,7 +1,7 @@
 """Each controller's zone and settings follow from what it was commissioned with, its map, and its facts."""
 
 from collections import defaultdict
-from collections.abc import Iterable, Mapping
+from collections.abc import Callable, Iterable, Mapping
 from dataclasses import replace
 from typing import NamedTuple
 
@@ -30,6 +30,7 @@ class Following:
         self._maps = {zone: each for each in commissioned.maps for zone in each.zones.tolist()}
         self._told: dict[int, Wiring] = {}
         self.unfed = Unfed()
+        self.zone_finders: dict[int, Callable[[WireMap, frozenset[str], int], int]] = {}  # for devices on no map
         self._unvouched: set[int] = set()  # devices behind a tie that their facts take to be idle
         self._wary_until: dict[int, int] = {}  # the tick by which all know of its latest rewiring
 
@@ -140,6 +141,19 @@ class Following:
     def _is_wary(self, tick: int, device: int) -> bool:
         return tick < self._wary_until.get(device, 0)
 
+    def _rewired(self, own: Fleet, wires: WireMap, wiring: Wiring) -> Fleet:
+        """An installed device takes the settings of another, unless a switch has parted the two."""
+        fleet = wires.refitted(own, *wiring)
+        for row in np.flatnonzero(own.settings["id"] != own.settings["mapped_as"]).tolist():
+            device, like = own.settings[["id", "mapped_as"]][row].tolist()
+            if not (find_zone := self.zone_finders.get(device)):  # an earlier release has installed it
+                continue
+            if (zone := find_zone(wires, wiring.moved, like)) != fleet.settings["zone"][row]:
+                fleet.settings[row] = own.settings[row]
+                fleet.settings["zone"][row] = zone
+                fleet.relays[row, fleet.relays[row] == zone] = NOBODY
+        return fleet
+
     def _refit(self, fleet: Fleet, devices: Iterable[int]) -> Fleet:
         alike, settings, relays = defaultdict(list), copied(fleet.settings), fleet.relays.copy()
         regulating = None if fleet.regulating is None else copied(fleet.regulating)
@@ -147,7 +161,7 @@ class Following:
             alike[self.map_of(device), self.assumed(device)].append(device)
         for (wires, wiring), ids in alike.items():
             own = self.commissioned.take(rows := self._ids.searchsorted(ids))
-            own = wires.refitted(own, *wiring) if wires and wiring.moved else own
+            own = self._rewired(own, wires, wiring) if wires and wiring.moved else own
             if (lacking := own.relays.shape[1] - relays.shape[1]) > 0:
                 relays = np.pad(relays, ((0, 0), (0, lacking)), constant_values=NOBODY)
             settings[rows], relays[rows] = own.settings, NOBODY

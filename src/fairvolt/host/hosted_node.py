@@ -1,10 +1,12 @@
 """A node joined to a radio and a disk. This is all that a real host needs around the pure step."""
 
 from collections.abc import Callable, Collection, Iterator, Mapping, Sequence
+from functools import partial
 from typing import Any, Protocol
 
 import numpy as np
 
+from fairvolt.commissioning.installed_zone import BEHIND, zone_behind
 from fairvolt.control.facts.fact import is_fact
 from fairvolt.control.frames import Delivery, Mail
 from fairvolt.control.node import Inputs, Node, Output, needs_no_note
@@ -161,6 +163,8 @@ class HostedNode:
             yield
             self.core.build_ahead(grown[0])
             yield
+            for join in (join for join in joins if BEHIND in join.settings):
+                self.core.following.zone_finders[join.id] = partial(zone_behind, join.settings[BEHIND])
             self._grow(*grown)
 
     def status(self, device: int) -> dict[str, Any]:

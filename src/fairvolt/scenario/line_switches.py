@@ -62,6 +62,14 @@ def segment_heads(scenario: Scenario) -> Array:
     return tops(parent)
 
 
+def last_switches(scenario: Scenario, buses: Array) -> list[str]:
+    """On the usual way from the source to each of these, or "" if there is none."""
+    switches = scenario.line_switches
+    closed, fed = switches.name[switches.normally_closed], switches.branches(scenario.buses.parent)
+    feeding = dict(zip(fed[switches.normally_closed].tolist(), closed.tolist(), strict=True))
+    return [feeding.get(head, "") for head in segment_heads(scenario)[buses].tolist()]
+
+
 def spare_zone(buses: Buses, source: Array, bus: int) -> str:
     """The zone of a bus whose feeder has no devices. `source` has each bus's."""
     feeder = buses.feeder[bus]

@@ -8,10 +8,12 @@ import numpy as np
 from fairvolt.cluster.grid_process.description import Description
 from fairvolt.cluster.grid_process.siting import Siting
 from fairvolt.commissioning.commission import commission
+from fairvolt.commissioning.installed_zone import BEHIND
 from fairvolt.control.registry.join import OWN_SETTINGS
 from fairvolt.control.settings import Fleet, blank_settings
 from fairvolt.errors import InputError
-from fairvolt.scenario.join import Join, with_device
+from fairvolt.scenario.join import Join, bus_rows, with_device
+from fairvolt.scenario.line_switches import last_switches
 from fairvolt.scenario.model import Scenario
 from fairvolt.scenario.regions import split
 from fairvolt.units import Array
@@ -40,15 +42,17 @@ def commissioned(scenario: Scenario, joins: Sequence[Join]) -> list[Join]:
         ids = set(region.devices.id.tolist())
         if here := [join for join in joins if join.id in ids]:
             fleet = commission(region)
-            found |= {join.id: _with_settings(join, fleet) for join in here}
+            behind = last_switches(region, bus_rows(region, [join.bus for join in here]))
+            found |= {join.id: _with_settings(join, fleet, switch) for join, switch in zip(here, behind, strict=True)}
     return [found[join.id] for join in joins]
 
 
-def _with_settings(join: Join, fleet: Fleet) -> Join:
+def _with_settings(join: Join, fleet: Fleet, behind: str) -> Join:
     """Those that are blank are left out."""
     row, nearest = fleet.settings["id"].searchsorted([join.id, join.neighbors[0]])
     own, blank = fleet.settings[row], blank_settings(1)[0]
     settings = {name: own[name].tolist() for name in OWN_SETTINGS if own[name].tobytes() != blank[name].tobytes()}
+    settings |= {BEHIND: behind} if fleet.maps else {}
     if fleet.regulating is None:
         return replace(join, settings=settings)
     sections = [lanes["section"][lanes["inside"]] for lanes in fleet.regulating["lanes"][[row, nearest]]]
