@@ -90,6 +90,17 @@ def test_a_lie_ends_with_the_revocation_even_after_restarts(truth, lie):
     assert row.beliefs == {truth or "closed"}
 
 
+def test_so_does_one_that_had_come_in_but_was_not_read_yet():
+    row, thief = Row(), Holder(THIEF)
+    thief.hold(lie := FLEET.maps[0].report("S1", False, 5))
+    thief.tell([lie.key], is_news=True)
+    for keyring in row.keyrings:
+        keyring.take_revocations(AUTHORITY.signed(Revocations().without([THIEF])))
+    row.boxes[0][0].facts._read(0, Mail(THIEF, 0, thief.next_letter()))
+    row.run()
+    assert row.beliefs == {"closed"}
+
+
 def test_a_true_state_that_it_only_passed_on_stays():
     row = Row()
     row.tell("open", 0)

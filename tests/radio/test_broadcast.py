@@ -11,6 +11,7 @@ from known_faults import assert_mended, still_broken
 
 from fairvolt.errors import InputError
 from fairvolt.keys.authority import Authority
+from fairvolt.keys.revocations import Revocations
 from fairvolt.wire import broadcast, cast_keys
 from fairvolt.wire.addresses import LOOPBACK, loopback_addresses
 from fairvolt.wire.broadcast import Broadcaster, Cargo
@@ -140,3 +141,18 @@ def test_a_frame_from_just_before_a_start_is_not_taken(network, ahead_s, after_s
     (cast,) = restarted.receive()
     assert not cast.is_proven
     assert_mended(not cast.is_recent, cast)
+
+
+@pytest.mark.parametrize("neighbors", [[], [0]])
+def test_news_of_a_revoked_box_is_refused_while_its_frame_key_still_counts(network, neighbors):
+    thief, hearer = network.box(0), network.box(1, neighbors)
+
+    def is_heard():
+        thief.send(Cargo.NEWS, b"\xff\xffa switch's state")
+        return bool(hearer.receive())
+
+    assert is_heard()
+    hearer._keys._keyring.take_revocations(AUTHORITY.signed(revoked := Revocations().without([0])))
+    assert not is_heard() and hearer._counts["revoked"] == 1
+    hearer._keys._keyring.take_revocations(AUTHORITY.signed(revoked.with_reissued([0])))
+    assert is_heard()

@@ -15,15 +15,16 @@ class RevocationFacts:
         held = (fact for device in node.ids.tolist() for fact in node.facts.held_by(device).values())
         for fact in {fact for fact in held if fact.kind == FactKind.REVOCATIONS}:
             self._admits(fact)
-        self._hearsay = None
+        self._hearsay, self._tended = None, keyring.revocations  # a letter may have come in before any later ones
         if node.poll:
             usual = {key: state for wires in node.fleet.maps for key, state in wires.usual_states().items()}
-            self._hearsay = Hearsay(node.facts, int(node.ids[0]), usual, lambda box: keyring.revocations.least(box))
+            self._hearsay = Hearsay(node.facts, int(node.ids[0]), usual, lambda box: self._tended.least(box))
             node.seal.key = lambda: keyring.credential.record_key
 
     def tend(self) -> None:
         if self._hearsay:
-            self._hearsay.tend(self._keyring.revocations.is_revoked_since)
+            self._tended = self._keyring.revocations
+            self._hearsay.tend(self._tended.is_revoked_since)
         if (own := self._keyring.credential).revocations.version and own.lists != self._given:
             self._given = own.lists
             for fact in (own.revocations, *map(_wrapped, own.rivals)):

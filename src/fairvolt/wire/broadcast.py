@@ -139,6 +139,8 @@ class Broadcaster:
             return self._hear_introduction(cast)
         if kind == Cargo.LETTER and addressee_in(cast.body) not in (TO_ALL, self._number):
             return None
+        if kind == Cargo.NEWS and self._keys.is_revoked(sender):
+            return self._drop("revoked")
         if not (key := self._key_that_fits(data, cast)):
             self._keys.note_trouble(sender)
             is_early = kind == Cargo.LETTER and sender in self.heard_s and not self._keys.of(sender)

@@ -60,6 +60,11 @@ class CastKeys:
         link = self._links.of.get(box)
         return link and link.for_tags
 
+    def is_revoked(self, box: int) -> bool:
+        """A reissue by 0a5b6a60 is on no list, and shows only by its link."""
+        revocations = self._keyring.revocations
+        return revocations.names(box) and not (revocations.is_reissued(box) or self.of(box))
+
     def frame_keys(self) -> Iterator[bytes]:
         yield self._latest.key
         yield from self._earlier
