@@ -24,9 +24,11 @@ from fairvolt.units import Array
 
 OPEN, CLOSED = b"\0", b"\1"
 
-OF_THE_PLACE = ["zone", "swing_pu", "zone_swing_pu", "district", "sway", "outswayed"]
+OF_THE_PLACE = ["zone", "swing_pu", "zone_swing_pu", "district", "sway", "outswayed", "costly_vars"]
 OF_THE_DEVICE = [
     "margin_pu",
+    "own_lift_pu",
+    "own_wires_pu",
     "ward",
     "ward_margin_pu",
     "ward_sun_pu",

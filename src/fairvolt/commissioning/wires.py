@@ -6,6 +6,7 @@ from typing import NamedTuple
 import numpy as np
 
 from fairvolt.commissioning.bare_roofs import commission_bare_wards
+from fairvolt.commissioning.costly_vars import costly_vars
 from fairvolt.commissioning.districts import commission_districts
 from fairvolt.commissioning.margins import commission_margins, commission_wards
 from fairvolt.control.settings import NOBODY
@@ -45,6 +46,9 @@ def study_swings(scenario: Scenario, network: Network, settings: Array) -> Respo
     # A roof that takes no part helps nobody. On a box's map, the lumps of other zones are not enrolled, but do.
     helps = devices.takes_part | enrolled_later(scenario.events, len(devices)) | (devices.id == LUMP_ID)
     kw, kvar = kw * helps, kvar * helps
+    at_first, at_last = costly_vars(devices, settings["enrolled"]), costly_vars(devices, helps)
+    costly = np.where(at_first[:, :1] > at_last[:, :1], at_first, at_last)
+    settings["costly_vars"] = costly * (costly[:, :1] > 0)
     segments = network.response(kw, kvar)
     alone = _own_zone_swing(scenario, network, kw, kvar)
     swing = np.maximum(network.at_devices(segments), alone)
@@ -80,7 +84,7 @@ def study_care(
     links = scenario.links[(zone[a] == zone[b]) & (section[a] == section[b])]
     settings["allowance_pu"] = allowance_pu(scenario)
     settings["lead_pu"] = _leads(links, own)
-    worst_bus = commission_margins(scenario, settings, by_bus, own, guardians)
+    worst_bus = commission_margins(scenario, settings, by_bus, own, kw, kvar, guardians)
     commission_wards(scenario, settings, links, own, kw, kvar, by_bus, worst_bus)
     commission_bare_wards(scenario, network, settings, links, own, kw, kvar)
     commission_districts(scenario, settings, worst_bus)

@@ -118,6 +118,7 @@ def _fill_view(device: Device, memory: Memory, view: LaneView, tick: Tick, stand
     reach.inject_limit_kw, reach.absorb_limit_kw = inject_limit_kw * is_free, absorb_limit_kw * is_free
     view.v_pu = where(tick.blind[row], device.mid_band_pu, device.seen.v_pu)
     view.sun, view.job_kw = memory.sunshine.share(sun_kw, standing.inverter_scale[row], scale), device.job_kw
+    view.p_kw, view.q_kvar = device.seen.read_kw, device.seen.q_kvar
     view.paused = tick.idle[row] == _PAUSED
     view.scale, view.idle = where(device.member, scale, 1.0), ~is_free | (device.member & (scale == 0))
     view.charge_drift = np.float32(soc - device.soc_target) * (device.recharges & is_free)

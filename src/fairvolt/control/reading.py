@@ -154,6 +154,8 @@ class Reading(Meter):
     _displacement: Displacement
     _margin_terms_pu: _MarginTerms  # all 0 for a lane with no unmetered buses in its care
     _ward_terms_pu: _MarginTerms
+    _own_lift_pu: Annotated[Any, cells(np.float32, 5)]
+    _overrated_pu: F32  # by its high margin
 
     def start(self, settings: Array) -> None:
         super().start(settings)
@@ -165,6 +167,7 @@ class Reading(Meter):
         self._displacement.start(settings)
         self._noisy = settings["noise_pu"] > 0
         self._margin_terms_pu, self._ward_terms_pu = settings["margin_pu"], settings["ward_margin_pu"]
+        self._own_lift_pu = settings["own_lift_pu"]
         self.shift_pu = np.round(BAND_PU - abs(settings["band_pu"] - 1), 6)
 
     @kernel
@@ -211,9 +214,30 @@ class Reading(Meter):
             strain_pu = direction * (1 - self.smooth_pu) * self.seeing
             shared_pu = strain_pu - maximum(-direction * lone_pu, 0)
             margin_pu, limit_margin_pu = _margins_pu(self._margin_terms_pu[side], shared_pu, sun, direction * applied)
+            overrated_pu = self._overrated_pu * (side == HIGH)
+            margin_pu, limit_margin_pu = margin_pu - overrated_pu, limit_margin_pu - overrated_pu
             self.own_strain_pu[side] = strain_pu + shift_pu
             self.strain_pu[side] = single(strain_pu + maximum(margin_pu, 0) * self.seeing) + shift_pu
             self.limit_strain_pu[side] = single(strain_pu + maximum(limit_margin_pu, 0) * self.seeing) + shift_pu
+
+    @inlined
+    def weigh_output(self, view: LaneView) -> None:
+        """A margin counts on what its own inverter does to its meter. That may be cut, full, dim or re-entering."""
+        terms_pu = self._own_lift_pu
+        foreseen_pu = terms_pu[2] * fmax(view.sun, 0) + pushed_pu(terms_pu[3], terms_pu[4], -self._shown)
+        lifted_pu = terms_pu[0] * view.p_kw + terms_pu[1] * view.q_kvar
+        overrated_pu = (lifted_pu - foreseen_pu) * (1 + self._margin_terms_pu[HIGH, 1])
+        self._overrated_pu = where(np.isfinite(overrated_pu), overrated_pu, 0.0)
+
+    @inlined
+    def derate_spill_for_margin(self, push: float, least_share: float) -> None:
+        """To what the end of a spill would do to its strain: its own bus would rise further, but from lower down."""
+        margin_pu, spill = self.strain_pu[HIGH] - self.own_strain_pu[HIGH], push - 1
+        own_share = -self._own_lift_pu[4] / self._commissioned.curtail
+        hidden_share = clip(
+            minimum(own_share, margin_pu / maximum(spill * self.swing.curtail, 1e-6)), 0, 1 - least_share
+        )
+        self.swing.derate_spill(1 - hidden_share * (spill > 0))
 
     @inlined
     def _find_stuck(self, repeated: bool, applied: float) -> None:

@@ -61,6 +61,10 @@ SETTINGS = np.dtype(
         # How far the unmetered buses near it lie below [0] and above [1] it: a constant, and a term for each of its own
         # distance from 1.0 pu that way, the sun, and the headroom and the reserve used against it.
         ("margin_pu", "<f4", (2, 5)),
+        # How much more its own output lifts its bus than that high one: for a kW, a kvar, and those last three terms.
+        ("own_lift_pu", "<f4", 5),
+        ("own_wires_pu", "<f4", 2),  # its voltage's rise for a kW and a kvar of its own
+        ("costly_vars", "<f4", 2),  # the last share of its zone's vars, which costs much of a sun above the second
         ("ward", "<u4", 2),  # the neighbor whose buses it takes into its care while that one is silent
         ("ward_margin_pu", "<f4", (2, 5)),  # the same terms, for the worst of those
         ("ward_lacks_curve", "?"),  # its high ward holds no standby curve

@@ -28,6 +28,8 @@ class LaneView(Lane):
     retired: Flag
     still_reads: Flag  # it is retired, but its meter shows the grid
     job_kw: F32
+    p_kw: F32
+    q_kvar: F32
     scale: F32
     idle: Flag
     paused: Flag
@@ -69,6 +71,8 @@ class View:
     job_kw: Array | float = 0.0  # what a battery feeds in for its owner's program
     scale: Array | float = 1.0  # the multiple of its commissioned rating that it may use
     idle: Array | bool = False  # an order, or a rating of 0, keeps its inverter neutral whatever the rule asks
+    p_kw: Array | float = np.nan  # its output, as it was read with its voltage
+    q_kvar: Array | float = np.nan
 
     @cached_property
     def lanes(self) -> LaneView:
@@ -96,7 +100,7 @@ class LazyView(View):
 
     now_s, v_pu, member, silent_s = map(_copied, ("now_s", "v_pu", "member", "silent_s"))
     sun, charge_drift, resuming, retired = map(_copied, ("sun", "charge_drift", "resuming", "retired"))
-    job_kw, scale, idle = map(_copied, ("job_kw", "scale", "idle"))
+    job_kw, scale, idle, p_kw, q_kvar = map(_copied, ("job_kw", "scale", "idle", "p_kw", "q_kvar"))
     held_ratio = _copied_if("resuming", "held_ratio")
     regulator_is_own = _copied_if("has_sections", "regulator_is_own")
     section_strain_pu = _copied_if("has_sections", "section_strain_pu")

@@ -9,6 +9,7 @@ from fairvolt.control.droop import SILENCE_S
 from fairvolt.control.rows import LaneState
 from fairvolt.control.rule import Lanes
 from fairvolt.control.rules.corridor.act.droop import Conduct, Droop
+from fairvolt.control.rules.corridor.act.own_reach import OwnReach
 from fairvolt.control.rules.corridor.act.reflex import Reflex
 from fairvolt.control.rules.corridor.act.values import Action, Effort
 from fairvolt.control.rules.corridor.act.withholding import Withholding
@@ -35,12 +36,14 @@ class Act(LaneState):
     _withholding: Withholding
     _droop: Droop
     _reflex: Reflex
+    _own_reach: OwnReach
 
     def __init__(self, lanes: Lanes, terms: Terms) -> None:
         super().__init__(len(settings := lanes.settings))
         self._withholding.start(settings)
         self._droop.start(settings, terms)
         self._reflex.start(settings)
+        self._own_reach.start(settings)
         swing_pu = settings["swing_pu"]
         self._action.table.spill_per_vars = _SPILL_PER_VARS * np.minimum(swing_pu[:, 1] / swing_pu[:, 0], 1)
         self._action.table.is_battery = settings["kind"] == BATTERY
@@ -80,6 +83,9 @@ class Act(LaneState):
             if any_reflex:
                 for i in lanes:
                     self[tile, i]._add_reflex(view[tile, i], needs.at((tile, i)))
+            for i in lanes:
+                if view[tile, i].scale > 1:
+                    self[tile, i]._keep_to_own_room(view[tile, i], needs.limits[tile, i])
             self._droop.step_tile(tile, needs.voltage, view, self._conduct)
             for i in lanes:
                 lane = self[tile, i]
@@ -107,6 +113,11 @@ class Act(LaneState):
         self._conduct.reflex = self._reflex.step(view, needs)
         if self._reflex.spares_sun(needs):
             self._conduct.most_absorbed = minimum(self._conduct.most_absorbed, 1)
+
+    @inlined
+    def _keep_to_own_room(self, view: LaneView, limits: Limits) -> None:
+        self._conduct.common = self._own_reach.borne(self._conduct.common, view, limits.heeded)
+        self._conduct.reflex = self._own_reach.borne(self._conduct.reflex, view, limits.heeded)
 
     @inlined
     def _hand_on(self, limits: Limits, claimed: Claimed, agreed: Agreed) -> None:

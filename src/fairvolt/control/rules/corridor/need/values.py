@@ -45,6 +45,7 @@ _ROOM_PU = 0.003
 _OUTWEIGHED_PU = 0.02  # the most doubt that a long spell overrules
 _LIKELY_SOLAR_SHARE = 0.85
 _SPILL_LEVEL = 0.026
+_GUARD_PER_SPILL = 0.25
 _NEARLY_ALL_TRADED = 1.5
 
 
@@ -149,7 +150,7 @@ class Needs(NamedTuple):
 
         headroom_aim_pu, reserve_aim_pu, limit_aim_pu = self._aims_pu(side, base)
         # Slack as small as the meter's doubt is kept, so that noise moves nothing, but no solar is spilled for it.
-        kept_pu = (KEEP_PU + step_pu) * ((side == LOW) | (base <= 1))
+        kept_pu = (KEEP_PU + step_pu) * (~self._reserve_costs_sun(side) | (base <= self.sensed.free_push))
         shortfall_pu, slack_pu = _against_guard(strain_pu - impossible_pu, headroom_aim_pu, gain, kept_pu)
         guard = self._push_for(side, base_pu + shortfall_pu + slack_pu * release + more_pu)
 
@@ -161,7 +162,12 @@ class Needs(NamedTuple):
             # A need is rounded up, so less than a level would never go.
             level_pu = _SPILL_LEVEL * voltage.swing.curtail
             released_pu = minimum(released_pu, -level_pu * (slack_pu < -level_pu))
-        most = double(maximum(self._push_for(side, base_pu + shortfall_pu + released_pu + more_pu), 1))
+        free_push = self.sensed.free_push
+        if (free_push < 1) & (
+            (side == LOW) | (base < SPILLING)
+        ):  # by shares, vars that cost sun would outlast the promise too
+            released_pu = minimum(released_pu, slack_pu)
+        most = double(maximum(self._push_for(side, base_pu + shortfall_pu + released_pu + more_pu), free_push))
 
         # Only the guard errs on the safe side: an inflated need at the limit could pass for a conflict.
         excess_pu = strain_pu - suspect_pu - limit_aim_pu
@@ -183,10 +189,17 @@ class Needs(NamedTuple):
         return direction_of(side) * self.voltage.swing.ratio(direction_of(side) * moved_pu)
 
     @inlined
+    def _reserve_costs_sun(self, side: int) -> bool:
+        return (side == HIGH) | (self.sensed.free_push < 1)
+
+    @inlined
     def _aims_pu(self, side: int, base: float) -> tuple[float, float, float]:
         """The strain that it aims for with the headroom, with the reserve, and at the limit."""
         aim_pu = self.limits.aim_pu[side]
-        guard_pu = where(side == HIGH, RESERVE_GUARD_PU * clip(base - 0.8, 0.3, 0.8), self.own.battery_guard_pu)
+        thin_pu = RESERVE_GUARD_PU * clip(base * (side == HIGH) - 0.8, 0.3, 0.8)
+        # Near a source, a guard that grew as fast as the spill helps would ask for ever more of it.
+        thin_pu = clip(_GUARD_PER_SPILL * self.voltage.spilled_pu(base), 0.3 * RESERVE_GUARD_PU, thin_pu)
+        guard_pu = where(self._reserve_costs_sun(side), thin_pu, self.own.battery_guard_pu)
         # The vars keep their guard, or they would go with the spill and put the bus out.
         least_pu = where(side == HIGH, maximum(aim_pu, self.limits.spill_aim_pu), aim_pu)
         return aim_pu, maximum(BAND_PU - guard_pu, least_pu), maximum(EDGE_PU, least_pu)

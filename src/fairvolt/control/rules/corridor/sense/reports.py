@@ -13,6 +13,7 @@ from fairvolt.units import Array
 
 LEAD_PU = 0.004  # beyond the commissioned lead, for noise and the age of reports
 MOST_LEAD_PU = 0.03  # no one roof lifts its own voltage further above every neighbor's
+_ABSURD_LEAD_PU = 0.3  # even over a neighbor beyond a regulator
 _TICKS_PER_ROUND_S, _REPORT_TICKS = 200, (64, 300)  # two such spells are longer than most heartbeats
 _NO_REPORT = -1.0
 _STRAIN, _BEYOND_OWN = 0, 1  # what is kept of a report: its strain, and that less the lane's own at that moment
@@ -26,7 +27,7 @@ def leads_pu(settings: Array) -> tuple[Array, Array]:
     # Solar is spilled only where a second device is high too, unless none could be.
     high_pu = usual_pu[:, HIGH]
     high_pu[np.isfinite(high_pu) & (high_pu > MOST_LEAD_PU)] = MOST_LEAD_PU
-    return usual_pu, np.maximum(settings["allowance_pu"][:, None] + LEAD_PU, usual_pu)
+    return usual_pu, np.maximum(settings["allowance_pu"][:, None] + LEAD_PU, usual_pu).clip(max=_ABSURD_LEAD_PU)
 
 
 class Reports(LaneState):

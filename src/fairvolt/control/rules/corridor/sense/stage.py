@@ -27,6 +27,7 @@ from fairvolt.control.rules.corridor.act.values import Effort
 from fairvolt.control.rules.corridor.agree.values import Prior
 from fairvolt.control.rules.corridor.frame import News, Said
 from fairvolt.control.rules.corridor.regulators.terms import Terms
+from fairvolt.control.rules.corridor.sense.free_vars import FreeVars
 from fairvolt.control.rules.corridor.sense.jumps import Jumps
 from fairvolt.control.rules.corridor.sense.raises import FIRST_PERMILLE, Raises
 from fairvolt.control.rules.corridor.sense.ratings_around import RatingsAround
@@ -59,6 +60,7 @@ class Sense(LaneState):
     _split_margins: SplitMargins
     _sun_news: SunNews
     _spill_gauge: SpillGauge
+    _free_vars: FreeVars
     _stuck_ticks: I32
     _uneven_s: F32  # for how much longer a conflict shows that its zone is too uneven for exact margins
     _near_pu: BySide
@@ -80,6 +82,7 @@ class Sense(LaneState):
         self._split_margins.start(settings)
         self._sun_news.start(lanes)
         self._spill_gauge.start(terms)
+        self._free_vars.start(settings)
         self._near_pu, self._recalls_sun = BAND_PU - guard_pu, terms.recalls_sun
         self._any_wants_sun = bool(self._sun_news.wanted[:].any())
 
@@ -153,6 +156,7 @@ class Sense(LaneState):
         self._wards.far.hear(said)
         self._ratings_around.hear(said)
         self._sun_news.hear(said, view)
+        self._free_vars.hear(said)
         if self._wards.is_ward(HIGH, said):
             self._raises.hear_ward(said)
 
@@ -177,7 +181,9 @@ class Sense(LaneState):
         testimony, witnessed = self._sensed.testimony, self._reports.reported & (view.silent_s < LAPSE_S)
         lone_pu = (testimony.doubt_pu(HIGH).unusual_pu - testimony.doubt_pu(LOW).unusual_pu) * witnessed
         at_home = where(view.idle, prior.reached * self._shortfalls.housemate_share(), applied)
+        self._sensed.measured.weigh_output(view)
         self._sensed.measured.add_margins(view.sun, at_home, lone_pu)
+        self._sensed.measured.derate_spill_for_margin(-prior.reached, LEAST_SWING_SHARE)
 
     @inlined
     def _follow_neighbors(self, view: LaneView, prior: Prior, spoken: Spoken) -> None:
@@ -236,6 +242,7 @@ class Sense(LaneState):
     def _hand_on(self, view: LaneView) -> None:
         jumps, wards, raises = self._jumps, self._wards, self._raises
         self._sensed.age_ticks += 1
+        self._sensed.free_push = self._free_vars.push(view.sun)
         self._sensed.seen_ticks = where(self._sensed.measured.seeing, self._sensed.seen_ticks + 1, 0)
         self._sensed.since_shock_s, self._sensed.since_told_s = jumps.since_shock_s, jumps.since_told_s
         self._sensed.called, self._sensed.asks_around = wards.called, wards.asks_around

@@ -106,6 +106,7 @@ class Sensed(LaneState):
     rerated: Flag  # so lately that its guardians may not know
     own_sun: F32  # what it could feed in, as a share of its first rating; NaN without panels
     asks_for_sun: Flag
+    free_push: F32  # the most that costs its zone no sun to speak of
 
     @inlined
     def in_shock(self) -> bool:
