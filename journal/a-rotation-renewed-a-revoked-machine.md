@@ -7,6 +7,9 @@
 **Fix.** A rotation's list names all the revoked and reissued that it knew of. A machine that holds both lists thus sees that the rotation was unaware, and voids its serial number too.
 At first only the list that ends a rotation showed that, so one that was cut short still renewed the thief. Now the list inside each new credential says which serial number is being handed out.
 
+A tester then found that this shut out a machine which 0a5b6a60 had revoked, reissued and rotated, if the next rotation was cut short: its file still had the old list.
+A list passes for unaware only of revocations since it has kept names, and the new mark had lacked that condition (`test_the_next_rotation_voids_no_replacement_from_before_it_even_if_cut_short`).
+
 **Rejected,** by reading: to refuse a rotation while three are silent, or to acknowledge a revocation only on a majority. A large fleet would seldom allow the first, and a theft cannot wait for the second.
 
 **Left open.** The new key counts until one that knows is back. A full list has no room for these marks.

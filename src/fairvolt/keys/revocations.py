@@ -140,12 +140,11 @@ class Revocations:
     def _least_knowing(self, earlier: "Revocations", holder: int) -> int:
         """Above its last rotation's, if that has renewed a machine which the other list revokes."""
         revoked = earlier.exceptions.get(holder, 0)
-        has_rotated = holder < _REISSUED and earlier.least_of_machines < self.least_of_machines
-        would_name = has_rotated and earlier.names(holder) and revoked > self.least(NAMES_KEPT)
+        would_name = holder < _REISSUED and earlier.names(holder) and revoked > self.least(NAMES_KEPT)
         is_aware = self.names(holder) or max(self.last_reissue(holder), earlier.last_reissue(holder)) >= revoked
-        least = self.least_of_machines + 1 if would_name and not is_aware else self.least(holder)
-        handed_out = self.reissues.get(_ALL_REISSUED, 0) * (holder < _REISSUED and earlier.names(holder))
-        return max(least, handed_out + 1) if handed_out and not is_aware else least
+        rotated = self.least_of_machines * (earlier.least_of_machines < self.least_of_machines)
+        renewed = max(rotated, self.reissues.get(_ALL_REISSUED, 0))
+        return renewed + 1 if renewed and would_name and not is_aware else self.least(holder)
 
     def _with_room(self) -> "Revocations":
         if self.fits:
