@@ -122,7 +122,9 @@ def test_a_record_learns_of_the_orders_and_resumes_since_its_backup(tmp_path, ru
         orders = standing_orders(recorded_orders(Record(out).scenario, TOWN.zones), 10**6).values()
         return {(each.fields["zone"], each.fields["order"], each.fields.get("member")) for each in orders}
 
+    first_credential = (credential := tmp_path / "cluster/credentials/grid-0").read_bytes()
     with running(1):
+        give("rotate-keys")
         give("pause", "--id", "crew", "--zone", "F01")
     for name in ("audit", "accounts"):
         shutil.copytree(out / name, backup / name)
@@ -135,6 +137,7 @@ def test_a_record_learns_of_the_orders_and_resumes_since_its_backup(tmp_path, ru
     assert len(given) == 2
     shutil.rmtree(out)
     backup.rename(out)
+    credential.write_bytes(first_credential)  # as in a folder that it may not write
     for name in ("token", "read-token"):  # it needs neither for this, nor to run
         (tmp_path / "cluster" / name).unlink()
     with running(12):

@@ -153,7 +153,7 @@ class GridProcess:
         self._recorder = start_helper(["-c", _RECORDER, its_end, *filter(None, [watch_fd])], {0: its_input})
         os.close(its_end)
         os.close(its_input)
-        most_waiting = _RECORD_BACKLOG_S * (len(self._numbers) + 1)
+        most_waiting = _RECORD_BACKLOG_S * (len(self._numbers) + 2)
         self._feed = Feed(os.fdopen(feed_fd, "wb"), most_waiting, waits="launched" in self._plan)
         self._drops_blocks = self._has_run_its_course = False
         self._held.callback(self._end_recorder)
@@ -443,6 +443,7 @@ class GridProcess:
         self._note_age_of_disks()
         self._tell_pace()
         self._endpoint.greet_silent()
+        self._feed.put("credential", self._keyring.credential)
         self._feed.put("origin", self._pace.origin_s, self._endpoint.moved)
         silent_hosts, self._heard = len(self._part.host_rows) - len(self._heard), set()
         progress = {"tick": self._tick, "origin_monotonic_s": self._pace.origin_s, "silent_hosts": silent_hosts}

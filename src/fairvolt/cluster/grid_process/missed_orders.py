@@ -5,6 +5,7 @@ It takes only what the operator has signed, so an order that hosts have lost sta
 
 import threading
 from collections.abc import Callable, Collection, Sequence
+from functools import cache
 from pathlib import Path
 
 from fairvolt.cluster.grid_process.undone_orders import recorded_orders, standing_orders
@@ -13,6 +14,7 @@ from fairvolt.errors import InputError
 from fairvolt.host.access import machines_access
 from fairvolt.host.api_client import call
 from fairvolt.host.api_messages import ORDERS_PATH
+from fairvolt.keys.credential import Credential
 from fairvolt.keys.keyring import Keyring
 from fairvolt.logs import log
 from fairvolt.operator.giving import held_in
@@ -33,14 +35,13 @@ class MissedOrders:
     def __init__(
         self,
         folder: ClusterFolder,
-        index: int,
         out: Path,
         zones: Collection[str],
         tick: int,
         note: Callable[[list[Json]], object],
     ) -> None:
         self._folder, self._out, self._zones, self._tick, self._note = folder, out, zones, tick, note
-        self._index = index
+        self.credential: Credential | None = None  # the grid process's latest
         self._noted: list[Json] = []
         self._closed = threading.Event()
         threading.Thread(target=self._work, name="missed orders", daemon=True).start()
@@ -56,14 +57,14 @@ class MissedOrders:
 
     def _ask(self, recorded: Sequence[Event]) -> None:
         folder, addresses = self._folder, self._folder.addresses()
-        own = next(each for each in folder.machines() if (each.role, each.place) == ("grid", self._index))
-        access = machines_access(folder, addresses, Keyring(folder.keys.credential(own)))
+        access = cache(lambda credential: machines_access(folder, addresses, Keyring(credential)))
         zones = {name: zone for name, zone in read_zones(folder.placed_path).items() if name in self._zones}
         unasked = {host: [name for name, zone in zones.items() if host in zone.hosts] for host in addresses.serving}
         while any(unasked.values()) and not self._closed.wait(_ASK_AGAIN_S):
-            for host, names in unasked.items():
+            for host, names in unasked.items() if self.credential else ():
                 for name in names.copy():
-                    _, reply = call(addresses.serving[host], access, ORDERS_PATH, {"zone": zones[name].number}, _WAIT_S)
+                    asking = {"zone": zones[name].number}
+                    _, reply = call(addresses.serving[host], access(self.credential), ORDERS_PATH, asking, _WAIT_S)
                     if "devices" not in reply:
                         break
                     if any(each["running"] for each in reply["devices"]) or not reply["devices"]:

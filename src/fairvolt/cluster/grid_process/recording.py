@@ -139,8 +139,10 @@ def _serve(brief: Brief, inbox: Iterator[tuple], disk: RecordDisk, watch_fd: int
                 case ("restart", tick):
                     disk.write(note_restart, brief.out, brief.index, tick)
                     if tick and not missed:
-                        missed = MissedOrders(brief.folder, brief.index, brief.out, zones, tick, note_events)
+                        missed = MissedOrders(brief.folder, brief.out, zones, tick, note_events)
                         held.callback(missed.close)
+                case ("credential", credential) if missed:
+                    missed.credential = credential
                 case ("held_until", tick, first_tick):
                     disk.write(note_undone_orders, brief.out, zones, tick, first_tick)
                 case ("ended",) if roller:
