@@ -43,4 +43,5 @@ def test_an_empty_disk_is_no_word_against_a_handover(tmp_path, monkeypatch, has_
     monkeypatch.setattr(placements, "call", lambda at, *_: stands.get(at, (0, {})))
     told = dict(placements.placements_of(dict(enumerate(addresses)), None, plan))
     assert told.keys() == {*has_data, 2}
+    assert {host: told[host].placement != placements.FORGOTTEN for host in has_data} == has_data
     assert placements.shows_handover(told, 1, {0, 1}, {0, 2}) == is_believed

@@ -54,14 +54,16 @@ def test_a_start_on_an_old_disk_shows_no_command_and_no_power(tmp_path):
     with (world := Schedule(0, tmp_path, hosts=3))._started():
         world.loss = 0
         world._crash(GRID, 1)
-        old = (path := tmp_path / str(GRID) / nameplates.FILE_NAME).read_bytes()
-        assert nameplates.load(path).memory["motion0"]["set_point"].any()
+        old = nameplates.load(path := tmp_path / str(GRID) / nameplates.FILE_NAME)
+        old.memory["0.terminals.curve"][:] = 1
+        assert old.memory["motion0"]["set_point"].any()
         world._wait(10 * TICKS_PER_S)
         world._crash(GRID, 1)
-        path.write_bytes(old)
+        nameplates.save(path, old)
         world._step()
         while (grid := world.machines[GRID]).recollection.silent:
             world._step()
+        assert not grid.part.state(0).memory["0.terminals.curve"].any()
         measured = grid.part.step()
         assert not (set_points(world) or measured["cmd_kw"].any() or measured["cmd_kvar"].any())
         assert not grid.part._grids[0].true_powers[0][world.scenario.devices.kind == BATTERY].any()
