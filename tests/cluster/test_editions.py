@@ -56,7 +56,7 @@ def test_ids_zones_and_installations_last_through_editions(tmp_path):
 
 @pytest.mark.parametrize("lost", range(6))
 def test_a_handover_leaves_three_copies_of_a_record_whose_controller_is_stopped_and_has_lost_its_disk(lost):
-    moves = Moves(np.arange(13), np.arange(13), 13 + np.random.default_rng(0).permutation(13))
+    moves = Moves(np.arange(40), np.arange(40), 40 + np.random.default_rng(0).permutation(40))
     body = Record(lost, 1001, 0.5, True, 0.4, ()).encode()
     held = {host: [Entry(backup_holder(host), lost, 1001, body)] for host in ring_of(moves.before).backup_hosts(lost)}
     fetched = [
