@@ -14,10 +14,10 @@
 | A cut's limit is never above what the roof gave by itself | Chosen. All four models stay at 2 kW. |
 
 **Fix.** The two chosen ways, unless `inverter.no_export_limit` is set. The answer to `engage` says so, and `problem` does while it costs anything.
-What the roof gave counts from the start of the cut, or an inverter that sleeps at night would wake to a limit of 0.
+What the roof gave counts from the start of the cut, and is in its record. At first it was not, and a review found that a restart at night left the roof dark for good.
 
-**Cost.** By default no roof spills, so a zone that needs its reserve at noon stays high. A roof without caps that is cut under a cloud or at night stays that low, and so does a cut one whose box restarts then.
+**Cost.** By default no roof spills, so a zone that needs its reserve at noon stays high. A roof without caps that is cut under a cloud stays that low, down to 20% of its rating.
 
-**Still open.** The home's load can fall under the limit of a cut, or of the probe.
+**Still open.** The home's load can fall under the limit of a cut, or of the probe. A cut that begins below 20%, or that an earlier release began, has its whole limit.
 
 **Test.** `tests/agent/test_owners.py`.

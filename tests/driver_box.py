@@ -87,6 +87,7 @@ class Box:
             engaged=True,
             identity=f"{self.server.quirks.make} OpenDER {self.server.serial}",
             to_restore=[],
+            level_kw=0,
             habits=[*habits],
         )
 

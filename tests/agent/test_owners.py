@@ -9,6 +9,7 @@ from known_faults import assert_mended, still_broken
 from local_state import LocalState
 
 from fairvolt.agent.controls import needs_edge
+from fairvolt.agent.state import State
 
 MODERN, LEGACY, GEN24 = Quirks(), Quirks(legacy=True), MAKES["Fronius GEN24"]
 DRIVEN = ("EPRI", "Fronius", "Fronius GEN24", "FIMER")
@@ -155,15 +156,42 @@ def test_nor_if_the_homes_load_falls_while_its_zone_spills(box, make):
     assert not box.written("WMaxLimPct")
 
 
-def test_a_cut_leaves_a_roof_what_it_gave_before_though_its_command_lapses_at_night(box):
-    box = by_default(box, "FIMER")
-    box.drive(0, 0, box.gives(2.985, 0), scale=0.6)
+def after_a_night(box):
+    """Its box restarts in the dark, and its command lapses at dawn."""
     box.bench.sun = 0
+    eventually(box.gives(0, 0))
+    box.restart()
+    box.drive(0, 0, lambda: box.driver.writing, scale=0.6)
+    outputs_kw(box, 0, 1, scale=0.6)
+    box.bench.sun = 0.3
     eventually(lambda: box.driver.lease > 1)
     outputs_kw(box, 0, 1.5, scale=0.6)
     box.bench.sun = 0.8
-    assert max(outputs_kw(box, 0, 2, scale=0.6)) == pytest.approx(2.985, abs=0.01)
-    assert not box.driver.problem
+    return max(outputs_kw(box, 0, 2, scale=0.6))
+
+
+@pytest.mark.parametrize(("watts", "kw"), [({}, 2.985), ({"own_limit_w": 2000}, 2)])
+def test_a_cut_leaves_a_roof_what_it_gave_before_though_its_box_restarts_at_night(box, watts, kw):
+    box = by_default(box, "FIMER", **watts)
+    outputs_kw(box, 0, 2, scale=0.6)
+    assert after_a_night(box) == pytest.approx(kw, abs=0.01)
+
+
+def test_a_cut_of_an_earlier_release_keeps_its_limit(box):
+    box = by_default(box, "FIMER")
+    box.state.save(level_kw=State().level_kw)
+    box.bench.sun = 0.3
+    eventually(lambda: box.driver.reading.p_kw < 1.51)
+    outputs_kw(box, 0, 2, scale=0.6)
+    assert after_a_night(box) == pytest.approx(2.985, abs=0.01)
+
+
+@still_broken("nothing shows its export limit then, and a lower limit would keep it dark")
+def test_nor_by_a_cut_in_the_dark(box):
+    box = by_default(box, "FIMER", own_limit_w=2000)
+    kw = after_a_night(box)
+    assert 1.99 < kw < 3
+    assert_mended(kw < 2.02, kw)
 
 
 @still_broken("only a limit of 0 holds a cut and can lift no export limit")

@@ -94,6 +94,7 @@ def before_a_probe(unit: Unit, state: State, seen: Values) -> dict[str, Any]:
         "identity": str(identity),
         "is_put_back": False,
         "is_partly_back": False,
+        "level_kw": 0,
         "spent_writes": 0 if identity.match(state.identity) == Match.OTHER else state.spent_writes,
         "to_restore": [[*point, value] for point, value in found.items()],
         "owed": [debt for debt in state.owed if identity.match(debt["identity"]) not in _OWN],

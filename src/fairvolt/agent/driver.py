@@ -33,7 +33,7 @@ from fairvolt.agent.probing import Cancelled, Probing, nominal_habit
 from fairvolt.agent.problems import cause, noted
 from fairvolt.agent.ratings import Rating, Ratings
 from fairvolt.agent.registers import InverterError, Refused, Registers, Values
-from fairvolt.agent.set_points import NO_SPILL, Allowed, ControlValues, SetPoint
+from fairvolt.agent.set_points import NO_SPILL, Allowed, Capping, ControlValues, SetPoint
 from fairvolt.agent.settings import AgentSettings
 from fairvolt.agent.silence import Hushed, Silence
 from fairvolt.agent.standby import Standby, StillHeld
@@ -455,9 +455,13 @@ class Driver:
             wanted = wanted._replace(kw=0)
         on_edge, capping = needs_edge(LIMIT_CONTROL) in state.habits, self.standby.capping(wanted.scale)
         self._values.may_force_power = not why_no_power
+        if self._values.level_kw is None:
+            self._values.level_kw = state.level_kw
         commands = self._values.of(
             wanted, reading, unit.ratings, state.quick_battery, since_s, on_edge, controls.takes_span, capping
         )
+        if self.why_no_spill and (capping is Capping.NONE or not self._values.level_kw):
+            self.standby.level_kw = self._values.level_kw
         cut_kw = unit.ratings.within(commands | {LIMIT_CONTROL: UNUSED}, wanted.scale, None)[LIMIT_CONTROL]
         fault = self._obedience.judge(reading, commands, cut_kw)
         if fault and fault.dangerous:
@@ -558,6 +562,7 @@ class Driver:
             pass
         finally:
             self._note_command()
+            self._values.level_kw = None
             self.probe_wanted = False
 
     def _hand_back(self, unit: Unit) -> None:

@@ -10,6 +10,7 @@ from fairvolt.agent.fading_vars import FadingVars
 from fairvolt.agent.inverter import Reading
 from fairvolt.agent.kept_limit import KeptLimit
 from fairvolt.agent.points import BATTERY_CONTROL, LIMIT_CONTROL, UNUSED, VAR_CONTROL, Span
+from fairvolt.agent.probe import LEAST_SUN
 from fairvolt.agent.ratings import Commands, Ratings
 from fairvolt.agent.settings import AgentSettings
 from fairvolt.agent.sun import Sun
@@ -60,6 +61,8 @@ class ControlValues:
         self._ramp_kw_s, self._trims = float(settings.controller["ramp_kw_s"][0]), Trims(settings)
         self._kept = KeptLimit(settings)
         self._allowed_kw = 0.0  # the most that a roof has given by itself since its rating began to need a limit
+        # That bounds a cut's limit: 0 until it has one, infinite if none was known then, and None until it is read.
+        self.level_kw: float | None = None
         self._is_held_low = False
         self._was_left_to_caps = False
         self._passed_scale: float | None = None  # at which its caps did not hold it
@@ -176,7 +179,13 @@ class ControlValues:
     def _inside_export_limit(self, limit_kw: float, needs_limit: bool) -> float:
         """No register has that, and a roof under a cut cannot be let go to see what it allows now."""
         self._allowed_kw = max(self._sun.free_kw, self._allowed_kw * needs_limit)
-        kw = limit_kw if self.may_force_power or limit_kw == UNUSED else min(limit_kw, self._allowed_kw)
+        kw, level_kw = limit_kw, (self.level_kw or 0) if needs_limit else 0
+        if not self.may_force_power and limit_kw != UNUSED:
+            level_kw = max(level_kw, round(self._allowed_kw, 3))
+            if level_kw < LEAST_SUN * self._kw:  # or a cut in the dark would keep it dark
+                level_kw = math.inf
+            kw = min(limit_kw, level_kw)
+        self.level_kw = level_kw
         self._is_held_low = kw < limit_kw - FLAT * self._kw
         return kw
 

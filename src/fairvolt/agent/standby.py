@@ -61,6 +61,7 @@ class Standby:
     def forget(self) -> None:
         """It is not engaged with the unit that shows."""
         self.problem, self.holds_off, self._curve_is_back = "", False, False
+        self.level_kw: float | None = None  # for the record to keep
         self._allowed: Allowed | None = None
         self._curve_agrees: Allowed | None = None
         self._caps_agree: Allowed | None = None  # as far as they can
@@ -185,8 +186,9 @@ class Standby:
         if self._orders_noted and not self._orders_noted.done():
             return False
         self._orders_noted, state = None, self._state
-        if state.now.order_mark != allowed.order_mark:
-            self._orders_noted = state.save_in_background(order_mark=allowed.order_mark)
+        level_kw = state.now.level_kw if self.level_kw is None else self.level_kw
+        if (state.now.order_mark, state.now.level_kw) != (allowed.order_mark, level_kw):
+            self._orders_noted = state.save_in_background(order_mark=allowed.order_mark, level_kw=level_kw)
         return self._orders_noted is None
 
     def _note_rest(self, unit: Unit) -> None:
