@@ -17,8 +17,8 @@ def roof(home, kw=5, kva=5.6):
     return f"roof{home},home{home},solar,{kva},{kw},{kw},,,,,"
 
 
-def battery(home, kw=5, kva=5.6, hours=2.7, program=""):
-    return f"battery{home},home{home},battery,{kva},{kw},{kw},{kw * hours},0.5,0.2,0.95,{program}"
+def battery(home, kw=5, kva=5.6, hours=2.7, program="", ramp=None):
+    return f"battery{home},home{home},battery,{kva},{kw},{ramp or kw},{kw * hours},0.5,0.2,0.95,{program}"
 
 
 @pytest.fixture
@@ -97,3 +97,17 @@ def test_no_sun_is_spilled_for_a_bus_that_is_barely_in_band(street):
 def test_batteries_with_jobs_count_as_at_their_limit_while_their_output_follows(street):
     run = street([battery(home, hours=8, program="self-consumption") for home in range(1, 7)], 0.92, 0)
     assert_kept(run.summary, "voltage: not at limit", most=70)
+
+
+@still_broken("its controller keeps more room to stop in than the audit reckons with")
+def test_a_lagging_battery_near_its_floor_counts_as_at_its_limit(street):
+    run = street([*map(battery, range(1, 6)), battery(6, hours=0.05)], 0.92, 0)
+    assert_kept(run.summary, "voltage: not at limit", "fairness: unfair", most=480)
+
+
+@still_broken("a raised battery keeps its ramp, and needs 40 s to let go")
+def test_a_slow_raised_battery_lets_go_in_time_after_a_step_of_the_source(street):
+    events = [rerate("battery6", 2, 1), {"at_s": 45, "kind": "source", "to": 1.04}]
+    run = street([*map(battery, range(1, 6)), battery(6, 30, 34, ramp=1.5)], 0.93, 0, events, meters="")
+    assert (np.diff(run[46:60].cmd_kw[:, -1]) < -1.49).all()
+    assert_kept(run.summary, "harm: pushed out of band", most=90)
