@@ -222,16 +222,17 @@ def test_a_moved_section_leaves_its_old_pause_while_two_hosts_are_dead():
     assert not Ordered(two_feeders(*events, duration_s=20), hosts=6).cluster.node.core.orders.why_idle(3)
 
 
-def test_a_host_that_is_upgraded_in_a_pause_is_resumed_beside_hosts_that_never_answer():
-    scenario = sunny(20, order(3, "pause", id="a"), crash(8, on(0), 2), order(14, "resume", ends=["a"]))
+@pytest.mark.parametrize("end", [{}, pytest.param({"for_s": 6}, marks=still_broken("an old disk would look the same"))])
+def test_a_host_that_is_upgraded_in_a_pause_is_resumed_beside_hosts_that_never_answer(end):
+    scenario = sunny(20, order(3, "pause", id="a", **end), crash(8, on(0), 2), order(14, "resume", ends=["a"]))
     cluster = VirtualCluster(scenario, "corridor", place(NOON, 5), 5)
     core, run = cluster.node.core, RegionRun(scenario, cluster, lambda block: None)
     core.catching_up.talk = lambda *_: []
     for tick in range(190):
         run.grid._terminals.mark[:] = 0
         run.step()
-        assert tick != 130 or core.orders.idle.all()
-    assert core.orders.idle is None
+        assert tick != 130 or end or core.orders.idle.all()
+    assert_mended(core.orders.idle is None, core.orders.idle)
 
 
 @still_broken("a radio asks at most once a second, and gets one order in a letter")

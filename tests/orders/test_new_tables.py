@@ -220,6 +220,19 @@ def test_a_device_that_is_alone_on_its_side_of_a_switch_obeys_the_zone_of_its_ow
     assert bool(core.orders.why_idle(6)) == (paused == zone)
 
 
+@still_broken("it takes its former zone's pauses before its own zone's has borne out its mark")
+def test_nor_does_it_take_a_later_one_if_it_loses_its_disk_in_its_new_zones_pause():
+    first, moved = Running(TABLES), with_tail_in(1)
+    second = Running(with_events(moved, [crash(8, TABLES.devices.name[[0, 3]].tolist(), 1, "lost")]), first)
+    second.core.facts.former_homes = dict(former_homes(moved, TABLES, ()))
+    second.core.facts.give([2, 3, 4, 5], signed((own := Order(1, 1, OrderKind.PAUSE, 0, 0)).fact(), KEY))
+    second.give("pause", id="crew")
+    second.wait(8)
+    in_force = second.core.orders.in_force(3)
+    assert own in in_force
+    assert_mended(in_force == [own], in_force)
+
+
 def test_each_source_of_a_handover_gives_a_host_all_the_orders_that_it_has():
     pause = signed(Order(0, 1, OrderKind.PAUSE, 0, 0).fact(), KEY)
     moves = Moves(np.arange(3), before=np.arange(3), after=np.arange(3) + 3)
