@@ -8,6 +8,7 @@ from member_feeders import feeder, run
 
 from fairvolt.launch.campaign.draw import draw_case
 from fairvolt.opendss.importer import FleetOrder, import_feeder
+from fairvolt.scenario.earshot import with_channel
 from fairvolt.scenario.members import with_regulators
 
 UNEQUAL_LEGS = """
@@ -109,6 +110,15 @@ def test_with_real_meters_the_ieee_8500_stays_in_band_through_a_light_noon(ieee8
     summary = run(world, 130, [{"at_s": 30.7, "kind": "solar", "to": 1.0}]).summary
     assert summary["recovery_s"] < 20 and summary["curtailed_kwh"] < 0.13 * summary["sun_kwh"]
     assert_kept(summary, "voltage: out too often", "fairness: unfair", "fallback: pushes away")
+
+
+@still_broken("the zone's help comes in small steps, and it has given up its common ratio")
+def test_customers_beside_the_substation_of_the_ieee_8500_come_back_once_its_capacitors_have_closed(shared):
+    world = import_feeder(shared / "feeders/ieee8500/Run.dss", FleetOrder(2400, 600, seed=71)).scenario
+    world = with_channel(replace(world, solar=0.4, load=0.25, seed=71), "fsk150")
+    summary = run(world, 170, [{"at_s": 30.7, "kind": "solar", "to": 1.0}]).summary
+    assert summary["recovery_s"] < 30 and summary["curtailed_kwh"] < 0.15 * summary["sun_kwh"]
+    assert_kept(summary, "voltage: late", "voltage: out too often", "fairness: unfair")
 
 
 @still_broken("the taps have answered the vars, which end at once")

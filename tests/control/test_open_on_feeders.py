@@ -20,7 +20,6 @@ PUSHED, SPILLED, UNFAIR = "harm: pushed out of band", "harm: needless curtailmen
 TOO_OFTEN, SHORT, IN_VAIN = "voltage: out too often", "voltage: not at limit", "voltage: reserve spent in vain"
 SILENCE = {"at_s": 0, "kind": "silence"}
 DRAWN = {
-    "a wide zone keeps a deep spill after the source steps": (640149, "feeders", 96, [SPILLED, UNFAIR]),
     "a zone with an underrated swing pulls a customer far down": (642020, "feeders+hardware", 78, [PUSHED, UNFAIR]),
     "slow inverters behind a high set-point leave a bus out again and again": (640072, "feeders", 35, [TOO_OFTEN]),
     "a small zone keeps a deep spill after the source steps": (900039, "feeders", 116, [SPILLED]),
@@ -41,6 +40,15 @@ def audited(world, seconds, events=None):
 )
 def test_a_drawn_feeder_keeps_every_promise(seed, family, seconds, known):
     assert_kept(audited(draw_case(seed, family, "own").scenario, seconds), *known)
+
+
+def test_taps_that_have_climbed_inflate_no_margin_into_a_needless_spill():
+    assert_kept(audited(draw_case(640149, "feeders", "own").scenario, 96))
+
+
+@still_broken("its zones give up their common ratio")
+def test_taps_that_have_climbed_hide_no_unmetered_customer():
+    assert_kept(audited(draw_case(9700048, "feeders", "own").scenario, 120), UNFAIR)
 
 
 def test_no_sun_is_spilled_for_a_bias_that_sets_in_while_its_controller_is_down():
@@ -92,7 +100,7 @@ def test_a_zone_beside_members_is_fair_in_time_after_a_silence():
 @pytest.mark.parametrize(
     ("case", "known"),
     [
-        ((9500104, "feeders", "own"), ["voltage: out too often", UNFAIR]),
+        ((9500104, "feeders", "own"), [PUSHED, UNFAIR]),
         ((9501025, "feeders+hardware"), [PUSHED, UNFAIR, "voltage: late"]),
         ((9501012, "feeders+hardware"), ["fallback: oscillates"]),
     ],

@@ -25,12 +25,20 @@ def transfer(shared, order, opened, zones):
     return run(with_tie_links(with_events(fitted(world, **SLOW), events)), 80, events).summary
 
 
-@pytest.mark.parametrize("zones", ["phase", pytest.param("section", marks=still_broken("the cause is not traced"))])
+@pytest.mark.parametrize("zones", ["phase", pytest.param("section", marks=still_broken("a margin is too small"))])
 def test_a_transfer_leaves_no_customer_out(shared, zones):
     assert_kept(transfer(shared, FleetOrder(30, 10, seed=21), "sw5", zones), "voltage: late", most=65)
 
 
-@still_broken("a device stays short of its limit while customers are at 0.936 pu; the cause is not traced")
 @pytest.mark.parametrize("zones", ["phase", "section"])
 def test_twenty_devices_give_all_that_they_have_after_a_transfer(shared, zones):
-    assert_kept(transfer(shared, FleetOrder(15, 5, seed=23), "sw4", zones), "voltage: not at limit", most=375)
+    """One device alone sees a jump, and its zone has none in the section that moves."""
+    summary = transfer(shared, FleetOrder(15, 5, seed=23), "sw4", zones)
+    assert summary["v_min_pu"] < 0.94
+    assert_kept(summary)
+
+
+@still_broken("commissioning finds the buses that a zone cannot move for good only on the high side")
+def test_a_zone_of_two_spends_no_reserve_on_a_bus_that_a_regulator_holds_low(shared):
+    summary = transfer(shared, FleetOrder(60, 20, seed=21), "sw2", "section")
+    assert_kept(summary, "voltage: reserve spent in vain", most=375)

@@ -29,6 +29,7 @@ OF_THE_DEVICE = [
     "margin_pu",
     "own_lift_pu",
     "own_wires_pu",
+    "lightest_strain_pu",
     "ward",
     "ward_margin_pu",
     "ward_sun_pu",

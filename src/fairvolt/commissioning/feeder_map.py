@@ -44,6 +44,13 @@ class FeederMap(AreaMap):
     def report(self, switch: str, closed: bool, version: int) -> Fact | None:
         return super().report(plain_line_name(switch), closed, version)
 
+    def rewired_zones(self, before: frozenset[str], moved: frozenset[str]) -> Array:
+        """A section's load moves every phase, also one that has no device in it."""
+        old, new = self._study(before), self._study(moved)
+        sources = np.r_[tops(old.parent), tops(new.parent)][np.tile(new.parent != old.parent, 2)]
+        is_moved = np.isin(tops(new.parent)[self.scenario.devices.bus], sources)
+        return np.union1d(old.zone[is_moved], new.zone[is_moved])
+
     def zone_fed_from(self, bus: int) -> Array:
         return self.tie_zone[self.tie_ends.searchsorted(bus)]
 

@@ -156,6 +156,7 @@ class Reading(Meter):
     _ward_terms_pu: _MarginTerms
     _own_lift_pu: Annotated[Any, cells(np.float32, 5)]
     _overrated_pu: F32  # by its high margin
+    _lightest_terms_pu: Annotated[Any, cells(np.float32, 4)]
 
     def start(self, settings: Array) -> None:
         super().start(settings)
@@ -168,6 +169,7 @@ class Reading(Meter):
         self._noisy = settings["noise_pu"] > 0
         self._margin_terms_pu, self._ward_terms_pu = settings["margin_pu"], settings["ward_margin_pu"]
         self._own_lift_pu = settings["own_lift_pu"]
+        self._lightest_terms_pu = settings["lightest_strain_pu"]
         self.shift_pu = np.round(BAND_PU - abs(settings["band_pu"] - 1), 6)
 
     @kernel
@@ -213,6 +215,8 @@ class Reading(Meter):
             direction, shift_pu = direction_of(side), self.shift_pu[side]
             strain_pu = direction * (1 - self.smooth_pu) * self.seeing
             shared_pu = strain_pu - maximum(-direction * lone_pu, 0)
+            if side == HIGH:
+                shared_pu = minimum(shared_pu, self._lightest_strain_pu(sun, -applied))
             margin_pu, limit_margin_pu = _margins_pu(self._margin_terms_pu[side], shared_pu, sun, direction * applied)
             overrated_pu = self._overrated_pu * (side == HIGH)
             margin_pu, limit_margin_pu = margin_pu - overrated_pu, limit_margin_pu - overrated_pu
@@ -238,6 +242,11 @@ class Reading(Meter):
             minimum(own_share, margin_pu / maximum(spill * self.swing.curtail, 1e-6)), 0, 1 - least_share
         )
         self.swing.derate_spill(1 - hidden_share * (spill > 0))
+
+    @inlined
+    def _lightest_strain_pu(self, sun: float, push: float) -> float:
+        terms_pu = self._lightest_terms_pu
+        return terms_pu[0] + terms_pu[1] * fmax(sun, 0) + pushed_pu(terms_pu[2], terms_pu[3], push)
 
     @inlined
     def _find_stuck(self, repeated: bool, applied: float) -> None:

@@ -65,6 +65,8 @@ SETTINGS = np.dtype(
         ("own_lift_pu", "<f4", 5),
         ("own_wires_pu", "<f4", 2),  # its voltage's rise for a kW and a kvar of its own
         ("costly_vars", "<f4", 2),  # the last share of its zone's vars, which costs much of a sun above the second
+        # The high strain that the lightest load would give it: a constant, and the last three. Any more is the taps'.
+        ("lightest_strain_pu", "<f4", 4),
         ("ward", "<u4", 2),  # the neighbor whose buses it takes into its care while that one is silent
         ("ward_margin_pu", "<f4", (2, 5)),  # the same terms, for the worst of those
         ("ward_lacks_curve", "?"),  # its high ward holds no standby curve
@@ -117,6 +119,7 @@ def blank_settings(count: int) -> Array:
     settings["soc_target"], settings["most_kvar"], settings["band_pu"] = np.nan, np.inf, (V_LOW_PU, V_HIGH_PU)
     settings["most_absorbed"], settings["ward"] = RATIO_LIMIT, NOBODY
     settings["next_phase_roofs"] = settings["bare_wards"] = settings["ward_row"] = NOBODY
+    settings["lightest_strain_pu"][:, 0] = 1
     return settings
 
 

@@ -1,7 +1,7 @@
 """Supplies: the wires of one source or one substation. A device cannot move the buses of another, so no zone spans two.
 
 Sources or substations that a closed tie joins are one supply. So are substations that share a weak line.
-An import has no names for its feeders, so there each feeder of a stiff busbar is a supply too.
+Each feeder of a stiff busbar is a supply too. One that the tables name stays whole, wherever it forks.
 """
 
 from collections.abc import Mapping
@@ -27,6 +27,12 @@ _BUSBAR_SHARE = 0.15  # the same for a feeder. At the first fork within one it i
 
 def supplies(buses: Buses, devices: Devices, circuit: Mapping[str, Array] | None) -> Array:
     """For each bus, the bus at which its supply begins."""
+    station = _stations(buses, devices, circuit)
+    return station if circuit is not None else _feeders_of_tables(buses, devices, station)
+
+
+def _stations(buses: Buses, devices: Devices, circuit: Mapping[str, Array] | None) -> Array:
+    """The same, but balanced tables are not parted at their busbars."""
     parent = buses.parent
     place = np.arange(len(buses)) if circuit is None else services(buses)
     line_kv = buses.kv * (1 if circuit is None else 3**0.5)
@@ -37,7 +43,9 @@ def supplies(buses: Buses, devices: Devices, circuit: Mapping[str, Array] | None
     if circuit is None:
         return tops(np.where(is_head, -1, parent))
 
-    feeders = _feeder_heads(buses, devices, circuit, place, is_branch & (line_kv > _LOW_VOLTAGE_KV))
+    is_primary = is_branch & (line_kv > _LOW_VOLTAGE_KV)
+    r_ohm = np.where(parent < 0, source_r_ohm(buses, circuit), is_primary * buses.r_ohm)
+    feeders = _feeder_heads(buses, devices, r_ohm, place, is_primary)
     busbar = np.full(len(buses), -1)  # by place
     busbar[place[feeders]], is_head[feeders] = place[parent[feeders]], True
 
@@ -66,6 +74,10 @@ def parted_by_supply(
     parted = np.flatnonzero(np.bincount(was)[was] > 1)
     if not len(parted):
         return devices, zones
+    if circuit is None:  # a zone's only part at a station is named after that
+        station = _stations(buses, devices, circuit)[head]
+        _, alike, count = np.unique(was * len(buses) + station, return_inverse=True, return_counts=True)
+        head = np.where(count[alike] == 1, station, head)
     names, number = list(zones), was.copy()
     for part in parted.tolist():
         bus = buses.name[head[part]]
@@ -97,17 +109,25 @@ def _stiffly_fed(buses: Buses, devices: Devices, is_branch: Array, is_substation
     return is_substation & (swing[buses.parent] < _STIFF_SHARE * widest)
 
 
-def _feeder_heads(
-    buses: Buses, devices: Devices, circuit: Mapping[str, Array], place: Array, is_primary: Array
-) -> Array:
+def _feeders_of_tables(buses: Buses, devices: Devices, station: Array) -> Array:
+    """A busbar is a bus of no feeder. At low voltage only a name tells a feeder from a service drop."""
+    rows, is_named = np.arange(len(buses)), buses.feeder != ""
+    is_primary, leaves_busbar = buses.kv > _LOW_VOLTAGE_KV, (buses.parent >= 0) & ~is_named[buses.parent]
+    may_head = leaves_busbar & (is_primary | is_named)
+    is_main = (buses.parent >= 0) & (is_primary | (sums_along(buses.parent, may_head & ~is_primary) > 0))
+    parent = np.where(station == rows, -1, buses.parent)
+    parent[_feeder_heads(buses, devices, is_main * buses.r_ohm, rows, may_head)] = -1
+    return tops(parent)
+
+
+def _feeder_heads(buses: Buses, devices: Devices, r_ohm: Array, place: Array, may_head: Array) -> Array:
     """The first buses of branches that leave one place, and whose power hardly moves each other.
 
     A spill acts through resistance. Loads count beside the fleet, so that a few roofs are not each a feeder.
     """
     kw_below = sums_below(buses.parent, np.bincount(devices.bus, devices.kva, len(buses)) + abs(buses.load_kw))
-    r_ohm = np.where(buses.parent < 0, source_r_ohm(buses, circuit), is_primary * buses.r_ohm)
     swing = sums_along(buses.parent, kw_below * r_ohm / buses.kv**2)
-    rows = np.flatnonzero(is_primary & (swing[buses.parent] < _BUSBAR_SHARE * most_below(buses.parent, swing)))
+    rows = np.flatnonzero(may_head & (swing[buses.parent] < _BUSBAR_SHARE * most_below(buses.parent, swing)))
     rows = rows[np.unique(place[rows], return_index=True)[1]]
     leaves = place[buses.parent[rows]]
     return rows[np.bincount(leaves)[leaves] > 1]

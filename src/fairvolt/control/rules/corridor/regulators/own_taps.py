@@ -31,8 +31,9 @@ _AMPLE_SHARE = 0.4  # of the ratio at which the guard is down to that: with less
 _LASTING_S = 60.0  # longer than a regulator's delay
 _PROMPT_PU, _PROMPT_S = (0.04, 0.015), 6.0  # a strong zone that can wait for its plan yields it for this much help
 _FAILED_S, _DESPERATE_S = 3.0, 2.0  # of the last minute, out of band: before, and after, its zone gave up
+_OVERDUE_S = 9.0  # of the last minute too. More vars that backfire are worse than a shorter spell
 _DESPERATE_FOR_S, _SPENT = 300.0, 1.9
-_MOST_BACKFIRING = 0.3  # of a common ratio
+_WINDING = 0.3  # a common ratio that may have set off taps and capacitors
 _SPILL_STEP_PU = 0.01  # one phase's spill moves the others, so in larger steps they ring
 _DARK_SUN = 0.2  # with less, a roof has too little to spill
 _FAR_SHARE = 0.8  # of its zone's swing
@@ -63,6 +64,7 @@ class BesideOwnTaps(LaneState):
     _yielding_ratio: BySide
     _lasting: F32  # its zone's mean ratio
     _lasting_s: F64
+    _overdue: Flag  # meanwhile, its bus has been out for too long
     _desperate_s: F32  # counts down, since local control failed its bus
 
     def start(self, settings: Array, terms: Terms) -> None:
@@ -70,10 +72,10 @@ class BesideOwnTaps(LaneState):
         # A weaker zone runs out of headroom before the taps are far up, so it can afford to stay fair.
         self._can_wind, self._overpowers = swing_pu > TAP_RANGE_PU / 2, terms.overpowers
         # Overpowering phases that shared a spill would fight each other.
-        self._most_shared = np.select(
-            [~terms.overpowers[:], settings["vars_backfire"]], [RATIO_LIMIT, _MOST_BACKFIRING], 1
-        )
-        self._spill_step = _SPILL_STEP_PU / np.maximum(settings["swing_pu"][:, 0], 1e-6)
+        self._most_shared = np.where(terms.overpowers[:], 1, RATIO_LIMIT)
+        # Where vars backfire it is buses near the source that ask, and a step moves the far end many times as far.
+        stepped_pu = np.maximum(settings["swing_pu"][:, 0], swing_pu * settings["vars_backfire"])
+        self._spill_step = _SPILL_STEP_PU / np.maximum(stepped_pu, 1e-6)
         self._most_if_held, self._held_terms_pu = settings["most_absorbed"], settings["held_strain_pu"]
         prompt = self._can_wind[:] & can_wait(settings)
         prompt_ratio = (_PROMPT_PU / settings["swing_pu"][:, [2, 1]].clip(1e-6)).clip(0, 1)
@@ -110,7 +112,11 @@ class BesideOwnTaps(LaneState):
         self.spills_first = self.given_up & self._vars_backfire & ~self._keeps_vars & ~(view.sun < _DARK_SUN)
 
         failing = (out_s > _DESPERATE_S) & (strain_pu > EDGE_PU) & self.given_up & ~self.spills_first
-        failing &= ~self._vars_backfire | (applied < -_SPENT) | (view.sun < _DARK_SUN)
+        self._overdue = (out_s > _OVERDUE_S) | (self._overdue & (self._desperate_s > 0))
+        # Local control spills only for its own bus, so for an unmetered one it would never be spent.
+        has_no_more = self._overdue & (voltage.own_strain_pu[HIGH] < EDGE_PU)
+        has_no_more |= (applied < -_SPENT) | (view.sun < _DARK_SUN)
+        failing &= ~self._vars_backfire | has_no_more
         self._desperate_s = where(failing, _DESPERATE_FOR_S, self._desperate_s - TICK_S)
         last_pu = where((self._desperate_s > 0) & (self._most_if_held == RATIO_LIMIT), _LAST_AIM_PU, inf)
         most_absorbed = where(high_pu > EDGE_PU - _OWN_BAND_PU, self._most_if_held, RATIO_LIMIT)
@@ -129,7 +135,7 @@ class BesideOwnTaps(LaneState):
         Otherwise all that its zone's first vars have set off would close in the same second.
         """
         self._given_up_for_s = (self._given_up_for_s + TICK_S) * self.given_up
-        may_be_wound = (view.resuming & (view.held_ratio < 0)) | (~self.given_up & (reached < -_MOST_BACKFIRING))
+        may_be_wound = (view.resuming & (view.held_ratio < 0)) | (~self.given_up & (reached < -_WINDING))
         self._owes_respite &= ~may_be_wound
         return self._owes_respite & (self._given_up_for_s > _RESPITE_S[0]) & (self._given_up_for_s < _RESPITE_S[1])
 
@@ -166,7 +172,9 @@ class BesideOwnTaps(LaneState):
         A zone that has given up keeps no guard. It shares little else either, unless local control has failed a bus.
         """
         most = where((side == LOW) & self._held_low, minimum(most, 1), most)
-        shared = minimum(helped + self._spill_step, self._most_shared) * (self._desperate_s > 0)
+        stepped = helped + self._spill_step
+        stepped = where(self._vars_backfire, maximum(stepped * self._overdue, _WINDING), stepped)
+        shared = minimum(stepped, self._most_shared) * (self._desperate_s > 0)
         shared = minimum(most, maximum(shared, where(self._overpowers, 0.0, 1.0)))
         given_up = (side == HIGH) & self.given_up
         return where(given_up, 0.0, most), where(given_up, shared, most)

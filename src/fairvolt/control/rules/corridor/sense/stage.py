@@ -9,6 +9,7 @@ from fairvolt.compiled import (
     I32,
     TILE,
     Flag,
+    Indices,
     array_of,
     fmax,
     inlined,
@@ -89,6 +90,11 @@ class Sense(LaneState):
     def step(self, view: LaneView, news: News, prior: Prior, effort: Effort, spoken: Spoken) -> Sensed:
         self._step(view, news, prior, effort, spoken, self._sun_news.roofs_sun)
         return self._sensed
+
+    @kernel
+    def note_rewired(self, lanes: Indices) -> None:
+        for row in lanes:
+            self[row]._jumps.note_rewired()
 
     def roofs_sun(self) -> Array | None:
         """For `Decision.sun`. None if no lane needs it."""
