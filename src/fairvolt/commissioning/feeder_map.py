@@ -21,7 +21,7 @@ from fairvolt.scenario.tree import tops
 from fairvolt.units import Array
 
 _OF_THE_HOLDER = ["held_strain_pu", "most_absorbed", "held_alone"]
-_OF_THE_NEXT_PHASE = ["next_phase_pu", "next_phase_roofs", "next_phase_sun_pu", "next_phase_gap"]
+_OF_THE_NEXT_PHASE = ["next_phase_pu", "next_phase_roofs", "next_phase_sun_pu", "next_phase_vars_pu", "next_phase_gap"]
 
 
 @dataclass(eq=False)

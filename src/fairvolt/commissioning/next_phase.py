@@ -41,6 +41,10 @@ def commission_next_phases(
             own_per_kw, own_per_kvar = network.sensitivity(own)
             rise_pu = (own_per_kw * kw + own_per_kvar * kvar)[1, rows].sum()
             worst_sun_pu = _name_roofs(scenario, settings, row, (per_kw - own_per_kw) * devices.sun_kw(1.0))
+            by_vars_pu = np.c_[per_kvar, per_kvar - own_per_kvar] * kvar[1, :, None]
+            by_vars_pu[rows] = 0  # those hold back by themselves
+            named = settings["next_phase_roofs"][row]
+            settings["next_phase_vars_pu"][row] = (named[:, None] == devices.id) @ by_vars_pu
             lead_pu = loaded_pu[0, bus] - loaded_pu[0, own] + worst_sun_pu
             lead_pu += helped_pu[1] - (lifted_pu[1, own] - rise_pu)
             many = together_pu[1] / pull_pu[1, row]  # it takes the others that pull to do as it does

@@ -34,6 +34,9 @@ class NextPhase(LaneState):
     _per_reserve: F32
     _lead_pu: F32
     _per_sun_pu: Annotated[Any, cells(np.float32, TELLING_ROOFS + 1)]
+    _by_vars_pu: Annotated[Any, cells(np.float32, TELLING_ROOFS, 2)]
+    _more_help_pu: F32  # these two by roofs that have been raised or cut
+    _more_lead_pu: F32
     _unloaded_pu: F32
     _gap_share: F32
     _low_pu: F32
@@ -50,15 +53,21 @@ class NextPhase(LaneState):
         )
         self._per_kw, self._per_kvar, self._own_rise, self._per_head, self._per_reserve, self._lead_pu = terms
         self._per_sun_pu, self._recent_pu = settings["next_phase_sun_pu"], np.nan
+        self._by_vars_pu = settings["next_phase_vars_pu"]
         self._unloaded_pu, self._gap_share = settings["next_phase_gap"].T
 
     @compiled
     def share(self, kw: float, kvar: float, ratio: float, sun: Array, alone: bool, seen: Measured) -> float:
-        """What it may give of `kw` and `kvar`. `sun` has that of its telling roofs, or NaN."""
+        """What it may give of `kw` and `kvar`. `sun` is its row of `Decision.sun`."""
+        self._more_help_pu = self._more_lead_pu = 0.0
+        for roof, added in enumerate(sun[TELLING_ROOFS:]):
+            if not np.isnan(added):
+                self._more_help_pu += added * self._by_vars_pu[roof, 0]
+                self._more_lead_pu += added * self._by_vars_pu[roof, 1]
         least_pu, most_pu = self._estimates_pu(sun, seen)
         self._arrived = maximum(minimum(ratio, self._arrived + _ARRIVING_PER_S * TICK_S), 0)
         # Alone, it cannot tell what the others do, and they may pull too.
-        worst_pu = self._per_head + minimum(self._per_reserve, 0)
+        worst_pu = self._per_head + self._more_help_pu + minimum(self._per_reserve, 0)
         helped_pu = worst_pu if alone and worst_pu < 0 else self._help_pu(ratio)
         bare_pu = most_pu - minimum(self._help_pu(self._arrived), helped_pu)
         self._out_anyway = self._low_pu - bare_pu > np.float64(_STILL_OUT_PU if self._out_anyway else _SURELY_OUT_PU)
@@ -71,14 +80,16 @@ class NextPhase(LaneState):
 
     @inlined
     def _help_pu(self, ratio: float) -> float:
-        return self._per_head * clip(ratio, 0, 1) + self._per_reserve * clip(ratio - 1, 0, 1)
+        return (self._per_head + self._more_help_pu) * clip(ratio, 0, 1) + self._per_reserve * clip(ratio - 1, 0, 1)
 
     @inlined
     def _estimates_pu(self, sun: Array, seen: Measured) -> tuple[float, float]:
         """The least and the most that the customer would lately have had without its pull."""
         pull_pu = self._per_kw * (seen.p_kw - seen.sun_kw * self._is_solar) + self._per_kvar * seen.q_kvar
         # The same power is less current at a higher voltage.
-        unpulled_pu = seen.v_pu - self._own_rise * pull_pu / maximum(seen.v_pu, 0.5) + self._lead_pu
+        unpulled_pu = (
+            seen.v_pu - self._own_rise * pull_pu / maximum(seen.v_pu, 0.5) + self._lead_pu + self._more_lead_pu
+        )
         least_sun_pu = most_sun_pu = np.float32(0)  # that the roofs add to the customer's lead in the worst sun
         for roof in range(TELLING_ROOFS + 1):
             per_sun_pu = self._per_sun_pu[roof]

@@ -47,7 +47,8 @@ class Decision:
     senders: Array = field(default_factory=lambda: np.empty(0, np.intp))  # a lane for each frame
     frames: Array | None = None  # from `Rule.blank_frames`
     total_kvar: Array | None = None  # each lane's share of its group's reactive headroom; shares sum to the total
-    sun: Array | None = None  # for `spares_next_phase`: the sun on each lane's `next_phase_roofs`, or NaN
+    # For `spares_next_phase`: the sun on each lane's `next_phase_roofs` or NaN, then the share of vars that each adds.
+    sun: Array | None = None
 
 
 class Rule(RowState, ABC):

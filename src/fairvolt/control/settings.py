@@ -84,6 +84,7 @@ SETTINGS = np.dtype(
         ("next_phase_roofs", "<u4", TELLING_ROOFS),  # those that move that lead most, of the roofs that it can hear
         # That lead is for the worst sun on each roof. What full sun does to it: on each of those, and on all others.
         ("next_phase_sun_pu", "<f4", TELLING_ROOFS + 1),
+        ("next_phase_vars_pu", "<f4", (TELLING_ROOFS, 2)),  # what the vars of each add to that help, and to that lead
         ("next_phase_gap", "<f4", 2),  # that phase with no load, in pu; how much further the lowest customer sags
         ("district", "u1", 2),  # the part of its zone's wires where its worst bus lies
         ("sway", "<f4", DISTRICTS),  # how much it moves each district, on a log scale
