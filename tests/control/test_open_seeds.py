@@ -6,13 +6,17 @@ from zone_runs import play
 
 from fairvolt.launch.campaign.draw import draw_case
 
-SPILLED, UNFAIR = "harm: needless curtailment", "fairness: unfair"
+SPILLED, UNFAIR, SHORT = "harm: needless curtailment", "fairness: unfair", "voltage: not at limit"
 OPEN = {
     "a wide zone keeps a needless spill after a sun step, and is fair late": (900514, "brief", 75, [SPILLED, UNFAIR]),
     "a wide zone keeps a needless spill in a conflict": (900504, "brief", 118, [SPILLED]),
     "a bus of a vast zone comes back from a conflict, and goes out again": (900279, "brief", 72, ["voltage: conflict"]),
     "long after a reversal, a zone splits as a bus drifts to its limit": (900308, "brief", 60, [UNFAIR]),
     "on a radio with bursts, a part of a zone follows a planned rise late": (731016, "balanced", 122, [UNFAIR]),
+    "a drift reaches the limit within a crossing of its start": (9500629, "brief", 45, [UNFAIR]),
+    "an empty battery's lag leaves it charging by a few watts": (9500014, "hardware", 45, [UNFAIR]),
+    "an overloaded zone is late at its limit after a silence": (9500189, "hardware", 105, [SHORT]),
+    "a trade spills on once the low side has reserve again": (9720206, "hardware", 105, [SPILLED]),
 }
 
 

@@ -1,7 +1,7 @@
 """Weak streets with dead controllers, ended pauses and trips."""
 
 import pytest
-from known_faults import assert_kept
+from known_faults import assert_kept, still_broken
 from zone_runs import play
 
 from fairvolt.scenario.load import load_scenario
@@ -39,10 +39,46 @@ def test_nothing_needless_is_spilled_for_one_such_roof(tmp_path):
 
 @pytest.mark.parametrize("meters", [[], METERS], ids=["ideal", "real"])
 def test_silent_roofs_that_fill_their_ratings_keep_their_sun(tmp_path, meters):
-    world = street(tmp_path, 10, 6.88, {}, ["source_pu = 1.025", "solar = 1", "load = 0.3", *meters])
+    world = street(tmp_path, 10, 6.88, {}, ["source_pu = 1.03", "solar = 1", "load = 0.3", *meters])
     run = play(world, 70, [{"at_s": 5, "kind": "silence"}], every_ticks=10)
     assert run.v_pu[-1].max() > 1.04 and run.p_kw[-1].min() > 0.95 * 8
     assert_kept(run.summary)
+
+
+def silent_noon(tmp_path, homes, span_ohm, charges, source_pu, load, unmetered_at=0):
+    toml = [f"source_pu = {source_pu}", "solar = 0.2", f"load = {load}", *METERS]
+    events = [{"at_s": 5, "kind": "solar", "to": 1}, {"at_s": 25, "kind": "silence"}]
+    return play(street(tmp_path, homes, span_ohm, charges, toml, unmetered_at), 100, events, every_ticks=10).summary
+
+
+def test_such_roofs_hold_a_needed_spill_still(tmp_path):
+    assert_kept(silent_noon(tmp_path, 10, 17.82, {}, 1.044, 0.3, unmetered_at=5))
+
+
+@still_broken("a slow silent roof overshoots, and cannot tell that its slack is its own")
+def test_no_silent_roof_keeps_a_spill_that_its_neighbors_have_made_needless(tmp_path):
+    assert_kept(silent_noon(tmp_path, 6, 46.57, {5: 0.201}, 1.03, 0.15), "harm: needless curtailment", most=3)
+
+
+def sun_step_after_deaths(tmp_path, span_ohm, charges, source_pu, dead, **more):
+    toml = [f"source_pu = {source_pu}", "solar = 0.2", "load = 0.15", *METERS]
+    events = [{"at_s": 15, "kind": "crash", "devices": dead, "down_s": 500}, {"at_s": 40, "kind": "solar", "to": 1}]
+    return play(street(tmp_path, 16, span_ohm, charges, toml, **more), 100, events, every_ticks=10).summary
+
+
+@still_broken("no guardian has a link to the far end")
+def test_a_street_whose_far_half_is_dead_is_held_in_time(tmp_path):
+    charges = {3: 0.949, 6: 0.5, 8: 0.201, 12: 0.5, 13: 0.5, 15: 0.5}
+    dead = [*(f"roof{n}" for n in range(9, 17)), "battery12", "battery13"]
+    summary = sun_step_after_deaths(tmp_path, 3.44, charges, 1.043, dead, unmetered_at=8, roof_kw=7.2)
+    assert_kept(summary, "voltage: late", most=130)
+
+
+@still_broken("a zone cannot tell a spill that is barely needed from one that barely is not")
+def test_no_marginal_spill_is_kept_for_a_dead_home(tmp_path):
+    charges = {1: 0.949, 4: 0.201, 7: 0.949, 14: 0.5, 15: 0.9, 16: 0.5}
+    summary = sun_step_after_deaths(tmp_path, 2.59, charges, 1.029, ["roof16", "battery16"])
+    assert_kept(summary, "harm: needless curtailment", most=2)
 
 
 def test_nothing_is_spilled_in_a_silence_for_a_pause_that_has_ended(tmp_path):

@@ -264,7 +264,8 @@ class Droop(LaneState):
         """Beyond what it holds over."""
         calm_s, out_s = self._stillness.calm_s * task.long_alone, self._moved_s * self._was_out
         self._solo.note(calm_s, task.settled, out_s, self.state == EASING, -error_pu)
-        hold_pu = self._solo.spill_hold_pu(ratio + voltage.swing.displaced, self._spill_swing_pu)
+        # What its vars displace anyway is worth no slack, but once settled it must not move for so little.
+        hold_pu = self._solo.spill_hold_pu(ratio + voltage.swing.displaced * (not task.settled), self._spill_swing_pu)
         if not (task.long_alone and task.sheds_sun):
             hold_pu = np.float64(where(task.side == LOW, _HOLD_PU, _HOLD_PU / 2)) * task.alone
         if self._rang_s > 0 and not task.alone:
