@@ -27,6 +27,8 @@ At `noon` a few devices near the substation heard other zones well, and their ow
 
 **What failed.** More beacons drown each other. For odds of 1 in 60,000 the worst place in `cloud` went from 38% to 53%, with 13 lapses left, and plans began to come late. For 1 in a million it was 73%, and 11.
 Asking after 0.85 s, or at four times the odds, also made plans late and saved a tenth of the lapses.
+Only one opening of `wisun150` is sure to fall within 2 s. A survey that counts on one took `cloud:950` from 4 unfair runs of 6 to none, at 52% of the air for 31%, and 100 generated scenarios from 11 to 6.
+But two spells grew from 4.4 to 10.2 s and from 11 to 15.1 s, and voltage comes first. Beacons that spoke up to twice as often left 3 of the 6 unfair.
 
 `cloud` needs about 30 times fewer lapses still, so `validate` warns on such a channel.
 Not tried: to count a garbled frame as hearing. That would end these lapses, but an agent gets no such news through UDP, so only simulated controllers would gain.

@@ -22,8 +22,10 @@ Generated streets of 6 to 16 homes, two thirds with 8 kW on 8 kVA, 60% with real
 
 On 240 others, rows alone took 28 to 25. To go back to the 44% curve took it to 46, of which 39 spilled needlessly, so the weaker curve stays.
 
+On 200 fresh ones the fix took 22 to 19: late or short from 11 to 5, and needless spills from 12 to 13. The campaign did not move: 5 of 300 with a dead host before and after.
+
 **What failed.** Taking the ward's swing on a hasty verdict: a live zone was unfair for 9 ticks, not 4.
 
 **Left.** A row ends where the links do: beyond, a live island and a dead end sound alike. A roof that shares its bus guards no high ward, and rows of the dead are not used in a crowd or beside regulators.
 
-**Tests.** `test_dead_roofs_that_fill_their_ratings_are_held` and `test_nothing_needless_is_spilled_for_one_such_roof` in `tests/control/test_weak_streets.py`.
+**Tests.** `test_dead_roofs_that_fill_their_ratings_are_held` and `test_nothing_needless_is_spilled_for_one_such_roof` in `tests/control/test_weak_streets.py`, which also pins what is left.

@@ -60,6 +60,24 @@ def test_no_silent_roof_keeps_a_spill_that_its_neighbors_have_made_needless(tmp_
     assert_kept(silent_noon(tmp_path, 6, 46.57, {5: 0.201}, 1.03, 0.15), "harm: needless curtailment", most=3)
 
 
+def silent_sun_step_after_opt_outs(tmp_path, homes, source_pu):
+    toml = [f"source_pu = {source_pu}", "solar = 0.2", "load = 0.3"]
+    world = street(tmp_path, 10, 11.99, {1: 0.949}, toml, roof_kw=7.2)
+    events = [{"at_s": 10, "kind": "order", "order": "opt_out", "zone": "A", "member": f"roof{n}"} for n in homes]
+    events += [{"at_s": 25, "kind": "silence"}, {"at_s": 40, "kind": "solar", "to": 1}]
+    return play(world, 100, events, every_ticks=10).summary
+
+
+@pytest.mark.parametrize(("homes", "source_pu"), [([10], 1.044), (range(6, 11), 1.04)], ids=["one", "half"])
+def test_silent_guardians_hold_homes_that_opted_out_before_the_sun_came(tmp_path, homes, source_pu):
+    assert_kept(silent_sun_step_after_opt_outs(tmp_path, homes, source_pu))
+
+
+@still_broken("silent guardians of one home cannot tell what the others spill for it")
+def test_none_of_them_spills_needlessly(tmp_path):
+    assert_kept(silent_sun_step_after_opt_outs(tmp_path, [10], 1.04), "harm: needless curtailment", most=4)
+
+
 def sun_step_after_deaths(tmp_path, span_ohm, charges, source_pu, dead, **more):
     toml = [f"source_pu = {source_pu}", "solar = 0.2", "load = 0.15", *METERS]
     events = [{"at_s": 15, "kind": "crash", "devices": dead, "down_s": 500}, {"at_s": 40, "kind": "solar", "to": 1}]
