@@ -23,6 +23,7 @@ Each entry is as it was written, so its names and figures are those of its commi
 - [Agents recover through a majority of their neighbors](agent-witnesses.md)
 - [Agents on a network with broadcast](agents-broadcast.md)
 - [An empty disk outvoted a handover](an-empty-disk-outvoted-a-handover.md)
+- [A test's end raced its `prepare`](an-end-that-raced-prepare.md)
 - [Answering a tap at an agreed instant: tried, and not taken](appointments.md)
 - [Every allowance of the two judges](audit-allowances.md)
 - [Attacking the audit](audit-attack.md)
@@ -40,6 +41,7 @@ Each entry is as it was written, so its names and figures are those of its commi
 - [The campaign's largest causes](campaign-causes.md)
 - [Generating hard scenarios](campaign-generator.md)
 - [Causes of breaches in the campaign](campaign-seeds.md)
+- [Why generated feeders with own regulators break promises (open)](causes-beside-own-regulators.md)
 - [The central controller of `compare`](central-bound.md)
 - [Installations and changes in bulk](changes-in-bulk.md)
 - [Changing a running cluster](changing-a-running-cluster.md)
@@ -182,6 +184,7 @@ Each entry is as it was written, so its names and figures are those of its commi
 - [Finding wrong records with a watermark](watermark.md)
 - [What each mechanism of the rule is worth](what-each-mechanism-is-worth.md)
 - [What no register tells](what-no-register-tells.md)
+- [Waits and growth that stay](what-stays-of-the-waits.md)
 - [What the mends of 0.3.0 cost](what-the-mends-cost.md)
 - [What was kept of the refused work](what-was-kept-of-the-refused-work.md)
 - [A zone spans ten hosts](wide-teams.md)
@@ -189,6 +192,7 @@ Each entry is as it was written, so its names and figures are those of its commi
 - [The wire between processes](wire.md)
 - [Why `simulate` was slower on the idle machine](without-avx-512.md)
 - [Zone time](zone-time.md)
+- [The summary showed each zone twice during an upgrade](zones-twice-in-an-upgrade.md)
 
 ## Bugs
 
@@ -216,6 +220,7 @@ Each entry is as it was written, so its names and figures are those of its commi
 - [A new reserve left full discharge in force for 2 s](a-reserve-froze-the-command.md)
 - [A revocation never reached a street that was down](a-revocation-missed-a-street.md)
 - [A revocation was acknowledged on two disks](a-revocation-on-two-disks.md)
+- [A revoked box answered the recount of its own lie](a-revoked-box-answered-the-recount.md)
 - [A rotation did not say what it left void](a-rotation-did-not-say-what-stayed-void.md)
 - [A rotation renewed a revoked machine](a-rotation-renewed-a-revoked-machine.md)
 - [Stopping a run as a service left its secrets in the record](a-service-stop-left-secrets.md)
@@ -239,6 +244,7 @@ Each entry is as it was written, so its names and figures are those of its commi
 - [An agent showed what its inverter did not](agents-wrong-readings.md)
 - [`validate` underrated the air beside own regulators](airtime-beside-taps.md)
 - [`engage NAME --all` engaged every box](all-ignored-the-names.md)
+- [A device alone between switches obeyed another section's pauses](alone-between-switches.md)
 - [A machine that missed a revocation took the token](an-old-disk-took-a-revoked-token.md)
 - [An outdated copy of the folder gave false answers](an-outdated-folder-gave-false-answers.md)
 - [Another description was answered "installed"](another-description-called-installed.md)
@@ -340,6 +346,7 @@ Each entry is as it was written, so its names and figures are those of its commi
 - [Tests that a busy machine excused, so that CI checked nothing](bug-tests-that-ci-excused.md)
 - [A busy device stopped acknowledging](busy-device-stuck-at-version-999.md)
 - ["Busy" was taken for "has no nameplate"](busy-hides-nameplate.md)
+- [What the campaign still breaks, by cause (open)](campaign-by-cause.md)
 - [A campaign on feeders said "99%, 1 s left" from its start](campaign-stuck-at-99.md)
 - [A capacitor's control read a current that did not flow](capacitor-read-old-admittance.md)
 - [The yardstick took polled power for true](central-took-polled-power.md)
@@ -363,6 +370,7 @@ Each entry is as it was written, so its names and figures are those of its commi
 - [Commands went on sending after Ctrl-C](ctrl-c-kept-sending.md)
 - [A slow ramp kept its standby curve in a pause](curve-outlasted-pause.md)
 - [Standby curves took a tenth of the sun for nobody](curve-took-the-sun.md)
+- [Customers beside the IEEE 8500's substation stayed high for good (eased, and open)](customers-beside-the-substation.md)
 - [A cut with its epoch's last version was acknowledged early](cut-at-the-end-of-an-epoch.md)
 - [An agent called a cut "in force" while its inverter read past it](cut-called-in-force.md)
 - [A cut that was never written](cut-not-below-commissioned.md)
@@ -452,6 +460,7 @@ Each entry is as it was written, so its names and figures are those of its commi
 - [Hosting called the largest size that it tried the most](hosting-no-limit-met.md)
 - [Hosting called an overload within every limit](hosting-overload-called-within.md)
 - [`hosting` let a ramp run on past the scenario's end](hosting-ramp-past-the-end.md)
+- [Hosting capacity with the advised settings fell (traced, and open)](hosting-with-advised-settings.md)
 - [A feeder with no customer took 571,974 kW](hosting-without-customers.md)
 - [Hosts ignored a restarted grid process](hosts-ignore-restarted-grid.md)
 - [Hosts that had missed a pause commanded while its holders were down](hosts-that-missed-a-pause.md)
@@ -506,8 +515,10 @@ Each entry is as it was written, so its names and figures are those of its commi
 - [A load's jump was called a collapse](load-jump-called-collapse.md)
 - [Loads that drew other than their script says](loads-not-as-written.md)
 - [With one host, an upgrade on lost grid data lost the changes of installed devices](lone-host-hides-its-installed-devices.md)
+- [One sensor at 0 pu took its zone to its limit](lone-sensor-at-zero.md)
 - [Lost pages of ids came back too slowly](lost-pages.md)
 - [`make test` failed in a fresh clone](make-test-without-extras.md)
+- [A zone near its source spilled all of its sun for nobody](margins-by-measured-output.md)
 - [A mark did not say which reserve it was of](marks-did-not-say-which-reserve.md)
 - [Buses left out of band beside member regulators](members-leave-a-bus-out.md)
 - [Hosts grew with every change](memory-under-changes.md)
@@ -521,11 +532,13 @@ Each entry is as it was written, so its names and figures are those of its commi
 - [Changes in force were never acknowledged](never-acknowledged.md)
 - [New group outlasts excuse](new-group-outlasts-excuse.md)
 - [A new inverter where there is no load](new-inverter-where-no-load-is.md)
+- [A battery pushed the next phase out once the roof beside it was raised or opted out](next-phase-and-a-changed-roof.md)
 - [A hold for the next phase was excused where it spared nobody](next-phase-excuses-too-much.md)
 - [A battery pushed the next phase out once that phase's roof was retired](next-phase-loses-its-roof.md)
 - [Under a rule with no frames, some controllers never got a pause](no-frames-no-pause.md)
 - [A battery that lent no kW gave no vars for ten minutes after an outage](no-vars-after-an-outage.md)
 - [Preparing again dropped a corrected nominal voltage](nominal-voltage-kept-for-an-edit.md)
+- [Unlike devices are "not at their limit", or unfair (open)](not-at-limit-among-unlike-devices.md)
 - [Obeyed orders were called breaches](obeyed-orders-called-breaches.md)
 - [Zones were "ok" beside a dead host](ok-with-a-dead-host.md)
 - [A cut was acknowledged on copies that old disks had lost during its ramp](old-disks-during-a-ramp.md)
@@ -580,6 +593,7 @@ Each entry is as it was written, so its names and figures are those of its commi
 - [Purchases were invented after an outage](purchases-after-an-outage.md)
 - [The orders' quorum was not asked, or waited in vain](quorum-waited-needlessly.md)
 - [A valid raise was refused at a start](raise-refused-at-start.md)
+- [A raised battery threw its own bus across the band](raised-device-overshoots.md)
 - [A raised roof doubted its own meter](raised-roof-doubted.md)
 - [A restarted roof's first command passed its ramp](ramp-after-restart.md)
 - [A restarted battery passed its ramp beside a moving job](ramp-beside-a-moving-job.md)
@@ -698,9 +712,11 @@ Each entry is as it was written, so its names and figures are those of its commi
 - [Sun step at the limit](sun-step-at-the-limit.md)
 - [A swing across the five minutes](swing-across-five-minutes.md)
 - [The swing does not follow raises (open)](swing-after-raises.md)
+- [A switching was taken for a bad sensor](switching-taken-for-a-bad-sensor.md)
 - [Tallies vouched for hosts that lacked a change](tallies-vouch-for-too-much.md)
 - [Member taps went on down for a peak that was long past](taps-answer-a-past-peak.md)
 - [An import moved taps that do not lie whole steps from 1.0](taps-off-the-neutral-grid.md)
+- [Taps that had climbed passed for a load below nothing](taps-passed-for-no-load.md)
 - [The guard ratchets the taps](taps-ratchet.md)
 - [Taps that started at rest in another weather](taps-start-in-other-weather.md)
 - [A replaced box said "engaged"](thawed-box-says-engaged.md)
@@ -733,6 +749,7 @@ Each entry is as it was written, so its names and figures are those of its commi
 - [An old `release` was carried out twice](v-old-release-applied-twice.md)
 - [`validate` missed a scenario's own switchings](validate-missed-own-switchings.md)
 - [Which "maximum reactive power"?](var-percent-base.md)
+- [Vars for a guard took a tenth of the sun](vars-that-cost-sun.md)
 - [A verdict named few of its buses](verdict-names-few-buses.md)
 - [A volt-watt InvControl made OpenDSS disagree](volt-watt-false-alarm.md)
 - [Roofs that waited were called late](waiting-roofs-called-late.md)
@@ -747,4 +764,5 @@ Each entry is as it was written, so its names and figures are those of its commi
 - [Harm through wound-up taps](wound-up-taps.md)
 - [A box's wrong clock ended a pause early, or revived one](wrong-clocks-ended-orders.md)
 - [A battery that is slower than recorded passed its floor](wrong-lag-passes-floor.md)
+- [A healthy feeder spilled for a weak one on its busbar](zones-across-a-busbar.md)
 - [Zones that spanned substations](zones-across-substations.md)

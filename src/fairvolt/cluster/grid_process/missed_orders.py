@@ -42,7 +42,6 @@ class MissedOrders:
     ) -> None:
         self._folder, self._out, self._zones, self._tick, self._note = folder, out, zones, tick, note
         self.credential: Credential | None = None  # the grid process's latest
-        self._noted: list[Json] = []
         self._closed = threading.Event()
         threading.Thread(target=self._work, name="missed orders", daemon=True).start()
 
@@ -51,7 +50,7 @@ class MissedOrders:
 
     def _work(self) -> None:
         try:
-            self._ask(recorded_orders(Record(self._out).scenario, self._zones))
+            self._ask(self._recorded())
         except (InputError, OSError) as error:
             log("orders_not_fetched", level="warning", problem=f"{error}. The audit may not know of some orders")
 
@@ -69,12 +68,12 @@ class MissedOrders:
                         break
                     if any(each["running"] for each in reply["devices"]) or not reply["devices"]:
                         names.remove(name)
-                        self._note_new(missed(recorded, name, zones[name].number, reply, self._tick))
+                        about = name, zones[name].number, reply, self._tick
+                        if missed(recorded, *about):  # unless its giver, or another host's reply, has noted it since
+                            self._note(missed(recorded := self._recorded(), *about))
 
-    def _note_new(self, lines: list[Json]) -> None:
-        if lines := [line for line in lines if line | {"held_by": []} not in self._noted]:
-            self._noted += [line | {"held_by": []} for line in lines]
-            self._note(lines)
+    def _recorded(self) -> list[Event]:
+        return recorded_orders(Record(self._out).scenario, self._zones)
 
 
 def missed(recorded: Sequence[Event], zone: str, number: int, reply: Json, tick: int) -> list[Json]:
@@ -85,6 +84,8 @@ def missed(recorded: Sequence[Event], zone: str, number: int, reply: Json, tick:
     orders, sweep = [order for order in orders_in(held) if order.given_s <= at_s], sweep_of(number, held)
     running = [each for each in reply["devices"] if each["running"]]
     ended = {order.id for order in orders if order.ended} - {order.id for order in orders if not order.ended}
+    by_hand = (event.fields for event in recorded if event.tick > tick and "held_by" in event.fields)
+    ended -= {order_id(name) for fields in by_hand for name in fields.get("ends", ())}
     lines: list[Json] = []
     for (_, id_), event in standing_orders(recorded, tick).items():
         if id_ in ended or (event.at_s < sweep.before_s and id_ not in sweep.kept):
