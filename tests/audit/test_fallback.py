@@ -29,6 +29,9 @@ def test_a_restart_may_take_up_a_lagging_output_but_not_keep_it(then, rules):
     block = play(line, ratio=steps((0, -1), (6.5, 0), (8.1, then)), silent=SILENT, epoch=steps((8, 1)), resumes=True)
     assert not block.cmd_kvar[79].any() and (block.cmd_kvar[80:86].min(axis=0) < -1).all()
     assert broken(judge(line, block), "fallback") == rules
+    first = block.cmd_kvar[80:, 0].nonzero()[0][0] + 80
+    past_the_output = doctored(block, "cmd_kvar", first / 10, (first + 1) / 10, 0, block.q_kvar[first - 1, 0] - 0.1)
+    assert broken(judge(line, past_the_output), "fallback") == {"pushes away"}
 
 
 def test_a_small_push_away_later_on():

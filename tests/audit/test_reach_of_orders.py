@@ -85,3 +85,14 @@ def test_whole_steps_that_come_seldom_are_no_ramp():
     world = ordered(feeder(ramp_kw_s=1, duration_s=80), {"at_s": 30, "order": "pause"})
     summary = audit(world, ratio=steps((0, 1), (30, 0)), down=lambda t_s: t_s >= 30 and round(t_s * 10) % 19 != 0)
     assert "order not obeyed" in broken(summary, "durability")
+
+
+def test_a_running_controller_answers_for_a_ramp_that_it_leaves_standing():
+    world = ordered(feeder(ramp_kw_s=0.2), {"at_s": 30, "order": "pause"}, {"at_s": 35, "kind": "silence"})
+    found = []
+    for stands_s in (0.5, 1.8):
+        block = play(
+            world, ratio=steps((0, 1), (30, 0)), silent=steps((35, 1)), down=steps((42, 1), (42 + stands_s, 0))
+        )
+        found.append(broken(judge(world, doctored(block, "running", 41, 45, ..., True)), "durability"))
+    assert found == [set(), {"order not obeyed"}]

@@ -1,7 +1,9 @@
 import numpy as np
 import pytest
 from audit_runs import audit, broken, doctored, feeder, first_breach, judge, play, state, steps
-from tiny_grids import event
+from tiny_grids import Driver, event, tiny
+
+from fairvolt.signals import Action
 
 LINE = feeder(duration_s=12)
 
@@ -58,6 +60,24 @@ def test_a_restart_ramps_from_the_actual_output():
     slow = feeder(event(2, "crash", devices=[0], down_s=3.0), duration_s=8, lag_s=2)
     script = {"ratio": steps((0, 1)), "down": steps((2, [1, 0, 0, 0]), (5, 0)), "epoch": steps((5, [1, 0, 0, 0]))}
     assert broken(audit(slow, **script), "safety") == {"ramp after restart"}
+
+
+@pytest.mark.parametrize("way", [1, -1], ids=["exports", "charges"])
+@pytest.mark.parametrize(
+    ("kvar", "before_kw", "first_kw", "is_breach"),
+    [(4.4, 0, 0, False), (4.4, 0, 0.6, True), (4.4, 0, -1.4, False), (4.4, 0, -1.6, True), (0, -1, 0, True)],
+    ids=["no kW", "past a step above", "within a step below", "past a step below", "not at its rating"],
+)
+def test_a_job_that_its_rating_holds_excuses_no_leap_after_a_restart(way, kvar, before_kw, first_kw, is_breach):
+    """Beside 4.4 kvar, its 10 kVA leave the job 8.98 kW of 10. A step is 0.5 kW."""
+    grid = Driver(world := tiny([-1, 0], [{"bus": 1}], events=[event(0, "program", devices=[0], to=way)]))
+    for share in np.minimum(np.arange(1, 40) / 10, 1):
+        grid.hold(kw=way * share * before_kw, kvar=share * kvar)
+    grid.send(grid.commands(epoch=2, action=Action.START))
+    grid.step()
+    grid.hold(epoch=2, kw=way * first_kw, kvar=kvar)
+    grid.grid.close()
+    assert broken(judge(world, *grid.blocks), "safety") == ({"ramp after restart"} if is_breach else set())
 
 
 def test_an_expired_command_must_ramp_to_neutral():

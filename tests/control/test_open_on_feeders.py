@@ -101,7 +101,7 @@ def test_a_zone_beside_members_is_fair_in_time_after_a_silence():
     ("case", "known"),
     [
         ((9500104, "feeders", "own"), [PUSHED, UNFAIR]),
-        ((9501025, "feeders+hardware"), [PUSHED, UNFAIR, "voltage: late"]),
+        ((9501025, "feeders+hardware"), [PUSHED, "voltage: late"]),
         ((9501012, "feeders+hardware"), ["fallback: oscillates"]),
     ],
 )
