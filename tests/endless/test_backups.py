@@ -178,3 +178,4 @@ def test_a_restore_of_an_earlier_edition_repeats_no_order_since_its_backup(tmp_p
         )
     assert begin(1, 100) == ["before", "after"], "an old disk is no restore"
     assert begin(0, 100) == ["before"]
+    assert begin(1, 150) == ["before"], "the dropped edition had this number too"

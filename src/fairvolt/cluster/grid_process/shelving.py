@@ -95,7 +95,11 @@ def last_record(out: Path, cluster: str) -> Path | None:
     shelves = (shelf for shelf in out.glob(f"{SHELF}/*") if stage_in(shelf, cluster))
     if stage_in(out, cluster):
         return out
-    return max(shelves, key=lambda shelf: (shelf / layout.INFO).stat().st_mtime_ns, default=None)
+    return max(shelves, key=_written_ns, default=None)
+
+
+def _written_ns(shelf: Path) -> int:
+    return (shelf / layout.INFO).stat().st_mtime_ns
 
 
 def seal_shelved(out: Path) -> None:
@@ -128,12 +132,12 @@ def carry_events(out: Path, scenario: Scenario, plan: dict[str, Any], tick: int)
 
     A restore of an earlier edition takes time back to `tick`, and what was added after that does not come again.
     """
-    stages = [(stage_in(path, plan["cluster"]), path) for path in out.glob(f"{SHELF}/*")]
-    shelves = [(stage, path) for stage, path in stages if stage and stage <= stage_of(plan)]
-    if not shelves or (out / layout.EVENTS).exists() or not (last := max(shelves)[1] / layout.EVENTS).exists():
+    stages = {path: stage for path in out.glob(f"{SHELF}/*") if (stage := stage_in(path, plan["cluster"]))}
+    shelf = max((path for path in stages if stages[path] <= stage_of(plan)), key=_written_ns, default=None)
+    if not shelf or (out / layout.EVENTS).exists() or not (last := shelf / layout.EVENTS).exists():
         return
-    _, latest = max(((path / layout.INFO).stat().st_mtime_ns, stage) for stage, path in stages if stage)
-    kept, until_tick = [], tick if tick and latest > stage_of(plan) else math.inf
+    is_restored = stages[max(stages, key=_written_ns)] > stage_of(plan)
+    kept, until_tick = [], tick if tick and is_restored else math.inf
     for line in last.read_bytes().splitlines():
         with suppress(ValueError):
             event = parse_event(json.loads(line), scenario, 0)
