@@ -142,9 +142,9 @@ class Revocations:
         revoked = earlier.exceptions.get(holder, 0)
         would_name = holder < _REISSUED and earlier.names(holder) and revoked > self.least(NAMES_KEPT)
         is_aware = self.names(holder) or max(self.last_reissue(holder), earlier.last_reissue(holder)) >= revoked
-        rotated = self.least_of_machines * (earlier.least_of_machines < self.least_of_machines)
-        renewed = max(rotated, self.reissues.get(_ALL_REISSUED, 0))
-        return renewed + 1 if renewed and would_name and not is_aware else self.least(holder)
+        renewed = max(self.least_of_machines, self.reissues.get(_ALL_REISSUED, 0))
+        has_rotated_since = earlier.least_of_machines < renewed
+        return renewed + 1 if has_rotated_since and would_name and not is_aware else self.least(holder)
 
     def _with_room(self) -> "Revocations":
         if self.fits:
