@@ -1,6 +1,8 @@
 import importlib
 import os
 from pathlib import Path
+from tempfile import mkdtemp
+from unittest.mock import patch
 
 import pytest
 from hypothesis import settings
@@ -33,6 +35,12 @@ def pytest_sessionstart(session):
 @pytest.fixture(autouse=True, scope="session")
 def own_state_folder(tmp_path_factory):
     os.environ["XDG_STATE_HOME"] = str(tmp_path_factory.mktemp("state"))
+
+
+@pytest.fixture(autouse=True)
+def state_folder_of_this_test(own_state_folder):
+    with patch.dict(os.environ, XDG_STATE_HOME=mkdtemp(dir=os.environ["XDG_STATE_HOME"])):
+        yield
 
 
 @pytest.fixture

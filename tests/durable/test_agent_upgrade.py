@@ -319,6 +319,14 @@ def test_boxes_begin_no_new_cluster_when_all_tables_have_moved(site, tmp_path, m
     assert prepare(moved_tables(site), "pilot") == 2
 
 
+def test_two_pilots_may_have_the_same_names_and_the_same_address_for_every_inverter(site):
+    other = shutil.copytree(site / "street", site.parent / "other" / "street").parent
+    for net, each in enumerate((site, other)):
+        rows = (f"roof{n},[fd00:{net}::{n + 1}],192.168.1.20\n" for n in range(4))
+        (each / "boxes.csv").write_text("device,agent,inverter\n" + "".join(rows))
+        assert prepare(each, "pilot") == 0
+
+
 @still_broken("nothing that `prepare` can read tells of them")
 def test_boxes_that_were_prepared_on_another_machine_begin_no_new_cluster(site):
     assert_mended(prepare(moved_tables(site), "pilot") == 2, "they are a new cluster")
