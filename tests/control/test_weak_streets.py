@@ -38,8 +38,9 @@ def test_nothing_needless_is_spilled_for_one_such_roof(tmp_path):
 
 
 @pytest.mark.parametrize("meters", [[], METERS], ids=["ideal", "real"])
-def test_silent_roofs_that_fill_their_ratings_keep_their_sun(tmp_path, meters):
-    world = street(tmp_path, 10, 6.88, {}, ["source_pu = 1.03", "solar = 1", "load = 0.3", *meters])
+@pytest.mark.parametrize("source_pu", [1.025, 1.03])
+def test_silent_roofs_that_fill_their_ratings_keep_their_sun(tmp_path, meters, source_pu):
+    world = street(tmp_path, 10, 6.88, {}, [f"source_pu = {source_pu}", "solar = 1", "load = 0.3", *meters])
     run = play(world, 70, [{"at_s": 5, "kind": "silence"}], every_ticks=10)
     assert run.v_pu[-1].max() > 1.04 and run.p_kw[-1].min() > 0.95 * 8
     assert_kept(run.summary)
