@@ -4,6 +4,7 @@
 
 **Cause.** Only the next start booked the rest, and a longer wait at the stop would leave the fleet without commands during a restart.
 
-**Fix.** `fairvolt check` books the ticks of each grid process that has stopped. It does so only as the owner of the record, since files of another user would be in the way of a later start.
+**Tried and undone.** `fairvolt check` booked the ticks of each stopped grid process. A tester froze such a `check` while a new edition began, and it booked 154 s of sun into a run of 91 s (3 of 3).
+A lock against that would let a `check` hold up control. Minutes that wait in `detail/` are the lesser fault, so the bug stays open.
 
-**Test.** `endless/test_backups.py::test_check_books_what_a_stopped_grid_process_had_no_time_for`.
+**Test.** An expected failure in `endless/test_backups.py`.

@@ -6,6 +6,7 @@ from dataclasses import replace
 
 import pandas as pd
 import pytest
+from known_faults import assert_mended, still_broken
 from real_cluster import PATIENCE_S, fairvolt, logged, started, until
 from rolling_runs import RollingRun, endless
 
@@ -155,14 +156,14 @@ def test_an_order_that_a_host_has_lost_stays_in_the_record():
         assert [line["order"] for line in missed(recorded, "F01", 0, reply | {"signed": [sweep]}, 100)] == ends
 
 
-def test_check_books_what_a_stopped_grid_process_had_no_time_for(tmp_path):
-    run = RollingRun(tmp_path, TOWN).run(20)
-    assert fairvolt("check", tmp_path).returncode in (0, 2) and not any(tmp_path.glob("accounts/*")), "it still runs"
-    for number in range(len(run.runs)):
+@still_broken("only a grid process books, and at SIGTERM it gives that 5 s")
+def test_minutes_that_a_stopped_grid_process_had_no_time_for_reach_the_monthly_accounts(tmp_path):
+    for number in range(len(RollingRun(tmp_path, TOWN).run(20).runs)):
         note_running(tmp_path, number, False)
-    assert fairvolt("check", tmp_path, "--hours", 1).returncode == 0
+    sun_kwh = check(tmp_path, 1)["sun_kwh"]
+    assert sun_kwh > 0
     booked_kwh = sum(pd.read_csv(path).sun_kwh.sum() for path in tmp_path.glob("accounts/*/accounts.csv"))
-    assert booked_kwh == pytest.approx(check(tmp_path, 1)["sun_kwh"], rel=0.001)
+    assert_mended(booked_kwh == pytest.approx(sun_kwh, rel=0.001), booked_kwh)
 
 
 def test_a_restore_of_an_earlier_edition_repeats_no_order_since_its_backup(tmp_path):

@@ -3,19 +3,16 @@
 A period counts once its findings are written. If a process is killed then, the next one writes its month and accounts.
 """
 
-import os
 from collections.abc import Iterable
-from contextlib import suppress
 from functools import partial
 from pathlib import Path
 
-from fairvolt.audit.judged import Judged, end_tick_in, joined, write_judged
+from fairvolt.audit.judged import Judged, joined, write_judged
 from fairvolt.audit.months import latest, settle_accounts, sound_months, without_series
 from fairvolt.audit.periods import Period, RollingRegion
-from fairvolt.errors import InputError
 from fairvolt.logs import log
 from fairvolt.record import rolling
-from fairvolt.record.accounts import DAMAGED_ARRAYS, Book, in_one_book
+from fairvolt.record.accounts import Book, in_one_book
 from fairvolt.record.read import Record
 from fairvolt.record.rolling_write import LightRecorder
 from fairvolt.units import TICKS_PER_S
@@ -39,20 +36,6 @@ def seal(
     sealed = list(in_parallel(partial(_seal_locked, last_tick, warns), largest_first, jobs))
     for month in sorted(set[str]().union(*sealed)):
         settle_accounts(regions, month, in_one_book([books[month] for books in sealed if month in books]))
-
-
-def seal_stopped(record: Record, jobs: int | None) -> None:
-    """What a grid process had no time for at its stop. Another user's files would be in the way of its next start."""
-    with suppress(OSError, InputError, *DAMAGED_ARRAYS):  # that start still can
-        if (record.folder / rolling.DETAIL).stat().st_uid == os.geteuid():
-            grids, stopped = record.info["region_grids"], record.info.get("stopped_grids", ())
-            regions = [RollingRegion(record, number) for number, grid in enumerate(grids) if grid in stopped]
-            if numbers := [own.number for own in regions if _sealed_until(own) < own.end_tick]:
-                seal(record.folder, numbers, record.last_tick, warns=False, jobs=jobs)
-
-
-def _sealed_until(own: RollingRegion) -> int:
-    return max(map(end_tick_in, rolling.month_paths(own.record.folder, own.prefix)), default=0)
 
 
 def _seal_locked(last_tick: int | None, warns: bool, own: RollingRegion) -> dict[str, Book]:

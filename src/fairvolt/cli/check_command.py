@@ -18,7 +18,6 @@ def configure(parser: argparse.ArgumentParser) -> None:
 
 def main(args: argparse.Namespace) -> int:
     from fairvolt.audit.check import check
-    from fairvolt.audit.sealing import seal_stopped
     from fairvolt.audit.so_far import Scope, verdict_so_far
     from fairvolt.audit.summary import exit_code, print_table
     from fairvolt.record.read import Record
@@ -32,9 +31,6 @@ def main(args: argparse.Namespace) -> int:
     if scope.hours is not None and not 0 < scope.hours <= 1e6:
         raise InputError(f"--hours: must be over 0 and at most 1,000,000, not {scope.hours:g}")
     with record.lock(), record.progress("Auditing"):
-        if record.rolls:
-            seal_stopped(record, args.jobs)
-            record = Record(args.dir)
         summary = check(args.dir, args.jobs) if scope == Scope() else verdict_so_far(record, args.jobs, scope)[0]
     print_table(summary)
     return exit_code(summary)
