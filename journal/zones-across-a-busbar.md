@@ -11,6 +11,7 @@
 | also tried | result |
 |---|---|
 | Part at every stiff fork, as in an import | It split 8 of 80 generated scenarios. |
+| Part every branch of the busbar, whatever its name | It split one named feeder, which `independent/test_doctored.py` caught. |
 | Part wherever the feeder's name changes | It would split a lateral with a name of its own from its feeder. |
 
 **Cost.** Such feeders no longer lend each other vars. To keep them one zone, give the busbar a `feeder`. The campaign does that for its opposed branches, so that they stay as hard. With a forced switching it does not, so such a seed may be parted once it is written and loaded.

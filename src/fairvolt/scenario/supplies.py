@@ -116,7 +116,12 @@ def _feeders_of_tables(buses: Buses, devices: Devices, station: Array) -> Array:
     may_head = leaves_busbar & (is_primary | is_named)
     is_main = (buses.parent >= 0) & (is_primary | (sums_along(buses.parent, may_head & ~is_primary) > 0))
     parent = np.where(station == rows, -1, buses.parent)
-    parent[_feeder_heads(buses, devices, is_main * buses.r_ohm, rows, may_head)] = -1
+    busbars: dict[int, dict[str | int, list[int]]] = {}
+    for head in _feeder_heads(buses, devices, is_main * buses.r_ohm, rows, may_head).tolist():
+        busbars.setdefault(buses.parent[head], {}).setdefault(buses.feeder[head] or head, []).append(head)
+    for feeders in (feeders for feeders in busbars.values() if len(feeders) > 1):
+        for first, *namesakes in feeders.values():
+            parent[first], parent[namesakes] = -1, first
     return tops(parent)
 
 
