@@ -1,0 +1,9 @@
+# Agents on starved cores
+
+`make pilot` and `test_no_old_disk_thawed_box_or_repeated_id_undoes_what_was_acknowledged` had failed under heavy load. Those logs were lost, so both were run again.
+
+**The test** ran eight times, four at once on one core that was already full, and failed seven. Four times a restarted agent was not yet listening after 40 s.
+Three times it was still catching up when `set-capacity` gave up after 30 s, and truly said "try again". None of these was a loss or a wrong answer, but only the run that passed came as far as the thaw. Nothing was changed.
+
+**The pilot** fell behind on two cores, and one release then missed the rig's 15 s. On three, a stall of 5 s beside other work restarted two probes, which then missed the rig's 180 s.
+It also found [a true fault](bug-agent-rounded-value-left.md).
