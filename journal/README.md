@@ -22,6 +22,7 @@ Each entry is as it was written, so its names and figures are those of its commi
 - [Epochs and versions without an inverter that keeps them](agent-fencing.md)
 - [Agents recover through a majority of their neighbors](agent-witnesses.md)
 - [Agents on a network with broadcast](agents-broadcast.md)
+- [Agents on starved cores](agents-on-starved-cores.md)
 - [An empty disk outvoted a handover](an-empty-disk-outvoted-a-handover.md)
 - [A test's end raced its `prepare`](an-end-that-raced-prepare.md)
 - [Answering a tap at an agreed instant: tried, and not taken](appointments.md)
@@ -223,6 +224,7 @@ Each entry is as it was written, so its names and figures are those of its commi
 - [A revoked box answered the recount of its own lie](a-revoked-box-answered-the-recount.md)
 - [A rotation did not say what it left void](a-rotation-did-not-say-what-stayed-void.md)
 - [A rotation renewed a revoked machine](a-rotation-renewed-a-revoked-machine.md)
+- [A rotation took itself for a rival](a-rotation-took-itself-for-a-rival.md)
 - [Stopping a run as a service left its secrets in the record](a-service-stop-left-secrets.md)
 - [A stalled host taken for a killed one](a-stalled-host-taken-for-a-killed-one.md)
 - [A watcher's stand-in was refused after a restart](a-stand-in-died-at-a-restart.md)
@@ -247,6 +249,7 @@ Each entry is as it was written, so its names and figures are those of its commi
 - [A device alone between switches obeyed another section's pauses](alone-between-switches.md)
 - [A machine that missed a revocation took the token](an-old-disk-took-a-revoked-token.md)
 - [An outdated copy of the folder gave false answers](an-outdated-folder-gave-false-answers.md)
+- [An unrelated pilot was refused](an-unrelated-pilot-was-refused.md)
 - [Another description was answered "installed"](another-description-called-installed.md)
 - [A battery took another roof's sun for that of its own service](another-roofs-sun.md)
 - [Answers about switches and orders that were not true](answers-about-facts.md)

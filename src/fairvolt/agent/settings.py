@@ -13,7 +13,7 @@ import numpy as np
 from fairvolt.control.orders import signatures
 from fairvolt.control.registry.placement import Placement
 from fairvolt.control.rules import stored_rule
-from fairvolt.control.settings import Fleet, WireMap, blank_settings
+from fairvolt.control.settings import NOBODY, Fleet, WireMap, blank_settings
 from fairvolt.errors import InputError
 from fairvolt.keys.credential import Credential, credential_in
 from fairvolt.units import SENSOR, TICK_S, Array
@@ -120,11 +120,12 @@ def settings_text(settings: AgentSettings) -> str:
 
 
 def _worth_writing(controller: np.void) -> dict[str, Any]:
-    """Zeros that the reader would fill in are left out."""
+    """Zeros and empty lists of devices that the reader would fill in are left out."""
     blank, names = blank_settings(1)[0], controller.dtype.names or ()
     optional = [name for name in names if name not in _REQUIRED]
-    zeros = [name for name in optional if not any(blank[name].tobytes() + controller[name].tobytes())]
-    return {name: controller[name] for name in names if name not in zeros}
+    unset = [name for name in optional if blank[name].tobytes() == controller[name].tobytes()]
+    empty = [name for name in unset if np.isin(blank[name], (0, int(NOBODY))).all()]
+    return {name: controller[name] for name in names if name not in empty}
 
 
 def read_settings(path: Path) -> AgentSettings:

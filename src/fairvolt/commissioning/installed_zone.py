@@ -2,22 +2,25 @@
 
 from dataclasses import replace
 from functools import lru_cache
+from typing import TYPE_CHECKING
 
 import numpy as np
 
-from fairvolt.commissioning.area_map import AreaMap
 from fairvolt.units import Array
+
+if TYPE_CHECKING:
+    from fairvolt.commissioning.area_map import AreaMap
 
 BEHIND = "behind"  # among its settings: that switch, or "" if there is none
 
 
-def zone_behind(switch: str, wires: AreaMap, moved: frozenset[str], like: int) -> int:
+def zone_behind(switch: str, wires: "AreaMap", moved: frozenset[str], like: int) -> int:
     """That the device `like` would have there."""
     return int(_zones_behind(switch, wires, moved)[wires.scenario.devices.id.searchsorted(like)])
 
 
 @lru_cache(maxsize=256)
-def _zones_behind(switch: str, wires: AreaMap, moved: frozenset[str]) -> Array:
+def _zones_behind(switch: str, wires: "AreaMap", moved: frozenset[str]) -> Array:
     tables = wires.scenario
     if switch not in wires.switches:
         return tables.devices.zone
