@@ -507,6 +507,7 @@ Each entry is as it was written, so its names and figures are those of its commi
 - [A replaced box ended its replacement's command](late-release-to-a-twin.md)
 - [A device that ramped into its retirement was said to oscillate](late-request-in-a-silence.md)
 - [The kernel resent a write that had timed out](late-write-after-outage.md)
+- [New tables took a reserve or a band off the devices that they moved](leavers-lose-reserve.md)
 - [Lending a job's charge can leave a later peak worse (open)](lent-charge.md)
 - [A device let go of an unmetered bus as a silence ended](let-go-as-a-silence-ended.md)
 - [A battery could hold back unseen after its job had moved](limit-beside-a-moved-job.md)

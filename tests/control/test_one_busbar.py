@@ -1,7 +1,7 @@
 """Two feeders of one busbar: a weak one that must spill, and a healthy one."""
 
 import pytest
-from known_faults import assert_kept
+from known_faults import assert_kept, assert_mended, still_broken
 from zone_runs import play
 
 from fairvolt.scenario.load import load_scenario
@@ -12,8 +12,9 @@ SPAN_OHM = {"hill": 20, "vale": 0.5}
 
 @pytest.fixture(scope="module")
 def noon(tmp_path_factory):
-    def run(zone=None, named=True, kv=12.47, parted=True):
-        buses = ["bus,parent,kv,r_ohm,x_ohm,load_kw,load_kvar,x_m,y_m,feeder,customer", f"bar,,{kv},0,0,0,0,0,0,,0"]
+    def run(zone=None, named=True, kv=12.47, bar=""):
+        header = "bus,parent,kv,r_ohm,x_ohm,load_kw,load_kvar,x_m,y_m,feeder,customer"
+        buses = [header, f"bar,,{kv},0,0,0,0,0,0,{bar},0"]
         devices, folder = ["device,bus,kind,kva,kw,ramp_kw_s,zone"], tmp_path_factory.mktemp("busbar")
         for (name, ohm), span_m in zip(SPAN_OHM.items(), (60, -60), strict=True):
             r_ohm, feeder = ohm * (kv / 12.47) ** 2, name * named
@@ -24,7 +25,7 @@ def noon(tmp_path_factory):
         (folder / "buses.csv").write_text("\n".join(buses))
         (folder / "devices.csv").write_text("\n".join(devices))
         (folder / "scenario.toml").write_text("source_pu = 1.03\nsolar = 1\nload = 0.25\n")
-        return play(load_scenario(folder, any_units=not parted), 70, every_ticks=10)
+        return play(load_scenario(folder), 70, every_ticks=10)
 
     return run
 
@@ -41,14 +42,24 @@ def test_with_a_zone_for_each_feeder_the_healthy_one_spills_nothing(noon):
     assert_kept(run.summary)
 
 
+@still_broken("balanced tables keep a written zone whole, and a zone has one ratio")
+def test_nor_does_it_in_one_zone_with_the_weak_one(noon):
+    run = noon("both")
+    share = spilled_in_the_vale(run)
+    assert run[30:].in_band and share < 0.65 and run.broken.keys() <= {"harm"}
+    assert_mended(share < 0.01, share)
+
+
 @pytest.mark.parametrize(("named", "kv"), [(True, 12.47), (False, 12.47), (True, 0.4)])
-def test_nor_does_it_in_one_zone_with_the_weak_one(noon, named, kv):
+def test_the_zone_keeps_the_name_that_orders_use_and_the_audit_judges_each_feeders_spill(noon, named, kv):
     run = noon("both", named, kv)
-    assert run.world.zones == ("both@hill1", "both@vale1")
-    assert run[30:].in_band and spilled_in_the_vale(run) == 0
-    assert_kept(run.summary)
+    assert run.world.zones == ("both",)
+    assert spilled_in_the_vale(run) > 0.1 and run.broken.keys() == {"harm"}
 
 
-def test_the_audit_names_the_spill_of_a_zone_that_was_left_whole(noon):
-    run = noon("both", parted=False)
-    assert spilled_in_the_vale(run) > 0.5 and run.broken.keys() == {"harm"}
+@still_broken("the audit parts a zone only at a bus of no feeder")
+def test_so_it_does_where_they_fork_within_a_named_feeder(noon):
+    run = noon("both", bar="trunk")
+    share = spilled_in_the_vale(run)
+    assert 0.1 < share < 0.65 and run.broken.keys() <= {"harm"}
+    assert_mended("harm" in run.broken, share)

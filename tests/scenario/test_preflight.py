@@ -56,7 +56,7 @@ def test_a_brief_peak_in_a_long_profile_is_found(tmp_path):
 
 
 def test_high_and_low_together(tmp_path):
-    buses = "fork,grid,F,1,0,0,0,0,0,0\n" + bus("up", "fork", -60) + bus("down", "fork", 60)
+    buses = bus("up", "grid", -60) + bus("down", "grid", 60)
     result = concerns(tmp_path, buses, solar("u", "up", 50) + solar("d", "down", 50))
     assert list(result) == [found.CONFLICT]
     assert "'down' is at 0.940 pu and 'up' is at 1.060 pu" in result[found.CONFLICT].text

@@ -24,7 +24,7 @@ def zones_of(scenario):
 
 
 @pytest.mark.parametrize("heads", [SOURCES, SUBSTATIONS], ids=["sources", "substations"])
-@pytest.mark.parametrize(("written", "zones"), [("", ["F1@n", "F2", "F1@s"]), ("all", ["all@n1", "all@n2", "all@s"])])
+@pytest.mark.parametrize(("written", "zones"), [("", ["F1@n", "F2", "F1@s"]), ("all", ["all@n", "all@n", "all@s"])])
 def test_each_supply_has_its_own_zones_and_links(tmp_path, heads, written, zones):
     scenario = load(tmp_path / "a", tables(heads, written))
     assert zones_of(scenario) == zones

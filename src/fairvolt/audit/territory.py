@@ -7,7 +7,7 @@ import numpy as np
 from fairvolt.audit.holders import Holders
 from fairvolt.grid.distance import nearest_device
 from fairvolt.scenario.model import Scenario
-from fairvolt.scenario.supplies import supplies
+from fairvolt.scenario.supplies import supplies_by_feeder
 from fairvolt.units import Array
 
 
@@ -28,7 +28,7 @@ class Territory:
 
     @cached_property
     def supply_of_bus(self) -> Array:
-        return supplies(self._scenario.buses, self._scenario.devices, self._scenario.circuit)
+        return supplies_by_feeder(self._scenario.buses, self._scenario.devices, self._scenario.circuit)
 
     @cached_property
     def holders(self) -> Holders:

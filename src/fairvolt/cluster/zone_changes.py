@@ -61,10 +61,7 @@ def ask_to_leave(client: Client, zone: Zone, new: Scenario) -> Json:
         replies = pool.map(partial(reply_of, client, ORDERS_PATH, {"zone": zone.number}), client.hosts)
     heard, leaving = [reply for reply in replies if reply.get("devices")], leavers(zone, new)
     for order in orders_in(held_in(heard)):
-        if order.kind == OrderKind.OPT_OUT:
-            name = leaving.get(order.terms)
-        else:
-            name = min(leaving.values()) if order.idles or zone.number not in new.devices.zone else None
+        name = leaving.get(order.terms) if order.kind == OrderKind.OPT_OUT else min(leaving.values())
         if name and order.stands(min(reply["clock_s"] for reply in heard)):
             raise InputError(
                 "{name!r} would leave its zone, and with it the {order} {id}. ".format(name=name, **order.described())

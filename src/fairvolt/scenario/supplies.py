@@ -1,7 +1,7 @@
 """Supplies: the wires of one source or one substation. A device cannot move the buses of another, so no zone spans two.
 
 Sources or substations that a closed tie joins are one supply. So are substations that share a weak line.
-Each feeder of a stiff busbar is a supply too. One that the tables name stays whole, wherever it forks.
+An import has no names for its feeders, so there each feeder of a stiff busbar is a supply too.
 """
 
 from collections.abc import Mapping
@@ -27,12 +27,6 @@ _BUSBAR_SHARE = 0.15  # the same for a feeder. At the first fork within one it i
 
 def supplies(buses: Buses, devices: Devices, circuit: Mapping[str, Array] | None) -> Array:
     """For each bus, the bus at which its supply begins."""
-    station = _stations(buses, devices, circuit)
-    return station if circuit is not None else _feeders_of_tables(buses, devices, station)
-
-
-def _stations(buses: Buses, devices: Devices, circuit: Mapping[str, Array] | None) -> Array:
-    """The same, but balanced tables are not parted at their busbars."""
     parent = buses.parent
     place = np.arange(len(buses)) if circuit is None else services(buses)
     line_kv = buses.kv * (1 if circuit is None else 3**0.5)
@@ -63,6 +57,12 @@ def _stations(buses: Buses, devices: Devices, circuit: Mapping[str, Array] | Non
     return heads_first[first][np.searchsorted(found, piece)]
 
 
+def supplies_by_feeder(buses: Buses, devices: Devices, circuit: Mapping[str, Array] | None) -> Array:
+    """The same, but balanced tables are parted at their stiff busbars too. A zone may span these."""
+    supply = supplies(buses, devices, circuit)
+    return supply if circuit is not None else _feeders_of_tables(buses, devices, supply)
+
+
 def parted_by_supply(
     buses: Buses, devices: Devices, zones: tuple[str, ...], circuit: Mapping[str, Array] | None
 ) -> tuple[Devices, tuple[str, ...]]:
@@ -74,10 +74,6 @@ def parted_by_supply(
     parted = np.flatnonzero(np.bincount(was)[was] > 1)
     if not len(parted):
         return devices, zones
-    if circuit is None:  # a zone's only part at a station is named after that
-        station = _stations(buses, devices, circuit)[head]
-        _, alike, count = np.unique(was * len(buses) + station, return_inverse=True, return_counts=True)
-        head = np.where(count[alike] == 1, station, head)
     names, number = list(zones), was.copy()
     for part in parted.tolist():
         bus = buses.name[head[part]]

@@ -13,14 +13,7 @@ from fairvolt.launch.campaign.programs import draw_programs
 from fairvolt.launch.campaign.stories import STORIES, Story
 from fairvolt.launch.campaign.switching import beside_each_other, draw_switching, wished_switching
 from fairvolt.launch.campaign.traits import AS_DRAWN, Wishes
-from fairvolt.launch.campaign.world import (
-    draw_charge,
-    draw_grid,
-    draw_inverters,
-    draw_planned_mesh,
-    draw_radio,
-    with_fork_kept_whole,
-)
+from fairvolt.launch.campaign.world import draw_charge, draw_grid, draw_inverters, draw_planned_mesh, draw_radio
 from fairvolt.scenario.events import with_events
 from fairvolt.scenario.members import with_regulators
 from fairvolt.scenario.model import Scenario
@@ -74,10 +67,7 @@ def _draw_balanced(dice: DiceFor, tied: bool) -> tuple[Scenario, Story, str]:
     weather = dice("weather")
     plot = weather.one_of({name: chance for name, (_, chance) in STORIES.items()})
     world = draw_grid(dice("grid"), forked=plot == "opposed-branches", tied=tied)
-    if tied:
-        world = beside_each_other(world, dice("switches"))
-    elif plot == "opposed-branches":
-        world = with_fork_kept_whole(world)
+    world = beside_each_other(world, dice("switches")) if tied else world
     world = draw_inverters(draw_radio(world, dice("radio")), dice("inverters"))
     world = replace(world, duration_s=float(weather.rng.integers(60, 151)))
     return world, STORIES[plot][0](world, weather), ""

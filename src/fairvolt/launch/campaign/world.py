@@ -57,14 +57,6 @@ def draw_grid(dice: Dice, forked: bool, tied: bool = False) -> Scenario:
     return draw_charge(_size_wires(world, rise_pu, dice.between(0.6, 1.8)), dice)
 
 
-def with_fork_kept_whole(world: Scenario) -> Scenario:
-    """Loading parts a zone at a bus of no feeder, and opposed branches would then be no conflict."""
-    buses, feeder = world.buses, world.buses.feeder.copy()
-    joint = buses.parent[(feeder == "F02").argmax()]
-    feeder[joint] = feeder[joint] or "bar"
-    return replace(world, buses=replace(buses, feeder=feeder))
-
-
 def draw_radio(world: Scenario, dice: Dice) -> Scenario:
     radio = RadioSettings()
     loss = {"": radio.loss, "high-loss": dice.up_to(0.25, 0.4), "low-loss": dice.between(0, 0.1)}
