@@ -72,6 +72,13 @@ def test_a_look_ends_as_soon_as_it_puts_the_customer_out_of_band(takes_span):
     assert 0 < sum(kw < 3 for kw in shown[100:]) <= 6
 
 
+@still_broken("a job shows only while no command of kW is in force")
+def test_no_look_puts_the_customer_out_of_band():
+    times_out = sum(kw < 3 for kw in outputs([0] * 400, 4, False, v_pu=lambda kw: 0.935 + 0.005 * kw)[100:])
+    assert times_out <= 6
+    assert_mended(not times_out, times_out)
+
+
 @either_control
 def test_and_none_begins_while_the_customer_is_out(takes_span):
     assert min(outputs([0] * 400, 4, takes_span, v_pu=lambda kw: 0.93)[30:]) > 3.99

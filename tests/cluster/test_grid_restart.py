@@ -4,6 +4,7 @@ from dataclasses import replace
 
 import numpy as np
 import pytest
+from known_faults import assert_mended, still_broken
 from member_feeders import bank, feeder
 from real_cluster import PATIENCE_S, fairvolt, logged, started, until
 from tiny_grids import Driver, event, fitted, standby_curve, tiny
@@ -145,6 +146,17 @@ def test_a_cut_that_is_learned_between_two_ticks_ends_the_inherited_command_but_
     standing_by.catch_up(shown)
     standing_by.step()
     assert standing_by.true_powers[1][0] > 0.99 * kvar > 0
+
+
+@still_broken("only the first tick shrinks an inherited command")
+def test_a_slight_cut_that_is_learned_between_two_ticks_only_shrinks_the_command():
+    driver, restarted = discharging()
+    shown = shown_by(driver.grid)
+    shown[["version", "scale"]][0] = 1001, 0.97
+    (grid := restarted()).catch_up(shown)
+    kw = grid.step()["cmd_kw"][0]
+    assert 0 <= kw <= 4
+    assert_mended(kw > 3.8, kw)
 
 
 def test_nothing_is_inherited_from_an_old_disk():

@@ -249,6 +249,17 @@ def test_a_start_drives_while_it_waits_for_a_neighbor_that_is_down_but_answers_o
     assert street.status(0)["state"] == "enrolled"
 
 
+@still_broken("a silent neighbor may yet answer, with a later record")
+def test_such_a_start_answers_as_soon_as_it_drives():
+    street = settled(9, engage=True)
+    street.kill(8)
+    restart(street, 0, "lost")
+    street.run_until(lambda: street.serving[0].writes, 6.5)
+    state = street.status(0)["state"]
+    street.run_until(lambda: street.status(0)["state"] == "enrolled", 6)
+    assert_mended(state == "enrolled", state)
+
+
 @pytest.mark.parametrize("seed", range(3))
 def test_a_seeded_schedule(seed):
     assert FourBoxSchedule(seed).run()["capacity acknowledged"]
