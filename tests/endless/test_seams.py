@@ -7,6 +7,7 @@ from dataclasses import replace
 import numpy as np
 import pandas as pd
 import pytest
+from endless.test_ungiven_orders import two_towns
 from rolling_runs import RollingRun, endless, evening_with_jobs, states
 
 from fairvolt.audit.check import check
@@ -109,6 +110,24 @@ def test_a_hole_counts_in_the_month_in_which_it_begins(tmp_path, lost):
         tmp_path, endless(), "none", unix_s=NEW_YEAR_S - 30, doctor=lambda b: None if b.first_tick in lost else b
     )
     assert in_month(run.run(50).stop().out, "2031-12")["record"]["sound"] == (not lost)
+
+
+@pytest.mark.parametrize(("until_s", "counts"), [(10, {"ends early": 1}), (60, {})])
+def test_a_grid_process_that_died_before_the_month_is_missed_in_it(tmp_path, until_s, counts):
+    towns = endless(name=two_towns(tmp_path / "tables"))
+    run = RollingRun(tmp_path / "out", towns, "none", unix_s=NEW_YEAR_S - 20).run(until_s).run(60, [0]).stop()
+    assert in_month(run.out, "2032-01")["record"]["counts"] == counts
+
+
+def test_so_is_one_that_is_back_only_in_the_month_after(tmp_path, monkeypatch):
+    monkeypatch.setattr(rolling, "month_of", lambda unix_s: f"2032-{1 + (unix_s - NEW_YEAR_S) // 20:02.0f}")
+    monkeypatch.setattr(rolling, "next_month_s", lambda unix_s: unix_s + 20 - int(unix_s - NEW_YEAR_S) % 20)
+    towns, lost = endless(name=two_towns(tmp_path / "tables")), range(100, 500)
+    run = RollingRun(
+        tmp_path / "out", towns, "none", unix_s=NEW_YEAR_S, doctor=lambda b: None if b.first_tick in lost else b
+    ).run(60, [1])
+    lost = ()
+    assert in_month(run.run(60, [0]).stop().out, "2032-02")["record"]["counts"].keys() == {"ticks missing"}
 
 
 def test_ticks_that_were_lost_just_before_a_stop_are_missed(tmp_path):

@@ -1,5 +1,7 @@
 """[[override]] in scenario.toml, against the same change made in the feeder's files."""
 
+from dataclasses import replace
+
 import numpy as np
 import pytest
 from scenario_folders import assert_same, problems_of, with_toml
@@ -7,7 +9,7 @@ from scenario_folders import assert_same, problems_of, with_toml
 from fairvolt.errors import InputError
 from fairvolt.grid.network import build_network
 from fairvolt.opendss.accuracy import compare_with_opendss
-from fairvolt.scenario.load import load_scenario
+from fairvolt.scenario.load import as_if_loaded, load_scenario
 from fairvolt.scenario.overrides import with_overrides
 from fairvolt.scenario.write import write_scenario
 
@@ -88,3 +90,11 @@ def test_an_override_that_cannot_be_meant_is_refused(imported, override, message
 
 def test_overrides_need_an_imported_feeder(tmp_path):
     assert "imported" in problems_of(tmp_path, with_toml('[[override]]\nelement = "a"\ntarget_v = 120'))[0]
+
+
+def test_overrides_that_a_program_replaces_are_applied_or_taken_back(imported):
+    shipped, tables = imported(FEEDER).scenario, [{"element": "reg", "target_v": 120}]
+    overridden = with_overrides(shipped, tables)
+    for before, after in ((shipped, overridden), (overridden, shipped)):
+        varied = as_if_loaded(replace(before, overrides=after.overrides))
+        assert np.array_equal(voltages_through_a_load_swing(varied), voltages_through_a_load_swing(after))

@@ -10,9 +10,11 @@ from pages import saved
 import fairvolt as api
 from fairvolt.audit.series import read_series
 from fairvolt.cli import main
+from fairvolt.grid.trips import Service
 from fairvolt.record.read import Record
 from fairvolt.scenario.events import with_events
 from fairvolt.scenario.write import write_scenario
+from fairvolt.web.film import Camera
 from fairvolt.web.standing import standing_for_page
 from fairvolt.web.trends import overall_for_page, trends_for_page
 from fairvolt.web.world import World
@@ -74,3 +76,17 @@ def test_a_list_of_verdicts_that_is_cut_short_says_so(spreading, tmp_path, monke
     summary = api.simulate(spreading.scenario, tmp_path, control="none", jobs=1).summary
     assert len(summary["verdicts"]) < len(spreading.summary["verdicts"])
     assert "more verdicts than are listed" in standing_for_page(summary)["remarks"][0]
+
+
+def test_a_frame_has_the_audits_ratio_while_inverters_return_from_an_outage(tmp_path):
+    zones = api.simulate(replace(api.load("storm:300"), duration_s=220), tmp_path, jobs=1).zones()
+    record, [series] = Record(tmp_path), read_series(tmp_path)
+    [region], (ticks, labels) = record.regions(), series.group_history
+    camera, returning = Camera(region), 0
+    for block in record.blocks(region, only_ticks=np.arange(1309, 2200, 10)):
+        frame = camera.take(block, 0, labels[ticks.searchsorted(block.first_tick, "right") - 1])
+        audits = zones[zones.t_s == block.first_tick // 10].set_index("zone").ratio.dropna()
+        shown = frame.counts["zone_ratio"][[*map(region.zones.index, audits.index)]] / 5000
+        assert shown == pytest.approx(audits.to_numpy(), abs=0.3)
+        returning += (block.service == Service.REENTERING).any()
+    assert returning > 50

@@ -84,10 +84,12 @@ def _judge(own: RollingRegion, scope: Scope) -> _Region:
             ]
     judged, unix_s = joined(chosen or [Judged(own.blank)]), own.detail[-1].unix_s_at(own.end_tick) if own.detail else 0
     gaps, expected_ticks = Tally(), own.end_tick - max(since_tick, own.first_tick)
-    if not (scope.month and before.findings.ticks > judged.findings.ticks):
-        _note_end(own, unix_s, gaps)
+    earlier = [each.findings.ticks for month, each in parts if scope.month and month < scope.month]
+    reached_tick = judged.findings.ticks if chosen else max(earlier, default=own.first_tick)
+    if scope.month and before.findings.ticks > reached_tick:
+        _note_hole_after(reached_tick, [each for _, each in parts], gaps)
     else:
-        _note_hole_after(judged, [each for _, each in parts], gaps)
+        _note_end(own, unix_s, gaps)
     if not scope.month and not judged.findings.record.counts and judged.audited_ticks < expected_ticks:
         gaps.add(Breach("ticks missing", since_tick / TICKS_PER_S, "the record no longer holds all of that time"))
     judged = replace(judged, findings=replace(judged.findings, record=merged([judged.findings.record, gaps])))
@@ -105,11 +107,11 @@ def _sealed(own: RollingRegion, from_tick: int, until_tick: int) -> list[Judged]
     return found
 
 
-def _note_hole_after(month: Judged, parts: Sequence[Judged], gaps: Tally) -> None:
-    """A hole is booked to the month in which it ends, and counts for the one in which it began too."""
-    for part in (part for part in parts if part.findings.ticks > month.findings.ticks):
+def _note_hole_after(tick: int, parts: Sequence[Judged], gaps: Tally) -> None:
+    """A hole is booked to the month in which it ends, and counts for every other that it touches too."""
+    for part in (part for part in parts if part.findings.ticks > tick):
         for hole in part.findings.record.breaches:
-            if hole.rule == "ticks missing" and round(hole.t_s * TICKS_PER_S) == month.findings.ticks:
+            if hole.rule == "ticks missing" and round(hole.t_s * TICKS_PER_S) == tick:
                 gaps.add(hole)
 
 

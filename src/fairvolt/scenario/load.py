@@ -32,7 +32,7 @@ from fairvolt.scenario.model import (
     Scenario,
 )
 from fairvolt.scenario.order_events import check_orders
-from fairvolt.scenario.overrides import apply_overrides
+from fairvolt.scenario.overrides import apply_overrides, with_overrides
 from fairvolt.scenario.plausibility import check_units
 from fairvolt.scenario.problems import Problems, quoted, read_text
 from fairvolt.scenario.run_clock import RunClock
@@ -232,7 +232,7 @@ def as_if_loaded(scenario: Scenario) -> Scenario:
     def pairs(each: Scenario) -> set[frozenset[int]]:
         return set(map(frozenset, each.links.tolist()))
 
-    scenario = with_operated_switches(scenario)
+    scenario = with_operated_switches(with_overrides(scenario, scenario.overrides))
     check_switchgear(scenario, scenario.name)
     devices, zones = parted_by_supply(scenario.buses, scenario.devices, scenario.zones, scenario.circuit)
     scenario = line_switches.with_spare_zones(replace(scenario, devices=devices, zones=zones))

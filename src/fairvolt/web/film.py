@@ -8,7 +8,9 @@ from typing import Any
 import numpy as np
 
 from fairvolt.audit.plant import Plant
-from fairvolt.audit.ratios import Outputs, nearest_zero
+from fairvolt.audit.ratio_table import TOLERANCE
+from fairvolt.audit.ratios import Outputs, nearest_zero, table_kw
+from fairvolt.audit.reentry import Reentry
 from fairvolt.audit.stretch import cut, on_standby
 from fairvolt.grid.block import Block
 from fairvolt.grid.live_network import LiveNetwork
@@ -122,9 +124,17 @@ class Camera:
         stress_pu = np.fmax.reduce(abs(bus_v_pu[self._watched] - sum(self._band_pu) / 2), initial=0)
         return Frame(tick, counts | self._wiring, float(stress_pu))
 
+    def _cap_kw(self, instant: Block) -> Array | None:
+        """A frame does not show when a re-entry began. Its cap holds an inverter that is not where it was commanded."""
+        if (cap_kw := Reentry(self._plant).feed(instant)) is not None:
+            off_kw = abs(table_kw(self._plant, instant)[0] - instant.cmd_kw)
+            cap_kw[(instant.cmd_kw != 0) & (off_kw <= TOLERANCE * self._plant.kw)] = np.inf
+        return cap_kw
+
     def _zone_ratios(self, instant: Block, group: Array) -> Array:
         """As the audit's series has them: of the largest group, the lowest, the highest, and the widest spread."""
-        scenario, span = self._live.wires.scenario, Outputs(self._plant, instant, instant).exact
+        scenario = self._live.wires.scenario
+        span = Outputs(self._plant, instant, instant, cap_kw=self._cap_kw(instant)).exact
         members = np.flatnonzero(group >= 0)
         _, first, which, size = np.unique(group[members], True, True, True)
         low, high = np.full(len(size), -np.inf), np.full(len(size), np.inf)
