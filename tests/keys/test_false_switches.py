@@ -30,6 +30,7 @@ from fairvolt.signals import MEASUREMENT
 from fairvolt.wire.addresses import loopback_addresses
 
 FLEET, BOXES, THIEF = commission(two_feeders()), range(4), 1
+LIE = FLEET.maps[0].report("S1", False, 5)
 
 
 class Row:
@@ -146,19 +147,38 @@ def test_a_true_state_stays_though_the_box_that_was_told_it_has_lost_its_disk():
     assert_mended(row.beliefs == {"open"}, row.beliefs)
 
 
-@still_broken("a host does not note from whom it has a state")
-def test_a_hosts_lie_ends_with_its_revocation():
-    rows, keyring, thief = np.array([0]), keyring_of(0), Holder(THIEF)
+def host_of(device):
+    rows = np.array([device])
     node = Node(FLEET.take(rows), find_rule("local"), Placement.of(FLEET, np.arange(6), 6).take(rows))
-    node.load(rows, [], np.array([False]))
-    carrier = RevocationFacts(node, keyring)
-    thief.hold(lie := FLEET.maps[0].report("S1", False, 5))
-    thief.tell([lie.key], is_news=True)
-    node.facts._read(0, Mail(THIEF, 0, thief.next_letter()))
-    assert lie in node.facts.held_by(0).values()
+    node.load(np.array([0]), [], np.array([False]))
+    return node
+
+
+def letter_with(fact):
+    (sender := Holder(THIEF)).hold(fact)
+    sender.tell([fact.key], is_news=True)
+    return sender.next_letter()
+
+
+def outlasts_its_host(fact):
+    carrier = RevocationFacts(node := host_of(0), keyring := keyring_of(0))
+    node.facts._read(0, Mail(THIEF, 0, letter_with(fact)))
+    assert fact in node.facts.held_by(0).values()
     keyring.take_revocations(AUTHORITY.signed(Revocations().without([THIEF])))
     carrier.tend()
-    assert_mended(lie not in node.facts.held_by(0).values(), lie)
+    return fact in node.facts.held_by(0).values()
+
+
+@still_broken("it is the very letter of the next test")
+def test_a_hosts_lie_ends_with_its_revocation():
+    assert_mended(not outlasts_its_host(LIE), LIE)
+
+
+def test_a_true_state_that_was_told_through_a_host_outlasts_its_revocation():
+    request = parse_switch({"switch": "S1", "state": "open", "version": LIE.version, "device": "roof"})
+    answer_switch(honest := host_of(THIEF), 0, request, {"roof": THIEF})
+    told = honest.facts.held_by(THIEF)[LIE.key]
+    assert letter_with(told) == letter_with(LIE) and outlasts_its_host(told)
 
 
 @pytest.mark.parametrize("broadcasts", [False, True])

@@ -2,13 +2,16 @@
 
 from contextlib import ExitStack, closing
 
+import numpy as np
 import pytest
 from credentials import keyring_of
+from drill import Drill, settle, village
 from keys.test_links import Street
 from known_faults import assert_mended, still_broken
 from real_cluster import until
 
 from fairvolt.control.registry.records import VERSIONS_PER_EPOCH, Entry
+from fairvolt.control.rules import find_rule
 from fairvolt.keys.authority import Authority
 from fairvolt.keys.badge import Right
 from fairvolt.wire.addresses import loopback_addresses
@@ -62,3 +65,19 @@ def test_no_single_neighbor_stops_a_box_as_if_that_was_replaced():
     street.run(30)
     street.settle()
     assert_mended(street.serving[0] is box, box.node.registry.recovery.delay)
+
+
+@pytest.mark.parametrize("disk", ["kept", pytest.param("lost", marks=still_broken("hosts seal no records"))])
+def test_a_host_takes_no_false_record_from_a_stolen_one(disk):
+    drill = Drill(village(12), placed=np.arange(12) % 3, rule=find_rule("none"))
+    drill.run(1)
+    true = settle(drill, "cut", device=0, scale=0.5).record
+    false, stolen = true._replace(request_hashes=()).encode(), drill.disks[1]
+    copies = [entry for entry in stolen.load(drill.holders_on(1)) if entry[1:3] == (0, true.version)]
+    stolen.write(drill.tick, [entry._replace(body=false) for entry in copies])
+    stolen.poll(drill.tick + 1)
+    drill.kill(1, down_ticks=1)
+    drill.freeze(2, 20)  # so that the thief answers first
+    drill.kill(0, disk, down_ticks=1)
+    drill.run(10)
+    assert_mended((taken := drill.serving[0].node.core._registry.record(0)) == true, taken)

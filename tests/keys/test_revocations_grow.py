@@ -3,6 +3,7 @@
 import json
 import random
 import shutil
+from contextlib import suppress
 from pathlib import Path
 from types import SimpleNamespace
 
@@ -108,7 +109,7 @@ def test_a_grid_process_counts_among_the_disks_needed_as_among_those_that_saved(
 
 
 def test_a_full_list_that_keeps_names_fits_an_introduction():
-    full = Revocations(9, 5, 5, dict.fromkeys(range(1, MOST_EXCEPTIONS + 1), 5) | {NAMES_KEPT: 1})
+    full = Revocations(9, 5, 5, dict.fromkeys(range(1, MOST_EXCEPTIONS + 1), 5) | {NAMES_KEPT: 1}).advanced()
     assert full.fits and len(Seals(0, keyring_of(0, revocations=full)).introduction(1, 0)) <= MOST_BYTES
 
 
@@ -205,6 +206,28 @@ def test_so_it_does_if_that_rotation_was_cut_short(unaware, monkeypatch):
     run_only(machines, *range(7))
     assert machines.do("rotate-keys", folder=backup) == 0
     assert counting(machines) == [each.name for each in machines.all if each.name != "host-3"]
+
+
+@pytest.mark.parametrize("is_cut_short", [False, pytest.param(True, marks=still_broken("it passes for the other"))])
+def test_so_it_does_if_those_who_knew_had_a_rotation_with_the_same_serial(tmp_path, monkeypatch, is_cut_short):
+    with Machines(tmp_path, hosts=6) as machines:
+        backup = shutil.copytree(machines.folder.path, tmp_path / "backup")
+        run_only(machines, 0, 1, 2)
+        assert machines.do("revoke", "host-3", "host-4") == 0
+        monkeypatch.setattr("fairvolt.keys.revocations.time", SimpleNamespace(time=lambda: 4_000_000_000))
+        assert machines.do("rotate-keys") == 3
+        run_only(machines, 3, 4, 5, 6)
+        with monkeypatch.context() as cut, suppress(ZeroDivisionError):
+            if is_cut_short:
+                cut.setattr(KeyKeeper, "_write_credentials", lambda *_: 1 / 0)
+            (keeper := KeyKeeper(ClusterFolder(backup), Authority(machines.folder.operator_key()))).rotate()
+            keeper.spread(0)
+        assert len({keyring.credential.serial for keyring in machines.keyrings.values()}) == 1
+        run_only(machines, *range(7))
+        honest = {"host-0", "host-1", "host-2", "host-5", "grid-0"}
+        assert machines.do("rotate-keys", folder=backup) == machines.do("rotate-keys") == 0
+        assert honest <= (names := {*counting(machines)})
+        assert_mended(names == honest, names)
 
 
 @pytest.mark.parametrize(

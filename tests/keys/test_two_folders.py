@@ -2,6 +2,7 @@
 
 import json
 import shutil
+from types import SimpleNamespace
 
 import pytest
 from known_faults import assert_mended, still_broken
@@ -50,6 +51,25 @@ def test_a_rotation_undoes_no_revocation_that_is_given_meanwhile(machines, other
     assert shut_out(machines) == ["host-2"]
     assert machines.do("rotate-keys", folder=other.path) == machines.do("rotate-keys") == 0
     assert shut_out(machines) == ["host-2"]
+
+
+@pytest.mark.parametrize("later_s", [0, 10])
+def test_rotations_at_once_shut_out_no_machine_that_only_one_has_reached(machines, other, monkeypatch, later_s):
+    monkeypatch.setattr("fairvolt.keys.revocations.time", clock := SimpleNamespace(time=lambda: 1000))
+    slow, quick = keeper(other), keeper(machines.folder)
+
+    def overtaken(credentials):
+        clock.time = lambda: 1000 + later_s
+        assert not quick.rotate() and quick.spread(0).is_acknowledged
+        machines.stop(machines.all[2])
+        return KeyKeeper._hand_over(slow, credentials)
+
+    monkeypatch.setattr(slow, "_hand_over", overtaken)
+    assert slow.rotate() == [machines.all[2]] and slow.spread(0).is_acknowledged
+    machines.start(machines.all[2])
+    assert shut_out(machines) == []
+    assert machines.do("rotate-keys", folder=other.path) == machines.do("rotate-keys") == 0
+    assert shut_out(machines) == []
 
 
 def test_a_rotation_shuts_out_no_replacement_that_the_other_has_issued(machines, other):

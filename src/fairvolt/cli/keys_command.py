@@ -44,6 +44,7 @@ def main(args: argparse.Namespace) -> int:
             except InputError as error:
                 said = str(error)
             print(harmless(f"{name}: {said}"))
+        key_commands.name_perhaps_replaced(args, keeper)
     return code_of_whole(keeper.why_outdated or keeper.why_plan_is_outdated, code)
 
 

@@ -27,6 +27,7 @@ def main(args: argparse.Namespace) -> int:
             except TooFewAnswer as few:
                 print("not rotated: too few machines answer to tell who has been revoked. Every key is as it was")
                 print(f"  No answer, or a void credential: {key_commands.listed(args, few.silent)}")
+                key_commands.name_perhaps_replaced(args, keeper)
                 print(_REPEAT)
                 return key_commands.NOT_DONE
             spread = keeper.spread(deadline_s)

@@ -24,6 +24,7 @@ _BITMAP, _BITS_IN_A_PAIR = 1 << 30, 8 * _PAIR.size
 _DEFLATED = 1 << 16  # added to that if it is
 _REISSUED = 1 << 29  # in place of a holder, plus that holder's lower bits
 _ALL_REISSUED = 2 * _REISSUED - 1  # by a rotation that has not ended
+_REISSUES_SINCE = _ALL_REISSUED - 1
 
 
 @dataclass(frozen=True)
@@ -40,6 +41,7 @@ class Revocations:
     least_of_people: int = FIRST_SERIAL
     exceptions: Mapping[int, int] = field(default_factory=dict)
     reissues: Mapping[int, int] = field(default_factory=dict)  # their serial numbers, by `_as_reissued`
+    reissues_since: int = 0  # the first version that would list one, if any. 0a5b6a60 listed none
 
     @property
     def room(self) -> int:
@@ -67,6 +69,9 @@ class Revocations:
     def is_reissued(self, holder: int) -> bool:
         return self.last_reissue(holder) >= self.least(holder)
 
+    def may_hide_reissue(self, holder: int) -> bool:
+        return not 0 < self.reissues_since <= self.least(holder)
+
     def is_revoked_since(self, holder: int, serial: int) -> bool:
         """Though it may have been reissued."""
         return max(self.least(holder) * self.names(holder), self.last_reissue(holder)) > serial
@@ -79,15 +84,16 @@ class Revocations:
 
     def covers(self, other: "Revocations") -> bool:
         """It voids all that the other does."""
-        own = self.merged(self)
-        return replace(self.merged(other), version=own.version, reissues=own.reissues) == own
+        own, both = self.merged(self), self.merged(other)
+        return replace(both, version=own.version, reissues=own.reissues, reissues_since=own.reissues_since) == own
 
     def serial_to_issue(self, holder: int) -> int:
         return max(self.least(holder), self._usual(holder))
 
     def advanced(self) -> "Revocations":
         """Its version is a serial number that was never issued, even if this list is from an old backup."""
-        return replace(self, version=max(self.version + 1, FIRST_SERIAL + 1, int(time.time())))
+        version = max(self.version + 1, FIRST_SERIAL + 1, int(time.time()))
+        return replace(self, version=version, reissues_since=self.reissues_since or version)
 
     def without(self, holders: Iterable[int]) -> "Revocations":
         later = self.advanced()
@@ -110,6 +116,7 @@ class Revocations:
             max(self.version, other.version),
             max(self.least_of_machines, other.least_of_machines),
             max(self.least_of_people, other.least_of_people),
+            reissues_since=min(filter(None, (self.reissues_since, other.reissues_since)), default=0),
         )
         least = {
             holder: max(self._least_knowing(other, holder), other._least_knowing(self, holder))
@@ -134,6 +141,7 @@ class Revocations:
         """Unsigned."""
         is_short = len(self.exceptions) + len(self.reissues) <= MOST_EXCEPTIONS  # then 0a5b6a60 can read it too
         listed = (_pairs if is_short else _packed)(self.exceptions) + _pairs(self.reissues)
+        listed += _PAIR.pack(_REISSUES_SINCE, self.reissues_since) * bool(self.reissues_since)
         value = _PAIR.pack(self.least_of_machines, self.least_of_people) + listed
         return Fact(FactKind.REVOCATIONS.value, 0, self.version, (), value)
 
@@ -143,7 +151,8 @@ class Revocations:
         would_name = holder < _REISSUED and earlier.names(holder) and revoked > self.least(NAMES_KEPT)
         is_aware = self.names(holder) or max(self.last_reissue(holder), earlier.last_reissue(holder)) >= revoked
         renewed = max(self.least_of_machines, self.reissues.get(_ALL_REISSUED, 0))
-        has_rotated_since = earlier.least_of_machines < renewed
+        # Two rotations may share a serial number. One that has not ended lacks names that its own end adds.
+        has_rotated_since = earlier.least_of_machines <= max(self.least_of_machines, renewed - 1)
         return renewed + 1 if has_rotated_since and would_name and not is_aware else self.least(holder)
 
     def _with_room(self) -> "Revocations":
@@ -219,4 +228,5 @@ def _listed_in(fact: Fact) -> Revocations:
         data = listed.read(size * _PAIR.size)
         bits = int.from_bytes(zlib.decompress(data) if is_deflated else data)
         exceptions |= {machine: serial for machine in range(bits.bit_length()) if bits >> machine & 1}
-    return Revocations(fact.version, of_machines, of_people, exceptions, reissues)
+    since = reissues.pop(_REISSUES_SINCE, 0)
+    return Revocations(fact.version, of_machines, of_people, exceptions, reissues, since)

@@ -123,6 +123,18 @@ class KeyKeeper:
             return is_marked and self.is_revoked(machine)
         return False
 
+    @property
+    def perhaps_replaced(self) -> list[Machine]:
+        """Silent ones that 0a5b6a60 has revoked. None if only a rotation would make room to revoke them again."""
+        silent = [
+            each
+            for each in self.machines
+            if self.states[each]["status"] != "heard" and each not in self.gone and not self.shows_void_credential(each)
+        ]
+        revoked = [each for each in silent if self.revocations.may_hide_reissue(each.number) and self.is_revoked(each)]
+        has_room = self.revocations.without(each.number for each in revoked).fits
+        return [*filterfalse(self.is_in_doubt, revoked)] if has_room else []
+
     def lacks_revocations(self, machine: Machine) -> bool:
         """Of one that answered. A rotation that was cut short leaves a later version that voids no more."""
         theirs = lists_in(self.states[machine], self._authority.public_key)
@@ -140,7 +152,7 @@ class KeyKeeper:
 
     def rotate(self) -> list[Machine]:
         """Returns the machines whose earlier credentials will still count after `spread`. Raises TooFewAnswer."""
-        if in_doubt := [*filter(self.is_in_doubt, self.machines)]:
+        if in_doubt := self._of_unknown_standing():
             raise TooFewAnswer(in_doubt)
         # Announced first, so a revocation from any folder is either seen here, or covers this serial number.
         # An earlier release has listed no reissue.
@@ -157,7 +169,9 @@ class KeyKeeper:
         renewed = self._hand_over({each: self._authority.credential(each, serial, handed) for each in current})
         behind = [machine for machine in current if machine not in renewed]
         later = replace(self.revocations.advanced(), least_of_people=serial)
-        exceptions = {machine.number: later.least(machine.number) for machine in behind}
+        # One that another folder's rotation has renewed meanwhile would read as revoked.
+        unrenewed = [each.number for each in behind if later.least(each.number) < serial or later.names(each.number)]
+        exceptions = {number: later.least(number) for number in unrenewed}
         exceptions |= {holder: least for holder, least in later.exceptions.items() if least > serial}
         rotated = replace(later, least_of_machines=serial, exceptions=exceptions, reissues={})
         if rotated.room >= _ROOM_TO_REVOKE:
@@ -296,7 +310,7 @@ class KeyKeeper:
         """If the folder missed one, its files would otherwise show every machine as revoked."""
         if later.least_of_machines > self.revocations.least_of_machines:
             current = [machine for machine in self._current() if not later.names(machine.number)]
-            in_doubt = [*filter(self.is_in_doubt, self.machines)]
+            in_doubt = self._of_unknown_standing()
             if later.least(NAMES_KEPT) > self.revocations.least_of_machines:
                 in_doubt += {*current}.difference(self._shown_to_count(current, later))
             self._write_credentials([*{*current}.difference(in_doubt)], later.least_of_machines, later)
@@ -324,6 +338,9 @@ class KeyKeeper:
                 self.store.write_credential(machine, self._authority.credential(machine, serial, later))
             elif not (has_file or machine in counts or machine.is_box):
                 self.store.write_credential(machine, self._authority.credential(machine, FIRST_SERIAL - 1, later))
+
+    def _of_unknown_standing(self) -> list[Machine]:
+        return [*filter(self.is_in_doubt, self.machines), *self.perhaps_replaced]
 
     def _current(self) -> list[Machine]:
         return [machine for machine in self.machines if machine not in self.gone and not self.is_revoked(machine)]

@@ -64,6 +64,12 @@ def listed(args: argparse.Namespace, machines: Sequence["Machine"]) -> str:
     return ", ".join(names[machine] for machine in machines[:_NAMES_SHOWN]) + f" and {rest} more" * (rest > 0)
 
 
+def name_perhaps_replaced(args: argparse.Namespace, keeper: "KeyKeeper") -> None:
+    if machines := keeper.perhaps_replaced:
+        print(f"  Revoked by 0.2.0, which does not say if another folder has reissued them: {listed(args, machines)}")
+        print("  Before a rotation, start each one's replacement, or `fairvolt revoke` it again if it has none.")
+
+
 def report(args: argparse.Namespace, spread: "Spread", what: str) -> int:
     if spread.is_acknowledged:
         print(f"acknowledged: {what}. That is on {spread.disks} machines' disks")
