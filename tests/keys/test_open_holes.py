@@ -72,12 +72,13 @@ def test_a_host_takes_no_false_record_from_a_stolen_one(disk):
     drill = Drill(village(12), placed=np.arange(12) % 3, rule=find_rule("none"))
     drill.run(1)
     true = settle(drill, "cut", device=0, scale=0.5).record
-    false, stolen = true._replace(request_hashes=()).encode(), drill.disks[1]
+    false, stolen = true._replace(scale=1.0), drill.disks[1]
     copies = [entry for entry in stolen.load(drill.holders_on(1)) if entry[1:3] == (0, true.version)]
-    stolen.write(drill.tick, [entry._replace(body=false) for entry in copies])
+    stolen.write(drill.tick, [entry._replace(body=false.encode()) for entry in copies])
     stolen.poll(drill.tick + 1)
     drill.kill(1, down_ticks=1)
     drill.freeze(2, 20)  # so that the thief answers first
     drill.kill(0, disk, down_ticks=1)
-    drill.run(10)
-    assert_mended((taken := drill.serving[0].node.core._registry.record(0)) == true, taken)
+    drill.step()
+    drill.run_until(lambda: "scale" in drill.status(0), 10)
+    assert_mended((scale := drill.status(0)["scale"]) == 0.5, scale)
