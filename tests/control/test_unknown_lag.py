@@ -2,6 +2,7 @@
 
 import numpy as np
 import pytest
+from known_faults import assert_mended, still_broken
 from one_part import as_lanes, started
 from tiny_grids import Driver, event, fitted, tiny
 from zone_runs import play
@@ -173,10 +174,11 @@ def test_a_battery_whose_lag_is_right_tapers_no_earlier_for_a_restart(with_and_w
     assert "fairness" not in restarted.broken
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="until its output moves, it allows for the longest lag")
+@still_broken("until its output moves, it allows for the longest lag")
 def test_nor_does_it_let_go_just_after_the_restart(with_and_without_a_restart):
     restarted, plain = with_and_without_a_restart
-    assert (restarted[15:45].p_kw > 0.9 * plain[15:45].p_kw).all()
+    short_ticks = np.count_nonzero(~(restarted[15:45].p_kw > 0.9 * plain[15:45].p_kw))
+    assert_mended(not short_ticks, short_ticks)
 
 
 @pytest.mark.parametrize("down_s", [None, 0.1, 3], ids=["no restart", "quick restart", "restart"])

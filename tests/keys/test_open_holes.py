@@ -68,7 +68,7 @@ def test_no_single_neighbor_stops_a_box_as_if_that_was_replaced():
 
 
 @pytest.mark.parametrize("disk", ["kept", pytest.param("lost", marks=still_broken("hosts seal no records"))])
-def test_a_host_takes_no_false_record_from_a_stolen_one(disk):
+def test_a_host_takes_no_false_record_from_a_stolen_one(disk, monkeypatch):
     drill = Drill(village(12), placed=np.arange(12) % 3, rule=find_rule("none"))
     drill.run(1)
     true = settle(drill, "cut", device=0, scale=0.5).record
@@ -76,6 +76,7 @@ def test_a_host_takes_no_false_record_from_a_stolen_one(disk):
     copies = [entry for entry in stolen.load(drill.holders_on(1)) if entry[1:3] == (0, true.version)]
     stolen.write(drill.tick, [entry._replace(body=false.encode()) for entry in copies])
     stolen.poll(drill.tick + 1)
+    monkeypatch.setattr(drill.judge, "_contents", {})  # or it would end the drill at this very breach
     drill.kill(1, down_ticks=1)
     drill.freeze(2, 20)  # so that the thief answers first
     drill.kill(0, disk, down_ticks=1)

@@ -4,6 +4,7 @@ from dataclasses import replace
 
 import numpy as np
 import pytest
+from known_faults import assert_mended, still_broken
 from switched_grids import closes, opens
 
 from fairvolt.errors import InputError
@@ -159,8 +160,9 @@ def test_a_home_is_all_the_phases_of_its_service_and_not_its_neighbors(imported,
     assert Homes(scenario).load_kw(np.ones(len(scenario.buses))) == pytest.approx([home_kw], abs=1e-3)
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="it cannot tell one load from three equal neighbors")
+@still_broken("it cannot tell one load from three equal neighbors")
 def test_an_earlier_import_has_whole_homes_too(imported):
     scenario = imported("new load.a bus1=end kv=12.47 kw=9\nnew storage.b bus1=end.1 phases=1 kv=7.2").scenario
     del scenario.circuit["rows_of_one_load"]
-    assert Homes(scenario).load_kw(np.ones(len(scenario.buses))) == pytest.approx([9], abs=1e-3)
+    (home_kw,) = Homes(scenario).load_kw(np.ones(len(scenario.buses)))
+    assert_mended((missing_kw := abs(9 - home_kw)) <= 1e-3, missing_kw)

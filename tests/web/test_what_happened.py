@@ -179,9 +179,9 @@ def test_the_live_audit_shows_no_breach_for_an_unlogged_change_once_it_is_commit
     assert not false_breaches[1]
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="while it ramps to a cut, only its controller knows why")
+@still_broken("while it ramps to a cut, only its controller knows why")
 def test_the_live_audit_shows_no_breach_while_an_unlogged_cut_is_under_way(false_breaches):
-    assert not false_breaches[0]
+    assert_mended(not false_breaches[0], false_breaches[0])
 
 
 @still_broken("hosts report a cut only after 3 s")
