@@ -6,6 +6,6 @@
 
 **Fix.** A rotation passes for unaware only against a list that lacks it, whether it has ended or not.
 
-**Left open,** by reading. Two folders whose rotations get the very same serial number pass for one, as they already did if both ended.
+**Left open** then: [two rotations with one serial number](two-rotations-with-one-serial.md).
 
 **Test.** `test_a_drained_host_comes_back_after_a_rotation`.

@@ -28,11 +28,31 @@ The outside check of 0a5b6a60 listed 16 contradictions in the documents (a), and
 
 The rows for a8, b5, b10, b11 and b20 have no test, and that for b6's look only one that bounds it.
 
-## Left, and no known issue
+## Left by design
+
+All but b22 and the sweep have a row among the known issues. So has a limit that is newer than the list: by default an agent spills no sun.
 
 - **b19, b20, b5:** the audit's excuses that the promises lack, its 2% for totals, and its 30 s for an ordered band. All are in `docs/audit.md` or `docs/orders.md`, and [most are derived](audit-allowances.md). They were not tightened here.
 - **b7:** a cut ends off the grid, where the promises forbid any command.
 - **b6:** a battery with a job gives no kW of headroom on agents, since a command would hold the job back.
 - **b5:** the manual now has a sweep take only orders that have ended.
 - **b21:** one host, or a box with no neighbor, has one copy. No design can help that. "Recorded, but not in force" now exits with 4.
-- **b22:** "every bus" is still every customer: a bus with none is not judged. The comparison with no control is promised again, and [the tripped roof](retirement-beside-a-tripped-roof.md) is mended.
+- **b22:** "every bus" is still every customer: a bus is left out only if the tables say that it has none. The comparison with no control is promised again, and [the tripped roof](retirement-beside-a-tripped-roof.md) is mended.
+
+## Checks that had been eased
+
+The same check listed these. Each was read against today's code. Those that it called justified are left out.
+
+| commits | today |
+|---|---|
+| be122eb6, c6de08bb, 60d8629e | The ramp beside a job is judged again, and safety has no exceptions. What agents break is in the known issues |
+| 492149cb | The drills' judge demands the ramp from the output |
+| ef7dd2c3, 53a1dfbe | Both 5 s timers are gone |
+| c4e31624, 53100711, 4576e128; seeds 455019 and 450050 | Plain tests again, which allow no breach |
+| 4e3a5220 | Still an expected failure |
+| e09943ed | Seed 470204 is still a plain test. Its cause was not looked into |
+| f82c9d22 | The rule stays, and `docs/audit.md` states it |
+| 79cf4a58, f87831ca | Both stay. Collisions excuse nothing, `wisun150` has its known issue, and `validate noon` warns of it at 46% of the air |
+| 0d8a8ae7, 8bf8511d | The 20 s to learn of an order, and the controller's own word, stay. Both are known issues |
+| 401aefb3 | The 2% for a cut to 0 was called harmless, and was not touched |
+| expected failures with no bound | `tests/known_sizes.toml` bounds many. The last four that took any `AssertionError` now take only their own breach |

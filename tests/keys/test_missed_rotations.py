@@ -6,6 +6,7 @@ from dataclasses import replace
 
 import pytest
 from keys.test_revocations_grow import counting, run_only
+from known_faults import assert_mended, still_broken
 
 from fairvolt.keys.authority import Authority
 from fairvolt.keys.badge import person
@@ -81,11 +82,17 @@ def test_a_copy_spares_a_silent_machine_that_the_first_release_may_have_reissued
     assert machines.do("rotate-keys", folder=third) == 3 * is_replaced and counting(machines) == before
 
 
-def test_a_list_with_no_room_to_revoke_it_again_can_still_be_rotated(machines):
+@pytest.mark.parametrize("is_replaced", [False, pytest.param(True, marks=still_broken("only a rotation makes room"))])
+def test_a_list_with_no_room_to_revoke_it_again_can_still_be_rotated(machines, tmp_path, is_replaced):
     with as_the_first_release():
         assert machines.do("revoke", "host-3") == machines.do("rotate-keys") == 0
         keeper = KeyKeeper(machines.folder, Authority(machines.folder.operator_key()))
         keeper.revoke([person(f"guest{number}") for number in range(MOST_EXCEPTIONS)])
+        other = shutil.copytree(machines.folder.path, tmp_path / "other")
+        assert not (is_replaced and machines.do("reissue", "host-3", "--send", folder=other))
     run_only(machines, 0, 1, 2, 4)
     assert machines.do("revoke", "host-3") == 2
-    assert machines.do("rotate-keys") == 0 and "host-3" not in counting(machines)
+    assert machines.do("rotate-keys") == 0
+    names = {*counting(machines)}
+    assert len(names - {"host-3"}) == 4
+    assert_mended(("host-3" in names) == is_replaced, names)

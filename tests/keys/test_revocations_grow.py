@@ -226,7 +226,8 @@ def test_so_it_does_if_those_who_knew_had_a_rotation_with_the_same_serial(tmp_pa
         run_only(machines, *range(7))
         honest = {"host-0", "host-1", "host-2", "host-5", "grid-0"}
         assert machines.do("rotate-keys", folder=backup) == machines.do("rotate-keys") == 0
-        assert honest <= (names := {*counting(machines)})
+        names = {*counting(machines)}
+        assert honest <= names
         assert_mended(names == honest, names)
 
 

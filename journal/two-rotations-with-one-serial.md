@@ -1,0 +1,11 @@
+# Two rotations with one serial number undid a revocation
+
+**Found by** a review, and then shown on seven machines' real keyrings. Three acknowledged the revocation of two hosts, and were rotated. In the same second a copy of the folder rotated the other four, with both stolen hosts. Those counted for good.
+
+**Cause.** A rotation passed for unaware only against a list from before it, so a rival with the same serial number passed for itself.
+
+**Fix.** Of two ended rotations with one serial number, the one that does not name a revoked machine was unaware, and that machine's new key is void.
+
+**Left open.** If the unaware one is cut short, it still passes for the other. A rotation's own list lacks names until it ends, and taking that for a rival's [voided drained hosts](a-rotation-took-itself-for-a-rival.md).
+
+**Test.** `tests/keys/test_revocations_grow.py::test_so_it_does_if_those_who_knew_had_a_rotation_with_the_same_serial`.
