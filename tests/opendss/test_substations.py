@@ -79,9 +79,11 @@ def by_phase_alone(scenario):
         pytest.param(feeders(substations(33, ohm=40)), 3, id="substations on one weak line"),
     ],
 )
-def test_zones_end_where_devices_stop_moving_each_other(imported, script, zones):
-    scenario = imported(script).scenario
-    for each in (scenario, with_zones_split_at_regulators(scenario)):
+def test_zones_end_where_devices_stop_moving_each_other(imported, tmp_path, script, zones):
+    write_scenario(scenario := imported(script).scenario, tmp_path / "reversed")
+    header, *rows = (buses := tmp_path / "reversed/buses.csv").read_text().splitlines()
+    buses.write_text("\n".join([header, *rows[::-1]]))
+    for each in (scenario, with_zones_split_at_regulators(scenario), fairvolt.load(buses.parent)):
         assert len(set(each.zones)) == len(set(each.devices.zone)) == zones
 
 

@@ -12,7 +12,8 @@ from fairvolt.units import BATTERY, SOLAR, Array
 Arrays = Mapping[str, Array]
 
 # The arrays that tell what joins what, and how stiffly.
-WIRING = {"node_name", "node_pu", "y_nodes", "y_kva", "switch_nodes", "source_node", "source_row", "source_current"}
+WIRING = {"node_name", "node_pu", "y_nodes", "y_kva", "switch_nodes", "row_name"}
+WIRING |= {"source_node", "source_row", "source_current"}
 _OPEN_KVA = 1.0  # some feeders write an open switch as a huge impedance
 
 
@@ -44,8 +45,9 @@ def joined_buses(buses: Buses, circuit: Arrays, weak_kva: Array) -> Array:
 
 def source_r_ohm(buses: Buses, circuit: Arrays) -> Array:
     """At each source's buses, its own resistance with its phases in parallel. buses.csv leaves that out."""
-    live = circuit["source_current"] != 0
-    rows, place = circuit["source_row"][live], services(buses)
+    bus = bus_of_row(buses, circuit)[circuit["source_row"]]
+    live = (circuit["source_current"] != 0) & (bus >= 0)
+    rows, place = bus[live], services(buses)
     r_pu = (circuit["node_pu"][circuit["source_node"][live]] / circuit["source_current"][live]).real.clip(min=0)
     r_pu /= np.bincount(place[rows])[place[rows]]
     return np.bincount(rows, r_pu, len(buses)) * 1000 * buses.kv**2
