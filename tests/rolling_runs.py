@@ -31,6 +31,21 @@ def endless(events=(), name="small:24"):
     return replace(with_events(scenario, tables), duration_s=math.inf)
 
 
+def two_towns(folder):
+    buses, devices = (
+        ["bus,parent,feeder,kv,r_ohm,x_ohm,x_m,y_m,load_kw,load_kvar"],
+        ["device,bus,kind,kva,kw,ramp_kw_s"],
+    )
+    for town, y_m in (("A", 0), ("B", 90_000)):
+        buses += [f"{town}0,,,0.4,0,0,0,{y_m},0,0"]
+        buses += [f"{town}{n},{town}{n - 1},{town},0.4,0.008,0.012,{30 * n},{y_m},1,0" for n in range(1, 13)]
+        devices += [f"{town}{n}s,{town}{n},solar,6.72,6,3" for n in range(1, 13)]
+    folder.mkdir()
+    for name, lines in (("buses.csv", buses), ("devices.csv", devices), ("scenario.toml", ["source_pu = 1.03"])):
+        (folder / name).write_text("\n".join(lines) + "\n")
+    return folder
+
+
 def evening_with_jobs(events=()):
     """Control spends the batteries in the first 40 s, and their jobs run out minutes later."""
     sag = [{"at_s": 2, "kind": "source", "to": 0.9}, {"at_s": 40, "kind": "source", "to": 1.0}]

@@ -233,6 +233,11 @@ def withdraw(path: Path, kind: str | None = None) -> None:
     path.unlink(missing_ok=True)
 
 
+def numbered(folder: Path, prefix: str, suffix: str = "", first: int = 1) -> Iterator[Path]:
+    """Names without end, for whoever looks for a free one."""
+    return (folder / f"{prefix}{number}{suffix}" for number in itertools.count(first))
+
+
 def draft_in(folder: Path) -> Path:
     """A name that no reader of the folder's tables picks up."""
     return folder / f".{secrets.token_hex(6)}{_DRAFT}"
@@ -391,8 +396,7 @@ def _set_aside_if_changed(path: Path, kind: str | None) -> None:
 def _set_aside(folder: Path, paths: Sequence[Path], to_be_replaced: Container[Path] = ()) -> None:
     """Files that are `to_be_replaced` stay until then, so that no kill leaves the folder without them."""
     if paths:
-        places = (folder / f"earlier-{number}" for number in itertools.count(1))
-        place = next(place for place in places if _has_room(place, paths))
+        place = next(place for place in numbered(folder, "earlier-") if _has_room(place, paths))
         place.mkdir(exist_ok=True)
         for path in paths:
             if path in to_be_replaced and path.is_file() and not path.is_symlink():

@@ -1,14 +1,13 @@
 """State that must outlive a power cut, saved without a tick ever waiting for the disk."""
 
 import errno
-import itertools
 import threading
 import time
 from collections.abc import Callable
 from pathlib import Path
 from typing import ClassVar, Generic, TypeVar
 
-from fairvolt.files import sync
+from fairvolt.files import numbered, sync
 from fairvolt.logs import log
 
 State = TypeVar("State")
@@ -136,6 +135,6 @@ def read_whole(path: Path) -> bytes | None:
 
 def set_aside(path: Path, problem: str) -> None:
     """For a file whose content other processes can give back. Nothing is deleted."""
-    places = (path.with_name(f"damaged-{count}-{path.name}") for count in itertools.count(1))
+    places = numbered(path.parent, "damaged-", f"-{path.name}")
     place = path.rename(next(place for place in places if not place.exists()))
     log("store_damaged", level="error", file=str(path), problem=problem, kept_as=place.name)

@@ -189,21 +189,6 @@ def test_the_dashboard_outlasts_a_folder_that_is_being_replaced(cluster, monkeyp
     assert not steps and "warning: " in capsys.readouterr().err
 
 
-@pytest.mark.parametrize("is_prepared_again", [False, True])
-def test_a_restart_for_a_new_edition_waits_for_no_verdict(cluster, monkeypatch, is_prepared_again):
-    def serve(changeover, *_):
-        changeover.begin(lambda data: None)
-        if is_prepared_again:
-            prepared_again(cluster)
-        return process, 0
-
-    process, stop = Mock(), SimpleNamespace(asked=True, is_by_hand=False)
-    monkeypatch.setattr("fairvolt.wire.service.Stop", lambda: stop)
-    monkeypatch.setattr("fairvolt.cluster.grid_process.serve.serve_grid", serve)
-    assert main(["grid", str(cluster), "--out", str(cluster / "record")]) == 0
-    assert process.log_verdict.called != is_prepared_again
-
-
 def test_a_summary_is_not_ok_while_devices_have_no_power(cluster, monkeypatch, capsys):
     monkeypatch.setattr("fairvolt.operator.zones._ask", lambda *_: {"F01": {"devices": 8, "measured": 6, "dark": 2}})
     assert main(["status", "--summary", "--cluster", str(cluster)]) == 3

@@ -8,11 +8,17 @@ import pytest
 from changing_fleet import Hosts
 from known_faults import assert_mended, still_broken
 from real_cluster import until
+from rolling_runs import two_towns
 
 from fairvolt.audit.check import check
+from fairvolt.cluster.grid_process.shelving import shelve_ticks
 from fairvolt.record import layout
 from fairvolt.record.read import Record
+from fairvolt.record.write import finish_record
 from fairvolt.scenario.generate import harrowmere
+from fairvolt.scenario.load import load_scenario
+from fairvolt.simulation.simulate import simulate
+from fairvolt.web import report
 
 TOWN = replace(harrowmere(12, feeders=1), solar=1.0, duration_s=900)
 
@@ -109,3 +115,14 @@ def test_installations_that_get_the_ids_of_undone_ones_do_not_get_their_accounts
     given_kwh, roofs = ticks.groupby("device").p_kw.sum() / 36_000, ["ann", "bob", "cat", "dan"]
     assert booked_kwh[roofs].tolist() == pytest.approx(given_kwh[roofs].tolist(), abs=2e-4)
     assert [join.name for join in Record(fleet.record).joins()] == ["ann", "dan"]
+
+
+def test_a_report_shows_a_shelf_that_has_the_ticks_of_one_grid_process(tmp_path, monkeypatch):
+    out, towns = tmp_path / "out", load_scenario(two_towns(tmp_path / "tables"))
+    simulate(replace(towns, duration_s=3), out, jobs=1)
+    finish_record(out, complete=False, grids=2)
+    shelve_ticks(out, [1])
+    shown, page = [], report.report_page
+    monkeypatch.setattr(report, "report_page", lambda name, data: shown.append(data) or page(name, data))
+    assert report.write_report(out / "earlier-records" / "before-restore-1.1", jobs=1).exists()
+    assert f"leave out {len(Record(out).regions()) - 1} region(s)" in shown[0]["standing"]["remarks"][-1]

@@ -1,5 +1,6 @@
 """The manual's backups and stops, on real processes."""
 
+import os
 import shutil
 from contextlib import contextmanager
 from dataclasses import replace
@@ -12,13 +13,13 @@ from rolling_runs import RollingRun, endless
 
 from fairvolt.audit.check import check
 from fairvolt.cluster.grid_process.missed_orders import missed
-from fairvolt.cluster.grid_process.record import note_running, open_record
+from fairvolt.cluster.grid_process.record import note_running, open_record, shelved_end_tick
 from fairvolt.cluster.grid_process.undone_orders import note_undone_orders, recorded_orders, standing_orders
 from fairvolt.cluster.prepare import prepare
 from fairvolt.control.orders.order import Sweep
 from fairvolt.control.orders.signatures import KEY_BYTES, signed
 from fairvolt.record.read import Record
-from fairvolt.record.write import append_event
+from fairvolt.record.write import append_event, finish_record
 from fairvolt.scenario.events import parse_event
 from fairvolt.scenario.order_events import order_id
 from fairvolt.simulation.simulate import simulate
@@ -180,3 +181,11 @@ def test_a_restore_of_an_earlier_edition_repeats_no_order_since_its_backup(tmp_p
     assert begin(1, 100) == ["before", "after"], "an old disk is no restore"
     assert begin(0, 100) == ["before"]
     assert begin(1, 150) == ["before"], "the dropped edition had this number too"
+
+
+def test_time_goes_on_from_the_last_record_and_not_from_one_that_a_restore_has_dropped(tmp_path):
+    for written_s, (edition, until_s) in enumerate([(2, 3), (1, 2)]):
+        RollingRun(shelf := tmp_path / "earlier-records" / f"edition-{edition}.0", TOWN).run(until_s)
+        finish_record(shelf, complete=False, cluster="town", edition=edition)
+        os.utime(shelf / "run.json", (written_s, written_s))
+    assert shelved_end_tick(tmp_path, "town") == 20

@@ -7,9 +7,10 @@ import subprocess
 import threading
 import time
 from collections import Counter
+from pathlib import Path
 
 import pytest
-from keyed_machines import Machines
+from keyed_machines import Machines, prepare_streets
 from real_cluster import FAIRVOLT, PATIENCE_S
 
 from fairvolt.agent.newcomers import Newcomers
@@ -19,6 +20,7 @@ from fairvolt.cluster.prepare_agents import agent_path
 from fairvolt.host.api_client import Access
 from fairvolt.host.api_messages import DEVICES_PATH, INSTALL_PATH, ORDERS_PATH, RELEASE_PATH
 from fairvolt.host.api_server import Reply, retry
+from fairvolt.wire.folder import ClusterFolder
 from fairvolt.wire.zones import read_zones
 
 STATE = {"state": "stopped", "host": 0, "tick": 0}
@@ -97,17 +99,27 @@ def test_release_of_all_acts_on_those_it_knows_and_names_a_box_that_it_lacks(tmp
         assert (boxes.do("release", "roof1"), boxes.do("keys")) == (0, 3)
 
 
+def preparer(out):
+    """It prepares so many of the boxes that the tables beside `out` have now."""
+    table, devices = out.parent / "boxes.csv", out.parent / "tables" / "devices.csv"
+    sites, (head, *rows) = table.read_text().splitlines(), devices.read_text().splitlines()
+
+    def prepare(count):
+        table.write_text("\n".join(sites[: count + 1]))
+        listed = (f"{row},{'yes' if at < count else 'no'}" for at, row in enumerate(rows))
+        devices.write_text("\n".join([f"{head},takes_part", *listed]))
+        assert main([*map(str, ["prepare", devices.parent, "--agents", table, "--out", out])]) == 0
+
+    return prepare
+
+
 def test_release_of_all_notices_a_street_that_is_new_or_back(tmp_path, capsys):
     with Machines(tmp_path, boxes=[3, 3]) as boxes:
         boxes.answer = lambda *_: Reply(200, {"status": "acknowledged", "mode": "watching"})
-        table, devices = tmp_path / "boxes.csv", next(tmp_path.glob("*/devices.csv"))
-        sites, (head, *rows) = table.read_text().splitlines(), devices.read_text().splitlines()
+        prepare = preparer(boxes.folder.path)
 
         def prepared_with(count):
-            table.write_text("\n".join(sites[: count + 1]))
-            listed = (f"{row},{'yes' if at < count else 'no'}" for at, row in enumerate(rows))
-            devices.write_text("\n".join([f"{head},takes_part", *listed]))
-            assert main([*map(str, ["prepare", devices.parent, "--agents", table, "--out", boxes.folder.path])]) == 0
+            prepare(count)
             return shutil.copytree(boxes.folder.path, tmp_path / "copies" / str(count), dirs_exist_ok=True)
 
         outdated, whole = prepared_with(3), prepared_with(6)
@@ -165,3 +177,23 @@ def test_nothing_is_sent_after_ctrl_c(machines):
         has_said.set()
     assert command.returncode == 130 and "interrupted" in said and "--id mine" in said
     assert set(asked) == {f"{DEVICES_PATH}/{name}"}
+
+
+@pytest.mark.parametrize("killed_at", ["addresses.txt", "cluster.json", "placement.json", "zones.json"])
+def test_a_prepare_that_is_killed_and_repeated_still_tells_every_box_of_a_new_street(tmp_path, monkeypatch, killed_at):
+    prepare_streets(out := tmp_path / "cluster", [3, 3])
+    shutil.rmtree(out)
+    prepare, rename = preparer(out), Path.replace
+
+    def rename_until_killed(source, target):
+        if target == out / killed_at:
+            raise SystemExit
+        return rename(source, target)
+
+    prepare(3)
+    with monkeypatch.context() as patch, pytest.raises(SystemExit):
+        patch.setattr(Path, "replace", rename_until_killed)
+        prepare(6)
+    prepare(6)
+    told = {read_settings(agent_path(out, box)).roster for box in range(6)}
+    assert [*told] == ClusterFolder(out).plan()["rosters"][-1:]

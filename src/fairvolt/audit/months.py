@@ -1,6 +1,5 @@
 """A month's findings and its accounts. Neither can be worked out again, so each makes up for the loss of the other."""
 
-import itertools
 from collections import defaultdict
 from collections.abc import Mapping, Sequence
 from contextlib import suppress
@@ -14,6 +13,7 @@ from fairvolt.audit.editions import last_edition, sharing_devices
 from fairvolt.audit.judged import Damaged, Judged, joined, united, write_judged
 from fairvolt.audit.periods import RollingRegion
 from fairvolt.audit.tally import Breach
+from fairvolt.files import numbered
 from fairvolt.grid.lasting import Memory
 from fairvolt.record import layout, rolling
 from fairvolt.record.accounts import Book, in_one_book, stored_accounts, write_accounts
@@ -120,7 +120,7 @@ def _with_accounts(judged: Judged, accounts: Path) -> Judged:
 
 
 def _keep_copy(folder: Path) -> None:
-    copy = next(path for number in itertools.count(1) if not (path := folder / f"earlier-{number}").exists())
+    copy = next(path for path in numbered(folder, "earlier-") if not path.exists())
     copy.mkdir()
     for name in (layout.ACCOUNTS, layout.ACCOUNT_ARRAYS):
         with suppress(FileNotFoundError):

@@ -1,23 +1,39 @@
 """For work that is safe to cut short anywhere. Processor time, so that a busy machine gets as much of it done."""
 
 import signal
-from collections.abc import Iterator
-from contextlib import contextmanager, suppress
+import threading
+import time
+from collections.abc import Callable
+from contextlib import suppress
+
+_LOOK_EVERY_S = 0.05
 
 
-class _Spent(BaseException):
+class _GivenUp(BaseException):
     pass
 
 
-@contextmanager
-def given_up_after(cpu_s: float) -> Iterator[None]:
+def run_briefly(work: Callable[[], object], cpu_s: float, wall_s: float, is_in_the_way: Callable[[], bool]) -> None:
+    """On the main thread. `wall_s` ends a wait for somebody else's lock."""
+    is_over = threading.Event()
+    until_cpu_s, until_s = time.process_time() + cpu_s, time.monotonic() + wall_s
+
     def give_up(*_: object) -> None:
-        raise _Spent
+        if not is_over.is_set():
+            raise _GivenUp
+
+    def watch(worker: int) -> None:
+        while not is_over.wait(_LOOK_EVERY_S):
+            if time.process_time() > until_cpu_s or time.monotonic() > until_s or is_in_the_way():
+                signal.pthread_kill(worker, signal.SIGVTALRM)
+                return
 
     signal.signal(signal.SIGVTALRM, give_up)
-    with suppress(_Spent):
-        signal.setitimer(signal.ITIMER_VIRTUAL, cpu_s)
+    watcher = threading.Thread(target=watch, args=[threading.get_ident()], name="limit")
+    with suppress(_GivenUp):
         try:
-            yield
+            watcher.start()
+            work()
         finally:
-            signal.setitimer(signal.ITIMER_VIRTUAL, 0)
+            is_over.set()
+            watcher.join()

@@ -1,10 +1,11 @@
 import argparse
+import math
 from pathlib import Path
 
 from fairvolt.cli.process_options import add_process_options, add_record_options
 
 # At SIGTERM a supervisor may be restarting it, and nobody commands meanwhile. Its next start judges the rest.
-_BRIEF_AUDIT_CPU_S = 5.0
+_BRIEF_AUDIT_CPU_S, _BRIEF_AUDIT_WALL_S = 5.0, 20.0
 
 
 def configure(parser: argparse.ArgumentParser) -> None:
@@ -33,12 +34,13 @@ def configure(parser: argparse.ArgumentParser) -> None:
 
 
 def main(args: argparse.Namespace) -> int:
-    from fairvolt.cli.cpu_limit import given_up_after
+    from fairvolt.cli.cpu_limit import run_briefly
     from fairvolt.wire.service import service
 
     with service(args.die_with_parent, grid=args.index) as stop:
         from fairvolt.cluster.grid_process.main import GridProcess
         from fairvolt.cluster.grid_process.serve import serve_grid
+        from fairvolt.cluster.grid_process.shelving import listen_for_a_knock
         from fairvolt.compiled import uncompiled_kernels
         from fairvolt.host.changeover import Changeover
         from fairvolt.wire.folder import ClusterFolder
@@ -52,9 +54,8 @@ def main(args: argparse.Namespace) -> int:
         )
         if args.die_with_parent:  # a launcher audits itself
             return code
-        if stop.is_by_hand if stop.asked else code == 0:
-            process.log_verdict()
-        elif stop.asked and not changeover.has_a_later_edition():  # for which it is surely being restarted
-            with given_up_after(_BRIEF_AUDIT_CPU_S):
-                process.log_verdict()
+        if stop.asked or code == 0:
+            is_brief = stop.asked and not stop.is_by_hand
+            limits_s = (_BRIEF_AUDIT_CPU_S, _BRIEF_AUDIT_WALL_S) if is_brief else (math.inf, math.inf)
+            run_briefly(process.log_verdict, *limits_s, listen_for_a_knock(args.out))
         return code

@@ -107,11 +107,6 @@ class Changeover(Stop):
                 self.note(**self._edition)
             self.taken_up = self.taken_up._replace(**self._edition)
 
-    def has_a_later_edition(self) -> bool:
-        with suppress(InputError):
-            return self.folder.plan()["edition"] > self._plan["edition"]
-        return False
-
     def has_noted_run(self, run: int) -> bool:
         """If not, it begins to. Without a handover to come, there is no need."""
         if not run or self._latest <= self.taken_up.placement or run in self.taken_up.runs:

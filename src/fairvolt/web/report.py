@@ -58,9 +58,8 @@ def write_report(
 def _data(record: Record, jobs: int | None) -> dict[str, Any]:
     summary, series, accounts = results_of(record, jobs)
     regions, standing = [with_new_customers(region) for region in record.regions()], standing_for_page(summary)
-    hosts = record.hosts()
+    regions, series, accounts, hosts = _of_pictured_regions(record, regions, series, accounts, standing)
     if record.rolls:
-        regions, series, accounts, hosts = _of_pictured_regions(record, regions, series, accounts, standing)
         seconds = reduce(np.intersect1d, [part.t_s[_is_held(part)] for part in series])
         ticks = _frame_ticks(record, standing, seconds.astype(int) * TICKS_PER_S)
     else:
@@ -96,11 +95,12 @@ def _of_pictured_regions(
 ) -> tuple[list[Scenario], list[Series], Any, Array | None]:
     """A frame needs all its regions, so one whose record has ended would take the pictures of the others with it."""
     ends_s = np.array([part.t_s[_is_held(part)].max(initial=-np.inf) for part in series])
-    pictured = ends_s >= ends_s.max() - _MOST_BEHIND_S
-    if not pictured.all():
-        standing["remarks"].append(
-            f"The pictures and accounts leave out {(~pictured).sum()} region(s), whose record ends earlier."
-        )
+    pictured = ends_s >= (ends_s.max() - _MOST_BEHIND_S if record.rolls else min(ends_s.max(), 0))
+    if pictured.all():
+        return regions, series, accounts, record.hosts()
+    standing["remarks"].append(
+        f"The pictures and accounts leave out {(~pictured).sum()} region(s), whose record ends earlier."
+    )
     has_device = np.repeat(pictured, [len(region.devices) for region in regions])
     regions, series, hosts = list(compress(regions, pictured)), list(compress(series, pictured)), record.hosts()
     ids = np.concatenate([region.devices.id for region in regions])

@@ -40,7 +40,7 @@ from fairvolt.cluster.grid_process.record import (
 )
 from fairvolt.cluster.grid_process.recording import Brief
 from fairvolt.cluster.grid_process.scout import Scout
-from fairvolt.cluster.grid_process.shelving import last_record, seal_shelved, writing
+from fairvolt.cluster.grid_process.shelving import last_record, seal_shelved, stage_in, stage_of, writing
 from fairvolt.cluster.grid_process.timing import Timing
 from fairvolt.cluster.grid_process.upgrade import take_over_joins
 from fairvolt.cluster.grid_process.whole_fleet import inherited, whole_fleet
@@ -324,10 +324,14 @@ class GridProcess:
         """On its own regions, once it has stopped, if its record rolls."""
         with suppress(OSError, InputError):
             seal_shelved(self._out)
-        if self._budget:
-            from fairvolt.audit.sealing import seal
-            from fairvolt.audit.so_far import Scope, verdict_so_far
+        if not self._budget:
+            return
+        from fairvolt.audit.sealing import seal
+        from fairvolt.audit.so_far import Scope, verdict_so_far
 
+        with writing(self._out):
+            if stage_in(self._out, self._plan["cluster"]) != stage_of(self._plan):
+                return  # whoever has shelved it seals it
             with suppress(OSError, InputError):  # a full disk still gets its verdict
                 seal(self._out, self._numbers, self._tick)
             summary, _ = verdict_so_far(Record(self._out), 1, Scope(regions=self._numbers))

@@ -12,8 +12,8 @@ from fairvolt.cluster.grid_process.shelving import (
     carry_events,
     copy_list,
     last_record,
+    latest_shelves,
     shelve_earlier,
-    stage_in,
     writing,
 )
 from fairvolt.errors import InputError
@@ -123,8 +123,7 @@ def recorded_end_tick(out: Path, regions: Sequence[Scenario]) -> int:
 
 def shelved_end_tick(out: Path, cluster: str) -> int:
     """How far the last edition or placement that has any ticks has come."""
-    shelves = [(stage, shelf) for shelf in out.glob(f"{rolling.SHELF}/*") if (stage := stage_in(shelf, cluster))]
-    for _, shelf in sorted(shelves, reverse=True):
+    for shelf in latest_shelves(out, cluster):
         with suppress(InputError):  # the hosts know it too
             if end_tick := max(map((record := Record(shelf)).end_tick, record.regions())):
                 return end_tick

@@ -1,6 +1,5 @@
 """A record's disk was lost, and its findings, accounts and events were put back from a backup."""
 
-import itertools
 import json
 from collections.abc import Sequence
 from contextlib import suppress
@@ -32,7 +31,7 @@ def shelve_backup(out: Path) -> Path | None:
     """Makes way for a new record."""
     if (out / layout.INFO).exists() or (out / rolling.DETAIL).exists() or not rolling.has_findings(out):
         return None
-    shelves = (out / rolling.SHELF / f"backup-{number}" for number in itertools.count(1))
+    shelves = files.numbered(out / rolling.SHELF, "backup-")
     shelf = next(each for each in shelves if not any((each / name).exists() for name in _held(out)))
     shelf.mkdir(parents=True, exist_ok=True)
     for name in _held(out):

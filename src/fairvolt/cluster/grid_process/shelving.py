@@ -1,13 +1,14 @@
 """A record is of one set of tables and hosts. When those change it moves into a subfolder, and the next one begins."""
 
 import fcntl
-import itertools
 import json
 import math
+import os
 import shutil
 import time
-from collections.abc import Iterator, Sequence
+from collections.abc import Callable, Iterator, Sequence
 from contextlib import ExitStack, contextmanager, suppress
+from itertools import chain
 from pathlib import Path
 from typing import Any
 
@@ -52,7 +53,21 @@ def shelve_earlier(out: Path, plan: dict[str, Any]) -> None:
             continue
         if time.monotonic() > until_s:
             raise CutShort(f"{out}: is in use. Grid processes that share a record take up a new folder together")
+        with suppress(OSError):
+            os.utime(out / layout.SCENARIO)  # a knock
         time.sleep(0.1)
+
+
+def listen_for_a_knock(out: Path) -> Callable[[], bool]:
+    """Tells whether a start has since waited to shelve this record. Nobody commands meanwhile."""
+
+    def knocked_ns() -> int | None:
+        with suppress(OSError):
+            return (out / layout.SCENARIO).stat().st_mtime_ns
+        return None
+
+    before_ns = knocked_ns()
+    return lambda: knocked_ns() != before_ns
 
 
 def _shelve(out: Path, stage: tuple[int, int]) -> None:
@@ -68,7 +83,7 @@ def _shelve(out: Path, stage: tuple[int, int]) -> None:
 
 def shelve_ticks(out: Path, numbers: Sequence[int]) -> None:
     """Those of the numbered regions become a record of their own. It goes on where a killed one has stopped."""
-    shelves = (out / SHELF / f"before-restore-{min(numbers)}.{count}" for count in itertools.count(1))
+    shelves = files.numbered(out / SHELF, f"before-restore-{min(numbers)}.")
     regions = Record(out).regions()
     prefixes = tuple(layout.region_prefix(regions[number]) for number in numbers)
     with rolling.locked(out):
@@ -92,10 +107,13 @@ def copy_list(out: Path, target: Path) -> None:
 
 def last_record(out: Path, cluster: str) -> Path | None:
     """This cluster's in `out`, or else the one that it wrote last."""
-    shelves = (shelf for shelf in out.glob(f"{SHELF}/*") if stage_in(shelf, cluster))
-    if stage_in(out, cluster):
-        return out
-    return max(shelves, key=_written_ns, default=None)
+    return out if stage_in(out, cluster) else next(iter(latest_shelves(out, cluster)), None)
+
+
+def latest_shelves(out: Path, cluster: str) -> list[Path]:
+    """The last that was written comes first. After a restore, that need not be of the highest edition."""
+    shelves = [(stage, shelf) for shelf in out.glob(f"{SHELF}/*") if (stage := stage_in(shelf, cluster))]
+    return [shelf for _, shelf in sorted(shelves, key=lambda each: (_written_ns(each[1]), each), reverse=True)]
 
 
 def _written_ns(shelf: Path) -> int:
@@ -123,7 +141,7 @@ def seal_shelved(out: Path) -> None:
 def _shelf_with_room(out: Path, stage: tuple[int, int], names: list[str]) -> Path:
     """After a restore from backup, a stage may come again."""
     first = out / SHELF / "edition-{}.{}".format(*stage)
-    shelves = itertools.chain([first], (first.with_name(f"{first.name}-{number}") for number in itertools.count(2)))
+    shelves = chain([first], files.numbered(first.parent, f"{first.name}-", first=2))
     return next(shelf for shelf in shelves if not any((shelf / name).exists() for name in names))
 
 
