@@ -6,6 +6,7 @@ import pytest
 
 from fairvolt.audit.durability import State
 from fairvolt.audit.requests import Ledger, parse
+from fairvolt.record.starts import Restore
 
 KVA = 8
 ASKED = [
@@ -25,8 +26,8 @@ def lines(name, asked, sent_tick, held=None):
     return [line | {"status": "sent", "t_s": sent_tick / 10}, line | answer]
 
 
-def broken(log, states):
-    ledger = Ledger(True, 10**6)
+def broken(log, states, restores=()):
+    ledger = Ledger(True, 10**6, restores=restores)
     ledger.judge(parse(log), {"d": states}, {"d": KVA})
     return {breach.rule for breach in ledger.durability.breaches}
 
@@ -78,3 +79,28 @@ def test_a_later_request_does_not_explain_a_change_that_a_restart_undid():
     states = [State(0, 0, 1, True), State(20, 1001, 1, False), State(50, 2000, 1, True), State(200, 2001, 1, True)]
     log = lines("a", {"kind": "retire"}, 10, states[1]) + lines("b", {"kind": "enroll"}, 190, states[3])
     assert broken(log, states) == broken(log[:-1], states[:-1]) == {"change undone"}
+
+
+@pytest.mark.parametrize(
+    ("restore", "rules"),
+    [(Restore(50, 300), set()), (Restore(150, 300), {"change undone"}), (Restore(50, 400), {"change undone"})],
+    ids=["since the backup", "in the backup", "lost before the restore"],
+)
+def test_a_restore_takes_back_only_what_its_backup_lacks(restore, rules):
+    states = [State(0, 0, 1, True), cut := State(100, 1, 0.5, True), State(300, 0, 1, True, unseen_from=300)]
+    assert broken(lines("a", {"kind": "capacity", "scale": 0.5}, 90, cut), states, [restore]) == rules
+
+
+@pytest.mark.parametrize(("held_tick", "rules"), [(50, set()), (150, {"acknowledged but not held"})])
+def test_so_it_is_once_the_ticks_of_that_change_are_on_a_shelf(held_tick, rules):
+    log = lines("a", {"kind": "capacity", "scale": 0.5}, 90, State(100, 1, 0.5, True))
+    assert broken(log, [State(0, 0, 1, True)], [Restore(held_tick, 300)]) == rules
+
+
+@pytest.mark.parametrize(("steps", "rules"), [(1, set()), (2, {"change undone"})])
+def test_a_change_that_a_restore_took_back_may_be_made_again(steps, rules):
+    states = [State(0, 0, 1, True), cut := State(100, 1, 0.5, True), State(300, 0, 1, True, unseen_from=300)]
+    states += [again := State(400, 1, 0.5, True), State(500, 0, 1, True)][:steps]
+    halve, ledger = {"kind": "capacity", "scale": 0.5}, Ledger(False, 10**6, restores=[Restore(50, 300)])
+    ledger.judge(parse(lines("a", halve, 90, cut) + lines("a", halve, 390, again)), {"d": states}, {"d": KVA})
+    assert ledger.durability.counts.keys() == rules

@@ -1,5 +1,6 @@
 """A full record goes on through a restore of every disk."""
 
+import math
 import shutil
 from dataclasses import replace
 
@@ -8,17 +9,17 @@ import pytest
 from changing_fleet import Hosts
 from known_faults import assert_mended, still_broken
 from real_cluster import until
-from rolling_runs import two_towns
+from rolling_runs import RollingRun, endless, two_towns
 
 from fairvolt.audit.check import check
-from fairvolt.cluster.grid_process.shelving import shelve_ticks
+from fairvolt.cluster.grid_process.undone_orders import note_restore
 from fairvolt.record import layout
 from fairvolt.record.read import Record
+from fairvolt.record.starts import Restore, restores
 from fairvolt.record.write import finish_record
 from fairvolt.scenario.generate import harrowmere
 from fairvolt.scenario.load import load_scenario
-from fairvolt.simulation.simulate import simulate
-from fairvolt.web import report
+from fairvolt.web.report import write_report
 
 TOWN = replace(harrowmere(12, feeders=1), solar=1.0, duration_s=900)
 
@@ -31,11 +32,11 @@ def run_on(fleet, ticks):
     until(lambda: tick() > last_tick)
 
 
-def install_and_stop(fleet, sizes_kw, ticks=10):
+def install_and_stop(fleet, sizes_kw, ticks=10, bus=TOWN.buses.name[TOWN.devices.bus[0]]):
     fleet.await_controllers()
     for name, kw in sizes_kw.items():
         roof = "--kind", "solar", "--kva", 2 * kw, "--kw", kw, "--ramp-kw-s", kw
-        fleet.ask("enroll", name, "--bus", TOWN.buses.name[TOWN.devices.bus[0]], *roof, "--timeout", 100)
+        fleet.ask("enroll", name, "--bus", bus, *roof, "--timeout", 100)
     run_on(fleet, ticks)
     fleet.stop_together(*fleet.names)
 
@@ -77,24 +78,34 @@ def test_an_undone_order_ends_in_the_record(tmp_path, gives_up):
     assert_mended(pause_is_ended(fleet), 1)
 
 
-@still_broken("the audit does not tell a restore of every disk from a loss")
-def test_what_a_restore_takes_back_is_no_breach(tmp_path):
-    with Hosts(tmp_path, TOWN, hosts=1) as fleet:
+@pytest.mark.parametrize("duration_s", [TOWN.duration_s, math.inf])
+def test_what_a_restore_takes_back_is_no_breach(tmp_path, duration_s):
+    def cut(*names):
+        fleet.ask("set-capacity", *names, "--scale", 0.5, "--id", "halve", "--timeout", 100)
+
+    kept, undone, repeated = TOWN.devices.name[:3]
+    with Hosts(tmp_path, replace(TOWN, duration_s=duration_s), hosts=1) as fleet:
+        fleet.await_controllers()
+        cut(kept)
         install_and_stop(fleet, {}, 0)
         shutil.copytree(fleet.cluster, tmp_path / "backup")
         fleet.start_missing()
-        fleet.ask("set-capacity", name := TOWN.devices.name[0], "--scale", 0.5, "--timeout", 100)
+        fleet.await_controllers()
+        fleet.restart("host-0")
+        cut(undone, repeated)
         install_and_stop(fleet, {}, 80)
         assert not check(fleet.record, 1)["promises"]["durability"]["counts"]
         restore(fleet)
         fleet.start_missing()
+        cut(repeated)
         install_and_stop(fleet, {})
         fleet.assert_sound()
-    promises = check(fleet.record, 1)["promises"]
-    counts, breaches = promises["durability"]["counts"], promises["durability"]["breaches"]
-    assert not promises["safety"]["counts"] and set(counts) <= {"epoch fell", "change undone"}
-    assert [[*breach["devices"]] for breach in breaches if breach["rule"] == "change undone"] in ([], [[name]])
-    assert_mended(not counts, len(counts))
+    summary = check(fleet.record, 1)
+    assert not summary["promises"]["safety"]["counts"] and not summary["promises"]["durability"]["counts"]
+    assert sum("as after a restore" in note for note in summary["notes"]) == 1
+    if not Record(fleet.record).rolls:
+        finish_record(fleet.record, complete=False, restores={})
+        assert check(fleet.record, 1)["promises"]["durability"]["counts"].keys() == {"epoch fell", "change undone"}
 
 
 def test_installations_that_get_the_ids_of_undone_ones_do_not_get_their_accounts(tmp_path):
@@ -117,12 +128,25 @@ def test_installations_that_get_the_ids_of_undone_ones_do_not_get_their_accounts
     assert [join.name for join in Record(fleet.record).joins()] == ["ann", "dan"]
 
 
-def test_a_report_shows_a_shelf_that_has_the_ticks_of_one_grid_process(tmp_path, monkeypatch):
-    out, towns = tmp_path / "out", load_scenario(two_towns(tmp_path / "tables"))
-    simulate(replace(towns, duration_s=3), out, jobs=1)
-    finish_record(out, complete=False, grids=2)
-    shelve_ticks(out, [1])
-    shown, page = [], report.report_page
-    monkeypatch.setattr(report, "report_page", lambda name, data: shown.append(data) or page(name, data))
-    assert report.write_report(out / "earlier-records" / "before-restore-1.1", jobs=1).exists()
-    assert f"leave out {len(Record(out).regions()) - 1} region(s)" in shown[0]["standing"]["remarks"][-1]
+def test_a_shelf_with_the_ticks_of_one_grid_process_gets_a_report_and_no_record_a_breach(tmp_path):
+    towns = replace(load_scenario(two_towns(tmp_path / "towns")), duration_s=900)
+    with Hosts(tmp_path, towns, hosts=1, grids=2) as fleet:
+        install_and_stop(fleet, {})
+        shutil.copytree(fleet.cluster, tmp_path / "backup")
+        fleet.start_missing()
+        install_and_stop(fleet, {"bob": 4}, 80, "B1")
+        restore(fleet)
+        fleet.start_missing()
+        install_and_stop(fleet, {"dan": 2}, bus="B1")
+        fleet.assert_sound()
+    assert len(fleet.records) == 2
+    for record in fleet.records:
+        assert not check(record, 1)["promises"]["durability"]["counts"]
+        assert write_report(record, jobs=1).exists()
+
+
+@pytest.mark.parametrize(("recorded_ticks", "count"), [(110, 0), (500, 1)])
+def test_a_power_cut_that_other_grid_processes_outlast_is_no_restore(tmp_path, recorded_ticks, count):
+    RollingRun(tmp_path, endless())
+    note_restore(tmp_path, 0, Restore(100, 500), recorded_ticks)
+    assert len(restores(Record(tmp_path).info)) == count

@@ -1,24 +1,82 @@
 """Grid process 0 gives the orders of a scenario to the zones of all."""
 
+import pytest
+from changing_fleet import Hosts
 from known_faults import assert_mended, still_broken
+from real_cluster import logged, until
 from rolling_runs import RollingRun, endless, two_towns
 
 from fairvolt.audit.check import check
 from fairvolt.cluster.grid_process.record import note_restart
 from fairvolt.operator.scripted_orders import VirtualOrders
+from fairvolt.record.operator_absences import note_operator
+
+PAUSE = {"at_s": 3, "kind": "order", "order": "pause", "zone": "B", "id": "crew"}
+RESUME = {"at_s": 16, "kind": "order", "order": "resume", "zone": "B", "ends": ["crew"]}
+BAND = PAUSE | {"order": "band", "band_pu": [0.96, 1.04]}
+SUN = {"at_s": 0, "kind": "solar", "to": 1.0}
+NEVER = 10**6
 
 
-@still_broken("the audit takes a scenario's order for given while grid process 0, which gives it, is down")
-def test_an_order_that_nobody_could_give_is_not_disobeyed(tmp_path, monkeypatch):
-    towns = endless([{"at_s": 3, "kind": "order", "order": "pause", "zone": "B"}], two_towns(tmp_path / "tables"))
-    out, step, is_down = tmp_path / "out", VirtualOrders.step, True
-    monkeypatch.setattr(VirtualOrders, "step", lambda self, tick: tick >= 200 and step(self, tick))
+@pytest.fixture
+def breaches(tmp_path, monkeypatch):
+    def of(orders, down, ungiven, until_s=30, shares_the_record=True):
+        """In those ticks grid process 0 is down, and no order is given."""
+        towns, out = endless(orders, two_towns(tmp_path / "tables")), tmp_path / "out"
+        step, lost = VirtualOrders.step, down
+        monkeypatch.setattr(VirtualOrders, "step", lambda self, tick: tick in ungiven or step(self, tick))
+        run = RollingRun(out, towns, doctor=lambda block: None if block.first_tick in lost else block)
+        run.run(until_s, [0])
+        if is_back := down.stop < NEVER:
+            note_restart(out, 0, down.stop)
+        if shares_the_record:
+            note_operator(out, 0, down if is_back else range(0))
+        lost = ()
+        run.run(until_s, [1]).stop()
+        return {rule for promise in check(out, 1)["promises"].values() for rule in promise["counts"]}
 
-    def recorded(block):
-        return None if is_down and block.first_tick < 200 else block
+    return of
 
-    run = RollingRun(out, towns, doctor=recorded).run(30, [0])
-    note_restart(out, 0, 200)
-    is_down = False
-    run.run(30, [1]).stop()
-    assert_mended(check(out, 1)["promises"]["durability"]["state"] != "broken", "order not obeyed")
+
+@pytest.mark.parametrize(
+    ("orders", "down", "ungiven"),
+    [
+        pytest.param([PAUSE], range(200), range(200), id="given late"),
+        pytest.param([PAUSE], range(NEVER), range(NEVER), id="still down"),
+        pytest.param([PAUSE], range(200), (), id="given before it died"),
+        pytest.param([PAUSE, RESUME], range(100, 400), range(100, 400), id="resumed late"),
+        pytest.param([BAND], range(500), range(500), id="a band"),
+    ],
+)
+def test_an_order_that_nobody_could_give_is_not_disobeyed(breaches, orders, down, ungiven):
+    assert not breaches([SUN, *orders], down, ungiven, until_s=70)
+
+
+def test_an_order_binds_once_grid_process_0_is_back(breaches):
+    assert breaches([PAUSE], range(200), range(NEVER), until_s=45) == {"order not obeyed"}
+
+
+@still_broken("a record that grid process 0 does not write cannot show that it was down")
+def test_so_it_is_in_the_record_of_another_machine(breaches):
+    found = breaches([PAUSE], range(200), range(200), shares_the_record=False)
+    assert found <= {"order not obeyed"}
+    assert_mended(not found, found)
+
+
+def test_a_real_grid_process_0_is_killed_before_an_order_and_gives_it_late(tmp_path):
+    def tick(name):
+        return max((line["tick"] for line in logged(fleet.log(name), "progress")), default=0)
+
+    towns = endless([SUN, PAUSE | {"at_s": 6}], two_towns(tmp_path / "towns"))
+    with Hosts(tmp_path, towns, hosts=1, grids=2) as fleet:
+        until(lambda: tick("grid-0") >= 20)
+        fleet.stop("grid-0", kills=True)
+        until(lambda: tick("grid-1") >= 180)
+        fleet.run("grid-0")
+        until(lambda: len(fleet.paused()) == 12)
+        last_tick = tick("grid-1") + 30
+        until(lambda: tick("grid-0") >= last_tick)
+        fleet.stop_together(*fleet.names)
+        fleet.assert_sound()
+    promises = check(fleet.record, 1)["promises"]
+    assert not promises["durability"]["counts"] and not promises["safety"]["counts"]

@@ -18,8 +18,9 @@ from fairvolt.audit.so_far import Scope, verdict_so_far
 from fairvolt.audit.summary import FILE, Summary, exit_code, summarize, without_proof, write_summary
 from fairvolt.errors import InputError
 from fairvolt.record import first_placement, layout
+from fairvolt.record.operator_absences import operator_absences
 from fairvolt.record.read import Record
-from fairvolt.record.starts import grid_starts
+from fairvolt.record.starts import grid_starts, restores
 from fairvolt.scenario.load import load_scenario
 from fairvolt.scenario.model import Scenario
 from fairvolt.units import Array
@@ -87,6 +88,8 @@ def _audit(record: Record, links: list[HostLink], asked: list[Asked], task: tupl
     region, hosts = task
     auditor, rows = Auditor(region, hosts, links), {name: row for row, name in enumerate(region.devices.name)}
     auditor.note_grid_starts(grid_starts(record.info, 0))
+    auditor.note_restores(restores(record.info))
+    auditor.note_operator_absences(operator_absences(record))
     for device, *ticks in asked:
         if device in rows:
             auditor.add_request(rows[device], *ticks)

@@ -73,6 +73,11 @@ class Durability:
         """From this tick until the next stretch, the record is missing or was written twice."""
         self._unseen_from = tick if self._unseen_from is None else min(tick, self._unseen_from)
 
+    def note_restore(self, tick: int) -> None:
+        """Epochs and versions go on from the backup's."""
+        self.lose_track(tick)
+        self._epoch_shown, self._old_epoch = np.zeros((2, len(self._epoch_shown)), np.int64)
+
     def states(self) -> dict[str, list[State]]:
         """By name, for each device whose state has ever differed from its row in devices.csv."""
         return {self._plant.scenario.devices.name[row]: [*states] for row, states in self._states.items()}

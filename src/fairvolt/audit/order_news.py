@@ -27,6 +27,7 @@ class Moment(NamedTuple):
     shows_work: Array  # the same
     radios: Array  # that are on, in an outage too
     rewired_at: int  # when the latest switching was reported
+    has_operator: bool  # that of the scenario surely runs
 
 
 class _News:
@@ -40,6 +41,7 @@ class _News:
         self._reached_at = np.full(len(self._names), NEVER)
         self._told, self._via, self._told_at = np.zeros(len(self._names), bool), event.fields.get("via"), event.tick
         self._is_scripted = "held_by" not in event.fields
+        self.given_at, self._is_held_up = event.tick, False  # by the scenario's operator, who was absent
         self.confirm(event)
 
     @property
@@ -72,9 +74,20 @@ class _News:
         if named.any():
             self._sure_since = min(self._sure_since, event.tick)
 
+    def follow_operator(self, now: Moment) -> None:
+        """Without that, an order that nobody is known to have is like one by hand that got no answer."""
+        was_held_up = self._is_held_up
+        self._is_held_up = self._is_scripted and not now.has_operator and not self.known.any()
+        if was_held_up and not self._is_held_up:
+            self.given_at, self._told[:] = now.tick, False
+
+    @property
+    def _is_repeated(self) -> bool:
+        return self._is_scripted and not self._is_held_up
+
     def awaits_a_listener(self, radios: Array, tick: int) -> bool:
         """The scenario's operator repeats an order until a controller that it is addressed to runs."""
-        if self._is_scripted and not self.is_sure:
+        if self._is_repeated and not self.is_sure:
             if (radios & (self._via is None or self._names == self._via)).any():
                 self._sure_since = tick
             return not self.is_sure
@@ -95,7 +108,7 @@ class _News:
         if not (open_ := in_zone & groups.member & ~self.known).any():
             self._reached_at[:] = NEVER
             return
-        if self._is_scripted and not self.known.any():
+        if self._is_repeated and not self.known.any():
             self._told &= open_
             if not self._told.any():
                 self._told, self._told_at = open_ & (self._via is None or self._names == self._via), tick
@@ -129,7 +142,7 @@ class GivenOrder:
 
     def changed_at(self, tick: int) -> int:
         """When it last began or ended."""
-        return max(at for at in (self._news.tick, self._until, (self._end or self._news).tick) if at <= tick)
+        return max(at for at in (self._news.given_at, self._until, (self._end or self._news).given_at) if at <= tick)
 
     def is_changing(self, tick: int) -> bool:
         return tick <= self.changed_at(tick) + DEADLINE_TICKS or tick >= self._until - _CLOCK_SLACK_TICKS
@@ -138,7 +151,12 @@ class GivenOrder:
         """For each device."""
         begins = self._news.may_know_since
         ends = np.minimum(self._end.may_know_since if self._end else NEVER, self._until)
-        return (begins <= last_tick) & ((begins >= first_tick) | (ends >= first_tick) & (ends <= last_tick))
+        is_given = any(
+            first_tick <= each.given_at <= last_tick and each.given_at > each.tick
+            for each in (self._news, self._end)
+            if each
+        )
+        return (begins <= last_tick) & (is_given | (begins >= first_tick) | (ends >= first_tick) & (ends <= last_tick))
 
     def is_hearsay(self, tick: int) -> bool:
         return not self._news.is_sure and tick > self._news.tick + DEADLINE_TICKS
@@ -178,6 +196,7 @@ class GivenOrder:
         addressed = in_zone if self._member is None else self._member
         may_bind = addressed | (self.may_bind & (tick < now.rewired_at + DEADLINE_TICKS))
         for each in filter(None, (news, end)):
+            each.follow_operator(now)
             each.follow_reach(now)
         may_bind &= news.may_know_since < NEVER
         if news.awaits_a_listener(listening := now.radios & (in_zone | addressed), tick):

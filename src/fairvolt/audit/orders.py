@@ -1,7 +1,7 @@
 """Orders: what they excuse, and promise 4's rule that each is obeyed for as long as it stands."""
 
 from bisect import insort
-from collections.abc import Callable
+from collections.abc import Callable, Sequence
 from typing import NamedTuple
 
 import numpy as np
@@ -52,6 +52,7 @@ class Orders:
         self._given: dict[tuple[str, int, str], GivenOrder] = {}
         self._over: Memory | None = None  # of orders that have ended, if a later audit goes on from this one
         self._first_tick = 0
+        self.operator_absences: Sequence[range] = ()
         self._confirmed: set[tuple[str, int]] = set()  # at any time, by zone and id
         self._radios: Grouping | None = None
         self._reported_at = np.full(len(plant.scenario.zones), -NEVER)
@@ -105,8 +106,9 @@ class Orders:
         duties = Duties.of_no_order(running.copy(), plant)
         unbound, idled, on_its_word, soc_kept, soc_maybe_kept = duties
         hearsay, surely_paused = np.zeros((2, len(self.paused_until)), bool)
+        has_operator = not any(tick in absence for absence in self.operator_absences)
         for key, order in list(self._given.items()):
-            now = Moment(tick, groups, zone, *shown, self._reported_at[order.zone])
+            now = Moment(tick, groups, zone, *shown, self._reported_at[order.zone], has_operator)
             matters, is_hearsay = order.follow(now), order.is_hearsay(tick) and key[:2] not in self._confirmed
             if not matters:
                 self._forget(key, tick)

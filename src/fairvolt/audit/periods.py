@@ -30,8 +30,9 @@ from fairvolt.audit.tally import Breach
 from fairvolt.errors import InputError
 from fairvolt.grid.block import Block
 from fairvolt.record import layout, rolling
+from fairvolt.record.operator_absences import operator_absences
 from fairvolt.record.read import Record, with_late_joiners
-from fairvolt.record.starts import grid_starts
+from fairvolt.record.starts import grid_starts, restores
 from fairvolt.units import TICKS_PER_S
 
 
@@ -113,6 +114,9 @@ class _PeriodAudit:
         self._edition_tick = own.first_tick
         self._pieces = rolling.lead_in(since_first, period.from_tick) + within
         self._first_tick = first_tick = self._pieces[0].first_tick
+        self._restores = restores(own.record.info, own.number)
+        if first_tick < own.first_tick and (earlier := last_edition(own.record, own.first_tick)):
+            self._restores += restores(earlier.info)
         logged = range(first_tick, period.end_tick + rolling.GRACE_TICKS)
         self._lines = [
             line for line in own.record.requests(logged) if str(line.get("device")) in self._rows and _is_sound(line)
@@ -157,7 +161,7 @@ class _PeriodAudit:
             at_end.promises["voltage"].doubt(Breach("late", period.from_tick / TICKS_PER_S, detail))
 
         requests = [each for each in parse(self._lines) if each.last_logged_s * TICKS_PER_S >= self._first_tick]
-        ledger = Ledger(False, period.end_tick, period.from_tick)
+        ledger = Ledger(False, period.end_tick, period.from_tick, self._restores)
         if first:
             kva = dict(zip(at_end.devices, at_end.kva.tolist(), strict=True))
             ledger.judge(requests, self._states(first, at_end.states, requests), kva)
@@ -183,6 +187,8 @@ class _PeriodAudit:
         auditor = Auditor(self._region, own_hosts, self._links)
         auditor.begin_at(self._first_tick, self._before.memory)
         auditor.note_grid_starts(grid_starts(self._record.info, self._number))
+        auditor.note_restores(self._restores)
+        auditor.note_operator_absences(operator_absences(self._record))
         auditor.note_edition(tick := self._edition_tick)
         if tick and self._first_tick <= tick:
             auditor.note_new_ranges(tick, charge_in_same_range(last_edition(self._record, tick), self._region))

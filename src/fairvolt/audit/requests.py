@@ -3,7 +3,7 @@
 import math
 import re
 from collections import defaultdict
-from collections.abc import Iterable, Mapping
+from collections.abc import Iterable, Mapping, Sequence
 from dataclasses import dataclass, field
 from itertools import pairwise
 from typing import Any
@@ -13,6 +13,7 @@ import numpy as np
 from fairvolt.audit.durability import State
 from fairvolt.audit.tally import Breach, Tally
 from fairvolt.errors import InputError, require_format
+from fairvolt.record.starts import Restore
 from fairvolt.scenario.model import Scenario
 from fairvolt.units import TICKS_PER_S
 
@@ -104,9 +105,11 @@ def unsent(scenario: Scenario, requests: list[Request], ticks: int) -> int:
 class Ledger:
     """Holds the requests against the states that the record shows."""
 
-    def __init__(self, every_request_is_logged: bool, recorded_ticks: int, from_tick: int = 0) -> None:
+    def __init__(
+        self, every_request_is_logged: bool, recorded_ticks: int, from_tick: int = 0, restores: Sequence[Restore] = ()
+    ) -> None:
         """What came before `from_tick` has been judged already."""
-        self._from_tick = from_tick
+        self._from_tick, self._restores = from_tick, restores
         self.safety, self.durability = Tally(), Tally()
         self.unlogged: list[tuple[str, int]] = []  # device and tick
         self._closed, self._recorded_ticks = every_request_is_logged, recorded_ticks
@@ -146,12 +149,19 @@ class Ledger:
         """Whatever a break in the record hides, it takes back nothing that was acknowledged."""
         for request in requests:
             if (answer := request.answer) and answer.tick < after.tick and not _includes(after, answer):
+                if self._is_taken_back(answer.tick, after.tick):
+                    continue
                 detail = f"request {request.id} had version {answer.version}; its inverter then held {after.version}"
                 self._broken("change undone", after.tick, request.device, f"{detail}, at scale {after.scale:.6g}")
                 return
 
+    def _is_taken_back(self, tick: int, by_tick: int) -> bool:
+        return any(restore.takes_back(tick) and restore.first_tick <= by_tick for restore in self._restores)
+
     def _repeats(self, request: Request, first: State, second: State) -> bool:
         """An unlogged client may have asked for the same again, so a live run needs a retry or a restart as a cause."""
+        if self._is_taken_back(first.tick, second.tick):
+            return False
         retried = request.answer is None or second.tick <= (request.last_logged_s + _IN_FLIGHT_S) * TICKS_PER_S
         return request.scale is not None and (self._closed or retried or second.epoch > first.epoch)
 
@@ -172,7 +182,11 @@ class Ledger:
                 f" {answer.scale:.6g}; its inverter held version {held.version}, scale {held.scale:.6g},"
                 f" enrolled {held.enrolled}"
             )
-            self._broken("acknowledged but not held", answer.tick, request.device, detail)
+            rule = "acknowledged but not held"
+            if not commit and self._is_taken_back(answer.tick, self._recorded_ticks):  # its ticks may be on a shelf
+                self.durability.doubt(Breach(rule, answer.tick / TICKS_PER_S, detail, devices=(request.device,)))
+            else:
+                self._broken(rule, answer.tick, request.device, detail)
         if request.kind == "capacity" and commit and commit.last_outside_tick >= answer.tick:
             until_s = commit.last_outside_tick / TICKS_PER_S
             detail = f"request {request.id} was acknowledged, but the output was past the new rating until {until_s} s"

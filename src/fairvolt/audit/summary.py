@@ -24,6 +24,7 @@ from fairvolt.audit.tally import Breach, Tally
 from fairvolt.audit.voltage import Extreme
 from fairvolt.record import layout
 from fairvolt.record.accounts import write_accounts
+from fairvolt.record.starts import restores
 from fairvolt.scenario.model import Scenario
 from fairvolt.units import TICKS_PER_S, Array
 
@@ -53,7 +54,7 @@ def summarize(
 ) -> Summary:
     """`info` is run.json, or has `live` true while the run goes on."""
     ticks, asked = min(region.ticks for region in findings), parse(requests)
-    ledger = Ledger(info.get("mode") == "simulate" and bool(info.get("complete", True)), ticks)
+    ledger = Ledger(info.get("mode") == "simulate" and bool(info.get("complete", True)), ticks, restores=restores(info))
     states = {name: states for region in findings for name, states in region.states.items()}
     if asked or states:
         kva = {name: kva for region in findings for name, kva in zip(region.devices, region.kva.tolist(), strict=True)}
@@ -88,10 +89,18 @@ def summarize(
         "counts": dict(record.counts),
         "problems": _listed(record.breaches),
     }
-    summary["notes"] = list(info.get("notes", []))
+    summary["notes"] = list(info.get("notes", [])) + _on_restores(info)
     for name, promise in summary["promises"].items():
         promise["detail"] = headline(name, summary)
     return without_proof(summary) if info.get("parts") else summary
+
+
+def _on_restores(info: Mapping[str, Any]) -> list[str]:
+    return [
+        f"At {first_tick / TICKS_PER_S:.0f} s the disks of a grid process and all its hosts were those of "
+        f"{held_tick / TICKS_PER_S:.0f} s, as after a restore. Changes in between were taken back."
+        for held_tick, first_tick in dict.fromkeys(restores(info))
+    ]
 
 
 def request_figures(asked: Sequence[Request], unlogged: list[dict[str, Any]], never_sent: int = 0) -> Summary:

@@ -222,7 +222,8 @@ class GridProcess:
         self._site.closing.tick = lambda: self._tick
         self._site.other_posts[ORDERS_PATH] = partial(note_order, out, scenario)
         self._install()
-        if not (recorded_ticks := recorded_end_tick(out, list(part.regions.values()))):
+        self._recorded_ticks = recorded_ticks = recorded_end_tick(out, list(part.regions.values()))
+        if not recorded_ticks:
             state.shelved_ticks = cache(partial(shelved_end_tick, out, plan["cluster"]))
         former = moves.former_holders(np.isin(moves.ids, part.ids)) if (moves := folder.moves()) else set()
         self._keepers += former.difference(hosts, self._keepers)
@@ -440,7 +441,8 @@ class GridProcess:
     def _note_age_of_disks(self) -> None:
         """Once, when all of its hosts have told theirs."""
         if self._saved_tick is not None and not self._recollection.silent:
-            self._feed.put("held_until", max(self._saved_tick, self._recollection.reached_tick), self._first_tick)
+            held_tick = max(self._saved_tick, self._recollection.reached_tick)
+            self._feed.put("held_until", held_tick, self._first_tick, self._recorded_ticks)
             self._saved_tick = None
 
     def _report(self) -> None:

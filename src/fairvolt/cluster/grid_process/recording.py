@@ -21,11 +21,12 @@ from fairvolt.cluster.grid_process.record import (
     note_restart,
     note_running,
     note_writer,
+    recorded_end_tick,
 )
 from fairvolt.cluster.grid_process.record_disk import RecordDisk
 from fairvolt.cluster.grid_process.roller import Roller, note_reached
 from fairvolt.cluster.grid_process.undone_joins import UndoneJoins
-from fairvolt.cluster.grid_process.undone_orders import note_undone_orders
+from fairvolt.cluster.grid_process.undone_orders import note_restore, note_undone_orders
 from fairvolt.cluster.grid_process.whole_fleet import whole_fleet
 from fairvolt.errors import InputError
 from fairvolt.files import append_lines
@@ -34,7 +35,9 @@ from fairvolt.operator.log import Json
 from fairvolt.operator.scripted import HttpOperator
 from fairvolt.record import layout
 from fairvolt.record.budget import Budget
+from fairvolt.record.operator_absences import note_operator
 from fairvolt.record.rolling_write import DetailRecorder
+from fairvolt.record.starts import Restore
 from fairvolt.record.write import Recorder
 from fairvolt.scenario.model import Scenario
 from fairvolt.scenario.regions import Regions
@@ -90,6 +93,12 @@ def _serve(brief: Brief, inbox: Iterator[tuple], disk: RecordDisk, watch_fd: int
     def note_events(lines: list[Json]) -> None:
         disk.write(append_lines, brief.out / layout.EVENTS, lines)
 
+    def note_absence(regions: Mapping[int, Scenario], reached_tick: int, tick: int) -> None:
+        number = min(regions)
+        note_operator(
+            brief.out, number, range(max(reached_tick, recorded_end_tick(brief.out, [regions[number]])), tick)
+        )
+
     @cache
     def warn_once(problem: str) -> None:
         log("requests_not_sent", level="error", problem=f"{problem}. The scenario's changes and orders wait for it")
@@ -138,13 +147,18 @@ def _serve(brief: Brief, inbox: Iterator[tuple], disk: RecordDisk, watch_fd: int
                     has_listed = True
                 case ("restart", tick):
                     disk.write(note_restart, brief.out, brief.index, tick)
+                    if brief.index == 0 and regions:
+                        disk.write(note_absence, regions, reached_tick, tick)
                     if tick and not missed:
                         missed = MissedOrders(brief.folder, brief.out, zones, tick, note_events)
                         held.callback(missed.close)
                 case ("credential", credential) if missed:
                     missed.credential = credential
-                case ("held_until", tick, first_tick):
+                case ("held_until", tick, first_tick, recorded_ticks):
                     disk.write(note_undone_orders, brief.out, zones, tick, first_tick)
+                    disk.write(
+                        note_restore, brief.out, brief.index, Restore(int(tick), int(first_tick)), recorded_ticks
+                    )
                 case ("ended",) if roller:
                     disk.write(note_running, brief.out, brief.index, False)
                 case ("widen", part, region):

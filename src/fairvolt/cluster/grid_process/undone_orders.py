@@ -1,17 +1,26 @@
-"""Orders, and ends of orders, that a record holds and a restore of every disk has undone."""
+"""A restore of every disk, and the orders and ends of orders in a record that it has undone."""
 
 from collections.abc import Collection, Sequence
 from pathlib import Path
 
 from fairvolt.files import append_lines
 from fairvolt.host.shown import SAVING_GAP_TICKS
-from fairvolt.record import layout
+from fairvolt.record import layout, rolling
 from fairvolt.record.read import Record
+from fairvolt.record.starts import Restore, with_restore
+from fairvolt.record.write import finish_record
 from fairvolt.scenario.model import Event, Scenario
 from fairvolt.scenario.order_events import order_id, with_id
 from fairvolt.units import TICKS_PER_S
 
 _UNSAVED_TICKS = SAVING_GAP_TICKS + TICKS_PER_S  # what a power cut can take from all disks
+
+
+def note_restore(out: Path, index: int, restore: Restore, recorded_ticks: int) -> None:
+    """Unless the disks lack nothing of the record: other grid processes may only have run on without them."""
+    if recorded_ticks > restore.held_tick + _UNSAVED_TICKS:
+        with rolling.locked(out):
+            finish_record(out, complete=False, **with_restore(Record(out).info, index, restore))
 
 
 def note_undone_orders(out: Path, zones: Collection[str], held_tick: int, first_tick: int) -> None:
