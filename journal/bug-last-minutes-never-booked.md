@@ -8,3 +8,6 @@
 A lock against that would let a `check` hold up control. Minutes that wait in `detail/` are the lesser fault, so the bug stays open.
 
 **Test.** An expected failure in `endless/test_backups.py`.
+
+**Weighed later, and not built.** A sealer that outlives the grid process is killed with it by systemd, a container or a shutdown.
+To keep stepping while the backlog is judged would get the process killed after a supervisor's 10 s, and leave a hole.

@@ -11,4 +11,4 @@ To load the audit at every start was tried, and cost each 0.45 s.
 
 **Cost.** The first start of an installation compiles for 14 s of processor time more. A grid process that gets SIGTERM after a `prepare`, and never starts again, leaves its last minutes to `check`.
 
-Test: `tests/cluster/test_changeover.py::test_a_restart_for_a_new_edition_waits_for_no_verdict`.
+The special case for a later edition was [undone](bug-sigterm-after-prepare-booked-nothing.md), with its test.

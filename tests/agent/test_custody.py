@@ -7,6 +7,7 @@ import pytest
 from driver_box import BATTERY_ROW, SOLAR_ROW, TIMER, after, changed, driven, stating
 from inverter_bench import Quirks, eventually
 from known_faults import assert_mended, still_broken
+from local_state import LocalState
 
 from fairvolt.agent.identity import Identity, Match
 from fairvolt.control.registry.records import NOTE_LIMIT_BYTES
@@ -29,9 +30,9 @@ def test_only_a_serial_number_proves_a_unit(shown, match):
     assert Identity(*shown).match("Sun Co X 5 1.0 A17") == match
 
 
-def engaged_with_a17(box):
+def engaged_with_a17(box, serial="A17"):
     def prepare(bench):
-        stating(1, SN="A17", Vr="1.0")(bench)
+        stating(1, SN=serial, Vr="1.0")(bench)
         bench.servers[0].set(*TIMER, 77)
 
     return driven(box, SOLAR_ROW, Quirks(), prepare=prepare)
@@ -124,3 +125,34 @@ def test_a_record_has_room_for_all_that_it_may_owe(box):
         return {"identity": identity, "to_restore": to_restore, "revert_s": 3}
 
     assert len(replace(state, **unit(), owed=[unit() for _ in range(3)]).note()) <= NOTE_LIMIT_BYTES
+
+
+def test_a_nameless_replacement_of_a_nameless_unit_keeps_its_own_settings(box):
+    box = engaged_with_a17(box, "0000")
+    show(box, "0000", its_own := box.as_found | {TIMER: 600})
+    box.release()
+    assert box.server.settings() == its_own
+
+
+@still_broken("a record has room for the settings of three units that are away")
+def test_the_first_of_four_units_that_left_unreleased_gets_its_settings_back(box):
+    box = engaged_with_a17(box)
+    engagement = {name: getattr(box.state.now, name) for name in ("engaged", "to_restore")}
+    for serial in ("B1", "B2", "B3", "B4"):
+        box.state.save(**engagement)
+        show(box, serial, box.as_found)
+        move_on(box)
+        engagement["identity"] = f"{box.server.quirks.make} OpenDER 1.0 {serial}"
+    owed = [debt["identity"].split()[-1] for debt in box.state.now.owed]
+    assert owed[-3:] == ["B1", "B2", "B3"]
+    assert_mended("A17" in owed, owed)
+
+
+@still_broken("with no copy of its record, the agent's settings pass for the installer's")
+def test_a_box_that_has_lost_every_copy_hands_back_the_first_settings(box):
+    box = engaged_with_a17(box)
+    box.state = LocalState()
+    show(box, "A17")
+    assert box.engage() == ""
+    box.release()
+    assert_mended(changed(box) == {}, changed(box))
