@@ -3,10 +3,12 @@
 from contextlib import closing
 from pathlib import Path
 
+from fairvolt.control.rules import find_rule
 from fairvolt.host.changeover import Changeover
 from fairvolt.host.holdings import Holdings, migrate
 from fairvolt.host.process import HostProcess
-from fairvolt.host.spare import serve_spare
+from fairvolt.host.spare import is_to_be_added, serve_spare
+from fairvolt.precompile import ready_kernels
 from fairvolt.wire.folder import ClusterFolder
 from fairvolt.wire.service import Stop
 
@@ -17,6 +19,10 @@ def serve_host(
     changeover = Changeover(folder, "host", index, data, stop)
     while True:
         placed = changeover.begin(migrate)
+        with changeover.starting():
+            if is_to_be_added(placed, index):  # once the handover has begun, others wait for it
+                find_rule(placed.plan()["control"], placed.path)
+                ready_kernels()
         with changeover.starting(), closing(Holdings(placed, index, listen, changeover)) as holdings:
             changeover.awaits = holdings.awaits
             if index in placed.plan()["spare"]:

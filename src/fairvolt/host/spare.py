@@ -18,12 +18,16 @@ from fairvolt.wire.service import give_way, must_restart
 _WAKE_S = 0.05
 
 
+def is_to_be_added(folder: ClusterFolder, index: int) -> bool:
+    following = folder.following()
+    return bool(following and index in folder.plan()["spare"] and index not in following.plan()["spare"])
+
+
 def serve_spare(
     folder: ClusterFolder, index: int, listen: str | None, generation: int, changeover: Changeover, route: Route
 ) -> int:
     """It tells any grid process that calls what it has kept."""
-    addresses, following, moves = folder.addresses(), folder.following(), folder.moves()
-    is_new = bool(following and index not in following.plan()["spare"])
+    addresses, moves, is_new = folder.addresses(), folder.moves(), is_to_be_added(folder, index)
 
     def is_needed() -> bool:
         may_have_had_devices = not moves or index in moves.before
