@@ -85,6 +85,29 @@ def test_a_read_that_is_delayed_on_its_way_does_not_prolong_a_command(box, may_w
     box.drive(0, 1, box.gives(4, 1))
 
 
+def test_it_ends_its_vars_too_though_ending_its_limit_took_until_its_last_look_was_old(box):
+    """That write has restarted the timer of its vars."""
+    box = engaged(box)
+    box.drive(-1, -1, box.gives(3, -1))
+    driver, revert_s = box.driver, box.settings.inverter.revert_s
+    undo, outcome = driver.registers.undo, []
+
+    def end_slowly(unit):
+        def slow_undo(step):
+            undo(step)
+            unit.controls._read_s = time.monotonic() - revert_s - 0.01
+
+        driver.registers.undo = slow_undo
+        unit.controls.read()
+        driver._end_own_command(unit.controls)
+        outcome.extend(box.server.get(123, name) for name in ("WMaxLim_Ena", "VArPct_Ena"))
+        raise Closed
+
+    driver._read_nameplate = end_slowly
+    box.drive(-1, -1, lambda: not driver.alive)
+    assert outcome == [0, 0]
+
+
 @still_broken("a request restarts the timer when it arrives, and Modbus cannot withdraw it")
 def test_nor_if_its_sender_has_died_meanwhile(box):
     box = engaged(box)

@@ -17,6 +17,7 @@ from fairvolt.control.facts.holder import Holder
 from fairvolt.control.orders.order import Order, OrderKind
 from fairvolt.control.orders.signatures import public_key_of, signed
 from fairvolt.host.switch_desk import parse_switch
+from fairvolt.operator.giving import Giving
 from fairvolt.operator.spreading import counted_disks
 from fairvolt.scenario.events import with_events
 from fairvolt.signals import Why
@@ -222,17 +223,44 @@ def test_a_moved_section_leaves_its_old_pause_while_two_hosts_are_dead():
     assert not Ordered(two_feeders(*events, duration_s=20), hosts=6).cluster.node.core.orders.why_idle(3)
 
 
-@pytest.mark.parametrize("end", [{}, pytest.param({"for_s": 6}, marks=still_broken("an old disk would look the same"))])
-def test_a_host_that_is_upgraded_in_a_pause_is_resumed_beside_hosts_that_never_answer(end):
-    scenario = sunny(20, order(3, "pause", id="a", **end), crash(8, on(0), 2), order(14, "resume", ends=["a"]))
+def idle_after_an_upgrade(monkeypatch, *events):
+    """At each tick. As under 0.2.0, no host answers, no inverter has a mark, and orders are keyed by a CRC."""
+    new, scenario = Giving._new, sunny(40, *events)
+    monkeypatch.setattr(Giving, "_new", lambda *terms: new(*terms)._replace(is_crc_keyed=True))
     cluster = VirtualCluster(scenario, "corridor", place(NOON, 5), 5)
-    core, run = cluster.node.core, RegionRun(scenario, cluster, lambda block: None)
+    core, run, idle = cluster.node.core, RegionRun(scenario, cluster, lambda block: None), []
     core.catching_up.talk = lambda *_: []
-    for tick in range(190):
+    for _ in range(390):
         run.grid._terminals.mark[:] = 0
         run.step()
-        assert tick != 130 or end or core.orders.idle.all()
-    assert_mended(core.orders.idle is None, core.orders.idle)
+        idle.append([bool(core.orders.why_idle(device)) for device in core.ids.tolist()])
+    return np.array(idle)
+
+
+def test_a_host_that_is_upgraded_in_a_pause_is_resumed_beside_hosts_that_never_answer(monkeypatch):
+    events = order(3, "pause", id="a"), crash(8, on(0), 2), order(14, "resume", ends=["a"])
+    idle = idle_after_an_upgrade(monkeypatch, *events)
+    assert idle[130].all() and not idle[189:].any()
+
+
+@pytest.mark.parametrize("terms", [{"kind": "pause"}, {"kind": "opt_out", "member": on(0)[0]}])
+def test_so_is_one_whose_order_runs_out_while_it_is_down(monkeypatch, terms):
+    idle = idle_after_an_upgrade(monkeypatch, order(3, for_s=6, **terms), crash(8, on(0), 2))
+    assert idle[70].any() and not idle[189:].any()
+
+
+@pytest.mark.parametrize("cut", [(), ({"at_s": 24, "kind": "partition", "devices": on(0)},)])
+@pytest.mark.parametrize("terms", [{"kind": "pause"}, {"kind": "opt_out", "member": on(0)[0]}])
+def test_but_not_if_its_disk_is_old_and_lacks_the_next_order(monkeypatch, terms, cut):
+    events = order(2, for_s=3, **terms), order(20, **terms), *cut, crash(26, on(0), 1, "old")
+    assert idle_after_an_upgrade(monkeypatch, *events)[272:, NAMES.index(on(0)[0])].all()
+
+
+def test_a_controller_that_thaws_fetches_the_opt_out_that_it_missed_though_its_rule_has_a_radio():
+    frozen = {"at_s": 3, "kind": "pause", "devices": NAMES[-1:], "down_s": 10}
+    run = Ordered(sunny(20, frozen, order(5, "opt_out", member=NAMES[-1]), DEAF), only_radio_fails=True)
+    assert (run.column("why", 14, 20)[:, -1] == Why.OPTED_OUT).all()
+    assert run.breaches == []
 
 
 @still_broken("a radio asks at most once a second, and gets one order in a letter")

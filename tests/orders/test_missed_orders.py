@@ -1,5 +1,6 @@
 """Controllers that cannot know all of their zone's orders yet: after a lost disk, a switching or their installation."""
 
+from dataclasses import replace
 from types import SimpleNamespace
 
 import numpy as np
@@ -52,6 +53,26 @@ def test_two_hosts_that_missed_a_pause_do_not_command_while_all_that_had_it_are_
     run = Ordered(sunny(32, order(10, "pause"), crash(8, on(3, 4), 13), crash(20, on(0, 1, 2), 6)), hosts=5)
     assert run.summary["promises"]["safety"]["kept"] and not run.acting(31, 32).any()
     assert_mended(not (acting := run.acting(25, 26).sum()), acting)
+
+
+@pytest.mark.parametrize("terms", [PAUSE, {"kind": "opt_out", "member": NOON.devices.name[FAR_BATTERIES][0]}])
+def test_a_quick_restart_goes_on_ramping_down_though_its_output_lags(terms):
+    slow = replace(NOON.devices, ramp_kw_s=NOON.devices.kw * 0.05)
+    run = Ordered(sunny(36, *EVENING, SAG | {"at_s": 3}, order(25, **terms), crash(31, FAR, 0.1), devices=slow))
+    assert (np.diff(run.column("cmd_kw", 31.4, 33)[:, FAR_BATTERIES.argmax()]) < 0).all()
+    assert run.summary["promises"]["safety"]["kept"] and run.summary["promises"]["durability"]["kept"]
+
+
+@still_broken("no first command is within a step of both the set-point and the output, so the old one is left to lapse")
+def test_so_does_one_whose_inverter_gives_none_of_its_command():
+    slow, fading = replace(NOON.devices, ramp_kw_s=NOON.devices.kw * 0.02), replace(NOON.inverters, vars_fade=True)
+    roof = np.flatnonzero(NOON.devices.kind != BATTERY)[-1]
+    events = order(30, "pause"), {"at_s": 30, "kind": "solar", "to": 0}, crash(33, [NAMES[roof]], 0.1)
+    run = Ordered(sunny(40, *events, devices=slow, inverters=fading))
+    held_ticks = (np.diff(run.column("cmd_kvar", 33.4, 37)[:, roof]) == 0).sum()
+    assert abs(run.column("q_kvar", 33, 40)[:, roof]).max() < 1e-3 and held_ticks < 20
+    assert run.summary["promises"]["safety"]["kept"] and run.summary["promises"]["durability"]["kept"]
+    assert_mended(not held_ticks, held_ticks)
 
 
 def test_a_reserve_ramps_a_discharge_down_as_soon_as_a_pause_does():
@@ -189,3 +210,19 @@ def test_a_pause_holds_through_an_old_disk_and_old_grid_data_while_it_hears_nobo
     idle = run.control.node.core.orders.idle
     assert idle[:-20].all()
     assert_mended(idle.all(), (idle == 0).sum())
+
+
+@still_broken("after lost grid data one answer of its zone will do, or two dead hosts would stop all control")
+def test_so_does_it_while_it_hears_only_hosts_that_missed_the_pause():
+    faults = crash(8, on(3, 4), 18), crash(25, on(1, 2), 8), crash(25, on(0), 1, "old")
+    scenario, hosts = sunny(40, order(10, "pause"), *faults), place(NOON, 5)
+    run = RegionRun(scenario, VirtualCluster(scenario, "corridor", hosts, 5), lambda block: None)
+    cut_hosts_apart(run.control.node)
+    orders, terminals, lapsed = run.control.node.core.orders, run.grid._terminals, []
+    for tick in range(390):
+        if tick == 255:
+            terminals.curve[:] = terminals.mark[:] = 0
+        run.step()
+        lapsed += [tick] * (tick > 262 and not orders.why_idle(int(hosts.argmin())))
+    assert orders.idle.all() and max(lapsed, default=0) < 350
+    assert_mended(not lapsed, len(lapsed))

@@ -38,6 +38,7 @@ from fairvolt.wire.zones import zones_of
 TABLES, HOSTS = two_feeders(duration_s=600), np.arange(6) % 3
 IDS = {name: id_ for id_, name in enumerate(TABLES.devices.name)}
 FIRST_ZONE = zones_of(TABLES, dict(enumerate(HOSTS.tolist())))[TABLES.zones[0]]
+NEW_ZONES_PAUSE = Order(1, 1, OrderKind.PAUSE, 0, 0)
 
 
 def with_tail_in(zone):
@@ -220,17 +221,33 @@ def test_a_device_that_is_alone_on_its_side_of_a_switch_obeys_the_zone_of_its_ow
     assert bool(core.orders.why_idle(6)) == (paused == zone)
 
 
-@still_broken("it takes its former zone's pauses before its own zone's has borne out its mark")
-def test_nor_does_it_take_a_later_one_if_it_loses_its_disk_in_its_new_zones_pause():
+def paused_in_both_zones(down_s):
+    """A moved device is about to lose its disk. Its former zone's pause came after the move."""
     first, moved = Running(TABLES), with_tail_in(1)
-    second = Running(with_events(moved, [crash(8, TABLES.devices.name[[0, 3]].tolist(), 1, "lost")]), first)
+    second = Running(with_events(moved, [crash(8, TABLES.devices.name[[0, 3]].tolist(), down_s, "lost")]), first)
     second.core.facts.former_homes = dict(former_homes(moved, TABLES, ()))
-    second.core.facts.give([2, 3, 4, 5], signed((own := Order(1, 1, OrderKind.PAUSE, 0, 0)).fact(), KEY))
+    second.core.facts.give([2, 3, 4, 5], signed(NEW_ZONES_PAUSE.fact(), KEY))
     second.give("pause", id="crew")
-    second.wait(8)
-    in_force = second.core.orders.in_force(3)
-    assert own in in_force
-    assert_mended(in_force == [own], in_force)
+    return second
+
+
+def test_nor_does_it_take_a_later_one_if_it_loses_its_disk_in_its_new_zones_pause():
+    running = paused_in_both_zones(down_s=1)
+    running.wait(8)
+    assert running.core.orders.in_force(3) == [NEW_ZONES_PAUSE]
+    assert Running(with_tail_in(1), running).core.orders.in_force(3) == [NEW_ZONES_PAUSE]
+
+
+@still_broken("no order that is left gives its mark, so that may have been of the former zone's pause")
+def test_nor_if_its_new_zone_is_resumed_while_it_is_down():
+    running = paused_in_both_zones(down_s=4)
+    running.wait(3)
+    running.core.facts.give([2, 4, 5], signed(NEW_ZONES_PAUSE._replace(given_s=9, ended=True).fact(), KEY))
+    running.wait(8)
+    wrongly_idle = {*running.idle} - {0, 1}
+    running.give("resume", ends=["crew"])
+    assert running.idle == [] and wrongly_idle <= {3}
+    assert_mended(not wrongly_idle, wrongly_idle)
 
 
 def test_each_source_of_a_handover_gives_a_host_all_the_orders_that_it_has():

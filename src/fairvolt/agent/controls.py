@@ -110,11 +110,17 @@ class Controls(ControlState):
 
     def end_unseen(self) -> bool:
         """This start's command, with no look first, for where each request prolongs it. True if all was taken."""
-        for name in reversed(self._found):
-            if name in self._commanded and self._was_read_lately:
-                with contextlib.suppress(InverterError):  # it may yet land, and so prolong the other control
+        has_prolonged = False
+        for name in [name for name in reversed(self._found) if name in self._commanded]:
+            with contextlib.suppress(InverterError):  # it may yet land, and so prolong the other control
+                if self._was_read_lately or (has_prolonged and self._is_still_own(name)):
                     self.end_without_leave([name])
+                    has_prolonged = True
         return not self._commanded
+
+    def _is_still_own(self, name: str) -> bool:
+        """It looks, unless a replacement has had the time to command the same values."""
+        return time.monotonic() - self._read_s <= 2 * self._revert_s and name in self.own(self.read())
 
     def end_without_leave(self, names: Collection[str]) -> None:
         """Even a box that may not write may do what a revert timer should have done."""

@@ -116,6 +116,11 @@ def command(
                 _begin_from_output(device, memory, standing.inverter_scale[device.row], traits.finds_jobs)
         for i in lanes:
             _aim_within_reach(devices[tile, i], views[tile, i].reach)
+        few = starting
+        while few:
+            i, few = next_of(few)
+            if devices[tile, i].is_new and _is_only_idled(devices[tile, i], views[tile, i], standing):
+                _ease(devices[tile, i], memories[tile, i], traits.finds_jobs)
         for i in lanes:
             device = devices[tile, i]
             if device.kind == BATTERY:
@@ -197,6 +202,18 @@ def _begin_from_output(device: Device, memory: Memory, inverter_scale: float, fi
     if memory.first_command.is_stranded(seen):
         # The output may never reach a curve's set-point, as in the dark. A start then ramps from the output alone.
         seen.cmd_kvar = device.safe_kvar.nearest(seen.q_kvar)
+    _ease(device, memory, finds_jobs)
+
+
+@inlined
+def _is_only_idled(device: Device, view: LaneView, standing: Standing) -> bool:
+    """An order has left it no reach, but its rating is as its inverter has it."""
+    return view.idle and device.member and 0 < standing.inverter_scale[device.row] <= standing.scale[device.row]
+
+
+@compiled
+def _ease(device: Device, memory: Memory, finds_jobs: bool) -> None:
+    seen = device.seen
     # Beside a job the output is an estimate, so half of the step is kept for its error.
     near_kw = device.step / 2 if _is_estimated(device, memory, finds_jobs) else device.step
     # Aiming a whole step down, it would find no command while the output still lags, however slightly.

@@ -4,7 +4,7 @@ It takes only what the operator has signed, so an order that hosts have lost sta
 """
 
 import threading
-from collections.abc import Callable, Collection, Sequence
+from collections.abc import Callable, Collection, Iterator, Sequence
 from functools import cache
 from pathlib import Path
 
@@ -50,27 +50,33 @@ class MissedOrders:
 
     def _work(self) -> None:
         try:
-            self._ask(self._recorded())
+            recorded = self._recorded()
+            for about in self._replies():
+                if missed(recorded, *about, self._tick):  # unless its giver, or another reply, has noted it since
+                    self._note(missed(recorded := self._recorded(), *about, self._tick))
         except (InputError, OSError) as error:
             log("orders_not_fetched", level="warning", problem=f"{error}. The audit may not know of some orders")
 
-    def _ask(self, recorded: Sequence[Event]) -> None:
+    def _replies(self) -> Iterator[tuple[str, int, Json]]:
+        """With each zone's name and number."""
         folder, addresses = self._folder, self._folder.addresses()
         access = cache(lambda credential: machines_access(folder, addresses, Keyring(credential)))
         zones = {name: zone for name, zone in read_zones(folder.placed_path).items() if name in self._zones}
         unasked = {host: [name for name, zone in zones.items() if host in zone.hosts] for host in addresses.serving}
+
+        def ask(host: int) -> Iterator[tuple[str, int, Json]]:
+            for name in unasked[host].copy():
+                asking = {"zone": zones[name].number}
+                _, reply = call(addresses.serving[host], access(self.credential), ORDERS_PATH, asking, _WAIT_S)
+                if "devices" not in reply:
+                    return
+                if any(each["running"] for each in reply["devices"]) or not reply["devices"]:
+                    unasked[host].remove(name)
+                    yield name, zones[name].number, reply
+
         while any(unasked.values()) and not self._closed.wait(_ASK_AGAIN_S):
-            for host, names in unasked.items() if self.credential else ():
-                for name in names.copy():
-                    asking = {"zone": zones[name].number}
-                    _, reply = call(addresses.serving[host], access(self.credential), ORDERS_PATH, asking, _WAIT_S)
-                    if "devices" not in reply:
-                        break
-                    if any(each["running"] for each in reply["devices"]) or not reply["devices"]:
-                        names.remove(name)
-                        about = name, zones[name].number, reply, self._tick
-                        if missed(recorded, *about):  # unless its giver, or another host's reply, has noted it since
-                            self._note(missed(recorded := self._recorded(), *about))
+            for host in unasked if self.credential else ():
+                yield from ask(host)
 
     def _recorded(self) -> list[Event]:
         return recorded_orders(Record(self._out).scenario, self._zones)
@@ -88,7 +94,7 @@ def missed(recorded: Sequence[Event], zone: str, number: int, reply: Json, tick:
     ended -= {order_id(name) for fields in by_hand for name in fields.get("ends", ())}
     lines: list[Json] = []
     for (_, id_), event in standing_orders(recorded, tick).items():
-        if id_ in ended or (event.at_s < sweep.before_s and id_ not in sweep.kept):
+        if id_ in ended or sweep.voids_given(id_, event.at_s):
             free = [each["device"] for each in running if f"{id_:08x}" not in each["in_force"]]
             lines.append({"order": "resume", "ends": [f"{id_:08x}"], "held_by": free})
     for order in orders:

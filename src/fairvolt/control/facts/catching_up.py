@@ -1,6 +1,6 @@
 """A host fetches a zone's facts from the other hosts, over their network, for controllers that may lack some.
 
-benchmarks/models/order_quorum.m checks the quorum.
+benchmarks/models/order_quorum.m checks the quorum, and host_orders.m who must wait for it.
 """
 
 import zlib

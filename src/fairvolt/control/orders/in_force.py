@@ -334,10 +334,12 @@ class Orders:
 
     def _personal(self, place: _Place, unended: Collection[Order]) -> set[Order]:
         """Those that bind it in whichever zone it is."""
-        pauses = {order for order in unended if order.kind == OrderKind.PAUSE}
-        has_lost = self._doubts.may_have_lost_a_pause(place.device)
-        own = pauses if place.is_stepper else inherited(self._facts, place.device, place.home, pauses, has_lost)
-        return own | {order for order in unended if order.kind == OrderKind.OPT_OUT}
+        if place.is_stepper:
+            return {order for order in unended if order.idles}
+        opt_outs = {order for order in unended if order.kind == OrderKind.OPT_OUT}
+        lost_mark = self._doubts.lost_idle_mark(place.device)
+        _, at_start = self._first_end_ticks.get(place.device, (0, {}))
+        return opt_outs | inherited(self._facts, place.device, place.home, unended, lost_mark, at_start)
 
     def _check_disk(self, device: int, standing: Collection[Order], end_ticks: dict[Order, float]) -> None:
         start_tick, at_start = self._first_end_ticks.setdefault(device, (self._tick, end_ticks))
@@ -350,6 +352,8 @@ class Orders:
                 self._doubts.starts.pop(device, None)
             else:
                 self._doubts.starts[device] = mark
+                if any(order.idles and order.is_crc_keyed for order in at_start):
+                    self._doubts.upgraded.add(device)
 
     def _note_limits(self, device: int, standing: Collection[Order], unended: Collection[Order]) -> bool:
         doubted, limits_before = self._doubts.starts.get(device, 0), self._limits.pop(device, set())

@@ -55,7 +55,7 @@ def zone_named(name: int) -> int:
 def is_accounted_for(name: int, held: Mapping[Key, Fact]) -> bool:
     """These have that order, its end, or a sweep that voids it."""
     zone, id_, given_s = _NAME.unpack(name.to_bytes(_NAME.size))
-    is_swept = sweep_of(zone, held).voids(Order(zone, id_, OrderKind.PAUSE, 0, given_s))
+    is_swept = sweep_of(zone, held).voids_given(id_, given_s)
     return is_swept or any(order.id == id_ for order in orders_in(held))
 
 

@@ -89,7 +89,10 @@ class Sweep(NamedTuple):
     kept: frozenset[int] = frozenset()
 
     def voids(self, order: Order) -> bool:
-        return order.given_s < self.before_s and order.id not in self.kept
+        return self.voids_given(order.id, order.given_s)
+
+    def voids_given(self, id_: int, given_s: float) -> bool:
+        return given_s < self.before_s and id_ not in self.kept
 
     def fact(self) -> Fact:
         """Unsigned."""
