@@ -72,6 +72,21 @@ def test_a_quick_batterys_lagging_value_ramps_into_a_cut():
     assert written[-1] == -1
 
 
+@pytest.mark.parametrize("takes_span", [False, True])
+@pytest.mark.parametrize("asked_kw", [[3, 2, 1, 0, 0], [4] * 5], ids=["its controller follows", "or not"])
+def test_a_discharge_ramps_down_to_a_new_reserve(takes_span, asked_kw):
+    settings = settings_of(BATTERY_ROW, ("127.0.0.1", 1), told={"ramp_kw_s": 1, "poll_s": 1})
+    values, written = ControlValues(settings), [0]
+    ratings = Ratings(settings, SimpleNamespace(nameplate=Nameplate(*[None] * 6), make=""))
+    for second in range(-5, 0):
+        values.interpret(Reading(second, 1, 0, 0, 0, 0.5))
+    for poll, kw in enumerate([1, 2, 3, 4, *asked_kw]):
+        ratings.reserve_soc, reading = 0.8 * (poll >= 4), Reading(0, 1, written[-1], 0, 0, 0.5)
+        kw = values.of(SetPoint(kw, 0, 1, True), reading, ratings, False, takes_span=takes_span)["battery power"]
+        written.append(0 if kw == UNUSED else kw)
+    assert written == pytest.approx([0, 1, 2, 3, 4, 3, 2, 1, 0, 0])
+
+
 @pytest.mark.parametrize("kw", [0.007, -0.007])
 def test_a_quick_battery_gives_a_small_share_and_then_lets_go(kw):
     settings = settings_of(BATTERY_ROW, ("127.0.0.1", 1), told={"poll_s": 1, "lag_s": 2.2})

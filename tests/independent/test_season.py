@@ -12,6 +12,7 @@ from independent.verdicts import Verdicts
 
 PAUSE = {"id": "a", "zone": "F01", "kind": "pause", "terms": [], "for_s": float("inf")}
 WIPE = {"node": 0, "down_s": 30, "up_s": 31, "disk": "lost", "restarts": True}
+AT_REVOKE = {"down_s": 39, "up_s": 42}
 
 
 def command(at_s, verb, *words, **about):
@@ -42,6 +43,10 @@ def test_an_honest_history_passes_and_a_wiped_host_has_time_to_catch_up():
     assert broken_rules(35, {"orders": [], "moved_switches": []}, troubles=[WIPE]) == []
 
 
+def test_the_grid_process_is_one_of_a_revocations_three_disks():
+    assert broken_rules(troubles=[AT_REVOKE | {"node": 1}]) == []
+
+
 @pytest.mark.parametrize(
     ("rule", "lie"),
     [
@@ -55,6 +60,7 @@ def test_an_honest_history_passes_and_a_wiped_host_has_time_to_catch_up():
         ("a token is known until it is voided", {"at_s": 30, "code": 401}),
         ("TLS checks out, and a read-only token changes nothing", {"at_s": 30, "code": 200}),
         ("two disks acknowledge nothing", {"troubles": [{"node": 1, "down_s": 9, "up_s": 12}]}),
+        ("two disks acknowledge nothing", {"troubles": [AT_REVOKE | {"node": node} for node in (1, "grid")]}),
         ("a command exits as its worst answer", {"more_commands": [command(5, "enroll", rows=2)]}),
         (
             "a summary hides no dead process",

@@ -69,8 +69,11 @@ class Ratings:
                 return f"it is rated {own * scale:g} {unit} here, but its nameplate says {stated:g}"
         return ""
 
-    def within(self, commands: Commands, scale: float, soc: float | None) -> Commands:
-        """Inside the device's rating times `scale`, its charge range, and the inverter's nameplate and settings."""
+    def within(self, commands: Commands, scale: float, soc: float | None, is_ramped: bool = False) -> Commands:
+        """Inside the device's rating times `scale`, its charge range, and the inverter's nameplate and settings.
+
+        An ordered reserve bounds all but what `is_ramped` toward it, since the ramp outranks an order.
+        """
         own, stated, nameplate = self._own, self._inverter.nameplate, self.nameplate
         kva, kw = min(own["kva"] * scale, nameplate.kva), min(own["kw"] * scale, nameplate.kw)
         inject, absorb = (
@@ -88,7 +91,7 @@ class Ratings:
             kw_per_soc, soc = own["kwh"] * 3600 / self._longest_flow_s, soc or 0
             out_kw, in_kw = (kw if most is None else most for most in (stated.discharge_kw, stated.charge_kw))
             floor, ceiling = stated.charge_range
-            spare_soc = max(soc - max(own["soc_min"], floor, self.reserve_soc), 0)
+            spare_soc = max(soc - max(own["soc_min"], floor, 0 if is_ramped else self.reserve_soc), 0)
             out_kw = min(spare_soc * kw_per_soc * own["efficiency"], out_kw * stated.may_discharge)
             in_kw = min(max(min(own["soc_max"], ceiling) - soc, 0) * kw_per_soc, in_kw * stated.may_charge)
             bounded[BATTERY_CONTROL] = min(max(commands[BATTERY_CONTROL], -in_kw, -most_kw), out_kw, most_kw)

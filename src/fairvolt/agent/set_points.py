@@ -210,7 +210,7 @@ class ControlValues:
     def _bounded(self, ramped: Commands, ratings: Ratings, scale: float, reading: Reading) -> tuple[Commands, float]:
         """And the scale that they are inside. What is written may lag a set-point that is inside a new cut already."""
         old_scale = max(scale, self.scale) if self._last else scale
-        new, old = (ratings.within(ramped, each, reading.soc) for each in (scale, old_scale))
+        new, old = (ratings.within(ramped, each, reading.soc, is_ramped=True) for each in (scale, old_scale))
         limit = {name: min(ramped[name], new[name], old[name]) for name in ramped.keys() & {LIMIT_CONTROL}}
         return old | limit, scale if new | limit == old | limit else old_scale
 

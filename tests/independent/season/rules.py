@@ -62,7 +62,8 @@ def judge_disks(seen, verdicts):
             for each in seen.troubles
             if each["down_s"] < command["sent_s"] and command["ended_s"] < each["up_s"] and not each.get("cut")
         }
-        if is_first and len(set(range(seen.hosts)) - unable) < DISKS:
+        keepers = {*range(seen.hosts), *["grid"] * ("voids" in command)}  # it keeps revocations, but no orders
+        if is_first and len(keepers - unable) < DISKS:
             verdicts.expect("orders", "two disks acknowledge nothing", not acknowledged(command), title(seen, command))
 
 

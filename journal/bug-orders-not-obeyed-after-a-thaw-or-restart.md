@@ -1,0 +1,17 @@
+# An order was not obeyed after a thaw or a quick restart
+
+**Found by** fresh seeds of the outside check's `generate_safety.py`, as `order not obeyed`. We took the four for one bug, of a fault in mid-ramp. They are three.
+
+| seeds | how it showed | cause | fix |
+|---|---|---|---|
+| 501403, 502100 | A controller that was frozen when it was opted out commanded for 7 s more after its thaw | Only under a rule with no radio did a thaw ask the hosts. The others waited for a digest to differ | Every thaw asks |
+| 420033 | After a crash of 0.1 s in mid-ramp, 0.2 kW stood for 1.4 s | A first command is eased to within a step of the lagging output. The clip to the controller's reach came next, and under an order that is 0, so it undid the easing. No command fitted until the output was within 0.0001 kW | A row that only an order idles is eased again after that clip, and before the guard of its charge |
+| 500108 | After such a crash, a set-point of 0.13 kW stood until it expired, while the re-entering inverter gave nothing | No command is within a step of both the set-point and the output | Open |
+
+**Wrong guess.** The record's epoch rises only with the first accepted command, so the second looked like a slow recovery of the record.
+
+**Not chosen** for the third: to command neutral at once, as the output is. A controller cannot always tell that an earlier command of its start was taken, and the jump would then pass the ramp. The wait moves no power, and ends within 2 s.
+
+**Cost.** One round of questions among the hosts at each thaw of a simulated controller.
+
+**Tests.** `test_a_controller_that_thaws_fetches_the_opt_out_that_it_missed_though_its_rule_has_a_radio`, `test_a_quick_restart_goes_on_ramping_down_though_its_output_lags`, and the expected failure after that.
