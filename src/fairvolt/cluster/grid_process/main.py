@@ -414,7 +414,8 @@ class GridProcess:
         due_s, now_s = self._pace.due_s(tick), time.monotonic()
         self._timing.tick(tick, due_s, now_s)
         for host, rows in self._state.step(now_s - due_s):
-            if len(safe := self._limits.same_in(self._endpoint.edition_of(host), rows)):
+            safe = self._limits.same_in(self._endpoint.edition_of(host), rows)
+            if len(safe) and self._beat_tick(tick) <= tick:  # or a host would date an order by a time long past
                 self._endpoint.send(host, Kind.MEASUREMENTS, tick, safe)
         self._record_blocks()
         if self._catch_up():
@@ -503,14 +504,19 @@ class GridProcess:
         self._state.catch_up(self._install())
         if self._recollection.has_a_quorum:
             self._has_noted_run(self._run)
-        if self._others and self._may_skip and (lag_s := self._lag_s(tick)) > _MOST_LAG_S:
-            beat_tick = min(tick + int(lag_s / TICK_S), self._scenario.ticks - 1)
-            self._state.skip_to(beat_tick - beat_tick % TICKS_PER_S)
+        self._state.skip_to(self._beat_tick(tick))
         if skips := self._tick > tick:
             self._record_blocks()
             self._hearing = HearingLog(resumed=True)
             self._pace.skip_to(self._tick, time.monotonic())
         return skips
+
+    def _beat_tick(self, tick: int) -> int:
+        """The one to skip to. It is no later than `tick`, unless that is far behind the other grid processes."""
+        if not (self._others and self._may_skip) or (lag_s := self._lag_s(tick)) <= _MOST_LAG_S:
+            return tick
+        beat_tick = min(tick + int(lag_s / TICK_S), self._scenario.ticks - 1)
+        return beat_tick - beat_tick % TICKS_PER_S
 
     def _lag_s(self, tick: int) -> float:
         """Behind the other grid processes. Of one that has died since, only the hosts know."""
