@@ -138,6 +138,14 @@ def test_a_far_end_whose_devices_are_all_retired_is_held(street):
     assert_kept(run.summary)
 
 
+@still_broken("guardians stand in for their neighbors only")
+def test_so_is_one_whose_boxes_are_gone_too(street):
+    world, retired = street(30, 4, range(1, 13), source_pu=0.995, solar=0, load=1), retire(range(13, 31), 15)
+    gone = {"at_s": 20, "kind": "crash", "devices": retired["devices"], "down_s": 500}
+    summary = play(world, 60, [retired, gone], every_ticks=10).summary
+    assert_kept(summary, "voltage: late", "voltage: out too often", most=400)
+
+
 @still_broken("a silent guardian stands in for one opted-out home, by the lead that it last heard")
 def test_a_silent_zone_holds_a_far_end_that_has_opted_out(street):
     world = street(16, 10, [3, 7, 11], source_pu=1.04, solar=0.3, load=0.15)

@@ -129,6 +129,25 @@ def test_retiring_all_of_the_ieee_8500_is_no_worse_than_no_control(ieee8500):
     assert_mended(excess_pu < 0.01, excess_pu)
 
 
+@still_broken("the taps have answered the vars, which end at once")
+def test_releasing_all_of_the_ieee_8500_is_no_worse_than_no_control(ieee8500, monkeypatch):
+    """To the grid, a release is a pause that does not wind down: commands and standby curves end together."""
+    monkeypatch.setattr("fairvolt.control.node.wind_down", lambda *_: None)
+    pauses = [{"at_s": 80, "kind": "order", "order": "pause", "zone": zone} for zone in ieee8500.zones]
+    world = replace(ieee8500, solar=1.0, load=0.4)
+    excess_pu = run(world, 85, pauses).summary["v_max_pu"] - run(world, 2, rule="none").summary["v_max_pu"]
+    assert excess_pu < 0.09
+    assert_mended(excess_pu < 0.01, excess_pu)
+
+
+@still_broken("an overpowering zone lets go of its vars gradually, or it would ring")
+def test_a_sudden_loss_of_sun_on_the_ieee_8500_is_no_worse_than_no_control(ieee8500):
+    cloud = {"at_s": 80, "kind": "solar", "to": 0.2}
+    excess_pu = excess_over_no_control_pu(replace(ieee8500, solar=1.0, load=0.4), 86, [cloud])
+    assert excess_pu < 0.07
+    assert_mended(excess_pu < 0.01, excess_pu)
+
+
 @still_broken("silent roofs let go of their vars gradually, or the zone would ring")
 def test_silent_roofs_of_the_ieee_8500_do_not_push_away_under_a_cloud(ieee8500):
     events = [{"at_s": 14, "kind": "silence"}, {"at_s": 17, "kind": "solar", "to": 0.2}]

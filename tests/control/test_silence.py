@@ -1,7 +1,7 @@
 """A silent device among others that are not, and the end of a silence."""
 
 import pytest
-from known_faults import assert_kept, still_broken
+from known_faults import assert_kept, assert_mended, still_broken
 from member_feeders import SLOW
 from zone_runs import device_at, needing, play, turning_mild, zone
 
@@ -96,3 +96,14 @@ def test_a_silent_zone_of_slow_inverters_ends_a_spill_after_a_large_relief():
     world = needing(-1.34966, zone(10, 851544, poll_s=1.0, dead_s=0.5, lag_s=1.0))
     relief = {"at_s": 12, "kind": "source", "to": round(world.source_pu - 0.04324, 4)}
     assert_kept(play(world, 54, [{"at_s": 1, "kind": "silence"}, relief]).summary)
+
+
+@still_broken("so short a silence may be a lapse, through which it keeps its group's ratio")
+def test_a_controller_goes_by_its_own_voltage_from_2_s_into_a_silence():
+    run = play(needing(-0.5, zone(30)), 30, [{"at_s": 20, "kind": "silence"}])
+    assert_kept(run.summary)
+    silent = run[20:]
+    ratio = silent.ratio[:, silent.v_pu[0].argmin()]  # its own bus needs far less than the group gives
+    left_after_s = silent.t_s[abs(ratio - ratio[0]) > 0.05][0] - 20
+    assert left_after_s < 5
+    assert_mended(left_after_s < 3, left_after_s)  # the last frames are under way for up to 0.5 s

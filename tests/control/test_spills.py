@@ -2,7 +2,7 @@
 
 import pytest
 from known_faults import assert_kept, still_broken
-from zone_runs import needing, play, zone
+from zone_runs import host_devices, needing, play, zone
 
 from fairvolt.control.rules import DEFAULT_RULE
 from fairvolt.launch.campaign.run import run_seed
@@ -51,3 +51,12 @@ def test_a_spill_ends_in_time_after_a_gradual_relief_with_an_overrated_swing():
 @still_broken("with its swing overrated twofold, a wide zone asks for a deep spill too slowly")
 def test_a_deep_spill_comes_in_time_in_a_wide_zone_with_an_overrated_swing():
     assert_kept(play(needing(-1.4, zone(300, swing_error=2)), 25).summary, "voltage: late")
+
+
+@still_broken("the zone takes back all of a spill that it still needs most of")
+def test_the_ratio_does_not_dip_below_the_need_after_hosts_have_returned():
+    world = needing(-2, zone(150, 2, step_pu=0.00042, poll_s=1, dead_s=0.5, lag_s=2))
+    dead = host_devices(world, 3, 1) + host_devices(world, 3, 2)
+    run = play(world, 65, [{"at_s": 10, "kind": "crash", "devices": dead, "down_s": 35}], every_ticks=10)
+    assert run[50:56].in_band
+    assert_kept(run.summary, "voltage: out too often", most=45)

@@ -6,7 +6,7 @@ import numpy as np
 import pytest
 from control.test_changed_devices import REAL_METERS, rerate
 from control.test_public_feeders import public_feeder
-from known_faults import assert_kept, still_broken
+from known_faults import assert_kept, assert_mended, still_broken
 from zone_runs import MILD, play
 
 from fairvolt.commissioning.commission import commission
@@ -111,3 +111,32 @@ def test_a_slow_raised_battery_lets_go_in_time_after_a_step_of_the_source(street
     run = street([*map(battery, range(1, 6)), battery(6, 30, 34, ramp=1.5)], 0.93, 0, events, meters="")
     assert (np.diff(run[46:60].cmd_kw[:, -1]) < -1.49).all()
     assert_kept(run.summary, "harm: pushed out of band", most=90)
+
+
+@still_broken("a zone goes at the pace of its slowest lag, but not of its slowest ramp")
+def test_a_battery_whose_ramp_takes_20_s_is_fair_in_time_after_a_reversal(street):
+    reversal = {"at_s": 35, "kind": "source", "to": 1.07}
+    run = street([*map(battery, range(1, 6)), battery(6, ramp=0.25)], 0.95, 0, [reversal], seconds=90)
+    assert_kept(run.summary, "fairness: unfair", most=50)
+
+
+def entering_after_a_fall(street, over_s):
+    """All trip, and wait under a high source while the ratio winds up."""
+    trips = "[inverters]\ntrip_pu = 1.1\nreenter_s = 10\nreenter_ramp_s = 5\n"
+    events = [{"at_s": 5, "kind": "source", "to": 1.25}, {"at_s": 10, "kind": "source", "to": 1.08}]
+    events += [{"at_s": 25, "kind": "source", "to": 0.958, "over_s": over_s}]
+    run = street([*roofs(1, 2, 3, 4), roof(6, 30, 60), battery(6, 30, 60), battery(5)], 1.04, 0.5, events, trips, 60)
+    assert run[20:25].common.max() == -2
+    assert_kept(run.summary)
+    return run
+
+
+def test_inverters_that_enter_again_after_a_step_down_of_the_source_push_nobody_out(street):
+    assert entering_after_a_fall(street, 0).summary["v_min_pu"] > 0.95
+
+
+@still_broken("a slide is no shock, so the ratio is let go by plan, as if they had followed it")
+def test_nor_do_they_after_a_slide(street):
+    out_pu = 0.95 - entering_after_a_fall(street, 5).summary["v_min_pu"]
+    assert out_pu < 0.022
+    assert_mended(out_pu < 0, out_pu)

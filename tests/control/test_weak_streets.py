@@ -90,7 +90,7 @@ def test_a_street_whose_far_half_is_dead_is_held_in_time(tmp_path):
     charges = {3: 0.949, 6: 0.5, 8: 0.201, 12: 0.5, 13: 0.5, 15: 0.5}
     dead = [*(f"roof{n}" for n in range(9, 17)), "battery12", "battery13"]
     summary = sun_step_after_deaths(tmp_path, 3.44, charges, 1.043, dead, unmetered_at=8, roof_kw=7.2)
-    assert_kept(summary, "voltage: late", "voltage: out too often", most=558)
+    assert_kept(summary, "voltage: late", most=30)
 
 
 def test_no_marginal_spill_is_kept_for_a_dead_home(tmp_path):

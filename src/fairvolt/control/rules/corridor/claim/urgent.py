@@ -68,6 +68,7 @@ class Pressing(LaneState):
         hindered = pushes.guard + plan.most_needed(other, GUARD, KNOTS) > 0
         overtaken = hindered and needs.own.thrown_pu[side] > 0 and (ahead_pu > 0 or needs.sensed.in_shock())
         stale |= overtaken and strain_pu + ahead_pu > PRESSED_PU
+        stale |= side == LOW and _has_fallen_from_own_spill(claims)
         hindered &= needs.sensed.since_shock_s < _FRESH_S + needs.voltage.poll_s - TICK_S
         hindered &= plan.marks[PLACE + other] < claims.timetable.tick
         hindered &= side == LOW or strain_pu > PRESSED_PU  # a high source puts many in their guard at any time
@@ -102,6 +103,14 @@ def is_pressed(claims: Claims, side: int) -> bool:
     bearable_pu = where(unbound, BAND_PU - own.guard_pu[side], pressed_pu) - own.ahead_pu[side]
     strained = (needs.voltage.strain_pu[side] > bearable_pu) & own.able
     return strained and needs.unsuspected_pu(side) > minimum(bearable_pu, PRESSED_PU)
+
+
+@inlined
+def _has_fallen_from_own_spill(claims: Claims) -> bool:
+    """Its bus may seem to bear that spill only because inverters that wait to re-enter have yet to follow it."""
+    needs = claims.needs
+    has_asked = claims.plan.ratio[1] < -SPILLING and claims.made_lately(HIGH)
+    return has_asked and needs.sensed.in_shock() and needs.terms.judges_spill and not claims.plan.at_odds
 
 
 @inlined

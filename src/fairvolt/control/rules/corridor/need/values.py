@@ -198,7 +198,8 @@ class Needs(NamedTuple):
         aim_pu = self.limits.aim_pu[side]
         thin_pu = RESERVE_GUARD_PU * clip(base * (side == HIGH) - 0.8, 0.3, 0.8)
         # Near a source, a guard that grew as fast as the spill helps would ask for ever more of it.
-        thin_pu = clip(_GUARD_PER_SPILL * self.voltage.spilled_pu(base), 0.3 * RESERVE_GUARD_PU, thin_pu)
+        earned_pu = clip(_GUARD_PER_SPILL * self.voltage.spilled_pu(base), 0.3 * RESERVE_GUARD_PU, thin_pu)
+        thin_pu = where(self.sensed.ward_is_highest, thin_pu, earned_pu)  # whose voltage is only an estimate
         guard_pu = where(self._reserve_costs_sun(side), thin_pu, self.own.battery_guard_pu)
         # The vars keep their guard, or they would go with the spill and put the bus out.
         least_pu = where(side == HIGH, maximum(aim_pu, self.limits.spill_aim_pu), aim_pu)

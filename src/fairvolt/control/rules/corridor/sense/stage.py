@@ -254,6 +254,7 @@ class Sense(LaneState):
         self._sensed.called, self._sensed.asks_around = wards.called, wards.asks_around
         self._sensed.checking, self._sensed.alarmed = wards.checking, wards.alarmed
         self._sensed.covering, self._sensed.since_return_s = wards.covering, wards.since_return_s
+        self._sensed.ward_is_highest = wards.unswung_pu > 0
         self._sensed.covering_bare = wards.covering_bare & (self._uneven_s <= 0)
         self._sensed.deserted = self._voices.are_few(jumps.since_shock_s)
         permille = where(self._shortfalls.permille < FIRST_PERMILLE, self._shortfalls.permille, raises.permille)

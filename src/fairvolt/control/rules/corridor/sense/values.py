@@ -100,6 +100,7 @@ class Sensed(LaneState):
     alarmed: Flag  # and a bus would be out of band if that ward were dead
     covering: Flag  # for a ward that seems dead,
     covering_bare: Flag  # and holds no standby curve
+    ward_is_highest: Flag  # of the buses in its care, and surely dead
     deserted: Flag  # it has just seen a shock, and has heard few radios since
     since_return_s: F32  # of a high ward that had seemed dead
     rating_permille: F32  # of its commissioned help if it gives less, or else of its first rating
