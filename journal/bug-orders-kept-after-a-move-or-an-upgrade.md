@@ -4,7 +4,7 @@
 
 **A moved device took its former zone's later pause,** if it lost its disk while its own zone was paused. A mark does not say which pause was lost, so it took all of its former home, and saved that.
 Now it gives them up if its own orders turn out to give that mark. It keeps those that its disk had at the start, since a mark can be a few ticks older than a pause.
-If its own pause was resumed while it was down, nothing gives the mark, and it still takes them. A bit in the mark for "inherited" would not tell: a pause from before the restart on new tables was marked as its own zone's.
+If its own pause had `--for` and was resumed while it was down, nothing gives the mark, and it still takes them. A bit in the mark for "inherited" would not tell: a pause from before the restart on new tables was marked as its own zone's.
 
 **An order that ran out while its host was down for the upgrade** left its devices neutral. Their inverters had no curves and no marks, and hosts of 0.2.0 never answer.
 Now such a controller also goes on once a frame from another host, with no doubt of its own, shows the same facts. That takes a pause or an opt-out of 0.2.0 on its disk, so it applies to upgrades alone.

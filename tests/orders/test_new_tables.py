@@ -221,12 +221,12 @@ def test_a_device_that_is_alone_on_its_side_of_a_switch_obeys_the_zone_of_its_ow
     assert bool(core.orders.why_idle(6)) == (paused == zone)
 
 
-def paused_in_both_zones(down_s):
+def paused_in_both_zones(down_s, pause=NEW_ZONES_PAUSE):
     """A moved device is about to lose its disk. Its former zone's pause came after the move."""
     first, moved = Running(TABLES), with_tail_in(1)
     second = Running(with_events(moved, [crash(8, TABLES.devices.name[[0, 3]].tolist(), down_s, "lost")]), first)
     second.core.facts.former_homes = dict(former_homes(moved, TABLES, ()))
-    second.core.facts.give([2, 3, 4, 5], signed(NEW_ZONES_PAUSE.fact(), KEY))
+    second.core.facts.give([2, 3, 4, 5], signed(pause.fact(), KEY))
     second.give("pause", id="crew")
     return second
 
@@ -238,9 +238,9 @@ def test_nor_does_it_take_a_later_one_if_it_loses_its_disk_in_its_new_zones_paus
     assert Running(with_tail_in(1), running).core.orders.in_force(3) == [NEW_ZONES_PAUSE]
 
 
-@still_broken("no order that is left gives its mark, so that may have been of the former zone's pause")
-def test_nor_if_its_new_zone_is_resumed_while_it_is_down():
-    running = paused_in_both_zones(down_s=4)
+@pytest.mark.parametrize("ticks", [0, pytest.param(999, marks=still_broken("an end lacks its order's times"))])
+def test_nor_if_its_new_zone_is_resumed_while_it_is_down(ticks):
+    running = paused_in_both_zones(4, NEW_ZONES_PAUSE._replace(length_ticks=ticks))
     running.wait(3)
     running.core.facts.give([2, 4, 5], signed(NEW_ZONES_PAUSE._replace(given_s=9, ended=True).fact(), KEY))
     running.wait(8)

@@ -86,7 +86,7 @@ class CatchingUp:
     def warn(self, lost_marks: Mapping[tuple[int, int], list[int]]) -> None:
         """An opt-out gives each device another mark, and a pause gives all the same."""
         commonest = {key: Counter(filter(None, marks)).most_common(1)[0][1] for key, marks in lost_marks.items()}
-        lost = {key for key, count in commonest.items() if count >= min(2, len(lost_marks[key]))}
+        lost = {key for key, count in commonest.items() if count > 1}
         for key in lost - self._lost_pauses:
             self._asking.setdefault(key, set())
         self._lost_pauses = lost

@@ -19,13 +19,14 @@ from fairvolt.control.orders.marks import (
     MARKS,
     PRESUMED,
     SOME_PAUSE,
+    is_borne_out,
     is_idle,
     mark_of,
     name_of_latest,
     past_marks,
     presumed_limits,
 )
-from fairvolt.control.orders.order import CLOCK_ERROR_S, Order, OrderKind, needs_signature, orders_in
+from fairvolt.control.orders.order import CLOCK_ERROR_S, Order, OrderKind, ends_for, needs_signature, orders_in
 from fairvolt.control.orders.running_out import has_run_out, note_run_out
 from fairvolt.control.orders.signatures import is_signed
 from fairvolt.control.registry.placement import Placement
@@ -311,7 +312,10 @@ class Orders:
         if (left := self._zones.pop(device, zone)) != zone:
             self._doubts.note_move(device, left)
         unended = [order for order in held if not order.ended]
-        zones, personal = (zone, self._doubts.moves.get(device, zone)), self._personal(place, unended)
+        personal = self._personal(place, unended)
+        if self._presumed(device) > SOME_PAUSE and self._peers.share_a_clock:  # a box may also doubt its clock
+            self._explain_idle_mark(place, unended, personal)
+        zones = zone, self._doubts.moves.get(device, zone)
         end_ticks = {
             order: known[order] if order in known else self._first_end_tick(place, order)
             for order in unended
@@ -340,6 +344,18 @@ class Orders:
         lost_mark = self._doubts.lost_idle_mark(place.device)
         _, at_start = self._first_end_ticks.get(place.device, (0, {}))
         return opt_outs | inherited(self._facts, place.device, place.home, unended, lost_mark, at_start)
+
+    def _explain_idle_mark(self, place: _Place, unended: Collection[Order], personal: Collection[Order]) -> None:
+        """By orders that have ended since, or by those of a zone that a switch took it out of as it started."""
+        device, mark = place.device, self._presumed(place.device)
+        for zone in dict.fromkeys([place.zone, *(order.zone for order in unended if order not in personal)]):
+            own = [order for order in unended if order.zone == zone or order in personal]
+            if is_borne_out(mark, own, ends_for(device, [zone, place.home], self._facts.held_by(device))):
+                self._recalled.pop(device, None)
+                self._doubts.starts.pop(device, None)
+                if zone not in (place.zone, self._doubts.moves.get(device)):
+                    self._doubts.note_move(device, zone)
+                return
 
     def _check_disk(self, device: int, standing: Collection[Order], end_ticks: dict[Order, float]) -> None:
         start_tick, at_start = self._first_end_ticks.setdefault(device, (self._tick, end_ticks))

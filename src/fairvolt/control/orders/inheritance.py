@@ -5,8 +5,8 @@ from collections.abc import Collection
 
 from fairvolt.control.facts.fact import MOST_MARKS, NO_ZONE, Fact, FactKind
 from fairvolt.control.facts.gossip import Facts
-from fairvolt.control.orders.marks import idle_mark
-from fairvolt.control.orders.order import Order, OrderKind
+from fairvolt.control.orders.marks import is_borne_out
+from fairvolt.control.orders.order import Order, OrderKind, ends_for
 
 _KEY = FactKind.HOME.value, 0
 
@@ -24,8 +24,9 @@ def inherited(
     old_home, *subjects = struct.unpack(f"<{len(noted.value) // 4}I", noted.value) if noted else (home,)
     left = old_home, facts.former_homes.get(device) if lost_mark else None
     own = {each for each in pauses if each.zone != home and (each.zone in left or each.fact().subject in subjects)}
-    native = (each for each in unended if each.zone == home or each.kind == OrderKind.OPT_OUT)
-    mistaken = own.difference(at_start) if own and lost_mark == idle_mark(native) else set()
+    native = [each for each in unended if each.zone == home or each.kind == OrderKind.OPT_OUT]
+    had_none = own and lost_mark and is_borne_out(lost_mark, native, ends_for(device, [home], facts.held_by(device)))
+    mistaken = own.difference(at_start) if had_none else set()
     own -= mistaken
     is_news = mistaken or any(each.fact().subject not in subjects for each in own)
     if old_home != home or (pauses and not noted) or is_news:

@@ -17,6 +17,7 @@ _LIMITS = _RESERVE_STEPS * _BAND_STEPS**2
 SOME_PAUSE = 25_856  # or opt-out. The marks above it say which, and those below it give limits, and a check of theirs
 MARKS = 2**15
 _CHECKS = MARKS - SOME_PAUSE - 1
+_MOST_ENDS = 4  # each is one more chance in `_CHECKS` that a lost pause goes unseen
 _NAME = struct.Struct("<HII")
 
 
@@ -40,6 +41,18 @@ def past_marks(unended: tuple[Order, ...]) -> set[int]:
 
 def idle_mark(unended: Iterable[Order]) -> int:
     return SOME_PAUSE + 1 + sum(map(_check_of, unended)) % _CHECKS
+
+
+def is_borne_out(mark: int, unended: Collection[Order], ends: Iterable[Order]) -> bool:
+    """Whether these orders gave that idle mark, before the last few of those that have ended did."""
+    had = [*unended]
+    if idle_mark(had) == mark:
+        return True
+    for end in sorted(ends, key=lambda end: end.given_s, reverse=True)[:_MOST_ENDS]:
+        had.append(end._replace(length_ticks=0, ended=False))
+        if idle_mark(had) == mark:
+            return True
+    return False
 
 
 def name_of_latest(in_force: Iterable[Order]) -> int:
@@ -78,6 +91,8 @@ def presumed_limits(mark: int) -> list[Order]:
 
 @lru_cache(maxsize=4096)
 def _check_of(order: Order) -> int:
+    """That of an order with no end has no date, so that its end gives it again."""
+    order = order if order.length_ticks else order._replace(given_s=0)
     return zlib.crc32(struct.pack(f"<{len(order)}q", *order))
 
 

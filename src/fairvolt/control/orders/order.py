@@ -4,7 +4,7 @@ import hashlib
 import math
 import struct
 import zlib
-from collections.abc import Mapping
+from collections.abc import Collection, Iterator, Mapping
 from contextlib import suppress
 from enum import IntEnum
 from functools import lru_cache
@@ -156,6 +156,12 @@ def is_swept(held: Mapping[Key, Fact], fact: Fact) -> bool:
 def orders_in(held: Mapping[Key, Fact]) -> list[Order]:
     """Ended ones too."""
     return sorted(order for fact in held.values() if (order := order_in(fact)) and not is_swept(held, fact))
+
+
+def ends_for(device: int, zones: Collection[int], held: Mapping[Key, Fact]) -> Iterator[Order]:
+    """Of its own opt-outs, and of those zones' other orders."""
+    ends = filter(None, (order_in(fact) for fact in held.values() if fact.version >= _ENDED))
+    return (end for end in ends if (end.terms == device if end.kind == OrderKind.OPT_OUT else end.zone in zones))
 
 
 def latest_order(held: list[Fact]) -> list[Key]:
