@@ -25,7 +25,7 @@ from fairvolt.launch.hosting import run as studying
 from fairvolt.launch.hosting import table as hosting_table
 from fairvolt.launch.hosting.fleet import USUAL_CASES
 from fairvolt.launch.hosting.limits import Limits
-from fairvolt.record import layout
+from fairvolt.record import layout, rolling
 from fairvolt.record.read import Record
 from fairvolt.scenario.load import as_if_loaded, load_scenario
 from fairvolt.scenario.model import Scenario
@@ -121,9 +121,22 @@ class Run:
             if unknown or not names:
                 raise InputError(f"names: no device is named {min(map(repr, unknown))}" if names else "names: is empty")
             filters.append(("device", "in", names))
+
+        def read(path: Path) -> pd.DataFrame:
+            return pd.read_parquet(layout.for_arrow(path), filters=filters, read_dictionary=["device"])
+
         with self._own_record():
-            path = layout.for_arrow(self.folder / layout.DEVICES)
-            table = pd.read_parquet(path, filters=filters, read_dictionary=["device"])
+            latest = []
+            for piece in self._record.unsealed():
+                with suppress(FileNotFoundError):  # it has been sealed since
+                    latest.append(read(piece.paths[0]).query("t_s % 1 == 0"))
+            is_sealed = not self._record.rolls or rolling.pieces_on(self.folder)
+            parts = [read(self.folder / layout.DEVICES), *latest] if is_sealed else latest
+        if not parts:
+            raise InputError(f"{self.folder}: holds no tick yet")
+        table = parts[0]
+        if latest:
+            table = pd.concat(parts).drop_duplicates(["t_s", "device"]).astype({"device": "category"})
         return table.sort_values("t_s", kind="stable", ignore_index=True)
 
     def buses(self, t_s: float) -> pd.DataFrame:

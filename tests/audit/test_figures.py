@@ -7,6 +7,7 @@ from audit_runs import audit, doctored, feeder, findings_of, judge, load, play, 
 from tiny_grids import event, fitted, tiny
 
 from fairvolt.audit.auditor import Auditor
+from fairvolt.audit.group_history import groups_at, upgraded
 from fairvolt.audit.least import LeastRatio
 from fairvolt.audit.plant import Plant
 from fairvolt.audit.series import read_series, write_series
@@ -86,7 +87,7 @@ def test_the_series_and_its_file(block, tmp_path):
     assert series.islands[[5, 6], 0].tolist() == [1, 2]
     assert series.ratio[[3, 19], 0] == pytest.approx([0, 0.5], abs=1e-3)
     assert series.v_min_pu[2, 0] == pytest.approx(0.9424, abs=1e-4)
-    assert series.group_history[1][-1].tolist() == [0, 1, 1, 1]
+    assert groups_at(series.group_history, 10**6, 4).tolist() == [0, 1, 1, 1]
 
 
 def test_the_least_ratio_puts_each_zones_worst_bus_on_the_edge():
@@ -114,3 +115,9 @@ def test_the_customer_who_lost_most_sun_is_named():
 def test_sun_lost_to_a_trip_counts():
     most = audit(fitted(feeder(load(0, -8), duration_s=20), trip_pu=1.1, trip_s=1.0))["most_sun_lost"]
     assert most["share"] > 0.9 and most["lost_kwh"] == most["tripped_kwh"]
+
+
+def test_the_groups_that_a_release_stored_whole_are_the_same_as_changes():
+    ticks, labels = np.array([3, 40, 90]), np.array([[0, 0, 1, -1], [-1, 0, 1, 1], [0, 1, 2, 0]], np.int32)
+    history = upgraded((ticks, labels))
+    assert [groups_at(history, tick, 4).tolist() for tick in (0, 89, 90)] == labels.tolist()

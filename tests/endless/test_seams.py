@@ -10,6 +10,7 @@ import pytest
 from endless.test_ungiven_orders import two_towns
 from rolling_runs import RollingRun, endless, evening_with_jobs, states
 
+from fairvolt import Run
 from fairvolt.audit.check import check
 from fairvolt.audit.sealing import seal
 from fairvolt.audit.so_far import Scope, verdict_so_far
@@ -170,3 +171,12 @@ def test_cuts_in_and_after_an_outage_change_nothing(tmp_path, seed):
     times = {"open": rng.integers(200, 500), "close": rng.integers(600, 1900)}
     outage = [{"at_s": int(tick) / 10, "kind": kind, "switch": "S"} for kind, tick in times.items()]
     assert same_in_parts(with_events(load_scenario(tables), outage), tmp_path, rng)["dead_bus_s"] > 0
+
+
+@pytest.mark.parametrize("sealed_s", [0, 12])
+def test_the_python_api_has_the_rows_of_seconds_that_are_not_yet_sealed(tmp_path, sealed_s):
+    run = RollingRun(tmp_path, endless(), "none")
+    (run.run(sealed_s).stop() if sealed_s else run).run(30)
+    live = Run(tmp_path).devices(from_s=5)
+    assert live.t_s.unique().tolist() == [*range(5, 30)]
+    pd.testing.assert_frame_equal(live, Run(run.stop().out).devices(from_s=5), check_categorical=False)

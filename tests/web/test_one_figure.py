@@ -8,6 +8,7 @@ import pytest
 from pages import saved
 
 import fairvolt as api
+from fairvolt.audit.group_history import groups_at
 from fairvolt.audit.series import read_series
 from fairvolt.cli import main
 from fairvolt.grid.trips import Service
@@ -81,12 +82,23 @@ def test_a_list_of_verdicts_that_is_cut_short_says_so(spreading, tmp_path, monke
 def test_a_frame_has_the_audits_ratio_while_inverters_return_from_an_outage(tmp_path):
     zones = api.simulate(replace(api.load("storm:300"), duration_s=220), tmp_path, jobs=1).zones()
     record, [series] = Record(tmp_path), read_series(tmp_path)
-    [region], (ticks, labels) = record.regions(), series.group_history
+    [region] = record.regions()
     camera, returning = Camera(region), 0
     for block in record.blocks(region, only_ticks=np.arange(1309, 2200, 10)):
-        frame = camera.take(block, 0, labels[ticks.searchsorted(block.first_tick, "right") - 1])
+        frame = camera.take(block, 0, groups_at(series.group_history, block.first_tick, len(region.devices)))
         audits = zones[zones.t_s == block.first_tick // 10].set_index("zone").ratio.dropna()
         shown = frame.counts["zone_ratio"][[*map(region.zones.index, audits.index)]] / 5000
         assert shown == pytest.approx(audits.to_numpy(), abs=0.3)
         returning += (block.service == Service.REENTERING).any()
     assert returning > 50
+
+
+def test_an_early_cut_keeps_its_islands_through_hundreds_of_later_changes(tmp_path):
+    town = replace(api.load("small:24"), events=(), duration_s=480)
+    names = town.devices.name.tolist()
+    crashes = [{"at_s": 30 + 2 * n, "kind": "crash", "devices": [names[n % 24]], "down_s": 1} for n in range(220)]
+    cut = [{"at_s": 10, "kind": "partition", "devices": names[:3]}, {"at_s": 20, "kind": "heal"}]
+    zones = api.simulate(with_events(town, cut + crashes), tmp_path, jobs=1).zones()
+    [series], islands = read_series(tmp_path), zones.groupby("t_s").islands.sum()
+    assert len(set(series.group_history[0])) > 400 and islands[15] > islands[5]
+    assert [groups_at(series.group_history, 10 * t_s + 9, 24).max() + 1 for t_s in range(480)] == islands.tolist()

@@ -13,6 +13,7 @@ from typing import Any, get_args, get_type_hints
 import numpy as np
 
 from fairvolt.audit.findings import Findings
+from fairvolt.audit.group_history import upgraded
 from fairvolt.audit.stitch import stitched
 from fairvolt.audit.summary import merged
 from fairvolt.errors import InputError, require_format
@@ -21,7 +22,7 @@ from fairvolt.record.accounts import DAMAGED_ARRAYS, Book, in_one_book
 from fairvolt.saving import write_whole
 from fairvolt.units import Array
 
-FORMAT = 1
+FORMAT = 2  # 1 had whole rows of groups
 
 _MOST_UNLOGGED = 100
 # In a memory:
@@ -108,7 +109,7 @@ def read_judged(path: Path, blank: Findings, bus_names: Array) -> Judged:
     try:
         with np.load(io.BytesIO(path.read_bytes())) as arrays:
             tree = json.loads(arrays["tree"].tobytes())
-            require_format(path, tree["format"], FORMAT)
+            require_format(path, tree["format"], 1, FORMAT)
             content = tree["judged"], {**arrays, _FULL_OF_NAMES: bus_names}
             judged = _by_name(_decoded(*content, Judged(blank)), content, blank)
     except InputError:
@@ -118,9 +119,8 @@ def read_judged(path: Path, blank: Findings, bus_names: Array) -> Judged:
     if not judged.spans:  # as a release wrote it
         length = judged.audited_ticks + judged.findings.record.counts["ticks missing"]
         judged = replace(judged, spans=[(judged.findings.ticks - length, judged.findings.ticks)])
-    series, (ticks, labels) = judged.findings.series, judged.findings.series.group_history
-    history = ticks, _laid_over(np.full((len(ticks), len(blank.devices)), -1, labels.dtype), labels)
-    return replace(judged, findings=replace(judged.findings, series=replace(series, group_history=history)))
+    series = replace(judged.findings.series, group_history=upgraded(judged.findings.series.group_history))
+    return replace(judged, findings=replace(judged.findings, series=series))
 
 
 def end_tick_in(path: Path) -> int:

@@ -11,6 +11,7 @@ import numpy as np
 from fairvolt import files
 from fairvolt.audit.costs import NAIVE_PER_DEVICE_S
 from fairvolt.audit.fairness import bounds
+from fairvolt.audit.group_history import GroupChanges, GroupHistory, upgraded
 from fairvolt.audit.groups import Groups, Partition
 from fairvolt.audit.plant import Plant
 from fairvolt.audit.ratios import Span, nearest_zero
@@ -20,13 +21,12 @@ from fairvolt.record.joined import is_installed
 from fairvolt.units import TICKS_PER_S, Array
 
 FILE = "series.npz"
-FORMAT = 2  # 1 had no messages_before
+FORMAT = 3  # 2 had whole rows of group_labels, and 1 no messages_before
 GROUP = np.dtype(
     [("t_s", "<f8"), ("zone", "<u4"), ("first_device", "<u4"), ("size", "<u4"), ("ratio", "<f4"), ("spread", "<f4")]
 )
 
 _GROUPS_PER_ZONE = 8
-_MAX_HISTORY = 400
 _BY_ZONE = ("ratio", "spread", "islands", "fair", "soc_min", "soc_mean", "soc_max")
 _ROW_TYPES: dict[str, Any] = dict.fromkeys((*_BY_ZONE, "v_min_pu", "v_max_pu"), np.float32)
 _ROW_TYPES |= {"t_s": float, "messages": int, "out_of_band_buses": int, "groups": GROUP}
@@ -53,7 +53,7 @@ class Series:
     naive_messages_per_s: int
     out_of_band_buses: Array
     groups: Array  # GROUP rows for each zone's largest groups; `zone` indexes `zones`
-    group_history: tuple[Array, Array]  # ticks, and each device's group from then on; thinned when long
+    group_history: GroupHistory
 
 
 class _Roll:
@@ -84,7 +84,7 @@ class SeriesBuilder:
         self._feeders = np.unique(buses.feeder[buses.watched].astype(str))
         self.note_customers()
         self._rows = defaultdict[str, bytearray](bytearray)  # an array for each second would take five times as much
-        self._history: list[tuple[int, Array]] = []
+        self._history = GroupChanges()
         self._shown: Groups | None = None
         self._roll: _Roll | None = None
         self._begin_second()
@@ -120,7 +120,6 @@ class SeriesBuilder:
         scenario = self._plant.scenario
         widths = dict.fromkeys(_BY_ZONE, len(self._zones)) | dict.fromkeys(("v_min_pu", "v_max_pu"), len(self._feeders))
         seconds = len(rows["t_s"])
-        labels = np.array([label for _, label in self._history], np.int32)
         messages = rows["messages"].reshape(seconds, TICKS_PER_S)
         return Series(
             t_s=rows["t_s"],
@@ -131,16 +130,13 @@ class SeriesBuilder:
             naive_messages_per_s=NAIVE_PER_DEVICE_S * len(scenario.devices),
             out_of_band_buses=rows["out_of_band_buses"],
             groups=rows["groups"],
-            group_history=(
-                np.array([tick for tick, _ in self._history], int),
-                labels.reshape(len(self._history), len(scenario.devices)),
-            ),
+            group_history=self._history.history(),
             **{name: rows[name].reshape(seconds, width) for name, width in widths.items()},
         )
 
     def forget(self) -> None:
         self._rows.clear()
-        self._history, self._shown = [], None
+        self._history, self._shown = GroupChanges(), None
 
     def _begin_second(self) -> None:
         self._v_min, self._v_max = np.full((2, len(self._feeders)), np.nan)
@@ -172,15 +168,13 @@ class SeriesBuilder:
             self._rows[name] += np.asarray(value, _ROW_TYPES[name]).tobytes()
         if groups is not self._shown:
             self._shown = groups
-            self._history = self._history[:: 1 + (len(self._history) >= _MAX_HISTORY)]
-            self._history.append((groups.tick, groups.label.astype(np.int32)))
+            self._history.note(groups.tick, groups.label)
 
 
 def write_series(folder: Path, regions: list[Series]) -> None:
     arrays: dict[str, Any] = {"format": FORMAT, "regions": len(regions)}
     for number, series in enumerate(regions):
-        values = vars(series) | dict(zip(("group_history", "group_labels"), series.group_history, strict=True))
-        arrays |= {f"{number}/{name}": value for name, value in values.items()}
+        arrays |= {f"{number}/{name}": value for name, value in vars(series).items()}
     with files.replacing_file(folder / FILE, "series", set_aside=True) as draft, draft.open("wb") as file:
         np.savez_compressed(file, **arrays)
 
@@ -197,7 +191,9 @@ def read_series(folder: Path | str) -> list[Series]:
                 if arrays["format"] == 1:
                     arrays[f"{number}/messages_before"] = np.zeros((len(arrays[f"{number}/t_s"]), TICKS_PER_S), int)
                 values = {column.name: arrays[f"{number}/{column.name}"] for column in fields(Series)}
-                values["group_history"] = values["group_history"], arrays[f"{number}/group_labels"]
+                if arrays["format"] < 3:
+                    values["group_history"] = values["group_history"], arrays[f"{number}/group_labels"]
+                values["group_history"] = upgraded(values["group_history"])
                 values["naive_messages_per_s"] = int(values["naive_messages_per_s"])
                 regions.append(Series(**values))
             return regions

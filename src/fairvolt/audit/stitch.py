@@ -16,7 +16,7 @@ from fairvolt.audit.loading import Loads
 from fairvolt.audit.rulings import Rulings
 from fairvolt.audit.tally import Tally
 from fairvolt.audit.voltage import Spells
-from fairvolt.units import TICKS_PER_S, Array
+from fairvolt.units import TICKS_PER_S
 
 
 @dataclass(frozen=True)
@@ -96,12 +96,6 @@ def _joined_loads(parts: Sequence[Loads | None]) -> Loads | None:
     return replace(_LOAD_FIELDS.joined(loads), peak_tick=peak_tick)
 
 
-def _joined_history(parts: Sequence[tuple[Array, Array]]) -> tuple[Array, Array]:
-    ticks, labels = (np.concatenate(column) for column in zip(*parts, strict=True))
-    changed = np.r_[True, (labels[1:] != labels[:-1]).any(axis=1)][: len(ticks)]
-    return ticks[changed], labels[changed]
-
-
 _FIRST, _LAST = Seam(itemgetter(0)), Seam(itemgetter(-1))
 _SUM = Seam(lambda parts: reduce(add, parts), lambda end, start: None if end is None else sub(end, start))
 _MOST = Seam(lambda parts: max((part for part in parts if part is not None), default=None))
@@ -151,6 +145,6 @@ _FINDINGS = _by_field(
         first=(_FIRST, "feeders zones naive_messages_per_s"),
         by_feeder=(_ROWS, "t_s v_min_pu v_max_pu messages messages_before out_of_band_buses"),
         by_zone=(_ROWS, "ratio spread islands fair soc_min soc_mean soc_max groups"),
-        group_history=Seam(_joined_history),
+        group_history=Seam(lambda parts: tuple(np.hstack(parts))),
     ),
 )

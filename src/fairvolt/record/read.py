@@ -190,6 +190,13 @@ class Record:
 
         return with_late_joiners(stored(), region) if region.installed_ids else stored()
 
+    def unsealed(self) -> Iterator[rolling.Piece]:
+        """The pieces of detail with ticks that no period has yet."""
+        sealed = rolling.pieces_on(self.folder)
+        for prefix, pieces in rolling.pieces_on(self.folder / rolling.DETAIL).items():
+            sealed_tick = max((piece.end_tick for piece in sealed[prefix]), default=0)
+            yield from (piece for piece in pieces if piece.end_tick > sealed_tick)
+
     def _rolling_blocks(self, region: Scenario, ticks: Array) -> Iterator[Block]:
         pieces, last_tick = (
             self._rolling_pieces(region, ticks.min(initial=self.last_tick), ticks.max(initial=0) + 1),

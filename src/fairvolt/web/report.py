@@ -11,6 +11,7 @@ from typing import Any
 import numpy as np
 
 from fairvolt import files
+from fairvolt.audit.group_history import groups_at
 from fairvolt.audit.requests import parse
 from fairvolt.audit.series import Series
 from fairvolt.errors import InputError
@@ -123,7 +124,7 @@ def _frame_ticks(record: Record, standing: Mapping[str, Any], whole_seconds: Arr
 def _film(record: Record, wanted: Array, task: tuple[Scenario, Series]) -> tuple[list[Frame], Moves, dict[int, Array]]:
     """Also the extremes at each tick of the seconds that a frame parts: the audit's series has only whole ones."""
     region, series = task
-    camera, (ticks, labels) = Camera(region), series.group_history
+    camera = Camera(region)
     camera.air.read_ahead(record, wanted)
     frames, moves, extremes = [], Moves(region), {}
     parted = np.unique(wanted[wanted % TICKS_PER_S > 0] // TICKS_PER_S)
@@ -134,8 +135,7 @@ def _film(record: Record, wanted: Array, task: tuple[Scenario, Series]) -> tuple
         if block.first_tick in closely:
             extremes[block.first_tick] = camera.extremes(block, 0)
         if block.first_tick in wanted:
-            known = max(int(np.searchsorted(ticks, block.first_tick, side="right")) - 1, 0)
-            frames.append(camera.take(block, 0, labels[known] if len(labels) else np.full(len(region.devices), -1)))
+            frames.append(camera.take(block, 0, groups_at(series.group_history, block.first_tick, len(region.devices))))
     return frames, moves, extremes
 
 

@@ -51,9 +51,9 @@ class World:
         """(ticks, zones): how many each has. One that was installed counts from when it first was in a group."""
         counts = np.zeros((len(ticks), len(self.zones)), int)
         for at, (region, own) in enumerate(zip(self.regions, series, strict=True)):
-            changes, groups = own.group_history
-            from_tick, new = np.zeros(len(region.devices)), ~region.in_table
-            from_tick[new] = np.where(groups[:, new] >= 0, changes[:, None], np.inf).min(axis=0, initial=np.inf)
+            (changes, rows, groups), from_tick = own.group_history, np.where(region.in_table, 0, np.inf)
+            joins = (groups >= 0) & (rows < len(from_tick))
+            np.minimum.at(from_tick, rows[joins], changes[joins])
             for tick, zone, gained in self._battery_moves(at, from_tick.tobytes()):
                 counts[ticks >= tick, zone] += gained
         return counts
