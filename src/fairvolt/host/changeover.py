@@ -49,13 +49,15 @@ class Changeover(Stop):
     def __init__(self, folder: ClusterFolder, role: str, index: int, data: Path | None, stop: Stop) -> None:
         self.folder, self._role, self._index, self._stop = folder, role, index, stop
         self.data = data or folder.data_path(role, index)
+        self.number = grid_number(index) if role == "grid" else index
         self.taken_up = TakenUp()
         self.generations = Generations(index, 0)  # the running process's, which hears of a later placement
         self.awaits: Callable[[], str] = lambda: "it is starting"  # why the handover cannot go on yet, if it cannot
         self.lacking: set[int] = set()  # the hosts from which it has yet to fetch,
         self.told_addresses: dict[int, Address] = {}  # and where the operator finds them
         self._plan: dict[str, Any] = {}  # of this start
-        self._begins_again = False
+        self.has_moved_untold = False  # by no word of the operator, so perhaps long after the others
+        self._begins_again = self._was_told = False
         self._ordered = self._latest = 0  # placements: by the operator, and of the folder
         self._is_undone: bool | None = None  # the handover that added this host, once it has asked
         self._noting = threading.RLock()
@@ -92,6 +94,7 @@ class Changeover(Stop):
         due = max(self._due, self.taken_up.placement, plan["placement"])
         if due > self.taken_up.placement:
             self.note(placement=due, fetched=(), **self._edition if due in (plan["placement"], self._latest) else {})
+            self.has_moved_untold = not self._was_told
             log("placement_changed", placement=due)
         if due not in (plan["placement"], self._latest):
             raise InputError(f"{folder.path}: {_UNKNOWN_EDITION}")
@@ -218,6 +221,7 @@ class Changeover(Stop):
         try:
             if message is None:
                 return self._stand()
+            self._was_told = True
             # One that has moved before the rest are ready may be left from a restore, which the runs must show.
             if "runs" in message and not (message.get("get_ready") and self.taken_up.placement == self._latest):
                 self._note_runs(list_field({"runs": message["runs"]}, "runs", int))

@@ -17,7 +17,8 @@ _AT_ONCE = 16
 
 class Word(NamedTuple):
     placement: int
-    runs: Collection[int] = ()  # as in `TakenUp`
+    runs: Collection[int] = ()  # these two as in `TakenUp`
+    finished: int = 0
 
 
 def placements_of(hosts: Mapping[int, Address], access: Access, plan: dict[str, Any]) -> Iterator[tuple[int, Word]]:
@@ -31,7 +32,10 @@ def placements_of(hosts: Mapping[int, Address], access: Access, plan: dict[str, 
             if is_known and stand.get("edition_id", "") == edition_id(plan, stand["edition"]):
                 has_forgotten = stand.get("began_empty") and stand["placement"] < stand["can_take"]
                 runs = stand.get("runs", ()) if stand["edition"] == plan["edition"] else ()
-                yield asked[answer], Word(FORGOTTEN if has_forgotten else stand["placement"], runs)
+                yield (
+                    asked[answer],
+                    Word(FORGOTTEN if has_forgotten else stand["placement"], runs, stand.get("finished", 0)),
+                )
     finally:
         pool.shutdown(wait=False, cancel_futures=True)
 

@@ -5,6 +5,7 @@ from pathlib import Path
 
 from fairvolt.control.rules import find_rule
 from fairvolt.host.changeover import Changeover
+from fairvolt.host.handover_end import recalling_the_end
 from fairvolt.host.holdings import Holdings, migrate
 from fairvolt.host.process import HostProcess
 from fairvolt.host.spare import is_to_be_added, serve_spare
@@ -32,6 +33,7 @@ def serve_host(
                 process = HostProcess(placed, index, data, listen, direct, generation, holdings.route)
                 changeover.generations, process.note_run = process.generations, changeover.has_noted_run
                 changeover.note_edition()
-                code = process.serve(changeover)
+                with recalling_the_end(changeover, placed):
+                    code = process.serve(changeover)
         if not changeover.goes_on:
             return code

@@ -7,6 +7,7 @@ from fairvolt.cluster.grid_process.main import GridProcess
 from fairvolt.cluster.grid_process.record import ledger_path
 from fairvolt.cluster.grid_process.shelving import stage_in, stage_of
 from fairvolt.host.changeover import Changeover
+from fairvolt.host.handover_end import recalling_the_end
 from fairvolt.host.placements import placements_of, shows_handover
 from fairvolt.wire import last_edition
 from fairvolt.wire.folder import ClusterFolder
@@ -43,7 +44,8 @@ def serve_grid(
             process = new_process(placed)
         changeover.note_edition()
         process.take_part_in(changeover)
-        code = process.serve(changeover, wait_s)
+        with recalling_the_end(changeover, placed):
+            code = process.serve(changeover, wait_s)
         if not changeover.goes_on:
             return process, code
         wait_s = _HANDOVER_WAIT_S if wait_s is None else min(wait_s, _HANDOVER_WAIT_S)
