@@ -61,3 +61,17 @@ def test_one_that_is_switched_as_it_starts_holds_its_mark_against_the_zone_that_
         if tick > (133 if ZONES[1] in paused else 180):
             assert [bool(core.orders.why_idle(device)) for device in (2, 3, 5)] == [ZONES[1] in paused] * 3
     assert core.fleet.settings["zone"][[2, 3]].tolist() == [1, 1]
+
+
+@pytest.mark.parametrize("pauses", [(), (order(4, "pause"),)], ids=["no order", "paused"])
+def test_a_device_that_was_never_enrolled_lacks_no_curve(pauses):
+    events = crash(6, on(5, 6), 60), crash(8, on(0), 1, "lost"), {"at_s": 12, "kind": "enroll", "devices": on(0)[:1]}
+    scenario, row = sunny(22, order(1, "band", band_pu=[0.95, 1.05]), *pauses, *events), int(HOSTS.argmin())
+    run, kvar = RegionRun(scenario, VirtualCluster(scenario, "corridor", HOSTS, 7), lambda block: None), []
+    cut_hosts_apart(run.control.node)
+    run.grid._terminals.curve[row] = 0  # as it is installed
+    for _ in range(210):
+        run.step()
+        kvar.append(run.grid._terminals.held.set_point[1, row])
+    assert run.grid._terminals.committed.enrolled[row]
+    assert any(kvar) == (not pauses)

@@ -266,6 +266,7 @@ class Orders:
         self._ungranted.update(seen["device"][has_run & (kind != STEPPER)].tolist())
         # A grid process that has lost its data has no marks, and no curves. An earlier release commissioned none.
         gets_curve = own["curve_kva_share"].any(1) & (kind < SENSOR) & self.reads_curves
+        gets_curve &= own["enrolled"] | (seen["version"] > 0)  # or it has never been enrolled
         lacks_curve = gets_curve & (seen["still_ticks"] == NO_CURVE) & has_run
         for device in (unsure := seen["device"][lacks_curve | (has_run & (kind == STEPPER))].tolist()):
             self.recall(device, SOME_PAUSE)
