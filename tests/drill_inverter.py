@@ -37,7 +37,7 @@ class Driver:
         self.custody, self.standby = Custody(state, REVERT_S), Standby(state, REVERT_S)
         self.controller_waits, self.sees_twin, self.only_settings_remain = True, False, False
         self._inverter, self._state, self._clock, self._see_write = inverter, state, clock, see_write
-        self._written = None
+        self._written, self.poll_needs_s = None, 0.0
         self._cycles = self._run()
 
     @property

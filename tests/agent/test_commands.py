@@ -214,6 +214,30 @@ def test_a_replaced_box_that_boots_again_does_not_take_the_place_of_a_later_gene
     boxes.shows(0, scale=0.5, epoch=10_002)
 
 
+def test_with_the_files_that_prepare_writes_no_roof_spills_and_no_cut_lifts_an_export_limit(boxes):
+    server, der = boxes.servers[0], boxes.ders[0]
+    server.quirks, server.own_limit_w, boxes.plant.source_pu = Quirks(fixed_caps=True), 2000, 1.0
+    eventually(lambda: abs(der.w - 2000) < 10)
+    answer = boxes.post(0, ENGAGE_PATH, "once")
+    assert (answer["mode"], "no_export_limit" in answer["reason"]) == ("engaged", True), answer
+
+    def watts_through_some_polls():
+        seen, writes = [], server.writes
+        eventually(lambda: seen.append(der.w) or server.writes > writes + 20, 60)
+        return min(seen), max(seen)
+
+    def misses_its_spill():
+        return "spills no sun" in (boxes.operate("status", NAMES[0])[1][0].get("problem") or "")
+
+    boxes.plant.source_pu, boxes.plant.pu_per_kvar = 1.058, 0.001
+    eventually(misses_its_spill, 60)
+    assert watts_through_some_polls() == pytest.approx((2000, 2000), abs=20)
+    assert not server.get(704, "WMaxLimPctEna")
+    assert boxes.operate("set-capacity", NAMES[0], "--scale", "0.6")[0] == 0
+    assert watts_through_some_polls() == pytest.approx((2000, 2000), abs=20)
+    eventually(lambda: server.get(704, "WMaxLimPctEna"))
+
+
 def test_a_generation_that_no_version_has_room_for_is_refused(capsys):
     assert main(["agent", "agent-0.toml", "--generation", "20270108"]) == 2
     assert "at most 200" in capsys.readouterr().err

@@ -187,3 +187,19 @@ def test_a_box_that_dies_in_its_probe_leaves_no_cap(box):
     box.restart()
     eventually(lambda: changed(box) == {})
     assert_mended(left_w == 5000, left_w)
+
+
+@still_broken("only a curve that outlasts a command can be seen to do so")
+def test_nor_a_curve(box):
+    box = box(SOLAR_ROW, MODERN._replace(curve_off=True, fixed_caps=True))
+    box.as_found, box.bench.source_pu = box.server.settings(), 0.99
+    box.driver.ask_for_probe()
+    eventually(lambda: box.server.curves.clients, 60)
+    box.state.may_write = False
+    box.driver.close()
+    time.sleep(5)
+    left_kvar, box.state.may_write = box.server.der.var / 1000, True
+    box.restart()
+    eventually(lambda: changed(box) == {})
+    assert -0.02 < left_kvar < ALL_KVAR / 2 + 0.02
+    assert_mended(left_kvar < 0.02, left_kvar)

@@ -9,7 +9,7 @@ from fairvolt.agent.driver import Driver, Order
 from fairvolt.agent.engagement import EngagementRequest, Engager
 from fairvolt.agent.ratings import Rating
 from fairvolt.agent.set_points import Allowed
-from fairvolt.agent.settings import AgentSettings
+from fairvolt.agent.settings import AgentSettings, usual_revert_s
 from fairvolt.agent.state import ReplicatedState
 from fairvolt.agent.terminal import Terminal
 from fairvolt.agent.var_sign import var_sign
@@ -75,11 +75,12 @@ class AgentNode(HostedNode):
             self._unheld_tick = tick
         self.registry.follow_twin(driver.sees_twin)
         just_read = now_s - driver.read_s < self._settings.wake_s + TICK_S / 2
-        measured = self._measure(tick, driven) if driven == engaged else _NO_MEASUREMENT
+        last_known = self._measure(tick, driven) if driven == engaged else _NO_MEASUREMENT
+        measured = _NO_MEASUREMENT if self._has_missed_polls else last_known
         unread = now_s - driver.read_s > self._settings.inverter.revert_s
         is_idle = driver.commands_lapsed and (unread or (engaged and not driven))
         self.registry.commands_lapsed = is_idle or (driver.only_settings_remain and self.engager.mode == "releasing")
-        self.registry.holds_inverter = driven and driver.writing and bool(len(measured))
+        self.registry.holds_inverter = driven and driver.writing and bool(len(last_known))
         for request in self._state.requests():
             super().submit(request)
         output = self.step(tick, clock_s, measured)
@@ -103,7 +104,7 @@ class AgentNode(HostedNode):
         self._state.write_until_s = now_s + self._settings.wake_s + _STALL_S if current else -math.inf
         if driven and self.is_measured and terminal.set_point:
             driver.order = Order(self.lease or 0, now_s, terminal.set_point)
-        elif driven and self.is_measured and driver.writing and driver.order:  # or a cut would lapse meanwhile
+        elif current and self.registry.holds_inverter and driver.order:  # or a cut would lapse meanwhile
             driver.order = driver.order._replace(at_s=now_s)
         return output
 
@@ -185,6 +186,12 @@ class AgentNode(HostedNode):
     @property
     def is_reading_overdue(self) -> bool:
         return self._tick * TICK_S - self._driver.read_s > self._settings.poll_s + _OVERDUE_S
+
+    @property
+    def _has_missed_polls(self) -> bool:
+        """Its zone must not go on answering the last reading, however long `revert_s` lets its command stand."""
+        poll_s = max(self._settings.poll_s, self._driver.poll_needs_s)
+        return self._tick * TICK_S - self._driver.read_s > usual_revert_s(poll_s)
 
     @property
     def _is_idle(self) -> bool:

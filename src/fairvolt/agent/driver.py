@@ -92,6 +92,7 @@ class Driver:
         self.sees_twin = False  # another start commands the inverter, which this one has had or only watches
         self.failures = 0
         self.read_s = 0.0  # when `reading` came, or would have if nothing had held it up
+        self.poll_needs_s = self._poll_took_s = 0.0  # the quicker of its last two polls, since one may be held up
         self._read_takes_s: deque[float] = deque(maxlen=_TIMED_READS)
         self.controller_waits = waiting  # then there is no use in taking over yet
         access = settings.inverter
@@ -161,7 +162,8 @@ class Driver:
             began_s, renewed_s = time.monotonic(), self.registers.asked_s if self._reads_renew else -math.inf
             try:
                 self.problem = noted(self._cycle(), self.problem)
-                failures_in_a_row = 0
+                failures_in_a_row, took_s = 0, time.monotonic() - began_s
+                self.poll_needs_s, self._poll_took_s = min(took_s, self._poll_took_s), took_s
             except Closed:
                 break
             except Hushed as lateness:
