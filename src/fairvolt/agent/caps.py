@@ -60,6 +60,8 @@ class Caps:
 
     def write(self, point: Point, value: float) -> None:
         """A value that it makes up, or may yet show, is taken back, or it would pass for an installer's."""
+        if point in self._inverter.zeroed:  # since the write of its other cap
+            raise InverterError(f"its {point[1]} has just been set to 0")
         inverter, found = self._inverter, self._inverter.installed[point]
         if (before := inverter.stated[point]) == value:
             return

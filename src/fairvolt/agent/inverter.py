@@ -33,6 +33,7 @@ _NAMEPLATE = (
 )
 _BATTERY_RATES = {*_MOST_IN, *_MOST_OUT}  # these may fall to 0
 _BATTERY_LIMITS = {*_BATTERY_RATES, *points.MOST_INJECTED_CHARGING, *points.MOST_ABSORBED_CHARGING}
+_WHOLES = points.MOST_WATTS, points.MOST_INJECTED  # percentages count from one point of each
 _RESERVES = (*points.LEAST_CHARGE, *points.MOST_CHARGE)
 
 # How a hybrid labels the rows of model 160.
@@ -99,6 +100,7 @@ class Inverter:
         self.stated: Values = {}  # the points of its nameplate, in W, var and VA, and its reserves in percent
         self.installed: Values = {}  # the same, with the installer's values in place of an agent's caps
         self.rising_caps: dict[str, float] = {}  # about to be written, so a percentage must count from them already
+        self.zeroed: set[Point] = set()  # settings of its output that it has stated, and that are now 0
         self._zeros: set[Point] = set()  # rates that have shown nothing else, and so may not be meant
         self._unmeant: set[Point] = set()
         self.read_nameplate()
@@ -130,7 +132,11 @@ class Inverter:
         kva, kw, inject, absorb, charge, discharge = (min(part, default=None) for part in parts)
         floor = max(self.stated.get(point, 0) for point in points.LEAST_CHARGE) / 100
         ceiling = min(self.stated.get(point) or 100 for point in points.MOST_CHARGE) / 100
-        may_charge, may_discharge = map(self.binding_zeros.isdisjoint, (_MOST_IN, _MOST_OUT))
+        no_va, no_watts, no_injected, no_absorbed, *_ = (not self.zeroed.isdisjoint(part) for part in _NAMEPLATE)
+        inject, absorb = 0 if no_va or no_injected else inject, 0 if no_va or no_absorbed else absorb
+        may_charge, may_discharge = (
+            self.binding_zeros.isdisjoint(rates) and not (no_va or no_watts) for rates in (_MOST_IN, _MOST_OUT)
+        )
         may_charge &= self.is_hybrid or not self.barred_from_grid
         return Nameplate(kva, kw, inject, absorb, charge, discharge, (floor, ceiling), may_charge, may_discharge)
 
@@ -147,9 +153,10 @@ class Inverter:
     def read_nameplate(self, habits: Collection[str] = ()) -> None:
         """Its settings may change at any time.
 
-        A 0 stands for "not stated", but for an owner's rate, or a bound of a battery that it has been seen to state.
+        A 0 stands for "not stated", but for an owner's rate, or a setting that it has been seen to state.
         """
-        known = [point for point in self._limits if point in self.stated or states(point) in habits]
+        seen = self.stated.keys() | self.zeroed
+        known = [point for point in self._limits if point in seen or states(point) in habits]
         references = (*points.NOMINAL_VOLTAGE, points.VOLTAGE_OFFSET)
         shown = self._registers.implemented([*self._limits, *self._switches, *references])
         switches = {point: shown.pop(point, None) for point in self._switches}
@@ -162,9 +169,11 @@ class Inverter:
         for point in shown.keys() & {*stated, *known}:
             if cap := self._agents_cap(point, shown[point]):
                 capped[point], stated[point] = cap[0], shown[point] or cap[1]
-        if missing := [name for model, name in known if (model, name) not in stated]:
+        zeroed = (shown.keys() - stated.keys()).intersection(known, points.OUTPUT_SETTINGS)
+        zeroed = zeroed.difference(*filter(stated.keys().isdisjoint, _WHOLES))
+        if missing := [point[1] for point in known if point not in stated and point not in zeroed]:
             raise InverterError(f"it no longer shows {missing[0]}, which bounds what may be written")
-        self.stated, self.installed = stated, stated | capped
+        self.stated, self.installed, self.zeroed = stated, stated | capped, zeroed
         self._zeros = _BATTERY_RATES & shown.keys() - stated.keys()
         self.barred_from_grid = switches.get(points.GRID_CHARGING) == 0
         self.is_under_local_control = any(switches[point] == 1 for point in points.LOCAL_CONTROL)

@@ -46,6 +46,10 @@ MOST_INJECTED_CHARGING = ((121, "VArMaxQ2"), (120, "VArRtgQ2"))
 MOST_ABSORBED_CHARGING = ((121, "VArMaxQ3"), (120, "VArRtgQ3"))
 MOST_INTO_BANK = ((802, "WChaRteMax"), (702, "VAChaRteMax"), (124, "VAChaMax"))
 MOST_OUT_OF_BANK = ((802, "WDisChaRteMax"), (702, "VADisChaRteMax"))
+OUTPUT_SETTINGS = (
+    *((702, name) for name in ("VAMax", "WMax", "VarMaxInj", "VarMaxAbs")),
+    *((121, name) for name in ("VAMax", "WMax", "VArMaxQ1", "VArMaxQ2", "VArMaxQ3", "VArMaxQ4")),
+)
 RATE_SETTINGS = (
     *((702, name) for name in ("WChaRteMax", "WDisChaRteMax", "VAChaRteMax", "VADisChaRteMax")),
     (124, "WChaMax"),

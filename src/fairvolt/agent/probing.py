@@ -176,6 +176,8 @@ class Probing:
         if inverter.has_changed():
             raise Unfit("the inverter or its firmware changed while it was probed: engage it again")
         inverter.read_nameplate()
+        if inverter.zeroed:
+            raise InverterError(f"its {min(inverter.zeroed)[1]} was set to 0 while it was probed")
         if self._state.now.to_restore is not None and (objected := objections(inverter, self._unit.controls)):
             raise Unfit(objected[0])
         return self._read(inverter)

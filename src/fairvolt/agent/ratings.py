@@ -77,8 +77,8 @@ class Ratings:
         own, stated, nameplate = self._own, self._inverter.nameplate, self.nameplate
         kva, kw = min(own["kva"] * scale, nameplate.kva), min(own["kw"] * scale, nameplate.kw)
         inject, absorb = (
-            min(KVAR_SHARE * own["kva"] * scale, kva, most or KVAR_SHARE * nameplate.kva)
-            for most in (stated.inject_kvar, stated.absorb_kvar or stated.inject_kvar)
+            min(KVAR_SHARE * own["kva"] * scale, kva, KVAR_SHARE * nameplate.kva if most is None else most)
+            for most in (stated.inject_kvar, stated.inject_kvar if stated.absorb_kvar is None else stated.absorb_kvar)
         )
         kvar = min(max(commands.get(VAR_CONTROL, 0), -absorb), inject)
         most_kw = _room_kw(Rating(kva, kw), kvar)

@@ -121,7 +121,7 @@ class Standby:
             self._allowed, self.problem = allowed, ""
             self._retry.make_due()
             self._curve_agrees = self._caps_agree = None
-        _require_shown(unit, self._state.now)
+        _require_shown(unit, self._state.now.marked - unit.inverter.zeroed)
         self._cap_changes(unit, allowed, is_off_grid)
 
     def keep(self, unit: Unit, lease: int, is_off_grid: bool) -> None:
@@ -220,6 +220,8 @@ class Standby:
         """With no spare write, caps that are too low go back to the installer's, and commands alone hold the cut."""
         caps, shown, now_s = unit.caps, unit.inverter.stated, time.monotonic()
         is_bound = allowed.enrolled and not is_off_grid
+        if unit.inverter.zeroed & self._state.now.lasting.keys():
+            return self._cap_changes_beside_a_zero(unit, is_bound)
         if not (caps.points and self._state.now.lasting.keys() >= set(caps.points)):
             return []
         installers = caps.installers()
@@ -242,6 +244,17 @@ class Standby:
         return [
             _Change(point, [installers[point], shown[point], value], value, partial(caps.write, point))
             for point, value in wanted.items()
+        ]
+
+    def _cap_changes_beside_a_zero(self, unit: Unit, is_bound: bool) -> list[_Change]:
+        """Its owner's 0 stays, and may end at any value, so a limit holds the cut meanwhile."""
+        self._capped_scale, self._caps_due_s = math.inf, time.monotonic()
+        self._caps_fall_short, self._lifts_caps = True, False
+        caps, shown, found = unit.caps, unit.inverter.stated, unit.inverter.installed
+        return [
+            _Change(point, [found[point], shown[point], found[point]], found[point], partial(caps.write, point))
+            for point in caps.stated
+            if not is_bound and point in self._state.now.lasting and caps.is_agents(point)
         ]
 
     def _curve_change(self, unit: Unit, allowed: Allowed) -> _Change | None:
@@ -346,7 +359,9 @@ def _refusal_of(change: _Change) -> str:
 
 def put_back(unit: Unit, state: State) -> list[str]:
     """Its curve and its caps, unless another client has set them since. Returns what it would not take back."""
-    _require_shown(unit, state)
+    if state.has_caps:
+        unit.inverter.read_nameplate()
+    _require_shown(unit, state.marked)
     writes, problems = [], []
     curve = unit.curve if unit.curve and unit.curve.point in state.marked else None
     if curve and (entry := state.lasting[curve.point]):
@@ -354,8 +369,6 @@ def put_back(unit: Unit, state: State) -> list[str]:
             log("left_to_another_client", level="warning", controls=["curve"])
         else:
             writes.append(partial(curve.put_back, entry))
-    if state.has_caps:
-        unit.inverter.read_nameplate()
     caps = [point for point in unit.caps.stated if point in state.lasting]
     writes += [partial(unit.caps.write, point, unit.inverter.installed[point]) for point in caps]
     for write in writes:
@@ -372,6 +385,6 @@ def put_back(unit: Unit, state: State) -> list[str]:
     return problems
 
 
-def _require_shown(unit: Unit, state: State) -> None:
-    for model, name in state.marked - unit.lasting_points:
+def _require_shown(unit: Unit, marked: set[Point]) -> None:
+    for model, name in marked - unit.lasting_points:
         raise InverterError(f"it no longer shows its {name} in model {model}, which an agent has set")
