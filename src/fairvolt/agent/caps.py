@@ -8,7 +8,7 @@ from fairvolt.agent.inverter import Inverter, is_same_cap
 from fairvolt.agent.lasting_write import write_lasting
 from fairvolt.agent.points import CAPS, CHARGE_PERCENT, STORAGE_RATINGS, Point
 from fairvolt.agent.ratings import Ratings
-from fairvolt.agent.registers import Registers, Values
+from fairvolt.agent.registers import InverterError, Registers, Values
 
 
 class Caps:
@@ -65,13 +65,23 @@ class Caps:
         inverter, found = self._inverter, self._inverter.installed[point]
         if (before := inverter.stated[point]) == value:
             return
+        writes = self._registers.setting_writes
+        try:
+            self._write_or_take_back(point, found, before, value)
+        except InverterError:
+            # A release that is stuck reads again only after minutes, in which an installer may set it by hand.
+            if value != found and self._registers.setting_writes > writes:
+                inverter.made_up.unread.add(point)
+            raise
+        inverter.read_nameplate()
+
+    def _write_or_take_back(self, point: Point, found: float, before: float, value: float) -> None:
         write_lasting(self._registers, self._controls, {point: found}, {point: value})
         shown = self._shown(point)
         if not (shown and is_same_cap(shown, value)):
             if shown != before or value != found:
                 self._registers.store_slowly({point: before})
             raise NotKept(f"it does not keep what is written: {point[1]} reads {shown:g} after {value:g} was written")
-        inverter.read_nameplate()
 
     def _shown(self, point: Point) -> float:
         return self._registers.fetch([point])[point] or 0

@@ -10,6 +10,7 @@ from typing import NamedTuple
 from fairvolt.agent import points
 from fairvolt.agent.grid_tie import check_tie
 from fairvolt.agent.identity import Identity
+from fairvolt.agent.made_up_caps import MadeUpCaps
 from fairvolt.agent.points import Point
 from fairvolt.agent.registers import InverterError, Registers, Values
 from fairvolt.agent.settings import InverterAccess
@@ -86,11 +87,17 @@ class Inverter:
     """Finds out which models and points this one implements. Only a voltage is needed to watch it."""
 
     def __init__(
-        self, registers: Registers, access: InverterAccess, kind: int, lasting: Callable[[], Values] = dict
+        self,
+        registers: Registers,
+        access: InverterAccess,
+        kind: int,
+        lasting: Callable[[], Values] = dict,
+        made_up: MadeUpCaps | None = None,
     ) -> None:
         """`lasting` is as in `State`."""
         registers.discover()
         self._registers, self._access, self._lasting = registers, access, lasting
+        self.made_up = made_up or MadeUpCaps()
         self.identity = Identity.read(registers)
         self.make = self.identity.make
         self.volts = registers.implemented(chain(*points.VOLTAGES))
@@ -165,9 +172,9 @@ class Inverter:
         self.stated_v = next(iter(self.nominals_v.values()), None)
         may_be_zero = _BATTERY_RATES.union(_RESERVES).intersection(known).union(points.RATE_SETTINGS)
         stated = {point: abs(value) for point, value in shown.items() if value or point in may_be_zero}
-        capped = {}
+        capped, lasting = {}, self.made_up.added_to(self._lasting(), shown)
         for point in shown.keys() & {*stated, *known}:
-            if cap := self._agents_cap(point, shown[point]):
+            if cap := self._agents_cap(point, shown[point], lasting):
                 capped[point], stated[point] = cap[0], shown[point] or cap[1]
         zeroed = (shown.keys() - stated.keys()).intersection(known, points.OUTPUT_SETTINGS)
         zeroed = zeroed.difference(*filter(stated.keys().isdisjoint, _WHOLES))
@@ -210,9 +217,9 @@ class Inverter:
                 f"it is not believed until it has once been between {_USUAL_PU[0]} and {_USUAL_PU[1]} pu"
             )
 
-    def _agents_cap(self, point: Point, shown: float) -> tuple[float, float] | None:
+    def _agents_cap(self, point: Point, shown: float, lasting: Values) -> tuple[float, float] | None:
         """As found and as written, if this is one. Both series may show the one setting, each in its own steps."""
-        for cap, (found, *written) in self._lasting().items():
+        for cap, (found, *written) in lasting.items():
             step = 0 if point == cap else self._registers.step(point) or 1
             for value in written * (cap[1] == point[1]):
                 if (shown and is_same_cap(shown, value)) or abs(shown - value) < step:
