@@ -11,6 +11,7 @@ And a battery that shows no tie to the grid may be carrying its home while it is
 
 These were reasoned, not measured. Chosen: the first kind gives vars only, and the second is not driven, unless an installer sets `inverter.only_client` or `inverter.no_backup`.
 The cost is those batteries' help. The probe still forces a tenth of the battery's power for some seconds.
+It must: a cut rests on that control, and only a step shows that it works and lapses. Likewise a cut by `WSet` begins at the job's power, or it would pass the ramp. A box can die after any write, and beside a poller nothing then ends that one.
 
 An export limit got [such a default](bug-agent-export-limit.md) later.
 

@@ -20,4 +20,16 @@ What the roof gave counts from the start of the cut, and is in its record. At fi
 
 **Still open.** The home's load can fall under the limit of a cut, or of the probe. A cut that begins below 20%, or that an earlier release began, has its whole limit.
 
-**Test.** `tests/agent/test_owners.py`.
+Three mends were built for that, and run once each on a FIMER without caps, with 4 kW of sun and a cut to 3 kW. The table has the most kW:
+
+| way | cut in the dark, export limit of 2 | the export limit falls to 2 | cut in the dark, no export limit |
+|---|---|---|---|
+| as it is | 2.98 | 2.98 | 2.98 |
+| the limit is on only once the output nears it | 2 | 2.98 | 4, past the cut |
+| a cut in the dark allows a fifth of the rating | 1 | 2.98 | 1, until the cut ends |
+| the limit is 0 | 0 | 0 | 0 |
+
+None was kept, and nothing better exists. While a limit outranks it, a roof shows the same registers whatever its export limit is. To learn that takes switching the limit off, which passes the cut of a roof that has none.
+So the limit must stay on, and below every export limit that the home could have: at 0. An operator who prefers that can cut the roof to 0. The probe is in the same position, since it must see a limit hold and lapse before a cut may rest on one.
+
+**Test.** `tests/agent/test_owners.py`, and on real processes with the files that `prepare` writes, `tests/agent/test_commands.py`.

@@ -16,10 +16,20 @@ Found by reading, then shown on the bench in `tests/agent/test_standby_mishaps.p
 
 ## The trial cap stays
 
-No trial was found that leaves nothing if the box dies. None of these was built.
+A cap or a standby curve is of use only because it outlasts its box. To see that it works, the probe must put one in force that moves the output, and a box can die just after any write.
+So every trial can be left behind, and only no trial leaves nothing. Both ways to have none were built for the caps. A 5 kW roof was cut to half under a cloud, its box died, and the sun came out:
+
+| way | cap that a death in the probe leaves | it obeys its caps | it ignores them |
+|---|---|---|---|
+| the trial | 3.5 kW, for an output of 4 | 2.49 kW | 4 kW, as the answer to the cut had warned |
+| no trial, and no caps | none | 4 kW, as warned | not run, since none is written |
+| no trial, and caps are trusted | none | 2.49 kW | 4 kW, with no warning |
+
+Each passes a cut, where the trial only costs sun until the box or its replacement starts. Neither was kept. The trial curve gives at most half of the vars, and is pinned beside the cap in `tests/agent/test_standby.py`.
+
+These were weighed by argument:
 
 | option | against it |
 |---|---|
 | lower `WMax` by a tenth, and watch a timed limit in percent follow | It shows that percentages count from `WMax`, not that it caps, and nothing of `VAMax`. In weak sun the step is 1% of the rating |
-| no trial: trust the caps until the output passes them | An inverter that ignores them passes an acknowledged cut the next morning |
 | let the first real cut be the trial | A cut above the present output proves nothing, so its limit stays on and lifts an export limit. That is far more common than a death in those seconds |

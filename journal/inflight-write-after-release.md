@@ -49,3 +49,4 @@ in which a dead box's command may outlive its promise: a read restarts a Fronius
 
 **The first case that showed it no longer meets its write.** It waits for a limit's enable just after `engage`, in a zone that needs none. At 0a5b6a60 the roof was then still 14 W short of its sun, after the trial cap,
 and the agent took that over as a curtailment for two polls. The probe now lasts a poll longer after that cap, and the 5 W that are left are not worth a limit. The case needs a real spill or cut.
+To pass it as written, an agent would have to write that enable with no need, on a roof for which nobody has vouched. That is [what lifts an export limit](bug-agent-export-limit.md), so it was not done.

@@ -158,6 +158,14 @@ def test_a_roof_that_the_last_release_engaged_and_cut_is_driven_and_released_who
     eventually(lambda: changed(box) == {}, 1)
 
 
+@still_broken("that release overwrote it, and did not note it")
+def test_so_is_the_time_of_its_installers_moving_reference(box):
+    box = engaged_by_the_last_release(box, "705", MODERN)
+    box.release()
+    assert changed(box) == {}
+    assert_mended((seconds := box.server.get(705, "VRefAutoTms.0")) == 300, seconds)
+
+
 def test_a_value_that_a_coarser_scale_factor_has_rounded_is_still_the_agents(box):
     box = engaged(box, MODERN._replace(fixed_caps=True), replace_curve=False)
     box.drive(-0.976, 0, lambda: 60.46 < box.server.get(*LIMIT) < 60.49)

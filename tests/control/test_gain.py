@@ -77,6 +77,13 @@ def test_nor_does_one_whose_limit_lifts_just_as_it_is_asked_for_more():
     assert_mended(most < 0.42, most)
 
 
+@still_broken("a trial that such a meter can see is an overshoot")
+def test_nor_does_it_with_an_agents_meter():
+    most = given_after_a_step(lambda share: share, 0.6, 0.4, 0.3, METER_SHARE, lift_tick=120).max()
+    assert most < 0.7
+    assert_mended(most < 0.42, most)
+
+
 @pytest.mark.parametrize("lift_tick", [120, 150, 180])
 def test_vars_that_fade_in_a_low_sun_do_not_pass_for_a_weak_inverter(lift_tick):
     assert given_after_a_step(lambda share: share, 0.55, -0.5, 0.45, lift_tick=lift_tick, fades=True).min() > -0.52
