@@ -151,8 +151,7 @@ class ControlValues:
                 self._last[LIMIT_CONTROL] = UNUSED
             self._last[LIMIT_CONTROL] = self._inside_export_limit(self._last[LIMIT_CONTROL], steady_kw < math.inf)
         elif self._kind == BATTERY:
-            scale = trims.power_scale if self.scale == wanted.scale else self.scale
-            cut = ratings.battery_cut(scale, self._last[VAR_CONTROL]) if is_cut else None
+            cut = self._battery_cut(ratings, wanted.scale) if is_cut else None
             self._last[BATTERY_CONTROL], self.span = self._battery.command(
                 _toward(asked[BATTERY_CONTROL], from_kw, step),
                 self._last[BATTERY_CONTROL],
@@ -165,6 +164,15 @@ class ControlValues:
 
     def _uses(self, control: str) -> bool:
         return self._last.get(control, UNUSED) != UNUSED
+
+    def _battery_cut(self, ratings: Ratings, scale: float) -> Span:
+        """On its way to a deeper cut it closes in along the ramp, since nothing else brings a job down."""
+        kw, kvar = abs(self._last[BATTERY_CONTROL]), self._last[VAR_CONTROL]
+        new = ratings.battery_cut(self._trims.power_scale, kvar)
+        if self.scale == scale:
+            return new
+        old = ratings.battery_cut(self.scale, kvar)
+        return Span(old.nearest(min(new.least_kw, -kw)), old.nearest(max(new.most_kw, kw)))
 
     def _slowed(self, kw: float, last_kw: float) -> float:
         """The controller leads a lagging output, and would make a quick one ring."""
