@@ -47,4 +47,4 @@ groups:
         expr: increase(fairvolt_disk_failed_writes_total[10m]) > 0
         labels: { severity: critical }
         annotations:
-          summary: '{{ $labels.instance }} cannot write to its disk, so changes wait.'
+          summary: '{{ $labels.instance }} cannot write to its disk, so changes wait or ticks go unrecorded.'

@@ -54,6 +54,7 @@ from fairvolt.precompile import ready_kernels
 from fairvolt.record import layout
 from fairvolt.record.budget import Budget
 from fairvolt.record.read import Record
+from fairvolt.saving import Saver
 from fairvolt.scenario.events import parse_event
 from fairvolt.scenario.join import Join
 from fairvolt.units import TICK_S, TICKS_PER_S, Array
@@ -138,7 +139,8 @@ class GridProcess:
                 self._endpoint.add_peer(host, addresses.hosts[host], _FROM_HOST, vouches=host not in plan["spare"])
             for number, address in others.items():
                 self._endpoint.add_peer(number, address, {Kind.PACE: PACE, Kind.NAME: NAME})
-            self._recorder_ready.read()
+            self._recorders_word.read(1)
+            os.set_blocking(self._recorders_word.fileno(), False)
             self._held = self._held.pop_all()
         self._live_events, self._event_number = Tail(out / layout.EVENTS), len(self._scenario.events)
         self._answers: list[Datagram] = []
@@ -148,7 +150,8 @@ class GridProcess:
 
     def _start_recorder(self, watch_fd: int | None) -> None:
         ready_fd, its_end = os.pipe()
-        self._recorder_ready = self._held.enter_context(os.fdopen(ready_fd, "rb"))
+        # A byte once it is ready, and then one for each write that it loses.
+        self._recorders_word = self._held.enter_context(os.fdopen(ready_fd, "rb", buffering=0))
         its_input, feed_fd = os.pipe()
         self._recorder = start_helper(["-c", _RECORDER, its_end, *filter(None, [watch_fd])], {0: its_input})
         os.close(its_end)
@@ -447,6 +450,7 @@ class GridProcess:
             self._saved_tick = None
 
     def _report(self) -> None:
+        Saver.failures += len(self._recorders_word.read() or b"") + self._drops_blocks
         self._note_age_of_disks()
         self._tell_pace()
         self._endpoint.greet_silent()

@@ -18,7 +18,8 @@ _PAUSE_S = 30.0
 class RecordDisk:
     """A record ends there, since one with holes proves nothing. One that rolls `goes_on`, and loses only ticks."""
 
-    def __init__(self, goes_on: bool = False) -> None:
+    def __init__(self, goes_on: bool = False, count_failure: Callable[[], None] = lambda: None) -> None:
+        self._count_failure = count_failure
         self.has_failed, self._lock = False, threading.Lock()
         self._goes_on, self._paused_until_s = goes_on, -math.inf
         self._owed: deque[Callable[[], None]] = deque()  # later ticks cannot be read without these
@@ -34,6 +35,7 @@ class RecordDisk:
         if is_owed := self._goes_on and not isinstance(writer, Recorder):
             self._owed.append(partial(writer, *content))
         if time.monotonic() < self._paused_until_s:
+            self._count_failure()
             return
         try:
             while self._owed:
@@ -46,4 +48,5 @@ class RecordDisk:
             if isinstance(writer, Recorder):
                 with suppress(OSError):
                     writer.abandon()
+            self._count_failure()
             log("record_failed", level="error", problem=str(error))

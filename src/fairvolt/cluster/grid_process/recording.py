@@ -64,12 +64,18 @@ def main() -> int:
         signal.signal(number, signal.SIG_IGN)
     os.nice(3)
     ready_fd, *watch_fds = map(int, sys.argv[1:])
+    os.set_blocking(ready_fd, False)
+
+    def tell_the_grid_process() -> None:
+        with suppress(OSError):
+            os.write(ready_fd, b".")
+
     inbox = messages(sys.stdin.buffer)
     for (brief,) in inbox:
         with json_log(recorder=brief.index):
             log("ready")
-            os.close(ready_fd)  # the grid process waits for this
-            _serve(brief, inbox, disk := RecordDisk(goes_on=brief.budget is not None), *watch_fds)
+            tell_the_grid_process()  # which waits for this
+            _serve(brief, inbox, disk := RecordDisk(brief.budget is not None, tell_the_grid_process), *watch_fds)
             return int(disk.has_failed)
     return 0
 
