@@ -32,3 +32,15 @@ def test_no_stand_in_is_guessed_while_no_machine_can_tell_of_the_rotation(machin
     for machine in machines.all:
         machines.stop(machine)
     assert machines.do("token", "reader", "--at", "host-0", folder=watcher) == 3
+
+
+def test_a_stand_in_is_good_at_a_replacement_of_which_the_folder_knows_nothing(machines, tmp_path, capsys):
+    secrets = shutil.ignore_patterns("operator-key", "token", "credentials")
+    watcher = shutil.copytree(machines.folder.path, tmp_path / "watcher", ignore=secrets)
+    assert machines.do("revoke", "host-1") == machines.do("reissue", "host-1") == 0
+    shutil.copy(*(each.keys.credential_path(machines.all[1]) for each in (machines.folder, machines.theirs)))
+    machines.start(machines.all[1])
+    capsys.readouterr()
+    assert machines.do("token", "reader", "--at", "host-1", folder=watcher) == 0
+    (stand_in,) = (line for line in capsys.readouterr().out.splitlines() if not line.startswith("{"))
+    assert machines.taking(stand_in) == ["host-1"]

@@ -90,6 +90,9 @@ class Revocations:
     def serial_to_issue(self, holder: int) -> int:
         return max(self.least(holder), self._usual(holder))
 
+    def is_older_than(self, badge: Badge) -> bool:
+        return badge.serial > self.serial_to_issue(badge.holder)
+
     def advanced(self) -> "Revocations":
         """Its version is a serial number that was never issued, even if this list is from an old backup."""
         version = max(self.version + 1, FIRST_SERIAL + 1, int(time.time()))

@@ -1,9 +1,10 @@
 """The keys in an operator's folder. A machine needs only its own credential."""
 
+import fcntl
 import ssl
 import tomllib
-from collections.abc import Iterable
-from contextlib import suppress
+from collections.abc import Iterable, Iterator
+from contextlib import contextmanager, suppress
 from pathlib import Path
 from typing import TYPE_CHECKING
 
@@ -38,6 +39,13 @@ class KeyStore:
         if (self.path / SHARED_KEY).exists() and not self.authority_path.exists():
             raise InputError(f"{self.path}: {ON_A_SHARED_KEY}")
 
+    @contextmanager
+    def locked(self) -> Iterator[None]:
+        """One command at a time changes a folder's keys."""
+        with self.authority_path.open() as lock:
+            fcntl.flock(lock, fcntl.LOCK_EX)
+            yield
+
     def credential_path(self, machine: Machine) -> Path:
         if machine.is_box:
             return self.path / "agents" / f"{machine.name}.toml"
@@ -70,6 +78,14 @@ class KeyStore:
     def write_token(self, token: Secret) -> None:
         with staying_listed(self.path, path := self.token_path(token.badge.name)):
             write_secret(path, token.text())
+
+    def has_missed_news(self) -> bool:
+        """As far as the tokens that it was handed show."""
+        with suppress(InputError):
+            revocations = self.revocations(authority := self.authority_key())
+            tokens = (token_in(self.token_path(name), authority) for name in self.token_names())
+            return any(revocations.is_older_than(token.badge) for token in tokens)
+        return False
 
     def is_revoked(self, machine: Machine, revocations: Revocations) -> bool:
         """And not reissued since. Once its name is dropped from those, only its credential here shows that."""

@@ -3,6 +3,7 @@
 from collections.abc import Callable, Sequence
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import suppress
+from functools import reduce
 
 from fairvolt.host.api_client import Access, call
 from fairvolt.host.api_messages import KEYS_PATH
@@ -23,6 +24,12 @@ def ask_keys(
 
     with ThreadPoolExecutor(CONCURRENT_REQUESTS) as pool:
         return dict(zip(machines, pool.map(ask, machines), strict=True))
+
+
+def known_revocations(access: Access, machines: Sequence[Machine], authority: bytes) -> Revocations:
+    """The caller's own, merged with those of each machine that answers."""
+    theirs = (each for answer in ask_keys(access, machines).values() for each in lists_in(answer, authority))
+    return reduce(Revocations.merged, theirs, access.revocations())
 
 
 def lists_in(answer: Json, authority: bytes) -> list[Revocations]:

@@ -10,6 +10,7 @@ from fairvolt.errors import InputError
 from fairvolt.host.access import persons_access
 from fairvolt.host.api_client import Access, call
 from fairvolt.host.placements import HANDOVER_PATH, MOST_RUNS
+from fairvolt.operator.asking_keys import known_revocations
 from fairvolt.operator.client import CONCURRENT_REQUESTS
 from fairvolt.operator.log import Json
 from fairvolt.wire import zones
@@ -64,7 +65,7 @@ class Handover:
                 "machine's folder. If none has it, prepare again"
             )
         if not self.is_finished():
-            self._until(deadline_s, self._everyone, {"get_ready": True}, self._why_not_ready, self._switch_folder)
+            self._get_ready(deadline_s)
             self._ask(self._everyone, {"move_to": placement})
             self._until(deadline_s, self._staying, {"move_to": placement}, self._why_not_moved, self._switch_folder)
         if self._following:
@@ -72,6 +73,15 @@ class Handover:
             self._until(deadline_s, self._staying, {"finished": placement}, lambda stand: "")
             self._ask(self._everyone.keys() - self._staying, {"finished": placement})
         self._until(deadline_s, self._staying, None, self._why_not_ready)
+
+    def _get_ready(self, deadline_s: float) -> None:
+        """The folder may have missed a rotation, and a new host has no peer yet that would refuse a void key."""
+        machines = [each for each in self._folder.machines() if each.address in self._everyone.values()]
+        self._until(deadline_s, self._everyone, {"get_ready": True}, self._why_not_ready, self._switch_folder)
+        known = known_revocations(self._access, machines, self._folder.keys.authority_key())
+        if not self._access.revocations().covers(known):
+            self._access.revocations = lambda: known
+            self._until(deadline_s, self._everyone, {"get_ready": True}, self._why_not_ready, self._switch_folder)
 
     def _why_not_ready(self, stand: Json) -> str:
         if stand["edition"] > self.plan["edition"]:

@@ -1,7 +1,6 @@
 """What `keys`, `token`, `revoke`, `reissue` and `rotate-keys` share."""
 
 import argparse
-import fcntl
 import time
 from collections.abc import Iterator, Sequence
 from contextlib import contextmanager
@@ -35,14 +34,12 @@ def deadline_s(args: argparse.Namespace) -> float:
 
 @contextmanager
 def keeper(args: argparse.Namespace, shunned: Sequence[int] = ()) -> Iterator["KeyKeeper"]:
-    """One at a time for a folder."""
     from fairvolt.keys.authority import Authority
     from fairvolt.operator.keeping_keys import KeyKeeper
 
     (folder := cluster_folder(args)).keys.require_own_keys()
     authority = Authority(folder.operator_key(args.key))
-    with folder.keys.authority_path.open() as lock:
-        fcntl.flock(lock, fcntl.LOCK_EX)
+    with folder.keys.locked():
         yield KeyKeeper(folder, authority, shunned)
 
 
