@@ -6,6 +6,6 @@
 
 **Fix.** A raised device knows its own wires. From its reading and its measured output it works out the ratio that would put its bus at the edge, and follows no further (`act/own_reach.py`). That only ever withholds help.
 
-**Left.** A raised device keeps its ramp. One that needs 40 s to let go does harm after a step of the source, although it ramps down from the first second. A ratio can also wind up while inverters re-enter, and do harm as they arrive.
+**Left.** A raised device keeps its ramp. One that needs 40 s to let go does harm after a step of the source, although it ramps down from the first second. A ratio can also [wind up while inverters re-enter](wound-up-spill-at-re-entry.md), and do harm as they arrive.
 
 **Test.** `test_a_battery_that_is_raised_in_a_spent_zone_keeps_its_own_bus_in_band` in `tests/control/test_unlike_devices.py`: 1.088 pu before, 1.049 after. See the [paired counts](margins-by-measured-output.md#paired-counts).

@@ -75,6 +75,6 @@ def test_a_needless_spill_ends_with_its_lease_on_coarse_meters():
     assert_kept(run_seed(9420209, DEFAULT_RULE, "hardware").summary)
 
 
-@still_broken("the cause is not traced; 3a68a72 spills nothing needlessly here")
+@still_broken("a spill that has been taken back crosses the zone ahead of its reset")
 def test_9500026_spills_nothing_needlessly():
     assert_kept(run_seed(9500026, DEFAULT_RULE, "hardware").summary, "harm: needless curtailment")

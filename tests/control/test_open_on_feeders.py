@@ -96,7 +96,7 @@ def test_a_zone_beside_members_is_fair_in_time_after_a_silence():
     assert_kept(audited(draw_case(730029, "feeders", "member").scenario, 63))
 
 
-@still_broken("the causes are not traced; 3a68a72 neither does harm nor oscillates here")
+@still_broken("phases ring with half their swing, or as inverters cease; the oscillation is not traced")
 @pytest.mark.parametrize(
     ("case", "known"),
     [
