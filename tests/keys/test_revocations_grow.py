@@ -293,3 +293,16 @@ def test_keys_says_that_a_copy_lacks_an_edition(machines, capsys):
         keyring.edition = keyring.edition | {"edition": 1, "edition_id": "ab"}
     assert machines.do("keys") == 3
     assert "outdated" in "".join(capsys.readouterr())
+
+
+@still_broken("the repeat finds the reissue in its own folder, and tells nobody")
+def test_a_copy_gets_a_new_token_whose_command_was_killed_and_repeated(machines, backup, monkeypatch):
+    assert machines.do("revoke", "operator") == 0
+    with monkeypatch.context() as cut, pytest.raises(ZeroDivisionError):
+        cut.setattr(KeyKeeper, "spread", lambda *_: 1 / 0)
+        KeyKeeper(machines.folder, Authority(backup.operator_key())).issue_token("operator", Right.CHANGE)
+    assert machines.do("token", "operator") == machines.do("keys", folder=backup.path) == 0
+    codes = machines.codes((path := backup.keys.token_path("operator")).read_text().strip())
+    assert machines.do("token", "operator", folder=backup.path) == 0
+    assert machines.codes(path.read_text().strip()) == {200}
+    assert_mended(codes == {200}, codes)
