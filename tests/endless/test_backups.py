@@ -140,7 +140,7 @@ def test_a_record_learns_of_the_orders_and_resumes_since_its_backup(tmp_path, ru
     shutil.rmtree(out)
     backup.rename(out)
     credential.write_bytes(first_credential)  # as in a folder that it may not write
-    for name in ("token", "read-token"):  # it needs neither for this, nor to run
+    for name in ("token", "read-token", "zones.json"):  # only grid process 0 gets these
         (tmp_path / "cluster" / name).unlink()
     with running(12):
         until(lambda: standing() == given)

@@ -20,11 +20,11 @@ from fairvolt.logs import log
 from fairvolt.operator.giving import held_in
 from fairvolt.operator.log import Json
 from fairvolt.record.read import Record
-from fairvolt.scenario.model import Event
+from fairvolt.scenario.model import Event, Scenario
 from fairvolt.scenario.order_events import order_id, with_id
 from fairvolt.units import TICKS_PER_S
 from fairvolt.wire.folder import ClusterFolder
-from fairvolt.wire.zones import read_zones
+from fairvolt.wire.zones import zones_of
 
 _ASK_AGAIN_S, _WAIT_S = 1.0, 5.0
 
@@ -50,18 +50,22 @@ class MissedOrders:
 
     def _work(self) -> None:
         try:
-            recorded = self._recorded()
-            for about in self._replies():
+            if not self._folder.public_key():  # so its hosts take no orders
+                return
+            recorded = recorded_orders(scenario := Record(self._out).scenario, self._zones)
+            for about in self._replies(scenario):
                 if missed(recorded, *about, self._tick):  # unless its giver, or another reply, has noted it since
                     self._note(missed(recorded := self._recorded(), *about, self._tick))
         except (InputError, OSError) as error:
             log("orders_not_fetched", level="warning", problem=f"{error}. The audit may not know of some orders")
 
-    def _replies(self) -> Iterator[tuple[str, int, Json]]:
+    def _replies(self, scenario: Scenario) -> Iterator[tuple[str, int, Json]]:
         """With each zone's name and number."""
         folder, addresses = self._folder, self._folder.addresses()
         access = cache(lambda credential: machines_access(folder, addresses, Keyring(credential)))
-        zones = {name: zone for name, zone in read_zones(folder.placed_path).items() if name in self._zones}
+        placement = folder.placement()
+        hosts = {row: placement[name] for row, name in enumerate(scenario.devices.name) if name in placement}
+        zones = {name: zone for name, zone in zones_of(scenario, hosts).items() if name in self._zones}
         unasked = {host: [name for name, zone in zones.items() if host in zone.hosts] for host in addresses.serving}
 
         def ask(host: int) -> Iterator[tuple[str, int, Json]]:
