@@ -7,3 +7,7 @@ Three times it was still catching up when `set-capacity` gave up after 30 s, and
 
 **The pilot** fell behind on two cores, and one release then missed the rig's 15 s. On three, a stall of 5 s beside other work restarted two probes, which then missed the rig's 180 s.
 It also found [a true fault](bug-agent-rounded-value-left.md).
+
+At 633d5eda `make pilot` passed whole on four cores, in 70 minutes. At 5384a56b two cases were started together on three. After 120 s, 4 agents of one were still catching up, and the one that was named waited for a single neighbor. The rig had deleted their logs.
+In a second such start the cores were full for about a minute, and all were ready within 90 s. In virtual time, 104 streets of eight boxes were started amid delays of up to 15 s, half of them with freezes, and each had caught up 6 s after those ended.
+So starvation is likely, and a rare deadlock at a first start is not ruled out.
