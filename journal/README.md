@@ -76,6 +76,7 @@ Each entry is as it was written, so its names and figures are those of its commi
 - [The figures anew, after the work on storms and own regulators](figures-anew.md)
 - [The final figures, on fresh seeds](final-figures.md)
 - [The cost of a tick](fixed-costs.md)
+- [What the checkers flagged under load](flags-of-the-load-checkers.md)
 - [Controllers follow the switches](following-switches.md)
 - [Fringes and gaps of a crowd](fringes-and-gaps.md)
 - [A generation number settles which machine is the replacement](generations-on-the-wire.md)
@@ -130,6 +131,7 @@ Each entry is as it was written, so its names and figures are those of its commi
 - [Restarts and stalls that are too short to notice](quick-restarts.md)
 - [The radio model](radio-model.md)
 - [Ratio consensus](ratio-consensus.md)
+- [A controller keeps its group's ratio from 2 to 4 s into a silence (open)](ratio-kept-through-a-lapse.md)
 - [A restarted host took what it read for synced](read-is-not-synced.md)
 - [Driving inverters that people own](real-makes.md)
 - [Learning real partitions from what was heard](real-partitions.md)
@@ -168,6 +170,7 @@ Each entry is as it was written, so its names and figures are those of its commi
 - [What an inverter keeps when its box cannot command](standby-over-sunspec.md)
 - [What a member regulator falls back to](standby-settings.md)
 - [Survivors stand in until the curves take over](standing-in.md)
+- [A start on a current disk waits for no quorum](start-quorum-for-orders.md)
 - [`status --summary` said "ok" in an outage](summary-ok-in-an-outage.md)
 - [The sweep voided orders that it had not seen](sweep-voided-unseen-orders.md)
 - [Switching imported feeders](switching-feeders.md)
@@ -176,9 +179,11 @@ Each entry is as it was written, so its names and figures are those of its commi
 - [The storm at 150,000 devices](the-storm-at-scale.md)
 - [The world around the controllers, once more](the-world-again.md)
 - [Threads ended at their first unforeseen error](threads-that-died-unseen.md)
+- [Three attempts on what a thief can still do](three-attempts-on-a-thief.md)
 - [Voltages on a radial network](tree-sums.md)
 - [Two processes with one number](twins-and-moves.md)
 - [The audit against the independent check](two-judges.md)
+- [An undeclared limit of vars that lifts within seconds](undeclared-limit-of-vars.md)
 - [Whose file is it?](users-files.md)
 - [`VarSetPri` was never set](var-priority.md)
 - [Covering for the dead](wards.md)
@@ -224,10 +229,12 @@ Each entry is as it was written, so its names and figures are those of its commi
 - [A revoked box answered the recount of its own lie](a-revoked-box-answered-the-recount.md)
 - [A rotation did not say what it left void](a-rotation-did-not-say-what-stayed-void.md)
 - [A rotation renewed a revoked machine](a-rotation-renewed-a-revoked-machine.md)
+- [A rotation shut out a machine that 0.2.0 had reissued](a-rotation-shut-out-an-old-replacement.md)
 - [A rotation took itself for a rival](a-rotation-took-itself-for-a-rival.md)
 - [Stopping a run as a service left its secrets in the record](a-service-stop-left-secrets.md)
 - [A stalled host taken for a killed one](a-stalled-host-taken-for-a-killed-one.md)
 - [A watcher's stand-in was refused after a restart](a-stand-in-died-at-a-restart.md)
+- [A watcher's stand-in missed a reissue](a-stand-in-missed-a-reissue.md)
 - [A stolen box could give a neighbor a false record](a-stolen-box-forged-a-record.md)
 - [What a stolen box said of a switch could never be corrected](a-stolen-box-jammed-a-switch.md)
 - [A sweep voided an order that was dated over a week back](a-sweep-voided-a-backdated-order.md)
@@ -247,8 +254,10 @@ Each entry is as it was written, so its names and figures are those of its commi
 - [`validate` underrated the air beside own regulators](airtime-beside-taps.md)
 - [`engage NAME --all` engaged every box](all-ignored-the-names.md)
 - [A device alone between switches obeyed another section's pauses](alone-between-switches.md)
+- [An added host got a void key, and the handover moved onto it](an-added-host-got-a-void-key.md)
 - [A machine that missed a revocation took the token](an-old-disk-took-a-revoked-token.md)
 - [An outdated copy of the folder gave false answers](an-outdated-folder-gave-false-answers.md)
+- [An overtaken rotation revoked a machine](an-overtaken-rotation-revoked-a-machine.md)
 - [An unrelated pilot was refused](an-unrelated-pilot-was-refused.md)
 - [Another description was answered "installed"](another-description-called-installed.md)
 - [A battery took another roof's sun for that of its own service](another-roofs-sun.md)
@@ -273,6 +282,7 @@ Each entry is as it was written, so its names and figures are those of its commi
 - [SIGTERM left the last minutes out of the accounts](bug-accounts-not-written-at-sigterm.md)
 - [Older findings that were put back lost sound accounts](bug-accounts-old-findings-put-back.md)
 - [Another time zone booked the same time to two months](bug-accounts-time-zone-doubles.md)
+- [A cap that the inverter clamped stayed for good](bug-agent-clamped-cap.md)
 - [A refused probe left a timer that the inverter had lengthened](bug-agent-clamped-timer-stayed.md)
 - [The standby curve was not in the inverter's volts](bug-agent-curve-in-wrong-volts.md)
 - [A release lost part of the installer's curve](bug-agent-curve-not-back-whole.md)
@@ -280,11 +290,14 @@ Each entry is as it was written, so its names and figures are those of its commi
 - [A roof at its caps was said to disobey](bug-agent-cut-called-disobeyed.md)
 - [A cut forced kW on a battery that no timer protects](bug-agent-cut-forced-kw.md)
 - [With `WChaMax` at 0, any cut stopped the owner's discharge](bug-agent-cut-stopped-unrated-job.md)
+- [A deeper cut of a battery never came into force](bug-agent-deeper-cut.md)
 - [A new lease ended the cut of an inverter that is driven only for it](bug-agent-doubt-ended-cut.md)
 - [A cut that was eased with no write to spare surged](bug-agent-eased-cut-surged.md)
+- [A late box ended its limit, and so prolonged its vars](bug-agent-ended-half-a-command.md)
 - [An enrollment was in force before its caps](bug-agent-enrolled-before-caps.md)
 - [A cut's limit lifted an export limit that had shown](bug-agent-export-limit.md)
 - [Handing back overwrote an installer's setting](bug-agent-hand-back-overwrote.md)
+- [A battery's job stayed off after its zone had moved it](bug-agent-job-held-at-a-bound.md)
 - [A GEN24 stayed past its cut all day](bug-agent-kept-limit-past-cut.md)
 - [A late request to adopt a curve outlasted a release](bug-agent-late-adoption.md)
 - [A cap that a second model shows in tens passed for the nameplate](bug-agent-mirrored-cap-steps.md)
@@ -299,6 +312,7 @@ Each entry is as it was written, so its names and figures are those of its commi
 - [An enrollment after a partial retirement ended a cut](bug-agent-partial-retirement.md)
 - [The probe ignored a pause and a reserve](bug-agent-probe-ignored-orders.md)
 - [A replaced inverter inherited what was true of the old one](bug-agent-replacement-inherited.md)
+- [A new reserve dropped a box's discharge at once](bug-agent-reserve-passed-the-ramp.md)
 - [After a restart, a release overwrote an installer's limit](bug-agent-restart-forgot-left.md)
 - [A retirement that put nothing back was taken for done](bug-agent-retirement-forgot-unrestored.md)
 - [A retirement left timers and caps, and went on writing](bug-agent-retirement-left-settings.md)
@@ -306,8 +320,10 @@ Each entry is as it was written, so its names and figures are those of its commi
 - [A release left a value that a scale factor had rounded](bug-agent-rounded-value-left.md)
 - [An inverter that saves slowly was refused, or kept a trial](bug-agent-slow-settings.md)
 - [Each start renewed the spare writes](bug-agent-spare-writes-renewed.md)
+- [A zone answered a silent inverter's last reading for as long as `revert_s`](bug-agent-stale-reading.md)
 - [A true answer of zeros was taken for a fault](bug-agent-true-zeros.md)
 - [A charge rate of 0 was ignored, or stopped a discharge](bug-agent-zero-charge-rate.md)
+- [A setting of 0 stopped an engaged agent](bug-agent-zero-ended-cut.md)
 - [A rate of 0 was passed over, and a `WMax` of 0 blocked a release](bug-agent-zero-settings.md)
 - [Zeros behind a sound head were believed](bug-agent-zeros-behind-a-head.md)
 - [An ordered band was not judged beside a regulator](bug-audit-band-beside-a-regulator.md)
@@ -333,20 +349,34 @@ Each entry is as it was written, so its names and figures are those of its commi
 - [Curves and caps that were not put back, or not as the answer said](bug-curves-and-caps-not-put-back.md)
 - [A cut was acknowledged while a cap hid the output](bug-cut-acknowledged-under-a-cap.md)
 - [A device could be installed where its current has no way back](bug-device-on-an-unearthed-delta.md)
+- [A cluster forgot that its handover was over](bug-end-of-a-handover-forgotten.md)
+- [A record's full disk raised no alert](bug-failing-record-raised-no-alert.md)
 - [A first command trusted an output that had stood still](bug-first-command-between-polls.md)
 - [A grid process could miss a revocation for good](bug-grid-process-never-learns-a-revocation.md)
 - [Grid process 0 stopped every second if its token was missing](bug-grid-process-without-a-token.md)
 - [A restart of the grid process broke fairness](bug-grid-restart-taken-for-silence.md)
 - [A host whose loop hung was shown as ok](bug-hung-host-shown-ok.md)
 - [A device that was installed during a transfer stayed in the lent zone](bug-installed-in-a-lent-zone.md)
+- [A killed `prepare --agents` drew no roster when it was repeated](bug-killed-prepare-drew-no-roster.md)
 - [A killed `prepare --agents` lost a box's edits](bug-killed-prepare-lost-box-file.md)
 - [A cluster that was stopped for good left its last minutes out of the accounts](bug-last-minutes-never-booked.md)
+- [A mark that no order gave any more idled a zone beside two dead hosts](bug-marks-idled-a-zone-beside-dead-hosts.md)
+- [A device that had never been enrolled passed for a paused one](bug-never-enrolled-passed-for-paused.md)
+- [A device stayed paused after a move or an upgrade](bug-orders-kept-after-a-move-or-an-upgrade.md)
+- [An order was not obeyed after a thaw or a quick restart](bug-orders-not-obeyed-after-a-thaw-or-restart.md)
 - [A clock that stepped ahead could remove a piece while it was written](bug-record-clock-step-removes-draft.md)
 - [A release had parts of two curves adopted, and was slow to say why it waited](bug-release-adopted-parts-of-two-curves.md)
 - [A replay left out the bus of an installed device](bug-replay-leaves-out-new-customers.md)
+- [`report` refused a shelf of one grid process among several](bug-report-refused-a-shelf.md)
+- [What a restore took back was called a breach](bug-restore-called-a-breach.md)
+- [A returning grid process cut a timed pause short](bug-returning-grid-cut-a-timed-pause.md)
+- [A second grid process could not fetch the orders that its record lacked](bug-second-grid-process-fetched-no-orders.md)
+- [SIGTERM after `prepare` booked no accounts](bug-sigterm-after-prepare-booked-nothing.md)
 - [The standing page dated its readings by the end of a slow round](bug-slow-round-shown-live.md)
 - [A silent roof spilled its sun for a pause that was over](bug-spill-for-an-ended-pause.md)
 - [Tests that a busy machine excused, so that CI checked nothing](bug-tests-that-ci-excused.md)
+- [A new record took its time from an edition that a restore had dropped](bug-time-from-a-dropped-edition.md)
+- [An order that nobody could give was called disobeyed](bug-ungiven-order-called-disobeyed.md)
 - [A busy device stopped acknowledging](busy-device-stuck-at-version-999.md)
 - ["Busy" was taken for "has no nameplate"](busy-hides-nameplate.md)
 - [What the campaign still breaks, by cause (open)](campaign-by-cause.md)
@@ -449,6 +479,8 @@ Each entry is as it was written, so its names and figures are those of its commi
 - [An island was called dead](grid-forming-island.md)
 - [Two records lost after a grid process went back under load](grid-lost-busy.md)
 - [A restart deleted the installations](grid-restart-deletes-installations.md)
+- [A long run's report lost its early islands](groups-thinned-out.md)
+- [A thinner guard left dead roofs high for longer](guard-for-a-dead-ward.md)
 - [In a handover, two new hosts told each other that there was no pause](handover-hid-a-pause.md)
 - [Harm at the limit](harm-at-the-limit.md)
 - [Harm by standby curves and drained jobs was unseen](harm-unseen.md)
@@ -530,11 +562,13 @@ Each entry is as it was written, so its names and figures are those of its commi
 - [A meter's offset passed for a gain](meter-offset-teaches-a-gain.md)
 - [A corrected `meter_var_sign` left the vars reversed](meter-sign-corrected-late.md)
 - [Inputs that were read without a word, and wrongly](misread-inputs.md)
+- [A month passed although a grid process was dead for all of it](month-without-a-region.md)
 - [An installation came back under a name that was given out since](name-comes-back-from-a-late-host.md)
 - [Erasing a neighborhood's disks lost its records](neighborhood-erased.md)
 - [Most neighbors could talk a box out of its pause](neighbors-talked-a-box-out-of-its-pause.md)
 - [Changes in force were never acknowledged](never-acknowledged.md)
 - [New group outlasts excuse](new-group-outlasts-excuse.md)
+- [A new machine compiled only once its handover had begun](new-host-compiled-in-handover.md)
 - [A new inverter where there is no load](new-inverter-where-no-load-is.md)
 - [A battery pushed the next phase out once the roof beside it was raised or opted out](next-phase-and-a-changed-roof.md)
 - [A hold for the next phase was excused where it spared nobody](next-phase-excuses-too-much.md)
@@ -582,6 +616,7 @@ Each entry is as it was written, so its names and figures are those of its commi
 - [The pilot's cases stalled each other](pilot-cases-stall-each-other.md)
 - [The pilot lost its ports while it waited](pilot-ports-taken.md)
 - [A pilot that stalled broke the ramp, and left sound inverters unengaged](pilot-stalls.md)
+- [Four pinned breaches grew (one mended, three open)](pins-that-grew.md)
 - [Polled output credit](polled-output-credit.md)
 - [A monitor's reads drained a battery beside a running box](poller-drains-battery.md)
 - [A port was taken between `prepare` and a start](port-taken-before-start.md)
@@ -601,6 +636,7 @@ Each entry is as it was written, so its names and figures are those of its commi
 - [A raised roof doubted its own meter](raised-roof-doubted.md)
 - [A restarted roof's first command passed its ramp](ramp-after-restart.md)
 - [A restarted battery passed its ramp beside a moving job](ramp-beside-a-moving-job.md)
+- [Pages showed a false ratio while inverters re-entered](ratio-shown-during-reentry.md)
 - [Two wrong reports of a controller](ratio-total-wrong-after-retire.md)
 - [A read error was sealed as a hole](read-error-sealed-as-a-hole.md)
 - [One read error kept a host or grid process down for good](read-error-taken-for-bad-input.md)
@@ -632,6 +668,7 @@ Each entry is as it was written, so its names and figures are those of its commi
 - [A replaced box came back beside one bad disk](replaced-box-beside-one-bad-disk.md)
 - [A replaced box kept ending its replacement's cut](replaced-box-ended-a-cut.md)
 - [A replaced host was believed by a grid process that had lost its data](replaced-host-believed.md)
+- [Overrides that a program replaced were recorded, but not applied](replaced-overrides-ignored.md)
 - [`replay` rejected a right record after an operator had raised a rating](replay-after-a-raise.md)
 - [Replay opened a tie at both ends](replay-opened-both-ends.md)
 - [Replay disagreed where one load's phases had different multipliers](replay-splits-loads.md)
@@ -686,11 +723,13 @@ Each entry is as it was written, so its names and figures are those of its commi
 - [A battery's small share never began](small-share-never-began.md)
 - [Taps that were locked after a solution went back to neutral](solve-then-lock-taps.md)
 - [Scripts that are solved by admittances imported wrongly](solved-by-admittances.md)
+- [Sorting an import's buses changed its zones](sorted-buses-parted-zones.md)
 - [Source bus no right answer](source-bus-no-right-answer.md)
 - [A spill outlasts the roofs that needed it (open)](spill-after-cuts.md)
 - [An agent's spill begins late in weak sun](spill-late-in-weak-sun.md)
 - [Spilling for a bus near a source](spill-near-a-source.md)
 - [A spill outlasts its need](spill-outlasts-its-need.md)
+- [A spill that has been taken back travels on through a very wide zone (open)](spill-that-travels.md)
 - [Spilling first at full load, and at night](spilling-first-at-full-load.md)
 - [Needless spills beside own taps, and a spill that was withdrawn too soon](spills-beside-own-taps.md)
 - [Spills ring with real meters](spills-ring-with-real-meters.md)
@@ -734,12 +773,14 @@ Each entry is as it was written, so its names and figures are those of its commi
 - [A tripped roof was said to have lost its record](tripped-roof-called-lost.md)
 - [A witness's twin beside an empty disk lost a cut](twin-beside-an-empty-witness.md)
 - [A replaced box went on probing](twin-went-on-probing.md)
+- [Two rotations with one serial number undid a revocation](two-rotations-with-one-serial.md)
 - [A grid process on lost data skipped ahead twice, and left a hole in a new record](two-skips-left-a-hole.md)
 - [An installation that was never acknowledged displaced those that were](unacknowledged-installation-wins.md)
 - [Unequal legs, and devices that enroll later](unequal-legs.md)
 - [An uneven host lost time](uneven-host-loses-time.md)
 - [Unproven promises were listed as broken](unproven-listed-as-broken.md)
 - [Lines of unrated wires were not judged](unrated-geometry-lines.md)
+- [The Python API left out a running cluster's last minutes](unsealed-rows-left-out.md)
 - [One odd model ended or stalled the scan](unused-model-hides-the-rest.md)
 - [An upgrade lost the changes that had a copy on a lost shared disk](upgrade-on-a-shared-disk.md)
 - [An upgrade on lost, damaged or old grid data lost installations and gave ids and epochs again](upgrade-on-lost-data.md)
@@ -765,6 +806,7 @@ Each entry is as it was written, so its names and figures are those of its commi
 - [While the grid process was down, a woken host ended its replacement](woken-host-ends-its-replacement.md)
 - [Worse than no control](worse-than-no-control.md)
 - [Only one phase, or the average, was read](worst-phase.md)
+- [Inverters re-entered into a spill that had wound up](wound-up-spill-at-re-entry.md)
 - [Harm through wound-up taps](wound-up-taps.md)
 - [A box's wrong clock ended a pause early, or revived one](wrong-clocks-ended-orders.md)
 - [A battery that is slower than recorded passed its floor](wrong-lag-passes-floor.md)

@@ -9,3 +9,5 @@
 **Left open.** If the unaware one is cut short, it still passes for the other. A rotation's own list lacks names until it ends, and taking that for a rival's [voided drained hosts](a-rotation-took-itself-for-a-rival.md).
 
 **Test.** `tests/keys/test_revocations_grow.py::test_so_it_does_if_those_who_knew_had_a_rotation_with_the_same_serial`.
+
+**What it broke.** A tester showed that a list which 0.2.0's command has signed again now passes for a rival rotation, so a credential that it reissues is void. The fix stays, since an undone revocation is worse. `tests/keys/test_old_command.py` has it.
