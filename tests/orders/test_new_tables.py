@@ -221,6 +221,36 @@ def test_a_device_that_is_alone_on_its_side_of_a_switch_obeys_the_zone_of_its_ow
     assert bool(core.orders.why_idle(6)) == (paused == zone)
 
 
+def test_a_moved_device_on_a_lost_disk_keeps_a_pause_that_reaches_it_before_its_mark():
+    first, moved = Running(TABLES), with_tail_in(1)
+    first.give("pause", id="crew")
+    second = Running(with_events(moved, [crash(8, [TABLES.devices.name[3]], 1, "lost")]), first)
+    core, load = second.core, second.core.load
+    core.facts.former_homes = dict(former_homes(moved, TABLES, ()))
+
+    def load_and_fetch(*disk):
+        """As one that relays for its old zone does while its grid process is away."""
+        load(*disk)
+        for fact in core.facts.binding(0).values():
+            core.facts._holder(3).hold(fact)
+
+    core.load = load_and_fetch
+    second.wait(12)
+    assert second.idle == [0, 1, 2, 3]
+    second.give("resume", ends=["crew"])
+    assert second.idle == []
+
+
+@still_broken("only `prepare` asks, and only a pause is inherited")
+@pytest.mark.parametrize(("kind", "terms"), [("reserve", {"soc": 0.8}), ("band", {"band_pu": [0.96, 1.04]})])
+def test_a_moved_device_keeps_the_limit_that_it_got_between_prepare_and_its_restart(kind, terms):
+    first = Running(TABLES)
+    assert len(first.give(kind, id="storm", for_s=3600, **terms)["in_force"]) == 4
+    orders = Running(with_tail_in(1), first).core.orders
+    assert orders.in_force(0) and orders.in_force(1)
+    assert_mended(orders.in_force(3), "no order")
+
+
 def paused_in_both_zones(down_s, pause=NEW_ZONES_PAUSE):
     """A moved device is about to lose its disk. Its former zone's pause came after the move."""
     first, moved = Running(TABLES), with_tail_in(1)

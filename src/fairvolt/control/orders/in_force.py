@@ -349,7 +349,9 @@ class Orders:
     def _explain_idle_mark(self, place: _Place, unended: Collection[Order], personal: Collection[Order]) -> None:
         """By orders that have ended since, or by those of a zone that a switch took it out of as it started."""
         device, mark = place.device, self._presumed(place.device)
-        for zone in dict.fromkeys([place.zone, *(order.zone for order in unended if order not in personal)]):
+        others = {order.zone for order in unended if order not in personal}
+        others -= {place.zone, self._facts.former_homes.get(device)}  # whose pauses it must inherit, and not leave
+        for zone in (place.zone, *sorted(others)):
             own = [order for order in unended if order.zone == zone or order in personal]
             if is_borne_out(mark, own, ends_for(device, [zone, place.home], self._facts.held_by(device))):
                 self._recalled.pop(device, None)
@@ -368,6 +370,8 @@ class Orders:
             if explains or mark == mark_of(standing, end_ticks) or any(mark in marks for marks in past):
                 self._doubts.starts.pop(device, None)
             else:
+                if self._doubts.starts.get(device) != mark and device in self._facts.former_homes:
+                    self._stale.add(device)  # only in doubt does it inherit, and no more news may come
                 self._doubts.starts[device] = mark
                 if any(order.idles and order.is_crc_keyed for order in at_start):
                     self._doubts.upgraded.add(device)
