@@ -2,17 +2,11 @@
 
 **Found** by a tester: clamped-cap-stays-for-good. A roof whose `WMax` goes no lower than 600 W was cut to 0, and its link dropped just after that write. It gave 600 of 5400 W after a raise, and after its release.
 
-**Cause.** A value that the inverter makes up was taken back only if no request failed. Otherwise it passed for the installer's.
+**Cause.** A value that the inverter makes up is taken back only if no request fails. Otherwise it passes for the installer's.
 
-**Fix.** After a failed write of an agent's cap, whatever new value the next read shows is the agent's. The next note of that cap stores it.
+**Tried, and undone.** After a failed write of an agent's cap, whatever the next read showed counted as the agent's. That mended the case, though not a death of the box.
+A second tester then had an installer set 2000 W during such an outage, and the release raised it to 6000 W.
 
-**Cost.** A cap that an installer sets during such an outage is undone. The outage must begin within the few requests of that write.
+To believe only small values would narrow that, but an installer can set the very value of a clamp, and the registers are then the same. A cap that stays low is safer than one that is lifted, so it is **still open**.
 
-**Still open** if the box dies before it has stored that. These were weighed, and not built:
-
-| way | against it |
-|---|---|
-| Any value between the last two of the record is the agent's | An installer's new cap under any cut would be lifted, which is worse than a roof that gives too little. |
-| Note that each write was read back | A box may change its note only every few seconds, so the next cut or pause would wait for that on every inverter. |
-
-**Test.** `tests/agent/test_clamped_caps.py`.
+**Test.** `tests/agent/test_clamped_caps.py` pins it, and guards the installer's cap.

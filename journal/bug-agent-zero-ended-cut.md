@@ -4,12 +4,14 @@
 
 **Cause.** A 0 counted as "not stated", and a bound that is no longer stated stops every write.
 
-**Fix.** A 0 in a setting of watts, VA or vars that the inverter has stated binds the agent's commands and its curve. Percentages then count from the rating, which is no smaller.
+**Fix.** A 0 in a setting of watts, VA or vars that the inverter has stated binds the agent's commands. Percentages then count from the rating, which is no smaller.
 A cap of 0 is never written to. A limit holds the cut meanwhile, since the owner may end the 0 at any value. A retirement puts the other cap back, and this one if the agent's value shows again. A probe still ends at such a 0.
 
 To take the 0 for the nameplate was rejected: the device would count as oversized and uncut, and a retirement would forget the cap that was found.
 
-**Cost.** A cut that is given while a cap is 0 lapses with its box, and its answer says so.
+A second tester found two faults of this fix. The 0 flattened the standby curve, which then stayed flat if the box died, so the curve now ignores it. And a retirement said nothing of a cap that the 0 may hide, so its answer now asks to leave the box on.
+
+**Cost.** A retirement is acknowledged before such a hidden cap is back. A cut that is given while a cap is 0 lapses with its box, and its answer says so.
 
 **Still open.** An inverter that shows no rating beside that setting leaves nothing from which a percentage or a curve counts, and is treated as before. The last value would have to be in the record. That was not tried.
 

@@ -2,20 +2,29 @@
 
 import pytest
 from driver_box import BATTERY_ROW, after
+from known_faults import assert_mended, still_broken
 from standby_box import LEGACY, MODERN
 
 from fairvolt.agent.set_points import Allowed
 
 
-@pytest.mark.parametrize("then_kw", [0, 1], ids=["idle", "a sag"])
-@pytest.mark.parametrize(("quirks", "floor", "reserve"), [(MODERN, 0.2, 0.8), (MODERN, 0.8, 0), (LEGACY, 0.2, 0.8)])
-def test_a_job_below_the_agents_floor_runs_again_once_its_zone_stops_absorbing(box, quirks, floor, reserve, then_kw):
+def watts_after_absorbing(box, quirks, floor, reserve, then_kw):
     box = box(BATTERY_ROW, quirks, told={"soc_min": floor})
     box.server.job_w, box.driver.allowed = 3000, Allowed(1, True, reserve_soc=reserve)
     box.assume_probed()
     box.drive(0, 0, after(1.5))
     box.drive(-4, 0, box.gives(-1, 0))
-    box.drive(then_kw, 0, box.gives(3, 0), limit_s=5)
-    box.sent.clear()
-    box.drive(then_kw, 0, after(1))
-    assert box.gives(3, 0)() and not box.written("WSet") + box.written("OutWRte")
+    box.drive(then_kw, 0, after(4))
+    return box.server.der.w
+
+
+def test_a_job_below_the_agents_floor_runs_again_once_its_zone_stops_absorbing(box):
+    assert watts_after_absorbing(box, LEGACY, 0.2, 0.8, 0) == pytest.approx(3000, abs=20)
+
+
+@still_broken("no command may ramp back to that job, and to free it at once makes its zone ring")
+@pytest.mark.parametrize(("floor", "reserve", "then_kw"), [(0.2, 0.8, 0), (0.8, 0, 1)])
+def test_so_it_does_on_wset(box, floor, reserve, then_kw):
+    watts = watts_after_absorbing(box, MODERN, floor, reserve, then_kw)
+    assert -20 < watts < 3020
+    assert_mended(watts > 2980, 3000 - watts)

@@ -103,8 +103,20 @@ def test_a_cut_roof_with_a_cap_of_0_is_paused_and_retired_and_keeps_that_0(box, 
     box.restart()
     change(box, 0.5, enrolled=False)
     assert changed(box) == {cap: 0}
+    assert "leave its box on" in box.driver.standby.caveat(0.5, False)
     box.server.set(*cap, agents_cap)
     box.drive(0, 0, lambda: changed(box) == {})
+    assert not box.driver.standby.caveat(0.5, False)
+
+
+def test_a_0_does_not_flatten_the_curve_that_must_outlast_it(box):
+    box = engaged(box, MODERN)
+    change(box, 1)
+    curve = box.server.curves.clients
+    box.server.set(702, "VAMax", 0)
+    box.restart()
+    change(box, 1)
+    assert box.server.curves.clients == curve
 
 
 @pytest.mark.parametrize("is_vouched", [True, False])

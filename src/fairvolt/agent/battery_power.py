@@ -67,8 +67,6 @@ class BatteryPower:
         # A slowed command's first steps are too small to count, but it takes no others without them.
         sets_out = way == self._way and bounded_kw == ramped_kw and gain_kw > 0
         self._binds = sets_out or (gain_kw >= self._idle_kw and bool(self._way or self._binds))
-        # Its bounds may keep a command from ever getting back to the job, which they do not bind.
-        self._binds &= way == self._way or way * (bounded_kw - ramped_kw) < self._idle_kw
         self._binds |= bool(cut) and not takes_span
         if not self._binds:
             self._recent_kw.clear()

@@ -65,23 +65,13 @@ class Caps:
         inverter, found = self._inverter, self._inverter.installed[point]
         if (before := inverter.stated[point]) == value:
             return
-        writes = self._registers.setting_writes
-        try:
-            self._write_or_take_back(point, found, before, value)
-        except InverterError:
-            # A release that is stuck reads again only after minutes, in which an installer may set it by hand.
-            if value != found and self._registers.setting_writes > writes:
-                inverter.made_up.unread.add(point)
-            raise
-        inverter.read_nameplate()
-
-    def _write_or_take_back(self, point: Point, found: float, before: float, value: float) -> None:
         write_lasting(self._registers, self._controls, {point: found}, {point: value})
         shown = self._shown(point)
         if not (shown and is_same_cap(shown, value)):
             if shown != before or value != found:
                 self._registers.store_slowly({point: before})
             raise NotKept(f"it does not keep what is written: {point[1]} reads {shown:g} after {value:g} was written")
+        inverter.read_nameplate()
 
     def _shown(self, point: Point) -> float:
         return self._registers.fetch([point])[point] or 0

@@ -25,7 +25,6 @@ from fairvolt.agent.handing_back import hand_back, put_controls_back, take_contr
 from fairvolt.agent.identity import Identity, Match
 from fairvolt.agent.inverter import Inverter, Reading
 from fairvolt.agent.lost_settings import LostSettings, are_lost
-from fairvolt.agent.made_up_caps import MadeUpCaps
 from fairvolt.agent.obedience import Obedience
 from fairvolt.agent.pace import Closed, Pace
 from fairvolt.agent.points import BATTERY_CONTROL, LIMIT_CONTROL, UNUSED, VAR_CONTROL
@@ -104,7 +103,6 @@ class Driver:
         self._meter_sign, self._lost_settings = MeterSign(settings), LostSettings()
         self._unit: Unit | None = None
         self._memory = Memory(lambda: state.now.as_found, {}, lambda: state.now.revert_s, lambda: state.now.lasting, {})
-        self._made_up = MadeUpCaps()
         self._described: object = None
         self._identity: Identity | None = None
         self._shown_timer_s = 0  # where the record does not tell the probe's
@@ -235,7 +233,7 @@ class Driver:
 
     def _discover(self) -> Unit:
         self._unit = None  # a scan that fails leaves it none of its models
-        inverter, controls, *_ = self._unit = discover(self._settings, self.registers, self._memory, self._made_up)
+        inverter, controls, *_ = self._unit = discover(self._settings, self.registers, self._memory)
         self.nameplate = self._unit.ratings.nameplate
         may_spill = inverter.identity.is_vouched_by(self._settings.inverter.no_export_limit)
         self.why_no_spill = NO_SPILL * (LIMIT_CONTROL in controls.points and not may_spill)

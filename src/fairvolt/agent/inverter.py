@@ -10,7 +10,6 @@ from typing import NamedTuple
 from fairvolt.agent import points
 from fairvolt.agent.grid_tie import check_tie
 from fairvolt.agent.identity import Identity
-from fairvolt.agent.made_up_caps import MadeUpCaps
 from fairvolt.agent.points import Point
 from fairvolt.agent.registers import InverterError, Registers, Values
 from fairvolt.agent.settings import InverterAccess
@@ -67,6 +66,8 @@ class Nameplate(NamedTuple):
     charge_range: tuple[float, float] = (0.0, 1.0)  # between its owner's and its maker's reserves
     may_charge: bool = True  # on command: from the grid, or from its own panels
     may_discharge: bool = True
+    may_inject: bool = True
+    may_absorb: bool = True
 
 
 def is_fronius(make: str) -> bool:
@@ -87,17 +88,11 @@ class Inverter:
     """Finds out which models and points this one implements. Only a voltage is needed to watch it."""
 
     def __init__(
-        self,
-        registers: Registers,
-        access: InverterAccess,
-        kind: int,
-        lasting: Callable[[], Values] = dict,
-        made_up: MadeUpCaps | None = None,
+        self, registers: Registers, access: InverterAccess, kind: int, lasting: Callable[[], Values] = dict
     ) -> None:
         """`lasting` is as in `State`."""
         registers.discover()
         self._registers, self._access, self._lasting = registers, access, lasting
-        self.made_up = made_up or MadeUpCaps()
         self.identity = Identity.read(registers)
         self.make = self.identity.make
         self.volts = registers.implemented(chain(*points.VOLTAGES))
@@ -140,12 +135,14 @@ class Inverter:
         floor = max(self.stated.get(point, 0) for point in points.LEAST_CHARGE) / 100
         ceiling = min(self.stated.get(point) or 100 for point in points.MOST_CHARGE) / 100
         no_va, no_watts, no_injected, no_absorbed, *_ = (not self.zeroed.isdisjoint(part) for part in _NAMEPLATE)
-        inject, absorb = 0 if no_va or no_injected else inject, 0 if no_va or no_absorbed else absorb
+        may_give_vars = not (no_va or no_injected), not (no_va or no_absorbed or (no_injected and absorb is None))
         may_charge, may_discharge = (
             self.binding_zeros.isdisjoint(rates) and not (no_va or no_watts) for rates in (_MOST_IN, _MOST_OUT)
         )
         may_charge &= self.is_hybrid or not self.barred_from_grid
-        return Nameplate(kva, kw, inject, absorb, charge, discharge, (floor, ceiling), may_charge, may_discharge)
+        return Nameplate(
+            kva, kw, inject, absorb, charge, discharge, (floor, ceiling), may_charge, may_discharge, *may_give_vars
+        )
 
     @property
     def binding_zeros(self) -> set[Point]:
@@ -172,9 +169,9 @@ class Inverter:
         self.stated_v = next(iter(self.nominals_v.values()), None)
         may_be_zero = _BATTERY_RATES.union(_RESERVES).intersection(known).union(points.RATE_SETTINGS)
         stated = {point: abs(value) for point, value in shown.items() if value or point in may_be_zero}
-        capped, lasting = {}, self.made_up.added_to(self._lasting(), shown)
+        capped = {}
         for point in shown.keys() & {*stated, *known}:
-            if cap := self._agents_cap(point, shown[point], lasting):
+            if cap := self._agents_cap(point, shown[point]):
                 capped[point], stated[point] = cap[0], shown[point] or cap[1]
         zeroed = (shown.keys() - stated.keys()).intersection(known, points.OUTPUT_SETTINGS)
         zeroed = zeroed.difference(*filter(stated.keys().isdisjoint, _WHOLES))
@@ -217,9 +214,9 @@ class Inverter:
                 f"it is not believed until it has once been between {_USUAL_PU[0]} and {_USUAL_PU[1]} pu"
             )
 
-    def _agents_cap(self, point: Point, shown: float, lasting: Values) -> tuple[float, float] | None:
+    def _agents_cap(self, point: Point, shown: float) -> tuple[float, float] | None:
         """As found and as written, if this is one. Both series may show the one setting, each in its own steps."""
-        for cap, (found, *written) in lasting.items():
+        for cap, (found, *written) in self._lasting().items():
             step = 0 if point == cap else self._registers.step(point) or 1
             for value in written * (cap[1] == point[1]):
                 if (shown and is_same_cap(shown, value)) or abs(shown - value) < step:

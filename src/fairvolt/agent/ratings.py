@@ -69,6 +69,16 @@ class Ratings:
                 return f"it is rated {own * scale:g} {unit} here, but its nameplate says {stated:g}"
         return ""
 
+    def most_kvars(self, scale: float) -> tuple[float, float]:
+        """Injected and absorbed, but for a setting of 0. A curve must still be there when that ends."""
+        own, stated, nameplate = self._own, self._inverter.nameplate, self.nameplate
+        kva = min(own["kva"] * scale, nameplate.kva)
+        inject, absorb = (
+            min(KVAR_SHARE * own["kva"] * scale, kva, KVAR_SHARE * nameplate.kva if most is None else most)
+            for most in (stated.inject_kvar, stated.inject_kvar if stated.absorb_kvar is None else stated.absorb_kvar)
+        )
+        return inject, absorb
+
     def within(self, commands: Commands, scale: float, soc: float | None, is_ramped: bool = False) -> Commands:
         """Inside the device's rating times `scale`, its charge range, and the inverter's nameplate and settings.
 
@@ -76,11 +86,8 @@ class Ratings:
         """
         own, stated, nameplate = self._own, self._inverter.nameplate, self.nameplate
         kva, kw = min(own["kva"] * scale, nameplate.kva), min(own["kw"] * scale, nameplate.kw)
-        inject, absorb = (
-            min(KVAR_SHARE * own["kva"] * scale, kva, KVAR_SHARE * nameplate.kva if most is None else most)
-            for most in (stated.inject_kvar, stated.inject_kvar if stated.absorb_kvar is None else stated.absorb_kvar)
-        )
-        kvar = min(max(commands.get(VAR_CONTROL, 0), -absorb), inject)
+        inject, absorb = self.most_kvars(scale)
+        kvar = min(max(commands.get(VAR_CONTROL, 0), -absorb * stated.may_absorb), inject * stated.may_inject)
         most_kw = _room_kw(Rating(kva, kw), kvar)
         bounded = {VAR_CONTROL: kvar}
         if LIMIT_CONTROL in commands:

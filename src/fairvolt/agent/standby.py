@@ -33,6 +33,8 @@ _SILENT_TIMERS = 3
 _BLOCK_WRITES = 6
 _SWITCHED_OFF = [0]  # a mark that no curve matches, for an installer's that an agent has only switched off
 _ANOTHERS = "another client has set a curve since"
+_KEEPS_CONTROLS = "Its inverter keeps an agent's revert timers and modes until it takes a write"
+_HIDES_CAP = "Its `WMax` or `VAMax` reads 0, which may hide an agent's cap: leave its box on until that ends"
 _NOT_PROBED = "an earlier version engaged it: release it, and engage it again"
 
 
@@ -69,7 +71,7 @@ class Standby:
         self._noted: tuple[list[Any], Future[None]] | None = None
         self._noted_s = self._look_s = self._caps_due_s = -math.inf
         self._answered_s, self.refuses_controls = -math.inf, False
-        self._retry, self._lease = BackOff(), 0
+        self._retry, self._lease, self._may_hide_cap = BackOff(), 0, False
         self._lifts_caps = False  # past a cut, which a limit must hold first
         self._limited_s = math.inf  # since when it has been on; an inverter may ramp down to it from its whole rating
 
@@ -95,7 +97,7 @@ class Standby:
     def caveat(self, scale: float, enrolled: bool) -> str:
         """What an acknowledgment must add."""
         if not enrolled:
-            return "Its inverter keeps an agent's revert timers and modes until it takes a write" * self.owes_controls
+            return ". ".join([_KEEPS_CONTROLS] * self.owes_controls + [_HIDES_CAP] * self._may_hide_cap)
         return "Only its box's commands hold that, so it lapses whenever they do" * (scale < 1 and not self._holds_cuts)
 
     @property
@@ -121,6 +123,7 @@ class Standby:
             self._allowed, self.problem = allowed, ""
             self._retry.make_due()
             self._curve_agrees = self._caps_agree = None
+        self._may_hide_cap = bool(self._state.now.marked & unit.inverter.zeroed)
         _require_shown(unit, self._state.now.marked - unit.inverter.zeroed)
         self._cap_changes(unit, allowed, is_off_grid)
 

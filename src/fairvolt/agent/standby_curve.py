@@ -9,7 +9,6 @@ import numpy as np
 from fairvolt.agent.controls import NotKept
 from fairvolt.agent.inverter import Inverter
 from fairvolt.agent.percentages import var_whole
-from fairvolt.agent.points import VAR_CONTROL
 from fairvolt.agent.ratings import Ratings
 from fairvolt.agent.registers import Refused
 from fairvolt.agent.settings import AgentSettings
@@ -43,8 +42,8 @@ class StandbyCurve:
 
     def for_rating(self, shown: Curves, scale: float, overrides: bool) -> Curves:
         low, high = (float(share * self._own["kva"]) * scale for share in self._own["curve_kva_share"])
-        inject, absorb = (self._ratings.within({VAR_CONTROL: way}, scale, None)[VAR_CONTROL] for way in (low, -high))
-        return self.through(shown, [inject, 0, 0, absorb], float(self._own["curve_response_s"]), overrides)
+        inject, absorb = (min(pair) for pair in zip((low, high), self._ratings.most_kvars(scale), strict=True))
+        return self.through(shown, [inject, 0, 0, -absorb], float(self._own["curve_response_s"]), overrides)
 
     def through(self, shown: Curves, kvars: list[float], response_s: float, overrides: bool) -> Curves:
         """No quicker than the ramp limit allows for its greatest vars."""

@@ -8,7 +8,6 @@ from fairvolt.agent.control_state import Memory
 from fairvolt.agent.controls import Controls
 from fairvolt.agent.inverter import Inverter
 from fairvolt.agent.lasting_write import adopting, write_lasting
-from fairvolt.agent.made_up_caps import MadeUpCaps
 from fairvolt.agent.points import Point
 from fairvolt.agent.ratings import Ratings
 from fairvolt.agent.registers import Registers, Values
@@ -30,9 +29,9 @@ class Unit(NamedTuple):
         return {*self.caps.stated, *([self.curve.point] if self.curve else [])}
 
 
-def discover(settings: AgentSettings, registers: Registers, memory: Memory, made_up: MadeUpCaps) -> Unit:
+def discover(settings: AgentSettings, registers: Registers, memory: Memory) -> Unit:
     access, kind = settings.inverter, int(settings.controller["kind"][0])
-    inverter = Inverter(registers, access, kind, memory.lasting, made_up)
+    inverter = Inverter(registers, access, kind, memory.lasting)
     controls, ratings = Controls(registers, access.revert_s, kind, inverter, memory), Ratings(settings, inverter)
     curve = StandbyCurve(settings, volt_var, inverter, ratings) if (volt_var := VoltVar.find(registers)) else None
     if curve:
