@@ -11,3 +11,4 @@ It also found [a true fault](bug-agent-rounded-value-left.md).
 At 633d5eda `make pilot` passed whole on four cores, in 70 minutes. At 5384a56b two cases were started together on three. After 120 s, 4 agents of one were still catching up, and the one that was named waited for a single neighbor. The rig had deleted their logs.
 In a second such start the cores were full for about a minute, and all were ready within 90 s. In virtual time, 104 streets of eight boxes were started amid delays of up to 15 s, half of them with freezes, and each had caught up 6 s after those ended.
 So starvation is likely, and a rare deadlock at a first start is not ruled out.
+Later in that second run, one battery of `cloud-programs` got no reading for about 3 s and lost its lease, and the case failed on fairness. The plant was never over 0.26 s behind. That was not traced.
