@@ -11,6 +11,7 @@ from orders.test_catching_up import on
 from switched_grids import TAIL, transfer, two_feeders
 
 from fairvolt.commissioning.placement import place
+from fairvolt.control.orders.doubts import Grounds
 from fairvolt.control.orders.marks import mark_of
 from fairvolt.control.orders.order import Order, OrderKind, packed
 from fairvolt.signals import Why
@@ -226,3 +227,20 @@ def test_so_does_it_while_it_hears_only_hosts_that_missed_the_pause():
         lapsed += [tick] * (tick > 262 and not orders.why_idle(int(hosts.argmin())))
     assert orders.idle.all() and max(lapsed, default=0) < 350
     assert_mended(not lapsed, len(lapsed))
+
+
+@pytest.mark.parametrize("ends_by", [{"is_blank": lambda: False}, {"given_up": 2}])
+def test_new_hosts_that_have_fetched_nothing_are_no_quorum_for_each_other(ends_by):
+    scenario = sunny(20)
+    run = RegionRun(scenario, VirtualCluster(scenario, "corridor", place(NOON, 3), 3), lambda block: None)
+    peers = run.control.node.core.catching_up
+    peers.is_blank = lambda: True
+
+    def has_caught_up_by(tick):
+        peers.ask(0, device := int(NOON.devices.id[place(NOON, 3) == 0][0]), [0])
+        run.run(tick)
+        return peers.has_caught_up(0, device, 0, Grounds.UNKNOWN)
+
+    assert not has_caught_up_by(50)
+    vars(peers).update(ends_by)
+    assert has_caught_up_by(100)

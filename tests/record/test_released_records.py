@@ -10,6 +10,8 @@ import pytest
 from released import audited_again
 
 import fairvolt
+from fairvolt.audit.group_history import groups_at
+from fairvolt.audit.series import read_series
 from fairvolt.cli import main
 from fairvolt.record.read import Record
 
@@ -55,3 +57,10 @@ def test_an_unfinished_one_may_be_running_and_is_left_alone(old, capsys):
     assert main(["simulate", "small", "--out", str(old)]) == 2
     assert "may still be running" in capsys.readouterr().err
     assert contents(old) == before
+
+
+def test_a_light_record_of_0a5b6a60_keeps_its_groups_and_gets_its_report(tmp_path):
+    run = fairvolt.Run(shutil.copytree(SAMPLES.with_name("written_by_0a5b6a60"), tmp_path / "light"))
+    [series], islands = read_series(run.folder), run.zones().groupby("t_s").islands.sum().tolist()
+    assert [groups_at(series.group_history, 10 * t_s + 9, 24).max() + 1 for t_s in range(8)] == islands
+    assert islands[-1] > islands[0] and run.report().exists()

@@ -185,7 +185,7 @@ def read_series(folder: Path | str) -> list[Series]:
     try:
         with np.load(path) as stored:
             arrays = dict(stored)
-            require_format(path, arrays["format"].tolist(), 1, FORMAT)
+            require_format(path, arrays["format"].tolist(), 1, 2, FORMAT)
             regions = []
             for number in range(int(arrays["regions"])):
                 if arrays["format"] == 1:

@@ -16,7 +16,7 @@ from pathlib import Path
 
 from fairvolt.control.facts.fact import is_fact, stored_fact
 from fairvolt.control.orders.order import needs_signature
-from fairvolt.control.registry.placement import backup_holder
+from fairvolt.control.registry.placement import OTHER_COPIES, backup_holder
 from fairvolt.control.registry.records import Entry
 from fairvolt.host.access import machines_access
 from fairvolt.host.api_client import call
@@ -127,6 +127,11 @@ class Holdings:
     def awaits(self) -> str:
         lacking = " ".join(map(str, sorted(self._changeover.lacking)))
         return f"it has yet to fetch from these hosts: {lacking}" if lacking and not self._is_over else ""
+
+    def is_blank(self) -> bool:
+        """It is new, and lacks so many sources that they may have the only copies of an order."""
+        is_lacking = len(self._changeover.lacking) >= OTHER_COPIES and not self._is_over
+        return bool(is_lacking and self._moves and self._index not in self._moves.before)
 
     def close(self) -> None:
         self._closed.set()

@@ -5,7 +5,7 @@ benchmarks/models/order_quorum.m checks the quorum, and host_orders.m who must w
 
 import zlib
 from collections import Counter, defaultdict
-from collections.abc import Collection, Iterable, Iterator, Mapping, Sequence
+from collections.abc import Callable, Collection, Iterable, Iterator, Mapping, Sequence
 from dataclasses import dataclass, field
 from functools import cache
 
@@ -20,7 +20,7 @@ from fairvolt.units import Array
 
 _REPEAT_TICKS = 5
 _NEWS_TICKS = 10  # by when the operator has told all hosts that it can reach
-_IS_HOME, _LACKS_A_PAUSE = 1, 2  # bits of the byte that begins a question or an answer
+_IS_HOME, _LACKS_A_PAUSE, _IS_BLANK = 1, 2, 4  # bits of the byte that begins a question or an answer
 
 
 def is_about_catching_up(mail: HostMail) -> bool:
@@ -59,6 +59,7 @@ class CatchingUp:
     def __init__(self, facts: Facts, backlog: Backlog, nonce: int) -> None:
         self.unreached: Collection[int] = ()  # hosts that do not even answer greetings
         self.given_up = 0  # how many hosts the operator has told it to go on without
+        self.is_blank: Callable[[], bool] = lambda: False  # a handover has added it, and has yet to bring it the orders
         self._facts, self._backlog, self._number, self._tick = facts, backlog, nonce, 0
         self._rounds: dict[tuple[int, int], _Round] = {}  # by host and zone, as are the next
         self._asking: dict[tuple[int, int], set[int]] = defaultdict(set)
@@ -126,7 +127,8 @@ class CatchingUp:
 
         def flags_of(host: int, zone: int) -> bytes:
             is_home = bool(((placement.hosts == host) & (own["zone"] == zone)).any())
-            return bytes([_IS_HOME * is_home | _LACKS_A_PAUSE * ((host, zone) in self._lost_pauses)])
+            lacks_a_pause = (host, zone) in self._lost_pauses
+            return bytes([_IS_HOME * is_home | _LACKS_A_PAUSE * lacks_a_pause | _IS_BLANK * self.is_blank()])
 
         @cache
         def held_on(host: int, zone: int) -> bytes:
@@ -139,6 +141,8 @@ class CatchingUp:
         for host, message in arrived:
             if message.kind == MessageType.FACTS:
                 self._take_page(host, message)
+            elif _has_flag(message.body, _IS_BLANK) and self.is_blank() and not self.given_up:
+                continue  # or hosts that never had an order would be each other's quorum
             else:
                 held = held_on(host, zone := message.device)
                 differs = zlib.crc32(held) != message.committed
