@@ -361,6 +361,7 @@ Each entry is as it was written, so its names and figures are those of its commi
 - [A killed `prepare --agents` lost a box's edits](bug-killed-prepare-lost-box-file.md)
 - [A cluster that was stopped for good left its last minutes out of the accounts](bug-last-minutes-never-booked.md)
 - [A mark that no order gave any more idled a zone beside two dead hosts](bug-marks-idled-a-zone-beside-dead-hosts.md)
+- [A moved device on a lost disk dropped its pause](bug-moved-device-dropped-its-pause.md)
 - [A device that had never been enrolled passed for a paused one](bug-never-enrolled-passed-for-paused.md)
 - [A device stayed paused after a move or an upgrade](bug-orders-kept-after-a-move-or-an-upgrade.md)
 - [An order was not obeyed after a thaw or a quick restart](bug-orders-not-obeyed-after-a-thaw-or-restart.md)
@@ -569,6 +570,7 @@ Each entry is as it was written, so its names and figures are those of its commi
 - [Changes in force were never acknowledged](never-acknowledged.md)
 - [New group outlasts excuse](new-group-outlasts-excuse.md)
 - [A new machine compiled only once its handover had begun](new-host-compiled-in-handover.md)
+- [New hosts vouched to each other that there was no pause](new-hosts-vouched-for-each-other.md)
 - [A new inverter where there is no load](new-inverter-where-no-load-is.md)
 - [A battery pushed the next phase out once the roof beside it was raised or opted out](next-phase-and-a-changed-roof.md)
 - [A hold for the next phase was excused where it spared nobody](next-phase-excuses-too-much.md)
