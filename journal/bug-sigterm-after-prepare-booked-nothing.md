@@ -13,3 +13,5 @@
 A grid process that is frozen in its audit holds up a new edition's start, as one that is frozen earlier does.
 
 **Tests.** `endless/test_closing_verdict.py`, which replaces a test of the special case with mocks, and `test_cpu_limit.py`.
+
+A tester then measured more: a supervised restart of 24 regions on a new edition stood still for 9 to 11 s on a busy machine, against 5 to 6 s with the special case. That is a known issue, since accounts cannot be replaced.

@@ -262,7 +262,10 @@ def hosting(
 
 
 def _loaded(scenario: Scenario | str | Path) -> Scenario:
-    return as_if_loaded(_plain(scenario)) if isinstance(scenario, Scenario) else load(scenario)
+    if not isinstance(scenario, Scenario):
+        return load(scenario)
+    overrides = tuple({key: _plain(value) for key, value in each.items()} for each in scenario.overrides)
+    return as_if_loaded(replace(_plain(scenario), overrides=overrides))
 
 
 def _for_varying(scenario: Scenario) -> Scenario:

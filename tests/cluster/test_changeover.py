@@ -16,7 +16,7 @@ import numpy as np
 import pytest
 from changing_fleet import cloudy_town, rewired
 from grid_schedules import GRID, Schedule
-from known_faults import assert_mended
+from known_faults import assert_mended, still_broken
 from real_cluster import until
 
 from fairvolt.cli import main
@@ -187,6 +187,24 @@ def test_the_dashboard_outlasts_a_folder_that_is_being_replaced(cluster, monkeyp
     monkeypatch.setattr("fairvolt.cli.dashboard_command.time", Mock(wraps=time, sleep=lambda _: steps.pop(0)()))
     assert main(["dashboard", "--cluster", str(cluster)]) == 0
     assert not steps and "warning: " in capsys.readouterr().err
+
+
+@still_broken("it books its accounts before it exits, and a supervisor waits for that exit")
+def test_a_restart_for_a_new_edition_waits_for_no_verdict(cluster, monkeypatch):
+    def serve(changeover, *_):
+        changeover.begin(lambda data: None)
+        prepared_again(cluster)
+        return Mock(), 0
+
+    (out := cluster / "record").mkdir()
+    monkeypatch.setattr("fairvolt.wire.service.Stop", lambda: SimpleNamespace(asked=True, is_by_hand=False))
+    monkeypatch.setattr("fairvolt.cluster.grid_process.serve.serve_grid", serve)
+    monkeypatch.setattr("fairvolt.cluster.grid_process.shelving.listen_for_a_knock", Mock())
+    monkeypatch.setattr("fairvolt.cli.cpu_limit.run_briefly", verdict := Mock())
+    assert main(["grid", str(cluster), "--out", str(out)]) == 0
+    cpu_s = sum(call.args[1] for call in verdict.call_args_list)
+    assert cpu_s <= 5
+    assert_mended(not cpu_s, cpu_s)
 
 
 def test_a_summary_is_not_ok_while_devices_have_no_power(cluster, monkeypatch, capsys):

@@ -54,7 +54,7 @@ def test_nor_does_it_in_one_zone_with_the_weak_one(noon):
 def test_the_zone_keeps_the_name_that_orders_use_and_the_audit_judges_each_feeders_spill(noon, named, kv):
     run = noon("both", named, kv)
     assert run.world.zones == ("both",)
-    assert spilled_in_the_vale(run) > 0.1 and run.broken.keys() == {"harm"}
+    assert spilled_in_the_vale(run) > 0.5 and run.broken.keys() == {"harm"}
 
 
 @still_broken("the audit parts a zone only at a bus of no feeder")

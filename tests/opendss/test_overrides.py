@@ -6,6 +6,7 @@ import numpy as np
 import pytest
 from scenario_folders import assert_same, problems_of, with_toml
 
+import fairvolt
 from fairvolt.errors import InputError
 from fairvolt.grid.network import build_network
 from fairvolt.opendss.accuracy import compare_with_opendss
@@ -98,3 +99,9 @@ def test_overrides_that_a_program_replaces_are_applied_or_taken_back(imported):
     for before, after in ((shipped, overridden), (overridden, shipped)):
         varied = as_if_loaded(replace(before, overrides=after.overrides))
         assert np.array_equal(voltages_through_a_load_swing(varied), voltages_through_a_load_swing(after))
+
+
+def test_a_sweep_of_them_may_have_numpys_numbers(imported, tmp_path):
+    overrides = ({"element": "reg", "target_v": np.int64(120)},)
+    varied = replace(imported(FEEDER, solar=2).scenario, overrides=overrides, duration_s=2, events=())
+    assert fairvolt.simulate(varied, tmp_path / "run", control="none", jobs=1).scenario.overrides == overrides
