@@ -59,7 +59,7 @@ class CatchingUp:
     def __init__(self, facts: Facts, backlog: Backlog, nonce: int) -> None:
         self.unreached: Collection[int] = ()  # hosts that do not even answer greetings
         self.given_up = 0  # how many hosts the operator has told it to go on without
-        self.is_blank: Callable[[], bool] = lambda: False  # a handover has added it, and has yet to bring it the orders
+        self.is_blank: Callable[[], bool] = bool  # a handover has added it, and has yet to bring it the orders
         self._facts, self._backlog, self._number, self._tick = facts, backlog, nonce, 0
         self._rounds: dict[tuple[int, int], _Round] = {}  # by host and zone, as are the next
         self._asking: dict[tuple[int, int], set[int]] = defaultdict(set)
