@@ -1,12 +1,12 @@
 # What the mends of 0.3.0 cost
 
-0a5b6a60 against 7657506c, in turn, on an idle machine of 32 cores, with the code compiled beforehand. Every run exited with 0.
+0a5b6a60 against 4676955b, in turn, on an idle machine of 32 cores, with the code compiled beforehand. Every run exited with 0.
 
-| | 0a5b6a60 | 7657506c | medians |
+| | 0a5b6a60 | 4676955b | medians |
 |---|---|---|---|
-| `simulate noon --jobs 1`, s | 11.3, 13.8, 13.0 | 14.5, 14.6, 15.1 | 1.12 |
-| `run noon`, processor seconds | 48.4, 51.3, 49.2 | 57.8, 54.0, 52.4 | 1.10 |
+| `simulate noon --jobs 1`, s | 14.1, 14.0, 13.7 | 16.0, 16.1, 17.2 | 1.15 |
+| `run noon`, processor seconds | 58.5, 55.8, 55.9 | 63.2, 59.7, 61.6 | 1.10 |
 
-Which mend costs what was not measured. Each bug's entry has its cost in availability and formats.
+At 7657506c the ratios were 1.12 and 1.10. A run of 013e30c1 against the mends up to 633d5eda gave 14.6, 15.5 and 15.4 s against 16.6, 17.1 and 17.7, so the steps do not add up exactly.
 
-With advised settings in place of member regulators, `corridor` now hosts 3,198 kW on the IEEE 8500, where ecc3d3c hosted 3,703, and 1,326 on J1, where it hosted 1,796. Neither fall is traced.
+Which mend costs what was not measured. Each bug's entry has its cost in availability and formats, and [hosting with advised settings](hosting-with-advised-settings.md) has its own.

@@ -30,7 +30,7 @@ def test_an_empty_disk_is_no_word_against_a_handover(tmp_path, monkeypatch, has_
 
     def answer_once(_folder, index, *others):
         stands[addresses[index]] = others[-1](placements.HANDOVER_PATH, None)
-        return SimpleNamespace(generations=Generations(index, 0), serve=lambda stop: 0)
+        return SimpleNamespace(generations=Generations(index, 0), catching_up=SimpleNamespace(), serve=lambda stop: 0)
 
     monkeypatch.setattr(serve, "HostProcess", answer_once)
     for index, was_measured in has_data.items():

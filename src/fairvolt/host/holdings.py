@@ -130,8 +130,9 @@ class Holdings:
 
     def is_blank(self) -> bool:
         """It is new, and lacks so many sources that they may have the only copies of an order."""
-        is_lacking = len(self._changeover.lacking) >= OTHER_COPIES and not self._is_over
-        return bool(is_lacking and self._moves and self._index not in self._moves.before)
+        if not (self.awaits() and self._moves) or self._index in self._moves.before:
+            return False
+        return len(self._changeover.lacking) >= OTHER_COPIES or not self._changeover.taken_up.fetched
 
     def close(self) -> None:
         self._closed.set()
