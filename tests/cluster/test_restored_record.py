@@ -98,6 +98,8 @@ def test_what_a_restore_takes_back_is_no_breach(tmp_path, duration_s):
         restore(fleet)
         fleet.start_missing()
         cut(repeated)
+        states = fleet.await_controllers()
+        assert [states[name]["scale"] for name in (kept, undone, repeated)] == [0.5, 1, 0.5]
         install_and_stop(fleet, {})
         fleet.assert_sound()
     summary = check(fleet.record, 1)
