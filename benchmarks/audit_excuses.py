@@ -13,7 +13,7 @@ from arguments import arguments
 
 sys.path.append(str(Path(__file__).parents[1] / "tests"))
 
-from audit_excuse_attack import FAMILIES, LABELS, SINS, attack, under_label
+from rigs.audits.excuse_attack import FAMILIES, LABELS, SINS, attack, under_label
 
 
 def main(seeds, first, jobs, rules):

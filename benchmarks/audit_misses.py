@@ -11,7 +11,7 @@ from arguments import arguments
 
 sys.path.append(str(Path(__file__).parents[1] / "tests"))
 
-from audit_attack import FAULTS, verdicts
+from rigs.audits.attack import FAULTS, verdicts
 
 
 def main(seeds, first, jobs):

@@ -10,14 +10,17 @@ import numpy as np
 from arguments import arguments
 
 from fairvolt.audit.auditor import Auditor
-from fairvolt.audit.plant import Plant
-from fairvolt.audit.ratios import TOLERANCE, Outputs
-from fairvolt.audit.stretch import cut
+from fairvolt.audit.fairness.ratios import TOLERANCE, Outputs
+from fairvolt.audit.physics.plant import Plant
+from fairvolt.audit.stream.stretch import cut
 from fairvolt.record.read import Record
 
 WITHOUT = {
-    "components searched at every change of a link": ("fairvolt.audit.mesh.Mesh._changes_nothing", lambda *_: False),
-    "voltage without control solved at every tick": ("fairvolt.audit.wires._straight", lambda *_: False),
+    "components searched at every change of a link": (
+        "fairvolt.audit.groups.mesh.Mesh._changes_nothing",
+        lambda *_: False,
+    ),
+    "voltage without control solved at every tick": ("fairvolt.audit.physics.wires._straight", lambda *_: False),
 }
 
 

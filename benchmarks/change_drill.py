@@ -18,10 +18,10 @@ from pathlib import Path
 
 sys.path.insert(0, str(Path(__file__).parents[1] / "tests"))
 
-from changing_fleet import LONGEST_S, Hosts, cloudy_town, longest_of, rewired
 from drill_kills import Killer
 from drill_spells import spell_bounds_s
-from real_cluster import FAIRVOLT, logged, until
+from rigs.processes.changing_fleet import LONGEST_S, Hosts, cloudy_town, longest_of, rewired
+from rigs.processes.real_cluster import FAIRVOLT, logged, until
 
 BEGAN_S = time.monotonic()
 

@@ -10,7 +10,7 @@ import numpy as np
 from arguments import arguments
 
 sys.path.append(str(Path(__file__).parents[1] / "tests"))
-from drill_channel import ChannelStreet, feeder
+from rigs.drills.channel import ChannelStreet, feeder
 
 NOTE_BYTES = 400
 

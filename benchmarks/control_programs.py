@@ -10,7 +10,7 @@ from tempfile import TemporaryDirectory
 
 import numpy as np
 from control_common import broken, command_line, print_table
-from owned_fleets import tariff_evening, with_programs
+from rigs.grids.owned_fleets import tariff_evening, with_programs
 
 from fairvolt.record.accounts import read_accounts
 from fairvolt.record.read import Record

@@ -78,7 +78,7 @@ if __name__ == "__main__":
     parser.add_argument("stories", nargs="*", default=list(STORIES), help=", ".join(STORIES))
     parser.add_argument("--devices", type=int, default=30)
     # Gives the baseline that shows what recharging buys, and is for that alone. Off because the product recharges. It
-    # has no gain of its own. journal/recharge.md
+    # has no gain of its own. journal/decisions/recharge.md
     parser.add_argument("--no-recharge", action="store_true")
     asked = parser.parse_args()
     cases = [(name, asked.devices, not asked.no_recharge) for name in asked.stories]

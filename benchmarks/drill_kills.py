@@ -7,7 +7,7 @@ from collections import Counter
 from contextlib import suppress
 from itertools import cycle, islice
 
-from real_cluster import FAIRVOLT, fairvolt
+from rigs.processes.real_cluster import FAIRVOLT, fairvolt
 
 _COMMAND = "itself"
 _START_UP_S = 0.15

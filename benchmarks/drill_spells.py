@@ -7,8 +7,8 @@ that any start of a grid process found so. In wall time, so does the time for wh
 from collections import defaultdict
 
 import numpy as np
-from changing_fleet import longest_of
-from real_cluster import logged
+from rigs.processes.changing_fleet import longest_of
+from rigs.processes.real_cluster import logged
 
 from fairvolt.grid.network import build_network
 from fairvolt.grid.weather import Weather

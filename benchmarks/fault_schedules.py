@@ -10,9 +10,9 @@ from pathlib import Path
 
 sys.path.insert(0, str(Path(__file__).parents[1] / "tests"))
 
-from drill_agent_schedules import AgentSchedule
-from drill_schedules import ClientSchedule, Schedule
-from drill_witness_schedules import FourBoxSchedule, WitnessSchedule
+from rigs.drills.agent_schedules import AgentSchedule
+from rigs.drills.schedules import ClientSchedule, Schedule
+from rigs.drills.witness_schedules import FourBoxSchedule, WitnessSchedule
 
 
 def outcome(agents: bool, control: str | None, seed: int) -> Counter[str] | str:
@@ -32,7 +32,7 @@ def main() -> int:
     parser.add_argument("--jobs", type=int)
     parser.add_argument("--control", help="for every schedule; otherwise most throw devices between their limits")
     # Picks the other subject: use it after a change to agents. Off because the default is hosts. No gain was measured.
-    # journal/agent-witnesses.md
+    # journal/decisions/agent-witnesses.md
     parser.add_argument("--agents", action="store_true", help="boxes on inverters that keep no epochs, not hosts")
     args = parser.parse_args()
     began_s, failures, totals = time.monotonic(), 0, Counter[str]()

@@ -18,7 +18,7 @@ from pathlib import Path
 import numpy as np
 from one_machine import FAIRVOLT, one_machine
 
-from fairvolt.audit.hearing import host_links
+from fairvolt.audit.groups.hearing import host_links
 from fairvolt.commissioning.placement import place
 from fairvolt.record.read import Record
 from fairvolt.record.write import append_event

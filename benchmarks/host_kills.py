@@ -12,7 +12,7 @@ from pathlib import Path
 
 import numpy as np
 
-from fairvolt.audit.summary import print_table
+from fairvolt.audit.results.summary import print_table
 from fairvolt.cluster.launcher.run import Options, run
 from fairvolt.commissioning.placement import place
 from fairvolt.control.rules import DEFAULT_RULE

@@ -9,9 +9,9 @@ from dataclasses import replace
 from itertools import combinations
 
 import numpy as np
-from changing_fleet import clouds
-from changing_street import Boxes
-from inverter_bench import Quirks, street
+from rigs.boxes.inverter_bench import Quirks, street
+from rigs.processes.changing_fleet import clouds
+from rigs.processes.changing_street import Boxes
 
 from fairvolt.grid.live_network import LiveNetwork
 from fairvolt.grid.weather import Weather

@@ -93,7 +93,7 @@ def main() -> None:
     parser.add_argument("--seeds", type=int, default=1, help="how many")
     parser.add_argument("--first-seed", type=int, default=1)
     # Use it to see what real meters cost; that gain was not measured. Off because ideal ones are the baseline.
-    # journal/simulated-hardware.md
+    # journal/decisions/simulated-hardware.md
     parser.add_argument("--slow", action="store_true", help="0.1 V steps, a poll a second, 0.5 s dead time, 2.2 s lag")
     parser.add_argument("--jobs", type=int, default=3)
     parser.add_argument("--summaries", type=Path, help="also append each run's summary to this file, a line each")

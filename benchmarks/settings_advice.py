@@ -11,7 +11,7 @@ from dataclasses import replace
 import numpy as np
 
 import fairvolt
-from fairvolt.audit.plant import Plant
+from fairvolt.audit.physics.plant import Plant
 from fairvolt.commissioning.preflight.advice import advice_for
 from fairvolt.commissioning.preflight.held import AtRest
 from fairvolt.commissioning.preflight.weather import ENDS_OF_A_DAY

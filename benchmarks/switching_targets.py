@@ -13,7 +13,7 @@ from pathlib import Path
 import numpy as np
 
 from fairvolt.audit.auditor import Auditor
-from fairvolt.audit.summary import summarize
+from fairvolt.audit.results.summary import summarize
 from fairvolt.commissioning.placement import place
 from fairvolt.control.rules import DEFAULT_RULE
 from fairvolt.grid.live_network import LiveNetwork

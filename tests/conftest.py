@@ -6,7 +6,7 @@ from unittest.mock import patch
 
 import pytest
 from hypothesis import settings
-from steady_clock import steady_clock
+from rigs.steady_clock import steady_clock
 
 os.environ.setdefault("OPENBLAS_NUM_THREADS", "1")
 settings.register_profile("seeded", derandomize=True, deadline=None, database=None, max_examples=50)

@@ -6,8 +6,8 @@ from dataclasses import dataclass, field
 from functools import cache
 
 import numpy as np
-from drill import Slam, village
-from drill_inverter import POLL_TICKS, REVERT_S, Driver, Inverter
+from rigs.drills.hosts import Slam, village
+from rigs.drills.inverter import POLL_TICKS, REVERT_S, Driver, Inverter
 
 from fairvolt.agent.controller import AgentNode
 from fairvolt.agent.engagement import parse_engagement

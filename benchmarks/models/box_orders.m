@@ -1,6 +1,6 @@
 -- A Murphi model of a box that has had a pause in force, for `rumur-run --deadlock-detection off box_orders.m`.
 -- Any of its neighbors may have missed the pause or its end, and any disk may go back at any time.
--- The box must not act before the operator has resumed that pause. journal/neighbors-talked-a-box-out-of-its-pause.md
+-- The box must not act before the operator has resumed that pause. journal/bugs/neighbors-talked-a-box-out-of-its-pause.md
 
 const
   NEIGHBORS: 4;

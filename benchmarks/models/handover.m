@@ -2,7 +2,7 @@
 -- Hosts 0 to OLD - 1 give way to hosts FIRST_NEW to HOSTS - 1. The grid process shares a disk with any one host, and
 -- may restart at any time. One disk may go back to any earlier state, or be lost. No start may go on without an
 -- acknowledged change. A change has three copies, and a tally on a quorum; a start that finds a higher tally than its
--- record waits for the copies. Epochs are reserved as tallies are, and left out. journal/changing-a-running-cluster.md
+-- record waits for the copies. Epochs are reserved as tallies are, and left out. journal/decisions/changing-a-running-cluster.md
 
 const
   HOSTS: 5;

@@ -1,7 +1,7 @@
 -- A Murphi model of one pause on hosts, for `rumur-run --deadlock-detection off host_orders.m`.
 -- It has what order_quorum.m leaves out: dead hosts, inverters' marks, lost grid data, and the rule short of a quorum.
 -- The first HOMES hosts have the zone's own devices. A host may take any silent one for unreachable. None is given up.
--- Only the host that is followed loses its disk, at any start. journal/start-quorum-for-orders.md
+-- Only the host that is followed loses its disk, at any start. journal/decisions/start-quorum-for-orders.md
 
 const
   HOSTS: 5;

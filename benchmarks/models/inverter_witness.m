@@ -1,7 +1,7 @@
 -- A Murphi model of a design that was not taken, for `rumur-run --deadlock-detection off inverter_witness.m`.
 -- The box that has a majority leaves a mark of its record in a spare register. A deaf box, whose disk may be of any
 -- earlier time, droops if the mark matches its disk. It must never begin to while it lacks an acknowledged change.
--- A replacement counts as a change. journal/standby-over-sunspec.md
+-- A replacement counts as a change. journal/decisions/standby-over-sunspec.md
 
 const
   CHANGES: 6;

@@ -1,6 +1,6 @@
 -- A Murphi model of an operator who concludes that a zone has no such order, as a sweep does and a refused `resume`.
 -- For `rumur-run --deadlock-detection off order_sweep.m`. Machines are asked one by one, while one disk may be lost.
--- An acknowledged order must be seen. journal/sweep-voided-unseen-orders.md
+-- An acknowledged order must be seen. journal/decisions/sweep-voided-unseen-orders.md
 
 const
   MACHINES: 5;

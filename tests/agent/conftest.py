@@ -6,7 +6,7 @@ import pytest
 
 @pytest.fixture
 def box(clock, monkeypatch):
-    from driver_box import Box  # it skips without fairvolt[pilot]
+    from rigs.boxes.driver_box import Box  # it skips without fairvolt[pilot]
 
     monkeypatch.setattr("fairvolt.agent.driver.random", random.Random(0))
     with ExitStack() as held:

@@ -1,8 +1,8 @@
 """The `poll_s` that `agent --check` advises has room for every request of a poll."""
 
 import pytest
-from driver_box import BATTERY_ROW, SOLAR_ROW, after
-from inverter_bench import MAKES, Quirks
+from rigs.boxes.driver_box import BATTERY_ROW, SOLAR_ROW, after
+from rigs.boxes.inverter_bench import MAKES, Quirks
 
 from fairvolt.agent import check
 from fairvolt.agent.controls import VALUES_RENEW, needs_edge

@@ -9,8 +9,8 @@ import pytest
 
 pytest.importorskip("sunspec2", reason="needs fairvolt[sunspec]")
 
-import drill_inverter
 from drill_agents import Street
+from rigs.drills import inverter as drill_inverter
 
 from fairvolt.agent.process import AgentProcess
 from fairvolt.agent.set_points import SetPoint

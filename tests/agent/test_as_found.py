@@ -5,11 +5,11 @@ import time
 from pathlib import Path
 
 import pytest
-from driver_box import ENABLE, LIMIT, SOLAR_ROW, TIMER, after, changed
-from inverter_bench import eventually
 from known_faults import assert_mended, still_broken
 from pymodbus.constants import ExcCodes
-from standby_box import LEGACY, MODERN, change, engaged, pause
+from rigs.boxes.driver_box import ENABLE, LIMIT, SOLAR_ROW, TIMER, after, changed
+from rigs.boxes.inverter_bench import eventually
+from rigs.boxes.standby_box import LEGACY, MODERN, change, engaged, pause
 
 from fairvolt.agent.set_points import Allowed
 from fairvolt.agent.state import State

@@ -1,8 +1,8 @@
 """`fairvolt agent --check`, on each make."""
 
 import pytest
-from driver_box import BATTERY_ROW, SOLAR_ROW, WORLD
-from inverter_bench import MAKES, Quirks, bench, eventually
+from rigs.boxes.driver_box import BATTERY_ROW, SOLAR_ROW, WORLD
+from rigs.boxes.inverter_bench import MAKES, Quirks, bench, eventually
 
 from fairvolt.cli import main
 from fairvolt.wire.addresses import address_text, loopback_addresses

@@ -1,9 +1,9 @@
 """An inverter whose `WMax` goes no lower than 500 W is cut to 0, and that write is cut short."""
 
 import pytest
-from driver_box import changed
 from known_faults import assert_mended, still_broken
-from standby_box import MODERN, engaged
+from rigs.boxes.driver_box import changed
+from rigs.boxes.standby_box import MODERN, engaged
 
 from fairvolt.agent.registers import Unanswered
 from fairvolt.agent.set_points import Allowed

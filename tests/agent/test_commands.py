@@ -13,7 +13,7 @@ from urllib.request import ProxyHandler, build_opener
 
 import numpy as np
 import pytest
-from inverter_bench import Quirks, bench, eventually, street
+from rigs.boxes.inverter_bench import Quirks, bench, eventually, street
 
 from fairvolt.agent.settings import read_settings
 from fairvolt.cli import main

@@ -3,8 +3,8 @@
 import time
 
 import pytest
-from driver_box import SOLAR_ROW, after, changed, driven
-from inverter_bench import MAKES, Quirks, eventually
+from rigs.boxes.driver_box import SOLAR_ROW, after, changed, driven
+from rigs.boxes.inverter_bench import MAKES, Quirks, eventually
 
 EACH_MAKE = pytest.mark.parametrize(
     "quirks", [Quirks(), MAKES["Fronius"]._replace(zeros_every_s=0)], ids=["700 series", "Fronius"]

@@ -1,7 +1,7 @@
 """A roof that fills its rating has a standby curve that absorbs less than it injects."""
 
 import pytest
-from standby_box import MODERN, change, engaged
+from rigs.boxes.standby_box import MODERN, change, engaged
 
 
 def test_each_side_of_the_curve_gets_its_own_share(box):

@@ -4,10 +4,10 @@ import random
 from dataclasses import replace
 
 import pytest
-from driver_box import BATTERY_ROW, SOLAR_ROW, TIMER, after, changed, driven, stating
-from inverter_bench import Quirks, eventually
 from known_faults import assert_mended, still_broken
-from local_state import LocalState
+from rigs.boxes.driver_box import BATTERY_ROW, SOLAR_ROW, TIMER, after, changed, driven, stating
+from rigs.boxes.inverter_bench import Quirks, eventually
+from rigs.boxes.local_state import LocalState
 
 from fairvolt.agent.identity import Identity, Match
 from fairvolt.control.registry.records import NOTE_LIMIT_BYTES

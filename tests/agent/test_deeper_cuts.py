@@ -4,8 +4,8 @@ from itertools import pairwise, product
 from types import SimpleNamespace
 
 import pytest
-from driver_box import BATTERY_ROW, SOLAR_ROW, after, settings_of
-from standby_box import LEGACY
+from rigs.boxes.driver_box import BATTERY_ROW, SOLAR_ROW, after, settings_of
+from rigs.boxes.standby_box import LEGACY
 
 from fairvolt.agent.inverter import Nameplate, Reading
 from fairvolt.agent.points import BATTERY_CONTROL, LIMIT_CONTROL, UNUSED, VAR_CONTROL

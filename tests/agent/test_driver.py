@@ -3,9 +3,9 @@
 import time
 
 import pytest
-from driver_box import BATTERY_ROW, SOLAR_ROW, after
-from inverter_bench import Quirks, eventually
-from local_state import LocalState
+from rigs.boxes.driver_box import BATTERY_ROW, SOLAR_ROW, after
+from rigs.boxes.inverter_bench import Quirks, eventually
+from rigs.boxes.local_state import LocalState
 
 
 @pytest.mark.parametrize(

@@ -1,8 +1,8 @@
 """A retired inverter is its installer's, even if it would not take one setting back."""
 
 import pytest
-from driver_box import TIMER, changed
-from standby_box import MODERN, change, engaged
+from rigs.boxes.driver_box import TIMER, changed
+from rigs.boxes.standby_box import MODERN, change, engaged
 
 from fairvolt.agent.set_points import Allowed
 

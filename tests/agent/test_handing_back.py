@@ -8,9 +8,9 @@ import time
 from contextlib import contextmanager, suppress
 
 import pytest
-from driver_box import BATTERY_ROW, ENABLE, LIMIT, SOLAR_ROW, TIMER, after, changed, client_of, driven
-from inverter_bench import MAKES, Quirks, eventually
-from local_state import LocalState
+from rigs.boxes.driver_box import BATTERY_ROW, ENABLE, LIMIT, SOLAR_ROW, TIMER, after, changed, client_of, driven
+from rigs.boxes.inverter_bench import MAKES, Quirks, eventually
+from rigs.boxes.local_state import LocalState
 
 from fairvolt.agent import controls
 from fairvolt.agent.controls import READS_RENEW, VALUES_RENEW

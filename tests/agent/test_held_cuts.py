@@ -3,10 +3,10 @@
 import time
 
 import pytest
-from driver_box import BATTERY_ROW, ENABLE, SOLAR_ROW, after, changed, stating
-from inverter_bench import eventually
 from known_faults import assert_mended, still_broken
-from standby_box import ALL_KVAR, LEGACY, MODERN, OVERRIDING, change, engaged, pause
+from rigs.boxes.driver_box import BATTERY_ROW, ENABLE, SOLAR_ROW, after, changed, stating
+from rigs.boxes.inverter_bench import eventually
+from rigs.boxes.standby_box import ALL_KVAR, LEGACY, MODERN, OVERRIDING, change, engaged, pause
 
 from fairvolt.agent import standby
 from fairvolt.agent.registers import InverterError

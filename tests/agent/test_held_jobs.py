@@ -1,9 +1,9 @@
 """A job may go where an agent's command may not, so a command cannot always ramp back to it."""
 
 import pytest
-from driver_box import BATTERY_ROW, after
 from known_faults import assert_mended, still_broken
-from standby_box import LEGACY, MODERN
+from rigs.boxes.driver_box import BATTERY_ROW, after
+from rigs.boxes.standby_box import LEGACY, MODERN
 
 from fairvolt.agent.set_points import Allowed
 

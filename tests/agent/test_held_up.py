@@ -9,8 +9,8 @@ pytest.importorskip("pymodbus", reason="needs fairvolt[sunspec]")
 pytest.importorskip("sunspec2", reason="needs fairvolt[sunspec]")
 
 from drill_agents import settled
-from driver_box import LIMIT, NO_RAMP, SOLAR_ROW, after, client_of
-from inverter_bench import Quirks, eventually
+from rigs.boxes.driver_box import LIMIT, NO_RAMP, SOLAR_ROW, after, client_of
+from rigs.boxes.inverter_bench import Quirks, eventually
 
 from fairvolt.agent.controls import VALUES_RENEW
 from fairvolt.agent.process import AgentProcess

@@ -1,8 +1,8 @@
 """Behind a gateway, an inverter can be swapped or updated while the connection stays up."""
 
 import pytest
-from driver_box import SOLAR_ROW, after, changed, driven, stating
-from inverter_bench import Quirks, eventually
+from rigs.boxes.driver_box import SOLAR_ROW, after, changed, driven, stating
+from rigs.boxes.inverter_bench import Quirks, eventually
 
 SWAPS = pytest.mark.parametrize(("point", "is_handed_back"), [("Vr", True), ("SN", False)])
 

@@ -8,10 +8,10 @@ import pytest
 pytest.importorskip("pymodbus", reason="needs fairvolt[sunspec]")
 pytest.importorskip("sunspec2", reason="needs fairvolt[sunspec]")
 
-from drill import Slam
 from drill_agents import Street
-from driver_box import BATTERY_ROW, settings_of
 from known_faults import assert_mended, still_broken
+from rigs.boxes.driver_box import BATTERY_ROW, settings_of
+from rigs.drills.hosts import Slam
 
 from fairvolt.agent.inverter import Nameplate, Reading
 from fairvolt.agent.points import UNUSED, Span
@@ -110,7 +110,7 @@ def test_the_rule_sees_the_owners_reserve_and_no_target_that_nobody_asked_for(mo
 
     monkeypatch.setattr(Street, "_settings", with_target)
     monkeypatch.setattr(Slam, "step", lambda rule, view, heard: views.append(view) or step(rule, view, heard))
-    monkeypatch.setattr("drill_inverter.Reading", lambda *shown: Reading(*shown[:5], 0.8, 0, has_job, (0.6, 1)))
+    monkeypatch.setattr("rigs.drills.inverter.Reading", lambda *shown: Reading(*shown[:5], 0.8, 0, has_job, (0.6, 1)))
     Street(loss=0).settle()
     assert views[-1].charge_drift == pytest.approx(drift, abs=1e-3)
     assert views[-1].reach.inject_kw == pytest.approx(0 if has_job else (0.8 - 0.6) * 13.5 / 2, abs=1e-3)

@@ -5,7 +5,7 @@ from types import SimpleNamespace
 from typing import NamedTuple
 
 import pytest
-from driver_box import SOLAR_ROW, settings_of
+from rigs.boxes.driver_box import SOLAR_ROW, settings_of
 
 from fairvolt.agent.inverter import Nameplate, Reading
 from fairvolt.agent.ratings import Ratings

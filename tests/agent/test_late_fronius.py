@@ -5,9 +5,9 @@ from contextlib import suppress
 from unittest.mock import Mock
 
 import pytest
-from driver_box import BATTERY_ROW, SOLAR_ROW, after, client_of, poller
-from inverter_bench import MAKES, eventually
 from known_faults import assert_mended, still_broken
+from rigs.boxes.driver_box import BATTERY_ROW, SOLAR_ROW, after, client_of, poller
+from rigs.boxes.inverter_bench import MAKES, eventually
 
 from fairvolt.agent.controls import READS_RENEW, VALUES_RENEW
 from fairvolt.agent.pace import Closed

@@ -3,8 +3,8 @@
 from dataclasses import replace
 
 import pytest
-from driver_box import BATTERY_ROW, SOLAR_ROW, after, changed, driven, stating
-from inverter_bench import MAKES, Quirks, eventually
+from rigs.boxes.driver_box import BATTERY_ROW, SOLAR_ROW, after, changed, driven, stating
+from rigs.boxes.inverter_bench import MAKES, Quirks, eventually
 
 from fairvolt.agent import probe
 from fairvolt.agent.control_state import SILENCE_S

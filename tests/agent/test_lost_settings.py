@@ -1,8 +1,8 @@
 """An inverter restarts with its factory's timers and modes."""
 
 import pytest
-from driver_box import SOLAR_ROW, TIMER, after, changed, driven
-from inverter_bench import Quirks, eventually
+from rigs.boxes.driver_box import SOLAR_ROW, TIMER, after, changed, driven
+from rigs.boxes.inverter_bench import Quirks, eventually
 
 from fairvolt.agent.driver import Order
 

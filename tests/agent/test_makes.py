@@ -4,9 +4,9 @@ import time
 from contextlib import closing
 
 import pytest
-from driver_box import BATTERY_ROW, SOLAR_ROW, after, client_of, poller
-from inverter_bench import MAKES, Quirks, eventually
-from local_state import LocalState
+from rigs.boxes.driver_box import BATTERY_ROW, SOLAR_ROW, after, client_of, poller
+from rigs.boxes.inverter_bench import MAKES, Quirks, eventually
+from rigs.boxes.local_state import LocalState
 
 from fairvolt.agent import driver, probe
 from fairvolt.agent.controls import READS_RENEW, needs_edge

@@ -3,8 +3,8 @@
 import time
 
 import pytest
-from driver_box import BATTERY_ROW, SOLAR_ROW
-from inverter_bench import Quirks, eventually
+from rigs.boxes.driver_box import BATTERY_ROW, SOLAR_ROW
+from rigs.boxes.inverter_bench import Quirks, eventually
 
 from fairvolt.launch.pilot.register_map import RegisterMap
 from fairvolt.launch.pilot.server import InverterServer

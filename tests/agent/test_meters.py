@@ -8,9 +8,9 @@ import pytest
 pytest.importorskip("pymodbus", reason="needs fairvolt[sunspec]")
 pytest.importorskip("sunspec2", reason="needs fairvolt[sunspec]")
 
-from drill import Slam
 from drill_agents import KVA, KW, Street
-from driver_box import BATTERY_ROW, SOLAR_ROW, settings_of
+from rigs.boxes.driver_box import BATTERY_ROW, SOLAR_ROW, settings_of
+from rigs.drills.hosts import Slam
 
 from fairvolt.agent.inverter import Nameplate, Reading
 from fairvolt.agent.ratings import Ratings

@@ -1,8 +1,8 @@
 """A map moves when an installer switches its meter's model between floats and integers."""
 
 import pytest
-from driver_box import BATTERY_ROW, after, client_of
-from inverter_bench import Quirks
+from rigs.boxes.driver_box import BATTERY_ROW, after, client_of
+from rigs.boxes.inverter_bench import Quirks
 
 from fairvolt.agent.registers import InverterError
 from fairvolt.launch.pilot.register_map import RegisterMap

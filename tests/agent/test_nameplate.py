@@ -4,9 +4,9 @@ import math
 from functools import partialmethod
 
 import pytest
-from driver_box import BATTERY_ROW, NO_RAMP, SOLAR_ROW, after, stating, vars_in_percent
-from inverter_bench import MAKES, Quirks, eventually
 from pymodbus.constants import ExcCodes
+from rigs.boxes.driver_box import BATTERY_ROW, NO_RAMP, SOLAR_ROW, after, stating, vars_in_percent
+from rigs.boxes.inverter_bench import MAKES, Quirks, eventually
 
 from fairvolt.agent import driver
 from fairvolt.agent.controls import READS_RENEW

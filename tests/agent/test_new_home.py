@@ -3,9 +3,9 @@ from itertools import combinations
 
 import numpy as np
 import pytest
-from changing_street import Boxes
-from inverter_bench import Quirks, bench, street
-from real_cluster import logged, until
+from rigs.boxes.inverter_bench import Quirks, bench, street
+from rigs.processes.changing_street import Boxes
+from rigs.processes.real_cluster import logged, until
 
 from fairvolt.cli import main
 from fairvolt.wire.addresses import loopback_addresses

@@ -4,8 +4,18 @@ from functools import partialmethod
 from itertools import chain
 
 import pytest
-from driver_box import BATTERY_ROW, ENABLE, LIMIT, NO_RAMP, SOLAR_ROW, changed, driven, stating, vars_in_percent
-from inverter_bench import Quirks
+from rigs.boxes.driver_box import (
+    BATTERY_ROW,
+    ENABLE,
+    LIMIT,
+    NO_RAMP,
+    SOLAR_ROW,
+    changed,
+    driven,
+    stating,
+    vars_in_percent,
+)
+from rigs.boxes.inverter_bench import Quirks
 
 from fairvolt.agent import points
 from fairvolt.agent.set_points import Allowed

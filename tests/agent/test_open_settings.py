@@ -1,9 +1,9 @@
 """Settings of an inverter that an agent passes over, or does not put back. Each is in docs/known-issues.md."""
 
-from driver_box import SOLAR_ROW, after, changed
-from inverter_bench import eventually
 from known_faults import assert_mended, still_broken
-from standby_box import MODERN, engaged
+from rigs.boxes.driver_box import SOLAR_ROW, after, changed
+from rigs.boxes.inverter_bench import eventually
+from rigs.boxes.standby_box import MODERN, engaged
 
 from fairvolt.agent.pace import Closed
 from fairvolt.agent.set_points import Allowed

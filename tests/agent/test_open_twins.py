@@ -4,11 +4,11 @@ import threading
 import time
 
 from agent.test_stray_command import commanding
-from driver_box import BATTERY_ROW, after, changed
-from inverter_bench import eventually
 from known_faults import assert_mended, still_broken
-from local_state import LocalState
-from standby_box import OVERRIDING, engaged
+from rigs.boxes.driver_box import BATTERY_ROW, after, changed
+from rigs.boxes.inverter_bench import eventually
+from rigs.boxes.local_state import LocalState
+from rigs.boxes.standby_box import OVERRIDING, engaged
 
 
 @still_broken("it looks for a stray command that may drain the battery, and any message restarts the timer")

@@ -3,10 +3,10 @@
 import time
 
 import pytest
-from driver_box import BATTERY_ROW, SOLAR_ROW, after, changed, driven, stating
-from inverter_bench import MAKES, Quirks, eventually
 from known_faults import assert_mended, still_broken
-from local_state import LocalState
+from rigs.boxes.driver_box import BATTERY_ROW, SOLAR_ROW, after, changed, driven, stating
+from rigs.boxes.inverter_bench import MAKES, Quirks, eventually
+from rigs.boxes.local_state import LocalState
 
 from fairvolt.agent.controls import needs_edge
 from fairvolt.agent.state import State

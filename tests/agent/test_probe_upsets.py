@@ -3,9 +3,9 @@
 import time
 
 import pytest
-from driver_box import SOLAR_ROW, after
-from inverter_bench import Quirks, eventually
 from known_faults import assert_mended, still_broken
+from rigs.boxes.driver_box import SOLAR_ROW, after
+from rigs.boxes.inverter_bench import Quirks, eventually
 
 from fairvolt.agent import probe
 from fairvolt.agent.controls import VALUES_RENEW, needs_edge

@@ -6,8 +6,8 @@ from dataclasses import replace
 
 import numpy as np
 import pytest
-from inverter_bench import MAKES
-from real_cluster import QUIET_CORES
+from rigs.boxes.inverter_bench import MAKES
+from rigs.processes.real_cluster import QUIET_CORES
 
 pytest.importorskip("opendssdirect", reason="needs fairvolt[pilot]")
 

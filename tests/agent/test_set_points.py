@@ -4,8 +4,8 @@ from itertools import pairwise
 from types import SimpleNamespace
 
 import pytest
-from driver_box import BATTERY_ROW, SOLAR_ROW, settings_of
 from known_faults import assert_mended, still_broken
+from rigs.boxes.driver_box import BATTERY_ROW, SOLAR_ROW, settings_of
 
 from fairvolt.agent.inverter import Nameplate, Reading
 from fairvolt.agent.points import UNUSED

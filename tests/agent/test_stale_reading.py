@@ -7,8 +7,8 @@ import pytest
 pytest.importorskip("sunspec2", reason="needs fairvolt[sunspec]")
 
 from drill_agents import settled
-from driver_box import SOLAR_ROW
-from inverter_bench import Quirks, eventually
+from rigs.boxes.driver_box import SOLAR_ROW
+from rigs.boxes.inverter_bench import Quirks, eventually
 
 
 def falling_silent():

@@ -7,9 +7,9 @@ from itertools import pairwise
 from types import SimpleNamespace
 
 import pytest
-from driver_box import BATTERY_ROW, LIMIT, SOLAR_ROW, after, changed, settings_of
-from inverter_bench import Quirks, eventually
 from pymodbus.transport import ModbusProtocol
+from rigs.boxes.driver_box import BATTERY_ROW, LIMIT, SOLAR_ROW, after, changed, settings_of
+from rigs.boxes.inverter_bench import Quirks, eventually
 
 from fairvolt.agent import silence
 from fairvolt.agent.controls import READS_RENEW, VALUES_RENEW

@@ -4,10 +4,10 @@ import time
 from dataclasses import replace
 
 import pytest
-from driver_box import BATTERY_ROW, SOLAR_ROW, after, changed, client_of
-from inverter_bench import Quirks, eventually
 from known_faults import assert_mended, still_broken
-from standby_box import ALL_KVAR, LEGACY, MODERN, OVERRIDING, change, engaged
+from rigs.boxes.driver_box import BATTERY_ROW, SOLAR_ROW, after, changed, client_of
+from rigs.boxes.inverter_bench import Quirks, eventually
+from rigs.boxes.standby_box import ALL_KVAR, LEGACY, MODERN, OVERRIDING, change, engaged
 
 from fairvolt.agent import standby
 from fairvolt.agent.set_points import Allowed

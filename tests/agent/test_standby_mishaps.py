@@ -3,10 +3,10 @@
 import time
 
 import pytest
-from driver_box import BATTERY_ROW, SOLAR_ROW, after, changed, client_of
-from inverter_bench import eventually
-from local_state import LocalState
-from standby_box import ALL_KVAR, LEGACY, MODERN, OVERRIDING, change, engaged, pause
+from rigs.boxes.driver_box import BATTERY_ROW, SOLAR_ROW, after, changed, client_of
+from rigs.boxes.inverter_bench import eventually
+from rigs.boxes.local_state import LocalState
+from rigs.boxes.standby_box import ALL_KVAR, LEGACY, MODERN, OVERRIDING, change, engaged, pause
 
 from fairvolt.agent import standby
 from fairvolt.agent.registers import InverterError, Unanswered

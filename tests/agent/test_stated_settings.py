@@ -4,10 +4,10 @@ from contextlib import nullcontext
 from dataclasses import replace
 
 import pytest
-from driver_box import BATTERY_ROW, SOLAR_ROW, after, client_of, stating
-from inverter_bench import eventually
 from known_faults import assert_mended, still_broken
-from standby_box import LEGACY, MODERN
+from rigs.boxes.driver_box import BATTERY_ROW, SOLAR_ROW, after, client_of, stating
+from rigs.boxes.inverter_bench import eventually
+from rigs.boxes.standby_box import LEGACY, MODERN
 
 from fairvolt.agent.grid_tie import OffGrid, check_tie
 from fairvolt.agent.registers import InverterError

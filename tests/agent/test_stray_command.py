@@ -1,10 +1,10 @@
 """An owner's monitor polls a Fronius, and so keeps alive the command of a box that has lost its majority."""
 
 import pytest
-from driver_box import BATTERY_ROW, SOLAR_ROW, after, poller
-from inverter_bench import MAKES, Quirks, eventually
 from known_faults import assert_mended, still_broken
-from local_state import LocalState
+from rigs.boxes.driver_box import BATTERY_ROW, SOLAR_ROW, after, poller
+from rigs.boxes.inverter_bench import MAKES, Quirks, eventually
+from rigs.boxes.local_state import LocalState
 
 from fairvolt.agent.controls import READS_RENEW, VALUES_RENEW
 

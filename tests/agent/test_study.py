@@ -3,7 +3,7 @@
 from types import SimpleNamespace
 
 import pytest
-from inverter_bench import Quirks
+from rigs.boxes.inverter_bench import Quirks
 
 study = pytest.importorskip("fairvolt.launch.pilot.study", reason="needs fairvolt[pilot]")
 

@@ -5,8 +5,8 @@ from types import SimpleNamespace
 
 import numpy as np
 import pytest
-from driver_box import SOLAR_ROW, settings_of
-from one_part import delivered
+from rigs.boxes.driver_box import SOLAR_ROW, settings_of
+from rigs.runs.one_part import delivered
 
 from fairvolt.agent.inverter import Nameplate, Reading
 from fairvolt.agent.points import UNUSED

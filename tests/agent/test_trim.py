@@ -5,7 +5,7 @@ import random
 from types import SimpleNamespace
 
 import pytest
-from driver_box import BATTERY_ROW, SOLAR_ROW, settings_of
+from rigs.boxes.driver_box import BATTERY_ROW, SOLAR_ROW, settings_of
 
 from fairvolt.agent.inverter import Nameplate, Reading
 from fairvolt.agent.ratings import Ratings

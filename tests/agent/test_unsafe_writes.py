@@ -4,8 +4,8 @@ from itertools import pairwise
 from types import SimpleNamespace
 
 import pytest
-from driver_box import BATTERY_ROW, NO_RAMP, SOLAR_ROW, after, settings_of
-from inverter_bench import MAKES, Quirks, eventually
+from rigs.boxes.driver_box import BATTERY_ROW, NO_RAMP, SOLAR_ROW, after, settings_of
+from rigs.boxes.inverter_bench import MAKES, Quirks, eventually
 
 from fairvolt.agent import obedience
 from fairvolt.agent.inverter import Nameplate, Reading

@@ -4,7 +4,7 @@ import math
 import random
 
 import pytest
-from driver_box import SOLAR_ROW, settings_of
+from rigs.boxes.driver_box import SOLAR_ROW, settings_of
 
 from fairvolt.agent.inverter import Reading
 from fairvolt.agent.state import State

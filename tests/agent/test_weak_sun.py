@@ -2,8 +2,8 @@
 
 from types import SimpleNamespace
 
-from driver_box import SOLAR_ROW, WORLD, settings_of
 from known_faults import assert_mended, still_broken
+from rigs.boxes.driver_box import SOLAR_ROW, WORLD, settings_of
 
 from fairvolt.agent.inverter import Nameplate, Reading
 from fairvolt.agent.ratings import Ratings

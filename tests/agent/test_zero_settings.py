@@ -1,10 +1,10 @@
 """A setting of 0 is a setting, though some inverters show it for one that they lack."""
 
 import pytest
-from driver_box import BATTERY_ROW, SOLAR_ROW, after, changed, stating
-from inverter_bench import Quirks, eventually
 from known_faults import assert_mended, still_broken
-from standby_box import LEGACY, MODERN, change, engaged, pause
+from rigs.boxes.driver_box import BATTERY_ROW, SOLAR_ROW, after, changed, stating
+from rigs.boxes.inverter_bench import Quirks, eventually
+from rigs.boxes.standby_box import LEGACY, MODERN, change, engaged, pause
 
 from fairvolt.agent.set_points import Allowed
 

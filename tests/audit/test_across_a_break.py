@@ -4,12 +4,12 @@ from dataclasses import replace
 
 import numpy as np
 import pytest
-from audit_runs import broken, feeder, findings_of, judge, load, play, state, steps
 from known_faults import assert_mended, still_broken
-from tiny_grids import event
+from rigs.audits.runs import broken, feeder, findings_of, judge, load, play, state, steps
+from rigs.grids.tiny_grids import event
 
 from fairvolt.audit.auditor import cut
-from fairvolt.audit.summary import exit_code, summarize
+from fairvolt.audit.results.summary import exit_code, summarize
 
 LINE = feeder(duration_s=12)
 BREAKS = {"a hole": (40, 70), "a late start": (0, 70), "ticks written twice": (70, 40)}

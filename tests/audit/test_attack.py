@@ -1,6 +1,6 @@
 import pytest
-from audit_attack import FAULTS, verdicts
-from audit_excuse_attack import LABELS, SINS, attack, under_label
+from rigs.audits.attack import FAULTS, verdicts
+from rigs.audits.excuse_attack import LABELS, SINS, attack, under_label
 
 
 @pytest.mark.parametrize("name", FAULTS)

@@ -4,8 +4,8 @@ from dataclasses import replace
 
 import numpy as np
 import pytest
-from audit_runs import broken, doctored, feeder, judge, play, state, steps
-from tiny_grids import tiny
+from rigs.audits.runs import broken, doctored, feeder, judge, play, state, steps
+from rigs.grids.tiny_grids import tiny
 
 from fairvolt.scenario.events import with_events
 from fairvolt.signals import Why

@@ -9,8 +9,8 @@ from dataclasses import replace
 
 import pandas as pd
 import pytest
-from audit_runs import EVERY_DEVICE, feeder, load, play, steps
-from tiny_grids import event
+from rigs.audits.runs import EVERY_DEVICE, feeder, load, play, steps
+from rigs.grids.tiny_grids import event
 
 from fairvolt import files
 from fairvolt.audit.auditor import Auditor

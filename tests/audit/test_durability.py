@@ -2,8 +2,8 @@ from dataclasses import replace
 
 import numpy as np
 import pytest
-from audit_runs import audit, broken, doctored, feeder, judge, play, state, steps
-from tiny_grids import event
+from rigs.audits.runs import audit, broken, doctored, feeder, judge, play, state, steps
+from rigs.grids.tiny_grids import event
 
 from fairvolt.audit.auditor import Auditor
 from fairvolt.errors import InputError

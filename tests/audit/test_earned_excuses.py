@@ -5,8 +5,8 @@ from dataclasses import replace
 
 import numpy as np
 import pytest
-from audit_runs import EVERY_DEVICE, audit, broken, feeder, first_breach, load, state, steps
-from tiny_grids import event, tiny
+from rigs.audits.runs import EVERY_DEVICE, audit, broken, feeder, first_breach, load, state, steps
+from rigs.grids.tiny_grids import event, tiny
 
 from fairvolt.scenario.model import RadioSettings
 

@@ -4,7 +4,7 @@ from dataclasses import replace
 
 import pandas as pd
 import pytest
-from tiny_grids import fitted, tiny
+from rigs.grids.tiny_grids import fitted, tiny
 
 from fairvolt.audit.auditor import Auditor
 from fairvolt.record.read import Record

@@ -1,10 +1,10 @@
 """Whatever excuses a device does so for 3 s, its lag and the ramp that it uses, and no longer."""
 
 import pytest
-from audit_runs import EVERY_DEVICE, audit, broken, feeder, first_breach, load, state, steps
-from tiny_grids import event, tiny
+from rigs.audits.runs import EVERY_DEVICE, audit, broken, feeder, first_breach, load, state, steps
+from rigs.grids.tiny_grids import event, tiny
 
-from fairvolt.audit.table import lines
+from fairvolt.audit.results.table import lines
 
 FIRST_BEHIND = [0.3, 0.5, 0.5, 0.5]
 

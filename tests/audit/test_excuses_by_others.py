@@ -4,8 +4,8 @@ import math
 from dataclasses import replace
 
 import pytest
-from audit_runs import audit, broken, first_breach, steps
-from tiny_grids import event, tiny
+from rigs.audits.runs import audit, broken, first_breach, steps
+from rigs.grids.tiny_grids import event, tiny
 
 FIRST_SILENT = steps((0, [1, 0]))
 

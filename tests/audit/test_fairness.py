@@ -2,11 +2,23 @@ from dataclasses import replace
 
 import numpy as np
 import pytest
-from audit_runs import EVERY_DEVICE, audit, broken, doctored, feeder, first_breach, judge, load, play, state, steps
 from known_faults import assert_mended, still_broken
-from tiny_grids import event
+from rigs.audits.runs import (
+    EVERY_DEVICE,
+    audit,
+    broken,
+    doctored,
+    feeder,
+    first_breach,
+    judge,
+    load,
+    play,
+    state,
+    steps,
+)
+from rigs.grids.tiny_grids import event
 
-from fairvolt.audit.summary import exit_code
+from fairvolt.audit.results.summary import exit_code
 from fairvolt.scenario.model import RadioSettings
 
 LINE = feeder(duration_s=36)

@@ -2,8 +2,20 @@ import math
 
 import numpy as np
 import pytest
-from audit_runs import EVERY_DEVICE, audit, broken, doctored, feeder, first_breach, judge, load, play, state, steps
-from tiny_grids import event
+from rigs.audits.runs import (
+    EVERY_DEVICE,
+    audit,
+    broken,
+    doctored,
+    feeder,
+    first_breach,
+    judge,
+    load,
+    play,
+    state,
+    steps,
+)
+from rigs.grids.tiny_grids import event
 
 SILENCE = event(5, "silence", devices=EVERY_DEVICE)
 SILENT = steps((5, 1))

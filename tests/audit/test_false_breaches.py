@@ -4,10 +4,10 @@ from dataclasses import replace
 
 import numpy as np
 import pytest
-from audit_runs import EVERY_BUS, EVERY_DEVICE, audit, broken, doctored, feeder, judge, load, play, state, steps
-from tiny_grids import event
+from rigs.audits.runs import EVERY_BUS, EVERY_DEVICE, audit, broken, doctored, feeder, judge, load, play, state, steps
+from rigs.grids.tiny_grids import event
 
-from fairvolt.audit.stretch import cut
+from fairvolt.audit.stream.stretch import cut
 from fairvolt.scenario.model import RadioSettings
 
 

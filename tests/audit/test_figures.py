@@ -3,17 +3,17 @@ import pickle
 
 import numpy as np
 import pytest
-from audit_runs import audit, doctored, feeder, findings_of, judge, load, play, state, steps
-from tiny_grids import event, fitted, tiny
+from rigs.audits.runs import audit, doctored, feeder, findings_of, judge, load, play, state, steps
+from rigs.grids.tiny_grids import event, fitted, tiny
 
 from fairvolt.audit.auditor import Auditor
-from fairvolt.audit.group_history import groups_at, upgraded
-from fairvolt.audit.least import LeastRatio
-from fairvolt.audit.plant import Plant
-from fairvolt.audit.series import read_series, write_series
-from fairvolt.audit.stretch import cut
-from fairvolt.audit.summary import exit_code, summarize
-from fairvolt.audit.table import lines
+from fairvolt.audit.groups.history import groups_at, upgraded
+from fairvolt.audit.physics.least import LeastRatio
+from fairvolt.audit.physics.plant import Plant
+from fairvolt.audit.results.series import read_series, write_series
+from fairvolt.audit.results.summary import exit_code, summarize
+from fairvolt.audit.results.table import lines
+from fairvolt.audit.stream.stretch import cut
 from fairvolt.grid.weather import Weather
 from fairvolt.scenario.load import load_scenario
 

@@ -2,12 +2,12 @@ from dataclasses import replace
 
 import numpy as np
 import pytest
-from audit_runs import feeder
+from rigs.audits.runs import feeder
+from rigs.grids.tiny_grids import event, random_forest
 from scipy.sparse import coo_array
 from scipy.sparse.csgraph import connected_components
-from tiny_grids import event, random_forest
 
-from fairvolt.audit.groups import Grouping
+from fairvolt.audit.groups.grouping import Grouping
 from fairvolt.radio.links import LinkStates, radio_events
 from fairvolt.scenario.model import RadioSettings
 

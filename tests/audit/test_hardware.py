@@ -4,10 +4,10 @@ from dataclasses import replace
 
 import numpy as np
 import pytest
-from audit_runs import audit, broken, doctored, feeder, findings_of, judge, load, play, state, steps
-from tiny_grids import event
+from rigs.audits.runs import audit, broken, doctored, feeder, findings_of, judge, load, play, state, steps
+from rigs.grids.tiny_grids import event
 
-from fairvolt.audit.table import lines
+from fairvolt.audit.results.table import lines
 
 FIRST_BEHIND = [0.3, 0.5, 0.5, 0.5]
 

@@ -2,8 +2,8 @@ from dataclasses import replace
 
 import numpy as np
 import pytest
-from audit_runs import EVERY_BUS, EVERY_DEVICE, audit, broken, feeder, first_breach, load, state, steps
-from tiny_grids import event
+from rigs.audits.runs import EVERY_BUS, EVERY_DEVICE, audit, broken, feeder, first_breach, load, state, steps
+from rigs.grids.tiny_grids import event
 
 SUNNY = load(0, -2.5)  # the last bus is at 1.0894 pu, and at 1.065 with a ratio of -1
 

@@ -2,11 +2,11 @@ from dataclasses import replace
 
 import numpy as np
 import pytest
-from audit_runs import broken, doctored, feeder, judge, load, play, state, steps
+from rigs.audits.runs import broken, doctored, feeder, judge, load, play, state, steps
 
 from fairvolt.audit.auditor import Auditor
-from fairvolt.audit.hearing import HostLink, host_links
-from fairvolt.audit.summary import summarize
+from fairvolt.audit.groups.hearing import HostLink, host_links
+from fairvolt.audit.results.summary import summarize
 from fairvolt.errors import InputError
 from fairvolt.scenario.earshot import with_channel
 from fairvolt.scenario.model import RadioSettings

@@ -3,7 +3,7 @@
 import pytest
 from audit.test_reach_of_orders import ordered
 from audit.test_upstream import feeder as imported  # noqa: F401
-from audit_runs import audit, broken, doctored, feeder, judge, play, steps
+from rigs.audits.runs import audit, broken, doctored, feeder, judge, play, steps
 
 from fairvolt.signals import Why
 

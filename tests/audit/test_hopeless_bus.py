@@ -2,8 +2,8 @@
 
 import numpy as np
 import pytest
-from audit_runs import audit, broken, first_breach, state, steps
-from tiny_grids import tiny
+from rigs.audits.runs import audit, broken, first_breach, state, steps
+from rigs.grids.tiny_grids import tiny
 
 
 def pump_and_homes(trunk_ohm=0.05, export_kw=55, homes=2):

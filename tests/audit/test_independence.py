@@ -6,10 +6,10 @@ import sys
 
 import numpy as np
 import pytest
-from tiny_grids import random_forest, tiny
+from rigs.grids.tiny_grids import random_forest, tiny
 
-from fairvolt.audit.allowance import Allowance
-from fairvolt.audit.plant import Plant
+from fairvolt.audit.physics.plant import Plant
+from fairvolt.audit.voltage.allowance import Allowance
 from fairvolt.grid.distance import allowance_pu
 from fairvolt.record.first_placement import place
 from fairvolt.table import reach

@@ -1,8 +1,8 @@
 """A controller that has died counts as running for half a second. It cannot answer for a bus meanwhile."""
 
 import pytest
-from audit_runs import audit, broken, doctored, feeder, judge, load, play, steps
-from tiny_grids import event, tiny
+from rigs.audits.runs import audit, broken, doctored, feeder, judge, load, play, steps
+from rigs.grids.tiny_grids import event, tiny
 
 
 def restarts(t_s):

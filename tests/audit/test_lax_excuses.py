@@ -4,8 +4,8 @@ import math
 from dataclasses import replace
 
 import pytest
-from audit_runs import EVERY_BUS, EVERY_DEVICE, audit, broken, feeder, load, state, steps
-from tiny_grids import event, tiny
+from rigs.audits.runs import EVERY_BUS, EVERY_DEVICE, audit, broken, feeder, load, state, steps
+from rigs.grids.tiny_grids import event, tiny
 
 SILENT = steps((0, 1))
 

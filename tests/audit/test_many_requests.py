@@ -4,8 +4,8 @@ import random
 
 import pytest
 
-from fairvolt.audit.durability import State
-from fairvolt.audit.requests import Ledger, parse
+from fairvolt.audit.durability.promise import State
+from fairvolt.audit.durability.requests import Ledger, parse
 from fairvolt.record.starts import Restore
 
 KVA = 8

@@ -5,8 +5,8 @@ from dataclasses import replace
 
 import numpy as np
 import pytest
-from audit_runs import audit, broken, doctored, feeder, first_breach, judge, load, play, state, steps
-from tiny_grids import event, fitted, tiny
+from rigs.audits.runs import audit, broken, doctored, feeder, first_breach, judge, load, play, state, steps
+from rigs.grids.tiny_grids import event, fitted, tiny
 
 FIRST_SILENT = steps((0, [1, 0]))
 

@@ -1,5 +1,5 @@
 import pandas as pd
-from ordered_zones import NOON, sunny
+from rigs.runs.ordered_zones import NOON, sunny
 
 from fairvolt.simulation.simulate import simulate
 from fairvolt.units import SOLAR

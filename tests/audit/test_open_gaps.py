@@ -2,12 +2,12 @@
 
 from dataclasses import replace
 
-from audit_runs import broken, doctored, feeder, judge, play, steps
 from known_faults import assert_mended, still_broken
-from tiny_grids import tiny
+from rigs.audits.runs import broken, doctored, feeder, judge, play, steps
+from rigs.grids.tiny_grids import tiny
 
 from fairvolt.audit.auditor import Auditor
-from fairvolt.audit.stretch import cut
+from fairvolt.audit.stream.stretch import cut
 from fairvolt.record.rolling import PERIOD_TICKS
 from fairvolt.scenario.events import with_events
 from fairvolt.signals import Why

@@ -4,10 +4,10 @@ from dataclasses import replace
 
 import numpy as np
 import pytest
-from audit_runs import feeder, play
+from rigs.audits.runs import feeder, play
 
-from fairvolt.audit.plant import Plant
-from fairvolt.audit.ratios import Outputs
+from fairvolt.audit.fairness.ratios import Outputs
+from fairvolt.audit.physics.plant import Plant
 
 
 @pytest.mark.parametrize("seed", range(3))

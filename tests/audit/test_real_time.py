@@ -4,10 +4,10 @@ from dataclasses import replace
 
 import numpy as np
 import pytest
-from audit_runs import doctored, feeder, judge, load, play, state, steps
+from rigs.audits.runs import doctored, feeder, judge, load, play, state, steps
 
-from fairvolt.audit.summary import exit_code
-from fairvolt.audit.table import lines
+from fairvolt.audit.results.summary import exit_code
+from fairvolt.audit.results.table import lines
 
 ABOUT_TIME = ("voltage", "fairness", "fallback", "harm")
 SAG = feeder(load(1, 2.4), duration_s=20)

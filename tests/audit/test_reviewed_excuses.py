@@ -2,9 +2,9 @@
 
 import numpy as np
 import pytest
-from audit_runs import audit, broken, steps
-from tiny_grids import event, fitted, tiny
-from zone_runs import play
+from rigs.audits.runs import audit, broken, steps
+from rigs.grids.tiny_grids import event, fitted, tiny
+from rigs.runs.zone_runs import play
 
 
 def test_a_tripped_roof_that_waits_with_its_first_command_has_lost_no_record():

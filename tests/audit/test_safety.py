@@ -1,7 +1,7 @@
 import numpy as np
 import pytest
-from audit_runs import audit, broken, doctored, feeder, first_breach, judge, play, state, steps
-from tiny_grids import Driver, event, tiny
+from rigs.audits.runs import audit, broken, doctored, feeder, first_breach, judge, play, state, steps
+from rigs.grids.tiny_grids import Driver, event, tiny
 
 from fairvolt.signals import Action
 

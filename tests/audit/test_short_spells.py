@@ -1,8 +1,8 @@
 """Short spells add up: from 30 s after its last shock, a bus is out for at most 10 s in any minute."""
 
 import pytest
-from audit_runs import audit, broken, feeder, first_breach, load, state, steps
-from tiny_grids import tiny
+from rigs.audits.runs import audit, broken, feeder, first_breach, load, state, steps
+from rigs.grids.tiny_grids import tiny
 
 SAG = feeder(load(0, 2.4), duration_s=100, lag_s=0, ramp_kw_s=50)
 

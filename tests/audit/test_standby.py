@@ -4,11 +4,11 @@ from dataclasses import replace
 
 import numpy as np
 import pytest
-from audit_runs import EVERY_DEVICE, broken, doctored, feeder, judge, load, state
 from known_faults import assert_kept
-from tiny_grids import event, fitted, standby_curve
+from rigs.audits.runs import EVERY_DEVICE, broken, doctored, feeder, judge, load, state
+from rigs.grids.tiny_grids import event, fitted, standby_curve
 
-from fairvolt.audit.stretch import cut
+from fairvolt.audit.stream.stretch import cut
 from fairvolt.commissioning.commission import commission
 from fairvolt.simulation.region_run import RegionRun, VirtualCluster
 

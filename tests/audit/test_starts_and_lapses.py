@@ -5,12 +5,12 @@ from dataclasses import replace
 
 import numpy as np
 import pytest
-from audit_runs import audit, broken, doctored, feeder, load, play, steps
-from tiny_grids import event
+from rigs.audits.runs import audit, broken, doctored, feeder, load, play, steps
+from rigs.grids.tiny_grids import event
 
 from fairvolt.audit.auditor import Auditor
 from fairvolt.audit.check import check
-from fairvolt.audit.purchases import Purchases
+from fairvolt.audit.costs.purchases import Purchases
 from fairvolt.record.strikes import note_late_strike
 from fairvolt.record.write import Recorder, start_record
 from fairvolt.scenario.model import SELF_CONSUMPTION

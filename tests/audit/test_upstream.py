@@ -2,10 +2,10 @@ from dataclasses import replace
 
 import numpy as np
 import pytest
-from audit_runs import audit, broken, doctored, findings_of, first_breach, judge, play, state, steps
-from tiny_grids import event
+from rigs.audits.runs import audit, broken, doctored, findings_of, first_breach, judge, play, state, steps
+from rigs.grids.tiny_grids import event
 
-from fairvolt.audit.table import lines
+from fairvolt.audit.results.table import lines
 from fairvolt.opendss.importer import FleetOrder, import_feeder
 from fairvolt.scenario.events import with_events
 from fairvolt.scenario.members import with_regulators

@@ -2,7 +2,7 @@ from dataclasses import replace
 
 import numpy as np
 import pytest
-from audit_runs import (
+from rigs.audits.runs import (
     EVERY_BUS,
     audit,
     broken,
@@ -15,11 +15,11 @@ from audit_runs import (
     state,
     steps,
 )
+from rigs.grids.tiny_grids import event, tiny
 from scipy.optimize import OptimizeResult
-from tiny_grids import event, tiny
 
-from fairvolt.audit.summary import exit_code
-from fairvolt.audit.table import lines
+from fairvolt.audit.results.summary import exit_code
+from fairvolt.audit.results.table import lines
 from fairvolt.scenario.model import RadioSettings
 
 

@@ -1,7 +1,7 @@
 from dataclasses import replace
 
 from known_faults import assert_kept
-from zone_runs import needing, play, zone
+from rigs.runs.zone_runs import needing, play, zone
 
 
 def test_dark_roofs_that_wait_to_take_over_from_their_curves_are_not_late():

@@ -1,10 +1,10 @@
 """Two zones on one line: who is blamed for a bus, and who is named as able to help."""
 
 import pytest
-from audit_runs import audit, broken, first_breach, state, steps
-from tiny_grids import event, tiny
+from rigs.audits.runs import audit, broken, first_breach, state, steps
+from rigs.grids.tiny_grids import event, tiny
 
-from fairvolt.audit.table import lines
+from fairvolt.audit.results.table import lines
 
 
 def line(*events, near_zone=0, near_kva=20, links=((0, 1), (1, 2))):

@@ -6,8 +6,8 @@ from contextlib import closing
 
 import numpy as np
 import pytest
-from credentials import keyring_of
-from real_cluster import metrics_page, until
+from rigs.processes.credentials import keyring_of
+from rigs.processes.real_cluster import metrics_page, until
 
 from fairvolt.errors import InputError
 from fairvolt.host.api_server import JsonServer

@@ -16,17 +16,17 @@ from types import SimpleNamespace
 
 import numpy as np
 import pytest
-from changing_fleet import Hosts, cloudy_town
-from credentials import access_to_host_0, keyring_of
-from drill import village
-from real_cluster import FAIRVOLT, PATIENCE_S, logged, until
+from rigs.drills.hosts import village
+from rigs.processes.changing_fleet import Hosts, cloudy_town
+from rigs.processes.credentials import access_to_host_0, keyring_of
+from rigs.processes.real_cluster import FAIRVOLT, PATIENCE_S, logged, until
 
 from fairvolt.cluster.grid_process.description import read_description
 from fairvolt.cluster.grid_process.install import Company, InstallApi
 from fairvolt.cluster.grid_process.newcomers import plan
 from fairvolt.cluster.grid_process.planner import Planner
 from fairvolt.commissioning.commission import commission
-from fairvolt.control.growth import overlaid
+from fairvolt.control.batch.growth import overlaid
 from fairvolt.control.node import Node
 from fairvolt.control.registry.join import joined
 from fairvolt.control.registry.placement import Placement

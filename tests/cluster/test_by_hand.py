@@ -11,7 +11,7 @@ import time
 
 import numpy as np
 import pytest
-from real_cluster import (
+from rigs.processes.real_cluster import (
     PATIENCE_S,
     exit_without_breach,
     fairvolt,
@@ -24,7 +24,7 @@ from real_cluster import (
     until,
 )
 
-from fairvolt.audit.hearing import host_links
+from fairvolt.audit.groups.hearing import host_links
 from fairvolt.host.share import read_share
 from fairvolt.record.read import Record
 from fairvolt.signals import MEASUREMENT

@@ -14,10 +14,10 @@ from unittest.mock import Mock
 
 import numpy as np
 import pytest
-from changing_fleet import cloudy_town, rewired
-from grid_schedules import GRID, Schedule
 from known_faults import assert_mended, still_broken
-from real_cluster import until
+from rigs.drills.grid_schedules import GRID, Schedule
+from rigs.processes.changing_fleet import cloudy_town, rewired
+from rigs.processes.real_cluster import until
 
 from fairvolt.cli import main
 from fairvolt.cluster.continued_scenario import continued

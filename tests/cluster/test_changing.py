@@ -7,8 +7,8 @@ from dataclasses import replace
 from pathlib import Path
 
 import pytest
-from changing_fleet import LONGEST_S, Hosts, cloudy_town, rewired
-from real_cluster import QUIET_CORES, exit_without_breach, fairvolt, logged, summary_of, until
+from rigs.processes.changing_fleet import LONGEST_S, Hosts, cloudy_town, rewired
+from rigs.processes.real_cluster import QUIET_CORES, exit_without_breach, fairvolt, logged, summary_of, until
 
 from fairvolt.cli import main
 from fairvolt.scenario.write import write_scenario

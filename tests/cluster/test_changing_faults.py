@@ -6,8 +6,8 @@ from dataclasses import replace
 from pathlib import Path
 
 import pytest
-from changing_fleet import Hosts, cloudy_town, cut_all
-from real_cluster import fairvolt, logged, until
+from rigs.processes.changing_fleet import Hosts, cloudy_town, cut_all
+from rigs.processes.real_cluster import fairvolt, logged, until
 
 from fairvolt.operator.client import Client
 from fairvolt.wire.addresses import loopback_addresses

@@ -4,7 +4,7 @@ import codecs
 import sys
 
 import pytest
-from real_cluster import fairvolt, logged, started, until
+from rigs.processes.real_cluster import fairvolt, logged, started, until
 
 from fairvolt.cluster.grid_process import main, whole_fleet
 from fairvolt.cluster.prepare import placed, prepare, write_cluster

@@ -4,7 +4,7 @@ from dataclasses import replace
 
 import numpy as np
 import pytest
-from changing_fleet import cloudy_town, rewired
+from rigs.processes.changing_fleet import cloudy_town, rewired
 
 from fairvolt.cluster.continued_scenario import continued
 from fairvolt.cluster.grid_process.part import Part

@@ -4,7 +4,7 @@ import shutil
 import signal
 
 import pytest
-from real_cluster import PATIENCE_S, fairvolt, logged, scenario_folder, started, until
+from rigs.processes.real_cluster import PATIENCE_S, fairvolt, logged, scenario_folder, started, until
 
 from fairvolt.operator.client import Client
 from fairvolt.wire import generations

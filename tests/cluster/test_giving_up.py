@@ -4,7 +4,7 @@ import shutil
 
 import numpy as np
 import pytest
-from grid_schedules import GRID, WAIT_TICKS, EpochReused, GivingUpSchedule, Schedule
+from rigs.drills.grid_schedules import GRID, WAIT_TICKS, EpochReused, GivingUpSchedule, Schedule
 
 from fairvolt.cluster.grid_process.recollection import Recollection
 from fairvolt.control.registry.records import Request

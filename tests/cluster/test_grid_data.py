@@ -9,9 +9,9 @@ from pathlib import Path
 
 import numpy as np
 import pytest
-from credentials import plain_call, share_one_key, token_of
-from real_cluster import PATIENCE_S, fairvolt, logged, scenario_folder, started, until
-from tiny_grids import tiny
+from rigs.grids.tiny_grids import tiny
+from rigs.processes.credentials import plain_call, share_one_key, token_of
+from rigs.processes.real_cluster import PATIENCE_S, fairvolt, logged, scenario_folder, started, until
 
 from fairvolt.cli import main
 from fairvolt.cluster.grid_process.record import (

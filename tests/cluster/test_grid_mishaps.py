@@ -10,9 +10,9 @@ import sys
 from contextlib import suppress
 
 import pytest
-from credentials import plain_call, token_of
-from drill import Drill, village
-from real_cluster import PATIENCE_S, fairvolt, logged, scenario_folder, started, until
+from rigs.drills.hosts import Drill, village
+from rigs.processes.credentials import plain_call, token_of
+from rigs.processes.real_cluster import PATIENCE_S, fairvolt, logged, scenario_folder, started, until
 
 from fairvolt.grid import nameplates
 from fairvolt.grid.simulator import Grid

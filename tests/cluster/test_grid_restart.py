@@ -5,9 +5,9 @@ from dataclasses import replace
 import numpy as np
 import pytest
 from known_faults import assert_mended, still_broken
-from member_feeders import bank, feeder
-from real_cluster import PATIENCE_S, fairvolt, logged, started, until
-from tiny_grids import Driver, event, fitted, standby_curve, tiny
+from rigs.grids.member_feeders import bank, feeder
+from rigs.grids.tiny_grids import Driver, event, fitted, standby_curve, tiny
+from rigs.processes.real_cluster import PATIENCE_S, fairvolt, logged, started, until
 
 from fairvolt.cluster.grid_process.part import Part
 from fairvolt.grid import nameplates

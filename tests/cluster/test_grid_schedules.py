@@ -1,6 +1,6 @@
 import numpy as np
 import pytest
-from grid_schedules import FAULTS, EpochFell, IslandSchedule, Schedule, WildSchedule
+from rigs.drills.grid_schedules import FAULTS, EpochFell, IslandSchedule, Schedule, WildSchedule
 
 from fairvolt.cluster.grid_process import recollection
 from fairvolt.cluster.grid_process.backing import Backing

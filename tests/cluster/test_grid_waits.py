@@ -1,7 +1,7 @@
 """What a grid process that has started waits for, and what it must not take from a run that it has forgotten."""
 
 import pytest
-from grid_schedules import FAR_TOO_MUCH, WAIT_TICKS, ChangeLost, EpochFell, Schedule
+from rigs.drills.grid_schedules import FAR_TOO_MUCH, WAIT_TICKS, ChangeLost, EpochFell, Schedule
 
 
 class StillWaiting(AssertionError):

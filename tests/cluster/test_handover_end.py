@@ -6,8 +6,8 @@ from types import SimpleNamespace
 from unittest.mock import Mock
 
 import pytest
-from changing_fleet import Hosts, cloudy_town, cut_all
-from real_cluster import until
+from rigs.processes.changing_fleet import Hosts, cloudy_town, cut_all
+from rigs.processes.real_cluster import until
 
 from fairvolt.host import handover_end
 from fairvolt.host.placements import Word

@@ -2,10 +2,10 @@
 
 import numpy as np
 import pytest
-from drill import village
-from newcomer import plan_join
+from rigs.drills.hosts import village
+from rigs.processes.newcomer import plan_join
 
-from fairvolt.control.host_time import HostTime
+from fairvolt.control.clocks.host_time import HostTime
 from fairvolt.control.rule import Decision, Rule
 from fairvolt.grid.simulator import Grid
 from fairvolt.host.grid_clock import GridClock

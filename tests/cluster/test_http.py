@@ -4,7 +4,7 @@ import socket
 from contextlib import closing
 
 import pytest
-from credentials import TOKEN, keyring_of
+from rigs.processes.credentials import TOKEN, keyring_of
 
 from fairvolt.host.api_server import JsonServer, Reply
 

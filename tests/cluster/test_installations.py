@@ -11,13 +11,13 @@ from unittest import mock
 
 import numpy as np
 import pytest
-from credentials import access_to_host_0, keyring_of
-from drill import village
 from hypothesis import given
 from hypothesis import strategies as st
-from member_feeders import feeder
-from newcomer import plan_join
-from real_cluster import until
+from rigs.drills.hosts import village
+from rigs.grids.member_feeders import feeder
+from rigs.processes.credentials import access_to_host_0, keyring_of
+from rigs.processes.newcomer import plan_join
+from rigs.processes.real_cluster import until
 
 from fairvolt import saving
 from fairvolt.cluster.grid_process import install

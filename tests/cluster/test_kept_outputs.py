@@ -2,7 +2,7 @@
 
 import numpy as np
 import pytest
-from grid_schedules import GRID, Schedule
+from rigs.drills.grid_schedules import GRID, Schedule
 
 from fairvolt.cluster.grid_process.inverter_state import InverterState
 from fairvolt.grid import nameplates

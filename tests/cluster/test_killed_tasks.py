@@ -6,7 +6,7 @@ import os
 import shutil
 
 import pytest
-from changing_fleet import cloudy_town
+from rigs.processes.changing_fleet import cloudy_town
 
 from fairvolt.cli import main
 from fairvolt.cluster.prepare import prepare

@@ -6,8 +6,8 @@ from contextlib import ExitStack, closing
 from pathlib import Path
 
 import pytest
-from credentials import keyring_of
-from real_cluster import PATIENCE_S, fairvolt, scenario_folder, started, until
+from rigs.processes.credentials import keyring_of
+from rigs.processes.real_cluster import PATIENCE_S, fairvolt, scenario_folder, started, until
 
 from fairvolt.errors import InputError
 from fairvolt.wire.addresses import parse_address

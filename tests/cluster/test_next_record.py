@@ -6,8 +6,8 @@ import shutil
 import signal
 
 import pytest
-from changing_fleet import Hosts, cloudy_town
-from real_cluster import logged, until
+from rigs.processes.changing_fleet import Hosts, cloudy_town
+from rigs.processes.real_cluster import logged, until
 
 from fairvolt.audit import check
 from fairvolt.cluster.grid_process import shelving

@@ -11,7 +11,7 @@ from typing import ClassVar
 
 import numpy as np
 import pytest
-from real_cluster import exit_without_breach
+from rigs.processes.real_cluster import exit_without_breach
 
 import fairvolt
 from fairvolt.control.rule import Decision, Rule

@@ -7,12 +7,12 @@ from pathlib import Path
 import numpy as np
 import pandas as pd
 import pytest
-from credentials import share_one_key
-from real_cluster import PATIENCE_S, logged, started, until
-from real_cluster import fairvolt as command
-from released import assert_behaves_as_then, audited_again
+from rigs.processes.credentials import share_one_key
+from rigs.processes.real_cluster import PATIENCE_S, logged, started, until
+from rigs.processes.real_cluster import fairvolt as command
+from rigs.released import assert_behaves_as_then, audited_again
 
-from fairvolt.audit.hearing import host_links
+from fairvolt.audit.groups.hearing import host_links
 from fairvolt.host.share import read_share
 from fairvolt.record.read import Record
 from fairvolt.scenario.load import load_scenario

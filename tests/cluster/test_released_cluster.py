@@ -10,9 +10,9 @@ from pathlib import Path
 
 import numpy as np
 import pytest
-from changing_fleet import Hosts
-from credentials import share_one_key
-from real_cluster import fairvolt, logged, started, until
+from rigs.processes.changing_fleet import Hosts
+from rigs.processes.credentials import share_one_key
+from rigs.processes.real_cluster import fairvolt, logged, started, until
 
 from fairvolt.commissioning.commission import commission
 from fairvolt.control.rules import find_rule

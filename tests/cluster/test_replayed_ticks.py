@@ -1,7 +1,7 @@
 """A grid process that has lost its data plays no tick again with a later version than an answer has named for it."""
 
 import pytest
-from grid_schedules import GRID, Schedule
+from rigs.drills.grid_schedules import GRID, Schedule
 
 from fairvolt.control.registry.records import Request
 

@@ -6,10 +6,10 @@ from dataclasses import replace
 
 import pandas as pd
 import pytest
-from changing_fleet import Hosts
 from known_faults import assert_mended, still_broken
-from real_cluster import until
-from rolling_runs import RollingRun, endless, two_towns
+from rigs.audits.rolling_runs import RollingRun, endless, two_towns
+from rigs.processes.changing_fleet import Hosts
+from rigs.processes.real_cluster import until
 
 from fairvolt.audit.check import check
 from fairvolt.cluster.grid_process.undone_orders import note_restore

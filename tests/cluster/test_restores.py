@@ -4,9 +4,9 @@ import math
 import shutil
 
 import pytest
-from changing_fleet import Hosts, cloudy_town, cut_all
 from known_faults import assert_mended, still_broken
-from real_cluster import logged, until
+from rigs.processes.changing_fleet import Hosts, cloudy_town, cut_all
+from rigs.processes.real_cluster import logged, until
 
 from fairvolt.host.placements import Word, shows_handover
 from fairvolt.wire.addresses import address_text, loopback_addresses

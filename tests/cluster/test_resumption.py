@@ -4,13 +4,13 @@ import itertools
 
 import numpy as np
 import pytest
-from one_part import as_lanes
-from zone_runs import needing, play, zone
+from rigs.runs.one_part import as_lanes
+from rigs.runs.zone_runs import needing, play, zone
 
 from fairvolt.compiled import kernel
+from fairvolt.control.command.resumption import HOLD_S, Resumption
 from fairvolt.control.controllers import Controllers, Standing
 from fairvolt.control.frames import Delivery
-from fairvolt.control.resumption import HOLD_S, Resumption
 from fairvolt.control.rule import Decision, Rule
 from fairvolt.control.settings import Fleet, blank_settings
 from fairvolt.signals import MEASUREMENT, Why

@@ -6,7 +6,7 @@ import urllib.request
 
 import numpy as np
 import pytest
-from real_cluster import (
+from rigs.processes.real_cluster import (
     BUSY_MACHINE,
     PATIENCE_S,
     exit_without_breach,

@@ -8,9 +8,9 @@ from signal import SIGCONT, SIGSTOP
 
 import pandas as pd
 import pytest
-from changing_fleet import cloudy_town, succeeds
-from real_cluster import fairvolt, logged, until
-from separate_machines import Machines
+from rigs.processes.changing_fleet import cloudy_town, succeeds
+from rigs.processes.real_cluster import fairvolt, logged, until
+from rigs.processes.separate_machines import Machines
 
 from fairvolt.audit.check import check
 from fairvolt.cli import main

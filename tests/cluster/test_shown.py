@@ -5,8 +5,8 @@ from contextlib import closing
 
 import numpy as np
 import pytest
-from drill import Drill, village
-from real_cluster import until
+from rigs.drills.hosts import Drill, village
+from rigs.processes.real_cluster import until
 
 from fairvolt.control.registry.records import Record
 from fairvolt.grid import nameplates

@@ -2,7 +2,7 @@
 
 import numpy as np
 import pytest
-from switched_grids import two_feeders
+from rigs.grids.switched_grids import two_feeders
 
 from fairvolt.cluster.grid_process.description import read_description
 from fairvolt.cluster.grid_process.newcomers import plan

@@ -3,7 +3,7 @@
 import shutil
 from dataclasses import replace
 
-from real_cluster import PATIENCE_S, fairvolt, logged, started, until
+from rigs.processes.real_cluster import PATIENCE_S, fairvolt, logged, started, until
 
 from fairvolt.grid import nameplates
 from fairvolt.record.read import Record

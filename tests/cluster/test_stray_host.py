@@ -3,7 +3,7 @@
 import math
 
 import pytest
-from changing_fleet import cloudy_town
+from rigs.processes.changing_fleet import cloudy_town
 
 from fairvolt.cluster.new_hosts import next_addresses
 from fairvolt.cluster.prepare import prepare

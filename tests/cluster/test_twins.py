@@ -6,9 +6,9 @@ from types import SimpleNamespace
 
 import numpy as np
 import pytest
-from credentials import keyring_of
-from grid_schedules import WAIT_TICKS, ChangeLost, Schedule
 from known_faults import assert_mended, still_broken
+from rigs.drills.grid_schedules import WAIT_TICKS, ChangeLost, Schedule
+from rigs.processes.credentials import keyring_of
 
 from fairvolt.cluster.grid_process.backing import Replaced
 from fairvolt.cluster.grid_process.main import GridProcess

@@ -7,8 +7,8 @@ import signal
 from contextlib import closing, suppress
 from unittest.mock import Mock
 
-from changing_fleet import Hosts, cloudy_town, cut_all
-from real_cluster import logged, until
+from rigs.processes.changing_fleet import Hosts, cloudy_town, cut_all
+from rigs.processes.real_cluster import logged, until
 
 from fairvolt.cluster.grid_process.roller import Roller
 from fairvolt.logs import json_log, log

@@ -6,7 +6,7 @@ from dataclasses import replace
 from pathlib import Path
 
 import pytest
-from credentials import credential_of
+from rigs.processes.credentials import credential_of
 
 from fairvolt.cli import main
 from fairvolt.cluster.prepare import prepare
@@ -54,7 +54,7 @@ def test_a_first_start_on_a_bad_disk_is_no_bad_input(cluster, spoil_disk, tmp_pa
 
 
 def test_nor_is_an_agents(spoil_disk, tmp_path):
-    from driver_box import SOLAR_ROW, settings_of  # it skips without fairvolt[pilot]
+    from rigs.boxes.driver_box import SOLAR_ROW, settings_of  # it skips without fairvolt[pilot]
 
     from fairvolt.agent.settings import settings_text
     from fairvolt.wire.addresses import loopback_addresses

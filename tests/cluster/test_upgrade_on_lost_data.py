@@ -3,8 +3,8 @@
 import shutil
 
 import pytest
-from grid_schedules import GRID, SOLAR, WAIT_TICKS, Schedule
 from known_faults import assert_mended, still_broken
+from rigs.drills.grid_schedules import GRID, SOLAR, WAIT_TICKS, Schedule
 
 from fairvolt.control.registry.records import Request
 from fairvolt.grid import nameplates

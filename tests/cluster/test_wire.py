@@ -5,11 +5,11 @@ from contextlib import closing, suppress
 
 import numpy as np
 import pytest
-from credentials import keyring_of
 from hypothesis import given, settings
 from hypothesis import strategies as st
-from real_cluster import metrics_page
-from steady_clock import steady_clock
+from rigs.processes.credentials import keyring_of
+from rigs.processes.real_cluster import metrics_page
+from rigs.steady_clock import steady_clock
 
 from fairvolt.errors import InputError
 from fairvolt.host.api_server import JsonServer

@@ -32,7 +32,7 @@ from fairvolt.compiled import (
     where,
     width,
 )
-from fairvolt.control.rows import LaneState
+from fairvolt.control.batch.rows import LaneState
 
 TICK_S, SMOOTHING_S, SIDES = 0.1, 0.7, 2
 

@@ -4,7 +4,7 @@ import numpy as np
 import pytest
 
 from fairvolt.compiled import Lane, cells, cells_above, copy_cells, kernel, raise_cells
-from fairvolt.control.few import NONE, lane_if, next_of
+from fairvolt.control.batch.few import NONE, lane_if, next_of
 
 
 class Rows(Lane):

@@ -2,10 +2,10 @@
 
 from dataclasses import replace
 
-import lockstep
 import numpy as np
 import pytest
-from lockstep import Lockstep, sunny_feeder
+from rigs.runs import lockstep
+from rigs.runs.lockstep import Lockstep, sunny_feeder
 
 from fairvolt.commissioning.commission import commission
 from fairvolt.units import BATTERY, TICKS_PER_S

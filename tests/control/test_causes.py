@@ -4,7 +4,7 @@ from dataclasses import replace
 
 import pytest
 from known_faults import assert_kept, still_broken
-from zone_runs import play
+from rigs.runs.zone_runs import play
 
 from fairvolt.control.rules import DEFAULT_RULE
 from fairvolt.launch.campaign.draw import draw_case

@@ -4,7 +4,7 @@ from dataclasses import replace
 
 import pytest
 from known_faults import assert_kept, still_broken
-from zone_runs import play
+from rigs.runs.zone_runs import play
 
 from fairvolt.scenario.embedded import embedded_scenario
 from fairvolt.scenario.load import load_scenario

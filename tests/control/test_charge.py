@@ -7,7 +7,7 @@ from dataclasses import replace
 
 import numpy as np
 import pytest
-from zone_runs import needing, play, zone
+from rigs.runs.zone_runs import needing, play, zone
 
 from fairvolt.control.rules import DEFAULT_RULE, find_rule
 from fairvolt.signals import Why

@@ -7,10 +7,10 @@ import pytest
 from hypothesis import given
 from hypothesis import strategies as st
 from known_faults import assert_kept
-from zone_runs import device_at, needing, play, zone
+from rigs.runs.zone_runs import device_at, needing, play, zone
 
 from fairvolt.compiled import Doubles, Indices, kernel
-from fairvolt.control import zone_clock
+from fairvolt.control.clocks import zone_clock
 from fairvolt.scenario.model import RadioSettings
 
 LANE = np.array([0])

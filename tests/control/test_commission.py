@@ -5,12 +5,12 @@ from itertools import combinations
 
 import numpy as np
 import pytest
-from tiny_grids import tiny
-from zone_runs import EVENING, NOON, voltages_pu, zone
+from rigs.grids.tiny_grids import tiny
+from rigs.runs.zone_runs import EVENING, NOON, voltages_pu, zone
 
 from fairvolt.commissioning.commission import commission
-from fairvolt.control.reading import HIGH, LOW, Reading
 from fairvolt.control.rule import View
+from fairvolt.control.sensing.reading import HIGH, LOW, Reading
 from fairvolt.control.settings import NOBODY
 from fairvolt.scenario.events import with_events
 from fairvolt.scenario.links import graph

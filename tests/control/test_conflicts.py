@@ -2,11 +2,11 @@
 
 import numpy as np
 import pytest
-from zone_runs import play
+from rigs.runs.zone_runs import play
 
 from fairvolt.commissioning.commission import commission
-from fairvolt.control.reading import HIGH, LOW
 from fairvolt.control.rules.corridor.plan import choose_ratio
+from fairvolt.control.sensing.reading import HIGH, LOW
 from fairvolt.scenario.load import load_scenario
 
 HOMES = 10

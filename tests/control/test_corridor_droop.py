@@ -2,16 +2,16 @@
 
 import numpy as np
 import pytest
-from zone_runs import zone
+from rigs.runs.zone_runs import zone
 
 from fairvolt.commissioning.commission import commission
 from fairvolt.compiled import kernel
-from fairvolt.control.reading import Reading
 from fairvolt.control.rule import View
 from fairvolt.control.rules import find_rule
 from fairvolt.control.rules.corridor.act.droop import EASING, HOLDING, PUSHING, RESTING, Conduct, Droop
 from fairvolt.control.rules.corridor.regulators.terms import Terms
 from fairvolt.control.rules.corridor.sense.values import Voltage
+from fairvolt.control.sensing.reading import Reading
 from fairvolt.errors import InputError
 
 ONE, NO = np.ones(1, np.float32), np.zeros(1, bool)

@@ -7,7 +7,6 @@ from hypothesis import strategies as st
 
 from fairvolt.compiled import kernel
 from fairvolt.control.frames import FRAME_LIMIT_BYTES
-from fairvolt.control.reading import HIGH, LOW
 from fairvolt.control.rules import find_rule, rule_names
 from fairvolt.control.rules.corridor.agree.draft import Draft
 from fairvolt.control.rules.corridor.agree.merge import Merger
@@ -24,6 +23,7 @@ from fairvolt.control.rules.corridor.plan import (
     ramp,
     roll,
 )
+from fairvolt.control.sensing.reading import HIGH, LOW
 
 LANE = np.array([0])
 

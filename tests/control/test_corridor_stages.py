@@ -6,10 +6,10 @@ from pathlib import Path
 
 import numpy as np
 import pytest
-from zone_runs import needing, play, zone
+from rigs.runs.zone_runs import needing, play, zone
 
 from fairvolt.compiled import Column, Lane
-from fairvolt.control.rows import RowState
+from fairvolt.control.batch.rows import RowState
 from fairvolt.control.rules import corridor
 from fairvolt.control.rules.corridor.claim.stage import Claim
 from fairvolt.control.rules.corridor.frame import PAYLOAD, News

@@ -5,7 +5,7 @@ from dataclasses import replace
 import numpy as np
 import pytest
 from known_faults import assert_kept, still_broken_with
-from zone_runs import host_devices, needing, play, voltages_pu, zone
+from rigs.runs.zone_runs import host_devices, needing, play, voltages_pu, zone
 
 import fairvolt
 from fairvolt.commissioning.commission import commission

@@ -4,7 +4,7 @@ from dataclasses import replace
 
 import pytest
 from known_faults import assert_kept, still_broken, still_broken_with
-from zone_runs import play
+from rigs.runs.zone_runs import play
 
 from fairvolt.launch.campaign.draw import draw_case
 from fairvolt.launch.campaign.traits import Wishes

@@ -4,11 +4,11 @@ from dataclasses import replace
 
 import numpy as np
 import pytest
-from zone_runs import needing, play, zone
+from rigs.runs.zone_runs import needing, play, zone
 
 from fairvolt.commissioning.commission import commission
+from fairvolt.control.command.steep_droop import Droop
 from fairvolt.control.rule import Lanes, View
-from fairvolt.control.steep_droop import Droop
 from fairvolt.signals import Why
 
 SILENCE = [{"at_s": 0, "kind": "silence"}]

@@ -2,8 +2,8 @@
 
 import numpy as np
 import pytest
-from tiny_grids import Driver, event, fitted, tiny
-from zone_runs import play
+from rigs.grids.tiny_grids import Driver, event, fitted, tiny
+from rigs.runs.zone_runs import play
 
 from fairvolt.control.controllers import Controllers, Standing
 from fairvolt.control.frames import Delivery

@@ -2,8 +2,8 @@
 
 import numpy as np
 import pytest
-from one_part import delivered
-from zone_runs import zone
+from rigs.runs.one_part import delivered
+from rigs.runs.zone_runs import zone
 
 from fairvolt.commissioning.commission import commission
 from fairvolt.control.controllers import Controllers, Standing

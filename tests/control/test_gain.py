@@ -3,12 +3,12 @@
 import numpy as np
 import pytest
 from known_faults import assert_mended, still_broken
-from one_part import as_lanes, started
-from zone_runs import zone
+from rigs.runs.one_part import as_lanes, started
+from rigs.runs.zone_runs import zone
 
 from fairvolt.commissioning.commission import commission
 from fairvolt.compiled import kernel
-from fairvolt.control.inverter_model import Gain
+from fairvolt.control.inverter.model import Gain
 from fairvolt.control.registry.rating import METER_SHARE
 from fairvolt.signals import MEASUREMENT
 from fairvolt.units import KVAR_SHARE, TICK_S

@@ -4,7 +4,7 @@ import numpy as np
 from hypothesis import given, settings
 from hypothesis import strategies as st
 
-from fairvolt.control import guards
+from fairvolt.control.command import guards
 from fairvolt.units import COMMAND_LIFE_TICKS, TICK_S
 
 power = st.floats(-5000, 5000, width=32)

@@ -4,7 +4,7 @@ from dataclasses import replace
 
 import pytest
 from known_faults import assert_kept, assert_mended, still_broken, still_broken_with
-from member_feeders import feeder, run
+from rigs.grids.member_feeders import feeder, run
 
 from fairvolt.launch.campaign.draw import draw_case
 from fairvolt.opendss.importer import FleetOrder, import_feeder

@@ -3,7 +3,7 @@
 import numpy as np
 import pytest
 from known_faults import assert_kept
-from zone_runs import device_at, host_devices, needing, play, zone
+from rigs.runs.zone_runs import device_at, host_devices, needing, play, zone
 
 from fairvolt.signals import Why
 

@@ -3,8 +3,8 @@
 from dataclasses import replace
 
 import pytest
-from tiny_grids import event, fitted, tiny
-from zone_runs import needing, play, zone
+from rigs.grids.tiny_grids import event, fitted, tiny
+from rigs.runs.zone_runs import needing, play, zone
 
 REAL_METERS = {"step_pu": 0.00042, "poll_s": 1.0, "dead_s": 0.5, "lag_s": 2.2}
 

@@ -5,7 +5,7 @@ from dataclasses import replace
 import numpy as np
 import pytest
 from known_faults import assert_kept
-from zone_runs import EVENING, device_at, needing, play, voltages_pu, zone
+from rigs.runs.zone_runs import EVENING, device_at, needing, play, voltages_pu, zone
 
 from fairvolt.control.rules.corridor.need.stage import Need
 from fairvolt.signals import Why

@@ -4,7 +4,7 @@ from dataclasses import replace
 
 import numpy as np
 import pytest
-from zone_runs import needing, play, zone
+from rigs.runs.zone_runs import needing, play, zone
 
 from fairvolt.commissioning.commission import commission
 from fairvolt.control.controllers import Controllers

@@ -5,7 +5,7 @@ from dataclasses import replace
 import numpy as np
 import pytest
 from known_faults import assert_kept, still_broken
-from zone_runs import play, voltages_pu
+from rigs.runs.zone_runs import play, voltages_pu
 
 from fairvolt.control.rules import DEFAULT_RULE, find_rule
 from fairvolt.opendss.importer import FleetOrder, import_feeder

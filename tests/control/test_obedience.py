@@ -3,13 +3,13 @@
 import numpy as np
 import pytest
 from known_faults import assert_kept
-from one_part import as_lanes, started
-from switched_grids import outage, two_feeders
-from tiny_grids import fitted
-from zone_runs import play
+from rigs.grids.switched_grids import outage, two_feeders
+from rigs.grids.tiny_grids import fitted
+from rigs.runs.one_part import as_lanes, started
+from rigs.runs.zone_runs import play
 
 from fairvolt.compiled import kernel
-from fairvolt.control.inverter_model import Obedience
+from fairvolt.control.inverter.model import Obedience
 from fairvolt.control.registry.rating import METER_SHARE
 from fairvolt.control.settings import blank_settings
 from fairvolt.signals import MEASUREMENT

@@ -5,7 +5,7 @@ from dataclasses import replace
 import numpy as np
 import pytest
 from known_faults import assert_all_kept, assert_kept, still_broken
-from zone_runs import needing, play, voltages_pu, zone
+from rigs.runs.zone_runs import needing, play, voltages_pu, zone
 
 from fairvolt.control.rules import DEFAULT_RULE
 from fairvolt.launch.campaign.draw import draw_case

@@ -3,9 +3,9 @@
 from dataclasses import replace
 
 from known_faults import assert_all_kept, assert_kept, still_broken
-from switched_grids import outage, with_switches
-from tiny_grids import fitted
-from zone_runs import needing, play, zone
+from rigs.grids.switched_grids import outage, with_switches
+from rigs.grids.tiny_grids import fitted
+from rigs.runs.zone_runs import needing, play, zone
 
 from fairvolt.cli import main
 from fairvolt.scenario.earshot import with_channel

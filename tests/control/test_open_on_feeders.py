@@ -4,8 +4,8 @@ from dataclasses import replace
 
 import pytest
 from known_faults import assert_kept, still_broken
-from member_feeders import feeder
-from zone_runs import play
+from rigs.grids.member_feeders import feeder
+from rigs.runs.zone_runs import play
 
 from fairvolt.control.rules import DEFAULT_RULE
 from fairvolt.launch.campaign.draw import draw_case

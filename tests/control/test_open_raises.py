@@ -2,7 +2,7 @@
 
 from control.test_changed_devices import REAL_METERS, rerate, street  # noqa: F401
 from known_faults import assert_kept, still_broken
-from zone_runs import play
+from rigs.runs.zone_runs import play
 
 
 @still_broken("the cause is not traced")

@@ -2,7 +2,7 @@
 
 import pytest
 from known_faults import assert_kept, still_broken
-from zone_runs import play
+from rigs.runs.zone_runs import play
 
 from fairvolt.launch.campaign.draw import draw_case
 

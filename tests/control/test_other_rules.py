@@ -4,7 +4,7 @@ import json
 
 import pytest
 from known_faults import assert_kept
-from zone_runs import needing, play, zone
+from rigs.runs.zone_runs import needing, play, zone
 
 from fairvolt.cli import main
 from fairvolt.wire.folder import ClusterFolder

@@ -5,7 +5,7 @@ from dataclasses import replace
 import numpy as np
 import pytest
 from known_faults import assert_kept
-from zone_runs import needing, play, zone
+from rigs.runs.zone_runs import needing, play, zone
 
 from fairvolt.commissioning.commission import commission
 from fairvolt.control.rules import DEFAULT_RULE

@@ -4,7 +4,7 @@ from dataclasses import replace
 
 import numpy as np
 import pytest
-from zone_runs import needing, play, voltages_pu, zone
+from rigs.runs.zone_runs import needing, play, voltages_pu, zone
 
 from fairvolt.control.rules.corridor.claim import recharge
 

@@ -2,7 +2,7 @@
 
 import pytest
 from known_faults import assert_kept, still_broken
-from zone_runs import EVENING, MILD, needing, play, zone
+from rigs.runs.zone_runs import EVENING, MILD, needing, play, zone
 
 
 def restarting(ratio, kind, down_s, *later, seconds=55):

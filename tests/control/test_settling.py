@@ -4,7 +4,7 @@ from dataclasses import replace
 
 import numpy as np
 import pytest
-from zone_runs import MILD, needing, play, turning_mild, voltages_pu, zone
+from rigs.runs.zone_runs import MILD, needing, play, turning_mild, voltages_pu, zone
 
 SETTLED = 0.05
 

@@ -2,8 +2,8 @@
 
 import pytest
 from known_faults import assert_kept, assert_mended, still_broken
-from member_feeders import SLOW
-from zone_runs import device_at, needing, play, turning_mild, zone
+from rigs.grids.member_feeders import SLOW
+from rigs.runs.zone_runs import device_at, needing, play, turning_mild, zone
 
 
 @pytest.mark.parametrize("need", [0.9, -0.9])

@@ -2,7 +2,7 @@
 
 import pytest
 from known_faults import assert_kept, still_broken
-from zone_runs import needing, play, zone
+from rigs.runs.zone_runs import needing, play, zone
 
 from fairvolt.control.rules import DEFAULT_RULE
 from fairvolt.launch.campaign.run import run_seed

@@ -5,8 +5,8 @@ from dataclasses import replace
 import numpy as np
 import pytest
 from known_faults import assert_kept
-from tiny_grids import fitted
-from zone_runs import device_at, needing, play, zone
+from rigs.grids.tiny_grids import fitted
+from rigs.runs.zone_runs import device_at, needing, play, zone
 
 from fairvolt.commissioning.commission import commission
 from fairvolt.opendss.importer import FleetOrder, import_feeder

@@ -2,7 +2,7 @@
 
 import pytest
 
-from fairvolt.control.host_time import HostTime
+from fairvolt.control.clocks.host_time import HostTime
 
 
 @pytest.mark.parametrize("steps", [[(0.29, 1), (0.41, 6)], [(0.25, 1), (0.25, 1), (0.5, 8)], [(0.05, 1), (0.15, 1)]])

@@ -3,14 +3,14 @@
 import numpy as np
 import pytest
 from known_faults import assert_mended, still_broken
-from one_part import as_lanes, started
-from tiny_grids import Driver, event, fitted, tiny
-from zone_runs import play
+from rigs.grids.tiny_grids import Driver, event, fitted, tiny
+from rigs.runs.one_part import as_lanes, started
+from rigs.runs.zone_runs import play
 
 from fairvolt.compiled import kernel
-from fairvolt.control.curtailment import Curtailment
-from fairvolt.control.exact_lag import ExactLag
-from fairvolt.control.first_command import FirstCommand
+from fairvolt.control.command.first_command import FirstCommand
+from fairvolt.control.inverter.curtailment import Curtailment
+from fairvolt.control.inverter.exact_lag import ExactLag
 from fairvolt.control.rule import Decision
 from fairvolt.control.rules import find_rule
 from fairvolt.control.settings import blank_settings

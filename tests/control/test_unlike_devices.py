@@ -7,7 +7,7 @@ import pytest
 from control.test_changed_devices import REAL_METERS, rerate
 from control.test_public_feeders import public_feeder
 from known_faults import assert_kept, assert_mended, still_broken
-from zone_runs import MILD, play
+from rigs.runs.zone_runs import MILD, play
 
 from fairvolt.commissioning.commission import commission
 from fairvolt.scenario.load import load_scenario

@@ -5,7 +5,7 @@ from dataclasses import replace
 import numpy as np
 import pytest
 from known_faults import assert_kept, assert_mended, still_broken
-from zone_runs import device_at, needing, play, zone
+from rigs.runs.zone_runs import device_at, needing, play, zone
 
 
 @pytest.mark.parametrize(("devices", "seed"), [(14, 2), (20, 3)])

@@ -2,8 +2,8 @@
 
 import numpy as np
 import pytest
-from tiny_grids import event, fitted, tiny
-from zone_runs import play
+from rigs.grids.tiny_grids import event, fitted, tiny
+from rigs.runs.zone_runs import play
 
 from fairvolt.control.rule import Decision
 from fairvolt.control.rules import find_rule

@@ -4,8 +4,8 @@ from dataclasses import replace
 
 import numpy as np
 import pytest
-from without_resets import summary_without_resets
-from zone_runs import device_at, needing, play, zone
+from rigs.runs.without_resets import summary_without_resets
+from rigs.runs.zone_runs import device_at, needing, play, zone
 
 from fairvolt.scenario.links import default_links, pieces
 from fairvolt.signals import Why

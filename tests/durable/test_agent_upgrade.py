@@ -20,9 +20,9 @@ from known_faults import assert_mended, still_broken
 pytest.importorskip("pymodbus", reason="needs fairvolt[sunspec]")
 pytest.importorskip("sunspec2", reason="needs fairvolt[sunspec]")
 
-from credentials import credential_of
 from drill_agents import Standing, Street, copy_of
-from drill_inverter import REVERT_S
+from rigs.drills.inverter import REVERT_S
+from rigs.processes.credentials import credential_of
 
 from fairvolt.agent.data_folder import claim_folder, owner_of
 from fairvolt.agent.driver import Driver

@@ -10,9 +10,9 @@ import pytest
 pytest.importorskip("pymodbus", reason="needs fairvolt[sunspec]")
 pytest.importorskip("sunspec2", reason="needs fairvolt[sunspec]")
 
-from drill_agent_schedules import AgentSchedule
 from drill_agents import KVA, Street, copy_of
-from drill_witness_schedules import WitnessSchedule
+from rigs.drills.agent_schedules import AgentSchedule
+from rigs.drills.witness_schedules import WitnessSchedule
 
 from fairvolt.agent.data_folder import claim_folder
 from fairvolt.agent.ratings import Rating

@@ -4,7 +4,7 @@ from dataclasses import replace
 
 import numpy as np
 import pytest
-from drill import Drill, settle, story, village
+from rigs.drills.hosts import Drill, settle, story, village
 
 from fairvolt.control.registry import owner
 from fairvolt.control.registry.rating import Rating

@@ -10,10 +10,10 @@ from contextlib import ExitStack, closing, suppress
 
 import numpy as np
 import pytest
-from credentials import TOKEN, access_to_host_0, keyring_of
-from drill import village
 from hypothesis import given, settings
 from hypothesis import strategies as st
+from rigs.drills.hosts import village
+from rigs.processes.credentials import TOKEN, access_to_host_0, keyring_of
 
 from fairvolt import serving
 from fairvolt.cluster.grid_process.install import InstallApi

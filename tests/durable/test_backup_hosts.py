@@ -4,7 +4,7 @@ from dataclasses import replace
 
 import numpy as np
 import pytest
-from drill import Drill, story, with_small_zone
+from rigs.drills.hosts import Drill, story, with_small_zone
 
 from fairvolt.commissioning.placement import place
 from fairvolt.scenario.generate import harrowmere

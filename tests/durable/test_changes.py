@@ -2,10 +2,10 @@
 
 from dataclasses import replace
 
-import member_feeders
 import numpy as np
 import pytest
-from drill import Drill, story, village
+from rigs.drills.hosts import Drill, story, village
+from rigs.grids import member_feeders
 
 from fairvolt.control.registry import owner
 from fairvolt.control.registry.records import MOST_SCALE, Record, Request

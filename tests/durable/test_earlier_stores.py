@@ -9,7 +9,7 @@ from contextlib import closing
 from pathlib import Path
 
 import numpy as np
-from drill import Drill, settle, with_small_zone
+from rigs.drills.hosts import Drill, settle, with_small_zone
 
 from fairvolt.control.registry.records import Record
 from fairvolt.control.rules import find_rule

@@ -4,8 +4,8 @@ from dataclasses import replace
 
 import numpy as np
 import pytest
-from drill import Drill, story, village
-from drill_schedules import STEPS, ClientSchedule, Schedule
+from rigs.drills.hosts import Drill, story, village
+from rigs.drills.schedules import STEPS, ClientSchedule, Schedule
 
 from fairvolt.control.registry import epochs, placement
 from fairvolt.control.registry.records import Request

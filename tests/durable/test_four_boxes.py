@@ -8,8 +8,8 @@ pytest.importorskip("pymodbus", reason="needs fairvolt[sunspec]")
 pytest.importorskip("sunspec2", reason="needs fairvolt[sunspec]")
 
 from drill_agents import copy_of, restart, settled
-from drill_witness_schedules import FourBoxSchedule
 from known_faults import assert_mended, still_broken
+from rigs.drills.witness_schedules import FourBoxSchedule
 
 from fairvolt.control.registry import polls
 from fairvolt.control.registry.recovery import Stage

@@ -6,8 +6,8 @@ from dataclasses import replace
 
 import pandas as pd
 import pytest
-from drill import village
-from real_cluster import FAIRVOLT, exit_without_breach, until
+from rigs.drills.hosts import village
+from rigs.processes.real_cluster import FAIRVOLT, exit_without_breach, until
 
 from fairvolt.cli import main
 from fairvolt.cluster.grid_process.description import read_ratings

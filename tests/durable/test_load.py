@@ -4,7 +4,7 @@ from collections import Counter
 
 import numpy as np
 import pytest
-from drill import Drill, village
+from rigs.drills.hosts import Drill, village
 
 from fairvolt.control.registry.records import Request
 from fairvolt.control.rules import find_rule

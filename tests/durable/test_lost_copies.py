@@ -4,7 +4,7 @@ from dataclasses import replace
 
 import numpy as np
 import pytest
-from drill import Drill, settle, story, village, with_small_zone
+from rigs.drills.hosts import Drill, settle, story, village, with_small_zone
 
 from fairvolt.control.registry.placement import backup_holder
 from fairvolt.control.registry.records import Entry, Record, Request, is_page

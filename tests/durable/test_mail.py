@@ -2,9 +2,9 @@
 
 import random
 
-from drill import Drill, village
 from hypothesis import given
 from hypothesis import strategies as st
+from rigs.drills.hosts import Drill, village
 
 from fairvolt.control.frames import MAIL_BODY_LIMIT_BYTES, Mail
 from fairvolt.control.registry.records import (

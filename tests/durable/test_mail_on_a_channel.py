@@ -4,8 +4,8 @@ from dataclasses import replace
 
 import numpy as np
 import pytest
-from drill_channel import ChannelStreet, feeder
 from known_faults import assert_kept
+from rigs.drills.channel import ChannelStreet, feeder
 
 from fairvolt.commissioning.commission import commission
 from fairvolt.control.registry.transport import Message, MessageType, Transport

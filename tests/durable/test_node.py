@@ -4,8 +4,8 @@ from dataclasses import replace
 
 import numpy as np
 import pytest
-from drill import Drill, story, village
-from newcomer import plan_join
+from rigs.drills.hosts import Drill, story, village
+from rigs.processes.newcomer import plan_join
 
 from fairvolt.control.registry.records import Request
 from fairvolt.control.rules import find_rule, rule_names

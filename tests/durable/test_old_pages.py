@@ -7,8 +7,8 @@ from contextlib import closing
 from unittest.mock import Mock
 
 import pytest
-from drill import Drill, settle, village
 from known_faults import assert_mended, still_broken
+from rigs.drills.hosts import Drill, settle, village
 
 from fairvolt.control.registry import history, old_pages, replicas
 from fairvolt.control.registry.records import Entry

@@ -7,7 +7,7 @@ import time
 from dataclasses import replace
 
 import pytest
-from drill import story
+from rigs.drills.hosts import story
 
 from fairvolt.cli import main
 from fairvolt.cluster.prepare import prepare

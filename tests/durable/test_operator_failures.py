@@ -9,7 +9,7 @@ import time
 from contextlib import ExitStack
 
 import pytest
-from real_cluster import FAIRVOLT
+from rigs.processes.real_cluster import FAIRVOLT
 
 from fairvolt.cli import main
 from fairvolt.cluster.prepare import prepare

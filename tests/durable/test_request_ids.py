@@ -7,7 +7,7 @@ from pathlib import Path
 
 import numpy as np
 import pytest
-from drill import Drill, settle, village
+from rigs.drills.hosts import Drill, settle, village
 
 from fairvolt.control.registry import history
 from fairvolt.control.registry.records import REMEMBERED_REQUESTS, Record, Request

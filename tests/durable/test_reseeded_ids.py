@@ -2,7 +2,7 @@
 
 import numpy as np
 import pytest
-from drill import Drill, settle, village
+from rigs.drills.hosts import Drill, settle, village
 
 from fairvolt.control.registry.records import EARLIEST_VERSION
 from fairvolt.control.rules import find_rule

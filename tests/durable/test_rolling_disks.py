@@ -4,7 +4,7 @@ from dataclasses import replace
 
 import numpy as np
 import pytest
-from drill import Drill, settle, village
+from rigs.drills.hosts import Drill, settle, village
 
 from fairvolt.control.registry.records import Request
 from fairvolt.control.rules import find_rule

@@ -5,7 +5,7 @@ import pytest
 pytest.importorskip("pymodbus", reason="needs fairvolt[sunspec]")
 pytest.importorskip("sunspec2", reason="needs fairvolt[sunspec]")
 
-from drill_agent_links import LinkedStreet
+from rigs.drills.agent_links import LinkedStreet
 
 
 @pytest.fixture(params=[2, 3, 4])

@@ -8,7 +8,7 @@ from unittest.mock import Mock
 
 import numpy as np
 import pytest
-from real_cluster import until
+from rigs.processes.real_cluster import until
 
 from fairvolt.control.registry.records import Entry, Record
 from fairvolt.host import store_sqlite

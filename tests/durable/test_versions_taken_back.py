@@ -4,8 +4,8 @@ import shutil
 from dataclasses import replace
 
 import numpy as np
-from drill import Drill, settle, village
-from grid_schedules import GRID, Schedule
+from rigs.drills.grid_schedules import GRID, Schedule
+from rigs.drills.hosts import Drill, settle, village
 
 from fairvolt.control.registry.records import Request
 from fairvolt.control.rules import find_rule

@@ -8,8 +8,8 @@ from dataclasses import replace
 import pandas as pd
 import pytest
 from known_faults import assert_mended, still_broken
-from real_cluster import PATIENCE_S, fairvolt, logged, started, until
-from rolling_runs import RollingRun, endless
+from rigs.audits.rolling_runs import RollingRun, endless
+from rigs.processes.real_cluster import PATIENCE_S, fairvolt, logged, started, until
 
 from fairvolt.audit.check import check
 from fairvolt.cluster.grid_process.missed_orders import missed

@@ -4,7 +4,7 @@ import errno
 import shutil
 
 import pytest
-from rolling_runs import RollingRun, disk_bytes, endless
+from rigs.audits.rolling_runs import RollingRun, disk_bytes, endless
 
 from fairvolt.cluster.grid_process.order_notes import note_order
 from fairvolt.record import write

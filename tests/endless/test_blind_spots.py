@@ -3,7 +3,7 @@ from types import SimpleNamespace
 
 import numpy as np
 import pytest
-from rolling_runs import endless
+from rigs.audits.rolling_runs import endless
 
 from fairvolt.cluster.prepare import prepare
 from fairvolt.host import zone_watch

@@ -5,9 +5,9 @@ from dataclasses import replace
 
 import pandas as pd
 import pytest
-from changing_fleet import succeeds
-from real_cluster import PATIENCE_S, logged, started, until
-from rolling_runs import endless
+from rigs.audits.rolling_runs import endless
+from rigs.processes.changing_fleet import succeeds
+from rigs.processes.real_cluster import PATIENCE_S, logged, started, until
 
 from fairvolt.audit.check import check
 from fairvolt.record import layout, rolling

@@ -2,9 +2,9 @@
 
 import shutil
 
-from changing_fleet import Hosts
-from real_cluster import logged, metrics, until
-from rolling_runs import endless
+from rigs.audits.rolling_runs import endless
+from rigs.processes.changing_fleet import Hosts
+from rigs.processes.real_cluster import logged, metrics, until
 
 from fairvolt.wire.folder import ClusterFolder
 

@@ -13,12 +13,12 @@ from dataclasses import replace
 
 import pandas as pd
 import pytest
-from rolling_runs import RollingRun, endless
+from rigs.audits.rolling_runs import RollingRun, endless
 
 from fairvolt import files
-from fairvolt.audit import months
 from fairvolt.audit.check import check
-from fairvolt.audit.sealing import seal
+from fairvolt.audit.rolling import months
+from fairvolt.audit.rolling.sealing import seal
 from fairvolt.cluster.grid_process.record import note_joins, note_more_joins
 from fairvolt.cluster.grid_process.roller import Roller
 from fairvolt.cluster.grid_process.shelving import seal_shelved, shelve_earlier

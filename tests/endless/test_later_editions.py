@@ -5,7 +5,7 @@ from dataclasses import replace
 
 import pandas as pd
 import pytest
-from rolling_runs import RollingRun, endless, states
+from rigs.audits.rolling_runs import RollingRun, endless, states
 
 from fairvolt.audit.check import check
 from fairvolt.record import layout, rolling

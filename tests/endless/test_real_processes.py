@@ -4,8 +4,8 @@ import signal
 from dataclasses import replace
 
 import pytest
-from real_cluster import PATIENCE_S, exit_without_breach, fairvolt, logged, started, summary_of, until
-from rolling_runs import TEN_YEARS_S, endless, states
+from rigs.audits.rolling_runs import TEN_YEARS_S, endless, states
+from rigs.processes.real_cluster import PATIENCE_S, exit_without_breach, fairvolt, logged, started, summary_of, until
 
 from fairvolt.cluster.prepare import prepare
 from fairvolt.grid import nameplates

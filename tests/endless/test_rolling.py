@@ -7,12 +7,12 @@ from dataclasses import replace
 import numpy as np
 import pandas as pd
 import pytest
-from rolling_runs import RollingRun, endless, states
+from rigs.audits.rolling_runs import RollingRun, endless, states
 
 import fairvolt
-from fairvolt.audit import sealing
 from fairvolt.audit.check import check
-from fairvolt.audit.so_far import Scope, verdict_so_far
+from fairvolt.audit.rolling import sealing
+from fairvolt.audit.rolling.so_far import Scope, verdict_so_far
 from fairvolt.cli import main
 from fairvolt.cluster.grid_process.record import note_joins
 from fairvolt.cluster.grid_process.record_disk import RecordDisk
@@ -176,7 +176,7 @@ def test_a_damaged_month_is_kept_aside_and_put_together_again(tmp_path):
 
 
 def test_accounts_add_up_by_the_local_month_with_any_columns(tmp_path, monkeypatch):
-    from fairvolt.audit.accounts import Accounts
+    from fairvolt.audit.costs.accounts import Accounts
 
     run = RollingRun(tmp_path, endless([SUN]), "none", unix_s=time.mktime((2031, 12, 31, 23, 59, 43, 0, 0, -1)))
     run.run(20).stop()

@@ -8,12 +8,12 @@ import numpy as np
 import pandas as pd
 import pytest
 from endless.test_ungiven_orders import two_towns
-from rolling_runs import RollingRun, endless, evening_with_jobs, states
+from rigs.audits.rolling_runs import RollingRun, endless, evening_with_jobs, states
 
 from fairvolt import Run
 from fairvolt.audit.check import check
-from fairvolt.audit.sealing import seal
-from fairvolt.audit.so_far import Scope, verdict_so_far
+from fairvolt.audit.rolling.sealing import seal
+from fairvolt.audit.rolling.so_far import Scope, verdict_so_far
 from fairvolt.cluster.grid_process.roller import note_reached
 from fairvolt.record import layout, rolling
 from fairvolt.record.read import Record

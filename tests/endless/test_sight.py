@@ -11,8 +11,8 @@ from urllib.request import ProxyHandler, build_opener
 
 import numpy as np
 import pytest
-from real_cluster import PATIENCE_S, logged, metrics, started, until
-from rolling_runs import TEN_YEARS_S, endless
+from rigs.audits.rolling_runs import TEN_YEARS_S, endless
+from rigs.processes.real_cluster import PATIENCE_S, logged, metrics, started, until
 
 from fairvolt.audit.auditor import Auditor
 from fairvolt.cli import main
@@ -124,7 +124,8 @@ def test_agents_on_boxes_that_are_up_for_ten_years_show_their_zone_and_miss_each
 
     older = f"import time; time.monotonic = lambda now=time.monotonic: now() + {TEN_YEARS_S}"
     monkeypatch.setattr(
-        "real_cluster.FAIRVOLT", [sys.executable, "-c", f"{older}; import fairvolt.cli; fairvolt.cli.main()"]
+        "rigs.processes.real_cluster.FAIRVOLT",
+        [sys.executable, "-c", f"{older}; import fairvolt.cli; fairvolt.cli.main()"],
     )
 
     class LoggingBoxes(Boxes):

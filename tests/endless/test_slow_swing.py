@@ -3,10 +3,10 @@
 from dataclasses import replace
 
 import numpy as np
-from audit_runs import broken, feeder, judge, load, play, steps
+from rigs.audits.runs import broken, feeder, judge, load, play, steps
 
 from fairvolt.audit.auditor import Auditor
-from fairvolt.audit.summary import summarize
+from fairvolt.audit.results.summary import summarize
 from fairvolt.record.rolling import LEAD_IN_TICKS
 
 SEAM_TICK = 2200

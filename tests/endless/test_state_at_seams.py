@@ -1,10 +1,10 @@
 """Whatever a judge remembers is the same after a seam as without one, unless it is listed here with its reason."""
 
 import numpy as np
-from rolling_runs import endless, evening_with_jobs
+from rigs.audits.rolling_runs import endless, evening_with_jobs
 
 from fairvolt.audit.auditor import Auditor
-from fairvolt.audit.purchases import Purchases
+from fairvolt.audit.costs.purchases import Purchases
 from fairvolt.commissioning.placement import place
 from fairvolt.record.rolling import LEAD_IN_TICKS
 from fairvolt.simulation.region_run import RegionRun, VirtualCluster

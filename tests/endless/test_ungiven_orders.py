@@ -1,10 +1,10 @@
 """Grid process 0 gives the orders of a scenario to the zones of all."""
 
 import pytest
-from changing_fleet import Hosts
 from known_faults import assert_mended, still_broken
-from real_cluster import logged, until
-from rolling_runs import RollingRun, endless, two_towns
+from rigs.audits.rolling_runs import RollingRun, endless, two_towns
+from rigs.processes.changing_fleet import Hosts
+from rigs.processes.real_cluster import logged, until
 
 from fairvolt.audit.check import check
 from fairvolt.cluster.grid_process.record import note_restart

@@ -5,7 +5,7 @@ from contextlib import suppress
 from pathlib import Path
 
 from known_faults import assert_mended, still_broken
-from rolling_runs import RollingRun, endless
+from rigs.audits.rolling_runs import RollingRun, endless
 
 from fairvolt.errors import InputError
 from fairvolt.record import layout, public, rolling

@@ -7,8 +7,8 @@ from types import SimpleNamespace
 import numpy as np
 import pandas as pd
 import pytest
-from member_feeders import feeder
-from rolling_runs import TEN_YEARS_S, RollingRun, disk_bytes, endless, states
+from rigs.audits.rolling_runs import TEN_YEARS_S, RollingRun, disk_bytes, endless, states
+from rigs.grids.member_feeders import feeder
 
 from fairvolt.audit.check import check
 from fairvolt.compiled import Column
@@ -162,7 +162,7 @@ def test_every_clock_and_counter_at_ten_years(tmp_path, world, control, first_s)
 def test_every_clock_and_counter_of_agents_at_ten_years(tmp_path, monkeypatch, broadcasts):
     pytest.importorskip("pymodbus", reason="needs fairvolt[sunspec]")
     pytest.importorskip("sunspec2", reason="needs fairvolt[sunspec]")
-    from drill_agent_links import LinkedStreet
+    from rigs.drills.agent_links import LinkedStreet
 
     with LinkedStreet(5, tmp_path, monkeypatch, broadcasts, tick=10 * TEN_YEARS_S) as street:
         run = SimpleNamespace(

@@ -5,7 +5,7 @@ from dataclasses import replace
 
 import numpy as np
 import pytest
-from tiny_grids import Driver, event, random_forest, tiny
+from rigs.grids.tiny_grids import Driver, event, random_forest, tiny
 
 from fairvolt.scenario.regions import split
 

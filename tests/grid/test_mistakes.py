@@ -4,7 +4,7 @@ from dataclasses import replace
 
 import numpy as np
 import pytest
-from tiny_grids import fitted, tiny
+from rigs.grids.tiny_grids import fitted, tiny
 
 from fairvolt.commissioning.mistakes import as_recorded, miscount_hops, with_wrong_phases
 from fairvolt.control.settings import SETTINGS

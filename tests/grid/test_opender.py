@@ -4,7 +4,7 @@ from dataclasses import replace
 
 import numpy as np
 import pytest
-from tiny_grids import Driver, event, fitted, tiny
+from rigs.grids.tiny_grids import Driver, event, fitted, tiny
 
 import fairvolt
 

@@ -1,6 +1,6 @@
 import numpy as np
 import pytest
-from tiny_grids import Driver, event, fitted, tiny
+from rigs.grids.tiny_grids import Driver, event, fitted, tiny
 
 from fairvolt.grid.polling import Beats
 

@@ -4,7 +4,7 @@ from dataclasses import replace
 
 import numpy as np
 import pytest
-from tiny_grids import Driver, event, fitted, standby_curve, tiny
+from rigs.grids.tiny_grids import Driver, event, fitted, standby_curve, tiny
 
 from fairvolt.grid.lasting import recall, remembered
 from fairvolt.signals import ON_STANDBY, TAKES_NO_CURVE, Action, carried_curves

@@ -2,7 +2,7 @@
 
 import numpy as np
 import pytest
-from tiny_grids import Driver, event, tiny
+from rigs.grids.tiny_grids import Driver, event, tiny
 
 from fairvolt.errors import InputError
 from fairvolt.grid import nameplates

@@ -2,7 +2,7 @@ from dataclasses import replace
 
 import numpy as np
 import pytest
-from tiny_grids import event, tiny
+from rigs.grids.tiny_grids import event, tiny
 
 from fairvolt.grid.weather import Weather
 

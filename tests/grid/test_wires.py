@@ -1,6 +1,6 @@
 import numpy as np
 import pytest
-from tiny_grids import path_matrix, random_forest, source_of, tiny
+from rigs.grids.tiny_grids import path_matrix, random_forest, source_of, tiny
 
 from fairvolt.grid.distance import allowance_pu, nearest_device
 from fairvolt.grid.network import build_network

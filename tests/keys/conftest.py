@@ -1,5 +1,5 @@
 import pytest
-from keyed_machines import Machines
+from rigs.processes.keyed_machines import Machines
 
 from fairvolt.operator import keeping_keys
 

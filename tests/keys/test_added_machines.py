@@ -5,12 +5,12 @@ import shutil
 from dataclasses import replace
 
 import pytest
-from changing_fleet import cloudy_town, succeeds
-from keyed_machines import Machines
 from keys.test_true_answers import preparer
 from known_faults import assert_mended, still_broken
-from real_cluster import logged, until
-from separate_machines import Machines as Fleet
+from rigs.processes.changing_fleet import cloudy_town, succeeds
+from rigs.processes.keyed_machines import Machines
+from rigs.processes.real_cluster import logged, until
+from rigs.processes.separate_machines import Machines as Fleet
 
 from fairvolt.operator.handover import Handover, Unfinished
 from fairvolt.wire.addresses import address_text, loopback_addresses

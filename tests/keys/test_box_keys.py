@@ -5,9 +5,9 @@ import shutil
 from dataclasses import replace
 
 import pytest
-from credentials import plain_call
-from inverter_bench import Quirks, bench, street
-from real_cluster import logged, started, until
+from rigs.boxes.inverter_bench import Quirks, bench, street
+from rigs.processes.credentials import plain_call
+from rigs.processes.real_cluster import logged, started, until
 
 from fairvolt.agent.settings import read_settings
 from fairvolt.cli import main

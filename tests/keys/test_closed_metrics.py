@@ -6,8 +6,8 @@ from contextlib import closing
 from email.message import Message
 
 import pytest
-from credentials import AUTHORITY, keyring_of
-from real_cluster import metrics, scenario_folder, started, until
+from rigs.processes.credentials import AUTHORITY, keyring_of
+from rigs.processes.real_cluster import metrics, scenario_folder, started, until
 
 from fairvolt.cli import main
 from fairvolt.host.api_server import JsonServer

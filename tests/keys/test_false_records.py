@@ -5,9 +5,9 @@ import pytest
 pytest.importorskip("pymodbus", reason="needs fairvolt[sunspec]")
 pytest.importorskip("sunspec2", reason="needs fairvolt[sunspec]")
 
-from credentials import keyring_of
 from drill_agents import Street
 from known_faults import assert_mended, still_broken
+from rigs.processes.credentials import keyring_of
 
 from fairvolt.control.registry.records import Entry
 from fairvolt.host.revocation_facts import RevocationFacts

@@ -6,11 +6,11 @@ from itertools import combinations
 
 import numpy as np
 import pytest
-from credentials import AUTHORITY, keyring_of
-from inverter_bench import Quirks, bench
 from known_faults import assert_mended, still_broken
-from real_cluster import started, until
-from switched_grids import two_feeders
+from rigs.boxes.inverter_bench import Quirks, bench
+from rigs.grids.switched_grids import two_feeders
+from rigs.processes.credentials import AUTHORITY, keyring_of
+from rigs.processes.real_cluster import started, until
 
 from fairvolt.cli import main
 from fairvolt.cluster.prepare_agents import prepare_agents, site

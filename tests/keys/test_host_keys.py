@@ -6,8 +6,8 @@ import signal
 import subprocess
 
 import pytest
-from credentials import plain_call, token_of
-from real_cluster import logged, metrics, scenario_folder, started, until
+from rigs.processes.credentials import plain_call, token_of
+from rigs.processes.real_cluster import logged, metrics, scenario_folder, started, until
 
 from fairvolt.cli import main
 from fairvolt.keys.authority import Authority

@@ -7,8 +7,8 @@ from contextlib import contextmanager, suppress
 from itertools import count
 
 import pytest
-from credentials import share_one_key
-from keyed_machines import Machines
+from rigs.processes.credentials import share_one_key
+from rigs.processes.keyed_machines import Machines
 
 from fairvolt.operator import keeping_keys
 

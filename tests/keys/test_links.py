@@ -8,7 +8,7 @@ from types import SimpleNamespace
 
 import numpy as np
 import pytest
-from credentials import AUTHORITY, credential_of, keyring_of
+from rigs.processes.credentials import AUTHORITY, credential_of, keyring_of
 
 from fairvolt.control.frames import Mail
 from fairvolt.control.registry.transport import Message, MessageType, Transport, speaks_for_another

@@ -4,11 +4,11 @@ from contextlib import ExitStack, closing
 
 import numpy as np
 import pytest
-from credentials import keyring_of
-from drill import Drill, settle, village
 from keys.test_links import Street
 from known_faults import assert_mended, still_broken
-from real_cluster import until
+from rigs.drills.hosts import Drill, settle, village
+from rigs.processes.credentials import keyring_of
+from rigs.processes.real_cluster import until
 
 from fairvolt.control.registry.records import VERSIONS_PER_EPOCH, Entry
 from fairvolt.control.rules import find_rule

@@ -5,8 +5,8 @@ import shutil
 from contextlib import suppress
 
 import pytest
-from keyed_machines import Machines
 from keys.test_revocations_grow import counting, run_only
+from rigs.processes.keyed_machines import Machines
 
 from fairvolt.keys.authority import Authority
 from fairvolt.operator import keeping_keys

@@ -9,9 +9,9 @@ from types import SimpleNamespace
 
 import numpy as np
 import pytest
-from credentials import AUTHORITY, keyring_of
-from keyed_machines import Machines
 from known_faults import assert_mended, still_broken
+from rigs.processes.credentials import AUTHORITY, keyring_of
+from rigs.processes.keyed_machines import Machines
 
 from fairvolt.control.facts.fact import Fact, FactKind
 from fairvolt.control.facts.gossip import admit_all

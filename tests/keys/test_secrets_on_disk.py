@@ -8,7 +8,7 @@ from pathlib import Path
 
 import pytest
 from known_faults import assert_mended, still_broken
-from real_cluster import scenario_folder, started, until
+from rigs.processes.real_cluster import scenario_folder, started, until
 
 from fairvolt.cli import main
 from fairvolt.record import run_secrets

@@ -10,8 +10,8 @@ from itertools import count
 from pathlib import Path
 
 import pytest
-from credentials import credential_of, keyring_of, plain_call, share_one_key, token_of
 from cryptography import x509
+from rigs.processes.credentials import credential_of, keyring_of, plain_call, share_one_key, token_of
 
 from fairvolt.errors import InputError
 from fairvolt.host.access import machines_access

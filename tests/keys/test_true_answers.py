@@ -10,9 +10,9 @@ from collections import Counter
 from pathlib import Path
 
 import pytest
-from keyed_machines import Machines, prepare_streets
 from known_faults import assert_mended, still_broken
-from real_cluster import FAIRVOLT, PATIENCE_S
+from rigs.processes.keyed_machines import Machines, prepare_streets
+from rigs.processes.real_cluster import FAIRVOLT, PATIENCE_S
 
 from fairvolt.agent.newcomers import Newcomers
 from fairvolt.agent.settings import read_settings

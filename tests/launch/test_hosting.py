@@ -5,7 +5,7 @@ from dataclasses import replace
 
 import numpy as np
 import pytest
-from tiny_grids import event, tiny
+from rigs.grids.tiny_grids import event, tiny
 
 import fairvolt
 from fairvolt.cli import main

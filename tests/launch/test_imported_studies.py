@@ -4,7 +4,7 @@ from dataclasses import replace
 
 import numpy as np
 import pytest
-from interrupted_runs import stopped_at_every_piece
+from rigs.runs.interrupted_runs import stopped_at_every_piece
 
 import fairvolt
 from fairvolt.grid.network import build_network

@@ -5,8 +5,8 @@ from dataclasses import replace
 
 import numpy as np
 import pytest
-from interrupted_runs import stopped_at_every_piece
-from tiny_grids import event, tiny
+from rigs.grids.tiny_grids import event, tiny
+from rigs.runs.interrupted_runs import stopped_at_every_piece
 
 import fairvolt
 from fairvolt.cli import main

@@ -8,8 +8,8 @@ from functools import reduce
 
 import numpy as np
 import pytest
-from interrupted_runs import contents
-from tiny_grids import tiny
+from rigs.grids.tiny_grids import tiny
+from rigs.runs.interrupted_runs import contents
 
 from fairvolt.cli import main
 from fairvolt.control.rules import find_rule

@@ -4,7 +4,7 @@ from dataclasses import replace
 
 import numpy as np
 import pytest
-from member_feeders import SLOW, feeder, run
+from rigs.grids.member_feeders import SLOW, feeder, run
 
 from fairvolt.control.rules.corridor.regulators.stage import Regulators
 from fairvolt.units import STEPPER

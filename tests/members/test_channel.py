@@ -4,10 +4,10 @@ from dataclasses import replace
 
 import pytest
 from known_faults import assert_kept
-from member_feeders import feeder, run
+from rigs.grids.member_feeders import feeder, run
+from rigs.runs.zone_runs import play
 from scipy.sparse.csgraph import connected_components
 from scipy.spatial.distance import cdist
-from zone_runs import play
 
 import fairvolt
 from fairvolt.commissioning.backbones import SURE_SHARE

@@ -5,8 +5,8 @@ from dataclasses import replace
 
 import numpy as np
 import pytest
-from member_feeders import feeder
-from real_cluster import exit_without_breach, fairvolt, summary_of
+from rigs.grids.member_feeders import feeder
+from rigs.processes.real_cluster import exit_without_breach, fairvolt, summary_of
 
 from fairvolt.commissioning.placement import place
 from fairvolt.record.read import Record

@@ -4,14 +4,14 @@ from dataclasses import replace
 
 import numpy as np
 import pytest
-from member_feeders import run
+from rigs.grids.member_feeders import run
 
 from fairvolt.compiled import kernel
-from fairvolt.control.reading import LOW
 from fairvolt.control.rules.corridor.act.withholding import Withholding
 from fairvolt.control.rules.corridor.regulators.drag import Drag
 from fairvolt.control.rules.corridor.regulators.values import Leeway
 from fairvolt.control.rules.corridor.sense.values import Voltage
+from fairvolt.control.sensing.reading import LOW
 from fairvolt.control.settings import blank_settings
 from fairvolt.launch.campaign.draw import draw_case
 from fairvolt.units import TICK_S

@@ -5,7 +5,7 @@ from dataclasses import replace
 import numpy as np
 import pytest
 from known_faults import assert_kept
-from zone_runs import play
+from rigs.runs.zone_runs import play
 
 from fairvolt.commissioning.placement import place
 from fairvolt.opendss.importer import FleetOrder, import_feeder

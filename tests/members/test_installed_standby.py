@@ -1,5 +1,5 @@
 import numpy as np
-from member_feeders import feeder, single_phase
+from rigs.grids.member_feeders import feeder, single_phase
 
 from fairvolt.grid.unbalanced.network import standby_settings
 from fairvolt.scenario.join import Join, with_device

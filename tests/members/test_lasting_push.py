@@ -4,7 +4,7 @@ from dataclasses import replace
 
 import pytest
 from known_faults import assert_all_kept, assert_kept, still_broken
-from zone_runs import play
+from rigs.runs.zone_runs import play
 
 from fairvolt.launch.campaign.draw import draw_case
 

@@ -1,7 +1,7 @@
 """What a member stepper does with commands, good or bad, and when they stop."""
 
 import numpy as np
-from member_feeders import bank, feeder
+from rigs.grids.member_feeders import bank, feeder
 
 from fairvolt.grid.simulator import Grid
 from fairvolt.scenario.members import stepper_rows

@@ -4,8 +4,8 @@ from dataclasses import replace
 
 import pytest
 from known_faults import assert_kept, assert_mended, still_broken
-from member_feeders import SLOW, feeder, ganged, run, single_phase, with_devices_only
-from zone_runs import play
+from rigs.grids.member_feeders import SLOW, feeder, ganged, run, single_phase, with_devices_only
+from rigs.runs.zone_runs import play
 
 from fairvolt.opendss.importer import FleetOrder, import_feeder
 from fairvolt.scenario.members import stepper_rows, with_regulators

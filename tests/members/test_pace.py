@@ -5,13 +5,13 @@ from dataclasses import replace
 import numpy as np
 import pytest
 from known_faults import assert_kept, still_broken
-from member_feeders import feeder, ganged, run, single_phase
-from zone_runs import play
+from rigs.grids.member_feeders import feeder, ganged, run, single_phase
+from rigs.runs.zone_runs import play
 
 from fairvolt.compiled import kernel
-from fairvolt.control.reading import HIGH, LOW
 from fairvolt.control.rules.corridor.plan import GUARD, LIMIT, level
 from fairvolt.control.rules.corridor.rule import Corridor
+from fairvolt.control.sensing.reading import HIGH, LOW
 from fairvolt.opendss.importer import FleetOrder, import_feeder
 from fairvolt.scenario.members import with_regulators
 

@@ -4,7 +4,7 @@ from dataclasses import replace
 
 import numpy as np
 import pytest
-from member_feeders import bank, feeder, ganged, open_delta, single_phase
+from rigs.grids.member_feeders import bank, feeder, ganged, open_delta, single_phase
 
 from fairvolt.commissioning.commission import commission
 from fairvolt.commissioning.sections import guardians

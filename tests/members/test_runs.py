@@ -4,7 +4,7 @@ from dataclasses import replace
 
 import numpy as np
 import pytest
-from member_feeders import SLOW, bank, feeder, ganged, open_delta, run, single_phase, with_devices_only
+from rigs.grids.member_feeders import SLOW, bank, feeder, ganged, open_delta, run, single_phase, with_devices_only
 
 from fairvolt.control.rules import DEFAULT_RULE
 from fairvolt.grid.unbalanced.network import standby_settings

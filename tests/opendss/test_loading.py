@@ -7,7 +7,7 @@ import numpy as np
 import pytest
 
 import fairvolt
-from fairvolt.audit.table import lines
+from fairvolt.audit.results.table import lines
 from fairvolt.grid.network import build_network
 from fairvolt.launch.hosting.run import hosting
 from fairvolt.launch.hosting.table import table_rows, table_text

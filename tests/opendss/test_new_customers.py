@@ -4,7 +4,7 @@ from dataclasses import replace
 
 import numpy as np
 import pytest
-from zone_runs import play
+from rigs.runs.zone_runs import play
 
 from fairvolt.audit.check import check
 from fairvolt.opendss.replay import replay

@@ -4,7 +4,7 @@ from dataclasses import replace
 
 import numpy as np
 import pytest
-from scenario_folders import assert_same, problems_of, with_toml
+from rigs.grids.scenario_folders import assert_same, problems_of, with_toml
 
 import fairvolt
 from fairvolt.errors import InputError

@@ -3,7 +3,7 @@
 from dataclasses import replace
 
 import pytest
-from tiny_grids import event
+from rigs.grids.tiny_grids import event
 
 import fairvolt
 from fairvolt.opendss.replay import replay

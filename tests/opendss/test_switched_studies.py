@@ -5,7 +5,7 @@ from dataclasses import replace
 import numpy as np
 import pytest
 from known_faults import assert_mended, still_broken
-from switched_grids import closes, opens
+from rigs.grids.switched_grids import closes, opens
 
 from fairvolt.errors import InputError
 from fairvolt.grid.homes import Homes

@@ -6,10 +6,10 @@ from itertools import combinations
 import numpy as np
 import pytest
 from known_faults import assert_mended, still_broken
-from member_feeders import feeder
-from ordered_zones import NAMES, NOON, Ordered, crash, cut_hosts_apart, order, sunny
 from orders.test_order_facts import KEY
-from switched_grids import transfer, two_feeders
+from rigs.grids.member_feeders import feeder
+from rigs.grids.switched_grids import transfer, two_feeders
+from rigs.runs.ordered_zones import NAMES, NOON, Ordered, crash, cut_hosts_apart, order, sunny
 
 from fairvolt.commissioning.placement import place
 from fairvolt.control.facts.catching_up import is_quorum

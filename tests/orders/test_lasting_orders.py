@@ -4,10 +4,10 @@ from pathlib import Path
 from types import SimpleNamespace
 
 import pytest
-from ordered_zones import Ordered, order
 from orders.test_order_facts import DAY_S, KEY, NOW_S, Bench
 from orders.test_stale_views import reply
-from switched_grids import TAIL, transfer, two_feeders
+from rigs.grids.switched_grids import TAIL, transfer, two_feeders
+from rigs.runs.ordered_zones import Ordered, order
 
 from fairvolt.control.facts.fact import decoded
 from fairvolt.control.facts.holder import Holder

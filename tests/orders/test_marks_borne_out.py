@@ -3,9 +3,9 @@
 import numpy as np
 import pytest
 from known_faults import assert_mended, still_broken
-from ordered_zones import NOON, Ordered, crash, cut_hosts_apart, order, sunny
 from orders.test_catching_up import tell_switches
-from switched_grids import two_feeders
+from rigs.grids.switched_grids import two_feeders
+from rigs.runs.ordered_zones import NOON, Ordered, crash, cut_hosts_apart, order, sunny
 
 from fairvolt.commissioning.placement import place
 from fairvolt.simulation.region_run import RegionRun, VirtualCluster

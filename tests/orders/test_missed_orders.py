@@ -6,9 +6,9 @@ from types import SimpleNamespace
 import numpy as np
 import pytest
 from known_faults import assert_kept, assert_mended, still_broken
-from ordered_zones import EVENING, NAMES, NOON, SLOW, Ordered, crash, cut_hosts_apart, order, sunny
 from orders.test_catching_up import on
-from switched_grids import TAIL, transfer, two_feeders
+from rigs.grids.switched_grids import TAIL, transfer, two_feeders
+from rigs.runs.ordered_zones import EVENING, NAMES, NOON, SLOW, Ordered, crash, cut_hosts_apart, order, sunny
 
 from fairvolt.commissioning.placement import place
 from fairvolt.control.orders.doubts import Grounds

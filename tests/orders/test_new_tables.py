@@ -6,10 +6,10 @@ from types import SimpleNamespace
 import numpy as np
 import pytest
 from known_faults import assert_mended, still_broken
-from member_feeders import feeder, ganged
-from ordered_zones import Ordered, crash, order
 from orders.test_order_facts import KEY
-from switched_grids import TAIL, transfer, two_feeders
+from rigs.grids.member_feeders import feeder, ganged
+from rigs.grids.switched_grids import TAIL, transfer, two_feeders
+from rigs.runs.ordered_zones import Ordered, crash, order
 
 from fairvolt.cluster.continued_scenario import continued
 from fairvolt.cluster.grid_process.description import read_description

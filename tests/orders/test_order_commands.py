@@ -4,9 +4,9 @@ import json
 import shutil
 
 import pytest
-import real_cluster
-from ordered_zones import NAMES, ZONE, order, sunny
-from real_cluster import fairvolt, until
+from rigs.processes import real_cluster
+from rigs.processes.real_cluster import fairvolt, until
+from rigs.runs.ordered_zones import NAMES, ZONE, order, sunny
 
 from fairvolt.cli import main
 from fairvolt.cluster.prepare import prepare

@@ -2,8 +2,8 @@
 
 import numpy as np
 import pytest
-from ordered_zones import NAMES, NOON, ZONE, order, sunny
-from switched_grids import two_feeders
+from rigs.grids.switched_grids import two_feeders
+from rigs.runs.ordered_zones import NAMES, NOON, ZONE, order, sunny
 
 from fairvolt.control.facts.letters import first_letters
 from fairvolt.control.orders.order import Order, OrderKind, order_in

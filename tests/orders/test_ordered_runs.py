@@ -5,9 +5,9 @@ from dataclasses import replace
 import numpy as np
 import pytest
 from known_faults import assert_kept
-from member_feeders import feeder
-from ordered_zones import EVENING, NAMES, NOON, SLOW, Ordered, crash, order, sunny
-from switched_grids import HEAD, OTHER, TAIL, transfer, two_feeders
+from rigs.grids.member_feeders import feeder
+from rigs.grids.switched_grids import HEAD, OTHER, TAIL, transfer, two_feeders
+from rigs.runs.ordered_zones import EVENING, NAMES, NOON, SLOW, Ordered, crash, order, sunny
 
 from fairvolt.scenario.events import with_events
 from fairvolt.signals import Why

@@ -1,8 +1,8 @@
 """An order that a program of the operator's own posts to a host, on real processes."""
 
 from known_faults import assert_mended, still_broken
-from real_cluster import PATIENCE_S, logged, started, until
-from rolling_runs import endless
+from rigs.audits.rolling_runs import endless
+from rigs.processes.real_cluster import PATIENCE_S, logged, started, until
 
 from fairvolt.cluster.grid_process.undone_orders import recorded_orders
 from fairvolt.cluster.prepare import prepare

@@ -1,8 +1,8 @@
 """A record that rolls."""
 
 import pytest
-from ordered_zones import NAMES, SUN, order
-from rolling_runs import TEN_YEARS_S, RollingRun, endless, states
+from rigs.audits.rolling_runs import TEN_YEARS_S, RollingRun, endless, states
+from rigs.runs.ordered_zones import NAMES, SUN, order
 
 from fairvolt.audit.check import check
 from fairvolt.record.rolling import PERIOD_TICKS

@@ -3,9 +3,9 @@
 import numpy as np
 import pytest
 from numpy.lib.recfunctions import drop_fields
-from ordered_zones import NAMES, SUN, order, sunny
 from orders.test_order_facts import DAY_S, KEY, NOW_S, Bench
-from rolling_runs import RollingRun, endless
+from rigs.audits.rolling_runs import RollingRun, endless
+from rigs.runs.ordered_zones import NAMES, SUN, order, sunny
 
 from fairvolt.audit.check import check
 from fairvolt.cluster.prepare import prepare

@@ -5,8 +5,8 @@ from dataclasses import replace
 import numpy as np
 import pytest
 from known_faults import assert_kept, assert_mended, still_broken
-from member_feeders import feeder, ganged, run
-from ordered_zones import Ordered
+from rigs.grids.member_feeders import feeder, ganged, run
+from rigs.runs.ordered_zones import Ordered
 
 from fairvolt.scenario.events import with_events
 from fairvolt.scenario.members import with_regulators

@@ -4,21 +4,21 @@ from dataclasses import replace
 
 import numpy as np
 import pytest
-from newcomer import plan_join
-from one_part import started
-from owned_fleets import tariff_evening, with_programs
-from real_cluster import exit_without_breach, fairvolt, summary_of
-from switched_grids import outage, two_feeders
-from tiny_grids import Driver, event, fitted, tiny
+from rigs.grids.owned_fleets import tariff_evening, with_programs
+from rigs.grids.switched_grids import outage, two_feeders
+from rigs.grids.tiny_grids import Driver, event, fitted, tiny
+from rigs.processes.newcomer import plan_join
+from rigs.processes.real_cluster import exit_without_breach, fairvolt, summary_of
+from rigs.runs.one_part import started
 
 from fairvolt.audit.auditor import Auditor
-from fairvolt.audit.plant import Plant
-from fairvolt.audit.ratios import Outputs
+from fairvolt.audit.fairness.ratios import Outputs
+from fairvolt.audit.physics.plant import Plant
 from fairvolt.cluster.grid_process.description import read_ratings
 from fairvolt.cluster.prepare_agents import sparing_jobs
 from fairvolt.commissioning.commission import commission
-from fairvolt.control.jobs import Jobs
-from fairvolt.control.lag_of_vars import LagOfVars
+from fairvolt.control.inverter.jobs import Jobs
+from fairvolt.control.inverter.lag_of_vars import LagOfVars
 from fairvolt.errors import InputError
 from fairvolt.launch.campaign.draw import draw_case
 from fairvolt.launch.campaign.traits import Wishes

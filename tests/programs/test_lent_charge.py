@@ -1,7 +1,7 @@
 """What a zone borrows for a sag is gone when the owners' programs want it."""
 
 from known_faults import assert_kept, still_broken
-from zone_runs import play
+from rigs.runs.zone_runs import play
 
 from fairvolt.scenario.load import load_scenario
 

@@ -5,8 +5,8 @@ from dataclasses import replace
 import numpy as np
 import pandas as pd
 import pytest
-from owned_fleets import with_programs
-from tiny_grids import event, fitted
+from rigs.grids.owned_fleets import with_programs
+from rigs.grids.tiny_grids import event, fitted
 
 from fairvolt.scenario.generate import Feeder, lay_out
 from fairvolt.simulation.simulate import simulate

@@ -6,8 +6,8 @@ from contextlib import ExitStack, closing
 from types import SimpleNamespace
 
 import pytest
-from credentials import AUTHORITY, keyring_of
 from known_faults import assert_mended, still_broken
+from rigs.processes.credentials import AUTHORITY, keyring_of
 
 from fairvolt.errors import InputError
 from fairvolt.keys.authority import Authority

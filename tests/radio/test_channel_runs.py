@@ -8,12 +8,12 @@ from dataclasses import replace
 import numpy as np
 import pytest
 from known_faults import assert_kept
-from real_cluster import exit_without_breach, fairvolt, scenario_folder, summary_of
-from scenario_folders import load, problems_of, with_toml
-from tiny_grids import tiny
+from rigs.grids.scenario_folders import load, problems_of, with_toml
+from rigs.grids.tiny_grids import tiny
+from rigs.processes.real_cluster import exit_without_breach, fairvolt, scenario_folder, summary_of
 
 from fairvolt.audit.check import check
-from fairvolt.audit.groups import Grouping
+from fairvolt.audit.groups.grouping import Grouping
 from fairvolt.cli import main
 from fairvolt.commissioning.preflight.airtime import airtime
 from fairvolt.errors import InputError

@@ -5,11 +5,11 @@ from dataclasses import replace
 import numpy as np
 import pytest
 from known_faults import assert_kept
-from zone_runs import play
+from rigs.runs.zone_runs import play
 
 from fairvolt.commissioning.preflight.airtime import airtime
-from fairvolt.control.census import Census
 from fairvolt.control.frames import Delivery
+from fairvolt.control.mesh.census import Census
 from fairvolt.control.rules.corridor import RULE
 from fairvolt.control.settings import Fleet, blank_settings
 from fairvolt.scenario.earshot import with_channel

@@ -2,11 +2,11 @@
 
 import numpy as np
 import pytest
-from lockstep import sunny_feeder
+from rigs.runs.lockstep import sunny_feeder
 
 from fairvolt.commissioning.commission import commission
+from fairvolt.control.custom.options import with_options
 from fairvolt.control.rule import Heard, Lanes, View
-from fairvolt.control.rule_options import with_options
 from fairvolt.control.rules.ieee1547 import VoltVarWatt
 from fairvolt.errors import InputError
 from fairvolt.table import reach

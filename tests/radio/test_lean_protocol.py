@@ -6,11 +6,11 @@ from functools import cache
 import numpy as np
 import pytest
 from known_faults import assert_kept, assert_mended, still_broken
-from zone_runs import device_at, needing, play, voltages_pu, zone
+from rigs.runs.zone_runs import device_at, needing, play, voltages_pu, zone
 
 from fairvolt.commissioning.commission import commission
 from fairvolt.compiled import kernel
-from fairvolt.control.airtime import Budget, Turns, is_crowded
+from fairvolt.control.mesh.airtime import Budget, Turns, is_crowded
 from fairvolt.control.rule import Heard
 from fairvolt.control.rules.corridor import RULE
 from fairvolt.control.settings import NOBODY, blank_settings

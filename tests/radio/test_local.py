@@ -5,7 +5,7 @@ from dataclasses import replace
 
 import numpy as np
 import pytest
-from lockstep import sunny_feeder
+from rigs.runs.lockstep import sunny_feeder
 
 from fairvolt.commissioning.commission import commission
 from fairvolt.control.rule import Heard, Lanes, View

@@ -2,10 +2,10 @@
 
 import numpy as np
 import pytest
-from zone_runs import needing, play, zone
+from rigs.runs.zone_runs import needing, play, zone
 
 from fairvolt.control.frames import FRAME_LIMIT_BYTES
-from fairvolt.control.packing import Packing
+from fairvolt.control.mesh.packing import Packing
 from fairvolt.control.rule import FRAME_HEADER, Heard
 from fairvolt.control.rules.corridor import RULE
 from fairvolt.control.rules.corridor.frame import PACKING

@@ -6,8 +6,8 @@ from contextlib import ExitStack, closing
 from dataclasses import replace
 
 import numpy as np
-from credentials import keyring_of
-from tiny_grids import tiny
+from rigs.grids.tiny_grids import tiny
+from rigs.processes.credentials import keyring_of
 
 from fairvolt.launch.pilot.air import corrected
 from fairvolt.launch.pilot.shared_air import SharedAir

@@ -4,7 +4,7 @@ from dataclasses import replace
 
 import numpy as np
 import pytest
-from lockstep import Lockstep, sunny_feeder
+from rigs.runs.lockstep import Lockstep, sunny_feeder
 
 from fairvolt.control.frames import FRAME_LIMIT_BYTES
 from fairvolt.control.rules import find_rule, rule_names

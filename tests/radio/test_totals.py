@@ -4,7 +4,7 @@ from dataclasses import replace
 
 import numpy as np
 import pytest
-from lockstep import Lockstep, sunny_feeder
+from rigs.runs.lockstep import Lockstep, sunny_feeder
 
 from fairvolt.scenario.links import pieces
 from fairvolt.scenario.model import RadioSettings

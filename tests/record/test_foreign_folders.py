@@ -8,7 +8,7 @@ from pathlib import Path
 
 import pandas as pd
 import pytest
-from real_cluster import FAIRVOLT
+from rigs.processes.real_cluster import FAIRVOLT
 
 import fairvolt
 from fairvolt import files

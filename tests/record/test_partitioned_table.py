@@ -4,7 +4,7 @@ from dataclasses import replace
 import numpy as np
 import pyarrow.parquet as pq
 import pytest
-from switched_grids import two_feeders
+from rigs.grids.switched_grids import two_feeders
 
 from fairvolt.audit.check import check
 from fairvolt.simulation.simulate import simulate

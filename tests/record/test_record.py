@@ -6,8 +6,8 @@ import numpy as np
 import pandas as pd
 import pyarrow.parquet as pq
 import pytest
-from member_feeders import feeder
-from tiny_grids import Driver, tiny
+from rigs.grids.member_feeders import feeder
+from rigs.grids.tiny_grids import Driver, tiny
 
 from fairvolt.errors import InputError
 from fairvolt.grid.block import Block

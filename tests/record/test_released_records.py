@@ -7,11 +7,11 @@ from pathlib import Path
 import numpy as np
 import pandas as pd
 import pytest
-from released import audited_again
+from rigs.released import audited_again
 
 import fairvolt
-from fairvolt.audit.group_history import groups_at
-from fairvolt.audit.series import read_series
+from fairvolt.audit.groups.history import groups_at
+from fairvolt.audit.results.series import read_series
 from fairvolt.cli import main
 from fairvolt.record.read import Record
 

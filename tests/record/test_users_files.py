@@ -9,7 +9,7 @@ import sys
 from dataclasses import replace
 
 import pytest
-from real_cluster import FAIRVOLT, exit_without_breach, until
+from rigs.processes.real_cluster import FAIRVOLT, exit_without_breach, until
 
 import fairvolt
 from fairvolt import files

@@ -3,7 +3,7 @@ from collections import Counter
 
 import numpy as np
 import pytest
-from scenario_folders import assert_same
+from rigs.grids.scenario_folders import assert_same
 
 from fairvolt.cli import main
 from fairvolt.grid.network import build_network

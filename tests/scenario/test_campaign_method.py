@@ -1,7 +1,7 @@
 import json
 
 import pytest
-from scenario_folders import assert_same
+from rigs.grids.scenario_folders import assert_same
 
 from fairvolt.cli import main
 from fairvolt.launch.campaign import FAMILIES

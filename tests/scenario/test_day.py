@@ -1,6 +1,6 @@
 import numpy as np
 import pytest
-from scenario_folders import assert_same, load, problems_of
+from rigs.grids.scenario_folders import assert_same, load, problems_of
 
 from fairvolt.grid.weather import Weather
 from fairvolt.scenario.load import load_scenario

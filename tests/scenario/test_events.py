@@ -1,7 +1,7 @@
 import json
 
 import pytest
-from scenario_folders import assert_same, load, problems_of, with_toml
+from rigs.grids.scenario_folders import assert_same, load, problems_of, with_toml
 
 from fairvolt.errors import InputError
 from fairvolt.scenario.events import event_table, parse_event

@@ -1,6 +1,6 @@
 import numpy as np
 import pytest
-from scenario_folders import assert_same
+from rigs.grids.scenario_folders import assert_same
 
 from fairvolt.launch.campaign.world import uncontrolled_pu
 from fairvolt.scenario.embedded import EMBEDDED

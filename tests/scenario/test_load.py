@@ -2,7 +2,7 @@ from dataclasses import replace
 
 import numpy as np
 import pytest
-from scenario_folders import FILES, assert_same, edited, load, problems_of, with_toml, write_folder
+from rigs.grids.scenario_folders import FILES, assert_same, edited, load, problems_of, with_toml, write_folder
 
 from fairvolt.errors import InputError
 from fairvolt.scenario import limits

@@ -7,11 +7,11 @@ import numpy as np
 import pytest
 from hypothesis import given, settings
 from hypothesis import strategies as st
-from scenario_folders import load
+from rigs.grids.scenario_folders import load
 from scipy.sparse.csgraph import minimum_spanning_tree
 from scipy.spatial.distance import cdist
 
-from fairvolt.audit.mesh import Mesh
+from fairvolt.audit.groups.mesh import Mesh
 from fairvolt.commissioning.placement import place
 from fairvolt.commissioning.preflight.crossing import crossing_lines, crossings
 from fairvolt.commissioning.radio import beacons

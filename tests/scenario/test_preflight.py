@@ -1,7 +1,7 @@
 import re
 
 import pytest
-from scenario_folders import edited, load, write_folder
+from rigs.grids.scenario_folders import edited, load, write_folder
 
 from fairvolt.cli import main
 from fairvolt.commissioning.preflight import concern as found

@@ -1,7 +1,7 @@
 """Profiles whose times are not what they seem, or do not span the day."""
 
 import pytest
-from scenario_folders import load
+from rigs.grids.scenario_folders import load
 
 from fairvolt.errors import InputError
 from fairvolt.scenario.plausibility import doubts

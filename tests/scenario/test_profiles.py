@@ -2,7 +2,7 @@
 
 import numpy as np
 import pytest
-from scenario_folders import load, problems_of, with_toml
+from rigs.grids.scenario_folders import load, problems_of, with_toml
 
 from fairvolt.scenario.plausibility import doubts
 

@@ -5,8 +5,8 @@ from dataclasses import replace
 from pathlib import Path
 
 import pytest
-from released import assert_behaves_as_then
-from scenario_folders import assert_same
+from rigs.grids.scenario_folders import assert_same
+from rigs.released import assert_behaves_as_then
 
 from fairvolt.cli import main
 from fairvolt.grid.unbalanced.circuit import Circuit

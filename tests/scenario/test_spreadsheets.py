@@ -3,7 +3,7 @@ import re
 import pytest
 from hypothesis import given, settings
 from hypothesis import strategies as st
-from scenario_folders import FILES, assert_same, edited, load, problems_of
+from rigs.grids.scenario_folders import FILES, assert_same, edited, load, problems_of
 
 from fairvolt.errors import InputError
 

@@ -1,7 +1,7 @@
 """No zone of balanced tables spans sources or substations."""
 
 import pytest
-from scenario_folders import load
+from rigs.grids.scenario_folders import load
 
 from fairvolt.scenario.load import load_scenario
 from fairvolt.scenario.write import write_scenario

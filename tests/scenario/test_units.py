@@ -5,7 +5,7 @@ import io
 
 import numpy as np
 import pytest
-from scenario_folders import FILES, load, problems_of, with_toml
+from rigs.grids.scenario_folders import FILES, load, problems_of, with_toml
 
 from fairvolt.grid.network import build_network
 from fairvolt.scenario.load import load_scenario

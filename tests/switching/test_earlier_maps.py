@@ -1,7 +1,7 @@
 """A map of an imported feeder holds whole settings, which a later release may have more of."""
 
 from numpy.lib.recfunctions import drop_fields
-from tied_feeders import tied
+from rigs.grids.tied_feeders import tied
 
 from fairvolt.commissioning.commission import commission
 from fairvolt.commissioning.map_text import read_map

@@ -4,8 +4,8 @@ from dataclasses import replace
 
 import numpy as np
 import pytest
-from switched_grids import closes, opens
-from tied_feeders import DISABLED_TIE, TIE, imported, tied
+from rigs.grids.switched_grids import closes, opens
+from rigs.grids.tied_feeders import DISABLED_TIE, TIE, imported, tied
 
 from fairvolt.cli import main
 from fairvolt.commissioning.commission import commission

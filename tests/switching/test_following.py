@@ -8,7 +8,7 @@ from types import SimpleNamespace
 
 import numpy as np
 import pytest
-from switched_grids import TAIL, chain, closes, opens, transfer, two_feeders
+from rigs.grids.switched_grids import TAIL, chain, closes, opens, transfer, two_feeders
 
 from fairvolt.agent.settings import read_settings
 from fairvolt.cluster.prepare_agents import prepare_agents, site

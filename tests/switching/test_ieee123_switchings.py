@@ -4,9 +4,9 @@ from dataclasses import replace
 
 import pytest
 from known_faults import assert_all_kept, assert_kept, still_broken
-from member_feeders import SLOW, run
-from switched_grids import closes, opens, outage
-from tiny_grids import fitted
+from rigs.grids.member_feeders import SLOW, run
+from rigs.grids.switched_grids import closes, opens, outage
+from rigs.grids.tiny_grids import fitted
 
 from fairvolt.opendss.importer import FleetOrder, import_feeder
 from fairvolt.scenario.earshot import with_channel

@@ -4,8 +4,8 @@ from dataclasses import replace
 
 import numpy as np
 import pytest
-from switched_grids import transfer, two_feeders, with_switches
-from tiny_grids import random_forest, tiny
+from rigs.grids.switched_grids import transfer, two_feeders, with_switches
+from rigs.grids.tiny_grids import random_forest, tiny
 
 from fairvolt.grid.balanced import BalancedNetwork
 from fairvolt.grid.live_wires import live_wires

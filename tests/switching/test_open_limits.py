@@ -5,8 +5,8 @@ from dataclasses import replace
 import numpy as np
 import pytest
 from known_faults import assert_mended, still_broken
-from switched_grids import chain, closes, opens
-from tied_feeders import tied
+from rigs.grids.switched_grids import chain, closes, opens
+from rigs.grids.tied_feeders import tied
 
 from fairvolt.scenario.events import with_events
 from fairvolt.simulation.region_run import RegionRun, VirtualCluster

@@ -2,8 +2,8 @@
 
 import numpy as np
 import pytest
-from switched_grids import HEAD, TAIL, opens, outage, transfer, two_feeders
-from tiny_grids import Driver, fitted
+from rigs.grids.switched_grids import HEAD, TAIL, opens, outage, transfer, two_feeders
+from rigs.grids.tiny_grids import Driver, fitted
 
 from fairvolt.grid.lasting import recall, remembered
 from fairvolt.grid.simulator import Grid

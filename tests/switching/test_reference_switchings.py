@@ -4,8 +4,8 @@ from dataclasses import replace
 
 import pytest
 from known_faults import assert_kept, still_broken
-from switched_grids import transfer, two_feeders
-from tiny_grids import fitted
+from rigs.grids.switched_grids import transfer, two_feeders
+from rigs.grids.tiny_grids import fitted
 
 from fairvolt.launch.campaign.draw import draw_case
 from fairvolt.launch.campaign.traits import Wishes

@@ -7,9 +7,9 @@ import pytest
 pytest.importorskip("opendssdirect", reason="the extra `opendss` is not installed")
 
 from known_faults import assert_kept, still_broken
-from member_feeders import SLOW, run
-from switched_grids import closes, opens
-from tiny_grids import fitted
+from rigs.grids.member_feeders import SLOW, run
+from rigs.grids.switched_grids import closes, opens
+from rigs.grids.tiny_grids import fitted
 
 from fairvolt.opendss.importer import FleetOrder, import_feeder
 from fairvolt.opendss.zoning import with_zones_split_at_regulators

@@ -5,8 +5,8 @@ from dataclasses import replace
 import numpy as np
 import pytest
 from known_faults import assert_kept, still_broken
-from switched_grids import chain, closes, opens
-from tiny_grids import fitted
+from rigs.grids.switched_grids import chain, closes, opens
+from rigs.grids.tiny_grids import fitted
 
 from fairvolt.grid.live_wires import live_wires
 from fairvolt.launch.campaign.draw import draw_case

@@ -4,9 +4,9 @@ import json
 import signal
 import time
 
-import real_cluster
-from real_cluster import fairvolt, until
-from switched_grids import transfer, two_feeders
+from rigs.grids.switched_grids import transfer, two_feeders
+from rigs.processes import real_cluster
+from rigs.processes.real_cluster import fairvolt, until
 
 from fairvolt.cluster.prepare import prepare
 from fairvolt.operator.client import Client

@@ -2,8 +2,8 @@
 
 import numpy as np
 import pytest
-from scenario_folders import assert_same, load, problems_of, with_toml
-from switched_grids import closes, opens, transfer, two_feeders
+from rigs.grids.scenario_folders import assert_same, load, problems_of, with_toml
+from rigs.grids.switched_grids import closes, opens, transfer, two_feeders
 
 from fairvolt.errors import InputError
 from fairvolt.scenario.events import parse_event

@@ -4,8 +4,8 @@ from dataclasses import replace
 
 import numpy as np
 import pytest
-from audit_runs import audit, broken, findings_of, first_breach, judge, play, state, steps
-from switched_grids import closes, opens, outage, transfer, two_feeders
+from rigs.audits.runs import audit, broken, findings_of, first_breach, judge, play, state, steps
+from rigs.grids.switched_grids import closes, opens, outage, transfer, two_feeders
 
 BY_THE_TABLES = np.array([0.3, 0.3, 0.3, 0.3, 0.1, 0.1])
 BY_THE_WIRES = np.array([0.3, 0.3, 0.1, 0.1, 0.1, 0.1])

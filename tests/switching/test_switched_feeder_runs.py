@@ -4,12 +4,12 @@ import subprocess
 import sys
 from dataclasses import replace
 
-import member_feeders
 import numpy as np
 import pytest
 from known_faults import assert_kept
-from switched_grids import closes, opens
-from tied_feeders import DISABLED_TIE, tied
+from rigs.grids import member_feeders
+from rigs.grids.switched_grids import closes, opens
+from rigs.grids.tied_feeders import DISABLED_TIE, tied
 
 from fairvolt.audit.check import check
 from fairvolt.commissioning.commission import commission

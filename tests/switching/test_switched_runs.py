@@ -4,9 +4,9 @@ from dataclasses import replace
 
 import numpy as np
 import pytest
-import real_cluster
 from known_faults import assert_kept
-from switched_grids import closes, opens, outage, transfer, two_feeders
+from rigs.grids.switched_grids import closes, opens, outage, transfer, two_feeders
+from rigs.processes import real_cluster
 
 from fairvolt import api
 from fairvolt.audit.check import check

@@ -3,7 +3,7 @@
 from dataclasses import replace
 
 import pytest
-from switched_grids import closes, opens, transfer, two_feeders, with_switches
+from rigs.grids.switched_grids import closes, opens, transfer, two_feeders, with_switches
 
 from fairvolt.commissioning.preflight.checks import preflight
 from fairvolt.commissioning.preflight.concern import IDLE_EVENT, TRANSFER

@@ -2,7 +2,7 @@ from dataclasses import replace
 
 import numpy as np
 import pytest
-from pages import find, pixels, seek, text
+from rigs.processes.pages import find, pixels, seek, text
 
 from fairvolt.record.read import Record
 from fairvolt.scenario.earshot import with_channel

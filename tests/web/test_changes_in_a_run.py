@@ -7,10 +7,10 @@ from dataclasses import replace
 
 import numpy as np
 import pytest
-from pages import find, saved, seek, text
-from real_cluster import PATIENCE_S, fairvolt, scenario_folder, started, until
+from rigs.processes.pages import find, saved, seek, text
+from rigs.processes.real_cluster import PATIENCE_S, fairvolt, scenario_folder, started, until
 
-from fairvolt.audit import stretch
+from fairvolt.audit.stream import stretch
 from fairvolt.cluster.grid_process.feed import Feed
 from fairvolt.cluster.launcher.live_audit import LiveAudit
 from fairvolt.cluster.launcher.watch import Watch

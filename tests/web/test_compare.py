@@ -4,7 +4,7 @@ from dataclasses import replace
 
 import pandas as pd
 import pytest
-from pages import cut_off, text
+from rigs.processes.pages import cut_off, text
 
 import fairvolt
 from fairvolt.cli import main

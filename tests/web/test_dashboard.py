@@ -3,8 +3,8 @@ import re
 import signal
 
 import pytest
-from pages import ABOVE_BAND, find, pixels, reading, states, text
-from real_cluster import (
+from rigs.processes.pages import ABOVE_BAND, find, pixels, reading, states, text
+from rigs.processes.real_cluster import (
     BUSY_MACHINE,
     QUIET_CORES,
     exit_without_breach,

@@ -8,12 +8,12 @@ from dataclasses import replace
 from itertools import combinations
 
 import numpy as np
-from changing_street import Boxes
-from inverter_bench import Quirks, bench, street
-from pages import text
-from real_cluster import FAIRVOLT, until
-from separate_machines import Machines
-from switched_grids import opens, two_feeders
+from rigs.boxes.inverter_bench import Quirks, bench, street
+from rigs.grids.switched_grids import opens, two_feeders
+from rigs.processes.changing_street import Boxes
+from rigs.processes.pages import text
+from rigs.processes.real_cluster import FAIRVOLT, until
+from rigs.processes.separate_machines import Machines
 
 from fairvolt.operator.zones import Standing
 from fairvolt.web import fleet

@@ -1,6 +1,6 @@
 from contextlib import closing
 
-from pages import cut_off, text
+from rigs.processes.pages import cut_off, text
 
 from fairvolt.operator.zones import Standing, _row
 from fairvolt.web.fleet import FleetDashboard

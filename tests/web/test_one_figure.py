@@ -5,11 +5,11 @@ from dataclasses import replace
 
 import numpy as np
 import pytest
-from pages import saved
+from rigs.processes.pages import saved
 
 import fairvolt as api
-from fairvolt.audit.group_history import groups_at
-from fairvolt.audit.series import read_series
+from fairvolt.audit.groups.history import groups_at
+from fairvolt.audit.results.series import read_series
 from fairvolt.cli import main
 from fairvolt.grid.trips import Service
 from fairvolt.record.read import Record
@@ -73,7 +73,7 @@ def test_the_table_of_verdicts_says_how_many_names_it_leaves_out(visit, spreadin
 
 def test_a_list_of_verdicts_that_is_cut_short_says_so(spreading, tmp_path, monkeypatch):
     assert not standing_for_page(spreading.summary)["remarks"]
-    monkeypatch.setattr("fairvolt.audit.rulings._MAX_OF_A_KIND", 1)
+    monkeypatch.setattr("fairvolt.audit.voltage.rulings._MAX_OF_A_KIND", 1)
     summary = api.simulate(spreading.scenario, tmp_path, control="none", jobs=1).summary
     assert len(summary["verdicts"]) < len(spreading.summary["verdicts"])
     assert "more verdicts than are listed" in standing_for_page(summary)["remarks"][0]

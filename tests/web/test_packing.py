@@ -2,7 +2,7 @@ from dataclasses import replace
 
 import numpy as np
 
-from fairvolt.audit.series import GROUP, read_series
+from fairvolt.audit.results.series import GROUP, read_series
 from fairvolt.record.read import Record
 from fairvolt.web.film import rounded
 from fairvolt.web.packing import pack, pack_counts, whole

@@ -7,10 +7,10 @@ from dataclasses import replace
 import numpy as np
 import pandas as pd
 import pytest
-from pages import ABOVE_BAND, BELOW_BAND, find, frame_times, pixels, reading, saved, seek, text
-from real_cluster import FAIRVOLT
-from scenario_folders import FILES, load
-from tiny_grids import tiny
+from rigs.grids.scenario_folders import FILES, load
+from rigs.grids.tiny_grids import tiny
+from rigs.processes.pages import ABOVE_BAND, BELOW_BAND, find, frame_times, pixels, reading, saved, seek, text
+from rigs.processes.real_cluster import FAIRVOLT
 
 import fairvolt
 from fairvolt.cli import main

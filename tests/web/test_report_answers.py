@@ -6,7 +6,7 @@ from dataclasses import replace
 import numpy as np
 import pandas as pd
 import pytest
-from pages import cut_off, find, frame_times, saved, seek, states, text
+from rigs.processes.pages import cut_off, find, frame_times, saved, seek, states, text
 
 import fairvolt
 from fairvolt.control.rule import Decision, Rule

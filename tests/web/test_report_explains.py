@@ -5,7 +5,7 @@ from dataclasses import replace
 
 import pandas as pd
 import pytest
-from pages import cut_off, drawn_at, find, frame_times, pixels, reading, saved, seek, text
+from rigs.processes.pages import cut_off, drawn_at, find, frame_times, pixels, reading, saved, seek, text
 
 import fairvolt
 from fairvolt.record.read import Record

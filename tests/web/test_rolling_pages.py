@@ -1,9 +1,9 @@
 from contextlib import closing
 
 import pytest
-from pages import drawn_at, frame_times, reading, text
-from real_cluster import until
-from rolling_runs import TEN_YEARS_S, RollingRun, endless
+from rigs.audits.rolling_runs import TEN_YEARS_S, RollingRun, endless
+from rigs.processes.pages import drawn_at, frame_times, reading, text
+from rigs.processes.real_cluster import until
 
 from fairvolt.cluster.launcher.live_audit import LiveAudit
 from fairvolt.record.read import Record

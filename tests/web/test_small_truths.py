@@ -3,7 +3,7 @@
 import json
 from dataclasses import replace
 
-from pages import find, text
+from rigs.processes.pages import find, text
 
 from fairvolt.scenario.events import with_events
 from fairvolt.scenario.load import load_scenario

@@ -3,8 +3,8 @@
 from dataclasses import replace
 
 import numpy as np
-from pages import saved, seek
-from tiny_grids import fitted
+from rigs.grids.tiny_grids import fitted
+from rigs.processes.pages import saved, seek
 
 import fairvolt
 from fairvolt.scenario.events import with_events

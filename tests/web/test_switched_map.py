@@ -1,5 +1,5 @@
-from pages import find, pixels, saved, seek, text
-from switched_grids import closes, opens, two_feeders
+from rigs.grids.switched_grids import closes, opens, two_feeders
+from rigs.processes.pages import find, pixels, saved, seek, text
 
 from fairvolt.simulation.simulate import simulate
 from fairvolt.web.report import write_report

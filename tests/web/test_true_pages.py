@@ -5,8 +5,8 @@ from dataclasses import replace
 
 import numpy as np
 import pytest
-from pages import find, frame_times, reading, saved, seek, states, text
-from real_cluster import fairvolt, scenario_folder, started, summary_of, until
+from rigs.processes.pages import find, frame_times, reading, saved, seek, states, text
+from rigs.processes.real_cluster import fairvolt, scenario_folder, started, summary_of, until
 
 import fairvolt as api
 from fairvolt.errors import InputError

@@ -6,15 +6,15 @@ from dataclasses import replace
 
 import numpy as np
 import pytest
-from audit_runs import feeder, play, steps
 from known_faults import assert_mended, still_broken
-from pages import find, reading, saved, seek, text
-from switched_grids import opens, transfer, two_feeders
+from rigs.audits.runs import feeder, play, steps
+from rigs.grids.switched_grids import opens, transfer, two_feeders
+from rigs.processes.pages import find, reading, saved, seek, text
 
-from fairvolt.audit import stretch
 from fairvolt.audit.auditor import Auditor
 from fairvolt.audit.check import check
-from fairvolt.audit.requests import parse
+from fairvolt.audit.durability.requests import parse
+from fairvolt.audit.stream import stretch
 from fairvolt.cluster.launcher.live_audit import LiveAudit
 from fairvolt.operator.log import log_line
 from fairvolt.record.read import Record

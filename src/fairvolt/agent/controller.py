@@ -13,7 +13,7 @@ from fairvolt.agent.settings import AgentSettings, usual_revert_s
 from fairvolt.agent.state import ReplicatedState
 from fairvolt.agent.terminal import Terminal
 from fairvolt.agent.var_sign import var_sign
-from fairvolt.control.census import Census
+from fairvolt.control.mesh.census import Census
 from fairvolt.control.node import Node, Output
 from fairvolt.control.registry.agent_registry import AgentRegistry
 from fairvolt.control.registry.rating import METER_SHARE

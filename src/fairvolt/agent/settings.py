@@ -44,11 +44,11 @@ class InverterAccess:
     # others. No gain was measured, and it has no journal entry.
     meter_var_sign: int = 1  # -1 if its meter shows absorbed vars as positive
     # What no register shows, and only an installer can vouch for. Each lets one kind of battery give its kW, and is
-    # off because it is unsafe if untrue. journal/batteries-that-no-timer-protects.md
+    # off because it is unsafe if untrue. journal/decisions/batteries-that-no-timer-protects.md
     # True stands for the box's first inverter, and a serial number or a whole identity for the one that has it.
     only_client: bool | str = False  # nothing else can ever poll it
     no_backup: bool | str = False  # it never carries its home off the grid
-    # Likewise. It lets a roof spill, and give all that a cut leaves it. journal/bug-agent-export-limit.md
+    # Likewise. It lets a roof spill, and give all that a cut leaves it. journal/bugs/bug-agent-export-limit.md
     no_export_limit: bool | str = False  # or none that a Modbus limit outranks
 
 
@@ -67,7 +67,7 @@ class AgentSettings:
     relays: list[int]
     mesh_size: int  # of the agents that the radio joins it to, itself included
     # Waking every 0.5 s took 3.4 to 4.1% of a core, against 4.3 to 4.8%. Off because the longest spell rose from 2.5 to
-    # 3.0 s to 3.4 to 3.7 s. Use it only on a box that is short of processor time. journal/pilot-rig.md
+    # 3.0 s to 3.4 to 3.7 s. Use it only on a box that is short of processor time. journal/decisions/pilot-rig.md
     wake_s: float = TICK_S  # it steps the ticks of this long at once, which saves processor time and delays the radio
     maps: tuple[WireMap, ...] = ()  # one, where line switches concern it
     broadcast: Address | None = None  # that reaches every box in range, if its network has one

@@ -8,14 +8,14 @@ from typing import Any
 import numpy as np
 
 from fairvolt import files
-from fairvolt.audit.asked import Asked, asked_by_hand, asked_unlogged
 from fairvolt.audit.auditor import Auditor
-from fairvolt.audit.editions import charge_in_same_range, last_edition
-from fairvolt.audit.findings import Findings
-from fairvolt.audit.hearing import HostLink, host_links
-from fairvolt.audit.roster import loses_disks
-from fairvolt.audit.so_far import Scope, verdict_so_far
-from fairvolt.audit.summary import FILE, Summary, exit_code, summarize, without_proof, write_summary
+from fairvolt.audit.durability.asked import Asked, asked_by_hand, asked_unlogged
+from fairvolt.audit.durability.editions import charge_in_same_range, last_edition
+from fairvolt.audit.groups.hearing import HostLink, host_links
+from fairvolt.audit.groups.roster import loses_disks
+from fairvolt.audit.results.findings import Findings
+from fairvolt.audit.results.summary import FILE, Summary, exit_code, summarize, without_proof, write_summary
+from fairvolt.audit.rolling.so_far import Scope, verdict_so_far
 from fairvolt.errors import InputError
 from fairvolt.record import first_placement, layout
 from fairvolt.record.operator_absences import operator_absences

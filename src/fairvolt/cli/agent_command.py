@@ -18,7 +18,7 @@ def configure(parser: argparse.ArgumentParser) -> None:
     parser.add_argument("--nominal-v", type=float, metavar="V", help="with --check: 1.0 pu (default: a guess)")
     add_generation_option(parser)
     # For the pilot's rig alone, which audits what it is sent. Off because a real box has nobody to tell. No gain was
-    # measured. journal/pilot-rig.md
+    # measured. journal/decisions/pilot-rig.md
     parser.add_argument("--trace-port", type=int, help=argparse.SUPPRESS)
     # As in process_options.py: only for an agent that a launcher starts.
     parser.add_argument("--die-with-parent", action="store_true", help=argparse.SUPPRESS)

@@ -18,8 +18,8 @@ def configure(parser: argparse.ArgumentParser) -> None:
 
 def main(args: argparse.Namespace) -> int:
     from fairvolt.audit.check import check
-    from fairvolt.audit.so_far import Scope, verdict_so_far
-    from fairvolt.audit.summary import exit_code, print_table
+    from fairvolt.audit.results.summary import exit_code, print_table
+    from fairvolt.audit.rolling.so_far import Scope, verdict_so_far
     from fairvolt.record.read import Record
 
     record = Record(args.dir)

@@ -18,7 +18,7 @@ def configure(parser: argparse.ArgumentParser) -> None:
     )
     # Ends the wait for dead hosts, which after a power cut can keep every device idle; the gain was not measured. Off
     # because such a host may hold the only copies of a change. Use it for hosts that `fairvolt status` names and that
-    # cannot be started again. journal/hosts-wait-for-dead-holders.md
+    # cannot be started again. journal/bugs/hosts-wait-for-dead-holders.md
     parser.add_argument(
         "--give-up",
         type=int,
@@ -46,7 +46,7 @@ def main(args: argparse.Namespace) -> int:
         from fairvolt.wire.folder import ClusterFolder
 
         if not args.die_with_parent and uncompiled_kernels():
-            import fairvolt.audit.sealing  # noqa: F401 (so its kernels are compiled with the rest, and not at a stop)
+            import fairvolt.audit.rolling.sealing  # noqa: F401 (so its kernels are compiled with the rest, and not at a stop)
         options = args.data, args.listen, args.watch_fd, args.give_up, args.generation, args.record, args.record_gb
         changeover = Changeover(ClusterFolder(args.cluster, args.addresses), "grid", args.index, args.data, stop)
         process, code = serve_grid(

@@ -8,7 +8,7 @@ def configure(parser: argparse.ArgumentParser) -> None:
     add_process_options(parser)
     # Shows what a real network does to the rule; no gain was measured. Off because the audit assumes the scenario's
     # radio and faults. Use it on real links, with a scenario that has neither. It has no journal entry; the model that
-    # it leaves out is in journal/radio-model.md
+    # it leaves out is in journal/decisions/radio-model.md
     parser.add_argument(
         "--direct", action="store_true", help="no radio model and no scripted faults: only what the network really does"
     )

@@ -35,7 +35,7 @@ def configure(parser: argparse.ArgumentParser) -> None:
         help="mean size of the placed solar, which batteries scale with (default: 7, or less to stay within the load)",
     )
     # `all` gives a larger fleet; no gain was measured. Off because it puts a roof on a lumped load or a plant, of which
-    # J1 has four. Use it if those stand for homes. journal/misread-inputs.md
+    # J1 has four. Use it if those stand for homes. journal/bugs/misread-inputs.md
     parser.add_argument(
         "--place-at",
         choices=("homes", "all"),
@@ -51,7 +51,7 @@ def configure(parser: argparse.ArgumentParser) -> None:
         metavar="NAME",
         help="treat these generators or negative loads as solar inverters; * matches anything",
     )
-    # Lets events close such a tie. Off because only the user knows where it ends. journal/switching-feeders.md
+    # Lets events close such a tie. Off because only the user knows where it ends. journal/decisions/switching-feeders.md
     parser.add_argument(
         "--tie",
         nargs="+",
@@ -81,7 +81,7 @@ def configure(parser: argparse.ArgumentParser) -> None:
     parser.add_argument("--coordinates", type=Path, metavar="FILE", help="a file for OpenDSS's BusCoords command")
     # In a cloud on the IEEE 8500, `section` was fair 95 to 98% of the time, against 30 to 51%. Off because over an hour
     # sections fought each other: a spell of 131 s, against 7. Use it only to study short runs. Measured under an
-    # earlier rule. journal/opendss-zones.md
+    # earlier rule. journal/decisions/opendss-zones.md
     parser.add_argument(
         "--zones",
         choices=("phase", "section"),
@@ -89,7 +89,7 @@ def configure(parser: argparse.ArgumentParser) -> None:
         help="a zone for each phase (default), or for each phase of each section between regulators",
     )
     # `nearest` had no measured gain. Off because it took 23% of the naive messages in a cloud on the IEEE 8500, against
-    # 12%, under an earlier rule. Use it if your radios do link across phases. journal/opendss-zones.md
+    # 12%, under an earlier rule. Use it if your radios do link across phases. journal/decisions/opendss-zones.md
     parser.add_argument(
         "--links",
         choices=("zone", "nearest"),

@@ -54,7 +54,7 @@ def main(args: argparse.Namespace) -> int:
         return 0
     if not all(find_spec(name) for name in ("pymodbus", "sunspec2", "opender", "opendssdirect")):
         raise InputError('the pilot needs more packages: in the checkout, run pip install ".[pilot]"')
-    from fairvolt.audit.summary import print_table
+    from fairvolt.audit.results.summary import print_table
     from fairvolt.control.rules import find_rule
     from fairvolt.launch.pilot.street import case, rehearsal, street
     from fairvolt.launch.pilot.study import exit_code, study, table

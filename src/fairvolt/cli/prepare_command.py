@@ -33,7 +33,7 @@ def configure(parser: argparse.ArgumentParser) -> None:
     )
     parser.add_argument("--new", action="store_true", help="with --agents: other boxes than this scenario had so far")
     # Keeps a pilot's links as they are, for radios that reach no more boxes. Off because a box with one neighbor can
-    # lose changes. No gain was measured. journal/enough-neighbors.md
+    # lose changes. No gain was measured. journal/decisions/enough-neighbors.md
     parser.add_argument(
         "--few-neighbors", action="store_true", help="with --agents: let a box have one neighbor or none"
     )

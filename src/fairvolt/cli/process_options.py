@@ -30,7 +30,7 @@ def add_process_options(parser: argparse.ArgumentParser) -> None:
 
 def add_record_options(parser: argparse.ArgumentParser) -> None:
     # A light record takes a fixed amount of disk. It is not the default of a run with an end, since only a full one
-    # can be audited afresh. journal/a-record-that-rolls.md
+    # can be audited afresh. journal/decisions/a-record-that-rolls.md
     parser.add_argument(
         "--record",
         choices=("full", "light"),
@@ -105,7 +105,7 @@ def _add_scenario(parser: argparse.ArgumentParser) -> None:
 def add_parts_option(parser: argparse.ArgumentParser) -> None:
     # Gains time: `day:small` in 28 parts on 16 cores took about 170 s, against about 18.5 min serially at b27fd7b.
     # Off because a seam can change a verdict: 0.9 s out of band where the truth was 159 s. Use it for a
-    # rough first look at a day. journal/day-in-parts-default.md
+    # rough first look at a day. journal/decisions/day-in-parts-default.md
     parser.add_argument(
         "--parts",
         type=int,

@@ -10,7 +10,7 @@ from fairvolt.operator.commands import cluster_folder, harmless
 def configure(parser: argparse.ArgumentParser) -> None:
     parser.add_argument("name", metavar="NAME", help="a box's device, or a machine as in host-3")
     # Spares a visit to a machine that was restored from before a rotation. Off because it trusts a void credential,
-    # so use it only if that machine is surely yours. No gain was measured. journal/one-stolen-box.md
+    # so use it only if that machine is surely yours. No gain was measured. journal/decisions/one-stolen-box.md
     parser.add_argument("--send", action="store_true", help="also hand it to that machine, unless that may be stolen")
     key_commands.add_options(parser)
 

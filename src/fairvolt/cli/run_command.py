@@ -25,7 +25,7 @@ def configure(parser: argparse.ArgumentParser) -> None:
 
 
 def main(args: argparse.Namespace) -> int:
-    from fairvolt.audit.summary import exit_code, print_table
+    from fairvolt.audit.results.summary import exit_code, print_table
     from fairvolt.cluster.launcher.run import Options, run
 
     port = None if args.no_dashboard else args.port

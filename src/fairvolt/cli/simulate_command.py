@@ -21,7 +21,7 @@ def configure(parser: argparse.ArgumentParser) -> None:
     parser.add_argument("--hosts", type=int, default=3, metavar="N", help="virtual machines, a disk each (default: 3)")
     parser.add_argument("--jobs", type=int, metavar="N", help="cores to fill (default: all)")
     # `light` saves 87% of the space, and about 2 s of 28. Off for short runs because `check` can then only repeat the
-    # run's verdict. Use it when disk is short. journal/record-layout.md
+    # run's verdict. Use it when disk is short. journal/decisions/record-layout.md
     parser.add_argument(
         "--record",
         choices=("full", "light"),
@@ -33,7 +33,7 @@ def configure(parser: argparse.ArgumentParser) -> None:
 @rare_collections()
 def main(args: argparse.Namespace) -> int:
     with lasting_imports() if args.owns_process else nullcontext():  # a user's rule is imported later
-        from fairvolt.audit.summary import exit_code, print_table
+        from fairvolt.audit.results.summary import exit_code, print_table
         from fairvolt.simulation.simulate import simulate
 
     if args.owns_process:

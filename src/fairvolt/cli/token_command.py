@@ -14,7 +14,7 @@ _TAKEN = re.compile(r"(host|grid|agent)-[0-9]+|operator-key")
 def configure(parser: argparse.ArgumentParser) -> None:
     parser.add_argument("name", metavar="NAME", help="of its holder, for the machines' logs")
     # Off because most who get a token of their own operate the fleet. It is a right, so no gain was measured.
-    # journal/one-stolen-box.md
+    # journal/decisions/one-stolen-box.md
     parser.add_argument("--read-only", action="store_true", help="it may change nothing")
     parser.add_argument("--at", metavar="MACHINE", help="only print a stand-in for it, which no other machine takes")
     key_commands.add_options(parser)

@@ -21,7 +21,7 @@ def configure(parser: argparse.ArgumentParser) -> None:
         "--all", action="store_true", help=f"every warning, not the worst {_SHOWN_OF_A_TOPIC} of a kind"
     )
     # Lets a script stop at a warning: use it there. Off because a warning can be wrong: 5 of 17 runs that were warned
-    # of a conflict had none. No gain was measured. journal/preflight.md
+    # of a conflict had none. No gain was measured. journal/decisions/preflight.md
     parser.add_argument("--strict", action="store_true", help="exit with 1 if there is a warning")
     add_channel_option(parser)
     # Checks the airtime at a rate that no channel has. Off because a channel states its own. No gain was measured, and

@@ -1,7 +1,7 @@
 """Python processes that start at once and share most of their memory, as forks of one that has loaded what they need.
 
 To everyone else they are ordinary children, with command lines of their own. Only Linux allows that, so elsewhere, or
-once the nursery has died, each is a new interpreter. journal/a-utility-on-one-machine.md has the gain.
+once the nursery has died, each is a new interpreter. journal/decisions/a-utility-on-one-machine.md has the gain.
 """
 
 import ctypes

@@ -11,7 +11,7 @@ from fairvolt import chance
 from fairvolt.array_types import Int32s
 from fairvolt.commissioning.fringes import fringe_beacons
 from fairvolt.compiled import Doubles, Flags, Indices, kernel
-from fairvolt.control.airtime import is_crowded
+from fairvolt.control.mesh.airtime import is_crowded
 from fairvolt.control.settings import USUAL_FRAME_BYTES
 from fairvolt.scenario.channels import Channel
 from fairvolt.scenario.earshot import Earshot, has_radio

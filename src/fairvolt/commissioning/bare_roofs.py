@@ -6,7 +6,7 @@ Whether sun must be spilled for it turns on a few 0.0001 pu, so these margins ar
 import numpy as np
 
 from fairvolt.commissioning.ward_rows import ranks
-from fairvolt.control.reading import HIGH
+from fairvolt.control.sensing.reading import HIGH
 from fairvolt.control.settings import BARE_WARDS, MOST_WARD_MARGIN_PU
 from fairvolt.grid.balanced import branch_pu
 from fairvolt.grid.distance import shared_path

@@ -19,7 +19,7 @@ from fairvolt.commissioning.next_phase import commission_next_phases
 from fairvolt.commissioning.radio import survey_radio
 from fairvolt.commissioning.sections import commission_sections, guardians
 from fairvolt.commissioning.wires import study_care, study_swings
-from fairvolt.control.reading import HIGH
+from fairvolt.control.sensing.reading import HIGH
 from fairvolt.control.settings import TIMING, Fleet, blank_settings, padded
 from fairvolt.grid import hardware
 from fairvolt.grid.network import Network, build_network

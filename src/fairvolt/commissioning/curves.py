@@ -2,8 +2,8 @@
 
 import numpy as np
 
-from fairvolt.control.displacement import KEPT_SUN, filled_share
-from fairvolt.control.reading import HIGH
+from fairvolt.control.inverter.displacement import KEPT_SUN, filled_share
+from fairvolt.control.sensing.reading import HIGH
 from fairvolt.units import KVAR_SHARE, SENSOR, TICK_S, Array
 
 # What IEEE 1547-2018, 5.3.3, lets a curve be.

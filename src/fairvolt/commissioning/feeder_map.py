@@ -11,8 +11,8 @@ import numpy as np
 from fairvolt.commissioning.area_map import OF_THE_DEVICE, OF_THE_PLACE, AreaMap
 from fairvolt.commissioning.map_study import Study
 from fairvolt.commissioning.wires import study_swings
+from fairvolt.control.batch.rows import filled_by_name
 from fairvolt.control.facts.fact import Fact
-from fairvolt.control.rows import filled_by_name
 from fairvolt.control.settings import Fleet, blank_settings
 from fairvolt.grid.balanced import BalancedNetwork
 from fairvolt.grid.live_tree import LiveWires

@@ -11,9 +11,9 @@ from fairvolt.commissioning.areas import for_boxes, require_tellable
 from fairvolt.commissioning.feeder_map import FeederMap
 from fairvolt.control.settings import Fleet
 from fairvolt.control.steppers.settings import NO_SECTION, regulating_type
-from fairvolt.control.switch_check import CHECK
+from fairvolt.control.switching.check import CHECK
 from fairvolt.grid.live_wires import live_wires, zones_fed_from
-from fairvolt.grid.network import NoPowerFlow
+from fairvolt.grid.solution import NoPowerFlow
 from fairvolt.scenario.imported import services
 from fairvolt.scenario.members import load_side_buses, stepper_rows
 from fairvolt.scenario.model import Scenario

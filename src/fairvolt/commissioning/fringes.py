@@ -7,16 +7,16 @@ import numpy as np
 import scipy
 
 from fairvolt import chance
-from fairvolt.control.airtime import is_crowded
-from fairvolt.control.beacons import beacon_frames_per_s
-from fairvolt.control.droop import SILENCE_S
+from fairvolt.control.command.droop import SILENCE_S
+from fairvolt.control.mesh.airtime import is_crowded
+from fairvolt.control.mesh.beacons import beacon_frames_per_s
 from fairvolt.control.settings import USUAL_FRAME_BYTES
 from fairvolt.scenario.channels import Channel
 from fairvolt.scenario.model import Scenario
 from fairvolt.units import STEPPER, Array
 
 _NEWS_S = 8.0  # in which it should hear its own zone
-_LAPSE_ODDS = 1e-3  # of either. To ask for less fills the air: journal/fringes-and-gaps.md
+_LAPSE_ODDS = 1e-3  # of either. To ask for less fills the air: journal/decisions/fringes-and-gaps.md
 _USUALLY_DELIVERED = 0.78
 _DROWNING_RANGES = 2.3  # from this far, a radio drowns a frame that has come a whole range
 _RANGES, _HIDDEN_SHARES = (0.3, 0.5, 0.7, 1), (0, 0.1, 0.33, 0.9)  # of those radios, for a frame that has come so far

@@ -4,7 +4,7 @@ from copy import copy
 
 import numpy as np
 
-from fairvolt.control.reading import HIGH
+from fairvolt.control.sensing.reading import HIGH
 from fairvolt.grid.hardware import takes_curve
 from fairvolt.grid.network import Network
 from fairvolt.grid.unbalanced.network import UnbalancedNetwork

@@ -2,23 +2,28 @@
 
 from dataclasses import replace
 from functools import cached_property
-from typing import TYPE_CHECKING
+from typing import Protocol
 
 import numpy as np
 
 from fairvolt.commissioning.wires import study_care, study_swings
 from fairvolt.control.settings import NOBODY, Fleet, blank_settings, padded
 from fairvolt.grid.balanced import BalancedNetwork
+from fairvolt.grid.live_tree import LiveWires
 from fairvolt.scenario.model import Scenario
 from fairvolt.scenario.tree import feeder_heads, sums_along, tops, with_paths
 from fairvolt.units import STEPPER, Array
 
-if TYPE_CHECKING:
-    from fairvolt.commissioning.area_map import AreaMap
+
+class StudiedMap(Protocol):
+    scenario: Scenario
+    guardians: Array
+
+    def wires(self, moved: frozenset[str]) -> LiveWires: ...
 
 
 class Study:
-    def __init__(self, area_map: "AreaMap", moved: frozenset[str]) -> None:
+    def __init__(self, area_map: StudiedMap, moved: frozenset[str]) -> None:
         self._map, tables = area_map, area_map.scenario
         self._moved, self._wires = moved, area_map.wires(moved)
         self._settings: dict[frozenset[str], Array] = {}

@@ -2,7 +2,7 @@
 
 import numpy as np
 
-from fairvolt.control.next_phase import MOST_HARM_PU
+from fairvolt.control.command.next_phase import MOST_HARM_PU
 from fairvolt.control.settings import NOBODY, TELLING_ROOFS
 from fairvolt.grid.network import Network
 from fairvolt.scenario.imported import services

@@ -22,7 +22,7 @@ from fairvolt.units import Array
 __all__ = ["STRIPE", "place"]
 
 # From so many devices on a host: the hosts in a team, or up to twice as many, and the fewest for a source of its own.
-# Wide teams lose less of a zone, but a small host cannot afford their peers (journal/wide-teams.md).
+# Wide teams lose less of a zone, but a small host cannot afford their peers (journal/decisions/wide-teams.md).
 _TEAMS = {0: (4, STRIPE), 30: (6, 6), 300: (10, 10)}
 _WIDEST_TEAM = 24
 _LOSSES = 4  # each test of the mesh loses one host in this many

@@ -9,8 +9,8 @@ from fairvolt.array_types import Int32s, Uint8s
 from fairvolt.commissioning.backbones import survey_channel, tries_to_cross
 from fairvolt.commissioning.fringes import unrivaled
 from fairvolt.compiled import Indices, kernel
-from fairvolt.control.airtime import is_crowded
-from fairvolt.control.beacons import beacon_slowness
+from fairvolt.control.mesh.airtime import is_crowded
+from fairvolt.control.mesh.beacons import beacon_slowness
 from fairvolt.control.settings import blank_settings
 from fairvolt.radio.links import far_loss
 from fairvolt.scenario.graphs import highest_of_each

@@ -6,7 +6,7 @@ from scipy.sparse.csgraph import connected_components, dijkstra
 
 from fairvolt.commissioning.backbones import round_s
 from fairvolt.commissioning.section_backbones import gap_relays, plan_section
-from fairvolt.control.airtime import CROWDED_S
+from fairvolt.control.mesh.airtime import CROWDED_S
 from fairvolt.control.steppers.settings import NO_SECTION, SECTION_LANE, regulating_type
 from fairvolt.grid.distance import nearest_by
 from fairvolt.grid.network import Network

@@ -4,8 +4,8 @@ import numpy as np
 
 from fairvolt.commissioning.switch_rises import rises_pu
 from fairvolt.control.settings import NOBODY
-from fairvolt.control.switch_check import CHECK, SLOWEST_POLL_S, WITNESSES
-from fairvolt.control.switch_voltage import QUORUM
+from fairvolt.control.switching.check import CHECK, SLOWEST_POLL_S, WITNESSES
+from fairvolt.control.switching.voltage import QUORUM
 from fairvolt.grid import hardware
 from fairvolt.scenario.line_switches import named_feeder_heads, segment_heads
 from fairvolt.scenario.model import Scenario

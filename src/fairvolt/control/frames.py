@@ -6,7 +6,7 @@ import numpy as np
 
 from fairvolt.array_types import GivenIndices
 from fairvolt.compiled import array_of, kernel
-from fairvolt.control.rows import every, whole
+from fairvolt.control.batch.rows import every, whole
 from fairvolt.control.settings import NOBODY
 from fairvolt.errors import InputError
 from fairvolt.units import Array

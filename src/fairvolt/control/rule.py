@@ -7,8 +7,8 @@ from typing import ClassVar
 
 import numpy as np
 
-from fairvolt.control.packing import Packing
-from fairvolt.control.rows import RowState, whole
+from fairvolt.control.batch.rows import RowState, whole
+from fairvolt.control.mesh.packing import Packing
 from fairvolt.control.settings import NOBODY
 from fairvolt.control.view import View as View
 from fairvolt.units import Array

@@ -6,8 +6,8 @@ from typing import NamedTuple, Protocol
 
 import numpy as np
 
+from fairvolt.control.batch.rows import taken
 from fairvolt.control.facts.fact import Fact, Key
-from fairvolt.control.rows import taken
 from fairvolt.units import RATIO_LIMIT, V_HIGH_PU, V_LOW_PU, Array
 
 NOBODY = np.uint32(0xFFFFFFFF)

@@ -11,7 +11,7 @@ import numpy as np
 
 from fairvolt.array_types import DoubleTable, GivenDoubleTable, Uint32s
 from fairvolt.compiled import Indices, array_of, kernel
-from fairvolt.grid.network import Rest
+from fairvolt.grid.solution import Rest
 from fairvolt.grid.tree import Tree, prefix_sums
 from fairvolt.grid.weather import is_frozen
 from fairvolt.scenario.model import Buses, Scenario

@@ -43,8 +43,8 @@ def buses_of_devices(scenario: Scenario) -> csr_array:
     buses, own = scenario.buses, scenario.devices.bus
     if scenario.circuit is None:
         return eye_array(len(buses), format="csr")[own]
+    from fairvolt.grid.unbalanced.bus_rows import circuit_rows
     from fairvolt.grid.unbalanced.circuit import GROUND, Circuit
-    from fairvolt.grid.unbalanced.network import circuit_rows  # loads the compiled power flow
 
     circuit = Circuit.from_arrays(scenario.circuit)
     rows = circuit_rows(circuit, buses)

@@ -1,22 +1,10 @@
 """What the simulator, the audit and commissioning ask of the wires."""
 
-from typing import NamedTuple, Protocol
+from typing import Protocol
 
-from fairvolt.errors import InputError
+from fairvolt.grid.solution import Rest
 from fairvolt.scenario.model import Scenario
 from fairvolt.units import Array
-
-
-class NoPowerFlow(InputError):
-    """The feeder's voltage collapses at this load and output."""
-
-
-class Rest(NamedTuple):
-    """Where regulators and capacitors come to rest under their own controls."""
-
-    v_pu: Array  # each bus's voltage there
-    steppers: Array
-    hunts: tuple[int, ...] = ()  # steppers that never rest; all were left where they first repeated themselves
 
 
 class Network(Protocol):

@@ -7,11 +7,11 @@ from collections.abc import Iterable, Iterator, Sequence
 
 import numpy as np
 
-from fairvolt.control.census import Census
+from fairvolt.control.batch.rows import RowState, Saved
+from fairvolt.control.mesh.census import Census
 from fairvolt.control.node import Node, Output
 from fairvolt.control.registry.join import NewDevice
 from fairvolt.control.registry.placement import Placement, backup_holder
-from fairvolt.control.rows import RowState, Saved
 from fairvolt.control.rule import Rule
 from fairvolt.control.settings import Fleet
 from fairvolt.host.hosted_node import HostedNode

@@ -11,8 +11,8 @@ from typing import Any
 import numpy as np
 
 from fairvolt.commissioning.map_text import read_map
+from fairvolt.control.batch.rows import filled_by_name
 from fairvolt.control.registry.placement import Placement
-from fairvolt.control.rows import filled_by_name
 from fairvolt.control.settings import Fleet, blank_settings
 from fairvolt.control.steppers.settings import regulating_type
 from fairvolt.errors import InputError, require_format

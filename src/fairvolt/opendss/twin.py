@@ -7,8 +7,8 @@ from pathlib import Path
 import numpy as np
 
 from fairvolt.errors import InputError
+from fairvolt.grid.unbalanced.bus_rows import circuit_rows
 from fairvolt.grid.unbalanced.circuit import GROUND, Circuit, across
-from fairvolt.grid.unbalanced.network import circuit_rows
 from fairvolt.opendss.engine import NoSolution
 from fairvolt.opendss.equipment import gauges
 from fairvolt.opendss.feeder import Feeder

@@ -59,7 +59,7 @@ def add_common_options(parser: argparse.ArgumentParser, changes: bool, timeout_s
         parser.add_argument("--id", metavar="ID", help="repeat the request with this id: it takes effect only once")
         # Frees a device whose record is lost everywhere, which otherwise waits for good; no gain was measured. Off
         # because it forgets that device's earlier changes. Use it once every copy is known to be gone, and state the
-        # rating or retirement again. journal/reseed-undoes-findable-record.md
+        # rating or retirement again. journal/bugs/reseed-undoes-findable-record.md
         parser.add_argument(
             "--reseed", action="store_true", help="if every copy of its record is lost, start again from the table"
         )

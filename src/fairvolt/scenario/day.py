@@ -27,7 +27,7 @@ class Day:
     to_h: float = 20.0
     sky: str = "broken"
     # Lets loads follow shapes that their shipped sizes cannot; no gain was measured. Off because it needs the arrays of
-    # such an import, and `import` turns it on where it wrote them. journal/day-shape-cut-at-20.md
+    # such an import, and `import` turns it on where it wrote them. journal/bugs/day-shape-cut-at-20.md
     shaped_loads: bool = False
 
     @property

@@ -133,17 +133,17 @@ class RadioSettings:
     neighbors: int = 8
     loss: float = 0.2
     # Bursts, churn and `far_loss` gain only realism, which was not measured. Off because the promises' radio has none
-    # of them. Set them to what your radios do. journal/radio-model.md, journal/planned-mesh.md
+    # of them. Set them to what your radios do. journal/decisions/radio-model.md, journal/decisions/planned-mesh.md
     burst_s: float = 0.0
     delay_ms: tuple[float, float] = (20.0, 400.0)
     duplicate: float = 0.05
     churn_per_min: float = 0.0
     # A range has the links planned: at 1,500 m, Harrowmere's mean crossing fell from 7.3 to 2.3 s. Off because the
-    # range depends on the radios. Set it once you know it. journal/planned-mesh.md
+    # range depends on the radios. Set it once you know it. journal/decisions/planned-mesh.md
     range_m: float = 0.0  # how far a radio reaches, which shapes the default links; 0 for unknown
     far_loss: float = 0.0  # what a link as long as `range_m` loses on top of `loss`
     # Shows what a rule's traffic does to real radios. Off because the default rule overloads a channel in a town.
-    # Set it before you trust a result for radios that share one. journal/shared-channel.md
+    # Set it before you trust a result for radios that share one. journal/decisions/shared-channel.md
     channel: str = ""
 
     @property
@@ -163,7 +163,7 @@ class InverterSettings:
     swing_error: float = 1.0  # controllers are set up with this multiple of the true swing
     # Steps, slow polls, dead time, trips, `cease` and `vars_fade` show what real hardware does to a rule; that gain was
     # not measured. Off because they differ by make. Set them from the data sheets before you trust a result for real
-    # inverters. journal/simulated-hardware.md
+    # inverters. journal/decisions/simulated-hardware.md
     step_pu: float = 0.0  # readings are rounded to this
     poll_s: float = TICK_S  # a reading is refreshed, and a command taken, this often
     dead_s: float = 0.0  # from a command being taken until the output starts to move
@@ -187,7 +187,7 @@ class RegulatorSettings:
 
     # Members took the IEEE 8500 from 25,007 customer-seconds out of band to none in half an hour of cloud, and from
     # never fair to 99.8%. Off because a feeder's regulators run their own settings until each gets a radio and a
-    # controller. Turn it on wherever they can. journal/member-taps.md
+    # controller. Turn it on wherever they can. journal/decisions/member-taps.md
     control: str = "own"  # as in the feeder's files; "member": they join the consensus
     patience_s: float = 20.0  # members: how long the inverters cover for one tap before it is made
 

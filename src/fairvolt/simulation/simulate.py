@@ -14,8 +14,8 @@ from typing import Any
 import numpy as np
 
 from fairvolt import files
-from fairvolt.audit.stitch import stitched
-from fairvolt.audit.summary import summarize, write_summary
+from fairvolt.audit.results.stitch import stitched
+from fairvolt.audit.results.summary import summarize, write_summary
 from fairvolt.commissioning.commission import commission
 from fairvolt.commissioning.placement import place
 from fairvolt.control.rule import Rule

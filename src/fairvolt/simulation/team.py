@@ -12,8 +12,8 @@ import numpy as np
 
 from fairvolt import files, progress
 from fairvolt.audit.auditor import Auditor
-from fairvolt.audit.findings import Findings
-from fairvolt.audit.stitch import since_seam
+from fairvolt.audit.results.findings import Findings
+from fairvolt.audit.results.stitch import since_seam
 from fairvolt.grid.block import Block
 from fairvolt.grid.lasting import recall
 from fairvolt.record import layout

@@ -7,9 +7,9 @@ from typing import Any, NamedTuple
 import numpy as np
 
 from fairvolt import files
-from fairvolt.audit import series, summary
 from fairvolt.audit.check import audit_record, check
-from fairvolt.audit.table import lines
+from fairvolt.audit.results import series, summary
+from fairvolt.audit.results.table import lines
 from fairvolt.errors import InputError
 from fairvolt.record import layout
 from fairvolt.record.accounts import read_accounts

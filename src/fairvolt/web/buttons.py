@@ -6,7 +6,7 @@ from typing import Any
 
 import numpy as np
 
-from fairvolt.audit.tally import counted
+from fairvolt.audit.results.tally import counted
 from fairvolt.errors import InputError
 from fairvolt.grid.weather import Weather
 from fairvolt.scenario.model import Event

@@ -7,11 +7,11 @@ from typing import Any
 
 import numpy as np
 
-from fairvolt.audit.plant import Plant
-from fairvolt.audit.ratio_table import TOLERANCE
-from fairvolt.audit.ratios import Outputs, nearest_zero, table_kw
-from fairvolt.audit.reentry import Reentry
-from fairvolt.audit.stretch import cut, on_standby
+from fairvolt.audit.fairness.ratio_table import TOLERANCE
+from fairvolt.audit.fairness.ratios import Outputs, nearest_zero, table_kw
+from fairvolt.audit.physics.plant import Plant
+from fairvolt.audit.physics.reentry import Reentry
+from fairvolt.audit.stream.stretch import cut, on_standby
 from fairvolt.grid.block import Block
 from fairvolt.grid.live_network import LiveNetwork
 from fairvolt.grid.weather import Weather

@@ -14,12 +14,12 @@ from typing import Any, NamedTuple
 
 import numpy as np
 
-from fairvolt.audit.findings import Findings
-from fairvolt.audit.requests import Request, parse
-from fairvolt.audit.series_window import between, messages_by_tick
-from fairvolt.audit.stretch import COLUMNS
-from fairvolt.audit.summary import request_figures, summarize
-from fairvolt.audit.table import headline
+from fairvolt.audit.durability.requests import Request, parse
+from fairvolt.audit.results.findings import Findings
+from fairvolt.audit.results.series_window import between, messages_by_tick
+from fairvolt.audit.results.summary import request_figures, summarize
+from fairvolt.audit.results.table import headline
+from fairvolt.audit.stream.stretch import COLUMNS
 from fairvolt.errors import InputError
 from fairvolt.grid.block import Block
 from fairvolt.record.rolling import LEAD_IN_TICKS, SHOWN_TICKS

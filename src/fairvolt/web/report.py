@@ -11,9 +11,9 @@ from typing import Any
 import numpy as np
 
 from fairvolt import files
-from fairvolt.audit.group_history import groups_at
-from fairvolt.audit.requests import parse
-from fairvolt.audit.series import Series
+from fairvolt.audit.durability.requests import parse
+from fairvolt.audit.groups.history import groups_at
+from fairvolt.audit.results.series import Series
 from fairvolt.errors import InputError
 from fairvolt.record import layout
 from fairvolt.record.read import Record

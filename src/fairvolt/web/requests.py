@@ -5,7 +5,7 @@ from collections import defaultdict
 from collections.abc import Iterable, Iterator, Mapping, Sequence
 from typing import Any
 
-from fairvolt.audit.requests import Request
+from fairvolt.audit.durability.requests import Request
 from fairvolt.web.events import named_or_counted
 
 

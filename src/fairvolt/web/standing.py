@@ -3,9 +3,9 @@
 from collections.abc import Mapping, Sequence
 from typing import Any
 
-from fairvolt.audit.real_time import NOT_REAL_TIME
-from fairvolt.audit.table import rows
-from fairvolt.audit.tally import NAMES_SHOWN
+from fairvolt.audit.results.table import rows
+from fairvolt.audit.results.tally import NAMES_SHOWN
+from fairvolt.audit.stream.real_time import NOT_REAL_TIME
 
 Summary = Mapping[str, Any]
 

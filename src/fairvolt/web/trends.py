@@ -5,7 +5,7 @@ from typing import Any
 
 import numpy as np
 
-from fairvolt.audit.series import Series
+from fairvolt.audit.results.series import Series
 from fairvolt.units import TICK_S, TICKS_PER_S, Array
 from fairvolt.web.film import rounded
 from fairvolt.web.packing import pack, pack_times

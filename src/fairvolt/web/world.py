@@ -7,7 +7,7 @@ from typing import Any
 
 import numpy as np
 
-from fairvolt.audit.series import Series
+from fairvolt.audit.results.series import Series
 from fairvolt.scenario.imported import with_inverters_watched
 from fairvolt.scenario.model import Scenario
 from fairvolt.signals import Why

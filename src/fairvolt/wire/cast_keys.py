@@ -1,6 +1,6 @@
 """The keys of a box that broadcasts: one for each neighbor, and the frame key that all boxes share.
 
-A signature on each frame would need no shared key, but half as much airtime again: journal/one-stolen-box.md.
+A signature on each frame would need no shared key, but half as much airtime again: journal/decisions/one-stolen-box.md.
 """
 
 import hashlib

@@ -3,8 +3,8 @@
 import math
 from pathlib import Path
 
-from changing_fleet import Hosts, cloudy_town
-from real_cluster import logged, until
+from rigs.processes.changing_fleet import Hosts, cloudy_town
+from rigs.processes.real_cluster import logged, until
 
 if __name__ == "__main__":
     town = cloudy_town(12, feeders=1, duration_s=math.inf)

@@ -9,7 +9,7 @@ import time
 from dataclasses import replace
 from pathlib import Path
 
-from member_feeders import bank, feeder
+from rigs.grids.member_feeders import bank, feeder
 
 from fairvolt.grid.network import build_network
 from fairvolt.grid.weather import Weather

@@ -330,8 +330,8 @@ class GridProcess:
             seal_shelved(self._out)
         if not self._budget:
             return
-        from fairvolt.audit.sealing import seal
-        from fairvolt.audit.so_far import Scope, verdict_so_far
+        from fairvolt.audit.rolling.sealing import seal
+        from fairvolt.audit.rolling.so_far import Scope, verdict_so_far
 
         with writing(self._out):
             if stage_in(self._out, self._plan["cluster"]) != stage_of(self._plan):

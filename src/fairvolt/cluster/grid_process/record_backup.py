@@ -57,7 +57,7 @@ def sealed_end_tick(out: Path, regions: Sequence[Scenario]) -> int:
     """For a record with no ticks."""
     end_tick = 0
     for path in (path for region in regions for path in rolling.month_paths(out, layout.region_prefix(region))):
-        from fairvolt.audit.judged import end_tick_in
+        from fairvolt.audit.rolling.judged import end_tick_in
 
         with suppress(*DAMAGED_ARRAYS):
             end_tick = max(end_tick, end_tick_in(path))

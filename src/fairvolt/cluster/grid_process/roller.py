@@ -32,7 +32,7 @@ _ABANDONED_S = 3600.0
 
 
 def main() -> None:
-    from fairvolt.audit.sealing import seal
+    from fairvolt.audit.rolling.sealing import seal
 
     os.nice(_NICENESS)
     index, *numbers = map(int, sys.argv[2:])

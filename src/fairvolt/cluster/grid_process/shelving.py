@@ -123,7 +123,7 @@ def _written_ns(shelf: Path) -> int:
 def seal_shelved(out: Path) -> None:
     """A handover or a kill leaves minutes unjudged. This takes too long to be done while nobody commands."""
     from fairvolt.audit.check import check
-    from fairvolt.audit.sealing import seal
+    from fairvolt.audit.rolling.sealing import seal
 
     for mark in sorted(out.glob(f"{SHELF}/*/{_UNSEALED}")):
         try:

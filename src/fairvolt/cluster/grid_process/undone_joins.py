@@ -26,7 +26,7 @@ class UndoneJoins:
 
     def strike_from(self, first_id: int) -> None:
         """Their ticks can be read only while they are on the list, so those go into the accounts, or onto a shelf."""
-        from fairvolt.audit.sealing import seal
+        from fairvolt.audit.rolling.sealing import seal
 
         if first_id not in self._recorded:
             return

@@ -10,12 +10,12 @@ from typing import Any
 
 import numpy as np
 
-from fairvolt.audit.asked import Asked, asked_by_hand, asked_unlogged
 from fairvolt.audit.auditor import Auditor
-from fairvolt.audit.findings import Findings
-from fairvolt.audit.stitch import since_seam, stitched
-from fairvolt.audit.summary import exit_code, summarize
-from fairvolt.audit.tally import Tally
+from fairvolt.audit.durability.asked import Asked, asked_by_hand, asked_unlogged
+from fairvolt.audit.results.findings import Findings
+from fairvolt.audit.results.stitch import since_seam, stitched
+from fairvolt.audit.results.summary import exit_code, summarize
+from fairvolt.audit.results.tally import Tally
 from fairvolt.cluster.launcher.backlog import is_recorded
 from fairvolt.cluster.launcher.live_cuts import LiveCuts, Reports
 from fairvolt.grid.block import Block

@@ -7,7 +7,7 @@ from contextlib import suppress
 from pathlib import Path
 from typing import Any
 
-from fairvolt.audit.hearing import HostLink, host_links
+from fairvolt.audit.groups.hearing import HostLink, host_links
 from fairvolt.grid.block import Block
 from fairvolt.record import layout
 from fairvolt.units import TICKS_PER_S, Array

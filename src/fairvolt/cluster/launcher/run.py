@@ -18,7 +18,7 @@ from pathlib import Path
 from typing import Any
 
 from fairvolt.audit.check import check
-from fairvolt.audit.sealing import seal
+from fairvolt.audit.rolling.sealing import seal
 from fairvolt.cluster.launcher.folder import launched_cluster
 from fairvolt.cluster.launcher.processes import Death, Processes
 from fairvolt.cluster.launcher.progress import Progress

@@ -13,7 +13,7 @@ import numpy as np
 from scipy import sparse
 from scipy.optimize import linprog
 
-from fairvolt.audit.plant import Plant
+from fairvolt.audit.physics.plant import Plant
 from fairvolt.commissioning.preflight.held import EASE_PU, RATIOS, AtRest, hardest_at_rest
 from fairvolt.commissioning.preflight.weather import ends_of_a_day, moments_of
 from fairvolt.grid.unbalanced.circuit import BY_VOLTAGE, Circuit

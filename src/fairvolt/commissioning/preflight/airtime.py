@@ -5,14 +5,14 @@ from typing import NamedTuple
 
 import numpy as np
 
-from fairvolt.audit.groups import Partition
-from fairvolt.audit.plant import Plant
+from fairvolt.audit.groups.grouping import Partition
+from fairvolt.audit.physics.plant import Plant
 from fairvolt.commissioning.backbones import survey_channel
 from fairvolt.commissioning.preflight.concern import BUSY_RADIO, Concern
 from fairvolt.commissioning.preflight.weather import hardest_moments
-from fairvolt.control.airtime import is_crowded
-from fairvolt.control.beacons import beacon_frames_per_s
-from fairvolt.control.droop import SILENCE_S
+from fairvolt.control.command.droop import SILENCE_S
+from fairvolt.control.mesh.airtime import is_crowded
+from fairvolt.control.mesh.beacons import beacon_frames_per_s
 from fairvolt.control.settings import blank_settings
 from fairvolt.control.steppers.sending import as_zones
 from fairvolt.control.steppers.settings import NO_SECTION
@@ -27,7 +27,7 @@ from fairvolt.units import Array
 
 
 class _Talk(NamedTuple):
-    """As measured. journal/shared-channel.md"""
+    """As measured. journal/decisions/shared-channel.md"""
 
     frame_bytes: int
     uncrowded_per_s: float
@@ -82,7 +82,7 @@ def airtime(scenario: Scenario, kbit_s: float | None = None) -> Airtime | None:
         return None
     channel, plant = replace(channel, kbit_s=kbit_s or channel.kbit_s), Plant(scenario)
     settings, sends, earshot = _surveyed(scenario, channel), has_radio(scenario), Earshot(scenario, channel)
-    # Own regulators keep a zone at work in any weather. journal/airtime-beside-taps.md
+    # Own regulators keep a zone at work in any weather. journal/bugs/airtime-beside-taps.md
     has_own_taps = len(plant.network.steppers) > len(stepper_rows(scenario))
     talk = _SHOCKED if has_own_taps or _has_shock(plant) else _CALM
     rule_per_s, sections_per_s = _frames_per_s(settings, talk) * sends, _section_frames_per_s(plant, settings)

@@ -7,9 +7,9 @@ from dataclasses import replace
 
 import numpy as np
 
-from fairvolt.audit.groups import DEADLINE_TICKS, Grouping, Groups, Partition
-from fairvolt.audit.plant import Plant
-from fairvolt.audit.whatif import CORNERS, no_common_ratio
+from fairvolt.audit.groups.grouping import DEADLINE_TICKS, Grouping, Groups, Partition
+from fairvolt.audit.physics.plant import Plant
+from fairvolt.audit.physics.whatif import CORNERS, no_common_ratio
 from fairvolt.commissioning.preflight.concern import (
     CAPACITY,
     CONFLICT,

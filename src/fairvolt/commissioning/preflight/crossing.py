@@ -4,7 +4,7 @@ from dataclasses import dataclass, replace
 
 import numpy as np
 
-from fairvolt.audit.groups import Grouping
+from fairvolt.audit.groups.grouping import Grouping
 from fairvolt.scenario.earshot import has_radio
 from fairvolt.scenario.graphs import rows_of_each
 from fairvolt.scenario.links import installed_links

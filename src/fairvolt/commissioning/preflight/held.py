@@ -4,7 +4,7 @@ from collections.abc import Iterator
 
 import numpy as np
 
-from fairvolt.audit.plant import Plant
+from fairvolt.audit.physics.plant import Plant
 from fairvolt.commissioning.preflight.concern import FIGHTING_CAPACITOR, SETTING, Concern
 from fairvolt.commissioning.preflight.weather import Moment, moments_of
 from fairvolt.grid.unbalanced.circuit import BY_KVAR, BY_VOLTAGE

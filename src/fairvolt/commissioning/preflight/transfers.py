@@ -6,13 +6,13 @@ from dataclasses import replace
 
 import numpy as np
 
-from fairvolt.audit.mesh import Mesh
-from fairvolt.audit.plant import Plant
+from fairvolt.audit.groups.mesh import Mesh
+from fairvolt.audit.physics.plant import Plant
 from fairvolt.commissioning.areas import areas, cut_out
 from fairvolt.commissioning.preflight.concern import REENTRY, TRANSFER, Concern
 from fairvolt.commissioning.preflight.weather import Moment, ends_of_a_day, moments_of
 from fairvolt.grid.live_wires import live_wires
-from fairvolt.grid.network import NoPowerFlow
+from fairvolt.grid.solution import NoPowerFlow
 from fairvolt.grid.trips import LOWEST_TO_REENTER_PU
 from fairvolt.grid.unbalanced.circuit import LOCKED_NEUTRAL
 from fairvolt.progress import Progress

@@ -5,10 +5,10 @@ from functools import cached_property
 
 import numpy as np
 
-from fairvolt.audit.groups import DEADLINE_TICKS, Partition
-from fairvolt.audit.plant import Plant
-from fairvolt.audit.shocks import SHOCK_PU
-from fairvolt.audit.whatif import CORNERS
+from fairvolt.audit.groups.grouping import DEADLINE_TICKS, Partition
+from fairvolt.audit.physics.plant import Plant
+from fairvolt.audit.physics.shocks import SHOCK_PU
+from fairvolt.audit.physics.whatif import CORNERS
 from fairvolt.grid.programs import Programs
 from fairvolt.grid.weather import Weather
 from fairvolt.scenario.earshot import has_radio

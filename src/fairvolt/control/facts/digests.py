@@ -7,8 +7,8 @@ import numpy as np
 
 from fairvolt import chance
 from fairvolt.compiled import Flags, Indices, array_of, inlined, kernel
+from fairvolt.control.batch.rows import RowState
 from fairvolt.control.frames import FIRST_BROADCAST, Delivery, Radios, Zones
-from fairvolt.control.rows import RowState
 from fairvolt.control.settings import NOBODY, Fleet
 from fairvolt.units import STEPPER, Array
 

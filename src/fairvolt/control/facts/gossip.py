@@ -9,15 +9,15 @@ from collections.abc import Callable, Collection, Iterable, Mapping, Sequence
 import numpy as np
 
 from fairvolt import chance
-from fairvolt.control.airtime import is_crowded
+from fairvolt.control.batch.rows import copied, every
 from fairvolt.control.facts.digests import Asking, Digests
 from fairvolt.control.facts.fact import FACT_LIMIT_BYTES, MOST_ZONES, NEVER_PASSED_ON, Fact, FactKind, Key, stored_fact
 from fairvolt.control.facts.holder import Holder
 from fairvolt.control.facts.letters import Summary, bucket_of, is_about_facts
 from fairvolt.control.frames import Delivery, Mail, addressees
+from fairvolt.control.mesh.airtime import is_crowded
 from fairvolt.control.orders.order import is_swept, latest_order, member_named, needs_signature
 from fairvolt.control.registry.records import Entry
-from fairvolt.control.rows import copied, every
 from fairvolt.control.settings import NOBODY, Fleet
 from fairvolt.units import Array
 

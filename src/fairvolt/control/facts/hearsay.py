@@ -1,4 +1,4 @@
-"""What a box has said of a switch ends with its revocation. journal/a-false-switch-state-outlasted-its-box.md
+"""What a box has said of a switch ends with its revocation. journal/bugs/a-false-switch-state-outlasted-its-box.md
 
 Each box notes from which neighbor it has a state, and the last that it had at first hand. Once that neighbor is revoked
 it recounts: it gives out the latter under the next version, with its own version in front of the value. Whoever has a

@@ -8,11 +8,11 @@ from typing import Protocol
 import numpy as np
 
 from fairvolt.control.facts.gossip import Facts
-from fairvolt.control.following import Following
 from fairvolt.control.frames import Delivery
 from fairvolt.control.orders.marks import SOME_PAUSE, is_accounted_for, zone_named
 from fairvolt.control.registry.placement import Placement
 from fairvolt.control.settings import Fleet
+from fairvolt.control.switching.following import Following
 from fairvolt.units import STEPPER
 
 

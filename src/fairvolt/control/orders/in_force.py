@@ -9,9 +9,9 @@ from typing import Any, NamedTuple
 
 import numpy as np
 
+from fairvolt.control.batch.rows import copied
 from fairvolt.control.facts.fact import Fact
 from fairvolt.control.facts.gossip import Facts
-from fairvolt.control.following import Following
 from fairvolt.control.frames import Delivery
 from fairvolt.control.orders.doubts import Doubts, Peers
 from fairvolt.control.orders.inheritance import inherited
@@ -30,8 +30,8 @@ from fairvolt.control.orders.order import CLOCK_ERROR_S, Order, OrderKind, ends_
 from fairvolt.control.orders.running_out import has_run_out, note_run_out
 from fairvolt.control.orders.signatures import is_signed
 from fairvolt.control.registry.placement import Placement
-from fairvolt.control.rows import copied
 from fairvolt.control.settings import Fleet
+from fairvolt.control.switching.following import Following
 from fairvolt.signals import Action, Why, curve_digest, shown_marks
 from fairvolt.units import BATTERY, SENSOR, STEPPER, TICKS_PER_S, Array
 

@@ -5,9 +5,9 @@ from typing import Annotated
 import numpy as np
 
 from fairvolt.compiled import Doubles, Floats, array_of, kernel, where
-from fairvolt.control.device import Standing
-from fairvolt.control.measured import Measurements
-from fairvolt.control.rows import RowState, copied
+from fairvolt.control.batch.rows import RowState, copied
+from fairvolt.control.inverter.device import Standing
+from fairvolt.control.sensing.measured import Measurements
 from fairvolt.signals import COMMAND
 from fairvolt.units import BATTERY, Array
 

@@ -6,8 +6,8 @@ import numpy as np
 
 from fairvolt import chance
 from fairvolt.compiled import Flags, kernel
-from fairvolt.control.measured import Measurements, U32s
-from fairvolt.control.rows import RowState
+from fairvolt.control.batch.rows import RowState
+from fairvolt.control.sensing.measured import Measurements, U32s
 from fairvolt.units import Array
 
 

@@ -1,7 +1,7 @@
 """Floor control for the registry's calls on a shared channel: all radios in range draw on one budget, in turns.
 
 Each call that a radio makes or overhears puts off the time when it finds the floor free. A turn is long enough for
-a poll, whose answers count only while they are fresh. journal/mail-on-the-channel.md
+a poll, whose answers count only while they are fresh. journal/decisions/mail-on-the-channel.md
 """
 
 import math

@@ -7,6 +7,7 @@ from collections.abc import Callable, Iterable, Sequence
 
 import numpy as np
 
+from fairvolt.control.batch.rows import every
 from fairvolt.control.controllers import Outcome, Standing
 from fairvolt.control.frames import Mail
 from fairvolt.control.registry.columns import Columns
@@ -23,7 +24,6 @@ from fairvolt.control.registry.restarts import Restarts
 from fairvolt.control.registry.seal import Seal
 from fairvolt.control.registry.timers import BackgroundTimers
 from fairvolt.control.registry.transport import HostMail, Message, MessageType, Transport
-from fairvolt.control.rows import every
 from fairvolt.control.settings import Fleet
 from fairvolt.signals import Action
 from fairvolt.units import TICK_S, Array

@@ -7,7 +7,7 @@ import sys
 from pathlib import Path
 from typing import TYPE_CHECKING, Any
 
-from fairvolt.control.rule_options import SEPARATOR, with_options
+from fairvolt.control.custom.options import SEPARATOR, with_options
 from fairvolt.errors import InputError
 
 if TYPE_CHECKING:
@@ -80,7 +80,7 @@ def _imported(name: str, folder: Path | None) -> Any:
 
 
 def _tried(rule: "type[Rule]", name: str) -> "type[Rule]":
-    from fairvolt.control.rule_trial import try_rule
+    from fairvolt.control.custom.trial import try_rule
 
     try_rule(rule, name)
     return rule

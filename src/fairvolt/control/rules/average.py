@@ -7,10 +7,10 @@ both have the same picture, so every lost or late frame leaks some of the totals
 import numpy as np
 
 from fairvolt import chance
+from fairvolt.control.command.steep_droop import Droop
 from fairvolt.control.rule import Decision, Heard, Lanes, Rule, View
 from fairvolt.control.rules.ratio.demand import Demand, plausible, quotient
 from fairvolt.control.rules.ratio.peers import PEER_FIELDS, Peers
-from fairvolt.control.steep_droop import Droop
 
 _DEAD_TICKS = 60
 _HEARTBEAT_TICKS = 10

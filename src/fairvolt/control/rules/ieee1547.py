@@ -6,8 +6,8 @@ from typing import ClassVar
 
 import numpy as np
 
+from fairvolt.control.custom.options import require_within
 from fairvolt.control.rule import Decision, Heard, Lanes, Rule, View
-from fairvolt.control.rule_options import require_within
 from fairvolt.signals import Why
 from fairvolt.units import KVAR_SHARE, SOLAR, TICK_S, Array
 

@@ -7,8 +7,8 @@ longer than the regulators do, so it is left with what taps cannot mend.
 import numpy as np
 
 from fairvolt.compiled import F32, F64, Flag, compiled, inlined, minimum
-from fairvolt.control.reading import BySide, FlagBySide
-from fairvolt.control.rows import LaneState
+from fairvolt.control.batch.rows import LaneState
+from fairvolt.control.sensing.reading import BySide, FlagBySide
 from fairvolt.control.steppers.envelope import MOST_AID_PU
 from fairvolt.control.steppers.outlook import Outlook, SectionOutlook
 from fairvolt.control.steppers.regulator import AT_LIMIT_PU

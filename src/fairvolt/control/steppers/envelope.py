@@ -10,7 +10,7 @@ from typing import Annotated, Any
 import numpy as np
 
 from fairvolt.compiled import F32, U8, Flag, cells, clip, compiled, inlined, maximum, where
-from fairvolt.control.rows import LaneState
+from fairvolt.control.batch.rows import LaneState
 from fairvolt.units import TICK_S
 
 # Three pairs, for the low and the high side. The first two say how far beyond the band the worst bus is.

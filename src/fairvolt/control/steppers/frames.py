@@ -5,8 +5,8 @@ from typing import Annotated
 import numpy as np
 
 from fairvolt.compiled import Flags, Indices, array_of, kernel
-from fairvolt.control.packing import Packing
-from fairvolt.control.rows import bytes_of
+from fairvolt.control.batch.rows import bytes_of
+from fairvolt.control.mesh.packing import Packing
 from fairvolt.control.rule import FRAME_HEADER, Rule
 from fairvolt.control.settings import Fleet
 from fairvolt.control.steppers import envelope, sending

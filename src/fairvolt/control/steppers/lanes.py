@@ -3,13 +3,13 @@
 import numpy as np
 
 from fairvolt.compiled import F32, F64, I32, Flag, Lane, inlined
-from fairvolt.control.measured import U32
-from fairvolt.control.reading import BySide
-from fairvolt.control.rows import LaneState
+from fairvolt.control.batch.rows import LaneState
+from fairvolt.control.clocks.zone_clock import Clock
+from fairvolt.control.sensing.measured import U32
+from fairvolt.control.sensing.reading import BySide
 from fairvolt.control.settings import Fleet
 from fairvolt.control.steppers.reporting import RegulatorWatch, Reporter
 from fairvolt.control.steppers.settings import NO_SECTION
-from fairvolt.control.zone_clock import Clock
 from fairvolt.units import STEPPER, Array
 
 

@@ -4,9 +4,9 @@ from typing import NamedTuple
 
 import numpy as np
 
-from fairvolt.control.device import Device
+from fairvolt.control.batch.rows import RowState, Saved
 from fairvolt.control.frames import Delivery
-from fairvolt.control.rows import RowState, Saved
+from fairvolt.control.inverter.device import Device
 from fairvolt.control.settings import NOBODY, Fleet
 from fairvolt.control.steppers import tick
 from fairvolt.control.steppers.envelope import Envelope

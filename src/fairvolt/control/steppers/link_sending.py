@@ -1,14 +1,14 @@
 """When a radio sends a section's frame on links that share no air: on news, to a laggard, and to ask or answer.
 
-The shared channel's sender did worse here. journal/sections-on-the-channel.md
+The shared channel's sender did worse here. journal/decisions/sections-on-the-channel.md
 """
 
 import numpy as np
 
 from fairvolt import chance
 from fairvolt.compiled import F32, F64, I32, I64, Flag, Flags, Indices, clip, inlined, kernel, minimum
-from fairvolt.control.airtime import U64
-from fairvolt.control.rows import LaneState
+from fairvolt.control.batch.rows import LaneState
+from fairvolt.control.mesh.airtime import U64
 from fairvolt.control.steppers.envelope import Envelope
 from fairvolt.control.steppers.sending import ASKS, INSISTS, Arrivals, asking_flags
 from fairvolt.units import TICKS_PER_S, Array

@@ -5,9 +5,9 @@ from typing import Annotated, Any
 import numpy as np
 
 from fairvolt.compiled import F32, I32, Flag, cells, clip, compiled, fmax, inlined, maximum, minimum
-from fairvolt.control.measured import I16, Measured
-from fairvolt.control.reading import BAND_PU, HIGH, LOW, BySide
-from fairvolt.control.rows import LaneState
+from fairvolt.control.batch.rows import LaneState
+from fairvolt.control.sensing.measured import I16, Measured
+from fairvolt.control.sensing.reading import BAND_PU, HIGH, LOW, BySide
 from fairvolt.control.steppers.envelope import (
     COMING,
     DRAGGED,

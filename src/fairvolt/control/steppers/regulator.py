@@ -5,8 +5,8 @@ from typing import Annotated, Any
 import numpy as np
 
 from fairvolt.compiled import F32, I32, cells, clip, compiled, inlined, maximum, minimum
-from fairvolt.control.reading import HIGH, LOW, BySide, FlagBySide
-from fairvolt.control.rows import LaneState
+from fairvolt.control.batch.rows import LaneState
+from fairvolt.control.sensing.reading import HIGH, LOW, BySide, FlagBySide
 from fairvolt.control.steppers.envelope import MOST_AID_PU, NOTHING_PU, is_known, raised
 from fairvolt.control.steppers.outlook import BINDING_PU, Outlook, SectionOutlook, moved_sections
 from fairvolt.signals import Why

@@ -5,9 +5,9 @@ from typing import Any, NamedTuple
 import numpy as np
 
 from fairvolt.compiled import F32, Flag, clip, compiled, inlined, maximum, where
-from fairvolt.control.device import Device
-from fairvolt.control.reading import BAND_PU, BySide, Reading
-from fairvolt.control.rows import LaneState
+from fairvolt.control.batch.rows import LaneState
+from fairvolt.control.inverter.device import Device
+from fairvolt.control.sensing.reading import BAND_PU, BySide, Reading
 from fairvolt.control.settings import Fleet
 from fairvolt.control.steppers.envelope import MOST_AID_PU, NOTHING_PU, raised
 from fairvolt.control.view import LaneView

@@ -5,12 +5,12 @@ from typing import Annotated, Any, NamedTuple
 import numpy as np
 
 from fairvolt.compiled import F64, I64, Doubles, Flags, Indices, array_of, inlined, kernel, tiles, width
-from fairvolt.control.airtime import is_crowded
-from fairvolt.control.few import NONE, lane_if, next_of
-from fairvolt.control.names import name_bit
-from fairvolt.control.rows import LaneState
+from fairvolt.control.batch.few import NONE, lane_if, next_of
+from fairvolt.control.batch.rows import LaneState
+from fairvolt.control.mesh.airtime import is_crowded
+from fairvolt.control.mesh.names import name_bit
+from fairvolt.control.mesh.sending import Links, Motives, Sending, is_linked
 from fairvolt.control.rule import Lanes
-from fairvolt.control.sending import Links, Motives, Sending, is_linked
 from fairvolt.control.settings import Fleet
 from fairvolt.control.steppers.envelope import Envelope
 from fairvolt.control.steppers.settings import NO_SECTION

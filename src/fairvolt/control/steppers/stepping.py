@@ -5,9 +5,9 @@ from typing import Annotated, Any
 import numpy as np
 
 from fairvolt.compiled import F32, U8, Flag, cells, compiled, inlined, maximum
-from fairvolt.control.measured import I16, Measured
-from fairvolt.control.reading import HIGH, LOW, FlagBySide
-from fairvolt.control.rows import LaneState
+from fairvolt.control.batch.rows import LaneState
+from fairvolt.control.sensing.measured import I16, Measured
+from fairvolt.control.sensing.reading import HIGH, LOW, FlagBySide
 from fairvolt.control.steppers.capacitor import Capacitor
 from fairvolt.control.steppers.envelope import NOTHING_PU, resolution_pu
 from fairvolt.control.steppers.outlook import Outlook, SectionOutlook, moved_sections

@@ -20,10 +20,10 @@ from fairvolt.compiled import (
     where,
     width,
 )
-from fairvolt.control.device import Device
-from fairvolt.control.droop import SILENCE_S
-from fairvolt.control.measured import U32s
-from fairvolt.control.reading import BAND_PU, HIGH, LOW
+from fairvolt.control.command.droop import SILENCE_S
+from fairvolt.control.inverter.device import Device
+from fairvolt.control.sensing.measured import U32s
+from fairvolt.control.sensing.reading import BAND_PU, HIGH, LOW
 from fairvolt.control.settings import NOBODY
 from fairvolt.control.steppers.envelope import (
     COMING,

@@ -14,7 +14,7 @@ import numpy as np
 from fairvolt.array_types import GivenComplexes
 from fairvolt.compiled import kernel
 from fairvolt.errors import InputError
-from fairvolt.grid.network import NoPowerFlow
+from fairvolt.grid.solution import NoPowerFlow
 from fairvolt.grid.unbalanced.block_lu import Factors
 from fairvolt.grid.unbalanced.equations import Equations
 from fairvolt.grid.unbalanced.rows import Rows

@@ -12,9 +12,9 @@ from scipy import sparse
 
 from fairvolt.array_types import GivenComplexes
 from fairvolt.compiled import Doubles, Indices, kernel
-from fairvolt.errors import InputError
-from fairvolt.grid.network import Rest
 from fairvolt.grid.programs import opening_job_kw
+from fairvolt.grid.solution import Rest
+from fairvolt.grid.unbalanced.bus_rows import circuit_rows
 from fairvolt.grid.unbalanced.circuit import CURVE_PU, DEVICE_LOWEST_PU, GROUND, Circuit, across
 from fairvolt.grid.unbalanced.demand import Demand, Sources
 from fairvolt.grid.unbalanced.equations import Equations
@@ -29,7 +29,7 @@ from fairvolt.grid.unbalanced.steppers import StepperControls
 from fairvolt.grid.unbalanced.wishes import forward_sensed_v, placed
 from fairvolt.grid.weather import opening_weather
 from fairvolt.scenario.members import source_side_buses
-from fairvolt.scenario.model import Buses, Scenario
+from fairvolt.scenario.model import Scenario
 from fairvolt.units import KVAR_SHARE, STEPPER, Array
 
 Matrix: TypeAlias = sparse.csr_array
@@ -37,7 +37,6 @@ Weather: TypeAlias = tuple[Array, Array, Array, Array]  # the arguments of `volt
 
 MOST_SETTLING_ROUNDS = 100
 _KEPT_ADMITTANCES = 16
-AGAIN = "an imported scenario takes its wires and loads from circuit.npz; change the feeder and import it again"
 
 
 class _Meters(NamedTuple):
@@ -274,19 +273,6 @@ def standby_settings(scenario: Scenario) -> dict[str, dict[str, float]]:
     if scenario.circuit is None or scenario.regulators.control != "member":
         return {}
     return changed_settings(UnbalancedNetwork(scenario).circuit, scenario.circuit["regulators"])
-
-
-def circuit_rows(circuit: Circuit, buses: Buses) -> Array:
-    """The circuit's row for each bus. Edits of buses.csv that would have no effect are refused."""
-    rows = {name: row for row, name in enumerate(circuit.row_name.tolist())}
-    for name in sorted(rows.keys() ^ set(buses.name))[:1]:
-        raise InputError(f"buses.csv: bus {name!r} was {'removed' if name in rows else 'added'}, but {AGAIN}")
-    row_of_bus = np.array([rows[name] for name in buses.name])
-    kva = np.zeros(len(rows), complex)
-    np.add.at(kva, circuit.loads["row"], circuit.loads["kva"])
-    for bus in np.flatnonzero(np.abs(kva[row_of_bus] - buses.load_kw - 1j * buses.load_kvar) > 0.01)[:1]:
-        raise InputError(f"buses.csv: load_kw or load_kvar of bus {buses.name[bus]!r} was changed, but {AGAIN}")
-    return row_of_bus
 
 
 def _sensed_v(place: Array, blocks: Array, switch_nodes: Array, v: Array, controls: Array) -> Array:

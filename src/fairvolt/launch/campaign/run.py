@@ -10,7 +10,7 @@ from typing import Any
 
 import numpy as np
 
-from fairvolt.audit.summary import exit_code
+from fairvolt.audit.results.summary import exit_code
 from fairvolt.control.rules import find_rule
 from fairvolt.launch.campaign import FAMILIES
 from fairvolt.launch.campaign.draw import draw_case

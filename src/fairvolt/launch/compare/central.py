@@ -9,9 +9,9 @@ from dataclasses import fields
 
 import numpy as np
 
-from fairvolt.audit.least import LeastRatio
-from fairvolt.audit.plant import Plant
-from fairvolt.audit.shocks import SHOCK_PU
+from fairvolt.audit.physics.least import LeastRatio
+from fairvolt.audit.physics.plant import Plant
+from fairvolt.audit.physics.shocks import SHOCK_PU
 from fairvolt.control.rule import Decision, Heard, Rule, View
 from fairvolt.grid.addressing import rows_of
 from fairvolt.grid.live_network import LiveNetwork

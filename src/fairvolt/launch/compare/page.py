@@ -4,7 +4,7 @@ import csv
 import math
 from pathlib import Path
 
-from fairvolt.audit.series import read_series
+from fairvolt.audit.results.series import read_series
 from fairvolt.control.rules import DEFAULT_RULE, rule_names
 from fairvolt.launch.alternatives import folder_name
 from fairvolt.launch.compare.central import CENTRAL

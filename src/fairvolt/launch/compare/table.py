@@ -5,7 +5,7 @@ from collections.abc import Mapping
 from dataclasses import dataclass
 from typing import Any
 
-from fairvolt.audit.groups import DEADLINE_TICKS
+from fairvolt.audit.groups.grouping import DEADLINE_TICKS
 from fairvolt.launch.alternatives import ADVISED, is_cheap, listed
 from fairvolt.launch.compare.central import CENTRAL
 from fairvolt.simulation.parts import seam_note

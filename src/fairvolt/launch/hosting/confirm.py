@@ -5,7 +5,7 @@ from pathlib import Path
 
 import numpy as np
 
-from fairvolt.audit.plant import Plant
+from fairvolt.audit.physics.plant import Plant
 from fairvolt.errors import CutShort, InputError
 from fairvolt.grid.weather import Weather
 from fairvolt.launch.hosting.trial import Figures, Instant

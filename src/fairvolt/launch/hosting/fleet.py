@@ -93,7 +93,7 @@ def _customer_load_kw(scenario: Scenario) -> Array:
     load_kw = buses.load_kw.clip(min=0) * buses.watched
     if scenario.circuit is None:
         return load_kw
-    from fairvolt.grid.unbalanced.network import circuit_rows  # loads the compiled power flow
+    from fairvolt.grid.unbalanced.bus_rows import circuit_rows
 
     circuit = Circuit.from_arrays(scenario.circuit)
     rows, (row, leg) = circuit_rows(circuit, buses), circuit.wires.T

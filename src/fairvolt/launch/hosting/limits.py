@@ -2,7 +2,7 @@
 
 from dataclasses import dataclass
 
-from fairvolt.audit.groups import DEADLINE_TICKS
+from fairvolt.audit.groups.grouping import DEADLINE_TICKS
 from fairvolt.errors import InputError
 from fairvolt.units import TICKS_PER_S
 

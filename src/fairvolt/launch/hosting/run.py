@@ -12,7 +12,7 @@ import numpy as np
 from fairvolt.control.rule import Rule
 from fairvolt.control.rules import DEFAULT_RULE, find_rule, rule_name
 from fairvolt.errors import InputError
-from fairvolt.grid.network import NoPowerFlow
+from fairvolt.grid.solution import NoPowerFlow
 from fairvolt.launch.alternatives import CHEAP_RULES, Row, rows_of
 from fairvolt.launch.hosting.confirm import Confirmation, confirm
 from fairvolt.launch.hosting.fleet import MOST_CASES, USUAL_CASES, as_case, growing_solar

@@ -6,7 +6,7 @@ from dataclasses import replace
 
 import numpy as np
 
-from fairvolt.audit.plant import Point
+from fairvolt.audit.physics.plant import Point
 from fairvolt.grid.block import Block
 from fairvolt.grid.network import build_network
 from fairvolt.grid.weather import Schedules, Weather

@@ -7,13 +7,13 @@ from dataclasses import dataclass
 import numpy as np
 
 from fairvolt.audit.auditor import Auditor
-from fairvolt.audit.findings import Findings
-from fairvolt.audit.loading import Loads
-from fairvolt.audit.plant import Point
-from fairvolt.audit.stretch import cut
+from fairvolt.audit.costs.loading import Loads
+from fairvolt.audit.physics.plant import Point
+from fairvolt.audit.results.findings import Findings
+from fairvolt.audit.stream.stretch import cut
 from fairvolt.commissioning.placement import place
 from fairvolt.grid.block import Block
-from fairvolt.grid.network import NoPowerFlow
+from fairvolt.grid.solution import NoPowerFlow
 from fairvolt.grid.weather import Weather
 from fairvolt.launch.hosting import settling
 from fairvolt.launch.hosting.limits import (

@@ -8,7 +8,7 @@ from typing import NamedTuple
 
 class Quirks(NamedTuple):
     # Each habit tries the agent against a fault of real makes; that gain was not measured. All are off because the
-    # standard has none of them. A make below, or a test, turns on those that it needs. journal/real-makes.md
+    # standard has none of them. A make below, or a test, turns on those that it needs. journal/decisions/real-makes.md
     make: str = "EPRI"
     # Its map.
     legacy: bool = False  # models 101 and 120 to 126, in place of the 700 series

@@ -5,7 +5,7 @@ from dataclasses import replace
 from pathlib import Path
 from typing import NamedTuple
 
-from fairvolt.audit.summary import exit_code as audit_exit_code
+from fairvolt.audit.results.summary import exit_code as audit_exit_code
 from fairvolt.launch.compare.table import unfair_at_end
 from fairvolt.launch.pilot.quirks import Quirks
 from fairvolt.launch.pilot.run import Json, inverters_alone, pilot

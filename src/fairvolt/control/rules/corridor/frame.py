@@ -22,16 +22,16 @@ from fairvolt.compiled import (
     minimum,
     single,
 )
-from fairvolt.control.airtime import U64
-from fairvolt.control.few import NONE, lane_if
-from fairvolt.control.measured import U32s
-from fairvolt.control.names import name_bit
-from fairvolt.control.packing import Packing
-from fairvolt.control.reading import HIGH, LOW
+from fairvolt.control.batch.few import NONE, lane_if
+from fairvolt.control.clocks.zone_clock import STEPS_PER_S
+from fairvolt.control.mesh.airtime import U64
+from fairvolt.control.mesh.names import name_bit
+from fairvolt.control.mesh.packing import Packing
 from fairvolt.control.rule import FRAME_HEADER, Heard
 from fairvolt.control.rules.corridor.plan import CAP_VALUES, FADED, KNOTS, MARKS, NEVER, SHAPE, Copy, cap_date
+from fairvolt.control.sensing.measured import U32s
+from fairvolt.control.sensing.reading import HIGH, LOW
 from fairvolt.control.settings import NOBODY
-from fairvolt.control.zone_clock import STEPS_PER_S
 from fairvolt.units import TICKS_PER_S, Array
 
 PAYLOAD: list[tuple] = [

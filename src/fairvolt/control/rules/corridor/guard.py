@@ -2,10 +2,10 @@
 
 import numpy as np
 
-from fairvolt.control.inverter_model import response_s
-from fairvolt.control.reading import LOW
+from fairvolt.control.inverter.model import response_s
 from fairvolt.control.rules.corridor.options import Options
 from fairvolt.control.rules.corridor.regulators.terms import Terms
+from fairvolt.control.sensing.reading import LOW
 from fairvolt.units import Array
 
 RESERVE_GUARD_PU = 0.004  # less for the first of a spill, since to spill for a bus that would be in band is harm

@@ -2,7 +2,7 @@
 
 from dataclasses import dataclass
 
-from fairvolt.control.rule_options import require_within
+from fairvolt.control.custom.options import require_within
 
 
 @dataclass(frozen=True)

@@ -6,9 +6,9 @@ A pair is held as one complex number, demand real and headroom imaginary, so tha
 import numpy as np
 
 from fairvolt.compiled import clip
-from fairvolt.control.reading import DIRECTION, Reading
-from fairvolt.control.rows import RowState
+from fairvolt.control.batch.rows import RowState
 from fairvolt.control.rule import Lanes, View
+from fairvolt.control.sensing.reading import DIRECTION, Reading
 from fairvolt.units import RATIO_LIMIT, TICK_S, Array
 
 _LEAST_SHARE_KVAR = 0.01

@@ -2,7 +2,7 @@
 
 import numpy as np
 
-from fairvolt.control.rows import RowState
+from fairvolt.control.batch.rows import RowState
 from fairvolt.control.rule import Heard, Lanes
 from fairvolt.control.settings import NOBODY
 from fairvolt.units import Array

@@ -9,11 +9,11 @@ import numpy as np
 
 from fairvolt import chance
 from fairvolt.compiled import clip
+from fairvolt.control.command.steep_droop import Droop
 from fairvolt.control.rule import Decision, Heard, Lanes, Rule, View
 from fairvolt.control.rules.ratio.demand import Demand, plausible, quotient
 from fairvolt.control.rules.ratio.peers import PEER_FIELDS, Peers
 from fairvolt.control.settings import NOBODY
-from fairvolt.control.steep_droop import Droop
 from fairvolt.units import Array
 
 _DEAD_TICKS = 120

@@ -3,11 +3,11 @@
 import numpy as np
 
 from fairvolt.compiled import F32, Flag, clip, inlined, maximum, where
-from fairvolt.control.droop import PRESSED_PU
-from fairvolt.control.reading import HIGH, LOW, BySide
-from fairvolt.control.rows import LaneState
+from fairvolt.control.batch.rows import LaneState
+from fairvolt.control.command.droop import PRESSED_PU
 from fairvolt.control.rules.corridor.regulators.terms import Terms
 from fairvolt.control.rules.corridor.sense.values import Voltage
+from fairvolt.control.sensing.reading import HIGH, LOW, BySide
 from fairvolt.units import TICK_S, Array
 
 _FULL_PU, _WIDTH_PU, _LAG_S = 0.046, 0.02, 1.0

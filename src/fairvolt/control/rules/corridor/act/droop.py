@@ -5,10 +5,9 @@ from typing import NamedTuple
 import numpy as np
 
 from fairvolt.compiled import F32, U8, Flag, Lane, clip, compiled, inlined, maximum, minimum, where, width
-from fairvolt.control.droop import PRESSED_PU, SILENCE_S
-from fairvolt.control.inverter_model import response_s
-from fairvolt.control.reading import BAND_PU, DIRECTION, HIGH, LOW, SMOOTHING_S
-from fairvolt.control.rows import LaneState
+from fairvolt.control.batch.rows import LaneState
+from fairvolt.control.command.droop import PRESSED_PU, SILENCE_S
+from fairvolt.control.inverter.model import response_s
 from fairvolt.control.rules.corridor.act.curve import Curve
 from fairvolt.control.rules.corridor.act.local_control import LocalControl, Stance
 from fairvolt.control.rules.corridor.act.solo import CREEP_PER_S, MOST_CREEP, Solo
@@ -16,6 +15,7 @@ from fairvolt.control.rules.corridor.act.stillness import Stillness
 from fairvolt.control.rules.corridor.regulators.terms import Terms
 from fairvolt.control.rules.corridor.sense.values import Voltage
 from fairvolt.control.rules.corridor.thresholds import EDGE_PU, FREE_SPILL, LAPSE_S
+from fairvolt.control.sensing.reading import BAND_PU, DIRECTION, HIGH, LOW, SMOOTHING_S
 from fairvolt.control.view import LaneView
 from fairvolt.units import KVAR_SHARE, RATIO_LIMIT, TICK_S, Array
 

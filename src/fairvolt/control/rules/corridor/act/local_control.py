@@ -8,10 +8,10 @@ Vars do not. So only the vars follow the voltage both ways, and the spill trails
 from typing import NamedTuple
 
 from fairvolt.compiled import F32, clip, inlined, maximum, minimum, where
-from fairvolt.control.droop import PRESSED_PU
-from fairvolt.control.reading import DIRECTION, HIGH, LOW
-from fairvolt.control.rows import LaneState
+from fairvolt.control.batch.rows import LaneState
+from fairvolt.control.command.droop import PRESSED_PU
 from fairvolt.control.rules.corridor.sense.values import Voltage
+from fairvolt.control.sensing.reading import DIRECTION, HIGH, LOW
 from fairvolt.units import RATIO_LIMIT, TICK_S, Array
 
 # Strains. Between the first two it gives more and more of its vars, so that those near the limit help one at it.

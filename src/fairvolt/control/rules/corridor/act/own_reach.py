@@ -2,10 +2,10 @@
 claim or its droop could stop that. So it follows only as far as its own wires leave room."""
 
 from fairvolt.compiled import F32, Flag, clip, inlined, maximum, where
-from fairvolt.control.reading import HIGH, LOW
-from fairvolt.control.rows import LaneState
+from fairvolt.control.batch.rows import LaneState
 from fairvolt.control.rules.corridor.sense.values import Voltage
 from fairvolt.control.rules.corridor.thresholds import EDGE_PU
+from fairvolt.control.sensing.reading import HIGH, LOW
 from fairvolt.control.view import LaneView
 from fairvolt.units import BATTERY, Array
 

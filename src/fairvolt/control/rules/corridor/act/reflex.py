@@ -5,11 +5,11 @@ while its zone is far out and it hears few others.
 """
 
 from fairvolt.compiled import F32, U8, Flag, clip, inlined, maximum, minimum, where
-from fairvolt.control.reading import BAND_PU, HIGH, LOW, direction_of
-from fairvolt.control.rows import LaneState
+from fairvolt.control.batch.rows import LaneState
 from fairvolt.control.rules.corridor.need.values import Needs
 from fairvolt.control.rules.corridor.sense.values import Voltage
 from fairvolt.control.rules.corridor.thresholds import LAPSE_S
+from fairvolt.control.sensing.reading import BAND_PU, HIGH, LOW, direction_of
 from fairvolt.control.view import LaneView
 from fairvolt.units import BATTERY, RATIO_LIMIT, TICK_S, Array
 

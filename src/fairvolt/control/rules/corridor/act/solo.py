@@ -6,7 +6,7 @@ It has 10 s to bring its bus back, and soon after that it must hold still. So it
 import numpy as np
 
 from fairvolt.compiled import F32, Flag, clip, inlined, maximum, minimum, where
-from fairvolt.control.rows import LaneState
+from fairvolt.control.batch.rows import LaneState
 from fairvolt.control.rules.corridor.sense.values import Voltage
 from fairvolt.units import TICK_S, Array
 

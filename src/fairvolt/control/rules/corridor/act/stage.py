@@ -5,8 +5,8 @@ from typing import Annotated
 import numpy as np
 
 from fairvolt.compiled import Floats, array_of, inlined, kernel, maximum, minimum, tiles, where, width
-from fairvolt.control.droop import SILENCE_S
-from fairvolt.control.rows import LaneState
+from fairvolt.control.batch.rows import LaneState
+from fairvolt.control.command.droop import SILENCE_S
 from fairvolt.control.rule import Lanes
 from fairvolt.control.rules.corridor.act.droop import Conduct, Droop
 from fairvolt.control.rules.corridor.act.own_reach import OwnReach

@@ -6,8 +6,8 @@ So it follows its curve only after what is surely weather, and while a bus in it
 import numpy as np
 
 from fairvolt.compiled import F32, F64, Flag, inlined, where
-from fairvolt.control.droop import PRESSED_PU
-from fairvolt.control.rows import LaneState
+from fairvolt.control.batch.rows import LaneState
+from fairvolt.control.command.droop import PRESSED_PU
 from fairvolt.control.rules.corridor.regulators.terms import Terms
 from fairvolt.control.rules.corridor.sense.values import Voltage
 from fairvolt.control.view import LaneView

@@ -5,7 +5,7 @@ from math import inf
 import numpy as np
 
 from fairvolt.compiled import F32, Flag, Floats, Lane, clip, inlined, kernel, maximum, minimum, tiles, where, width
-from fairvolt.control.droop import SILENCE_S
+from fairvolt.control.command.droop import SILENCE_S
 from fairvolt.control.view import LaneView
 from fairvolt.units import RATIO_LIMIT, Array
 

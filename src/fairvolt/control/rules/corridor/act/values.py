@@ -1,8 +1,8 @@
 """What acting hands on: to the frame and the inverter in this tick, and to the earlier stages in the next."""
 
 from fairvolt.compiled import F32, Flag, Lane, inlined, maximum
-from fairvolt.control.reading import direction_of
 from fairvolt.control.rules.corridor.act.table import Table
+from fairvolt.control.sensing.reading import direction_of
 
 _OWN_SWING_PU = 0.004
 

@@ -1,11 +1,11 @@
 """A lane with leeway follows a sudden push toward its limit only as fast as it has room, and adds its brace."""
 
 from fairvolt.compiled import F32, clip, inlined, maximum, minimum, where
-from fairvolt.control.inverter_model import response_s
-from fairvolt.control.reading import HIGH, LOW, SMOOTHING_S, BySide, direction_of
-from fairvolt.control.rows import LaneState
+from fairvolt.control.batch.rows import LaneState
+from fairvolt.control.inverter.model import response_s
 from fairvolt.control.rules.corridor.plan import SPARE_RATIO
 from fairvolt.control.rules.corridor.regulators.values import Leeway
+from fairvolt.control.sensing.reading import HIGH, LOW, SMOOTHING_S, BySide, direction_of
 from fairvolt.units import RATIO_LIMIT, TICK_S, Array
 
 _WITHHOLDS_S, _CATCH_UP_S = 12.0, 4.0  # after a sudden push; it must be back before fairness is due

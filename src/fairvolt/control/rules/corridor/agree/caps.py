@@ -6,11 +6,11 @@ So it has a date: the later one wins, and then the higher value. Both are in one
 from typing import Any
 
 from fairvolt.compiled import Flag, inlined
-from fairvolt.control.reading import HIGH, LOW, BySide
-from fairvolt.control.rows import LaneState
+from fairvolt.control.batch.rows import LaneState
 from fairvolt.control.rules.corridor.agree.timetable import Timetable
 from fairvolt.control.rules.corridor.plan import NEVER, NO_PARTS, Plan, Ticks, cap_date, caps_above
 from fairvolt.control.rules.corridor.thresholds import CAP_LEAD_S, CAP_OVERDUE_S, CAP_RENEWAL_S
+from fairvolt.control.sensing.reading import HIGH, LOW, BySide
 from fairvolt.units import TICK_S
 
 _LIFE_CROSSINGS = 2.5

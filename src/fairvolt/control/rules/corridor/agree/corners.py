@@ -9,8 +9,8 @@ from typing import Annotated, Any
 import numpy as np
 
 from fairvolt.compiled import F32, cells, clip, inlined, maximum, minimum, where
-from fairvolt.control.inverter_model import hurried_lag_s, is_slow, settling_s, slowest
-from fairvolt.control.rows import LaneState
+from fairvolt.control.batch.rows import LaneState
+from fairvolt.control.inverter.model import hurried_lag_s, is_slow, settling_s, slowest
 from fairvolt.control.rules.corridor.regulators.terms import Terms
 from fairvolt.units import TICK_S, Array
 

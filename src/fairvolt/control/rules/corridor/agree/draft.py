@@ -6,14 +6,14 @@ Each claim must see those before it, so this is the one thing that two stages ch
 import numpy as np
 
 from fairvolt.compiled import F32, Flag, clip, compiled, inlined, maximum, minimum, where
-from fairvolt.control.reading import LOW
-from fairvolt.control.rows import LaneState
+from fairvolt.control.batch.rows import LaneState
 from fairvolt.control.rule import Lanes
 from fairvolt.control.rules.corridor.agree.caps import Caps
 from fairvolt.control.rules.corridor.agree.pace import Pace
 from fairvolt.control.rules.corridor.agree.timetable import Timetable
 from fairvolt.control.rules.corridor.plan import LIMIT, SPARE_RATIO, TRIAL, Plan, ramp, trial_spill
 from fairvolt.control.rules.corridor.regulators.terms import Terms
+from fairvolt.control.sensing.reading import LOW
 from fairvolt.units import TICK_S
 
 _ROUNDING = 2 * SPARE_RATIO  # by which a claim may pass the pace

@@ -3,7 +3,7 @@
 import numpy as np
 
 from fairvolt.compiled import F64, TILE, Lane, cells_above, compiled, copy_cells, inlined, integer, raise_cells, width
-from fairvolt.control.few import NONE, lane_if, next_of
+from fairvolt.control.batch.few import NONE, lane_if, next_of
 from fairvolt.control.rules.corridor.agree.draft import Draft
 from fairvolt.control.rules.corridor.frame import News, Said
 from fairvolt.control.rules.corridor.plan import KNOTS, Copy, Levels, void

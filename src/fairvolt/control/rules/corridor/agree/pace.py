@@ -7,8 +7,8 @@ And a lag rounds each bend of the plan, so a quicker inverter is given the rest 
 import numpy as np
 
 from fairvolt.compiled import F32, Flag, inlined, maximum, minimum, where
-from fairvolt.control.inverter_model import hurried_lag_s, slowest
-from fairvolt.control.rows import LaneState
+from fairvolt.control.batch.rows import LaneState
+from fairvolt.control.inverter.model import hurried_lag_s, slowest
 from fairvolt.control.rules.corridor.agree.corners import Corners
 from fairvolt.control.rules.corridor.plan import SPARE_RATIO
 from fairvolt.control.rules.corridor.regulators.terms import Terms

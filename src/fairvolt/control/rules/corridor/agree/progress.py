@@ -5,8 +5,8 @@ from typing import Annotated, Any
 import numpy as np
 
 from fairvolt.compiled import F32, cells, clip, inlined, where
-from fairvolt.control.inverter_model import response_s
-from fairvolt.control.rows import LaneState
+from fairvolt.control.batch.rows import LaneState
+from fairvolt.control.inverter.model import response_s
 from fairvolt.control.rules.corridor.guard import answer_s
 from fairvolt.control.rules.corridor.sense.values import Voltage
 from fairvolt.control.rules.corridor.thresholds import SPREAD_SHARE

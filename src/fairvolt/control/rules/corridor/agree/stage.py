@@ -1,11 +1,10 @@
 """The agreement opens a tick with the neighbors' claims, and closes it after the lane's own."""
 
 from fairvolt.compiled import F32, TILE, Flag, Indices, clip, inlined, kernel, maximum, minimum, tiles, where, width
-from fairvolt.control.airtime import is_crowded
-from fairvolt.control.droop import SILENCE_S
-from fairvolt.control.few import NONE, lane_if, next_of
-from fairvolt.control.reading import BAND_PU, HIGH, LOW
-from fairvolt.control.rows import LaneState
+from fairvolt.control.batch.few import NONE, lane_if, next_of
+from fairvolt.control.batch.rows import LaneState
+from fairvolt.control.command.droop import SILENCE_S
+from fairvolt.control.mesh.airtime import is_crowded
 from fairvolt.control.rule import Lanes
 from fairvolt.control.rules.corridor.agree.draft import Draft
 from fairvolt.control.rules.corridor.agree.merge import Merger
@@ -29,6 +28,7 @@ from fairvolt.control.rules.corridor.plan import (
 from fairvolt.control.rules.corridor.regulators.terms import Terms
 from fairvolt.control.rules.corridor.speak.values import Spoken
 from fairvolt.control.rules.corridor.thresholds import SPILL_NOTICE_TICKS, TRADE_FADE_PER_S
+from fairvolt.control.sensing.reading import BAND_PU, HIGH, LOW
 from fairvolt.control.view import LaneView
 from fairvolt.units import TICK_S, TICKS_PER_S
 

@@ -3,15 +3,15 @@
 import numpy as np
 
 from fairvolt.compiled import F32, F64, I64, Flag, compiled, inlined, integer, maximum, minimum, where
-from fairvolt.control.inverter_model import response_s, slowest
-from fairvolt.control.rows import LaneState
+from fairvolt.control.batch.rows import LaneState
+from fairvolt.control.clocks.zone_clock import Clock
+from fairvolt.control.inverter.model import response_s, slowest
 from fairvolt.control.rule import Lanes
 from fairvolt.control.rules.corridor.agree.pace import lacking_lag_s
 from fairvolt.control.rules.corridor.plan import KNOTS, SLOW, Plan
 from fairvolt.control.rules.corridor.regulators.terms import Terms
 from fairvolt.control.rules.corridor.thresholds import LAPSE_S
 from fairvolt.control.settings import NOBODY
-from fairvolt.control.zone_clock import Clock
 from fairvolt.errors import InputError
 from fairvolt.units import TICK_S, TICKS_PER_S
 

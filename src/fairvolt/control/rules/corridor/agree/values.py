@@ -1,9 +1,9 @@
 """What the agreement hands on: once as a tick opens, and once when all claims are in."""
 
 from fairvolt.compiled import F32, F64, Flag, Lane
-from fairvolt.control.airtime import U64
-from fairvolt.control.reading import BySide
+from fairvolt.control.mesh.airtime import U64
 from fairvolt.control.rules.corridor.agree.draft import Draft
+from fairvolt.control.sensing.reading import BySide
 
 Settled = Draft  # once all claims are in, to be sent
 

@@ -8,10 +8,9 @@ the other more room, so both may do so at once.
 import numpy as np
 
 from fairvolt.compiled import F32, Flag, clip, compiled, inlined, integer, maximum, minimum, where
-from fairvolt.control.droop import PRESSED_PU
-from fairvolt.control.inverter_model import response_s
-from fairvolt.control.reading import HIGH, LOW, direction_of
-from fairvolt.control.rows import LaneState
+from fairvolt.control.batch.rows import LaneState
+from fairvolt.control.command.droop import PRESSED_PU
+from fairvolt.control.inverter.model import response_s
 from fairvolt.control.rules.corridor.claim.claims import Claims
 from fairvolt.control.rules.corridor.plan import (
     LIMIT,
@@ -26,6 +25,7 @@ from fairvolt.control.rules.corridor.plan import (
 )
 from fairvolt.control.rules.corridor.regulators.terms import Terms
 from fairvolt.control.rules.corridor.thresholds import CAP_LEAD_S, CAP_OVERDUE_S, CAP_RENEWAL_S, EDGE_PU
+from fairvolt.control.sensing.reading import HIGH, LOW, direction_of
 from fairvolt.units import RATIO_LIMIT, TICK_S, TICKS_PER_S, Array
 
 _FIRST_TURN, _TURN_PER_RATIO, _LAST_TURN_RATIO = 0.25, 0.5, 1.5  # in crossings: those with more room wait longer

@@ -3,13 +3,13 @@
 from typing import NamedTuple
 
 from fairvolt.compiled import compiled, inlined, maximum, minimum, single
-from fairvolt.control.reading import LOW
 from fairvolt.control.rules.corridor.agree.draft import Caps, Timetable
 from fairvolt.control.rules.corridor.claim.values import Claimed
 from fairvolt.control.rules.corridor.need.values import Needs
 from fairvolt.control.rules.corridor.plan import GUARD, KNOTS, LIMIT, RESET, Plan, level
 from fairvolt.control.rules.corridor.regulators.values import Pushes
 from fairvolt.control.rules.corridor.thresholds import SLIDE_POLL_S
+from fairvolt.control.sensing.reading import LOW
 from fairvolt.units import RATIO_LIMIT, TICK_S
 
 SLIDE_S = 8.0  # for which one may go on after a reset

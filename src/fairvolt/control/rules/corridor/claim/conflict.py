@@ -5,9 +5,8 @@ from typing import Annotated, Any
 import numpy as np
 
 from fairvolt.compiled import F32, Flag, cells, clip, compiled, double, inlined, integer
-from fairvolt.control.droop import PRESSED_PU
-from fairvolt.control.reading import HIGH, LOW, BySide
-from fairvolt.control.rows import LaneState
+from fairvolt.control.batch.rows import LaneState
+from fairvolt.control.command.droop import PRESSED_PU
 from fairvolt.control.rules.corridor.claim.capping import Capping
 from fairvolt.control.rules.corridor.claim.claims import Claims
 from fairvolt.control.rules.corridor.claim.leaning import Leaning
@@ -16,6 +15,7 @@ from fairvolt.control.rules.corridor.claim.trade import Trade
 from fairvolt.control.rules.corridor.plan import LIMIT, PLACE, RESET, SOON_KNOTS
 from fairvolt.control.rules.corridor.regulators.terms import Terms
 from fairvolt.control.rules.corridor.thresholds import EDGE_PU, LAPSE_S
+from fairvolt.control.sensing.reading import HIGH, LOW, BySide
 from fairvolt.control.settings import DISTRICTS
 from fairvolt.units import RATIO_LIMIT, TICK_S, TICKS_PER_S, Array
 

@@ -5,13 +5,13 @@ from typing import Annotated, Any
 import numpy as np
 
 from fairvolt.compiled import F32, Flag, cells, clip, compiled, inlined, maximum, minimum, single
-from fairvolt.control.droop import PRESSED_PU
-from fairvolt.control.reading import HIGH, LOW, BySide, FlagBySide, direction_of
-from fairvolt.control.rows import LaneState
+from fairvolt.control.batch.rows import LaneState
+from fairvolt.control.command.droop import PRESSED_PU
 from fairvolt.control.rules.corridor.claim.claims import Claims
 from fairvolt.control.rules.corridor.need.values import Needs
 from fairvolt.control.rules.corridor.plan import GUARD, KNOTS, level
 from fairvolt.control.rules.corridor.regulators.terms import Terms
+from fairvolt.control.sensing.reading import HIGH, LOW, BySide, FlagBySide, direction_of
 from fairvolt.units import RATIO_LIMIT, TICK_S, Array
 
 _SAMPLE_TICKS, _SAMPLES = 12, 4

@@ -1,11 +1,11 @@
 """How far a lane leans in a conflict, from the lean that the wires suggest and the room that its own buses have."""
 
 from fairvolt.compiled import F32, Flag, clip, double, inlined, maximum, minimum
-from fairvolt.control.droop import PRESSED_PU
-from fairvolt.control.reading import HIGH, LOW
-from fairvolt.control.rows import LaneState
+from fairvolt.control.batch.rows import LaneState
+from fairvolt.control.command.droop import PRESSED_PU
 from fairvolt.control.rules.corridor.claim.claims import Claims
 from fairvolt.control.rules.corridor.thresholds import EDGE_PU
+from fairvolt.control.sensing.reading import HIGH, LOW
 from fairvolt.units import TICK_S, Array
 
 _MEAN_S = 5.0

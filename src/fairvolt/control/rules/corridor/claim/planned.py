@@ -5,8 +5,7 @@ from typing import Annotated, Any
 import numpy as np
 
 from fairvolt.compiled import F32, U8, cells, inlined, integer, maximum, minimum, single, where
-from fairvolt.control.reading import HIGH, LOW, BySide, direction_of
-from fairvolt.control.rows import LaneState
+from fairvolt.control.batch.rows import LaneState
 from fairvolt.control.rules.corridor.agree.draft import Timetable
 from fairvolt.control.rules.corridor.claim.claims import Claims
 from fairvolt.control.rules.corridor.claim.recharge import LOOKOUT_RATIO, Recharge, is_off_target
@@ -15,6 +14,7 @@ from fairvolt.control.rules.corridor.options import Options
 from fairvolt.control.rules.corridor.plan import GUARD, LIMIT, SPARE_RATIO, Plan, level
 from fairvolt.control.rules.corridor.regulators.values import Pushes
 from fairvolt.control.rules.corridor.thresholds import FREE_SPILL, SPILLING
+from fairvolt.control.sensing.reading import HIGH, LOW, BySide, direction_of
 from fairvolt.units import Array
 
 _FIRST_TURN = 0.7  # in slots: how long the others leave a renewal to the lane that set the bound,

@@ -3,7 +3,7 @@
 import numpy as np
 
 from fairvolt.compiled import F32, compiled, inlined, minimum
-from fairvolt.control.rows import LaneState
+from fairvolt.control.batch.rows import LaneState
 from fairvolt.control.rules.corridor.claim.claims import Claims
 from fairvolt.control.rules.corridor.options import Options
 from fairvolt.control.rules.corridor.plan import CHARGE, GUARD, SPARE_RATIO, VALUE

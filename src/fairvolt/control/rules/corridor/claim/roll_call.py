@@ -9,14 +9,14 @@ from typing import Annotated
 import numpy as np
 
 from fairvolt.compiled import F64, array_of, compiled, double, inlined
-from fairvolt.control.airtime import all_speak
-from fairvolt.control.reading import direction_of
-from fairvolt.control.rows import LaneState
+from fairvolt.control.batch.rows import LaneState
+from fairvolt.control.mesh.airtime import all_speak
 from fairvolt.control.rule import Lanes
 from fairvolt.control.rules.corridor.claim.claims import Claims
 from fairvolt.control.rules.corridor.frame import News
 from fairvolt.control.rules.corridor.regulators.terms import Terms
 from fairvolt.control.rules.corridor.regulators.values import Pushes
+from fairvolt.control.sensing.reading import direction_of
 from fairvolt.control.settings import NOBODY
 from fairvolt.units import RATIO_LIMIT, TICK_S, Array
 

@@ -3,10 +3,9 @@
 import numpy as np
 
 from fairvolt.compiled import F32, Flag, compiled, double, inlined, integer, maximum, minimum
-from fairvolt.control.droop import PRESSED_PU
-from fairvolt.control.inverter_model import response_s
-from fairvolt.control.reading import BAND_PU, HIGH, LOW
-from fairvolt.control.rows import LaneState
+from fairvolt.control.batch.rows import LaneState
+from fairvolt.control.command.droop import PRESSED_PU
+from fairvolt.control.inverter.model import response_s
 from fairvolt.control.rules.corridor.claim.claims import Claims
 from fairvolt.control.rules.corridor.plan import GUARD, LEASE, NEVER, RESET, level
 from fairvolt.control.rules.corridor.regulators.terms import Terms
@@ -20,6 +19,7 @@ from fairvolt.control.rules.corridor.thresholds import (
     SPILL_NOTICE_TICKS,
     SPILLING,
 )
+from fairvolt.control.sensing.reading import BAND_PU, HIGH, LOW
 from fairvolt.units import TICK_S, TICKS_PER_S, Array
 
 _WIDE_S = 3.0  # of crossing

@@ -1,10 +1,10 @@
 """The claims of one tick. Each sees what those before it have put into the plan, so their order matters."""
 
 from fairvolt.compiled import Flag, compiled, inlined, kernel, tiles, width
-from fairvolt.control.droop import SILENCE_S
-from fairvolt.control.few import NONE, lane_if, next_of
-from fairvolt.control.reading import HIGH, LOW
-from fairvolt.control.rows import LaneState
+from fairvolt.control.batch.few import NONE, lane_if, next_of
+from fairvolt.control.batch.rows import LaneState
+from fairvolt.control.command.droop import SILENCE_S
+from fairvolt.control.mesh.sending import Links
 from fairvolt.control.rule import Lanes
 from fairvolt.control.rules.corridor.agree.draft import Draft
 from fairvolt.control.rules.corridor.claim.capping import Capping
@@ -33,7 +33,7 @@ from fairvolt.control.rules.corridor.options import Options
 from fairvolt.control.rules.corridor.plan import GIVEN_UP, NEVER, SPARE_RATIO
 from fairvolt.control.rules.corridor.regulators.terms import Terms
 from fairvolt.control.rules.corridor.thresholds import GIVEN_UP_S, LAPSE_S
-from fairvolt.control.sending import Links
+from fairvolt.control.sensing.reading import HIGH, LOW
 from fairvolt.control.view import LaneView
 from fairvolt.units import TICK_S
 

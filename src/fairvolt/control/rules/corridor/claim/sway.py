@@ -9,7 +9,7 @@ from typing import Annotated, Any
 import numpy as np
 
 from fairvolt.compiled import F32, cells, clip, compiled, inlined, maximum, minimum
-from fairvolt.control.rows import LaneState
+from fairvolt.control.batch.rows import LaneState
 from fairvolt.control.rules.corridor.claim.claims import Claims
 from fairvolt.control.rules.corridor.plan import NEVER, PLACE
 from fairvolt.control.settings import DISTRICTS

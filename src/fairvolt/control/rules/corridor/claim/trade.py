@@ -5,13 +5,13 @@ leaves the ratio table. The high side's own need still sets how much is spilled,
 """
 
 from fairvolt.compiled import F32, I64, Flag, clip, double, inlined, minimum
-from fairvolt.control.droop import PRESSED_PU
-from fairvolt.control.reading import LOW
-from fairvolt.control.rows import LaneState
+from fairvolt.control.batch.rows import LaneState
+from fairvolt.control.command.droop import PRESSED_PU
 from fairvolt.control.rules.corridor.claim.claims import Claims
 from fairvolt.control.rules.corridor.plan import NEVER, TRADE
 from fairvolt.control.rules.corridor.regulators.terms import Terms
 from fairvolt.control.rules.corridor.thresholds import EDGE_PU, TRADE_FADE_PER_S
+from fairvolt.control.sensing.reading import LOW
 from fairvolt.units import TICK_S
 
 _SPENT = 1.9

@@ -5,13 +5,13 @@ what is being spilled just then. If none does, the spill ends before it is harm.
 """
 
 from fairvolt.compiled import F32, compiled, double, inlined, integer, maximum, minimum
-from fairvolt.control.droop import PRESSED_PU
-from fairvolt.control.reading import HIGH
-from fairvolt.control.rows import LaneState
+from fairvolt.control.batch.rows import LaneState
+from fairvolt.control.command.droop import PRESSED_PU
 from fairvolt.control.rules.corridor.claim.claims import Claims
 from fairvolt.control.rules.corridor.plan import TRIAL, trial_ticks
 from fairvolt.control.rules.corridor.regulators.values import Pushes
 from fairvolt.control.rules.corridor.thresholds import EDGE_PU, FREE_SPILL, SPILLING
+from fairvolt.control.sensing.reading import HIGH
 from fairvolt.units import TICK_S
 
 _AMPLE_PU = 0.047  # the strain that it is sized for

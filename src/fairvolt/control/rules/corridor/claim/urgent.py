@@ -3,15 +3,15 @@
 import numpy as np
 
 from fairvolt.compiled import F32, compiled, inlined, integer, maximum, minimum, single, where
-from fairvolt.control.droop import PRESSED_PU
-from fairvolt.control.reading import BAND_PU, HIGH, LOW, direction_of
-from fairvolt.control.rows import LaneState
+from fairvolt.control.batch.rows import LaneState
+from fairvolt.control.command.droop import PRESSED_PU
 from fairvolt.control.rules.corridor.claim.claims import SLIDE_S, Claims
 from fairvolt.control.rules.corridor.frame import News
 from fairvolt.control.rules.corridor.need.values import Needs
 from fairvolt.control.rules.corridor.plan import GUARD, KNOTS, LIMIT, NEVER, PLACE, RESET, Ticks
 from fairvolt.control.rules.corridor.regulators.values import Pushes, as_fine_as
 from fairvolt.control.rules.corridor.thresholds import LAPSE_S, QUICK_S, SPILLING
+from fairvolt.control.sensing.reading import BAND_PU, HIGH, LOW, direction_of
 from fairvolt.units import RATIO_LIMIT, TICK_S, TICKS_PER_S, Array
 
 _TELLING_PU = 0.02  # with less strain, and the ratio on the move, a lane can tell little of its need

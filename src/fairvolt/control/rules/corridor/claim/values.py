@@ -5,7 +5,7 @@ from typing import Annotated, Any
 import numpy as np
 
 from fairvolt.compiled import F32, Flag, cells
-from fairvolt.control.rows import LaneState
+from fairvolt.control.batch.rows import LaneState
 from fairvolt.control.rules.corridor.plan import Ticks
 
 

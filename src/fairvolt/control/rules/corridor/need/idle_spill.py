@@ -5,12 +5,12 @@ from math import inf
 import numpy as np
 
 from fairvolt.compiled import F32, inlined, maximum, where
-from fairvolt.control.droop import PRESSED_PU
-from fairvolt.control.reading import HIGH
-from fairvolt.control.rows import LaneState
+from fairvolt.control.batch.rows import LaneState
+from fairvolt.control.command.droop import PRESSED_PU
 from fairvolt.control.rules.corridor.regulators.terms import Terms
 from fairvolt.control.rules.corridor.sense.values import Voltage
 from fairvolt.control.rules.corridor.thresholds import SOLAR_SHARE, SPILLING
+from fairvolt.control.sensing.reading import HIGH
 from fairvolt.units import TICK_S, Array
 
 _SETTLED_S = 4.0  # until then, it may be reckoning with a change that has yet to arrive

@@ -8,13 +8,13 @@ from math import nan
 import numpy as np
 
 from fairvolt.compiled import F32, Flag, Floats, clip, inlined, kernel, maximum, minimum, tiles, where, width
-from fairvolt.control.droop import PRESSED_PU
-from fairvolt.control.inverter_model import response_s
-from fairvolt.control.reading import HIGH, LOW, BySide, direction_of
-from fairvolt.control.rows import LaneState
+from fairvolt.control.batch.rows import LaneState
+from fairvolt.control.command.droop import PRESSED_PU
+from fairvolt.control.inverter.model import response_s
 from fairvolt.control.rules.corridor.regulators.terms import Terms
 from fairvolt.control.rules.corridor.sense.values import Voltage
 from fairvolt.control.rules.corridor.thresholds import QUICK_S, SHOCK_PU, SLIDE_POLL_S
+from fairvolt.control.sensing.reading import HIGH, LOW, BySide, direction_of
 from fairvolt.units import TICK_S, Array
 
 _SAMPLE_S = 0.75  # at least, or noise would hide the rate

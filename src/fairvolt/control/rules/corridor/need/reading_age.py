@@ -1,10 +1,10 @@
 """A reset asks who still needs a side. A polled reading from before it would bring a stale need back."""
 
 from fairvolt.compiled import F32, Flag, inlined, where
-from fairvolt.control.reading import HIGH, LOW
-from fairvolt.control.rows import LaneState
+from fairvolt.control.batch.rows import LaneState
 from fairvolt.control.rules.corridor.agree.values import Prior
 from fairvolt.control.rules.corridor.sense.values import Voltage
+from fairvolt.control.sensing.reading import HIGH, LOW
 from fairvolt.units import TICK_S
 
 

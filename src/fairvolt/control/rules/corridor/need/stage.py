@@ -3,10 +3,9 @@
 import numpy as np
 
 from fairvolt.compiled import F32, Floats, clip, inlined, kernel, maximum, minimum, tiles, where, width
-from fairvolt.control.droop import PRESSED_PU, SILENCE_S
-from fairvolt.control.inverter_model import response_s
-from fairvolt.control.reading import HIGH
-from fairvolt.control.rows import LaneState
+from fairvolt.control.batch.rows import LaneState
+from fairvolt.control.command.droop import PRESSED_PU, SILENCE_S
+from fairvolt.control.inverter.model import response_s
 from fairvolt.control.rule import Lanes
 from fairvolt.control.rules.corridor.act.values import Effort
 from fairvolt.control.rules.corridor.agree.values import Prior
@@ -20,6 +19,7 @@ from fairvolt.control.rules.corridor.regulators.terms import Terms
 from fairvolt.control.rules.corridor.regulators.values import Limits
 from fairvolt.control.rules.corridor.sense.values import Sensed, Voltage
 from fairvolt.control.rules.corridor.thresholds import EDGE_PU, LAPSE_S, SOLAR_SHARE
+from fairvolt.control.sensing.reading import HIGH
 from fairvolt.control.view import LaneView
 from fairvolt.units import SOLAR, TICK_S, Array
 

@@ -19,9 +19,8 @@ from fairvolt.compiled import (
     single,
     where,
 )
-from fairvolt.control.droop import PRESSED_PU
-from fairvolt.control.reading import BAND_PU, HIGH, LOW, BySide, FlagBySide, direction_of
-from fairvolt.control.rows import LaneState
+from fairvolt.control.batch.rows import LaneState
+from fairvolt.control.command.droop import PRESSED_PU
 from fairvolt.control.rules.corridor.act.values import Effort
 from fairvolt.control.rules.corridor.agree.values import Prior
 from fairvolt.control.rules.corridor.guard import RESERVE_GUARD_PU
@@ -30,6 +29,7 @@ from fairvolt.control.rules.corridor.regulators.terms import Terms
 from fairvolt.control.rules.corridor.regulators.values import Limits, Pushes
 from fairvolt.control.rules.corridor.sense.values import Sensed, Voltage
 from fairvolt.control.rules.corridor.thresholds import EDGE_PU, LAPSE_S, SOLAR_SHARE, SPILLING, SPREAD_SHARE
+from fairvolt.control.sensing.reading import BAND_PU, HIGH, LOW, BySide, FlagBySide, direction_of
 
 KEEP_PU = 0.001  # slack smaller than this is kept
 DROOPED_S = 2.0  # a push by droop is averaged over this time

@@ -4,12 +4,12 @@ It answers the jump and not the voltage, and then only lets go. A curve that is 
 """
 
 from fairvolt.compiled import F32, clip, inlined, maximum, minimum, where
-from fairvolt.control.inverter_model import response_s
-from fairvolt.control.reading import BAND_PU, HIGH, LOW, BySide
-from fairvolt.control.rows import LaneState
+from fairvolt.control.batch.rows import LaneState
+from fairvolt.control.inverter.model import response_s
 from fairvolt.control.rules.corridor.plan import SPARE_RATIO
 from fairvolt.control.rules.corridor.regulators.terms import STEPPERS_JUMP_PU
 from fairvolt.control.rules.corridor.sense.values import Voltage
+from fairvolt.control.sensing.reading import BAND_PU, HIGH, LOW, BySide
 from fairvolt.units import TICK_S, Array
 
 _JUMP_PU = 0.012  # a little more than a shock; whatever room it leaves adds to that

@@ -7,11 +7,11 @@ lane says nothing, and itself follows a sudden push only as fast as it has room.
 import numpy as np
 
 from fairvolt.compiled import F32, clip, inlined, maximum
-from fairvolt.control.reading import BAND_PU, BySide
-from fairvolt.control.rows import LaneState
+from fairvolt.control.batch.rows import LaneState
 from fairvolt.control.rules.corridor.regulators.terms import TAPS_PU_S
 from fairvolt.control.rules.corridor.regulators.values import Leeway
 from fairvolt.control.rules.corridor.sense.values import Voltage
+from fairvolt.control.sensing.reading import BAND_PU, BySide
 from fairvolt.units import TICK_S, Array
 
 TAPS_AIM_PU = 0.042  # over one tap from the limit, and nearer than member taps keep a bus by themselves

@@ -4,10 +4,10 @@ Its neighbors' doubt ends at the next shock, and there every capacitor that clos
 """
 
 from fairvolt.compiled import F32, Flag, inlined, maximum
-from fairvolt.control.droop import PRESSED_PU
-from fairvolt.control.reading import HIGH
-from fairvolt.control.rows import LaneState
+from fairvolt.control.batch.rows import LaneState
+from fairvolt.control.command.droop import PRESSED_PU
 from fairvolt.control.rules.corridor.sense.values import Voltage
+from fairvolt.control.sensing.reading import HIGH
 from fairvolt.units import TICK_S
 
 _JUMP_PU, _UNSHARED_S = 0.018, 8.0

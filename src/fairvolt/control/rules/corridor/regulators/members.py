@@ -5,14 +5,14 @@ from math import inf
 import numpy as np
 
 from fairvolt.compiled import F32, Flag, clip, inlined, maximum, where
-from fairvolt.control.reading import BAND_PU, HIGH, LOW, BySide
-from fairvolt.control.rows import LaneState
+from fairvolt.control.batch.rows import LaneState
 from fairvolt.control.rules.corridor.plan import SPARE_RATIO
 from fairvolt.control.rules.corridor.regulators.brace import Brace
 from fairvolt.control.rules.corridor.regulators.drag import NEAR_PU, TAPS_AIM_PU, Drag
 from fairvolt.control.rules.corridor.regulators.terms import TAPS_PU_S
 from fairvolt.control.rules.corridor.regulators.values import Leeway
 from fairvolt.control.rules.corridor.sense.values import Voltage
+from fairvolt.control.sensing.reading import BAND_PU, HIGH, LOW, BySide
 from fairvolt.control.view import LaneView
 from fairvolt.units import RATIO_LIMIT, TICK_S, Array
 

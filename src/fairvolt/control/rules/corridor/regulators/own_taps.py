@@ -10,14 +10,14 @@ from typing import Annotated, Any
 import numpy as np
 
 from fairvolt.compiled import F32, F64, Flag, cells, clip, fmax, inlined, maximum, minimum, where
-from fairvolt.control.reading import BAND_PU, HIGH, LOW, BySide, direction_of
-from fairvolt.control.rows import LaneState
+from fairvolt.control.batch.rows import LaneState
 from fairvolt.control.rules.corridor.agree.values import Prior
 from fairvolt.control.rules.corridor.plan import SPARE_RATIO
 from fairvolt.control.rules.corridor.regulators.terms import TAP_RANGE_PU, Terms
 from fairvolt.control.rules.corridor.regulators.waiting import can_wait
 from fairvolt.control.rules.corridor.sense.values import Voltage
 from fairvolt.control.rules.corridor.thresholds import EDGE_PU, GIVEN_UP_S, LAPSE_S
+from fairvolt.control.sensing.reading import BAND_PU, HIGH, LOW, BySide, direction_of
 from fairvolt.control.view import LaneView
 from fairvolt.units import RATIO_LIMIT, TICK_S, Array
 

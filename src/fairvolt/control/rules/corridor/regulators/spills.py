@@ -1,13 +1,13 @@
 """Beside regulators a lane's swing says little about a spill. This bounds what sun is spilled for, and for how long."""
 
 from fairvolt.compiled import F32, Flag, inlined, maximum, where
-from fairvolt.control.droop import PRESSED_PU
-from fairvolt.control.reading import HIGH
-from fairvolt.control.rows import LaneState
+from fairvolt.control.batch.rows import LaneState
+from fairvolt.control.command.droop import PRESSED_PU
 from fairvolt.control.rules.corridor.agree.values import Prior
 from fairvolt.control.rules.corridor.plan import SPARE_RATIO
 from fairvolt.control.rules.corridor.sense.values import Voltage
 from fairvolt.control.rules.corridor.thresholds import EDGE_PU, SOLAR_SHARE, SPILLING
+from fairvolt.control.sensing.reading import HIGH
 from fairvolt.units import RATIO_LIMIT, TICK_S, Array
 
 _FEEBLE_PU = 0.02  # of swing for all of the sun. Near a source, room is so dear that a lane keeps less

@@ -5,9 +5,8 @@ from math import inf
 import numpy as np
 
 from fairvolt.compiled import F32, Flag, inlined, kernel, maximum, minimum, tiles, where, width
-from fairvolt.control.droop import PRESSED_PU
-from fairvolt.control.reading import BAND_PU, HIGH, LOW, BySide, Reading, direction_of
-from fairvolt.control.rows import LaneState
+from fairvolt.control.batch.rows import LaneState
+from fairvolt.control.command.droop import PRESSED_PU
 from fairvolt.control.rule import Lanes
 from fairvolt.control.rules.corridor.act.values import Effort
 from fairvolt.control.rules.corridor.agree.values import Prior
@@ -19,6 +18,7 @@ from fairvolt.control.rules.corridor.regulators.terms import Terms
 from fairvolt.control.rules.corridor.regulators.values import Limits
 from fairvolt.control.rules.corridor.regulators.waiting import Waiting
 from fairvolt.control.rules.corridor.sense.values import Sensed
+from fairvolt.control.sensing.reading import BAND_PU, HIGH, LOW, BySide, Reading, direction_of
 from fairvolt.control.view import LaneView
 from fairvolt.units import RATIO_LIMIT, TICK_S, Array
 

@@ -6,8 +6,8 @@ from typing import Annotated, Any, NamedTuple
 import numpy as np
 
 from fairvolt.compiled import F32, Flag, Lane, cells, double, inlined, maximum, minimum, single, where
-from fairvolt.control.reading import LOW, BySide, FlagBySide
 from fairvolt.control.rules.corridor.sense.values import Voltage
+from fairvolt.control.sensing.reading import LOW, BySide, FlagBySide
 
 
 class Pushes(NamedTuple):

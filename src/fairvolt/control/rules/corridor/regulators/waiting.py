@@ -5,9 +5,9 @@ from math import inf
 import numpy as np
 
 from fairvolt.compiled import F32, Flag, inlined, minimum, where
-from fairvolt.control.droop import PRESSED_PU
-from fairvolt.control.inverter_model import response_s
-from fairvolt.control.rows import LaneState
+from fairvolt.control.batch.rows import LaneState
+from fairvolt.control.command.droop import PRESSED_PU
+from fairvolt.control.inverter.model import response_s
 from fairvolt.units import TICK_S, Array
 
 _WAITING_PU = 0.058  # short of harm

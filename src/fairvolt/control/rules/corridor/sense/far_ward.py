@@ -9,10 +9,10 @@ from typing import Annotated, Any
 import numpy as np
 
 from fairvolt.compiled import cells, clip, compiled, inlined, single, where
-from fairvolt.control.reading import Reading
-from fairvolt.control.rows import LaneState
+from fairvolt.control.batch.rows import LaneState
 from fairvolt.control.rules.corridor.frame import Said
 from fairvolt.control.rules.corridor.sense.shortfalls import NO_HELP_PERMILLE
+from fairvolt.control.sensing.reading import Reading
 from fairvolt.control.settings import NOBODY, ROW_LENGTH
 from fairvolt.units import TICK_S, Array
 

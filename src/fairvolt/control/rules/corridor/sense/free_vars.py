@@ -3,7 +3,7 @@
 import numpy as np
 
 from fairvolt.compiled import F32, fmax, inlined, maximum, where
-from fairvolt.control.rows import LaneState
+from fairvolt.control.batch.rows import LaneState
 from fairvolt.control.rules.corridor.frame import Said
 from fairvolt.control.rules.corridor.sense.raises import FIRST_PERMILLE
 from fairvolt.units import TICK_S, Array

@@ -3,10 +3,10 @@
 from math import inf
 
 from fairvolt.compiled import F32, Flag, clip, inlined, maximum, minimum, where
-from fairvolt.control.reading import Reading
-from fairvolt.control.rows import LaneState
+from fairvolt.control.batch.rows import LaneState
 from fairvolt.control.rules.corridor.frame import Said
 from fairvolt.control.rules.corridor.thresholds import LAPSE_S, SHOCK_PU
+from fairvolt.control.sensing.reading import Reading
 from fairvolt.control.view import LaneView
 from fairvolt.units import TICK_S, Array
 

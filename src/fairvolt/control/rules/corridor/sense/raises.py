@@ -7,11 +7,11 @@ announced too, and so is a cut while its zone spills, since that may end the nee
 import numpy as np
 
 from fairvolt.compiled import F32, inlined, maximum, minimum, where
-from fairvolt.control.reading import BySide
-from fairvolt.control.rows import LaneState
+from fairvolt.control.batch.rows import LaneState
 from fairvolt.control.rule import Lanes
 from fairvolt.control.rules.corridor.frame import Said
 from fairvolt.control.rules.corridor.sense.reports import MOST_LEAD_PU, leads_pu
+from fairvolt.control.sensing.reading import BySide
 from fairvolt.control.view import LaneView
 from fairvolt.units import TICK_S
 

@@ -9,7 +9,7 @@ from typing import Annotated, Any
 import numpy as np
 
 from fairvolt.compiled import F32, Flag, cells, inlined, maximum, minimum, where
-from fairvolt.control.rows import LaneState
+from fairvolt.control.batch.rows import LaneState
 from fairvolt.control.rule import Lanes
 from fairvolt.control.rules.corridor.frame import Said
 from fairvolt.control.rules.corridor.sense.raises import FIRST_PERMILLE

@@ -6,9 +6,9 @@ from typing import Annotated, Any
 import numpy as np
 
 from fairvolt.compiled import I32, Flag, cells, inlined, maximum, minimum, where
-from fairvolt.control.reading import HIGH, LOW, direction_of
-from fairvolt.control.rows import LaneState
+from fairvolt.control.batch.rows import LaneState
 from fairvolt.control.rules.corridor.frame import Said
+from fairvolt.control.sensing.reading import HIGH, LOW, direction_of
 from fairvolt.units import Array
 
 LEAD_PU = 0.004  # beyond the commissioned lead, for noise and the age of reports

@@ -6,9 +6,9 @@ So it tells what share of that help it gives, in the place of a raised rating.
 import numpy as np
 
 from fairvolt.compiled import F32, Flag, clip, inlined, maximum, minimum, single, where
-from fairvolt.control.reading import HIGH
-from fairvolt.control.rows import LaneState
+from fairvolt.control.batch.rows import LaneState
 from fairvolt.control.rules.corridor.sense.raises import FIRST_PERMILLE
+from fairvolt.control.sensing.reading import HIGH
 from fairvolt.control.view import LaneView
 from fairvolt.table import reach
 from fairvolt.units import BATTERY, Array

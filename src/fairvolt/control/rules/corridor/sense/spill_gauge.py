@@ -4,11 +4,11 @@ An overrated swing makes a spill come too slowly, and seem needed when it is not
 """
 
 from fairvolt.compiled import F32, Flag, inlined, maximum, minimum, where
-from fairvolt.control.reading import HIGH, Reading
-from fairvolt.control.rows import LaneState
+from fairvolt.control.batch.rows import LaneState
 from fairvolt.control.rules.corridor.agree.values import Prior
 from fairvolt.control.rules.corridor.regulators.terms import Terms
 from fairvolt.control.rules.corridor.thresholds import LEAST_SWING_SHARE, SHOCK_PU, SLIDE_POLL_S
+from fairvolt.control.sensing.reading import HIGH, Reading
 from fairvolt.units import TICK_S
 
 _FAR_OUT_PU, _WATCHED_S = 0.06, 30.0

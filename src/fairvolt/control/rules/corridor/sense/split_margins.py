@@ -5,8 +5,8 @@ it has neither, so the margins for low buses are put right here.
 from math import inf
 
 from fairvolt.compiled import F32, Flag, clip, inlined, minimum, where
-from fairvolt.control.reading import LOW, Reading
-from fairvolt.control.rows import LaneState
+from fairvolt.control.batch.rows import LaneState
+from fairvolt.control.sensing.reading import LOW, Reading
 from fairvolt.units import TICK_S, Array
 
 _LIFTED_PU, _MOST_UNSEEN_PU = 0.014, 0.008  # what the high branch's sun may add to its voltage, and hide of a margin

@@ -20,9 +20,8 @@ from fairvolt.compiled import (
     where,
     width,
 )
-from fairvolt.control.few import NONE, lane_if, next_of
-from fairvolt.control.reading import BAND_PU, HIGH, LOW, BySide
-from fairvolt.control.rows import LaneState
+from fairvolt.control.batch.few import NONE, lane_if, next_of
+from fairvolt.control.batch.rows import LaneState
 from fairvolt.control.rule import Lanes
 from fairvolt.control.rules.corridor.act.values import Effort
 from fairvolt.control.rules.corridor.agree.values import Prior
@@ -42,6 +41,7 @@ from fairvolt.control.rules.corridor.sense.voices import Voices
 from fairvolt.control.rules.corridor.sense.wards import Around, Rerated, Wards
 from fairvolt.control.rules.corridor.speak.values import Spoken
 from fairvolt.control.rules.corridor.thresholds import LAPSE_S, LEAST_SWING_SHARE, SPILLING
+from fairvolt.control.sensing.reading import BAND_PU, HIGH, LOW, BySide
 from fairvolt.control.view import LaneView
 from fairvolt.units import TICK_S, Array
 

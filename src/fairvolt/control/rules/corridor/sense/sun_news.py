@@ -9,8 +9,8 @@ from typing import Annotated, Any
 import numpy as np
 
 from fairvolt.compiled import F32, Flag, cells, clip, fmax, inlined, where
-from fairvolt.control.droop import SILENCE_S
-from fairvolt.control.rows import LaneState
+from fairvolt.control.batch.rows import LaneState
+from fairvolt.control.command.droop import SILENCE_S
 from fairvolt.control.rule import Lanes
 from fairvolt.control.rules.corridor.frame import Said
 from fairvolt.control.rules.corridor.sense.raises import FIRST_PERMILLE

@@ -6,10 +6,10 @@ from typing import Any, NamedTuple
 import numpy as np
 
 from fairvolt.compiled import F32, I64, Flag, Lane, clip, inlined, maximum, minimum
-from fairvolt.control.reading import HIGH, LOW, BySide, Reading, Swing, direction_of
-from fairvolt.control.rows import LaneState
+from fairvolt.control.batch.rows import LaneState
 from fairvolt.control.rules.corridor.frame import Id
 from fairvolt.control.rules.corridor.thresholds import LAPSE_S
+from fairvolt.control.sensing.reading import HIGH, LOW, BySide, Reading, Swing, direction_of
 
 
 class Voltage(Lane):

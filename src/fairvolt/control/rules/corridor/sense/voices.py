@@ -3,9 +3,9 @@
 import numpy as np
 
 from fairvolt.compiled import F32, I32, inlined, where
-from fairvolt.control.airtime import U64, is_crowded
-from fairvolt.control.names import count_names
-from fairvolt.control.rows import LaneState
+from fairvolt.control.batch.rows import LaneState
+from fairvolt.control.mesh.airtime import U64, is_crowded
+from fairvolt.control.mesh.names import count_names
 from fairvolt.control.rule import Lanes
 from fairvolt.control.rules.corridor.frame import Said
 from fairvolt.control.rules.corridor.thresholds import LAPSE_S

@@ -6,16 +6,25 @@ from typing import Annotated, Any, NamedTuple
 import numpy as np
 
 from fairvolt.compiled import F32, Flag, cells, compiled, inlined, maximum, minimum, single, where
-from fairvolt.control.airtime import all_speak
-from fairvolt.control.droop import PRESSED_PU
-from fairvolt.control.inverter_model import response_s
-from fairvolt.control.reading import BAND_PU, HIGH, LOW, BySide, Reading, direction_of, most_ward_margin_pu, pushed_pu
-from fairvolt.control.rows import LaneState
+from fairvolt.control.batch.rows import LaneState
+from fairvolt.control.command.droop import PRESSED_PU
+from fairvolt.control.inverter.model import response_s
+from fairvolt.control.mesh.airtime import all_speak
 from fairvolt.control.rules.corridor.frame import Id, Said, name_of
 from fairvolt.control.rules.corridor.sense.far_ward import FarWard
 from fairvolt.control.rules.corridor.sense.raises import FIRST_PERMILLE
 from fairvolt.control.rules.corridor.sense.reports import LEAD_PU
 from fairvolt.control.rules.corridor.thresholds import LAPSE_S, QUICK_S
+from fairvolt.control.sensing.reading import (
+    BAND_PU,
+    HIGH,
+    LOW,
+    BySide,
+    Reading,
+    direction_of,
+    most_ward_margin_pu,
+    pushed_pu,
+)
 from fairvolt.control.settings import BARE_WARDS, NOBODY
 from fairvolt.control.view import LaneView
 from fairvolt.units import TICK_S, Array

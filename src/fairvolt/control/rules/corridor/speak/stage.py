@@ -5,9 +5,10 @@ from typing import Annotated, Any, NamedTuple
 import numpy as np
 
 from fairvolt.compiled import F32, TILE, Flag, Indices, cells, compiled, inlined, kernel, tiles, where, width
-from fairvolt.control.droop import SILENCE_S
-from fairvolt.control.few import NONE, lane_if, next_of
-from fairvolt.control.rows import LaneState
+from fairvolt.control.batch.few import NONE, lane_if, next_of
+from fairvolt.control.batch.rows import LaneState
+from fairvolt.control.command.droop import SILENCE_S
+from fairvolt.control.mesh.sending import Links, Motives, Sending, is_linked
 from fairvolt.control.rule import Lanes
 from fairvolt.control.rules.corridor.act.values import Action
 from fairvolt.control.rules.corridor.agree.values import Agreed, Prior, Settled
@@ -17,7 +18,6 @@ from fairvolt.control.rules.corridor.speak.unsaid import Unsaid
 from fairvolt.control.rules.corridor.speak.values import Spoken
 from fairvolt.control.rules.corridor.speak.vouching import Vouching
 from fairvolt.control.rules.corridor.thresholds import LAPSE_S
-from fairvolt.control.sending import Links, Motives, Sending, is_linked
 from fairvolt.control.settings import NOBODY
 from fairvolt.control.view import LaneView
 from fairvolt.units import Array

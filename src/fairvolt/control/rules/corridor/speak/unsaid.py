@@ -6,8 +6,8 @@ In a crowd many claim much the same at once. Whoever hears that another has said
 import numpy as np
 
 from fairvolt.compiled import inlined
-from fairvolt.control.airtime import U64
-from fairvolt.control.rows import LaneState
+from fairvolt.control.batch.rows import LaneState
+from fairvolt.control.mesh.airtime import U64
 from fairvolt.control.rules.corridor.plan import KNOTS, SHAPE
 
 _ALL_NEEDS = np.uint64(2 ** np.prod(SHAPE) - 1)

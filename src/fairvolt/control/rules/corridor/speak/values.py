@@ -1,7 +1,7 @@
 """What speaking hands on to the next tick."""
 
 from fairvolt.compiled import Flag
-from fairvolt.control.rows import LaneState
+from fairvolt.control.batch.rows import LaneState
 from fairvolt.control.rules.corridor.frame import Id
 
 

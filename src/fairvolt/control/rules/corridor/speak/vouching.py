@@ -6,7 +6,7 @@ A frame does either by naming the ward. With a call it asks; without, it vouches
 from typing import Any
 
 from fairvolt.compiled import F32, compiled, inlined
-from fairvolt.control.rows import LaneState
+from fairvolt.control.batch.rows import LaneState
 from fairvolt.control.rules.corridor.frame import Id, News, Said, name_of
 from fairvolt.control.settings import NOBODY
 from fairvolt.units import TICK_S, Array

@@ -1,35 +1,0 @@
-# What no register tells
-
-These known issues of agents are left. Each was tried, or has two histories that show the same registers and need opposite answers.
-
-## A scale factor that changes just before a write
-
-A value that is read back before its enable is never in force magnified. So each command was tried as: off, value, read back, on.
-It was measured once each on the bench, the last two rows with answers of 30 ms and a poll of 1 s. The bench runs ten times faster than an inverter, so the dips would be shallower on a real one.
-
-| | as it is | read back first |
-|---|---|---|
-| most kvar for a magnified 1 kvar | 2.37 | 0.99 |
-| mean kW and kvar, for 2 and 0.9 | 2, 0.9 | 1.70, 0.54 |
-| mean and most kW of a 5 kW job, cut to 2 | 2, 2 | 2.45, 5 |
-
-The control is off for 15% of the time. That breaks the ramp and the cut at every poll, to prevent what `make pilot` met once in two cases, for 0.05 s, on inverters that change scale every 5 s. It was not kept.
-Values that are safe in the coarsest steps seen would give a tenth of what is asked, and to stop at the first change would end a cut. Neither helps with that first change.
-A scale factor is read-only, so no request can carry it along.
-
-## Two histories, one set of registers
-
-| issue | the other history | chosen, and why |
-|---|---|---|
-| A release undoes a limit that an installer set, and did not enable, while the box was down. | The box died under a limit of that value, which then lapsed. Its record cannot take each command. | Put it back. A death is the commoner, and a limit that is off holds nothing. |
-| A timer that the inverter lengthened stays, if the box dies before it has read that back. | The box died before its write, and an installer set that timer. | Leave it. An installer's next command would otherwise never end. |
-| A unit whose serial number changes in its first probe keeps its timers. | The address has passed to a neighbor's engaged inverter. | Write nothing. Without timers, that one's commands would never end. |
-| A thawed box ends its replacement's command, once. | That command is its own, and a poller keeps it alive. | End it, since it could drain a battery. |
-| A cloud at the latched limit makes a roof pass for a GEN24. | It is one. | Give it edges, or its limits would not be taken. |
-
-## What nothing can hold
-
-A dead box renews nothing, so only a lasting setting can hold its cut. A Fronius has none, and a battery's would bind its home in an outage.
-`WSet` is one power and no bound, so it holds a cut only by [stopping the job](power-only-on-need.md).
-A dead inverter takes no write, so a retirement that waited for its timers might never end.
-[The trial cap](bug-curves-and-caps-not-put-back.md#the-trial-cap-stays), [late writes](inflight-write-after-release.md) and [a GEN24's edge](edges-for-a-trim.md) have their own entries.

@@ -1,0 +1,1 @@
+"""What a run cost, in all and for each customer."""

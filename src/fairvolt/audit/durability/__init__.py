@@ -1,0 +1,1 @@
+"""Promise 4: durability of changes and orders."""

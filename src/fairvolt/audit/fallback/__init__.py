@@ -1,0 +1,1 @@
+"""Promise 5: fallback and standby curves."""

@@ -1,0 +1,1 @@
+"""Who was running, and who could hear whom."""

@@ -1,0 +1,1 @@
+"""Promise 6: no harm."""

@@ -1,0 +1,1 @@
+"""What the audit has found, and how it is shown."""

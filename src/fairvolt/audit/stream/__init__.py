@@ -1,0 +1,1 @@
+"""The record as it streams by, a second at a time."""

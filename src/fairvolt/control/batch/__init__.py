@@ -1,0 +1,1 @@
+"""Many controllers as one batch: its rows, its growth and its new settings."""

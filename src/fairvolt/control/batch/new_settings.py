@@ -1,0 +1,150 @@
+"""How a running controller takes new settings, without any part of it having code for that.
+
+Its lanes are built afresh twice, from the old settings and from the new. Where the two differ, a value follows from the
+settings, and the new one is taken. Every other value goes on as it is, unless its part is `voided_by` what has changed.
+"""
+
+from typing import Any, NamedTuple
+
+import numpy as np
+
+from fairvolt.compiled import Column, Lane
+from fairvolt.control.batch.rows import RowState, differing, is_field, taken
+from fairvolt.control.batch.whole_lanes import cell_groups, copy_lanes, gathered, replace_lanes, scatter
+from fairvolt.control.rule import Lanes
+from fairvolt.control.settings import NOBODY, Fleet
+from fairvolt.units import Array
+
+_RECORDED = ("id", "kind", "kva", "kw", "kwh", "soc")  # durable records count from these
+
+
+class Built(NamedTuple):
+    state: RowState
+    lanes: Lanes  # for which it was
+
+
+class _Match(NamedTuple):
+    """The lanes that go on with other settings: where they are in each state, and those settings before and after."""
+
+    running_rows: Array
+    first_rows: Array
+    rows: Array
+    old_settings: Array
+    settings: Array
+
+
+def changed_rows(old: Fleet, new: Fleet) -> Array:
+    """Whether each has other settings. Refuses what those cannot bring."""
+    if not np.array_equal(old.neighbors, new.neighbors):
+        raise ValueError("new settings must be for the same devices, with the same links")
+    changed = differing(old.settings, new.settings)
+    for name in _RECORDED:
+        if _differs(old.settings[name][changed], new.settings[name][changed]).any():
+            raise ValueError(f"new settings cannot change a device's {name}")
+    return changed
+
+
+def changed_roles(old: Fleet, new: Fleet) -> Array | bool:
+    """The same for their parts in the members' layer."""
+    assert old.regulating is not None and new.regulating is not None
+    return old.regulating.dtype != new.regulating.dtype or _rows_differ(old.regulating, new.regulating)
+
+
+def carry(running: Built, first: Built, new: Built) -> None:
+    """Lets `new` go on from `running`. Lanes with other settings began as in `first`, and the rest are only copied.
+
+    A relay's lane for another zone is a new one.
+    """
+    names, running_rows, rows = np.intersect1d(_names(running.lanes), _names(new.lanes), True, True)
+    _, at, first_rows = np.intersect1d(names, _names(first.lanes), True, True)
+    settings = taken(first.lanes.settings, first_rows), taken(new.lanes.settings, rows[at])
+    match = _Match(running_rows[at], first_rows, rows[at], *settings)
+    _carry_parts(running.state, first.state, new.state, match, (np.delete(running_rows, at), np.delete(rows, at)))
+
+
+def are_alike(first: RowState, new: RowState) -> bool:
+    """In what holds for a whole batch, such as the width of a table or whether any lane needs some step."""
+    return all(
+        are_alike(getattr(first, name), part)
+        if isinstance(part, RowState)
+        else _trait(getattr(first, name)) == _trait(part)
+        for name, part in vars(new).items()
+        if type(part) is not Column
+    )
+
+
+def _trait(part: Any) -> Any:
+    return part.shape if isinstance(part, np.ndarray) else part if np.isscalar(part) else None
+
+
+def implant(running: Any, count: int, rows: Array, new: Any) -> None:
+    """All lanes of `new` take the place of those `rows`, of `count`."""
+    if isinstance(new, Lane) and (len(running), len(new)) == (count, len(rows)):
+        replace_lanes(running, rows, new)
+    _implant_others(running, count, rows, new)
+
+
+def _implant_others(running: Any, count: int, rows: Array, new: Any) -> None:
+    """All but the cells in its tiles."""
+    for name, part in vars(new).items():
+        if isinstance(part, RowState | Lane):
+            (_implant_others if is_field(new, name) else implant)(getattr(running, name), count, rows, part)
+        elif isinstance(part, np.ndarray):
+            getattr(running, name)[rows, *map(slice, part.shape[1:])] = part
+
+
+def _carry_parts(
+    running: RowState, first: RowState, new: RowState, match: _Match, kept: tuple[Array, Array], is_tiled: bool = False
+) -> None:
+    """A part that `is_tiled` has had its cells carried with those of the whole."""
+    for setting in new.voided_by:
+        same = ~_rows_differ(match.old_settings[setting], match.settings[setting])
+        match = match if same.all() else _Match(*(taken(column, same) for column in match))
+    if isinstance(new, Lane) and not is_tiled:
+        _carry_cells(running, first, new, match, kept)
+    for name, fresh in vars(new).items():
+        if isinstance(fresh, RowState):
+            _carry_parts(getattr(running, name), getattr(first, name), fresh, match, kept, is_field(new, name))
+        elif isinstance(fresh, np.ndarray | Column) and not is_field(new, name):
+            values = fresh[match.rows]
+            began = _laid_over(values, getattr(first, name)[match.first_rows])
+            now = _laid_over(values, getattr(running, name)[match.running_rows])
+            fresh[match.rows] = np.where(_differs(began, values), values, now)
+            if len(kept[0]):
+                fresh[kept[1]] = getattr(running, name)[kept[0]]
+
+
+def _laid_over(values: Array, others: Array) -> Array:
+    """A table is as wide as its batch's widest row needs."""
+    values, shared = values.copy(), tuple(map(slice, map(min, values.shape, others.shape)))
+    values[shared] = others[shared]
+    return values
+
+
+def _carry_cells(running: Any, first: Any, new: Any, match: _Match, kept: tuple[Array, Array]) -> None:
+    fresh, began = gathered(new, match.rows), gathered(first, match.first_rows)
+    now = gathered(running, match.running_rows)
+    for size, group in cell_groups(new).items():
+        is_taken = fresh[size] != began[size]
+        for setting, cells in group.voided_by.items():
+            is_taken |= _rows_differ(match.old_settings[setting], match.settings[setting])[:, None] & cells
+        fresh[size] = np.where(is_taken, fresh[size], now[size])
+    if len(kept[0]):
+        copy_lanes(running, kept[0], new, kept[1])
+    scatter(new, match.rows, fresh)
+
+
+def _names(lanes: Lanes) -> Array:
+    """A controller's own lane keeps its name in any zone."""
+    return lanes.settings["id"].astype(np.uint64) << np.uint64(32) | np.where(lanes.own, NOBODY, lanes.settings["zone"])
+
+
+def _differs(old: Array, new: Array) -> Array:
+    if old.dtype.names:
+        fields = (_differs(old[name], new[name]) for name in old.dtype.names)
+        return np.any([field.any(axis=tuple(range(old.ndim, field.ndim))) for field in fields], axis=0)
+    return (old != new) & ((old == old) | (new == new))  # two NaNs are the same
+
+
+def _rows_differ(old: Array, new: Array) -> Array:
+    return np.asarray(_differs(old, new).any(axis=tuple(range(1, old.ndim))))

@@ -1,0 +1,1 @@
+"""The time of a host, and of a zone."""

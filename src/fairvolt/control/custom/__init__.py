@@ -1,0 +1,1 @@
+"""Rules as users name them: with options, or of their own making."""

@@ -1,0 +1,1 @@
+"""What a controller knows and learns of its own inverter."""

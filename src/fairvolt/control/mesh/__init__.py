@@ -1,0 +1,1 @@
+"""When a controller sends, and how its frames go on the air."""

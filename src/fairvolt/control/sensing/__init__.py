@@ -1,0 +1,1 @@
+"""The first half of a tick: from a measurement to what the rule is shown."""

@@ -1,0 +1,1 @@
+"""Following line switches, and checking what was told of them."""

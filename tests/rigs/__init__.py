@@ -1,0 +1,1 @@
+"""What tests and benchmarks share: grids, runs, drills and real processes."""
