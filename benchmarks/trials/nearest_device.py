@@ -1,4 +1,6 @@
-"""Which length of a branch finds the device that best sees a bus: `python -m benchmarks.trials.nearest_device [SCENARIO]`."""
+"""Which length of a branch finds the device that best sees a bus.
+
+Run `python -m benchmarks.trials.nearest_device [SCENARIO]`."""
 
 import numpy as np
 from arguments import arguments

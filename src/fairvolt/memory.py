@@ -42,7 +42,7 @@ def lasting_imports() -> Iterator[None]:
 
 
 def keep_heap_on_huge_pages() -> None:
-    """For a process that only works in virtual time. It gives nothing back from then on. journal/decisions/the-world-again.md"""
+    """For a process in virtual time, as it gives nothing back from then on. journal/decisions/the-world-again.md"""
     import numpy as np
 
     with suppress(AttributeError, MemoryError):  # only glibc has it

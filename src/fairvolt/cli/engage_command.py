@@ -10,7 +10,8 @@ def configure(parser: argparse.ArgumentParser) -> None:
     add_options(parser, timeout_s=180)
     parser.add_argument("--at-once", type=int, default=1, metavar="N", help="probes, which add up (default: 1)")
     # It holds the band when boxes die, where IEEE 1547's usual curve does not. Off since the curve that is there may be
-    # a condition of the home's connection: turn it on with the utility's consent. journal/decisions/standby-over-sunspec.md
+    # a condition of the home's connection: turn it on with the utility's consent.
+    # See journal/decisions/standby-over-sunspec.md
     parser.add_argument(
         "--replace-curve", action="store_true", help="put the standby curve in place of an enabled volt-var curve"
     )

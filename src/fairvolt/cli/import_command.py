@@ -51,7 +51,8 @@ def configure(parser: argparse.ArgumentParser) -> None:
         metavar="NAME",
         help="treat these generators or negative loads as solar inverters; * matches anything",
     )
-    # Lets events close such a tie. Off because only the user knows where it ends. journal/decisions/switching-feeders.md
+    # Lets events close such a tie. Off because only the user knows where it ends.
+    # See journal/decisions/switching-feeders.md
     parser.add_argument(
         "--tie",
         nargs="+",

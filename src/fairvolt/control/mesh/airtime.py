@@ -14,9 +14,8 @@ from fairvolt.units import TICK_S, Array
 
 CROWDED_S = 0.05  # of `round_s`: from here on, not all can afford to pass news on
 _DOUBLING_FLIGHTS = 1.5
-_LEAST_ROUND_S = (
-    0.01  # for links that share no air. A tighter budget there cost promises: journal/decisions/lean-protocol.md
-)
+# for links that share no air. A tighter budget there cost promises: journal/decisions/lean-protocol.md
+_LEAST_ROUND_S = 0.01
 _SAVED_FRAMES, _AMPLE_FRAMES = 10, 9
 
 U64 = Annotated[Any, cells(np.uint64)]

@@ -1,5 +1,6 @@
-"""A box seals its records, so that no neighbor that holds them can make one up. journal/bugs/a-stolen-box-forged-a-record.md
+"""A box seals its records, so that no neighbor that holds them can make one up.
 
+See journal/bugs/a-stolen-box-forged-a-record.md.
 The seal takes the lowest bits of `anchor_soc`, a millionth of a charge, so neighbors of any release store the record.
 """
 
