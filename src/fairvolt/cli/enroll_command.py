@@ -8,13 +8,13 @@ from fairvolt.scenario.model import DEVICE_LIMITS
 
 _TEXTS = ("bus", "kind", "zone", "program", "vars_only", "vars_first")
 _NUMBERS = ("kva", "kw", "kwh", "soc", "soc_min", "soc_max", "ramp_kw_s", "efficiency")
-_HARDWARE = ("lag_s", "poll_s", "dead_s", "kvar_gain", "takes_curve", "recorded_bus")
+_HARDWARE = ("lag_s", "poll_s", "dead_s", "kvar_gain", "takes_curve", "own_curve", "meter_error_pu", "recorded_bus")
 
 
 def configure(parser: argparse.ArgumentParser) -> None:
     add_options(parser, ", and for new ones the other columns of devices.csv")
     new = parser.add_argument_group("a device that is in no table", "as in devices.csv; the zone is found from the bus")
-    for name in (*_TEXTS, *_NUMBERS, "soc_reserve"):
+    for name in (*_TEXTS, *_NUMBERS, "soc_reserve", "most_spill"):
         new.add_argument(f"--{name.replace('_', '-')}", type=str if name in _TEXTS else float)
 
 

@@ -25,6 +25,15 @@ def dead_s(scenario: Scenario) -> Array:
     return _own_or_common(scenario, "dead_s")
 
 
+def meter_error_pu(scenario: Scenario) -> Array:
+    """The most that each meter may be off."""
+    return _own_or_common(scenario, "meter_error_pu")
+
+
+def most_spill(scenario: Scenario) -> Array:
+    return _own_or_common(scenario, "most_spill")
+
+
 def takes_curve(scenario: Scenario) -> Array:
     """One that ignores or reverses the vars asked of it cannot be trusted with a curve."""
     devices = scenario.devices

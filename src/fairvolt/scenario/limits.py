@@ -16,6 +16,7 @@ NEVER_S = 429_000_000  # 13.6 years: ticks have 32 bits, so here even a run with
 MAX_DELAY_MS = 60_000
 MAX_SEED = 2**32 - 1
 MAX_HOSTS = 10_000
+MAX_METER_ERROR_PU = 0.05
 TIMING_RANGES_S = {"lag_s": (0.0, 600.0), "poll_s": (0.1, 600.0), "dead_s": (0.0, 60.0)}  # of an inverter
 NARROWEST_BAND_PU = 0.04
 MAX_COLUMNS = 200

@@ -33,6 +33,7 @@ from fairvolt.scenario.model import (
 )
 from fairvolt.scenario.order_events import check_orders
 from fairvolt.scenario.overrides import apply_overrides, with_overrides
+from fairvolt.scenario.own_curves import curve_name, read_curves
 from fairvolt.scenario.plausibility import check_units
 from fairvolt.scenario.problems import Problems, quoted, read_text
 from fairvolt.scenario.run_clock import RunClock
@@ -45,7 +46,7 @@ from fairvolt.units import TICK_S, Array
 
 FORMAT = 1
 _DEFAULTS = {"duration_s": 200.0, "seed": 1, "source_pu": 1.0, "solar": 1.0, "load": 1.0}
-_SECTIONS = ("radio", "inverters", "regulators", "override", "day", "event")
+_SECTIONS = ("radio", "inverters", "regulators", "override", "curve", "day", "event")
 _TOP_KEYS: dict[str, keys.Check] = {
     "format": keys.whole(1, 10**6),
     "name": keys.text,
@@ -75,6 +76,8 @@ _INVERTER_KEYS = {
     "trip_s": keys.number(0, 600),
     **dict.fromkeys(("reenter_s", "reenter_ramp_s", "boot_s"), keys.number(0, 3600)),
     **dict.fromkeys(("cease", "vars_fade", "takes_curve"), keys.flag),
+    "meter_error_pu": keys.number(0, limits.MAX_METER_ERROR_PU),
+    "most_spill": keys.number(0, 1, share=True),
     "mode_change_s": keys.number(0, 300),
     **dict.fromkeys(("swing_error", "lag_error", "noise_error", "hops_error"), keys.number(0.01, 100)),
 }
@@ -137,12 +140,16 @@ def _read_settings(document: Mapping[str, Any], where: str, problems: Problems) 
     radio = keys.check_keys(top.get("radio", {}), _RADIO_KEYS, f"{where}, [radio]", problems)
     if radio.get("far_loss") and not radio.get("range_m"):
         problems.add(f"{where}, [radio], far_loss: needs range_m, the length of a link that loses this much more")
-    inverters = keys.check_keys(top.get("inverters", {}), _INVERTER_KEYS, f"{where}, [inverters]", problems)
+    curves = read_curves(top.pop("curve", []), where, problems)
+    a_curve = keys.one_of(*(curve.name for curve in curves))
+    inverter_keys = _INVERTER_KEYS | {"own_curve": lambda value: a_curve(curve_name(value))}
+    inverters = keys.check_keys(top.get("inverters", {}), inverter_keys, f"{where}, [inverters]", problems)
     regulators = keys.check_keys(top.get("regulators", {}), _REGULATOR_KEYS, f"{where}, [regulators]", problems)
     return top | {
         "radio": RadioSettings(**radio),
         "inverters": InverterSettings(**inverters),
         "regulators": RegulatorSettings(**regulators),
+        "curves": curves,
     }
 
 
@@ -164,7 +171,7 @@ def _load_folder(path: Path, any_units: bool) -> Scenario:
     with problems.collecting():
         buses = read_buses(_file(folder, "buses.csv"), problems)
     with problems.collecting():
-        devices, zones = read_devices(_file(folder, "devices.csv"), buses, zones, problems)
+        devices, zones = read_devices(_file(folder, "devices.csv"), buses, zones, settings["curves"], problems)
         if _file(folder, "links.csv").exists():
             links = read_links(_file(folder, "links.csv"), devices, problems)
     with problems.collecting():

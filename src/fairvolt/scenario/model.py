@@ -9,7 +9,8 @@ import numpy as np
 from fairvolt.errors import InputError
 from fairvolt.scenario.channels import CHANNELS, Channel
 from fairvolt.scenario.limits import NEVER_S
-from fairvolt.units import BATTERY, SOLAR, TICK_S, TICKS_PER_S, V_HIGH_PU, V_LOW_PU, Array
+from fairvolt.scenario.own_curves import BUILT_IN, NO_CURVE, OwnCurve
+from fairvolt.units import BATTERY, SENSOR, SOLAR, TICK_S, TICKS_PER_S, V_HIGH_PU, V_LOW_PU, Array
 
 RADIO_KINDS = ("radio", "partition", "silence", "heal")  # the events that act on links
 SWITCHGEAR_KINDS = ("open", "close")  # and on line switches
@@ -21,12 +22,13 @@ NO_PROGRAM, SELF_CONSUMPTION = range(2)
 RARE_DEVICE_NUMBERS = {
     **dict.fromkeys(("kw_min", "soc_reserve"), 0.0),
     **dict.fromkeys(("kw_max", "kvar_inject", "kvar_absorb"), np.inf),
-    **dict.fromkeys(("soc_target", "lag_s", "poll_s", "dead_s"), np.nan),
+    **dict.fromkeys(("soc_target", "lag_s", "poll_s", "dead_s", "meter_error_pu", "most_spill"), np.nan),
     "kvar_gain": 1.0,
 }
-DEVICE_LIMITS = ("kw_min", "kw_max", "kvar_inject", "kvar_absorb", "soc_target", "soc_reserve")  # a new device's
+# Those that a new device may have.
+DEVICE_LIMITS = ("kw_min", "kw_max", "kvar_inject", "kvar_absorb", "soc_target", "soc_reserve", "most_spill")
 DEVICE_DEFAULTS = {**RARE_DEVICE_NUMBERS, "takes_part": True, "takes_curve": np.nan, "recorded_bus": -1}
-DEVICE_DEFAULTS |= {"program": NO_PROGRAM, "vars_only": False, "vars_first": False}
+DEVICE_DEFAULTS |= {"program": NO_PROGRAM, "vars_only": False, "vars_first": False, "own_curve": -1}
 _LEFT_OUT: Any = None
 
 
@@ -79,6 +81,9 @@ class Devices:
     soc_reserve: Array = _LEFT_OUT  # batteries: the charge that their owners keep for an outage
     vars_only: Array = _LEFT_OUT  # batteries: their owners lend no kW
     vars_first: Array = _LEFT_OUT  # batteries: they give no kW until their zone needs the reserve
+    own_curve: Array = _LEFT_OUT  # index into `Scenario.curves`; -1 where the one in `InverterSettings` holds
+    meter_error_pu: Array = _LEFT_OUT  # these two are NaN where the value in `InverterSettings` holds
+    most_spill: Array = _LEFT_OUT
 
     def __post_init__(self) -> None:
         for name, default in DEVICE_DEFAULTS.items():
@@ -179,6 +184,9 @@ class InverterSettings:
     boot_s: float = 30.0  # a box that lost power with its bus starts this long after that is back
     takes_curve: bool = True  # it can hold a standby curve
     mode_change_s: float = 0.0  # from a lapse until that curve can have 90% of its full effect
+    own_curve: str = NO_CURVE.name  # what it follows on its own settings: the name of one of `Scenario.curves`
+    meter_error_pu: float = 0.0  # each meter has a fixed error of up to this much, either way
+    most_spill: float = 1.0  # the largest share of its sun that a roof gives up
 
 
 @dataclass(frozen=True)
@@ -237,6 +245,7 @@ class Scenario:
     installed_ids: tuple[int, ...] = ()  # of the devices that joined a running cluster
     as_loaded: "Scenario | None" = field(default=None, repr=False, compare=False)  # shows what a program has replaced
     line_switches: LineSwitches = NO_LINE_SWITCHES
+    curves: tuple[OwnCurve, ...] = BUILT_IN
 
     @property
     def ticks(self) -> int:
@@ -266,6 +275,14 @@ class Scenario:
             if event.kind == "program":
                 has_job[event.devices] = True
         return has_job & (self.devices.kind == BATTERY)
+
+    @property
+    def own_curve(self) -> Array:
+        """For each device, an index into `curves`. It is 0 for one that has none."""
+        names, own = [curve.name for curve in self.curves], self.devices.own_curve
+        if self.inverters.own_curve not in names:
+            raise InputError(f"{self.name}: own_curve is {self.inverters.own_curve!r}, not one of {', '.join(names)}")
+        return np.where(own < 0, names.index(self.inverters.own_curve), own) * (self.devices.kind < SENSOR)
 
     @property
     def enrolled_at_start(self) -> Array:

@@ -1,7 +1,7 @@
 """buses.csv, devices.csv and links.csv, read and checked."""
 
 import re
-from collections.abc import Mapping
+from collections.abc import Mapping, Sequence
 from pathlib import Path
 
 import numpy as np
@@ -10,6 +10,7 @@ from fairvolt.errors import InputError
 from fairvolt.scenario import limits
 from fairvolt.scenario.csv_table import Table, read_table
 from fairvolt.scenario.model import DEVICE_DEFAULTS, NO_PROGRAM, PROGRAMS, RARE_DEVICE_NUMBERS, Buses, Devices
+from fairvolt.scenario.own_curves import OwnCurve, curve_name
 from fairvolt.scenario.problems import Problems, quoted
 from fairvolt.scenario.tree import tops
 from fairvolt.units import BATTERY, ROW_KINDS, SENSOR, SOLAR, Array
@@ -19,8 +20,13 @@ DEVICE_NUMBERS = ("kva", "kw", "kwh", "soc", "soc_min", "soc_max", "ramp_kw_s", 
 DEFAULT_EFFICIENCY = 0.95
 OWNERS_WORDS = ("program", "vars_only", "vars_first")
 _A_PROGRAM = f"{PROGRAMS[1]} or empty (a schedule is an event)"
-_NOT_FOR_SOLAR = "is for batteries; solar may always be curtailed"
-_RARE_RANGES = {"soc_target": (0, 1), "soc_reserve": (0, 1), "kvar_gain": (-2, 2), **limits.TIMING_RANGES_S}
+_NOT_FOR_SOLAR = "is for batteries; a roof that is not to be curtailed has a `most_spill` of 0"
+_RARE_RANGES = {
+    **dict.fromkeys(("soc_target", "soc_reserve", "most_spill"), (0, 1)),
+    "kvar_gain": (-2, 2),
+    "meter_error_pu": (0, limits.MAX_METER_ERROR_PU),
+    **limits.TIMING_RANGES_S,
+}
 _YES = {"1", "1.0", "true", "yes", "y"}
 _NO = {"0", "0.0", "false", "no", "n", ""}
 
@@ -82,7 +88,7 @@ def _check_loops(table: Table, name: Array, parent: Array) -> None:
 
 
 def read_devices(
-    path: Path, buses: Buses | None, zones: tuple[str, ...], problems: Problems
+    path: Path, buses: Buses | None, zones: tuple[str, ...], curves: Sequence[OwnCurve], problems: Problems
 ) -> tuple[Devices, tuple[str, ...]]:
     """The devices, and `zones` with the others that they name. Without `buses`, checks what it can."""
     optional = ("zone", *DEVICE_NUMBERS, *DEVICE_DEFAULTS, "fleet_row")
@@ -121,6 +127,7 @@ def read_devices(
         program=_programs(table) * battery,
         vars_only=_yes_or_no(table, "vars_only") == 1,
         vars_first=(_yes_or_no(table, "vars_first") == 1) & battery,
+        own_curve=_own_curves(table, [curve.name for curve in curves]),
     )
     table.complain("vars_only", devices.vars_only & (kind == SOLAR), _NOT_FOR_SOLAR)
     outside = (devices.soc_target < devices.soc_min) | (devices.soc_target > devices.soc_max)
@@ -167,6 +174,12 @@ def _programs(table: Table) -> Array:
     named = {word: _program_named(word) for word in {*table.text("program"), *PROGRAMS}}
     meaning = {word: program for word, program in named.items() if program is not None}
     return table.lookup("program", meaning, _A_PROGRAM, optional=True)
+
+
+def _own_curves(table: Table, names: list[str]) -> Array:
+    named = {word: curve_name(word) for word in {*table.text("own_curve"), *names} - {""}}
+    meaning = {word: names.index(name) for word, name in named.items() if name in names}
+    return table.lookup("own_curve", meaning, f"one of {', '.join(names[:12])}", optional=True)
 
 
 def _ids(table: Table) -> Array:

@@ -15,6 +15,7 @@ from fairvolt.scenario import line_switches
 from fairvolt.scenario.events import event_table
 from fairvolt.scenario.load import FORMAT
 from fairvolt.scenario.model import PROGRAMS, RARE_DEVICE_NUMBERS, Scenario
+from fairvolt.scenario.own_curves import BUILT_IN
 from fairvolt.scenario.selection import Selector
 from fairvolt.scenario.tables import BUS_NUMBERS, DEVICE_NUMBERS
 from fairvolt.units import ROW_KINDS, Array
@@ -57,6 +58,7 @@ def _write_folder(scenario: Scenario, folder: Path) -> None:
         "[radio]\n" + toml_keys(asdict(scenario.radio)),
         "[inverters]\n" + toml_keys(asdict(scenario.inverters)),
         "[regulators]\n" + toml_keys(asdict(scenario.regulators)),
+        *("[[curve]]\n" + toml_keys(asdict(curve)) for curve in scenario.curves[len(BUILT_IN) :]),
         *("[[override]]\n" + toml_keys(override) for override in scenario.overrides),
     ]
     selector = Selector(scenario.buses, scenario.devices)
@@ -94,6 +96,8 @@ def write_tables(scenario: Scenario, folder: Path) -> None:
         columns["takes_part"] = np.where(devices.takes_part, "yes", "no")
     if not (unsaid := np.isnan(devices.takes_curve)).all():
         columns["takes_curve"] = np.where(unsaid, "", np.where(devices.takes_curve, "yes", "no"))
+    if (devices.own_curve >= 0).any():
+        columns["own_curve"] = np.array([*(curve.name for curve in scenario.curves), ""], object)[devices.own_curve]
     if devices.program.any():
         columns["program"] = np.array(PROGRAMS, object)[devices.program]
     for name in ("vars_only", "vars_first"):

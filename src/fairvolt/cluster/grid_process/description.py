@@ -10,7 +10,7 @@ from fairvolt.scenario.model import DEVICE_DEFAULTS, DEVICE_LIMITS
 from fairvolt.scenario.tables import DEFAULT_EFFICIENCY, DEVICE_NUMBERS, OWNERS_WORDS, owners_choices
 from fairvolt.units import BATTERY, KINDS, SENSOR
 
-_SHARES = ("soc", "soc_min", "soc_max", "soc_target", "soc_reserve", "efficiency")
+_SHARES = ("soc", "soc_min", "soc_max", "soc_target", "soc_reserve", "most_spill", "efficiency")
 _NEEDED = {"solar": ("kva", "kw", "ramp_kw_s"), "battery": DEVICE_NUMBERS[:-1], "sensor": ()}
 
 
