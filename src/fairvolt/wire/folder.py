@@ -20,9 +20,11 @@ from fairvolt.keys.machine import Machine
 from fairvolt.keys.store import SHARED_KEY, KeyStore
 from fairvolt.saving import write_whole
 from fairvolt.wire.addresses import Addresses, grid_number, read_addresses
+from fairvolt.wire.cells import Cells
 from fairvolt.wire.moves import Moves
 
 FORMAT, EDITIONS_FORMAT = 1, 3  # a release that notes no edition's id must not run one that has it. In 2 none has
+CELLS_FORMAT = 4  # a release that knows no cells would count other quorums
 FOLLOWING = "next"  # has the placement that a handover brings in
 PRIVATE_KEY, PUBLIC_KEY = "operator-key", "operator-key.pub"
 _OPTIONAL_TABLES = "switches.csv", "circuit.npz"  # of a scenario: they count if they are there
@@ -67,13 +69,16 @@ class ClusterFolder:
             found = plan["format"]
         except (OSError, ValueError, KeyError, TypeError) as error:
             raise InputError(f"{self.plan_path}: cannot be read ({error}); `fairvolt prepare` writes it") from error
-        require_format(self.plan_path, found, FORMAT, 2, EDITIONS_FORMAT)
+        require_format(self.plan_path, found, FORMAT, 2, EDITIONS_FORMAT, CELLS_FORMAT)
         return (
             {"edition": 0, "placement": 0, "spare": [], "last_id": -1, "passed_over": []}
             | {"edition_ids": {}, "coming_placement": 0, "changed_limits": {}}
             | plan
             | {"control": stored_rule(plan["control"])}
         )
+
+    def cells(self) -> Cells:
+        return Cells.in_plan(self.plan())
 
     def following(self) -> "ClusterFolder | None":
         """As it is after its handover, if this edition has one. Copying may have left an earlier edition's behind."""

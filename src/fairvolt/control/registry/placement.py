@@ -1,8 +1,9 @@
 """Which host each controller and each of its neighbors runs on."""
 
+from bisect import bisect_left
 from collections.abc import Iterable
 from dataclasses import dataclass, replace
-from itertools import filterfalse, islice
+from functools import cached_property
 
 import numpy as np
 
@@ -27,6 +28,7 @@ class Placement:
     count: int  # of hosts, in the whole cluster
     backups: int = BACKUP_HOSTS  # 0 where the radio is all that joins the hosts
     spare: frozenset[int] = frozenset()  # hosts with no devices: drained ones, and new ones before their handover
+    cell: tuple[int, ...] = ()  # the hosts of these rows' cell, ascending. None are named if the cluster is one cell
 
     @classmethod
     def of(cls, fleet: Fleet, hosts: Array, count: int) -> "Placement":
@@ -37,17 +39,22 @@ class Placement:
         return cls(hosts, neighbor_hosts, count)
 
     @classmethod
-    def ring(cls, count: int, spare: Iterable[int] = ()) -> "Placement":
+    def ring(cls, count: int, spare: Iterable[int] = (), cell: tuple[int, ...] = ()) -> "Placement":
         """With no rows, to tell which host backs up which."""
-        return cls(np.zeros(0), np.zeros(0), count, spare=frozenset(spare))
+        return cls(np.zeros(0), np.zeros(0), count, spare=frozenset(spare), cell=cell)
 
     def take(self, rows: Array) -> "Placement":
         return replace(self, hosts=self.hosts[rows], neighbor_hosts=self.neighbor_hosts[rows])
 
+    @cached_property
+    def cell_hosts(self) -> tuple[int, ...]:
+        """Those that have devices, ascending. They alone hold copies, and are asked."""
+        return tuple(host for host in self.cell or range(self.count) if host not in self.spare)
+
     @property
     def other_copies(self) -> int:
         """On how many hosts besides its own a record must be synced."""
-        return min(OTHER_COPIES, self.count - len(self.spare) - 1)
+        return min(OTHER_COPIES, len(self.cell_hosts) - 1)
 
     def backup_hosts(self, host: int) -> list[int]:
         """Those that hold copies for `host`, wherever its radio neighbors are."""
@@ -58,8 +65,9 @@ class Placement:
         return self._next_to(host, -1)
 
     def _next_to(self, host: int, way: int) -> list[int]:
-        others = ((host + way * step) % self.count for step in range(1, self.count))
-        return list(islice(filterfalse(self.spare.__contains__, others), self.backups))
+        ring, at = self.cell_hosts, bisect_left(self.cell_hosts, host + (way > 0)) - (way < 0)
+        nearest = (ring[(at + way * step) % len(ring)] for step in range(min(self.backups, len(ring))))
+        return [other for other in nearest if other != host]
 
     def other_neighbor_hosts(self, row: int) -> frozenset[int]:
         return frozenset(self.neighbor_hosts[row].tolist()) - {-1, int(self.hosts[row])}
