@@ -14,6 +14,7 @@ from rigs.runs.ordered_zones import NAMES, NOON, Ordered, crash, cut_hosts_apart
 from fairvolt.commissioning.placement import place
 from fairvolt.control.facts.catching_up import is_quorum
 from fairvolt.control.facts.holder import Holder
+from fairvolt.control.orders.doubts import Grounds
 from fairvolt.control.orders.order import Order, OrderKind
 from fairvolt.control.orders.signatures import public_key_of, signed
 from fairvolt.host.switch_desk import parse_switch
@@ -275,3 +276,15 @@ def test_the_radio_alone_brings_missed_orders_within_three_seconds():
         lacking_ticks += tick >= 150 and any(len(core.orders.in_force(each)) < 5 for each in range(len(NAMES)))
     assert lacking_ticks <= 110
     assert_mended(lacking_ticks <= 30, lacking_ticks)
+
+
+def test_a_start_asks_each_host_about_dozens_of_zones_in_one_letter():
+    zones = tuple(f"z{row}" for row in range(len(NAMES)))
+    scenario = sunny(5, zones=zones, devices=replace(NOON.devices, zone=np.arange(len(NAMES))))
+    cluster, letters = VirtualCluster(scenario, "corridor", np.arange(len(NAMES)) % 3, 3), []
+    core, run = cluster.node.core, RegionRun(scenario, cluster, lambda block: None)
+    core.orders.public_key, talk = public_key_of(KEY), core.catching_up.talk
+    core.catching_up.talk = lambda mail, *rest: letters.extend(mail) or talk(mail, *rest)
+    run.run()
+    assert all(core.catching_up.has_caught_up(row % 3, row, row, Grounds.MARK) for row in range(len(NAMES)))
+    assert len(letters) < len(zones)

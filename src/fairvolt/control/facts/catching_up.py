@@ -8,23 +8,35 @@ from collections import Counter, defaultdict
 from collections.abc import Callable, Collection, Iterable, Iterator, Mapping, Sequence
 from dataclasses import dataclass, field
 from functools import cache
+from typing import NamedTuple
+
+import numpy as np
 
 from fairvolt.control.facts.backlog import Backlog
 from fairvolt.control.facts.fact import Fact, decoded
 from fairvolt.control.facts.gossip import Facts
+from fairvolt.control.facts.holder import Holder, latest_among
+from fairvolt.control.facts.host_letters import (
+    Binder,
+    Flag,
+    Question,
+    no_news_in,
+    no_news_letter,
+    pages,
+    question_letters,
+    questions_in,
+)
 from fairvolt.control.orders.doubts import Grounds
 from fairvolt.control.registry.placement import OTHER_COPIES, Placement
-from fairvolt.control.registry.records import RECORD_LIMIT_BYTES
 from fairvolt.control.registry.transport import HostMail, Message, MessageType
 from fairvolt.units import Array
 
 _REPEAT_TICKS = 5
 _NEWS_TICKS = 10  # by when the operator has told all hosts that it can reach
-_IS_HOME, _LACKS_A_PAUSE, _IS_BLANK = 1, 2, 4  # bits of the byte that begins a question or an answer
 
 
 def is_about_catching_up(mail: HostMail) -> bool:
-    return mail.message.kind in (MessageType.FETCH_FACTS, MessageType.FACTS)
+    return mail.message.kind in (MessageType.FETCH_FACTS, MessageType.FACTS, MessageType.NO_NEWS)
 
 
 def is_quorum(silent: int, has_heard_home: bool) -> bool:
@@ -36,19 +48,45 @@ def is_quorum(silent: int, has_heard_home: bool) -> bool:
 class _Round:
     """One host's question about one zone."""
 
-    question: Message
+    question: Question
     silent: set[int]
     devices: set[int]
     handed: set[Fact]  # to those
     answers: int = 0
     has_heard_home: bool = False
     is_warned: bool = False  # by a host that has lost a pause of that zone
-    pages: dict[int, tuple[int, dict[int, bytes]]] = field(default_factory=dict)  # by host, with the whole's CRC
+    binders: dict[int, Binder] = field(default_factory=lambda: defaultdict(Binder))  # by host
     due_tick: int = 0
 
     @property
     def has_quorum(self) -> bool:
         return is_quorum(len(self.silent), self.has_heard_home)
+
+
+class _Stand(NamedTuple):
+    """What a host has to say of a zone."""
+
+    held: bytes
+    check: int
+    flags: int
+
+
+class _Holdings:
+    """What the hosts of a batch hold just now. Each host's devices are gone through once, however many ask."""
+
+    def __init__(self, facts: Facts, own: Array, placement: Placement) -> None:
+        self._facts, self._own, self._hosts = facts, own, placement.hosts
+        self.homes, self.encoded, self._holders = cache(self._homes), cache(self._encoded), cache(self._unlike_holders)
+
+    def _homes(self, host: int) -> set[int]:
+        return set(np.flatnonzero(np.bincount(self._own["zone"][self._hosts == host])).tolist())
+
+    def _encoded(self, host: int, zone: int) -> bytes:
+        holders = self._holders(host)
+        return b"".join(map(Fact.encode, latest_among(holders, zone))) if holders else b""
+
+    def _unlike_holders(self, host: int) -> list[Holder]:
+        return self._facts.unlike_holders(self._own["id"][self._hosts == host].tolist())
 
 
 class CatchingUp:
@@ -116,43 +154,57 @@ class CatchingUp:
             del self._news_ticks[key]
             self._asking.setdefault(key, set())
         mail = self.talk(arrived, own, running, placement) if arrived or self._asking else []
-        for round_ in self._rounds.values():
+        due = defaultdict[tuple[int, int], list[Question]](list)
+        for (host, _), round_ in self._rounds.items():
             if round_.silent and round_.due_tick <= self._tick:
                 round_.due_tick = self._tick + _REPEAT_TICKS
-                mail += (HostMail(other, round_.question) for other in sorted(round_.silent))
+                for other in round_.silent:
+                    due[host, other].append(round_.question)
+        for (host, other), questions in sorted(due.items()):
+            mail += (HostMail(other, letter) for letter in question_letters(host, questions))
         return mail
 
     def talk(self, arrived: Sequence[HostMail], own: Array, running: Array, placement: Placement) -> list[HostMail]:
         """The part of a step that needs no tick, so that a host answers while its grid process is down."""
-
-        def flags_of(host: int, zone: int) -> bytes:
-            is_home = bool(((placement.hosts == host) & (own["zone"] == zone)).any())
-            lacks_a_pause = (host, zone) in self._lost_pauses
-            return bytes([_IS_HOME * is_home | _LACKS_A_PAUSE * lacks_a_pause | _IS_BLANK * self.is_blank()])
+        holdings, is_blank = _Holdings(self._facts, own, placement), self.is_blank()
 
         @cache
-        def held_on(host: int, zone: int) -> bytes:
-            return b"".join(map(Fact.encode, self._facts.held_among(own["id"][placement.hosts == host].tolist(), zone)))
+        def stand_of(host: int, zone: int) -> _Stand:
+            is_home, lacks_a_pause = zone in holdings.homes(host), (host, zone) in self._lost_pauses
+            flags = Flag.IS_HOME * is_home | Flag.LACKS_A_PAUSE * lacks_a_pause | Flag.IS_BLANK * is_blank
+            return _Stand(held := holdings.encoded(host, zone), zlib.crc32(held), flags)
 
-        for (host, zone), devices in sorted(self._asking.items()):
-            self._begin(host, zone, devices, held_on(host, zone), flags_of(host, zone), placement)
-        self._asking.clear()
-        mail: list[HostMail] = []
-        for host, message in arrived:
-            if message.kind == MessageType.FACTS:
-                self._take_page(host, message)
-            elif _has_flag(message.body, _IS_BLANK) and self.is_blank() and not self.given_up:
-                continue  # or hosts that never had an order would be each other's quorum
-            else:
-                held = held_on(host, zone := message.device)
-                differs = zlib.crc32(held) != message.committed
-                mail += _pages(host, message, flags_of(host, zone) + held * differs)
-                if round_ := self._rounds.get((host, zone)):
-                    round_.is_warned |= _has_flag(message.body, _LACKS_A_PAUSE)
-                if differs and message.committed not in (0, self._told.get((host, zone, message.host))):
+        def answer(host: int, letter: Message) -> Iterator[HostMail]:
+            no_news = []
+            for zone, number, check, flags in (questions := questions_in(letter)):
+                if is_blank and flags & Flag.IS_BLANK and not self.given_up:
+                    continue  # or hosts that never had an order would be each other's quorum
+                stand = stand_of(host, zone)
+                news = stand.held if stand.check != check else b""
+                if news or len(questions) == 1:
+                    heading = Message(MessageType.FACTS, zone, number, host=host)
+                    yield from pages(letter.host, heading, bytes([stand.flags]) + news)
+                else:
+                    no_news.append((zone, number, stand.flags))
+                if flags & Flag.LACKS_A_PAUSE and (round_ := self._rounds.get((host, zone))):
+                    round_.is_warned = True
+                if check != (told := self._told.get((host, zone, letter.host), 0)):
+                    self._told[host, zone, letter.host] = check
+                if check not in (0, told, stand.check):
                     for device in own["id"][(placement.hosts == host) & running & self._facts.follows(zone)].tolist():
                         self.ask(host, device, [zone])
-                self._told[host, zone, message.host] = message.committed
+            if no_news:
+                yield HostMail(letter.host, no_news_letter(host, no_news))
+
+        for (host, zone), devices in sorted(self._asking.items()):
+            self._begin(host, zone, devices, stand_of(host, zone), placement)
+        self._asking.clear()
+        mail: list[HostMail] = []
+        for host, letter in arrived:
+            if letter.kind == MessageType.FETCH_FACTS:
+                mail += answer(host, letter)
+            else:
+                self._take_answers(host, letter)
         return mail
 
     def _will_do(self, round_: _Round, grounds: Grounds) -> bool:
@@ -163,43 +215,39 @@ class CatchingUp:
         is_waived = self.given_up > 0 and len(round_.silent) - self.given_up < OTHER_COPIES
         return is_waived or (grounds == Grounds.NONE and has_heard_some)
 
-    def _begin(self, host: int, zone: int, devices: set[int], held: bytes, flags: bytes, placement: Placement) -> None:
+    def _begin(self, host: int, zone: int, devices: set[int], stand: _Stand, placement: Placement) -> None:
         """Earlier answers say nothing of what has been acknowledged since."""
-        others, handed = set(range(placement.count)) - placement.spare - {host}, [*decoded(held)]
+        others, handed = set(range(placement.count)) - placement.spare - {host}, [*decoded(stand.held)]
         self._backlog.add(devices, handed if devices else ())
         if (earlier := self._rounds.get((host, zone))) and earlier.silent and earlier.devices:
             self._backlog.add(earlier.devices, [fact for fact in handed if fact not in earlier.handed])
             devices = devices | earlier.devices
         self._number = (self._number + 1) % 2**32
-        question = Message(MessageType.FETCH_FACTS, zone, self._number, zlib.crc32(held), host, body=flags)
+        question = Question(zone, self._number, stand.check, stand.flags)
         self._rounds[host, zone] = _Round(question, others, devices, set(handed))
 
-    def _take_page(self, host: int, page: Message) -> None:
-        round_ = self._rounds.get((host, page.device))
-        if not round_ or round_.question.version != page.version or page.host not in round_.silent:
-            return
-        check, parts = round_.pages.pop(page.host, (page.committed, {}))
-        parts = (parts if check == page.committed else {}) | {page.served_host: page.body}
-        if zlib.crc32(whole := b"".join(parts[at] for at in sorted(parts))) == page.committed:
-            round_.silent.remove(page.host)
-            round_.answers += 1
-            round_.has_heard_home |= _has_flag(whole, _IS_HOME)
-            round_.is_warned |= _has_flag(whole, _LACKS_A_PAUSE)
-            if round_.has_quorum:
-                self._settled[page.device] |= round_.devices
+    def _take_answers(self, host: int, letter: Message) -> None:
+        def awaiting(zone: int, number: int) -> _Round | None:
+            round_ = self._rounds.get((host, zone))
+            return round_ if round_ and round_.question.number == number and letter.host in round_.silent else None
+
+        if letter.kind == MessageType.NO_NEWS:
+            for zone, number, flags in no_news_in(letter):
+                if round_ := awaiting(zone, number):
+                    self._note_answer(round_, letter.host, flags)
+        elif (round_ := awaiting(letter.device, letter.version)) and (
+            whole := round_.binders[letter.host].whole_with(letter)
+        ):
+            self._note_answer(round_, letter.host, whole[0])
             news = [fact for fact in decoded(whole[1:]) if fact not in round_.handed]
             self._backlog.add(round_.devices, news)
             round_.handed.update(news)
-        else:
-            round_.pages[page.host] = page.committed, parts
 
-
-def _has_flag(body: bytes, flag: int) -> bool:
-    return bool(int.from_bytes(body[:1]) & flag)
-
-
-def _pages(host: int, question: Message, whole: bytes) -> Iterator[HostMail]:
-    check = zlib.crc32(whole)
-    for place, at in enumerate(range(0, len(whole), RECORD_LIMIT_BYTES)):
-        page = question.answer(MessageType.FACTS, host, whole[at : at + RECORD_LIMIT_BYTES])
-        yield HostMail(question.host, page._replace(committed=check, served_host=place))
+    def _note_answer(self, round_: _Round, other: int, flags: int) -> None:
+        round_.silent.remove(other)
+        round_.binders.pop(other, None)
+        round_.answers += 1
+        round_.has_heard_home |= bool(flags & Flag.IS_HOME)
+        round_.is_warned |= bool(flags & Flag.LACKS_A_PAUSE)
+        if round_.has_quorum:
+            self._settled[round_.question.zone] |= round_.devices

@@ -12,7 +12,7 @@ from fairvolt import chance
 from fairvolt.control.batch.rows import copied, every
 from fairvolt.control.facts.digests import Asking, Digests
 from fairvolt.control.facts.fact import FACT_LIMIT_BYTES, MOST_ZONES, NEVER_PASSED_ON, Fact, FactKind, Key, stored_fact
-from fairvolt.control.facts.holder import Holder
+from fairvolt.control.facts.holder import Holder, latest_among
 from fairvolt.control.facts.letters import Summary, bucket_of, is_about_facts
 from fairvolt.control.frames import Delivery, Mail, addressees
 from fairvolt.control.mesh.airtime import is_crowded
@@ -117,10 +117,14 @@ class Facts:
 
     def held_among(self, devices: Iterable[int], zone: int) -> list[Fact]:
         """The latest of each fact of that zone that any of them holds."""
+        return latest_among(self.unlike_holders(devices), zone)
+
+    def unlike_holders(self, devices: Iterable[int]) -> list[Holder]:
+        """One for each set of facts that those hold. Most of a zone hold the same, so these are few."""
+        if not (self._holders or self._of_stopped):
+            return []
         holders = (self._holders.get(device) or self._of_stopped.get(device) for device in devices)
-        unlike = {holder.marks(zone): holder for holder in holders if holder}
-        held = sorted({fact for holder in unlike.values() for fact in holder.of_zone(zone)})
-        return [*{fact.key: fact for fact in held}.values()]
+        return [*{holder.contents: holder for holder in holders if holder and holder.facts}.values()]
 
     def follows(self, zone: int) -> Array:
         """For each row, whether it takes that zone's facts."""

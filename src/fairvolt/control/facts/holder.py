@@ -18,6 +18,7 @@ class Holder:
         self.facts: dict[Key, Fact] = {}
         self.binding: dict[Key, Fact] = {}  # the orders among them that it may have to act on
         self._marks: dict[tuple[int, ...], list[int]] = {}  # XORed, by their zones
+        self.contents = 0  # the same for all who hold the same facts
         self.reader = Reader()
         self._unsynced: dict[tuple[int, int], Entry] = {}  # the latest write to each place on the disk
         self._outbox: dict[Key, bool] = {}  # True for news, and False for an answer
@@ -25,6 +26,9 @@ class Holder:
 
     def of_zone(self, zone: int) -> list[Fact]:
         return [fact for fact in self.facts.values() if fact.concerns({zone})]
+
+    def has_any_of(self, zone: int) -> bool:
+        return any(not zones or zone in zones for zones in self._marks)
 
     def buckets(self, zone: int) -> tuple[int, ...]:
         return tuple(mark >> 16 for mark in self.marks(zone))
@@ -44,6 +48,7 @@ class Holder:
             self._forget(earlier)
         self.facts[key] = fact
         self._marks.setdefault(fact.zones, [0] * BUCKETS)[bucket_of(fact)] ^= int.from_bytes(fact.mark)
+        self.contents ^= int.from_bytes(fact.mark)
         if may_bind(self.device, fact):
             self.binding[key] = fact
 
@@ -98,7 +103,15 @@ class Holder:
         del self.facts[fact.key]
         self.binding.pop(fact.key, None)
         self._marks[fact.zones][bucket_of(fact)] ^= int.from_bytes(fact.mark)
+        self.contents ^= int.from_bytes(fact.mark)
 
     def _written(self, entry: Entry) -> Entry:
         self._unsynced[entry.device, entry.version] = entry
         return entry
+
+
+def latest_among(holders: Iterable[Holder], zone: int) -> list[Fact]:
+    """The latest of each fact of that zone that any of them holds."""
+    unlike = {holder.marks(zone): holder for holder in holders if holder.has_any_of(zone)}
+    held = sorted({fact for holder in unlike.values() for fact in holder.of_zone(zone)})
+    return [*{fact.key: fact for fact in held}.values()]
