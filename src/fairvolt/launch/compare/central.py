@@ -58,6 +58,7 @@ class CentralControl(VirtualCluster):
     def _note_wires(self) -> None:
         region, self._network = self._live.wires.scenario, self._live.network
         plant, self._devices = Plant(region, self._network), region.devices
+        self._connected = plant.connected
         response_s = plant.lag_s + (1 + plant.delay_ticks.max(initial=0)) * TICK_S
         self._least = LeastRatio(region, plant.network, min(_DRIFT_PU_S * response_s, _HURRY_PU))
         self._spilling = LeastRatio(region, plant.network, min(_DRIFT_PU_S * response_s, _SPILL_PU))
@@ -87,7 +88,7 @@ class CentralControl(VirtualCluster):
         self._network.steppers = self._grid.steppers.copy()
         v_pu = self._network.voltages(p_kw, q_kvar, self._load, self._source_pu)
         if self._trips:
-            self._trips.see(self._network.at_devices(v_pu), self._enrolled)
+            self._trips.see(self._network.at_devices(v_pu), self._connected(self._enrolled))
         self._lately_pu[tick // TICKS_PER_S % _SHOCK_S], self._v_pu = self._v_pu, v_pu[self._buses]
         self._hurry_ticks -= 1
         self._hurry_ticks[self._bus_zone[abs(self._v_pu - self._lately_pu).max(axis=0) > SHOCK_PU]] = _HURRY_TICKS
@@ -103,8 +104,9 @@ class CentralControl(VirtualCluster):
         """A ratio for each lane: that of the zone in which its device is now."""
         own = slice(len(self._devices))  # the lanes after these only relay
         reach = Reach(*(getattr(view.reach, corner.name)[own] * self._obeying for corner in fields(Reach)))
-        scale = view.reach.kvar[own] / np.maximum(KVAR_SHARE * self._devices.kva, 1e-9) * self._enrolled
-        sun_kw = self._sun_kw * self._enrolled
+        connected, rated_kvar = self._connected(self._enrolled), np.maximum(KVAR_SHARE * self._devices.kva, 1e-9)
+        scale = np.where(self._enrolled, view.reach.kvar[own] / rated_kvar, connected)
+        sun_kw = self._sun_kw * connected
         if self._trips:
             reach, sun_kw = _in_service(self._trips, self._devices, reach, sun_kw)
         present = reach, sun_kw, self._load, self._source_pu, scale, None, self._grid.job_kw
