@@ -123,7 +123,7 @@ def _find_header(text: str, known: set[str]) -> _Header:
         top = io.StringIO(text[:_HEADER_WITHIN_CHARACTERS])
         reader = csv.reader(top, delimiter=delimiter, skipinitialspace=True)
         for row, cells in enumerate(islice(reader, _HEADER_WITHIN_ROWS), 1):
-            names = [re.sub(r"[\s_-]+", "_", cell.strip().lower()) for cell in cells]
+            names = [re.sub(r"[\s_-]*/[\s_-]*(?=time$)|[\s_-]+", "_", cell.strip().lower()) for cell in cells]
             if len(known.intersection(names)) > len(known.intersection(best.names)):
                 best = _Header(names, delimiter, row, top.tell())
     return best

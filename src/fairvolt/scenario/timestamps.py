@@ -51,6 +51,10 @@ def is_timestamp(cell: str) -> bool:
     return ":" in cell or bool(_DATE.match(cell))
 
 
+def is_date_alone(value: Any) -> bool:
+    return isinstance(value, str | date) and ":" not in str(value) and bool(re.search(r"\w\W+\w+\W+\w", str(value)))
+
+
 def day_of(cell: str) -> str:
     """The part of a timestamp that is its date."""
     clock = _CLOCK.fullmatch(cell)
