@@ -64,9 +64,8 @@ def configure(parser: argparse.ArgumentParser) -> None:
     parser.add_argument(
         "--day",
         type=int,
-        default=172,
         metavar="N",
-        help="the day of yearly load shapes that day/ follows (default: 172)",
+        help="day/ follows this day of yearly shapes (default: daily shapes, or else day 172 of yearly ones)",
     )
     parser.add_argument("--seed", type=int, default=1, help="for the placed fleet and the scenario (default: 1)")
     parser.add_argument(
@@ -192,7 +191,7 @@ def _check(args: argparse.Namespace) -> None:
     from fairvolt.scenario.limits import MAX_SEED
 
     problems = [f"--{name} must not be negative" for name in ("solar", "batteries") if getattr(args, name) < 0]
-    if not 1 <= args.day <= 366:
+    if args.day is not None and not 1 <= args.day <= 366:
         problems.append("--day must be from 1 to 366")
     if not 0 <= args.seed <= MAX_SEED:
         problems.append(f"--seed must be from 0 to {MAX_SEED}")

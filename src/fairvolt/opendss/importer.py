@@ -18,7 +18,7 @@ from fairvolt.opendss.layout import place_rows
 from fairvolt.opendss.line_switches import read_line_switches
 from fairvolt.opendss.loads import Loads, read_loads
 from fairvolt.opendss.rows import Rows
-from fairvolt.opendss.shapes import MIDSUMMER, DayProfile, read_load_profiles, read_source_profiles
+from fairvolt.opendss.shapes import DayProfile, read_load_profiles, read_source_profiles
 from fairvolt.opendss.steppers import Steppers
 from fairvolt.opendss.tree import Tree, grow_tree
 from fairvolt.opendss.twin import Opened
@@ -58,7 +58,7 @@ def import_feeder(
     order: FleetOrder,
     coordinates: Path | None = None,
     as_solar: Sequence[str] = (),
-    day_of_year: int = MIDSUMMER,
+    day_of_year: int | None = None,
     ties: Sequence[str] = (),
 ) -> Imported:
     """It counts 60 toward the progress of a command."""
@@ -69,7 +69,7 @@ def import_feeder(
     wires = Wires(feeder)
     progress.advance(15)
     rows = Rows(wires)
-    loads = read_loads(feeder, wires, rows)
+    loads = read_loads(feeder, wires, rows, yearly_first=day_of_year is not None)
     progress.advance(15)
     units, _ = own_units(feeder, wires, rows)
     feeder.note("Per unit is of their loads' rated voltage, not of their bus's base", rows.rebased)
@@ -108,12 +108,12 @@ def import_feeder(
     _name_the_rest(feeder, {f"line.{name}" for name in switches.get("line_switch_name", ())})
     buses = _buses(feeder, wires, rows, tree, loads.branches)
     progress.advance(15)
+    profiles, day_loads = read_load_profiles(feeder, loads, buses.name, day_of_year)
+    profiles += read_source_profiles(feeder, circuit, day_of_year)
     demand_kw = _home_demand_kw(feeder, wires, rows, loads, order)
     units += seeded_units(demand_kw, order.solar, order.batteries, order.solar_kw, order.seed)
     devices, zones = parted_by_supply(buses, *as_devices(units, buses), circuit.arrays())
     ratings = read_ratings(feeder, wires, circuit.switch_name.tolist())
-    profiles, day_loads = read_load_profiles(feeder, loads, buses.name, day_of_year)
-    profiles += read_source_profiles(feeder, circuit, day_of_year)
     scenario = Scenario(
         name=feeder.dss.Circuit.Name(),
         duration_s=200.0,

@@ -8,6 +8,7 @@ from fairvolt.units import Array
 
 _METERS_PER_DEGREE = 111_200.0
 _STATED_WITHIN, _GUESSED_WITHIN = 1.25, 2.5
+_LONGITUDE_FIRST, _LATITUDE_FIRST = "longitude and latitude", "latitude and longitude"
 _SPAN_M = 100.0  # for a line of unknown length
 
 
@@ -48,13 +49,39 @@ def _in_meters(feeder: Feeder, points: Array, tree: Tree, within: float) -> Arra
     scale = float(np.median(tree.length_m[measured] / span[measured])) if measured.any() else 1.0
     small = np.nanmax(np.abs(points)) <= 180 and np.nanmax(np.nanmax(points, axis=0) - np.nanmin(points, axis=0)) < 2
     if small and (scale > _METERS_PER_DEGREE / 4 or not measured.any()):
-        feeder.notes.append("Coordinates are read as longitude and latitude")
-        latitude = np.nanmean(points[:, 1]) if np.nanmax(np.abs(points[:, 1])) <= 90 else 0
-        return points * _METERS_PER_DEGREE * np.array([np.cos(np.radians(latitude)), 1])
+        return _from_degrees(feeder, points, tree, within)
     scale = next((unit_m for unit_m in (1.0, 0.3048) if 1 / within < scale / unit_m < within), scale)
     if scale != 1:
         feeder.notes.append(f"A unit of the coordinates is taken as {scale:.4g} m, to fit the lengths of the lines")
     return points * scale
+
+
+def _from_degrees(feeder: Feeder, points: Array, tree: Tree, within: float) -> Array:
+    """Longitude comes first, unless the other column cannot be a latitude or the lines' lengths say otherwise."""
+    maps = {
+        order: degrees * _METERS_PER_DEGREE * np.array([np.cos(np.radians(np.nanmean(degrees[:, 1]))), 1])
+        for order, degrees in ((_LONGITUDE_FIRST, points), (_LATITUDE_FIRST, points[:, ::-1]))
+        if np.nanmax(np.abs(degrees[:, 1])) <= 90
+    } or {_LONGITUDE_FIRST: points * _METERS_PER_DEGREE}
+    misfit = {order: _misfit(points_m, tree) for order, points_m in maps.items()}
+    usual, order = next(iter(maps)), min(misfit, key=misfit.__getitem__)
+    # Lines are longer than the crow flies, so a fit that is only somewhat better proves nothing.
+    if misfit[usual] < max(2 * misfit[order], np.log(within) / 2):
+        order = usual
+    feeder.notes.append(f"Coordinates are read as {order}")
+    if misfit[order] > np.log(_GUESSED_WITHIN):
+        feeder.warnings.append(
+            f"Read as {order}, the coordinates miss the lines' lengths by a factor of {np.exp(misfit[order]):.1f}, "
+            "so the map and the radio links may be wrong"
+        )
+    return maps[order]
+
+
+def _misfit(points_m: Array, tree: Tree) -> float:
+    """The logarithm of the factor between a line's length and its span on the map, in the mean over their meters."""
+    span_m = np.linalg.norm(points_m - points_m[tree.parent], axis=1)
+    length_m, span_m = (each[(tree.length_m > 0) & (span_m > 0)] for each in (tree.length_m, span_m))
+    return float(np.average(np.abs(np.log(length_m / span_m)), weights=length_m)) if len(span_m) else 0.0
 
 
 def _drawn(bus_of_row: Array, tree: Tree) -> Array:

@@ -74,7 +74,7 @@ class Loads:
         return v, branches["kva"].real * admittance * v**2
 
 
-def read_loads(feeder: Feeder, wires: Wires, rows: Rows) -> Loads:
+def read_loads(feeder: Feeder, wires: Wires, rows: Rows, yearly_first: bool) -> Loads:
     table, dead, elements, shares = [], [], [], []
     curves: dict[Curve, int] = {}
     named: dict[str, list[str]] = {}
@@ -83,7 +83,7 @@ def read_loads(feeder: Feeder, wires: Wires, rows: Rows) -> Loads:
         is_load = element.kind == "load"
         pairs, rated_v = branches(feeder, element)
         draws = _load_draws(feeder, element, named) if is_load else _generator_draws(feeder, element, named)
-        if any(draw.share for draw in draws) and (label := shape_label(feeder)):
+        if any(draw.share for draw in draws) and (label := shape_label(feeder, yearly_first)):
             shapes[element.name] = label
         wired = [tuple(wires.nodes(element)[0, conductors].tolist()) for conductors in pairs]
         supplied, supplied_v = rows.as_supplied(wired, rated_v)
@@ -105,9 +105,13 @@ def read_loads(feeder: Feeder, wires: Wires, rows: Rows) -> Loads:
     return loads
 
 
-def shape_label(feeder: Feeder) -> str:
+def shape_label(feeder: Feeder, yearly_first: bool) -> str:
     """Of the active element: `daily NAME`, `yearly NAME` or nothing."""
-    return next((f"{use} {name}" for use in ("daily", "yearly") if (name := feeder.text(use))), "")
+    daily, yearly = feeder.text("daily"), feeder.text("yearly")
+    # OpenDSS gives the daily shape for a yearly one that was never set.
+    if yearly and (not daily or (yearly_first and yearly != daily)):
+        return f"yearly {yearly}"
+    return daily and f"daily {daily}"
 
 
 def _warn_of_wrong_ratings(feeder: Feeder, wires: Wires, loads: Loads) -> None:

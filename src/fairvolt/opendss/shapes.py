@@ -4,6 +4,7 @@ from dataclasses import dataclass, replace
 
 import numpy as np
 
+from fairvolt.errors import InputError
 from fairvolt.grid.unbalanced.circuit import KVAR_ROWS, Circuit
 from fairvolt.opendss.feeder import Feeder
 from fairvolt.opendss.loads import Loads, shape_label
@@ -12,11 +13,12 @@ from fairvolt.scenario.day import HOME_LOAD_BY_HOUR
 from fairvolt.scenario.links import rows_of_each
 from fairvolt.units import TICK_S, TICKS_PER_S, Array
 
-MIDSUMMER = 172
+_MIDSUMMER = 172
 MOST_ROWS = 10_000_000  # of all profiles of kW, and of all of kvar
 _SAME_KVAR_PER_KW = 0.002
 _DAY_S = 86_400
 _LEAST_ROWS = 100  # of one profile: a day of quarter hours is never thinned
+_NO_READING_MARKS = (999, 9_999, 99_999, 999_999)
 _HOMES = ""  # the label of the shape of a load that has none
 
 
@@ -38,9 +40,9 @@ class _Shape:
 
 
 def read_load_profiles(
-    feeder: Feeder, loads: Loads, row_names: Array, day_of_year: int
+    feeder: Feeder, loads: Loads, row_names: Array, day_of_year: int | None
 ) -> tuple[list[DayProfile], dict[str, Array]]:
-    """A load follows its daily shape, or else that day of its yearly one, or else a day of homes.
+    """A load follows its shape, which for a yearly one is that day or midsummer, or else a day of homes.
 
     Loads on one bus add their kW. Where that is no multiple of the bus's load as shipped, within a profile's range,
     the day needs loads of other sizes; these are the arrays of circuit.npz that are returned too.
@@ -50,6 +52,8 @@ def read_load_profiles(
     feeder.note(
         "Shapes of one point or none, so their loads follow a day of homes in day/", sorted(read.keys() - shapes)
     )
+    if day_of_year is not None and not any(label.startswith("yearly") for label in shapes):
+        feeder.warnings.append(f"No load has a yearly shape, so --day {day_of_year} changes no load")
     if not shapes:
         return [], {}
     hours, levels = np.array(list(HOME_LOAD_BY_HOUR.items())).T
@@ -221,12 +225,12 @@ def _as_written(feeder: Feeder, load: str) -> tuple[float, float]:
     return kvar, kvar / kw if kw else np.tan(np.arccos(np.clip(factor, -1, 1))) if factor else 0.0
 
 
-def read_source_profiles(feeder: Feeder, circuit: Circuit, day_of_year: int) -> list[DayProfile]:
+def read_source_profiles(feeder: Feeder, circuit: Circuit, day_of_year: int | None) -> list[DayProfile]:
     """Each is a `source_pu`, which is the first source's voltage, and with which the others scale."""
     assert circuit.source_name is not None and circuit.source_pu is not None
     profiles, followed = [], []
     for source in feeder.elements("vsource"):
-        label, own = shape_label(feeder), circuit.source_name == source.name
+        label, own = shape_label(feeder, day_of_year is not None), circuit.source_name == source.name
         phase_kv = feeder.number("basekv") / (2 * np.sin(np.pi / source.phases) if source.phases > 1 else 1)
         shipped_pu = feeder.number("pu")  # the shape takes its place
         if not (own.any() and label and (shape := _read_shape(feeder, label, day_of_year))):
@@ -244,7 +248,7 @@ def read_source_profiles(feeder: Feeder, circuit: Circuit, day_of_year: int) -> 
     return profiles
 
 
-def _read_shape(feeder: Feeder, label: str, day_of_year: int) -> _Shape | None:
+def _read_shape(feeder: Feeder, label: str, day_of_year: int | None) -> _Shape | None:
     """`label` is the shape's name after `daily ` or `yearly `. As in OpenDSS, a shape repeats."""
     use, _, name = label.partition(" ")
     shapes = feeder.dss.LoadShape
@@ -261,16 +265,40 @@ def _read_shape(feeder: Feeder, label: str, day_of_year: int) -> _Shape | None:
     in_steps = not interval_s and feeder.text("interpolation") == "edge"
     if not in_steps:  # a jump takes a tick: between two points of one hour, or from the last point to one at hour 0
         times_s = times_s + TICK_S * (np.diff(times_s, prepend=0) == 0)
-    from_s = (day_of_year - 1) * _DAY_S * (use == "yearly")
+    from_s = ((day_of_year or _MIDSUMMER) - 1) * _DAY_S * (use == "yearly")
     clock_s = _bends_s(times_s, from_s, in_steps)
     of_kvar, is_actual = np.array(shapes.QMult()), bool(shapes.UseActual())
     has_own = len(of_kvar) == len(values) and (of_kvar.any() if is_actual else (of_kvar != values).any())
     passed = times_s.searchsorted((from_s + clock_s + TICK_S / 2) % times_s[-1], "right")
-    value, *own = (
-        np.r_[0, v][passed] if in_steps else np.interp(from_s + clock_s, times_s, v, period=times_s[-1])
-        for v in (values, of_kvar)[: 1 + has_own]
-    )
+
+    def on_the_day(v: Array) -> Array:
+        return np.r_[0, v][passed] if in_steps else np.interp(from_s + clock_s, times_s, v, period=times_s[-1])
+
+    columns = np.array([values, of_kvar][: 1 + has_own])
+    if (missing := np.any([_is_no_reading(column) for column in columns], axis=0)).any():
+        if missing.all() or (is_actual and missing[np.abs(np.nan_to_num(values)).argmax()]):
+            # OpenDSS has already made the largest point the kW of the shape's loads.
+            point = int(missing.argmax())
+            raise InputError(
+                f"{feeder.master}: point {point + 1:,} of the shape {name} is {values[point]:g}, which is no reading; "
+                "replace each such value with an estimate"
+            )
+        columns = np.array([np.interp(times_s, times_s[~missing], v[~missing], period=times_s[-1]) for v in columns])
+        if len(bridged_s := clock_s[on_the_day(missing) > 0.5]):
+            feeder.warnings.append(
+                f"The shape {name} has no reading at {len(bridged_s):,} of the day's points, from "
+                f"{bridged_s[0] / 3600:.4g} to {bridged_s[-1] / 3600:.4g} h, so day/ draws a straight line across them"
+            )
+    value, *own = map(on_the_day, columns)
     return _Shape(clock_s, value, is_actual, *own)
+
+
+def _is_no_reading(values: Array) -> Array:
+    """Loggers write nan for that, or a row of nines that lies far outside their readings."""
+    is_mark = np.isin(np.trunc(np.abs(values)), _NO_READING_MARKS)
+    readings = values[np.isfinite(values) & ~is_mark]
+    too_high = values > max(10 * readings.max(initial=0), 1000)
+    return ~np.isfinite(values) | is_mark & (too_high | (values < 2 * readings.min(initial=0)))
 
 
 def _bends_s(times_s: Array, from_s: float, in_steps: bool) -> Array:
