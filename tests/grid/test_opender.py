@@ -53,8 +53,10 @@ def test_vars_at_low_sun(sun, share):
 
 
 @pytest.mark.parametrize("v_pu", [0.93, 1.05, 1.08, 1.095])
-def test_volt_var_and_volt_watt(v_pu):
-    record = fairvolt.simulate(replace(roof((5, v_pu)), solar=0.85), control="ieee1547", jobs=1).devices()
+@pytest.mark.parametrize(("control", "own_curve"), [("ieee1547", "none"), ("none", "ieee1547")])
+def test_volt_var_and_volt_watt(v_pu, control, own_curve):
+    world = replace(roof((5, v_pu), own_curve=own_curve), solar=0.85)
+    record = fairvolt.simulate(world, control=control, jobs=1).devices()
     kw, kvar = theirs(record.v_pu, 0.85, QV_MODE_ENABLE=True, PV_MODE_ENABLE=True)
     assert_alike(record.p_kw.to_numpy(), kw, within=0.5)
     # OpenDER's vars also fade while volt-watt holds its output low; ours fade with the sun alone.

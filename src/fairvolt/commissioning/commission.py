@@ -26,7 +26,7 @@ from fairvolt.grid.network import Network, build_network
 from fairvolt.grid.unbalanced.network import UnbalancedNetwork
 from fairvolt.scenario.links import relay_lanes
 from fairvolt.scenario.model import Scenario
-from fairvolt.units import STEPPER, Array
+from fairvolt.units import SOLAR, STEPPER, Array
 
 
 def commission(scenario: Scenario) -> Fleet:
@@ -43,6 +43,8 @@ def commission(scenario: Scenario) -> Fleet:
     for name in ("soc_reserve", "vars_only", "vars_first"):
         settings[name] = getattr(devices, name)
     settings["has_job"], settings["soc_min"] = scenario.has_job, devices.soc_floor
+    settings["most_spill"] = np.where(devices.kind == SOLAR, hardware.most_spill(scenario), 1)
+    settings["has_own_curve"] = scenario.own_curve > 0
     settings["most_kvar"] = np.c_[devices.kvar_inject, devices.kvar_absorb]
     ends = np.r_[scenario.links, scenario.links[:, ::-1]].astype(np.intp)
     relay_rows, relay_zones = relay_lanes(scenario)

@@ -65,6 +65,8 @@ class Rule(RowState, ABC):
 
     voided_by: ClassVar[tuple[str, ...]] = ("zone",)
 
+    lets_go: ClassVar[bool] = False  # it leaves every inverter to its own curves
+
     hurries: ClassVar[bool] = False  # commands make up for a slow inverter's lag
 
     spares_next_phase: ClassVar[bool] = False  # a device holds back before it pulls another phase out of band

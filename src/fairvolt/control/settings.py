@@ -39,6 +39,8 @@ SETTINGS = np.dtype(
         ("has_job", "?"),  # a battery that follows its owner's program
         ("vars_only", "?"),  # a battery whose owner lends no kW
         ("vars_first", "?"),  # or none until its zone needs the reserve
+        ("most_spill", "<f4"),  # the largest share of its sun that a roof's owner gives up; 1 for other kinds
+        ("has_own_curve", "?"),  # its inverter follows curves of its own when it is left alone
         ("most_kvar", "<f4", 2),  # its own limits for injecting and absorbing, beside 0.44 kva
         ("ramp_kw_s", "<f4"),
         ("lag_s", "<f4"),
@@ -120,7 +122,7 @@ def blank_settings(count: int) -> Array:
     settings["soc_target"], settings["most_kvar"], settings["band_pu"] = np.nan, np.inf, (V_LOW_PU, V_HIGH_PU)
     settings["most_absorbed"], settings["ward"] = RATIO_LIMIT, NOBODY
     settings["next_phase_roofs"] = settings["bare_wards"] = settings["ward_row"] = NOBODY
-    settings["lightest_strain_pu"][:, 0] = 1
+    settings["lightest_strain_pu"][:, 0] = settings["most_spill"] = 1
     return settings
 
 

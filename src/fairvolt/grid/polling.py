@@ -71,12 +71,12 @@ class DeadTime:
     def motion(self) -> Motion:
         return {"taken": self._taken, "waiting": self._waiting}
 
-    def followed(self, tick: int, set_point: Array, unpolled: Array) -> Array:
-        """The kvar of `unpolled` devices is their own curve's, which waits for no poll."""
+    def followed(self, tick: int, set_point: Array, curves_kw: Array, curves_kvar: Array) -> Array:
+        """The last two flag the set-points that are a curve's, which waits for no poll."""
         beats, depth, (kw, kvar) = self._beats, len(self._waiting), set_point
         if not beats.every_tick:
-            _renew(self._taken[0], kw, polled := beats.polled(tick))
-            _renew(self._taken[1], kvar, polled | unpolled)
+            _renew(self._taken[0], kw, (polled := beats.polled(tick)) | curves_kw)
+            _renew(self._taken[1], kvar, polled | curves_kvar)
             set_point = self._taken
         if depth == 1:
             return set_point

@@ -8,6 +8,7 @@ import numpy as np
 from fairvolt.compiled import Doubles, Flags, Floats, Indices, array_of, clip, compiled, kernel
 from fairvolt.grid import hardware
 from fairvolt.grid.motion import Motion
+from fairvolt.grid.own_settings import Aims
 from fairvolt.grid.terminals import SetPoints, Terminals
 from fairvolt.scenario.model import Scenario
 from fairvolt.signals import CURVE, CURVE_STEP_PU
@@ -44,13 +45,17 @@ class Standby:
         own = self._followers
         return {"standby_ticks": own.standby_ticks, "lagged_kvar": own.lagged_kvar, "seen_pu": self._seen_pu}
 
+    @property
+    def seen_pu(self) -> Array:
+        return self._seen_pu
+
     def see(self, v_pu: Array) -> None:
         self._seen_pu = v_pu
 
-    def step(self, terminals: Terminals, scale: Array, energized: Array) -> None:
-        """After `Terminals.expire`."""
+    def step(self, terminals: Terminals, own_aims: Aims, scale: Array, energized: Array) -> None:
+        """After `OwnSettings.step`."""
         inputs = terminals.curve.view(CURVE), scale, terminals.committed.scale, energized, self._seen_pu
-        _follow(self._followers, terminals.held, *inputs, _response_shares(), self._pace)
+        _follow(self._followers, terminals.held, own_aims, *inputs, _response_shares(), self._pace)
 
 
 @cache
@@ -63,6 +68,7 @@ def _response_shares() -> Array:
 def _follow(
     own: _Followers,
     held: SetPoints,
+    own_aims: Aims,
     curves: _Curves,
     scale: Floats,
     committed_scale: Floats,
@@ -82,9 +88,13 @@ def _follow(
         most_kvar, lag_share = KVAR_SHARE * own.kva[row] * scale[row], own.lag_share[row]
         held_kvar = clip(_or_zero(np.float64(held.set_point[1, row])), -most_kvar, most_kvar)
         lagged = held_kvar if own.standby_ticks[row] == 1 else clip(own.lagged_kvar[row], -most_kvar, most_kvar)
-        curve, over_pu = curves[row], np.float64(v_pu[row] - 1.0)
-        wanted = (_share_of_kva(curve, 0, -over_pu) - _share_of_kva(curve, 1, over_pu)) * kva
-        move_kvar = min(response_shares[curve["response_ticks"]], lag_share) * (wanted - lagged)
+        if held.on_own_settings[row]:
+            kva_share, response_share = own_aims.kva_share[row], own_aims.response_share[row]
+        else:
+            curve, over_pu = curves[row], np.float64(v_pu[row] - 1.0)
+            kva_share = _share_of_kva(curve, 0, -over_pu) - _share_of_kva(curve, 1, over_pu)
+            response_share = response_shares[curve["response_ticks"]]
+        move_kvar = min(response_share, lag_share) * (kva_share * kva - lagged)
         if own.standby_ticks[row] * pace <= 1:  # as in OpenDER, a change of mode is a straight ramp
             move_kvar = clip(move_kvar, -pace * most_kvar, pace * most_kvar)
         # The response time is that of the output, so the set-point leads by the inverter's own lag.

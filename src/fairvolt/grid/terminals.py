@@ -16,7 +16,7 @@ from fairvolt.units import COMMAND_LIFE_TICKS, TICK_S, Array
 _NEVER = -(2**40)
 _OLDEST_TICKS = 255  # that an age shows
 _RISING = (("epoch", "start"), ("version", "scale", "enrolled"))  # each number, and what goes with it
-_OF_THE_COMMAND = ("set_point", "leased", "position", "epoch", "cited_tick", "on_standby")
+_OF_THE_COMMAND = ("set_point", "leased", "position", "epoch", "cited_tick", "on_standby", "on_own_settings")
 _SET, _START, _CURVE, _CURVE_AND_NEUTRAL = map(int, (Action.SET, Action.START, Action.CURVE, Action.CURVE_AND_NEUTRAL))
 _MARK = int(Action.MARK)
 
@@ -58,7 +58,8 @@ class SetPoints(NamedTuple):
     epoch: Uint32s
     cited_tick: Indices
     echoed_since_tick: Indices
-    on_standby: Flags
+    on_standby: Flags  # a curve moves its kvar
+    on_own_settings: Flags  # that curve is its own, which moves its kW too
     ramp_step: Floats
 
 
@@ -67,7 +68,7 @@ class Terminals:
 
     lasting = ("curve", "mark")
 
-    def __init__(self, ids: Array, ramp_kw_s: Array, enrolled: Array, takes_curve: Array) -> None:
+    def __init__(self, ids: Array, ramp_kw_s: Array, enrolled: Array, takes_curve: Array, has_own: Array) -> None:
         count = len(ids)
         self.ids = ids.astype(np.uint32)
         epoch, start, version, set_epoch = np.zeros((4, count), np.uint32)
@@ -80,9 +81,11 @@ class Terminals:
             cited_tick=np.full(count, _NEVER),
             echoed_since_tick=np.zeros(count, np.intp),
             on_standby=np.zeros(count, bool),
+            on_own_settings=np.zeros(count, bool),
             ramp_step=(ramp_kw_s * TICK_S).astype(np.float32),
         )
         self.takes_curve, self.curve = takes_curve, np.zeros(count, np.uint64)
+        self._has_own = has_own
         self.mark = np.zeros(count, np.uint32)
         self.refusals = np.zeros(len(REFUSALS), np.intp)
         self.commits = 0  # rises with each grant, and each new version, curve or mark
@@ -102,9 +105,10 @@ class Terminals:
         commands, curves = np.asarray(commands, COMMAND), (self.curve, self.takes_curve, self.mark)
         self.commits += _accept(self.ids, self.committed, self.held, *curves, commands, now_tick, self.refusals)
 
-    def expire(self, tick: int, enrolled: Array) -> Array:
-        """Moves expired set-points a step toward neutral, but for a curve's kvar. Returns each command's age."""
-        _expire(self.held, self.curve, enrolled, tick, age_ticks := np.empty(len(enrolled), np.uint8))
+    def expire(self, tick: int, enrolled: Array, connected: Array) -> Array:
+        """Moves expired set-points a step toward neutral, but for what a curve moves. Returns each command's age."""
+        age_ticks = np.empty(len(enrolled), np.uint8)
+        _expire(self.held, self.curve, enrolled, self._has_own, connected, tick, age_ticks)
         return age_ticks
 
     def resume(self, rows: Array | slice, now_tick: int) -> None:
@@ -197,6 +201,8 @@ def _accept(
             plates.version[row], plates.scale[row] = command["version"], command["scale"]
             plates.enrolled[row] = command["enrolled"] != 0
             commits += 1
+        if held.on_own_settings[row] and not plates.enrolled[row]:  # no controller has a say in it
+            kw, kvar = held.set_point[0, row], held.set_point[1, row]
         _hold(held, row, command, kw, kvar, now_tick)
     return commits
 
@@ -229,15 +235,20 @@ def _hold(held: SetPoints, row: int, command: Any, kw: float, kvar: float, now_t
 
 
 @kernel
-def _expire(held: SetPoints, curve: Uint64s, enrolled: Flags, tick: int, age_ticks: Uint8s) -> None:
+def _expire(
+    held: SetPoints, curve: Uint64s, enrolled: Flags, has_own: Flags, connected: Flags, tick: int, age_ticks: Uint8s
+) -> None:
     any_held = False
     for row in range(len(curve)):
         age_ticks[row] = min(tick - held.cited_tick[row], _OLDEST_TICKS)
-        held.on_standby[row] = (age_ticks[row] > COMMAND_LIFE_TICKS) & (curve[row] != 0) & enrolled[row]
+        has_lapsed = age_ticks[row] > COMMAND_LIFE_TICKS
+        is_left_alone = ~enrolled[row] | (has_lapsed & (curve[row] == 0))
+        held.on_own_settings[row] = on_own = has_own[row] & connected[row] & is_left_alone
+        held.on_standby[row] = on_own | (has_lapsed & (curve[row] != 0) & enrolled[row])
         has_kvar = (held.set_point[1, row] != 0) & ~held.on_standby[row]
-        any_held |= (age_ticks[row] > COMMAND_LIFE_TICKS) & ((held.set_point[0, row] != 0) | has_kvar)
+        any_held |= has_lapsed & ~on_own & ((held.set_point[0, row] != 0) | has_kvar)
     for row in range(len(curve) if any_held else 0):
-        if age_ticks[row] <= COMMAND_LIFE_TICKS:
+        if age_ticks[row] <= COMMAND_LIFE_TICKS or held.on_own_settings[row]:
             continue
         kw, kvar, step = held.set_point[0, row], held.set_point[1, row], held.ramp_step[row]
         if kw != 0 or (kvar != 0 and not held.on_standby[row]):

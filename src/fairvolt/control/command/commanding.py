@@ -24,7 +24,7 @@ from fairvolt.control.command import guards
 from fairvolt.control.command.droop import SILENCE_S
 from fairvolt.control.inverter.device import Device, Memory, Standing
 from fairvolt.control.view import LaneView
-from fairvolt.signals import OFF_GRID, ON_STANDBY_SINCE_START, Why
+from fairvolt.signals import OFF_GRID, ON_STANDBY, ON_STANDBY_SINCE_START, Why
 from fairvolt.table import LaneReach
 from fairvolt.units import BATTERY, KVAR_SHARE, KW_SHARE, TICK_S, Array
 
@@ -159,8 +159,10 @@ def _open_limits(device: Device, standing: Standing) -> None:
     unknown = np.isnan(standing.inverter_scale[row])
     scale = where(unknown, standing.scale[row] * standing.member[row], standing.inverter_scale[row]) * _ROUNDED_UP
     rated_kw = where(is_battery, minimum(device.lent_kw, KW_SHARE * device.kva), device.lent_kw)
-    most_kw = maximum(rated_kw * scale, abs(device.seen.cmd_kw) * unknown)
-    most_kvar = maximum(KVAR_SHARE * device.kva * scale, abs(device.seen.cmd_kvar) * unknown)
+    # One that is not enrolled may follow its own curves, and an enrollment ramps on from there.
+    covers = unknown | ((standing.inverter_scale[row] == 0) & (device.seen.position >= ON_STANDBY))
+    most_kw = maximum(rated_kw * scale, abs(device.seen.cmd_kw) * covers)
+    most_kvar = maximum(KVAR_SHARE * device.kva * scale, abs(device.seen.cmd_kvar) * covers)
     device.safe_kw.open(-most_kw, most_kw * is_battery)
     device.safe_kvar.open(-most_kvar, most_kvar)
 
@@ -228,7 +230,7 @@ def _is_estimated(device: Device, memory: Memory, finds_jobs: bool) -> bool:
 
 @inlined
 def _aim_within_reach(device: Device, reach: LaneReach) -> None:
-    device.kw = fmin(fmax(device.kw, -reach.absorb_limit_kw), reach.inject_limit_kw)
+    device.kw = fmin(fmax(device.kw, -reach.absorb_limit_kw * device.most_spill), reach.inject_limit_kw)
     device.kvar = fmin(fmax(device.kvar, -reach.kvar), reach.kvar)
 
 

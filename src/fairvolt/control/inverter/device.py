@@ -38,6 +38,7 @@ class Device(Lane):
     kind: U8
     kva: F32
     lent_kw: F32
+    most_spill: F32
     kwh: F64
     step: F32  # of its ramp, in a tick
     mid_band_pu: F32
@@ -69,7 +70,7 @@ class Device(Lane):
         self.lent_kw, self.step = settings["kw"] * ~settings["vars_only"], settings["ramp_kw_s"] * np.float32(TICK_S)
         self.mid_band_pu = settings["band_pu"].mean(axis=1)
         self.soc_target = np.where(np.isnan(settings["soc_target"]), settings["soc"], settings["soc_target"])
-        self.own_reserve = settings["soc_reserve"]
+        self.own_reserve, self.most_spill = settings["soc_reserve"], settings["most_spill"]
         self.follow_owners(settings, False, 0.0, np.inf, False)
 
     def follow_owners(

@@ -24,6 +24,7 @@ class Rating(NamedTuple):
     settling_ticks: int = 0  # an output that comes no nearer in this long has arrived
     lag_ticks: float = 0.0
     meter_share: float = 0.0  # a simulated meter is exact
+    has_own_curve: bool = False  # which it follows, within its rating, once it is retired
 
     def holds_command(self, record: Record, kw: float, kvar: float) -> bool:
         """The limits are a box, so a ramp from inside it to a point inside it stays inside."""
@@ -33,7 +34,8 @@ class Rating(NamedTuple):
 
     def excess(self, record: Record, measurement: np.void) -> float:
         """How far the output is past the rating, in kW or kvar, less rounding."""
-        kw, kvar, scale = float(measurement["p_kw"]), float(measurement["q_kvar"]), record.scale * record.enrolled
+        kw, kvar = float(measurement["p_kw"]), float(measurement["q_kvar"])
+        scale = record.scale * (record.enrolled or self.has_own_curve)
         # No command brings about what a roof gives by itself: in a sun over 1, or while it takes no part.
         most_kw = max(self.kw * scale, float(measurement["sun_kw"]) if self.kind == SOLAR else 0)
         sizes = abs(kw), abs(kvar), math.hypot(kw, kvar)

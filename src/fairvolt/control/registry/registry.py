@@ -357,7 +357,8 @@ class Registry:
         # A polled inverter takes a set-point at one beat, and shows the outcome at a later one.
         delay_s = 2 * max(float(own["poll_s"]) - TICK_S, 0) + float(own["dead_s"])
         ticks = round(delay_s / TICK_S), round((_STILL_S + float(own["lag_s"]) + delay_s) / TICK_S)
-        return Rating(int(own["kind"]), float(own["kva"]), float(own["kw"]), *ticks, float(own["lag_s"]) / TICK_S)
+        sizes, lag_ticks = (float(own["kva"]), float(own["kw"])), float(own["lag_s"]) / TICK_S
+        return Rating(int(own["kind"]), *sizes, *ticks, lag_ticks, has_own_curve=bool(own["has_own_curve"]))
 
     def _table_record(self, row: int) -> Record:
         own = self._settings[row]
