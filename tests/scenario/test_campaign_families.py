@@ -6,8 +6,10 @@ import pytest
 from rigs.grids.scenario_folders import assert_same
 
 from fairvolt.cli import main
+from fairvolt.grid import hardware
 from fairvolt.grid.network import build_network
 from fairvolt.launch.campaign.draw import draw_case
+from fairvolt.launch.campaign.traits import Wishes
 from fairvolt.opendss.accuracy import compare_with_opendss
 from fairvolt.scenario.load import load_scenario
 from fairvolt.scenario.members import with_regulators
@@ -83,3 +85,25 @@ def test_results_replace_only_results_and_outlast_an_interruption(tmp_path, monk
     for _ in range(2):
         assert main(["campaign", "--results", str(path)]) not in (0, 1, 2)
         assert '"seed": 7' in path.read_text()
+
+
+@pytest.mark.parametrize("family", ["brief", "hardware"])
+def test_real_meters_replace_the_timing_and_nothing_else(family):
+    for seed in range(8):
+        drawn, real = (draw_case(seed, family, wishes=Wishes(forced)).scenario for forced in ((), ("real-meters",)))
+        assert (hardware.poll_s(real) == 1).all() and (hardware.lag_s(real) == 2.2).all()
+        assert (real.inverters.step_pu, real.inverters.dead_s, real.inverters.meter_error_pu) == (0.00042, 0.5, 0)
+        assert np.array_equal(drawn.links, real.links) and len(drawn.events) == len(real.events)
+
+
+def test_a_territory_as_built_has_thin_fleets_and_long_runs():
+    pytest.importorskip("opendssdirect", reason="the extra `opendss` is not installed")
+    cases = [draw_case(seed, "as-built") for seed in range(12)]
+    worlds = [case.scenario for case in cases]
+    shares = [world.devices.takes_part.mean() for world in worlds]
+    assert min(shares) < 0.05 and max(shares) == 1
+    assert all(world.radio.channel and world.regulators.control == "own" for world in worlds)
+    assert all(world.inverters.poll_s == 1 and world.devices.takes_part[world.links].all() for world in worlds)
+    assert {world.inverters.own_curve for world in worlds} == {"none", "ieee1547"}
+    assert [world.duration_s >= 3600 for world in worlds] == [case.traits[0] == "hours" for case in cases]
+    assert max(world.duration_s for world in worlds) >= 3600

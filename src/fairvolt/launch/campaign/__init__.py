@@ -1,3 +1,4 @@
 """Many generated scenarios, each from one seed, simulated and audited."""
 
-FAMILIES = ("balanced", "brief", "hardware", "feeders", "feeders+hardware")
+FAMILIES = ("balanced", "brief", "hardware", "feeders", "feeders+hardware", "as-built")
+ON_FEEDERS = FAMILIES[3:]

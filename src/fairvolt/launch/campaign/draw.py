@@ -4,11 +4,12 @@ from collections.abc import Callable
 from dataclasses import dataclass, replace
 
 from fairvolt.errors import InputError
-from fairvolt.launch.campaign import FAMILIES
+from fairvolt.launch.campaign import FAMILIES, ON_FEEDERS
+from fairvolt.launch.campaign.as_built import draw_hours, draw_storm_losses, draw_territory
 from fairvolt.launch.campaign.dice import Dice
 from fairvolt.launch.campaign.faults import Events, draw_cuts, draw_dead_hosts, draw_liars, draw_outages
 from fairvolt.launch.campaign.feeders import PLOTS, draw_feeder, draw_member_faults, feeder_story
-from fairvolt.launch.campaign.hardware import draw_hardware
+from fairvolt.launch.campaign.hardware import draw_hardware, draw_real_meters
 from fairvolt.launch.campaign.programs import draw_programs
 from fairvolt.launch.campaign.stories import STORIES, Story
 from fairvolt.launch.campaign.switching import beside_each_other, draw_switching, wished_switching
@@ -32,7 +33,7 @@ def draw_case(seed: int, family: str = FAMILIES[0], regulators: str | None = Non
     """A seed has the same wires, weather and faults with and without hardware, and with either kind of regulators."""
     if family not in FAMILIES:
         raise InputError(f"family: must be one of {', '.join(FAMILIES)}, not {family!r}")
-    if regulators and "feeders" not in family:
+    if regulators and family not in ON_FEEDERS:
         raise InputError("regulators: only the families of feeders have them")
     wishes = wishes.within(family)
     traits: list[str] = []
@@ -40,24 +41,31 @@ def draw_case(seed: int, family: str = FAMILIES[0], regulators: str | None = Non
     def dice(aspect: str) -> Dice:
         return Dice(seed, aspect, traits, wishes)
 
-    switching, report = ("", "") if "feeders" in family else wished_switching(dice("switching"))
-    world, story, script = _draw_unbalanced(dice) if "feeders" in family else _draw_balanced(dice, bool(switching))
+    on_feeders, as_built = family in ON_FEEDERS, family == "as-built"
+    switching, report = ("", "") if on_feeders else wished_switching(dice("switching"))
+    world, story, script = _draw_unbalanced(dice) if on_feeders else _draw_balanced(dice, bool(switching))
     world = draw_planned_mesh(world, dice("planned mesh"))
     world = replace(world, name=f"campaign-{seed}", seed=seed)
+    if as_built:
+        world, day = draw_hours(draw_territory(world, dice("territory")), dice("hours"))
+        if day:
+            story, traits[:] = day, [traits[-1], *traits[1:-1]]  # in place of the short weather
     world = replace(world, source_pu=story.source_pu, solar=float(story.solar), load=story.load)
     faults = draw_cuts(world, dice("cuts")) + draw_liars(world, dice("liars")) + draw_outages(world, dice("outages"))
     world = _with_felt_events(world, story.events + faults)
     if "hardware" in family:
         world = draw_hardware(world, dice("hardware"))
+    world = draw_real_meters(world, dice("meters"), as_built)
     if switching:
         world, moves = draw_switching(world, switching, report, dice("switch moves"))
         faults += moves
     if script:
-        regulators = regulators or ("own", "member")[seed % 2]
+        regulators = regulators or ("own", "member")[seed % 2 and not as_built]
         traits.append(f"{regulators}-regulators")
         world = with_regulators(world, regulators)
         faults += draw_member_faults(world, dice("members"))
     faults += draw_dead_hosts(world, dice("dead hosts"))
+    faults += draw_storm_losses(world, dice("storm")) if as_built else []
     world, schedules = draw_programs(world, dice("programs"))
     world = _with_felt_events(world, story.events + faults + schedules)
     return Case(world, tuple(traits), script)

@@ -97,7 +97,11 @@ def some_time_s(world: Scenario, dice: Dice) -> float:
 
 
 def _some_devices(world: Scenario, dice: Dice, count: int) -> list[str]:
-    return dice.rng.choice(world.devices.name[world.devices.zone == 0], count, replace=False).tolist()
+    """With a box, and of the first zone if it has so many."""
+    devices = world.devices
+    names = devices.name[devices.takes_part & (devices.zone == 0)]
+    names = names if len(names) >= count else devices.name[devices.takes_part]
+    return dice.rng.choice(names, count, replace=False).tolist()
 
 
 def _one_side(world: Scenario, dice: Dice) -> list[str]:

@@ -11,6 +11,8 @@ from fairvolt.scenario.model import Scenario
 from fairvolt.units import BATTERY, SOLAR, TICK_S
 
 _ONE_VOLT_PU = 1 / 240
+_OTHER_TIMING = {"stepped-meters", "coarse-meters", "polled", "slow-poll", "dead-time", "standard-lag", "mixed-makes"}
+_OTHER_TIMING |= {"long-lag"}
 _OWN_MESHES = {"sparse-mesh", "long-range-mesh", "planned-mesh", "shared-radio"}
 
 
@@ -29,6 +31,18 @@ def draw_hardware(world: Scenario, dice: Dice) -> Scenario:
     if world.circuit is not None and dice.has("wrong-phase", 0.15):
         world = with_wrong_phases(world, dice.up_to(0.01, 0.1))
     return world
+
+
+def draw_real_meters(world: Scenario, dice: Dice, as_built: bool) -> Scenario:
+    """In place of any other timing. Outside a territory as built, only when forced."""
+    devices, inverters = world.devices, world.inverters
+    if dice.has("real-meters", as_built):
+        dice.traits[:] = [trait for trait in dice.traits if trait not in _OTHER_TIMING]
+        inverters = replace(inverters, step_pu=0.00042, poll_s=1.0, dead_s=0.5, lag_s=2.2)
+        lag_s, poll_s, dead_s = np.full((3, len(devices)), np.nan)
+        devices = replace(devices, lag_s=lag_s, poll_s=poll_s, dead_s=dead_s)
+    error_pu = dice.up_to(0.002, 0.01) * dice.has("meter-error", 0.6 * as_built)
+    return replace(world, devices=devices, inverters=replace(inverters, meter_error_pu=error_pu))
 
 
 def _draw_timing(world: Scenario, dice: Dice) -> Scenario:
