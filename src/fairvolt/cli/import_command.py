@@ -8,10 +8,13 @@ from dataclasses import replace
 from pathlib import Path
 from typing import TYPE_CHECKING
 
+import numpy as np
+
 from fairvolt.errors import InputError
 from fairvolt.files import Claim
 from fairvolt.progress import Progress
 from fairvolt.scenario.model import REGULATOR_CONTROLS, RegulatorSettings, Scenario
+from fairvolt.scenario.own_curves import BUILT_IN, curve_name
 from fairvolt.units import BATTERY, SOLAR
 
 if TYPE_CHECKING:
@@ -33,6 +36,21 @@ def configure(parser: argparse.ArgumentParser) -> None:
         type=float,
         metavar="KW",
         help="mean size of the placed solar, which batteries scale with (default: 7, or less to stay within the load)",
+    )
+    parser.add_argument(
+        "--boxes",
+        type=int,
+        metavar="N",
+        help="only N inverters, drawn by the seed, get a box; their roofs give up at most 10%% of their sun",
+    )
+    parser.add_argument(
+        "--own-curve",
+        nargs="?",
+        type=curve_name,
+        const="ieee1547",
+        default="none",
+        choices=[curve.name for curve in BUILT_IN],
+        help="what inverters follow by themselves, unless an InvControl of the feeder says (default: none)",
     )
     # `all` gives a larger fleet; no gain was measured. Off because it puts a roof on a lumped load or a plant, of which
     # J1 has four. Use it if those stand for homes. journal/bugs/misread-inputs.md
@@ -130,13 +148,28 @@ def _import(args: argparse.Namespace, draft: Path) -> tuple["Imported", Scenario
     scenario = replace(imported.scenario, regulators=RegulatorSettings(args.regulators))
     if args.band:
         scenario = replace(scenario, band_pu=tuple(args.band))
+    scenario = _as_built(scenario, args.own_curve, args.boxes)
     if args.zones == "section":
         scenario = with_zones_split_at_regulators(scenario)
     if args.links == "nearest":
         scenario = with_links_across_zones(scenario)
     write_folder(scenario, imported, draft, keep_links=args.links == "nearest")
-    scenario = load_scenario(draft)
-    return replace(imported, opened=None), scenario, compare_with_opendss(scenario, imported.opened)
+    written, scenario = scenario, load_scenario(draft)
+    return replace(imported, opened=None, scenario=written), scenario, compare_with_opendss(scenario, imported.opened)
+
+
+def _as_built(scenario: Scenario, own_curve: str, boxes: int | None) -> Scenario:
+    """In devices.csv, which all of the folder's scenarios share."""
+    from fairvolt.scenario.boxes import THIN_FLEETS_SPILL, with_boxes
+
+    if boxes is not None:
+        devices = (scenario := with_boxes(scenario, boxes)).devices
+        most_spill = np.where(devices.kind == SOLAR, THIN_FLEETS_SPILL, np.nan)
+        scenario = replace(scenario, devices=replace(devices, most_spill=most_spill))
+    if number := [curve.name for curve in BUILT_IN].index(own_curve):
+        numbers = np.where(scenario.devices.own_curve < 0, number, scenario.devices.own_curve)
+        scenario = replace(scenario, devices=replace(scenario.devices, own_curve=numbers))
+    return scenario
 
 
 def _print_contents(imported: "Imported") -> None:
@@ -157,6 +190,8 @@ def _print_contents(imported: "Imported") -> None:
     )
     for kind, label in ((SOLAR, "solar inverters"), (BATTERY, "batteries")):
         print(f"{(devices.kind == kind).sum():,} {label}, {devices.kw[devices.kind == kind].sum():,.0f} kW")
+    if not devices.takes_part.all() or scenario.own_curve.any():
+        print(f"{devices.takes_part.sum():,} have a box, and {(scenario.own_curve > 0).sum():,} curves of their own")
     for label, lines in (("note:", imported.notes), ("warning:", imported.warnings)):
         for line in lines:
             print(label, textwrap.shorten(line, _NOTE_WIDTH, placeholder=f" ... (all in {NOTES_FILE})"))
@@ -190,7 +225,8 @@ def _check(args: argparse.Namespace) -> None:
     from fairvolt.scenario import keys
     from fairvolt.scenario.limits import MAX_SEED
 
-    problems = [f"--{name} must not be negative" for name in ("solar", "batteries") if getattr(args, name) < 0]
+    counts = {name: getattr(args, name) or 0 for name in ("solar", "batteries", "boxes")}
+    problems = [f"--{name} must not be negative" for name, count in counts.items() if count < 0]
     if args.day is not None and not 1 <= args.day <= 366:
         problems.append("--day must be from 1 to 366")
     if not 0 <= args.seed <= MAX_SEED:

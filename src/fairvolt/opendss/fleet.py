@@ -38,6 +38,7 @@ class Unit:
     kw_max: float = np.inf
     kvar_inject: float = np.inf
     kvar_absorb: float = np.inf
+    own_curve: int = -1
 
 
 def own_units(feeder: Feeder, wires: Wires, rows: Rows) -> tuple[list[Unit], list[str]]:
@@ -125,7 +126,7 @@ def seeded_units(demand_kw: Array, solar: int, batteries: int, solar_kw: float |
 
 def as_devices(units: list[Unit], buses: Buses) -> tuple[Devices, tuple[str, ...]]:
     """With a zone for each phase."""
-    kinds = {"name": object, "bus": int, "kind": np.int8}
+    kinds = {"name": object, "bus": int, "own_curve": int, "kind": np.int8}
     columns: dict[str, Array] = {
         f.name: np.array([getattr(u, f.name) for u in units], kinds.get(f.name, float)) for f in fields(Unit)
     }

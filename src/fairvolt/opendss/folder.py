@@ -7,7 +7,7 @@ import numpy as np
 from fairvolt.opendss.importer import Imported
 from fairvolt.opendss.shapes import DayProfile
 from fairvolt.scenario.model import Scenario
-from fairvolt.scenario.write import toml_keys, write_scenario
+from fairvolt.scenario.write import curve_tables, toml_keys, write_scenario
 from fairvolt.units import Array
 
 NOTES_FILE = "import-notes.txt"
@@ -78,6 +78,8 @@ def write_folder(scenario: Scenario, imported: Imported, out: Path, keep_links: 
             buses = np.append(scenario.buses.name, (scenario.circuit or {}).get("day_kvar_row_name", []))
             for number, profile in enumerate(imported.day_profiles, 1):
                 text += _event(buses, profile, folder / f"{profile.kind}-{number}.csv")
+        if folder == out:  # the others find them beside the tables
+            text = "\n".join([text, *curve_tables(scenario)])
         (folder / "scenario.toml").write_text(text, encoding="utf-8")
     (out / NOTES_FILE).write_text("".join(f"{note}\n" for note in imported.warnings + imported.notes), encoding="utf-8")
 

@@ -17,6 +17,7 @@ from fairvolt.opendss.homes import lumped
 from fairvolt.opendss.layout import place_rows
 from fairvolt.opendss.line_switches import read_line_switches
 from fairvolt.opendss.loads import Loads, read_loads
+from fairvolt.opendss.own_curves import read_own_curves
 from fairvolt.opendss.rows import Rows
 from fairvolt.opendss.shapes import DayProfile, read_load_profiles, read_source_profiles
 from fairvolt.opendss.steppers import Steppers
@@ -29,7 +30,7 @@ from fairvolt.scenario.model import Buses, Scenario
 from fairvolt.scenario.supplies import parted_by_supply
 from fairvolt.units import Array
 
-_MODELLED = ("vsource", "load", "generator", "pvsystem", "storage", "regcontrol", "capcontrol")
+_MODELLED = ("vsource", "load", "generator", "pvsystem", "storage", "regcontrol", "capcontrol", "invcontrol")
 
 
 @dataclass(frozen=True)
@@ -71,7 +72,7 @@ def import_feeder(
     rows = Rows(wires)
     loads = read_loads(feeder, wires, rows, yearly_first=day_of_year is not None)
     progress.advance(15)
-    units, _ = own_units(feeder, wires, rows)
+    units, curves = read_own_curves(feeder, rows, own_units(feeder, wires, rows)[0])
     feeder.note("Per unit is of their loads' rated voltage, not of their bus's base", rows.rebased)
     feeder.note(
         "Per unit is of their bus's base, though their loads are rated a little otherwise", rows.rated_otherwise
@@ -126,6 +127,7 @@ def import_feeder(
         zones=zones,
         links=default_links(buses, devices),
         circuit=circuit.arrays() | ratings.arrays() | day_loads | switches | _rows_of_one_load(loads),
+        curves=curves,
     )
     _, drawn_kw = loads.drawn_kw(wires.pu)
     load_kw = loads.branches["kva"].real.clip(min=0).sum()

@@ -153,9 +153,19 @@ def _read_settings(document: Mapping[str, Any], where: str, problems: Problems) 
     }
 
 
+def _with_the_tables_curves(document: dict[str, Any], path: Path) -> dict[str, Any]:
+    """A devices.csv that several scenarios share names the curves of the scenario that lies beside it."""
+    folder = path.parent / str(document.get("tables", ""))
+    if "curve" in document or not folder.is_dir() or not (beside := _file(folder, "scenario.toml")).is_file():
+        return document
+    if beside.samefile(path) or "[[curve]]" not in read_text(beside, limits.MAX_TOML_BYTES):
+        return document
+    return document | {"curve": _read_toml(beside).get("curve", [])}
+
+
 def _load_folder(path: Path, any_units: bool) -> Scenario:
     problems = Problems()
-    document = _read_toml(path)
+    document = _with_the_tables_curves(_read_toml(path), path)
     settings = _read_settings(document, str(path), problems)
     day, utc_offset_s = _read_day(document, str(path), problems)
     clock = RunClock(np.inf if any_units else settings["duration_s"])

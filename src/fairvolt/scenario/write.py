@@ -58,7 +58,7 @@ def _write_folder(scenario: Scenario, folder: Path) -> None:
         "[radio]\n" + toml_keys(asdict(scenario.radio)),
         "[inverters]\n" + toml_keys(asdict(scenario.inverters)),
         "[regulators]\n" + toml_keys(asdict(scenario.regulators)),
-        *("[[curve]]\n" + toml_keys(asdict(curve)) for curve in scenario.curves[len(BUILT_IN) :]),
+        *curve_tables(scenario),
         *("[[override]]\n" + toml_keys(override) for override in scenario.overrides),
     ]
     selector = Selector(scenario.buses, scenario.devices)
@@ -70,6 +70,10 @@ def _write_folder(scenario: Scenario, folder: Path) -> None:
             _write_csv(folder / table["profile"], {"t_s": t_s, "value": value})
         sections.append("[[event]]\n" + toml_keys(table))
     (folder / "scenario.toml").write_text("\n".join(sections), encoding="utf-8")
+
+
+def curve_tables(scenario: Scenario) -> list[str]:
+    return ["[[curve]]\n" + toml_keys(asdict(curve)) for curve in scenario.curves[len(BUILT_IN) :]]
 
 
 def write_tables(scenario: Scenario, folder: Path) -> None:
