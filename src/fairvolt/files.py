@@ -28,6 +28,7 @@ from fairvolt.errors import InputError
 
 LIST = ".fairvolt-files"
 _DRAFT = ".fairvolt-draft"
+_HAS_NO_SYNC = errno.EINVAL, errno.ENOTSUP, errno.ENOSYS
 _BIG_BYTES = 1 << 20  # a larger file is not read again while its size and time are as listed
 _MOST_NAMED = 5
 _LONG_LIST_LINES = 16
@@ -275,11 +276,26 @@ def publish(folder: Path, draft: Path, path: Path, kind: str = "", must_last: bo
 def sync(*paths: Path) -> None:
     """Returns once these files, or the names in these folders, would survive a power cut."""
     for path in paths:
-        handle = os.open(path, os.O_RDONLY)
         try:
-            os.fsync(handle)
-        finally:
-            os.close(handle)
+            handle = os.open(path, os.O_RDONLY)
+            try:
+                os.fsync(handle)
+            finally:
+                os.close(handle)
+        except OSError as error:
+            # Some file systems keep names without being asked, or are never written, and have no such call.
+            if not (error.errno in _HAS_NO_SYNC and path.is_dir()):
+                raise OSError(error.errno, error.strerror, str(path)) from error
+
+
+def folders_naming(path: Path) -> list[Path]:
+    """Those to sync for a new file: its own, and the one above if we may have made its own there.
+
+    Above a box's data there may be a root that is read-only, has failed, or may not be listed.
+    """
+    folder = path.absolute().parent
+    may_be_new = not os.path.ismount(folder) and os.access(folder.parent, os.R_OK | os.W_OK)
+    return [folder, folder.parent] if may_be_new else [folder]
 
 
 def append_lines(path: Path, lines: Iterable[Mapping[str, Any]]) -> None:

@@ -7,7 +7,7 @@ from collections.abc import Callable
 from pathlib import Path
 from typing import ClassVar, Generic, TypeVar
 
-from fairvolt.files import numbered, sync
+from fairvolt.files import folders_naming, numbered, sync
 from fairvolt.logs import log
 
 State = TypeVar("State")
@@ -95,7 +95,7 @@ def write_whole(path: Path, content: bytes, secret: bool = False) -> None:
     draft.write_bytes(content)
     sync(draft)
     draft.replace(path)
-    sync(*path.absolute().parents[:2])  # the folder may be new, too
+    sync(*folders_naming(path))
 
 
 def append_synced(path: Path, content: bytes) -> None:
@@ -107,7 +107,7 @@ def append_synced(path: Path, content: bytes) -> None:
 def is_synced(path: Path) -> bool:
     """What a start reads may be of a save that failed, or was killed before its sync."""
     try:
-        sync(path, *path.absolute().parents[:2])
+        sync(path, *folders_naming(path))
     except OSError as error:
         return isinstance(error, FileNotFoundError)
     return True

@@ -21,9 +21,11 @@ from urllib.parse import urlsplit
 from fairvolt.errors import InputError
 
 CONNECTIONS_LIMIT = 128
+SERVER_NAME = "fairvolt"  # in each answer, since the first release
 
 _REQUEST_LIMIT_BYTES = 16_384
 _READ_LIMIT_S = 3.0
+_INTERFACE_CHECK_S = 1.0
 _MOST_KEPT = 3 * CONNECTIONS_LIMIT // 4
 _TLS_HANDSHAKE = b"\x16"  # no method of HTTP begins so
 
@@ -74,7 +76,8 @@ class HttpServer(socketserver.ThreadingTCPServer, ABC):
     def __init__(self, address: tuple[str, int]) -> None:
         self.connections: set[Any] = set()
         self._room = threading.BoundedSemaphore(CONNECTIONS_LIMIT)
-        self.address_family, *_, found = socket.getaddrinfo(address[0], None, type=socket.SOCK_STREAM)[0]
+        self._name = address[0]
+        self.address_family, *_, found = socket.getaddrinfo(self._name, None, type=socket.SOCK_STREAM)[0]
         with_interface: Any = (*address, *found[2:])
         super().__init__(with_interface, _Handler)
         self.port = self.server_address[1]
@@ -117,14 +120,31 @@ class HttpServer(socketserver.ThreadingTCPServer, ABC):
     def handle_error(self, request: Any, client_address: Any) -> None:
         _log.exception("cannot answer an HTTP request")
 
+    def server_activate(self) -> None:
+        super().server_activate()
+        self.socket.settimeout(_INTERFACE_CHECK_S if "%" in self._name else None)
+
+    def _follow_interface(self) -> None:
+        """A socket on a link-local address is deaf for good once its interface has been made anew."""
+        with contextlib.suppress(OSError):
+            ip, _, *scope = socket.getaddrinfo(self._name, None, type=socket.SOCK_STREAM)[0][4]
+            if (address := (ip, self.port, *scope)) != self.socket.getsockname():
+                stale, self.socket = self.socket, socket.create_server(address, family=self.address_family)
+                stale.close()
+                self.server_activate()
+
     def _accept(self) -> None:
         # Not serve_forever, which wakes to poll: an idle host should use no CPU here.
         while self._room.acquire() and not self.is_closed:
             try:
                 self.process_request(*self.get_request())
+            except TimeoutError:
+                self._room.release()
+                self._follow_interface()
             except (OSError, RuntimeError):
                 self._room.release()
                 time.sleep(0.05)
+        self.server_close()  # in case that it followed its interface as it was being closed
 
 
 class _Intake:
@@ -163,7 +183,7 @@ class _Intake:
 
 class _Handler(BaseHTTPRequestHandler):
     server: HttpServer
-    server_version, sys_version = "fairvolt", ""
+    server_version, sys_version = SERVER_NAME, ""
     disable_nagle_algorithm = True
 
     def handle(self) -> None:

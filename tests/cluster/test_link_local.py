@@ -1,29 +1,18 @@
 """Link-local addresses, on the loopback interface of a network namespace that each test makes for itself."""
 
-import subprocess
-import sys
 from contextlib import ExitStack, closing
 from pathlib import Path
 
 import pytest
 from rigs.processes.credentials import keyring_of
+from rigs.processes.own_network import in_a_network_of_its_own, ip
 from rigs.processes.real_cluster import PATIENCE_S, fairvolt, scenario_folder, started, until
 
 from fairvolt.errors import InputError
 from fairvolt.wire.addresses import parse_address
 from fairvolt.wire.endpoint import Endpoint
 
-ADDRESSES = "ip link set lo up && for n in 1 2 3; do ip -6 addr add fe80::$n/64 dev lo nodad || exit; done"
-
-
-def in_a_network_of_its_own(function, *words):
-    command = ["sh", "-c", 'unshare --map-root-user --net "$@"', "-", "sh", "-c", f'{ADDRESSES} && "$@"', "-"]
-    if subprocess.run([*command, "true"], capture_output=True).returncode:
-        pytest.skip("no network namespace with IPv6 can be made here")
-    here = Path(__file__)
-    code = f"import sys; sys.path += {[*map(str, here.parents[:2])]}; import {here.stem} as module; "
-    code += f"module.{function.__name__}(*sys.argv[1:])"
-    subprocess.run([*command, sys.executable, "-c", code, *words], check=True, timeout=2 * PATIENCE_S)
+ADDRESSES = [f"-6 addr add fe80::{n}/64 dev lo nodad" for n in (1, 2, 3)]
 
 
 def change_a_device(work):
@@ -59,11 +48,6 @@ def find_each_other_through_a_third():
 
 def meet_after_a_cut():
     """Meanwhile only another network's route leads toward the peer, and the address on that goes with it."""
-
-    def ip(*commands):
-        for command in commands:
-            subprocess.run(["ip", *command.split()], check=True)
-
     ip("addr add 10.9.0.1/32 dev lo", "route add 10.1.0.0/24 dev lo src 10.9.0.1")
     with closing(Endpoint(0, ("0.0.0.0", 7400), keyring_of(0))) as early:
         early.add_peer(1, ("10.1.0.2", 7401), {})
@@ -85,11 +69,11 @@ def test_a_process_that_starts_while_cut_off_reaches_its_peer_once_that_heals():
 
 
 def test_a_cluster_runs_on_them(tmp_path):
-    in_a_network_of_its_own(change_a_device, tmp_path)
+    in_a_network_of_its_own(change_a_device, tmp_path, needs=ADDRESSES)
 
 
 def test_two_processes_that_have_moved_meet_on_them():
-    in_a_network_of_its_own(find_each_other_through_a_third)
+    in_a_network_of_its_own(find_each_other_through_a_third, needs=ADDRESSES)
 
 
 def test_one_without_its_interface_is_refused():

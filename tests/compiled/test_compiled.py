@@ -190,6 +190,7 @@ def test_a_script_s_own_lanes_are_kept_too(tmp_path):
 
 def test_with_no_place_for_the_cache_it_still_compiles_and_says_once_how_to_keep_it(monkeypatch, caplog):
     monkeypatch.setattr(numba.core.caching.CacheImpl, "_locator_classes", [])
+    monkeypatch.setattr(shelf, "_spare_homes", [])
     monkeypatch.setattr(shelf, "folder", shelf.folder.__wrapped__)
     shelf._say_how_to_keep.cache_clear()
     assert [kernel(function)(3) for function in (lambda x: x + 1, lambda x: x * 2)] == [4, 6]

@@ -145,6 +145,9 @@ def test_agents_on_boxes_that_are_up_for_ten_years_show_their_zone_and_miss_each
         until(lambda: "agent 3" in [entry["peer"] for entry in logged(tmp_path / "log", "peer_silent")])
         assert logged(tmp_path / "log", "long_spell")[0]["zone"] == WORLD.zones[0]
         assert summary(capsys, boxes.out)[1][WORLD.zones[0]]["measured"] == 3
+        for row in (1, 2):
+            boxes.processes[row].kill()
+        until(lambda: summary(capsys, boxes.out)[1][WORLD.zones[0]]["deaf"] == 1)
 
 
 SERIES = {
@@ -153,6 +156,7 @@ SERIES = {
     "ProcessDown": {"up": ("1x30", "0x30")},
     "DevicesUnmeasured": {"zone_devices": ("9x30",) * 2, "zone_measured": ("5x30",) * 2, "zone_dark": ("4x30", "3x30")},
     "SilentPeer": {"missing_peers": ("0x30", "1x30")},
+    "DeafBox": {"zone_deaf": ("0x30", "1x30")},
     "Curtailing": {"zone_curtailed_kw": ("0x30", "6x30"), "zone_sun_kw": ("0x30", "100x30")},
     "ChannelCrowded": {"zone_airtime_seconds_total": ("0+240x30", "0+360x30"), "zone_devices": ("10x30",) * 2},
     "DiskFailing": {"disk_failed_writes_total": ("3x30", "0+1x30")},

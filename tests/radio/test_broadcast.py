@@ -63,6 +63,33 @@ def test_neighbors_prove_themselves_in_two_greetings_and_then_keep_quiet(ip, mon
         assert [broadcast.peek(data).kind for data in network.tap.receive(99)].count(Cargo.GREETING) == 2
 
 
+def greetings_in(network, boxes, seconds):
+    count = 0
+    for _ in range(2 * seconds):
+        network.now_s += 0.5
+        for box in boxes:
+            box.receive()
+            box.ask_if_quiet()
+        count += len(network.tap.receive(99))
+    return count
+
+
+def test_a_box_is_deaf_only_if_no_neighbor_answers_and_then_asks_ever_more_rarely(network):
+    a, b = network.box(0, [1]), network.box(1, [0])
+    for _ in range(3):
+        network.told(a, b)
+    network.tap.receive(99)
+    assert greetings_in(network, [a, b], 160) <= 20 and not (a.is_deaf or b.is_deaf)
+    greetings_in(network, [a], 31)
+    assert a.is_deaf and greetings_in(network, [a], 600) > 3 * greetings_in(network, [a], 300) > 0
+    greetings_in(network, [a, b], 2)
+    assert not (a.is_deaf or b.is_deaf)
+
+
+def test_a_box_with_no_neighbors_is_not_deaf(network):
+    assert greetings_in(network, [alone := network.box(0)], 60) == 0 and not alone.is_deaf
+
+
 def test_a_stranger_is_greeted_only_if_its_clock_is_off(network):
     hearer, on_time, off = (network.box(number) for number in range(3))
     network.now_s += 30

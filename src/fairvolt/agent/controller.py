@@ -56,6 +56,7 @@ class AgentNode(HostedNode):
         core.orders.public_key, core.orders.reads_curves = settings.operator_public_key, False
         self._was_current = False
         self.is_measured = False
+        self.why_deaf: str | None = None
         self.commanding = False  # its latest command is meant for the inverter
         self._settings, self._state, self._driver = settings, state, driver
         self.lease: int | None = None  # of its set-point, and None unless it drives; the driver may have a later one
@@ -178,9 +179,12 @@ class AgentNode(HostedNode):
         if "p_kw" in status and (reading := driver.reading):  # and not as if it obeyed
             status |= {"p_kw": round(reading.p_kw, 4), "q_kvar": round(reading.q_kvar, 4), **command}
             status |= {"soc": None} if reading.soc is None else {}  # the controller then has only the table's
-        if why_silent := self.registry.why_silent:  # a replacement may have released it
-            return status | {"mode": "recovering", "problem": why_silent}
-        problem = driver.problem or driver.refusal or status.get("problem")
+        why_silent = self.registry.why_silent
+        problem = why_silent or driver.problem or driver.refusal or status.get("problem")
+        if self.why_deaf:
+            problem = f"{problem}; {self.why_deaf}" if problem else self.why_deaf
+        if why_silent:  # a replacement may have released it
+            return status | {"mode": "recovering", "problem": problem}
         return status | {"mode": self.engager.mode, "problem": problem} | self._standby
 
     @property

@@ -17,6 +17,7 @@ from fairvolt.agent.engagement import parse_engagement
 from fairvolt.agent.newcomers import Newcomers
 from fairvolt.agent.settings import AgentSettings
 from fairvolt.agent.state import ReplicatedState
+from fairvolt.compiled.shelf import keep_code_at_need_in
 from fairvolt.control.node import Output
 from fairvolt.control.registry.recovery import Inheritance
 from fairvolt.control.rule import Rule
@@ -69,6 +70,7 @@ class AgentProcess:
             raise InputError(f"{file}: {ON_A_SHARED_KEY}")
         logging.getLogger("pymodbus").setLevel(logging.CRITICAL)  # the driver logs each problem once
         rule = find_rule(settings.control, data.parent)
+        keep_code_at_need_in(data)
         ready_kernels_frugally()
         self._settings, self._trace_port, self._steps = settings, trace_port, StepTimes()
         self._turned_away_ticks, self._missing = 0, set[int]()
@@ -152,6 +154,7 @@ class AgentProcess:
                 is_talking = tick < self._talk_until_tick or self._turned_away_ticks
                 self._endpoint.greet_all() if is_talking else self._endpoint.greet_silent()
                 self._ask_again()
+                self._watch_radio()
                 self._revocations.tend()
                 if self._newcomers:
                     self._newcomers.tend()
@@ -175,6 +178,11 @@ class AgentProcess:
         if tick % max(round(self._settings.poll_s * TICKS_PER_S), TICKS_PER_S) == 0:
             log("status", **node.status(self._settings.id))
         self._steps.add(time.monotonic() - began_s)
+
+    def _watch_radio(self) -> None:
+        if (why := self._link.why_deaf()) != self._node.why_deaf:
+            log("deaf", level="warning", problem=why) if why else log("hears_again")
+            self._node.why_deaf, self._zones.is_deaf = why, bool(why)
 
     def _ask_again(self) -> None:
         """A neighbor listens to whichever twin called first, so each must hear from it whether it is the later one."""

@@ -27,6 +27,7 @@ _LEAST_TIMEOUT_S = 0.5
 _TROUBLES = {
     "out_of_band": "{out_of_band:,} out of band for up to {spell_s:,} s",
     "dark": "{dark:,} without power",
+    "deaf": "{deaf:,} hearing no neighbor",
     "paused": "{paused:,} paused or opted out",
     "alone": "{alone:,} acting alone",
 }
@@ -47,7 +48,7 @@ def configure(parser: argparse.ArgumentParser) -> None:
     parser.add_argument(
         "--summary",
         action="store_true",
-        help="a line for each zone; exits with 1 if a spell has passed 10 s, or with 3 if a device is unseen or dark",
+        help="a line for each zone; exits with 1 if a spell has passed 10 s, or 3 if a device is unseen, dark or deaf",
     )
 
 

@@ -23,6 +23,8 @@ from fairvolt.saving import write_whole
 
 _SEAL_BYTES = 4
 
+_spare_homes: list[Path] = []
+
 
 class Shelf(NullCache):
     """One function's. Numba's dispatcher asks it before it compiles, and tells it after."""
@@ -103,18 +105,24 @@ def _kept_of(result: CompileResult, is_kernel: bool) -> tuple[Any, ...]:
     return (name, form, (machine_code, bitcode)), *rest, needed
 
 
+def keep_code_at_need_in(home: Path) -> None:
+    """On a read-only root, Numba has no place, and every start would take minutes. Call it before any kernel."""
+    _spare_homes[:] = [home]
+
+
 @cache
 def folder() -> Path | None:
-    """Numba's choice: NUMBA_CACHE_DIR, or beside this file, or the user's cache."""
-    try:
-        place = Path(FunctionCache(recipe).cache_path) / "machine-code"
-        place.mkdir(0o755, exist_ok=True)
-        if not _is_ours(place.stat()):
-            raise PermissionError
-    except (RuntimeError, OSError):
-        _say_how_to_keep()
-        return None
-    return place
+    """Numba's choice: NUMBA_CACHE_DIR, or beside this file, or the user's cache. Failing those, the spare home."""
+    homes = _spare_homes.copy()
+    with suppress(RuntimeError, OSError):
+        homes.insert(0, Path(FunctionCache(recipe).cache_path))
+    for place in (home / "machine-code" for home in homes):
+        with suppress(OSError):
+            place.mkdir(0o755, parents=True, exist_ok=True)
+            if _is_ours(place.stat()):
+                return place
+    _say_how_to_keep()
+    return None
 
 
 @cache

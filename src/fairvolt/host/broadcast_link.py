@@ -14,6 +14,7 @@ from fairvolt.control.settings import NOBODY, Fleet
 from fairvolt.host.frame_bytes import own_frame, pack
 from fairvolt.host.open_radio import OpenRadio
 from fairvolt.host.peer_link import traffic
+from fairvolt.host.peer_watch import HEARS_NOBODY
 from fairvolt.keys.keyring import Keyring
 from fairvolt.wire.broadcast import TO_ALL, Broadcaster, Cargo, Cast, addressee_in
 from fairvolt.wire.endpoint import Endpoint
@@ -34,7 +35,7 @@ class BroadcastLink:
     ) -> None:
         """The endpoint gets no peers. It keeps the counts and the generations."""
         own, self._neighbors = fleet.settings[0], fleet.neighbors[0].tolist()
-        self._counts, self._rule, self._radio = endpoint.counts, rule, radio
+        self._counts, self._group, self._rule, self._radio = endpoint.counts, group, rule, radio
         self._no_frames = np.empty(0, rule.frame_type())
         gap_s = float(own["radios_in_range"] * own["call_gap_s"]) / _GREETINGS_IN_A_CALL
         self._caster = Broadcaster(
@@ -63,6 +64,11 @@ class BroadcastLink:
                     self._counts["malformed"] += 1
             elif cast.kind != Cargo.FRAME:
                 self._take(cast, letter_in(cast))
+        self._group.tend(time.monotonic())
+        self._caster.ask_if_quiet()
+
+    def why_deaf(self) -> str | None:
+        return self._group.problem or (HEARS_NOBODY if self._caster.is_deaf else None)
 
     def _take(self, cast: Cast, letter: Mail) -> None:
         if speaks_for_another(letter) or (cast.kind == Cargo.NEWS) != is_about_facts(letter.body):

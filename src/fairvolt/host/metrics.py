@@ -57,6 +57,7 @@ OF_ZONES = {
     "measured": "Those with a current reading of a live bus, and a record.",
     "dark": "Those whose bus was dead at their last reading.",
     "alone": "Those that act by their own voltage, since they hear nobody.",
+    "deaf": "Those whose box hears none of its neighbors, or has lost its radio.",
     "paused": "Those that are paused, or have opted out.",
     "voltage_min_pu": "The lowest reading.",
     "voltage_max_pu": "The highest reading.",

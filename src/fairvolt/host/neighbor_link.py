@@ -1,5 +1,6 @@
 """An agent's frames and letters on a network without broadcast: a datagram for each neighbor."""
 
+import time
 from collections.abc import Iterable, Mapping
 
 import numpy as np
@@ -10,10 +11,13 @@ from fairvolt.control.rule import Rule
 from fairvolt.host.frame_bytes import own_frame, pack
 from fairvolt.host.hosted_node import HostedNode
 from fairvolt.host.peer_link import PeerLink
+from fairvolt.host.peer_watch import HEARS_NOBODY
 from fairvolt.host.routes import LETTER, mail_of
 from fairvolt.wire.addresses import Address
 from fairvolt.wire.datagram import Datagram, Kind
 from fairvolt.wire.endpoint import Endpoint, rows_of
+
+_DEAF_S = 10.0  # by then some twenty greetings have gone unanswered
 
 
 class NeighborLink(PeerLink):
@@ -21,7 +25,7 @@ class NeighborLink(PeerLink):
         self, number: int, endpoint: Endpoint, node: HostedNode, addresses: Mapping[int, Address], rule: type[Rule]
     ) -> None:
         super().__init__(number, endpoint, node, addresses)
-        self._rule = rule
+        self._rule, self._started_s = rule, time.monotonic()
 
     def add_neighbor(self, number: int, address: Address) -> None:
         """Which the node has joined."""
@@ -35,6 +39,10 @@ class NeighborLink(PeerLink):
             except ValueError:
                 self._endpoint.counts["malformed"] += 1
         return []
+
+    def why_deaf(self) -> str | None:
+        heard_s = max([self._started_s, *map(self._endpoint.heard_s, self.peers)])
+        return HEARS_NOBODY if self.peers and time.monotonic() - heard_s > _DEAF_S else None
 
     def _is_its_own(self, datagram: Datagram) -> bool:
         letters = mail_of(rows_of([datagram], LETTER)) if datagram.kind == Kind.MAIL else []

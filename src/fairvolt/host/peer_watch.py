@@ -5,6 +5,8 @@ from collections.abc import Callable
 from fairvolt.logs import log
 from fairvolt.wire.addresses import grid_number
 
+HEARS_NOBODY = "it hears none of its neighbors"
+
 _WARN_AFTER_S = 8.0  # of being missing, which takes 2 s, or longer with broadcast
 
 

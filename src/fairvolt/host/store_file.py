@@ -14,7 +14,7 @@ from fairvolt.control.facts.fact import is_fact, stored_fact
 from fairvolt.control.registry.old_pages import old_pages
 from fairvolt.control.registry.records import Entry, is_record
 from fairvolt.errors import require_format
-from fairvolt.files import sync
+from fairvolt.files import folders_naming, sync
 from fairvolt.host.store_log import has_lost_commits
 from fairvolt.logs import log
 from fairvolt.saving import wait_to_read_again
@@ -82,7 +82,7 @@ def open_store(path: Path) -> sqlite3.Connection:
         if missing or connection.execute("PRAGMA user_version").fetchone()[0] < STORE_FORMAT:
             statements = "; ".join(re.sub("TABLE|INDEX", r"\g<0> IF NOT EXISTS", statement) for statement in missing)
             connection.executescript(f"BEGIN IMMEDIATE; {statements}; PRAGMA user_version = {STORE_FORMAT}; COMMIT")
-        sync(*path.absolute().parents[:2])  # a new file outlives a power cut only once its folder is synced
+        sync(*folders_naming(path))  # a new file outlives a power cut only once its folder is synced
     except BaseException:
         connection.close()
         raise

@@ -26,6 +26,7 @@ class ZoneWatch:
     def __init__(self, node: HostedNode, zone_names: Sequence[str], device_names: dict[int, str]) -> None:
         self.zones: dict[str, dict[str, float]] = {}
         self.device_names = device_names
+        self.is_deaf = False  # a box's radio
         self._node, self._zone_names = node, zone_names
         self._ids, self._looked_s = node.core.ids, -np.inf
         self._watched, self._fleet = unwatched(len(self._ids)), node.fleet
@@ -65,6 +66,7 @@ class ZoneWatch:
         for at, (number, values) in enumerate(zip(self._numbers.tolist(), figures.tolist(), strict=True)):
             name = self._zone_names[number] if number < len(self._zone_names) else str(number)
             old, new = self.zones.get(name, {}), dict(zip(FIGURES.names or (), values, strict=True))
+            new["deaf"] = new["devices"] * self.is_deaf
             new["airtime"] = (
                 old.get("airtime", 0) * (1 - passed_s / _AIR_RECALL_S) + new["airtime_seconds_total"] / _AIR_RECALL_S
             )

@@ -31,6 +31,12 @@ groups:
         labels: { severity: warning }
         annotations:
           summary: '{{ $labels.instance }} does not hear {{ $value }} of its peers. Its log names them.'
+      - alert: FairvoltDeafBox
+        expr: fairvolt_zone_deaf > 0
+        for: 1m
+        labels: { severity: critical }
+        annotations:
+          summary: '{{ $labels.instance }} hears none of its neighbors, so it takes no change. `fairvolt status` says why.'
       - alert: FairvoltCurtailing
         expr: sum by (zone) (fairvolt_zone_curtailed_kw) / sum by (zone) (fairvolt_zone_sun_kw) > 0.05
         for: 15m

@@ -23,7 +23,7 @@ from fairvolt.wire.addresses import Address, address_text
 from fairvolt.wire.folder import ClusterFolder
 from fairvolt.wire.zones import read_zones
 
-OUT_OF_BAND, UNSEEN, OUTAGE, IN_ORDER = "OUT OF BAND", "unseen", "OUTAGE", "ok"
+OUT_OF_BAND, UNSEEN, OUTAGE, DEAF, IN_ORDER = "OUT OF BAND", "unseen", "OUTAGE", "DEAF", "ok"
 
 _PREFIX = "fairvolt_zone_"
 
@@ -112,11 +112,11 @@ def _row(zone: str, parts: list[Figures], is_whole: bool = True) -> Json:
         sums.update(part)
     spell_s = max(each("spell_seconds"), default=0)
     is_seen = sums["measured"] + sums["dark"] >= sums["devices"] and not sums["out_of_band_untimed"]
-    if_seen = OUTAGE if sums["dark"] else IN_ORDER
+    if_seen = OUTAGE if sums["dark"] else DEAF if sums["deaf"] else IN_ORDER
     return {
         "zone": zone,
         "state": OUT_OF_BAND if spell_s > LONG_SPELL_S else if_seen if is_whole and is_seen else UNSEEN,
-        **{name: int(sums[name]) for name in ("devices", "measured", "dark", "alone", "paused", "out_of_band")},
+        **{name: int(sums[name]) for name in ("devices", "measured", "dark", "deaf", "alone", "paused", "out_of_band")},
         "spell_s": round(spell_s),
         "v_min_pu": min(each("voltage_min_pu"), default=None),
         "v_max_pu": max(each("voltage_max_pu"), default=None),

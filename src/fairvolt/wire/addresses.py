@@ -6,7 +6,7 @@ import random
 import re
 import socket
 from collections.abc import Iterator, Mapping
-from contextlib import contextmanager
+from contextlib import contextmanager, suppress
 from dataclasses import dataclass
 from pathlib import Path
 from typing import Any
@@ -19,6 +19,7 @@ LOOPBACK = "127.0.0.1"
 HOST_PORT = 7400
 GRID_PORT = 7399
 MOST_HOSTS = 50_000
+NOT_THERE_YET = errno.EADDRNOTAVAIL, errno.ENODEV  # an address or an interface, as early in a boot
 _FREE_PORTS = range(10_000, 32_000)  # below the ports that the kernel hands out, so a dead host's port stays free
 
 
@@ -70,8 +71,7 @@ def listening(address: Address) -> Iterator[None]:
     try:
         yield
     except OSError as error:
-        # Early in a boot the machine may not have its address yet. A service manager tries again after 1, not 2.
-        failure = SystemExit if error.errno == errno.EADDRNOTAVAIL else InputError
+        failure = SystemExit if error.errno in NOT_THERE_YET else InputError  # a supervisor tries again after 1, not 2
         raise failure(f"cannot listen on {address_text(address)}: {error.strerror}") from error
 
 
@@ -117,23 +117,35 @@ def family(address: Address) -> socket.AddressFamily:
 
 def resolve(address: Address, wanted: socket.AddressFamily = socket.AF_UNSPEC) -> Address:
     """A name that has both kinds of address gives its IPv4 one, unless the other is wanted."""
+    name, percent, interface = address[0].partition("%")
+    if interface:
+        with suppress(OSError):  # it may come later
+            interface = socket.if_indextoname(interface_index(interface))
     try:
-        found = socket.getaddrinfo(address[0], None, wanted, socket.SOCK_DGRAM)
+        found = socket.getaddrinfo(name, None, wanted, socket.SOCK_DGRAM)
     except (OSError, UnicodeError) as error:
         kind = {socket.AF_INET: "IPv4 ", socket.AF_INET6: "IPv6 "}.get(wanted, "")
         raise InputError(f"cannot find the {kind}address of {address[0]!r}: {error}") from error
-    return from_socket(min(found, key=lambda one: one[0] != socket.AF_INET)[4])[0], address[1]
+    ip = from_socket(min(found, key=lambda one: one[0] != socket.AF_INET)[4])[0]
+    return ip + (percent + interface) * ipaddress.ip_address(ip).is_link_local, address[1]
 
 
 def from_socket(found: tuple[Any, ...]) -> Address:
-    """A link-local address keeps the index of its interface, after a %."""
-    return (f"{found[0]}%{found[3]}", found[1]) if len(found) > 2 and found[3] else found[:2]
+    """A link-local address keeps its interface after a %. By name, since a radio that restarts gets another index."""
+    return (f"{found[0]}%{socket.if_indextoname(found[3])}", found[1]) if len(found) > 2 and found[3] else found[:2]
 
 
 def for_socket(address: Address) -> Address | tuple[str, int, int, int]:
-    """Of a resolved address. From a pair, Python would drop the interface."""
+    """Of a resolved address, as the interfaces are now. From a pair, Python would drop the interface."""
     ip, _, interface = address[0].partition("%")
-    return (ip, address[1], 0, int(interface)) if interface else address
+    return (ip, address[1], 0, interface_index(interface)) if interface else address
+
+
+def interface_index(name: str) -> int:
+    try:
+        return socket.if_nametoindex(socket.if_indextoname(int(name)) if name.isdecimal() else name)
+    except (OSError, OverflowError):
+        raise OSError(errno.ENODEV, f"this machine has no interface {name}") from None
 
 
 def lacks_interface(name: str) -> bool:

@@ -35,6 +35,8 @@ _ECHOES, _SAVED_GREETINGS = 12, 3
 _LEAST_GREETING_GAP_S, _ANSWER_S = 0.3, 0.4
 _DATAGRAMS_PER_TURN = 256
 _UNPROVEN_STARTS = 4096
+_QUIET_S, _DEAF_S = 15.0, 30.0  # of hearing nobody, after which a box asks its neighbors, and reports itself
+_ASKING_GAPS_S, _ASKING_SHARE = (2.0, 60.0), 1 / 8  # of the silence so far
 
 
 class Cargo(IntEnum):
@@ -92,7 +94,23 @@ class Broadcaster:
         self._unproven: dict[tuple[int, int], _Start] = {}
         self._owed: dict[tuple[int, int], _Start] = {}  # an echo
         self._has_introduced = False  # in its last turn
+        self._heard_any_s = self._asked_s = self._started_s
         self._greeting_gap_s, self._greeted_until_s = max(greeting_gap_s, _LEAST_GREETING_GAP_S), float("-inf")
+
+    @property
+    def is_deaf(self) -> bool:
+        """It has neighbors, and hears no box although it has asked them."""
+        return bool(self.heard_s) and time.monotonic() - self._heard_any_s > _DEAF_S
+
+    def ask_if_quiet(self) -> None:
+        """Call it often. Boxes at rest may say nothing for minutes, which a dead antenna must not pass for."""
+        now_s, (least_s, most_s) = time.monotonic(), _ASKING_GAPS_S
+        quiet_s = now_s - self._heard_any_s
+        if quiet_s > _QUIET_S and now_s - self._asked_s > min(max(quiet_s * _ASKING_SHARE, least_s), most_s):
+            self._asked_s = now_s
+            latest = {name[0]: name for name in self._proven if name[0] in self.heard_s}
+            for name in latest.values():
+                self._owe(name, self._proven[name])
 
     def send(self, kind: Cargo, body: bytes) -> None:
         """The body of a letter or of news begins with its addressee."""
@@ -153,6 +171,7 @@ class Broadcaster:
         if sender == self._number:
             self.has_twin = True
             return None
+        self._heard_any_s = time.monotonic()
         if kind == Cargo.GREETING:
             if name not in self._proven:
                 start.proving_stamp = stamp
@@ -234,7 +253,8 @@ class Broadcaster:
             return
         for name in (owed := sorted(owed, key=lambda name: name[0] not in self.heard_s)[:_ECHOES]):
             self._owed.pop(name).echoed_s = now_s
-            body += _ECHO.pack(*name, self._generations.of(name[0]), name not in self._proven)
+            wants_echo = name not in self._proven or now_s - self._heard_any_s > _QUIET_S
+            body += _ECHO.pack(*name, self._generations.of(name[0]), wants_echo)
         self._cast(Cargo.GREETING, body, (number for number, _ in owed))
 
     def _drop(self, reason: str) -> Cast | None:

@@ -1,13 +1,27 @@
 """A UDP socket on a multicast or broadcast address, at which one datagram reaches every box in range."""
 
 import ipaddress
+import math
 import socket
 import struct
+from typing import Any
 
 from fairvolt.errors import InputError
-from fairvolt.wire.addresses import Address, family, for_socket, is_numeric, listening, parse_address, resolve
+from fairvolt.wire.addresses import (
+    NOT_THERE_YET,
+    Address,
+    address_text,
+    family,
+    for_socket,
+    is_numeric,
+    listening,
+    parse_address,
+)
 
 GROUP_PORT = 7398
+
+_CHECK_S = 1.0
+_HOPS = {4: (socket.IPPROTO_IP, socket.IP_MULTICAST_TTL), 6: (socket.IPPROTO_IPV6, socket.IPV6_MULTICAST_HOPS)}
 
 
 def parse_group(text: str, where: str) -> Address:
@@ -22,26 +36,16 @@ def parse_group(text: str, where: str) -> Address:
 
 
 class Group:
+    """It outlasts its interface, which may come late, or be made anew when the radio restarts."""
+
     def __init__(self, address: Address, own_ip: str) -> None:
         """An IPv4 group is joined on the interface that has `own_ip`."""
-        address = resolve(address)
-        self._to, (name, _, interface) = for_socket(address), address[0].partition("%")
-        ip, sock = ipaddress.ip_address(name), socket.socket(family(address), socket.SOCK_DGRAM)
-        with listening(address), sock:
-            sock.setsockopt(socket.SOL_SOCKET, socket.SO_REUSEADDR, 1)
-            sock.bind(self._to)
-            if ip.version == 6:
-                sock.setsockopt(
-                    socket.IPPROTO_IPV6, socket.IPV6_JOIN_GROUP, ip.packed + struct.pack("I", int(interface))
-                )
-            elif ip.is_multicast:
-                own = bytes(4) if ":" in own_ip else socket.inet_aton(own_ip)
-                sock.setsockopt(socket.IPPROTO_IP, socket.IP_ADD_MEMBERSHIP, ip.packed + own)
-                sock.setsockopt(socket.IPPROTO_IP, socket.IP_MULTICAST_IF, own)
-            else:
-                sock.setsockopt(socket.SOL_SOCKET, socket.SO_BROADCAST, 1)
-            self.socket = sock.dup()
-        self.socket.setblocking(False)
+        self.problem: str | None = None  # why it is not in its group
+        self._address, self._ip = address, ipaddress.ip_address(address[0])
+        self._own_ip = bytes(4) if ":" in own_ip else socket.inet_aton(own_ip)
+        self._checked_s, self._has_heard, self._awaits_echo = -math.inf, False, False
+        with listening(address):
+            self._open(NOT_THERE_YET)
 
     def send(self, data: bytes) -> bool:
         """Never waits. What cannot go at once is lost, as on any radio."""
@@ -59,7 +63,63 @@ class Group:
                 arrived.append(self.socket.recv(2048))
             except OSError:
                 break
-        return arrived
+        self._has_heard |= bool(arrived)
+        return [*filter(None, arrived)]
+
+    def tend(self, now_s: float) -> None:
+        """After each `receive`. No error tells a socket that it has lost its membership, so a quiet one tests that."""
+        if now_s - self._checked_s < _CHECK_S:
+            return
+        if self._has_heard:
+            self.problem = None
+        elif self._awaits_echo or self.socket.fileno() < 0:
+            self.socket.close()  # first, or that could end the new one's membership
+            self._open()
+        self._awaits_echo = self._ip.is_multicast and not self._has_heard
+        self._checked_s, self._has_heard = now_s, False
+        if self._awaits_echo and self.socket.fileno() >= 0:
+            self._call_itself()
 
     def close(self) -> None:
         self.socket.close()
+
+    def _open(self, passing: tuple[int, ...] | None = None) -> None:
+        """A failure leaves the socket closed. If `passing` errors are given, any other is raised."""
+        self.socket = socket.socket(family(self._address), socket.SOCK_DGRAM)
+        self._to: Any = self._address
+        try:
+            self._join(self.socket)
+            self.problem = None
+        except OSError as error:
+            self.socket.close()
+            if passing and error.errno not in passing:
+                raise
+            self._note(error)
+
+    def _join(self, sock: socket.socket) -> None:
+        self._to = for_socket(self._address)
+        sock.setblocking(False)
+        sock.setsockopt(socket.SOL_SOCKET, socket.SO_REUSEADDR, 1)
+        sock.bind(self._to)
+        if self._ip.version == 6:
+            interface = struct.pack("I", self._to[3])
+            sock.setsockopt(socket.IPPROTO_IPV6, socket.IPV6_JOIN_GROUP, self._ip.packed + interface)
+            sock.setsockopt(socket.IPPROTO_IPV6, socket.IPV6_MULTICAST_IF, interface)
+        elif self._ip.is_multicast:
+            sock.setsockopt(socket.IPPROTO_IP, socket.IP_ADD_MEMBERSHIP, self._ip.packed + self._own_ip)
+            sock.setsockopt(socket.IPPROTO_IP, socket.IP_MULTICAST_IF, self._own_ip)
+        else:
+            sock.setsockopt(socket.SOL_SOCKET, socket.SO_BROADCAST, 1)
+
+    def _call_itself(self) -> None:
+        """An empty datagram that may take no hop comes back from the kernel, and costs no airtime."""
+        level, hops = _HOPS[self._ip.version]
+        self.socket.setsockopt(level, hops, 0)
+        try:
+            self.socket.sendto(b"", self._to)
+        except OSError as error:
+            self._note(error)
+        self.socket.setsockopt(level, hops, 1)
+
+    def _note(self, error: OSError) -> None:
+        self.problem = f"its radio cannot reach {address_text(self._address)}: {error.strerror}"

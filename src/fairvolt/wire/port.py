@@ -34,15 +34,26 @@ class Port:
         if self._trains:
             sock.setsockopt(socket.SOL_UDP, _UDP_GRO, 1)
         sock.setblocking(False)
-        sock.bind(for_socket(self.address))
+        try:
+            sock.bind(for_socket(self.address))
+        except OSError:
+            sock.close()
+            raise
         return sock
 
+    def has_new_interface(self, sock: socket.socket) -> bool:
+        """A socket on a link-local address is deaf for good once its interface has been made anew."""
+        with contextlib.suppress(OSError):
+            return "%" in self.address[0] and for_socket(self.address) != sock.getsockname()
+        return False
+
     def has_other_route(self, sock: socket.socket, peer: Address) -> bool:
-        """Whether a new socket would send to that peer from another address of this machine."""
+        """Whether a new socket would send to that peer from another address or interface of this machine."""
         with contextlib.suppress(OSError), socket.socket(family(self.address), socket.SOCK_DGRAM) as probe:
             probe.bind(for_socket((self.address[0], 0)))
             probe.connect(for_socket(peer))
-            return probe.getsockname()[0] != sock.getsockname()[0]
+            (ip, _, *scope), (old_ip, _, *old_scope) = probe.getsockname(), sock.getsockname()
+            return (ip, scope) != (old_ip, old_scope)
         return False
 
     def send(self, sock: socket.socket, datagrams: list[bytes]) -> int:

@@ -3,7 +3,7 @@
 const POLL_MS = 1000;
 const WHOLE_FLEET = "The whole fleet";
 const MOST_SILENT = 10;
-const PILLS = { "OUT OF BAND": "alarm", OUTAGE: "alarm", unseen: "lost", ok: "live" };
+const PILLS = { "OUT OF BAND": "alarm", OUTAGE: "alarm", DEAF: "alarm", unseen: "lost", ok: "live" };
 const STATE_ORDER = Object.keys(PILLS);
 const FIGURES = {
   measured: (zone) => `${fixed(zone.measured)} of ${fixed(zone.devices)}`,
