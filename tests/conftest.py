@@ -44,6 +44,12 @@ def state_folder_of_this_test(own_state_folder):
 
 
 @pytest.fixture
+def addresses_are_only_text(monkeypatch):
+    """They are not the test's own, so `prepare --agents` must not ask them whether boxes run there."""
+    monkeypatch.setattr("fairvolt.cluster.running_boxes.is_stranger", lambda *_: False)
+
+
+@pytest.fixture
 def clock():
     with steady_clock() as clock:
         yield clock

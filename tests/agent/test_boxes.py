@@ -21,7 +21,7 @@ FIVE = [f"{NAMES[row]},[fd00::{row}],192.168.1.20" for row in ROWS]
 
 
 @pytest.fixture
-def prepare(tmp_path, capsys):
+def prepare(tmp_path, capsys, addresses_are_only_text):
     def prepare(lines, header="device,agent,inverter", rows=ROWS, links=None, options=(), **radio):
         devices = replace(WORLD.devices, takes_part=np.isin(np.arange(40), rows))
         write_scenario(replace(WORLD, devices=devices, radio=replace(WORLD.radio, **radio)), tmp_path / "feeder")

@@ -39,7 +39,7 @@ ACKNOWLEDGED = [Standing(0.5, engaged=True), Standing(enrolled=False), Standing(
 
 
 @pytest.fixture(params=["b27fd7b", "00ae572"])
-def site(request, tmp_path):
+def site(request, tmp_path, addresses_are_only_text):
     return shutil.copytree(Path(__file__).parent / f"agents_of_{request.param}", tmp_path / "site")
 
 
@@ -327,8 +327,8 @@ def test_two_pilots_may_have_the_same_names_and_the_same_address_for_every_inver
         assert prepare(each, "pilot") == 0
 
 
-@still_broken("nothing that `prepare` can read tells of them")
-def test_boxes_that_were_prepared_on_another_machine_begin_no_new_cluster(site):
+@still_broken("nothing that `prepare` can read or reach tells of them")
+def test_silent_boxes_that_were_prepared_on_another_machine_begin_no_new_cluster(site):
     assert_mended(prepare(moved_tables(site), "pilot") == 2, "they are a new cluster")
 
 

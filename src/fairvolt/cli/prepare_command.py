@@ -31,7 +31,11 @@ def configure(parser: argparse.ArgumentParser) -> None:
     where.add_argument(
         "--broadcast", metavar="ADDRESS[:PORT]", help="with --agents: a multicast or broadcast address for all, or none"
     )
-    parser.add_argument("--new", action="store_true", help="with --agents: other boxes than this scenario had so far")
+    parser.add_argument(
+        "--new",
+        action="store_true",
+        help="with --agents: a new cluster, though boxes of another may be known or running",
+    )
     # Keeps a pilot's links as they are, for radios that reach no more boxes. Off because a box with one neighbor can
     # lose changes. No gain was measured. journal/decisions/enough-neighbors.md
     parser.add_argument(
@@ -94,6 +98,7 @@ def _prepare_agents(args: argparse.Namespace) -> int:
     from fairvolt.cluster.earlier_agents import find_earlier, refuse_a_second_pilot
     from fairvolt.cluster.last_pilots import note_pilot
     from fairvolt.cluster.prepare_agents import agent_path, prepare_agents, read_sites
+    from fairvolt.cluster.running_boxes import refuse_boxes_of_another_cluster
 
     if args.host or args.grid or args.addresses or args.hosts or args.grids or args.add_host or args.drain:
         raise InputError("--agents has all the addresses, and needs no hosts or grid processes")
@@ -105,6 +110,9 @@ def _prepare_agents(args: argparse.Namespace) -> int:
     earlier = find_earlier(args.out, args.agents, boxes, scenario.name)
     if not (earlier or args.new):
         refuse_a_second_pilot(Path(args.scenario), scenario.name, boxes)
+    if not args.new:
+        listening = {names[row]: listen for row, (listen, _) in sites.items()}
+        refuse_boxes_of_another_cluster(listening, earlier.folder if earlier else None)
     usual = earlier.control if earlier else DEFAULT_RULE
     group = earlier.broadcast if earlier else None
     if args.broadcast is not None:
