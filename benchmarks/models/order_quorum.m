@@ -1,13 +1,15 @@
 -- A Murphi model of one order on hosts, for `rumur-run --deadlock-detection off order_quorum.m`.
--- The first HOMES hosts have the zone's own devices. The others have guests, whom the operator may or may not hear of.
--- Hosts restart at any time. A disk is lost only once the host that last lost one has caught up.
+-- The first HOMES hosts have the zone's own devices. Any host may keep the order in its book.
+-- Hosts restart at any time. A disk is lost only once the host that last lost one has caught up, and has the book again.
+-- A host that is drained and dies as a new one takes its devices is such a lost disk.
 -- The operator's count of the disks, which is one round of calls, is taken to be instant.
 -- A host that starts after the order is acknowledged must have it by the time that it counts as caught up.
 
 const
   HOSTS: 4;
-  HOMES: 2;
-  NEEDS_A_HOME: 1;  -- with 0 and under three HOMES, the order is missed
+  HOMES: 1;
+  DISKS: 3;  -- that an acknowledgment needs. With 1, as in 0.3.0, a zone of one home loses its order
+  NEEDS_A_HOME: 1;  -- with 0, an order that 0.3.0 acknowledged on two homes is missed
 
 type
   host: 0 .. HOSTS - 1;
@@ -46,6 +48,7 @@ end;
 
 ruleset h: host do
   rule "give" !is_acknowledged ==> has[h] := true; end;
+  rule "compare books" !has[h] & counted() > 0 ==> has[h] := true; end;
   rule "answer" is_asking & h != asker & answers[h] != taken ==> answers[h] := has[h] ? holds : lacks; end;
   rule "hear" is_asking & (answers[h] = holds | answers[h] = lacks) ==>
     has[asker] := has[asker] | answers[h] = holds;
@@ -60,7 +63,7 @@ ruleset h: host do
   end;
 end;
 
-rule "acknowledge" counted() >= 3 | (HOMES < 3 & forall h: host do h >= HOMES | has[h] end) ==>
+rule "acknowledge" counted() >= DISKS & (counted() >= 3 | forall h: host do h >= HOMES | has[h] end) ==>
   is_acknowledged := true;
 end;
 

@@ -17,6 +17,7 @@ from fairvolt.cluster.grid_process.newcomers import commissioned
 from fairvolt.cluster.grid_process.siting import Siting
 from fairvolt.cluster.zone_changes import ask_to_leave, former_homes
 from fairvolt.control.facts.fact import is_fact
+from fairvolt.control.orders.books import book_holder
 from fairvolt.control.orders.order import Order, OrderKind
 from fairvolt.control.orders.signatures import public_key_of, signed
 from fairvolt.errors import InputError
@@ -283,4 +284,4 @@ def test_nor_if_its_new_zone_is_resumed_while_it_is_down(ticks):
 def test_each_source_of_a_handover_gives_a_host_all_the_orders_that_it_has():
     pause = signed(Order(0, 1, OrderKind.PAUSE, 0, 0).fact(), KEY)
     moves = Moves(np.arange(3), before=np.arange(3), after=np.arange(3) + 3)
-    assert [*due_to(3, 1, [pause.entry(1)], moves)] == [pause.entry(0)]
+    assert [*due_to(3, 1, [pause.entry(1)], moves)] == [pause.entry(book_holder(3, 0))]

@@ -15,6 +15,7 @@ from http import HTTPStatus
 from pathlib import Path
 
 from fairvolt.control.facts.fact import is_fact, stored_fact
+from fairvolt.control.orders.books import book_holder
 from fairvolt.control.orders.order import needs_signature
 from fairvolt.control.registry.placement import OTHER_COPIES, backup_holder
 from fairvolt.control.registry.records import Entry
@@ -62,7 +63,7 @@ def due_to(host: int, source: int, entries: Iterable[Entry], moves: Moves) -> It
             # Or a host that starts without one source could vouch to others that the zone has no orders.
             seen.add(entry.body)
             if (fact := stored_fact(entry)) and needs_signature(fact):
-                yield fact.entry(min(own))
+                yield from (fact.entry(book_holder(host, zone)) for zone in fact.zones)
         if entry.version and not is_fact(entry) and (entry.device in own or entry.device in backed_up):
             yield entry._replace(holder=entry.device if entry.device in own else backup_holder(host))
 

@@ -10,6 +10,7 @@ from fairvolt.commissioning.installed_zone import BEHIND, zone_behind
 from fairvolt.control.facts.fact import is_fact
 from fairvolt.control.frames import Delivery, Mail
 from fairvolt.control.node import Inputs, Node, Output, needs_no_note
+from fairvolt.control.orders.books import host_of_book
 from fairvolt.control.registry.join import NewDevice, joined
 from fairvolt.control.registry.owner import UNNOTED
 from fairvolt.control.registry.placement import Placement, backup_holder
@@ -58,6 +59,8 @@ class HostedNode:
         self._split_ticks = 0
         self._reclaim_after_ticks = _RECLAIM_TICKS + nonce % _RECLAIM_TICKS
         self._pages = core.leave_old_pages_on_disk() if disk.shelves else None
+        for host in core.books.hosts:
+            self._load_book(host)
         self._load(np.arange(len(core.ids)))
         for host in range(core.placement.count):
             self._load_backup(host)
@@ -138,12 +141,13 @@ class HostedNode:
     def take_orders(self, request: OrderRequest, ids: Mapping[str, int]) -> dict[str, Any]:
         if not self.up_to_date:
             return _NO_CLOCK
-        return self._as_synced(answer_orders(self.core, self._tick, request, ids, self._may_hold_curve))
+        hosts = sorted({*self.core.open_books} - self._unreached_hosts())
+        return self._as_synced(answer_orders(self.core, self._tick, request, ids, self._may_hold_curve, hosts))
 
     def _as_synced(self, answer: dict[str, Any]) -> dict[str, Any]:
         """A controller takes all that it has loaded for saved."""
-        for device in () if self.disk.is_synced() else answer.get("devices", ()):
-            device["saved"] = False
+        for holder in () if self.disk.is_synced() else (*answer.get("devices", ()), *answer.get("books", ())):
+            holder["saved"] = False
         return answer
 
     @property
@@ -209,6 +213,9 @@ class HostedNode:
 
     def _load_backup(self, host: int) -> None:
         self.core.load_backup(host, self.disk.load([backup_holder(host)]))
+
+    def _load_book(self, host: int) -> None:
+        self.core.books.start(host, self.disk.load([each for each in self.disk.holders if host_of_book(each) == host]))
 
     def _stored(self, rows: Array) -> tuple[list[Entry], Array]:
         ids = self.core.ids[rows].tolist()

@@ -1,13 +1,13 @@
 """Takes signed orders from an operator, and says which of this host's controllers hold them."""
 
-from collections.abc import Mapping
+from collections.abc import Mapping, Sequence
 from typing import Any, NamedTuple
 
 import numpy as np
 
 from fairvolt.control.facts.fact import Fact, decoded
 from fairvolt.control.node import Node
-from fairvolt.control.orders.order import member_named, needs_signature
+from fairvolt.control.orders.order import OrderKind, is_understood, member_named, needs_signature
 from fairvolt.errors import InputError
 from fairvolt.host.api_messages import name_field, refuse_unknown_fields
 from fairvolt.signals import Why
@@ -37,9 +37,9 @@ def fact_from_text(text: str) -> Fact:
 
 
 def answer_orders(
-    node: Node, tick: int, request: OrderRequest, ids: Mapping[str, int], may_hold_curve: Array
+    node: Node, tick: int, request: OrderRequest, ids: Mapping[str, int], may_hold_curve: Array, hosts: Sequence[int]
 ) -> dict[str, Any]:
-    """It never waits, and acknowledges nothing: one disk is not enough, so the operator counts those of all hosts."""
+    """For those `hosts`, which keep books. It never waits, and acknowledges nothing: the operator counts the disks."""
     facts, orders, names = node.facts, node.orders, {device: name for name, device in ids.items()}
     in_zone = node.fleet.settings["zone"] == request.zone
     is_named = np.isin(node.ids, [member for member in map(member_named, request.facts) if member is not None])
@@ -53,12 +53,19 @@ def answer_orders(
         return {"status": "refused", "reason": "it has no operator's key yet: see `fairvolt allow-orders --help`"}
     if len(rows) and not all(map(orders.admits, request.facts)):
         return {"status": "refused", "reason": "the order is not signed with this cluster's operator-key"}
+    if not all(map(is_understood, request.facts)):
+        return {"status": "refused", "reason": "its release does not know that kind of order: upgrade it"}
     told = [device for device in running if request.via in (None, names[device])]
     for place, fact in enumerate(request.facts):
         facts.give(told[:1] if place else told, fact)
     node.backlog.add(told, request.facts[1:])
     if request.facts:
         node.announce(told, [request.zone], by_radio=bool(request.via))
+    # A host that was not to tell its controllers must not hand them the order later, as if it had.
+    untold = {*node.placement.hosts[rows].tolist()} - {*node.placement.hosts[node.ids.searchsorted(told)].tolist()}
+    for host in set(hosts) - untold:
+        node.books.file(host, filter(orders.admits, request.facts))
+    books = [{"host": host, "saved": all(node.books.has_saved(host, fact) for fact in request.facts)} for host in hosts]
     devices = [
         {
             "device": names[device],
@@ -78,4 +85,6 @@ def answer_orders(
         for row, device, is_running in zip(rows, node.ids[rows].tolist(), node.running[rows].tolist(), strict=True)
     ]
     signed = [fact.encode().hex() for fact in facts.held_among(running, request.zone) if needs_signature(fact)]
-    return {"status": "heard", "clock_s": orders.clock_s(tick), "signed": signed, "devices": devices}
+    answer = {"status": "heard", "clock_s": orders.clock_s(tick), "signed": signed, "devices": devices}
+    answer["obeys"] = [kind.name.lower() for kind in OrderKind]
+    return answer | ({"books": books, "cell": [*node.placement.cell_hosts]} if node.books.hosts else {})

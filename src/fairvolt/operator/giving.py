@@ -1,7 +1,7 @@
 """One order on its way to a zone: what to send to its hosts next, and what their replies add up to. It does no I/O."""
 
 import statistics
-from collections.abc import Mapping, Sequence
+from collections.abc import Collection, Mapping, Sequence
 from typing import Any
 
 from fairvolt.control.facts.fact import Fact, Key
@@ -11,7 +11,7 @@ from fairvolt.control.registry.placement import OTHER_COPIES
 from fairvolt.host.api_messages import ORDERS_PATH
 from fairvolt.host.order_desk import fact_from_text
 from fairvolt.operator.log import Json
-from fairvolt.operator.spreading import counted_disks
+from fairvolt.operator.spreading import counted_disks, too_few
 from fairvolt.scenario.order_events import MOST_RESUMED, order_id
 from fairvolt.units import TICKS_PER_S
 from fairvolt.wire.zones import Zone
@@ -22,6 +22,8 @@ _ROOM_FOR_PAUSES = 20
 _LAST_DATE_S = 2**32 - 1
 _SPREADING_TICKS = 5 * TICKS_PER_S  # leaves the other half of promise 2's time to act
 _ENDED, _TAKEN = "the order with that id has ended; a new one needs a new id", "a different order has that id"
+_OBEYED_BY_0_3 = ("pause", "band", "reserve", "opt_out")
+_TOO_OLD: Json = {"status": "refused", "reason": "its release would store that order, but not obey it: upgrade it"}
 
 
 class _Refused(Exception):
@@ -49,10 +51,12 @@ class Giving:
         self._signed: list[str] = []
         self._unsent: list[str] = []  # they wait until those before them are acknowledged
         self._machines = 0  # that may have part of the zone; a silent one of another zone is not asked again
+        self._cell: list[int] = []  # the hosts that keep books of its orders. Boxes keep none
+        self._lenders: list[int] = []  # those of them that are asked, since the zone has too few disks of its own
 
     @property
     def hosts(self) -> list[int]:
-        return self.zone.hosts
+        return sorted({*self.zone.hosts, *self._lenders})
 
     @property
     def is_drafted(self) -> bool:
@@ -65,6 +69,8 @@ class Giving:
 
     def take(self, replies: Sequence[Json], wall_clock_s: float | None = None) -> None:
         """Of one round. Agents go by the operator's wall clock, and hosts by their grid's."""
+        replies = [_TOO_OLD if self._is_too_old(reply) else reply for reply in replies]
+        self._find_lenders(replies)
         heard = [reply for reply in replies if any(each["running"] for each in reply.get("devices", ()))]
         refusal = next((reply["reason"] for reply in replies if reply["status"] == "refused"), "")
         self._machines = max(self._machines, sum(reply.get("devices") != [] for reply in replies))
@@ -86,10 +92,40 @@ class Giving:
                 self.answer = {"status": "retry", "reason": "it is on its way"}
         except _Refused as reason:
             states = [state for reply in heard for state in reply["devices"]]
-            silent = len({*self.hosts} - {state["host"] for state in states})
-            may_be_hidden = silent >= OTHER_COPIES or counted_disks(states, self.hosts)["status"] == "retry"
+            silent = len({*self.zone.hosts} - {state["host"] for state in states})
+            may_be_hidden = silent >= OTHER_COPIES or counted_disks(states, self.zone.hosts)["status"] == "retry"
             is_open = isinstance(reason, _NotFound) and may_be_hidden
             self.answer = {"status": "retry" if is_open else "refused", "reason": str(reason)}
+
+    def _is_too_old(self, reply: Json) -> bool:
+        """0.3.0 does not say what it obeys. 0.2.0, which tells of no doubts, obeys no order that is signed today."""
+        if not reply.get("devices"):
+            return False
+        kinds = {order.kind.name.lower() for order in self.orders if not order.is_crc_keyed} or {self.fields["order"]}
+        return not kinds <= {"resume", *reply.get("obeys", _OBEYED_BY_0_3 * ("in_doubt" in reply["devices"][0]))}
+
+    @property
+    def _disks_needed(self) -> int:
+        return min(1 + OTHER_COPIES, len(self._cell))
+
+    def _find_lenders(self, replies: Sequence[Json]) -> None:
+        """A silent host would slow every round, so it is asked again only while too few answer."""
+        self._cell = next((each["cell"] for each in replies if each.get("devices") and "cell" in each), self._cell)
+        answering = [book["host"] for book in self._books_in(replies)]
+        if len(self.zone.hosts) < self._disks_needed:
+            self._lenders = answering if len(answering) >= self._disks_needed else self._cell
+
+    def _books_in(self, replies: Sequence[Json]) -> list[Json]:
+        return [book for reply in replies for book in reply.get("books", ()) if book["host"] in self._cell]
+
+    def _disks(self, states: Collection[Json], replies: Sequence[Json]) -> Json:
+        """The zone's own must hold it, as if there were no books. Those only make up the three."""
+        answer = counted_disks(states, self.zone.hosts)
+        if answer["status"] == "retry" or answer["disks"] >= self._disks_needed:
+            return answer
+        own = {state["host"] for state in states if state["running"] and state["saved"]}
+        disks = len(own | {book["host"] for book in self._books_in(replies) if book["saved"]})
+        return answer | {"disks": disks} | too_few(disks, self._disks_needed)
 
     def _is_swept(self, heard: Sequence[Json]) -> bool:
         """Those that answered first may have missed a sweep, which then voids what they dated."""
@@ -179,7 +215,7 @@ class Giving:
         bound = [name for name, id_ in ids.items() if self._binds(id_, states.get(name, {"in_zone": True}))]
         has_it = {name for name in bound if name in running and self._has_it(running[name])}
         answer: Json = {
-            **counted_disks(states.values(), self.hosts),
+            **self._disks(states.values(), replies),
             "orders": [order.described() | {"until_s": order.until_s} for order in self.orders],
             "in_force": [name for name in bound if name in has_it],
             "not_yet": [name for name in bound if name in running and name not in has_it],

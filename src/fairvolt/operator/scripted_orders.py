@@ -39,6 +39,7 @@ class VirtualOrders:
         self._ids = dict(zip(region.devices.name.tolist(), region.devices.id.tolist(), strict=True))
         self._zones = zones_of(region, dict(enumerate(node.placement.hosts.tolist())))
         node.core.orders.public_key = public_key_of(_VIRTUAL_KEY)
+        node.core.books.hosts = node.placement.cell_hosts  # also those that run none of this region
 
     def step(self, tick: int) -> None:
         """Call it after the node's step."""

@@ -40,13 +40,14 @@ def give(
     """Every host is asked once, since a switch or an installation may have given any of them part of a zone."""
     own, durable_s = set(errand.hosts), None
     hosts = sorted(client.hosts, key=lambda host: host not in own)
+    everybody = hosts
     with ThreadPoolExecutor(CONCURRENT_REQUESTS) as pool:
         while True:
             was_drafted = errand.is_drafted
             replies = list(pool.map(partial(reply_of, client, errand.path, errand.message), hosts))
             errand.take(replies, time.time() if client.has_agents else None)
-            own = set(errand.hosts)
-            hosts = [host for host, reply in zip(hosts, replies, strict=True) if host in own or reply.get("devices")]
+            own = {*errand.hosts, *(host for host, reply in zip(hosts, replies, strict=True) if reply.get("devices"))}
+            hosts = [host for host in everybody if host in own]
             if not hosts:
                 return {"status": "refused", "reason": "the zone has no controllers"}
             if errand.is_drafted and not was_drafted:
@@ -74,6 +75,9 @@ def counted_disks(states: Collection[Json], hosts: Collection[int]) -> Json:
     concerned = [state for state in states if not state.get("has_left")] or states
     needed = min(1 + OTHER_COPIES, len({*hosts, *(state["host"] for state in concerned)}))
     answer = {"status": "acknowledged", "disks": len(witnesses), "witnesses": [*witnesses.values()][:needed]}
-    if len(witnesses) < needed:
-        answer |= {"status": "retry", "reason": f"only {len(witnesses)} of the {needed} disks that it needs hold it"}
-    return answer
+    return answer | too_few(len(witnesses), needed)
+
+
+def too_few(disks: int, needed: int) -> Json:
+    reason = f"only {disks} of the {needed} disks that it needs hold it"
+    return {"status": "retry", "reason": reason} if disks < needed else {}

@@ -26,6 +26,7 @@ from fairvolt.control.facts.host_letters import (
     question_letters,
     questions_in,
 )
+from fairvolt.control.orders.books import Books
 from fairvolt.control.orders.doubts import Grounds
 from fairvolt.control.registry.placement import OTHER_COPIES, Placement
 from fairvolt.control.registry.transport import HostMail, Message, MessageType
@@ -40,7 +41,7 @@ def is_about_catching_up(mail: HostMail) -> bool:
 
 
 def is_quorum(silent: int, has_heard_home: bool) -> bool:
-    """An acknowledged order is on three hosts, or on all that its zone's own devices have."""
+    """An acknowledged order is on three hosts. One from 0.3.0 may be only on those of its zone's own devices."""
     return not silent or (silent < OTHER_COPIES and has_heard_home)
 
 
@@ -68,25 +69,34 @@ class _Stand(NamedTuple):
 
     held: bytes
     check: int
+    controllers_check: int  # without its book
     flags: int
 
 
 class _Holdings:
     """What the hosts of a batch hold just now. Each host's devices are gone through once, however many ask."""
 
-    def __init__(self, facts: Facts, own: Array, placement: Placement) -> None:
-        self._facts, self._own, self._hosts = facts, own, placement.hosts
-        self.homes, self.encoded, self._holders = cache(self._homes), cache(self._encoded), cache(self._unlike_holders)
+    def __init__(self, facts: Facts, books: Books, own: Array, placement: Placement) -> None:
+        self._facts, self._books, self._own, self._hosts = facts, books, own, placement.hosts
+        self._homes, self._holders = cache(self._zones_at_home), cache(self._unlike_holders)
 
-    def _homes(self, host: int) -> set[int]:
+    def stand(self, host: int, zone: int, flags: int) -> _Stand:
+        holders, book = self._holders(host), self._books.zones_on(host).get(zone)
+        held = with_controllers = _encoded(holders, zone)
+        if book:
+            held = _encoded([*holders, book], zone)
+        flags |= Flag.IS_HOME * (zone in self._homes(host))
+        return _Stand(held, zlib.crc32(held), zlib.crc32(with_controllers), flags)
+
+    def _zones_at_home(self, host: int) -> set[int]:
         return set(np.flatnonzero(np.bincount(self._own["zone"][self._hosts == host])).tolist())
-
-    def _encoded(self, host: int, zone: int) -> bytes:
-        holders = self._holders(host)
-        return b"".join(map(Fact.encode, latest_among(holders, zone))) if holders else b""
 
     def _unlike_holders(self, host: int) -> list[Holder]:
         return self._facts.unlike_holders(self._own["id"][self._hosts == host].tolist())
+
+
+def _encoded(holders: list[Holder], zone: int) -> bytes:
+    return b"".join(map(Fact.encode, latest_among(holders, zone))) if holders else b""
 
 
 class CatchingUp:
@@ -94,11 +104,11 @@ class CatchingUp:
 
     share_a_clock = True  # the grid's
 
-    def __init__(self, facts: Facts, backlog: Backlog, nonce: int) -> None:
+    def __init__(self, facts: Facts, books: Books, backlog: Backlog, nonce: int) -> None:
         self.unreached: Collection[int] = ()  # hosts that do not even answer greetings
         self.given_up = 0  # how many hosts the operator has told it to go on without
         self.is_blank: Callable[[], bool] = bool  # a handover has added it, and has yet to bring it the orders
-        self._facts, self._backlog, self._number, self._tick = facts, backlog, nonce, 0
+        self._facts, self._books, self._backlog, self._number, self._tick = facts, books, backlog, nonce, 0
         self._rounds: dict[tuple[int, int], _Round] = {}  # by host and zone, as are the next
         self._asking: dict[tuple[int, int], set[int]] = defaultdict(set)
         self._news_ticks: dict[tuple[int, int], int] = {}
@@ -166,13 +176,16 @@ class CatchingUp:
 
     def talk(self, arrived: Sequence[HostMail], own: Array, running: Array, placement: Placement) -> list[HostMail]:
         """The part of a step that needs no tick, so that a host answers while its grid process is down."""
-        holdings, is_blank = _Holdings(self._facts, own, placement), self.is_blank()
+        holdings, is_blank = _Holdings(self._facts, self._books, own, placement), self.is_blank()
 
         @cache
         def stand_of(host: int, zone: int) -> _Stand:
-            is_home, lacks_a_pause = zone in holdings.homes(host), (host, zone) in self._lost_pauses
-            flags = Flag.IS_HOME * is_home | Flag.LACKS_A_PAUSE * lacks_a_pause | Flag.IS_BLANK * is_blank
-            return _Stand(held := holdings.encoded(host, zone), zlib.crc32(held), flags)
+            lacks_a_pause = (host, zone) in self._lost_pauses
+            return holdings.stand(host, zone, Flag.LACKS_A_PAUSE * lacks_a_pause | Flag.IS_BLANK * is_blank)
+
+        @cache
+        def followers(host: int, zone: int) -> list[int]:
+            return own["id"][(placement.hosts == host) & running & self._facts.follows(zone)].tolist()
 
         def answer(host: int, letter: Message) -> Iterator[HostMail]:
             no_news = []
@@ -190,8 +203,8 @@ class CatchingUp:
                     round_.is_warned = True
                 if check != (told := self._told.get((host, zone, letter.host), 0)):
                     self._told[host, zone, letter.host] = check
-                if check not in (0, told, stand.check):
-                    for device in own["id"][(placement.hosts == host) & running & self._facts.follows(zone)].tolist():
+                if check not in (0, told, stand.controllers_check):
+                    for device in followers(host, zone):
                         self.ask(host, device, [zone])
             if no_news:
                 yield HostMail(letter.host, no_news_letter(host, no_news))
@@ -217,7 +230,7 @@ class CatchingUp:
 
     def _begin(self, host: int, zone: int, devices: set[int], stand: _Stand, placement: Placement) -> None:
         """Earlier answers say nothing of what has been acknowledged since."""
-        others, handed = set(range(placement.count)) - placement.spare - {host}, [*decoded(stand.held)]
+        others, handed = set(placement.cell_hosts) - {host}, [*decoded(stand.held)]
         self._backlog.add(devices, handed if devices else ())
         if (earlier := self._rounds.get((host, zone))) and earlier.silent and earlier.devices:
             self._backlog.add(earlier.devices, [fact for fact in handed if fact not in earlier.handed])

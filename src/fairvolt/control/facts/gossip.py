@@ -14,6 +14,7 @@ from fairvolt.control.facts.digests import Asking, Digests
 from fairvolt.control.facts.fact import FACT_LIMIT_BYTES, MOST_ZONES, NEVER_PASSED_ON, Fact, FactKind, Key, stored_fact
 from fairvolt.control.facts.holder import Holder, latest_among
 from fairvolt.control.facts.letters import Summary, bucket_of, is_about_facts
+from fairvolt.control.facts.saving import Saving
 from fairvolt.control.frames import Delivery, Mail, addressees
 from fairvolt.control.mesh.airtime import is_crowded
 from fairvolt.control.orders.order import is_swept, latest_order, member_named, needs_signature
@@ -27,7 +28,6 @@ _LETTER_GAP_TICKS = 2
 # With no channel to share all push a switch's state: over a long mesh it is as fast as each hop's quickest try.
 _LINK_PUSH_TICKS = (0, 2, 4)
 _OF_THE_WIRES, _FACTS_OF_A_TRANSFER = (FactKind.SWITCH, FactKind.IN_SERVICE), 3
-_REWRITE_TICKS = 50
 
 
 def admit_all(fact: Fact) -> bool:
@@ -54,8 +54,7 @@ class Facts:
         self._of_stopped: dict[int, Holder] = {}  # what their machine can still tell others
         self._pushes: dict[int, list[tuple[Holder, Key]]] = defaultdict(list)  # by tick
         self._sending: dict[int, int] = {}  # the tick at which each may send its next letter
-        self._writes: list[Entry] = []
-        self._failed: list[Entry] = []
+        self._saving = Saving()
         self._mail: list[Mail] = []
         self._tick = 0
         self._ids = fleet.settings["id"]
@@ -83,7 +82,7 @@ class Facts:
             zones = self._digests.zones_of(row := self._row(holder.device))
             for fact in [*holder.facts.values()]:
                 if not (fact.concerns(zones) or needs_signature(fact) or fact.kind in NEVER_PASSED_ON):
-                    self._writes.append(holder.drop(fact))
+                    self._saving.due.append(holder.drop(fact))
                     self.changed.add(holder.device)
             self._digest(row)
 
@@ -104,7 +103,7 @@ class Facts:
             self._sending.pop(device, None)
         for device in () if keeps_disk else self._ids[rows].tolist():
             self._of_stopped.pop(device, None)
-        self._writes = [entry for entry in self._writes if entry.holder not in stopped]
+        self._saving.cancel(stopped)
         self.changed |= stopped
         self._digests.values[rows] = 0
         self._asking.restore(rows, Asking(self._ids[rows]).save(np.arange(len(rows))))
@@ -161,7 +160,7 @@ class Facts:
         self._keep(self._row(device), fact)
 
     def keep_private(self, device: int, fact: Fact) -> None:
-        self._writes.append(self._holder(self._row(device)).keep(fact))
+        self._saving.keep(self._holder(self._row(device)), fact)
 
     def compare_with(self, device: int, neighbor: int, zone: int) -> None:
         """Each of the two then sends what the other lacks."""
@@ -183,7 +182,7 @@ class Facts:
             self._compare(heard)
             heard = heard._replace(sent=copied(heard.sent))
             heard.sent["to"] = addressees(heard.sent)
-            self._see_to_disk(written)
+            self._saving.note(self._tick, written, self._holders.get)
             self._send(running)
         return heard
 
@@ -204,8 +203,7 @@ class Facts:
         return devices
 
     def take_writes(self) -> list[Entry]:
-        writes, self._writes = self._writes, []
-        return writes
+        return self._saving.take()
 
     def take_mail(self) -> list[Mail]:
         mail, self._mail = self._mail, []
@@ -237,9 +235,7 @@ class Facts:
             return False
         if note:
             note(fact, held, holder.device if teller is None else teller)
-        self._writes.append(holder.keep(fact))
-        if fact.kind == FactKind.ORDER_SWEEP:
-            self._writes += [holder.drop(old) for old in [*holder.facts.values()] if is_swept(holder.facts, old)]
+        self._saving.keep(holder, fact)
         self.changed.add(holder.device)
         self._asking.note_news(row, self._tick)
         return True
@@ -304,16 +300,6 @@ class Facts:
             elif running[self._row(device)]:
                 self._mail.append(Mail(device, int(NOBODY), holder.next_letter()))
                 self._sending[device] = self._tick + _LETTER_GAP_TICKS
-
-    def _see_to_disk(self, written: Sequence[tuple[Entry, bool]]) -> None:
-        for entry, synced in written:
-            if not synced:
-                self._failed.append(entry)
-            elif holder := self._holders.get(entry.holder):
-                holder.note_synced(entry)
-        if self._failed and self._tick % _REWRITE_TICKS == 0:
-            failed, self._failed = self._failed, []
-            self._writes += [each for each in failed if (own := self._holders.get(each.holder)) and own.awaits(each)]
 
     def _digest(self, row: int) -> None:
         self._digests.values[row] = [self._holder(row).digest(zone) for zone in self._digests.zones[row].tolist()]

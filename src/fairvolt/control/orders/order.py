@@ -121,6 +121,10 @@ def order_in(fact: Fact) -> Order | None:
     return None
 
 
+def is_understood(fact: Fact) -> bool:
+    return fact.kind != FactKind.ORDER or order_in(fact) is not None
+
+
 def may_bind(device: int, fact: Fact) -> bool:
     """Whether that controller has to act on it, and not only keep it for others."""
     if not (order := order_in(fact)):
