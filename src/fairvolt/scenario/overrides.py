@@ -25,12 +25,14 @@ _CONTROL_BASE_V = 120.0
 _PLAUSIBLE_PU = (0.8, 1.2)
 _VOLTS, _DELAY_S, _HOLD = keys.number(0, 1e6), keys.number(0, 86_400), keys.whole(-1000, 1000)
 _SWITCHED_BY = ("v", "a", "kvar")  # in the order of circuit.BY_VOLTAGE, BY_CURRENT and BY_KVAR
+_DROP_KEYS = ("r_v_per_a", "x_v_per_a")
 _KEYS: dict[str, dict[str, keys.Check]] = {
     "regulator": {
         **dict.fromkeys(("target_v", "reverse_target_v"), _VOLTS),
         **dict.fromkeys(("band_v", "reverse_band_v"), keys.number(0.01, 100)),
         **dict.fromkeys(("delay_s", "tap_delay_s"), _DELAY_S),
-        "line_drop": keys.flag,
+        **dict.fromkeys(("line_drop", "reversible"), keys.flag),
+        **dict.fromkeys(_DROP_KEYS, keys.number(-10, 10)),
         "hold_at": _HOLD,
     },
     "capacitor": {
@@ -122,6 +124,8 @@ def _elements(arrays: Arrays) -> list[tuple[str, int, list[str]]]:
 
 def _set_regulator(arrays: Arrays, row: int, settings: Override) -> None:
     control = arrays["regulators"][row]
+    if "line_drop" in settings and settings.keys() & _DROP_KEYS:
+        raise ValueError("give either line_drop, or r_v_per_a and x_v_per_a")
     for key, value in settings.items():
         if key.endswith("target_v"):
             _check_volts(arrays, control, key, value)
@@ -130,10 +134,33 @@ def _set_regulator(arrays: Arrays, row: int, settings: Override) -> None:
         elif key == "line_drop":
             for name in ("drop", "drop_abs"):
                 control[name] = arrays[_SHIPPED + "regulators"][row][name] * value
+        elif key in _DROP_KEYS:
+            _set_drop(arrays, control, key, value)
+        elif key == "reversible":
+            control["reverse_kw"] = arrays[_SHIPPED + "regulators"][row]["reverse_kw"] if value else np.inf
+            if value and np.isinf(control["reverse_kw"]):
+                raise ValueError("the feeder's files give it no settings for reverse flow")
         elif key == "hold_at":
             _hold(arrays, control["switch"], value)
         else:
             control[key] = value
+
+
+def _set_drop(arrays: Arrays, control: Any, key: str, v_per_a: float) -> None:
+    """For both ways of flow, in place of a compensation by the current's size alone."""
+    if not senses_its_terminal(control):
+        raise ValueError("it senses a remote bus, so it has no line drop compensation")
+    part = control["drop"].real if key == _DROP_KEYS[0] else control["drop"].imag
+    part[:], control["drop_abs"] = v_per_a * amps_per_kva(arrays["node_base_v"], control), 0
+
+
+def senses_its_terminal(controls: Array) -> Array:
+    return (controls["limit_nodes"] == controls["volt_nodes"][..., 0, :]).all(axis=-1)
+
+
+def amps_per_kva(node_base_v: Array, controls: Array) -> Array:
+    """A regulator's `drop` counts its current in kVA at 1 pu."""
+    return 1000 / node_base_v[controls["limit_nodes"][..., 0]]
 
 
 def _set_capacitor(arrays: Arrays, row: int, settings: Override) -> None:

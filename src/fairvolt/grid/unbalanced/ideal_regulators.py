@@ -73,6 +73,13 @@ class IdealRegulators:
         off_v = forward_sensed_v(control, blocks, self._nodes, v) / self._turns(positions) - control["target_v"][:, 0]
         return off_v * (abs(off_v) <= (control["band_v"][:, 0] + abs(control["step_v"])) / 2)
 
+    def per_resistance_v(self, v: Array, blocks: Array) -> Array:
+        """How much more each one senses in another solution, for a unit more of the real part of its `drop`."""
+        nudged = self._control.copy()
+        nudged["drop"] += _NUDGE**2
+        more_v, usual_v = (forward_sensed_v(each, blocks, self._nodes, v) for each in (nudged, self._control))
+        return (more_v - usual_v) / _NUDGE**2
+
     def _turns(self, positions: Array) -> Array:
         """One that faces back works out the voltage of its other side from its tap."""
         return 1 + self.faces_back * positions[self._control["switch"]] * self._control["step_pu"]

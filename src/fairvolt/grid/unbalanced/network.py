@@ -148,6 +148,11 @@ class UnbalancedNetwork:
         off_center_v = ideal.off_center_v(self._spare._flow.v, self.circuit.blocks(rest.steppers), rest.steppers)
         return rest._replace(v_pu=rest.v_pu - ideal.pu_per_v @ off_center_v)
 
+    def per_resistance_v(self) -> Array:
+        """See `IdealRegulators`; in the case that was last brought to rest."""
+        assert self._spare is not None
+        return self.ideal_regulators.per_resistance_v(self._spare._flow.v, self.circuit.blocks(self._spare.steppers))
+
     def response(self, kw: Array, kvar: Array) -> Array:
         return self._response(kw, kvar, None)
 

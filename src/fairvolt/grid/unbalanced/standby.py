@@ -6,6 +6,7 @@ from typing import NamedTuple
 import numpy as np
 
 from fairvolt.grid.unbalanced.circuit import SAME_SIDE, Circuit
+from fairvolt.scenario.overrides import amps_per_kva, senses_its_terminal
 from fairvolt.units import Array
 
 # Sun, load, and the share of the inverters' vars: the corners of an ordinary year, and two with the zone at work.
@@ -44,7 +45,7 @@ def standby_controls(own: Array, corners: list[Corner], band_pu: tuple[float, fl
     terminal_v, per_drop_v = sensed_v(standby), []
     for way in (1, 1j):
         standby["drop"] = _NUDGE * way
-        per_drop_v.append((sensed_v(standby) - terminal_v) / _NUDGE * _senses_its_terminal(own))
+        per_drop_v.append((sensed_v(standby) - terminal_v) / _NUDGE * senses_its_terminal(own))
     middle_pu, spare_pu = (lowest_pu + highest_pu) / 2, np.maximum(highest_pu - lowest_pu - _WIDEST_PU, 0) / 2
     middle_pu += np.clip(terminal_v / v_per_pu - middle_pu, -spare_pu, spare_pu)
     wanted_v = terminal_v + (np.mean(band_pu) - middle_pu) * v_per_pu
@@ -59,7 +60,7 @@ def changed_settings(circuit: Circuit, own: Array) -> dict[str, dict[str, float]
     """By name, for the regulators that are no longer as in `own`. Volts are the control's, and amperes the line's."""
     settings = {}
     for control in circuit.regulators[circuit.regulators != own]:
-        v_per_a = complex(control["drop"][0] * circuit.node_base_v[control["limit_nodes"][0]] / 1000)
+        v_per_a = complex(control["drop"][0] / amps_per_kva(circuit.node_base_v, control))
         settings[str(circuit.switch_name[control["switch"]])] = {
             "target_v": float(control["target_v"][0]),
             "delay_s": float(control["delay_s"]),
@@ -67,7 +68,3 @@ def changed_settings(circuit: Circuit, own: Array) -> dict[str, dict[str, float]
             "x_v_per_a": v_per_a.imag,
         }
     return settings
-
-
-def _senses_its_terminal(controls: Array) -> Array:
-    return (controls["limit_nodes"] == controls["volt_nodes"][:, 0]).all(axis=1)
