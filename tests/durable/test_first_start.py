@@ -5,7 +5,6 @@ import sqlite3
 from contextlib import closing
 
 import pytest
-from known_faults import assert_mended, still_broken
 
 from fairvolt import saving
 from fairvolt.host.store_file import FILE_NAME, open_store, read_store
@@ -24,10 +23,16 @@ def test_a_power_cut_while_the_store_is_made_does_not_keep_the_host_from_startin
     assert read_store(path) == ([], True)
 
 
-def with_a_bit_of_the_log_flipped(tmp_path, at):
+def with_a_bit_of_the_log_flipped(tmp_path, at, index=None):
+    """A power cut may leave no index, or the one from `before` the last write, or that from `after` its sync."""
     with closing(open_store(tmp_path / "running" / FILE_NAME)) as store:
-        store.executescript("PRAGMA user_version = 1; PRAGMA user_version = 2")
+        indexes = {}
+        for version, when in enumerate(("before", "after"), 1):
+            store.execute(f"PRAGMA user_version = {version}")
+            indexes[when] = (tmp_path / "running" / f"{FILE_NAME}-shm").read_bytes()
         data = shutil.copytree(tmp_path / "running", tmp_path / "cut", ignore=shutil.ignore_patterns("*-shm"))
+    if index:
+        (data / f"{FILE_NAME}-shm").write_bytes(indexes[index])
     content = bytearray((log := data / f"{FILE_NAME}-wal").read_bytes())
     content[at] ^= 4
     log.write_bytes(content)
@@ -40,9 +45,9 @@ def test_damage_to_the_log_is_reported_but_a_torn_last_write_is_not(tmp_path, at
     assert read_store(data / FILE_NAME).whole != is_damage == (data / f"damaged-{FILE_NAME}-wal").exists()
 
 
-@still_broken("nothing on the disk tells a synced last write from a torn one")
-def test_damage_to_a_last_write_that_was_synced_is_reported(tmp_path):
-    assert_mended(not read_store(with_a_bit_of_the_log_flipped(tmp_path, -9) / FILE_NAME).whole, "whole")
+@pytest.mark.parametrize("index", ["before", "after"])
+def test_damage_to_a_last_write_is_reported_if_that_was_synced(tmp_path, index):
+    assert read_store(with_a_bit_of_the_log_flipped(tmp_path, -9, index) / FILE_NAME).whole == (index == "before")
 
 
 def test_a_read_only_header_is_damage_even_if_the_table_was_only_in_a_lost_log(tmp_path):

@@ -15,7 +15,7 @@ from fairvolt.control.registry.old_pages import old_pages
 from fairvolt.control.registry.records import Entry, is_record
 from fairvolt.errors import require_format
 from fairvolt.files import folders_naming, sync
-from fairvolt.host.store_log import has_lost_commits
+from fairvolt.host.store_log import has_lost_commits, last_synced_commit
 from fairvolt.logs import log
 from fairvolt.saving import wait_to_read_again
 
@@ -130,8 +130,9 @@ def readable_pages(path: Path) -> list[Entry]:
 def _read_file(path: Path, entries: list[Entry], shelves: bool = False) -> bool:
     with path.open("rb") as file:  # first, since closing any descriptor of the file drops SQLite's locks
         writable = file.read(_WRITE_VERSION_AT + 1)[_WRITE_VERSION_AT:] in (b"\1", b"\2")
+    synced = last_synced_commit(path.with_name(f"{path.name}-shm"))
     is_whole = read_unopened(path, lambda connection: _read_checked(connection, path, writable, entries, shelves))
-    if has_lost_commits(path.with_name(f"{path.name}-wal")):
+    if has_lost_commits(path.with_name(f"{path.name}-wal"), synced):
         raise sqlite3.DatabaseError("its log is damaged")
     return is_whole
 
