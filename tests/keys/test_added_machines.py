@@ -3,6 +3,7 @@
 import math
 import shutil
 from dataclasses import replace
+from pathlib import Path
 
 import pytest
 from keys.test_true_answers import preparer
@@ -12,6 +13,9 @@ from rigs.processes.keyed_machines import Machines
 from rigs.processes.real_cluster import logged, until
 from rigs.processes.separate_machines import Machines as Fleet
 
+from fairvolt.host.access import persons_access
+from fairvolt.host.api_client import call
+from fairvolt.host.api_messages import KEYS_PATH
 from fairvolt.operator.handover import Handover, Unfinished
 from fairvolt.wire.addresses import address_text, loopback_addresses
 from fairvolt.wire.folder import ClusterFolder
@@ -49,6 +53,20 @@ def test_no_device_moves_to_a_host_with_a_void_key(tmp_path, prepares_first):
             fleet.ask("reissue", "host-3", "--send")
         fleet.ask("handover")
         assert {state["host"] for state in fleet.assert_nothing_lost().values()} == {0, 1, 2, 3}
+
+
+def test_a_new_host_refuses_a_token_that_was_revoked_between_its_prepare_and_its_start(tmp_path):
+    with Fleet(tmp_path, TOWN) as fleet:
+        fleet.await_controllers()
+        succeeds("token", "ann", "--cluster", fleet.cluster)
+        token = shutil.copy(fleet.cluster / "tokens" / "ann", tmp_path)
+        copy = shutil.copytree(fleet.cluster, tmp_path / "copy", ignore=shutil.ignore_patterns("data"))
+        fleet.prepare_again(TOWN, "--hosts", 4)
+        succeeds("revoke", "ann", "--cluster", copy)
+        fleet.run_until_ready("host-3")
+        folder = ClusterFolder(fleet.cluster)
+        access = persons_access(folder, addresses := folder.addresses(), Path(token))
+        until(lambda: "ann was revoked" in call(addresses.hosts[3], access, KEYS_PATH, None, 10)[1].get("reason", ""))
 
 
 @pytest.mark.parametrize("has_tokens", [True, pytest.param(False, marks=still_broken("`prepare` asks no box"))])

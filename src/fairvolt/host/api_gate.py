@@ -5,6 +5,7 @@ from contextlib import suppress
 from http import HTTPStatus
 from typing import Any, NamedTuple
 
+from fairvolt.control.facts.fact import Fact
 from fairvolt.errors import InputError
 from fairvolt.host.api_messages import (
     DEVICES_PATH,
@@ -78,6 +79,15 @@ def answer_keys(keyring: Keyring, message: dict[str, Any] | None) -> dict[str, A
         "saved_serial": saved.serial,
         "peers": [*keyring.peers],
     }
+
+
+def revocations_told(answer: dict[str, Any], authority: bytes) -> list[Fact]:
+    """In such an answer. Raises ValueError if it is none."""
+    try:
+        texts = *answer.get("rivals_before", ()), answer["revocations_before"]
+        return [signed_list(bytes.fromhex(text), authority) for text in texts]
+    except (KeyError, TypeError, AttributeError) as error:
+        raise ValueError from error
 
 
 def _asks_for_orders(request: HttpRequest) -> bool:

@@ -7,6 +7,7 @@ from fairvolt.control.facts.fact import is_fact
 from fairvolt.host.api_server import Json, JsonServer, Reply, Route, retry
 from fairvolt.host.changeover import Changeover
 from fairvolt.host.grid_copy import FROM_GRID, GridCopy
+from fairvolt.host.missed_revocations import asking_for_revocations
 from fairvolt.host.store_file import FILE_NAME, read_store
 from fairvolt.logs import log
 from fairvolt.wire.addresses import grid_number, listening
@@ -44,6 +45,7 @@ def serve_spare(
         changeover.generations = endpoint.generations
         records = [entry for entry in read_store(changeover.data / FILE_NAME).entries if not is_fact(entry)]
         copy = held.enter_context(closing(GridCopy(changeover.data, (), records.copy, endpoint.send, endpoint.wake)))
+        held.enter_context(asking_for_revocations(folder, keyring))
         with listening(endpoint.address):
             held.enter_context(closing(JsonServer(endpoint.address, keyring, answer)))
         log("ready", devices=0)

@@ -6,9 +6,10 @@ from contextlib import suppress
 from functools import reduce
 
 from fairvolt.host.api_client import Access, call
+from fairvolt.host.api_gate import revocations_told
 from fairvolt.host.api_messages import KEYS_PATH
 from fairvolt.keys.machine import Machine
-from fairvolt.keys.revocations import Revocations, revocations_in, signed_list
+from fairvolt.keys.revocations import Revocations, revocations_in
 from fairvolt.operator.client import CONCURRENT_REQUESTS
 from fairvolt.operator.log import Json
 
@@ -33,7 +34,6 @@ def known_revocations(access: Access, machines: Sequence[Machine], authority: by
 
 
 def lists_in(answer: Json, authority: bytes) -> list[Revocations]:
-    with suppress(ValueError, TypeError):
-        texts = *answer.get("rivals_before", ()), answer.get("revocations_before", "")
-        return [revocations_in(signed_list(bytes.fromhex(text), authority)) for text in texts]
+    with suppress(ValueError):
+        return [*map(revocations_in, revocations_told(answer, authority))]
     return []
