@@ -199,7 +199,7 @@ def test_a_restart_for_a_new_edition_waits_for_no_verdict(cluster, monkeypatch):
     (out := cluster / "record").mkdir()
     monkeypatch.setattr("fairvolt.wire.service.Stop", lambda: SimpleNamespace(asked=True, is_by_hand=False))
     monkeypatch.setattr("fairvolt.cluster.grid_process.serve.serve_grid", serve)
-    monkeypatch.setattr("fairvolt.cluster.grid_process.shelving.listen_for_a_knock", Mock())
+    monkeypatch.setattr("fairvolt.record.writers.listen_for_a_knock", Mock())
     monkeypatch.setattr("fairvolt.cli.cpu_limit.run_briefly", verdict := Mock())
     assert main(["grid", str(cluster), "--out", str(out)]) == 0
     cpu_s = sum(call.args[1] for call in verdict.call_args_list)

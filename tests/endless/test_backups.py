@@ -7,7 +7,6 @@ from dataclasses import replace
 
 import pandas as pd
 import pytest
-from known_faults import assert_mended, still_broken
 from rigs.audits.rolling_runs import RollingRun, endless
 from rigs.processes.real_cluster import PATIENCE_S, fairvolt, logged, started, until
 
@@ -157,14 +156,23 @@ def test_an_order_that_a_host_has_lost_stays_in_the_record():
         assert [line["order"] for line in missed(recorded, "F01", 0, reply | {"signed": [sweep]}, 100)] == ends
 
 
-@still_broken("only a grid process books, and at SIGTERM it gives that 5 s")
 def test_minutes_that_a_stopped_grid_process_had_no_time_for_reach_the_monthly_accounts(tmp_path):
     for number in range(len(RollingRun(tmp_path, TOWN).run(20).runs)):
         note_running(tmp_path, number, False)
     sun_kwh = check(tmp_path, 1)["sun_kwh"]
     assert sun_kwh > 0
     booked_kwh = sum(pd.read_csv(path).sun_kwh.sum() for path in tmp_path.glob("accounts/*/accounts.csv"))
-    assert_mended(booked_kwh == pytest.approx(sun_kwh, rel=0.001), booked_kwh)
+    assert booked_kwh == pytest.approx(sun_kwh, rel=0.001)
+
+
+def test_check_books_nothing_of_a_running_grid_process_and_gives_way_to_a_new_edition(tmp_path, monkeypatch):
+    run = RollingRun(tmp_path, TOWN).run(20)
+    sun_kwh = check(tmp_path, 1)["sun_kwh"]
+    for number in range(len(run.runs)):
+        note_running(tmp_path, number, False)
+    monkeypatch.setattr("fairvolt.audit.rolling.sealing.listen_for_a_knock", lambda _: lambda: True)
+    assert check(tmp_path, 2)["sun_kwh"] == sun_kwh
+    assert not any(tmp_path.glob("accounts/*/accounts.csv"))
 
 
 def test_a_restore_of_an_earlier_edition_repeats_no_order_since_its_backup(tmp_path):

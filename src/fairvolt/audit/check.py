@@ -15,6 +15,7 @@ from fairvolt.audit.groups.hearing import HostLink, host_links
 from fairvolt.audit.groups.roster import loses_disks
 from fairvolt.audit.results.findings import Findings
 from fairvolt.audit.results.summary import FILE, Summary, exit_code, summarize, without_proof, write_summary
+from fairvolt.audit.rolling.sealing import seal_stopped
 from fairvolt.audit.rolling.so_far import Scope, verdict_so_far
 from fairvolt.errors import InputError
 from fairvolt.record import first_placement, layout
@@ -35,6 +36,10 @@ def check(folder: Path | str, jobs: int | None = None, must_save: bool = False) 
         files.withdraw(record.folder / FILE, "summary")
         if record.rolls:
             files.shorten_list(record.folder)
+    if record.rolls:
+        seal_stopped(record, jobs)
+        record.require_in_place()
+        record = Record(folder)
     found = audit_record(record, jobs)
     record.require_in_place()
     return _saved(folder, *found, must_save)

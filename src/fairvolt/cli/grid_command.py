@@ -40,9 +40,9 @@ def main(args: argparse.Namespace) -> int:
     with service(args.die_with_parent, grid=args.index) as stop:
         from fairvolt.cluster.grid_process.main import GridProcess
         from fairvolt.cluster.grid_process.serve import serve_grid
-        from fairvolt.cluster.grid_process.shelving import listen_for_a_knock
         from fairvolt.compiled import uncompiled_kernels
         from fairvolt.host.changeover import Changeover
+        from fairvolt.record.writers import listen_for_a_knock
         from fairvolt.wire.folder import ClusterFolder
 
         if not args.die_with_parent and uncompiled_kernels():

@@ -32,11 +32,16 @@ from fairvolt.units import TICKS_PER_S, Array
 Columns = dict[str, Array]
 
 _UNREADABLE = (pa.ArrowException, OSError, InputError)
+_BAD_SECTOR, _MOST_FAILED_READS = (errno.EIO, errno.EBADMSG, errno.ENODATA), 2
 _CACHED_LOGS = 8  # regions read the same ones
 
 
 class Shelved(CutShort):
     """A cluster has begun its next record while the last was being read."""
+
+
+class Unreadable(InputError):
+    bad_piece: rolling.Piece | None = None  # if the disk blames its content, and not the state of the machine
 
 
 class Record:
@@ -173,8 +178,9 @@ class Record:
 
         def stored() -> Iterator[Block]:
             names = pa.array(region.devices.name.tolist(), pa.string())
-            for public_path, signals_path in (piece.paths for piece in pieces):
-                with _unless_lost(public_path):
+            for piece in pieces:
+                public_path, signals_path = piece.paths
+                with _unless_lost(piece):
                     for path in (public_path, signals_path):
                         checksums.verify(path)
                     table = public.open_table(public_path)
@@ -307,13 +313,20 @@ class Record:
 
 
 @contextmanager
-def _unless_lost(piece: Path) -> Iterator[None]:
-    """Skips what is gone or malformed. Another try may cure a failure of the disk or of memory, so that is no hole."""
+def _unless_lost(piece: rolling.Piece) -> Iterator[None]:
+    """Skips what is gone or malformed. Another try may cure a failure of the disk or of memory, so that is no hole.
+
+    A bad sector is one once it has stopped the audit twice, or no later tick would reach the accounts.
+    """
     try:
         yield
     except _UNREADABLE as error:
-        if isinstance(error, MemoryError) or getattr(error, "errno", None) not in (None, errno.ENOENT):
-            raise InputError(f"{piece}: this piece cannot be read now: {error}") from error
+        is_bad = (code := getattr(error, "errno", None)) in _BAD_SECTOR
+        is_lost = code in (None, errno.ENOENT) or (is_bad and piece.failed_reads >= _MOST_FAILED_READS)
+        if isinstance(error, MemoryError) or not is_lost:
+            failure = Unreadable(f"{piece.paths[0]}: this piece cannot be read now: {error}")
+            failure.bad_piece = piece if is_bad else None
+            raise failure from error
 
 
 def sound_lines(lines: Iterable[bytes]) -> list[dict[str, Any]]:

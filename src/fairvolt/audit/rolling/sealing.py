@@ -3,18 +3,22 @@
 A period counts once its findings are written. If a process is killed then, the next one writes its month and accounts.
 """
 
-from collections.abc import Iterable
+from collections.abc import Callable, Iterable
+from contextlib import suppress
 from functools import partial
 from pathlib import Path
 
 from fairvolt.audit.rolling.judged import Judged, joined, write_judged
 from fairvolt.audit.rolling.months import latest, settle_accounts, sound_months, without_series
 from fairvolt.audit.rolling.periods import Period, RollingRegion
+from fairvolt.errors import CutShort, InputError
+from fairvolt.grid.block import Block
 from fairvolt.logs import log
 from fairvolt.record import rolling
 from fairvolt.record.accounts import Book, in_one_book
-from fairvolt.record.read import Record
+from fairvolt.record.read import Record, Unreadable
 from fairvolt.record.rolling_write import LightRecorder
+from fairvolt.record.writers import listen_for_a_knock, writing
 from fairvolt.units import TICKS_PER_S
 from fairvolt.workers import in_parallel
 
@@ -27,23 +31,54 @@ def seal(
     last_tick: int | None = None,
     warns: bool = True,
     jobs: int | None = 1,
+    is_in_the_way: Callable[[], bool] = bool,
 ) -> None:
     """The periods of these regions, or of all, that are over. With `last_tick`, the run has stopped there."""
     record = Record(folder)
     regions = [RollingRegion(record, number) for number in range(len(record.regions()))]
     chosen = regions if numbers is None else [regions[number] for number in numbers]
     largest_first = sorted(chosen, key=lambda own: -len(own.region.devices))
-    sealed = list(in_parallel(partial(_seal_locked, last_tick, warns), largest_first, jobs))
+    sealed = list(in_parallel(partial(_seal_locked, last_tick, warns, is_in_the_way), largest_first, jobs))
     for month in sorted(set[str]().union(*sealed)):
         settle_accounts(regions, month, in_one_book([books[month] for books in sealed if month in books]))
 
 
-def _seal_locked(last_tick: int | None, warns: bool, own: RollingRegion) -> dict[str, Book]:
+def seal_stopped(record: Record, jobs: int | None) -> None:
+    """At SIGTERM a grid process has only seconds for its last minutes, and it may never be started again."""
+    stopped = record.info.get("stopped_grids", ())
+    if numbers := [number for number, grid in enumerate(record.info["region_grids"]) if grid in stopped]:
+        # A read-only record still gets its verdict.
+        with suppress(OSError, InputError, _Knocked), writing(record.folder):
+            record.require_in_place()
+            seal(record.folder, numbers, record.last_tick, False, jobs, listen_for_a_knock(record.folder))
+
+
+class _Knocked(CutShort):
+    """A start waits to shelve this record, and then seals it."""
+
+
+def _seal_locked(
+    last_tick: int | None, warns: bool, is_in_the_way: Callable[[], bool], own: RollingRegion
+) -> dict[str, Book]:
     with rolling.region_locked(own.record.folder, own.prefix, writing=True):
-        return {month: judged.book for month, judged in _seal_region(own, last_tick, warns).items()}
+        try:
+            months = _seal_region(own, last_tick, warns, is_in_the_way)
+        except Unreadable as error:
+            if error.bad_piece:
+                error.bad_piece.note_failed_read()
+            raise
+        return {month: judged.book for month, judged in months.items()}
 
 
-def _seal_region(own: RollingRegion, last_tick: int | None, warns: bool) -> dict[str, Judged]:
+def _seal_region(
+    own: RollingRegion, last_tick: int | None, warns: bool, is_in_the_way: Callable[[], bool]
+) -> dict[str, Judged]:
+    def thin(block: Block) -> None:
+        if is_in_the_way():
+            light.abandon()
+            raise _Knocked
+        light(block)
+
     out, months = own.record.folder, sound_months(own, saves=True)
     before = latest(own, months)
     until_tick = own.end_tick - rolling.GRACE_TICKS
@@ -51,7 +86,7 @@ def _seal_region(own: RollingRegion, last_tick: int | None, warns: bool) -> dict
     for period in own.periods(before.findings.ticks, until_tick):
         piece = rolling.Piece(period.first_tick, period.end_tick, period.unix_s, own.prefix, out)
         light = LightRecorder(piece, own.region)
-        before = own.judge(period, before, light)
+        before = own.judge(period, before, thin)
         light.close()
         if warns:
             _warn(period, before)

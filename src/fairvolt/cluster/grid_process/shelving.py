@@ -6,8 +6,8 @@ import math
 import os
 import shutil
 import time
-from collections.abc import Callable, Iterator, Sequence
-from contextlib import ExitStack, contextmanager, suppress
+from collections.abc import Sequence
+from contextlib import suppress
 from itertools import chain
 from pathlib import Path
 from typing import Any
@@ -18,6 +18,7 @@ from fairvolt.logs import log
 from fairvolt.record import layout, rolling
 from fairvolt.record.read import Record
 from fairvolt.record.rolling import SHELF
+from fairvolt.record.writers import writing
 from fairvolt.saving import read_whole, write_whole
 from fairvolt.scenario.events import parse_event
 from fairvolt.scenario.model import Scenario
@@ -34,15 +35,6 @@ def stage_of(about: dict[str, Any]) -> tuple[int, int]:
     return about.get("edition", 0), about.get("placement_number", about.get("placement", 0))
 
 
-@contextmanager
-def writing(out: Path, how: int = fcntl.LOCK_SH) -> Iterator[None]:
-    """Meanwhile no other grid process shelves this record. Its readers have no such say."""
-    with ExitStack() as held:
-        with suppress(FileNotFoundError):
-            held.enter_context(rolling.locked(out / layout.SCENARIO, how))
-        yield
-
-
 def shelve_earlier(out: Path, plan: dict[str, Any]) -> None:
     """It goes on where a killed one has stopped."""
     until_s = time.monotonic() + _PATIENCE_S
@@ -56,18 +48,6 @@ def shelve_earlier(out: Path, plan: dict[str, Any]) -> None:
         with suppress(OSError):
             os.utime(out / layout.SCENARIO)  # a knock
         time.sleep(0.1)
-
-
-def listen_for_a_knock(out: Path) -> Callable[[], bool]:
-    """Tells whether a start has since waited to shelve this record. Nobody commands meanwhile."""
-
-    def knocked_ns() -> int | None:
-        with suppress(OSError):
-            return (out / layout.SCENARIO).stat().st_mtime_ns
-        return None
-
-    before_ns = knocked_ns()
-    return lambda: knocked_ns() != before_ns
 
 
 def _shelve(out: Path, stage: tuple[int, int]) -> None:
