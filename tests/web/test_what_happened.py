@@ -158,12 +158,13 @@ def test_the_live_audit_learns_of_a_real_cut_and_does_not_begin_again_for_a_dead
     assert (audit.findings().series.islands[5:, 0] == 2 - is_dead).all() and audit.starts == 2 - is_dead
 
 
-@pytest.fixture(scope="module")
-def false_breaches(tmp_path_factory):
+def false_breaches(tmp_path, slower_by=1):
     """Around a cut that nobody logged: the live audit's before its commit, and after."""
-    run, plain = tmp_path_factory.mktemp("cut"), tmp_path_factory.mktemp("plain")
+    run, plain = tmp_path / "cut", tmp_path / "plain"
     cut = {"at_s": 33, "kind": "capacity", "devices": ["d2"], "scale": 0.1}
-    simulate(scenario := two_feeders(cut, duration_s=55, load=6), run, jobs=1)
+    scenario = two_feeders(cut, duration_s=55, load=6)
+    scenario.devices.ramp_kw_s[2] /= slower_by
+    simulate(scenario, run, jobs=1)
     simulate(replace(scenario, events=()), plain, "none", jobs=1)
     (plain / "scenario/scenario.toml").replace(run / "scenario/scenario.toml")
     record, shown = Record(run), (set(), set())
@@ -175,16 +176,20 @@ def false_breaches(tmp_path_factory):
     return shown
 
 
-def test_the_live_audit_shows_no_breach_for_an_unlogged_change_once_it_is_committed(false_breaches):
-    assert not false_breaches[1]
+def test_the_live_audit_shows_no_breach_for_an_unlogged_change_once_it_is_committed(tmp_path):
+    assert not false_breaches(tmp_path, slower_by=4)[1]
+
+
+def test_the_live_audit_shows_no_breach_while_an_unlogged_cut_is_under_way(tmp_path):
+    assert false_breaches(tmp_path) == (set(), set())
 
 
 @still_broken("while it ramps to a cut, only its controller knows why")
-def test_the_live_audit_shows_no_breach_while_an_unlogged_cut_is_under_way(false_breaches):
-    assert_mended(not false_breaches[0], false_breaches[0])
+def test_the_live_audit_shows_no_breach_while_a_slow_unlogged_cut_is_under_way(tmp_path):
+    shown = false_breaches(tmp_path, slower_by=4)[0]
+    assert_mended(not shown, shown)
 
 
-@still_broken("hosts report a cut only after 3 s")
 def test_the_live_audit_shows_no_breach_before_hosts_report_a_cut(tmp_path):
     world, hosts = feeder(duration_s=45), np.array([0, 0, 1, 1])
     start_record(tmp_path, world, placement=hosts, mode="run").close()
@@ -198,5 +203,16 @@ def test_the_live_audit_shows_no_breach_before_hosts_report_a_cut(tmp_path):
         audit.feed([block])
         shown |= {(t_s, rule) for tally in audit.findings().promises.values() for rule in tally.counts}
     assert not any(promise["counts"] for promise in check(tmp_path, 1)["promises"].values())
-    assert shown <= {(36, "unfair"), (37, "unfair")}
-    assert_mended(not shown, len(shown))
+    assert not shown
+
+
+def test_the_live_audit_shows_an_unfair_group_once_no_cut_can_explain_it(tmp_path):
+    world, hosts = feeder(duration_s=45), np.array([0, 0, 1, 1])
+    start_record(tmp_path, world, placement=hosts, mode="run").close()
+    with closing(Recorder(tmp_path, world)) as recorder:
+        recorder(play(world, ratio=steps((0, 0.5), (36, [0.5, 0.5, 0.3, 0.3]))))
+    audit, shown_s = LiveAudit(tmp_path, 0, world, hosts), []
+    for t_s, block in enumerate(seconds_of(Record(tmp_path))):
+        audit.feed([block])
+        shown_s += [t_s] * ("unfair" in audit.findings().promises["fairness"].counts)
+    assert shown_s == [*range(40, 45)]

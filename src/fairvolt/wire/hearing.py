@@ -14,7 +14,7 @@ UNHEARD = np.dtype([("host", "<u4"), ("since_tick", "<u4")])
 NO_HOST = 2**32 - 1  # a datagram needs a row
 FORMAT = 1
 
-_CUT_S = 3.0  # by then several greetings have gone unanswered
+CUT_S = 3.0  # by then several greetings have gone unanswered
 
 
 class HearingReports:
@@ -29,7 +29,7 @@ class HearingReports:
 
     def due(self, tick: int, now_s: float, heard_s: Mapping[int, float]) -> Array | None:
         self._first_tick = first_tick = tick if self._first_tick is None else self._first_tick
-        quiet_s = {host: now_s - at_s for host, at_s in heard_s.items() if now_s - at_s >= _CUT_S}
+        quiet_s = {host: now_s - at_s for host, at_s in heard_s.items() if now_s - at_s >= CUT_S}
         if [*quiet_s] == self._told and tick % TICKS_PER_S:
             return None
         self._told = [*quiet_s]

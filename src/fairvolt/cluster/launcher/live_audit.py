@@ -24,6 +24,9 @@ from fairvolt.record.read import Record, with_late_joiners
 from fairvolt.record.rolling import LEAD_IN_TICKS, SHOWN_TICKS, lead_in
 from fairvolt.scenario.model import Event, Scenario
 from fairvolt.units import TICKS_PER_S, Array
+from fairvolt.wire.hearing import CUT_S
+
+_CUT_IS_KNOWN_S = CUT_S + 1  # a grid process writes the report with its next block
 
 
 class RecordedFleet:
@@ -116,8 +119,12 @@ class LiveAudit:
         return widened
 
     def findings(self) -> Findings:
-        """Without the breaches that a new start, which is due, may take back."""
+        """Without the breaches that a new start, which is due or may soon be, may take back."""
         found = self._of_the_hour()
+        # Hosts cannot yet have reported a cut of the last seconds, which would part the group that seems unfair.
+        fairness, known_until_s = found.promises["fairness"], self._next_tick / TICKS_PER_S - _CUT_IS_KNOWN_S
+        if any(breach.t_s >= known_until_s for breach in fairness.breaches):
+            found = replace(found, promises=found.promises | {"fairness": _before(fairness, known_until_s)})
         if self._sure_until_tick == math.inf:
             return found
         until_s = self._sure_until_tick / TICKS_PER_S
