@@ -10,7 +10,7 @@ from fairvolt.scenario.limits import MAX_DURATION_S, NEVER_S
 from fairvolt.scenario.model import SWITCHGEAR_KINDS, Event, Scenario
 from fairvolt.scenario.order_events import order_id
 from fairvolt.units import BATTERY, SOLAR
-from fairvolt.web.orders import order_names
+from fairvolt.web.orders import ends_by_time, order_names, unacknowledged
 
 _MOST_NAMED = 3
 _WEATHER = {"solar": "The sun", "load": "The load", "source": "The source"}
@@ -41,18 +41,30 @@ _RADIO = {
 
 
 def events_for_page(
-    regions: Sequence[Scenario], events: Iterable[Sequence[Event]], requests: Iterable[dict[str, Any]] = ()
+    regions: Sequence[Scenario],
+    events: Iterable[Sequence[Event]],
+    requests: Iterable[dict[str, Any]] = (),
+    until_s: float = np.inf,
 ) -> list[dict[str, Any]]:
-    """Each event once, though every region has its own part of it in `events`. Those that read alike are one."""
+    """Each event once, though every region has its own part of it in `events`. Those that read alike are one.
+
+    The run has got as far as `until_s`. Later events are only planned, and are left out.
+    """
     events = list(events)
     parts: dict[tuple[float, str], list[tuple[Scenario, Event]]] = {}
-    names = order_names(event for own in events for event in own)
+    orders = [event for own in events for event in own if event.kind == "order"]
+    names, in_doubt = order_names(orders), set(map(id, unacknowledged(orders)))
     for region, own in zip(regions, events, strict=True):
         for event in own:
             if not _marks_an_installation(region, event):
-                parts.setdefault((event.at_s, _what(event, names)), []).append((region, event))
+                what = _what(event, names) + " (not acknowledged)" * (id(event) in in_doubt)
+                parts.setdefault((event.at_s, what), []).append((region, event))
     told = [{"at_s": at_s, "text": what + _where(regions, pieces)} for (at_s, what), pieces in parts.items()]
-    return sorted([*told, *requests], key=lambda event: event["at_s"])
+    told += [
+        {"at_s": end_s, "text": f"The time is up for the order to {_ordered(fields, names)}"}
+        for end_s, fields in ends_by_time(orders)
+    ]
+    return sorted([*(row for row in told if row["at_s"] < until_s), *requests], key=lambda event: event["at_s"])
 
 
 def named_or_counted(names: Sequence[str], what: str) -> str:
@@ -102,18 +114,18 @@ def _what(event: Event, order_name: Mapping[int, str]) -> str:
         case "open" | "close":
             return f"Switch {fields['switch']} {kind}s{_reported(fields['reported_after_s'])}"
         case "order":
-            return _order(fields, order_name)
+            lead = "Acknowledged: the" if fields.get("held_by") else "An"
+            return f"{lead} order to {_ordered(fields, order_name)}"
         case "clock":
             return f"Clocks jump by {fields['by_s']:g} s"
     return _PLAIN.get(kind, kind.capitalize())
 
 
-def _order(fields: Mapping[str, Any], order_name: Mapping[int, str]) -> str:
+def _ordered(fields: Mapping[str, Any], order_name: Mapping[int, str]) -> str:
     ends = [order_name.get(order_id(name), name) for name in fields.get("ends", ())]
     what = _ORDERS[fields["order"]].format(**{**fields, "ends": _listed(ends)})
     what += f" for {fields['for_s']:,.0f} s" if "for_s" in fields else ""
-    what += f" (order {fields['id']})" if "id" in fields and "ends" not in fields else ""
-    return f"Acknowledged: the order to {what}" if fields.get("held_by") else f"An order to {what}"
+    return what + (f" (order {fields['id']})" if "id" in fields and "ends" not in fields else "")
 
 
 def _weather(kind: str, fields: Mapping[str, Any]) -> str:

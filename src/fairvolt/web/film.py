@@ -99,7 +99,7 @@ class Camera:
         values = {
             "bus_v_pu": rounded(bus_v_pu, self._band_pu),
             "v_pu": rounded(np.where(self._live.wires.off_grid, np.nan, block.v_pu[row]), self._band_pu),
-            "sensor_error_pu": block.read_pu[row] - block.v_pu[row],
+            "sensor_error_pu": np.where(block.running[row], block.read_pu[row] - block.v_pu[row], np.nan),
             "p_of_kva": block.p_kw[row] / self._kva,
             "q_of_kva": block.q_kvar[row] / self._kva,
             "sun_of_kva": block.sun_kw[row] / self._kva,

@@ -10,21 +10,20 @@ import numpy as np
 
 from fairvolt.errors import InputError
 from fairvolt.operator.log import Json
-from fairvolt.operator.zones import OUT_OF_BAND, OUTAGE, UNSEEN, Standing
+from fairvolt.operator.zones import IN_ORDER, OUT_OF_BAND, OUTAGE, UNSEEN, Standing
 from fairvolt.units import V_HIGH_PU, V_LOW_PU, Array
 from fairvolt.web.packing import pack, pack_times
 from fairvolt.web.page import fleet_page
 from fairvolt.web.server import Routes, Server
 
+PAUSED = "paused"
+
+_FIGURES = {"v_min_pu": 1e5, "v_max_pu": 1e5, "ratio": 1e4, "soc": 1e4, "curtailed_kw": 100, "air_load": 1e4}
 _CHARTED = {
-    "v_min_pu": 1e5,
-    "v_max_pu": 1e5,
+    **_FIGURES,
+    **{f"{name}_of_seen": per_unit for name, per_unit in _FIGURES.items()},
     "out_of_band": 1,
     "out_at_least": 1,
-    "ratio": 1e4,
-    "soc": 1e4,
-    "curtailed_kw": 100,
-    "air_load": 1e4,
 }
 _KEPT_LOOKS = 900
 _STALE_S = 10.0
@@ -84,11 +83,20 @@ class FleetDashboard:
 
 
 def _for_page(row: Json) -> Json:
-    """While some devices have no reading, those out of band cannot be counted: 0 would look like a recovery."""
-    count = row["out_of_band"]
-    is_counted = row["measured"] >= max(row["devices"] - row["dark"], 1) and (count or row["state"] != UNSEEN)
+    """A figure of only some devices has a name of its own. In one line with the whole, it would look like a change."""
+    count, all_seen = row["out_of_band"], row["measured"] + row["dark"] >= row["devices"]
+    is_counted = all_seen and row["measured"] and (count or row["state"] != UNSEEN)
+    paused, state = row["paused"] - row.get("opted_out", 0), row["state"]
+    if row["dark"] and state != OUT_OF_BAND:
+        state = OUTAGE
+    elif paused and state == IN_ORDER:
+        state = PAUSED
     return row | {
-        "state": OUTAGE if row["dark"] and row["state"] != OUT_OF_BAND else row["state"],
+        "state": state,
+        "all_seen": all_seen,
+        "paused": paused,
+        **{name: row[name] if all_seen else None for name in _FIGURES},
+        **{f"{name}_of_seen": None if all_seen else row[name] for name in _FIGURES},
         "out_of_band": count if is_counted else None,
         "out_at_least": count if count and not is_counted else None,
     }

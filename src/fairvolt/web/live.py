@@ -255,7 +255,9 @@ class Dashboard:
                 told["standing"]["remarks"] += [] if summary else [_OF_THE_HOUR, *self._late_starts(findings)]
             told["trends"] = trends_for_page(world, series)
             told["moves"] = moves_for_page(self._moves)
-        return told | {"events": events_for_page(self._regions, self._events, requests_for_page(requests, unlogged))}
+        asked = requests_for_page(requests, unlogged)
+        reached_s = max(self._now_s, summary["duration_s"] if summary and not self._rolls else 0)
+        return told | {"events": events_for_page(self._regions, self._events, asked, reached_s)}
 
     def _late_starts(self, findings: Sequence[Findings]) -> list[str]:
         from_s = max((first_s for found in findings for first_s in found.series.t_s[:1]), default=0)

@@ -1,6 +1,7 @@
 """What the pages make of a run's order events."""
 
-from collections.abc import Iterable
+from collections.abc import Iterable, Mapping, Sequence
+from typing import Any
 
 import numpy as np
 
@@ -12,6 +13,30 @@ from fairvolt.units import TICK_S, Array
 def order_names(events: Iterable[Event]) -> dict[int, str]:
     """As their operators gave them. Controllers know only the numbers, so a resume is recorded with those."""
     return {order_id(name): name for name in (with_id(event)["id"] for event in events if event.kind == "order")}
+
+
+def unacknowledged(orders: Sequence[Event]) -> list[Event]:
+    """One that is given by hand is recorded as it leaves, and again with its holders once it is acknowledged."""
+    held = {_identity(event) for event in orders if event.fields.get("held_by") or event.fields.get("by_restore")}
+    return [event for event in orders if "held_by" in event.fields and _identity(event) not in held]
+
+
+def ends_by_time(orders: Sequence[Event]) -> list[tuple[float, Mapping[str, Any]]]:
+    """When each order with a `for_s` runs out, and its fields as first given, unless a resume comes before that."""
+    timed: dict[tuple[str, int], tuple[float, Mapping[str, Any]]] = {}
+    for event in sorted(orders, key=lambda event: event.at_s):
+        fields, zone = with_id(event), event.fields["zone"]
+        if "for_s" in fields:
+            timed.setdefault((zone, order_id(fields["id"])), (event.at_s + fields["for_s"], event.fields))
+        for name in fields.get("ends", ()) if fields.get("held_by", True) or fields.get("by_restore") else ():
+            if event.at_s < timed.get(key := (zone, order_id(name)), (0, {}))[0]:
+                del timed[key]
+    return list(timed.values())
+
+
+def _identity(event: Event) -> tuple[str, str, frozenset[int]]:
+    fields = with_id(event)
+    return fields["zone"], fields["order"], frozenset(map(order_id, fields.get("ends") or [fields["id"]]))
 
 
 def ordered_reserves(orders: Iterable[Event], zones: tuple[str, ...], tick: int) -> Array:

@@ -73,6 +73,7 @@ def _data(record: Record, jobs: int | None) -> dict[str, Any]:
         raise InputError(f"{record.folder}: the record holds no tick to show{which}")
     world, film = World(regions, hosts), film_for_page(frames, job_count(jobs))
     requests = requests_for_page(parse(record.requests()), summary["requests"].get("unlogged", ()))
+    reached_s = max(part.t_s[_is_held(part)].max(initial=0) for part in series) + 1
     return {
         "world": world.for_page(record.info),
         "film": film,
@@ -82,7 +83,7 @@ def _data(record: Record, jobs: int | None) -> dict[str, Any]:
         "startFrame": _most_stressed(frames),
         "trends": trends_for_page(world, series),
         "standing": standing,
-        "events": events_for_page(regions, (region.events for region in regions), requests),
+        "events": events_for_page(regions, (region.events for region in regions), requests, reached_s),
         "moves": moves_for_page(moves),
     }
 

@@ -38,6 +38,7 @@ def trends_for_page(world: World, regions: Sequence[Series]) -> dict[str, Any]:
 
     by_zone = ("ratio", "ratio_low", "ratio_high", "spread", "islands", "soc_min", "soc_mean", "soc_max")
     t_s = _thinned("t_s", _last_tick_s(regions[0])[:seconds], stride)
+    first_s, end_s = (float(regions[0].t_s[0]), float(t_s[-1]) + TICK_S) if seconds else (0.0, 0.0)
     batteries = pack(world.zone_batteries(np.rint(t_s * TICKS_PER_S), regions))
     return {
         "t_s": pack_times(t_s, 10),
@@ -45,6 +46,11 @@ def trends_for_page(world: World, regions: Sequence[Series]) -> dict[str, Any]:
         "feeders": {name: joined(name, world.feeders, "feeders") for name in ("v_min_pu", "v_max_pu")},
         "zones": {name: joined(name, world.zones, "zones") for name in by_zone} | {"batteries": batteries},
         "messages": pack(_thinned("messages", _messages(regions, seconds), stride)),
+        "outages": [
+            outage._replace(from_s=max(outage.from_s, first_s), to_s=min(outage.to_s, end_s))._asdict()
+            for outage in world.outages
+            if outage.from_s < end_s and outage.to_s > first_s
+        ],
         "naive_per_s": sum(series.naive_messages_per_s for series in regions),
     }
 

@@ -1,15 +1,17 @@
 """The line switches and the live wires, as the pages need them."""
 
+from collections import Counter
 from collections.abc import Sequence
-from typing import Any
+from itertools import pairwise
+from typing import Any, NamedTuple
 
 import numpy as np
 
 from fairvolt.grid.live_network import LiveNetwork
 from fairvolt.grid.tree import Tree
 from fairvolt.scenario.model import Scenario
-from fairvolt.scenario.switchgear import switchgear_events
-from fairvolt.units import BATTERY, Array
+from fairvolt.scenario.switchgear import Switchgear, switchgear_events
+from fairvolt.units import BATTERY, TICKS_PER_S, Array
 from fairvolt.web.packing import whole
 
 WIRING_PER_UNIT = {"to_parent": 1, "distance_m": 10, "zone": 1, "closed": 1}
@@ -50,6 +52,23 @@ def battery_moves(region: Scenario, from_tick: Array) -> list[tuple[int, int, in
         moves += [(tick, zone, now[zone] - before[zone]) for zone in np.flatnonzero(now != before).tolist()]
         before = now
     return moves
+
+
+class Outage(NamedTuple):
+    from_s: float
+    to_s: float  # of the next switching; infinite if there is none
+    feeder: int
+    buses: int
+
+
+def outages(region: Scenario, bus_feeder: Array) -> list[Outage]:
+    """`bus_feeder` numbers each bus's feeder."""
+    switchgear, counts, found = Switchgear(region), [], []
+    while events := switchgear.operate():
+        counts.append((events[0].tick / TICKS_PER_S, Counter(bus_feeder[switchgear.dead()].tolist())))
+    for (from_s, dead), (to_s, _) in pairwise([*counts, (np.inf, Counter())]):
+        found += [Outage(from_s, to_s, feeder, buses) for feeder, buses in dead.items()]
+    return found
 
 
 def along_the_wires(parent: Array, x_m: Array, y_m: Array) -> Array:

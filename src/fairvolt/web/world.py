@@ -14,7 +14,7 @@ from fairvolt.signals import Why
 from fairvolt.units import ROW_KINDS, STEPPER, Array
 from fairvolt.web.packing import pack
 from fairvolt.web.steppers import steppers_for_page
-from fairvolt.web.wiring import along_the_wires, battery_moves, line_switches_for_page
+from fairvolt.web.wiring import along_the_wires, battery_moves, line_switches_for_page, outages
 
 _NO_FEEDER = "(no feeder)"
 
@@ -43,6 +43,7 @@ class World:
         ids = self.of_devices("id")
         self.device_host = np.full(len(ids), -1) if hosts is None else hosts[np.sort(ids).searchsorted(ids)]
         self.distance_m = along_the_wires(self.parent, self.of_buses("x_m"), self.of_buses("y_m"))
+        self.outages = [each for r, start in placed for each in outages(r, self.bus_feeder[start:][: len(r.buses)])]
         self._battery_moves = lru_cache(len(regions))(
             lambda at, ticks: battery_moves(regions[at], np.frombuffer(ticks))
         )

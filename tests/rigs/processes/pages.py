@@ -15,6 +15,33 @@ _FIND_COLOR = """([id, [r, g, b]]) => {
 }"""
 
 
+_LONGEST_LINES = """() => Object.fromEntries([...document.querySelectorAll(".chart")].map((chart) => {
+  const canvas = chart.querySelector("canvas");
+  const [width, height] = [canvas.width - 52, canvas.height - 18];
+  const { data } = canvas.getContext("2d").getImageData(52, 0, width, height);
+  const longest = (mark) => {
+    const [r, g, b] = mark.style.color.match(/\\d+/g).map(Number);
+    const within = Math.max(r, g, b) - Math.min(r, g, b) < 30 && r > 80 ? 20 : 70; // the grid is gray too
+    const near = (at) => data[at + 3] > 100 && Math.hypot(data[at] - r, data[at + 1] - g, data[at + 2] - b) < within;
+    let [run, most] = [0, 0];
+    for (let x = 0; x < width; x++) {
+      run = Array.from({ length: height }).some((_, y) => near(4 * (y * width + x))) ? run + 1 : 0;
+      most = Math.max(most, run);
+    }
+    return most / width;
+  };
+  const isNotAxis = (mark) => mark.style.color !== "rgb(93, 104, 119)";
+  const marks = [...chart.querySelectorAll(".legend .mark.line")].filter(isNotAxis);
+  return [chart.querySelector("h2").textContent, Math.max(0, ...marks.map(longest))];
+}))"""
+
+
+def longest_lines(page):
+    """For each chart, the share of its width that a line of its legend crosses without a break, by the pixels."""
+    settle(page)
+    return page.evaluate(_LONGEST_LINES)
+
+
 def settle(page):
     page.evaluate("() => new Promise((done) => requestAnimationFrame(() => requestAnimationFrame(done)))")
 

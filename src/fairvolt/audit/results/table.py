@@ -43,7 +43,7 @@ def headline(promise: str, summary: Summary) -> str:
             text = f"time to fair: never, in {zones} still unfair at the last tick; fair {share}"
         elif settling:
             text = f"time to fair: settling, in {counted(settling, 'zone', 'zones')}; fair {share}"
-        return "conflict: " * bool(summary["excused"]["conflict_group_ticks"] and state == "excused") + text
+        return f"{_excuse_for_unfairness(summary)}: {text}" if state == "excused" else text
     if promise == "durability":
         requests = summary["requests"]
         unsent = requests.get("unsent", 0)  # a light record of an earlier release has no such count
@@ -54,6 +54,16 @@ def headline(promise: str, summary: Summary) -> str:
         return f"{text}, {unlogged:,} changes by requests that were not logged" if unlogged else text
     counts = summary["promises"][promise]["counts"]
     return ", ".join(f"{rule}: {count:,}" for rule, count in counts.items()) or "no breach"
+
+
+def _excuse_for_unfairness(summary: Summary) -> str:
+    if summary["excused"]["conflict_group_ticks"]:
+        return "conflict"
+    name, zone = min(summary["zones"].items(), key=lambda item: item[1]["fair_share"])
+    return (
+        f"zone {name} was unfair for {1 - zone['fair_share']:.0%} of the run, but only while fairness was not due, "
+        "as in the 30 s after a shock or a new band"
+    )
 
 
 def rows(summary: Summary) -> list[tuple[str, str, str]]:

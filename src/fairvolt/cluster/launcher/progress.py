@@ -57,6 +57,8 @@ class Progress:
         ticks, late, commands, late_commands = (
             sum(grid[name] for grid in grids) for name in ("ticks", "late_ticks", "commands", "late_commands")
         )
+        # A frozen host's process is still there, so only a grid process can tell.
+        hosts_up = min(hosts_up, hosts - max(grid["silent_hosts"] for grid in grids))
         left = "" if math.isinf(end_s := self._duration_s) else f"of {end_s:g} s, {duration(end_s - done_s)} left"
         line = (
             f"  {done_s:>4} {left or 's'}   "

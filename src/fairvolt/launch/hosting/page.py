@@ -26,11 +26,11 @@ from fairvolt.simulation.checkpoints import discard_checkpoints
 PAGE, TABLE, SCENARIOS = FILES = "hosting.html", "hosting.csv", "at-capacity"
 
 _COLORS = {VOLTAGE: "#0072b2", SETTLING: "#009e73", CURTAILMENT: "#e69f00", LOADING: "#cc79a7", None: "#999999"}
-_LABEL_PX, _BARS_PX, _VALUE_PX, _ROW_PX = 250, 440, 260, 26
 _STYLE = """
 :root { color-scheme: light dark; font: 15px/1.45 system-ui, sans-serif }
 body { max-width: 66rem; margin: 2rem auto; padding: 0 1rem; overflow-wrap: break-word }
-svg { width: 100%; max-width: 950px; fill: currentColor; font-size: 14px }
+figure { max-width: 700px; margin: 0 0 1rem; font-size: 14px }
+svg { display: block; width: 100%; height: 22px }
 div { overflow-x: auto }
 table { border-collapse: collapse; font-size: 13px }
 th, td { padding: .25rem .4rem; border-bottom: 1px solid #8884; text-align: left; vertical-align: top }
@@ -72,23 +72,21 @@ def _page(study: Hosting) -> str:
 
 def _bars(answers: list[Answer], today_kw: float) -> str:
     """Solid as far as every case holds, and pale as far as any does."""
-    px_per_kw, bottom = _BARS_PX / max(today_kw, *(answer.up_to_kw for answer in answers)), _ROW_PX * (len(answers) + 1)
-    size, today = f"{_LABEL_PX + _BARS_PX + _VALUE_PX} {bottom + 4}", f"{_LABEL_PX + px_per_kw * today_kw:.1f}"
-    parts = [f'<svg viewBox="0 0 {size}" role="img" aria-label="Hosting capacity in kW, and the limit that binds">']
-    for place, answer in enumerate(answers, 1):
-        top, row, binds = place * _ROW_PX, answer.row, answer.capacity.binds
+    percent_per_kw = 99 / max(today_kw, *(answer.up_to_kw for answer in answers))
+    today = f"{percent_per_kw * today_kw:.1f}%"
+    parts = ['<figure aria-label="Hosting capacity in kW, and the limit that binds">']
+    for answer in answers:
+        row, binds = answer.row, answer.capacity.binds
         label = escape(row.rule + f", {row.regulators} regulators" * bool(row.regulators))
         value = f"{answer.kw:,.0f}" + f" to {answer.up_to_kw:,.0f}" * (answer.up_to_kw > answer.kw)
-        bar = f'<rect x="{_LABEL_PX}" y="{top + 4}" height="18" fill="{_COLORS[binds.kind if binds else None]}"'
+        bar = f'<rect y="3" height="16" fill="{_COLORS[binds.kind if binds else None]}"'
         parts += [
-            f'<text x="{_LABEL_PX - 10}" y="{top + 18}" text-anchor="end">{label}</text>',
-            f'{bar} width="{px_per_kw * answer.up_to_kw:.1f}" opacity=".35"/>',
-            f'{bar} width="{max(px_per_kw * answer.kw, 1):.1f}"/>',
-            f'<text x="{_LABEL_PX + _BARS_PX + 12}" y="{top + 18}">{value} kW ',
-            f"({binds.kind})</text>" if binds else "or more</text>",
+            f"<strong>{label}</strong>: {value} kW {f'({binds.kind})' if binds else 'or more'}<svg>",
+            f'{bar} width="{percent_per_kw * answer.up_to_kw:.1f}%" opacity=".35"/>',
+            f'{bar} width="{max(percent_per_kw * answer.kw, 0.2):.1f}%"/>',
+            f'<line x1="{today}" x2="{today}" y2="100%" stroke="currentColor" stroke-dasharray="4 2"/></svg>',
         ]
-    parts.append(f'<path d="M{today} {_ROW_PX - 4}V{bottom}" stroke="currentColor" stroke-dasharray="4 3"/>')
-    return "".join([*parts, f'<text x="{today}" y="16" text-anchor="middle">today: {today_kw:,.0f} kW</text></svg>'])
+    return "".join([*parts, f"<figcaption>The dashed line is today: {today_kw:,.0f} kW</figcaption></figure>"])
 
 
 def _row(tag: str, texts: list[str]) -> str:

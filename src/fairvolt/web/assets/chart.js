@@ -89,7 +89,10 @@ function drawStroke(pen, points, color, width = 1, dash = []) {
   pen.beginPath();
   let lifted = true;
   for (const [x, y] of points) {
-    if (Number.isFinite(y)) pen[lifted ? "moveTo" : "lineTo"](x, y);
+    if (Number.isFinite(y)) {
+      if (lifted) pen.moveTo(x - width / 2, y); // so that a point between two gaps shows
+      pen.lineTo(x, y);
+    }
     lifted = !Number.isFinite(y);
   }
   Object.assign(pen, { strokeStyle: color, lineWidth: width, lineJoin: "round" });
@@ -127,8 +130,10 @@ function indexAt(times, t) {
   return Math.max(0, times.findLastIndex((time) => time <= t + 1e-6));
 }
 
+const deadAt = (outages, t) => outages.reduce((sum, { from_s, to_s, buses }) => sum + (from_s <= t && t < to_s ? buses : 0), 0);
+
 class TimeChart {
-  /** `look`: title, unit (of the axis), least (its smallest range), digits, and optionally band, limit and whole. */
+  /** `look`: title, unit (of the axis), least (its smallest range, by default the band), digits, and optionally band, limit and whole. */
   constructor(parent, look, onSeek) {
     this.look = look;
     this.canvas = element("canvas", { role: "img", ariaLabel: `${look.title} against time` });
@@ -145,16 +150,21 @@ class TimeChart {
   /**
    * Each of `lines` has `values` at `times` and a color. One with a label is in the legend and the tip. One with `steps`
    * holds each value from its time in `starts` to the next, or to `lastS`. One with `dots` is not joined up, since
-   * nothing is known between its values. `moves` are the steps of steppers.
+   * nothing is known between its values. `moves` are the steps of steppers. `outages` are shaded, since the lines leave
+   * dead buses out, and so can seem to improve.
    */
-  draw({ times, starts, lastS = times.at(-1), startS = 0, endS, lines, area, events, moves = [] }) {
+  draw({ times, starts, lastS = times.at(-1), startS = 0, endS, lines, area, events, moves = [], outages = [] }) {
     const { look } = this;
-    const yRange = extent(lines.map((line) => line.values), look.least);
+    const yRange = extent(lines.map((line) => line.values), look.least ?? bandRange());
     const axes = drawAxes(this.canvas, { xRange: [startS, endS], yRange, ...timeAxis(endS), yLabel: look.unit, whole: look.whole });
     const { pen, box, x, y } = axes;
     const points = ({ values, steps }) =>
       Array.from(values).flatMap((value, i) => (steps ? [starts[i], starts[i + 1] ?? lastS] : [times[i]]).map((t) => [x(t), y(value)]));
 
+    pen.fillStyle = OUTAGE_SHADE;
+    pen.beginPath();
+    for (const { from_s, to_s } of outages) pen.rect(x(from_s), box.top, Math.max(x(to_s) - x(from_s), 1), box.bottom - box.top);
+    pen.fill();
     if (look.band) drawBand(axes);
     if (look.limit) drawLevel(pen, box, y(look.limit.at), INK, [4, 3]);
     for (const at of new Set(events.map((event) => Math.round(x(event.at_s)) + 0.5))) {
@@ -163,20 +173,22 @@ class TimeChart {
     pen.fillStyle = INK;
     for (const at of new Set(moves.map(({ at_s }) => Math.round(x(at_s))))) pen.fillRect(at, box.bottom - 5, 1, 5);
     if (area) drawArea(pen, points(area.low), points(area.high), area.color);
-    for (const line of lines) {
+    const widthOf = (line) => line.width ?? 1.6;
+    for (const line of lines.toSorted((a, b) => widthOf(a) - widthOf(b))) {
       pen.fillStyle = line.color;
       if (line.dots) for (const [px, py] of points(line)) pen.fillRect(px - 1, py - 1, 2, 2);
-      else drawStroke(pen, points(line), line.color, line.width ?? 1.6, line.dash);
+      else drawStroke(pen, points(line), line.color, widthOf(line), line.dash);
     }
 
-    const labelled = lines.filter((line) => line.label);
+    const named = lines.filter((line) => line.label);
     const limit = look.band ? "band" : look.limit?.label;
-    refill(this.legend, labelled.map((line) => line.label).join() + !moves.length, () => [
-      ...labelled.map((line) => key(line.label, line.color, line.dots ? "dot" : line.dash ? "dash" : "line")),
+    refill(this.legend, named.map((line) => line.label).join() + [!moves.length, !outages.length], () => [
+      ...named.map((line) => key(line.label, line.color, line.dots ? "dot" : line.dash ? "dash" : "line")),
       ...(limit ? [key(limit, INK, "dash")] : []),
       ...(moves.length ? [key("taps", INK, "tick")] : []),
+      ...(outages.length ? [key("outage", OUTAGE_SHADE, "area")] : []),
     ]);
-    Object.assign(this, { axes, times, starts: lines[0]?.steps && starts, lastS, labelled, events: [...events, ...moves] });
+    Object.assign(this, { axes, times, starts: lines[0]?.steps && starts, lastS, named, outages, events: [...events, ...moves] });
   }
 
   /** The cursor lies over the canvas, so that moving it draws nothing. */
@@ -197,11 +209,13 @@ class TimeChart {
     if (!this.times?.length) return;
     const { times, starts, lastS } = this;
     const i = indexAt(starts || times, this.axes.xAt(event.offsetX));
+    const dead = deadAt(this.outages, this.axes.xAt(event.offsetX));
     const near = this.events.filter(({ at_s }) => Math.abs(this.axes.x(at_s) - event.offsetX) < 5).slice(0, 4);
     showTip(
       event,
       element("b", {}, starts ? `${timeInWords(starts[i], 1)} to ${timeInWords(starts[i + 1] ?? lastS, 1)}` : timeInWords(times[i], 1)),
-      ...this.labelled.map((line) => key(`${line.label}: ${fixed(line.values[i], this.look.digits)}`, line.color)),
+      ...this.named.map((line) => key(`${line.label}: ${fixed(line.values[i], this.look.digits)}`, line.color)),
+      ...(dead ? [`${counted(dead, "bus", "buses")} dead, and left out`] : []),
       ...near.map(({ at_s, text }) => `At ${timeInWords(at_s, 1)}: ${text}`),
     );
   }

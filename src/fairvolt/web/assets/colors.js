@@ -13,6 +13,8 @@ const SKY = "#56b4e9";
 
 let [V_LOW, V_HIGH] = [NaN, NaN]; // each page sets its scenario's band
 const bandRange = () => [V_LOW - 0.01, V_HIGH + 0.01];
+const OUTAGE_SHADE = "#e3d9cc";
+const TRANSFER_HALO = "#ffe08a";
 const HALO = "#f9c4cf";
 const BELOW_BAND = "#0a1650";
 const ABOVE_BAND = "#6b0016";

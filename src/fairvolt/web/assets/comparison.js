@@ -22,7 +22,8 @@ function drawComparisonTable({ columns, rules }) {
     const cells = rule.texts.map((text, i) => {
       const bar = span("bar");
       Object.assign(bar.style, { width: `${/[1-9]/.test(text) ? (100 * rule.values[i]) / largest[i] || 0 : 0}%`, background: rule.color });
-      return element("td", { className: `number ${rule.best[i] ? "best" : ""}` }, text, rule.best[i] ? "*" : "", bar);
+      const cell = element("td", { className: `number ${rule.best[i] ? "best" : ""}` }, text, rule.best[i] ? "*" : "", bar);
+      return labelled(cell, `${columns[i].title}, ${columns[i].unit}`);
     });
     const name = key(element("b", {}, rule.name), rule.color, rule.dash ? "dash" : "line");
     const broken = element("td", { className: rule.kept ? "quiet" : "bad" }, rule.promises);

@@ -32,7 +32,7 @@ function sunInWords(frame, device, kva) {
   return `${available} available, and ${derated} more lost to its cut`;
 }
 
-function deviceFacts(world, frame, device) {
+function deviceFacts({ world, frame, isStale }, device) {
   const { kind, kva, kw, kwh, soc_max } = world.devices;
   const [v, error] = [frame.v_pu[device], frame.sensor_error_pu[device]];
   const silentS = frame.silent_s[device];
@@ -63,9 +63,15 @@ function deviceFacts(world, frame, device) {
   if (frame.island[device] >= 0) facts.push(["Rank", rankInWords(frame, world, device)]);
   if (world.devices.host[device] >= 0) facts.push(["Host", fixed(world.devices.host[device])]);
   if (world.channel) facts.push(["Airtime", `radios in range ask for ${percent(frame.air_load[device])} of the air`]);
-  if (!frame.running[device]) return facts;
+  if (!frame.running[device] || isStale) return facts;
   facts.push([world.channel ? "Heard, or would have" : "Last heard", silentS < 1 ? "within a second" : `${silentS >= 60 ? "over " : ""}${fixed(silentS)} s ago`]);
   return facts;
+}
+
+function wiringFacts({ world, frame }, bus) {
+  const here = new Map(world.lineSwitches.filter(({ a, b }) => a === bus || b === bus).map(({ name, closed }) => [name, closed]));
+  const switches = [...here].map(([name, closed]) => [`Switch ${name}`, closed ? "closed" : "open"]);
+  return frame.transferred.has(bus) ? [...switches, ["Supply", "through a tie, and not its usual one"]] : switches;
 }
 
 function drawDevice(view) {
@@ -78,12 +84,12 @@ function drawDevice(view) {
     byId("device-title").textContent = title;
     byId("device-kind").textContent = kind;
     byId("device-why").replaceChildren(...why);
-    byId("device-facts").replaceChildren(...[...stepperFacts(view, bus), ...(view.accounts?.facts(device) ?? []), ...facts].flatMap(([name, text]) => [element("dt", {}, name), element("dd", {}, text)]));
+    byId("device-facts").replaceChildren(...[...stepperFacts(view, bus), ...wiringFacts(view, bus), ...(view.accounts?.facts(device) ?? []), ...facts].flatMap(([name, text]) => [element("dt", {}, name), element("dd", {}, text)]));
   };
   if (device < 0) {
     return show(world.buses.name[bus], "bus", [world.buses.watched[bus] ? "It has no device." : "It has no customer, so the band does not apply."], [["Voltage", voltageInWords(frame, bus)]]);
   }
   const role = roleOf(world, frame, device);
   const why = [key(element("b", {}, `${role.name}.`), role.color, "dot"), ` ${role.text}`];
-  show(world.devices.name[device], world.kinds[world.devices.kind[device]], why, deviceFacts(world, frame, device));
+  show(world.devices.name[device], world.kinds[world.devices.kind[device]], why, deviceFacts(view, device));
 }

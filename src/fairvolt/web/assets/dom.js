@@ -46,6 +46,12 @@ function tableRow(cells, tag = "td") {
 
 const numberCell = (text, className = "") => element("td", { className: `number ${className}` }, text);
 
+/** A narrow screen has no row of headings, and shows the label in the cell. */
+function labelled(cell, label) {
+  cell.dataset.label = label;
+  return cell;
+}
+
 const timeCell = (seconds) => numberCell(Number.isFinite(seconds) ? timeInWords(seconds, 1) : "–");
 
 function linkButton(text, onclick) {

@@ -14,13 +14,14 @@ function saveOverTime({ world, film }, fileName, cells) {
 function saveFeeders(view, toNextFrame) {
   saveOverTime(view, "feeders.csv", (frame, index) => {
     const [lows, highs] = [toNextFrame.v_min_pu.row(index), toNextFrame.v_max_pu.row(index)];
-    return frame.feeders.map(({ low, high, out }, feeder) => ({
+    return frame.feeders.map(({ low, high, out, dead }, feeder) => ({
       feeder: view.world.feeders[feeder],
       v_min_pu: low,
       v_max_pu: high,
       buses_out_of_band: out,
       v_min_to_next_row_pu: lows[feeder],
       v_max_to_next_row_pu: highs[feeder],
+      buses_dead: dead,
     }));
   });
 }

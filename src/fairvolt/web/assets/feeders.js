@@ -3,7 +3,7 @@
 class FeederTable {
   constructor(view) {
     this.view = view;
-    const { feeders, feederBuses, buses } = view.world;
+    const { feeders, feederBuses, buses, lineSwitches } = view.world;
     const now = (name) => (feeder) => view.frame.feeders[feeder][name];
     this.columns = [
       { title: "feeder", isText: true, value: (feeder) => feeders[feeder] },
@@ -11,6 +11,7 @@ class FeederTable {
       { title: "highest, pu", value: now("high"), digits: 4, bad: outOfBand },
       { title: "buses out", value: now("out"), digits: 0, bad: (count) => count > 0 },
       { title: "mean aim", value: now("aim"), digits: 2, bad: () => false },
+      ...(lineSwitches.length ? [{ title: "buses dead", value: now("dead"), digits: 0, bad: (count) => count > 0 }] : []),
     ];
     this.table = new SortedTable(byId("feeder-head"), this.columns, () => view.redraw());
     this.listed = [...feeders.keys()].filter((feeder) => feederBuses[feeder].some((bus) => buses.watched[bus]));
@@ -37,6 +38,6 @@ class FeederTable {
     const troubled = frame.feeders.filter(({ out }) => out).length;
     const dead = frame.feeders.reduce((sum, feeder) => sum + feeder.dead, 0);
     const troubles = [troubled && `${fixed(troubled)} out of band`, dead && `${counted(dead, "bus", "buses")} dead`];
-    byId("feeders-reading").textContent = troubles.filter(Boolean).join(", ") || "all in band";
+    byId("feeders-reading").textContent = this.view.isStale ? "unknown now" : troubles.filter(Boolean).join(", ") || "all in band";
   }
 }

@@ -6,7 +6,7 @@ class History {
   constructor(view, onSeek) {
     this.view = view;
     const chart = (look) => new TimeChart(byId("history"), look, onSeek);
-    this.bus = chart({ title: "History of a bus", unit: "pu", least: bandRange(), digits: 4, band: true });
+    this.bus = chart({ title: "History of a bus", unit: "pu", digits: 4, band: true });
     if (view.world.steppers.length) this.taps = chart({ title: "Regulators and capacitors", unit: "tap, or 1 for on", least: [-1, 1], digits: 0, whole: true });
   }
 

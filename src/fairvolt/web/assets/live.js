@@ -12,7 +12,8 @@ function say(text) {
   say.timer = setTimeout(() => (byId("answer").textContent = ""), ANSWER_MS);
 }
 
-function showLink(state, text) {
+function showLink(state, text, view) {
+  view?.showStale(state === "stale" || state === "lost");
   Object.assign(byId("link"), { className: `pill ${state.replace(" ", "-")}`, textContent: text });
   const running = ["live", "stale"].includes(state);
   byId("actions").disabled = !running || !runToken();
@@ -100,17 +101,17 @@ async function startDashboard() {
     if (state?.run !== world.run) {
       if (hasEnded(view.phase)) return;
       view.showPhase("lost");
-      showLink("lost", PHASE_WORDS.lost);
+      showLink("lost", PHASE_WORDS.lost, view);
     } else if (idle) {
       mayIdle = !hasEnded(state.phase);
       continue;
     } else {
       if (state.serial && (await showState(view, state))) [seen, seenAt] = [state.serial, Date.now()];
       view.showPhase(state.phase);
-      if (state.phase !== "running") showLink(state.phase, PHASE_WORDS[state.phase]);
-      else if (state.broken) showLink("stale", "pictures stopped; the run goes on");
-      else if (Date.now() - seenAt < PATIENCE_MS) showLink("live", "live");
-      else showLink("stale", seen ? "no new data" : "waiting");
+      if (state.phase !== "running") showLink(state.phase, PHASE_WORDS[state.phase], view);
+      else if (state.broken) showLink("stale", "pictures stopped; the run goes on", view);
+      else if (Date.now() - seenAt < PATIENCE_MS) showLink("live", "live", view);
+      else showLink("stale", seen ? "no new data" : "waiting", view);
     }
     await pause(POLL_MS);
   }

@@ -142,6 +142,8 @@ class FeederMap {
     }
     const size = Math.min(Math.max(170 / Math.sqrt(visible.length), 1.6), 7);
 
+    const transferred = visible.filter((bus) => frame?.transferred.has(bus));
+    this.drawMarks(pen, transferred, TRANSFER_HALO, size + 9);
     const chosen = (bus) => feeder < 0 || world.buses.feeder[bus] === feeder;
     const used = new Set(feeder < 0 ? [] : this.drawLayer(pen, visible, (bus) => !chosen(bus), size));
     if (feeder >= 0) {
@@ -153,12 +155,13 @@ class FeederMap {
     const listed = layer.listsUsed ? [...used].sort((a, b) => a - b) : [];
     const down = frame && layer.onBuses ? [...world.devices.bus].filter((bus, device) => isDown(frame, device) && !isDead(frame, bus)) : [];
     const dead = layer.onBuses ? visible.filter((bus) => isDead(frame, bus)) : [];
-    refill(byId("map-legend"), `${this.layerName} ${listed} ${!down.length} ${!dead.length}`, () => [
+    refill(byId("map-legend"), `${this.layerName} ${listed} ${!down.length} ${!dead.length} ${!transferred.length}`, () => [
       ...layer.legend(listed),
       key("source", INK, "square"),
       ...[...new Set(world.steppers.map(({ kind }) => kind))].map((kind) => key(kind, INK, kind)),
       ...(world.lineSwitches.length ? [key("switch closed", GREEN), key("switch open", INK, "dash")] : []),
       ...(dead.length ? [key("dead", ROLES.DEAD_BUS.color, "dot")] : []),
+      ...(transferred.length ? [key("fed through a tie", TRANSFER_HALO, "area")] : []),
       ...(down.length ? [span("key", "× device down")] : []),
     ]);
 

@@ -26,10 +26,10 @@ class Profile {
     const { parent, distance_m, watched } = world.buses;
     const v = frame.bus_v_pu;
     const members = world.feederBuses[shownFeeder];
-    const { low, high, out } = frame.feeders[shownFeeder];
+    const { low, high, out, dead } = frame.feeders[shownFeeder];
     const suffix = this.view.feeder < 0 ? ", the most stressed" : "";
     byId("profile-title").textContent = `Voltage along ${world.feeders[shownFeeder]}${suffix}`;
-    byId("profile-reading").textContent = `${fixed(low, 4)} to ${fixed(high, 4)} pu, ${fixed(out)} out`;
+    byId("profile-reading").textContent = `${fixed(low, 4)} to ${fixed(high, 4)} pu, ${fixed(out)} out${dead ? `, ${fixed(dead)} dead` : ""}`;
 
     const axes = drawAxes(this.canvas, {
       xRange: extent([members.map((bus) => distance_m[bus] / 1000)], [0, 0.01]),

@@ -1,4 +1,4 @@
-// Finding a device, bus, feeder or regulator by any part of its name, in any letter case.
+// Finding a device, bus, feeder, regulator or switch by any part of its name, in any letter case.
 
 const MOST_FOUND = 8;
 
@@ -16,12 +16,14 @@ class Search {
   /** Whole names first, then those that start with the text, then the rest. */
   matches(text) {
     const { view } = this;
-    const { devices, buses, feeders, steppers } = view.world;
+    const { devices, buses, feeders, steppers, lineSwitches } = view.world;
+    const switchBus = new Map(lineSwitches.map(({ name, b }) => [name, b])); // one of several phases has a row for each
     const kinds = [
       ["device", devices.name, (device) => view.reveal(devices.bus[device], device)],
       ["feeder", feeders, (feeder) => view.selectFeeder(feeder)],
       ["bus", buses.name, (bus) => view.reveal(bus)],
-      ["switch", steppers.map(({ name }) => name), (i) => view.reveal(steppers[i].bus)],
+      ["regulator or capacitor", steppers.map(({ name }) => name), (i) => view.reveal(steppers[i].bus)],
+      ["switch", [...switchBus.keys()], (i) => view.reveal([...switchBus.values()][i])],
     ];
     const [wanted, ranks] = [text.toLowerCase(), [[], [], [], []]];
     for (const [kind, names, show] of kinds) {

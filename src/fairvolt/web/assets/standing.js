@@ -30,6 +30,16 @@ function overall(promises, phase) {
   return promises.length ? ["kept", `No promise is broken${soFar}.`] : ["", "No verdict yet."];
 }
 
+/** A dead bus is not out of band, so no promise speaks of it. */
+function outageInWords(view) {
+  const outages = view.trends?.outages ?? [];
+  if (!outages.length) return "";
+  const worst = outages.reduce((a, b) => (deadAt(outages, b.from_s) > deadAt(outages, a.from_s) ? b : a));
+  const feeders = [...new Set(outages.map(({ feeder }) => view.world.feeders[feeder]))];
+  const where = feeders.length > MOST_NAMES ? counted(feeders.length, "feeder") : feeders.join(", ");
+  return `Outage: up to ${counted(deadAt(outages, worst.from_s), "bus", "buses")} dead on ${where}, at ${timeInWords(worst.from_s, 1)}`;
+}
+
 function headline(view, promises, extremes) {
   const [state, text] = overall(promises, view.phase);
   const middle = (V_LOW + V_HIGH) / 2;
@@ -43,7 +53,8 @@ function headline(view, promises, extremes) {
     return span("extreme", `${word} `, span(outOfBand(v_pu) ? "bad" : "", `${fixed(v_pu, 4)} pu`), ": ", link, between);
   });
   byId("headline").className = `panel headline ${state}`;
-  refill(byId("headline"), JSON.stringify([text, ends]), () => [element("b", { id: "overall" }, text), ...told]);
+  const outage = outageInWords(view);
+  refill(byId("headline"), JSON.stringify([text, ends, outage]), () => [element("b", { id: "overall" }, text), ...(outage ? [span("bad", outage)] : []), ...told]);
 }
 
 function promiseCard(view, { name, state, detail, meaning }) {
@@ -88,9 +99,9 @@ function verdictRow(view, verdict) {
   return tableRow([
     element("td", { className: verdict.state === "broken" ? "bad" : "" }, `${STATE_MARKS[verdict.state]} ${verdict.promise} ${verdict.state}`),
     element("td", {}, element("b", {}, `${verdict.term}.`), " ", verdict.text),
-    verdict.zone,
-    timeCell(verdict.from_s),
-    timeCell(verdict.to_s),
+    labelled(element("td", {}, verdict.zone), "zone"),
+    labelled(timeCell(verdict.from_s), "from"),
+    labelled(timeCell(verdict.to_s), "to"),
     element("td", {}, ...verdictNames(view, verdict)),
   ]);
 }
@@ -120,7 +131,7 @@ function drawStanding(view) {
 }
 
 /** The instant shown, in one line. A host counts as up while any of its controllers runs. */
-function drawHealth({ world, frame }) {
+function drawHealth({ world, frame, isStale }) {
   const [hosts, up] = [new Set(), new Set()];
   const down = [0, 0];
   world.devices.host.forEach((host, device) => {
@@ -132,9 +143,11 @@ function drawHealth({ world, frame }) {
   const dead = frame.feeders.reduce((sum, feeder) => sum + feeder.dead, 0);
   const fact = (bad, text) => span(bad ? "bad" : "", text);
   byId("health").replaceChildren(
+    ...(isStale ? [fact(true, `No new data. At ${timeInWords(frame.t_s, 1)}:`)] : []),
     fact(out, `${counted(out, "bus", "buses")} out of band`),
     ...(dead ? [fact(true, `${counted(dead, "bus", "buses")} dead`)] : []),
     ...(frame.primaryOut ? [fact(false, `${fixed(frame.primaryOut)} more with no customer`)] : []),
+    ...(frame.transferred.size ? [fact(false, `${counted(frame.transferred.size, "bus", "buses")} fed through a tie`)] : []),
     ...(hosts.size ? [fact(up.size < hosts.size, `${fixed(up.size)} of ${counted(hosts.size, "host")} up`)] : []),
     fact(down[0], `${counted(down[0], "device")} down`),
     ...(down[1] ? [fact(true, `${counted(down[1], "regulator or capacitor", "regulators or capacitors")} down`)] : []),

@@ -5,7 +5,7 @@ class Trends {
   constructor(view, onSeek) {
     this.view = view;
     const chart = (look) => new TimeChart(byId("trends"), look, onSeek);
-    this.voltage = chart({ title: "Voltage envelope", unit: "pu", least: bandRange(), digits: 4, band: true });
+    this.voltage = chart({ title: "Voltage envelope", unit: "pu", digits: 4, band: true });
     this.ratio = chart({ title: "Ratio of each group", unit: "ratio", least: [-0.1, 0.1], digits: 2 });
     this.spread = chart({ title: "Spread within groups", unit: "ratio", least: [0, 0.06], digits: 3, limit: FAIR_LIMIT });
     this.messages = chart({ title: "Radio messages", unit: "% of naive", least: [0, 5], digits: 1 });
@@ -66,13 +66,14 @@ class Trends {
   drawLines() {
     const { trends, events, steps } = this.view;
     const areaColors = { voltage: "rgba(93, 104, 119, 0.13)", charge: "rgba(0, 135, 106, 0.09)" };
+    const outages = trends.outages.filter(({ feeder }) => this.feeders.includes(feeder));
     const thinned = trends.from_s[1] - trends.from_s[0] > 1;
     for (const [name, plain] of Object.entries(this.lines)) {
       // An extreme or a sum stands for all of its interval.
       const lines = plain.map((line) => ({ ...line, steps: thinned || name === "voltage" || name === "messages" }));
       const area = areaColors[name] && { low: lines.at(-1), high: lines[0], color: areaColors[name] };
       const moves = name === "voltage" || name === "ratio" ? steps : [];
-      this[name].draw({ times: trends.t_s, starts: trends.from_s, ...this.view.timeRange(), events, lines, area, moves });
+      this[name].draw({ times: trends.t_s, starts: trends.from_s, ...this.view.timeRange(), events, lines, area, moves, outages });
     }
     this.stale = false;
   }
@@ -87,12 +88,13 @@ class Trends {
     const range = (values, digits) => [...new Set(values.map((value) => fixed(value, digits)))].join(" to ");
 
     const voltages = [least(feeders, (i) => frame.feeders[i].low), most(feeders, (i) => frame.feeders[i].high)];
+    const dead = total(feeders, (i) => frame.feeders[i].dead);
     const ratios = [least(zones, (i) => frame.zone_ratio_low[i]), most(zones, (i) => frame.zone_ratio_high[i])];
     const spread = most(zones, (i) => frame.zone_spread[i]);
     const messages = this.lines.messages[0].values[indexAt(trends.from_s, frame.t_s)];
     const cutOff = total(zones, (i) => Math.max(frame.groupSizes[i].size - 1, 0));
     const charge = (100 * total(zones, (i) => frame.charge[i].sum)) / total(zones, (i) => frame.charge[i].count);
-    this.voltage.point(frame.t_s, `${range(voltages, 4)} pu`, voltages);
+    this.voltage.point(frame.t_s, `${range(voltages, 4)} pu${dead ? `, ${fixed(dead)} dead` : ""}`, voltages);
     this.ratio.point(frame.t_s, range(ratios, 2), ratios);
     this.spread.point(frame.t_s, fixed(spread, 3), [spread]);
     this.messages.point(frame.t_s, `${withUnit(messages, 1, "%")} of naive`, [messages]);

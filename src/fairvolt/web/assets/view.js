@@ -4,7 +4,7 @@ class RunView {
   /** `past(bus)` gives times and lines for its chart. Where time can be moved, there is a `film`, and `onSeek(index)` shows a frame of it. */
   constructor(world, past, film, onSeek) {
     Object.assign(this, { world: indexWorld(world), past, film, onSeek, frame: null, trends: null, feeder: -1, bus: -1, device: -1 });
-    Object.assign(this, { phase: film ? "finished" : "running", events: [], moves: [], steps: [], onlyPromise: "" });
+    Object.assign(this, { phase: film ? "finished" : "running", events: [], moves: [], steps: [], onlyPromise: "", isStale: false });
     this.standing = { promises: [], extremes: [], figures: [], remarks: [], verdicts: [] };
     const seekTime = onSeek && ((t) => onSeek(this.nearestFrame(t, Infinity)));
     this.map = new FeederMap(this);
@@ -59,6 +59,14 @@ class RunView {
     if (phase === this.phase) return;
     this.phase = phase;
     drawStanding(this);
+  }
+
+  /** Whether the instant shown should be the present, and is not. */
+  showStale(isStale) {
+    if (isStale === this.isStale) return;
+    this.isStale = isStale;
+    document.body.classList.toggle("stale", isStale);
+    this.redraw();
   }
 
   showFrame(film, index) {
@@ -172,8 +180,7 @@ class RunView {
       event,
       element("b", {}, `${world.buses.name[bus]}: ${voltageInWords(frame, bus)}`),
       `on ${world.feeders[world.buses.feeder[bus]]}`,
-      ...world.lineSwitches.filter(({ a, b }) => a === bus || b === bus).map(({ name, closed }) => `Switch ${name}: ${closed ? "closed" : "open"}`),
-      ...stepperFacts(this, bus).map((fact) => fact.join(": ")),
+      ...[...wiringFacts(this, bus), ...stepperFacts(this, bus)].map((fact) => fact.join(": ")),
       ...devices.map((device) => `${world.devices.name[device]}: ${roleOf(world, frame, device).name}, ratio ${fixed(frame.running[device] ? frame.ratio[device] : NaN, 2)}`),
     );
   }

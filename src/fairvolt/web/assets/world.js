@@ -7,6 +7,7 @@ function indexWorld(world) {
   const { buses, devices } = world;
   [V_LOW, V_HIGH] = world.band_pu;
   START_OF_RUN_S = world.starts_at_h === null ? null : Math.round(3600 * world.starts_at_h);
+  buses.usualParent = buses.parent;
   world.busByName = new Map(buses.name.map((name, bus) => [name, bus]));
   world.deviceByName = new Map(devices.name.map((name, device) => [name, device]));
   world.stepperBuses = new Set(world.steppers.map(({ bus }) => bus));
@@ -26,11 +27,25 @@ function followWires(world, frame) {
   Object.assign(world.buses, { parent: frame.to_parent.map((rows, bus) => (rows ? bus + rows : -1)), distance_m: frame.distance_m });
   world.devices.zone = frame.zone;
   world.lineSwitches.forEach((one, i) => (one.closed = frame.closed[i] > 0));
+  frame.transferred = transferredBuses(world.buses, frame);
+}
+
+/** The live buses whose power comes over any other wire than it usually does. */
+function transferredBuses({ parent, usualParent }, frame) {
+  const known = new Map([[-1, false]]);
+  const isTransferred = (bus) => {
+    const path = [];
+    for (; !known.has(bus) && parent[bus] === usualParent[bus]; bus = parent[bus]) path.push(bus);
+    const answer = known.get(bus) ?? true;
+    for (const passed of path) known.set(passed, answer);
+    return answer;
+  };
+  return new Set([...parent.keys()].filter((bus) => !isDead(frame, bus) && isTransferred(bus)));
 }
 
 /** Frame `index` of a film: a value of each quantity for each bus or device, and what follows from them. */
 function frameOf(world, film, index) {
-  const frame = { t_s: film.t_s[index], primaryOut: 0 };
+  const frame = { t_s: film.t_s[index], primaryOut: 0, transferred: new Set() };
   for (const [name, sheet] of Object.entries(film.sheets)) frame[name] = sheet.row(index);
   frame.zone ??= world.devices.zone;
 
