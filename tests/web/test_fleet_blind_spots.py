@@ -22,7 +22,9 @@ PLAN = {"scenario": "first", "cluster": "1", "control": "corridor", "hosts": 3, 
 
 
 def standing(state, measured, out_of_band):
-    row = dict.fromkeys(("dark", "alone", "paused", "spell_s", "ratio", "soc", "curtailed_kw", "air_load"), 0)
+    row = dict.fromkeys(
+        ("dark", "alone", "paused", "opted_out", "spell_s", "ratio", "soc", "curtailed_kw", "air_load"), 0
+    )
     row |= {"state": state, "devices": 9, "measured": measured, "out_of_band": out_of_band}
     row |= {"v_min_pu": 1, "v_max_pu": 1}
     return Standing([row | {"zone": "A"}], row | {"zone": ""}, [])
@@ -78,6 +80,9 @@ def test_hosts_with_a_folder_each_show_an_outage_a_stop_and_a_frozen_server(visi
     with Machines(tmp_path, two_feeders(opens(1, "S1"), duration_s=900)) as machines:
         page = watched(visit, machines)
         until(lambda: states(page) == {"The whole fleet": "OUTAGE", "z0": "OUTAGE", "z1": "ok"})
+        machines.signal("host-0", signal.SIGSTOP)
+        until(lambda: "it may be frozen" in text(page, "#silent"))
+        machines.signal("host-0", signal.SIGCONT)
         machines.stop("grid-0", kills=True)
         until(lambda: states(page)["z1"] == "unseen")
         machines.signal("dashboard", signal.SIGSTOP)

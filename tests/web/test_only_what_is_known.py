@@ -50,9 +50,8 @@ def test_the_figures_of_some_devices_do_not_pass_for_those_of_all(visit):
 
 @pytest.mark.parametrize(("opted_out", "state", "paused"), [(0, "lost", "2"), (2, "live", "0")])
 def test_a_paused_zone_is_not_green_and_an_opt_out_is_no_pause(visit, opted_out, state, paused):
-    zone = _row("A", [FULL]) | {"opted_out": opted_out}
     with closing(FleetDashboard(PLAN, 0)) as dashboard:
-        dashboard.show(Standing([zone], zone | {"zone": ""}, []))
+        dashboard.show(standing(FULL | {"opted_out": opted_out}))
         page = visit(dashboard.url)
         assert page.locator(f"#rows .pill.{state}").count() == 2
         assert [cell(page, "paused"), cell(page, "opted out")] == [paused, str(opted_out)]

@@ -134,8 +134,13 @@ def call_about(
     yield [(at, code, answer) for at in unanswered]
 
 
+def why_unanswered(error: object) -> str:
+    """TLS names a line of its C source when the time is up."""
+    return "timed out; it may be frozen, overloaded or cut off" if isinstance(error, TimeoutError) else str(error)
+
+
 def _no_answer(address: Address, why: object) -> dict[str, Any]:
-    return {"status": "retry", "reason": f"no answer from {address_text(address)}: {why}"}
+    return {"status": "retry", "reason": f"no answer from {address_text(address)}: {why_unanswered(why)}"}
 
 
 def _ask(connection: http.client.HTTPConnection, token: str, path: str, body: bytes | None) -> HTTPResponse:

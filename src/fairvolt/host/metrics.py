@@ -59,6 +59,7 @@ OF_ZONES = {
     "alone": "Those that act by their own voltage, since they hear nobody.",
     "deaf": "Those whose box hears none of its neighbors, or has lost its radio.",
     "paused": "Those that are paused, or have opted out.",
+    "opted_out": "Those of them that have opted out.",
     "voltage_min_pu": "The lowest reading.",
     "voltage_max_pu": "The highest reading.",
     "out_of_band": "Devices that read further out of band than their meters may err.",

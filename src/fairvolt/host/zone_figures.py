@@ -9,7 +9,7 @@ from fairvolt.control.settings import SETTINGS, USUAL_FRAME_BYTES
 from fairvolt.signals import MEASUREMENT, OFF_GRID, REPORT, Why
 from fairvolt.units import BATTERY, SOLAR, STEPPER, Array
 
-_COUNTS = ("devices", "measured", "dark", "alone", "paused", "out_of_band", "out_of_band_untimed")
+_COUNTS = ("devices", "measured", "dark", "alone", "paused", "opted_out", "out_of_band", "out_of_band_untimed")
 _SUMS = ("ratios", "stored_kwh", "capacity_kwh", "sun_kw", "curtailed_kw")
 _GAINS = ("out_of_band_seconds_total", "curtailed_kwh_total", "radio_bytes_total", "airtime_seconds_total")
 _EXTREMES = ("voltage_min_pu", "voltage_max_pu", "spell_seconds")
@@ -64,6 +64,7 @@ def add_up(
             zone.measured += 1
             zone.alone += report.why == Why.FALLBACK.value
             zone.paused += (report.why == Why.PAUSED.value) | (report.why == Why.OPTED_OUT.value)
+            zone.opted_out += report.why == Why.OPTED_OUT.value
             zone.ratios += report.ratio
         zone.devices += expected
         zone.dark += dark

@@ -14,7 +14,7 @@ from prometheus_client.parser import text_string_to_metric_families
 
 from fairvolt.errors import InputError
 from fairvolt.host.access import persons_access
-from fairvolt.host.api_client import Access, fetch
+from fairvolt.host.api_client import Access, fetch, why_unanswered
 from fairvolt.host.zone_watch import LONG_SPELL_S
 from fairvolt.operator.client import CONCURRENT_REQUESTS
 from fairvolt.operator.log import Json
@@ -96,7 +96,7 @@ def _ask(address: Address, access: Access, cluster: str, timeout_s: float) -> di
                 elif sample.name == "fairvolt_build_info":
                     clusters.append(sample.labels["cluster"])
     except (OSError, http.client.HTTPException, ValueError, KeyError, TypeError) as error:
-        return f"no answer ({error})"
+        return f"no answer ({why_unanswered(error)})"
     return zones if clusters == [cluster] else "it is of another cluster, or runs a release without these figures"
 
 
@@ -116,7 +116,10 @@ def _row(zone: str, parts: list[Figures], is_whole: bool = True) -> Json:
     return {
         "zone": zone,
         "state": OUT_OF_BAND if spell_s > LONG_SPELL_S else if_seen if is_whole and is_seen else UNSEEN,
-        **{name: int(sums[name]) for name in ("devices", "measured", "dark", "deaf", "alone", "paused", "out_of_band")},
+        **{
+            name: int(sums[name])
+            for name in ("devices", "measured", "dark", "deaf", "alone", "paused", "opted_out", "out_of_band")
+        },
         "spell_s": round(spell_s),
         "v_min_pu": min(each("voltage_min_pu"), default=None),
         "v_max_pu": max(each("voltage_max_pu"), default=None),

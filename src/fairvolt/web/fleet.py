@@ -86,7 +86,7 @@ def _for_page(row: Json) -> Json:
     """A figure of only some devices has a name of its own. In one line with the whole, it would look like a change."""
     count, all_seen = row["out_of_band"], row["measured"] + row["dark"] >= row["devices"]
     is_counted = all_seen and row["measured"] and (count or row["state"] != UNSEEN)
-    paused, state = row["paused"] - row.get("opted_out", 0), row["state"]
+    paused, state = row["paused"] - row["opted_out"], row["state"]
     if row["dark"] and state != OUT_OF_BAND:
         state = OUTAGE
     elif paused and state == IN_ORDER:
