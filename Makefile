@@ -13,8 +13,8 @@ quick: $(VENV)/.installed-test
 	$(VENV)/bin/pytest -q -n logical --maxprocesses 4 @tests/quick.txt
 
 test: $(VENV)/.installed-test
-	$(VENV)/bin/pytest -q -n logical --maxprocesses 28 --dist worksteal -m 'not real_time'
-	QUIET_CORES=1 $(VENV)/bin/pytest -q -n logical --dist worksteal -m real_time
+	$(VENV)/bin/pytest -q -n logical --maxprocesses 28 --dist worksteal -m 'not real_time' $(TEST_OPTIONS)
+	QUIET_CORES=1 $(VENV)/bin/pytest -q -n logical --dist worksteal -m real_time $(TEST_OPTIONS)
 
 lint: $(VENV)/.installed-dev
 	$(VENV)/bin/ruff check .

@@ -8,6 +8,8 @@ import pytest
 from hypothesis import settings
 from rigs.steady_clock import steady_clock
 
+pytest_plugins = ["rigs.newcomer"]
+
 os.environ.setdefault("OPENBLAS_NUM_THREADS", "1")
 settings.register_profile("seeded", derandomize=True, deadline=None, database=None, max_examples=50)
 settings.load_profile("seeded")
