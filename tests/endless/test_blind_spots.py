@@ -63,3 +63,13 @@ def test_an_earlier_folder_names_its_zones_as_orders_do(tmp_path, monkeypatch):
     path.write_text(json.dumps(plan))
     monkeypatch.setattr(zones, "_ask", lambda *_: {"1": {"devices": 1}})
     assert [zone["zone"] for zone in zones.fleet_standing(folder, 1).zones] == ["F02"]
+
+
+def test_an_opt_out_is_counted_apart_from_a_pause():
+    member = (scenario := endless()).devices.name[scenario.devices.zone == scenario.zones.index("F01")][0]
+    scenario = endless([{"at_s": 2, "kind": "order", "order": "opt_out", "zone": "F01", "member": member}])
+    cluster = VirtualCluster(scenario, "corridor", np.zeros(24, int), 1)
+    RegionRun(scenario, cluster, lambda block: None).run(100)
+    (watch := ZoneWatch(cluster.node, scenario.zones, {})).tend(10)
+    row = zones._row("F01", [watch.zones["F01"]])
+    assert (row["paused"], row["opted_out"]) == (1, 1)

@@ -59,7 +59,9 @@ def events_for_page(
             if not _marks_an_installation(region, event):
                 what = _what(event, names) + " (not acknowledged)" * (id(event) in in_doubt)
                 parts.setdefault((event.at_s, what), []).append((region, event))
-    told = [{"at_s": at_s, "text": what + _where(regions, pieces)} for (at_s, what), pieces in parts.items()]
+    told: list[dict[str, Any]] = [
+        {"at_s": at_s, "text": what + _where(regions, pieces)} for (at_s, what), pieces in parts.items()
+    ]
     told += [
         {"at_s": end_s, "text": f"The time is up for the order to {_ordered(fields, names)}"}
         for end_s, fields in ends_by_time(orders)
