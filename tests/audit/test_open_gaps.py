@@ -4,11 +4,7 @@ from dataclasses import replace
 
 from known_faults import assert_mended, still_broken
 from rigs.audits.runs import broken, doctored, feeder, judge, play, steps
-from rigs.grids.tiny_grids import tiny
 
-from fairvolt.audit.auditor import Auditor
-from fairvolt.audit.stream.stretch import cut
-from fairvolt.record.rolling import PERIOD_TICKS
 from fairvolt.scenario.events import with_events
 from fairvolt.signals import Why
 
@@ -42,18 +38,3 @@ def test_saying_that_it_waits_keeps_no_first_command_from_being_late():
     )
     assert 0 <= saying <= silent <= 36 and silent
     assert_mended(saying == silent, silent - saying)
-
-
-@still_broken("a rolling audit waits for a whole period more")
-def test_a_conflict_that_nobody_mends_is_a_breach_at_the_end_of_its_period():
-    def breaches(duration_s):
-        fork = tiny([-1, 0, 0], [{"bus": 1}, {"bus": 2}], links=[(0, 1)], duration_s=duration_s, load_kw=[0, 55, -55])
-        auditor, block = Auditor(fork), play(fork)
-        for tick in range(PERIOD_TICKS, fork.ticks + 1, PERIOD_TICKS):
-            auditor.feed(cut(block, tick - PERIOD_TICKS, tick))
-            auditor.end_period(tick, PERIOD_TICKS)
-            yield set(auditor.findings().promises["voltage"].counts)
-
-    [at_the_end], [first, second] = breaches(240), breaches(490)
-    assert first <= second == at_the_end == {"conflict"}
-    assert_mended(first == at_the_end, 1)

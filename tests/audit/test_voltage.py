@@ -18,8 +18,10 @@ from rigs.audits.runs import (
 from rigs.grids.tiny_grids import event, tiny
 from scipy.optimize import OptimizeResult
 
+from fairvolt.audit.auditor import Auditor
 from fairvolt.audit.results.summary import exit_code
 from fairvolt.audit.results.table import lines
+from fairvolt.audit.stream.stretch import cut
 from fairvolt.scenario.model import RadioSettings
 
 
@@ -157,6 +159,17 @@ def test_a_conflict_that_an_unequal_dispatch_fixes_needs_the_buses_back():
     assert state(audit(fork(), ratio=steps((14, [1, -1]))), "voltage") == "excused"
     summary = audit(fork())
     assert (broken(summary, "voltage"), verdicts(summary)) == ({"conflict"}, {("conflict", False)})
+
+
+def test_such_a_conflict_is_a_breach_after_two_minutes_however_long_the_run_goes_on():
+    world = fork(duration_s=300)
+    auditor, block = Auditor(world), play(world)
+
+    def breaches_after(from_s, until_s):
+        auditor.feed(cut(block, 10 * from_s, 10 * until_s))
+        return dict(auditor.findings().promises["voltage"].counts)
+
+    assert (breaches_after(0, 125), breaches_after(125, 135)) == ({}, {"conflict": 1})
 
 
 def test_buses_that_the_weather_brings_back_late_do_not_make_a_conflict_right():

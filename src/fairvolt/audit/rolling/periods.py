@@ -150,7 +150,7 @@ class _PeriodAudit:
                 audited_ticks, messages = audited_ticks + len(block), messages + int(block.messages.sum())
                 breach_ticks += [block.first_tick] * (breaches < (breaches := auditor.breaches))
         at_seam = at_seam or auditor.take_over(self._before.memory, period.from_tick)
-        auditor.end_period(period.end_tick, rolling.PERIOD_TICKS)
+        auditor.end_period(period.end_tick)
         breach_ticks += [period.end_tick] * (breaches < auditor.breaches)
         at_end = auditor.findings()
         if not is_led_in:

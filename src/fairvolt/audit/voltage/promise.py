@@ -33,6 +33,7 @@ from fairvolt.audit.voltage.verdicts import Judge
 from fairvolt.units import TICKS_PER_S, Array
 
 _COME_BACK_TICKS = 20 * TICKS_PER_S
+_LONGEST_CONFLICT_TICKS = 120 * TICKS_PER_S  # journal/decisions/a-deadline-for-conflicts.md
 _COMMANDS_KEPT_TICKS = 60 * TICKS_PER_S
 _EXACT_BREACHES = 200
 _MAX_SHORT_LISTED = 10
@@ -144,11 +145,16 @@ class Voltage:
                 self._close(stretch, at, back[self._last_out[back] <= tick - STAY_TICKS])
         self._commands = {t: c for t, c in self._commands.items() if t > stretch.first_tick - _COMMANDS_KEPT_TICKS}
         if stretch.ticks[-1] == self._plant.scenario.ticks - 1:
-            self.give_up_on_conflicts(stretch.groups, NEVER, "had not come back at the end")
+            self._give_up_on_conflicts(stretch.groups, NEVER, "had not come back at the end")
+        else:
+            how = f"had not come back after {_LONGEST_CONFLICT_TICKS // TICKS_PER_S} s"
+            self._give_up_on_conflicts(stretch.groups, self._last_tick - _LONGEST_CONFLICT_TICKS, how)
 
-    def give_up_on_conflicts(self, groups: Groups, owed_before_tick: int, how: str) -> None:
-        owed = self._open & (self._fixable_at >= 0) & (self._fixable_at < owed_before_tick)
-        self._never_back(groups, np.flatnonzero(owed), how)
+    def _give_up_on_conflicts(self, groups: Groups, owed_before_tick: int, how: str) -> None:
+        """A conflict that goes on is then judged anew."""
+        (owed,) = (self._open & (self._fixable_at >= 0) & (self._fixable_at < owed_before_tick)).nonzero()
+        self._never_back(groups, owed, how)
+        self._fixable_at[owed] = -1
 
     def spells(self) -> Spells:
         longest, with_capacity, to_limit = (self._longest_with(np.flatnonzero(self._open)) / TICKS_PER_S).tolist()
