@@ -12,14 +12,14 @@ from contextlib import ExitStack, closing, contextmanager
 from fairvolt.compiled import load_kernels, uncompiled_kernels
 from fairvolt.logs import log
 from fairvolt.progress import Progress
-from fairvolt.workers import job_count, on_demand
+from fairvolt.workers import job_count, on_demand, start_beside_threads
 
 _MOST_JOBS = 8  # each takes up to 400 MB
 _MOST_GROWTH_KB = 100_000  # the compiler gives nothing back
 
 
 def precompile(jobs: int | None = None) -> None:
-    """Those of every module imported so far, for any process to load. It forks, so call it before threads begin."""
+    """Those of every module imported so far, for any process to load."""
     if missing := uncompiled_kernels():
         unbegun, jobs = iter(range(len(missing))), min(job_count(jobs), _MOST_JOBS)
         done = on_demand(lambda at: missing[at].load(), lambda: next(unbegun, None), jobs)
@@ -41,7 +41,7 @@ def ready_kernels_frugally() -> None:
     with _compiling():
         while sys.platform == "linux" and (missing := len(uncompiled_kernels())) and missing != left:
             left, compiler = missing, multiprocessing.get_context("fork").Process(target=_compile_some, daemon=True)
-            compiler.start()
+            start_beside_threads(compiler)
             compiler.join()
         load_kernels()
 

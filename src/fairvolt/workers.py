@@ -10,10 +10,12 @@ import socket
 import sys
 import threading
 import traceback
+import warnings
 from collections.abc import Callable, Generator, Iterator, Sequence
 from contextlib import ExitStack, closing, contextmanager, suppress
 from functools import partial
 from multiprocessing.connection import wait
+from multiprocessing.process import BaseProcess
 from typing import Any, TypeVar
 
 from fairvolt.errors import CutShort, InputError
@@ -91,6 +93,13 @@ def piped(
         return produced, _answer(line)
 
 
+def start_beside_threads(process: BaseProcess) -> None:
+    """Python warns of any thread at a fork, and Arrow always has some. journal/bugs/forks-beside-threads.md"""
+    with warnings.catch_warnings():
+        warnings.filterwarnings("ignore", "This process .* is multi-threaded", DeprecationWarning)
+        process.start()
+
+
 def _numbered(work: Callable[[Task], Result], tasks: Sequence[Task], index: int) -> Result:
     return work(tasks[index])
 
@@ -112,7 +121,7 @@ def _worker(answers: Callable[[Iterator[Any]], Iterator[Any]]) -> Iterator[Any]:
     with ours:
         with theirs:
             process = context.Process(target=_serve, args=(answers, theirs, ours))
-            process.start()
+            start_beside_threads(process)
         atexit.register(process.kill)  # or a script that leaves results unread would wait for it for ever
         try:
             yield ours

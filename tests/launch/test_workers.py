@@ -88,3 +88,30 @@ def test_a_script_that_leaves_results_unread_still_ends():
         "from fairvolt.workers import in_parallel\nresults = in_parallel(abs, [-1, -2, -3], 2)\nprint(next(results))"
     )
     assert subprocess.run([sys.executable, "-c", script], capture_output=True, text=True, timeout=60).stdout == "1\n"
+
+
+@pytest.mark.skipif(sys.platform != "linux", reason="the script relies on fork")
+def test_workers_start_beside_a_thread_that_compiles_and_without_a_warning():
+    script = """
+import threading, time
+from numba.core.compiler_lock import global_compiler_lock
+from fairvolt.compiled import kernel
+from fairvolt.workers import in_parallel
+
+def compile_slowly():
+    with global_compiler_lock:
+        has_begun.set()
+        time.sleep(1)
+    threading.Event().wait()
+
+def needs_the_compiler(task):
+    return global_compiler_lock._lock.acquire(timeout=5)
+
+has_begun = threading.Event()
+threading.Thread(target=compile_slowly, daemon=True).start()
+has_begun.wait()
+print(*in_parallel(needs_the_compiler, [1, 2], 2))
+"""
+    words = [sys.executable, "-W", "always:This process:DeprecationWarning", "-c", script]
+    done = subprocess.run(words, capture_output=True, text=True, timeout=100)
+    assert (done.stdout, done.stderr) == ("True True\n", "")

@@ -1,5 +1,6 @@
 """The three kinds of compiled function. Any of them may be a method of a `Lane` or of a named tuple."""
 
+import os
 from collections.abc import Callable
 from functools import cached_property, partial
 from operator import attrgetter
@@ -20,6 +21,13 @@ from fairvolt.compiled.entry import CheckedLowering, references
 from fairvolt.compiled.lane_types import BatchType, LaneType
 from fairvolt.compiled.shelf import Shelf
 from fairvolt.progress import say_once
+
+# A worker that is forked while another thread compiles would wait for that thread for ever. So a fork waits instead.
+os.register_at_fork(
+    before=global_compiler_lock.acquire,
+    after_in_parent=global_compiler_lock.release,
+    after_in_child=global_compiler_lock.release,
+)
 
 Function = TypeVar("Function", bound=Callable[..., Any])
 _kernels: list["_Kernel"] = []
