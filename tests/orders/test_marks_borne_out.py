@@ -2,7 +2,6 @@
 
 import numpy as np
 import pytest
-from known_faults import assert_mended, still_broken
 from orders.test_catching_up import tell_switches
 from rigs.grids.switched_grids import two_feeders
 from rigs.runs.ordered_zones import NOON, Ordered, crash, cut_hosts_apart, order, sunny
@@ -22,11 +21,11 @@ def resumed_on_a_lost_disk(*orders):
     return Ordered(sunny(25, *faults, *orders, order(10, "resume", ends=["a"])), hosts=7)
 
 
-@pytest.mark.parametrize("end", [{}, pytest.param({"for_s": 99}, marks=still_broken("an end lacks its order's times"))])
+@pytest.mark.parametrize("end", [{}, {"for_s": 99}])
 def test_the_end_of_a_pause_explains_its_mark(end):
     run = resumed_on_a_lost_disk(order(4, "pause", id="a", **end))
     assert run.acting(13, 14)[np.isin(HOSTS, (1, 2, 3, 4))].all() and run.summary["promises"]["safety"]["kept"]
-    assert_mended(not (idle := (~run.acting(24, 25))[HOSTS < 5].sum()), idle)
+    assert run.acting(24, 25)[HOSTS < 5].all()
 
 
 def test_but_not_that_of_two_pauses():

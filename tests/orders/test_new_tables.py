@@ -18,7 +18,7 @@ from fairvolt.cluster.grid_process.siting import Siting
 from fairvolt.cluster.zone_changes import ask_to_leave, former_homes
 from fairvolt.control.facts.fact import is_fact
 from fairvolt.control.orders.books import book_holder
-from fairvolt.control.orders.order import Order, OrderKind
+from fairvolt.control.orders.order import Order, OrderKind, packed
 from fairvolt.control.orders.signatures import public_key_of, signed
 from fairvolt.errors import InputError
 from fairvolt.host.holdings import due_to
@@ -242,14 +242,33 @@ def test_a_moved_device_on_a_lost_disk_keeps_a_pause_that_reaches_it_before_its_
     assert second.idle == []
 
 
-@still_broken("only `prepare` asks, and only a pause is inherited")
-@pytest.mark.parametrize(("kind", "terms"), [("reserve", {"soc": 0.8}), ("band", {"band_pu": [0.96, 1.04]})])
+LIMITS = [("reserve", {"soc": 0.8}), ("band", {"band_pu": [0.96, 1.04]})]
+
+
+@pytest.mark.parametrize(("kind", "terms"), LIMITS)
 def test_a_moved_device_keeps_the_limit_that_it_got_between_prepare_and_its_restart(kind, terms):
     first = Running(TABLES)
     assert len(first.give(kind, id="storm", for_s=3600, **terms)["in_force"]) == 4
-    orders = Running(with_tail_in(1), first).core.orders
-    assert orders.in_force(0) and orders.in_force(1)
-    assert_mended(orders.in_force(3), "no order")
+    second = Running(with_tail_in(1), first)
+    assert [len(second.core.orders.in_force(device)) for device in range(6)] == [1, 1, 1, 1, 0, 0]
+    assert second.give("resume", ends=["storm"])["status"] == "acknowledged"
+    assert second.core.orders.bound is None
+
+
+@pytest.mark.parametrize("had", [0, 1])
+@pytest.mark.parametrize(("kind", "terms"), [*LIMITS, ("pause", {})])
+def test_on_a_lost_disk_it_gets_back_just_the_orders_from_before_its_move(kind, terms, had):
+    first, moved = Running(TABLES), with_tail_in(1)
+    for _ in range(had):
+        first.give(kind, id="before", **terms)
+    second = Running(with_events(moved, [crash(12, [TABLES.devices.name[3]], 1, "lost")]), first)
+    second.core.facts.former_homes = dict(former_homes(moved, TABLES, ()))
+    second.core.facts.give([2, 3, 4, 5], signed(Order(1, 1, OrderKind.RESERVE, packed(0.3), 0).fact(), KEY))
+    second.wait(3)
+    second.give(kind, id="after", **{"reserve": {"soc": 0.9}, "band": {"band_pu": [0.97, 1.03]}}.get(kind, {}))
+    assert len(expected := second.core.orders.in_force(3)) == 1 + had
+    second.wait(10)
+    assert second.core.orders.in_force(3) == expected and "problem" not in second.core.orders.described(3)
 
 
 def paused_in_both_zones(down_s, pause=NEW_ZONES_PAUSE):
@@ -269,16 +288,15 @@ def test_nor_does_it_take_a_later_one_if_it_loses_its_disk_in_its_new_zones_paus
     assert Running(with_tail_in(1), running).core.orders.in_force(3) == [NEW_ZONES_PAUSE]
 
 
-@pytest.mark.parametrize("ticks", [0, pytest.param(999, marks=still_broken("an end lacks its order's times"))])
+@pytest.mark.parametrize("ticks", [0, 999])
 def test_nor_if_its_new_zone_is_resumed_while_it_is_down(ticks):
-    running = paused_in_both_zones(4, NEW_ZONES_PAUSE._replace(length_ticks=ticks))
+    running = paused_in_both_zones(4, pause := NEW_ZONES_PAUSE._replace(length_ticks=ticks))
     running.wait(3)
-    running.core.facts.give([2, 4, 5], signed(NEW_ZONES_PAUSE._replace(given_s=9, ended=True).fact(), KEY))
+    running.core.facts.give([2, 4, 5], signed(pause.end(9).fact(), KEY))
     running.wait(8)
-    wrongly_idle = {*running.idle} - {0, 1}
+    assert running.idle == [0, 1]
     running.give("resume", ends=["crew"])
-    assert running.idle == [] and wrongly_idle <= {3}
-    assert_mended(not wrongly_idle, wrongly_idle)
+    assert running.idle == []
 
 
 def test_each_source_of_a_handover_gives_a_host_all_the_orders_that_it_has():

@@ -146,11 +146,9 @@ class Giving:
             theirs_s = statistics.median_low(reply["clock_s"] for reply in heard) - CLOCK_ERROR_S
             given_s = max(given_s, int(min(theirs_s, _LAST_DATE_S)))
         if self.fields["order"] == "resume":
-            end: Json = {"ended": True, "length_ticks": _SPREADING_TICKS * ("via" in self.fields)}
-            self.orders = [
-                order if order.ended else order._replace(given_s=max(given_s, order.given_s), **end)
-                for order in self._named(known, heard)
-            ]
+            spreading_ticks = _SPREADING_TICKS * ("via" in self.fields)
+            named = self._named(known, heard)
+            self.orders = [order if order.ended else order.end(given_s, spreading_ticks) for order in named]
             return [order.fact() for order in self.orders]
         standing = frozenset(order.id for order in known if order.stands(self.now_s))
         self.orders = [self._new(known, len(standing), given_s)]

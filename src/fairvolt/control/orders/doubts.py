@@ -77,7 +77,7 @@ class Doubts:
             zones = facts.zones_of(device) if kind == STEPPER else {zone, int(homes[row])}
             if (name := self.named.get(device)) and zone_named(name) not in zones:  # only its record tells a box
                 facts.former_homes = {**facts.former_homes, device: zone_named(name)}
-            if self.lost_idle_mark(device) and device in facts.former_homes:
+            if self.lost_mark(device) and device in facts.former_homes:
                 zones.add(facts.former_homes[device])
             host, grounds = int(placement.hosts[row]), self._grounds(device)
             awaited = [each for each in zones if not self._peers.has_caught_up(host, device, each, grounds)]
@@ -90,9 +90,9 @@ class Doubts:
         self.upgraded.intersection_update(self.starts)
         return ended
 
-    def lost_idle_mark(self, device: int) -> int:
-        """That of a pause or an opt-out which it has had, and which its disk does not bear out. Or else 0."""
-        return mark if (mark := self.starts.get(device, 0)) > SOME_PAUSE else 0
+    def lost_mark(self, device: int) -> int:
+        """That of orders which it has surely had, and which its disk does not bear out. Or else 0."""
+        return mark if (mark := self.starts.get(device, 0)) != SOME_PAUSE else 0
 
     def warn_peers(self, fleet: Fleet, placement: Placement) -> None:
         lost = {device: mark for device, mark in self.starts.items() if mark > SOME_PAUSE}

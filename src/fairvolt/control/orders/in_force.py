@@ -342,7 +342,7 @@ class Orders:
         if place.is_stepper:
             return {order for order in unended if order.idles}
         opt_outs = {order for order in unended if order.kind == OrderKind.OPT_OUT}
-        lost_mark = self._doubts.lost_idle_mark(place.device)
+        lost_mark = self._doubts.lost_mark(place.device)
         _, at_start = self._first_end_ticks.get(place.device, (0, {}))
         return opt_outs | inherited(self._facts, place.device, place.home, unended, lost_mark, at_start)
 

@@ -36,7 +36,8 @@ def mark_of(in_force: Collection[Order], unended: Iterable[Order]) -> int:
 def past_marks(unended: tuple[Order, ...]) -> set[int]:
     """All that these have given, as one after the other ran out."""
     limits = [order for order in unended if not order.idles]
-    return {idle_mark(unended), *(mark_of(limits[first:], ()) for first in range(len(limits)))}
+    timed = sum(bool(order.length_ticks) for order in limits)
+    return {idle_mark(unended), *(mark_of(limits[first:], ()) for first in range(min(timed + 1, len(limits))))}
 
 
 def idle_mark(unended: Iterable[Order]) -> int:
@@ -44,13 +45,13 @@ def idle_mark(unended: Iterable[Order]) -> int:
 
 
 def is_borne_out(mark: int, unended: Collection[Order], ends: Iterable[Order]) -> bool:
-    """Whether these orders gave that idle mark, before the last few of those that have ended did."""
-    had = [*unended]
-    if idle_mark(had) == mark:
-        return True
-    for end in sorted(ends, key=lambda end: end.given_s, reverse=True)[:_MOST_ENDS]:
-        had.append(end._replace(length_ticks=0, ended=False))
-        if idle_mark(had) == mark:
+    """Whether these orders gave that mark, before the last few of those that have ended did."""
+    last_ends = sorted(ends, key=lambda end: end.given_s, reverse=True)[:_MOST_ENDS]
+    for count in range(len(last_ends) + 1):
+        had = [*unended, *(end.before_its_end() for end in last_ends[:count])]
+        if is_idle(mark) and mark == idle_mark(had):
+            return True
+        if not is_idle(mark) and mark in past_marks(tuple(sorted(had, key=lambda order: order.until_s or math.inf))):
             return True
     return False
 
@@ -92,8 +93,8 @@ def presumed_limits(mark: int) -> list[Order]:
 @lru_cache(maxsize=4096)
 def _check_of(order: Order) -> int:
     """That of an order with no end has no date, so that its end gives it again."""
-    order = order if order.length_ticks else order._replace(given_s=0)
-    return zlib.crc32(struct.pack(f"<{len(order)}q", *order))
+    times = (order.given_s, order.length_ticks) if order.length_ticks else (0, 0)
+    return zlib.crc32(struct.pack("<8q", *order[:4], *times, order.ended, order.is_crc_keyed))
 
 
 def _steps(amount: float, step: float) -> int:

@@ -1,4 +1,4 @@
-"""Orders as signed facts. Each fits one letter, with its signature."""
+"""Orders as signed facts. Each fits one letter, with its signature. Only the end of a timed one takes two."""
 
 import hashlib
 import math
@@ -16,7 +16,7 @@ from fairvolt.units import TICKS_PER_S
 
 CLOCK_ERROR_S = 10.0  # between two machines whose clocks are right
 
-_TERMS = struct.Struct("<BI")
+_TERMS, _TIMES = struct.Struct("<BI"), struct.Struct("<II")
 _ENDED, _LENGTH_BITS = 1 << 63, 30  # of a version: an order's end outranks it, whatever the clocks said
 _ENDLESS = 1 << 62  # of two that differ only in their times, the one that lasts longer wins
 _PER_UNIT = 10_000
@@ -49,6 +49,7 @@ class Order(NamedTuple):
     length_ticks: int = 0  # from `given_s`, or 0 for no end. Once ended: how long that news may take to spread
     ended: bool = False
     is_crc_keyed: bool = False  # as an earlier release stored it; its end must have the same key
+    former_times: tuple[int, ...] = ()  # in the end of a timed order, its `given_s` and `length_ticks`
 
     @property
     def band_pu(self) -> tuple[float, float]:
@@ -69,12 +70,23 @@ class Order(NamedTuple):
     def stands(self, now_s: float) -> bool:
         return not self.ended and (self.until_s is None or now_s < self.until_s)
 
+    def end(self, given_s: int, spreading_ticks: int = 0) -> "Order":
+        """It takes this order's place on every disk, so it keeps the times by which a mark knows this one."""
+        former_times = (self.given_s, self.length_ticks) if self.length_ticks else ()
+        given_s = max(given_s, self.given_s)
+        return self._replace(given_s=given_s, length_ticks=spreading_ticks, ended=True, former_times=former_times)
+
+    def before_its_end(self) -> "Order":
+        given_s, length_ticks = self.former_times or (self.given_s, 0)
+        return self._replace(given_s=given_s, length_ticks=length_ticks, ended=False, former_times=())
+
     def fact(self) -> Fact:
         """Unsigned."""
         rank = _ENDED if self.ended else _ENDLESS * (not self.length_ticks)
         version = rank | (self.given_s + _whole_s(self.length_ticks, self.ended)) << _LENGTH_BITS | self.length_ticks
         terms = _TERMS.pack(self.kind | _HASH_KEYED * (not self.is_crc_keyed), self.terms)
-        return Fact(FactKind.ORDER.value, self.id ^ _salt(self.zone, terms), version, (self.zone,), terms)
+        value = terms + (_TIMES.pack(*self.former_times) if self.former_times else b"")
+        return Fact(FactKind.ORDER.value, self.id ^ _salt(self.zone, terms), version, (self.zone,), value)
 
     def described(self) -> dict[str, Any]:
         terms: dict[int, dict] = {OrderKind.BAND: {"band_pu": [*self.band_pu]}, OrderKind.RESERVE: {"soc": self.soc}}
@@ -113,11 +125,17 @@ def order_in(fact: Fact) -> Order | None:
     """None also for a kind of order that a later release has added."""
     if fact.kind == FactKind.ORDER:
         with suppress(ValueError, struct.error):
-            (kind, terms), (zone,) = _TERMS.unpack(fact.value[:-SIGNATURE_BYTES]), fact.zones
+            bare = fact.value[:-SIGNATURE_BYTES]
+            packed_terms, times = bare[: _TERMS.size], bare[_TERMS.size :]
+            (kind, terms), (zone,) = _TERMS.unpack(packed_terms), fact.zones
             last_s, length_ticks = divmod(fact.version % _ENDLESS, 1 << _LENGTH_BITS)
-            id_, ended = fact.subject ^ _salt(zone, fact.value[:-SIGNATURE_BYTES]), fact.version >= _ENDED
+            id_, ended = fact.subject ^ _salt(zone, packed_terms), fact.version >= _ENDED
             given_s, is_crc_keyed = last_s - _whole_s(length_ticks, ended), kind < _HASH_KEYED
-            return Order(zone, id_, OrderKind(kind % _HASH_KEYED), terms, given_s, length_ticks, ended, is_crc_keyed)
+            order = Order(zone, id_, OrderKind(kind % _HASH_KEYED), terms, given_s, length_ticks, ended, is_crc_keyed)
+            if not times:
+                return order
+            if ended:
+                return order._replace(former_times=_TIMES.unpack(times))
     return None
 
 
