@@ -10,6 +10,7 @@ from fairvolt.cluster.grid_process import main, whole_fleet
 from fairvolt.cluster.prepare import placed, prepare, write_cluster
 from fairvolt.host import process
 from fairvolt.scenario.load import load_scenario
+from fairvolt.scenario.regions import Regions
 
 
 @pytest.fixture
@@ -31,7 +32,7 @@ def test_a_grid_process_refuses_it_and_a_host_says_so(folder, tmp_path):
 
 def test_a_launchers_processes_do_not_each_read_the_whole_fleets_tables(tmp_path, monkeypatch):
     scenario = load_scenario("noon:12")
-    folder = write_cluster(scenario, tmp_path / "cluster", "corridor", 3, 1, None, placed(scenario, 3))
+    folder = write_cluster(scenario, tmp_path / "cluster", "corridor", 3, 1, None, placed(Regions(scenario), 3, 1))
     whole_fleet.read_ahead(folder)
     monkeypatch.setattr(type(folder), "scenario_edit", lambda _: pytest.fail("it took their digests"))
     for module in (process, main):

@@ -6,6 +6,7 @@ from fairvolt.cluster.grid_process import recollection
 from fairvolt.cluster.grid_process.backing import Backing
 from fairvolt.cluster.grid_process.holders import holders_of
 from fairvolt.cluster.grid_process.part import Part
+from fairvolt.control.registry.placement import Placement
 from fairvolt.scenario.generate import harrowmere
 
 
@@ -151,7 +152,7 @@ def test_a_cluster_waits_for_hosts_that_may_hide_something_unless_they_are_given
 def test_only_its_backup_hosts_and_those_of_its_radio_mesh_can_hold_up_a_host():
     world = harrowmere(36, seed=1, feeders=2)
     part = Part(world, np.arange(36) % 6 * 2 + world.devices.zone, [0], lambda *_: None, 0)
-    assert holders_of(part, 12)[0] == {1, 2, 3, 4, 6, 8, 10}
+    assert holders_of(part, Placement.ring(12))[0] == {1, 2, 3, 4, 6, 8, 10}
 
 
 @pytest.mark.parametrize("later", [1, 2])

@@ -22,6 +22,7 @@ from fairvolt.host import api, api_server
 from fairvolt.host.api import HostApi
 from fairvolt.host.directory import Directory, NotKnownYet
 from fairvolt.simulation.region_run import VirtualCluster
+from fairvolt.wire.cells import Cells
 
 WORLD = village()
 HOSTS = np.arange(24) % 3
@@ -104,13 +105,15 @@ def test_only_the_grid_processes_together_can_deny_a_name(site):
     host = call(site.port, "/v1/installations", SOLAR | {"device": ODD_NAME})[1]["host"]
     with socket.create_server(("127.0.0.1", 0)) as closed:
         up, down = ("127.0.0.1", site.port), closed.getsockname()
-    assert Directory(dict, [down, up], access_to_host_0()).host_of(ODD_NAME) == host
-    assert Directory(dict, [up], access_to_host_0()).host_of("nobody") is None
+
+    def finder(*grids):
+        return Directory(dict, grids, access_to_host_0(), Cells.one(3, len(grids))).find
+
+    assert finder(down, up)(ODD_NAME) == (ODD_NAME, host)
+    assert finder(up)("nobody") is None
     with pytest.raises(NotKnownYet):
-        Directory(dict, [up, down], access_to_host_0()).host_of("nobody")
-    with closing(
-        HostApi(("127.0.0.1", 0), keyring_of(0), {}, Directory(dict, [down], access_to_host_0()).host_of)
-    ) as restarted:
+        finder(up, down)("nobody")
+    with closing(HostApi(("127.0.0.1", 0), keyring_of(0), {}, finder(down))) as restarted:
         assert call(restarted.port, "/v1/devices/nobody")[0] == 503
 
 

@@ -23,6 +23,9 @@ NAME = WORLD.devices.name[0]
 class LateCluster:
     """Its clock stands at 0 while the request waits, as it does until the last host has started."""
 
+    def true_name(self, name):
+        return name
+
     def known_hosts(self, names):
         return [0] * len(names)
 

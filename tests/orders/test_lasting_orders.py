@@ -121,7 +121,7 @@ def test_boxes_are_counted_by_their_place_in_the_folder_whatever_their_ids():
         return answer | {"devices": [answer["devices"][0] | {"host": 7}]}
 
     giving = Giving({"order": "reserve", "soc": 0.5, "id": "a"}, bench._zone._replace(hosts=[0]), KEY)
-    client, rounds = SimpleNamespace(hosts=[0], tell=tell, has_agents=False), iter(range(9))
+    client, rounds = SimpleNamespace(hosts_around=lambda _: [0], tell=tell, has_agents=False), iter(range(9))
     assert give(client, giving, lambda: next(rounds) > 2)["status"] == "acknowledged"
 
 

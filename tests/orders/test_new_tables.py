@@ -81,7 +81,7 @@ class Running:
             reply = self.node.take_orders(parse_orders(message), IDS)
             return reply | {"devices": [state for state in reply["devices"] if state["host"] == host]}
 
-        return SimpleNamespace(hosts=hosts, tell=tell)
+        return SimpleNamespace(hosts_around=lambda _: hosts, tell=tell)
 
 
 def test_a_renamed_zone_keeps_its_number_and_its_scenarios_orders_their_ids():

@@ -3,11 +3,13 @@ import shlex
 import sys
 from dataclasses import replace
 from pathlib import Path
+from typing import Any
 
 from fairvolt.cli.process_options import add_cluster_options, chosen_scenario
 from fairvolt.control.rules import DEFAULT_RULE
 from fairvolt.errors import InputError
 from fairvolt.wire.addresses import GRID_PORT, HOST_PORT, Addresses, address_text, parse_address, read_addresses
+from fairvolt.wire.cells import Cells
 from fairvolt.wire.group import parse_group
 
 
@@ -60,6 +62,7 @@ def main(args: argparse.Namespace) -> int:
     plan = prepare(chosen_scenario(args), args.out, control, args.hosts, args.grids, addresses).plan()
     folder = shlex.quote(str(args.out))
     print(f"Prepared {plan['scenario']} in {folder}. Give a host only its own credential, and no token.")
+    _show_cells(plan)
     print("This is a new cluster: it has no change or installation of an earlier one. Start, in any order:")
     print(f"  fairvolt host {folder} --index N            # N from 0 to {plan['hosts'] - 1}")
     print(f"  fairvolt grid {folder} --index N --out DIR  # N from 0 to {plan['grids'] - 1}")
@@ -77,7 +80,8 @@ def _prepare_again(args: argparse.Namespace) -> int:
             raise InputError(f"--{name}: the cluster in {args.out} keeps {kept}. For another, choose another --out")
     addresses = next_addresses(earlier.addresses, _addresses(args), args.hosts, added, args.drain)
     scenario, how = chosen_scenario(args), "restart its process, one at a time"
-    plan, folder = prepare_again(scenario, earlier, addresses).plan(), shlex.quote(str(args.out))
+    prepared = prepare_again(scenario, earlier, addresses)
+    plan, folder = prepared.plan(), shlex.quote(str(args.out))
     print(f"Prepared edition {plan['edition']} of {plan['scenario']} in {folder}, with every change and installation.")
     if names := earlier.with_other_limits(scenario):
         print(f"{len(names):,} device(s), such as {names[0]!r}, have other limits.", end=" ")
@@ -86,11 +90,19 @@ def _prepare_again(args: argparse.Namespace) -> int:
         how = "restart all processes together"
     print(f"Copy its public and own files to each machine and {how}. Installations wait until you have run:")
     print(f"  fairvolt handover --cluster {folder}")
+    _show_cells((prepared.following() or prepared).plan())
     for host in sorted(addresses.serving.keys() - earlier.addresses.serving.keys()):
         print(f"Before that, on {address_text(addresses.hosts[host])}: fairvolt host {folder} --index {host}")
     for host in sorted(earlier.addresses.serving.keys() - addresses.serving.keys()):
         print(f"Host {host} is to be drained. Restart it too, and leave it on until it is told.")
     return 0
+
+
+def _show_cells(plan: dict[str, Any]) -> None:
+    cells = Cells.in_plan(plan)
+    for cell in cells if len(cells) > 1 else ():
+        hosts = " ".join(str(host) for host in cell.hosts if host not in plan["spare"])
+        print(f"Cell {cell.number} is grid process {' '.join(map(str, cell.grids))} with hosts {hosts}.")
 
 
 def _prepare_agents(args: argparse.Namespace) -> int:

@@ -5,12 +5,15 @@ from collections.abc import Collection, Mapping, Sequence
 
 import numpy as np
 
+from fairvolt.cluster.cell_layout import part_of
 from fairvolt.commissioning.placement import STRIPE, place
 from fairvolt.errors import InputError
 from fairvolt.scenario.links import graph
 from fairvolt.scenario.model import Scenario
+from fairvolt.scenario.regions import Regions
 from fairvolt.units import Array
 from fairvolt.wire.addresses import LOOPBACK, MOST_HOSTS, Address, Addresses, loopback_addresses
+from fairvolt.wire.cells import Cells
 
 
 def next_addresses(
@@ -45,6 +48,18 @@ def hosts_for_new_devices(scenario: Scenario, placed: Mapping[str, int], grid: A
         host[row] = min([*sorted(near), *others[: max(STRIPE - len(near), 0)]], key=load.__getitem__)
         load[int(host[row])] += 1
     return host
+
+
+def placed_again(
+    regions: Regions, region_grids: Sequence[int], cells: Cells, before: Array, serving: Collection[int]
+) -> Array:
+    """No device moves in a cell that keeps its hosts."""
+    after = before.copy()
+    for cell in cells:
+        rows, part = part_of(regions, region_grids, cell)
+        if (numbers := [host for host in cell.hosts if host in serving]) != np.unique(before[rows]).tolist():
+            after[rows] = placed_anew(part, before[rows], numbers)
+    return after
 
 
 def placed_anew(scenario: Scenario, before: Array, numbers: Sequence[int]) -> Array:

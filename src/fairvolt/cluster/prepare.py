@@ -12,6 +12,7 @@ from typing import Any, NamedTuple
 import numpy as np
 
 from fairvolt import files
+from fairvolt.cluster.cell_layout import USUAL_HOSTS, in_runs, new_cells, part_of
 from fairvolt.cluster.grid_process.pace import turn_s
 from fairvolt.commissioning.commission import commission
 from fairvolt.commissioning.placement import STRIPE, place
@@ -26,11 +27,12 @@ from fairvolt.radio.links import radio_events
 from fairvolt.scenario.earshot import ids_in_reach
 from fairvolt.scenario.links import rows_of_each
 from fairvolt.scenario.model import Scenario
-from fairvolt.scenario.regions import split
+from fairvolt.scenario.regions import Regions
 from fairvolt.scenario.write import write_scenario
 from fairvolt.units import Array
 from fairvolt.wire.addresses import MOST_HOSTS, Addresses, loopback_addresses
-from fairvolt.wire.folder import FORMAT, ClusterFolder
+from fairvolt.wire.cells import Cells
+from fairvolt.wire.folder import CELLS_FORMAT, FORMAT, ClusterFolder
 from fairvolt.wire.zones import write_zones, zones_of
 from fairvolt.workers import in_parallel, job_count
 
@@ -44,11 +46,22 @@ _DEVICES_PER_JOB = 5_000  # fewer do not repay a process
 class Placed(NamedTuple):
     fleet: Fleet
     host: Array  # for each device
+    grid: Array  # the same
+    region_grids: list[int]
+    cells: Cells
 
 
-def placed(scenario: Scenario, hosts: int) -> Placed:
-    studies: list[Any] = [partial(commission, scenario), partial(place, scenario, hosts)]
-    return Placed(*in_parallel(call, studies, _jobs(scenario)))
+def placed(regions: Regions, hosts: int, grids: int) -> Placed:
+    scenario, region_grids = regions.scenario, in_runs([*map(len, regions.device_rows)], grids)
+    cells = new_cells(grid := grids_of_devices(regions, region_grids), hosts)
+    parts = {cell: part_of(regions, region_grids, cell) for cell in cells}
+    studies: list[Any] = [partial(place, part, len(cell.hosts)) for cell, (_, part) in parts.items()]
+    studies.insert(0, partial(commission, scenario))
+    fleet, *places = in_parallel(call, studies, _jobs(scenario))
+    host = np.zeros(len(grid), np.int32)
+    for (cell, (rows, _)), own in zip(parts.items(), places, strict=True):
+        host[rows] = np.array(cell.hosts)[own]
+    return Placed(fleet, host, grid, region_grids, cells)
 
 
 def prepare(
@@ -77,7 +90,7 @@ def write_cluster(
 ) -> ClusterFolder:
     """`launched` comes from a launcher, which runs every process itself."""
     rule = find_rule(control)
-    regions = split(scenario)
+    regions = Regions(scenario)
     if addresses and addresses.spare:
         raise InputError("the addresses list a `drained` host, and a new cluster has none; leave that line out")
     if addresses:
@@ -89,7 +102,7 @@ def write_cluster(
     if addresses and hosts < len(addresses.hosts):
         raise InputError(f"{len(addresses.hosts)} hosts are listed for only {hosts} devices")
     addresses = addresses or loopback_addresses(hosts, grids)
-    region_grids = _deal_regions(regions, grids)
+    fleet, host, grid, region_grids, cells = launched or placed(regions, hosts, grids)
     plan = {
         "format": FORMAT,
         "cluster": secrets.token_hex(8),
@@ -99,8 +112,7 @@ def write_cluster(
         "grids": grids,
         "region_grids": region_grids,
     }
-    (fleet, host), folder = launched or placed(scenario, hosts), ClusterFolder(path)
-    grid = grids_of_devices(scenario, regions, region_grids)
+    plan, folder = with_cells(plan, cells), ClusterFolder(path)
     if launched:
         plan |= {"launched": True, "turn_s": turn_s(host, grid)}
     path.mkdir(parents=True, exist_ok=True)
@@ -111,11 +123,12 @@ def write_cluster(
     return folder
 
 
-def grids_of_devices(scenario: Scenario, regions: list[Scenario], region_grids: list[int]) -> Array:
-    grid = np.zeros(len(scenario.devices), int)
-    for region, index in zip(regions, region_grids, strict=True):
-        grid[scenario.devices.id.searchsorted(region.devices.id)] = index
-    return grid
+def grids_of_devices(regions: Regions, region_grids: list[int]) -> Array:
+    return np.array(region_grids)[regions.of_device]
+
+
+def with_cells(plan: dict[str, Any], cells: Cells) -> dict[str, Any]:
+    return plan | cells.for_plan() | {"format": CELLS_FORMAT} if len(cells) > 1 else plan
 
 
 def write_placed(
@@ -150,28 +163,20 @@ def process_counts(
     if named >= hosts:
         raise InputError(f"an event of the scenario hits host {named}, but the hosts are 0 to {hosts - 1}")
     if grids is None:
-        grids = min(math.ceil(max(devices / _DEVICES_PER_GRID, hosts / _HOSTS_PER_GRID)), regions)
+        # Each cell needs one. Only a launcher gets them unasked, since a user would have to start them.
+        cells = min(math.ceil(hosts / USUAL_HOSTS[-1]), hosts // USUAL_HOSTS[0]) * is_launched
+        grids = min(math.ceil(max(devices / _DEVICES_PER_GRID, hosts / _HOSTS_PER_GRID, cells)), regions)
     if not 1 <= grids <= regions:
         air = ". Sources whose radios hear each other are one region" * bool(scenario.radio.shared)
         raise InputError(f"{grids} grid processes cannot share {regions} independent regions: give 1 to {regions}{air}")
     return hosts, grids
 
 
-def _deal_regions(regions: list[Scenario], grids: int) -> list[int]:
-    """Runs of regions with about as many devices each. Placement goes in the same order, so most hosts need one."""
-    sizes = np.array([len(region.devices) for region in regions])
-    ideal = ((sizes.cumsum() - sizes / 2) * grids // sizes.sum()).astype(int).tolist()
-    dealt = [0]
-    for region in range(1, len(regions)):
-        needed = grids - (len(regions) - region)  # so that none of the later processes is left without
-        dealt.append(min(max(ideal[region], dealt[-1], needed), dealt[-1] + 1))
-    return dealt
-
-
 def _write_shares(
     scenario: Scenario, fleet: Fleet, folder: ClusterFolder, plan: dict[str, Any], host: Array, grid: Array
 ) -> None:
     placement = replace(Placement.of(fleet, host, plan["hosts"]), spare=frozenset(plan["spare"]))
+    cells = Cells.in_plan(plan)
     on_air, mishaps, reports = radio_events(scenario, host), faults(scenario), switch_reports(scenario)
 
     def write(rows: Array) -> None:
@@ -185,7 +190,7 @@ def _write_shares(
             stage=(plan.get("edition", 0), plan.get("placement", 0)),
             host=index,
             fleet=own,
-            placement=placement.take(rows),
+            placement=replace(placement.take(rows), cell=cells.of_host(index).hosts),
             names=scenario.devices.name[rows].tolist(),
             grids=np.unique(grid[rows]).tolist(),
             radio=scenario.radio,

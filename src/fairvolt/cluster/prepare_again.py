@@ -8,11 +8,12 @@ from pathlib import Path
 
 import numpy as np
 
+from fairvolt.cluster.cell_layout import next_cells
 from fairvolt.cluster.continued_scenario import as_present, continued
 from fairvolt.cluster.grid_process.closing import CLOSING_PATH
-from fairvolt.cluster.new_hosts import hosts_for_new_devices, placed_anew
+from fairvolt.cluster.new_hosts import hosts_for_new_devices, placed_again
 from fairvolt.cluster.order_ids import with_orders_of
-from fairvolt.cluster.prepare import grids_of_devices, write_placed
+from fairvolt.cluster.prepare import grids_of_devices, with_cells, write_placed
 from fairvolt.cluster.zone_changes import ask_to_leave, former_homes, leavers
 from fairvolt.commissioning.commission import commission
 from fairvolt.errors import CutShort, InputError
@@ -28,11 +29,12 @@ from fairvolt.operator.request_labels import latecomers, with_those_of
 from fairvolt.scenario.join import Join, read_joins, with_device
 from fairvolt.scenario.load import load_scenario
 from fairvolt.scenario.model import Scenario
-from fairvolt.scenario.regions import split
+from fairvolt.scenario.regions import Regions, split
 from fairvolt.scenario.write import write_scenario
 from fairvolt.units import TICKS_PER_S, Array
 from fairvolt.wire import last_edition
 from fairvolt.wire.addresses import Address, Addresses
+from fairvolt.wire.cells import Cells
 from fairvolt.wire.changed_limits import ChangedLimits
 from fairvolt.wire.folder import EDITIONS_FORMAT, FOLLOWING, ClusterFolder, edition_id
 from fairvolt.wire.moves import Moves
@@ -135,11 +137,12 @@ def prepare_again(new: Scenario, earlier: Edition, addresses: Addresses) -> Clus
     with last_edition.claim_edition(folder.path) as claim:
         earlier.ask_for_installations()
         scenario, grid = _checked(new, earlier, addresses)
+        cells = next_cells(earlier.placed.cells(), grid, addresses, added)
         _require_orders_to_hold(scenario, earlier)
         if earlier.ask_for_installations(closing=(number := earlier.number + 1)):
             scenario, grid = _checked(new, earlier, addresses)
         with claim.replacing() as draft:
-            _write(ClusterFolder(draft), scenario, grid, earlier, addresses, number)
+            _write(ClusterFolder(draft), scenario, grid, cells, earlier, addresses, number)
             _require_runnable(ClusterFolder(draft))
             last_edition.keep(folder.path)
         if added:
@@ -171,7 +174,7 @@ def _checked(new: Scenario, earlier: Edition, addresses: Addresses) -> tuple[Sce
             "Give more than that, or inf"
         )
     grid = np.full(len(scenario.devices), -1)
-    before = grids_of_devices(earlier.scenario, split(earlier.scenario), earlier.plan["region_grids"])
+    before = grids_of_devices(Regions(earlier.scenario), earlier.plan["region_grids"])
     grid[scenario.devices.id.searchsorted(earlier.scenario.devices.id)] = before
     for region in split(scenario):
         rows = scenario.devices.id.searchsorted(region.devices.id)
@@ -197,13 +200,20 @@ def _require_orders_to_hold(scenario: Scenario, earlier: Edition) -> None:
 
 
 def _write(
-    folder: ClusterFolder, scenario: Scenario, grid: Array, earlier: Edition, addresses: Addresses, number: int
+    folder: ClusterFolder,
+    scenario: Scenario,
+    grid: Array,
+    cells: Cells,
+    earlier: Edition,
+    addresses: Addresses,
+    number: int,
 ) -> None:
     folder.addresses_path.write_text(addresses.text(), encoding="utf-8")
     (folder.path / last_edition.INSTALLED).write_bytes(b"".join(join.for_record() + b"\n" for join in earlier.joins))
     write_scenario(scenario, folder.scenario_path)
     firsts = scenario.devices.id.searchsorted([region.devices.id[0] for region in split(scenario)])
     plan = earlier.plan | {"format": EDITIONS_FORMAT, "edition": number, "hosts": len(addresses.hosts)}
+    plan = with_cells(plan, cells)
     plan |= {"region_grids": grid[firsts].tolist(), "last_id": int(scenario.devices.id[-1])}
     # Those of a `prepare` that was killed, or that ran in another copy of the folder.
     plan["passed_over"] = [*earlier.plan["passed_over"], *range(earlier.plan["edition"] + 1, number)]
@@ -225,7 +235,8 @@ def _write(
     plan["coming_placement"] = number if has_handover else plan["placement"]
     write_placed(scenario, fleet, folder, plan, host, grid)
     if has_handover:
-        moves = Moves(scenario.devices.id, host, placed_anew(present, host, staying))
+        after = placed_again(Regions(present, Regions(scenario).bus_rows), plan["region_grids"], cells, host, staying)
+        moves = Moves(scenario.devices.id, host, after)
         following = ClusterFolder(folder.path, is_following=True)
         write_placed(scenario, fleet, following, plan | {"placement": number}, moves.after, grid)
         moves.write(following.moves_path)

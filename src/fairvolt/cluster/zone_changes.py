@@ -58,7 +58,8 @@ def former_homes(new: Scenario, earlier: Scenario, known: Iterable[tuple[int, in
 def ask_to_leave(client: Client, zone: Zone, new: Scenario) -> Json:
     """Refuses if an order is in the way. Its answer says whether enough of the zone's disks have been heard."""
     with ThreadPoolExecutor(CONCURRENT_REQUESTS) as pool:
-        replies = pool.map(partial(reply_of, client, ORDERS_PATH, {"zone": zone.number}), client.hosts)
+        hosts = client.hosts_around(zone.hosts)
+        replies = pool.map(partial(reply_of, client, ORDERS_PATH, {"zone": zone.number}), hosts)
     heard, leaving = [reply for reply in replies if reply.get("devices")], leavers(zone, new)
     for order in orders_in(held_in(heard)):
         name = leaving.get(order.terms) if order.kind == OrderKind.OPT_OUT else min(leaving.values())

@@ -19,7 +19,7 @@ from fairvolt.scenario.model import Scenario
 from fairvolt.scenario.tree import tops
 from fairvolt.units import Array
 
-__all__ = ["STRIPE", "place"]
+__all__ = ["STRIPE", "place", "team_hosts"]
 
 # From so many devices on a host: the hosts in a team, or up to twice as many, and the fewest for a source of its own.
 # Wide teams lose less of a zone, but a small host cannot afford their peers (journal/decisions/wide-teams.md).
@@ -56,6 +56,15 @@ def place(scenario: Scenario, hosts: int, commissioned: Array | None = None) -> 
     return _scattered(hosts)[seating.host].astype(np.int32)
 
 
+def team_hosts(load: float) -> int:
+    """Over how many hosts a zone is spread at the least, with so many devices on each."""
+    return _teams(load)[0]
+
+
+def _teams(load: float) -> tuple[int, int]:
+    return _TEAMS[max(size for size in _TEAMS if size <= load)]
+
+
 def _one_of_each_clash(found: csr_array, rng: np.random.Generator) -> Array:
     """One move ends a clash, and each further one may start another elsewhere."""
     rows, luck = np.flatnonzero(np.diff(found.indptr)), rng.random(len(found.indptr))
@@ -66,7 +75,7 @@ def _patches(scenario: Scenario, mesh: csr_array, hosts: int) -> list[Array]:
     """They end with a source where they can, so that few hosts need two grid processes, and otherwise with a host."""
     rows = by_source(scenario)
     source, load = tops(scenario.buses.parent)[scenario.devices.bus[rows]], len(rows) / hosts
-    least, least_source = (load * each for each in _TEAMS[max(size for size in _TEAMS if size <= load)])
+    least, least_source = (load * each for each in _teams(load))
     host_at = np.arange(len(rows)) * hosts // len(rows)
 
     def halved(start: int, end: int, parts: int) -> list[Array]:

@@ -23,7 +23,7 @@ from fairvolt.host.api_messages import (
     parse_request,
 )
 from fairvolt.host.api_server import Json, JsonServer, Replies, Reply, Route, refusal, retry
-from fairvolt.host.directory import NotKnownYet
+from fairvolt.host.directory import NotKnownYet, Unclear
 from fairvolt.host.order_desk import OrderRequest, parse_orders
 from fairvolt.host.switch_desk import SwitchRequest, parse_switch
 from fairvolt.keys.keyring import Keyring
@@ -180,6 +180,8 @@ class HostApi:
             address = self._locate(asked.name)
         except NotKnownYet as reason:
             return retry(str(reason))
+        except Unclear as reason:
+            return refusal(HTTPStatus.CONFLICT, str(reason))
         if not address:
             return refusal(HTTPStatus.NOT_FOUND, f"there is no device {asked.name!r}")
         host = url(address)

@@ -1,14 +1,17 @@
 """Which host has a device. Only the grid processes know all that were installed, so only they can deny a name."""
 
-from collections.abc import Callable, Sequence
+from collections.abc import Callable, Mapping, Sequence
 from concurrent.futures import ThreadPoolExecutor
 from functools import cached_property
 from http import HTTPStatus
+from typing import NamedTuple
 from urllib.parse import quote
 
 from fairvolt.host.api_client import Access, call
 from fairvolt.host.api_messages import INSTALL_PATH, NAME_LIMIT
 from fairvolt.wire.addresses import Address
+from fairvolt.wire.cell_names import CellNames
+from fairvolt.wire.cells import Cells
 
 _TIMEOUT_S = 2.0
 
@@ -17,27 +20,77 @@ class NotKnownYet(Exception):
     """The device may exist. Its argument says why nobody can tell just now."""
 
 
+class Unclear(Exception):
+    """The name will not do. Its argument says which will."""
+
+
+class Found(NamedTuple):
+    name: str  # as its host knows it
+    host: int
+
+
 class Directory:
-    def __init__(self, table: Callable[[], dict[str, int]], grids: Sequence[Address], access: Access) -> None:
+    def __init__(
+        self, table: Callable[[], dict[str, int]], grids: Sequence[Address], access: Access, cells: Cells
+    ) -> None:
         """`table` gives the hosts of the devices of devices.csv, and is read at the first need."""
         self._table, self._grids, self._access = table, grids, access
+        self._cells, self._names = cells, CellNames(len(cells))
+        self._found: dict[str, Found] = {}  # by the name that was asked for
+        self._contested: set[str] = set()  # plain names that some device has with a tag
 
     @cached_property
     def hosts(self) -> dict[str, int]:
         """By name, as far as known."""
-        return self._table()
+        self._note_tags(hosts := self._table())
+        return hosts
 
-    def host_of(self, name: str) -> int | None:
+    def learn(self, hosts: Mapping[str, int]) -> None:
+        self._note_tags(hosts)
+        self.hosts.update(hosts)
+
+    def note_installed(self, asked_for: str, found: Found) -> None:
+        """Whoever has just described a device means that one."""
+        self.learn({found.name: found.host})
+        self._found[asked_for] = found
+
+    def known(self, name: str) -> Found | None:
+        """Without asking anybody."""
+        if name in self._found or name not in self.hosts or name in self._contested:
+            return self._found.get(name)
+        return Found(name, self.hosts[name])
+
+    def find(self, name: str) -> Found | None:
         """None if there is no such device."""
-        if name in self.hosts or not self._grids or len(name) > NAME_LIMIT or not name.isprintable():
-            return self.hosts.get(name)
-        path = f"{INSTALL_PATH}/{quote(name, safe='')}"
-        with ThreadPoolExecutor(len(self._grids)) as pool:
-            replies = list(pool.map(lambda grid: call(grid, self._access, path, None, _TIMEOUT_S), self._grids))
-        for code, answer in replies:
-            if code == HTTPStatus.OK:
-                return self.hosts.setdefault(name, answer["host"])
-        for code, answer in replies:
-            if code != HTTPStatus.NOT_FOUND:
-                raise NotKnownYet(f"a grid process cannot say whether it is installed: {answer.get('reason')}")
+        if (known := self.known(name)) or not self._grids or len(name) > NAME_LIMIT or not name.isprintable():
+            return known
+        found, silence = self._ask(name)
+        # Once a tagged one is known, no cell can begin to give the plain name. But one may have done so meanwhile.
+        if is_by_plain_name := self._names.cell_in(name) is None and any(each.name != name for each in found):
+            found, silence = self._ask(name)
+        tagged = [CellNames(own=self._cells.of_hosts[each.host]).tagged(self._names.plain(name)) for each in found]
+        if len(found) > 1:
+            raise Unclear(f"several cells have a device of that name; say {' or '.join(map(repr, tagged))}")
+        if found and (is_by_plain_name or name in self._contested):
+            if silence:
+                raise NotKnownYet(f"a cell that does not answer may have one too. For the other, say {tagged[0]!r}")
+            return found[0]  # another may yet be installed with a tag, so it is asked for each time
+        if found:
+            self.note_installed(name, found[0])
+            return found[0]
+        if silence:
+            raise NotKnownYet(f"a grid process cannot say whether it is installed: {silence}")
         return None
+
+    def _ask(self, name: str) -> tuple[list[Found], str]:
+        """With the reason of one that cannot say."""
+        cell, path = self._names.cell_in(name), f"{INSTALL_PATH}/{quote(name, safe='')}"
+        grids = self._grids if cell is None else [self._grids[grid] for grid in self._cells[cell].grids]
+        with ThreadPoolExecutor(len(grids)) as pool:
+            replies = list(pool.map(lambda grid: call(grid, self._access, path, None, _TIMEOUT_S), grids))
+        found = [Found(answer["device"], answer["host"]) for code, answer in replies if code == HTTPStatus.OK]
+        unsure = (answer for code, answer in replies if code not in (HTTPStatus.OK, HTTPStatus.NOT_FOUND))
+        return found, next((str(answer.get("reason")) for answer in unsure), "")
+
+    def _note_tags(self, hosts: Mapping[str, int]) -> None:
+        self._contested.update(plain for name in hosts if (plain := self._names.plain(name)) != name)

@@ -48,6 +48,7 @@ def write_share(share: Share, path: Path) -> None:
         "host": share.host,
         "hosts": placement.count,
         "spare": sorted(placement.spare),
+        "cell": placement.cell,
         "stage": share.stage,
         "names": share.names,
         "grids": share.grids,
@@ -80,7 +81,8 @@ def read_share(path: Path) -> Share:
             maps = tuple(map(read_map, rest.get("maps", ())))
             fleet = Fleet(settings, saved["neighbors"], saved["relays"], regulating, maps)
             hosts, spare = np.full(len(fleet), rest["host"]), frozenset(rest.get("spare", ()))
-            placement = Placement(hosts, saved["neighbor_hosts"], rest["hosts"], spare=spare)
+            cell = tuple(rest.get("cell", ()))
+            placement = Placement(hosts, saved["neighbor_hosts"], rest["hosts"], spare=spare, cell=cell)
     except (OSError, ValueError, KeyError, EOFError, zipfile.BadZipFile, zlib.error) as error:
         raise InputError(f"{path}: cannot read this host's share ({error}); `fairvolt prepare` writes it") from error
     events = [entry_event(entry) for entry in rest["events"]]

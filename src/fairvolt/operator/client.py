@@ -2,8 +2,8 @@
 
 import math
 import time
-from collections.abc import Callable, Iterator, Mapping, Sequence
-from concurrent.futures import ThreadPoolExecutor
+from collections.abc import Callable, Iterable, Iterator, Mapping, Sequence
+from concurrent.futures import ThreadPoolExecutor, as_completed
 from contextlib import suppress
 from http import HTTPStatus
 from itertools import chain
@@ -16,7 +16,7 @@ from fairvolt.host.access import persons_access
 from fairvolt.host.api import WAIT_S
 from fairvolt.host.api_client import call, call_about
 from fairvolt.host.api_messages import DEVICES_PATH, INSTALL_PATH, ORDERS_PATH, REQUESTS_PATH
-from fairvolt.host.directory import Directory, NotKnownYet
+from fairvolt.host.directory import Directory, Found, NotKnownYet, Unclear
 from fairvolt.operator.log import Json
 from fairvolt.operator.outdated import OUTDATED, why_outdated
 from fairvolt.operator.patience import Patience
@@ -49,9 +49,9 @@ class Client:
     def _read_folder(self) -> None:
         written_ns, folder = self._cluster.placement_written_ns(), self._cluster.pinned()
         access = persons_access(folder, addresses := folder.addresses(), self._token_path)
-        directory = Directory(folder.placement, addresses.grids, access)
+        directory = Directory(folder.placement, addresses.grids, access, cells := folder.cells())
         self._addresses, self._host_of, self._directory = addresses, directory.hosts, directory
-        self._access, self._plan, self._written_ns = access, folder.plan(), written_ns
+        self._access, self._plan, self._written_ns, self._cells = access, folder.plan(), written_ns, cells
 
     @property
     def why_outdated(self) -> str:
@@ -66,6 +66,15 @@ class Client:
     def hosts(self) -> list[int]:
         return list(self._addresses.serving)
 
+    def hosts_around(self, hosts: Iterable[int]) -> list[int]:
+        """All that serve in the cells of these."""
+        cells = self._cells.around(hosts)
+        return [host for cell in cells for host in cell.hosts if host not in self._addresses.spare]
+
+    def true_name(self, name: str) -> str:
+        """As far as is known. One that was installed while another cell was dark has its own cell's tag."""
+        return found.name if (found := self._directory.known(name)) else name
+
     def follow(self, moved: Mapping[int, tuple[str, int]]) -> None:
         self._addresses.follow(moved)
 
@@ -73,7 +82,10 @@ class Client:
         return list(self._host_of)
 
     def status(self, name: str) -> Json:
-        return self.call_host(name, f"{DEVICES_PATH}/{quote(name, safe='', errors='replace')}")
+        def ask(found: Found) -> Json:
+            return self._call_at(found, f"{DEVICES_PATH}/{quote(found.name, safe='', errors='replace')}")
+
+        return self._about(name, ask)
 
     def all_statuses(self, deadline_s: float) -> dict[str, Json]:
         """Of the table's devices in its order, then of those installed since. It insists until the deadline."""
@@ -109,7 +121,11 @@ class Client:
         return hosts, all(answer.get("complete") for answer in answers)
 
     def attempt(self, request: Json) -> Json:
-        return self.call_host(request["device"], REQUESTS_PATH, request)
+        def ask(found: Found) -> Json:
+            answer = self._call_at(found, REQUESTS_PATH, request | {"device": found.name})
+            return answer if found.name == request["device"] else {"reason": f"Its name is {found.name!r}"} | answer
+
+        return self._about(request["device"], ask)
 
     def install(self, devices: Sequence[Json]) -> list[Json]:
         """Have devices that are in no table wired to their buses. The grid process that has the bus does it."""
@@ -123,15 +139,22 @@ class Client:
         def says_least(reply: tuple[int, int, Json]) -> tuple[bool, bool]:
             return reply[1] == HTTPStatus.NOT_FOUND, reply[2]["status"] == "retry"
 
-        with ThreadPoolExecutor(len(grids)) as pool:
-            answers = [min(replies, key=says_least)[2] for replies in zip(*pool.map(ask, grids), strict=True)]
-        self._host_of.update((each["device"], each["host"]) for each in answers if each["status"] == "installed")
-        return answers
+        pool, heard = ThreadPoolExecutor(len(grids)), []
+        for asking in as_completed([pool.submit(ask, grid) for grid in grids]):
+            heard.append(asking.result())
+            best = [min(replies, key=says_least) for replies in zip(*heard, strict=True)]
+            if not any(any(says_least(reply)) for reply in best):  # so a dark cell holds up nothing
+                break
+        pool.shutdown(wait=False)
+        for asked, (*_, answer) in zip(devices, best, strict=True):
+            if answer["status"] == "installed":
+                self._directory.note_installed(asked["device"], Found(answer["device"], answer["host"]))
+        return [answer for *_, answer in best]
 
     def known_hosts(self, names: Sequence[str]) -> list[int | None]:
-        if sum(name not in self._host_of for name in names) > _MOST_LOOKUPS:
-            self._host_of.update(self._installed()[0])
-        return [self._host_of.get(name) for name in names]
+        if sum(not self._directory.known(name) for name in names) > _MOST_LOOKUPS:
+            self._directory.learn(self._installed()[0])
+        return [found and found.host for found in map(self._directory.known, names)]
 
     def statuses(self, names: Sequence[str]) -> Iterator[Answers]:
         """As `status` of each. They must fit one request."""
@@ -144,21 +167,29 @@ class Client:
     def tell(self, host: int, path: str, message: Json) -> Json:
         return self._understood(*call(self._addresses.hosts[host], self._access, path, message, _ORDER_WAIT_S))
 
-    def record_order(self, event: Json) -> bool:
-        """Whether every grid process has it in its record."""
-        codes = [call(grid, self._access, ORDERS_PATH, event, _ORDER_WAIT_S)[0] for grid in self._addresses.grids]
+    def record_order(self, event: Json, hosts: Iterable[int]) -> bool:
+        """Whether the grid processes of these hosts' cells have it, and process 0, into whose record the others' go."""
+        concerned = {0}.union(*(cell.grids for cell in self._cells.around(hosts)))
+        grids = [address for grid, address in enumerate(self._addresses.grids) if grid in concerned]
+        codes = [call(grid, self._access, ORDERS_PATH, event, _ORDER_WAIT_S)[0] for grid in grids]
         return all(code == HTTPStatus.OK for code in codes)
 
     def call_host(self, name: str, path: str, message: Json | None = None) -> Json:
         """The host that has this device."""
+        return self._about(name, lambda found: self._call_at(found, path, message))
+
+    def _about(self, name: str, ask: Callable[[Found], Json]) -> Json:
         self._follow_folder()
         try:
-            host = self._directory.host_of(name)
+            found = self._directory.find(name)
         except NotKnownYet as reason:
             return {"status": "retry", "reason": str(reason)}
-        if host is None:
-            return {"status": "refused", "reason": f"there is no device {name!r}"}
-        return self._call(self._addresses.hosts[host], path, message)[1]
+        except Unclear as reason:
+            return {"status": "refused", "reason": str(reason)}
+        return ask(found) if found else {"status": "refused", "reason": f"there is no device {name!r}"}
+
+    def _call_at(self, found: Found, path: str, message: Json | None = None) -> Json:
+        return self._call(self._addresses.hosts[found.host], path, message)[1]
 
     def _follow_folder(self) -> None:
         if self._cluster.placement_written_ns() != self._written_ns:  # as at a handover
@@ -169,7 +200,8 @@ class Client:
         self._follow_folder()
         by_host: dict[int | None, list[str]] = {}
         for name in asked:
-            by_host.setdefault(self._host_of.get(name), []).append(name)
+            found = self._directory.known(name)
+            by_host.setdefault(found.host if found and found.name == name else None, []).append(name)
         for host, names in by_host.items():
             if host is None or len(names) == 1:
                 yield from ({name: alone(asked[name])} for name in names)

@@ -138,7 +138,7 @@ def change(args: argparse.Namespace, kind: str, rows: Sequence[Json], installs: 
 
     def note(lines: list[Json]) -> None:
         if log and lines:
-            append_lines(log, lines)
+            append_lines(log, [line | {"device": client.true_name(line["device"])} for line in lines])
 
     client.patience = Patience(args.timeout)
     bulk = Bulk(client, requests, partial(settle, client, args.id is None, note))

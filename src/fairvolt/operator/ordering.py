@@ -22,7 +22,8 @@ def give_by_hand(client: Client, giving: Giving, timeout_s: float) -> Json:
             fields["ends"] = [each.described()["id"] for each in giving.orders]
         elif order.until_s is not None:
             fields["for_s"] = max(order.until_s - giving.now_s, 1)
-        recorded.append(client.record_order({"at_s": round(max(giving.now_s, 0), 1), "kind": "order", **fields}))
+        event = {"at_s": round(max(giving.now_s, 0), 1), "kind": "order", **fields}
+        recorded.append(client.record_order(event, giving.zone.hosts))
 
     def before_it_leaves() -> None:
         if "member" in giving.fields and client.why_outdated:

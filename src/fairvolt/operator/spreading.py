@@ -37,10 +37,9 @@ class Errand(Protocol):
 def give(
     client: Client, errand: Errand, gives_up: Callable[[], bool], on_drafting: Callable[[], None] = lambda: None
 ) -> Json:
-    """Every host is asked once, since a switch or an installation may have given any of them part of a zone."""
+    """Every host of the cell is asked once, since a switch or an installation may have given any part of a zone."""
     own, durable_s = set(errand.hosts), None
-    hosts = sorted(client.hosts, key=lambda host: host not in own)
-    everybody = hosts
+    hosts = everybody = sorted(client.hosts_around(own), key=lambda host: host not in own)
     with ThreadPoolExecutor(CONCURRENT_REQUESTS) as pool:
         while True:
             was_drafted = errand.is_drafted

@@ -89,7 +89,7 @@ class ClusterFolder:
 
     def moves(self) -> Moves | None:
         """Those that have led to this placement, if this edition has brought it in."""
-        return None if self.placed_path == self.path else Moves.read(self.moves_path)
+        return None if self.placed_path == self.path else Moves.read(self.moves_path, self.cells())
 
     def addresses(self) -> Addresses:
         path, plan = self.addresses_path, self.plan()

@@ -2,7 +2,7 @@
 
 import zipfile
 import zlib
-from dataclasses import dataclass
+from dataclasses import dataclass, replace
 from pathlib import Path
 
 import numpy as np
@@ -10,6 +10,7 @@ import numpy as np
 from fairvolt.control.registry.placement import Placement
 from fairvolt.errors import InputError
 from fairvolt.units import Array
+from fairvolt.wire.cells import Cells
 
 
 @dataclass(frozen=True)
@@ -17,14 +18,16 @@ class Moves:
     ids: Array  # ascending
     before: Array
     after: Array
+    cells: Cells | None = None  # as if it were one
 
     def former_holders(self, chosen: Array) -> set[int]:
         """The hosts that had the devices of this mask, and their backup hosts."""
-        hosts, ring = np.unique(self.before[chosen]).tolist(), ring_of(self.before)
-        return set(hosts).union(*map(ring.backup_hosts, hosts))
+        hosts = np.unique(self.before[chosen]).tolist()
+        ring = ring_of(self.before)
+        return set(hosts).union(*(self._in_cell_of(host, ring).backup_hosts(host) for host in hosts))
 
     def backed_up_on(self, host: int) -> Array:
-        return np.isin(self.after, ring_of(self.after).backed_up_hosts(host))
+        return np.isin(self.after, self._in_cell_of(host, ring_of(self.after)).backed_up_hosts(host))
 
     def sources(self, host: int) -> set[int]:
         """The others from which a host gets its new controllers' disks, and the copies that it is to back up."""
@@ -32,14 +35,18 @@ class Moves:
             return set()
         return self.former_holders((self.after == host) | self.backed_up_on(host)) - {host}
 
+    def _in_cell_of(self, host: int, ring: Placement) -> Placement:
+        cell = self.cells.of_host(host).hosts if self.cells else ()
+        return replace(ring, cell=tuple(other for other in cell if other < ring.count))
+
     def write(self, path: Path) -> None:
         np.savez_compressed(path, ids=self.ids, before=self.before, after=self.after)
 
     @classmethod
-    def read(cls, path: Path) -> "Moves":
+    def read(cls, path: Path, cells: Cells) -> "Moves":
         try:
             with np.load(path) as saved:
-                return cls(saved["ids"], saved["before"], saved["after"])
+                return cls(saved["ids"], saved["before"], saved["after"], cells)
         except (OSError, ValueError, KeyError, EOFError, zipfile.BadZipFile, zlib.error) as error:
             raise InputError(f"{path}: cannot be read ({error}); copy the cluster's folder again") from error
 

@@ -103,7 +103,8 @@ class GridMachine(Machine):
         scenario, self.waited_ticks = world.scenario, 0
         self.state = InverterState(self.data)
         self.part = Part(scenario, world.placed, [0], world.see_block, self.state.first_tick)
-        holders, ids = holders_of(self.part, len(world.disks)), range(len(scenario.devices), FIRST_ID_ELSEWHERE)
+        holders = holders_of(self.part, Placement.ring(len(world.disks)))
+        ids = range(len(scenario.devices), FIRST_ID_ELSEWHERE)
         company = install.Company(voters(list(holders), keepers_of(holders)), (), self.send)
         self.site = install.InstallApi(None, "", scenario, world.placed, ids, self.data / "joins.jsonl", (), company)
         self.part.grow(self.site.poll())

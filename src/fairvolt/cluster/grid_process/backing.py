@@ -12,6 +12,7 @@ from typing import NoReturn
 import numpy as np
 
 from fairvolt.cluster.grid_process.reservation import Reservation
+from fairvolt.control.registry.quorums import majority
 from fairvolt.units import Array
 from fairvolt.wire.datagram import Datagram, Kind
 from fairvolt.wire.endpoint import rows_of
@@ -42,7 +43,7 @@ class Backing:
         # By device id, the hosts that hold a record of it. None until enough of them have told.
         self.holders_by_id: Mapping[int, Collection[int]] | None = {}
         self._ledger, self._hosts, self._send = ledger, set(hosts), send
-        self._majority = min(len(hosts) // 2 + 1, len(hosts))
+        self._majority = majority(len(hosts))
         self._held: dict[int, np.void] = {}
         self._sent: dict[int, int] = {}  # by host: up to which line
         self._to_answer: set[int] = set()  # each once for all that has come, since each word asks for more lines

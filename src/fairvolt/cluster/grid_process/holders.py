@@ -1,7 +1,5 @@
 """Which hosts may hold the copies that a change was acknowledged on."""
 
-from collections.abc import Iterable
-
 from fairvolt.cluster.grid_process.part import Part
 from fairvolt.control.registry.placement import OTHER_COPIES, Placement
 from fairvolt.scenario.graphs import pieces, rows_of_each
@@ -9,10 +7,9 @@ from fairvolt.scenario.graphs import pieces, rows_of_each
 Holders = dict[int, set[int]]  # for each host of a grid process
 
 
-def holders_of(part: Part, hosts_in_cluster: int, spare: Iterable[int] = (), is_rewired: bool = False) -> Holders:
+def holders_of(part: Part, ring: Placement, is_rewired: bool = False) -> Holders:
     """A host's backup hosts, and all in its radio meshes. No installation adds any: it links only within a zone."""
-    cluster = Placement.ring(hosts_in_cluster, spare)
-    holders = {host: set(cluster.backup_hosts(host)) for host in part.host_rows}
+    holders = {host: set(ring.backup_hosts(host)) for host in part.host_rows}
     if is_rewired:  # an earlier edition's meshes may have joined any of them
         return {host: backups | (holders.keys() - {host}) for host, backups in holders.items()}
     for region in part.regions.values():

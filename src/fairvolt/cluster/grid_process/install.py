@@ -3,8 +3,8 @@
 import math
 import secrets
 from bisect import bisect_right
-from collections.abc import Callable, Collection, Container, Iterable, Iterator, Sequence
-from dataclasses import dataclass
+from collections.abc import Callable, Collection, Iterable, Iterator, Sequence
+from dataclasses import dataclass, field
 from http import HTTPStatus
 from pathlib import Path
 from urllib.parse import unquote
@@ -13,7 +13,7 @@ from fairvolt.cluster.grid_process import newcomers
 from fairvolt.cluster.grid_process.backing import Backing, Send
 from fairvolt.cluster.grid_process.closing import CLOSED, CLOSING_PATH, Closing
 from fairvolt.cluster.grid_process.description import Description, describes, read_description
-from fairvolt.cluster.grid_process.names import Names, Verdict, digest
+from fairvolt.cluster.grid_process.names import Finding, Names, OtherCells, Verdict, digest
 from fairvolt.cluster.grid_process.roll import Roll
 from fairvolt.cluster.grid_process.rounds import Rounds
 from fairvolt.cluster.grid_process.upgrade import LAST_OUT, lacking_joins
@@ -31,10 +31,11 @@ _PATIENCE_S = 1.5  # for the other grid processes, and again for the disks
 _MOST_WAITING = 500
 _CATCHING_UP = "since the grid process started, too few of its hosts have told it what was installed before"
 _ELSEWHERE = refusal(HTTPStatus.CONFLICT, "another substation has a device of that name")
-_BY_VERDICT = {
-    Verdict.TAKEN: _ELSEWHERE,
-    Verdict.UNSURE: retry("another grid process cannot say yet whether that name is free"),
+_BY_FINDING = {
+    Finding.TAKEN: _ELSEWHERE,
+    Finding.UNSURE: retry("another grid process cannot say yet whether that name is free"),
 }
+_TAGGED = refusal(HTTPStatus.BAD_REQUEST, "a name that ends in @cell and a number is given only by that cell")
 _NO_ID = refusal(HTTPStatus.CONFLICT, "no id is left above the last `fleet_row` of devices.csv")
 _TWICE = refusal(HTTPStatus.CONFLICT, "its list has a different device of that name before it")
 _UNPLANNED = retry("it could not be planned just now")
@@ -50,6 +51,7 @@ class Company:
     wake: Callable[[], None] = lambda: None  # has the simulator's loop call `tend` soon
     plan: Callable[..., newcomers.Planned | None] = newcomers.plan
     await_idle: Callable[[], object] = lambda: None  # returns once this tick has been answered
+    other_cells: OtherCells = field(default_factory=OtherCells)
 
 
 class InstallApi:
@@ -63,23 +65,25 @@ class InstallApi:
         hosts: Array,
         ids: range,
         log: Path,
-        taken: Container[str] = (),
+        taken: Collection[str] = (),
         company: Company | None = None,
     ) -> None:
         """`ids` are for this process to give out. `taken` has the names in other parts of the scenario."""
         company = company or Company()
-        self._table, self._hosts, self._ids, self._log, self._taken = scenario, hosts, ids, log, taken
+        self._table, self._hosts, self._ids, self._log = scenario, hosts, ids, log
+        self._cell_names = company.other_cells.names
+        self._taken = set(map(self._cell_names.plain, taken))
         self.recorded: Sequence[Join] = ()  # by an earlier release, until they have been compared with the hosts'
         self._polled, self._mark_end = 0, math.inf
         self._buses = set(scenario.buses.name.tolist())
         self._plan, self._planned_here, self._rounds = company.plan, set[bytes](), Rounds(self._plan_round)
         self._ledger = Ledger(log, company.wake if company.hosts else lambda: self.backing.tend())
-        self._roll = Roll(scenario, hosts, self._ledger, ids.start)
+        self._roll = Roll(scenario, hosts, self._ledger, ids.start, self._cell_names)
         self._stored = self._roll.joins
         self.backing = Backing(self._ledger, company.hosts, company.send)
         self._await_idle = company.await_idle
         self._needs_mark = bool(company.hosts or company.grids)
-        self.names = Names(company.grids, self._verdict, company.send, company.wake)
+        self.names = Names(company.grids, self._verdict, company.send, company.wake, company.other_cells)
         self.other_posts: dict[str, Callable[[Json], Reply]] = {}  # by path
         self.closing = Closing(self._ledger, self.backing, self._stored, self._doubt)
         self.other_posts[CLOSING_PATH] = self.closing.answer
@@ -188,7 +192,7 @@ class InstallApi:
             if not describes(described, known.described, in_table=not known.end):
                 return refusal(HTTPStatus.CONFLICT, "a different device already has that name")
             place = {"host": known.host, "zone": known.described.zone, "neighbors": known.neighbors}
-            return Reply(HTTPStatus.OK, {"device": described.name, "status": "installed", **place})
+            return Reply(HTTPStatus.OK, {"device": known.described.name, "status": "installed", **place})
 
         return [answer(each) if isinstance(each, Description) else each for each in read]
 
@@ -205,24 +209,35 @@ class InstallApi:
     def _store(self, described: Sequence[Description]) -> dict[str, Reply]:
         """Adds them to the ledger. For each that is then not there, it says why."""
         obstacles = {each.name: _ELSEWHERE for each in described if each.name in self._taken}
+        obstacles |= {each.name: _TAGGED for each in described if self._cell_names.cell_in(each.name) is not None}
         if not (described := [each for each in described if each.name not in obstacles]):
             return obstacles
         if doubt := self._doubt() or "too many installations wait" * (self._rounds.waiting >= _MOST_WAITING):
             return obstacles | {each.name: retry(doubt) for each in described}
-        with self.names.holding([each.name for each in described], _PATIENCE_S) as verdicts:
-            free = [each for each, verdict in zip(described, verdicts, strict=True) if verdict == Verdict.FREE]
+        with self.names.holding([each.name for each in described], _PATIENCE_S) as findings:
+            named = {each.name: self._named(each, finding) for each, finding in zip(described, findings, strict=True)}
+            free = [each for each in named.values() if isinstance(each, Description)]
             refused = self._rounds.join(free) if free else {}
-        for each, verdict in zip(described, verdicts, strict=True):
-            planned, reply = refused.get(each.name, (None, _UNPLANNED))
-            obstacles[each.name] = _BY_VERDICT.get(verdict, reply if planned == each else _UNPLANNED)
+        for name, each in named.items():
+            if isinstance(each, Description):
+                planned, reply = refused.get(each.name, (None, _UNPLANNED))
+                each = reply if planned == each else _UNPLANNED
+            obstacles[name] = each
         return obstacles
+
+    def _named(self, described: Description, finding: Finding) -> Description | Reply:
+        if finding != Finding.FREE_IN_THIS_CELL:
+            return _BY_FINDING.get(finding, described)
+        name = self._cell_names.tagged(described.name)
+        return described._replace(name=name) if len(name) <= NAME_LIMIT else _BY_FINDING[Finding.UNSURE]
 
     def _plan_round(self, waiting: Sequence[Description]) -> dict[str, tuple[Description, Reply]]:
         """Of several with one name, it takes the first. Returns those that it turns away."""
         self._await_idle()
         count, joins = len(self._ledger), self._stored().copy()
         last_id = joins[-1].id if joins else int(self._table.devices.id[-1])
-        new = _by_name(each for each in waiting if each.name not in self._roll)
+        firsts = _by_name(waiting, self._cell_names.plain)
+        new = {each.name: each for name, each in firsts.items() if name not in self._roll}
         if doubt := self._doubt() or CLOSED * self.closing.is_closed:
             return {name: (each, retry(doubt)) for name, each in new.items()}
         if not (ids := self._ids[bisect_right(self._ids, max([last_id, *self._strangers()])) :]):
@@ -246,17 +261,20 @@ class InstallApi:
         return Reply(HTTPStatus.OK, {"hosts": hosts, "complete": is_sure and len(hosts) == len(stored)})
 
     def _find(self, name: str) -> Reply:
-        doubt = self._doubt()
-        if not (known := self._roll.find(name)):
+        doubt = self._doubt() or "it is being installed" * self.names.holds(digest(name))
+        known, plain = self._roll.find(name), self._cell_names.plain(name)
+        if not known and name == self._cell_names.tagged(plain):
+            known = self._roll.find(plain)
+        if not known:
             return retry(doubt) if doubt else refusal(HTTPStatus.NOT_FOUND, f"there is no device {name!r}")
         if known.end > self.backing.known:
             return retry("its installation is not stored yet")
-        return Reply(HTTPStatus.OK, {"device": name, "status": "installed", "host": known.host})
+        return Reply(HTTPStatus.OK, {"device": known.described.name, "status": "installed", "host": known.host})
 
 
-def _by_name(described: Iterable[Description]) -> dict[str, Description]:
+def _by_name(described: Iterable[Description], key: Callable[[str], str] = str) -> dict[str, Description]:
     """The first of each name."""
     firsts: dict[str, Description] = {}
     for each in described:
-        firsts.setdefault(each.name, each)
+        firsts.setdefault(key(each.name), each)
     return firsts

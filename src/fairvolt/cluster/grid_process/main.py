@@ -22,7 +22,7 @@ from fairvolt.cluster.grid_process.feed import Feed
 from fairvolt.cluster.grid_process.holders import holders_of, keepers_of
 from fairvolt.cluster.grid_process.install import Company, InstallApi
 from fairvolt.cluster.grid_process.inverter_state import InverterState
-from fairvolt.cluster.grid_process.names import NAME
+from fairvolt.cluster.grid_process.names import NAME, OtherCells
 from fairvolt.cluster.grid_process.order_notes import note_order
 from fairvolt.cluster.grid_process.pace import PACE, Pace
 from fairvolt.cluster.grid_process.part import Part
@@ -45,6 +45,7 @@ from fairvolt.cluster.grid_process.timing import Timing
 from fairvolt.cluster.grid_process.upgrade import take_over_joins
 from fairvolt.cluster.grid_process.whole_fleet import inherited, whole_fleet
 from fairvolt.compiled import load_kernels
+from fairvolt.control.registry.placement import Placement
 from fairvolt.errors import InputError
 from fairvolt.host.api_messages import ORDERS_PATH
 from fairvolt.host.changeover import Changeover
@@ -60,6 +61,7 @@ from fairvolt.scenario.join import Join
 from fairvolt.units import TICK_S, TICKS_PER_S, Array
 from fairvolt.wire.addresses import grid_number, listening
 from fairvolt.wire.answers import ANSWER
+from fairvolt.wire.cell_names import CellNames
 from fairvolt.wire.changed_limits import ChangedLimits, edition_on_wire
 from fairvolt.wire.datagram import Datagram, Kind
 from fairvolt.wire.endpoint import DISPLACED_S, Endpoint, rows_of
@@ -74,7 +76,7 @@ _RECORD_BACKLOG_S = 20  # past this a cluster's record gets a hole. A launcher's
 _MOST_ANSWERS_PER_DEVICE = 32  # between two ticks
 _CATCH_UP_GAP_S = TICK_S / 4  # hosts still get to answer while a grid that was held up makes good the time
 _MOST_LAG_S = 5.0
-_USUAL_WAIT_S = 60.0
+_USUAL_WAIT_S, _BEAT_WAIT_S = 60.0, 0.5
 _MOST_ROUND_TICKS = 15  # it waits for the rest of a round of installations, since each growth rebuilds the regions
 _END_OF_IDS = 0xFFFF0000  # where those of backup hosts begin
 _GRACE_S = 1.0  # for its hosts to answer once another grid process has begun, and for their disks
@@ -209,11 +211,15 @@ class GridProcess:
             self._feed.put(Brief(index, out, folder, dict(part.regions), whole, self._budget, has_record))
 
         ids = range(int(scenario.devices.id[-1]) + 1 + index, _END_OF_IDS, self._plan["grids"])
-        self._keepers = keepers_of(holders := holders_of(part, plan["hosts"], plan["spare"], plan["edition"] > 0))
+        cell = (cells := folder.cells()).of_grid(index)
+        ring = Placement.ring(plan["hosts"], plan["spare"], cell.hosts)
+        self._keepers = keepers_of(holders := holders_of(part, ring, plan["edition"] > 0))
         send = self._endpoint.send
         planner = self._held.enter_context(closing(Planner()))
         voting, await_idle = voters(hosts, self._keepers), partial(self._is_idle.wait, TICK_S)
-        company = Company(voting, self._others, send, self._endpoint.wake, planner.plan, await_idle)
+        elsewhere = set(self._others).difference(map(grid_number, cell.grids))
+        outside = OtherCells(CellNames(len(cells), cell.number), elsewhere, self._endpoint.missing)
+        company = Company(voting, self._others, send, self._endpoint.wake, planner.plan, await_idle, outside)
         with listening(address):
             self._site = InstallApi(address, self._keyring, own, part.hosts_of(own), ids, ledger, placement, company)
         self._held.callback(self._site.close)
@@ -345,7 +351,7 @@ class GridProcess:
     def _gather(self, stop: Stop, wait_s: float | None) -> None:
         """Catch up with the hosts, and then wait for the other grid processes, unless one of those has begun."""
         silent, answered_s = self._recollection.silent, math.inf
-        until_s = time.monotonic() + (_USUAL_WAIT_S if wait_s is None else wait_s)
+        until_s = (began_s := time.monotonic()) + (_USUAL_WAIT_S if wait_s is None else wait_s)
         while not stop.asked:
             self._endpoint.greet_silent()
             begun, turn_ends_s = self._pace.origin_s is not None, time.monotonic() + TICK_S
@@ -359,7 +365,9 @@ class GridProcess:
             if wait_s is None and silent and self._tick and self._recollection.knows_epochs:
                 until_s = min(until_s, turn_ends_s + _GRACE_S)
             overdue = turn_ends_s >= until_s
-            if (ready and self._pace.others_ready) or overdue:
+            # Nor for another grid process. One that runs has told its beat by then, and a later one takes this beat.
+            goes_alone = wait_s is None and self._tick and turn_ends_s >= began_s + _BEAT_WAIT_S
+            if (ready and (self._pace.others_ready or goes_alone)) or overdue:
                 self._pace.begin(self._tick, time.monotonic() + TICK_S)
             if ready or overdue:
                 self._tell_pace()
@@ -383,7 +391,9 @@ class GridProcess:
         now_s, most = time.monotonic(), _MOST_ANSWERS_PER_DEVICE * len(self._part)
         for datagram in arrived:
             if datagram.kind == Kind.PACE:
-                self._pace.hear(datagram.sender, float(rows_of([datagram], PACE)[0]), now_s)
+                self._pace.hear(datagram.sender, elapsed_s := float(rows_of([datagram], PACE)[0]), now_s)
+                if math.isnan(elapsed_s) and self._pace.origin_s is not None:  # it waits for the beat
+                    self._endpoint.send(datagram.sender, Kind.PACE, 0, self._pace.word(now_s))
             elif datagram.kind == Kind.NAME:
                 self._site.names.hear(datagram)
             elif datagram.kind in RECOLLECTED:

@@ -2,19 +2,22 @@
 
 A process holds a name back from the moment that it asks the others about it until it has stored or given up the
 installation. So of two that ask at once, at least one hears that the name is not free.
+Another cell that cannot answer holds up no installation: the device gets a name that only this cell can give.
+benchmarks/models/cell_names.m
 """
 
 import hashlib
 import secrets
 import threading
-from collections.abc import Callable, Iterator, Sequence
+from collections.abc import Callable, Collection, Iterator, Sequence
 from contextlib import contextmanager
 from dataclasses import dataclass, field
-from enum import IntEnum
+from enum import Enum, IntEnum, auto
 
 import numpy as np
 
 from fairvolt.cluster.grid_process.backing import Send
+from fairvolt.wire.cell_names import CellNames
 from fairvolt.wire.datagram import Datagram, Kind
 from fairvolt.wire.endpoint import rows_of
 
@@ -30,9 +33,26 @@ class Verdict(IntEnum):
     TAKEN = 3
 
 
+class Finding(Enum):
+    """What all the others' verdicts on a name add up to."""
+
+    FREE = auto()
+    FREE_IN_THIS_CELL = auto()
+    UNSURE = auto()
+    TAKEN = auto()
+
+
+@dataclass(frozen=True)
+class OtherCells:
+    names: CellNames = field(default_factory=CellNames)
+    grids: Collection[int] = ()  # by their numbers on the wire
+    missing: Callable[[], Collection[int]] = tuple  # the peers that do not even answer greetings
+
+
 @dataclass
 class _Question:
     digests: set[bytes]
+    asked: list[int]  # of the other processes
     verdicts: dict[tuple[int, bytes], int] = field(default_factory=dict)  # by process and digest
     answered: threading.Event = field(default_factory=threading.Event)
     asked_s: float = -np.inf
@@ -40,34 +60,42 @@ class _Question:
 
 class Names:
     def __init__(
-        self, others: Sequence[int], own: Callable[[bytes], Verdict], send: Send, wake: Callable[[], None]
+        self,
+        others: Sequence[int],
+        own: Callable[[bytes], Verdict],
+        send: Send,
+        wake: Callable[[], None],
+        outside: OtherCells,
     ) -> None:
         """`own` judges the digest of a name by this process's installations."""
         self._others, self._own, self._send, self._wake = others, own, send, wake
+        self._outside = outside
         self._questions: dict[int, _Question] = {}
 
     @contextmanager
-    def holding(self, names: Sequence[str], timeout_s: float) -> Iterator[list[Verdict]]:
+    def holding(self, names: Sequence[str], timeout_s: float) -> Iterator[list[Finding]]:
         """What the others say of each. For any thread but the simulator's."""
         digests = list(map(digest, names))
-        number, question = secrets.randbits(64), _Question(set(digests))
+        dark = set(self._outside.missing()).intersection(self._outside.grids)
+        asked = [other for other in self._others if other not in dark]
+        number, question = secrets.randbits(64), _Question(set(digests), asked)
         self._questions[number] = question
         try:
-            if self._others and names:
+            if asked and names:
                 self._wake()
                 question.answered.wait(timeout_s)
-            said = (
-                [question.verdicts.get((other, name), Verdict.UNSURE) for other in self._others] for name in digests
-            )
-            yield [Verdict(max(verdicts, default=Verdict.FREE)) for verdicts in said]
+            yield [self._finding(question, name) for name in digests]
         finally:
             del self._questions[number]
+
+    def holds(self, name: bytes) -> bool:
+        return any(name in question.digests for question in list(self._questions.values()))
 
     def tend(self, now_s: float) -> None:
         for number, question in list(self._questions.items()):
             if not question.answered.is_set() and now_s - question.asked_s >= _ASKING_GAP_S:
                 question.asked_s = now_s
-                for other in self._others:
+                for other in question.asked:
                     unanswered = (name for name in question.digests if (other, name) not in question.verdicts)
                     self._tell(other, [(number, name, Verdict.ASKED) for name in unanswered])
 
@@ -76,13 +104,23 @@ class Names:
         for number, name, verdict in rows_of([datagram], NAME).tolist():
             if verdict == Verdict.ASKED:
                 # In this order, since a name is stored before it is let go.
-                wanted = any(name in question.digests for question in list(self._questions.values()))
+                wanted = self.holds(name)
                 answers.append((number, name, max(self._own(name), Verdict.UNSURE * wanted)))
             elif question := self._questions.get(number):
                 question.verdicts[datagram.sender, name] = verdict
-                if len(question.verdicts) == len(self._others) * len(question.digests):
+                if len(question.verdicts) == len(question.asked) * len(question.digests):
                     question.answered.set()
         self._tell(datagram.sender, answers)
+
+    def _finding(self, question: _Question, name: bytes) -> Finding:
+        """A cell that is there, and only slow, is worth asking again."""
+        said = {other: question.verdicts.get((other, name)) for other in question.asked}
+        if Verdict.TAKEN in said.values():
+            return Finding.TAKEN
+        free = {other for other, verdict in said.items() if verdict == Verdict.FREE}
+        if None in said.values() or not free.union(self._outside.grids).issuperset(self._others):
+            return Finding.UNSURE
+        return Finding.FREE if len(free) == len(self._others) else Finding.FREE_IN_THIS_CELL
 
     def _tell(self, other: int, rows: list[tuple[int, bytes, int]]) -> None:
         if rows:

@@ -18,10 +18,10 @@ from fairvolt.cluster.grid_process.copies import choose, later_copies, newest_on
 from fairvolt.cluster.grid_process.holders import Holders, keepers_of
 from fairvolt.cluster.grid_process.own_data import OwnData
 from fairvolt.cluster.grid_process.part import Part
-from fairvolt.cluster.grid_process.reservation import quorum
 from fairvolt.cluster.grid_process.upgrade import UNCONFIRMED
 from fairvolt.cluster.grid_process.witnesses import Witnesses
 from fairvolt.control.registry.placement import OTHER_COPIES
+from fairvolt.control.registry.quorums import most_silent, quorum
 from fairvolt.grid.nameplates import Saved
 from fairvolt.logs import log
 from fairvolt.signals import ON_STANDBY
@@ -154,7 +154,7 @@ class Recollection:
     def knows_epochs(self) -> bool:
         if self._may_hide_a_change or self._new_hosts:
             return False
-        return len(self.silent) <= self._reservation.most_silent(len(self._everyone - (self._given_up & self._lacking)))
+        return len(self.silent) <= most_silent(len(self._everyone - (self._given_up & self._lacking)))
 
     def handover_wait(self) -> str:
         """Why no handover may begin, or why the last one is not over. For any thread."""
@@ -357,7 +357,7 @@ class Recollection:
 
     def _would_wait(self, host: int) -> bool:
         """If nobody were given up."""
-        too_few_told = len(self._lacking) > self._reservation.most_silent(len(self._everyone))
+        too_few_told = len(self._lacking) > most_silent(len(self._everyone))
         return too_few_told or self._unheard_holders(host) >= max(self._other_copies, 1)
 
     def _reconsider(self, hosts: set[int]) -> None:

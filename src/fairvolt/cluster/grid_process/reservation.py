@@ -5,18 +5,13 @@ from collections.abc import Collection
 
 import numpy as np
 
-from fairvolt.control.registry.placement import OTHER_COPIES
+from fairvolt.control.registry.quorums import quorum
 from fairvolt.control.registry.records import EPOCHS_AT_ONCE, block_of
 from fairvolt.units import Array
 from fairvolt.wire.recall import BLOCKS_PER_REMNANT, is_for_a_remnant
 
 _PAIRS = 3  # among three hosts
 _REMNANT = _PAIRS  # the lane after theirs
-
-
-def quorum(hosts: int) -> int:
-    """On how many of a grid process's hosts a word is safe. Any one of them may share the process's disk."""
-    return min(max(hosts // 2 + 1, OTHER_COPIES + 1), hosts)
 
 
 def _lane_of(epochs: Array) -> Array:
@@ -88,8 +83,3 @@ class Reservation:
 
     def _on_quorum_of(self, hosts: Collection[int]) -> int:
         return min(heapq.nlargest(quorum(len(hosts)), (self._synced.get(host, 0) for host in hosts)), default=0)
-
-    @staticmethod
-    def most_silent(hosts: int) -> int:
-        """How many of them cannot hide a reservation of the epochs that the others would grant."""
-        return max(quorum(hosts) - 2, 0)

@@ -11,6 +11,7 @@ from fairvolt.scenario.join import Join
 from fairvolt.scenario.model import DEVICE_DEFAULTS, DEVICE_LIMITS, Scenario
 from fairvolt.scenario.tables import DEVICE_NUMBERS, OWNERS_WORDS
 from fairvolt.units import Array
+from fairvolt.wire.cell_names import CellNames
 from fairvolt.wire.ledger import MARK, Ledger
 
 
@@ -24,11 +25,12 @@ class Known(NamedTuple):
 class Roll:
     """For any thread. A call costs no more than the lines that are new, since ticks share the interpreter."""
 
-    def __init__(self, table: Scenario, hosts: Array, ledger: Ledger, first_id: int) -> None:
-        """The tables have taken in the installations before `first_id`."""
+    def __init__(self, table: Scenario, hosts: Array, ledger: Ledger, first_id: int, names: CellNames) -> None:
+        """The tables have taken in the installations before `first_id`. A tagged name is known by its plain one too."""
         self.ends: list[int] = []  # for each of `joins`, the length of the ledger with it
         self._table, self._hosts, self._ledger, self._first_id = table, hosts, ledger, first_id
         self._rows = {name: row for row, name in enumerate(table.devices.name.tolist())}
+        self._rows, self._plain = {names.plain(name): row for name, row in self._rows.items()} | self._rows, names.plain
         self._joins: list[Join] = []
         self._numbers: dict[bytes, int] = {}  # its place among those, by the digest of its name
         self._names_and_zones: dict[int, tuple[str, str]] = {}  # of those, by id
@@ -46,7 +48,8 @@ class Roll:
                     self._names_and_zones[join.id] = join.name, self._name_and_zone(join.neighbors[0])[1]
                     self.ends.append(self._lines_read)
                     self._joins.append(join)
-                    self._numbers[digest(join.name)] = len(self._joins) - 1
+                    for name in {join.name, self._plain(join.name)}:
+                        self._numbers[digest(name)] = len(self._joins) - 1
             return self._joins
 
     def end_of(self, name_digest: bytes) -> int | None:
@@ -58,14 +61,15 @@ class Roll:
         if (number := self._numbers.get(digest(name))) is not None:
             join = joins[number]
             zone, neighbors = self._name_and_zone(join.id)[1], [self._name_and_zone(id_)[0] for id_ in join.neighbors]
-            described = Description(name, join.bus, zone, join.kind, DEVICE_DEFAULTS | join.ratings)
+            described = Description(join.name, join.bus, zone, join.kind, DEVICE_DEFAULTS | join.ratings)
             return Known(described, join.host, neighbors, self.ends[number])
         if (row := self._rows.get(name)) is None:
             return None
         bus, zone = self._table.buses.name[devices.bus[row]], self._table.zones[devices.zone[row]]
         ratings = {key: float(getattr(devices, key)[row]) for key in (*DEVICE_NUMBERS, *DEVICE_LIMITS, *OWNERS_WORDS)}
         neighbors = devices.name[links[:, ::-1][links == row]].tolist()
-        return Known(Description(name, bus, zone, int(devices.kind[row]), ratings), int(self._hosts[row]), neighbors, 0)
+        described = Description(str(devices.name[row]), bus, zone, int(devices.kind[row]), ratings)
+        return Known(described, int(self._hosts[row]), neighbors, 0)
 
     def _name_and_zone(self, id_: int) -> tuple[str, str]:
         if id_ in self._names_and_zones:

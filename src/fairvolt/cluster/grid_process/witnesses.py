@@ -11,7 +11,7 @@ import numpy as np
 
 from fairvolt.cluster.grid_process.backing import Send
 from fairvolt.cluster.grid_process.part import Part
-from fairvolt.cluster.grid_process.reservation import quorum
+from fairvolt.control.registry.quorums import quorum
 from fairvolt.control.registry.records import EPOCHS_AT_ONCE, VERSIONS_PER_EPOCH
 from fairvolt.units import TICKS_PER_S, Array
 from fairvolt.wire.datagram import ROOM_BYTES, Datagram, Kind

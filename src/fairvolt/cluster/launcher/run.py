@@ -72,7 +72,8 @@ def run(
     """Returns the audit's summary; `announce` gets it while the dashboard is up. Call it from the main thread."""
     began_s = time.monotonic()
     allow_many_sockets()
-    hosts, grids = process_counts(scenario, len(Regions(scenario)), options.hosts, options.grids, is_launched=True)
+    regions = Regions(scenario)
+    hosts, grids = process_counts(scenario, len(regions), options.hosts, options.grids, is_launched=True)
     budget = budget_bytes(scenario, options.record, options.record_gb)
     with ExitStack() as held:
         # A shell starts background jobs with SIGINT ignored.
@@ -82,12 +83,12 @@ def run(
                 held.callback(signal.signal, number, signal.signal(number, lambda number, _: sys.exit(128 + number)))
         _precompile(options)
         claim = held.enter_context(claim_record(out, with_cluster=True))
-        fleet = placed(scenario, hosts)
+        fleet = placed(regions, hosts, grids)
         launcher = _Launcher(scenario, out, hosts, Progress(scenario, options.quiet), budget)
         if options.dashboard_port is not None:  # before an earlier record goes, since the port may be taken
             held.callback(launcher.open_dashboard(options.control, options.dashboard_port, fleet.host).close)
         with launched_cluster(claim, scenario, options.control, fleet, grids, budget) as folder:
-            del fleet
+            del fleet, regions
             give_memory_back()
             launcher.see_through(folder)
         if launcher.watch:

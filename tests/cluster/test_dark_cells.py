@@ -1,0 +1,107 @@
+"""Two cells on real processes, each of which goes on while the other is dark."""
+
+import json
+import math
+
+import pytest
+from rigs.processes.changing_fleet import Hosts, cloudy_town, cut_all
+from rigs.processes.real_cluster import fairvolt, logged, until
+
+from fairvolt.host.api_messages import REQUESTS_PATH
+from fairvolt.operator.client import Client
+from fairvolt.scenario.regions import split
+from fairvolt.wire.folder import ClusterFolder
+
+TOWN = cloudy_town(36, feeders=12, duration_s=math.inf)
+REGIONS = split(TOWN)
+ROOF = "--kind", "solar", "--kva", 5, "--kw", 5, "--ramp-kw-s", 5
+PATIENTLY = "--timeout", 100
+
+
+@pytest.fixture
+def fleet(tmp_path):
+    with Hosts(tmp_path, TOWN, hosts=11, grids=2) as fleet:
+        fleet.folder = ClusterFolder(fleet.cluster)
+        assert len(fleet.folder.cells()) == 2
+        fleet.await_controllers()
+        yield fleet
+        fleet.assert_sound()
+
+
+def darken(fleet, cell):
+    for name in (f"grid-{cell}", *(f"host-{host}" for host in fleet.folder.cells()[cell].hosts)):
+        fleet.stop(name, kills=True)
+
+
+def install(fleet, name, cell):
+    """Returns the name that it got."""
+    bus = REGIONS[cell].buses.name[REGIONS[cell].devices.bus[0]]
+    return json.loads(fleet.ask("enroll", name, "--bus", bus, *ROOF, "--json", *PATIENTLY))["device"]
+
+
+def halve(fleet, name):
+    return fairvolt("set-capacity", name, "--scale", 0.5, "--cluster", fleet.cluster, "--timeout", 1)
+
+
+def test_a_cell_that_is_left_alone_starts_again_and_takes_changes_installations_and_orders(fleet):
+    darken(fleet, 0)
+    fleet.stop("grid-1", kills=True)
+    fleet.run("grid-1")
+    own, zone = REGIONS[1].devices.name.tolist(), TOWN.zones[-1]
+    fleet.ask("set-capacity", *own, "--scale", 0.8, *PATIENTLY)
+    assert install(fleet, "barn", 1) == "barn@cell1"
+    fleet.ask("set-capacity", "barn@cell1", "--scale", 0.5, *PATIENTLY)
+    assert "acknowledged" in fleet.ask("pause", "--zone", zone, *PATIENTLY)
+    assert len(logged(fleet.log("grid-1"), "started")) == 2
+
+    fleet.start_missing()
+    fleet.scales = dict.fromkeys(own, 0.8) | {"barn@cell1": 0.25}
+    fleet.await_controllers()
+    assert "Its name is 'barn@cell1'" in fleet.ask("set-capacity", "barn", "--scale", 0.5, *PATIENTLY)
+    assert install(fleet, "barn", 1) == "barn@cell1"  # a repeat
+    assert len(fleet.assert_nothing_lost()) == len(TOWN.devices) + 1
+
+
+def test_a_name_that_both_cells_were_asked_for_changes_no_device_by_mistake(fleet):
+    first = install(fleet, "barn", 0)
+    darken(fleet, 0)
+    assert install(fleet, "barn", 1) == "barn@cell1"
+    assert (unsure := halve(fleet, "barn")).returncode == 3
+    assert "barn@cell1" in unsure.stdout
+
+    fleet.start_missing()
+    until(lambda: first in fleet.await_controllers())
+    assert (unclear := halve(fleet, "barn")).returncode == 1
+    assert "'barn@cell0' or 'barn@cell1'" in unclear.stdout
+    request = {"id": "direct", "device": "barn", "kind": "capacity", "scale": 0.5}
+    assert Client(fleet.folder).tell(fleet.folder.cells()[1].hosts[0], REQUESTS_PATH, request)["status"] == "refused"
+    fleet.ask("set-capacity", "barn@cell0", "--scale", 0.9, *PATIENTLY)
+    fleet.ask("set-capacity", "barn@cell1", "--scale", 0.7, *PATIENTLY)
+    fleet.scales = {first: 0.9, "barn@cell1": 0.7}
+    fleet.assert_nothing_lost()
+
+    fleet.prepare_again(TOWN)
+    assert {first, "barn@cell1"} <= fleet.folder.placement().keys()
+    assert halve(fleet, "barn").returncode == 1
+
+
+def test_a_revocation_reaches_a_cell_that_was_dark(fleet):
+    fleet.ask("token", "ann")
+    darken(fleet, 1)
+    assert fairvolt("revoke", "ann", "--cluster", fleet.cluster, "--timeout", 10).returncode in (0, 3)
+    fleet.start_missing()
+    ann = Client(fleet.folder, fleet.cluster / "tokens/ann")
+    for name in REGIONS[1].devices.name.tolist():
+        until(lambda name=name: "revoked" in ann.status(name).get("reason", ""))
+
+
+def test_a_host_is_exchanged_in_one_cell_and_no_device_of_the_other_moves(fleet):
+    cut_all(fleet, 0.8)
+    before, drained = fleet.folder.placement(), fleet.folder.cells()[1].hosts[0]
+    fleet.prepare_again(TOWN, "--hosts", 11, "--drain", drained)
+    fleet.start_missing()
+    fleet.restart(*(name for name in fleet.names if name != "host-11"))
+    fleet.ask("handover", *PATIENTLY)
+    hosts = {name: state["host"] for name, state in fleet.assert_nothing_lost().items()}
+    assert all(hosts[name] == before[name] for name in REGIONS[0].devices.name.tolist())
+    assert {*hosts.values()} == {*range(12)} - {drained}
