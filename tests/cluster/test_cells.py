@@ -70,7 +70,8 @@ def test_backup_hosts_are_the_next_of_the_cell(spare):
 
 def test_no_share_or_zone_names_a_machine_of_another_cell(tmp_path):
     folder = prepare(TOWN, tmp_path / "cluster", "corridor", hosts=17, grids=3)
-    assert len(cells := folder.cells()) > 1
+    cells = folder.cells()
+    assert len(cells) > 1
     for host in range(17):
         share, cell = read_share(folder.share_path(host)), cells.of_host(host)
         assert share.placement.cell_hosts == cell.hosts
