@@ -109,7 +109,9 @@ def test_with_real_meters_the_ieee_8500_stays_in_band_through_a_light_noon(ieee8
     world = replace(ieee8500, solar=0.4, load=0.25, inverters=meters)
     summary = run(world, 130, [{"at_s": 30.7, "kind": "solar", "to": 1.0}]).summary
     assert summary["recovery_s"] < 20 and summary["curtailed_kwh"] < 0.13 * summary["sun_kwh"]
-    assert_kept(summary, "voltage: out too often", "fairness: unfair", "fallback: pushes away")
+    assert_kept(
+        summary, "voltage: out too often", "fairness: unfair", "fallback: pushes away", "harm: pushed out of band"
+    )
 
 
 @still_broken("the zone's help comes in small steps, and it has given up its common ratio")
@@ -118,7 +120,7 @@ def test_customers_beside_the_substation_of_the_ieee_8500_come_back_once_its_cap
     world = with_channel(replace(world, solar=0.4, load=0.25, seed=71), "fsk150")
     summary = run(world, 170, [{"at_s": 30.7, "kind": "solar", "to": 1.0}]).summary
     assert summary["recovery_s"] < 30 and summary["curtailed_kwh"] < 0.15 * summary["sun_kwh"]
-    assert_kept(summary, "voltage: late", "voltage: out too often", "fairness: unfair")
+    assert_kept(summary, "voltage: late", "voltage: out too often", "fairness: unfair", "harm: pushed out of band")
 
 
 @still_broken("the taps have answered the vars, which end at once")

@@ -105,7 +105,11 @@ def test_the_ieee_8500_stays_fair_after_its_load_rises_by_half_within_seconds(sh
     ).scenario
     world = replace(world, solar=0.0, load=0.6, inverters=replace(world.inverters, **SLOW))
     steps = [{"at_s": 5 + 8 * step, "kind": "load", "to": 0.74 + 0.14 * step} for step in range(3)]
-    assert_kept(play(with_regulators(world, "member"), 65, steps, every_ticks=50).summary, "fairness: unfair")
+    assert_kept(
+        play(with_regulators(world, "member"), 65, steps, every_ticks=50).summary,
+        "fairness: unfair",
+        "harm: pushed out of band",
+    )
 
 
 def test_the_ieee_8500_is_fair_in_time_after_a_noon_step_with_real_meters(shared):

@@ -38,7 +38,7 @@ def test_losses_and_loading_are_those_of_opendss(scenario, tap, sun, load):
     network, twin, every_bus = build_network(scenario), Twin(scenario), np.ones(len(scenario.buses))
     case = sun * scenario.devices.kw, np.array([-4.0]), load * every_bus, scenario.source_pu * every_bus
     network.steppers = np.array([tap], np.int16)
-    losses_kw, loading = network.stress(*case)
+    losses_kw, source_kvar, loading = network.stress(*case)
     twin.voltages(*case, network.steppers)
     elements = twin.feeder.dss.PDElements
     theirs = dict(zip(map(str.lower, elements.AllNames()), elements.AllPctNorm(), strict=True))
@@ -49,6 +49,7 @@ def test_losses_and_loading_are_those_of_opendss(scenario, tap, sun, load):
         turns = min(1 + 0.00625 * tap, 1) if name == "transformer.reg" else 1
         assert ours == pytest.approx(theirs[name] / turns, rel=1e-3)
     assert losses_kw == pytest.approx(twin.feeder.dss.Circuit.Losses()[0] / 1000, rel=1e-3)
+    assert source_kvar == pytest.approx(-twin.feeder.dss.Circuit.TotalPower()[1], rel=1e-3)
 
 
 def test_the_summary_names_an_overloaded_transformer(scenario):

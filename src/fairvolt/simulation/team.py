@@ -141,6 +141,10 @@ class _Judge:
                 Auditor(Start(origin.soc[rows], {}).applied(region) if origin else region, team.hosts[rows])
                 for region, rows in zip(regions, self._shares, strict=True)
             ]
+            if origin:  # its relays are in the order of the whole team's devices
+                for auditor in self._auditors:
+                    ticks = range(part.warms_up_from, part.audited_from)
+                    auditor.lead_in(ticks, origin.equipment if len(regions) == 1 else {})
 
     def take(self, block: Block | Reached) -> None:
         if isinstance(block, Reached):

@@ -189,6 +189,10 @@ class Orders:
         keeps_curve = (block.curve != 0) & block.enrolled & is_long_up & (bound_ticks > DEADLINE_TICKS)
         sets_curve = (block.curve != 0) & (stretch.before("curve") == 0) & (bound_ticks > 0) & commanding
         self._flag(stretch, keeps_curve | sets_curve, order, "its inverter holds a standby curve")
+        if plant.has_own_curves:
+            holds = plant.has_own_curve & is_long_up & (bound_ticks > DEADLINE_TICKS + stretch.excuse_ticks)
+            holds &= ~stretch.changed("version") & (stretch.standing.asked_at < 0)
+            self._flag(stretch, holds, order, "its commands keep its inverter off its own curves")
         leased = plant.is_stepper & stretch.accepted & ~stretch.changed("version") & (stretch.standing.asked_at < 0)
         self._flag(stretch, leased & (bound_ticks > EXCUSE_TICKS), order, "it is not under its own control")
 

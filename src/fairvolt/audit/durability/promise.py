@@ -200,7 +200,7 @@ class Durability:
         driven = [abs(getattr(block, name)) > abs(stretch.before(name)) for name in ("cmd_kw", "cmd_kvar")]
         self._flag(
             "acts while not enrolled",
-            gives | (~block.enrolled & np.any(driven, axis=0)),
+            gives | (~block.enrolled & ~stretch.on_own_settings & np.any(driven, axis=0)),
             stretch,
             lambda t, d: (
                 f"it commands {block.cmd_kw[t, d]:.3f} kW, {block.cmd_kvar[t, d]:.3f} kvar"

@@ -7,6 +7,7 @@ import numpy as np
 
 from fairvolt.array_types import FloatTable
 from fairvolt.audit.fairness import ranges
+from fairvolt.audit.fairness.bottlenecks import Bottlenecks, Withheld
 from fairvolt.audit.fairness.ranges import FAR, Range, Shown
 from fairvolt.audit.fairness.ratio_table import HOURS_OF_HEADROOM, TINY, TOLERANCE, Corners, Table
 from fairvolt.audit.physics.delays import Delayed
@@ -51,9 +52,10 @@ class Outputs:
         held: Array | None = None,
         known_job_kw: Array | None = None,
         cap_kw: Array | None = None,
+        bottlenecks: Bottlenecks | None = None,
     ) -> None:
         """`held` is as `NextPhases` gives it, `known_job_kw` as `KnownJobs` does, and `cap_kw` as `Reentry`."""
-        self._cap_kw = cap_kw
+        self._cap_kw, self._bottlenecks = cap_kw, bottlenecks
         self._plant, self._block, self._earlier, self._delayed, self._held = plant, block, earlier, delayed, held
         self._shown, self._known_job_kw = Shown.of(block, plant.ratings, plant.vars), known_job_kw
 
@@ -100,7 +102,7 @@ class Outputs:
 
     @cached_property
     def arrived(self) -> Span:
-        """Also counts a device that its charge or the next phase holds back, and a lag's last 2% to a corner."""
+        """Also counts one that its charge, its wires or the next phase holds back, and a lag's last 2% to a corner."""
         return self._span(*self._as_good_as_there(*map(Range.copy, self._ranges)))
 
     @cached_property
@@ -121,11 +123,16 @@ class Outputs:
             known_sun_kw = np.minimum(known_sun_kw, self._delayed.sun_kw)
         earlier = table_kw(self._plant, self._earlier)[0], self._earlier.q_kvar
         ranges.allow_for_commands_at_limit(self._shown, self._least_known, known_sun_kw, self.kw[0], *earlier, kw, kvar)
+        if self._plant.limits_spills:
+            kw = kw.opened(self._spills_its_most(self._block.cmd_kw, known_sun_kw), np.zeros(1, bool))
         return self._span(kw, kvar)
 
     @cached_property
     def stoppable_kw(self) -> tuple[Array, Array]:
-        """The most that a battery may absorb, and inject, and still stop in time if this command is its last."""
+        """The most that a battery may absorb, and inject, and still stop in time if this command is its last.
+
+        For a roof, the most that its owner lets it spill.
+        """
         plant, soc = self._plant, self._block.soc
         efficiency = plant.scenario.devices.efficiency.astype(np.float32)
         hold_s = ((COMMAND_LIFE_TICKS + LATE_TICKS + plant.delay_ticks) * TICK_S + plant.own_lag_s).astype(np.float32)
@@ -133,6 +140,8 @@ class Outputs:
         own = plant.ratings, plant.ramp_kw_s, hold_s, plant.taper_s, soc, self._block.job_kw
         _fill_stoppable(*own, -1, plant.soc_max, kws / np.maximum(efficiency, TINY), absorb_kw)
         _fill_stoppable(*own, 1, plant.soc_maybe_kept, kws * efficiency, inject_kw)
+        if plant.limits_spills:
+            absorb_kw = np.where(plant.most_spill < 1, plant.most_spill * self._block.sun_kw, absorb_kw)
         return absorb_kw, inject_kw
 
     @cached_property
@@ -179,11 +188,24 @@ class Outputs:
         ranges.allow_for_lag(self._shown, self.table.corners, self.kw[1], kw, kvar)
         if self._held is not None:
             kw, kvar = (each.opened(np.zeros_like(self._held), self._held) for each in (kw, kvar))
+        if withheld := self._withheld:
+            kw, kvar = (each.opened(way < 0, way > 0) for each, way in zip((kw, kvar), withheld, strict=True))
+        if self._plant.limits_spills:
+            kw = kw.opened(self._spills_its_most(kw.least, self._block.sun_kw), np.zeros(1, bool))
         absorb_kw, inject_kw = self.stoppable_kw
         if np.count_nonzero(is_ordered := self._plant.soc_maybe_kept > self._plant.soc_min):
             # A reserve stops a battery at once, and a slow one then rings around its limit, which is a ratio of 0.
             inject_kw = np.where(is_ordered & (inject_kw <= 0), -TOLERANCE * self.table.corners.absorb_kw, inject_kw)
         return kw.opened(kw.least <= -absorb_kw, kw.most >= inject_kw), kvar
+
+    @cached_property
+    def _withheld(self) -> Withheld | None:
+        span = self.exact
+        return self._bottlenecks.withheld(self.table, span.low[-1], span.high[-1]) if self._bottlenecks else None
+
+    def _spills_its_most(self, kw: Array, sun_kw: Array) -> Array:
+        most_spill = self._plant.most_spill
+        return (most_spill < 1) & (kw <= (TOLERANCE - most_spill) * sun_kw)
 
     @cached_property
     def _moving_ranges(self) -> tuple[Range, Range]:

@@ -6,6 +6,7 @@ from fairvolt.audit.fairness.ratios import table_kw
 from fairvolt.audit.fallback.leeway import Leeway
 from fairvolt.audit.physics.plant import WELL_INSIDE_PU, Plant
 from fairvolt.audit.stream.stretch import Stretch
+from fairvolt.grid.sensors import fixed_errors_pu
 from fairvolt.units import TICKS_PER_S, Array
 
 STEADY_PU = 0.001
@@ -19,7 +20,7 @@ class ForcedMoves:
     lasting = ("_moved_pu", "_pending_pu", "_travel_pu", "_by_taps_pu", "_leeway", "stirred_at")
 
     def __init__(self, plant: Plant) -> None:
-        self._plant = plant
+        self._plant, self._errors_pu = plant, fixed_errors_pu(plant.scenario)
         # (up and down, devices): how far the watched devices have moved its voltage, from where they held it least.
         self._moved_pu = np.zeros((2, len(plant.kind)))
         # (by the watched and by all else, devices): its voltage's last small move, and the sum of its recent ones.
@@ -36,7 +37,7 @@ class ForcedMoves:
         own_pu, others_pu = (self._response_pu(*(each * who for each in moves)) for who in (watched, ~watched))
         self._moved_pu = np.maximum(self._moved_pu * ~new + _WAYS * own_pu, 0)
         others_pu = others_pu + self._others_taps_pu(stretch, watched)
-        v_pu, voltages = np.where(stretch.misled, block.read_pu, block.v_pu), stretch.voltages
+        v_pu, voltages = np.where(stretch.misled, block.read_pu, block.v_pu + self._errors_pu), stretch.voltages
         room_pu = self._room_pu(stretch, v_pu[-1:], voltages.judged_pu[-1:])
         forced_to = np.full(room_pu.shape, -np.inf)
         # Promise 6: it must stop spilling sun that no bus needs spilled.

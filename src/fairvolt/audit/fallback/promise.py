@@ -71,7 +71,7 @@ class _Direction:
         plant, block, earlier = self._plant, stretch.block, stretch.earlier
         # An inverter that is delayed, or does not do as told, is judged by its command alone.
         wayward = (plant.delay_ticks > 0) | (plant.kvar_gain != plant.useful_kvar) | block.service.any(axis=0)
-        alone = stretch.silent & ~stretch.on_standby
+        alone = stretch.silent & ~stretch.on_standby & ~stretch.on_own_settings
         of_each = self._follows, self._heard_late_ticks, wayward, stretch.standing.faulty
         own = _Envelopes(self._caps[0], self._caps[1], *of_each, plant.doubt_pu)
         now, before = (_Shown.of(each, _pushed_kw(plant, each)) for each in (block, earlier))

@@ -12,6 +12,7 @@ from fairvolt.audit.stream.columns import Reals, Truths
 from fairvolt.audit.stream.stretch import Stretch
 from fairvolt.compiled import Doubles, Indices, array_of, clip, double, kernel, maximum, single
 from fairvolt.grid import hardware
+from fairvolt.grid.sensors import fixed_errors_pu
 from fairvolt.signals import CURVE, CURVE_STEP_PU
 from fairvolt.units import TICK_S, Array
 
@@ -45,7 +46,7 @@ class Following:
 
     def __init__(self, plant: Plant, safety: Tally, fallback: Tally) -> None:
         self._plant, self._safety, self._fallback = plant, safety, fallback
-        count = len(plant.kind)
+        count, self._errors_pu = len(plant.kind), fixed_errors_pu(plant.scenario)
         self._follows = -np.expm1(-TICK_S / np.maximum(plant.own_lag_s.astype(float), 1e-9))
         self._fading_ticks = plant.delay_ticks + _LAGS_TO_FADE * plant.own_lag_s / TICK_S + 1
         self._standby_ticks = np.zeros(count, np.int64)
@@ -61,7 +62,8 @@ class Following:
         plant, block, rows = self._plant, stretch.block, np.flatnonzero(on_standby)
         self._fallback.exercised |= bool(block.cmd_kvar[stretch.on_standby].any())
         # A faulty sensor misleads the curve too, so either voltage will do.
-        seen_pu = np.array([stretch.before(name)[:, rows] for name in ("v_pu", "read_pu")], float)
+        felt_pu = stretch.before("v_pu") + self._errors_pu
+        seen_pu = np.array([felt_pu[:, rows], stretch.before("read_pu")[:, rows]], float)
         seen_pu = np.stack([np.fmin(*seen_pu), np.fmax(*seen_pu)], axis=1)
         strays, lingers = self._judge(stretch, rows, seen_pu)
         pushes_away = (strays & (_WAYS * block.cmd_kvar[:, None, rows] > 0)) | lingers

@@ -1,43 +1,48 @@
-"""Promise 6: control puts no bus out of band, and spills no sun that no bus needs spilled."""
+"""Promise 6: a run is no worse than no control, for the buses, the wires or the owners of the sun."""
 
-from collections import deque
 from dataclasses import replace
-from typing import Any
 
 import numpy as np
 
-from fairvolt.array_types import FloatTable
-from fairvolt.audit.groups.grouping import DEADLINE_TICKS, Groups, Partition
+from fairvolt.audit.groups.grouping import DEADLINE_TICKS
+from fairvolt.audit.harm.futile_spills import FutileSpills
+from fairvolt.audit.harm.most_spill import MostSpill
+from fairvolt.audit.harm.overloads import Overloads
 from fairvolt.audit.harm.recharge import Recharges
-from fairvolt.audit.physics.plant import WELL_INSIDE_PU, Plant, Point, Ratings
+from fairvolt.audit.harm.spills import Spills
+from fairvolt.audit.harm.time_out import TimeOut
+from fairvolt.audit.physics.plant import Plant
 from fairvolt.audit.results.tally import Breach, Tally, names
-from fairvolt.audit.stream.columns import Reals, Truths
 from fairvolt.audit.stream.stretch import Stretch
-from fairvolt.audit.voltage.upstream import Upstream
-from fairvolt.compiled import Flags, inlined, kernel, minimum
 from fairvolt.units import TICKS_PER_S, Array
 
 PUSHED_PU = 0.01
-SPILLED_SHARE = 0.05
-SPILLED_TICKS = 30 * TICKS_PER_S
-
-_HELPED_PU = 1e-6
-_REACHED_PU = 1e-3  # a spill that moves a bus of another supply by less does nothing for it
 
 
 class Harm:
-    def __init__(self, plant: Plant) -> None:
-        self.tally = Tally()
-        self._plant, self._spills = plant, _Spills(plant, self.tally)
-        self._recharges = Recharges(plant, self.tally, PUSHED_PU)
+    lasting = ("_time_out", "_futile_spills", "_overloads")
 
-    def feed(self, stretch: Stretch, last_weather_shock: Array, undone_job_kw: Array) -> None:
+    def __init__(self, plant: Plant) -> None:
+        self.tally = tally = Tally()
+        self._plant, self._spills, self._recharges = plant, Spills(plant, tally), Recharges(plant, tally, PUSHED_PU)
+        self._time_out, self._futile_spills = TimeOut(plant, tally), FutileSpills(plant, tally)
+        self._overloads, self._most_spill = Overloads(plant.elements, tally), MostSpill(plant, tally)
+
+    def feed(self, stretch: Stretch, last_shock: Array, last_weather_shock: Array, undone_job_kw: Array) -> None:
         """`undone_job_kw` is what each job would give besides, had control left its charge alone."""
         self.tally.exercised |= stretch.commanded
         if stretch.voltages.any_out:
             self._check_pushed(stretch, last_weather_shock, undone_job_kw)
         self._spills.feed(stretch)
+        self._most_spill.feed(stretch)
         self._recharges.feed(stretch)
+        if unaided := stretch.unaided:
+            if stretch.block.steppers.size or self._plant.has_own_curves:
+                self._time_out.feed(stretch, unaided, last_shock)
+            if stretch.block.steppers.size:
+                self._futile_spills.feed(stretch, unaided, self._spills)
+            if stretch.stress and unaided.stress:
+                self._overloads.feed(stretch, stretch.stress.loading, unaided.stress.loading)
 
     def _check_pushed(self, stretch: Stretch, last_shock: Array, undone_job_kw: Array) -> None:
         plant, voltages = self._plant, stretch.voltages
@@ -45,174 +50,21 @@ class Harm:
         buses = np.flatnonzero((voltages.lowest_pu < low_pu) | (voltages.highest_pu > high_pu))
         if not len(buses):
             return
-        v_pu, bare_pu, zone = voltages.solved_pu[:, buses], voltages.bare_pu[:, buses], plant.zone_of_bus[buses]
-        if undone_job_kw.any():  # whichever lies further from the side on which the bus is out
+        v_pu, unaided_pu, zone = voltages.solved_pu[:, buses], stretch.unaided_pu[:, buses], plant.zone_of_bus[buses]
+        if not stretch.unaided and undone_job_kw.any():  # whichever lies further from the side on which the bus is out
             undone_pu = plant.network.response(undone_job_kw, 0 * undone_job_kw)[buses]
-            bare_pu = bare_pu + undone_pu * ((undone_pu > 0) == (v_pu < plant.middle_pu))
-        wrong = (v_pu < low_pu) & (bare_pu >= plant.low_pu) | (v_pu > high_pu) & (bare_pu <= plant.high_pu)
+            unaided_pu = unaided_pu + undone_pu * ((undone_pu > 0) == (v_pu < plant.middle_pu))
+        wrong = (v_pu < low_pu) & (unaided_pu >= plant.low_pu) | (v_pu > high_pu) & (unaided_pu <= plant.high_pu)
         wrong &= stretch.ticks[:, None] - last_shock[:, zone] >= DEADLINE_TICKS
         for number in np.unique(zone[wrong.any(axis=0)]).tolist():
             own = wrong & (zone == number)
             at = int(own.any(axis=1).argmax())
             worst_first = np.flatnonzero(own[at])[np.argsort(-abs(v_pu[at, own[at]] - plant.middle_pu))]
             worst = worst_first[0]
-            detail = f"it is at {v_pu[at, worst]:.4f} pu, and would be at {bare_pu[at, worst]:.4f} without control"
+            detail = f"it is at {v_pu[at, worst]:.4f} pu, and would be at {unaided_pu[at, worst]:.4f} without control"
             title = plant.scenario.zones[number] if number >= 0 else ""
             bus_names = names(plant.scenario.buses.name, buses[worst_first])
             breach = Breach("pushed out of band", stretch.ticks[at].item() / TICKS_PER_S, detail, title, title)
             unseen = stretch.misled[plant.nearest[buses[own.any(axis=0)]]].all() and number >= 0
             breach = replace(breach, buses=bus_names, bus_count=len(worst_first))
             self.tally.add(replace(breach, out_of_reach="unseen" if unseen else None), int(own.sum()))
-
-
-class _Spills:
-    """Looks back from the 30th second of a group's curtailing for a tick that needed it, which is mostly the latest.
-
-    A group that spans supplies is judged in parts, one for each: what one of them needs excuses no other.
-    A zone's devices that follow their standby curves count as one more group.
-    """
-
-    def __init__(self, plant: Plant, tally: Tally) -> None:
-        self._plant, self._tally, self._upstream = plant, tally, Upstream(plant)
-        self._last_right = np.full(len(plant.kind), -1)  # for each device, so that a change of groups hides nothing
-        self._recent: deque[Stretch] = deque()
-        self._parted: tuple[Groups, Array, Partition] | None = None
-
-    def feed(self, stretch: Stretch) -> None:
-        groups, last_tick = self._parts(stretch), stretch.ticks[-1]
-        spilling = np.zeros((1, len(groups)), bool)
-        if stretch.active.any():
-            block, both_kw = stretch.block, np.empty((2, *stretch.block.p_kw.shape), np.float32)
-            shown = stretch.capped(block.sun_kw), block.scale, block.enrolled, stretch.able, block.p_kw
-            _fill_spills(self._plant.ratings, *shown, self._misled(stretch), *both_kw)
-            could_kw, spilled_kw = groups.reduce(np.add, both_kw)
-            spilling = spilled_kw > SPILLED_SHARE * could_kw + 1e-3
-        if not spilling.any():
-            self._last_right[:] = last_tick
-            self._recent.clear()
-            return
-        self._recent.append(replace(stretch))  # a copy has none of the arrays that other rules worked out
-        while self._recent[0].first_tick + len(self._recent[0]) <= stretch.first_tick - SPILLED_TICKS:
-            self._recent.popleft()
-        last_right = np.maximum.accumulate(
-            np.where(spilling, groups.reduce(np.minimum, self._last_right), stretch.ticks[:, None])
-        )
-        overdue = stretch.ticks[:, None] - last_right >= SPILLED_TICKS
-        for group in np.flatnonzero(overdue.any(axis=0)).tolist():
-            for at in np.flatnonzero(overdue[:, group]).tolist():
-                if stretch.ticks[at] - last_right[at, group] >= SPILLED_TICKS:
-                    right = self._judge(stretch, at, groups.rows(group))
-                    last_right[:, group] = np.maximum(last_right[:, group], right)
-        self._last_right = np.maximum(self._last_right, groups.spread(last_right[-1], last_tick))
-
-    def _parts(self, stretch: Stretch) -> Partition:
-        groups, devices = stretch.groups, self._plant.scenario.devices
-        on_curve = stretch.on_standby.any(axis=0) & ~groups.member
-        if self._parted is None or self._parted[0] is not groups or not np.array_equal(self._parted[1], on_curve):
-            label = np.where(on_curve, len(groups) + devices.zone, groups.label).astype(np.int64)
-            supply = self._plant.territory.supply_of_bus
-            pair, judged = label * len(supply) + supply[devices.bus], label >= 0
-            label[judged] = np.unique(pair[judged], return_inverse=True)[1]
-            self._parted = groups, on_curve, Partition(label)
-        return self._parted[2]
-
-    def _judge(self, now: Stretch, at: int, rows: Array) -> int:
-        """The tick from which the next 30 s count."""
-        group, tick = int(now.groups.label[rows[0]]), int(now.ticks[at])
-        scenario, whole_group = self._plant.scenario, now.groups.rows(group) if group >= 0 else rows
-        # Once the promise is broken only the count is at stake.
-        step = TICKS_PER_S if self._tally.counts else 1
-        for stretch in reversed(self._recent):
-            ats = np.flatnonzero((stretch.ticks <= tick) & (stretch.ticks > tick - SPILLED_TICKS))
-            for earlier in ats[::-step].tolist():
-                if not self._needless(stretch, earlier, rows, whole_group):
-                    return stretch.first_tick + earlier
-        could_kw = self._could_kw(now)[at, rows]
-        share = float(((could_kw - now.block.p_kw[at, rows]) * self._plant.is_solar[rows]).sum() / could_kw.sum())
-        title = scenario.zones[scenario.devices.zone[rows[0]]], scenario.devices.name[whole_group[0]]
-        who = "it has" if group >= 0 else "its standby curves have"
-        detail = f"for 30 s {who} curtailed sun that no bus needed curtailed, now {share:.0%} of it"
-        self._tally.add(Breach("needless curtailment", tick / TICKS_PER_S, detail, *title))
-        return tick
-
-    def _could_kw(self, stretch: Stretch) -> Array:
-        plant, block = self._plant, stretch.block
-        sun_kw = stretch.capped(block.sun_kw)
-        return _could_kw(sun_kw, plant.kva * stretch.scale, plant.is_solar, block.enrolled, stretch.able)
-
-    def _misled(self, stretch: Stretch) -> Array:
-        """One that would falsely read high without the spill must do as one that alone sees a high bus."""
-        if not stretch.misled.any():
-            return stretch.misled
-        plant, block, could_kw = self._plant, stretch.block, self._could_kw(stretch)[-1]
-        room_kvar, kvar = np.sqrt(np.maximum((plant.kva * block.scale[-1]) ** 2 - could_kw**2, 0)), block.q_kvar[-1]
-        moves = (could_kw - block.p_kw[-1]) * (could_kw > 0), np.clip(kvar, -room_kvar, room_kvar) - kvar
-        return stretch.misled_toward(
-            -1, unaided_pu=block.v_pu + plant.network.at_devices(plant.network.response(*moves))
-        )
-
-    def _needless(self, stretch: Stretch, at: int, rows: Array, whole_group: Array) -> bool:
-        """Solar curtails when told to, and when its rating needs room for kvar. Either may be needless."""
-        plant, block = stretch.plant, stretch.block
-        solar = plant.is_solar & block.enrolled[at] & stretch.able[at] & ~self._misled(stretch)
-        could_kw, kva, kvar = self._could_kw(stretch)[at], plant.kva * block.scale[at], block.q_kvar[at]
-        beside_kvar_kw = np.minimum(could_kw, np.sqrt(np.maximum(kva**2 - kvar**2, 0)))
-        room_kvar = np.sqrt(np.maximum(kva**2 - could_kw**2, 0))
-        cases = [(beside_kvar_kw, kvar), (could_kw, np.clip(kvar, -room_kvar, room_kvar))]
-        own = rows[solar[rows]]
-        for kw, new_kvar in cases[: 1 + bool((beside_kvar_kw < could_kw)[own].any())]:
-            if (kw - block.p_kw[at])[own].sum() <= SPILLED_SHARE * could_kw[rows].sum():
-                continue
-            point = stretch.point(at)
-            point.kw[own], point.kvar[own] = kw[own], new_kvar[own]
-            v_pu = plant.voltages(point)
-            sites, supply = plant.scenario.devices.bus, plant.territory.supply_of_bus
-            reached = supply == supply[sites[rows[0]]]
-            reached |= abs(v_pu - stretch.voltages.solved_pu[at]) >= _REACHED_PU
-            if self._helped(stretch, at, point, v_pu, rows)[reached].any():
-                continue
-            # Islands that hold their buses near the edge together could each be spared alone, and cannot know it.
-            nearest = stretch.groups.nearest if stretch.groups.member[rows].any() else plant.nearest
-            own_buses = reached & np.isin(np.r_[sites, -1][nearest], sites[whole_group])
-            high_pu = plant.high_pu - plant.narrowed_pu
-            at_edge = own_buses & ((v_pu > high_pu - WELL_INSIDE_PU) | (v_pu < plant.low_pu + WELL_INSIDE_PU))
-            if not (at_edge.any() and (solar & (kw > point.kw + 10 * plant.rounding_kw)).any()):
-                return True
-            point = replace(point, kw=np.where(solar, kw, point.kw), kvar=np.where(solar, new_kvar, point.kvar))
-            if not self._helped(stretch, at, point, plant.voltages(point), rows)[at_edge].any():
-                return True
-        return False
-
-    def _helped(self, stretch: Stretch, at: int, uncurtailed: Point, v_pu: Array, rows: Array) -> Array:
-        """The buses that would be out of band without the curtailment, and are not held upstream for these rows."""
-        plant = stretch.plant
-        side = plant.side_of(v_pu + plant.narrowed_pu * (v_pu > 1)) * plant.scenario.buses.watched
-        helped = side * (stretch.voltages.solved_pu[at] - v_pu) > _HELPED_PU
-        if helped.any():
-            helped &= self._upstream.held(stretch, at, rows, uncurtailed, stretch.commanded_steppers[at]).side != side
-        return helped
-
-
-@inlined
-def _could_kw(sun_kw: Any, kva: Any, is_solar: Any, enrolled: Any, able: Any) -> Any:
-    """What a solar inverter would give if it were neutral."""
-    return minimum(sun_kw, kva) * (is_solar & enrolled & able)
-
-
-@kernel
-def _fill_spills(
-    ratings: Ratings,
-    sun_kw: Reals,
-    scale: Reals,
-    enrolled: Truths,
-    able: Truths,
-    p_kw: Reals,
-    misled: Flags,
-    could_kw: FloatTable,
-    spilled_kw: FloatTable,
-) -> None:
-    for at in range(len(p_kw)):
-        for d in range(len(misled)):
-            kva, is_solar = ratings.kva[d] * scale[at, d], ratings.is_solar[d]
-            could_kw[at, d] = kw = _could_kw(sun_kw[at, d], kva, is_solar, enrolled[at, d], able[at, d])
-            spilled_kw[at, d] = (kw - p_kw[at, d]) * (is_solar & ~misled[d] & able[at, d])

@@ -54,15 +54,15 @@ class Recharges:
         """Holds the zone's worst bus against its worst without control, or the limit."""
         plant, scenario = self._plant, self._plant.scenario
         buses = np.flatnonzero((plant.zone_of_bus == zone) & scenario.buses.watched)
-        v_pu, bare_pu = way * stretch.voltages.solved_pu[:, buses], way * stretch.voltages.bare_pu[:, buses]
+        v_pu, unaided_pu = way * stretch.voltages.solved_pu[:, buses], way * stretch.unaided_pu[:, buses]
         limit_pu = plant.high_pu if way > 0 else -plant.low_pu
-        further_pu = v_pu.max(axis=1) - np.maximum(bare_pu.max(axis=1), limit_pu)
+        further_pu = v_pu.max(axis=1) - np.maximum(unaided_pu.max(axis=1), limit_pu)
         if not (ticks := int(np.count_nonzero(further_pu > self._allowed_pu))):
             return
         at = int(further_pu.argmax())
         detail = (
             f"it is at {way * v_pu[at].max():.4f} pu while batteries return to their charge, "
-            f"and its zone's worst would be {way * bare_pu[at].max():.4f} without control"
+            f"and its zone's worst would be {way * unaided_pu[at].max():.4f} without control"
         )
         t_s, title = stretch.ticks[at].item() / TICKS_PER_S, scenario.zones[zone]
         worst = names(scenario.buses.name, buses[[v_pu[at].argmax()]])

@@ -1,7 +1,7 @@
 """The facts about a region that every rule needs, in single precision like the record. Only its wires change."""
 
 from dataclasses import dataclass, replace
-from typing import Any, NamedTuple
+from typing import TYPE_CHECKING, Any, NamedTuple, cast
 
 import numpy as np
 
@@ -9,17 +9,23 @@ from fairvolt.audit.fairness.ratio_table import VAR_SHARE, Charge, Table
 from fairvolt.audit.physics.territory import Territory
 from fairvolt.compiled import Doubles, Flags, Floats, inlined, minimum, single
 from fairvolt.grid import hardware
+from fairvolt.grid.block import Block
 from fairvolt.grid.customers import Enrollment
 from fairvolt.grid.live_wires import LiveWires
 from fairvolt.grid.network import Network, build_network
 from fairvolt.grid.polling import Beats
 from fairvolt.grid.programs import taper_s
 from fairvolt.grid.trips import Service
+from fairvolt.grid.unbalanced.equipment import Equipment, Stress
 from fairvolt.scenario.members import stepper_rows
 from fairvolt.scenario.model import Scenario
-from fairvolt.units import BATTERY, SOLAR, STEPPER, TICK_S, TICKS_PER_S, Array
+from fairvolt.units import BATTERY, COMMAND_LIFE_TICKS, SOLAR, STEPPER, TICK_S, TICKS_PER_S, Array
+
+if TYPE_CHECKING:
+    from fairvolt.grid.unbalanced.network import UnbalancedNetwork
 
 ROUNDING_PU = 1e-6
+TWO_SOLUTIONS_PU = 2e-4  # how far apart two solvers of an imported feeder may end in one case
 WELL_INSIDE_PU = 0.01  # a bus that is this far in band asks for no more
 CHARGE_ERROR = 0.001  # of capacity: how far a controller's estimate may be off
 SILENT_TICKS = 2 * TICKS_PER_S
@@ -79,6 +85,20 @@ def is_able(service: Array) -> Array:
     return (service == Service.IN_SERVICE.value) | (service == Service.REENTERING.value)
 
 
+def _equipment(network: Network) -> Equipment | None:
+    return getattr(network, "equipment", None)
+
+
+def stress_at(network: Network, point: Point) -> Stress | None:
+    """None unless it is an imported feeder with ratings. The steppers stay where they are."""
+    if not _equipment(network):
+        return None
+    steppers, network.steppers = network.steppers, point.steppers.copy()
+    stress = cast("UnbalancedNetwork", network).stress(point.kw, point.kvar, point.load, point.source_pu)
+    network.steppers = steppers
+    return stress
+
+
 class Plant:
     def __init__(self, scenario: Scenario, network: Network | None = None) -> None:
         self.scenario, self.network = scenario, network or build_network(scenario)
@@ -97,6 +117,7 @@ class Plant:
         self.narrowed_pu = np.zeros(len(scenario.buses))  # how far orders have lately lowered each bus's upper limit
         self.ordered_band_pu: dict[int, tuple[float, float]] = {}  # the narrowest, for each zone that has one
         self.has_new_band = np.zeros(len(devices), bool)  # an order of one is beginning or ending for it
+        self.spill_is_futile = np.zeros(len(scenario.zones), bool)  # as each zone has lately shown
         self.has_job, self.has_jobs = scenario.has_job, bool(scenario.has_job.any())
         self.taper_s = taper_s(scenario).astype(np.float32)
         self._kw_in_headroom = ~devices.vars_first if devices.vars_first.any() else None
@@ -115,6 +136,10 @@ class Plant:
         self.useful_kvar = np.clip(self.kvar_gain, 0, 1)  # the share of the table's vars that it can give
         own_limits = np.isfinite([devices.kvar_inject, devices.kvar_absorb]).any()
         self.limits_kvar = bool(own_limits or scenario.inverters.vars_fade)
+        self.has_own_curve, self.has_own_curves = scenario.own_curve > 0, bool(scenario.own_curve.any())
+        self.meter_error_pu = float(hardware.meter_error_pu(scenario).max(initial=0))
+        self.most_spill = np.where(self.is_solar, hardware.most_spill(scenario), 1).astype(np.float32)
+        self.limits_spills = bool((self.most_spill < 1).any())
         self._always_connected = ~devices.takes_part
         kinds = self.is_solar, self._always_connected, self.is_battery, self.has_job
         self.ratings = Ratings(self.kva, self.kw, self.rounding_kw, *kinds, self.step_kw)
@@ -128,6 +153,19 @@ class Plant:
         self.scenario, self.network, self.territory = wires.scenario, network, Territory(wires.scenario)
         self.dead, self.off_grid = wires.dead, wires.off_grid
         self._had_outage = (wires.dead | restored)[self.scenario.devices.bus]
+
+    def note_enrollments(self, block: Block) -> None:
+        """An inverter with curves of its own goes back to them when it is retired, and so stays on the grid."""
+        if self.has_own_curves:
+            stays = self.has_own_curve & (block.enrolled[0] | (block.version[0] > 0))
+            self._always_connected[:] = ~self.scenario.devices.takes_part | stays
+
+    def on_own_settings(self, block: Block) -> Array:
+        """(ticks, devices): its set-points are those of its own curves, and nobody's commands."""
+        if not self.has_own_curves:
+            return np.zeros(block.enrolled.shape, bool)
+        has_lapsed = (block.command_age_ticks > COMMAND_LIFE_TICKS) & (block.curve == 0)
+        return self.has_own_curve & self.connected(block.enrolled) & (~block.enrolled | has_lapsed)
 
     def knocked_out(self, service: Array) -> Array:
         """For each inverter, whether it is out of service after an outage, which no control could have spared it."""
@@ -172,7 +210,7 @@ class Plant:
         if self.has_jobs:
             most_kw = np.minimum(room_kw, self.kw * scale)
             kw = np.where(self.has_job, np.clip(kw + job_kw, -most_kw, most_kw), kw)
-        return np.where(self.is_solar, np.minimum(np.maximum(sun_kw + kw, 0), room_kw), kw)
+        return np.where(self.is_solar, np.minimum(np.maximum(sun_kw + kw, sun_kw * (1 - self.most_spill)), room_kw), kw)
 
     def neutral_kw(self, sun_kw: Array, scale: Array) -> Array:
         """What solar gives without control: an inverter clips panels that are larger than it."""
@@ -186,6 +224,20 @@ class Plant:
     def settle_s(self, scale: Array, way_kw: Array | float = np.inf, lags: int = LAGS_TO_SETTLE) -> Array:
         """The time that each inverter needs to go this far, or else from one limit to the other."""
         return self.pace.settle_s(slice(None), scale, way_kw, lags)
+
+    @property
+    def spill_from_pu(self) -> Array:
+        """For each bus, the voltage above which it may need a spill, as far as a meter can tell."""
+        return self.high_pu - self.narrowed_pu - self.meter_error_pu
+
+    @property
+    def elements(self) -> Array:
+        """The names of the lines and transformers that have ratings."""
+        return self.equipment.name if self.equipment else np.empty(0, str)
+
+    @property
+    def equipment(self) -> Equipment | None:
+        return _equipment(self.network)
 
     @property
     def nearest(self) -> Array:

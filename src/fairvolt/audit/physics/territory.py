@@ -3,7 +3,9 @@
 from functools import cached_property
 
 import numpy as np
+from scipy.sparse import csr_array
 
+from fairvolt.audit.physics.elements import fed_by_elements
 from fairvolt.audit.voltage.holders import Holders
 from fairvolt.grid.distance import nearest_device
 from fairvolt.scenario.model import Scenario
@@ -33,6 +35,10 @@ class Territory:
     @cached_property
     def holders(self) -> Holders:
         return Holders(self._scenario)
+
+    @cached_property
+    def fed_by_elements(self) -> csr_array:
+        return fed_by_elements(self._scenario)
 
     def nearest(self, present: Array) -> Array:
         """Each bus's nearest present device of its own zone; -1 if there is none on its wires."""

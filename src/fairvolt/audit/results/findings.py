@@ -2,6 +2,7 @@
 
 from dataclasses import dataclass
 
+from fairvolt.audit.costs.baseline import Baseline
 from fairvolt.audit.costs.loading import Loads
 from fairvolt.audit.costs.totals import Spent
 from fairvolt.audit.durability.promise import State
@@ -42,4 +43,5 @@ class Findings:
     series: Series
     now: Now
     loads: Loads | None  # of an imported feeder
+    baseline: Baseline
     dead_bus_ticks: int

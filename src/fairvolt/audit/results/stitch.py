@@ -110,7 +110,10 @@ _TALLY_FIELDS = _by_field(
 )
 _TALLY = Seam(_TALLY_FIELDS.joined, _tally_since)
 _LOAD_FIELDS = _by_field(
-    first=(_FIRST, "name peak_tick"), peak=_MOST_OF_EACH, sums=(_SUM, "losses_kwh overloaded_ticks")
+    first=(_FIRST, "name peak_tick"),
+    peak=_MOST_OF_EACH,
+    substation_peak_kvar=Seam(lambda parts: max(parts, key=abs)),
+    sums=(_SUM, "losses_kwh substation_kvarh overloaded_ticks by_control_ticks"),
 )
 _FINDINGS = _by_field(
     first=(_FIRST, "expected_ticks zones devices kva reference_radio is_battery states"),
@@ -122,6 +125,11 @@ _FINDINGS = _by_field(
     dead_bus_ticks=_SUM,
     worst_charge_error=_MOST,
     loads=Seam(_joined_loads, _LOAD_FIELDS.since),
+    baseline=_by_field(
+        sums=(_SUM, "ticks out_of_band_bus_ticks tap_operations losses_kwh substation_kvarh"),
+        lowest_pu=Seam(min),
+        highest_pu=_MOST,
+    ),
     spells=_by_field(
         most=(_MOST, "longest_s longest_with_capacity_s to_limit_s rulings_left_out"),
         sums=(_SUM, "out_of_band_bus_s verdicts"),

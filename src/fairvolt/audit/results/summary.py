@@ -11,6 +11,7 @@ import numpy as np
 
 from fairvolt import files
 from fairvolt.audit.costs.air_load import summarize_air
+from fairvolt.audit.costs.baseline import summarize_baselines
 from fairvolt.audit.costs.loading import summarize_loads
 from fairvolt.audit.costs.totals import NAIVE_PER_DEVICE_S
 from fairvolt.audit.durability.requests import Ledger, Request, parse, unsent
@@ -42,6 +43,7 @@ _SELDOM_DUE, _MOSTLY_FAIR = 0.1, 0.5  # shares of the run
 _DURABILITY_DEADLINES = {"record lost", "total stays wrong"}
 _LEAST_LOSS_KWH = 0.0005
 _EFFORTS = ("kvarh", "battery_kwh", "curtailed_kwh")
+_SUN = ("sun_kwh", "tripped_kwh", "derated_kwh")
 
 Summary = dict[str, Any]
 
@@ -78,6 +80,7 @@ def summarize(
     _qualify(summary, has_radio)
     summary |= summarize_air([region.spent.air_s for region in findings], ticks)
     summary |= summarize_loads(findings[0].loads)
+    summary |= summarize_baselines([region.baseline for region in findings], bool(summary.get("loading")))
     unlogged = [{"device": device, "t_s": tick / TICKS_PER_S} for device, tick in ledger.unlogged]
     summary["requests"] = request_figures(asked, unlogged, unsent(scenario, asked, ticks) if scenario else 0)
     reason = ", and ".join(breach.detail for breach in behind)
@@ -337,7 +340,7 @@ def _most_sun_lost(findings: Sequence[Findings]) -> Summary | None:
 def _effort(findings: Sequence[Findings]) -> Summary:
     least = np.sum([region.spent.least_effort for region in findings], axis=0).round(6) + 0
     return {
-        **{name: round(float(_account(findings, name).sum()), 6) + 0 for name in (*_EFFORTS, "sun_kwh", "tripped_kwh")},
+        **{name: round(float(_account(findings, name).sum()), 6) + 0 for name in (*_EFFORTS, *_SUN)},
         "least": dict(zip(_EFFORTS, least.tolist(), strict=True)),
         "most_sun_lost": _most_sun_lost(findings),
         "tap_operations": sum(region.spent.tap_operations for region in findings),

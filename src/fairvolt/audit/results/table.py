@@ -6,6 +6,7 @@ from collections.abc import Mapping
 from typing import Any
 
 from fairvolt.audit.results.tally import counted
+from fairvolt.units import TICK_S
 
 _SHOWN_PER_RULE = 3
 _VERDICTS_SHOWN = 4
@@ -91,6 +92,10 @@ def rows(summary: Summary) -> list[tuple[str, str, str]]:
     if most := summary.get("most_sun_lost"):
         costs["sun lost"] = f"most by {most['device']}: {most['share']:.1%} of its sun, {most['lost_kwh']:,.3f} kWh"
         costs["sun lost"] += f", {most['tripped_kwh']:,.3f} of them to {stops}" * bool(most["tripped_kwh"])
+    if summary.get("derated_kwh"):
+        costs["withheld"] = (
+            f"{summary['derated_kwh']:,.3f} kWh of sun by cuts and retirements, besides what was curtailed"
+        )
     if cycles["most"]:
         costs["cycles"] = (
             f"{cycles['least']:.4f} to {cycles['most']:.4f} for each battery, median {cycles['median']:.4f}"
@@ -110,7 +115,7 @@ def rows(summary: Summary) -> list[tuple[str, str, str]]:
         costs["absent"] = f"{summary['absent_device_s']:,} device-seconds down or waiting for a record, and in no group"
     if summary["late_ticks"]:
         costs["late"] = f"{summary['late_share']:.3%} of commands, in {summary['late_ticks']:,} ticks"
-    return table + [(name, "", text) for name, text in costs.items()] + _loading_rows(summary)
+    return table + [(name, "", text) for name, text in costs.items()] + _loading_rows(summary) + _baseline_rows(summary)
 
 
 def _loading_rows(summary: Summary) -> list[tuple[str, str, str]]:
@@ -119,12 +124,38 @@ def _loading_rows(summary: Summary) -> list[tuple[str, str, str]]:
     if summary["loading"] is None:
         return [("loading", "", "not known: this feeder was imported without its ratings; import it again")]
     rows = [("losses", "", f"{summary['losses_kwh']:,.1f} kWh")]
+    if "substation_kvarh" in summary:  # a light record of an earlier release has none
+        peak = f"{summary['substation_peak_kvar']:,.0f} at the peak"
+        rows.append(
+            ("substation", "", f"the feeder draws {mean_substation_kvar(summary):,.0f} kvar on average, {peak}")
+        )
     for kind, found in summary["loading"].items():
         for worst in found["worst"][:1]:
             text = f"{found['overloaded']:,} of {found['count']:,} {kind} over their rating;"
             text += f" the highest, {worst['element']}, at {worst['peak']:.0%}"
+            for caused in found.get("worst_by_control", [])[:1]:
+                text += f"; control overloaded {found['by_control']:,}, the highest {caused['element']}"
+                text += f" at {caused['peak']:.0%}"
             rows.append(("loading", "overloaded" * bool(found["overloaded"]), text))
     return rows
+
+
+def mean_substation_kvar(summary: Summary) -> float:
+    return summary["substation_kvarh"] * 3600 / max(summary.get("audited_s", summary.get("duration_s")), TICK_S)
+
+
+def _baseline_rows(summary: Summary) -> list[tuple[str, str, str]]:
+    if not (baseline := summary.get("no_control")):
+        return []
+    figures = [f"{baseline['out_of_band_bus_s']:,} bus-seconds out of band"]
+    if baseline["v_min_pu"] is not None:
+        figures.append(f"{baseline['v_min_pu']:.4f} to {baseline['v_max_pu']:.4f} pu")
+    if baseline["tap_operations"] or summary["tap_operations"]:
+        figures.append(f"{baseline['tap_operations']:,} tap and capacitor operations")
+    if baseline["losses_kwh"] is not None:
+        figures.append(f"{baseline['losses_kwh']:,.1f} kWh of losses")
+        figures.append(f"{mean_substation_kvar(baseline):,.0f} kvar at the substation")
+    return [("no control", "", ", ".join(figures))]
 
 
 def lines(summary: Summary) -> list[str]:

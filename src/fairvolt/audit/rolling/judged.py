@@ -34,6 +34,8 @@ _BY_DEVICE = (
     "reentry.",
     "orders.",
     "costs.least_soc",
+    "no_control.counters_kwh",
+    "no_control.grid.trips.",
 )
 _FULL_OF_NAMES = "bus_names"  # each ruling has the whole region's
 

@@ -29,6 +29,6 @@ class Outages:
             command = f"{block.cmd_kw[at, row]:.3f} kW, {block.cmd_kvar[at, row]:.3f} kvar"
             return f"command of {command} on a bus that has been dead for {off_ticks[at, row] / TICKS_PER_S} s"
 
-        wrong = commanded & (off_ticks > excuse_ticks)
+        wrong = commanded & ~stretch.on_own_settings & (off_ticks > excuse_ticks)
         wrong &= ~(stretch.is_falling("cmd_kw") & stretch.is_falling("cmd_kvar"))
         self._safety.flag("commanded off the grid", wrong, plant.scenario, block.first_tick, detail)

@@ -89,6 +89,9 @@ class Safety:
     def _flag(self, rule: str, wrong: Array, stretch: Stretch, detail: Callable[[int, int], str]) -> None:
         self.tally.flag(rule, wrong, self._plant.scenario, stretch.first_tick, detail)
 
+    def _flag_commands(self, rule: str, wrong: Array, stretch: Stretch, detail: Callable[[int, int], str]) -> None:
+        self._flag(rule, wrong & ~stretch.on_own_settings if self._plant.has_own_curves else wrong, stretch, detail)
+
     def _check_rating(self, stretch: Stretch) -> None:
         plant, block = self._plant, stretch.block
         kw, kvar = block.cmd_kw, block.cmd_kvar
@@ -106,7 +109,7 @@ class Safety:
             rating = f"{plant.kw[d] * block.scale[t, d]:.4f} kW, {plant.kva[d] * block.scale[t, d]:.4f} kVA"
             return f"command of {kw[t, d]:.4f} kW, {kvar[t, d]:.4f} kvar on a rating of {rating}"
 
-        self._flag("rating", wrong, stretch, detail)
+        self._flag_commands("rating", wrong, stretch, detail)
 
     def _check_output(self, stretch: Stretch) -> None:
         plant, block = self._plant, stretch.block
@@ -166,8 +169,8 @@ class Safety:
         if _find_wrong_steps(plant.ratings, new, getattr(stretch.earlier, name), allowed, age, wrong, stuck):
             stuck[0] &= not stretch.follows_break
             # A grid simulator that restarts on old data holds no command at all, which is no controller's doing.
-            self._flag("ramp", wrong & ~unramped & ~((age == NO_COMMAND_AGE) & (new == 0)), stretch, detail)
-            self._flag(
+            self._flag_commands("ramp", wrong & ~unramped & ~((age == NO_COMMAND_AGE) & (new == 0)), stretch, detail)
+            self._flag_commands(
                 "expiry",
                 stuck & ~by_curve,
                 stretch,

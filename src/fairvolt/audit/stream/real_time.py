@@ -10,7 +10,7 @@ from fairvolt.audit.groups.grouping import DEADLINE_TICKS
 from fairvolt.audit.groups.roster import NEVER
 from fairvolt.audit.physics.plant import Plant
 from fairvolt.audit.results.tally import Breach, Tally
-from fairvolt.audit.stream.stretch import Stretch
+from fairvolt.audit.stream.stretch import NO_COMMAND_AGE, Stretch
 from fairvolt.signals import Why
 from fairvolt.units import COMMAND_LIFE_TICKS, TICK_S, TICKS_PER_S, Array
 
@@ -46,6 +46,8 @@ class RealTime:
         late, stalled = np.zeros((0, 0), bool), self._stalled_ticks(stretch, grid_start_tick)
         if stretch.oldest_command_ticks > 1:
             late = (block.command_age_ticks > 1) & member & ~self._left_to_curves(stretch)
+            if self._plant.has_own_curves:  # a rule may leave it to them, as `none` does
+                late &= ~(stretch.on_own_settings & (block.command_age_ticks == NO_COMMAND_AGE))
         else:
             self._waited_at[:] = -NEVER
         count = int(np.count_nonzero(late)) + stalled

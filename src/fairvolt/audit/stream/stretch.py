@@ -6,17 +6,20 @@ from operator import attrgetter
 
 import numpy as np
 
+from fairvolt.audit.fairness.bottlenecks import Bottlenecks
 from fairvolt.audit.fairness.ratios import Outputs
 from fairvolt.audit.groups.grouping import Groups
 from fairvolt.audit.groups.hearing import Talking
 from fairvolt.audit.groups.roster import Standing
 from fairvolt.audit.physics.delays import Delayed
-from fairvolt.audit.physics.plant import SILENT_TICKS, Plant, Point
+from fairvolt.audit.physics.no_control import Unaided
+from fairvolt.audit.physics.plant import SILENT_TICKS, Plant, Point, stress_at
 from fairvolt.audit.safety.regulating import commanded
 from fairvolt.audit.stream.changes import Changes
 from fairvolt.audit.stream.columns import Counts, Reals
 from fairvolt.compiled import Flags, Floats, Indices, kernel, maximum
 from fairvolt.grid.block import Block
+from fairvolt.grid.unbalanced.equipment import Stress
 from fairvolt.units import COMMAND_LIFE_TICKS, TICKS_PER_S, Array
 
 COLUMNS = [column.name for column in fields(Block) if column.name != "first_tick"]
@@ -85,6 +88,7 @@ class Stretch:
     cap_kw: Array | None  # as `Reentry` gives it
     running: Array  # for each device: in a group, or kept out of one only by an order or an outage
     idled: Array  # for each device: a pause or an opt-out may bind it
+    unaided: Unaided | None  # where the audit has a run with no control
 
     def __len__(self) -> int:
         return len(self.skies)
@@ -113,7 +117,11 @@ class Stretch:
 
     @cached_property
     def outputs(self) -> Outputs:
-        return Outputs(self.plant, self.block, self.earlier, self.delayed, self.held, self.known_job_kw, self.cap_kw)
+        plant, block, bottlenecks = self.plant, self.block, None
+        if self.stress and self.unaided and self.unaided.stress:
+            loadings = self.stress.loading, self.unaided.stress.loading
+            bottlenecks = Bottlenecks(plant, self.groups, block, self.point(-1), *loadings)
+        return Outputs(plant, block, self.earlier, self.delayed, self.held, self.known_job_kw, self.cap_kw, bottlenecks)
 
     def capped(self, kw: Array, at: int | slice = slice(None)) -> Array:
         """What is left of it where an inverter is returning to service."""
@@ -133,6 +141,16 @@ class Stretch:
         return self.outputs.able
 
     @property
+    def unaided_pu(self) -> Array:
+        """(ticks, buses), with no control at all."""
+        return self.unaided.v_pu if self.unaided else self.voltages.bare_pu
+
+    @cached_property
+    def stress(self) -> Stress | None:
+        """At the last tick, since what a rating guards against is heat."""
+        return stress_at(self.plant.network, self.point(-1))
+
+    @property
     def bare_before_pu(self) -> Array:
         """The voltages without control, a tick earlier."""
         return np.concatenate([self.voltages.earlier_bare_pu[None], self.voltages.bare_pu[:-1]])
@@ -140,7 +158,10 @@ class Stretch:
     @cached_property
     def commanded(self) -> bool:
         """Whether any command is not neutral."""
-        return _any_but_zero(self.block.cmd_kvar) or _any_but_zero(self.block.cmd_kw)
+        commands = self.block.cmd_kvar, self.block.cmd_kw
+        if self.plant.has_own_curves:
+            commands = self.block.cmd_kvar * ~self.on_own_settings, self.block.cmd_kw * ~self.on_own_settings
+        return any(map(_any_but_zero, commands))
 
     @cached_property
     def active(self) -> Array:
@@ -165,6 +186,10 @@ class Stretch:
     def on_standby(self) -> Array:
         return on_standby(self.block)
 
+    @cached_property
+    def on_own_settings(self) -> Array:
+        return self.plant.on_own_settings(self.block)
+
     @property
     def follows_break(self) -> bool:
         """Nothing is known of the tick before."""
@@ -181,7 +206,7 @@ class Stretch:
     def grid_restarts(self) -> Array:
         """(ticks,): all inverters at once hold no command and no set-point."""
         blank, was_blank = (
-            ((each.command_age_ticks == NO_COMMAND_AGE) & (each.cmd_kvar == 0)).all(axis=1)
+            ((each.command_age_ticks == NO_COMMAND_AGE) & ((each.cmd_kvar == 0) | self.plant.has_own_curve)).all(axis=1)
             for each in (self.block, self.earlier)
         )
         return blank & ~np.r_[was_blank[-1], blank[:-1]]
@@ -213,7 +238,7 @@ class Stretch:
         if not np.count_nonzero(faulty):
             return faulty
         error_pu = abs(self.block.read_pu - self.block.v_pu).max(axis=0)
-        return faulty & (error_pu > plant.doubt_pu + plant.scenario.inverters.step_pu / 2)
+        return faulty & (error_pu > plant.doubt_pu + plant.meter_error_pu + plant.scenario.inverters.step_pu / 2)
 
     def misled_toward(self, side: int, margin_pu: float = 0.0, unaided_pu: Array | None = None) -> Array:
         """For each device, whether its false reading asks it to move that way, and a true one would ask for less.

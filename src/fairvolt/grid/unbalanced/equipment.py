@@ -39,6 +39,7 @@ class Ratings:
 
 class Stress(NamedTuple):
     losses_kw: float
+    source_kvar: float  # that the feeder draws
     loading: Array  # for each element, its highest phase current as a multiple of its normal rating
 
 
@@ -48,18 +49,22 @@ class Equipment:
         self.name, self._ratings, self._circuit = ratings.name, ratings, circuit
         self._gauge, self._stepper, self._conductor = ratings.switched_gauges.T
         self._stepper_nodes = place[circuit.switch_nodes[self._stepper]]
+        self._source_nodes = np.unique(place[circuit.source_node])
         count, nodes = ratings.first_gauge[-1], expand.shape[0]
         gauges = sparse.csr_array((ratings.gauge_y, tuple(ratings.gauge_entries.T)), shape=(count, nodes))
         self._gauges = Rows.of(gauges @ expand)
         sources = sparse.csr_array((ratings.source_y, tuple(ratings.source_entries.T)), shape=(nodes, nodes))
         self._sources = Rows.of(expand.T @ sources @ expand)
 
-    def stress(self, y: Rows, v: Array, positions: Array) -> Stress:
-        losses_kw = np.vdot(v, y.times(v) - self._sources.times(v)).real
+    def stress(self, y: Rows, v: Array, positions: Array, current: Array) -> Stress:
+        """`current` goes into each node. Some of a source's flows back through its own admittance."""
+        back_current, fed = self._sources.times(v), self._source_nodes
+        losses_kw = np.vdot(v, y.times(v) - back_current).real
+        source_kvar = np.vdot(current[fed] - back_current[fed], v[fed]).imag
         gauges = np.empty(len(self._gauges.start) - 1)
         self._gauges.magnitudes(v, gauges)
         rows = self._circuit.blocks(positions)[self._stepper, self._conductor]
         gauges[self._gauge] = (
             abs((rows * np.append(v, 0)[self._stepper_nodes]).sum(axis=1)) * self._ratings.switched_scale
         )
-        return Stress(float(losses_kw), np.maximum.reduceat(gauges, self._ratings.first_gauge[:-1]))
+        return Stress(float(losses_kw), float(source_kvar), np.maximum.reduceat(gauges, self._ratings.first_gauge[:-1]))

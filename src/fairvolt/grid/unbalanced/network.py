@@ -126,8 +126,8 @@ class UnbalancedNetwork:
     def stress(self, kw: Array, kvar: Array, load: Array, source_pu: Array) -> Stress:
         """The losses and the loading in one case, with the steppers where they are."""
         assert self.equipment is not None
-        v = self._solve(*self._demand(kw, kvar, load, source_pu))
-        return self.equipment.stress(self._admittance(), v, self.steppers)
+        kva, current = self._demand(kw, kvar, load, source_pu)
+        return self.equipment.stress(self._admittance(), self._solve(kva, current), self.steppers, current)
 
     def at_rest(self, kw: Array, kvar: Array, load: Array, source_pu: Array, start: Array | None = None) -> Rest:
         if self._spare is None:

@@ -6,6 +6,7 @@ from dataclasses import dataclass
 from typing import Any
 
 from fairvolt.audit.groups.grouping import DEADLINE_TICKS
+from fairvolt.audit.results.table import mean_substation_kvar
 from fairvolt.launch.alternatives import ADVISED, is_cheap, listed
 from fairvolt.launch.compare.central import CENTRAL
 from fairvolt.simulation.parts import seam_note
@@ -37,7 +38,9 @@ class Column:
             return None
         if self.key == "time_to_fair_s" and (word := unfair_at_end(summary)):
             return math.inf if word == "never" else None
-        return summary[self.key]
+        if self.key == "substation_kvar":
+            return None if summary.get("substation_kvarh") is None else mean_substation_kvar(summary)
+        return summary.get(self.key) if self in _OF_THE_WIRES else summary[self.key]
 
     def text(self, summary: Summary) -> str:
         value = self.value(summary)
@@ -57,11 +60,22 @@ class Column:
             if self.value(summary) not in (None, math.inf)
             and (holds_the_band(summary) if self.needs_band else not ends_out_of_band(summary))
         }
-        ranked = sorted(eligible.values(), key=lambda summary: summary[self.key], reverse=self.most_is_best)
+        ranked = sorted(eligible.values(), key=lambda summary: abs(self.value(summary) or 0), reverse=self.most_is_best)
         best = [name for name, summary in eligible.items() if self.text(summary) == self.text(ranked[0])]
         return best if len(set(map(self.text, rivals.values()))) > 1 else []
 
 
+_OF_THE_WIRES = (
+    Column("losses_kwh", "losses", "kWh", ",.2f", "Energy lost in the feeder's lines and transformers."),
+    Column(
+        "overloaded_by_control",
+        "overloads",
+        "caused",
+        ",d",
+        "Lines and transformers that the rule took over their rating, at any time.",
+    ),
+    Column("substation_kvar", "substation", "kvar", ",.0f", "The vars that the feeder draws, on average."),
+)
 COLUMNS = (
     Column("recovery_s", "longest out", "s", ",.1f", "The longest that any bus stayed out of band.", False),
     Column("out_of_band_bus_s", "out of band", "bus-s", ",.1f", "Time out of band, summed over the buses.", False),
@@ -83,12 +97,15 @@ COLUMNS = (
     Column("curtailed_kwh", "curtailed", "kWh", ",.2f", "Sun that customers' panels gave up."),
     Column("most_lost_share", "worst loss", "of sun", ".1%", "The largest share that anyone lost, trips included."),
     Column("tap_operations", "taps", "moves", ",d", "Operations of regulators and switched capacitors."),
+    *_OF_THE_WIRES,
 )
 
 
 def shown_columns(summaries: Summaries) -> list[Column]:
     has_steppers = any(summary["regulators"] for summary in summaries.values())
-    return [column for column in COLUMNS if has_steppers or column.key != "tap_operations"]
+    has_ratings = any(summary.get("loading") for summary in summaries.values())
+    shown = [column for column in COLUMNS if has_ratings or column not in _OF_THE_WIRES]
+    return [column for column in shown if has_steppers or column.key != "tap_operations"]
 
 
 def _did_nothing(summary: Summary) -> bool:
@@ -182,9 +199,10 @@ def notes(summaries: Summaries) -> list[str]:
 def table_rows(summaries: Summaries) -> list[dict[str, Any]]:
     return [
         {"rule": name}
-        | {column.key: column.value(summary) for column in COLUMNS}
+        | {column.key: column.value(summary) for column in COLUMNS if column not in _OF_THE_WIRES}
         | {"ends_out_of_band": ends_out_of_band(summary), "regulators": summary["regulators"] or ""}
         | {f"promises_{state}": promises_in(summary, state) for state in ("excused", "broken", "unproven")}
+        | {column.key: column.value(summary) for column in shown_columns(summaries) if column in _OF_THE_WIRES}
         for name, summary in summaries.items()
     ]
 

@@ -1,0 +1,118 @@
+"""Inverters with curves of their own, meters with a fixed error, and roofs that give up only so much of their sun."""
+
+from dataclasses import replace
+
+import numpy as np
+import pytest
+from known_faults import assert_kept, still_broken
+from rigs.audits.runs import audit, broken, doctored, feeder, judge, play, state, steps
+
+import fairvolt
+from fairvolt.scenario.events import with_events
+
+GAP = "harm: pushed out of band", "harm: more time out of band"
+
+
+def sunny(source_pu, duration_s=45, wires=(), **inverters):
+    line = feeder(duration_s=duration_s, load_kw=0.0, **dict(wires))
+    return replace(line, solar=1.0, source_pu=source_pu, inverters=replace(line.inverters, **inverters))
+
+
+def simulated(scenario, control="corridor"):
+    return fairvolt.simulate(scenario, control=control, jobs=1).summary
+
+
+@pytest.fixture(scope="module")
+def noon():
+    world = fairvolt.load("noon:60")
+    world = replace(world, duration_s=70, events=(), solar=1.0)
+    return replace(world, inverters=replace(world.inverters, own_curve="ieee1547"))
+
+
+def test_what_own_curves_do_is_no_control():
+    summary = simulated(sunny(1.08, own_curve="ieee1547"), "none")
+    assert summary["kvarh"] > 0.1 and summary["curtailed_kwh"] > 0.05 * summary["sun_kwh"]
+    assert state(summary, "safety") == state(summary, "harm") == "not exercised"
+    assert summary["no_control"]["out_of_band_bus_s"] == summary["out_of_band_bus_s"] and not summary["late_ticks"]
+
+
+def test_neutral_commands_do_harm_where_own_curves_would_hold_the_band():
+    assert not broken(audit(sunny(1.047, wires={"x_ohm": 1.5})), "harm")
+    summary = audit(sunny(1.047, wires={"x_ohm": 1.5}, own_curve="ieee1547"))
+    assert broken(summary, "harm") == {"pushed out of band", "more time out of band"}
+
+
+@pytest.mark.parametrize(
+    ("change", "known"),
+    [
+        *((change, ()) for change in ("opt-out", "retire", "crash")),
+        pytest.param(
+            "pause", GAP, marks=still_broken("the vars end at once, and own curves take seconds to replace them")
+        ),
+    ],
+)
+def test_an_inverter_may_go_back_to_its_own_curves(noon, change, known):
+    roof, zone = noon.devices.name[-1], noon.zones[noon.devices.zone[-1]]
+    event = {
+        "pause": {"kind": "order", "order": "pause", "zone": zone},
+        "opt-out": {"kind": "order", "order": "opt_out", "zone": zone, "member": roof},
+        "retire": {"kind": "retire", "devices": [roof]},
+        "crash": {"kind": "crash", "devices": [roof], "down_s": 20},
+    }[change]
+    no_standby = replace(noon, inverters=replace(noon.inverters, takes_curve=False))
+    run = fairvolt.simulate(with_events(no_standby, [event | {"at_s": 20}]), jobs=1)
+    rows = run.devices().query("device == @roof and t_s == 38")
+    assert rows.q_kvar.item() < -0.01 and rows.p_kw.item() > 0
+    assert run.summary["derated_kwh"] == 0
+    assert_kept(run.summary, *known, most=50)
+
+
+def test_a_pause_may_not_hold_it_at_neutral():
+    pause = [{"at_s": 2, "kind": "order", "order": "pause", "zone": sunny(1.0).zones[0], "held_by": ["d0"]}]
+    assert not broken(audit(with_events(sunny(1.0), pause)), "durability")
+    assert broken(audit(with_events(sunny(1.0, own_curve="ieee1547"), pause)), "durability") == {"order not obeyed"}
+
+
+def spilling(share):
+    """Batteries at their limit, and roofs that give up this share."""
+    return steps((0, [-2, -1 - share, -2, -1 - share]))
+
+
+@pytest.mark.parametrize(
+    ("share", "rules"),
+    [(0.1, {"unfair", "not at limit"}), (0.2, set()), (0.3, {"curtailed past its limit"})],
+)
+def test_a_roof_at_its_most_spill_is_at_its_limit(share, rules):
+    summary = audit(sunny(1.16, most_spill=0.2), ratio=spilling(share))
+    assert set().union(*(broken(summary, name) for name in summary["promises"])) == rules
+    assert summary["least"]["curtailed_kwh"] <= 0.201 * summary["sun_kwh"]
+
+
+def test_a_shortage_counts_only_the_sun_that_roofs_may_give_up():
+    weak = {"r_ohm": 2.0, "x_ohm": 0.1, "battery": {"kw": 0.1}}
+    scenario = sunny(1.02, 15, weak, most_spill=0.2)
+    assert broken(audit(sunny(1.02, 15, weak), ratio=spilling(0.2)), "voltage") == {"late"}
+    assert list(audit(scenario, ratio=spilling(0.2))["verdict_group_ticks"]) == ["short of capacity"]
+
+
+@pytest.mark.parametrize(("error_pu", "rules"), [(0.002, {"needless curtailment"}), (0.01, set())])
+def test_a_spill_is_needless_only_if_every_bus_would_be_a_meters_error_inside(error_pu, rules):
+    spill = steps((0, [0, -1.3, 0, -1.3]))
+    without_pu = play(sunny(1.0), ratio=steps((0, [0, -1, 0, -1]))).v_pu[-1].max()
+    assert broken(audit(sunny(2.045 - without_pu, meter_error_pu=error_pu), ratio=spill), "harm") == rules
+
+
+def test_a_meters_error_is_no_fault_and_excuses_nobody():
+    fault = [{"at_s": 1, "kind": "sensor", "devices": ["d0"], "fault": "bias", "pu": 1e-5}]
+    block = play(
+        scenario := with_events(sunny(1.0, meter_error_pu=0.01), fault), ratio=steps((0, [0.1, 0.3, 0.3, 0.3]))
+    )
+    assert np.abs(block.read_pu - block.v_pu)[:, 0].mean() > 0.002
+    assert broken(judge(scenario, block), "fairness") == {"unfair"}
+    assert not broken(judge(scenario, doctored(block, "read_pu", 1, 45, 0, 0.9)), "fairness")
+
+
+def test_a_standby_curve_goes_by_its_meter(noon):
+    world = replace(noon, inverters=replace(noon.inverters, own_curve="none", meter_error_pu=0.01, poll_s=1.0))
+    summary = simulated(with_events(world, [{"at_s": 20, "kind": "crash", "down_s": 40}]))
+    assert state(summary, "safety") == state(summary, "fallback") == "kept"

@@ -1,0 +1,96 @@
+"""Control keeps no line or transformer overloaded, and a device that its wires hold back is at its limit."""
+
+from dataclasses import replace
+
+import numpy as np
+import pytest
+from rigs.audits.runs import audit, broken, first_breach, judge, play, state, steps
+
+import fairvolt
+from fairvolt.audit.results.table import lines
+from fairvolt.opendss.importer import FleetOrder, import_feeder
+from fairvolt.opendss.twin import Twin
+from fairvolt.web.standing import standing_for_page
+
+FEEDER = """
+new circuit.test basekv=12.47 pu=1.0 mvasc3=2000 mvasc1=2000
+new line.trunk phases=1 bus1=sourcebus.1 bus2=pole.1 r1=1 x1=1 r0=1 x0=1 length=0.1
+new transformer.pole phases=1 buses=[pole.1 street.1] kvs=[7.2 0.24] kvas=[20 20] xhl=1 %loadloss=0.5 normhkva={kva}
+new load.street bus1=street.1 phases=1 kv=0.24 kw=0.01
+new pvsystem.first bus1=street.1 phases=1 kv=0.24 pmpp=10 kva=11.2
+new pvsystem.second bus1=street.1 phases=1 kv=0.24 pmpp=10 kva=11.2
+new line.lane phases=1 bus1=pole.1 bus2=farm.1 r1=1 x1=1 r0=1 x0=1 length={lane}
+new load.farm bus1=farm.1 phases=1 kv=7.2 kw=1
+new pvsystem.farm bus1=farm.1 phases=1 kv=7.2 pmpp=100 kva=112
+set voltagebases=[12.47 0.4157]
+calcvoltagebases
+"""
+
+
+@pytest.fixture
+def street(tmp_path):
+    """Two roofs give 20 kW through a transformer of this rating, and 22.3 kVA with all their vars."""
+    pytest.importorskip("opendssdirect", reason="the extra `opendss` is not installed")
+
+    def build(kva, duration_s, lane=0.1):
+        (tmp_path / "master.dss").write_text(FEEDER.format(kva=kva, lane=lane))
+        scenario = import_feeder(tmp_path / "master.dss", FleetOrder(solar=0, batteries=0)).scenario
+        assert [name.partition(".")[2] for name in scenario.devices.name] == ["first", "second", "farm"]
+        links = np.array([(0, 1), (1, 2)], scenario.links.dtype)
+        return replace(scenario, events=(), duration_s=duration_s, solar=1.0, load=1.0, links=links)
+
+    return build
+
+
+def test_an_overload_of_150_seconds_is_harm_and_opendss_agrees(street):
+    block = play(scenario := street(21, 160), ratio=steps((0, -1)))
+    summary, twin, every_bus = judge(scenario, block), Twin(scenario), np.ones(len(scenario.buses))
+    breach = first_breach(summary, "harm")
+    assert (breach["rule"], breach["devices"]) == ("overloaded", ["transformer.pole"]) and 150 < breach["t_s"] < 153
+    loadings = []
+    for kvar in (0 * block.q_kvar[-1], block.q_kvar[-1]):
+        twin.voltages(block.p_kw[-1], kvar, every_bus, every_bus, block.steppers[-1])
+        loadings.append(twin.loading("transformer.pole"))
+    assert f"now at {loadings[1]:.0%}, against {loadings[0]:.0%} with no control" in breach["detail"]
+    assert summary["substation_peak_kvar"] == pytest.approx(-twin.feeder.dss.Circuit.TotalPower()[1], rel=1e-3)
+    assert summary["overloaded_by_control"] == 1 and "control overloaded 1, the highest" in "".join(lines(summary))
+
+
+def test_voltage_comes_first_for_those_150_seconds(street):
+    summary = audit(street(21, 160), ratio=steps((0, -1), (148, 0)))
+    assert (state(summary, "harm"), summary["overloaded_by_control"]) == ("kept", 1)
+
+
+@pytest.mark.parametrize(("ratio", "rules"), [(-0.3, set()), (-0.45, {"overloaded"})])
+def test_one_that_is_overloaded_anyway_may_carry_two_points_more(street, ratio, rules):
+    assert broken(audit(street(18, 155), ratio=steps((0, ratio))), "harm") == rules
+
+
+@pytest.mark.parametrize(
+    ("kva", "ratios", "rules"),
+    [
+        (24, [-0.3, -0.3, -1], set()),
+        (25.5, [-0.3, -0.3, -1], {"unfair"}),  # all of their vars would take it to 88%
+        (24, [-0.3, -0.5, -1], {"unfair"}),
+        (21, [-1, -1, -0.3], {"unfair"}),  # the farm is not behind it
+    ],
+)
+def test_those_behind_a_full_element_give_up_equal_shares(street, kva, ratios, rules):
+    assert broken(audit(street(kva, 35), ratio=steps((0, ratios))), "fairness") == rules
+
+
+@pytest.mark.parametrize(("kva", "rules"), [(21, set()), (40, {"not at limit"})])
+def test_they_are_at_their_limit_for_a_bus_that_is_out_of_band(street, kva, rules):
+    scenario = replace(street(kva / 2.2, 20, lane=60), solar=0.0, load=100.0)
+    assert broken(audit(scenario, ratio=steps((0, [0.5, 0.5, 2]))), "voltage") == rules
+
+
+def test_a_comparison_and_a_report_show_what_control_does_to_the_wires(street, tmp_path):
+    scenario = replace(street(21, 15, lane=30), source_pu=1.02)
+    table = fairvolt.compare(scenario, tmp_path / "out", rules=["none", "corridor"], jobs=1)
+    assert table.overloaded_by_control.tolist() == [0, 1]
+    assert table.losses_kwh["corridor"] > table.losses_kwh["none"] > 0
+    assert table.substation_kvar["corridor"] > table.substation_kvar["none"] + 10
+    assert "overloads" in (tmp_path / "out/compare.html").read_text()
+    figures = dict(standing_for_page(fairvolt.simulate(scenario, jobs=1).summary)["figures"])
+    assert {"losses", "substation", "loading", "no control"} <= figures.keys()
