@@ -1,5 +1,4 @@
 import pytest
-from known_faults import assert_mended, still_broken
 
 from fairvolt.cli import main
 from fairvolt.commissioning.preflight.airtime import airtime
@@ -21,7 +20,6 @@ def test_validate_predicts_the_air_of_a_small_feeder_with_its_own_regulators(sha
     assert 0.55 < predicted_over_real(shared / "feeders/ieee123/IEEE123Master.dss", 300, "noon", tmp_path) < 1.8
 
 
-@still_broken("radios that are no beacons send three times the usual")
 def test_validate_predicts_the_air_of_a_busy_feeder_with_few_beacons(shared, tmp_path):
     share = predicted_over_real(shared / "feeders/epri-ckt7/Master_ckt7.dss", 400, "", tmp_path)
-    assert_mended(share > 0.85, 1 - share)
+    assert 0.85 < share < 1.8

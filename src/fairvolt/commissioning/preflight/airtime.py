@@ -9,7 +9,7 @@ from fairvolt.audit.groups.grouping import Partition
 from fairvolt.audit.physics.plant import Plant
 from fairvolt.commissioning.backbones import survey_channel
 from fairvolt.commissioning.preflight.concern import BUSY_RADIO, Concern
-from fairvolt.commissioning.preflight.weather import hardest_moments
+from fairvolt.commissioning.preflight.weather import hardest_moments, moments_of
 from fairvolt.control.command.droop import SILENCE_S
 from fairvolt.control.mesh.airtime import is_crowded
 from fairvolt.control.mesh.beacons import beacon_frames_per_s
@@ -37,6 +37,9 @@ class _Talk(NamedTuple):
 
 _CALM, _SHOCKED, _SECTIONS = _Talk(21, 0.3, 0.8, 0.025), _Talk(23, 0.5, 1.15, 0.045), _Talk(50, 0.3, 0.7, 0.03)
 _MOST_OTHERS_PER_S = 0.2
+# In a deep sag, radios keep calling their wards. journal/bugs/airtime-beside-taps.md
+_CALLING_LOAD, _MOST_CALLS_PER_S = 0.13, 0.4
+_PART_RATIO, _NEAR_EDGE_PU, _MOMENTS = 0.5, 0.02, 8
 _USUAL_CHANNEL = "fsk150"
 _RATES_KBIT_S = 0.1, 20_000
 _COLLIDING_SHARE = 0.1
@@ -85,7 +88,8 @@ def airtime(scenario: Scenario, kbit_s: float | None = None) -> Airtime | None:
     # Own regulators keep a zone at work in any weather. journal/bugs/airtime-beside-taps.md
     has_own_taps = len(plant.network.steppers) > len(stepper_rows(scenario))
     talk = _SHOCKED if has_own_taps or _has_shock(plant) else _CALM
-    rule_per_s, sections_per_s = _frames_per_s(settings, talk) * sends, _section_frames_per_s(plant, settings)
+    rule_per_s = _frames_per_s(settings, talk, _time_in_a_deep_sag(plant)) * sends
+    sections_per_s = _section_frames_per_s(plant, settings)
     bytes_per_s = rule_per_s * talk.frame_bytes + sections_per_s * _SECTIONS.frame_bytes
     worst = (load := earshot.asked_s(bytes_per_s, rule_per_s + sections_per_s) * sends).argmax()
     return Airtime(channel, float(load[worst]), scenario.devices.name[worst], int(earshot.summed(sends)[worst]))
@@ -99,10 +103,19 @@ def _surveyed(scenario: Scenario, channel: Channel) -> Array:
     return settings
 
 
-def _frames_per_s(settings: Array, talk: _Talk) -> Array:
+def _frames_per_s(settings: Array, talk: _Talk, calling_share: Array | float = 0.0) -> Array:
     others_per_s = 1 / np.maximum(settings["round_s"] / talk.others_load, 1 / _MOST_OTHERS_PER_S)
+    calls_per_s = 1 / np.maximum(settings["round_s"] / _CALLING_LOAD, 1 / _MOST_CALLS_PER_S)
+    others_per_s += calling_share * (calls_per_s - others_per_s)
     crowded_per_s = np.where(settings["beacon"], talk.beacon_per_s * beacon_frames_per_s(settings), others_per_s)
     return np.where(is_crowded(settings), crowded_per_s, talk.uncrowded_per_s)
+
+
+def _time_in_a_deep_sag(plant: Plant) -> Array:
+    """The share of the run in which each device is near the band's lower edge, though all of them help."""
+    ticks = np.unique((2 * np.arange(_MOMENTS) + 1) * plant.scenario.ticks // (2 * _MOMENTS)).tolist()
+    v_pu = [moment.voltages(_PART_RATIO)[plant.scenario.devices.bus] for moment in moments_of(plant, ticks)]
+    return np.mean(np.array(v_pu) < plant.low_pu + _NEAR_EDGE_PU, axis=0)
 
 
 def _section_frames_per_s(plant: Plant, settings: Array) -> Array | float:
