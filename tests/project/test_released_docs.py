@@ -1,6 +1,7 @@
 """What the docs of commit 870f34c show still works: its commands and options, its programs and its scripts."""
 
 import ast
+import importlib
 import pkgutil
 from dataclasses import replace
 from pathlib import Path
@@ -52,6 +53,7 @@ def test_a_benchmark_finds_what_it_imports(script):
     tree = ast.parse((SCRIPTS / f"{script}.py").read_text(encoding="utf-8"))
     for line in ast.walk(tree):
         if isinstance(line, ast.ImportFrom) and line.module.startswith("fairvolt"):
+            importlib.import_module(line.module)  # `resolve_name` would hide that an extra is missing
             for alias in line.names:
                 assert pkgutil.resolve_name(f"{line.module}.{alias.name}") is not None
 
