@@ -15,3 +15,13 @@ The note has a checksum of the cluster's plan, and no link is followed, because 
 **Cost.** None measured.
 
 **Tests.** `test_secrets_go_when_both_are_killed` asserts the removal by `check`, and is an expected failure for the time before. `test_a_run_takes_no_secret_of_a_lasting_cluster`.
+
+## Links to memory, tried
+A prototype moved `operator-key`, the tokens and `credentials/` to a folder that stood for a tmpfs, and left links. `token` and `rotate-keys` worked through them, and after a pretended power cut those secrets were gone. It was not kept:
+
+- After SIGKILL to all processes, the record still led to every secret, since memory outlives them.
+- After a rotation, each of the four processes had saved its new credential in its `data/`, inside the record. Those would need links too.
+- The next `run` into that folder was refused for files that were not on its list.
+- By its manual, systemd-logind empties a user's `/dev/shm` and runtime folder at logout. A run under `nohup` could then restart no host.
+
+That is a risk to live runs, for secrets that open only a cluster that has died.
