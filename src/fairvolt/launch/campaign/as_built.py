@@ -5,9 +5,8 @@ from dataclasses import replace
 import numpy as np
 
 from fairvolt.commissioning.mistakes import with_wrong_phases
-from fairvolt.commissioning.placement import place
 from fairvolt.launch.campaign.dice import Dice
-from fairvolt.launch.campaign.faults import Events, first_move_s, some_time_s
+from fairvolt.launch.campaign.faults import Events, devices_lost_in_a_storm, first_move_s, some_time_s
 from fairvolt.launch.campaign.stories import Story
 from fairvolt.scenario.boxes import THIN_FLEETS_SPILL, with_boxes
 from fairvolt.scenario.day import Day, with_day
@@ -20,7 +19,6 @@ from fairvolt.scenario.selection import Selector
 CHANNELS = {"fsk150": 0.5, "fsk50": 0.25, "wisun150": 1.0}
 _FEWEST_BOXES = 3
 _WRONG_PHASES = 0.05
-_HOSTS, _DEAD_HOSTS = 20, 11
 
 
 def draw_hours(world: Scenario, dice: Dice) -> tuple[Scenario, Story | None]:
@@ -53,7 +51,5 @@ def draw_storm_losses(world: Scenario, dice: Dice) -> Events:
     if not dice.has("most-hosts-die", 0.2):
         return []
     at_s = max(round((first_move_s(world) or some_time_s(world, dice)) - dice.between(0, 8), 1), 1.0)
-    hosts = min(_HOSTS, len(world.devices))
-    dead = dice.rng.choice(hosts, round(hosts * _DEAD_HOSTS / _HOSTS), replace=False)
-    names = world.devices.name[np.isin(place(world, hosts), dead)].tolist()
+    names = devices_lost_in_a_storm(world, dice)
     return [{"at_s": at_s, "kind": "crash", "devices": names, "down_s": dice.between(20, 120)}]

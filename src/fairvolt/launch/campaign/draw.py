@@ -11,9 +11,10 @@ from fairvolt.launch.campaign.faults import Events, draw_cuts, draw_dead_hosts, 
 from fairvolt.launch.campaign.feeders import PLOTS, draw_feeder, draw_member_faults, feeder_story
 from fairvolt.launch.campaign.hardware import draw_hardware, draw_real_meters
 from fairvolt.launch.campaign.programs import draw_programs
+from fairvolt.launch.campaign.restoration import draw_restoration
 from fairvolt.launch.campaign.stories import STORIES, Story
 from fairvolt.launch.campaign.switching import beside_each_other, draw_switching, wished_switching
-from fairvolt.launch.campaign.traits import AS_DRAWN, Wishes
+from fairvolt.launch.campaign.traits import AS_DRAWN, RESTORATION, Wishes
 from fairvolt.launch.campaign.world import draw_charge, draw_grid, draw_inverters, draw_planned_mesh, draw_radio
 from fairvolt.scenario.events import with_events
 from fairvolt.scenario.members import with_regulators
@@ -73,10 +74,13 @@ def draw_case(seed: int, family: str = FAMILIES[0], regulators: str | None = Non
 
 def _draw_balanced(dice: DiceFor, tied: bool) -> tuple[Scenario, Story, str]:
     weather = dice("weather")
-    plot = weather.one_of({name: chance for name, (_, chance) in STORIES.items()})
+    restored = dice("restoration").has(RESTORATION, 0)
+    plot = RESTORATION if restored else weather.one_of({name: chance for name, (_, chance) in STORIES.items()})
     world = draw_grid(dice("grid"), forked=plot == "opposed-branches", tied=tied)
     world = beside_each_other(world, dice("switches")) if tied else world
     world = draw_inverters(draw_radio(world, dice("radio")), dice("inverters"))
+    if restored:
+        return *draw_restoration(world, weather), ""
     world = replace(world, duration_s=float(weather.rng.integers(60, 151)))
     return world, STORIES[plot][0](world, weather), ""
 

@@ -10,6 +10,7 @@ from fairvolt.record import first_placement
 from fairvolt.scenario.model import Scenario
 
 HOSTS = 3
+_STORM_HOSTS, _DEAD_STORM_HOSTS = 20, 11
 Events = list[dict[str, Any]]
 
 
@@ -81,10 +82,19 @@ def draw_dead_hosts(world: Scenario, dice: Dice) -> Events:
     down = {"at_s": max(round(move_s - dice.between(0, 8), 1), 1.0), "down_s": dice.between(20, 60)}
     if loss == "host-dies":
         return [{"kind": "kill", "hosts": [int(dice.rng.integers(HOSTS))], **down}]
-    # The run itself has three hosts, so the devices of a larger cluster's dead ones crash.
     dead = int(np.clip(len(world.devices) // 10, 1, 10))
-    lost = np.isin(place(world, 10 * dead), dice.rng.choice(10 * dead, dead, replace=False))
-    return [{"kind": "crash", "devices": world.devices.name[lost].tolist(), **down}]
+    return [{"kind": "crash", "devices": _devices_of_dead_hosts(world, dice, dead, 10 * dead), **down}]
+
+
+def devices_lost_in_a_storm(world: Scenario, dice: Dice) -> list[str]:
+    hosts = min(_STORM_HOSTS, len(world.devices))
+    return _devices_of_dead_hosts(world, dice, round(hosts * _DEAD_STORM_HOSTS / _STORM_HOSTS), hosts)
+
+
+def _devices_of_dead_hosts(world: Scenario, dice: Dice, dead: int, hosts: int) -> list[str]:
+    """The run itself has three hosts, so the devices of a larger cluster's dead ones crash."""
+    lost = np.isin(place(world, hosts), dice.rng.choice(hosts, dead, replace=False))
+    return world.devices.name[lost].tolist()
 
 
 def first_move_s(world: Scenario) -> float:

@@ -27,13 +27,13 @@ def level_event(at_s: float, kind: str, to: float, **rest: Any) -> dict[str, Any
     return {"at_s": round(float(at_s), 1), "kind": kind, "to": round(float(to), 3), **rest}
 
 
-def _source_that_overshoots(world: Scenario, dice: Dice, load: float) -> float:
+def source_that_overshoots(world: Scenario, dice: Dice, load: float) -> float:
     """A source voltage, within what a substation would hold, at which full sun lifts a bus out of band."""
     highest_pu = V_HIGH_PU + dice.up_to(0.005, 0.035)
     return round(float(np.clip(highest_pu - uncontrolled_pu(world, 1, load).max(), 1.0, 1.04)), 3)
 
 
-def _load_that_sags(world: Scenario, sun: float, source_pu: float, by_pu: float, where: Array | bool = True) -> float:
+def load_that_sags(world: Scenario, sun: float, source_pu: float, by_pu: float, where: Array | bool = True) -> float:
     """The multiplier, on the loads `where` alone, that takes the lowest bus this far below the band."""
     room = uncontrolled_pu(world, sun, 0, source_pu) - (V_LOW_PU - by_pu)
     sag = -uncontrolled_pu(world, 0, where * 1.0)
@@ -47,39 +47,39 @@ def _onset_s(world: Scenario, dice: Dice) -> float:
 def _sun_step(world: Scenario, dice: Dice) -> Story:
     load = dice.between(0.1, 0.4)
     step = level_event(_onset_s(world, dice), "solar", 1, over_s=float(dice.rng.choice([0, 0, 2, 10, 40])))
-    return Story(_source_that_overshoots(world, dice, load), dice.between(0.1, 0.5), load, [step])
+    return Story(source_that_overshoots(world, dice, load), dice.between(0.1, 0.5), load, [step])
 
 
 def _cloud(world: Scenario, dice: Dice) -> Story:
     source_pu, shade, at_s = dice.between(0.99, 1.02), dice.between(0.1, 0.4), _onset_s(world, dice)
     cloud = level_event(at_s, "solar", shade, over_s=dice.between(0.3, 1) * (world.duration_s - at_s - 10))
-    return Story(source_pu, 1, _load_that_sags(world, shade, source_pu, dice.up_to(0.005, 0.03)), [cloud])
+    return Story(source_pu, 1, load_that_sags(world, shade, source_pu, dice.up_to(0.005, 0.03)), [cloud])
 
 
 def _load_step(world: Scenario, dice: Dice) -> Story:
     source_pu, sun = dice.between(0.99, 1.02), float(dice.rng.choice([0, 0, 0.2]))
-    peak = _load_that_sags(world, sun, source_pu, dice.up_to(0.005, 0.03))
+    peak = load_that_sags(world, sun, source_pu, dice.up_to(0.005, 0.03))
     return Story(source_pu, sun, peak * dice.between(0.3, 0.6), [level_event(_onset_s(world, dice), "load", peak)])
 
 
 def _source_step(world: Scenario, dice: Dice) -> Story:
     step_pu, at_s = dice.up_to(0.008, 0.03), _onset_s(world, dice)
     if dice.sign() > 0:
-        after_pu = _source_that_overshoots(world, dice, 0.3)
+        after_pu = source_that_overshoots(world, dice, 0.3)
         return Story(after_pu - step_pu, 1, 0.3, [level_event(at_s, "source", after_pu)])
-    load = _load_that_sags(world, 0.3, 1.01 - step_pu, dice.between(0.3, 1) * step_pu)
+    load = load_that_sags(world, 0.3, 1.01 - step_pu, dice.between(0.3, 1) * step_pu)
     return Story(1.01, 0.3, load, [level_event(at_s, "source", 1.01 - step_pu)])
 
 
 def _steady(world: Scenario, dice: Dice) -> Story:
     if dice.sign() > 0:
-        return Story(_source_that_overshoots(world, dice, 0.25), 1, 0.25, [])
-    return Story(1.01, 0.3, _load_that_sags(world, 0.3, 1.01, dice.up_to(0.005, 0.03)), [])
+        return Story(source_that_overshoots(world, dice, 0.25), 1, 0.25, [])
+    return Story(1.01, 0.3, load_that_sags(world, 0.3, 1.01, dice.up_to(0.005, 0.03)), [])
 
 
 def _reversals(world: Scenario, dice: Dice) -> Story:
-    source_pu = _source_that_overshoots(world, dice, 0.2)
-    extremes = [(1, 0.2), (0.15, _load_that_sags(world, 0.15, source_pu, dice.up_to(0.005, 0.02)))][:: dice.sign()]
+    source_pu = source_that_overshoots(world, dice, 0.2)
+    extremes = [(1, 0.2), (0.15, load_that_sags(world, 0.15, source_pu, dice.up_to(0.005, 0.02)))][:: dice.sign()]
     events: list[dict[str, Any]] = []
     at_s = dice.between(5, 10)
     while len(events) < 4 or at_s < world.duration_s - _SETTLING_S:
@@ -93,8 +93,8 @@ def _overload(world: Scenario, dice: Dice) -> Story:
     """The first feeder draws more than its devices may be able to make up for, and then stops."""
     at_s = dice.between(5, 15)
     until_s = at_s + dice.between(12, min(50, world.duration_s - at_s - 30))
-    usual = _load_that_sags(world, 0.3, 1.01, dice.between(-0.02, 0.01))
-    peak = _load_that_sags(world, 0.3, 1.01, dice.between(0.06, 0.13), world.buses.feeder == "F01")
+    usual = load_that_sags(world, 0.3, 1.01, dice.between(-0.02, 0.01))
+    peak = load_that_sags(world, 0.3, 1.01, dice.between(0.06, 0.13), world.buses.feeder == "F01")
     events = [level_event(at_s, "load", peak, feeders=["F01"]), level_event(until_s, "load", usual, feeders=["F01"])]
     return Story(1.01, 0.3, usual, events)
 
@@ -118,9 +118,9 @@ def _opposed_branches(world: Scenario, dice: Dice) -> Story:
 
 def _patchy_clouds(world: Scenario, dice: Dice) -> Story:
     if dice.sign() > 0:
-        source_pu, load = _source_that_overshoots(world, dice, 0.25), 0.25
+        source_pu, load = source_that_overshoots(world, dice, 0.25), 0.25
     else:
-        source_pu, load = 1.01, _load_that_sags(world, 0.4, 1.01, dice.up_to(0.01, 0.03))
+        source_pu, load = 1.01, load_that_sags(world, 0.4, 1.01, dice.up_to(0.01, 0.03))
     return Story(source_pu, 1, load, drifting_shadows(world, dice))
 
 

@@ -14,6 +14,7 @@ full-and-empty-batteries low-loss churn long-range-mesh planned-mesh shared-radi
 silent-zone clock-off crash pause fleet-changes host-dies tenth-of-hosts-die programs real-meters meter-error"""
 _BALANCED = """opposed-branches overload mid-zone big-zone uneven-feeders few-batteries many-batteries blind-branch
 sensor-only-branch"""
+RESTORATION = "staged-restoration"
 SWITCHINGS = ("transfer", "there-and-back", "section-outage", "back-feed")
 SWITCH_REPORTS = ("late-report", "silent-switch", "wrong-report")
 _FEEDERS = """no-regulator one-regulator regulators-in-series tap-changer single-phase-regulators ganged open-delta
@@ -30,7 +31,7 @@ most-hosts-die"""
 def traits_of(family: str) -> list[str]:
     names = [_EVERYWHERE, _BEYOND_THE_BRIEF, _FEEDERS if family in ON_FEEDERS else _BALANCED]
     names += [_HARDWARE] * ("hardware" in family) + ["wrong-phase"] * (family == "feeders+hardware")
-    names += [*SWITCHINGS, *SWITCH_REPORTS] * (family not in ON_FEEDERS)
+    names += [RESTORATION, *SWITCHINGS, *SWITCH_REPORTS] * (family not in ON_FEEDERS)
     names += [_MEMBERS] * ("feeders" in family) + [_AS_BUILT] * (family == "as-built")
     return sorted(" ".join(names).split())
 
@@ -51,6 +52,8 @@ class Wishes:
                 raise InputError(f"the family {family} has no trait {name!r}; it has {choices}")
             if name in self.forced and name in self.left_out:
                 raise InputError(f"the trait {name} is both forced and left out")
+        if RESTORATION in self.forced and (others := {*self.forced} & {*SWITCHINGS, *SWITCH_REPORTS}):
+            raise InputError(f"a scenario can have only one of the traits {RESTORATION}, {min(others)}")
         unusual = {"brief": _BEYOND_THE_BRIEF, "as-built": f"{_BEYOND_THE_BRIEF} long-range-mesh shared-radio"}
         beyond = [name for name in unusual.get(family, "").split() if name not in self.forced]
         lacks_switching = {*self.forced} & {*SWITCH_REPORTS} and not {*self.forced} & {*SWITCHINGS}
