@@ -11,18 +11,30 @@ from pymodbus.client import ModbusTcpClient
 from fairvolt.wire.addresses import Address
 
 _DROP_AT_CLOSE = struct.pack("ii", 1, 0)
+_HEADER = {"transaction id": slice(0, 2), "unit id": slice(6, 7)}
 
 
 class Connection(ModbusTcpClient):
     """By default the kernel resends a lost write for minutes, even once its process has closed, died or frozen."""
 
     def __init__(self, address: Address, timeout_s: float) -> None:
-        super().__init__(address[0], port=address[1], timeout=timeout_s, retries=0)
+        super().__init__(address[0], port=address[1], timeout=timeout_s, retries=0, trace_packet=self._note)
         self.timeout_s = timeout_s  # of each answer
         self.resend_s = timeout_s  # for how long the kernel may resend the next request
         self.check: Callable[[], None] = lambda: None  # raises if the next request must not leave
         self.checked_models: set[int] = set()  # seen in their places since it last broke
         self._transport: Any = None
+        self._request = self._answer = b""
+
+    @property
+    def flaw(self) -> str:
+        """Of what has come back for the last request, if anything has. pymodbus drops such an answer unseen."""
+        if not self._answer:
+            return ""
+        wrong = (name for name, field in _HEADER.items() if self._answer[field] not in (b"", self._request[field]))
+        return next(
+            (f"another {name} than its request" for name in wrong), "a frame that is not whole or not Modbus TCP"
+        )
 
     def connect(self) -> bool:
         """pymodbus calls it before each request."""
@@ -30,6 +42,10 @@ class Connection(ModbusTcpClient):
             return False
         self._async_client.ctx.low_level_send = functools.partial(self._send_checked, self._async_client.ctx)
         return True
+
+    def _note(self, is_sent: bool, packet: bytes) -> bytes:
+        self._request, self._answer = (packet, b"") if is_sent else (self._request, packet)
+        return packet
 
     def _send_checked(self, link: Any, request: bytes, addr: None = None) -> None:
         """A process may freeze between a check and a send, so the kernel holds the request for a check after it.

@@ -100,6 +100,9 @@ class Registers(SunSpecModbusClientDevice):
                 raise InverterError(f"found no inverter at {self._name}, unit {self._unit}: {cause}") from error
             if isinstance(error, Refused) and not error.for_good:  # else its map only ends badly
                 raise
+        except Unanswered:
+            if not (self.model_list and self._ends_in_silence()):
+                raise
 
     def has(self, model: int) -> bool:
         return model in self.models
@@ -228,6 +231,17 @@ class Registers(SunSpecModbusClientDevice):
     def _no_answer(self) -> Unanswered:
         return Unanswered(f"no answer from the inverter at {self._name}")
 
+    def _ends_in_silence(self) -> bool:
+        """A map may lack its end mark, and ignore a read behind it. An outage would not spare its start, in turns."""
+        last = self.model_list[-1]
+        end = last.model_addr + HEAD_REGISTERS + int.from_bytes(last.scanned_head[2:])
+        for _ in range(2):
+            self._read(self.base_addr, HEAD_REGISTERS, tries=1)
+            with contextlib.suppress(Unanswered):
+                self._read(end, HEAD_REGISTERS, tries=1)
+                return False
+        return bool(self._read(self.base_addr, HEAD_REGISTERS, tries=1))
+
     def _give_way(self, before_write: bool) -> None:
         if attend := self._attend:
             with self.giving_way_to(None):
@@ -259,7 +273,7 @@ class Registers(SunSpecModbusClientDevice):
             check_leave()
             self._require_head(model)
         words = [word for (word,) in struct.iter_unpack(">H", data)]
-        self._request("write", Connection.write_registers, check, address, values=words)
+        self._request("write", Connection.write_registers, check, address, tries=1, values=words)
 
     def _load(self, points: Sequence[Point]) -> None:
         """In as few requests as Modbus allows, so that each value comes with its scale factor if it can."""
@@ -370,17 +384,21 @@ class Registers(SunSpecModbusClientDevice):
             return None
         return value if step == 1 else value * step
 
-    def _read(self, address: int, count: int) -> bytes:
+    def _read(self, address: int, count: int, tries: int | None = None) -> bytes:
         if count > _MOST_READ or address + count > _ADDRESSES:  # as the inverter would, if pymodbus could ask
             raise Refused(f"read register {address}", ExcCodes.ILLEGAL_ADDRESS)
-        words = self._request("read", Connection.read_holding_registers, self.check, address, count=count).registers
+        words = self._request(
+            "read", Connection.read_holding_registers, self.check, address, tries, count=count
+        ).registers
         if len(words) != count:
             raise InverterError(f"it answered a read of {count} registers with {len(words)}")
         return b"".join(word.to_bytes(2) for word in words)
 
-    def _request(self, verb: str, send: Any, check: Callable[[], None], address: int, **arguments: Any) -> Any:
+    def _request(
+        self, verb: str, send: Any, check: Callable[[], None], address: int, tries: int | None, **arguments: Any
+    ) -> Any:
         failure: InverterError
-        for timeout_s in self._timeouts_s[: None if verb == "read" else 1]:
+        for timeout_s in self._timeouts_s[:tries]:
             check()
             began_s, connected = time.monotonic(), False
             try:
@@ -394,8 +412,10 @@ class Registers(SunSpecModbusClientDevice):
                 self.close()
                 raise
             except (ModbusException, OSError):
-                self.close()  # or a late answer would be taken for the next one's
                 failure = self._no_answer
+                if flaw := connected and self._client and self._client.flaw:
+                    failure = Unanswered(f"the inverter at {self._name} answers with {flaw}")
+                self.close()  # or a late answer would be taken for the next one's
                 continue
             finally:  # even a request that was withdrawn may have left, if this process froze over it
                 self.sent_s, self.asked_s = began_s, time.monotonic()
