@@ -25,7 +25,7 @@ A scale factor is read-only, so no request can carry it along.
 | A timer that the inverter lengthened stays, if the box dies before it has read that back. | The box died before its write, and an installer set that timer. | Leave it. An installer's next command would otherwise never end. |
 | A unit whose serial number changes in its first probe keeps its timers. | The address has passed to a neighbor's engaged inverter. | Write nothing. Without timers, that one's commands would never end. |
 | A thawed box ends its replacement's command, once. | That command is its own, and a poller keeps it alive. | End it, since it could drain a battery. |
-| A cloud at the latched limit makes a roof pass for a GEN24. | It is one. | Give it edges, or its limits would not be taken. |
+| A cloud at the latched limit makes a roof pass for a GEN24. | It is one. | Give it edges, or its limits would not be taken. The probe now tries that step twice, so it takes two such clouds. |
 
 ## What nothing can hold
 

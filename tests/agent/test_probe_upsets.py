@@ -71,7 +71,6 @@ def test_a_cloud_that_keeps_the_output_below_its_limit_teaches_no_edge(box, monk
     assert needs_edge("curtailment") not in box.state.now.habits
 
 
-@still_broken("such a cloud looks just like a latched limit")
 def test_nor_does_one_that_holds_it_just_at_the_latched_limit(box, monkeypatch):
     monkeypatch.setattr(probe, "_FIRST_MOVE_S", 0)
     box = box(SOLAR_ROW, Quirks())
@@ -84,7 +83,7 @@ def test_nor_does_one_that_holds_it_just_at_the_latched_limit(box, monkeypatch):
 
     box.driver._read = under_a_cloud
     assert box.engage() == ""
-    assert_mended(needs_edge("curtailment") not in box.state.now.habits, box.state.now.habits)
+    assert needs_edge("curtailment") not in box.state.now.habits
 
 
 def test_a_roof_that_goes_on_falling_while_it_injects_is_engaged(box, monkeypatch):

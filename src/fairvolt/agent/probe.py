@@ -149,6 +149,9 @@ class Probe:
             held = self._hold(trial, control, self._near(control, wanted, 1 - _CLEAR_SHARE))
         if power == LIMIT_CONTROL and needs_edge(power) not in self._habits:
             self._show_no_need_of_edge(trial)
+            if needs_edge(power) in self._habits:  # a cloud may have rested just at that limit, but hardly twice
+                self._habits.discard(needs_edge(power))
+                self._show_no_need_of_edge(trial)
             self._knows_edges = True
             for control, wanted in trial.items():
                 held = self._hold(trial, control, self._near(control, wanted, 1 - _CLEAR_SHARE))
