@@ -32,4 +32,6 @@ Three mends were built for that, and run once each on a FIMER without caps, with
 None was kept, and nothing better exists. While a limit outranks it, a roof shows the same registers whatever its export limit is. To learn that takes switching the limit off, which passes the cut of a roof that has none.
 So the limit must stay on, and below every export limit that the home could have: at 0. An operator who prefers that can cut the roof to 0. The probe is in the same position, since it must see a limit hold and lapse before a cut may rest on one.
 
+Since then, such cuts are [refused](../decisions/no-sun-lost-unseen.md).
+
 **Test.** `tests/agent/test_owners.py`, and on real processes with the files that `prepare` writes, `tests/agent/test_commands.py`.

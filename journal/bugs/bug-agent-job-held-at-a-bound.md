@@ -7,6 +7,12 @@
 **Tried, and undone.** A command that a bound kept from its job was ended, unless the zone wanted it on that side. That mended the case.
 A second tester then showed a relay: at a steady high source, the job went from 0 to 5 kW and back every 15 to 50 s, past the ramp each time, and its bus to 1.059 pu.
 
-**Still open.** Not tried: under an ordered reserve, a command could give up to what the job gave. Below `soc_min` that would force a discharge past the floor.
+**Fix.** The relay came from giving up the whole job for the least call. Now a command may give what the job was seen to give, so the zone gets what it asks and no more, and the command can ramp back.
+That holds past an ordered reserve, past a listed rating, and past `soc_min` or `soc_max` if the job was seen beyond that edge. A job that was last seen inside the edge may have ended there, so the command still stops at it.
+Such a command cannot ramp back, and is ended once the zone no longer wants it. The job then shows beyond the edge, so that leap comes once.
 
-**Test.** `tests/agent/test_held_jobs.py` pins it.
+To leave such a battery alone would also keep every bound, but a zone at its reserve would lose the help of all batteries that carry their homes in the evening.
+
+**Cost.** If the job ends while it is hidden, the command goes on until the next look, for up to 6 minutes, also below the reserve. A job that cannot be looked at in time is no longer stood for.
+
+**Tests.** `tests/agent/test_held_jobs.py` and `test_last_check.py`.

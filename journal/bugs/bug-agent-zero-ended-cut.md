@@ -13,6 +13,7 @@ A second tester found two faults of this fix. The 0 flattened the standby curve,
 
 **Cost.** A retirement is acknowledged before such a hidden cap is back. A cut that is given while a cap is 0 lapses with its box, and its answer says so.
 
-**Still open.** An inverter that shows no rating beside that setting leaves nothing from which a percentage or a curve counts, and is treated as before. The last value would have to be in the record. That was not tried.
+**With no rating beside the setting,** the agent went on writing nothing, and a battery cut to 2400 W gave 5000 W for 28 of 30 s. The guess had been that the record must keep the last value.
+It need not: `VarSet` and `WSet` count from nothing, and a percentage of what the owner has set to 0 is written as 0. Such an inverter gives no vars either way while its limit of injected vars is 0, and its standby curve comes off, since that cannot be scaled. The battery now stays at 2399 W.
 
 **Test.** `tests/agent/test_zero_settings.py`.

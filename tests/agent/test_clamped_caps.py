@@ -1,9 +1,8 @@
 """An inverter whose `WMax` goes no lower than 500 W is cut to 0, and that write is cut short."""
 
 import pytest
-from known_faults import assert_mended, still_broken
-from rigs.boxes.driver_box import changed
-from rigs.boxes.standby_box import MODERN, engaged
+from rigs.boxes.driver_box import after, changed
+from rigs.boxes.standby_box import MODERN, change, engaged
 
 from fairvolt.agent.registers import Unanswered
 from fairvolt.agent.set_points import Allowed
@@ -35,7 +34,6 @@ def cut_off_at_the_clamp(box):
     return box
 
 
-@still_broken("the record says only what was asked for, and an installer may have set that meanwhile")
 @pytest.mark.parametrize("restarts", [False, True])
 def test_the_clamped_cap_does_not_pass_for_its_installers(box, restarts):
     box = cut_off_at_the_clamp(box)
@@ -43,13 +41,46 @@ def test_the_clamped_cap_does_not_pass_for_its_installers(box, restarts):
         box.restart()
     box.is_down = False
     box.release()
-    assert changed(box) in ({}, {CAP: 500})
-    assert_mended(not changed(box), box.server.get(*CAP))
+    assert changed(box) == {}
 
 
-def test_one_that_its_installer_sets_meanwhile_stays(box):
+@pytest.mark.parametrize("stays_cut_s", [0, 5])
+@pytest.mark.parametrize(("installers_w", "given_w"), [(None, 4000), (800, 800)])
+def test_a_raise_lifts_it_unless_its_installer_has_set_it(box, installers_w, given_w, stays_cut_s):
+    box = cut_off_at_the_clamp(box)
+    if installers_w:
+        box.server.set(*CAP, installers_w)
+    box.is_down = False
+    box.drive(0, 0, after(stays_cut_s), scale=0)
+    change(box, 1)
+    box.drive(0, 0, box.gives(given_w / 1000, 0))
+    box.release()
+    assert changed(box) == ({CAP: 800} if installers_w else {})
+
+
+@pytest.mark.parametrize("ignores_low_caps", [False, True])
+def test_one_that_its_installer_sets_meanwhile_stays(box, ignores_low_caps):
     box = cut_off_at_the_clamp(box)
     box.server.set(*CAP, 800)
-    box.is_down = False
+    take_write = box.server._take_write
+
+    def ignoring(function, first, values):
+        return (
+            None if first == box.server.map.points[CAP][0] and values[0] < 500 else take_write(function, first, values)
+        )
+
+    box.server._take_write, box.is_down = ignoring if ignores_low_caps else take_write, False
     box.release()
     assert changed(box) == {CAP: 800}
+
+
+def test_no_trial_moves_a_cap_that_an_installer_has_set_after_the_agents_was_kept(box):
+    box = engaged(box, MODERN, replace_curve=False)
+    change(box, 0.2)
+    box.drive(0, 0, after(1), scale=0.2)
+    box.driver.close()
+    box.server.set(*CAP, 3000)
+    box.sent.clear()
+    box.restart()
+    box.release()
+    assert (changed(box), box.written("WMax")) == ({CAP: 3000}, [])

@@ -233,9 +233,12 @@ def test_with_the_files_that_prepare_writes_no_roof_spills_and_no_cut_lifts_an_e
     eventually(misses_its_spill, 60)
     assert watts_through_some_polls() == pytest.approx((2000, 2000), abs=20)
     assert not server.get(704, "WMaxLimPctEna")
-    assert boxes.operate("set-capacity", NAMES[0], "--scale", "0.6")[0] == 0
+    code, said = boxes.says("set-capacity", NAMES[0], "--scale", "0.6")
+    assert (code, "no_export_limit" in said) == (1, True), said
     assert watts_through_some_polls() == pytest.approx((2000, 2000), abs=20)
-    eventually(lambda: server.get(704, "WMaxLimPctEna"))
+    assert boxes.operate("set-capacity", NAMES[0], "--scale", "0.3")[0] == 0
+    assert server.get(704, "WMaxLimPctEna") and max(watts_through_some_polls()) < 0.3 * der.most_w
+    assert "cuts withhold up to 2.5 kW" in boxes.says("status", "--summary")[1]
 
 
 def test_a_generation_that_no_version_has_room_for_is_refused(capsys):
@@ -321,10 +324,11 @@ def test_a_pause_takes_curves_off_outlasts_a_lost_disk_and_ends_with_no_probe(bo
     assert all(kvar <= 1.3 for _, kvar in acting), states
     for (tick, kvar), (later_tick, later_kvar) in combinations(acting, 2):
         assert later_kvar < kvar or (later_kvar == kvar and later_tick - tick < HELD_TICKS), states
-    eventually(lambda: all(abs(der.var) < 30 for der in ders))
+    eventually(lambda: not any(server.commands_vars for server in boxes.servers))
+    eventually(lambda: all(der.var == pytest.approx(der.most_var * (1.02 - der.v_pu) / 0.06, abs=30) for der in ders))
     assert boxes.servers[0].setting_writes == writes
     code, *said = operate("resume", answer["orders"][0]["id"], *zone)
     assert code == 0, said
-    eventually(lambda: all(der.var < -100 for der in ders))
+    eventually(lambda: all(server.commands_vars and server.der.var < -100 for server in boxes.servers))
     eventually(lambda: [server.curves.in_force for server in boxes.servers] == standby)
     assert {state["mode"] for state in operate("status", "--all")[1]} == {"engaged"}

@@ -48,6 +48,5 @@ def test_it_does_beside_any_job_and_any_set_point(row, takes_span, first, then):
         idle, before, cut = (SetPoint(kw * each, kvar * each, each, True) for each in (0, first, then))
         kws = outputs_kw(settings, takes_span, own_kw, [idle._replace(scale=1)] * 20 + [before] * 40 + [cut] * 40)
         assert max(map(abs, kws[-20:])) <= 5 * then + 1e-6, (own_kw, kw, kvar)
-        if row == BATTERY_ROW and first < 1:  # a first cut of a free job outranks the ramp
-            steps = [abs(a) - abs(b) for a, b in pairwise(kws[-41:])]
-            assert max(steps) <= RAMP_KW_S * POLL_S + 1e-3, (own_kw, kw, kvar)
+        steps = [abs(a) - abs(b) for a, b in pairwise(kws[-41:])]
+        assert max(steps) <= RAMP_KW_S * POLL_S + 1e-3, (own_kw, kw, kvar)

@@ -1,7 +1,6 @@
 """A job may go where an agent's command may not, so a command cannot always ramp back to it."""
 
 import pytest
-from known_faults import assert_mended, still_broken
 from rigs.boxes.driver_box import BATTERY_ROW, after
 from rigs.boxes.standby_box import LEGACY, MODERN
 
@@ -22,9 +21,6 @@ def test_a_job_below_the_agents_floor_runs_again_once_its_zone_stops_absorbing(b
     assert watts_after_absorbing(box, LEGACY, 0.2, 0.8, 0) == pytest.approx(3000, abs=20)
 
 
-@still_broken("no command may ramp back to that job, and to free it at once makes its zone ring")
 @pytest.mark.parametrize(("floor", "reserve", "then_kw"), [(0.2, 0.8, 0), (0.8, 0, 1)])
 def test_so_it_does_on_wset(box, floor, reserve, then_kw):
-    watts = watts_after_absorbing(box, MODERN, floor, reserve, then_kw)
-    assert -20 < watts < 3020
-    assert_mended(watts > 2980, 3000 - watts)
+    assert watts_after_absorbing(box, MODERN, floor, reserve, then_kw) == pytest.approx(3000, abs=20)

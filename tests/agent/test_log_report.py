@@ -21,7 +21,7 @@ def roof():
         yield line(second, "status", mode="watching", v_pu=v_pu, p_kw=4, q_kvar=0, cmd_kw=-4, soc=None)
     yield line(149, "ready", name="roof", band_pu=[0.94, 1.06])
     for second in range(150, 510):
-        yield line(second, "status", mode="engaged", v_pu=1.04, p_kw=3, q_kvar=-2, cmd_kw=-1, soc=None)
+        yield line(second, "status", mode="engaged", v_pu=1.04, p_kw=3, q_kvar=-2, cmd_kw=-1, soc=None, withheld_kw=3)
     for second in range(510, 520):
         yield line(second, "status", mode="engaged", problem=f"it shows {second} V\x1b[2J")
 
@@ -43,9 +43,9 @@ def test_the_sums_are_those_of_the_logs(tmp_path, capsys):
     other, box = json.loads(report(tmp_path, capsys, ["\n".join(roof()), "\n".join(battery())], "--json"))["boxes"]
     assert (box["name"], box["starts"], box["unlogged_s"], box["unmeasured_s"]) == ("roof", 2, 50, 10)
     assert box["problems"] == {"it shows 510 V\x1b[2J": 10}
-    names = ("read_s", "v_max_pu", "out_of_band_s", "longest_spell_s", "kvarh", "curtailed_kwh")
-    assert [box["parts"]["watching"][name] for name in names] == [100, 1.07, 4, 4, 0, 0]
-    assert [box["parts"]["engaged"][name] for name in names] == pytest.approx([360, 1.04, 0, 0, 0.2, 0.1])
+    names = ("read_s", "v_max_pu", "out_of_band_s", "longest_spell_s", "kvarh", "curtailed_kwh", "withheld_kwh")
+    assert [box["parts"]["watching"][name] for name in names] == [100, 1.07, 4, 4, 0, 0, 0]
+    assert [box["parts"]["engaged"][name] for name in names] == pytest.approx([360, 1.04, 0, 0, 0.2, 0.1, 0.3])
     assert (other["name"], other["reasons"], other["problems"]) == (
         "agent 2",
         ["was not engaged: its timer is dead"],

@@ -44,6 +44,11 @@ def test_a_cut_is_in_force_only_if_the_reading_is_inside_it(past_kw, in_force):
     assert street.ask(0, "capacity", scale=0.5)["in_force"] == in_force
 
 
+@pytest.mark.parametrize(("kw", "kvar", "in_force"), [(0.002, 0, True), (-0.03, 0.02, True), (0.02 * KVA, 0, False)])
+def test_a_cut_to_0_is_in_force_once_it_reads_no_more_than_an_inverter_at_rest(kw, kvar, in_force):
+    assert engaged(kw, kvar).ask(0, "capacity", scale=0)["in_force"] == in_force
+
+
 @pytest.mark.parametrize("offsets", [(0.35, 0), (0, 0.35)])
 def test_a_meter_that_is_off_by_more_than_a_step_holds_up_no_first_command(offsets):
     street = engaged(*offsets)

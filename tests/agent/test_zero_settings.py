@@ -1,12 +1,9 @@
 """A setting of 0 is a setting, though some inverters show it for one that they lack."""
 
 import pytest
-from known_faults import assert_mended, still_broken
 from rigs.boxes.driver_box import BATTERY_ROW, SOLAR_ROW, after, changed, stating
 from rigs.boxes.inverter_bench import Quirks, eventually
 from rigs.boxes.standby_box import LEGACY, MODERN, change, engaged, pause
-
-from fairvolt.agent.set_points import Allowed
 
 BANK = Quirks(charge_in_802=True)
 RATES = [(LEGACY, 124, "VAChaMax", -1), (BANK, 802, "WChaRteMax", -1), (BANK, 802, "WDisChaRteMax", 1)]
@@ -148,12 +145,28 @@ def test_a_0_that_is_set_during_the_trial_of_a_cap_ends_the_probe(box):
     assert changed(box) == {(702, "WMax"): 0}
 
 
-@still_broken("nothing is left from which a percentage counts")
-def test_nor_does_a_0_end_the_cut_of_an_inverter_that_shows_no_rating(box):
-    box = box(BATTERY_ROW, MODERN, prepare=stating(702, VarMaxInj=2464, VarMaxInjRtg=0))
-    box.server.job_w, box.driver.allowed = 5000, Allowed(0.4, True)
-    box.assume_probed()
+@pytest.mark.parametrize(
+    ("quirks", "model", "setting", "rating"),
+    [
+        (MODERN, 702, {"VarMaxInj": 2464}, "VarMaxInjRtg"),
+        (MODERN, 702, {"WMax": 5000}, "WMaxRtg"),
+        (LEGACY, 121, {"VArMaxQ1": 2464}, "VArRtgQ1"),
+    ],
+)
+def test_nor_does_a_0_end_the_cut_of_an_inverter_that_shows_no_rating(box, quirks, model, setting, rating):
+    def with_no_rating(bench):
+        stating(model, **setting)(bench)
+        bench.servers[0].set(702 if model == 702 else 120, rating, 0)
+
+    box = engaged(box, quirks, BATTERY_ROW, prepare=with_no_rating)
+    box.server.job_w = 5000
+    change(box, 0.4)
     box.drive(0, 0, lambda: box.driver.writing and box.server.der.w < 2010, scale=0.4)
-    box.server.set(702, "VarMaxInj", 0)
-    watts = most_w(box, 4, 0.4)
-    assert_mended(watts < 2010, watts)
+    box.server.set(model, *setting, 0)
+    assert most_w(box, 4, 0.4) < 2010
+    box.restart()
+    pause(box, 0.4)
+    box.drive(0, 0, lambda: box.driver.writing and box.server.der.w < 2010, scale=0.4)
+    assert most_w(box, 4, 0.4) < 2010 and not box.server.curves.clients
+    change(box, 0.4, enrolled=False)
+    assert changed(box).keys() <= {(model, *setting)} and box.server.get(model, *setting) == 0

@@ -83,7 +83,9 @@ def test_an_agent_that_is_never_idle_takes_new_epochs(monkeypatch):
     street.run_until(lambda: max(done, default=0) > 2 * owner.VERSIONS_PER_EPOCH + 5, 30)
 
 
-@pytest.mark.parametrize(("offset_kw", "in_force"), [(0, True), (-0.015, False), (0.03 * KVA, False)])
+@pytest.mark.parametrize(
+    ("offset_kw", "in_force"), [(0, True), (-0.015, True), (-0.011 * KVA, False), (0.03 * KVA, False)]
+)
 def test_a_meter_that_is_a_little_off_holds_up_no_cut(offset_kw, in_force):
     street = engaged()
     read_as(street, p_kw=lambda true: true + offset_kw)

@@ -5,8 +5,8 @@ from collections import deque
 
 from fairvolt.agent.inverter import Reading
 from fairvolt.agent.job import Job
-from fairvolt.agent.points import UNUSED, Span
-from fairvolt.agent.ratings import Ratings
+from fairvolt.agent.last_check import LastCheck, toward
+from fairvolt.agent.points import BATTERY_CONTROL, UNUSED, Span
 from fairvolt.agent.settings import AgentSettings
 from fairvolt.agent.trim import answer_s
 
@@ -23,17 +23,23 @@ class BatteryPower:
         self.job, self.problem = Job(settings), ""
         self._idle_kw, self._passing_kw = IDLE_SHARE * float(own["kw"]), _PASSING_SHARE * float(own["kva"])
         self._added_kw = self._base_kw = 0.0  # the zone's part of its last command, and the job's
-        self._binds = False  # its last command hides the job
+        self.binds = False  # its last command hides the job
         self._recent_kw: deque[float] = deque(maxlen=math.ceil(_RECENT_LAGS * answer_s(settings) / settings.poll_s))
         self._passed_kw: float | None = None  # an output that went beyond its commands, since the zone last rested
+        # The job that its command stands for, and its power when that began, less what the ramp could have taken since.
+        self._stood_for_kw = self._first_kw = 0.0
+        self._replayed_kw = math.inf  # the most of the job that a fixed power under a cut may stand for
+        self._trusts_job = False  # a command may give what the job gave, also where an agent's own may not
+        self._cut: Span | None = None  # that its last command left to the job
 
     def follow(self, reading: Reading, is_enabled: bool, is_own: bool) -> float:
         """Returns how much of the output is not this agent's doing."""
-        self.job.follow(reading, is_free=not is_enabled or (is_own and not self._binds))
-        return self._base_kw if is_enabled and is_own and self._binds else reading.p_kw
+        self.job.follow(reading, is_free=not is_enabled or (is_own and not self.binds))
+        return self._base_kw if is_enabled and is_own and self.binds else reading.p_kw
 
-    def aim_kw(self, added_kw: float, reading: Reading, is_cut: bool, takes_span: bool, may_force: bool) -> float:
-        job, is_fixed = self.job, is_cut and not takes_span
+    def asked_kw(self, added_kw: float, reading: Reading, cut: Span | None, takes_span: bool, may_force: bool) -> float:
+        """The job and the zone's part, before any bound of an agent's own."""
+        job, is_fixed = self.job, bool(cut) and not takes_span
         if takes_span and self._has_passed(reading) and not self._overshoots:
             self._passed_kw = job.kw = reading.p_kw
             job.doubt()
@@ -41,34 +47,47 @@ class BatteryPower:
             self._passed_kw = None
         if is_fixed and (job.is_stale(reading) or not may_force):  # a look could pass the cut
             job.kw = 0.0
-        if abs(added_kw) < self._idle_kw or (job.needs_look(reading) and not is_fixed):
-            added_kw = 0
-        self._added_kw = added_kw
+        is_looking = abs(added_kw) < self._idle_kw or (job.needs_look(reading) and not is_fixed)
+        self._added_kw = 0 if is_looking else added_kw
+        self._trusts_job = not is_fixed and (is_looking or not job.is_stale(reading))
+        # A job that is hidden may have ended, so a cut that is eased gives it none of its power back.
+        self._replayed_kw = min(self._replayed_kw, abs(cut.nearest(job.kw))) if cut and is_fixed else math.inf
         self.problem = _HELD_BY_CUT * (is_fixed and job.has_shown)
-        return job.kw + added_kw
+        return toward(job.kw, 0, self._replayed_kw) + self._added_kw
+
+    def job_kws(self, check: LastCheck) -> tuple[float, float]:
+        """Once a write, for its last check: the power from which the command ramps, and the job that it stands for."""
+        if not self.binds or self.job.kw != self._stood_for_kw:
+            self._first_kw, self._stood_for_kw = check.origin(BATTERY_CONTROL), self.job.kw
+        self._first_kw = toward(0, self._first_kw, check.step)
+        return self._first_kw, check.ratings.job_range(check.reading.soc, self.job.soc).nearest(self.job.kw)
+
+    def aim_kw(self, asked_kw: float, bounded_kw: float, check: LastCheck) -> float:
+        """The bounds of an agent's own commands bind only the zone's part. To give less than the job forces nothing."""
+        return Span(bounded_kw, bounded_kw).including(check.job_kws[1] if self._trusts_job else 0).nearest(asked_kw)
 
     def command(
-        self,
-        ramped_kw: float,
-        bounded_kw: float,
-        reading: Reading,
-        cut: Span | None,
-        ratings: Ratings,
-        takes_span: bool,
+        self, asked_kw: float, aim_kw: float, kvar: float, cut: Span | None, check: LastCheck, takes_span: bool
     ) -> tuple[float, Span | None]:
         """Its power or `UNUSED`, and the span that the job is left, if the control takes one."""
-        job_kw, whole = self.job.kw, cut or ratings.battery_rates
+        reading, from_kw = check.reading, check.origin(BATTERY_CONTROL)
+        ramped_kw, bounded_kw = toward(asked_kw, from_kw, check.step), check.battery_kw(aim_kw, kvar)
+        if takes_span:
+            cut = self._cut = self._eased(cut, check)
+        job_kw, whole = self.job.kw, cut or check.ratings.battery_rates
         if takes_span:  # to hold a job back forces no power, so the charge range has no say in that
             job_kw = whole.nearest(job_kw)
-            bounded_kw = Span(min(bounded_kw, job_kw), max(bounded_kw, job_kw)).nearest(ramped_kw)
+            bounded_kw = Span(job_kw, job_kw).including(bounded_kw).nearest(ramped_kw)
         # A job that is past an agent's bounds already gives more than the zone could ask.
         way = math.copysign(1, ramped_kw - self.job.kw)
         gain_kw = way * (bounded_kw - job_kw)
         # A slowed command's first steps are too small to count, but it takes no others without them.
         sets_out = way == self._way and bounded_kw == ramped_kw and gain_kw > 0
-        self._binds = sets_out or (gain_kw >= self._idle_kw and bool(self._way or self._binds))
-        self._binds |= bool(cut) and not takes_span
-        if not self._binds:
+        # On its way back to the job it may meet a bound, and would then hold that job back for good.
+        is_returning = self.binds and (bounded_kw == ramped_kw or abs(bounded_kw - from_kw) >= self._idle_kw)
+        self.binds = sets_out or (gain_kw >= self._idle_kw and (way == self._way or is_returning))
+        self.binds |= bool(cut) and not takes_span
+        if not self.binds:
             self._recent_kw.clear()
             return (cut.nearest(reading.p_kw), cut) if cut else (UNUSED, None)
         self._base_kw = bounded_kw - self._added_kw
@@ -79,8 +98,18 @@ class BatteryPower:
 
     def forget(self) -> None:
         """No command of its own is in force."""
-        self._binds = False
+        self.binds, self._cut, self._replayed_kw = False, None, math.inf
         self._recent_kw.clear()
+
+    def _eased(self, cut: Span | None, check: LastCheck) -> Span | None:
+        """A cut that is eased or ended opens along the ramp, or the job that it held back would leap."""
+        if not self._cut:
+            return cut
+        most_kw = check.ratings.nameplate.kw
+        whole = cut or Span(*map(check.ratings.battery_rates.nearest, (-most_kw, most_kw)))
+        opened = Span(self._cut.least_kw - check.step, self._cut.most_kw + check.step)
+        eased = Span(*map(opened.nearest, whole))
+        return cut if eased == whole else eased
 
     @property
     def _way(self) -> int:

@@ -8,7 +8,10 @@ from fairvolt.agent.inverter import Inverter, is_same_cap
 from fairvolt.agent.lasting_write import write_lasting
 from fairvolt.agent.points import CAPS, CHARGE_PERCENT, STORAGE_RATINGS, Point
 from fairvolt.agent.ratings import Ratings
-from fairvolt.agent.registers import InverterError, Registers, Values
+from fairvolt.agent.registers import InverterError, Refused, Registers, Values
+
+_UNCONFIRMED = 3  # values in a cap's entry of the record: as found, as it was before the write, and as asked
+_ROUNDING = 0.02  # of a cap: by so much an inverter may round it
 
 
 class Caps:
@@ -72,6 +75,44 @@ class Caps:
                 self._registers.store_slowly({point: before})
             raise NotKept(f"it does not keep what is written: {point[1]} reads {shown:g} after {value:g} was written")
         inverter.read_nameplate()
+
+    def confirmed(self, lasting: Values) -> Values:
+        """The entries of those whose write has shown, so that a later value is known for an installer's."""
+        entries = {point: lasting[point] for point in self.stated if len(lasting.get(point, ())) == _UNCONFIRMED}
+        shown = self._inverter.stated
+        return {
+            point: [found, asked] for point, (found, _, asked) in entries.items() if is_same_cap(shown[point], asked)
+        }
+
+    def in_doubt(self, lasting: Values) -> list[Point]:
+        """Those whose write was cut short, and that show what the inverter may have made of it."""
+        doubted = []
+        for point in self.stated:
+            if len(entry := lasting.get(point, ())) == _UNCONFIRMED and not self.is_agents(point):
+                found, _, asked = entry
+                shown = self._inverter.stated[point]
+                doubted += [point] * (asked - _ROUNDING * found < shown < found and not is_same_cap(shown, found))
+        return doubted
+
+    def is_made_of(self, point: Point, asked: float) -> bool:
+        """Whether it comes to the value that it shows when it is asked that again. It is left at that value.
+
+        An installer's value looks the same. It is moved a little first, since an inverter may also ignore a write.
+        """
+        shown, step = self._inverter.stated[point], self._registers.step(point) or 1
+        try:
+            for value in (shown + max(_ROUNDING * shown, step), asked):
+                write_lasting(self._registers, self._controls, {point: shown}, {point: self.rounded(point, value)})
+                if value != asked and is_same_cap(self._shown(point), shown):
+                    return False
+            return is_same_cap(self._shown(point), shown)
+        except Refused as refusal:
+            if not refusal.for_good:
+                raise
+            return False
+        finally:
+            if self._shown(point) != shown:
+                self._registers.store_slowly({point: shown})
 
     def _shown(self, point: Point) -> float:
         return self._registers.fetch([point])[point] or 0

@@ -31,6 +31,7 @@ _NO_MEASUREMENT = np.empty(0, MEASUREMENT)
 _ROW = np.array([0])
 _STALL_S = 0.5
 _FOLLOWING_LAGS = 3
+_AT_REST_SHARE = 0.01  # of its kva: its standby draw, and its meter's offset
 _OVERDUE_S = 1.0  # then no operator is shown the reading
 
 
@@ -72,7 +73,7 @@ class AgentNode(HostedNode):
         if driven and terminal.set_point and tick - self._measured_tick > COMMAND_LIFE_TICKS:
             terminal.restart()  # its set-point has expired, but a curve or a longer timer may have held the output
             self.expiries += 1
-        if driver.first_written[0] != self.lease:
+        if driver.first_written[0] != self.lease and not self._has_let_go:
             self._unheld_tick = tick
         self.registry.follow_twin(driver.sees_twin)
         just_read = now_s - driver.read_s < self._settings.wake_s + TICK_S / 2
@@ -112,6 +113,7 @@ class AgentNode(HostedNode):
     def submit(self, request: Request) -> None:
         if nameplate := self._driver.nameplate:
             self.registry.most_scale = _most_scale(self._settings.controller[0], nameplate)
+        self.registry.barred_scales = self._driver.barred_scales
         if not isinstance(request, EngagementRequest):
             self._driver.answer_wanted_s = self._tick * TICK_S
             super().submit(request)
@@ -161,7 +163,10 @@ class AgentNode(HostedNode):
                 **self._standby,
             }
         in_force = self._drives if answer.record.enrolled else request.kind == "retire"
-        if in_force and answer.excess > 0:
+        # Near 0 no command can go further inside, and an inverter at rest seldom reads 0.
+        kva = float(self._settings.controller["kva"][0])
+        is_at_rest = answer.record.scale * kva + answer.excess <= _AT_REST_SHARE * kva
+        if in_force and answer.excess > 0 and not is_at_rest:
             # Nothing tells a meter that is off from an inverter that gives too much.
             in_force, message["reason"] = False, f"Its inverter reads {answer.excess:.2g} kW or kvar past that rating"
         elif in_force and (caveat := self._driver.standby.caveat(answer.record.scale, answer.record.enrolled)):
@@ -178,6 +183,7 @@ class AgentNode(HostedNode):
             status = {"host": status["host"], "tick": status["tick"], "state": "unmeasured"}
         if "p_kw" in status and (reading := driver.reading):  # and not as if it obeyed
             status |= {"p_kw": round(reading.p_kw, 4), "q_kvar": round(reading.q_kvar, 4), **command}
+            status |= {"withheld_kw": round(self.withheld_kw, 3)} if self.withheld_kw else {}
             status |= {"soc": None} if reading.soc is None else {}  # the controller then has only the table's
         why_silent = self.registry.why_silent
         problem = why_silent or driver.problem or driver.refusal or status.get("problem")
@@ -186,6 +192,10 @@ class AgentNode(HostedNode):
         if why_silent:  # a replacement may have released it
             return status | {"mode": "recovering", "problem": problem}
         return status | {"mode": self.engager.mode, "problem": problem} | self._standby
+
+    @property
+    def withheld_kw(self) -> float:
+        return 0.0 if self.is_reading_overdue else self._driver.withheld_kw
 
     @property
     def is_reading_overdue(self) -> bool:
@@ -200,6 +210,12 @@ class AgentNode(HostedNode):
     @property
     def _is_idle(self) -> bool:
         return bool(self.core.orders.why_idle(self._settings.id))
+
+    @property
+    def _has_let_go(self) -> bool:
+        """Under an order, and at the present rating: a new cut has yet to be commanded."""
+        record, set_point = self.registry.record(0), self.terminal.set_point
+        return bool(record and set_point and self._driver.let_go_scale == min(record.scale, set_point.scale))
 
     @property
     def _may_hold_curve(self) -> Array:
@@ -235,7 +251,7 @@ class AgentNode(HostedNode):
         if not (reading and record and tick * TICK_S - reading.at_s < self._settings.inverter.revert_s):
             return _NO_MEASUREMENT
         is_retired = not record.enrolled or (set_point and not set_point.enrolled)
-        handed_back = is_retired and not self._driver.writing
+        handed_back = (is_retired and not self._driver.writing) or self._has_let_go
         # Until a command has been written and its dead time has passed, an earlier one may yet move the output.
         lease, version, written_s = self._driver.first_written
         own = self._settings.controller[0]

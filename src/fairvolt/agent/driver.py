@@ -19,6 +19,7 @@ from fairvolt.agent.back_off import BackOff
 from fairvolt.agent.control_state import Memory
 from fairvolt.agent.controls import READS_RENEW, Controls, NotKept, needs_edge
 from fairvolt.agent.custody import Custody
+from fairvolt.agent.export_level import barred_scales
 from fairvolt.agent.fitness import BARRED_FROM_GRID, NO_TIE, objections
 from fairvolt.agent.grid_tie import OffGrid
 from fairvolt.agent.handing_back import hand_back, put_controls_back, take_controls_again
@@ -41,6 +42,7 @@ from fairvolt.agent.state import ReplicatedState
 from fairvolt.agent.stray_command import StrayCommand
 from fairvolt.agent.unit import Unit, discover
 from fairvolt.agent.var_sign import OTHER_METER_SIGN, MeterSign, var_sign
+from fairvolt.control.registry.records import BarredScales
 from fairvolt.logs import log
 from fairvolt.units import TICK_S
 
@@ -78,11 +80,14 @@ class Driver:
     def __init__(self, settings: AgentSettings, state: ReplicatedState, waiting: bool = False) -> None:
         self.reading: Reading | None = None
         self.nameplate: Rating | None = None
+        self.barred_scales = BarredScales()  # for which it could write no safe limit just now
+        self.withheld_kw = 0.0  # of a roof's sun, by its rating, at most
         self.order: Order | None = None
         self._first_written, self._held_until_s = _NOT_WRITTEN, -math.inf
         self.allowed: Allowed | None = Allowed(1, True)  # None while its record is unknown
         self.lease = 0  # counts up each time that it finds the inverter free
         self.has_lease = self.writing = self.probe_wanted = self.release_wanted = False
+        self.let_go_scale: float | None = None  # at which an order has had it leave the inverter to its own settings
         self.commands_lapsed = False  # no agent's command can be in force, whether or not the inverter answers
         self.only_settings_remain = False  # it refuses to be handed back, but shows no agent's command
         self.problem = self.refusal = self.why_no_spill = ""
@@ -313,7 +318,8 @@ class Driver:
             return ""
         try:
             with self.registers.giving_way_to(partial(self._poll_if_due, unit)):
-                self.standby.keep(unit, self.lease, self._is_off_grid)
+                is_ramping = self.writing and self._values.scale > allowed.scale
+                self.standby.keep(unit, self.lease, self._is_off_grid, is_ramping)
         except InverterError as error:
             if isinstance(error, Hushed) or not (self.writing and unit.ratings.is_cut(allowed.scale)):
                 raise
@@ -357,9 +363,13 @@ class Driver:
         if allowed := self.allowed:
             unit.ratings.reserve_soc, self._is_cut = allowed.reserve_soc, allowed.scale < 1
             self.standby.foresee(unit, allowed, self._is_off_grid)
+            if self.let_go_scale is not None and not allowed.idle:  # as after any lapse, it may have been replaced
+                self._lose_lease()
         objected = objections(unit.inverter, controls)
         if objected and controls.points and not self._is_cut:  # only its commands hold a cut
             self._lose_lease()
+            if allowed:
+                self._values.leave(allowed.scale)
             seen = controls.disable(seen, controls.own(seen))
             self.commands_lapsed |= not (self.controller_waits or controls.perhaps_agents(seen))
             return objected[0]
@@ -387,11 +397,13 @@ class Driver:
         if not ((wanted := self._wanted()) and (reading := self.reading)):
             return ""
         if not wanted.enrolled:
-            controls.disable(seen, controls.perhaps_agents(seen))
-            self._stop_writing()
-            self._silence.forget()
+            self._end_commands(controls, seen)
         elif self._state.now.is_put_back or self._state.now.is_partly_back:
             take_controls_again(controls, seen, self._state)
+        elif wanted.idle and self._values.are_neutral and not self._must_hold(unit, wanted.scale):
+            self._end_commands(controls, seen)  # vars that are held at 0 would silence the inverter's own curve
+            self._values.leave(wanted.scale)
+            self.let_go_scale = wanted.scale
         elif now_s >= self._rest_until_s and now_s - reading.at_s < self._settings.inverter.revert_s:
             try:
                 return self._write(unit, seen, wanted, reading)
@@ -399,6 +411,17 @@ class Driver:
                 self._barred = cause(refusal) if refusal.for_good else ""
                 raise
         return ""
+
+    def _end_commands(self, controls: Controls, seen: Values) -> None:
+        controls.disable(seen, controls.perhaps_agents(seen))
+        self._stop_writing()
+        self._silence.forget()
+        self._must_lapse = False
+
+    def _must_hold(self, unit: Unit, scale: float) -> bool:
+        """Whether its own settings could pass its rating. No cap binds the vars of a cut."""
+        has_no_caps = LIMIT_CONTROL in unit.controls.points and self.standby.capping(scale) is Capping.NONE
+        return unit.ratings.binds_job(scale) or (has_no_caps and unit.ratings.is_cut(scale))
 
     def _prolonged(self, controls: Controls, seen: Values, now_s: float) -> list[str]:
         """The controls with a command that should end, and that this look has kept alive."""
@@ -426,7 +449,7 @@ class Driver:
             return None
         if not self._state.may_write:
             return None
-        wanted = order.set_point
+        wanted = order.set_point._replace(idle=allowed.idle)
         return wanted._replace(scale=min(wanted.scale, allowed.scale), enrolled=wanted.enrolled and allowed.enrolled)
 
     def _holds(self, controls: Controls, seen: Values, now_s: float) -> bool:
@@ -446,7 +469,8 @@ class Driver:
             return ""
         self._values.forget(but=(enabled := controls.enabled(seen)))
         # A control that it begins to use ramps from the output, which may have moved since the last poll.
-        if any(wanted.kw or name == VAR_CONTROL for name in controls.points.keys() - enabled):
+        needs_power = wanted.kw or wanted.scale < self._values.scale
+        if any(needs_power or name == VAR_CONTROL for name in controls.points.keys() - enabled):
             reading = self._read(unit.inverter)
         # A write that got no answer may have landed only now.
         since_s = 0 if self._unconfirmed else time.monotonic() - self._landed_s
@@ -457,13 +481,13 @@ class Driver:
             wanted = wanted._replace(kw=0)
         on_edge, capping = needs_edge(LIMIT_CONTROL) in state.habits, self.standby.capping(wanted.scale)
         self._values.may_force_power = not why_no_power
-        if self._values.level_kw is None:
-            self._values.level_kw = state.level_kw
+        if (level := self._values.level).kw is None:
+            level.kw = state.level_kw
         commands = self._values.of(
             wanted, reading, unit.ratings, state.quick_battery, since_s, on_edge, controls.takes_span, capping
         )
-        if self.why_no_spill and (capping is Capping.NONE or not self._values.level_kw):
-            self.standby.level_kw = self._values.level_kw
+        if self.why_no_spill and (capping is Capping.NONE or not level.kw):
+            self.standby.level_kw = level.kw
         cut_kw = unit.ratings.within(commands | {LIMIT_CONTROL: UNUSED}, wanted.scale, None)[LIMIT_CONTROL]
         fault = self._obedience.judge(reading, commands, cut_kw)
         if fault and fault.dangerous:
@@ -477,6 +501,7 @@ class Driver:
         self._disobeyed = fault.control if fault else ""
         self._stray.note_command()
         self._unconfirmed = self.writing = True
+        self.let_go_scale = None
         self._written_s, self.commands_lapsed, self._is_rechecking = time.monotonic(), False, False
         used = [name for name, value in commands.items() if value != UNUSED]
         self._silence.guard([controls.points[name] for name in (*used, *enabled)])
@@ -542,7 +567,7 @@ class Driver:
         self._rest_until_s = time.monotonic() + self._settings.inverter.revert_s * random.uniform(1, 3)
 
     def _lose_lease(self) -> None:
-        self.has_lease = False
+        self.has_lease, self.let_go_scale = False, None
         self._stop_writing()
 
     def _stop_writing(self) -> None:
@@ -564,7 +589,7 @@ class Driver:
             pass
         finally:
             self._note_command()
-            self._values.level_kw = None
+            self._values.level.kw = None
             self.probe_wanted = False
 
     def _hand_back(self, unit: Unit) -> None:
@@ -606,10 +631,20 @@ class Driver:
         took_s, needs_s = time.monotonic() - reading.at_s, min(self._read_takes_s, default=0)
         self._read_takes_s.append(took_s)
         in_force = self._unit.controls.in_force if self._unit else ()
+        self._values.level.note_request(self.answer_wanted_s)
         self._believed, self.reading = True, self._values.interpret(reading, in_force)
         inverter.note_job(self._values.job_kw)
+        if self._unit:
+            self._note_cost_of_cuts(self._unit.ratings, self.reading)
         self.read_s = reading.at_s + min(took_s, needs_s)
         return self.reading
+
+    def _note_cost_of_cuts(self, ratings: Ratings, reading: Reading) -> None:
+        allowed, is_engaged = self.allowed, self._is_engaged
+        is_bound = allowed and allowed.enrolled and is_engaged
+        self.withheld_kw = self._values.withheld_kw(reading, ratings, allowed.scale) if allowed and is_bound else 0.0
+        needs_proof = is_engaged and self.why_no_spill and not self.standby.can_cap
+        self.barred_scales = barred_scales(ratings, self._values.level.proven_kw) if needs_proof else BarredScales()
 
     def _await_beat(self) -> None:
         # A takeover ramps from the actual output, so it needs a reading of that moment.

@@ -7,6 +7,7 @@ from fairvolt.agent.registers import Values
 from fairvolt.agent.volt_var import VoltVar
 
 BARRED_FROM_GRID = "its battery may not charge from the grid (`ChaGriSet`), so it can absorb only its own solar"
+NO_MOST_VARS = "it does not show the most vars, from which a curve counts"
 NO_TIE = "it does not show whether its home is on the grid; if it has no backup mode, set `inverter.no_backup`"
 
 
@@ -25,7 +26,7 @@ def curve_obstacle(volt_var: VoltVar | None, inverter: Inverter, may_replace: bo
     if not volt_var:
         return "it has no writable curve in model 705 or 126"
     if not var_whole(inverter):
-        return "it does not show the most vars, from which a curve counts"
+        return NO_MOST_VARS
     if not may_replace and volt_var.is_enabled(volt_var.read()):
         return "its installer's is kept, unless it is engaged with --replace-curve"
     return ""

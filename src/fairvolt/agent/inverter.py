@@ -33,7 +33,6 @@ _NAMEPLATE = (
 )
 _BATTERY_RATES = {*_MOST_IN, *_MOST_OUT}  # these may fall to 0
 _BATTERY_LIMITS = {*_BATTERY_RATES, *points.MOST_INJECTED_CHARGING, *points.MOST_ABSORBED_CHARGING}
-_WHOLES = points.MOST_WATTS, points.MOST_INJECTED  # percentages count from one point of each
 _RESERVES = (*points.LEAST_CHARGE, *points.MOST_CHARGE)
 
 # How a hybrid labels the rows of model 160.
@@ -135,7 +134,10 @@ class Inverter:
         floor = max(self.stated.get(point, 0) for point in points.LEAST_CHARGE) / 100
         ceiling = min(self.stated.get(point) or 100 for point in points.MOST_CHARGE) / 100
         no_va, no_watts, no_injected, no_absorbed, *_ = (not self.zeroed.isdisjoint(part) for part in _NAMEPLATE)
-        may_give_vars = not (no_va or no_injected), not (no_va or no_absorbed or (no_injected and absorb is None))
+        may_give_vars = (
+            not (no_va or no_injected),
+            not (no_va or no_absorbed or (no_injected and None in (inject, absorb))),
+        )
         may_charge, may_discharge = (
             self.binding_zeros.isdisjoint(rates) and not (no_va or no_watts) for rates in (_MOST_IN, _MOST_OUT)
         )
@@ -174,7 +176,6 @@ class Inverter:
             if cap := self._agents_cap(point, shown[point]):
                 capped[point], stated[point] = cap[0], shown[point] or cap[1]
         zeroed = (shown.keys() - stated.keys()).intersection(known, points.OUTPUT_SETTINGS)
-        zeroed = zeroed.difference(*filter(stated.keys().isdisjoint, _WHOLES))
         if missing := [point[1] for point in known if point not in stated and point not in zeroed]:
             raise InverterError(f"it no longer shows {missing[0]}, which bounds what may be written")
         self.stated, self.installed, self.zeroed = stated, stated | capped, zeroed
@@ -274,6 +275,12 @@ class Inverter:
     def _no_voltage(self, volts: Values) -> InverterError:
         if shown := ", ".join(f"{name} {v:g} V" for (_, name), v in volts.items() if v):
             return InverterError(f"it shows no voltage near `nominal_v` of {self._access.nominal_v:g} V, but {shown}")
+        if not any(self._registers.has(model) for model, _ in chain(*points.VOLTAGES)):
+            found = ", ".join(str(model.model_id) for model in self._registers.model_list)
+            return InverterError(
+                f"its SunSpec map has no model with a voltage, only {found}: "
+                "either it gives a wrong length for one of those, or its inverter has another unit id"
+            )
         return InverterError("it shows no voltage; some inverters sleep at night")
 
     def _has_panels(self, labels: Values) -> bool:

@@ -20,6 +20,7 @@ class Job:
     def __init__(self, settings: AgentSettings) -> None:
         own = settings.controller[0]
         self.kw = 0.0  # as last seen
+        self.soc = 0.0  # then
         self.has_shown = False  # since this start
         self._rated_kw, self._lag_s, self._dead_s = (float(own[name]) for name in ("kw", "lag_s", "dead_s"))
         self._poll_s, self._band_pu = settings.poll_s, own["band_pu"].tolist()
@@ -65,7 +66,7 @@ class Job:
 
     def _take(self, reading: Reading, for_s: float) -> None:
         self.kw = reading.p_kw if abs(reading.p_kw) > _STANDBY_SHARE * self._rated_kw else 0.0
-        self._due_s, self._is_known = reading.at_s + for_s, True
+        self.soc, self._due_s, self._is_known = reading.soc or 0, reading.at_s + for_s, True
 
     def _has_settled(self, earlier: Reading, later: Reading) -> bool:
         """A job that follows its home's load never rests."""

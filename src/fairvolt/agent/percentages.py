@@ -46,6 +46,8 @@ def percentage(control: Control, name: str, w_or_var: float, inverter: Inverter,
     elif known:
         learned = [each for place, each in enumerate(known) if counts_from(w_or_var, place) in habits]
         whole = max(learned or known)
+    elif not inverter.zeroed.isdisjoint(control.percent_of):  # its owner allows none, and it shows no rating
+        return 0
     else:
         raise InverterError(f"{name} is set in percent of a rating that it does not show")
     return min(max(100 * w_or_var / whole, -100), 100)

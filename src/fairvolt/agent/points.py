@@ -79,6 +79,9 @@ class Span(NamedTuple):
     def nearest(self, kw: float) -> float:
         return min(max(kw, self.least_kw), self.most_kw)
 
+    def including(self, *kws: float) -> "Span":
+        return Span(min((self.least_kw, *kws)), max((self.most_kw, *kws)))
+
 
 class Control(NamedTuple):
     model: int

@@ -6,6 +6,7 @@ from collections.abc import Callable
 from typing import Any, Protocol
 
 from fairvolt.agent.custody import SHOWS_SERIAL, before_a_probe
+from fairvolt.agent.export_level import barred_scales
 from fairvolt.agent.fitness import objections, obstacles
 from fairvolt.agent.identity import Match
 from fairvolt.agent.inverter import Inverter, Reading, states
@@ -84,7 +85,8 @@ class Probing:
         if allowed.idle:
             raise Unfit("an order keeps it idle, and a probe would move it: engage it again once that has ended")
         ratings.reserve_soc = allowed.reserve_soc
-        inverter.check_nominal(self._poll(0))
+        inverter.check_nominal(reading := self._poll(0))
+        free_kw = reading.p_kw
         if reasons := obstacles(inverter, controls, seen := controls.read()):
             raise Unfit("; ".join(reasons))
         self._require_own_vouching()
@@ -104,7 +106,12 @@ class Probing:
             self._save(**found, habits=[])  # each time, since a box that has been replaced meanwhile cannot
             return probe.run(trial_kw, alone)
 
+        has_caps = bool(self._unit.caps.points) and not self._unit.caps.would_cap_a_battery
+        if not has_caps:
+            self._require_safe_limit(allowed.scale, free_kw)
         probed = self._despite_stalls(attempt)
+        if not self._state.now.has_caps and self._require_safe_limit(allowed.scale, free_kw):
+            self._save(level_kw=round(free_kw, 3))
         access = self._settings.inverter
         habits = [
             *probed.habits,
@@ -113,6 +120,16 @@ class Probing:
             meter_habit(access.meter_var_sign),
         ]
         return probed._replace(habits=habits + [SHOWS_SERIAL] * inverter.identity.shows_serial)
+
+    def _require_safe_limit(self, scale: float, free_kw: float) -> bool:
+        """Of an inverter without caps. Returns whether `free_kw` bounds the limit that holds it inside its rating."""
+        inverter, controls, ratings, *_ = self._unit
+        is_vouched = inverter.identity.is_vouched_by(self._settings.inverter.no_export_limit)
+        if LIMIT_CONTROL not in controls.points or is_vouched or scale >= ratings.whole_scale:
+            return False
+        if (barred := barred_scales(ratings, free_kw)).includes(scale):
+            raise Unfit(f"it is rated below its nameplate of {ratings.nameplate.kva:g} kVA: {barred.reason}")
+        return True
 
     def _require_own_vouching(self) -> None:
         """What an installer has said of one inverter need not be true of its replacement."""

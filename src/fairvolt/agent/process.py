@@ -173,6 +173,7 @@ class AgentProcess:
         self._api.exchange(node)
         self._trace(tick, output)
         self._zones.count_sent()
+        self._zones.withheld_kw = node.withheld_kw
         self._zones.tend(began_s, node.commanding, node.registry.is_collecting or node.is_reading_overdue)
         self._peers.tend(began_s)
         if tick % max(round(self._settings.poll_s * TICKS_PER_S), TICKS_PER_S) == 0:

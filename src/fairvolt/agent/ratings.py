@@ -10,6 +10,7 @@ from fairvolt.units import KVAR_SHARE
 
 _INSIDE_A_CUT = 0.995  # so that a meter's rounding shows the output inside the new rating
 _OVERSIZED = 1.1
+_PAST_AN_EDGE = 0.002  # of the charge: a job that stops at an edge is seen to fade a little beyond it
 _SAME_RATING = 0.999  # a nameplate's registers round it
 _FRONIUS_LEAST_LIMIT = 0.1  # below it a Fronius may go to standby, which no probe should try out
 
@@ -35,6 +36,21 @@ class Ratings:
         return Rating(stated.kva or max(own["kva"], stated.kw or 0), stated.kw or stated.kva or own["kw"])
 
     @property
+    def listed(self) -> Rating:
+        return Rating(self._own["kva"], self._own["kw"])
+
+    @property
+    def whole_scale(self) -> float:
+        """From which on a roof's own bounds keep it inside its rating."""
+        pairs = zip(self.nameplate, self.listed, strict=True)
+        shares = (min(stated, self.nameplate.kva) / own for stated, own in pairs if own)
+        return max([1.0, *(_SAME_RATING * share for share in shares)])
+
+    def scale_of_limit(self, kw: float) -> float:
+        """Of the rating that a roof's limit of `kw` stands for, while it gives no vars."""
+        return max(kw, 0) / (min(self.listed) or math.inf)
+
+    @property
     def battery_rates(self) -> Span:
         """What its own job may use."""
         stated = self._inverter.nameplate
@@ -50,6 +66,10 @@ class Ratings:
         """Whether its own bounds would let it pass the device's rating, while it gives these vars."""
         rated_kw = _room_kw(Rating(self._own["kva"] * scale, self._own["kw"] * scale), kvar)
         return scale < 1 or rated_kw < _SAME_RATING * _room_kw(self.nameplate, kvar)
+
+    def binds_job(self, scale: float) -> bool:
+        """Only an operator's cut does, and not a rating that is merely listed below the nameplate."""
+        return scale != 1 and self.is_cut(scale)
 
     def steady_limit_kw(self, scale: float) -> float:
         """A roof's limit that is inside its rating whatever vars it gives. Infinite if its own bounds see to that."""
@@ -79,30 +99,54 @@ class Ratings:
         )
         return inject, absorb
 
-    def within(self, commands: Commands, scale: float, soc: float | None, is_ramped: bool = False) -> Commands:
-        """Inside the device's rating times `scale`, its charge range, and the inverter's nameplate and settings.
-
-        An ordered reserve bounds all but what `is_ramped` toward it, since the ramp outranks an order.
-        """
-        own, stated, nameplate = self._own, self._inverter.nameplate, self.nameplate
-        kva, kw = min(own["kva"] * scale, nameplate.kva), min(own["kw"] * scale, nameplate.kw)
-        inject, absorb = self.most_kvars(scale)
+    def within(self, commands: Commands, scale: float, soc: float | None) -> Commands:
+        """Inside the device's rating times `scale`, its charge range, and the inverter's nameplate and settings."""
+        stated, (inject, absorb) = self._inverter.nameplate, self.most_kvars(scale)
         kvar = min(max(commands.get(VAR_CONTROL, 0), -absorb * stated.may_absorb), inject * stated.may_inject)
-        most_kw = _room_kw(Rating(kva, kw), kvar)
         bounded = {VAR_CONTROL: kvar}
         if LIMIT_CONTROL in commands:
-            highest_kw = most_kw * _INSIDE_A_CUT if self.is_cut(scale, kvar) else UNUSED
-            bounded[LIMIT_CONTROL] = min(max(commands[LIMIT_CONTROL], self._least_limit * nameplate.kw), highest_kw)
+            highest_kw = self._most_kw(scale, kvar) * _INSIDE_A_CUT if self.is_cut(scale, kvar) else UNUSED
+            least_kw = self._least_limit * self.nameplate.kw
+            bounded[LIMIT_CONTROL] = min(max(commands[LIMIT_CONTROL], least_kw), highest_kw)
         if BATTERY_CONTROL in commands:
-            # This may be the last write, and it then lasts longer than the controller's own guard allows for.
-            kw_per_soc, soc = own["kwh"] * 3600 / self._longest_flow_s, soc or 0
-            out_kw, in_kw = (kw if most is None else most for most in (stated.discharge_kw, stated.charge_kw))
-            floor, ceiling = stated.charge_range
-            spare_soc = max(soc - max(own["soc_min"], floor, 0 if is_ramped else self.reserve_soc), 0)
-            out_kw = min(spare_soc * kw_per_soc * own["efficiency"], out_kw * stated.may_discharge)
-            in_kw = min(max(min(own["soc_max"], ceiling) - soc, 0) * kw_per_soc, in_kw * stated.may_charge)
-            bounded[BATTERY_CONTROL] = min(max(commands[BATTERY_CONTROL], -in_kw, -most_kw), out_kw, most_kw)
+            bounded[BATTERY_CONTROL] = self.battery_range(scale, kvar, soc).nearest(commands[BATTERY_CONTROL])
         return {name: bounded[name] for name in commands}
+
+    def battery_limits(self, scale: float, kvar: float) -> Span:
+        """That no command passes even for the battery's own job: its nameplate, its owner's settings and a cut."""
+        stated, rates = self._inverter.nameplate, self.battery_rates
+        most_kw = self._most_kw(scale, kvar) if self.binds_job(scale) else _room_kw(self.nameplate, kvar)
+        in_kw, out_kw = min(-rates.least_kw, most_kw), min(rates.most_kw, most_kw)
+        return Span(-in_kw * stated.may_charge, out_kw * stated.may_discharge)
+
+    def battery_range(self, scale: float, kvar: float, soc: float | None, is_ramped: bool = False) -> Span:
+        """Of an agent's own making. An ordered reserve bounds all but what `is_ramped` toward it."""
+        floor, ceiling = self._inverter.nameplate.charge_range
+        floor = max(self._own["soc_min"], floor, 0 if is_ramped else self.reserve_soc)
+        lasting, most_kw = (
+            self._lasting(soc or 0, floor, min(self._own["soc_max"], ceiling)),
+            self._most_kw(scale, kvar),
+        )
+        return Span(*(lasting.nearest(min(max(kw, -most_kw), most_kw)) for kw in self.battery_limits(scale, kvar)))
+
+    def job_range(self, soc: float | None, seen_soc: float) -> Span:
+        """What a job last seen at `seen_soc` may still give. It may have ended at any edge of the charge since.
+
+        An ordered reserve is no such edge, since the job does not know of it.
+        """
+        floor, ceiling = self._inverter.nameplate.charge_range
+        floors = (edge for edge in (floor, self._own["soc_min"]) if edge < seen_soc + _PAST_AN_EDGE)
+        ceilings = (edge for edge in (ceiling, self._own["soc_max"]) if edge > seen_soc - _PAST_AN_EDGE)
+        return self._lasting(soc or 0, max(floors, default=0), min(ceilings, default=1))
+
+    def _lasting(self, soc: float, floor: float, ceiling: float) -> Span:
+        """This may be the last write, and it then lasts longer than the controller's own guard allows for."""
+        kw_per_soc = self._own["kwh"] * 3600 / self._longest_flow_s
+        return Span(-max(ceiling - soc, 0) * kw_per_soc, max(soc - floor, 0) * kw_per_soc * self._own["efficiency"])
+
+    def _most_kw(self, scale: float, kvar: float) -> float:
+        own, nameplate = self._own, self.nameplate
+        return _room_kw(Rating(min(own["kva"] * scale, nameplate.kva), min(own["kw"] * scale, nameplate.kw)), kvar)
 
 
 def _room_kw(rating: Rating, kvar: float) -> float:

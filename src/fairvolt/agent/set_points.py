@@ -6,11 +6,12 @@ from enum import Enum, auto
 from typing import NamedTuple
 
 from fairvolt.agent.battery_power import IDLE_SHARE, BatteryPower
+from fairvolt.agent.export_level import EXPORT_ADVICE, ExportLevel
 from fairvolt.agent.fading_vars import FadingVars
 from fairvolt.agent.inverter import Reading
 from fairvolt.agent.kept_limit import KeptLimit
+from fairvolt.agent.last_check import LastCheck, Write, toward
 from fairvolt.agent.points import BATTERY_CONTROL, LIMIT_CONTROL, UNUSED, VAR_CONTROL, Span
-from fairvolt.agent.probe import LEAST_SUN
 from fairvolt.agent.ratings import Commands, Ratings
 from fairvolt.agent.settings import AgentSettings
 from fairvolt.agent.sun import Sun
@@ -18,9 +19,7 @@ from fairvolt.agent.trim import FLAT, Trims
 from fairvolt.control.registry.rating import METER_SHARE
 from fairvolt.units import BATTERY, SOLAR
 
-_EXPORT_ADVICE = "could lift an export limit; if it has none, or that outranks Modbus, set `inverter.no_export_limit`"
-NO_SPILL = f"it spills no sun, and under a cut gives no more than it has by itself, since a limit {_EXPORT_ADVICE}"
-_HELD_LOW = f"it is held below its rating, where it last was by itself, since a higher limit {_EXPORT_ADVICE}"
+NO_SPILL = f"it spills no sun, since a limit {EXPORT_ADVICE}"
 
 
 class SetPoint(NamedTuple):
@@ -29,6 +28,7 @@ class SetPoint(NamedTuple):
     scale: float
     enrolled: bool
     version: int = 0  # of the record that it keeps to
+    idle: bool = False  # by an order, which the controller may not have come to yet
 
 
 class Allowed(NamedTuple):
@@ -59,24 +59,30 @@ class ControlValues:
         self._last: Commands = {}
         self._curtailed_kw = 0.0  # by the last limit
         self._ramp_kw_s, self._trims = float(settings.controller["ramp_kw_s"][0]), Trims(settings)
-        self._kept = KeptLimit(settings)
-        self._allowed_kw = 0.0  # the most that a roof has given by itself since its rating began to need a limit
-        # That bounds a cut's limit: 0 until it has one, infinite if none was known then, and None until it is read.
-        self.level_kw: float | None = None
-        self._is_held_low = False
+        self._kept, self.level = KeptLimit(settings), ExportLevel(settings)
         self._was_left_to_caps = False
         self._passed_scale: float | None = None  # at which its caps did not hold it
         self.scale = 1.0  # that its last commands were inside
+        self._was_left = False  # to its own settings, which that rating allowed
         self.are_final = True  # they are inside the wanted scale, and are not being trimmed further
 
     @property
     def problem(self) -> str:
-        return self._kept.problem or self._battery.problem or _HELD_LOW * self._is_held_low
+        return self._kept.problem or self._battery.problem or self.level.problem
+
+    @property
+    def are_neutral(self) -> bool:
+        """Its last commands asked for nothing."""
+        return not (self._last.get(VAR_CONTROL) or self._uses(LIMIT_CONTROL) or self._uses(BATTERY_CONTROL))
 
     @property
     def job_kw(self) -> float:
         """As last seen."""
         return self._battery.job.kw
+
+    def leave(self, scale: float) -> None:
+        """No command is needed at this rating, so a later cut is a new one, and is reached along the ramp."""
+        self.scale, self._was_left = scale, True
 
     def forget(self, but: Collection[str] = ()) -> None:
         """No other control holds a command."""
@@ -90,10 +96,24 @@ class ControlValues:
         if self._kind == SOLAR:
             curtails = self._curtailed_kw > 0 and self._uses(LIMIT_CONTROL)
             self._sun.follow(reading, self._last.get(LIMIT_CONTROL, UNUSED), LIMIT_CONTROL in in_force, curtails)
+            self.level.follow(reading.at_s, self._sun.free_kw)
             self._fading.follow(reading, self._last.get(VAR_CONTROL, 0))
             return reading._replace(sun_kw=self._sun.kw)
         job_kw = self._battery.follow(reading, BATTERY_CONTROL in in_force, self._uses(BATTERY_CONTROL))
         return reading._replace(sun_kw=0.0, job_kw=job_kw, has_job=self._battery.job.has_shown)
+
+    def withheld_kw(self, reading: Reading, ratings: Ratings, scale: float) -> float:
+        """The sun that its rating keeps from a roof. Where the inverter hides its sun, the most that this can be."""
+        if self._kind != SOLAR or not ratings.is_cut(scale, reading.q_kvar):
+            return 0.0
+        cut_kw = ratings.within({VAR_CONTROL: reading.q_kvar, LIMIT_CONTROL: UNUSED}, scale, None)[LIMIT_CONTROL]
+        spilled_kw = self._curtailed_kw * self._uses(LIMIT_CONTROL)
+        left_kw = reading.p_kw + spilled_kw
+        is_held = left_kw > min(cut_kw, self._last.get(LIMIT_CONTROL, UNUSED) + spilled_kw) - METER_SHARE * self._kw
+        # It may count its caps into what it calls available.
+        is_capped = cut_kw > 0 and abs(self._sun.most_kw - cut_kw) < FLAT * self._kw
+        sun_kw = min(math.inf if is_capped else self._sun.most_kw, ratings.nameplate.kw)
+        return is_held * max(sun_kw - max(left_kw, 0), 0)
 
     def of(
         self,
@@ -111,68 +131,77 @@ class ControlValues:
         The set-point keeps to the ramp by the controller's clock, but a write that came late leaves the next less time.
         """
         step = self._ramp_kw_s * (self._poll_s if since_s is None or not self._last else since_s)
-        trims = self._trims
-        if not self._last or wanted.scale < self.scale:
+        trims, scale = self._trims, wanted.scale
+        if not self._last or scale < self.scale:
             trims.forget()
-        steady_kw = ratings.steady_limit_kw(wanted.scale)
         # Each new limit would let it pass its rating for a moment, and safety comes before voltage.
-        keeps_limit = limit_needs_edge and steady_kw < math.inf
+        keeps_limit = limit_needs_edge and ratings.steady_limit_kw(scale) < math.inf
         if not (keeps_limit and self._uses(LIMIT_CONTROL)):
             self._kept.forget()
-        trims.follow(reading, wanted.scale, ratings.is_cut(wanted.scale), keeps_limit)
-        is_cut = wanted.scale != 1 and ratings.is_cut(wanted.scale)  # a battery's listed rating does not bind its job
-        from_kw = self._last[BATTERY_CONTROL] if self._uses(BATTERY_CONTROL) else reading.p_kw
-        asked: Commands = {}
+        trims.follow(reading, scale, ratings.is_cut(scale), keeps_limit)
+        held_scale = max(scale, self.scale) if self._last or self._was_left else scale
+        if self.span and self._uses(BATTERY_CONTROL) and not self._battery.binds:  # its job moves freely inside that
+            self._last = self._last | {BATTERY_CONTROL: self.span.nearest(reading.p_kw)}
+        check = LastCheck(ratings, reading, Write(self._last, self.span), step, held_scale, wanted.idle)
+        if wanted.idle:
+            wanted = wanted._replace(kw=0)
+        write = Write({})
         if self._kind == BATTERY:
-            kw = self._battery.aim_kw(wanted.kw, reading, is_cut, takes_span, self.may_force_power)
-            asked = {VAR_CONTROL: wanted.kvar, BATTERY_CONTROL: self._slowed(kw, from_kw) if quick_battery else kw}
+            write, check = self._battery_write(wanted, check, quick_battery, takes_span)
         elif self._kind == SOLAR:
-            limit_kw = self._limit_kw(wanted._replace(kw=0) if keeps_limit else wanted, reading, step)
-            if not self.may_force_power or (keeps_limit and not self._uses(LIMIT_CONTROL)):
-                self._curtailed_kw, limit_kw = 0, UNUSED  # no spill holds it down, so it ramps up from none
-            asked = {VAR_CONTROL: wanted.kvar, LIMIT_CONTROL: limit_kw}
-        aims, untrimmed = trims.within(asked, ratings, reading.soc), ratings.within(asked, wanted.scale, reading.soc)
-        trims.note_held([name for name in aims if abs(aims[name]) < abs(untrimmed[name])])
-        # A first command ramps from the output, unless that is past a cut.
-        outputs = trims.within({VAR_CONTROL: reading.q_kvar, BATTERY_CONTROL: reading.p_kw}, ratings, reading.soc)
-        ramped = {
-            name: _toward(aims[name], self._last[name] if self._uses(name) else output, step)
-            for name, output in outputs.items()
-            if name in aims
-        }
-        self._last, self.scale = self._bounded(aims | ramped, ratings, wanted.scale, reading)
-        self.are_final = self.scale == wanted.scale and not trims.are_at_work
+            check = check._replace(limit_ramps=not keeps_limit)
+            write = self._roof_write(wanted, check, capping)
+        self._last, self.span = write = check.of(write)
+        self.scale, self._was_left = scale if check.is_inside(write, scale) else held_scale, False
+        self.are_final = self.scale == scale and not trims.are_at_work
         if keeps_limit:
-            most_kw = self._inside_export_limit(min(self._last[LIMIT_CONTROL], steady_kw), needs_limit=True)
-            self._last[LIMIT_CONTROL] = self._kept.of(reading, ratings, wanted.scale, most_kw)
             self.are_final &= self._kept.has_shown and not self._curtailed_kw  # or more edges follow
-        elif self._kind == SOLAR:
-            if self._would_lift_own_limit(ratings, wanted.scale, reading, capping):
-                self._last[LIMIT_CONTROL] = UNUSED
-            self._last[LIMIT_CONTROL] = self._inside_export_limit(self._last[LIMIT_CONTROL], steady_kw < math.inf)
-        elif self._kind == BATTERY:
-            cut = self._battery_cut(ratings, wanted.scale) if is_cut else None
-            self._last[BATTERY_CONTROL], self.span = self._battery.command(
-                _toward(asked[BATTERY_CONTROL], from_kw, step),
-                self._last[BATTERY_CONTROL],
-                reading,
-                cut,
-                ratings,
-                takes_span,
-            )
         return self._last
 
     def _uses(self, control: str) -> bool:
         return self._last.get(control, UNUSED) != UNUSED
 
-    def _battery_cut(self, ratings: Ratings, scale: float) -> Span:
-        """On its way to a deeper cut it closes in along the ramp, since nothing else brings a job down."""
-        kw, kvar = abs(self._last[BATTERY_CONTROL]), self._last[VAR_CONTROL]
-        new = ratings.battery_cut(self._trims.power_scale, kvar)
-        if self.scale == scale:
-            return new
-        old = ratings.battery_cut(self.scale, kvar)
-        return Span(old.nearest(min(new.least_kw, -kw)), old.nearest(max(new.most_kw, kw)))
+    def _aims(self, asked: Commands, scale: float, check: LastCheck) -> Commands:
+        aims = self._trims.within(asked, check.ratings, check.reading.soc)
+        untrimmed = check.ratings.within(asked, scale, check.reading.soc)
+        self._trims.note_held([name for name in aims if abs(aims[name]) < abs(untrimmed[name])])
+        return aims
+
+    def _battery_write(
+        self, wanted: SetPoint, check: LastCheck, is_quick: bool, takes_span: bool
+    ) -> tuple[Write, LastCheck]:
+        """And the check, once that knows what is the job's doing."""
+        battery, ratings, reading = self._battery, check.ratings, check.reading
+        is_cut = ratings.binds_job(wanted.scale)
+        whole_cut = ratings.battery_cut(wanted.scale, 0) if is_cut else None
+        kw = battery.asked_kw(wanted.kw, reading, whole_cut, takes_span, self.may_force_power and not wanted.idle)
+        if is_quick:
+            kw = self._slowed(kw, check.origin(BATTERY_CONTROL))
+        check = check._replace(job_kws=battery.job_kws(check))
+        aims = self._aims({VAR_CONTROL: wanted.kvar, BATTERY_CONTROL: kw}, wanted.scale, check)
+        kvar = check.kvar(aims[VAR_CONTROL])
+        cut = ratings.battery_cut(self._trims.power_scale, kvar) if is_cut else None
+        aim_kw = battery.aim_kw(kw, aims[BATTERY_CONTROL], check)
+        kw, span = battery.command(kw, cut.nearest(aim_kw) if cut else aim_kw, kvar, cut, check, takes_span)
+        return Write({VAR_CONTROL: kvar, BATTERY_CONTROL: kw}, span), check
+
+    def _roof_write(self, wanted: SetPoint, check: LastCheck, capping: Capping) -> Write:
+        ratings, reading, scale, keeps_limit = check.ratings, check.reading, wanted.scale, not check.limit_ramps
+        limit_kw = self._limit_kw(wanted._replace(kw=0) if keeps_limit else wanted, reading, check.step)
+        if not self.may_force_power or (keeps_limit and not self._uses(LIMIT_CONTROL)):
+            self._curtailed_kw, limit_kw = 0, UNUSED  # no spill holds it down, so it ramps up from none
+        aims = self._aims({VAR_CONTROL: wanted.kvar, LIMIT_CONTROL: limit_kw}, scale, check)
+        kvar, steady_kw = check.kvar(aims[VAR_CONTROL]), ratings.steady_limit_kw(scale)
+        bounded = ratings.within(aims | {VAR_CONTROL: kvar}, scale, None)
+        limit_kw = min(aims[LIMIT_CONTROL], bounded[LIMIT_CONTROL])
+        if keeps_limit:
+            most_kw = self.level.bound(min(limit_kw, steady_kw), True, self.may_force_power)
+            limit_kw = self._kept.of(reading, ratings, scale, most_kw)
+        else:
+            if self._would_lift_own_limit(limit_kw, kvar, scale, check, capping):
+                limit_kw = UNUSED
+            limit_kw = self.level.bound(limit_kw, steady_kw < math.inf, self.may_force_power)
+        return Write({VAR_CONTROL: kvar, LIMIT_CONTROL: limit_kw})
 
     def _slowed(self, kw: float, last_kw: float) -> float:
         """The controller leads a lagging output, and would make a quick one ring."""
@@ -181,30 +210,18 @@ class ControlValues:
     def _limit_kw(self, wanted: SetPoint, reading: Reading, step: float) -> float:
         sun_kw = min(self._sun.kw, self._kw * wanted.scale)
         last_kw = self._curtailed_kw if LIMIT_CONTROL in self._last else max(sun_kw - reading.p_kw, 0)
-        kw = self._curtailed_kw = _toward(min(-wanted.kw, max(sun_kw - self._fading.least_kw, 0)), last_kw, step)
+        kw = self._curtailed_kw = toward(min(-wanted.kw, max(sun_kw - self._fading.least_kw, 0)), last_kw, step)
         return sun_kw - kw if kw > IDLE_SHARE * self._kw else UNUSED
 
-    def _inside_export_limit(self, limit_kw: float, needs_limit: bool) -> float:
-        """No register has that, and a roof under a cut cannot be let go to see what it allows now."""
-        self._allowed_kw = max(self._sun.free_kw, self._allowed_kw * needs_limit)
-        kw, level_kw = limit_kw, (self.level_kw or 0) if needs_limit else 0
-        if not self.may_force_power and limit_kw != UNUSED:
-            level_kw = max(level_kw, round(self._allowed_kw, 3))
-            if level_kw < LEAST_SUN * self._kw:  # or a cut in the dark would keep it dark
-                level_kw = math.inf
-            kw = min(limit_kw, level_kw)
-        self.level_kw = level_kw
-        self._is_held_low = kw < limit_kw - FLAT * self._kw
-        return kw
-
-    def _would_lift_own_limit(self, ratings: Ratings, scale: float, reading: Reading, capping: Capping) -> bool:
+    def _would_lift_own_limit(
+        self, limit_kw: float, kvar: float, scale: float, check: LastCheck, capping: Capping
+    ) -> bool:
         """A client's limit may outrank the inverter's export limit.
 
         So none is above the free output, but for that of a cut which no caps hold.
         """
-        limit_kw = self._last[LIMIT_CONTROL]
-        cut_kw = ratings.within(self._last | {LIMIT_CONTROL: UNUSED}, scale, None)[LIMIT_CONTROL]
-        is_past_cut = reading.p_kw > self._kw * (scale + METER_SHARE)
+        cut_kw = check.ratings.within({VAR_CONTROL: kvar, LIMIT_CONTROL: UNUSED}, scale, None)[LIMIT_CONTROL]
+        is_past_cut = check.reading.p_kw > self._kw * (scale + METER_SHARE)
         if is_past_cut and capping is Capping.HELD and self._was_left_to_caps:
             self._passed_scale = scale
         self._was_left_to_caps = False
@@ -214,14 +231,3 @@ class ControlValues:
             self._was_left_to_caps = not is_past_cut
             return not is_past_cut
         return limit_kw > self._sun.free_kw
-
-    def _bounded(self, ramped: Commands, ratings: Ratings, scale: float, reading: Reading) -> tuple[Commands, float]:
-        """And the scale that they are inside. What is written may lag a set-point that is inside a new cut already."""
-        old_scale = max(scale, self.scale) if self._last else scale
-        new, old = (ratings.within(ramped, each, reading.soc, is_ramped=True) for each in (scale, old_scale))
-        limit = {name: min(ramped[name], new[name], old[name]) for name in ramped.keys() & {LIMIT_CONTROL}}
-        return old | limit, scale if new | limit == old | limit else old_scale
-
-
-def _toward(wanted: float, last: float, step: float) -> float:
-    return min(max(wanted, last - step), last + step)

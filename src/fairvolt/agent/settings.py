@@ -86,7 +86,9 @@ class AgentSettings:
 
     def fleet(self) -> Fleet:
         ids = sorted(neighbor.id for neighbor in self.neighbors)
-        return Fleet(self.controller, np.array([ids], np.uint32), np.array([self.relays], np.uint32), maps=self.maps)
+        own = self.controller.copy()
+        own["has_own_curve"] = False  # it is the driver that lets go of a real inverter, so its controller never does
+        return Fleet(own, np.array([ids], np.uint32), np.array([self.relays], np.uint32), maps=self.maps)
 
     def placement(self) -> Placement:
         return Placement(np.array([self.id]), self.fleet().neighbors.astype(np.int32), self.mesh_size, backups=0)

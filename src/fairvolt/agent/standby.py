@@ -13,9 +13,10 @@ from typing import Any, NamedTuple
 
 from fairvolt.agent.back_off import BackOff
 from fairvolt.agent.controls import NotKept
-from fairvolt.agent.fitness import objections
+from fairvolt.agent.fitness import NO_MOST_VARS, objections
 from fairvolt.agent.inverter import is_same_cap
 from fairvolt.agent.kept_limit import LEAP_S
+from fairvolt.agent.percentages import var_whole
 from fairvolt.agent.points import LIMIT_CONTROL, UNUSED, Point
 from fairvolt.agent.registers import InverterError, Refused
 from fairvolt.agent.set_points import Allowed, Capping
@@ -72,6 +73,7 @@ class Standby:
         self._noted_s = self._look_s = self._caps_due_s = -math.inf
         self._answered_s, self.refuses_controls = -math.inf, False
         self._retry, self._lease, self._may_hide_cap = BackOff(), 0, False
+        self._made_up: dict[tuple[Point, float], bool] = {}  # whether the inverter made that cap of an agent's
         self._lifts_caps = False  # past a cut, which a limit must hold first
         self._limited_s = math.inf  # since when it has been on; an inverter may ramp down to it from its whole rating
 
@@ -104,6 +106,11 @@ class Standby:
     def _holds_cuts(self) -> bool:
         return self._state.now.has_caps and not self._caps_fall_short
 
+    @property
+    def can_cap(self) -> bool:
+        """Its caps would hold a new cut."""
+        return self._state.now.has_caps and self._has_spare_write
+
     def describe(self) -> str:
         state = self._state.now
         why_not = self._why_off if state.has_curve else state.no_curve or _NOT_PROBED
@@ -127,8 +134,11 @@ class Standby:
         _require_shown(unit, self._state.now.marked - unit.inverter.zeroed)
         self._cap_changes(unit, allowed, is_off_grid)
 
-    def keep(self, unit: Unit, lease: int, is_off_grid: bool) -> None:
-        """After each command. It never waits for the neighbors, since the command would lapse meanwhile."""
+    def keep(self, unit: Unit, lease: int, is_off_grid: bool, is_ramping: bool) -> None:
+        """After each command. It never waits for the neighbors, since the command would lapse meanwhile.
+
+        While that command `is_ramping` into a cut, a cap would drop the output there at once.
+        """
         if not (allowed := self._allowed):
             return
         is_noted = self._note_orders(allowed)
@@ -136,6 +146,9 @@ class Standby:
             return
         if is_off_grid:  # no cut holds there, whichever box has the record
             unit.caps.put_back()
+        if doubted := unit.caps.in_doubt(self._state.now.lasting):
+            self._caps_agree = None
+            return self._settle(unit, doubted) if is_noted else None
         changes = self._cap_changes(unit, allowed, is_off_grid)
         self._caps_agree = allowed if not changes or (self.problem and allowed.enrolled) else None
         if self.misses_curve(unit) and allowed.enrolled and (allowed.scale < 1 or not allowed.idle):
@@ -150,8 +163,21 @@ class Standby:
             self.problem, self._noted = "", None
             if is_noted:
                 self._note_rest(unit)
-        elif is_noted and self._retry.is_due:
+        elif is_noted and self._retry.is_due and not is_ramping:
             self._make(unit, changes, allowed.scale)
+
+    def _settle(self, unit: Unit, doubted: list[Point]) -> None:
+        """The record learns whose each of these caps is before any other write, which would note it as found."""
+        state, entries = self._state.now, {}
+        for point in doubted:
+            (found, _, asked), shown = state.lasting[point], unit.inverter.stated[point]
+            if (
+                point,
+                shown,
+            ) not in self._made_up:  # a note that fails must not repeat the trial, which wears its flash
+                self._made_up[point, shown] = unit.caps.is_made_of(point, asked)
+            entries[point] = [found, shown] if self._made_up[point, shown] else [shown]
+        self._orders_noted = self._state.save_in_background(to_restore=state.with_lasting(state.lasting | entries))
 
     def misses_curve(self, unit: Unit) -> bool:
         """A scan may end early, as while the inverter starts."""
@@ -195,12 +221,15 @@ class Standby:
         return self._orders_noted is None
 
     def _note_rest(self, unit: Unit) -> None:
-        """The writes that it has regained, and a curve that is back whole, which is then no agent's to mend."""
+        """The writes that it has regained, caps that were kept, and a curve that is back whole, so no agent's."""
         state, news = self._state.now, dict[str, Any]()
         if (spent := _in_blocks(self._spent_writes)) < state.spent_writes:
             news["spent_writes"] = spent
+        lasting = state.lasting | unit.caps.confirmed(state.lasting)
         if self._curve_is_back and unit.curve and (point := unit.curve.point) in state.marked:
-            news["to_restore"] = state.with_lasting(state.lasting | {point: state.lasting[point][:1]})
+            lasting[point] = lasting[point][:1]
+        if lasting != state.lasting:
+            news["to_restore"] = state.with_lasting(lasting)
         if news:
             self._orders_noted = self._state.save_in_background(**news)
 
@@ -273,11 +302,13 @@ class Standby:
         if curve.point not in state.marked:  # its installer may have switched it off since
             entry = [volt_var.packed(shown)]
         is_held = curve.is_agents(shown, entry) and volt_var.is_enabled(shown)
-        why_unwanted = self._why_unwanted(allowed, is_held) or OTHER_NOMINAL * (not curve.volts)
+        why_unfit = OTHER_NOMINAL * (not curve.volts) or NO_MOST_VARS * (not var_whole(unit.inverter))
+        why_unwanted = self._why_unwanted(allowed, is_held) or why_unfit
         self._why_off = why_unwanted or "it is not set yet" * (not is_held)
         if why_unwanted:
             found = curve.found(entry)
-            would_disobey = allowed.enrolled and (overrides or allowed.scale < 1)  # a command, or a cut with none
+            # It would override a command, or pass a cut while no command is in force.
+            would_disobey = allowed.enrolled and (allowed.scale < 1 or (overrides and not allowed.idle))
             if would_disobey:
                 found = volt_var.switched_off(found)
             is_spared = allowed.enrolled and not (is_held or self._has_spare_write)
@@ -373,7 +404,11 @@ def put_back(unit: Unit, state: State) -> list[str]:
         else:
             writes.append(partial(curve.put_back, entry))
     caps = [point for point in unit.caps.stated if point in state.lasting]
-    writes += [partial(unit.caps.write, point, unit.inverter.installed[point]) for point in caps]
+    found = {point: unit.inverter.installed[point] for point in caps}
+    for point in unit.caps.in_doubt(state.lasting):
+        if unit.caps.is_made_of(point, state.lasting[point][-1]):
+            found[point] = state.lasting[point][0]
+    writes += [partial(unit.caps.write, *cap) for cap in found.items()]
     for write in writes:
         try:
             write()

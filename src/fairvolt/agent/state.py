@@ -53,7 +53,7 @@ class State:
     is_put_back: bool = False  # its controls are, for a retirement. They are then no longer an agent's to write
     is_partly_back: bool = False  # that has failed, and its installer may have set some of them since
     spent_writes: int = 0  # of those that its curve and caps have to spare
-    level_kw: float = math.inf  # as in `ControlValues`; an earlier release kept to none
+    level_kw: float = math.inf  # as in `ExportLevel`; an earlier release kept to none
     no_curve: str = ""  # why the probe has left it no standby curve
     order_mark: int = 0  # of the orders in force, which an old or empty disk would not show
 

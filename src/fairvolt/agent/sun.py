@@ -22,6 +22,7 @@ class Sun:
     def __init__(self, settings: AgentSettings) -> None:
         own = settings.controller[0]
         self.kw = 0.0
+        self.most_kw = math.inf  # as it tells, if it does
         self.free_kw = 0.0  # its last output under no limit of a client's, which its own export limit thus allows
         self._rated_kw, self._poll_s, self._high_pu = float(own["kw"]), settings.poll_s, float(own["band_pu"][1])
         self._shadow_s = _SHADOW_LAGS * answer_s(settings)
@@ -47,8 +48,9 @@ class Sun:
             self.free_kw = max(kw, self.free_kw * self._is_held)
         is_flat = kw >= self._outputs_kw[0] - _RISING_SHARE * self._rated_kw  # and not trailing a sun that has gone
         self._is_told &= not (reading.sun_kw == 0 and min(self._outputs_kw) > _HELD_SHARE * self._rated_kw and is_flat)
+        self.most_kw = math.inf
         if reading.sun_kw is not None and self._is_told:
-            self.kw = max(reading.sun_kw, 0)
+            self.kw = self.most_kw = max(reading.sun_kw, 0)
         elif self._is_held or (curtails and self._shaded_s <= self._shadow_s):
             self.kw = max(self.kw, kw)
             if self._is_held and curtails and limit_kw > 0 and reading.v_pu < self._high_pu:

@@ -36,6 +36,7 @@ _FIGURES = {
     "ratio": "ratio {ratio:+.2f}",
     "soc": "charge {soc:.0%}",
     "curtailed_kw": "curtailed {curtailed_kw:,.1f} kW",
+    "withheld_kw": "cuts withhold up to {withheld_kw:,.1f} kW",
     "air_load": "airtime {air_load:.0%}",
 }
 
@@ -105,6 +106,7 @@ def _describe_zone(zone: Json) -> str:
 
 def _describe(state: Json) -> str:
     of_agent = [state[name] for name in ("mode", "problem") if state.get(name)]
+    of_agent += [f"its cut withholds up to {state['withheld_kw']:.2f} kW"] if "withheld_kw" in state else []
     return "; ".join([_describe_controller(state), *of_agent, *map(describe_order, state.get("orders", ()))])
 
 

@@ -72,6 +72,8 @@ OF_ZONES = {
     "sun_kw": "What its roofs could give.",
     "curtailed_kw": "What control takes of that.",
     "curtailed_kwh_total": "The energy that control has curtailed.",
+    "withheld_kw": "On agents, the sun that cuts withhold. Where an inverter hides its sun, the most that this can be.",
+    "withheld_kwh_total": "The energy of that.",
     "radio_bytes_total": "Bytes that its radios have sent.",
     "airtime_seconds_total": "On a shared channel, the time that those took at each radio in range, added up.",
     "airtime": "The rate of that, over the last 10 s or so.",

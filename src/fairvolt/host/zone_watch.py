@@ -27,6 +27,7 @@ class ZoneWatch:
         self.zones: dict[str, dict[str, float]] = {}
         self.device_names = device_names
         self.is_deaf = False  # a box's radio
+        self.withheld_kw: float | None = None  # of its roof's sun, by a cut; only a box counts that
         self._node, self._zone_names = node, zone_names
         self._ids, self._looked_s = node.core.ids, -np.inf
         self._watched, self._fleet = unwatched(len(self._ids)), node.fleet
@@ -67,6 +68,8 @@ class ZoneWatch:
             name = self._zone_names[number] if number < len(self._zone_names) else str(number)
             old, new = self.zones.get(name, {}), dict(zip(FIGURES.names or (), values, strict=True))
             new["deaf"] = new["devices"] * self.is_deaf
+            if self.withheld_kw is not None:
+                new |= {"withheld_kw": self.withheld_kw, "withheld_kwh_total": self.withheld_kw * passed_s / 3600}
             new["airtime"] = (
                 old.get("airtime", 0) * (1 - passed_s / _AIR_RECALL_S) + new["airtime_seconds_total"] / _AIR_RECALL_S
             )

@@ -126,5 +126,6 @@ def _row(zone: str, parts: list[Figures], is_whole: bool = True) -> Json:
         "ratio": share("ratios", "measured"),
         "soc": share("stored_kwh", "capacity_kwh"),
         "curtailed_kw": round(sums["curtailed_kw"], 2) if sums["measured"] else None,
+        "withheld_kw": round(sums["withheld_kw"], 2) or None,
         "air_load": share("airtime", "measured") if sums["airtime_seconds_total"] else None,
     }

@@ -4,6 +4,7 @@ from fairvolt.agent.custody import Custody
 from fairvolt.agent.inverter import Reading
 from fairvolt.agent.set_points import SetPoint
 from fairvolt.agent.standby import Standby
+from fairvolt.control.registry.records import BarredScales
 from fairvolt.units import KVAR_SHARE, TICK_S
 
 POLL_TICKS, REVERT_S = 3, 2
@@ -30,7 +31,7 @@ class Driver:
     """Each `poll` is one cycle. `see_write(what)` is told of every write."""
 
     def __init__(self, inverter, state, clock, see_write):
-        self.reading = self.order = self.nameplate = self.allowed = None
+        self.reading = self.order = self.nameplate = self.allowed = self.let_go_scale = None
         self.lease, self.read_s, self._first_written, self._held_until_s = 0, 0.0, (0, 0, 0.0), 0.0
         self.has_lease = self.writing = self.probe_wanted = self.release_wanted = self.commands_lapsed = False
         self.problem = self.refusal = self.why_no_spill = ""
@@ -38,6 +39,7 @@ class Driver:
         self.controller_waits, self.sees_twin, self.only_settings_remain = True, False, False
         self._inverter, self._state, self._clock, self._see_write = inverter, state, clock, see_write
         self._written, self.poll_needs_s = None, 0.0
+        self.barred_scales, self.withheld_kw = BarredScales(), 0.0
         self._cycles = self._run()
 
     @property

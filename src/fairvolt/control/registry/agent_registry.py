@@ -10,7 +10,7 @@ from fairvolt.control.registry.owner import REQUEST_TIMEOUT_TICKS, RecordOwner
 from fairvolt.control.registry.placement import Placement
 from fairvolt.control.registry.polls import Witnesses
 from fairvolt.control.registry.rating import METER_SHARE
-from fairvolt.control.registry.records import Answer, Engagement, Entry, Record, Request
+from fairvolt.control.registry.records import Answer, BarredScales, Engagement, Entry, Record, Request
 from fairvolt.control.registry.recovery import LONG_FREEZE_TICKS, Inheritance, Recovery, Stage
 from fairvolt.control.registry.registry import Registry
 from fairvolt.control.registry.replication import OwnerContext
@@ -32,6 +32,7 @@ class AgentRegistry(Registry):
     def __init__(self, fleet: Fleet, placement: Placement, seed: int, nonce: int, inherited: Inheritance) -> None:
         super().__init__(fleet, placement, seed, nonce)
         self.most_scale: float | None = None  # until the inverter has told its nameplate
+        self.barred_scales = BarredScales()
         self.holds_inverter = False  # its command is in force, so no replacement can have acknowledged a change
         self.replicas = self._store = WitnessStore(self._answer_as_holder, nonce)
         self._device, self._nonce, self._inherited = int(self._ids[0]), nonce, inherited
@@ -116,6 +117,7 @@ class AgentRegistry(Registry):
                 self._confirm_tick = self._tick + _HAND_BACK_TICKS
             owner, is_known = self._owners[self._device], self.most_scale is not None
             owner.most_scale, owner.most_scale_is_known = self.most_scale or 1.0, is_known
+            owner.barred_scales = self.barred_scales
             super().submit(row, request)
         else:
             self.turn_away(request, self.recovery.delay)

@@ -26,6 +26,7 @@ SCALE_LIMIT = 1000.0  # of one request
 MOST_SCALE = 20.0  # of the installed rating
 _MOST_KVA_STEP = 4
 _SCALE_ROUNDING = 1.0001
+_TABLE_ROUNDING = 2e-7  # of its 32-bit ratings
 ID_BYTES = 6
 NOTE_LIMIT_BYTES = 700
 NEW_ENGAGEMENT = b"\0engaged"  # in the place of a hash: every `engage` before it was refused, or released since
@@ -116,6 +117,17 @@ class Engagement(NamedTuple):
         return self.asked_by + self.note + _ENGAGEMENT.pack(self.engaged, len(self.asked_by), len(self.note))
 
 
+class BarredScales(NamedTuple):
+    """The ratings that a real inverter cannot be held at just now. One that is among them already may go lower."""
+
+    above: float = 0.0
+    below: float = 0.0
+    reason: str = ""
+
+    def includes(self, scale: float) -> bool:
+        return self.above < scale < self.below
+
+
 class Record(NamedTuple):
     device: int
     version: int
@@ -162,7 +174,9 @@ class Record(NamedTuple):
         """Lately, or has marked it as refused."""
         return request.is_among(self.request_hashes) or request.is_refused_among(self.request_hashes)
 
-    def refusal(self, request: Request, table_kva: float, most_scale: float) -> str | None:
+    def refusal(
+        self, request: Request, table_kva: float, most_scale: float, barred: BarredScales | None = None
+    ) -> str | None:
         """Why a new request must be refused."""
         if request.kva is not None and table_kva <= 0:
             return "the device has no rating to set"
@@ -170,6 +184,9 @@ class Record(NamedTuple):
             return f"{request.kva:g} kVA is far above its {table_kva:g}; `kva` is in kVA, not watts"
         if not 0 <= self._scale_after(request, table_kva) <= max(most_scale * _SCALE_ROUNDING, self.scale):
             return f"its rating cannot be raised past {most_scale * table_kva:.4g} kVA; a `scale` of 0.5 halves it"
+        scale = self._scale_after(request, table_kva)
+        if barred and barred.includes(scale) and (scale > self.scale or not barred.includes(self.scale)):
+            return barred.reason
         return None
 
     def after(self, request: Request, table_kva: float, version: int) -> "Record":
@@ -198,9 +215,11 @@ class Record(NamedTuple):
         return _FIELDS[self.format].pack(self.format, self.scale, state, self.anchor_soc, *paging)
 
     def _scale_after(self, request: Request, table_kva: float) -> float:
-        if request.kva is not None:
-            return request.kva / table_kva
-        return self.scale if request.scale is None else self.scale * request.scale
+        """The table's own kVA must come to 1, or on a real inverter a cut of a rounding error would stay in force."""
+        if request.kva is None and request.scale is None:
+            return self.scale
+        scale = self.scale * (request.scale or 0) if request.kva is None else request.kva / table_kva
+        return 1.0 if 0 < 1 - scale < _TABLE_ROUNDING else scale
 
 
 class Answer(NamedTuple):

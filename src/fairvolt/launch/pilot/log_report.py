@@ -23,7 +23,8 @@ _LATEST_TIME = 4e9
 _REASONS = {"refused_to_engage": "was not engaged", "disengaged": "disengaged itself"}
 _MOST_NOTES = 5
 _BLIND = {"unlogged_s": "without a log", "unmeasured_s": "without a reading"}
-_ENERGIES = ("kvarh", "battery_kwh", "curtailed_kwh")
+_ENERGIES = ("kvarh", "battery_kwh", "curtailed_kwh", "withheld_kwh")
+_ENERGY_TITLES = ("kvarh", "battery kWh", "curtailed kWh", "cut kWh, at most")
 _NOTHING_YET = {"v_min_pu": math.inf, "v_max_pu": 0.0, "out_of_band_s": 0.0, "longest_spell_s": 0.0}
 
 
@@ -35,6 +36,7 @@ class _Status(NamedTuple):
     q_kvar: float
     battery_kw: float
     curtailed_kw: float  # as commanded
+    withheld_kw: float  # by a cut, at most
 
 
 @dataclass
@@ -56,13 +58,13 @@ class _Box:
         elif event in _REASONS:
             self.reasons[at_s] = f"{_REASONS[event]}: {line['reason']}"
         elif event == "status":
-            is_battery, numbers = line.get("soc") is not None, ("q_kvar", "p_kw", "cmd_kw")
-            kvar, kw, commanded_kw = (float(line.get(name) or 0) for name in numbers)
+            is_battery, numbers = line.get("soc") is not None, ("q_kvar", "p_kw", "cmd_kw", "withheld_kw")
+            kvar, kw, commanded_kw, withheld_kw = (float(line.get(name) or 0) for name in numbers)
             v_pu = math.nan if line.get("v_pu") is None else float(line["v_pu"])
             powers = (kw, 0.0) if is_battery else (0.0, max(-commanded_kw, 0))
             mode, is_recovering = str(line["mode"]), line.get("state") == "recovering"
             problem = "it is catching up with its neighbors" if is_recovering else str(line.get("problem") or "")
-            self.statuses[at_s] = _Status(at_s, mode, problem, v_pu, kvar, *powers)
+            self.statuses[at_s] = _Status(at_s, mode, problem, v_pu, kvar, *powers, withheld_kw)
 
 
 def read_logs(paths: Iterable[Path]) -> Json:
@@ -84,13 +86,9 @@ def report_lines(report: Json) -> list[str]:
     boxes = report["boxes"]
     first, last = (_date(pick(box[name] for box in boxes)) for pick, name in ((min, "from_s"), (max, "to_s")))
     width = max(len(_printable(box["name"])) for box in [*boxes, {"name": "box"}])
-    row = f"{{:{width}}}  {{:8}} {{:>9}} {{:>7}} {{:>7}} {{:>7}} {{:>10}} {{:>7}} {{:>11}} {{:>13}}".format
+    row = f"{{:{width}}}  {{:8}} {{:>9}} {{:>7}} {{:>7}} {{:>7}} {{:>10}} {{:>7}} {{:>11}} {{:>13}} {{:>16}}".format
     lines = [f"From the logs of {len(boxes)} agents, {first} to {last}. Each saw only its own inverter.", ""]
-    lines.append(
-        row(
-            "box", "while", "read", "lowest", "highest", "out, s", "longest, s", "kvarh", "battery kWh", "curtailed kWh"
-        )
-    )
+    lines.append(row("box", "while", "read", "lowest", "highest", "out, s", "longest, s", *_ENERGY_TITLES))
     for box in boxes:
         for mode, part in box["parts"].items():
             voltages = [f"{part[name]:.3f}" for name in ("v_min_pu", "v_max_pu")]
@@ -137,9 +135,8 @@ def _summed_up(number: int, box: _Box) -> Json:
         part = parts.setdefault("engaged" if is_engaged else "watching", defaultdict(float, _NOTHING_YET))
         part["read_s"] += lasts_s
         part["v_min_pu"], part["v_max_pu"] = min(part["v_min_pu"], status.v_pu), max(part["v_max_pu"], status.v_pu)
-        for name, kw in zip(
-            _ENERGIES, (status.q_kvar, status.battery_kw, status.curtailed_kw * is_engaged), strict=True
-        ):
+        powers = status.q_kvar, status.battery_kw, status.curtailed_kw * is_engaged, status.withheld_kw
+        for name, kw in zip(_ENERGIES, powers, strict=True):
             part[name] += abs(kw) * lasts_s / 3600
         if not box.band_pu[0] <= status.v_pu <= box.band_pu[1]:
             if status.at_s - out_until_s >= _SPELL_ENDS_S:

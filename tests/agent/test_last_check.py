@@ -1,0 +1,147 @@
+"""Whatever a zone, an operator and an owner's job do, no write forces the output past the ramp or against an order."""
+
+import math
+import random
+from itertools import pairwise
+from types import SimpleNamespace
+
+import pytest
+from rigs.boxes.driver_box import BATTERY_ROW, SOLAR_ROW, settings_of
+
+from fairvolt.agent.inverter import Nameplate, Reading
+from fairvolt.agent.points import BATTERY_CONTROL, LIMIT_CONTROL, UNUSED, VAR_CONTROL, Span
+from fairvolt.agent.ratings import Ratings
+from fairvolt.agent.set_points import ControlValues, SetPoint
+
+STEP_KW, ROUNDING_KW = 0.5, 1e-5
+FREE = Span(-math.inf, math.inf)
+
+either_control = pytest.mark.parametrize("takes_span", [False, True], ids=["WSet", "model 124"])
+
+
+class Home:
+    """An inverter of 5 kW that is polled each second, and has obeyed by the next poll."""
+
+    def __init__(self, row, takes_span=False, own_kw=0.0, soc=0.6, **told):
+        settings = settings_of(row, ("127.0.0.1", 1), {"ramp_kw_s": STEP_KW, "poll_s": 1} | told)
+        self.ratings = Ratings(settings, SimpleNamespace(make="", nameplate=Nameplate(5.6, 5, *[None] * 4)))
+        self.values, self.takes_span = ControlValues(settings), takes_span
+        self.own_kw, self.soc, self.kvar, self.span, self.second = own_kw, soc, 0.0, FREE, 0
+        self.run(10)
+
+    @property
+    def kw(self):
+        return self.span.nearest(self.own_kw)
+
+    def poll(self, kw=0, kvar=0, scale=1, idle=False):
+        """Returns how far the write has forced the output."""
+        self.second += 1
+        before_kw, before_kvar = self.kw, self.kvar
+        reading = self.values.interpret(Reading(self.second, 1, self.kw, self.kvar, None, self.soc))
+        wanted = SetPoint(kw, kvar, scale, True, idle=idle)
+        commands = self.values.of(wanted, reading, self.ratings, False, takes_span=self.takes_span)
+        self.kvar, told_kw = commands[VAR_CONTROL], commands.get(BATTERY_CONTROL)
+        if told_kw is None:
+            self.span = Span(0, commands[LIMIT_CONTROL])
+        else:
+            self.span = FREE if told_kw == UNUSED else self.values.span or Span(told_kw, told_kw)
+        return max(abs(self.span.nearest(before_kw) - before_kw), abs(self.kvar - before_kvar))
+
+    def run(self, seconds, **wanted):
+        """The output after each."""
+        return [(self.poll(**wanted), self.kw)[1] for _ in range(seconds)]
+
+
+def largest_step(*kws):
+    return max(abs(later - earlier) for earlier, later in pairwise(kws))
+
+
+@pytest.mark.parametrize(("row", "takes_span"), [(BATTERY_ROW, False), (BATTERY_ROW, True), (SOLAR_ROW, False)])
+def test_no_sequence_of_requests_passes_the_ramp_a_cut_or_a_pause(row, takes_span):
+    for seed in range(150):
+        dice = random.Random(seed)
+        home = Home(row, takes_span, soc=dice.choice([0.1, 0.6, 0.95]))
+        wanted = {"kw": 0, "kvar": 0, "scale": 1, "idle": False}
+        for _ in range(12):
+            name, value = dice.choice(
+                [
+                    ("kw", dice.choice([0, dice.uniform(-5, 5 * (row == BATTERY_ROW))])),
+                    ("kvar", dice.uniform(-2.4, 2.4)),
+                    ("scale", dice.choice([1, 0, dice.random()])),
+                    ("idle", not wanted["idle"]),
+                ]
+            )
+            wanted[name], home.ratings.reserve_soc = value, dice.choice([0, 0.8])
+            if dice.random() < 0.4:
+                home.own_kw = dice.uniform(-4.4 * (row == BATTERY_ROW), 4.4)
+            for _ in range(seconds := dice.choice([2, 7, 30])):
+                held_scale, kvar = home.values.scale, home.kvar
+                forced_kw = home.poll(**wanted)
+                scale = home.values.scale
+                at_rating = math.hypot(home.kw, home.kvar) > 0.99 * 5.6 * max(held_scale, scale)  # vars come first
+                assert forced_kw <= STEP_KW + ROUNDING_KW or at_rating, (seed, home.second)
+                assert abs(home.kw) <= 5 * scale + ROUNDING_KW, (seed, home.second)
+                assert abs(home.kvar) <= abs(kvar) or not wanted["idle"], (seed, home.second)
+            if seconds == 30:
+                assert scale == wanted["scale"], (seed, home.second)
+                assert not wanted["idle"] or home.span.nearest(0) == 0, (seed, home.second)
+
+
+@either_control
+@pytest.mark.parametrize("job_kw", [5, -5])
+def test_a_first_cut_and_a_job_that_it_lets_go_again_keep_to_the_ramp(takes_span, job_kw):
+    home = Home(BATTERY_ROW, takes_span, job_kw)
+    down, up = home.run(15, scale=0.15), home.run(15)
+    assert (down[-1], up[-1], home.span) == (pytest.approx(0.15 * job_kw), job_kw, FREE)
+    assert largest_step(job_kw, *down, *up) <= STEP_KW + 0.01
+
+
+def test_so_does_a_first_cut_after_a_time_without_commands():
+    home = Home(BATTERY_ROW, own_kw=5)
+    home.values.forget()
+    home.values.leave(1)
+    assert home.run(2, scale=0.15, idle=True) == pytest.approx([4.5, 4])
+
+
+def test_a_cut_that_was_in_force_at_a_takeover_outranks_the_ramp():
+    home = Home(BATTERY_ROW, own_kw=5)
+    home.values.forget()
+    assert home.run(1, scale=0.2) == pytest.approx([1])
+
+
+@either_control
+@pytest.mark.parametrize(
+    ("job_kw", "soc", "reserve_soc", "told"),
+    [(5, 0.6, 0.8, {}), (5, 0.15, 0, {}), (-5, 0.95, 0, {}), (5, 0.6, 0, {"kw": 3})],
+)
+def test_a_job_beyond_the_agents_bounds_gives_up_only_what_its_zone_asks(takes_span, job_kw, soc, reserve_soc, told):
+    """To give up all of it would turn the zone's call off, and the job on again, for ever."""
+    home = Home(BATTERY_ROW, takes_span, job_kw, soc, **told)
+    home.ratings.reserve_soc = reserve_soc
+    helping, after = home.run(500, kw=-0.3 * job_kw), home.run(10)
+    assert (min(map(abs, helping)), after[-1], home.span) == (pytest.approx(3.5), job_kw, FREE)
+    assert largest_step(job_kw, *helping, *after) <= STEP_KW + 0.01
+
+
+def test_a_fixed_power_stands_for_no_job_past_a_floor_at_which_that_may_have_ended():
+    home = Home(BATTERY_ROW, own_kw=4, soc=0.21)
+    assert home.run(10, kw=-1)[-1] == pytest.approx(3)
+    home.soc, home.own_kw = 0.2, 0
+    assert max(home.run(400, kw=-1)) <= 0
+
+
+def test_a_job_that_goes_on_past_that_floor_is_not_held_back_for_good():
+    home = Home(BATTERY_ROW, own_kw=4, soc=0.21)
+    home.run(10, kw=-1)
+    home.soc = 0.19
+    home.run(10, kw=-1)
+    assert home.run(10)[-1] == 4
+
+
+@pytest.mark.parametrize("idle", [False, True])
+def test_an_eased_cut_forces_no_more_of_a_hidden_job_and_a_pause_none(idle):
+    home = Home(BATTERY_ROW, own_kw=4)
+    home.run(10, scale=0.3)
+    home.own_kw = 0
+    kws = home.run(10, scale=0.3, idle=idle) + home.run(20, scale=0.8, idle=idle)
+    assert max(kws[3:]) == pytest.approx(0 if idle else 1.5)

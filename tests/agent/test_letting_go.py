@@ -1,0 +1,57 @@
+"""Under a pause or an opt-out an inverter follows its own settings, as far as no cut forbids that."""
+
+import pytest
+from rigs.boxes.driver_box import BATTERY_ROW, SOLAR_ROW, after
+from rigs.boxes.inverter_bench import MAKES
+from rigs.boxes.standby_box import ALL_KVAR, LEGACY, MODERN, OVERRIDING, change, engaged, pause
+
+from fairvolt.agent.set_points import Allowed
+
+OWN_KVAR = -ALL_KVAR * (1.045 - 1.02) / 0.06  # on IEEE 1547's curve
+
+
+def follows_own_curve(box):
+    return lambda: abs(box.server.der.var / 1000 - OWN_KVAR) < 0.02
+
+
+@pytest.mark.parametrize("row", [SOLAR_ROW, BATTERY_ROW])
+@pytest.mark.parametrize(
+    ("quirks", "replace_curve"), [(MODERN, True), (LEGACY, False), (OVERRIDING, True), (MAKES["Fronius"], False)]
+)
+def test_its_own_curve_acts_until_the_order_ends(box, quirks, replace_curve, row):
+    box = engaged(box, quirks, row, replace_curve)
+    box.drive(0, -2, lambda: box.server.der.var < -1980)
+    pause(box)
+    box.drive(0, 0, follows_own_curve(box))
+    writes, lease = box.server.writes, box.driver.lease
+    box.drive(0, 0, after(5))
+    assert (box.server.writes, box.driver.lease, box.driver.problem) == (writes, lease, "")
+    assert follows_own_curve(box)()
+    change(box, 1)
+    box.drive(0, -2, lambda: box.server.der.var < -1980)
+    assert box.driver.lease == lease + 1  # so it has asked its neighbors whether it was replaced meanwhile
+
+
+def test_a_box_that_starts_under_a_pause_writes_nothing(box):
+    box = engaged(box, MODERN, replace_curve=False)
+    pause(box)
+    box.drive(0, 0, follows_own_curve(box))
+    writes = box.server.writes
+    box.restart()
+    box.driver.allowed = Allowed(1, True, idle=True)
+    box.drive(0, OWN_KVAR, after(5))
+    assert (box.server.writes, box.driver.let_go_scale) == (writes, 1)
+
+
+@pytest.mark.parametrize(("quirks", "row"), [(MODERN, SOLAR_ROW), (MODERN, BATTERY_ROW), (LEGACY, BATTERY_ROW)])
+def test_a_cut_that_is_given_meanwhile_holds_until_it_is_lifted(box, quirks, row):
+    box = engaged(box, quirks, row, replace_curve=False)
+    box.server.job_w = 4000
+    pause(box)
+    box.drive(0, 0, lambda: box.driver.let_go_scale and follows_own_curve(box)())
+    pause(box, 0.2)
+    box.drive(0, 0, after(4), scale=0.2)
+    assert box.server.der.w < 1001 and abs(box.server.der.var) < 200 * ALL_KVAR
+    assert box.driver.let_go_scale is None
+    pause(box)
+    box.drive(0, 0, lambda: follows_own_curve(box)() and box.server.der.w > 3980)

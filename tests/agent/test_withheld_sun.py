@@ -1,0 +1,103 @@
+"""No roof loses more sun than its rating takes, and what that takes shows."""
+
+import time
+
+import numpy as np
+import pytest
+from drill_agents import settled
+from rigs.boxes.driver_box import SOLAR_ROW, after, changed
+from rigs.boxes.inverter_bench import MAKES, Quirks, eventually
+from rigs.boxes.standby_box import MODERN, change, engaged
+
+from fairvolt.control.registry.records import BarredScales, Record, Request
+
+NO_CAPS = [Quirks(fixed_caps=True), Quirks(hidden=("WMax", "VAMax")), MAKES["Fronius GEN24"]]
+
+
+def in_sun(share):
+    return lambda bench: setattr(bench, "sun", share)
+
+
+@pytest.mark.parametrize("quirks", NO_CAPS)
+def test_a_roof_is_not_engaged_if_its_limit_would_stay_at_its_morning_output(box, quirks):
+    box = box(SOLAR_ROW, quirks, prepare=in_sun(0.4), told={"kw": 3.5}, no_export_limit=False)
+    box.as_found = box.server.settings()
+    eventually(box.gives(2, 0))
+    assert "no_export_limit" in box.engage()
+    eventually(lambda: box.state.now.to_restore is None)
+    assert changed(box) == {}
+
+
+@pytest.mark.parametrize(
+    ("quirks", "sun", "is_vouched"), [(NO_CAPS[0], 0.8, False), (NO_CAPS[0], 0.4, True), (MODERN, 0.4, False)]
+)
+def test_one_that_is_engaged_has_its_whole_rating_though_a_cloud_follows_the_probe(box, quirks, sun, is_vouched):
+    box = box(SOLAR_ROW, quirks, prepare=in_sun(sun), told={"kw": 3.5}, no_export_limit=is_vouched)
+    eventually(box.gives(5 * sun, 0))
+    assert box.engage() == ""
+    box.bench.sun = 0.3
+    eventually(after(25), 30)
+    box.drive(0, 0, after(3))
+    box.bench.sun = 0.9
+    box.drive(0, 0, box.gives(3.49, 0))
+
+
+@pytest.mark.parametrize(
+    ("quirks", "is_vouched", "barred"), [(NO_CAPS[0], False, [0.5, 0.9]), (NO_CAPS[0], True, []), (MODERN, False, [])]
+)
+def test_cuts_are_barred_that_would_need_a_limit_above_what_it_gives(box, quirks, is_vouched, barred):
+    box = engaged(box, quirks, replace_curve=False, no_export_limit=is_vouched)
+    box.bench.sun = 0.4
+    box.drive(0, 0, after(3))
+    assert [*filter(box.driver.barred_scales.includes, (0, 0.3, 0.4, 0.5, 0.9, 1))] == barred
+
+
+def test_a_cut_that_was_not_barred_is_given_whole_though_a_cloud_comes_first(box):
+    box = engaged(box, NO_CAPS[0], replace_curve=False, no_export_limit=False)
+    box.drive(0, 0, after(3))
+    assert not box.driver.barred_scales.includes(0.7)
+    box.driver.answer_wanted_s, box.bench.sun = time.monotonic(), 0.3
+    box.drive(0, 0, after(5))
+    box.drive(0, 0, after(3), scale=0.7)
+    box.bench.sun = 0.9
+    box.drive(0, 0, box.gives(3.49, 0), scale=0.7)
+
+
+def test_a_barred_cut_is_refused_for_good_and_a_deeper_one_is_taken():
+    street = settled(4, engage=True, loss=0)
+    driver = street.serving[0].driver
+    assert street.ask(0, "capacity", scale=0.8)["status"] == "acknowledged"
+    driver.barred_scales = BarredScales(0.3, 1, "why")
+    assert street.ask(0, "capacity", scale=0.75)["status"] == "acknowledged"
+    answers = []
+    for _ in range(2):
+        street.send(street.serving[0], "capacity", {"id": "raise", "scale": 1.1}, answers.append)
+        street.run(6)
+        driver.barred_scales = BarredScales()  # a late repeat must not be taken once the sun is back
+    assert ([answer["status"] for answer in answers], answers[0]["reason"]) == (["refused"] * 2, "why")
+    assert street.serving[0].node.registry.record(0).scale == pytest.approx(0.6)
+
+
+@pytest.mark.parametrize("kva", [4.3, 6.8, 7.6, 11.4])
+def test_to_set_the_listed_kva_leaves_no_cut(kva):
+    record = Record(0, 1, 0.5, True, 0.5).after(Request("back", 0, "capacity", kva=kva), float(np.float32(kva)), 2)
+    assert record.scale >= 1
+
+
+@pytest.mark.parametrize(
+    ("quirks", "sun_kw"),
+    [(MODERN, 5), (NO_CAPS[0], 4), (MAKES["FIMER"], 5), (MAKES["Fronius"], 5)],
+    ids=["its sun shows as capped", "its sun shows", "caps hide it", "a limit hides it"],
+)
+def test_what_a_cut_withholds_is_counted_while_it_holds_the_roof(box, quirks, sun_kw):
+    box = engaged(box, quirks, replace_curve=False)
+    box.drive(0, 0, after(2))
+    assert box.driver.withheld_kw == 0
+    change(box, 0.5)
+    for spill_kw in 0, -1:
+        box.drive(spill_kw, 0, after(4), scale=0.5)
+        assert box.driver.withheld_kw == pytest.approx(sun_kw - 2.5, abs=0.03)
+    box.drive(0, 0, after(2), scale=0.5)
+    box.bench.sun = 0.3
+    box.drive(0, 0, after(4), scale=0.5)
+    assert box.driver.withheld_kw == 0
