@@ -12,7 +12,7 @@ import numpy as np
 
 import fairvolt
 from fairvolt.audit.physics.plant import Plant
-from fairvolt.commissioning.preflight.advice import advice_for
+from fairvolt.commissioning.advice.search import advice_for
 from fairvolt.commissioning.preflight.held import AtRest
 from fairvolt.commissioning.preflight.weather import ENDS_OF_A_DAY
 from fairvolt.control.rules import DEFAULT_RULE

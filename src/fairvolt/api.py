@@ -195,7 +195,7 @@ def simulate(
     hosts: int = 3,
     jobs: int | None = None,
     record: Literal["full", "light"] | None = None,
-    regulators: Literal["own", "member"] | None = None,
+    regulators: Literal["own", "advised", "member"] | None = None,
     parts: int | None = None,
 ) -> Run:
     """Runs a scenario in virtual time and audits it. Without `out`, the record lasts as long as the returned Run."""

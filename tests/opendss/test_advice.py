@@ -6,7 +6,7 @@ import pytest
 
 import fairvolt
 from fairvolt.cli import main
-from fairvolt.commissioning.preflight.advice import advised_scenario
+from fairvolt.commissioning.advice.search import advised_scenario
 from fairvolt.commissioning.preflight.checks import preflight
 from fairvolt.commissioning.preflight.concern import FIGHTING_CAPACITOR
 from fairvolt.opendss.importer import FleetOrder, import_feeder

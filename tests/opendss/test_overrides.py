@@ -40,6 +40,8 @@ def voltages_through_a_load_swing(scenario):
     [
         ({"element": "REG", "target_v": 120, "band_v": 3}, "edit regcontrol.creg vreg=120 band=3"),
         ({"element": "regcontrol.creg", "line_drop": False, "delay_s": 9}, "edit regcontrol.creg r=0 x=0 delay=9"),
+        ({"element": "reg", "r_v_per_a": 0.05, "x_v_per_a": 0}, "edit regcontrol.creg r=5 x=0"),
+        ({"element": "reg", "x_v_per_a": 0.1}, "edit regcontrol.creg x=10"),
         ({"element": "re*", "hold_at": -2}, "disable regcontrol.creg\nedit transformer.reg wdg=2 tap=0.9875"),
         ({"element": "cbank", "on_kvar": 2500}, "edit capcontrol.cbank onsetting=2500"),
         (

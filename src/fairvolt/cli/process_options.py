@@ -12,6 +12,11 @@ if TYPE_CHECKING:
 
 _MOST_GENERATION = 2**32 - 1
 
+_SETUPS = ("own", "advised", "member")
+_SETUPS_HELP = (
+    "regulators and capacitors keep their own settings, take those that `validate` advises, or join the consensus"
+)
+
 
 def add_process_options(parser: argparse.ArgumentParser) -> None:
     parser.add_argument("cluster", type=Path, metavar="CLUSTER", help="the folder that `fairvolt prepare` wrote")
@@ -69,8 +74,8 @@ def add_scenario_options(parser: argparse.ArgumentParser) -> None:
     # `member` is explained at RegulatorSettings.control.
     parser.add_argument(
         "--regulators",
-        choices=("own", "member"),
-        help="regulators and capacitors keep their own settings, or join the consensus (default: the scenario's)",
+        choices=_SETUPS,
+        help=f"{_SETUPS_HELP} (default: the scenario's)",
     )
 
 
@@ -80,9 +85,8 @@ def add_study_options(parser: argparse.ArgumentParser, usual_rules: str) -> None
     parser.add_argument(
         "--regulators",
         dest="setup",
-        choices=("own", "advised", "member"),
-        help="regulators and capacitors keep their own settings, take those that `validate` advises, "
-        "or join the consensus (default: each rule with all three)",
+        choices=_SETUPS,
+        help=f"{_SETUPS_HELP} (default: each rule with all three)",
     )
     parser.add_argument(
         "--rules",

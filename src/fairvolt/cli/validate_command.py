@@ -63,19 +63,22 @@ def main(args: argparse.Namespace) -> int:
         print(f"warning: {line}")
     if not concerns:
         print("no warnings")
-    if any(concern.topic == SETTING for concern in concerns):
-        _print_advice(scenario)
+    _print_advice(scenario, is_needed=any(concern.topic == SETTING for concern in concerns))
     return int(args.strict and bool(concerns))
 
 
-def _print_advice(scenario: "Scenario") -> None:
-    from fairvolt.commissioning.preflight.advice import advice_for
+def _print_advice(scenario: "Scenario", is_needed: bool) -> None:
+    from fairvolt.commissioning.advice import sheet
+    from fairvolt.commissioning.advice.search import advice_for
 
-    advice = advice_for(scenario)
+    advice = advice_for(scenario) if is_needed or scenario.regulators.control == "own" else None
     if advice is None:
-        print(f"\nNo change of the source, the set-points or the capacitors was found to do better {_ALL_DAY}.")
+        if is_needed:
+            print(f"\nNo change of the source, the regulators or the capacitors was found to do better {_ALL_DAY}.")
         return
     after = advice.after
+    print("\nAdvised settings, which --regulators advised tries:", "", *sheet.crew_lines(advice), sep="\n")
+    print("", *sheet.cost_lines(advice), sep="\n")
     if advice.holds:
         print(f"\nWith these lines in scenario.toml the fleet can hold every customer {_ALL_DAY},")
         print(f"with {after.spare_pu:.3f} pu to spare:")
@@ -87,4 +90,4 @@ def _print_advice(scenario: "Scenario") -> None:
         print(
             f"These do best, and spoil no weather, but can leave {'controls that never rest' if after.hunts else left}:"
         )
-    print("", *advice.lines(), sep="\n")
+    print("", *sheet.toml_lines(advice), sep="\n")

@@ -3,14 +3,13 @@
 from collections.abc import Sequence
 from dataclasses import dataclass
 
-from fairvolt.commissioning.preflight.advice import advised_scenario
+from fairvolt.commissioning.advice.search import advised_scenario
 from fairvolt.control.rules import find_rule
 from fairvolt.errors import InputError
 from fairvolt.scenario.model import Scenario
-from fairvolt.simulation.options import varied
+from fairvolt.simulation.options import ADVISED, MEMBER, OWN, check_setup, varied
 from fairvolt.simulation.parts import has_steppers
 
-OWN, ADVISED, MEMBER = SETUPS = ("own", "advised", "member")
 CHEAP_RULES = ("none", "power_factor", "ieee1547", "local")
 
 _MOST_NAMED = 4
@@ -28,8 +27,7 @@ def rows_of(scenario: Scenario, rules: Sequence[str], only: str | None = None) -
     """The rules in turn for each setup that makes a difference on this feeder, or `only` for that one."""
     if not rules:
         raise InputError("rules: name at least one")
-    if only not in (None, *SETUPS):
-        raise InputError(f"regulators: must be {', '.join(SETUPS[:-1])} or {SETUPS[-1]}, not {only!r}")
+    check_setup(only)
     usual, setups = only or OWN, _setups(scenario, only)
     return [
         Row(rule, setup, rule if setup in (usual, "") else f"{rule}+{setup}", world)

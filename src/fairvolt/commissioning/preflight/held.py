@@ -1,12 +1,14 @@
 """Whether the fleet's headroom can hold an imported feeder once its regulators and capacitors have come to rest."""
 
 from collections.abc import Iterator
+from functools import cached_property
 
 import numpy as np
 
 from fairvolt.audit.physics.plant import Plant
 from fairvolt.commissioning.preflight.concern import FIGHTING_CAPACITOR, SETTING, Concern
 from fairvolt.commissioning.preflight.weather import Moment, moments_of
+from fairvolt.grid.solution import Rest
 from fairvolt.grid.unbalanced.circuit import BY_KVAR, BY_VOLTAGE
 from fairvolt.grid.unbalanced.network import UnbalancedNetwork
 from fairvolt.scenario.problems import quoted
@@ -16,7 +18,7 @@ RATIOS = np.linspace(-1, 1, 5)  # no reserve: a setting must not be paid for in 
 
 _LEAST_MARGIN_PU = 0.002  # controllers act before a bus reaches the limit
 EASE_PU = 0.008  # about what controllers keep between a bus and the limit when they are at ease
-_FINER = np.linspace(0, len(RATIOS) - 1, 21)
+FINER = np.linspace(0, len(RATIOS) - 1, 21)
 
 
 class AtRest:
@@ -36,17 +38,29 @@ class AtRest:
         self.half_band_pu = self.network.held_band_pu()[self.buses] / 2
         self.margin_pu = np.maximum(self.half_band_pu, _LEAST_MARGIN_PU)
         self.moments = moments or hardest_at_rest(plant)
-        rests = [[self.network.at_set_points(*moment.case(ratio)) for ratio in RATIOS] for moment in self.moments]
+        rests: list[list[Rest]] = []
+        per_resistance_v = []
+        for moment in self.moments:
+            rests.append(row := [])
+            for ratio in RATIOS:
+                row.append(self.network.at_set_points(*moment.case(ratio)))
+                per_resistance_v += [self.network.per_resistance_v()] * int(ratio == 0)
+        self.per_resistance_v = np.array(per_resistance_v)  # moment, regulator
+        self.steppers = np.array([[rest.steppers for rest in row] for row in rests])  # moment, ratio, stepper
         self.v_pu = np.array([[rest.v_pu[self.buses] for rest in row] for row in rests])  # moment, ratio, bus
         used = [row[ratio] for row, v_pu in zip(rests, self.v_pu, strict=True) for ratio in self._likely_ratios(v_pu)]
         self.hunts = sorted({stepper for rest in used for stepper in rest.hunts if own})
-        self.best_pu = np.array([self._at_best_ratios(v_pu) for v_pu in self.v_pu])  # moment, bus
+        self.best_pu = np.array([self.at_best_ratios(v_pu) for v_pu in self.v_pu])  # moment, bus
+
+    @cached_property
+    def source_response(self) -> Array:
+        return self.network.held_source_response()
 
     @property
     def spare_pu(self) -> float:
         return float(self.spares_pu.min())
 
-    @property
+    @cached_property
     def spares_pu(self) -> Array:
         """At each moment."""
         return -self.excess_pu(self.best_pu).max(axis=1, initial=-1)
@@ -97,7 +111,7 @@ class AtRest:
 
     def _absorbing(self, v_pu: Array) -> Array:
         """For each zone, the ratio nearest to 0 that brings its highest customer to ease, or else -1."""
-        above_pu = (_finer(v_pu) + self.half_band_pu + EASE_PU - self.scenario.band_pu[1])[len(_FINER) // 2 :: -1]
+        above_pu = (finer(v_pu) + self.half_band_pu + EASE_PU - self.scenario.band_pu[1])[len(FINER) // 2 :: -1]
         ratio = np.zeros(len(self.scenario.zones))
         for zone in np.unique(self.zone[self.zone >= 0]):
             at_ease = above_pu[:, self.zone == zone].max(axis=1) <= 0
@@ -118,8 +132,8 @@ class AtRest:
         by_size = np.argsort(abs(RATIOS))
         return int(by_size[0]), int(by_size[self.excess_pu(v_pu[by_size]).max(axis=1, initial=0).argmin()])
 
-    def _at_best_ratios(self, v_pu: Array) -> Array:
-        finer_pu = _finer(v_pu)
+    def at_best_ratios(self, v_pu: Array) -> Array:
+        finer_pu = finer(v_pu)
         excess_pu, best_pu = self.excess_pu(finer_pu), np.empty(len(self.buses))
         for zone in np.unique(self.zone):
             inside = self.zone == zone
@@ -127,10 +141,10 @@ class AtRest:
         return best_pu
 
 
-def _finer(v_pu: Array) -> Array:
+def finer(v_pu: Array) -> Array:
     """From the voltages at RATIOS to those at ratios between them too."""
-    below = np.minimum(_FINER.astype(int), len(RATIOS) - 2)
-    return v_pu[below] + (_FINER - below)[:, None] * (v_pu[below + 1] - v_pu[below])
+    below = np.minimum(FINER.astype(int), len(RATIOS) - 2)
+    return v_pu[below] + (FINER - below)[:, None] * (v_pu[below + 1] - v_pu[below])
 
 
 def hardest_at_rest(plant: Plant) -> list[Moment]:

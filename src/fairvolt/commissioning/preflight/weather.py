@@ -18,6 +18,8 @@ from fairvolt.units import TICK_S, TICKS_PER_S, Array
 
 # The sun and the load. A feeder's own load is taken as its peak.
 ENDS_OF_A_DAY = {"at light load in full sun": (1.0, 0.25), "at the evening peak": (0.0, 1.0)}
+# Line drop compensation holds each load at another voltage, so settings must suit these as well.
+_OTHER_CORNERS = {"on a quiet night": (0.0, 0.25), "at the peak load in full sun": (1.0, 1.0)}
 _MOMENTS = 24, 200
 _BUS_MOMENTS = 700_000  # what is solved at most, so that a large scenario gets fewer moments
 
@@ -57,13 +59,21 @@ def moments_of(plant: Plant, ticks: list[int] | None = None) -> list[Moment]:
     return [replace(each, job_kw=programs.at_first_charge_kw(each.tick, *each.sky[:2])) for each in moments]
 
 
-def ends_of_a_day(plant: Plant) -> list[Moment]:
+def corners_of_a_year(plant: Plant) -> list[Moment]:
     """A feeder's settings stay while the weather changes, so they must suit these whatever the scenario shows."""
+    return _steady(plant, ENDS_OF_A_DAY | _OTHER_CORNERS)
+
+
+def ends_of_a_day(plant: Plant) -> list[Moment]:
+    return _steady(plant, ENDS_OF_A_DAY)
+
+
+def _steady(plant: Plant, weathers: dict[str, tuple[float, float]]) -> list[Moment]:
     scenario = plant.scenario
     devices, buses = np.ones(len(scenario.devices)), np.ones(len(scenario.buses))
     return [
         Moment(plant, 0, (sun * devices, load * buses, scenario.source_pu * buses), title)
-        for title, (sun, load) in ENDS_OF_A_DAY.items()
+        for title, (sun, load) in weathers.items()
     ]
 
 

@@ -7,13 +7,13 @@ from typing import Any
 from fairvolt import files
 from fairvolt.control.rule import Rule
 from fairvolt.control.rules import DEFAULT_RULE, rule_name
-from fairvolt.launch.alternatives import CHEAP_RULES, MEMBER, OWN, Row, folder_name, rows_of
+from fairvolt.launch.alternatives import CHEAP_RULES, Row, folder_name, rows_of
 from fairvolt.launch.compare.central import CENTRAL, CentralControl
 from fairvolt.launch.compare.page import PAGE, TABLE, write_comparison
 from fairvolt.record import layout
 from fairvolt.record.size import require_room
 from fairvolt.scenario.model import Scenario
-from fairvolt.simulation.options import varied
+from fairvolt.simulation.options import MEMBER, OWN, varied
 from fairvolt.simulation.region_run import VirtualCluster
 from fairvolt.simulation.simulate import Order, simulate_all
 

@@ -7,8 +7,9 @@ from typing import Any
 
 from fairvolt.audit.groups.grouping import DEADLINE_TICKS
 from fairvolt.audit.results.table import mean_substation_kvar
-from fairvolt.launch.alternatives import ADVISED, is_cheap, listed
+from fairvolt.launch.alternatives import is_cheap, listed
 from fairvolt.launch.compare.central import CENTRAL
+from fairvolt.simulation.options import ADVISED
 from fairvolt.simulation.parts import seam_note
 from fairvolt.units import TICKS_PER_S
 

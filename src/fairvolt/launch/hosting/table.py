@@ -2,10 +2,11 @@
 
 from typing import Any
 
-from fairvolt.launch.alternatives import ADVISED, is_cheap, listed
+from fairvolt.launch.alternatives import is_cheap, listed
 from fairvolt.launch.hosting.limits import LONGEST_SPELL_S, TIME_OUT_WINDOW_S
 from fairvolt.launch.hosting.run import BY_VOLTAGE, OVER_ITS_OWN, WITH_LOADING, Answer, Hosting
 from fairvolt.launch.hosting.search import RESOLUTION
+from fairvolt.simulation.options import ADVISED
 
 HEADINGS = ("rule", "regulators", "kW", "up to", "curtailed", "worst loss", "peak pu", "loading", "what binds next")
 NUMBERS = range(2, 8)  # the columns that are set to the right

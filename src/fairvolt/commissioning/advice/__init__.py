@@ -1,0 +1,1 @@
+"""The sheet of settings for an imported feeder's source, regulators and capacitors."""
