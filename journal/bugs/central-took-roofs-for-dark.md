@@ -4,6 +4,6 @@ With a third of the roofs of `noon:600` at `takes_part = no`, `compare` gave `ce
 
 `central` multiplied each roof's sun and rating by whether it was enrolled. That is right for a retired roof, which the simulator switches off. A roof that takes no part is never enrolled and always produces. `central` now asks `Plant.connected`, as the audit does, for the sun, the rating and its copy of the trip relays. Its spell is then under 10 s.
 
-Still open: its model gives no vars to an inverter that follows its own curve. It should then ask more of the members than is needed, so its effort is no tight bound there. That was not measured.
+Its model also gave no vars to an inverter that follows its own curve. With two thirds of the roofs of `noon:300` on IEEE 1547 and without a box, it curtailed 2.80 kWh and broke the harm promise, where the default rule curtailed 0.04. It now takes those inverters' present vars and curtailment as given, and corrects itself each tick as they move. It then curtails 0.04 kWh, uses 16.1 kvarh for the rule's 18.4, and keeps every promise.
 
-The test is in `tests/launch/test_central.py`.
+The tests are in `tests/launch/test_central.py`.

@@ -29,3 +29,13 @@ def test_the_yardstick_counts_the_sun_of_roofs_that_take_no_part():
     RegionRun(scenario, CentralControl(scenario, "central", place(scenario, 3), 3), blocks.append).run()
     assert blocks[-1].p_kw[-1, left_out].min() > 0
     assert 1.045 < blocks[-1].v_pu[-1].max() <= 1.05
+
+
+def test_the_yardstick_counts_the_vars_of_roofs_on_their_own_curves():
+    scenario = with_events(load_scenario("noon:60"), [{"at_s": 3, "kind": "solar", "to": 1.0}])
+    alone = (scenario.devices.kind == SOLAR) & (np.arange(len(scenario.devices)) % 2 == 0)
+    scenario = replace(scenario, devices=replace(scenario.devices, takes_part=~alone))
+    scenario, blocks = replace(scenario, duration_s=60, inverters=replace(scenario.inverters, own_curve="ieee1547")), []
+    RegionRun(scenario, CentralControl(scenario, "central", place(scenario, 3), 3), blocks.append).run()
+    assert blocks[-1].q_kvar[-1, alone].min() < -0.5
+    assert 1.047 < blocks[-1].v_pu[-1].max() <= 1.05

@@ -5,7 +5,7 @@ has the same ramp limits, lag and crashes as any rule. It knows the present exac
 """
 
 from collections.abc import Callable
-from dataclasses import fields
+from dataclasses import dataclass, fields
 
 import numpy as np
 
@@ -22,7 +22,7 @@ from fairvolt.scenario.model import Devices, Scenario
 from fairvolt.signals import Why
 from fairvolt.simulation.region_run import VirtualCluster
 from fairvolt.table import Reach
-from fairvolt.units import KVAR_SHARE, TICK_S, TICKS_PER_S, Array
+from fairvolt.units import KVAR_SHARE, SOLAR, TICK_S, TICKS_PER_S, Array
 
 CENTRAL = "central"
 
@@ -45,6 +45,19 @@ class _Told(Rule):
         return Decision(ratio, np.where(ratio == 0, Why.IDLE, Why.FOLLOWING).astype(np.uint8))
 
 
+@dataclass(frozen=True)
+class _BesideOwnCurves:
+    """What a ratio gives, and what the inverters that follow their own curves give now at any ratio."""
+
+    reach: Reach
+    kw: Array
+    kvar: Array
+
+    def power(self, u: Array | float) -> tuple[Array, Array]:
+        kw, kvar = self.reach.power(u)
+        return kw + self.kw, kvar + self.kvar
+
+
 class CentralControl(VirtualCluster):
     def __init__(self, region: Scenario, control: str, hosts: Array, host_count: int) -> None:
         self._live, self._weather, self._band_pu = LiveNetwork(region), Weather(region), region.band_pu
@@ -58,7 +71,7 @@ class CentralControl(VirtualCluster):
     def _note_wires(self) -> None:
         region, self._network = self._live.wires.scenario, self._live.network
         plant, self._devices = Plant(region, self._network), region.devices
-        self._connected = plant.connected
+        self._connected, self._has_own_curve = plant.connected, plant.has_own_curve
         response_s = plant.lag_s + (1 + plant.delay_ticks.max(initial=0)) * TICK_S
         self._least = LeastRatio(region, plant.network, min(_DRIFT_PU_S * response_s, _HURRY_PU))
         self._spilling = LeastRatio(region, plant.network, min(_DRIFT_PU_S * response_s, _SPILL_PU))
@@ -109,7 +122,10 @@ class CentralControl(VirtualCluster):
         sun_kw = self._sun_kw * connected
         if self._trips:
             reach, sun_kw = _in_service(self._trips, self._devices, reach, sun_kw)
-        present = reach, sun_kw, self._load, self._source_pu, scale, None, self._grid.job_kw
+        (p_kw, q_kvar, _), alone = self._grid.true_powers, self._has_own_curve & ~self._obeying
+        curtailed_kw = np.maximum(sun_kw - p_kw, 0) * (self._devices.kind == SOLAR)
+        powers = _BesideOwnCurves(reach, -curtailed_kw * alone, q_kvar * alone)
+        present = powers, sun_kw, self._load, self._source_pu, scale, None, self._grid.job_kw
         wanted, hurrying = self._least.solve(*present), self._hurry_ticks > 0
         if (spills := wanted < -1).any():
             wanted = np.where(spills, np.minimum(self._spilling.solve(*present), -1), wanted)
