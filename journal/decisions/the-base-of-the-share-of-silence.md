@@ -12,3 +12,8 @@ Both ways to one base were tried on `brief` seeds 700001 to 700040:
 
 The second counts silence that excuses nothing. The third changes no verdict here, and would call a run broken that keeps the promise as written, whose base is "the device-ticks with `u` not 0".
 So the first stays. `excused.silent_share_at_any_time` and `fairness_due_share` give the others, and the gap stays a known issue.
+
+## Later: the third
+
+The gap was that a short run hid its silence behind 30 s in which none could count. The limit now has one base, the ticks at work while fairness is due. It is never laxer than the promise's words.
+A rolling record keeps the two counts under new names, so that the silence of earlier periods is not divided by the work of later ones.

@@ -116,3 +116,9 @@ def test_a_standby_curve_goes_by_its_meter(noon):
     world = replace(noon, inverters=replace(noon.inverters, own_curve="none", meter_error_pu=0.01, poll_s=1.0))
     summary = simulated(with_events(world, [{"at_s": 20, "kind": "crash", "down_s": 40}]))
     assert state(summary, "safety") == state(summary, "fallback") == "kept"
+
+
+def test_a_standby_curve_goes_on_from_where_the_inverters_own_has_got(noon):
+    """Behind a lag the set-point is far ahead of the output when the controller sets its curve."""
+    world = replace(noon, duration_s=3, inverters=replace(noon.inverters, lag_s=2.2, poll_s=1.0, dead_s=0.5))
+    assert "off its curve" not in broken(simulated(world), "safety")

@@ -2,7 +2,6 @@ from dataclasses import replace
 
 import numpy as np
 import pytest
-from known_faults import assert_mended, still_broken
 from rigs.audits.runs import (
     EVERY_DEVICE,
     audit,
@@ -135,14 +134,8 @@ def test_silence_excuses_after_two_seconds():
 def test_on_the_reference_radio_silence_must_be_rare():
     summary = silent_for_a_while(feeder(duration_s=40), 33)
     assert broken(summary, "fairness") == {"too often silent"}
-    assert summary["excused"]["silent_share"] == pytest.approx(25 / 1600, rel=0.15)
-
-
-@still_broken("silence counts only while fairness is due, as a share of all ticks at work")
-def test_the_share_of_silence_has_one_base():
-    share = silent_for_a_while(feeder(duration_s=40), 33)["excused"]["silent_share"]
-    assert share > 0.01
-    assert_mended(share == pytest.approx(25 / 400, rel=0.15), share)
+    assert summary["excused"]["silent_share"] == pytest.approx(25 / 400, rel=0.15)  # fairness is due for 10 s
+    assert summary["excused"]["silent_share_at_any_time"] == pytest.approx(25 / 1600, rel=0.15)
 
 
 def test_a_device_that_is_cut_off_is_a_group_of_its_own_and_needs_no_excuse():

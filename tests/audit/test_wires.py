@@ -87,7 +87,7 @@ def test_they_are_at_their_limit_for_a_bus_that_is_out_of_band(street, kva, rule
 
 def test_a_comparison_and_a_report_show_what_control_does_to_the_wires(street, tmp_path):
     scenario = replace(street(21, 15, lane=30), source_pu=1.02)
-    table = fairvolt.compare(scenario, tmp_path / "out", rules=["none", "corridor"], jobs=1)
+    table = fairvolt.compare(scenario, tmp_path / "out", rules=["none", "corridor"], regulators="own", jobs=1)
     assert table.overloaded_by_control.tolist() == [0, 1]
     assert table.losses_kwh["corridor"] > table.losses_kwh["none"] > 0
     assert table.substation_kvar["corridor"] > table.substation_kvar["none"] + 10

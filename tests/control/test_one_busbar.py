@@ -57,9 +57,7 @@ def test_the_zone_keeps_the_name_that_orders_use_and_the_audit_judges_each_feede
     assert spilled_in_the_vale(run) > 0.5 and run.broken.keys() == {"harm"}
 
 
-@still_broken("the audit parts a zone only at a bus of no feeder")
 def test_so_it_does_where_they_fork_within_a_named_feeder(noon):
     run = noon("both", bar="trunk")
     share = spilled_in_the_vale(run)
-    assert 0.1 < share < 0.65 and run.broken.keys() <= {"harm"}
-    assert_mended("harm" in run.broken, share)
+    assert 0.1 < share < 0.65 and run.broken.keys() == {"harm"}

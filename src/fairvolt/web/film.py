@@ -94,6 +94,7 @@ class Camera:
     def take(self, block: Block, row: int, group: Array) -> Frame:
         """`group` labels each device's group, as the audit sees it."""
         tick, bus_v_pu = block.first_tick + row, self.bus_v_pu(block, row)
+        self._plant.note_enrollments(block, row)
         derated_kw = self._plant.derated_kw(self._weather.at(tick)[0], block.scale[row], block.enrolled[row])
         devices, reserve = self._region.devices, ordered_reserves(self._orders, self._region.zones, tick)
         values = {

@@ -15,7 +15,7 @@ _PROMISES = {
     "fairness": "Devices that can hear each other use the same share of their headroom, from 30 s after a shock.",
     "durability": "An acknowledged change survives any crash.",
     "fallback": "A controller that hears nobody acts safely on its own voltage.",
-    "harm": "Control puts no bus out of band, and spills no sun that need not be spilled.",
+    "harm": "Control puts no bus out of band, overloads nothing, and spills no sun that need not be spilled.",
 }
 # The audit's terms, for a reader who has no manual. A term that is not here speaks for itself.
 _MEANINGS = {
@@ -37,6 +37,10 @@ _MEANINGS = {
     "too often silent": "Too many devices heard nobody",
     "pushed out of band": "Control put these buses out of band; without it they would be inside",
     "needless curtailment": "Sun was spilled though no bus needed that",
+    "futile curtailment": "Sun was spilled though that did no better than no control",
+    "curtailed past its limit": "A roof gave up more of its sun than its owner allows",
+    "more time out of band": "Buses were out of band for over 10% longer than with no control",
+    "overloaded": "Control kept a line or transformer over its rating for 150 s",
     "widened by recharging": "Returning the batteries to their charge took a bus further out of band",
     "pushes away": "A device that heard nobody moved its voltage the wrong way",
     "oscillates": "A device that heard nobody kept changing its output in steady weather",

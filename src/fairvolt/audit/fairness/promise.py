@@ -174,10 +174,12 @@ class Fairness:
             acting = np.where(bound > 0, _not_zero(low, high), acting)
             silent = groups.reduce(np.add, (excused.silence & powered).view(np.uint8).astype(np.int32))
             silent *= acting & (groups.size > 1)
-            self._counts["silent"] += int(silent[due].sum())
+            self._counts["silent_while_due"] += int(silent[due].sum())
             self._counts["silent_at_any_time"] += int(silent.sum())
             self._counts["excused_device_ticks"] += int(away[due & acting].sum())
-        self._counts["acting"] += int((acting * self._powered_in_company).sum())
+        at_work = acting * self._powered_in_company
+        self._counts["acting"] += int(at_work.sum())
+        self._counts["acting_while_due"] += int(at_work[due].sum())
         self.tally.exercised = self.tally.exercised or bool((due & acting & (bound > 1)).any())
         if not np.count_nonzero(due & ~fair):
             return

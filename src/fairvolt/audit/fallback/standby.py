@@ -55,17 +55,20 @@ class Following:
         self._unasked_ticks = np.zeros((2, count), np.int64)  # since its set-point last went that way
 
     def feed(self, stretch: Stretch) -> None:
-        if not stretch.any_on_standby:
+        plant, block = self._plant, stretch.block
+        if not (stretch.any_on_standby or (plant.has_own_curves and (stretch.on_own_settings & block.enrolled).any())):
             self._standby_ticks[:] = 0
             return
-        self._standby_ticks *= (on_standby := stretch.on_standby.any(axis=0))
-        plant, block, rows = self._plant, stretch.block, np.flatnonzero(on_standby)
+        # A standby curve that is set while the inverter follows its own goes on from there, so both are followed.
+        on_a_curve = stretch.on_standby | stretch.on_own_settings & block.enrolled
+        self._standby_ticks *= on_a_curve.any(axis=0)
+        rows = np.flatnonzero(on_a_curve.any(axis=0))
         self._fallback.exercised |= bool(block.cmd_kvar[stretch.on_standby].any())
         # A faulty sensor misleads the curve too, so either voltage will do.
         felt_pu = stretch.before("v_pu") + self._errors_pu
         seen_pu = np.array([felt_pu[:, rows], stretch.before("read_pu")[:, rows]], float)
         seen_pu = np.stack([np.fmin(*seen_pu), np.fmax(*seen_pu)], axis=1)
-        strays, lingers = self._judge(stretch, rows, seen_pu)
+        strays, lingers = self._judge(stretch, on_a_curve, rows, seen_pu) & stretch.on_standby[:, None, rows]
         pushes_away = (strays & (_WAYS * block.cmd_kvar[:, None, rows] > 0)) | lingers
         pushes_away &= _WAYS * (seen_pu - 1) > 0
         pushes_away &= ~plant.off_grid[rows]
@@ -80,7 +83,7 @@ class Following:
         self._safety.flag("off its curve", strays.any(axis=1), plant.scenario, stretch.first_tick, detail, rows)
         self._fallback.flag("pushes away", pushes_away.any(axis=1), plant.scenario, stretch.first_tick, detail, rows)
 
-    def _judge(self, stretch: Stretch, rows: Array, seen_pu: Array) -> Array:
+    def _judge(self, stretch: Stretch, on_a_curve: Array, rows: Array, seen_pu: Array) -> Array:
         """Each (ticks, ways, rows): whether the set-point is too far that way, and whether the output is."""
         plant, block, follows = self._plant, stretch.block, self._follows[rows]
         curve, kva = np.ascontiguousarray(block.curve[:, rows]).view(CURVE), plant.kva[rows] * block.scale[:, rows]
@@ -91,9 +94,7 @@ class Following:
         closes = np.minimum(1 - 0.1 ** (1 / np.maximum(curve["response_ticks"], 1)), follows)
         afresh = stretch.grid_restarts | (stretch.follows_break & (stretch.ticks == stretch.first_tick))
         afresh = afresh[:, None] | stretch.loses_command
-        shown = _Shown(
-            stretch.on_standby, afresh, block.scale, block.cmd_kvar, stretch.before("cmd_kvar"), block.q_kvar
-        )
+        shown = _Shown(on_a_curve, afresh, block.scale, block.cmd_kvar, stretch.before("cmd_kvar"), block.q_kvar)
         own = _Followers(self._follows, self._fading_ticks, self._standby_ticks, self._lagged_kvar, self._unasked_ticks)
         aims, wrong = (
             (np.ascontiguousarray(each, float) for each in (wanted, closes)),

@@ -14,13 +14,16 @@ from fairvolt.audit.stream.columns import Reals, Truths
 from fairvolt.audit.stream.stretch import Stretch
 from fairvolt.audit.voltage.upstream import Resting, Upstream
 from fairvolt.compiled import Flags, inlined, kernel, minimum
+from fairvolt.scenario.tree import tops, with_paths
 from fairvolt.units import TICKS_PER_S, Array
 
 SPILLED_SHARE = 0.05
 SPILLED_TICKS = 30 * TICKS_PER_S
 
+_RULE = "needless curtailment"
 _HELPED_PU = 1e-6
 _REACHED_PU = 1e-3  # a spill that moves a bus of another supply by less does nothing for it
+_FEEBLE = 0.05  # of what a kW of the rest of its group does
 
 
 class Spills:
@@ -82,11 +85,12 @@ class Spills:
         """The tick from which the next 30 s count."""
         group, tick = int(now.groups.label[rows[0]]), int(now.ticks[at])
         scenario, whole_group = self._plant.scenario, now.groups.rows(group) if group >= 0 else rows
-        # Once the promise is broken only the count is at stake.
-        step = TICKS_PER_S if self._tally.counts else 1
+        # Once the promise is broken only the count is at stake. Bringing taps to rest costs as much as 100 ticks.
+        steps = (TICKS_PER_S, 5 * TICKS_PER_S) if now.block.steppers.size else (1, TICKS_PER_S)
+        step = steps[_RULE in self._tally.counts]
         for stretch in reversed(self._recent):
             ats = np.flatnonzero((stretch.ticks <= tick) & (stretch.ticks > tick - SPILLED_TICKS))
-            for earlier in ats[::-step].tolist():
+            for earlier in ats[(tick - stretch.ticks[ats]) % step == 0][::-1].tolist():
                 if not self._needless(stretch, earlier, rows, whole_group):
                     return stretch.first_tick + earlier
         could_kw = self._could_kw(now)[at, rows]
@@ -94,7 +98,7 @@ class Spills:
         title = scenario.zones[scenario.devices.zone[rows[0]]], scenario.devices.name[whole_group[0]]
         who = "it has" if group >= 0 else "its standby curves have"
         detail = f"for 30 s {who} curtailed sun that no bus needed curtailed, now {share:.0%} of it"
-        self._tally.add(Breach("needless curtailment", tick / TICKS_PER_S, detail, *title))
+        self._tally.add(Breach(_RULE, tick / TICKS_PER_S, detail, *title))
         return tick
 
     def _could_kw(self, stretch: Stretch) -> Array:
@@ -137,7 +141,10 @@ class Spills:
             reached = supply == supply[sites[rows[0]]]
             reached |= abs(v_pu - stretch.voltages.solved_pu[at]) >= _REACHED_PU
             v_pu = self._at_rest_pu(stretch, at, point, v_pu)
-            if self._helped(stretch, at, point, v_pu, rows)[reached].any():
+            if (helped := self._helped(stretch, at, point, v_pu, rows) & reached).any():
+                spilled_kw = point.kw - block.p_kw[at]
+                if _for_other_branches_kw(plant, spilled_kw, helped) > SPILLED_SHARE * could_kw[rows].sum():
+                    return True
                 continue
             # Islands that hold their buses near the edge together could each be spared alone, and cannot know it.
             nearest = stretch.groups.nearest if stretch.groups.member[rows].any() else plant.nearest
@@ -175,6 +182,20 @@ class Spills:
         if helped.any():
             helped &= self._upstream.held(stretch, at, rows, uncurtailed, stretch.commanded_steppers[at]).side != side
         return helped
+
+
+def _for_other_branches_kw(plant: Plant, spilled_kw: Array, helped: Array) -> float:
+    """The most that one branch spills for buses that lie elsewhere, and that it hardly moves."""
+    parent, sites = plant.scenario.buses.parent, plant.scenario.devices.bus
+    on_their_way = with_paths(parent, helped.copy())
+    branch = tops(np.where(on_their_way[parent], -1, parent))[sites]
+    branch_kw = np.bincount(branch, spilled_kw * ~on_their_way[sites], len(parent))
+    most_kw = branch_kw.max()
+    own_kw = spilled_kw * (branch == branch_kw.argmax())
+    both_kw = np.array([own_kw, spilled_kw - own_kw])
+    own_pu, others_pu = abs(plant.network.response(both_kw, 0 * both_kw)[:, helped]).max(axis=1)
+    is_feeble = own_pu * both_kw[1].sum() < _FEEBLE * others_pu * most_kw
+    return float(most_kw) if is_feeble and own_pu < _REACHED_PU else 0.0
 
 
 @inlined

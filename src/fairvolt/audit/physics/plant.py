@@ -154,10 +154,10 @@ class Plant:
         self.dead, self.off_grid = wires.dead, wires.off_grid
         self._had_outage = (wires.dead | restored)[self.scenario.devices.bus]
 
-    def note_enrollments(self, block: Block) -> None:
+    def note_enrollments(self, block: Block, at: int = 0) -> None:
         """An inverter with curves of its own goes back to them when it is retired, and so stays on the grid."""
         if self.has_own_curves:
-            stays = self.has_own_curve & (block.enrolled[0] | (block.version[0] > 0))
+            stays = self.has_own_curve & (block.enrolled[at] | (block.version[at] > 0))
             self._always_connected[:] = ~self.scenario.devices.takes_part | stays
 
     def on_own_settings(self, block: Block) -> Array:

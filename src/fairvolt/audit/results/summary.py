@@ -218,8 +218,13 @@ def _qualify(summary: Summary, has_radio: bool) -> None:
             fairness["state"] = "excused"
 
 
+def _silent_share(counts: Counter[str]) -> float:
+    """Silence excuses nothing while fairness is not due, so those ticks are in neither count."""
+    return counts["silent_while_due"] / max(counts["acting_while_due"], 1)
+
+
 def _silence(findings: Sequence[Findings], counts: Counter[str]) -> Tally:
-    tally, share = Tally(), counts["silent"] / max(counts["acting"], 1)
+    tally, share = Tally(), _silent_share(counts)
     # It is a share of the whole run, so part of one cannot break it.
     if share >= SILENT_SHARE_LIMIT and all(r.reference_radio and r.ticks == r.expected_ticks for r in findings):
         detail = f"{share:.3%} of the device-ticks with a ratio were excused for silence; the limit is 0.1%"
@@ -287,7 +292,7 @@ def _fairness(findings: Sequence[Findings], counts: Counter[str]) -> Summary:
         "excused": {
             "conflict_group_ticks": counts["conflict_group_ticks"],
             "device_ticks": counts["excused_device_ticks"],
-            "silent_share": counts["silent"] / max(counts["acting"], 1),
+            "silent_share": _silent_share(counts),
             "silent_share_at_any_time": counts["silent_at_any_time"] / max(counts["acting"], 1),
         },
         "battery_cycles": dict(zip(("least", "median", "most"), spread.round(7).tolist(), strict=True)),

@@ -44,6 +44,7 @@ class Futility:
 
     def __init__(self, plant: Plant) -> None:
         self._resting = Resting(plant)
+        self._known: dict[int, tuple[int, bool]] = {}  # by zone, with the first tick of the stretch that it holds for
 
     def verdict(self, case: Overdue, what_if: WhatIf) -> Verdict | None:
         """Headroom is still owed to a bus that it would bring in. Promise 6 judges the sun that is spent."""
@@ -63,6 +64,12 @@ class Futility:
         )
 
     def _would_be_futile(self, stretch: Stretch, unaided: Unaided, at: int, zone: int) -> bool:
+        """Worked out once a second, since it brings the taps to rest."""
+        if zone not in self._known or self._known[zone][0] != stretch.first_tick:
+            self._known[zone] = stretch.first_tick, self._is_futile_at_limit(stretch, unaided, at, zone)
+        return self._known[zone][1]
+
+    def _is_futile_at_limit(self, stretch: Stretch, unaided: Unaided, at: int, zone: int) -> bool:
         """Of the whole zone, or islands that each do little would all be excused."""
         plant = stretch.plant
         rows = np.flatnonzero((plant.scenario.devices.zone == zone) & stretch.block.enrolled[at] & ~plant.is_stepper)

@@ -75,7 +75,7 @@ def try_fleet(scenario: Scenario, rule: str, limits: Limits, most_loading: Array
 
 def uncontrolled_loads(scenario: Scenario) -> Loads | None:
     """Through the scenario's own weather."""
-    auditor = Auditor(scenario)
+    auditor = Auditor(scenario, for_figures_only=True)
     try:
         _run(scenario, "none", auditor.feed).run()
     except NoPowerFlow:
@@ -97,7 +97,8 @@ class _Watch:
         self.passed: Limit | None = None
         self.settling, self.settled = settling.Settling(scenario), False
         self._scenario, self._limits, self._most_loading = scenario, limits, most_loading
-        self._auditor, self._weather = Auditor(scenario, place(scenario, _HOSTS)), Weather(scenario)
+        self._auditor = Auditor(scenario, place(scenario, _HOSTS), for_figures_only=True)
+        self._weather = Weather(scenario)
         self._findings = self._auditor.findings()
         self._accounts = deque([self._findings.accounts], maxlen=settling.QUIET_S // settling.BLOCK_S + 1)
         self._worst_voltage: Instant | None = None
