@@ -28,10 +28,14 @@ def test_they_go_on_in_new_epochs_while_a_few_are_dead(hosts, dead, epoch, tmp_p
     assert Schedule(0, tmp_path, hosts=hosts).restart_without(dead) == [{epoch}] * (hosts - len(dead))
 
 
-@pytest.mark.xfail(strict=True, raises=StillWaiting, reason="the dead may have witnessed a successor's change")
 @pytest.mark.parametrize(("hosts", "dead"), HALF_DEAD)
-def test_and_while_about_half_are(hosts, dead, tmp_path):
-    if (epochs := Schedule(0, tmp_path, hosts=hosts).restart_without(dead)) == [set()] * (hosts - len(dead)):
+def test_and_in_their_own_while_about_half_are(hosts, dead, tmp_path):
+    assert Schedule(0, tmp_path, hosts=hosts).restart_without(dead) == [{1}] * (hosts - len(dead))
+
+
+@pytest.mark.xfail(strict=True, raises=StillWaiting, reason="its data may be a backup from before a successor's change")
+def test_and_if_its_machine_has_booted_too(tmp_path):
+    if (epochs := Schedule(0, tmp_path, hosts=4).restart_without([0, 2], boots=True)) == [set(), set()]:
         raise StillWaiting
     assert all(epochs)
 

@@ -101,7 +101,7 @@ class GridMachine(Machine):
     def __init__(self, world):
         super().__init__(world, GRID)
         scenario, self.waited_ticks = world.scenario, 0
-        self.state = InverterState(self.data)
+        self.state = InverterState(self.data, world.folder / "note")
         self.part = Part(scenario, world.placed, [0], world.see_block, self.state.first_tick)
         holders = holders_of(self.part, Placement.ring(len(world.disks)))
         ids = range(len(scenario.devices), FIRST_ID_ELSEWHERE)
@@ -394,7 +394,7 @@ class Schedule:
             self._settle()
             return set(frozen.node.fenced.tolist())
 
-    def restart_without(self, dead, restarting=(), frozen=(), fault="crash"):
+    def restart_without(self, dead, restarting=(), frozen=(), fault="crash", boots=False):
         """The `dead` never return. Returns the epochs on each other host, a while after the grid process's start."""
         with self._started():
             for host in dead:
@@ -407,6 +407,8 @@ class Schedule:
                 self._crash(number, 30)
             self._spoil(GRID, fault, [])
             self.forgetting = fault != "crash"
+            if boots:
+                (self.folder / "note").unlink()
             self._wait(30)
             self.machines |= asleep
             self._wait(3 * WAIT_TICKS)

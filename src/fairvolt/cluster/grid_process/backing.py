@@ -36,7 +36,7 @@ class Backing:
     def __init__(self, ledger: Ledger, hosts: Sequence[int], send: Send) -> None:
         """Any host may keep a copy, but only those of `hosts` count."""
         self.given_up: set[int] = set()  # no lookup waits for these
-        self.gives_up = False  # now or in a moment, so hosts must ask before each device's first change
+        self.gives_up = False  # or goes on without a quorum, so hosts must ask before each device's first change
         self.reservation = Reservation()
         self.in_force = len(ledger)  # how many of its lines the simulator runs
         self.settled = not hosts

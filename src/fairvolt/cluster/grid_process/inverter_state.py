@@ -1,14 +1,15 @@
 """Steps a part of the grid so that no restart takes back a tick, an epoch or a version that a host has seen."""
 
+import secrets
 import sys
 from collections.abc import Callable, Collection, Iterator, Mapping
-from functools import partial
 from pathlib import Path
 
 import numpy as np
 
 from fairvolt.cluster.grid_process.backing import Backing, Send
 from fairvolt.cluster.grid_process.holders import Holders, next_holders
+from fairvolt.cluster.grid_process.last_save import LastSave
 from fairvolt.cluster.grid_process.own_data import OwnData
 from fairvolt.cluster.grid_process.part import Part
 from fairvolt.cluster.grid_process.recollection import Recollection, first_tick_after, whole_second_from
@@ -27,6 +28,7 @@ from fairvolt.wire.recall import COUNTED
 # In the saved memory.
 _HAS_LEDGER, _CAUGHT_UP_TICK, _DOUBTED, _STRAYS = "has_ledger", "caught_up_tick", "doubted", "strays"
 _IS_BLANK, _PROVISIONAL, _IS_LAST = "is_blank", "provisional", "is_last"
+_SAVE_ID = "save_id"  # 0 if it may lack a change
 
 
 def _changed_while_provisional(memory: Memory) -> frozenset[int]:
@@ -35,8 +37,9 @@ def _changed_while_provisional(memory: Memory) -> frozenset[int]:
 
 
 class InverterState:
-    def __init__(self, data: Path) -> None:
-        self._path = data / nameplates.FILE_NAME
+    def __init__(self, data: Path, note: Path | None = None) -> None:
+        """`note` is where its machine keeps the `LastSave`."""
+        self._path, self._last_save = data / nameplates.FILE_NAME, LastSave(note)
         self.shelved_ticks: Callable[[], int] = lambda: 0  # of the last record, if this start begins a new one
         self.found = found = nameplates.recover(self._path)
         self.first_tick = self.tick = first_tick_after(found)  # `tick` is the next one
@@ -66,6 +69,7 @@ class InverterState:
         """The part begins at `first_tick`, and has its installed devices."""
         self._part, self._backing, self._send, self._next_holders = part, backing, send, next_holders(holders)
         own = OwnData(0, sys.maxsize, recorded_ticks)
+        is_last = self._last_save.start_on(int(self.found.memory.get(_SAVE_ID, 0)) if self.found else 0)
         if found := self.found:
             part.restore(rearranged(found, part.state(0)))
             part.go_on_from(found)
@@ -75,7 +79,7 @@ class InverterState:
             caught_up_tick = int(found.memory.get(_CAUGHT_UP_TICK, 0))
             changed = _changed_while_provisional(found.memory)
             provisional = changed.union(map(int, found.memory.get(_PROVISIONAL, ()))).intersection(holders)
-            own = OwnData(found.tick, caught_up_tick, recorded_ticks, doubted | changed, is_blank, provisional)
+            own = OwnData(found.tick, caught_up_tick, recorded_ticks, doubted | changed, is_blank, provisional, is_last)
         part.wait_for_disk()
         self._go_on_after(whole_second_from(recorded_ticks if found else recorded_ticks or self.shelved_ticks()))
         if found and found.tick + 1 < recorded_ticks == self.tick and not self._is_old:
@@ -84,7 +88,7 @@ class InverterState:
         self._offered = part.urgent_state
         self._taken = part.state(self.tick - 1)
         self.recollection.witnesses.take_saved(self._taken.nameplates)
-        self._saver = Saver(partial(nameplates.save, self._path), self._taken, log_failure)
+        self._saver = Saver(self._write, self._taken, log_failure)
 
     def catch_up(self, added: Mapping[int, bool]) -> None:
         """Between any two ticks, and before the first. It may skip some. See `Recollection.catch_up`."""
@@ -167,5 +171,10 @@ class InverterState:
         state.memory[_IS_BLANK] = np.array(self.recollection.stays_blank)
         state.memory[_PROVISIONAL] = np.array(sorted(self.recollection.provisional), np.int64)
         state.memory[_IS_LAST] = np.array(is_last)
+        state.memory[_SAVE_ID] = np.array((secrets.randbits(62) + 1) * self.recollection.knows_every_successor)
         state.memory.update(self._part.motion())
         self._saver.offer(state)
+
+    def _write(self, state: nameplates.Saved) -> None:
+        with self._last_save.noting(int(state.memory.get(_SAVE_ID, 0))):
+            nameplates.save(self._path, state)

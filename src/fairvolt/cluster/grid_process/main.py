@@ -22,6 +22,7 @@ from fairvolt.cluster.grid_process.feed import Feed
 from fairvolt.cluster.grid_process.holders import holders_of, keepers_of
 from fairvolt.cluster.grid_process.install import Company, InstallApi
 from fairvolt.cluster.grid_process.inverter_state import InverterState
+from fairvolt.cluster.grid_process.last_save import note_path
 from fairvolt.cluster.grid_process.names import NAME, OtherCells
 from fairvolt.cluster.grid_process.order_notes import note_order
 from fairvolt.cluster.grid_process.pace import PACE, Pace
@@ -115,6 +116,7 @@ class GridProcess:
         addresses = folder.addresses()
         name, port = addresses.grids[index]
         self._folder, self._index, self._out = folder, index, out
+        self._note = None if "launched" in plan else note_path(plan["cluster"], index)
         self._numbers = [number for number, grid in enumerate(plan["region_grids"]) if grid == index]
         others = {grid_number(other): address for other, address in enumerate(addresses.grids) if other != index}
         self._others = list(others)
@@ -185,7 +187,7 @@ class GridProcess:
         regions, placement, host = whole_fleet(folder)
         self._scenario = scenario = regions.scenario
         asked_bytes = asked_budget(out, plan["cluster"], scenario, *self._record_options)
-        self._state = state = InverterState(data)
+        self._state = state = InverterState(data, self._note)
         self._part = part = Part(
             scenario, host, self._numbers, lambda *sunk: self._blocks.append(sunk), self._tick, regions
         )
@@ -305,6 +307,8 @@ class GridProcess:
             self._has_run_its_course = self._tick >= self._scenario.ticks
             self._part.close()
             self._record_blocks()
+        if self._note and self._has_run_its_course:
+            self._note.unlink(missing_ok=True)
         has_ended = self._tick >= self._scenario.ticks or (self._scenario.is_endless and stop.asked)
         if (whole := has_ended and self._recorder.returncode == 0) and not self._budget:
             close_record(self._out, self._index, self._tick, wall_s)
@@ -362,7 +366,8 @@ class GridProcess:
             answered_s = math.inf if silent else min(answered_s, turn_ends_s)
             ready = not silent and (self._recollection.has_reserved or turn_ends_s >= answered_s + _GRACE_S)
             # Nobody commands meanwhile, so a restart does not wait for hosts that it can do without.
-            if wait_s is None and silent and self._tick and self._recollection.knows_epochs:
+            may_go_on = self._recollection.knows_epochs or self._recollection.lets_hosts_run_on
+            if wait_s is None and silent and self._tick and may_go_on:
                 until_s = min(until_s, turn_ends_s + _GRACE_S)
             overdue = turn_ends_s >= until_s
             # Nor for another grid process. One that runs has told its beat by then, and a later one takes this beat.

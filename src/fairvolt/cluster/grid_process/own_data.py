@@ -15,6 +15,7 @@ class OwnData:
     doubted: frozenset[int] = frozenset()  # hosts of which it may lack a change that no tally shows
     is_blank: bool = False  # it has lost installations, or was lost itself and no run since has learned whom to doubt
     provisional: frozenset[int] = frozenset()  # hosts that went on only because others were given up
+    is_last_save: bool = False  # as its machine knows for certain. It lacks nothing that was ever acknowledged
 
     def is_confirmed_by(self, seen_tick: int, reached_tick: int) -> bool:
         """By a host that ran on, and whose last measurement was that. Some host has seen `reached_tick`."""

@@ -6,6 +6,7 @@ copies of their records, unless the witnesses show that no change is missing.
 
 This is the read phase of a quorum register, as in Paxos. Giving up hosts does not shrink its quorum. A host that goes
 on without one is provisional: it commands but begins no change, so nothing hides or replaces what the others may hold.
+So is a host that has run on, while the process waits for a quorum on data that is known to be its last save.
 """
 
 import math
@@ -71,7 +72,7 @@ class Recollection:
         self._holders, self._own = holders, own
         self._to_give_up, self._given_up = set(given_up), set[int]()
         self._has_begun = self._is_due = self._has_upgraded = False
-        backing.holders_by_id, backing.gives_up = None, bool(given_up)
+        backing.holders_by_id, backing.gives_up = None, bool(given_up) or own.is_last_save
         self._everyone = {*holders, *keepers_of(holders)}
         self._former = set(former)
         self._new_hosts: set[int] = set()  # have yet to say that this placement is still in force
@@ -98,6 +99,7 @@ class Recollection:
         self._since_tick = np.full(len(part), _UNDECIDED)
         self._epochs = np.zeros(len(part), np.int64)
         self._seen_epochs = np.full(len(part), -1)  # by a host that is believed. They were reserved then
+        self._run_on_epochs = np.full(len(part), -1)  # the same, while it commands undecided
 
     @property
     def silent(self) -> list[int]:
@@ -111,6 +113,15 @@ class Recollection:
     def has_a_quorum(self) -> bool:
         """Which shows that this placement is still in force."""
         return self._has_quorum_told and not self._new_hosts
+
+    @property
+    def knows_every_successor(self) -> bool:
+        """Of any host, that has had a change acknowledged."""
+        return self._own.is_last_save or (self.has_a_quorum and self.knows_epochs)
+
+    @property
+    def lets_hosts_run_on(self) -> bool:
+        return bool((self._run_on_epochs >= 0).any())
 
     @property
     def doubted(self) -> list[int]:
@@ -192,7 +203,7 @@ class Recollection:
             if not (own["cmd_kw"].any() or own["cmd_kvar"][own["position"] < ON_STANDBY].any()):
                 self._stopping.remove(host)
                 self._is_due = True
-        return (self._since_tick <= saved_tick) & self._is_reserved
+        return ((self._since_tick <= saved_tick) & self._is_reserved) | (self._epochs == self._run_on_epochs)
 
     def ask(self) -> None:
         """Once a tick."""
@@ -254,6 +265,8 @@ class Recollection:
         is_due, self._is_due = self._is_due or grown, False
         if told or is_due:
             self._decide(told)
+            if self._own.is_last_save:
+                self._let_run_on()
         if self._reservation.has_news or is_due:
             self._reservation.has_news = False
             remaining = self._everyone - self._given_up or self._everyone - self._lacking
@@ -272,9 +285,10 @@ class Recollection:
 
     def _say_who_is_awaited(self) -> None:
         waiting = (self._since_tick == _UNDECIDED) | ~self._is_reserved | (not self._has_begun)
+        is_unmeasured = waiting & (self._epochs != self._run_on_epochs)
         all_awaited: dict[Wait, set[int]] = {}
         for host in self._holders.keys() - self._lacking if waiting.any() else self.provisional:
-            wait, awaited = self._wait_of(host, waiting[self._part.host_rows[host]].any())
+            wait, awaited = self._wait_of(host, is_unmeasured[self._part.host_rows[host]].any())
             if awaited:
                 self._send(host, Kind.AWAITED, wait, np.array(sorted(awaited)[:_MOST_NAMED], AWAITED))
                 all_awaited.setdefault(wait, set()).update(awaited)
@@ -289,7 +303,8 @@ class Recollection:
         if self._new_hosts:
             return Wait.FOR_A_LOST_CHANGE, self._new_hosts
         if not is_unmeasured:
-            return Wait.TO_TAKE_CHANGES, self._lacking if host in self.provisional else set()
+            is_barred = host in self.provisional or not self._has_gone_on(host)
+            return Wait.TO_TAKE_CHANGES, self._lacking if is_barred else set()
         if self._may_hide_a_change:
             return Wait.FOR_A_LOST_CHANGE, self._lacking
         if not len(self._undecided(host)):
@@ -334,6 +349,7 @@ class Recollection:
         at = np.flatnonzero(is_new) - np.arange(is_new.sum())
         self._ids, self._since_tick = self._part.ids, np.insert(self._since_tick, at, _UNDECIDED)
         self._epochs, self._seen_epochs = np.insert(self._epochs, at, 0), np.insert(self._seen_epochs, at, -1)
+        self._run_on_epochs = np.insert(self._run_on_epochs, at, -1)
 
     def _ran_in_whole(self, host: int) -> bool:
         """By its own word, it last measured all its devices at once, and had their records. So none was waiting."""
@@ -349,7 +365,7 @@ class Recollection:
         return host in self._holders and len(self._undecided(host)) < len(self._part.host_rows[host])
 
     def _may_be_provisional(self, host: int) -> bool:
-        return bool(self._to_give_up) and (host in self.provisional or not self._has_gone_on(host))
+        return self._backing.gives_up and (host in self.provisional or not self._has_gone_on(host))
 
     def _unheard_holders(self, host: int) -> int:
         """How many might have a change that it lacks, given up or not."""
@@ -384,6 +400,7 @@ class Recollection:
         # Their epochs and their own word are from a run that may have lacked a change.
         disbelieved = short | (self.provisional & doubted)
         self._gone_back |= disbelieved
+        self._stopping |= {host for host in disbelieved if self._run_on_epochs[self._part.host_rows[host]].max() >= 0}
         hosts = [host for host in self._holders.keys() - self._lacking - self._stopping if self.knows_epochs]
         # No sooner, or the witnesses could not vouch for a host that is decided in part.
         for host in hosts if self._new else ():
@@ -429,6 +446,27 @@ class Recollection:
         self.has_taken_copies |= any(map(len, taken))
         self._reservation.stay_ahead_of(int(self._part.state(0).nameplates["epoch"].max()))
 
+    def _let_run_on(self) -> None:
+        """A host that was measured to the end, in epochs that the last save still has, was never replaced.
+
+        It goes on in those until it is decided. They were reserved, and it is granted no other.
+        """
+        has_run_on, self._run_on_epochs = self._run_on_epochs >= 0, np.full(len(self._ids), -1)
+        is_open = (self._since_tick == _UNDECIDED) & ~self._part.lacks_first_command()
+        in_doubt = self._doubts | self._gone_back | self._stopping | self.provisional
+        all_wait = self._is_blank or self._is_handing_over or self._new_hosts
+        for host in () if all_wait else self._holders.keys() - self._lacking - in_doubt:
+            rows, seen = self._seen_by(host, (own := self._part.host_rows[host])[is_open[own]])
+            goes_on = has_run_on[rows] | (seen["tick"] + _MOST_MISSED_TICKS >= max(self._own.tick, self.reached_tick))
+            self._run_on_epochs[rows[goes_on]] = seen["epoch"][goes_on]
+        self._backing.gives_up = bool(self._to_give_up) or self.lets_hosts_run_on or not self.knows_epochs
+
+    def _seen_by(self, host: int, rows: Array) -> tuple[Array, Array]:
+        """Those that it has measured since its own start, with what it last saw of each."""
+        seen = self._from(host, Source.SEEN)
+        _, ours, theirs = np.intersect1d(self._ids[rows], seen["device"], return_indices=True)
+        return rows[ours], seen[theirs]
+
     def _forget_erasable_copies(self) -> None:
         """A device's next change erases its dropped proposals. Decided again, it must not be given one of those."""
         running = self._ids[self._since_tick != _UNDECIDED]
@@ -446,9 +484,7 @@ class Recollection:
         Data from the end of the last run would show a successor. But a backup from when this host was cut off looks the
         same, and any silent holder may have that successor's proposal, which this host's changes must outrank.
         """
-        rows, seen = self._undecided(host), self._from(host, Source.SEEN)
-        _, ours, theirs = np.intersect1d(self._ids[rows], seen["device"], return_indices=True)
-        rows, seen = rows[ours], seen[theirs]
+        rows, seen = self._seen_by(host, self._undecided(host))
         later, tick = later[np.isin(later["device"], seen["device"])], int(seen["tick"].max(initial=0))
         has_successor = (later["epoch"] > seen["epoch"][seen["device"].searchsorted(later["device"])]).any()
         if has_successor or tick + _MOST_MISSED_TICKS < self.reached_tick:

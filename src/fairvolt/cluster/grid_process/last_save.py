@@ -1,0 +1,65 @@
+"""Tells a grid process's own last save from a backup, which no file beside it can do.
+
+A note names that save. It lies outside the data, and counts only until the machine boots, so no restore brings it back.
+benchmarks/models/running_on.m; journal/decisions/running-on.md
+"""
+
+import os
+import tempfile
+from collections.abc import Iterator
+from contextlib import contextmanager, suppress
+from pathlib import Path
+
+_BOOT_ID = Path("/proc/sys/kernel/random/boot_id")
+_NOTE_BYTES = 128
+
+
+def note_path(cluster: str, index: int) -> Path:
+    return Path(tempfile.gettempdir()) / f"fairvolt-{os.getuid()}-{cluster}-grid-{index}"
+
+
+class LastSave:
+    """Without a path, or where no note can be kept, it vouches for nothing."""
+
+    def __init__(self, path: Path | None) -> None:
+        self._path, self._boot, self._noted = path, b"", list[bytes]()
+        with suppress(OSError), self._opened() as note:
+            self._boot = _BOOT_ID.read_bytes().strip()
+            boot, *saves = os.read(note, _NOTE_BYTES).split() or [b""]
+            self._noted = saves if boot == self._boot else []
+
+    def start_on(self, save: int) -> bool:
+        """Whether it is the last. From now on no other is."""
+        self._write([b"%d" % save] if b"%d" % save in self._noted else [])
+        return bool(self._noted)
+
+    @contextmanager
+    def noting(self, save: int) -> Iterator[None]:
+        """Around a save, since a crash may leave either it or the last. One with the id 0 ends the note."""
+        new = [b"%d" % save] if save else []
+        self._write(new and [*self._noted[:1], *new])
+        yield
+        self._write(new)
+
+    def _write(self, saves: list[bytes]) -> None:
+        """A note that fell behind would vouch for a backup, so one that cannot be written must go."""
+        try:
+            with self._opened() as note:
+                os.write(note, b" ".join([self._boot, *saves]).ljust(_NOTE_BYTES))
+        except OSError:
+            if self._path and self._noted:
+                self._path.unlink(missing_ok=True)
+            saves = []
+        self._noted = saves
+
+    @contextmanager
+    def _opened(self) -> Iterator[int]:
+        if not self._path:
+            raise FileNotFoundError
+        note = os.open(self._path, os.O_RDWR | os.O_CREAT | os.O_NOFOLLOW, 0o600)
+        try:
+            if os.fstat(note).st_uid != os.getuid():  # its folder is open to every user
+                raise PermissionError
+            yield note
+        finally:
+            os.close(note)
