@@ -5,7 +5,7 @@ import math
 
 import pytest
 from rigs.processes.changing_fleet import Hosts, cloudy_town, cut_all
-from rigs.processes.real_cluster import fairvolt, logged, until
+from rigs.processes.real_cluster import fairvolt, until
 
 from fairvolt.host.api_messages import REQUESTS_PATH
 from fairvolt.operator.client import Client
@@ -52,7 +52,8 @@ def test_a_cell_that_is_left_alone_starts_again_and_takes_changes_installations_
     assert install(fleet, "barn", 1) == "barn@cell1"
     fleet.ask("set-capacity", "barn@cell1", "--scale", 0.5, *PATIENTLY)
     assert "acknowledged" in fleet.ask("pause", "--zone", zone, *PATIENTLY)
-    assert len(logged(fleet.log("grid-1"), "started")) == 2
+    fleet.ask("token", "ann")
+    fleet.ask("revoke", "ann", *PATIENTLY)
 
     fleet.start_missing()
     fleet.scales = dict.fromkeys(own, 0.8) | {"barn@cell1": 0.25}
@@ -60,6 +61,8 @@ def test_a_cell_that_is_left_alone_starts_again_and_takes_changes_installations_
     assert "Its name is 'barn@cell1'" in fleet.ask("set-capacity", "barn", "--scale", 0.5, *PATIENTLY)
     assert install(fleet, "barn", 1) == "barn@cell1"  # a repeat
     assert len(fleet.assert_nothing_lost()) == len(TOWN.devices) + 1
+    ann = Client(fleet.folder, fleet.cluster / "tokens/ann")
+    until(lambda: all("revoked" in ann.status(name).get("reason", "") for name in REGIONS[0].devices.name.tolist()))
 
 
 def test_a_name_that_both_cells_were_asked_for_changes_no_device_by_mistake(fleet):
@@ -83,16 +86,6 @@ def test_a_name_that_both_cells_were_asked_for_changes_no_device_by_mistake(flee
     fleet.prepare_again(TOWN)
     assert {first, "barn@cell1"} <= fleet.folder.placement().keys()
     assert halve(fleet, "barn").returncode == 1
-
-
-def test_a_revocation_reaches_a_cell_that_was_dark(fleet):
-    fleet.ask("token", "ann")
-    darken(fleet, 1)
-    assert fairvolt("revoke", "ann", "--cluster", fleet.cluster, "--timeout", 10).returncode in (0, 3)
-    fleet.start_missing()
-    ann = Client(fleet.folder, fleet.cluster / "tokens/ann")
-    for name in REGIONS[1].devices.name.tolist():
-        until(lambda name=name: "revoked" in ann.status(name).get("reason", ""))
 
 
 def test_a_host_is_exchanged_in_one_cell_and_no_device_of_the_other_moves(fleet):

@@ -1,13 +1,18 @@
 """Hosts that have run on command through a restart of their grid process, with no quorum, but only on its last save."""
 
 import random
+from functools import partial
 
 import pytest
 from rigs.drills.grid_schedules import GRID, WAIT_TICKS, Schedule
+from rigs.processes.changing_fleet import Hosts, cloudy_town, cut_all
+from rigs.processes.real_cluster import logged, until
 
 from fairvolt.cluster.grid_process import last_save
 from fairvolt.cluster.grid_process.last_save import LastSave
 from fairvolt.control.registry.records import Request
+from fairvolt.operator.client import Client
+from fairvolt.wire.folder import ClusterFolder
 
 FOR_GOOD = 10**6
 
@@ -76,6 +81,23 @@ def test_no_change_is_lost_whatever_befalls_them_meanwhile(seed, tmp_path):
         world.back_at = dict.fromkeys(world.back_at, 0)
         world._settle()
     assert has_run_on
+
+
+def test_on_real_processes_too(tmp_path):
+    with Hosts(tmp_path, cloudy_town(12)) as fleet:
+        cut_all(fleet, 0.8)
+        name, before = next(item for item in fleet.await_controllers().items() if item[1]["host"] == 0)
+        for process in ("host-1", "host-2", "grid-0"):
+            fleet.stop(process, kills=True)
+        fleet.run("grid-0")
+        started = until(lambda: logged(fleet.log("grid-0"), "started")[1:])[0]
+        status = partial(Client(ClusterFolder(fleet.cluster)).status, name)
+        after = until(lambda: (state := status()).get("epoch") and state["tick"] > started["first_tick"] + 20 and state)
+        assert (after["epoch"], after["version"]) == (before["epoch"], before["version"])
+        fleet.start_missing()
+        cut_all(fleet, 0.5)
+        fleet.scales = dict.fromkeys(fleet.scales, 0.4)
+        fleet.assert_nothing_lost()
 
 
 def saved(path, *saves):

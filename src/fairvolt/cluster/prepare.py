@@ -177,6 +177,7 @@ def _write_shares(
 ) -> None:
     placement = replace(Placement.of(fleet, host, plan["hosts"]), spare=frozenset(plan["spare"]))
     cells = Cells.in_plan(plan)
+    hosts_of_cell = [cell.hosts if len(cells) > 1 else () for cell in cells]
     on_air, mishaps, reports = radio_events(scenario, host), faults(scenario), switch_reports(scenario)
 
     def write(rows: Array) -> None:
@@ -190,7 +191,7 @@ def _write_shares(
             stage=(plan.get("edition", 0), plan.get("placement", 0)),
             host=index,
             fleet=own,
-            placement=replace(placement.take(rows), cell=cells.of_host(index).hosts),
+            placement=replace(placement.take(rows), cell=hosts_of_cell[cells.of_hosts[index]]),
             names=scenario.devices.name[rows].tolist(),
             grids=np.unique(grid[rows]).tolist(),
             radio=scenario.radio,

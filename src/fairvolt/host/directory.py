@@ -42,11 +42,11 @@ class Directory:
     @cached_property
     def hosts(self) -> dict[str, int]:
         """By name, as far as known."""
-        self._note_tags(hosts := self._table())
+        self._contested |= self._names.tagged_among(hosts := self._table())
         return hosts
 
     def learn(self, hosts: Mapping[str, int]) -> None:
-        self._note_tags(hosts)
+        self._contested |= self._names.tagged_among(hosts)
         self.hosts.update(hosts)
 
     def note_installed(self, asked_for: str, found: Found) -> None:
@@ -91,6 +91,3 @@ class Directory:
         found = [Found(answer["device"], answer["host"]) for code, answer in replies if code == HTTPStatus.OK]
         unsure = (answer for code, answer in replies if code not in (HTTPStatus.OK, HTTPStatus.NOT_FOUND))
         return found, next((str(answer.get("reason")) for answer in unsure), "")
-
-    def _note_tags(self, hosts: Mapping[str, int]) -> None:
-        self._contested.update(plain for name in hosts if (plain := self._names.plain(name)) != name)

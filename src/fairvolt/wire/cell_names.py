@@ -4,6 +4,7 @@ So no two devices ever have the same name, though two cells may have been asked 
 """
 
 import re
+from collections.abc import Iterable
 from typing import NamedTuple
 
 _TAGGED = re.compile(r"(.+)@cell(0|[1-9][0-9]{0,4})", re.DOTALL)
@@ -14,11 +15,15 @@ class CellNames(NamedTuple):
     own: int = 0
 
     def cell_in(self, name: str) -> int | None:
-        parts = _TAGGED.fullmatch(name) if self.cells > 1 and "@" in name else None
+        parts = _TAGGED.fullmatch(name) if self.cells > 1 else None
         return int(parts[2]) if parts and int(parts[2]) < self.cells else None
 
     def plain(self, name: str) -> str:
         return name if self.cell_in(name) is None else name.rpartition("@")[0]
+
+    def tagged_among(self, names: Iterable[str]) -> set[str]:
+        """The plain names of those that have a tag."""
+        return {plain for name in names if "@" in name and (plain := self.plain(name)) != name}
 
     def tagged(self, name: str) -> str:
         return f"{name}@cell{self.own}"

@@ -70,9 +70,9 @@ class InstallApi:
     ) -> None:
         """`ids` are for this process to give out. `taken` has the names in other parts of the scenario."""
         company = company or Company()
-        self._table, self._hosts, self._ids, self._log = scenario, hosts, ids, log
+        self._table, self._hosts, self._ids, self._log, self._taken = scenario, hosts, ids, log, taken
         self._cell_names = company.other_cells.names
-        self._taken = set(map(self._cell_names.plain, taken))
+        self._taken_with_a_tag = self._cell_names.tagged_among(taken)
         self.recorded: Sequence[Join] = ()  # by an earlier release, until they have been compared with the hosts'
         self._polled, self._mark_end = 0, math.inf
         self._buses = set(scenario.buses.name.tolist())
@@ -208,8 +208,9 @@ class InstallApi:
 
     def _store(self, described: Sequence[Description]) -> dict[str, Reply]:
         """Adds them to the ledger. For each that is then not there, it says why."""
-        obstacles = {each.name: _ELSEWHERE for each in described if each.name in self._taken}
-        obstacles |= {each.name: _TAGGED for each in described if self._cell_names.cell_in(each.name) is not None}
+        names = [each.name for each in described]
+        obstacles = {name: _TAGGED for name in names if self._cell_names.cell_in(name) is not None}
+        obstacles |= {name: _ELSEWHERE for name in names if name in self._taken or name in self._taken_with_a_tag}
         if not (described := [each for each in described if each.name not in obstacles]):
             return obstacles
         if doubt := self._doubt() or "too many installations wait" * (self._rounds.waiting >= _MOST_WAITING):

@@ -9,6 +9,7 @@ from collections.abc import Callable
 from dataclasses import dataclass
 from typing import NamedTuple, Self
 
+from fairvolt.control.registry.quorums import majority
 from fairvolt.control.registry.records import VERSIONS_PER_EPOCH
 from fairvolt.control.registry.replication import OwnerContext
 from fairvolt.control.registry.transport import Message, MessageType
@@ -19,7 +20,6 @@ from fairvolt.control.registry.witnesses import (
     epoch_of,
     is_from,
     is_unconfirmed,
-    majority,
     start_of,
     view_in,
 )

@@ -1,4 +1,4 @@
-"""How many of a cell's hosts must keep a word, and how many may then be silent when it is asked for again.
+"""How many of a cell's hosts, or of a box's witnesses, must keep a word, and how many may be silent when it is sought.
 
 One bad disk is allowed for, which a host may share with its grid process. benchmarks/models/giving_up.m
 """

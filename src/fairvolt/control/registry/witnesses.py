@@ -49,10 +49,6 @@ def view_in(answer: Message) -> View:
     return View.decode(answer.body[len(echo_in(answer)) :])
 
 
-def majority(witnesses: int) -> int:
-    return min(witnesses // 2 + 1, witnesses)
-
-
 def epoch_of(version: int) -> int:
     return version // VERSIONS_PER_EPOCH
 
