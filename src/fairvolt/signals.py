@@ -56,6 +56,7 @@ class Action(IntEnum):
     CURVE = 3
     CURVE_AND_NEUTRAL = 4  # also a SET of no kW and no kvar
     MARK = 5  # stores only the mark of the orders in force, which all of these but START carry
+    LET_GO = 6  # ends the command in force at once, so that the inverter's own curves go on from its set-point
 
 
 # The wires that a lease is meant for. A regulator ignores one for the others, whose steps would go the wrong way.

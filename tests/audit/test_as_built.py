@@ -4,13 +4,11 @@ from dataclasses import replace
 
 import numpy as np
 import pytest
-from known_faults import assert_kept, still_broken
+from known_faults import assert_kept
 from rigs.audits.runs import audit, broken, doctored, feeder, judge, play, state, steps
 
 import fairvolt
 from fairvolt.scenario.events import with_events
-
-GAP = "harm: pushed out of band", "harm: more time out of band"
 
 
 def sunny(source_pu, duration_s=45, wires=(), **inverters):
@@ -42,16 +40,8 @@ def test_neutral_commands_do_harm_where_own_curves_would_hold_the_band():
     assert broken(summary, "harm") == {"pushed out of band", "more time out of band"}
 
 
-@pytest.mark.parametrize(
-    ("change", "known"),
-    [
-        *((change, ()) for change in ("opt-out", "retire", "crash")),
-        pytest.param(
-            "pause", GAP, marks=still_broken("the vars end at once, and own curves take seconds to replace them")
-        ),
-    ],
-)
-def test_an_inverter_may_go_back_to_its_own_curves(noon, change, known):
+@pytest.mark.parametrize("change", ["opt-out", "retire", "crash", "pause"])
+def test_an_inverter_may_go_back_to_its_own_curves(noon, change):
     roof, zone = noon.devices.name[-1], noon.zones[noon.devices.zone[-1]]
     event = {
         "pause": {"kind": "order", "order": "pause", "zone": zone},
@@ -64,7 +54,7 @@ def test_an_inverter_may_go_back_to_its_own_curves(noon, change, known):
     rows = run.devices().query("device == @roof and t_s == 38")
     assert rows.q_kvar.item() < -0.01 and rows.p_kw.item() > 0
     assert run.summary["derated_kwh"] == 0
-    assert_kept(run.summary, *known, most=50)
+    assert_kept(run.summary)
 
 
 def test_a_pause_may_not_hold_it_at_neutral():

@@ -22,6 +22,7 @@ class _Followers(NamedTuple):
     ramp_step: Doubles
     lag_share: Doubles
     standby_ticks: Indices
+    was_on_own: Flags
     lagged_kvar: Doubles  # where its set-points so far take the output
 
 
@@ -35,7 +36,7 @@ class Standby:
         devices, count = scenario.devices, len(scenario.devices)
         lag_share = -np.expm1(-TICK_S / np.maximum(hardware.lag_s(scenario), 1e-9))
         ratings = devices.kva.astype(float), devices.ramp_kw_s * TICK_S, lag_share
-        self._followers = _Followers(*ratings, np.zeros(count, np.intp), np.zeros(count))
+        self._followers = _Followers(*ratings, np.zeros(count, np.intp), np.zeros(count, bool), np.zeros(count))
         mode_change_s = scenario.inverters.mode_change_s
         self._pace = 0.9 * TICK_S / mode_change_s if mode_change_s else np.inf  # of a change of mode
         self._seen_pu = np.ones(count, np.float32)
@@ -43,7 +44,8 @@ class Standby:
     @property
     def motion(self) -> Motion:
         own = self._followers
-        return {"standby_ticks": own.standby_ticks, "lagged_kvar": own.lagged_kvar, "seen_pu": self._seen_pu}
+        state = {name: getattr(own, name) for name in ("standby_ticks", "was_on_own", "lagged_kvar")}
+        return state | {"seen_pu": self._seen_pu}
 
     @property
     def seen_pu(self) -> Array:
@@ -79,7 +81,8 @@ def _follow(
 ) -> None:
     any_on_standby = False
     for row in range(len(scale)):
-        own.standby_ticks[row] = (own.standby_ticks[row] + 1) * held.on_standby[row]
+        same_curve, own.was_on_own[row] = own.was_on_own[row] == held.on_own_settings[row], held.on_own_settings[row]
+        own.standby_ticks[row] = (own.standby_ticks[row] * same_curve + 1) * held.on_standby[row]
         any_on_standby |= held.on_standby[row]
     for row in range(len(scale) if any_on_standby else 0):
         if not held.on_standby[row]:

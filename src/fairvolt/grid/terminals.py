@@ -18,7 +18,7 @@ _OLDEST_TICKS = 255  # that an age shows
 _RISING = (("epoch", "start"), ("version", "scale", "enrolled"))  # each number, and what goes with it
 _OF_THE_COMMAND = ("set_point", "leased", "position", "epoch", "cited_tick", "on_standby", "on_own_settings")
 _SET, _START, _CURVE, _CURVE_AND_NEUTRAL = map(int, (Action.SET, Action.START, Action.CURVE, Action.CURVE_AND_NEUTRAL))
-_MARK = int(Action.MARK)
+_MARK, _LET_GO = int(Action.MARK), int(Action.LET_GO)
 
 REFUSALS = ("start", "fenced", "reordered", "stale", "outdated", "malformed", "out_of_range", "too_soon")
 _NOT_NEXT, _FENCED, _REORDERED, _STALE, _OUTDATED, _MALFORMED, OUT_OF_RANGE, TOO_SOON = range(len(REFUSALS))
@@ -172,7 +172,7 @@ def _accept(
         elif action == _START:
             refusals[_NOT_NEXT] += 1
         refusal, kw, kvar = _refusal(plates, held, row, command, now_tick), command["kw"], command["kvar"]
-        if refusal == _ACCEPTED and action in (_SET, _CURVE, _CURVE_AND_NEUTRAL, _MARK):
+        if refusal == _ACCEPTED and action in (_SET, _CURVE, _CURVE_AND_NEUTRAL, _MARK, _LET_GO):
             carried = command["leased"] + 256 * np.uint8(command["position"])  # as `signals.carried_marks`
             commits += mark[row] != carried
             mark[row] = carried
@@ -181,6 +181,9 @@ def _accept(
                 commits += curve[row] != _carried_curve(kw, kvar)
                 curve[row] = _carried_curve(kw, kvar)
             kw = kvar = np.float32(0)
+        if action == _LET_GO and refusal == _ACCEPTED:
+            held.cited_tick[row] = min(held.cited_tick[row], now_tick - COMMAND_LIFE_TICKS)
+            held.echoed_since_tick[row] = now_tick + 1  # or a command that is still under way would be taken
         if action not in (_SET, _CURVE_AND_NEUTRAL):
             continue
 

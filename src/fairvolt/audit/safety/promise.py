@@ -181,7 +181,7 @@ class Safety:
         self, stretch: Stretch, restarted: Array, command: Array, least: Array, most: Array, unit: str
     ) -> None:
         allowed = self._plant.step_kw * np.maximum(stretch.block.command_age_ticks, 1) + self._plant.rounding_kw
-        self._flag(
+        self._flag_commands(
             "ramp after restart",
             restarted & ((command < least - allowed) | (command > most + allowed)),
             stretch,

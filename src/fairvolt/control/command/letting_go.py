@@ -1,9 +1,10 @@
-"""A neutral command would hold an inverter's vars at 0 over its own curves. So an idle controller sends none."""
+"""A neutral command would hold an inverter's vars at 0 over its own curves. So an idle controller ends its own."""
 
 import numpy as np
 
 from fairvolt.control.inverter.device import Standing
 from fairvolt.control.orders.in_force import NO_CURVE
+from fairvolt.control.orders.wind_down import has_vars_to_unwind
 from fairvolt.signals import ON_STANDBY, TAKES_NO_CURVE, Action
 from fairvolt.units import Array
 
@@ -13,11 +14,17 @@ def is_on_own_settings(measured: Array, settings: Array) -> Array:
 
 
 def may_let_go(commands: Array, measured: Array, settings: Array, standing: Standing) -> Array:
-    """Its command has come down to neutral or has lapsed, and no change of its rating needs another."""
-    is_neutral = (measured["cmd_kw"] == 0) & (measured["cmd_kvar"] == 0)
-    has_ended = _has_only_own_curve(measured, settings) & (is_neutral | (measured["position"] >= ON_STANDBY))
+    """It has no vars to wind down, and no change of its rating needs a command."""
+    is_unwound = ~has_vars_to_unwind(measured, settings) | (measured["position"] >= ON_STANDBY)
     is_routine = standing.member & (standing.scale >= standing.inverter_scale) & (commands["action"] == Action.SET)
-    return has_ended & is_routine
+    return _has_only_own_curve(measured, settings) & is_unwound & is_routine
+
+
+def end_commands(commands: Array, measured: Array, settings: Array, letting_go: Array) -> Array:
+    """In place. Returns the rows whose inverters still hold one: on its way to neutral, the voltage would rise."""
+    ending = letting_go & settings["has_own_curve"] & (measured["position"] < ON_STANDBY)
+    commands["action"][ending] = Action.LET_GO
+    return ending
 
 
 def _has_only_own_curve(measured: Array, settings: Array) -> Array:
