@@ -7,10 +7,14 @@ import pytest
 from known_faults import assert_kept, still_broken
 from rigs.runs.zone_runs import play
 
+from fairvolt.commissioning.placement import place
 from fairvolt.commissioning.preflight.airtime import airtime
+from fairvolt.control.rules import DEFAULT_RULE
 from fairvolt.opendss.importer import FleetOrder, import_feeder
+from fairvolt.scenario.day import Day, with_day
 from fairvolt.scenario.earshot import with_channel
 from fairvolt.scenario.members import with_regulators
+from fairvolt.simulation.region_run import RegionRun, VirtualCluster
 
 IEEE_34 = "ieee34/ieee34Mod1.dss"
 
@@ -86,3 +90,12 @@ def test_members_of_the_ieee_8500_leave_room_on_the_air_beside_ieee_1547(shared)
     run = play(world, 60, [{"at_s": 30.7, "kind": "solar", "to": 1.0}], rule="ieee1547", every_ticks=10)
     load = run.summary["air_load_worst"]
     assert load < 0.6
+
+
+def test_the_taps_of_epri_j1_come_down_again_in_broken_cloud(shared):
+    world = with_day(public_feeder(shared, "epri-j1/Master_withPV.dss", 620, 155, 1), Day(11, 11.25))
+    grid = (region := RegionRun(world, VirtualCluster(world, DEFAULT_RULE, place(world, 3), 3), lambda _: None)).grid
+    region.run(3000)
+    wound = grid.steppers.copy()
+    region.run()
+    assert wound.max() >= 8 and grid.steppers.max() < wound.max()

@@ -26,6 +26,8 @@ _NEEDY_PU = 0.012  # this near the limit, a bus needs its zone
 _OWN_BAND_PU = 0.02  # of a usual control
 _LEAST_TAP_PU, _MOST_TAP_PU = 0.0025, 0.015
 _LOST_PU, _RECALL_S = 0.034, 120.0  # six usual taps, within this long of its bus needing the zone to absorb
+_STUCK, _STUCK_S = 0.6, 150.0  # taps that have not relieved such a ratio in this long never will
+_RATCHET_PU = 0.01  # two usual taps against it show that it is no steady need
 _LAST_AIM_PU = 0.047  # what is left of the guard where the taps would take the rest back
 _AMPLE_SHARE = 0.4  # of the ratio at which the guard is down to that: with less, a zone keeps all of it
 _LASTING_S = 60.0  # longer than a regulator's delay
@@ -59,6 +61,7 @@ class BesideOwnTaps(LaneState):
     _held_low: Flag
     _climbed_pu: F32
     _drift_pu: F32
+    _stuck_s: F32
     _recall_s: F32
     _was_fresh: Flag
     _yielding_ratio: BySide
@@ -101,9 +104,13 @@ class BesideOwnTaps(LaneState):
 
         outmatched = (self._overpowers | (self._can_wind & (reached < -1))) & (high_pu > EDGE_PU)
         lost = outmatched & (np.float64(strain_pu) > _LAST_AIM_PU)
-        lost |= self._can_wind & (self._count_climbs(voltage, reached) > _LOST_PU)
+        climbed_pu = self._count_climbs(voltage, reached)
+        lost |= self._can_wind & (climbed_pu > _LOST_PU)
         # Where standby curves would oppose wound-up taps after a crash, it stays fair while its vars hold the band.
         lost &= ~self._keeps_vars | (out_s > _FAILED_S) | (reached < -1)
+        # One ratio cannot keep several regulators inside their bands, so they ratchet up in turn, a few taps at a time.
+        self._stuck_s = clip(self._stuck_s + where(reached < -_STUCK, TICK_S, -TICK_S), 0, 2 * _STUCK_S)
+        lost |= self._can_wind & (self._stuck_s > _STUCK_S) & (climbed_pu > _RATCHET_PU)
         # It renews the mark while it may be pushing.
         hopeless = self._vars_backfire & (outmatched | (self._overpowers & (strain_pu > BAND_PU)))
         lost |= (self.given_up | hopeless) & (strain_pu > BAND_PU - _OWN_BAND_PU)
