@@ -12,12 +12,13 @@ from fairvolt.commissioning.alone import held_alone
 from fairvolt.commissioning.areas import wire_maps
 from fairvolt.commissioning.curves import commission_curves
 from fairvolt.commissioning.feeder_transfers import with_feeder_map
-from fairvolt.commissioning.holding import study_holding
+from fairvolt.commissioning.holding import LIGHT_LOAD, study_holding, study_spills
 from fairvolt.commissioning.mail import commission_mail
 from fairvolt.commissioning.mistakes import as_recorded, miscount_hops
 from fairvolt.commissioning.next_phase import commission_next_phases
 from fairvolt.commissioning.radio import survey_radio
 from fairvolt.commissioning.sections import commission_sections, guardians
+from fairvolt.commissioning.unboxed import unboxed_kvar
 from fairvolt.commissioning.wires import study_care, study_swings
 from fairvolt.control.sensing.reading import HIGH
 from fairvolt.control.settings import TIMING, Fleet, blank_settings, padded
@@ -82,5 +83,8 @@ def _study_wires(scenario: Scenario, network: Network, settings: Array) -> None:
     section = np.zeros(len(settings), int)
     if isinstance(network, UnbalancedNetwork) and len(network.circuit.regulators):
         section = network.ideal_regulators.holder()[scenario.devices.bus]
-    worst_bus = study_care(scenario, network, settings, responses, section, partial(guardians, scenario))
+    curves_kvar = unboxed_kvar(scenario, network, unloaded + LIGHT_LOAD * (loaded - unloaded) + rise, section)
+    curves_pu = network.response(0 * curves_kvar, curves_kvar)
+    worst_bus = study_care(scenario, network, settings, responses, section, partial(guardians, scenario), curves_pu)
+    study_spills(scenario, network, settings, responses, worst_bus[:, HIGH], curves_kvar)
     settings["held_alone"] = held_alone(scenario, network, settings["behind_regulator"], worst_bus[:, HIGH])

@@ -4,6 +4,8 @@ from copy import copy
 
 import numpy as np
 
+from fairvolt.commissioning.sections import guardians
+from fairvolt.commissioning.wires import Responses
 from fairvolt.control.sensing.reading import HIGH
 from fairvolt.grid.hardware import takes_curve
 from fairvolt.grid.network import Network
@@ -13,7 +15,9 @@ from fairvolt.units import KVAR_SHARE, RATIO_LIMIT, SOLAR, Array
 
 _HELD_PU = 0.005  # as the promises define "held upstream"
 _DOUBT_PU = 0.002
-_LIGHT_LOAD, _FULL_LOAD = 0.25, 1.0
+LIGHT_LOAD, _FULL_LOAD = 0.25, 1.0
+_HIGHEST_SHARE = 0.05  # of its customers, if fewer would be out of band
+_WEAK_PU = 0.03  # a zone's swing that is not much more than a regulator's band
 _WOUND_PU = 0.1  # half of a usual regulator's range
 _WORTH_A_FIGHT = 0.3  # of the zone's largest swing: a lasting swing this large is worth the taps that it sets off
 
@@ -38,7 +42,7 @@ def study_holding(scenario: Scenario, network: Network, settings: Array, kw: Arr
     # The least strain that the zone can give it without taps that take the gain back, or only by a fight worth having.
     nothing, every_bus = np.zeros(len(devices)), np.ones(len(scenario.buses))
     rise_pu = network.at_devices(network.held_response(devices.sun_kw(1.0), nothing))
-    for side, (way, load, segment) in enumerate(((-1, _FULL_LOAD, 2), (1, _LIGHT_LOAD, 1))):
+    for side, (way, load, segment) in enumerate(((-1, _FULL_LOAD, 2), (1, LIGHT_LOAD, 1))):
         rest = network.at_set_points(nothing, nothing, load * every_bus, scenario.source_pu * every_bus)
         worth = np.maximum(lasting_pu[segment], 0) / (_WORTH_A_FIGHT * settings["zone_swing_pu"])
         strain_pu = way * (network.at_devices(rest.v_pu) - 1) - band_pu / 2 + _DOUBT_PU - worth * lasting_pu[segment]
@@ -49,6 +53,34 @@ def study_holding(scenario: Scenario, network: Network, settings: Array, kw: Arr
             settings["most_absorbed"][behind & (top_pu < scenario.band_pu[1])] = RATIO_LIMIT
         terms = np.c_[strain_pu, way * rise_pu * (devices.kind == SOLAR)]
         settings["held_strain_pu"][:, side] = terms * (behind & (worth < 1))[:, None]
+
+
+def study_spills(
+    scenario: Scenario, network: Network, settings: Array, responses: Responses, worst: Array, unboxed_kvar: Array
+) -> None:
+    """Fills in `lasting_spill_pu` and `needs_taps`. `worst` is the highest bus in each device's care."""
+    if not (isinstance(network, UnbalancedNetwork) and settings["behind_regulator"].any()):
+        return
+    devices, every_bus, (kw, kvar) = scenario.devices, np.ones(len(scenario.buses)), responses[:2]
+    dark_pu = network.at_set_points(0 * kw[0], 0 * kw[0], LIGHT_LOAD * every_bus, scenario.source_pu * every_bus).v_pu
+    noon_pu = dark_pu + network.held_response(devices.sun_kw(1.0) - kw[1], unboxed_kvar - kvar[1])
+    noon_pu += network.held_band_pu() / 2
+    nearest, is_held = guardians(scenario, settings["enrolled"]), network.held_band_pu() > 0
+    for inside in devices.zone == np.unique(devices.zone)[:, None]:
+        # Above the regulators, a bus is owed a spill unless the vars and the spill together cannot move it.
+        spill_pu, headroom_pu = network.held_response(kw[:2] * inside, kvar[:2] * inside)
+        lowered_pu = spill_pu + headroom_pu * ~is_held
+        if len(customers := np.flatnonzero(scenario.buses.watched & is_held & inside[nearest] & (nearest >= 0))):
+            # A few boxes can lower their own homes while all others stay out, so the middle one of those counts.
+            high_pu = np.quantile(noon_pu[customers], 1 - _HIGHEST_SHARE)
+            highest = customers[noon_pu[customers] >= min(high_pu, scenario.band_pu[1])]
+            lowered_pu[is_held] = lowered_pu[is_held].clip(max=np.median(spill_pu[highest]))
+            # To be neutral is to do what no control does only if its inverters have no curves of their own.
+            is_weak = (settings["zone_swing_pu"] < _WEAK_PU) & ~settings["has_own_curve"][inside].any()
+            settings["needs_taps"][inside] = is_weak[inside] & (high_pu > scenario.band_pu[1])
+        own_pu = network.at_devices(lowered_pu)
+        in_care_pu = np.where(worst == devices.bus, own_pu, lowered_pu[worst])
+        settings["lasting_spill_pu"][inside] = np.c_[own_pu, in_care_pu][inside]
 
 
 def _lowered_at_limit_pu(scenario: Scenario, network: UnbalancedNetwork, kw: Array, kvar: Array) -> Array:
@@ -63,7 +95,7 @@ def _lowered_at_limit_pu(scenario: Scenario, network: UnbalancedNetwork, kw: Arr
 def _vars_backfire(scenario: Scenario, network: UnbalancedNetwork) -> bool:
     """At a light noon, all the vars leave customers high, and wind the steppers up to where a crash is far worse."""
     devices, customers, every_bus = scenario.devices, scenario.buses.watched, np.ones(len(scenario.buses))
-    weather = _LIGHT_LOAD * every_bus, scenario.source_pu * every_bus
+    weather = LIGHT_LOAD * every_bus, scenario.source_pu * every_bus
     sun_kw = np.minimum(devices.sun_kw(1.0), devices.kva)
     kvar = np.minimum(KVAR_SHARE * devices.kva, devices.kvar_absorb)
     idle = network.at_rest(sun_kw, 0 * kvar, *weather)

@@ -59,6 +59,10 @@ def study_swings(scenario: Scenario, network: Network, settings: Array) -> Respo
     np.maximum.at(widest, devices.zone, settings["swing_pu"][:, 1:3].max(axis=1))
     settings["zone_swing_pu"] = widest[devices.zone]
 
+    # A swing is the slope at which a spill begins. A margin has to be right where the owners end it.
+    if (settings["most_spill"] < 1).any():
+        kw[0] *= settings["most_spill"]
+        segments = network.response(kw, kvar)
     nothing, every_bus = np.zeros(len(devices)), np.ones(len(scenario.buses))
     loaded = network.voltages(nothing, nothing, every_bus, scenario.source_pu * every_bus)
     unloaded = network.voltages(nothing, nothing, 0 * every_bus, scenario.source_pu * every_bus)
@@ -72,12 +76,16 @@ def study_care(
     responses: Responses,
     section: Array,
     guardians: Callable[[Array], Array],
+    curves_pu: Array | float = 0.0,
 ) -> Array:
-    """Fills in what each device knows of the buses and devices around it. Returns its worst bus on each side."""
+    """Fills in what each device knows of the buses and devices around it. Returns its worst bus on each side.
+
+    `curves_pu` is what inverters with no box do to a high voltage.
+    """
     kw, kvar, segments, unloaded, loaded, rise = responses
     sag = unloaded - loaded
     low = np.array([-unloaded, sag, -rise, -segments[2], -segments[3]])
-    high = np.array([unloaded, -sag, rise, -segments[1], -segments[0]])
+    high = np.array([unloaded + curves_pu, -sag, rise, -segments[1], -segments[0]])
     terms = np.array([low, high])
     own, by_bus = np.moveaxis(network.at_devices(terms), -1, 0), np.moveaxis(terms, -1, 0)
     zone, (a, b) = scenario.devices.zone, scenario.links.T

@@ -58,6 +58,9 @@ SETTINGS = np.dtype(
         # The next two hold while its regulator keeps its own settings. Sides are low [0] and high [1].
         ("held_strain_pu", "<f4", (2, 2)),  # the least strain that the taps leave it, and what full sun adds
         ("most_absorbed", "<f4"),  # the ratio worth spending on its high voltage: 1 if the taps hold it, 0 if a source
+        # How far its zone's reserve lowers its own bus, and the highest in its care, once the taps have answered.
+        ("lasting_spill_pu", "<f4", 2),
+        ("needs_taps", "?"),  # its zone is too weak to hold a noon, and does less than one step of the taps would
         ("vars_backfire", "?"),  # its fleet's absorption would close capacitors and wind up taps, and not hold the band
         ("held_alone", "?"),  # the source holds its high voltage against all that it can do without its zone
         # How far the unmetered buses near it lie below [0] and above [1] it: a constant, and a term for each of its own
@@ -122,7 +125,7 @@ def blank_settings(count: int) -> Array:
     settings["soc_target"], settings["most_kvar"], settings["band_pu"] = np.nan, np.inf, (V_LOW_PU, V_HIGH_PU)
     settings["most_absorbed"], settings["ward"] = RATIO_LIMIT, NOBODY
     settings["next_phase_roofs"] = settings["bare_wards"] = settings["ward_row"] = NOBODY
-    settings["lightest_strain_pu"][:, 0] = settings["most_spill"] = 1
+    settings["lightest_strain_pu"][:, 0] = settings["most_spill"] = settings["lasting_spill_pu"] = 1
     return settings
 
 

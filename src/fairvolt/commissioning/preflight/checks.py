@@ -25,6 +25,7 @@ from fairvolt.commissioning.preflight.concern import (
     UNSEEN,
     Concern,
 )
+from fairvolt.commissioning.preflight.lost_sun import lost_sun
 from fairvolt.commissioning.preflight.weather import Strain, hardest_moments
 from fairvolt.grid import hardware
 from fairvolt.record.bundles import bundled_regions
@@ -151,6 +152,7 @@ class _Study:
 
     def concerns(self) -> Iterator[Concern]:
         yield from self._islands()
+        yield from lost_sun(self._plant)
         strained: set[int] = set()
         for strain in hardest_moments(self._plant, self._sets) if len(self._sets) else ():
             strained.update(self._group_of_set[strain.groups].tolist())

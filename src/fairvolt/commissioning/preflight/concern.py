@@ -6,7 +6,7 @@ DOUBTFUL_UNIT, SETTING, FIGHTING_CAPACITOR = "doubtful unit", "feeder setting", 
 CAPACITY, CONFLICT = "too little capacity", "high and low together"
 SLOW_RADIO, BUSY_RADIO, SLOW_INVERTERS = "slow radio", "busy radio", "slow inverters"
 UNSEEN, ISLANDS, IDLE_MEMBER, IDLE_EVENT = "unseen bus", "radio islands", "idle member", "idle event"
-PARTED_ZONE = "split by source"
+PARTED_ZONE, LOST_SUN = "split by source", "members lose sun"
 TRANSFER, REENTRY = "after a transfer", "slow re-entry"
 TOPICS = (
     DOUBTFUL_UNIT,
@@ -14,6 +14,7 @@ TOPICS = (
     SETTING,
     FIGHTING_CAPACITOR,
     CAPACITY,
+    LOST_SUN,
     CONFLICT,
     SLOW_RADIO,
     BUSY_RADIO,

@@ -7,6 +7,7 @@ QUICK_S = 0.5  # of response. A lane whose inverter takes longer is *slow*
 SLIDE_POLL_S = 2.5  # a meter that is read less often shows too little of a slide to dare anything on it
 FREE_SPILL = 0.025  # under the 5% that counts as harm
 SPILLING = 1.04  # a push of nearly those 5%
+HELD_PU = 0.005  # as the promises define "held upstream"
 SOLAR_SHARE = 0.7  # of the reserve's swing, what is surely curtailment's
 LEAST_SWING_SHARE = 0.3  # that is surely real: it may be overrated threefold, or the zone be an island
 SPREAD_SHARE = 0.17  # of a crossing: the time constant with which an unplanned change takes effect

@@ -6,13 +6,12 @@ from fairvolt.control.command.droop import PRESSED_PU
 from fairvolt.control.rules.corridor.agree.values import Prior
 from fairvolt.control.rules.corridor.plan import SPARE_RATIO
 from fairvolt.control.rules.corridor.sense.values import Voltage
-from fairvolt.control.rules.corridor.thresholds import EDGE_PU, SOLAR_SHARE, SPILLING
+from fairvolt.control.rules.corridor.thresholds import EDGE_PU, HELD_PU, SOLAR_SHARE, SPILLING
 from fairvolt.control.sensing.reading import HIGH
 from fairvolt.units import RATIO_LIMIT, TICK_S, Array
 
 _FEEBLE_PU = 0.02  # of swing for all of the sun. Near a source, room is so dear that a lane keeps less
 _FEEBLE_RELEASE = 0.6  # of its slack: in the sun while its zone is not, it overrates what a spill is doing
-_HELD_PU = 0.005  # as the promises define "held upstream"
 _COVERED_S = 30.0  # a ward that stays silent for longer may only be cut off
 _ISLAND_SHARE = SOLAR_SHARE / 2  # of a spill's swing, what even a part of the zone surely has
 _BELIED_S, _BELIED_SWINGS = 600.0, 3.0
@@ -41,7 +40,7 @@ class SpillBounds(LaneState):
         self._own_taps, self.feeble = regulated & ~has_members, regulated & (settings["swing_pu"][:, 0] < _FEEBLE_PU)
         _, per_strain, _, per_head, per_reserve = settings["margin_pu"][:, HIGH].T
         lowered_pu = settings["swing_pu"][:, :2].sum(axis=1) * (1 + per_strain) - per_head - per_reserve
-        self._cares_for_held, self.swings = ~settings["behind_regulator"] & (lowered_pu < _HELD_PU), 1
+        self._cares_for_held, self.swings = ~settings["behind_regulator"] & (lowered_pu < HELD_PU), 1
 
     @inlined
     def weigh_spill(self, high_pu: float, prior: Prior, felt: float) -> None:
@@ -58,10 +57,10 @@ class SpillBounds(LaneState):
         self.keeps_spill = self._own_taps & (prior.next_ratio < SPARE_RATIO - RATIO_LIMIT)
 
     @inlined
-    def weigh_others(self, voltage: Voltage, covering: bool, felt: float) -> None:
+    def weigh_others(self, voltage: Voltage, covering: bool, felt: float, spares_care: bool) -> None:
         """Beside own taps, no sun goes for an unmetered bus that the source holds, or for a doubted ward alone."""
         self._covered_s = (self._covered_s + TICK_S) * (covering & self._own_taps)
         self.doubts_ward = self._covered_s > _COVERED_S
         own_pu, by_spill_pu = voltage.own_strain_pu[HIGH], _ISLAND_SHARE * voltage.spilled_pu(maximum(-felt, 1))
-        in_vain = self._cares_for_held | (self.doubts_ward & (own_pu + by_spill_pu < PRESSED_PU))
+        in_vain = self._cares_for_held | spares_care | (self.doubts_ward & (own_pu + by_spill_pu < PRESSED_PU))
         self.unspilled_pu = maximum(voltage.strain_pu[HIGH] - own_pu, 0) * (self._own_taps & in_vain)

@@ -12,6 +12,7 @@ from fairvolt.control.rules.corridor.act.values import Effort
 from fairvolt.control.rules.corridor.agree.values import Prior
 from fairvolt.control.rules.corridor.plan import GUARD, LIMIT
 from fairvolt.control.rules.corridor.regulators import members, own_taps
+from fairvolt.control.rules.corridor.regulators.bridging import Bridging
 from fairvolt.control.rules.corridor.regulators.false_jump import FalseJump
 from fairvolt.control.rules.corridor.regulators.spills import SpillBounds
 from fairvolt.control.rules.corridor.regulators.terms import Terms
@@ -33,12 +34,14 @@ class Regulators(LaneState):
     _members: members.BesideMembers
     _own_taps: own_taps.BesideOwnTaps
     _spills: SpillBounds
+    _bridging: Bridging
     _waiting: Waiting
     _false_jump: FalseJump
     _regulated: Flag
     _has_members: Flag
     _behind: Flag
     _held_by_source: Flag
+    _most_if_held: F32
     _most_step: BySide
     _usual_aim_pu: BySide
     _least_aim_pu: BySide
@@ -46,12 +49,12 @@ class Regulators(LaneState):
 
     def __init__(self, lanes: Lanes, terms: Terms, guard_pu: Array) -> None:
         super().__init__(len(settings := lanes.settings))
-        for part in (self._members, self._spills, self._waiting):
+        for part in (self._members, self._spills, self._bridging, self._waiting):
             part.start(settings)
         self._own_taps.start(settings, terms)
         regulated, behind, has_members = settings["regulated"], settings["behind_regulator"], settings["has_members"]
         self._regulated, self._behind, self._has_members = regulated, behind, has_members
-        self._held_by_source = settings["most_absorbed"] == 0
+        self._held_by_source, self._most_if_held = settings["most_absorbed"] == 0, settings["most_absorbed"]
         self._any_regulated, self._any_own_taps = bool(regulated.any()), bool((regulated & ~has_members).any())
 
         drag_pu = np.maximum(settings["zone_swing_pu"][:, None] - settings["swing_pu"][:, [2, 1]], 1e-6)
@@ -99,6 +102,7 @@ class Regulators(LaneState):
             if any_own_taps:
                 for i in lanes:
                     self[tile, i]._weigh_others(sensed[tile, i])
+                    self[tile, i]._bridge(prior[tile, i], effort[tile, i])
             for i in lanes:
                 self[tile, i]._bound(LOW, prior[tile, i].reached)
                 self[tile, i]._bound(HIGH, prior[tile, i].reached)
@@ -148,8 +152,14 @@ class Regulators(LaneState):
     def _weigh_others(self, sensed: Sensed) -> None:
         spills, heeded, beside_own = self._spills, self._limits.heeded, self._regulated & ~self._has_members
         self._false_jump.step(heeded, sensed.testimony.doubt_pu(HIGH).suspect_pu * beside_own)
-        spills.weigh_others(heeded, sensed.covering, self._felt)
+        spills.weigh_others(heeded, sensed.covering, self._felt, self._bridging.spares_care())
         self._limits.unspilled_pu, self._limits.doubts_ward = spills.unspilled_pu, spills.doubts_ward
+
+    @inlined
+    def _bridge(self, prior: Prior, effort: Effort) -> None:
+        self._bridging.step(minimum(prior.reached, effort.applied) * (self._regulated & ~self._has_members))
+        most = where(self._behind, self._limits.most_absorbed, self._most_if_held)
+        self._limits.most_absorbed = minimum(most, self._bridging.most_absorbed(self._limits.heeded, effort.applied))
 
     @inlined
     def _bound(self, side: int, reached: float) -> None:

@@ -1,0 +1,46 @@
+"""What the members of a thin fleet would lose: their few roofs are asked to hold the voltage of all the others."""
+
+from collections.abc import Iterator
+
+import numpy as np
+
+from fairvolt.audit.physics.plant import Plant
+from fairvolt.audit.voltage.upstream import HELD_PU
+from fairvolt.commissioning.preflight.concern import LOST_SUN, Concern
+from fairvolt.commissioning.preflight.weather import moments_of
+from fairvolt.commissioning.unboxed import unboxed_kvar
+from fairvolt.grid import hardware
+from fairvolt.scenario.earshot import has_radio
+from fairvolt.scenario.problems import quoted
+
+_WORTH_A_WORD = 0.02  # of their sun
+
+
+def lost_sun(plant: Plant) -> Iterator[Concern]:
+    """At the scenario's highest voltage, once the taps have come to rest and all vars are spent."""
+    scenario, network, devices = plant.scenario, plant.network, plant.scenario.devices
+    members = plant.is_solar & has_radio(scenario)
+    if not len(thin_zones := np.intersect1d(devices.zone[members], devices.zone[plant.is_solar & ~members])):
+        return
+    moment = max(moments_of(plant), key=lambda each: each.voltages(0.0)[scenario.buses.watched].max())
+    v_pu, nothing = network.at_rest(*moment.case(-1.0)).v_pu, np.zeros(len(devices))
+    v_pu = v_pu + network.held_response(nothing, unboxed_kvar(scenario, network, v_pu, 0 * devices.zone))
+    sun_kw, most_spill = devices.sun_kw(moment.sky[0]) * members, hardware.most_spill(scenario)
+    for zone in thin_zones:
+        customers = np.flatnonzero((plant.zone_of_bus == zone) & scenario.buses.watched & (v_pu > plant.high_pu))
+        if not len(customers) or not (own_kw := sun_kw * (devices.zone == zone)).any():
+            continue
+        bus, spill_kw = customers[v_pu[customers].argmax()], own_kw * most_spill
+        lowered_pu = max(network.held_response(spill_kw, nothing)[bus], 1e-9)
+        excess_pu = v_pu[bus] - plant.high_pu
+        if (share := min(excess_pu / lowered_pu, 1) * spill_kw.sum() / own_kw.sum()) < _WORTH_A_WORD:
+            continue
+        name, after_pu = scenario.buses.name[bus], v_pu[bus] - min(lowered_pu, excess_pu)
+        text = f"{moment.when}, the roofs with a box ({np.count_nonzero(own_kw):,}) would give up {share:.0%} of their "
+        text += f"sun, which lowers {quoted(name)} from {v_pu[bus]:.3f} to {after_pu:.3f} pu"
+        if lowered_pu < HELD_PU and network.held_band_pu()[bus] and scenario.regulators.control == "own":
+            text += ". As that is so little, they stop after a minute, and later tries cost them a fortieth as much"
+            share /= 40
+        elif (most_spill[own_kw > 0] == 1).all():
+            text += "; set `most_spill` to limit that"
+        yield Concern(LOST_SUN, f"zone {quoted(scenario.zones[zone])}", text, share, name)

@@ -1,0 +1,68 @@
+"""A few boxes among inverters that have none."""
+
+from dataclasses import replace
+
+import numpy as np
+import pytest
+from rigs.grids.member_feeders import feeder, ganged, run
+from rigs.grids.tiny_grids import fitted, tiny
+
+import fairvolt
+from fairvolt.commissioning.commission import commission
+from fairvolt.commissioning.preflight.checks import preflight
+from fairvolt.commissioning.preflight.concern import LOST_SUN
+from fairvolt.scenario.boxes import with_boxes
+from fairvolt.scenario.members import with_regulators
+
+ROOF = {"kind": "solar", "kva": 12, "kw": 10}
+
+
+def street(source_pu, **inverters):
+    """A box at the first pole, and three roofs with none at the last."""
+    roofs = [ROOF | {"bus": 1}, *[ROOF | {"bus": 2}] * 3]
+    world = replace(tiny([-1, 0, 1], roofs, duration_s=40, r_ohm=0.6, x_ohm=0.6), source_pu=source_pu)
+    return fitted(world, {"takes_part": [True, False, False, False]}, **inverters)
+
+
+def high_noon(boxes, **inverters):
+    """Behind a set-point that leaves the far customers high whatever a few boxes do."""
+    world = with_regulators(feeder(((ganged, "reg", 1),), "edit regcontrol.reg vreg=125", 240), "own")
+    return with_boxes(fitted(replace(world, solar=1.0, load=0.2), **inverters), boxes)
+
+
+def lost_share(summary, world):
+    devices = world.devices
+    return summary["curtailed_kwh"] / (summary["sun_kwh"] * devices.kw[devices.takes_part].sum() / devices.kw.sum())
+
+
+def test_a_box_does_not_spill_for_neighbors_whose_own_curves_hold_their_voltage():
+    found = fairvolt.simulate(street(1.018, own_curve="ieee1547"), jobs=1)
+    assert found.devices().query("t_s > 30").cmd_kw.min() == 0 and found.summary["buses_out_at_end"] == 0
+
+
+def test_a_margin_counts_on_no_more_spill_than_the_owner_allows():
+    whole, tenth = (commission(street(1.0, most_spill=share)).settings[0] for share in (1.0, 0.1))
+    assert np.array_equal(whole["swing_pu"], tenth["swing_pu"])
+    assert tenth["margin_pu"][1, 4] == pytest.approx(whole["margin_pu"][1, 4] / 10)
+
+
+def test_a_futile_spill_ends_and_a_useful_one_goes_on():
+    thin, full = high_noon(9), high_noon(240)
+    summary = run(thin, 150).summary
+    assert 0.1 < lost_share(summary, thin) < 0.45 and summary["promises"]["harm"]["kept"]
+    assert commission(thin).settings["lasting_spill_pu"][thin.devices.takes_part].max() < 0.005
+    assert np.median(commission(full).settings["lasting_spill_pu"]) > 0.005
+
+
+@pytest.mark.parametrize(
+    ("world", "words"),
+    [
+        (lambda: street(1.03), ["roofs with a box (1) would give up 100%", "set `most_spill`"]),
+        (lambda: street(1.03, most_spill=0.1), ["would give up 10% of their sun, which lowers 'b2'"]),
+        (lambda: high_noon(9), ["they stop after a minute"]),
+        (lambda: street(1.018, own_curve="ieee1547"), []),
+    ],
+)
+def test_members_are_told_beforehand_what_they_would_lose(world, words):
+    told = " ".join(concern.text for concern in preflight(world()) if concern.topic == LOST_SUN)
+    assert bool(told) == bool(words) and all(each in told for each in words), told
