@@ -23,6 +23,7 @@ MECHANISMS = {
     "vouching": (PLAIN, "speak.vouching:Vouching.search", lambda self, news: None),
     "raises": (PLAIN, "sense.raises:Raises.hear_ward", lambda self, said: None),
     "split margins": (PLAIN, "sense.split_margins:SplitMargins.correct", lambda self, low_pu, reading, at_odds: low_pu),
+    "far end": (PLAIN, "sense.far_end:FarEnd.cover", lambda self, low_pu, reading, view: low_pu),
     "needless spills": (PLAIN, "need.idle_spill:IdleSpill.step", lambda self, voltage, reached: None),
     "lurches": (PLAIN, "anticipates", None),
     "drift": (PLAIN, "claims_for_drift", None),

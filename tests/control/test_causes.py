@@ -39,7 +39,6 @@ OPEN = {
 }
 OPEN_WITH_DEAD_HOSTS = {
     "a dead device that no neighbor can guard stays high unseen": (455002, [LATE, "voltage: out too often"]),
-    "a silent device stops short of its limit for a neighbor's bus": (455103, ["voltage: not at limit"]),
 }
 OPEN_IN_CONFLICTS = {
     "an island stays split for a high ward beyond the cut": (516018, "cut", [UNFAIR]),

@@ -19,7 +19,7 @@ class Bench:
 
     def __init__(self):
         fleet = commission(zone(10)).take(np.array([9]))
-        fleet.settings["margin_pu"] = 0
+        fleet.settings["margin_pu"] = fleet.settings["far_end_margin_pu"] = 0
         self.droop = Droop(Lanes(fleet.settings, fleet.neighbors, np.ones(1, bool)))
         self.rng, self.silent_s = np.random.default_rng(0), 0.0
 

@@ -19,17 +19,17 @@ def placed_regions():
 
 
 def broken(zone, breach, reason):
-    return pytest.param(zone, breach, marks=still_broken(reason), id=zone)
+    return pytest.param(zone, [breach], marks=still_broken(reason), id=zone)
 
 
 @pytest.mark.parametrize(
     ("zone", "breach"),
     [
-        broken("F99", "voltage: not at limit", "a zone winds up too slowly for a section that it has picked up"),
+        pytest.param("F99", [], id="F99"),
         broken("F52", "voltage: not at limit", "a restarted battery at its rating waits 0.9 s too long"),
     ],
 )
 def test_a_region_keeps_every_promise(placed_regions, tmp_path, monkeypatch, zone, breach):
     region, host = next(each for each in placed_regions if each[0].zones.index(zone) in each[0].devices.zone)
     monkeypatch.setattr("fairvolt.simulation.simulate.place", lambda *_: host)
-    assert_kept(simulate(region, tmp_path, hosts=HOSTS, jobs=1, record="light"), breach)
+    assert_kept(simulate(region, tmp_path, hosts=HOSTS, jobs=1, record="light"), *breach)

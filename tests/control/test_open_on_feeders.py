@@ -96,15 +96,18 @@ def test_a_zone_beside_members_is_fair_in_time_after_a_silence():
     assert_kept(audited(draw_case(730029, "feeders", "member").scenario, 63))
 
 
-@still_broken("phases ring with half their swing, or as inverters cease; the oscillation is not traced")
+@still_broken("phases ring with half their swing, or as inverters cease")
 @pytest.mark.parametrize(
     ("case", "known"),
     [
         ((9500104, "feeders", "own"), [PUSHED, UNFAIR]),
         ((9501025, "feeders+hardware"), [PUSHED, "voltage: late"]),
-        ((9501012, "feeders+hardware"), ["fallback: oscillates"]),
     ],
 )
 def test_a_whole_drawn_run_keeps_every_promise(case, known):
     seed, *family = case
     assert_kept(run_seed(seed, DEFAULT_RULE, *family).summary, *known)
+
+
+def test_a_silent_device_that_once_moved_late_holds_still():
+    assert_kept(run_seed(9501012, DEFAULT_RULE, "feeders+hardware").summary)

@@ -61,10 +61,9 @@ def test_a_transfer_ten_seconds_into_an_overload_breaks_no_promise(tmp_path):
     assert_kept(simulate(replace(scenario, duration_s=25), tmp_path, jobs=1, record="light"))
 
 
-@still_broken("every box of the restored section is still booting, so nobody reads how low it is")
 def test_a_section_that_comes_back_in_a_reversal_is_held(tmp_path):
     scenario = with_real_meters(5006, "section-outage")
-    assert_kept(simulate(replace(scenario, duration_s=35), tmp_path, jobs=1, record="light"), "voltage: late")
+    assert_kept(simulate(replace(scenario, duration_s=35), tmp_path, jobs=1, record="light"))
 
 
 def test_a_back_fed_section_does_not_move_its_old_zone_when_its_roofs_boot(tmp_path):

@@ -27,6 +27,7 @@ OPEN, CLOSED = b"\0", b"\1"
 OF_THE_PLACE = ["zone", "swing_pu", "zone_swing_pu", "district", "sway", "outswayed", "costly_vars"]
 OF_THE_DEVICE = [
     "margin_pu",
+    "far_end_margin_pu",
     "own_lift_pu",
     "own_wires_pu",
     "lightest_strain_pu",
@@ -153,6 +154,10 @@ class AreaMap:
         old, new = self._study(before), self._study(moved)
         has_new_path = sums_along(new.parent, new.parent != old.parent)[self.scenario.devices.bus] > 0
         return np.union1d(old.zone[has_new_path], new.zone[has_new_path])
+
+    def restored_zones(self, before: frozenset[str], moved: frozenset[str]) -> Array:
+        old, new = self._study(before), self._study(moved)
+        return np.unique(new.zone[old.off_grid & ~new.off_grid])
 
     def zone_of(self, moved: frozenset[str], device: int) -> int | None:
         return next(iter(self._study(moved).zone[self.scenario.devices.id == device].tolist()), None)

@@ -30,7 +30,8 @@ class Study:
         was, parent, bus = tables.buses.parent, self._wires.scenario.buses.parent, tables.devices.bus
         self.parent, self._has_new_path = parent, sums_along(parent, parent != was) > 0
         heads, self.zone = feeder_heads(parent), self._wires.scenario.devices.zone
-        self.is_away = (self.zone != tables.devices.zone) | self._wires.off_grid
+        self.off_grid = self._wires.off_grid
+        self.is_away = (self.zone != tables.devices.zone) | self.off_grid
         on_changed_feeder = np.isin(heads[bus], np.array([heads, feeder_heads(was)])[:, self._has_new_path])
         # One that is told that it is dead has no use for other settings, and if that is wrong its own are the best.
         self.touched = np.isin(self.zone, self.zone[on_changed_feeder]) & ~self._wires.off_grid

@@ -8,7 +8,7 @@ import numpy as np
 from fairvolt.commissioning.bare_roofs import commission_bare_wards
 from fairvolt.commissioning.costly_vars import costly_vars
 from fairvolt.commissioning.districts import commission_districts
-from fairvolt.commissioning.margins import commission_margins, commission_wards
+from fairvolt.commissioning.margins import commission_far_ends, commission_margins, commission_wards
 from fairvolt.control.settings import NOBODY
 from fairvolt.grid.distance import allowance_pu, nth_least
 from fairvolt.grid.network import Network
@@ -93,6 +93,7 @@ def study_care(
     settings["allowance_pu"] = allowance_pu(scenario)
     settings["lead_pu"] = _leads(links, own)
     worst_bus = commission_margins(scenario, settings, by_bus, own, kw, kvar, guardians)
+    commission_far_ends(scenario, settings, by_bus, own, worst_bus, section)
     commission_wards(scenario, settings, links, own, kw, kvar, by_bus, worst_bus)
     commission_bare_wards(scenario, network, settings, links, own, kw, kvar)
     commission_districts(scenario, settings, worst_bus)

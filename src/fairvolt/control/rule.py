@@ -99,6 +99,9 @@ class Rule(RowState, ABC):
     def note_rewired(self, lanes: Array) -> None:
         """They have just taken the settings for other wires. For a while they hear only those that have too."""
 
+    def note_restored(self, lanes: Array) -> None:
+        """A dead section has just returned to their zone. Most of its controllers have yet to boot."""
+
     def power(self, view: View, decision: Decision) -> tuple[Array, Array]:
         """The kW and kvar wanted, before the safety guards."""
         return view.reach.power(decision.ratio)

@@ -66,6 +66,7 @@ SETTINGS = np.dtype(
         # How far the unmetered buses near it lie below [0] and above [1] it: a constant, and a term for each of its own
         # distance from 1.0 pu that way, the sun, and the headroom and the reserve used against it.
         ("margin_pu", "<f4", (2, 5)),
+        ("far_end_margin_pu", "<f4", 5),  # the same for the lowest bus of its zone that no regulator parts from it
         # How much more its own output lifts its bus than that high one: for a kW, a kvar, and those last three terms.
         ("own_lift_pu", "<f4", 5),
         ("own_wires_pu", "<f4", 2),  # its voltage's rise for a kW and a kvar of its own
@@ -165,6 +166,9 @@ class WireMap(Protocol):
 
     def rewired_zones(self, before: frozenset[str], moved: frozenset[str]) -> Array:
         """Those that have, or had, a device which is fed by another path than before."""
+
+    def restored_zones(self, before: frozenset[str], moved: frozenset[str]) -> Array:
+        """Those that have a device which was dead before."""
 
     def could_feed(self, moved: frozenset[str], switch: str) -> set[str]:
         """If one side of that switch is dead: the open switches that would each bring it back."""

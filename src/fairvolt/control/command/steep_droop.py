@@ -11,6 +11,7 @@ from fairvolt.control.rule import Lanes, View
 from fairvolt.control.rules.corridor.act.droop import Conduct, slew
 from fairvolt.control.rules.corridor.act.droop import Droop as Fallback
 from fairvolt.control.rules.corridor.regulators.terms import Terms
+from fairvolt.control.rules.corridor.sense.far_end import FarEnd
 from fairvolt.control.rules.corridor.sense.values import Voltage
 from fairvolt.control.sensing.reading import BAND_PU, HIGH, LOW, Reading
 from fairvolt.control.view import LaneView
@@ -35,6 +36,7 @@ class Droop(LaneState):
     _slew: F32
     _ratio_per_pu: F32
     _fallback: Fallback
+    _far_end: FarEnd
     _voltage: Voltage  # these two are for the fallback
     _conduct: Conduct
 
@@ -42,6 +44,7 @@ class Droop(LaneState):
         super().__init__(len(settings := lanes.settings))
         self.reading.start(settings)
         self._fallback.start(settings, Terms(settings))
+        self._far_end.start(settings)
         self._conduct.start()
         self._slew, self._ratio_per_pu = slew(settings), 1 / settings["swing_pu"].max(axis=1)
 
@@ -66,8 +69,7 @@ class Droop(LaneState):
                 lane = self[tile, i]
                 why[lane.row] = lane._follow(view[tile, i], clip(common[lane.row], -RATIO_LIMIT, RATIO_LIMIT))
             for i in range(width(self, tile)):
-                self[tile, i]._voltage.take(self[tile, i].reading)
-                self[tile, i]._fallback.stand_by(view[tile, i])
+                self[tile, i]._stand_by(view[tile, i])
             self._fallback.step_tile(tile, self._voltage, view, self._conduct)
             for i in range(width(self, tile)):
                 ratio[self[tile, i].row] = self[tile, i]._apply(view[tile, i])
@@ -87,6 +89,12 @@ class Droop(LaneState):
         if silent:
             return Why.FALLBACK.value
         return Why.DROOP.value if self.push != 0 else Why.FOLLOWING.value if common != 0 else Why.IDLE.value
+
+    @inlined
+    def _stand_by(self, view: LaneView) -> None:
+        self._voltage.take(self.reading)
+        self._voltage.strain_pu[LOW] = self._far_end.cover(self.reading.strain_pu[LOW], self.reading, view)
+        self._fallback.stand_by(view)
 
     @inlined
     def _apply(self, view: LaneView) -> float:

@@ -135,7 +135,6 @@ class Reading(Meter):
     step_pu: F32  # since the last tick
     smooth_pu: F32
     strain_pu: BySide
-    limit_strain_pu: BySide  # with the margin that it would need at its limit
     own_strain_pu: BySide  # of its own bus alone
     shift_pu: BySide
     stuck: Flag
@@ -217,12 +216,10 @@ class Reading(Meter):
             shared_pu = strain_pu - maximum(-direction * lone_pu, 0)
             if side == HIGH:
                 shared_pu = minimum(shared_pu, self._lightest_strain_pu(sun, -applied))
-            margin_pu, limit_margin_pu = _margins_pu(self._margin_terms_pu[side], shared_pu, sun, direction * applied)
-            overrated_pu = self._overrated_pu * (side == HIGH)
-            margin_pu, limit_margin_pu = margin_pu - overrated_pu, limit_margin_pu - overrated_pu
+            margin_pu = _margin_pu(self._margin_terms_pu[side], shared_pu, sun, direction * applied)
+            margin_pu -= self._overrated_pu * (side == HIGH)
             self.own_strain_pu[side] = strain_pu + shift_pu
             self.strain_pu[side] = single(strain_pu + maximum(margin_pu, 0) * self.seeing) + shift_pu
-            self.limit_strain_pu[side] = single(strain_pu + maximum(limit_margin_pu, 0) * self.seeing) + shift_pu
 
     @inlined
     def weigh_output(self, view: LaneView) -> None:
@@ -269,10 +266,15 @@ class Reading(Meter):
         `raised_pu` is what a raise of the ward's rating adds to its high one in full sun.
         """
         own_pu, push = direction_of(side) * (1 - self.smooth_pu), direction_of(side) * self._shown
-        margin_pu, _ = _margins_pu(self._ward_terms_pu[side], own_pu, sun, push)
+        margin_pu = _margin_pu(self._ward_terms_pu[side], own_pu, sun, push)
         if side == HIGH:
             margin_pu += raised_pu * fmax(sun, 0) + self._ward_terms_pu[HIGH, 4] * self._unasked_spill(sun)
         return self.own_strain_pu[side] + minimum(margin_pu, most_ward_margin_pu(side))
+
+    @inlined
+    def low_margin_pu(self, terms_pu: Array, sun: float) -> float:
+        """How far below its own bus the one with these terms is."""
+        return _margin_pu(terms_pu, 1 - self.smooth_pu, sun, self._shown)
 
     @inlined
     def ward_per_reserve_pu(self) -> float:
@@ -281,7 +283,7 @@ class Reading(Meter):
     @inlined
     def far_strain_pu(self, terms_pu: Array, sun: float) -> float:
         """The strain of a dead roof whose high margin has these terms."""
-        margin_pu, _ = _margins_pu(terms_pu, self.smooth_pu - 1, sun, -self._shown)
+        margin_pu = _margin_pu(terms_pu, self.smooth_pu - 1, sun, -self._shown)
         margin_pu += terms_pu[4] * self._unasked_spill(sun)
         return self.own_strain_pu[HIGH] + minimum(margin_pu, _MOST_HIGH_WARD_PU)
 
@@ -293,7 +295,7 @@ class Reading(Meter):
     @inlined
     def bare_strain_pu(self, terms_pu: Array, sun: float, has_housemate: bool, raised: float) -> float:
         """The strain of a dead roof with no curve, whose `bare_margin_pu` those are."""
-        margin_pu, _ = _margins_pu(terms_pu, self.smooth_pu - 1, sun, -self._shown)
+        margin_pu = _margin_pu(terms_pu, self.smooth_pu - 1, sun, -self._shown)
         margin_pu += pushed_pu(terms_pu[5], terms_pu[6], -self._shown) * has_housemate
         # Its own panels lift it by its lead in the sun, and by what this lane's lift this one, which a spill undoes.
         margin_pu += raised * maximum(terms_pu[2] + terms_pu[4], 0) * fmax(sun, 0)
@@ -306,8 +308,7 @@ def pushed_pu(per_head: float, per_reserve: float, push: float) -> float:
 
 
 @inlined
-def _margins_pu(terms_pu: Array, strain_pu: float, sun: float, push: float) -> tuple[float, float]:
-    """What a commissioned margin comes to at this push, and at the limit."""
+def _margin_pu(terms_pu: Array, strain_pu: float, sun: float, push: float) -> float:
+    """What a commissioned margin comes to at this push."""
     base, per_strain, per_sun, per_head, per_reserve = terms_pu[0], terms_pu[1], terms_pu[2], terms_pu[3], terms_pu[4]
-    idle_pu = base + per_strain * strain_pu + per_sun * fmax(sun, 0)
-    return idle_pu + pushed_pu(per_head, per_reserve, push), idle_pu + per_head + per_reserve
+    return base + per_strain * strain_pu + per_sun * fmax(sun, 0) + pushed_pu(per_head, per_reserve, push)

@@ -21,6 +21,7 @@ _STRAGGLING_S = 4.0  # beyond a crossing
 class Rewiring(NamedTuple):
     rows: Array  # that have just learned of it
     zones: Array  # that it has changed
+    restored: Array  # those among them to which a dead section has returned
 
 
 class Following:
@@ -126,13 +127,15 @@ class Following:
     def _rewirings(self, tick: int, before: Mapping[int, Wiring]) -> list[Rewiring]:
         alike, found = defaultdict(list), []
         for device, old in before.items():
-            new = self.assumed(device)
+            new, is_wary = self.assumed(device), self._is_wary(tick, device)
             # A voucher that trails its tie's report is part of that news. A later one comes with no shock.
-            trailing = old.idle - new.idle if old.moved == new.moved and self._is_wary(tick, device) else frozenset()
-            alike[self.map_of(device), old.moved - trailing, new.moved].append(device)
-        for (wires, was_moved, moved), ids in alike.items():
+            trailing = old.idle - new.idle if old.moved == new.moved and is_wary else frozenset()
+            alike[self.map_of(device), old.moved - trailing, new.moved, is_wary].append(device)
+        for (wires, was_moved, moved, is_wary), ids in alike.items():
             if wires and len(zones := wires.rewired_zones(was_moved, moved)):
-                found.append(Rewiring(rows := self._ids.searchsorted(ids), zones))
+                # Between the two reports of a transfer its section only seems dead.
+                restored = zones[:0] if is_wary else wires.restored_zones(was_moved, moved)
+                found.append(Rewiring(rows := self._ids.searchsorted(ids), zones, restored))
                 own = self.commissioned.settings[rows]
                 until = tick + ((own["hops"] * own["hop_s"] + _STRAGGLING_S) * TICKS_PER_S).astype(int)
                 self._wary_until |= zip(ids, until.tolist(), strict=True)

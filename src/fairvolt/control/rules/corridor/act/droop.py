@@ -23,6 +23,8 @@ _CURVE_TRY_S = 2.0  # alone, the curve gets the first try
 _KEPT_TO_PLAN = 0.04
 _SETTLED_PU = 0.0499  # it may have settled just short of being pressed, where noise would start a push
 _HOLD_PU = 0.004  # alone, it holds over this much slack, so that noise moves nothing
+# Its push hardly lifts another bus. If it settled with that at the edge, any ripple would send it on to its limit.
+_SETTLING_GUARD_PU = 0.003
 _REBOUND_S, _RINGING_S = 3.0, 10.0  # a bus that is pressed again so soon after it let go would never end its spell
 _RINGING_HOLD_PU, _RINGING_CREEP = 0.003, 0.2
 _RINGING_ENDS_S, _RINGING_FADE_S = 18.0, 4.0  # a zone that spills beside members never leaves that much
@@ -94,7 +96,7 @@ class Droop(LaneState):
         self.curve.start(settings, terms)
         self._stillness.start(terms)
         self.local.start(settings, self._delay_s[:])
-        self._solo.start(self._delay_s[:], self.curve.slow[:])
+        self._solo.start(settings, self._delay_s[:], self.curve.slow[:])
 
     @compiled
     def step_tile(self, tile: int, voltage: Voltage, view: LaneView, conduct: Conduct) -> None:
@@ -232,6 +234,9 @@ class Droop(LaneState):
         # What its base takes over, it need not do as well.
         push = clip(self.push - (base - self._base), minimum(self.push, 0), maximum(self.push, 0))
         side, strain_pu = _side_served(voltage, push, long_alone | self._is_handing_over)
+        is_holding_up = long_alone & (side == LOW)
+        guard_pu = clip(strain_pu - voltage.own_strain_pu[LOW], 0, _SETTLING_GUARD_PU)
+        strain_pu += guard_pu * (is_holding_up & ~self._stillness.settled)
         room_pu = EDGE_PU - voltage.strain_pu[1 - side]  # it stops short of its other limit
         error_pu = minimum(strain_pu - EDGE_PU, room_pu - _HOLD_PU)
         sheds_sun = (side == HIGH) & (base + push < -0.99) & ~np.isnan(view.sun)
@@ -244,6 +249,10 @@ class Droop(LaneState):
         pace = self._pace(task, voltage, state, where(pushing, error_pu, slack_pu))
         # A raised rating keeps its ramp, and a push that outran that would wind up.
         wanted = abs(push) + clip(pace * TICK_S, -self._slew, self._slew / maximum(view.scale, 1))
+        # Members' taps take a sag over within seconds, and a leap would land on top of them.
+        if is_holding_up and pushing and self._stillness.sag_pu > 0 and not self._left_to_push:
+            leap = self._solo.leap(voltage, self.applied, minimum(error_pu, self._stillness.sag_pu))
+            wanted = maximum(wanted, leap - base)
 
         direction = DIRECTION[side]
         most = where(side == HIGH, self._most_absorbed(view, conduct), RATIO_LIMIT) - direction * base
@@ -322,7 +331,7 @@ def _side_served(voltage: Voltage, push: float, long_alone: bool) -> tuple[int, 
     """And its strain. A push does little for the buses in its care, so it leaves those to its zone while it has one."""
     low_pu = minimum(voltage.own_strain_pu[LOW], voltage.strain_pu[LOW])
     high_pu = minimum(voltage.own_strain_pu[HIGH], voltage.strain_pu[HIGH])
-    low_pu = where(long_alone, voltage.limit_strain_pu[LOW], low_pu)
+    low_pu = where(long_alone, voltage.strain_pu[LOW], low_pu)
     high_pu = where(long_alone, voltage.strain_pu[HIGH], high_pu)
     is_high = where(push == 0, high_pu > low_pu, push < 0)
     return where(is_high, HIGH, LOW), where(is_high, high_pu, low_pu)

@@ -8,6 +8,7 @@ import numpy as np
 from fairvolt.compiled import F32, Flag, clip, inlined, maximum, minimum, where
 from fairvolt.control.batch.rows import LaneState
 from fairvolt.control.rules.corridor.sense.values import Voltage
+from fairvolt.control.sensing.reading import LOW
 from fairvolt.units import TICK_S, Array
 
 CREEP_PER_S, MOST_CREEP = 0.25, 3
@@ -22,19 +23,22 @@ _SLOW_CREEP_PER_S = 0.06  # a slow zone has let go of all that is on its way bef
 _SMALL_SPILL = 0.1  # does too little to be worth any slack
 _HOLD_PU, _STEADY_HOLD_PU, _WIDE_HOLD_PU = 0.002, 0.003, 0.01  # the last for a great overshoot, or a tap
 _OVERSHOOT_PU, _OVERSHOOT_PU_S = 0.005, 0.007  # of a push, and more for each second of delay
+_LEAP_GAIN = 4.0  # times its share: most of its zone may be dead, or dark
 _SHOCK_S = 0.3  # a push that begins so soon answers the weather, and its neighbors' vars have yet to come
 
 
 class Solo(LaneState):
     _slow: Flag
     _delay_s: F32
+    _near_share: F32  # of the far end's swing, that its own is
     _earlier_pu: F32
     _by_spill_pu: F32
     _proven: Flag
     _relieved: Flag
     _steady: Flag
 
-    def start(self, delay_s: Array, slow: Array) -> None:
+    def start(self, settings: Array, delay_s: Array, slow: Array) -> None:
+        self._near_share = np.minimum(settings["swing_pu"][:, 2] / settings["zone_swing_pu"].clip(1e-6), 1)
         self._delay_s, self._slow, self._earlier_pu = delay_s, slow, 1
 
     @inlined
@@ -62,6 +66,12 @@ class Solo(LaneState):
             creep *= _STEADY_CREEP
         full = left_pu / (2 * swing_pu * delay_s) + creep
         return full * maximum(1 - coming_pu / maximum(left_pu, 1e-6), 0)
+
+    @inlined
+    def leap(self, voltage: Voltage, applied: float, shortfall_pu: float) -> float:
+        """The ratio that it gives at once for a sag. If all are alive, that takes the far end to 1.0 pu at most."""
+        move_pu = minimum(_LEAP_GAIN * shortfall_pu, voltage.strain_pu[LOW]) * self._near_share
+        return voltage.swing.ratio(voltage.swing.voltage_pu(applied) + move_pu)
 
     @inlined
     def note(self, calm_s: float, settled: bool, out_s: float, easing: bool, slack_pu: float) -> None:

@@ -24,6 +24,7 @@ _RELIEVED_PU = 0.045
 class Stillness(LaneState):
     calm_s: F32  # since the weather last stirred it
     settled: Flag  # it has had its time to follow
+    sag_pu: F32  # by which its voltage has fallen in this tick, if that is surely weather
     _stirred_s: F64  # its silence then,
     _sun: F32  # and its sun
     _jump_pu: F32
@@ -57,6 +58,7 @@ class Stillness(LaneState):
         self._moving_pu_s += (step_pu - self._moving_pu_s * TICK_S) / _MOVING_S
         if (new and not self._resumed) or abs(view.sun - self._sun) > _SUN_CHANGE or step_pu > unsure_pu:
             self._stir(view, view.silent_s)
+        self.sag_pu = where(step_pu > unsure_pu, -voltage.step_pu, 0.0)
         self._needy = np.float64(voltage.worst_pu()) > where(self._needy, _RELIEVED_PU, PRESSED_PU)
         if view.silent_s >= _STUCK_S:
             self._stirred_s -= TICK_S

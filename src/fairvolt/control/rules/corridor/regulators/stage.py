@@ -113,9 +113,6 @@ class Regulators(LaneState):
         self._limits.heeded.take(measured)
         high_pu = where(self._held_by_source, -BAND_PU, measured.strain_pu[HIGH])
         self._limits.heeded.strain_pu[HIGH] = high_pu - where(self._spills.feeble, BAND_PU - PRESSED_PU, 0.0)
-        self._limits.heeded.limit_strain_pu[HIGH] = where(
-            self._held_by_source, -BAND_PU, measured.limit_strain_pu[HIGH]
-        )
 
     @inlined
     def _weigh_spill(self, prior: Prior) -> None:

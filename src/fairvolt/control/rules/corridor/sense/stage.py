@@ -27,6 +27,7 @@ from fairvolt.control.rules.corridor.act.values import Effort
 from fairvolt.control.rules.corridor.agree.values import Prior
 from fairvolt.control.rules.corridor.frame import News, Said
 from fairvolt.control.rules.corridor.regulators.terms import Terms
+from fairvolt.control.rules.corridor.sense.far_end import FarEnd
 from fairvolt.control.rules.corridor.sense.free_vars import FreeVars
 from fairvolt.control.rules.corridor.sense.jumps import Jumps
 from fairvolt.control.rules.corridor.sense.raises import FIRST_PERMILLE, Raises
@@ -55,6 +56,7 @@ class Sense(LaneState):
     _jumps: Jumps
     _voices: Voices
     _wards: Wards
+    _far_end: FarEnd
     _raises: Raises
     _ratings_around: RatingsAround
     _shortfalls: Shortfalls
@@ -77,6 +79,7 @@ class Sense(LaneState):
         self._jumps.start(settings)
         self._voices.start(lanes)
         self._wards.start(settings, lanes.neighbors, guard_pu)
+        self._far_end.start(settings)
         self._raises.start(lanes)
         self._ratings_around.start(lanes)
         self._shortfalls.start(settings)
@@ -95,6 +98,11 @@ class Sense(LaneState):
     def note_rewired(self, lanes: Indices) -> None:
         for row in lanes:
             self[row]._jumps.note_rewired()
+
+    @kernel
+    def note_restored(self, lanes: Indices) -> None:
+        for row in lanes:
+            self[row]._far_end.note_restored()
 
     def roofs_sun(self) -> Array | None:
         """For `Decision.sun`. None if no lane needs it."""
@@ -215,7 +223,7 @@ class Sense(LaneState):
         # A conflict is never calm, and there a spill for a ward that is only cut off puts the low side out.
         calm_s = where(prior.at_odds & (self._jumps.since_shock_s > 2 * LAPSE_S), np.inf, prior.calm_s)
         high_pu = self._wards.cover(HIGH, reading, view, applied, calm_s, False, ward)
-        low_pu = self._split_margins.correct(low_pu, reading, prior.at_odds)
+        low_pu = self._split_margins.correct(self._far_end.cover(low_pu, reading, view), reading, prior.at_odds)
         self._uneven_s = where(prior.at_odds, _CONFLICT_MEMORY_S, self._uneven_s - TICK_S)
         self._sensed.measured.strain_pu[LOW], self._sensed.measured.strain_pu[HIGH] = low_pu, high_pu
 

@@ -16,7 +16,6 @@ class Voltage(Lane):
     """A *strain* is how far a bus is below (LOW) or above (HIGH) 1.0 pu."""
 
     strain_pu: BySide  # of the worst bus in its care
-    limit_strain_pu: BySide  # of its unmetered buses, with the margin that they would need at its limit
     own_strain_pu: BySide  # of its own bus alone
     shift_pu: BySide  # which all strains include, so that any band's limit is at `BAND_PU`
     smooth_pu: F32  # its own voltage
@@ -32,7 +31,7 @@ class Voltage(Lane):
     @inlined
     def take(self, source: Reading) -> None:
         for side in range(2):
-            self.strain_pu[side], self.limit_strain_pu[side] = source.strain_pu[side], source.limit_strain_pu[side]
+            self.strain_pu[side] = source.strain_pu[side]
             self.own_strain_pu[side], self.shift_pu[side] = source.own_strain_pu[side], source.shift_pu[side]
         self.smooth_pu, self.step_pu = source.smooth_pu, source.step_pu
         self.seeing, self.stuck, self.fresh = source.seeing, source.stuck, source.fresh

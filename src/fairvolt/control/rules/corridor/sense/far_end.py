@@ -1,0 +1,59 @@
+"""The lowest bus of a lane's zone, which it takes into its care while nobody there may be running.
+
+A lane that hears nobody cannot tell who is alive, and on a section that has just been restored the boxes are booting.
+To overrate a low bus costs no sun.
+"""
+
+from typing import Annotated, Any
+
+import numpy as np
+
+from fairvolt.compiled import F32, Flag, cells, clip, inlined, maximum, minimum, where
+from fairvolt.control.batch.rows import LaneState
+from fairvolt.control.command.droop import PRESSED_PU
+from fairvolt.control.rules.corridor.thresholds import LAPSE_S, SHOCK_PU
+from fairvolt.control.sensing.reading import LOW, Reading, most_ward_margin_pu
+from fairvolt.control.view import LaneView
+from fairvolt.units import TICK_S, Array
+
+_HANDS_OVER_S = 12.0  # after a long silence, or all would let go before their zone had a plan
+_SURELY_OUT_PU_S = 0.002
+_BOOTS_S = 40.0
+_COLD_LOAD = 1.5  # times the margin: a restored section draws far more than the rest, whose voltage the lane reads
+
+
+class FarEnd(LaneState):
+    _terms_pu: Annotated[Any, cells(np.float32, 5)]
+    _may_act_alone: Flag
+    _out_pu_s: F32
+    _alone_s: F32  # with the far end in its care. Once it hears, this counts down
+    _booting_s: F32  # as does this
+
+    def start(self, settings: Array) -> None:
+        self._terms_pu = settings["far_end_margin_pu"]
+        self._may_act_alone = ~settings["has_members"]  # whose taps would answer the same sag
+
+    @inlined
+    def note_restored(self) -> None:
+        self._booting_s = _BOOTS_S
+
+    @inlined
+    def cover(self, low_pu: float, reading: Reading, view: LaneView) -> float:
+        """Once in each tick: that low strain, with the far end's if that is in its care."""
+        margin_pu = minimum(reading.low_margin_pu(self._terms_pu, view.sun), most_ward_margin_pu(LOW))
+        own_pu, is_alone = reading.own_strain_pu[LOW], view.silent_s > LAPSE_S
+        # Alone it may not push its bus past 1.0 pu, so near there a full push would end at the first ripple.
+        alone_pu = minimum(margin_pu, 1 - reading.smooth_pu)
+        is_needed = self._seems_out(own_pu + alone_pu, reading.step_pu, is_alone) | is_alone & (self._alone_s > 0)
+        self._alone_s = clip(self._alone_s + where(is_needed, TICK_S, -TICK_S), 0, _HANDS_OVER_S)
+        self._booting_s = maximum(self._booting_s - TICK_S, 0)
+        cold_pu = minimum(_COLD_LOAD * margin_pu, most_ward_margin_pu(LOW))
+        margin_pu = where((self._booting_s > 0) & ~is_alone, cold_pu, where(self._alone_s > 0, alone_pu, 0.0))
+        return where((margin_pu > 0) & reading.seeing, maximum(low_pu, own_pu + margin_pu), low_pu)
+
+    @inlined
+    def _seems_out(self, strain_pu: float, step_pu: float, is_alone: bool) -> bool:
+        """A zone that needs nothing is silent too, and one that it cannot hear may let the far end graze the limit."""
+        self._out_pu_s = maximum(self._out_pu_s + (strain_pu - PRESSED_PU) * TICK_S, 0) * is_alone
+        is_thrown_out = is_alone & (step_pu < -SHOCK_PU) & (strain_pu > PRESSED_PU)
+        return self._may_act_alone & (is_thrown_out | (self._out_pu_s > _SURELY_OUT_PU_S))

@@ -1,0 +1,54 @@
+"""Power returns with a cold load while few controllers run, and the mesh may not be back."""
+
+from dataclasses import replace
+
+import pytest
+from known_faults import assert_kept
+from rigs.grids.member_feeders import SLOW
+from rigs.runs.zone_runs import play, voltages_pu, zone
+
+from fairvolt.control.rules import DEFAULT_RULE
+from fairvolt.launch.campaign.run import run_seed
+from fairvolt.launch.campaign.traits import RESTORATION, Wishes
+from fairvolt.units import SOLAR, V_LOW_PU
+
+
+def cold_load(seed, need, seconds, *later, **timing):
+    """At dusk the roofs' boxes are dead and the radio silent. The batteries at the ratio `need` would hold the band."""
+    world = zone(120, seed, battery_share=0.3, vars_fade=True, **SLOW)
+    world, is_roof = replace(world, source_pu=1.01, solar=0.0, load=0.0), world.devices.kind == SOLAR
+    batteries = replace(world, devices=replace(world.devices, kva=world.devices.kva * ~is_roof))
+    unloaded_pu, loaded_pu = (voltages_pu(replace(batteries, load=load), need) for load in (0.0, 1.0))
+    load = ((unloaded_pu - V_LOW_PU) / (unloaded_pu - loaded_pu).clip(1e-9)).min()
+    dead = {"at_s": 1, "kind": "crash", "devices": world.devices.name[is_roof].tolist(), "down_s": 1000}
+    returns = {"at_s": 25, "kind": "load", "to": round(float(load), 3), **timing}
+    return play(world, seconds, [{"at_s": 1, "kind": "silence"}, dead, returns, *later])
+
+
+@pytest.mark.parametrize("seed", [1, 2, 3])
+def test_lone_batteries_hold_the_buses_of_dead_roofs_and_then_stand_still(seed):
+    run = cold_load(seed, 1.3, 70)
+    assert run[35:].in_band and run.summary["promises"]["fallback"]["exercised"]
+    assert_kept(run.summary)
+
+
+def test_settled_batteries_hold_those_buses_against_a_load_that_creeps_up():
+    run = cold_load(1, 1.3, 100, over_s=60)
+    assert run[92:].in_band
+    assert_kept(run.summary)
+
+
+def test_nobody_lets_go_of_the_far_end_when_the_mesh_returns():
+    run = cold_load(1, 1.3, 80, {"at_s": 50, "kind": "heal"})
+    assert run[35:].in_band
+
+
+@pytest.mark.parametrize("curves", ["no curves"], indirect=True)
+def test_a_silent_device_goes_to_its_limit_for_the_bus_of_a_dead_host(curves):
+    assert_kept(run_seed(455103, DEFAULT_RULE, "brief", wishes=Wishes(("host-dies",), ("big-zone",))).summary)
+
+
+@pytest.mark.parametrize("seed", [28, 43])
+def test_a_zone_holds_up_a_restored_section_whose_boxes_are_still_booting(seed):
+    outcome = run_seed(seed, DEFAULT_RULE, "brief", wishes=Wishes((RESTORATION, "real-meters")))
+    assert_kept(outcome.summary)
