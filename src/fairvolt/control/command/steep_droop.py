@@ -43,8 +43,8 @@ class Droop(LaneState):
     def __init__(self, lanes: Lanes) -> None:
         super().__init__(len(settings := lanes.settings))
         self.reading.start(settings)
-        self._fallback.start(settings, Terms(settings))
-        self._far_end.start(settings)
+        self._fallback.start(settings, terms := Terms(settings))
+        self._far_end.start(settings, terms)
         self._conduct.start()
         self._slew, self._ratio_per_pu = slew(settings), 1 / settings["swing_pu"].max(axis=1)
 

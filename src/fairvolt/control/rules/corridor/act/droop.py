@@ -79,6 +79,7 @@ class Droop(LaneState):
     _held_alone: Flag
     _left_to_push: Flag
     _overpowers: Flag
+    _meets_sags_alone: Flag
     _was_alone: Flag  # for more than a lapse
     _is_handing_over: Flag  # such a silence took its reserve for a bus in its care, and its zone has yet to
     _unheard: Flag  # since it started, and it has yet to fall back
@@ -92,7 +93,7 @@ class Droop(LaneState):
         self._spill_swing_pu, self._swing_pu = settings["swing_pu"][:, 0], settings["swing_pu"][:, 1:3].max(axis=1)
         self._held_alone, self._left_to_push, self._unheard = settings["held_alone"], terms.left_to_push, True
         self._delay_s, self._slew = response_s(settings) + settings["poll_s"] / 2 + SMOOTHING_S, slew(settings)
-        self._overpowers = terms.overpowers
+        self._overpowers, self._meets_sags_alone = terms.overpowers, terms.meets_sags_alone
         self.curve.start(settings, terms)
         self._stillness.start(terms)
         self.local.start(settings, self._delay_s[:])
@@ -249,8 +250,7 @@ class Droop(LaneState):
         pace = self._pace(task, voltage, state, where(pushing, error_pu, slack_pu))
         # A raised rating keeps its ramp, and a push that outran that would wind up.
         wanted = abs(push) + clip(pace * TICK_S, -self._slew, self._slew / maximum(view.scale, 1))
-        # Members' taps take a sag over within seconds, and a leap would land on top of them.
-        if is_holding_up and pushing and self._stillness.sag_pu > 0 and not self._left_to_push:
+        if is_holding_up and pushing and self._stillness.sag_pu > 0 and self._meets_sags_alone:
             leap = self._solo.leap(voltage, self.applied, minimum(error_pu, self._stillness.sag_pu))
             wanted = maximum(wanted, leap - base)
 

@@ -11,6 +11,7 @@ import numpy as np
 from fairvolt.compiled import F32, Flag, cells, clip, inlined, maximum, minimum, where
 from fairvolt.control.batch.rows import LaneState
 from fairvolt.control.command.droop import PRESSED_PU
+from fairvolt.control.rules.corridor.regulators.terms import Terms
 from fairvolt.control.rules.corridor.thresholds import LAPSE_S, SHOCK_PU
 from fairvolt.control.sensing.reading import LOW, Reading, most_ward_margin_pu
 from fairvolt.control.view import LaneView
@@ -29,9 +30,8 @@ class FarEnd(LaneState):
     _alone_s: F32  # with the far end in its care. Once it hears, this counts down
     _booting_s: F32  # as does this
 
-    def start(self, settings: Array) -> None:
-        self._terms_pu = settings["far_end_margin_pu"]
-        self._may_act_alone = ~settings["has_members"]  # whose taps would answer the same sag
+    def start(self, settings: Array, terms: Terms) -> None:
+        self._terms_pu, self._may_act_alone = settings["far_end_margin_pu"], terms.meets_sags_alone
 
     @inlined
     def note_restored(self) -> None:

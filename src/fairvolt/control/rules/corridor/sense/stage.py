@@ -79,7 +79,7 @@ class Sense(LaneState):
         self._jumps.start(settings)
         self._voices.start(lanes)
         self._wards.start(settings, lanes.neighbors, guard_pu)
-        self._far_end.start(settings)
+        self._far_end.start(settings, terms)
         self._raises.start(lanes)
         self._ratings_around.start(lanes)
         self._shortfalls.start(settings)
