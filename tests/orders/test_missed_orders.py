@@ -64,16 +64,14 @@ def test_a_quick_restart_goes_on_ramping_down_though_its_output_lags(terms):
     assert run.summary["promises"]["safety"]["kept"] and run.summary["promises"]["durability"]["kept"]
 
 
-@still_broken("no first command is within a step of both the set-point and the output, so the old one is left to lapse")
 def test_so_does_one_whose_inverter_gives_none_of_its_command():
     slow, fading = replace(NOON.devices, ramp_kw_s=NOON.devices.kw * 0.02), replace(NOON.inverters, vars_fade=True)
     roof = np.flatnonzero(NOON.devices.kind != BATTERY)[-1]
     events = order(30, "pause"), {"at_s": 30, "kind": "solar", "to": 0}, crash(33, [NAMES[roof]], 0.1)
     run = Ordered(sunny(40, *events, devices=slow, inverters=fading))
-    held_ticks = (np.diff(run.column("cmd_kvar", 33.4, 37)[:, roof]) == 0).sum()
-    assert abs(run.column("q_kvar", 33, 40)[:, roof]).max() < 1e-3 and held_ticks < 20
+    assert run.column("cmd_kvar", 33, 33.1)[0, roof] and not run.column("cmd_kvar", 33.5, 40)[:, roof].any()
+    assert abs(run.column("q_kvar", 33, 40)[:, roof]).max() < 1e-3
     assert run.summary["promises"]["safety"]["kept"] and run.summary["promises"]["durability"]["kept"]
-    assert_mended(not held_ticks, held_ticks)
 
 
 def test_a_reserve_ramps_a_discharge_down_as_soon_as_a_pause_does():
@@ -244,3 +242,13 @@ def test_new_hosts_that_have_fetched_nothing_are_no_quorum_for_each_other(ends_b
     assert not has_caught_up_by(50)
     vars(peers).update(ends_by)
     assert has_caught_up_by(100)
+
+
+def test_a_battery_beside_a_job_that_restarts_at_once_is_not_blamed_for_the_command_that_it_lets_expire():
+    slow, name = replace(NOON.devices, ramp_kw_s=NOON.devices.kw * 0.02), NOON.devices.name[FAR_BATTERIES][0]
+    job = {"at_s": 2, "kind": "program", "to": -0.3, "devices": [name]}
+    events = *EVENING, job, SAG | {"at_s": 3}, order(30, **RESERVE), crash(38, [name], 0.1)
+    run = Ordered(sunny(44, *events, devices=slow))
+    kw = run.column("cmd_kw", 38, 44)[:, NAMES.index(name)]
+    assert kw[0] == kw[15] > kw[25] > 0
+    assert run.summary["promises"]["safety"]["kept"] and run.summary["promises"]["durability"]["kept"]

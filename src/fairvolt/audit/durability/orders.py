@@ -252,7 +252,9 @@ def _is_ramping_down(stretch: Stretch, order: GivenOrder, *axes: str) -> Array:
 def _is_its_doing(stretch: Stretch) -> Array:
     """It has just given the command in force, or has long been running and leaves that standing."""
     age_ticks = stretch.block.command_age_ticks
-    is_up = stretch.running & (stretch.ticks[:, None] - stretch.standing.back_at > EXCUSE_TICKS)
+    # A quick restart shows in the record only with its first command, for which a battery beside a job may wait.
+    started_at = np.maximum(stretch.standing.back_at, stretch.standing.struck_at)
+    is_up = stretch.running & (stretch.ticks[:, None] - started_at > EXCUSE_TICKS)
     return stretch.accepted | is_up & (age_ticks > COMMAND_LIFE_TICKS // 2) & (age_ticks <= COMMAND_LIFE_TICKS)
 
 

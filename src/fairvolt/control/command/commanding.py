@@ -114,6 +114,8 @@ def command(
                 device.kvar = 0.0
             if not memory.first_command.is_settled(device.seen):
                 _begin_from_output(device, memory, standing.inverter_scale[device.row], traits.finds_jobs)
+                if device.is_new and _is_only_idled(device, views[tile, i], standing):
+                    _drop_what_is_not_given(device, memory, traits.finds_jobs)
         for i in lanes:
             _aim_within_reach(devices[tile, i], views[tile, i].reach)
         few = starting
@@ -211,6 +213,19 @@ def _begin_from_output(device: Device, memory: Memory, inverter_scale: float, fi
 def _is_only_idled(device: Device, view: LaneView, standing: Standing) -> bool:
     """An order has left it no reach, but its rating is as its inverter has it."""
     return view.idle and device.member and 0 < standing.inverter_scale[device.row] <= standing.scale[device.row]
+
+
+@compiled
+def _drop_what_is_not_given(device: Device, memory: Memory, finds_jobs: bool) -> None:
+    """An idled start ramps from the output alone, or its old command would stand against the order until it expired."""
+    seen, first = device.seen, memory.first_command
+    is_kw_known = device.kind == BATTERY and not _is_estimated(device, memory, finds_jobs)
+    if is_kw_known and first.gives_none_of(seen.cmd_kw, device.actual_kw):
+        seen.cmd_kw = 0.0
+        first.doubt_steadiness()
+    if first.gives_none_of(seen.cmd_kvar, seen.q_kvar):
+        seen.cmd_kvar = 0.0
+        first.doubt_steadiness()
 
 
 @compiled

@@ -21,6 +21,7 @@ class FirstCommand(LaneState):
     """Any command may be lost, so the second one sent may be the first that the inverter sees."""
 
     taken: Flag
+    has_sent_only_neutral: Flag  # so whichever was taken, neutral is within a step of that
     _epoch: U32
     _step: F32
     _sent_kw: F32  # the last command whose echo would prove it taken
@@ -46,6 +47,7 @@ class FirstCommand(LaneState):
         """Whether its inverter may not have taken one yet."""
         if seen.epoch != self._epoch:
             self._epoch, self.taken, self._steady_ticks = seen.epoch, False, 0
+            self.has_sent_only_neutral = True
             self._sent_kw = self._sent_kvar = np.nan
         if not self.taken:
             if seen.position >= ON_STANDBY:  # a curve may chance on what was sent, so only the inverter's word counts
@@ -61,6 +63,15 @@ class FirstCommand(LaneState):
         gap_kvar = abs(seen.cmd_kvar - seen.q_kvar)
         self._apart_ticks = self._apart_ticks + 1 if gap_kvar > self._step and seen.position >= ON_STANDBY else 0
         return gap_kvar > 2 * self._step and self._apart_ticks > maximum(self._following_ticks, self._enough_ticks)
+
+    @inlined
+    def gives_none_of(self, set_point: float, output: float) -> bool:
+        """Whether only neutral is a safe command on that axis, as in the dark: none is near both of these."""
+        return self.has_sent_only_neutral and abs(output) <= self._step and abs(set_point - output) > 2 * self._step
+
+    @inlined
+    def doubt_steadiness(self) -> None:
+        self._steady_ticks = 0
 
     @inlined
     def knows_output(self, seen: Measured) -> bool:
@@ -79,6 +90,7 @@ class FirstCommand(LaneState):
     def note(self, kw: float, kvar: float, sent: bool, seen: Measured, actual_kw: float) -> None:
         if sent and self._is_telling(kw, kvar, seen):
             self._sent_kw, self._sent_kvar = kw, kvar
+        self.has_sent_only_neutral &= not sent or (kw == 0 and kvar == 0)
         reached = abs(actual_kw) <= _REACHED_KW and abs(seen.q_kvar) <= _REACHED_KW
         steady = sent and kw == seen.cmd_kw and kvar == seen.cmd_kvar and (kw != 0 or kvar != 0 or reached)
         self._steady_ticks = self._steady_ticks + 1 if steady else 0
