@@ -247,7 +247,8 @@ def test_new_hosts_that_have_fetched_nothing_are_no_quorum_for_each_other(ends_b
 def test_a_battery_beside_a_job_that_restarts_at_once_is_not_blamed_for_the_command_that_it_lets_expire():
     slow, name = replace(NOON.devices, ramp_kw_s=NOON.devices.kw * 0.02), NOON.devices.name[FAR_BATTERIES][0]
     job = {"at_s": 2, "kind": "program", "to": -0.3, "devices": [name]}
-    events = *EVENING, job, SAG | {"at_s": 3}, order(30, **RESERVE), crash(38, [name], 0.1)
+    cut = {"at_s": 37, "kind": "capacity", "scale": 0.01, "devices": [name]}
+    events = *EVENING, job, SAG | {"at_s": 3}, order(30, **RESERVE), cut, crash(38, [name], 0.1)
     run = Ordered(sunny(44, *events, devices=slow))
     kw = run.column("cmd_kw", 38, 44)[:, NAMES.index(name)]
     assert kw[0] == kw[15] > kw[25] > 0
