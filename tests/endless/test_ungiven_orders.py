@@ -1,15 +1,17 @@
 """Grid process 0 gives the orders of a scenario to the zones of all."""
 
+from functools import partial
+
 import pytest
-from known_faults import assert_mended, still_broken
 from rigs.audits.rolling_runs import RollingRun, endless, two_towns
 from rigs.processes.changing_fleet import Hosts
 from rigs.processes.real_cluster import logged, until
 
 from fairvolt.audit.check import check
+from fairvolt.cluster.grid_process.operator_watch import OperatorWatch
 from fairvolt.cluster.grid_process.record import note_restart
 from fairvolt.operator.scripted_orders import VirtualOrders
-from fairvolt.record.operator_absences import note_operator
+from fairvolt.record.operator_absences import note_operator, note_unreached
 
 PAUSE = {"at_s": 3, "kind": "order", "order": "pause", "zone": "B", "id": "crew"}
 RESUME = {"at_s": 16, "kind": "order", "order": "resume", "zone": "B", "ends": ["crew"]}
@@ -31,6 +33,11 @@ def breaches(tmp_path, monkeypatch):
             note_restart(out, 0, down.stop)
         if shares_the_record:
             note_operator(out, 0, down if is_back else range(0))
+        else:
+            note = partial(note_unreached, out, 1)
+            watch = OperatorWatch([30], 0, lambda: None if tick in down else tick / 10, note)
+            for tick in range(0, 10 * until_s, 10):
+                watch.tend(tick)
         lost = ()
         run.run(until_s, [1]).stop()
         return {rule for promise in check(out, 1)["promises"].values() for rule in promise["counts"]}
@@ -56,17 +63,30 @@ def test_an_order_binds_once_grid_process_0_is_back(breaches):
     assert breaches([PAUSE], range(200), range(NEVER), until_s=45) == {"order not obeyed"}
 
 
-@still_broken("a record that grid process 0 does not write cannot show that it was down")
-def test_so_it_is_in_the_record_of_another_machine(breaches):
-    found = breaches([PAUSE], range(200), range(200), shares_the_record=False)
-    assert found <= {"order not obeyed"}
-    assert_mended(not found, found)
+@pytest.mark.parametrize(
+    ("down", "ungiven", "found"),
+    [
+        pytest.param(range(200), range(200), set(), id="given late"),
+        pytest.param(range(NEVER), range(NEVER), set(), id="still down"),
+        pytest.param(range(200), range(NEVER), {"order not obeyed"}, id="back"),
+    ],
+)
+def test_so_it_is_in_the_record_of_another_machine(breaches, down, ungiven, found):
+    assert breaches([PAUSE], down, ungiven, until_s=45, shares_the_record=False) == found
 
 
-def test_a_real_grid_process_0_is_killed_before_an_order_and_gives_it_late(tmp_path):
+@pytest.mark.parametrize("shares_the_record", [True, False])
+def test_a_real_grid_process_0_is_killed_before_an_order_and_gives_it_late(tmp_path, monkeypatch, shares_the_record):
     def tick(name):
         return max((line["tick"] for line in logged(fleet.log(name), "progress")), default=0)
 
+    def run_on_a_record_of_its_own(self, name):
+        self.record = tmp_path / ("record-0" if name == "grid-0" else "record")
+        run(self, name)
+
+    if not shares_the_record:
+        run = Hosts.run
+        monkeypatch.setattr(Hosts, "run", run_on_a_record_of_its_own)
     towns = endless([SUN, PAUSE | {"at_s": 6}], two_towns(tmp_path / "towns"))
     with Hosts(tmp_path, towns, hosts=1, grids=2) as fleet:
         until(lambda: tick("grid-0") >= 20)
@@ -78,5 +98,5 @@ def test_a_real_grid_process_0_is_killed_before_an_order_and_gives_it_late(tmp_p
         until(lambda: tick("grid-0") >= last_tick)
         fleet.stop_together(*fleet.names)
         fleet.assert_sound()
-    promises = check(fleet.record, 1)["promises"]
+    promises = check(tmp_path / "record", 1)["promises"]
     assert not promises["durability"]["counts"] and not promises["safety"]["counts"]

@@ -76,7 +76,8 @@ def test_an_outdated_copy_pauses_whoever_answers_but_guesses_no_members_zone(mac
     def answer(machine, path, message):
         sent.extend(message.get("signed", ()) if path == ORDERS_PATH else ())
         device = STATE | {"device": "roof", "id": 0, "in_zone": True, "running": True, "saved": False, "in_force": []}
-        return Reply(200, {"status": "heard", "clock_s": 1, "signed": [], "devices": [device]})
+        obeys = ["pause", "opt_out"]
+        return Reply(200, {"status": "heard", "clock_s": 1, "signed": [], "devices": [device], "obeys": obeys})
 
     machines.answer, terms = answer, ["--zone", "F01"] if kind == "pause" else [min(zone.ids)]
     run_on(machines, LATER[0])

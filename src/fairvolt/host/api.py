@@ -24,7 +24,7 @@ from fairvolt.host.api_messages import (
 )
 from fairvolt.host.api_server import Json, JsonServer, Replies, Reply, Route, refusal, retry
 from fairvolt.host.directory import NotKnownYet, Unclear
-from fairvolt.host.order_desk import OrderRequest, parse_orders
+from fairvolt.host.order_desk import NewsRequest, OrderRequest, answer_news, parse_orders
 from fairvolt.host.switch_desk import SwitchRequest, parse_switch
 from fairvolt.keys.keyring import Keyring
 from fairvolt.units import TICK_S
@@ -38,7 +38,7 @@ WAIT_S = REQUEST_TIMEOUT_TICKS * TICK_S + 1
 _QUEUE_LIMIT = 256
 _LISTINGS_LIMIT = 4
 _LISTING_SLICE_S = 0.025  # of each tick
-_Question = Request | SwitchRequest | OrderRequest | int
+_Question = Request | SwitchRequest | OrderRequest | NewsRequest | int
 _CODES = {"refused": HTTPStatus.CONFLICT, "retry": HTTPStatus.SERVICE_UNAVAILABLE}
 _NOT_STEPPING = retry("the host is not stepping its controllers: is the grid simulator running?")
 
@@ -97,6 +97,8 @@ class HostApi:
                 future.set_result(node.take_switch(question, self._names))
             elif isinstance(question, OrderRequest):
                 future.set_result(node.take_orders(question, self._names))
+            elif isinstance(question, NewsRequest):
+                future.set_result(answer_news(node.core))
             else:
                 future.set_result(node.status(question))
         admitted, turned_away = self.admission.take()
@@ -139,8 +141,8 @@ class HostApi:
         if message is not None and path == REQUESTS_PATH and "requests" in message:
             return self._ask([self._request(path, each) for each in list_field(message, "requests", dict)])
         asked: _Asked
-        if message is not None and path == ORDERS_PATH:
-            asked = _Asked(parse_orders(message), "", path)
+        if path == ORDERS_PATH:
+            asked = _Asked(NewsRequest() if message is None else parse_orders(message), "", path)
         elif message is not None and path == SWITCHES_PATH:
             asked = _Asked(parse_switch(message), "", path)
         elif message is not None and path in self._parsers:

@@ -20,6 +20,14 @@ class OrderRequest(NamedTuple):
     via: str | None  # the only controller to be told; the others hear it by radio
 
 
+class NewsRequest:
+    """For the orders that the host has lately learned of, in any zone of its cell."""
+
+
+def answer_news(node: Node) -> dict[str, Any]:
+    return {"status": "heard", "signed": sorted(fact.encode().hex() for fact in node.books.news())}
+
+
 def parse_orders(message: Mapping[str, Any]) -> OrderRequest:
     refuse_unknown_fields(message, {"zone", "signed", "device"})
     if type(zone := message.get("zone")) is not int or not 0 <= zone < 2**16:

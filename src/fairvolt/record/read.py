@@ -76,7 +76,7 @@ class Record:
         if not (self.folder / layout.SCENARIO).is_dir():
             raise InputError(f"{self.folder / layout.SCENARIO} is missing")
         scenario = load_scenario(self.folder / layout.SCENARIO, any_units=True)
-        tables, first_number = self._lines(layout.EVENTS), len(scenario.events)
+        tables, first_number = self.added_events(), len(scenario.events)
         joins = self.joins()
         try:
             scenario = with_device(scenario, *joins)
@@ -85,6 +85,10 @@ class Record:
         live = [parse_event(table, scenario, number) for number, table in enumerate(tables, first_number)]
         events = (as_struck(event, self.info) for event in (*scenario.events, *live))
         return replace(scenario, events=tuple(sorted(events, key=lambda event: event.tick)))
+
+    def added_events(self) -> list[dict[str, Any]]:
+        """As they were noted during the run. Unlike `scenario`, this reads no tables."""
+        return self._lines(layout.EVENTS)
 
     def joins(self) -> list[Join]:
         path = self.folder / layout.JOINS

@@ -24,7 +24,7 @@ from fairvolt.cluster.grid_process.install import Company, InstallApi
 from fairvolt.cluster.grid_process.inverter_state import InverterState
 from fairvolt.cluster.grid_process.last_save import note_path
 from fairvolt.cluster.grid_process.names import NAME, OtherCells
-from fairvolt.cluster.grid_process.order_notes import note_order
+from fairvolt.cluster.grid_process.order_notes import answer_about_orders
 from fairvolt.cluster.grid_process.pace import PACE, Pace
 from fairvolt.cluster.grid_process.part import Part
 from fairvolt.cluster.grid_process.planner import Planner
@@ -231,7 +231,7 @@ class GridProcess:
         self._site.closing.edition_id = edition_id(plan, plan["edition"])
         self._site.closing.awaits_handover = plan["coming_placement"] > plan["placement"] or bool(folder.following())
         self._site.closing.tick = lambda: self._tick
-        self._site.other_posts[ORDERS_PATH] = partial(note_order, out, scenario)
+        self._site.other_posts[ORDERS_PATH] = partial(answer_about_orders, out, scenario, lambda: self._tick)
         self._install()
         self._recorded_ticks = recorded_ticks = recorded_end_tick(out, list(part.regions.values()))
         if not recorded_ticks:

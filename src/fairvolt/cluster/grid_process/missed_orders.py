@@ -1,93 +1,169 @@
-"""Orders, and ends of orders, that a record lacks: its grid process was down, or its disk has been lost since.
+"""Orders, and ends of orders, that a record lacks: they were posted to a host directly, or its grid process was down.
 
 It takes only what the operator has signed, so an order that hosts have lost stays a breach.
 """
 
 import threading
-from collections.abc import Callable, Collection, Iterator, Sequence
-from functools import cache
+from collections import deque
+from collections.abc import Callable, Collection, Sequence
+from functools import cache, cached_property, lru_cache, partial
+from itertools import cycle
 from pathlib import Path
+from typing import NamedTuple
 
+from fairvolt.cluster.grid_process.operator_watch import OperatorWatch
 from fairvolt.cluster.grid_process.undone_orders import recorded_orders, standing_orders
-from fairvolt.control.orders.order import Order, OrderKind, orders_in, sweep_of
+from fairvolt.control.orders.order import Order, OrderKind, order_in, orders_in, sweep_of
 from fairvolt.errors import InputError
 from fairvolt.host.access import machines_access
 from fairvolt.host.api_client import call
 from fairvolt.host.api_messages import ORDERS_PATH
+from fairvolt.host.order_desk import fact_from_text
 from fairvolt.keys.credential import Credential
 from fairvolt.keys.keyring import Keyring
 from fairvolt.logs import log
 from fairvolt.operator.giving import held_in
 from fairvolt.operator.log import Json
+from fairvolt.record.operator_absences import note_unreached
 from fairvolt.record.read import Record
 from fairvolt.scenario.model import Event, Scenario
 from fairvolt.scenario.order_events import order_id, with_id
 from fairvolt.units import TICKS_PER_S
+from fairvolt.wire.addresses import Address, Addresses
 from fairvolt.wire.folder import ClusterFolder
 from fairvolt.wire.zones import zones_of
 
 _ASK_AGAIN_S, _WAIT_S = 1.0, 5.0
+_MOST_HEARD = 30  # turns, by when no host has an order for news any more
+_MOST_DELAY_S = 30.0  # from the posting of an order until this hears of it. Its date is only its signer's word
+
+_Question = tuple[int, str, int]  # a host, and a zone's name and number
+
+
+class Grid(NamedTuple):
+    """The grid process whose record it is."""
+
+    number: int
+    first_tick: int
+    now_s: Callable[[], float]
+    write: Callable[..., None]
+    note_events: Callable[[list[Json]], object]
 
 
 class MissedOrders:
-    """Asks each host of these zones until it has answered once."""
+    """After a restart it asks each host about each zone, once. From then on it asks one host a second for news."""
 
-    def __init__(
-        self,
-        folder: ClusterFolder,
-        out: Path,
-        zones: Collection[str],
-        tick: int,
-        note: Callable[[list[Json]], object],
-    ) -> None:
-        self._folder, self._out, self._zones, self._tick, self._note = folder, out, zones, tick, note
+    def __init__(self, folder: ClusterFolder, out: Path, region: Scenario, zones: Collection[str], grid: Grid) -> None:
+        """Any `region` of that grid process has the scenario's events and the names of all zones."""
+        self._folder, self._out, self._zones, self._grid = folder, out, zones, grid
+        self._names = {number: name for number, name in enumerate(region.zones) if name in zones}
+        self._scripted = [each for each in recorded_orders(region, zones) if "held_by" not in each.fields]
         self.credential: Credential | None = None  # the grid process's latest
-        self._closed = threading.Event()
+        self._access = lru_cache(1)(lambda credential: machines_access(folder, self._addresses, Keyring(credential)))
+        self._closed, self._noting = threading.Event(), threading.Lock()
         threading.Thread(target=self._work, name="missed orders", daemon=True).start()
 
     def close(self) -> None:
-        self._closed.set()
+        with self._noting:
+            self._closed.set()
+
+    @cached_property
+    def _addresses(self) -> Addresses:
+        return self._folder.addresses()
 
     def _work(self) -> None:
         try:
-            if not self._folder.public_key():  # so its hosts take no orders
-                return
-            recorded = recorded_orders(scenario := Record(self._out).scenario, self._zones)
-            for about in self._replies(scenario):
-                if missed(recorded, *about, self._tick):  # unless its giver, or another reply, has noted it since
-                    self._note(missed(recorded := self._recorded(), *about, self._tick))
+            if self._folder.public_key():  # or its hosts take no orders
+                self._follow()
         except (InputError, OSError) as error:
             log("orders_not_fetched", level="warning", problem=f"{error}. The audit may not know of some orders")
 
-    def _replies(self, scenario: Scenario) -> Iterator[tuple[str, int, Json]]:
-        """With each zone's name and number."""
-        folder, addresses = self._folder, self._folder.addresses()
-        access = cache(lambda credential: machines_access(folder, addresses, Keyring(credential)))
-        placement = folder.placement()
+    def _follow(self) -> None:
+        grid, serving = self._grid, self._addresses.serving
+        hosts = cycle([host for host in self._folder.cells().of_grid(grid.number).hosts if host in serving])
+        due_ticks = [event.tick for event in self._scripted if grid.number]
+        watch = OperatorWatch(due_ticks, grid.first_tick, self._operators_clock_s, self._note_unreached)
+        self._note_unreached(None, grid.first_tick)
+        before_start = self._questions(self._zones) if grid.first_tick else set()
+        since_start, heard = set[_Question](), deque[set[str]](maxlen=_MOST_HEARD)
+        while not self._closed.wait(_ASK_AGAIN_S):
+            if self.credential:
+                self._ask(before_start, partial(missed, tick=grid.first_tick))
+                self._ask(since_start, posted)
+                news = set(self._call(serving[next(hosts)], None).get("signed", ()))
+                since_start |= self._questions(self._zones_of_unknown(news.difference(*heard)))
+                heard.append(news)
+                watch.tend(int(grid.now_s() * TICKS_PER_S))
+
+    def _zones_of_unknown(self, texts: Collection[str]) -> set[str]:
+        """Nearly all were noted by their giver, which shows without reading the record's tables."""
+        orders = [each for each in map(order_in, map(fact_from_text, texts)) if each and each.zone in self._names]
+        if not orders:
+            return set()
+        noted = [each for each in Record(self._out).added_events() if each.get("kind") == "order"]
+        known = {
+            (fields["zone"], order_id(name), "ends" in fields)
+            for fields in (*map(with_id, self._scripted), *noted)
+            for name in fields.get("ends") or [fields.get("id", "")]
+        }
+        return {self._names[each.zone] for each in orders if (self._names[each.zone], each.id, each.ended) not in known}
+
+    def _questions(self, zones: Collection[str]) -> set[_Question]:
+        if not zones:
+            return set()
+        scenario, placement = Record(self._out).scenario, self._folder.placement()
         hosts = {row: placement[name] for row, name in enumerate(scenario.devices.name) if name in placement}
-        zones = {name: zone for name, zone in zones_of(scenario, hosts).items() if name in self._zones}
-        unasked = {host: [name for name, zone in zones.items() if host in zone.hosts] for host in addresses.serving}
+        return {
+            (host, name, zone.number)
+            for name, zone in zones_of(scenario, hosts).items()
+            for host in zone.hosts
+            if name in zones and host in self._addresses.serving
+        }
 
-        def ask(host: int) -> Iterator[tuple[str, int, Json]]:
-            for name in unasked[host].copy():
-                asking = {"zone": zones[name].number}
-                _, reply = call(addresses.serving[host], access(self.credential), ORDERS_PATH, asking, _WAIT_S)
-                if "devices" not in reply:
-                    return
-                if any(each["running"] for each in reply["devices"]) or not reply["devices"]:
-                    unasked[host].remove(name)
-                    yield name, zones[name].number, reply
+    def _ask(self, unasked: set[_Question], lacking: Callable[[Sequence[Event], str, int, Json], list[Json]]) -> None:
+        """Those that are answered are taken out."""
+        recorded, silent = cache(lambda: recorded_orders(Record(self._out).scenario, self._zones)), set()
+        for host, name, number in sorted(unasked):
+            reply = {} if host in silent else self._call(self._addresses.serving[host], {"zone": number})
+            if "devices" not in reply:
+                silent.add(host)
+            elif any(each["running"] for each in reply["devices"]) or not reply["devices"]:
+                unasked.remove((host, name, number))
+                if lacking(recorded(), name, number, reply):
+                    recorded.cache_clear()  # its giver, or another reply, may have noted it since
+                    self._unless_closed(self._grid.note_events, lacking(recorded(), name, number, reply))
 
-        while any(unasked.values()) and not self._closed.wait(_ASK_AGAIN_S):
-            for host in unasked if self.credential else ():
-                yield from ask(host)
+    def _operators_clock_s(self) -> float | None:
+        return self._call(self._addresses.grids[0], {"zone": 0}).get("clock_s")
 
-    def _recorded(self) -> list[Event]:
-        return recorded_orders(Record(self._out).scenario, self._zones)
+    def _note_unreached(self, first_tick: int | None, end_tick: int | None) -> None:
+        if self._grid.number:
+            self._unless_closed(self._grid.write, note_unreached, self._out, self._grid.number, first_tick, end_tick)
+
+    def _unless_closed(self, note: Callable[..., object], *content: object) -> None:
+        """The record may have been finished since."""
+        with self._noting:
+            if not self._closed.is_set():
+                note(*content)
+
+    def _call(self, address: Address, message: Json | None) -> Json:
+        return call(address, self._access(self.credential), ORDERS_PATH, message, _WAIT_S)[1]
+
+
+def posted(recorded: Sequence[Event], zone: str, number: int, reply: Json) -> list[Json]:
+    """As for a command: one event from when it may have been given, and one for who has it now."""
+    now_s, held, lines = reply["clock_s"], orders_in(held_in([reply])), []
+    for line in missed(recorded, zone, number, reply, round(now_s * TICKS_PER_S)):
+        id_ = order_id(line["ends"][0] if "ends" in line else line["id"])
+        given_s = max((order.given_s for order in held if order.id == id_), default=now_s)
+        early_s = min(now_s - given_s, _MOST_DELAY_S)
+        length = {"for_s": line["for_s"] + early_s} if "for_s" in line else {}
+        lines += [line | {"at_s": round(now_s - early_s, 1), "held_by": [], **length}, line]
+    return lines
 
 
 def missed(recorded: Sequence[Event], zone: str, number: int, reply: Json, tick: int) -> list[Json]:
-    """The events that one host's reply adds at the tick of a start. Whatever is signed later is noted by its giver."""
+    """The events that one host's reply adds at that tick, of those signed by then."""
     held, at_s = held_in([reply]), tick / TICKS_PER_S
     recorded = [event for event in recorded if event.fields["zone"] == zone]
     known = {order_id(with_id(event)["id"]) for event in recorded if "ends" not in event.fields}

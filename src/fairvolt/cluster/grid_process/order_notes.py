@@ -2,6 +2,7 @@
 
 import json
 import threading
+from collections.abc import Callable
 from http import HTTPStatus
 from pathlib import Path
 
@@ -11,8 +12,16 @@ from fairvolt.host.api_server import Json, Reply, retry
 from fairvolt.record import layout
 from fairvolt.scenario.events import parse_event
 from fairvolt.scenario.model import Scenario
+from fairvolt.units import TICKS_PER_S
 
 _APPENDING = threading.Lock()
+
+
+def answer_about_orders(out: Path, scenario: Scenario, tick: Callable[[], int], message: Json) -> Reply:
+    """As on a host, a `zone` alone only asks."""
+    if message.keys() == {"zone"}:
+        return Reply(HTTPStatus.OK, {"status": "heard", "clock_s": tick() / TICKS_PER_S})
+    return note_order(out, scenario, message)
 
 
 def note_order(out: Path, scenario: Scenario, table: Json) -> Reply:

@@ -14,7 +14,7 @@ from functools import cache, partial
 from pathlib import Path
 
 from fairvolt.cluster.grid_process.feed import Feed, messages
-from fairvolt.cluster.grid_process.missed_orders import MissedOrders
+from fairvolt.cluster.grid_process.missed_orders import Grid, MissedOrders
 from fairvolt.cluster.grid_process.record import (
     note_joins,
     note_more_joins,
@@ -155,8 +155,9 @@ def _serve(brief: Brief, inbox: Iterator[tuple], disk: RecordDisk, watch_fd: int
                     disk.write(note_restart, brief.out, brief.index, tick)
                     if brief.index == 0 and regions:
                         disk.write(note_absence, regions, reached_tick, tick)
-                    if tick and not missed:
-                        missed = MissedOrders(brief.folder, brief.out, zones, tick, note_events)
+                    if regions and not missed:
+                        grid = Grid(brief.index, tick, now_s, disk.write, note_events)
+                        missed = MissedOrders(brief.folder, brief.out, regions[min(regions)], zones, grid)
                         held.callback(missed.close)
                 case ("credential", credential) if missed:
                     missed.credential = credential

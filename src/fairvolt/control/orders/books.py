@@ -3,7 +3,7 @@
 journal/decisions/order-books.md
 """
 
-from collections import defaultdict
+from collections import defaultdict, deque
 from collections.abc import Collection, Iterable, Mapping, Sequence
 
 from fairvolt.control.facts.fact import Fact, stored_fact
@@ -13,6 +13,7 @@ from fairvolt.control.orders.order import is_swept, needs_signature
 from fairvolt.control.registry.records import Entry
 
 _FIRST_HOLDER, _ZONES, _HOSTS = 0x8000_0000, 2**16, 2**14
+_MOST_NEWS, _NEWS_TICKS = 2000, 100
 
 
 def book_holder(host: int, zone: int) -> int:
@@ -28,7 +29,8 @@ class Books:
     def __init__(self, hosts: Collection[int]) -> None:
         self.hosts = hosts  # whose books these are: one in a host's process, and all in a simulation
         self._books: dict[int, dict[int, Holder]] = defaultdict(dict)  # by host and zone
-        self._saving = Saving()
+        self._saving, self._tick = Saving(), 0
+        self._news: deque[tuple[int, Fact]] = deque(maxlen=_MOST_NEWS)  # with the tick at which each was filed
 
     def start(self, host: int, stored: Iterable[Entry]) -> None:
         """With what that host finds on its disk, and nothing else."""
@@ -54,16 +56,23 @@ class Books:
         for fact in facts:
             if self.lacks(host, fact):
                 self._saving.keep(self._holder(host, fact), fact)
+                self._news.append((self._tick, fact))
+
+    def news(self) -> set[Fact]:
+        """What was filed in the last ten seconds."""
+        return {fact for tick, fact in self._news if tick > self._tick - _NEWS_TICKS}
 
     def has_saved(self, host: int, fact: Fact) -> bool:
         return any(zone in (book := self.zones_on(host)) and book[zone].has_saved(fact) for zone in fact.zones)
 
-    def note_written(self, tick: int, written: Sequence[tuple[Entry, bool]]) -> None:
+    def step(self, written: Sequence[tuple[Entry, bool]]) -> None:
         def holder_of(id_: int) -> Holder | None:
             host, zone = divmod(id_ - _FIRST_HOLDER, _ZONES)
             return self.zones_on(host).get(zone)
 
-        self._saving.note(tick, (each for each in written if host_of_book(each[0].holder) is not None), holder_of)
+        self._tick += 1
+        own = (each for each in written if host_of_book(each[0].holder) is not None)
+        self._saving.note(self._tick, own, holder_of)
 
     def take_writes(self) -> list[Entry]:
         return self._saving.take()

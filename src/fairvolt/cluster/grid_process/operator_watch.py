@@ -1,0 +1,34 @@
+"""Grid process 0 gives the scenario's orders. A record that it does not write must still show when it could not."""
+
+from collections.abc import Callable, Iterable
+
+from fairvolt.units import TICKS_PER_S
+
+
+class OperatorWatch:
+    """It asks only as an order falls due, and from then until that process has come so far."""
+
+    def __init__(
+        self,
+        due_ticks: Iterable[int],
+        first_tick: int,
+        its_clock_s: Callable[[], float | None],
+        note: Callable[[int, int | None], object],
+    ) -> None:
+        """`note` is told the first tick of an absence, and later its end too."""
+        self._due_ticks = sorted(tick for tick in due_ticks if tick >= first_tick)
+        self._its_clock_s, self._note = its_clock_s, note
+        self._absent_since: int | None = None
+
+    def tend(self, tick: int) -> None:
+        # A second later, by when one that was running has given it.
+        if not (due := [each for each in self._due_ticks if each + TICKS_PER_S <= tick]):
+            return
+        if (self._its_clock_s() or 0) * TICKS_PER_S > due[-1]:
+            del self._due_ticks[: len(due)]
+            if self._absent_since is not None:
+                self._note(self._absent_since, tick)
+            self._absent_since = None
+        elif self._absent_since is None:
+            self._absent_since = due[0]
+            self._note(due[0], None)
