@@ -8,7 +8,7 @@
 
 **Tried.** Its bus's name, but maps have no names of buses, since those are other people's homes. Refusing the installation would shut out the first home of each new street.
 
-**Left open.** An installation of an earlier release names no switch, until the next `prepare` puts it on the map.
+**Left open.** An installation of an earlier release names no switch, until the next `prepare` puts it on the map. Only the grid process could name it, and its stored lines are what hosts have synced, so it cannot add to them. The upgrade's steps ask for that `prepare` anyway.
 
 **Cost.** One more name in each installation on a feeder with switches.
 

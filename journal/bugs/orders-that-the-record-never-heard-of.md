@@ -1,6 +1,6 @@
 # Orders that the record never heard of
 
-Two gaps, each with at most one fault.
+Three gaps, each with at most one fault.
 
 **An order that was posted to a host directly** was not judged until the grid process started again.
 
@@ -15,4 +15,6 @@ The record then gets two events, as from a command. The first has the order's ow
 **A scenario's order that fell due while grid process 0 was down** was "not obeyed" in the record of another machine. That machine now asks grid process 0 for its clock a second after each such order, and notes an absence until the answer is past the order's time.
 Taking any order that no host has for ungiven would need no question, but would excuse hosts that lose one. The beat between grid processes does not leave a cell.
 
-**Tests.** `tests/orders/test_posted_directly.py` and `tests/endless/test_ungiven_orders.py`, which were expected failures.
+**A resume named only three controllers,** so the others' own word that they were paused held for a crossing more. It now names all that had it when it was acknowledged. Other orders still name three: they are far more, and a controller gains nothing by denying one.
+
+**Tests.** `tests/orders/test_recorded_ends.py`, `tests/orders/test_posted_directly.py` and `tests/endless/test_ungiven_orders.py`, which were expected failures.

@@ -39,6 +39,19 @@ Where many lack a fact they agree with each other, so they back off as before.
 
 In the first three, the transmissions of the 40 s after the wipe differ by under 0.1%.
 
+A later attempt to bring five missed orders within 3 s by radio alone changed nothing. A signature takes 64 of a letter's 90 bytes, so no letter holds two orders. `noon:60` with one host of five away, over 20 seeds; one order takes 2.1 s at most:
+
+| change | slowest controller: mean | worst | letters |
+|---|---|---|---|
+| none | 4.1 s | 6.9 s | 269 |
+| a letter in each tick | 3.9 | 8.4 | 268 |
+| half the patience before a question | 3.9 | 7.5 | 268 |
+| news does not put off a lone asker's question | 4.0 | 6.9 | 270 |
+| an answer that another has given is given all the same | 3.9 | 6.9 | 286 |
+| all four | 3.2 | 6.6 | 280 |
+
+The tail is lost answers, each of which costs a new question. Only repeating answers blindly would cut it, at a cost in airtime on every channel.
+
 ## A false alarm under a reserve
 
 A reserve in a sag, with real meters, gave "not at limit". The command of -1.2 kW that seemed the cause only brakes a slow inverter: the output went to -0.0016 kW.
