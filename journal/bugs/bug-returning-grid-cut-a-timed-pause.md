@@ -9,5 +9,6 @@
 **Not chosen.** Signing the order again when the clock leaps: that helps only while the command still runs, and the record has the first date by then.
 
 **Left open.** A grid process that restarts while it is cut off from the others skips only when it hears them, and orders that were given meanwhile lose that time. One that is under 5 s behind does not skip, so an order can lose up to that.
+Hosts cannot simply count down across the leap, as boxes do: an order from before the outage is dated by the right clock and must lose that time, a restart would forget the extension, and the audit times orders by ticks. The clock itself has to be right from the start.
 
 **Tests.** `tests/orders/test_skipped_time.py`.

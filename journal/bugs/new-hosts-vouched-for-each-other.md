@@ -10,4 +10,4 @@ Delaying the second fetch did not show the fault, on all hosts or on one. With t
 
 **Test.** `test_new_hosts_that_have_fetched_nothing_are_no_quorum_for_each_other`.
 
-**Left open.** A tester found the case of one source, and that a drained host is in no round of questions. So a zone that lay wholly on one that dies loses its pause until that is back (`tests/orders/test_drained_source.py`). Having a marked device wait while its host lacks its sources mended one form of that, in one run. It was not kept: a host that is emptied later lacks them too, and might wait for good.
+**Left open.** A tester found the case of one source, and that a drained host is in no round of questions. So a zone that lay wholly on one that died lost its pause until that was back, which [books](../decisions/order-books.md) have since mended. Having a marked device wait while its host lacks its sources mended one form of that, in one run. It was not kept: a host that is emptied later lacks them too, and might wait for good.

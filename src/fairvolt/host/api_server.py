@@ -10,7 +10,7 @@ from typing import Any, NamedTuple
 
 from fairvolt.host.api_client import RUNS_ON
 from fairvolt.host.api_gate import Entry, answer_keys, is_local, judge
-from fairvolt.host.api_messages import KEYS_PATH
+from fairvolt.host.api_messages import KEYS_PATH, ORDERS_PATH
 from fairvolt.keys.keyring import Keyring
 from fairvolt.logs import log
 from fairvolt.serving import HttpRequest, HttpResponse, HttpServer
@@ -85,7 +85,8 @@ class JsonServer(HttpServer):
             log("asked", **about)  # without its secrets
             return Reply(HTTPStatus.OK, answer_keys(self._keys, message))
         if message is None:
-            log("asked", **about)
+            if request.path != ORDERS_PATH:  # grid processes ask that each second, which would bury all else
+                log("asked", **about)
             return self._route(request.path, None)
         log("asked", **about, body=(request.body or b"").decode())
         if isinstance(reply := self._route(request.path, message), Reply):
