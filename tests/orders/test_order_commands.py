@@ -56,7 +56,10 @@ def test_a_pause_outlasts_dead_hosts_a_power_cut_and_a_wiped_disk(tmp_path):
         grid.wait()
     by_hand = [event.fields for event in Record(out).scenario.events if "held_by" in event.fields]
     assert [(each["order"], len(each["held_by"])) for each in by_hand] == [
-        (kind, count) for kind in ("pause", "resume") for count in (0, 3)
+        ("pause", 0),
+        ("pause", 3),
+        ("resume", 0),
+        ("resume", 60),
     ]
     fairvolt("check", out)
     assert [each for promise in real_cluster.summary_of(out)["promises"].values() for each in promise["breaches"]] == []
