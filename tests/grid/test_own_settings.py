@@ -94,3 +94,10 @@ def test_each_meter_keeps_its_own_error_and_its_curve_goes_by_it():
     assert -0.01 <= errors_pu.min() < -0.009 and 0.009 < errors_pu.max() <= 0.01
     assert measured["v_pu"] == pytest.approx(1.04 + errors_pu)
     assert measured["q_kvar"] == pytest.approx(OWN_KVAR * (1 + errors_pu / 0.02), abs=0.01)
+
+
+def test_a_run_opens_at_rest_and_controllers_take_over_without_a_gap():
+    noon = replace(fairvolt.load("noon:60"), duration_s=12, events=(), solar=1.0)
+    run = fairvolt.simulate(fitted(noon, own_curve="ieee1547"), jobs=1)
+    kvar = run.devices().groupby("t_s").q_kvar.sum()
+    assert kvar.max() < 0.8 * kvar.iloc[0] < 0 and run.summary["out_of_band_bus_s"] == 0

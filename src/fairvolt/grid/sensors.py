@@ -48,7 +48,7 @@ class Sensors:
             insort(self._faults, event, key=lambda fault: fault.tick)
 
     def read(self, tick: int, v_pu: Array) -> Array:
-        read_pu = self._with_errors(v_pu) + self._noise_pu * chance.normal(self._streams, tick)
+        read_pu = self.with_errors(v_pu) + self._noise_pu * chance.normal(self._streams, tick)
         self._faults = [fault for fault in self._faults if self._end_tick(fault) > tick]
         for fault in self._faults:
             if fault.tick > tick:
@@ -66,7 +66,7 @@ class Sensors:
 
     def felt(self, tick: int, v_pu: Array, read_pu: Array) -> Array:
         """What a curve goes by. It needs no poll and averages the noise away, but a fault misleads it too."""
-        v_pu = self._with_errors(v_pu)
+        v_pu = self.with_errors(v_pu)
         faulty = [fault.devices for fault in self._faults if fault.tick <= tick]
         if not faulty:
             return v_pu
@@ -74,7 +74,7 @@ class Sensors:
         felt_pu[rows] = read_pu[rows]
         return felt_pu
 
-    def _with_errors(self, v_pu: Array) -> Array:
+    def with_errors(self, v_pu: Array) -> Array:
         return v_pu if self._errors_pu is None else v_pu + self._errors_pu
 
     def _end_tick(self, fault: Event) -> float:

@@ -196,7 +196,9 @@ def resume(claims: Claims, news: News, held_ratio: float) -> None:
     not_alone = False
     for delivery in news.of(claims.plan.row):
         not_alone |= news.told(delivery).resuming
-    if not_alone and not claims.plan.active and claims.needs.sensed.seen_ticks > TICKS_PER_S and abs(held_ratio) > 0:
+    # A first claim for a later knot is no plan for now: the vars would end before it began.
+    is_idle = claims.needs.prior.ratio == 0
+    if not_alone and is_idle and claims.needs.sensed.seen_ticks > TICKS_PER_S and abs(held_ratio) > 0:
         # Standby curves may have pushed both ways in one zone, which is no conflict.
         claims.guard_now(LOW if held_ratio > 0 else HIGH, abs(held_ratio) * _HELD_SHARE)
 
