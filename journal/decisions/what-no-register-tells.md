@@ -29,7 +29,7 @@ A scale factor is read-only, so no request can carry it along.
 
 ## What nothing can hold
 
-A dead box renews nothing, so only a lasting setting can hold its cut. A Fronius has none, and a battery's would bind its home in an outage.
+A dead box renews nothing, so only a lasting setting can hold its cut. A Fronius has none, and a battery's would bind its home in an outage. So only one that never carries its home [gets caps](caps-of-a-battery.md).
 `WSet` is one power and no bound, so it holds a cut only by [stopping the job](power-only-on-need.md).
 A dead inverter takes no write, so a retirement that waited for its timers might never end.
 [The trial cap](../bugs/bug-curves-and-caps-not-put-back.md#the-trial-cap-stays), [late writes](../bugs/inflight-write-after-release.md) and [a GEN24's edge](../bugs/edges-for-a-trim.md) have their own entries.

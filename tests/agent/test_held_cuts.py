@@ -148,7 +148,38 @@ def test_a_cut_waits_for_a_paused_curve_that_a_scan_has_missed(box, monkeypatch)
     assert not box.server.curves.in_force
 
 
-@still_broken("a battery has no caps, which would bind it in an outage too")
+def with_rates(box, obeys=True, no_backup=True):
+    rates = stating(702, WChaRteMax=5000, WDisChaRteMax=4800)
+    return engaged(box, MODERN._replace(obeys_rates=obeys), BATTERY_ROW, False, prepare=rates, no_backup=no_backup)
+
+
+def test_rates_hold_the_cut_of_a_battery_that_never_carries_its_home(box):
+    box = with_rates(box)
+    box.server.job_w = 4500
+    change(box, 0.4)
+    assert not box.driver.standby.caveat(0.4, True)
+    box.driver.close()
+    for job_w in 5000, -5000:
+        box.server.job_w = job_w
+        time.sleep(3)
+        assert box.server.der.w == pytest.approx(0.4 * job_w, abs=10)
+    box.restart()
+    change(box, 1)
+    box.drive(0, 0, box.gives(-5, 0))
+    change(box, 0.2)
+    box.release()
+    assert changed(box) == {}
+
+
+@pytest.mark.parametrize("lack", ["obeys", "no_backup"])
+def test_no_other_battery_is_left_a_rate_or_said_to_hold_its_cut(box, lack):
+    box = with_rates(box, **{lack: False})
+    change(box, 0.4)
+    assert "lapses" in box.driver.standby.caveat(0.4, True)
+    assert (box.server.get(702, "WChaRteMax"), box.server.get(702, "WDisChaRteMax")) == (5000, 4800)
+
+
+@still_broken("a battery that may carry its home has no caps, which would bind it in an outage")
 def test_a_batterys_cut_outlives_its_box(box):
     box = box(BATTERY_ROW, LEGACY)
     box.assume_probed()

@@ -5,6 +5,7 @@ from rigs.boxes.driver_box import BATTERY_ROW, SOLAR_ROW, after
 from rigs.boxes.inverter_bench import MAKES
 from rigs.boxes.standby_box import ALL_KVAR, LEGACY, MODERN, OVERRIDING, change, engaged, pause
 
+from fairvolt.agent.controls import READS_RENEW
 from fairvolt.agent.set_points import Allowed
 
 OWN_KVAR = -ALL_KVAR * (1.045 - 1.02) / 0.06  # on IEEE 1547's curve
@@ -14,12 +15,25 @@ def follows_own_curve(box):
     return lambda: abs(box.server.der.var / 1000 - OWN_KVAR) < 0.02
 
 
-@pytest.mark.parametrize("row", [SOLAR_ROW, BATTERY_ROW])
+def driven(box, quirks, row):
+    """With no probe, and so with its installer's curve."""
+    box = box(row, quirks)
+    box.assume_probed(*[READS_RENEW] * quirks.any_message_timers)
+    box.bench.source_pu, box.bench.pu_per_kvar = 1.045, 0
+    return box
+
+
 @pytest.mark.parametrize(
-    ("quirks", "replace_curve"), [(MODERN, True), (LEGACY, False), (OVERRIDING, True), (MAKES["Fronius"], False)]
+    ("start", "quirks", "row"),
+    [
+        (engaged, MODERN, SOLAR_ROW),
+        (engaged, OVERRIDING, BATTERY_ROW),
+        (driven, LEGACY, BATTERY_ROW),
+        (driven, MAKES["Fronius"], SOLAR_ROW),
+    ],
 )
-def test_its_own_curve_acts_until_the_order_ends(box, quirks, replace_curve, row):
-    box = engaged(box, quirks, row, replace_curve)
+def test_its_own_curve_acts_until_the_order_ends(box, start, quirks, row):
+    box = start(box, quirks, row)
     box.drive(0, -2, lambda: box.server.der.var < -1980)
     pause(box)
     box.drive(0, 0, follows_own_curve(box))
@@ -33,7 +47,7 @@ def test_its_own_curve_acts_until_the_order_ends(box, quirks, replace_curve, row
 
 
 def test_a_box_that_starts_under_a_pause_writes_nothing(box):
-    box = engaged(box, MODERN, replace_curve=False)
+    box = driven(box, MODERN, SOLAR_ROW)
     pause(box)
     box.drive(0, 0, follows_own_curve(box))
     writes = box.server.writes
@@ -45,7 +59,7 @@ def test_a_box_that_starts_under_a_pause_writes_nothing(box):
 
 @pytest.mark.parametrize(("quirks", "row"), [(MODERN, SOLAR_ROW), (MODERN, BATTERY_ROW), (LEGACY, BATTERY_ROW)])
 def test_a_cut_that_is_given_meanwhile_holds_until_it_is_lifted(box, quirks, row):
-    box = engaged(box, quirks, row, replace_curve=False)
+    box = driven(box, quirks, row)
     box.server.job_w = 4000
     pause(box)
     box.drive(0, 0, lambda: box.driver.let_go_scale and follows_own_curve(box)())

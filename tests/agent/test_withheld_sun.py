@@ -11,14 +11,23 @@ from rigs.boxes.standby_box import MODERN, change, engaged
 
 from fairvolt.control.registry.records import BarredScales, Record, Request
 
-NO_CAPS = [Quirks(fixed_caps=True), Quirks(hidden=("WMax", "VAMax")), MAKES["Fronius GEN24"]]
+NO_CAPS = [Quirks(fixed_caps=True), Quirks(hidden=("WMax", "VAMax"))]
+
+
+def driven(box, quirks, **options):
+    """Only caps need a probe."""
+    if not quirks.fixed_caps:
+        return engaged(box, quirks, replace_curve=False, **options)
+    box = box(SOLAR_ROW, quirks, **options)
+    box.assume_probed()
+    return box
 
 
 def in_sun(share):
     return lambda bench: setattr(bench, "sun", share)
 
 
-@pytest.mark.parametrize("quirks", NO_CAPS)
+@pytest.mark.parametrize("quirks", NO_CAPS, ids=["its caps are locked", "it has none"])
 def test_a_roof_is_not_engaged_if_its_limit_would_stay_at_its_morning_output(box, quirks):
     box = box(SOLAR_ROW, quirks, prepare=in_sun(0.4), told={"kw": 3.5}, no_export_limit=False)
     box.as_found = box.server.settings()
@@ -36,7 +45,7 @@ def test_one_that_is_engaged_has_its_whole_rating_though_a_cloud_follows_the_pro
     eventually(box.gives(5 * sun, 0))
     assert box.engage() == ""
     box.bench.sun = 0.3
-    eventually(after(25), 30)
+    eventually(box.gives(1.5, 0))
     box.drive(0, 0, after(3))
     box.bench.sun = 0.9
     box.drive(0, 0, box.gives(3.49, 0))
@@ -46,14 +55,14 @@ def test_one_that_is_engaged_has_its_whole_rating_though_a_cloud_follows_the_pro
     ("quirks", "is_vouched", "barred"), [(NO_CAPS[0], False, [0.5, 0.9]), (NO_CAPS[0], True, []), (MODERN, False, [])]
 )
 def test_cuts_are_barred_that_would_need_a_limit_above_what_it_gives(box, quirks, is_vouched, barred):
-    box = engaged(box, quirks, replace_curve=False, no_export_limit=is_vouched)
+    box = driven(box, quirks, no_export_limit=is_vouched)
     box.bench.sun = 0.4
     box.drive(0, 0, after(3))
     assert [*filter(box.driver.barred_scales.includes, (0, 0.3, 0.4, 0.5, 0.9, 1))] == barred
 
 
 def test_a_cut_that_was_not_barred_is_given_whole_though_a_cloud_comes_first(box):
-    box = engaged(box, NO_CAPS[0], replace_curve=False, no_export_limit=False)
+    box = driven(box, NO_CAPS[0], no_export_limit=False)
     box.drive(0, 0, after(3))
     assert not box.driver.barred_scales.includes(0.7)
     box.driver.answer_wanted_s, box.bench.sun = time.monotonic(), 0.3
@@ -61,6 +70,13 @@ def test_a_cut_that_was_not_barred_is_given_whole_though_a_cloud_comes_first(box
     box.drive(0, 0, after(3), scale=0.7)
     box.bench.sun = 0.9
     box.drive(0, 0, box.gives(3.49, 0), scale=0.7)
+
+
+def test_a_cut_to_0_in_the_dark_opens_no_way_to_a_higher_limit(box):
+    box = box(SOLAR_ROW, NO_CAPS[0], prepare=in_sun(0), no_export_limit=False)
+    box.assume_probed()
+    box.drive(0, 0, after(3), scale=0)
+    assert box.driver.writing and box.driver.barred_scales.includes(0.5)
 
 
 def test_a_barred_cut_is_refused_for_good_and_a_deeper_one_is_taken():
@@ -90,7 +106,7 @@ def test_to_set_the_listed_kva_leaves_no_cut(kva):
     ids=["its sun shows as capped", "its sun shows", "caps hide it", "a limit hides it"],
 )
 def test_what_a_cut_withholds_is_counted_while_it_holds_the_roof(box, quirks, sun_kw):
-    box = engaged(box, quirks, replace_curve=False)
+    box = driven(box, quirks)
     box.drive(0, 0, after(2))
     assert box.driver.withheld_kw == 0
     change(box, 0.5)

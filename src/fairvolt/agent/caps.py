@@ -1,4 +1,4 @@
-"""A roof's caps: its settings `WMax` and `VAMax`. They hold a cut with no command, and so lift no export limit."""
+"""The settings that hold a cut with no command: a roof's `WMax` and `VAMax`, or a battery's rates of model 702."""
 
 from collections.abc import Collection
 from itertools import chain
@@ -6,7 +6,7 @@ from itertools import chain
 from fairvolt.agent.controls import Controls, NotKept
 from fairvolt.agent.inverter import Inverter, is_same_cap
 from fairvolt.agent.lasting_write import write_lasting
-from fairvolt.agent.points import CAPS, CHARGE_PERCENT, STORAGE_RATINGS, Point
+from fairvolt.agent.points import BATTERY_CONTROL, CAPS, CHARGE_PERCENT, RATE_CAPS, STORAGE_RATINGS, Point
 from fairvolt.agent.ratings import Ratings
 from fairvolt.agent.registers import InverterError, Refused, Registers, Values
 
@@ -17,15 +17,17 @@ _ROUNDING = 0.02  # of a cap: by so much an inverter may round it
 class Caps:
     def __init__(self, registers: Registers, inverter: Inverter, controls: Controls, ratings: Ratings) -> None:
         self._registers, self._inverter, self._controls, self._ratings = registers, inverter, controls, ratings
+        self.are_rates = BATTERY_CONTROL in controls.points
+        self._pairs = (RATE_CAPS,) if self.are_rates else CAPS
 
     @property
     def points(self) -> tuple[Point, ...]:
         """Empty unless it shows both."""
-        return next((pair for pair in CAPS if self._inverter.stated.keys() >= set(pair)), ())
+        return next((pair for pair in self._pairs if self._inverter.stated.keys() >= set(pair)), ())
 
     @property
     def stated(self) -> list[Point]:
-        return [point for point in chain(*CAPS) if point in self._inverter.stated]
+        return [point for point in chain(*self._pairs) if point in self._inverter.stated]
 
     @property
     def would_cap_a_battery(self) -> bool:
@@ -40,7 +42,7 @@ class Caps:
 
     def zeroed(self, points: Collection[Point]) -> set[Point]:
         """Those caps that show 0. That is an owner's setting, or it hides an agent's for a while."""
-        shown = self._registers.fetch(point for point in chain(*CAPS) if point in points)
+        shown = self._registers.fetch(point for point in chain(*self._pairs) if point in points)
         return {point for point, value in shown.items() if value == 0}
 
     def put_back(self) -> None:
@@ -50,7 +52,8 @@ class Caps:
     def for_rating(self, scale: float) -> Values:
         """Never above the installer's, nor 0, which stands for "not stated"."""
         caps = self.installers()
-        for point, kilo in zip(self.points, self._ratings.caps(scale), strict=False):
+        kilos = [self._ratings.rate_cap_kw(scale)] * 2 if self.are_rates else self._ratings.caps(scale)
+        for point, kilo in zip(self.points, kilos, strict=False):
             if 1000 * kilo < caps[point]:
                 caps[point] = self.rounded(point, 1000 * kilo)
         return caps

@@ -47,7 +47,7 @@ class ExportLevel:
         kw, level_kw = limit_kw, (self.kw or 0) if needs_limit else 0
         if not is_vouched and limit_kw != UNUSED:
             level_kw = max(level_kw, round(max(self._free_kw, self._promised_kw), 3))
-            if level_kw < LEAST_SUN * self._rated_kw:  # or a cut in the dark would keep it dark
+            if level_kw < min(LEAST_SUN * self._rated_kw, limit_kw - FLAT * self._rated_kw):  # or it would stay dark
                 level_kw = math.inf
             kw = min(limit_kw, level_kw)
         self.kw, self.problem = level_kw, _HELD_LOW if kw < limit_kw - FLAT * self._rated_kw else ""

@@ -41,6 +41,7 @@ MOST_ABSORBED = ((702, "VarMaxAbs"), (702, "VarMaxAbsRtg"), (121, "VArMaxQ4"), (
 MOST_CHARGING = ((702, "WChaRteMax"), (702, "WChaRteMaxRtg"), (120, "MaxChaRte"), (124, "WChaMax"))
 MOST_DISCHARGING = ((702, "WDisChaRteMax"), (702, "WDisChaRteMaxRtg"), (120, "MaxDisChaRte"))
 CAPS = tuple(((model, "VAMax"), (model, "WMax")) for model in (702, 121))
+RATE_CAPS = (702, "WChaRteMax"), (702, "WDisChaRteMax")
 # These bound a battery too, but no percentage counts from them.
 MOST_INJECTED_CHARGING = ((121, "VArMaxQ2"), (120, "VArRtgQ2"))
 MOST_ABSORBED_CHARGING = ((121, "VArMaxQ3"), (120, "VArRtgQ3"))

@@ -82,6 +82,11 @@ class Ratings:
         pairs = zip(rated, self.nameplate, strict=True)
         return Rating(*(own * _INSIDE_A_CUT if own < _SAME_RATING * stated else math.inf for own, stated in pairs))
 
+    def rate_cap_kw(self, scale: float) -> float:
+        """That holds a battery's job inside a cut, whatever vars its standby curve gives."""
+        rated = Rating(*(own * scale for own in self.listed))
+        return _room_kw(rated, KVAR_SHARE * rated.kva) if self.binds_job(scale) else math.inf
+
     def oversized(self, scale: float) -> str:
         """What is wrong, if the device is taken for more than the inverter is."""
         for unit, own, stated in zip(("kVA", "kW"), (self._own["kva"], self._own["kw"]), self.nameplate, strict=True):

@@ -85,7 +85,7 @@ class Standby:
         is_retired = bool(allowed and not allowed.enrolled)
         may_be_capped = is_retired and any(name != "curve" for _, name in state.marked)
         if state.has_caps and (drives or may_be_capped) and not (allowed and self._caps_agree == allowed):
-            return self.problem or "its inverter's `WMax` and `VAMax` do not agree with that yet"
+            return self.problem or "its inverter's caps do not agree with that yet"
         # One that is dead or locked can be retired all the same, since timers and modes alone move nothing.
         answers = time.monotonic() - self._answered_s < _SILENT_TIMERS * self._revert_s
         if is_retired and self.owes_controls and answers and not self.refuses_controls:
@@ -186,6 +186,7 @@ class Standby:
     def _make(self, unit: Unit, changes: list[_Change], scale: float) -> None:
         cut_kw, inverter = unit.ratings.within({LIMIT_CONTROL: UNUSED}, scale, None)[LIMIT_CONTROL], unit.inverter
         lifts = [each for each in changes if each.point in unit.caps.points and self._lifts_caps and cut_kw != UNUSED]
+        lifts *= not unit.caps.are_rates  # no command of a battery with such caps counts from them
         is_limited = lifts and unit.controls.limits_to(cut_kw)
         self._limited_s = min(self._limited_s, time.monotonic()) if is_limited else math.inf
         if time.monotonic() < self._limited_s + LEAP_S:

@@ -1,4 +1,4 @@
-"""The end of the probe: does a curve take over when a command lapses, and do a roof's caps hold its output?
+"""The end of the probe: does a curve take over when a command lapses, and do its caps hold its output?
 
 An inverter that fails either is still driven. It gets those settings back, and its record says why.
 """
@@ -14,7 +14,7 @@ import numpy as np
 from fairvolt.agent.controls import NotKept
 from fairvolt.agent.fitness import curve_obstacle
 from fairvolt.agent.inverter import Reading
-from fairvolt.agent.points import LIMIT_CONTROL, VAR_CONTROL, Point
+from fairvolt.agent.points import BATTERY_CONTROL, LIMIT_CONTROL, RATE_CAPS, VAR_CONTROL, Point
 from fairvolt.agent.probe import Probe, Probed, Unfit
 from fairvolt.agent.registers import Refused
 from fairvolt.agent.settings import AgentSettings
@@ -60,6 +60,8 @@ class StandbyProbe(Probe):
         self._knows_edges = True
         if self._power == LIMIT_CONTROL and unit.caps.points and not unit.caps.would_cap_a_battery:
             self._try_caps()
+        elif self._may_cap_rates:
+            self._try_rate_caps()
         if unit.curve and not no_curve:
             no_curve = self._try_curve(unit.curve)
         return probed._replace(habits=sorted(self._habits), no_curve=no_curve)
@@ -95,11 +97,43 @@ class StandbyProbe(Probe):
 
     def _try_caps(self) -> None:
         caps, step = self._unit.caps, self._steps[LIMIT_CONTROL]
-        found, now = caps.installers(), self._now
-        trials = {point: caps.rounded(point, 1000 * (_capped(point, now) - step)) for point in found}
+        self._keep_caps_if(self._cap_holds, {point: _capped(point, self._now) - step for point in caps.points})
+
+    @property
+    def _may_cap_rates(self) -> bool:
+        """They would bind it in an outage too. Its trial must also neither stop its job nor pass its bounds."""
+        inverter, caps, most_kw = self._unit.inverter, self._unit.caps, 2 * self._steps[self._power]
+        if not (caps.are_rates and caps.points) or self._controls.takes_span:
+            return False
+        has_room = all(self._bounded({BATTERY_CONTROL: kw})[BATTERY_CONTROL] == kw for kw in (-most_kw, most_kw))
+        is_at_rest = abs(self._before.p_kw) < most_kw / 2 > abs(self._now.p_kw)
+        return has_room and is_at_rest and inverter.identity.is_vouched_by(self._settings.inverter.no_backup)
+
+    def _try_rate_caps(self) -> None:
+        self._keep_caps_if(self._rate_holds, dict.fromkeys(self._unit.caps.points, self._steps[BATTERY_CONTROL]))
+
+    def _rate_holds(self, point: Point, trial: float, found: float) -> bool:
+        """It has followed a command before, so only the cap can keep it short of one."""
+        caps, kw = self._unit.caps, (-1 if point == RATE_CAPS[0] else 1) * trial / 1000
+        self._read_unclaimed()
+        caps.write(point, trial)
+        self._resume()
+        self._settle({VAR_CONTROL: 0, BATTERY_CONTROL: 2 * kw}, BATTERY_CONTROL)
+        is_held = abs(self._now.p_kw - kw) < _NEAR_SHARE * abs(kw)
+        self._settle({VAR_CONTROL: 0, BATTERY_CONTROL: 0}, BATTERY_CONTROL)
+        self._controls.disable(seen := self._read_unclaimed(), self._controls.own(seen))
+        self._commands = {}
+        caps.write(point, found)
+        self._resume()
+        return is_held
+
+    def _keep_caps_if(self, holds_at: Callable[[Point, float, float], bool], kilos: dict[Point, float]) -> None:
+        """`holds_at` is given a cap, the value to try, and the one that was found."""
+        caps = self._unit.caps
+        found, trials = caps.installers(), {point: caps.rounded(point, 1000 * kilo) for point, kilo in kilos.items()}
         self._note({point: [found[point], trials[point]] for point in found})
         try:
-            holds = all(self._cap_holds(point, trials[point], found[point]) for point in found)
+            holds = all(holds_at(point, trials[point], found[point]) for point in found)
         except (NotKept, Refused):
             holds = False
         self._unit.inverter.read_nameplate()

@@ -47,6 +47,7 @@ class Quirks(NamedTuple):
     rates_of_charge_limit: bool = False  # `OutWRte` counts from `WChaMax`, and not from the discharge rate
     no_negative_power: bool = False  # it refuses a negative `WSet`
     no_grid_charging: bool = False
+    obeys_rates: bool = False  # the rates that are set in model 702 bound its battery
     fixed_caps: bool = False  # it refuses a write of `WMax` or `VAMax`
     # Its volt-var curve. By default an installer has enabled IEEE 1547's, and a command of vars overrides it.
     curve_off: bool = False

@@ -11,6 +11,7 @@ BASE = 40_000
 MODULES = ("MPPT 1", "StCha 2", "StDisCha 3")  # the rows of a hybrid's model 160
 CURVE_POINTS = 4
 CAPS = ("WMax", "VAMax")
+RATES = ("WChaRteMax", "WDisChaRteMax")
 
 _SCALE_FACTORS = {"V_SF": -1, "Pct_SF": -2, "ChaState_SF": -2, "SoC_SF": -2}  # the others are 0, or -2 for percentages
 _SCALE_FACTORS |= {"DeptRef_SF": -1, "RspTms_SF": -1}
@@ -88,7 +89,7 @@ class RegisterMap:
                 if not is_adopted:
                     self.writable |= dict.fromkeys(range(first + point.offset, first + point.offset + point.len), name)
                 self._put(first + point.offset, bytes(2 * point.len))
-            elif name in CAPS:
+            elif name in CAPS or (number == 702 and name in RATES):
                 self.writable[first + point.offset] = name
 
     def _put(self, address: int, data: bytes) -> None:

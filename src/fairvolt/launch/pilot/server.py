@@ -17,7 +17,7 @@ from pymodbus.simulator import DataType, SimData, SimDevice
 from fairvolt.launch.pilot.curves import Curves
 from fairvolt.launch.pilot.der import Der
 from fairvolt.launch.pilot.quirks import Quirks
-from fairvolt.launch.pilot.register_map import BASE, CAPS, MODULES, RegisterMap
+from fairvolt.launch.pilot.register_map import BASE, CAPS, MODULES, RATES, RegisterMap
 from fairvolt.units import TICK_S
 from fairvolt.wire.addresses import Address
 
@@ -116,6 +116,9 @@ class InverterServer:
         self._in_standby = in_standby
         limit_w = self.own_limit_w if limit_w is None else limit_w
         battery_w = self.job_w if battery_w is None else battery_w
+        if quirks.obeys_rates:
+            in_w, out_w = (self._stated(702, name) or math.inf for name in RATES)
+            battery_w = min(max(battery_w, -in_w), out_w)
         if battery_w and quirks.no_grid_charging:
             battery_w = max(battery_w, -sun_w * self._is_hybrid)
         if var and self._stated(704, "VarSetPri") == _WATTS_FIRST:
