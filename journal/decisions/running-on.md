@@ -14,7 +14,7 @@ A start on the noted save knows all that the last run knew, so it is as safe as 
 Nothing else changes: the host stays undecided, gets no new epoch, and begins no change until a quorum has answered.
 
 **What the model showed.** `running_on.m` fails without the note. It also fails if a start on a backup notes its own saves, since the second start would then trust them. So a run notes none until it has heard a quorum.
-The first draft noted a tick, and not an id. Its model failed, since a backup can have the same second as a later save.
+The first draft noted a tick, and not an id. Its model failed on a change of a successor in the very second in which the old host was last measured.
 
 **Measured.** 5,700 devices on 20 real hosts, with 11 killed and then a grid process restarted whose cell had 4 of 9 left: none of 2,563 devices lost control, and the longest gap after the process was ready was 1.4 s.
 Of that, 1 s is the wait for hosts that may still answer. In virtual time, all four cases with about half dead go on, where none did.
