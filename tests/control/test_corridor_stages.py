@@ -148,7 +148,7 @@ def files_that_index_by(keys):
 
 def test_only_the_regulators_stage_reads_their_settings():
     keys = {"regulated", "behind_regulator", "has_members", "held_strain_pu", "most_absorbed", "vars_backfire"}
-    keys.add("keeps_vars")
+    keys |= {"keeps_vars", "taps_leave_room"}
     assert {name.partition("/")[0] for name in files_that_index_by(keys)} == {"regulators"}
 
 

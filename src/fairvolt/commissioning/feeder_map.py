@@ -34,7 +34,14 @@ class FeederMap(AreaMap):
     settings: Array  # (transfers, devices)
     regulating: Array  # the same; empty without members
 
-    of_the_place = (*OF_THE_PLACE, *_OF_THE_HOLDER, "others_spill_share", "behind_regulator", "vars_backfire")
+    of_the_place = (
+        *OF_THE_PLACE,
+        *_OF_THE_HOLDER,
+        "others_spill_share",
+        "behind_regulator",
+        "vars_backfire",
+        "taps_leave_room",
+    )
     of_the_device = (*OF_THE_DEVICE, *_OF_THE_NEXT_PHASE)
 
     def __post_init__(self) -> None:

@@ -18,6 +18,7 @@ _DOUBT_PU = 0.002
 LIGHT_LOAD, _FULL_LOAD = 0.25, 1.0
 _HIGHEST_SHARE = 0.05  # of its customers, if fewer would be out of band
 _WEAK_PU = 0.03  # a zone's swing that is not much more than a regulator's band
+_ROOM_PU, _LITTLE_HELP = 0.008, 0.5  # about the guard, for this share of the vars
 _WOUND_PU = 0.1  # half of a usual regulator's range
 _WORTH_A_FIGHT = 0.3  # of the zone's largest swing: a lasting swing this large is worth the taps that it sets off
 
@@ -36,7 +37,9 @@ def study_holding(scenario: Scenario, network: Network, settings: Array, kw: Arr
     if not behind.any():
         return
 
-    settings["vars_backfire"] = scenario.regulators.control == "own" and _vars_backfire(scenario, network)
+    if scenario.regulators.control == "own":
+        settings["taps_leave_room"] = is_roomy = _taps_leave_room(scenario, network)
+        settings["vars_backfire"] = not is_roomy and _vars_backfire(scenario, network)
     settings["keeps_vars"] = behind & takes_curve(scenario)
 
     # The least strain that the zone can give it without taps that take the gain back, or only by a fight worth having.
@@ -90,6 +93,20 @@ def _lowered_at_limit_pu(scenario: Scenario, network: UnbalancedNetwork, kw: Arr
         response_pu = network.held_response(kw[:2].sum(axis=0) * inside, kvar[:2].sum(axis=0) * inside)
         lowered_pu[inside] = network.at_devices(response_pu)[inside]
     return lowered_pu
+
+
+def _taps_leave_room(scenario: Scenario, network: UnbalancedNetwork) -> bool:
+    """At light load, wherever in its band each regulator rests. The taps then relieve a zone, and never fight it."""
+    devices, every_bus = scenario.devices, np.ones(len(scenario.buses))
+    weather, band_pu = (LIGHT_LOAD * every_bus, scenario.source_pu * every_bus), network.held_band_pu()
+    sun_kw = np.minimum(devices.sun_kw(1.0), devices.kva)
+    kvar = np.minimum(KVAR_SHARE * devices.kva, devices.kvar_absorb) * devices.takes_part
+
+    def has_room(sun: float, absorbed: float) -> bool:
+        top_pu = network.at_set_points(sun * sun_kw, -absorbed * kvar, *weather).v_pu + band_pu / 2
+        return bool(top_pu[scenario.buses.watched].max(initial=0) < scenario.band_pu[1] - _ROOM_PU)
+
+    return has_room(0, 0) and (has_room(1, 0) or has_room(1, _LITTLE_HELP))
 
 
 def _vars_backfire(scenario: Scenario, network: UnbalancedNetwork) -> bool:

@@ -62,6 +62,7 @@ SETTINGS = np.dtype(
         ("lasting_spill_pu", "<f4", 2),
         ("needs_taps", "?"),  # its zone is too weak to hold a noon, and does less than one step of the taps would
         ("vars_backfire", "?"),  # its fleet's absorption would close capacitors and wind up taps, and not hold the band
+        ("taps_leave_room", "?"),  # its regulators' settings keep customers well inside the band with little help
         ("held_alone", "?"),  # the source holds its high voltage against all that it can do without its zone
         # How far the unmetered buses near it lie below [0] and above [1] it: a constant, and a term for each of its own
         # distance from 1.0 pu that way, the sun, and the headroom and the reserve used against it.

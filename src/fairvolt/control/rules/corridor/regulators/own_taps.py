@@ -73,14 +73,15 @@ class BesideOwnTaps(LaneState):
     def start(self, settings: Array, terms: Terms) -> None:
         swing_pu = settings["zone_swing_pu"]
         # A weaker zone runs out of headroom before the taps are far up, so it can afford to stay fair.
-        self._can_wind, self._overpowers = swing_pu > TAP_RANGE_PU / 2, terms.overpowers
+        is_strong, fights = swing_pu > TAP_RANGE_PU / 2, ~settings["taps_leave_room"]
+        self._can_wind, self._overpowers = is_strong & fights, terms.overpowers[:] & fights
         # Overpowering phases that shared a spill would fight each other.
         self._most_shared = np.where(terms.overpowers[:], 1, RATIO_LIMIT)
         # Where vars backfire it is buses near the source that ask, and a step moves the far end many times as far.
         stepped_pu = np.maximum(settings["swing_pu"][:, 0], swing_pu * settings["vars_backfire"])
         self._spill_step = _SPILL_STEP_PU / np.maximum(stepped_pu, 1e-6)
         self._most_if_held, self._held_terms_pu = settings["most_absorbed"], settings["held_strain_pu"]
-        prompt = self._can_wind[:] & can_wait(settings)
+        prompt = is_strong & can_wait(settings)
         prompt_ratio = (_PROMPT_PU / settings["swing_pu"][:, [2, 1]].clip(1e-6)).clip(0, 1)
         self._yielding_ratio = np.where(prompt[:, None], prompt_ratio, 1)
         self._lasting_s = np.where(prompt, _PROMPT_S, _LASTING_S)
