@@ -11,6 +11,7 @@ from fairvolt.cli import main
 from fairvolt.commissioning.advice import sheet
 from fairvolt.commissioning.advice.search import advice_for
 from fairvolt.errors import InputError
+from fairvolt.launch.campaign.draw import draw_case
 from fairvolt.scenario.load import load_scenario
 from fairvolt.scenario.overrides import with_overrides
 from fairvolt.scenario.write import write_scenario
@@ -100,3 +101,9 @@ def test_simulate_and_prepare_take_the_sheet_and_keep_the_users_overrides(feeder
 def test_a_setting_that_a_regulator_cannot_take_is_refused(feeder, control, settings, message):
     with pytest.raises(InputError, match=message):
         with_overrides(feeder(control), [{"element": "reg", **settings}])
+
+
+def test_a_campaign_seed_keeps_its_weather_and_faults_under_the_sheet(opendss):
+    own, advised = (draw_case(8100046, "feeders", setup).scenario for setup in ("own", "advised"))
+    assert advised.overrides and not own.overrides
+    assert [(each.at_s, each.kind) for each in advised.events] == [(each.at_s, each.kind) for each in own.events]

@@ -18,7 +18,7 @@ from fairvolt.launch.campaign import FAMILIES
 from fairvolt.launch.campaign.traits import Wishes
 from fairvolt.progress import Progress
 from fairvolt.scenario.limits import MAX_SEED
-from fairvolt.scenario.model import REGULATOR_CONTROLS
+from fairvolt.simulation.options import SETUPS
 
 if TYPE_CHECKING:
     from fairvolt.launch.campaign.paired import Result
@@ -35,7 +35,7 @@ def configure(parser: argparse.ArgumentParser) -> None:
     add("--jobs", type=int, metavar="N", help="scenarios to run at once (default: one for each core)")
     add_control_option(parser)
     add("--family", choices=FAMILIES, default=FAMILIES[0], help=f"the kind of scenario (default: {FAMILIES[0]})")
-    add("--regulators", choices=REGULATOR_CONTROLS, help="on feeders (default: member for odd seeds, except as built)")
+    add("--regulators", choices=SETUPS, help="on feeders (default: member for odd seeds, except as built)")
     add_channel_option(parser)
     add("--with", dest="forced", action="append", default=[], metavar="TRAIT", help="force this trait; may be repeated")
     add("--without", action="append", default=[], metavar="TRAIT", help="leave this trait out; may be repeated")

@@ -19,6 +19,7 @@ from fairvolt.launch.campaign.world import draw_charge, draw_grid, draw_inverter
 from fairvolt.scenario.events import with_events
 from fairvolt.scenario.members import with_regulators
 from fairvolt.scenario.model import Scenario
+from fairvolt.simulation.options import ADVISED, OWN, varied
 
 DiceFor = Callable[[str], Dice]
 
@@ -31,7 +32,7 @@ class Case:
 
 
 def draw_case(seed: int, family: str = FAMILIES[0], regulators: str | None = None, wishes: Wishes = AS_DRAWN) -> Case:
-    """A seed has the same wires, weather and faults with and without hardware, and with either kind of regulators."""
+    """A seed has the same wires, weather and faults with and without hardware, and with any kind of regulators."""
     if family not in FAMILIES:
         raise InputError(f"family: must be one of {', '.join(FAMILIES)}, not {family!r}")
     if regulators and family not in ON_FEEDERS:
@@ -63,13 +64,13 @@ def draw_case(seed: int, family: str = FAMILIES[0], regulators: str | None = Non
     if script:
         regulators = regulators or ("own", "member")[seed % 2 and not as_built]
         traits.append(f"{regulators}-regulators")
-        world = with_regulators(world, regulators)
+        world = with_regulators(world, OWN if regulators == ADVISED else regulators)
         faults += draw_member_faults(world, dice("members"))
     faults += draw_dead_hosts(world, dice("dead hosts"))
     faults += draw_storm_losses(world, dice("storm")) if as_built else []
     world, schedules = draw_programs(world, dice("programs"))
     world = _with_felt_events(world, story.events + faults + schedules)
-    return Case(world, tuple(traits), script)
+    return Case(varied(world, regulators=ADVISED) if regulators == ADVISED else world, tuple(traits), script)
 
 
 def _draw_balanced(dice: DiceFor, tied: bool) -> tuple[Scenario, Story, str]:
