@@ -10,6 +10,7 @@ import fairvolt
 from fairvolt.cli import main
 from fairvolt.commissioning.advice import sheet
 from fairvolt.commissioning.advice.search import advice_for
+from fairvolt.commissioning.commission import commission
 from fairvolt.errors import InputError
 from fairvolt.launch.campaign.draw import draw_case
 from fairvolt.scenario.load import load_scenario
@@ -101,6 +102,23 @@ def test_simulate_and_prepare_take_the_sheet_and_keep_the_users_overrides(feeder
 def test_a_setting_that_a_regulator_cannot_take_is_refused(feeder, control, settings, message):
     with pytest.raises(InputError, match=message):
         with_overrides(feeder(control), [{"element": "reg", **settings}])
+
+
+def test_commissioning_sees_from_the_wires_that_a_feeder_is_fitted(feeder):
+    scenario = feeder("vreg=126")
+    assert not commission(scenario).settings["taps_leave_room"].any()
+    assert commission(varied(scenario, regulators="advised")).settings["taps_leave_room"].all()
+
+
+def test_preparing_again_never_drops_the_sheet_unasked(feeder, tmp_path, capsys):
+    write_scenario(scenario := feeder("vreg=127"), tables := tmp_path / "scenario")
+    prepare = ["prepare", str(tables), "--out", str(tmp_path / "cluster")]
+    assert main([*prepare, "--regulators", "advised"]) == 0
+    assert main(prepare) == 2 and "--regulators advised" in capsys.readouterr().err
+    with (tables / "scenario.toml").open("a") as file:
+        print("", *sheet.toml_lines(advice := advice_for(scenario)), sep="\n", file=file)
+    assert main(prepare) == 0
+    assert load_scenario(tmp_path / "cluster/scenario").overrides == advice.after.scenario.overrides
 
 
 def test_a_campaign_seed_keeps_its_weather_and_faults_under_the_sheet(opendss):

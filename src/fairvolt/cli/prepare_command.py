@@ -8,6 +8,7 @@ from typing import Any
 from fairvolt.cli.process_options import add_cluster_options, chosen_scenario
 from fairvolt.control.rules import DEFAULT_RULE
 from fairvolt.errors import InputError
+from fairvolt.scenario.model import Scenario
 from fairvolt.wire.addresses import GRID_PORT, HOST_PORT, Addresses, address_text, parse_address, read_addresses
 from fairvolt.wire.cells import Cells
 from fairvolt.wire.group import parse_group
@@ -80,6 +81,8 @@ def _prepare_again(args: argparse.Namespace) -> int:
             raise InputError(f"--{name}: the cluster in {args.out} keeps {kept}. For another, choose another --out")
     addresses = next_addresses(earlier.addresses, _addresses(args), args.hosts, added, args.drain)
     scenario, how = chosen_scenario(args), "restart its process, one at a time"
+    if args.regulators is None:
+        _refuse_to_drop_the_sheet(earlier.scenario, scenario)
     prepared = prepare_again(scenario, earlier, addresses)
     plan, folder = prepared.plan(), shlex.quote(str(args.out))
     print(f"Prepared edition {plan['edition']} of {plan['scenario']} in {folder}, with every change and installation.")
@@ -96,6 +99,14 @@ def _prepare_again(args: argparse.Namespace) -> int:
     for host in sorted(earlier.addresses.serving.keys() - addresses.serving.keys()):
         print(f"Host {host} is to be drained. Restart it too, and leave it on until it is told.")
     return 0
+
+
+def _refuse_to_drop_the_sheet(earlier: Scenario, new: Scenario) -> None:
+    if earlier.regulators.advised and (earlier.overrides, earlier.source_pu) != (new.overrides, new.source_pu):
+        raise InputError(
+            "this cluster has the advised settings, which the scenario lacks. Give --regulators advised again, "
+            "or --regulators own to take the scenario's settings"
+        )
 
 
 def _show_cells(plan: dict[str, Any]) -> None:

@@ -88,7 +88,11 @@ _DAY_KEYS = {
     "sky": keys.one_of(*SKIES),
     "shaped_loads": keys.flag,
 }
-_REGULATOR_KEYS = {"control": keys.one_of(*REGULATOR_CONTROLS), "patience_s": keys.number(0, 3600)}
+_REGULATOR_KEYS = {
+    "control": keys.one_of(*REGULATOR_CONTROLS),
+    "patience_s": keys.number(0, 3600),
+    "advised": keys.flag,
+}
 
 
 def load_scenario(name_or_folder: str | Path, *, any_units: bool = False) -> Scenario:

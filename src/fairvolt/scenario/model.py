@@ -198,6 +198,7 @@ class RegulatorSettings:
     # controller. Turn it on wherever they can. journal/decisions/member-taps.md
     control: str = "own"  # as in the feeder's files; "member": they join the consensus
     patience_s: float = 20.0  # members: how long the inverters cover for one tap before it is made
+    advised: bool = False  # `--regulators advised` added to the overrides, which the user's own files lack
 
 
 @dataclass(frozen=True)

@@ -29,5 +29,6 @@ def varied(
     if regulators == ADVISED:
         from fairvolt.commissioning.advice.search import advised_scenario  # loads the compiled power flow
 
-        scenario = advised_scenario(scenario) or scenario
+        if advised := advised_scenario(scenario):
+            scenario = replace(advised, regulators=replace(advised.regulators, advised=True))
     return with_channel(scenario, channel)
