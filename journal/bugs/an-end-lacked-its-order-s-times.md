@@ -11,4 +11,6 @@ Its devices stayed neutral until a quorum answered, and one that new tables had 
 
 0.3.0 cannot read such an end, but keeps it in the order's place, so the order ends there too. Marks are as they were.
 
+**What that broke.** A tester gave the same id again with the command of 0.3.0. That could not read the end, hosts said `saved` because the end outranks the order, and it was acknowledged and never in force. A machine now refuses an order whose end it holds, which also tells the truth to programs that post directly.
+
 **Tests.** `test_the_end_of_a_pause_explains_its_mark` and `test_nor_if_its_new_zone_is_resumed_while_it_is_down`, which were expected failures.

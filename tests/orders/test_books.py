@@ -126,6 +126,13 @@ def test_a_host_refuses_a_kind_of_order_that_it_does_not_know():
     assert not cell.core.facts.held_by(FARM)
 
 
+def test_and_one_whose_end_it_holds():
+    cell, pause = Cell(np.arange(len(NAMES)) % 3, 3), Order(1, 1, OrderKind.PAUSE, 0, 0, 9000)
+    requests = [OrderRequest(1, (signed(each.fact(), KEY),), None) for each in (pause, pause.end(1))]
+    statuses = [cell.node.take_orders(each, IDS)["status"] for each in requests * 2]
+    assert statuses == ["heard", "heard", "refused", "heard"]
+
+
 @pytest.mark.parametrize(
     ("of_release", "status"),
     [({}, "refused"), ({"in_doubt": False}, "acknowledged")],

@@ -7,11 +7,13 @@ import numpy as np
 
 from fairvolt.control.facts.fact import Fact, decoded
 from fairvolt.control.node import Node
-from fairvolt.control.orders.order import OrderKind, is_understood, member_named, needs_signature
+from fairvolt.control.orders.order import OrderKind, is_understood, member_named, needs_signature, order_in
 from fairvolt.errors import InputError
 from fairvolt.host.api_messages import name_field, refuse_unknown_fields
 from fairvolt.signals import Why
 from fairvolt.units import STEPPER, Array
+
+ENDED = "the order with that id has ended; a new one needs a new id"
 
 
 class OrderRequest(NamedTuple):
@@ -63,6 +65,8 @@ def answer_orders(
         return {"status": "refused", "reason": "the order is not signed with this cluster's operator-key"}
     if not all(map(is_understood, request.facts)):
         return {"status": "refused", "reason": "its release does not know that kind of order: upgrade it"}
+    if request.facts and _has_ended(request.facts, facts.held_among(running, request.zone)):
+        return {"status": "refused", "reason": ENDED}
     told = [device for device in running if request.via in (None, names[device])]
     for place, fact in enumerate(request.facts):
         facts.give(told[:1] if place else told, fact)
@@ -96,3 +100,9 @@ def answer_orders(
     answer = {"status": "heard", "clock_s": orders.clock_s(tick), "signed": signed, "devices": devices}
     answer["obeys"] = [kind.name.lower() for kind in OrderKind]
     return answer | ({"books": books, "cell": [*node.placement.cell_hosts]} if node.books.hosts else {})
+
+
+def _has_ended(given: Sequence[Fact], held: Sequence[Fact]) -> bool:
+    """Its end would count as `saved`, and a giver that cannot read that end would take the order to be in force."""
+    keys = {fact.key for fact in given if (order := order_in(fact)) and not order.ended}
+    return any(fact.key in keys and (order := order_in(fact)) and order.ended for fact in held)

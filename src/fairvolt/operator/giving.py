@@ -9,7 +9,7 @@ from fairvolt.control.orders.order import CLOCK_ERROR_S, Order, OrderKind, Sweep
 from fairvolt.control.orders.signatures import signed
 from fairvolt.control.registry.placement import OTHER_COPIES
 from fairvolt.host.api_messages import ORDERS_PATH
-from fairvolt.host.order_desk import fact_from_text
+from fairvolt.host.order_desk import ENDED, fact_from_text
 from fairvolt.operator.log import Json
 from fairvolt.operator.spreading import counted_disks, too_few
 from fairvolt.scenario.order_events import MOST_RESUMED, order_id
@@ -21,7 +21,7 @@ MOST_STANDING = 400  # in one zone, so that a sweep can name them
 _ROOM_FOR_PAUSES = 20
 _LAST_DATE_S = 2**32 - 1
 _SPREADING_TICKS = 5 * TICKS_PER_S  # leaves the other half of promise 2's time to act
-_ENDED, _TAKEN = "the order with that id has ended; a new one needs a new id", "a different order has that id"
+_TAKEN = "a different order has that id"
 _OBEYED_BY_0_3 = ("pause", "band", "reserve", "opt_out")
 _TOO_OLD: Json = {"status": "refused", "reason": "its release would store that order, but not obey it: upgrade it"}
 
@@ -136,7 +136,7 @@ class Giving:
         own = self.orders[0]
         for held in () if own.ended else orders_in(held_in(heard)):
             if held.fact().key == own.fact().key and (held.ended or held[:4] != own[:4]):
-                raise _Refused(_ENDED if held[:4] == own[:4] else _TAKEN)
+                raise _Refused(ENDED if held[:4] == own[:4] else _TAKEN)
 
     def _drafted(self, heard: Sequence[Json]) -> list[Fact]:
         held = held_in(heard)
@@ -178,7 +178,7 @@ class Giving:
                 raise _Refused(f"the zone has {standing} orders in force, which is the limit")
             return order
         if not (earlier := namesakes[-1]).stands(self.now_s):
-            raise _Refused(_ENDED)
+            raise _Refused(ENDED)
         is_as_long = self._begins_s is not None or abs(earlier.length_ticks - length_ticks) <= TICKS_PER_S
         if (earlier.kind, earlier.terms) != (kind, terms) or not is_as_long:
             raise _Refused(_TAKEN)
