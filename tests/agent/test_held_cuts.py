@@ -78,6 +78,16 @@ def test_caps_hold_a_roof_that_shows_both_series_and_a_charge_of_nothing(box):
     assert box.server.der.w < 2500
 
 
+def test_a_roof_ramps_into_its_cut_and_does_not_dip_as_its_caps_take_over(box):
+    box = engaged(box, MODERN, replace_curve=False, told={"ramp_kw_s": 1})
+    box.drive(0, 0, after(2))
+    seen, began_s = outputs_from_now(box), time.monotonic()
+    change(box, 0.2)
+    assert time.monotonic() - began_s > 2.5
+    box.drive(0, 0, after(2), scale=0.2)
+    assert (box.server.get(702, "WMax"), min(seen)) == (995, pytest.approx(995, abs=10))
+
+
 def test_a_new_start_has_no_more_writes_to_spare(box, monkeypatch):
     monkeypatch.setattr(standby, "SPARE_WRITES", 1)
     box = engaged(box, MODERN, replace_curve=False)

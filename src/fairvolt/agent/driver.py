@@ -318,8 +318,11 @@ class Driver:
             return ""
         try:
             with self.registers.giving_way_to(partial(self._poll_if_due, unit)):
-                is_ramping = self.writing and self._values.scale > allowed.scale
+                is_ramping, stated = self.writing and self._values.scale > allowed.scale, unit.inverter.stated
                 self.standby.keep(unit, self.lease, self._is_off_grid, is_ramping)
+            # A limit counts from `WMax`, so a new cap has just moved it too.
+            if self.writing and LIMIT_CONTROL in unit.controls.in_force and unit.inverter.stated != stated:
+                self._poll_now(unit)
         except InverterError as error:
             if isinstance(error, Hushed) or not (self.writing and unit.ratings.is_cut(allowed.scale)):
                 raise
@@ -345,6 +348,9 @@ class Driver:
         """A write may take long to be answered, so a poll that is half due goes before it."""
         if time.monotonic() < max(self._polled_s + self._settings.poll_s / (1 + before_write), self._turn_ends_s):
             return
+        self._poll_now(unit)
+
+    def _poll_now(self, unit: Unit) -> None:
         with contextlib.suppress(NotKept, Refused, OffGrid):  # those are not the setting's, and show at the next poll
             self._command(unit)
             self._read(unit.inverter)
