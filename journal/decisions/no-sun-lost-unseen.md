@@ -15,6 +15,9 @@ The old level stays as a guard, for caps that fail after a cut was taken, and fo
 
 **A wrong turn.** A cloud between the acceptance and the first write must not set the level. The first way took the best output of the last 20 s, and five tests showed that it lifted an export limit that had just begun to bind. Now only an operator's request keeps that output, for 30 s.
 
+**Two ways round it,** which a tester found on real processes. A cut to 0 in the dark noted the level as unknown, so any raise was then taken: 4,178 W past an export limit of 2,000. The level now stays what the roof has shown.
+And a box whose inverter had not answered since its start barred nothing. With no fresh reading it now takes only a cut to 0, a deeper cut, or its whole rating.
+
 **Found on the way.** `set-capacity --kva 4.3` on a device of 4.3 kVA gave a scale of 0.99999994, by 32-bit rounding. That counted as a cut, which on `WSet` stops the owner's program. It now gives 1.
 
 ## Counting what a cut withholds

@@ -19,7 +19,7 @@ A new rating binds only once a write is inside it. A span of model 124 is judged
 | Let the ramp outrank a cut at a takeover too | That writes values past an acknowledged cut. Both are promised, and the cut is the one that a crew relies on. |
 | Ramp a roof's limit up when its cut is eased | Its caps would have to be lifted under a limit, which costs 15 s and could lift an export limit. A raise forces nothing, so the roof returns at its own pace. |
 
-**What else changed.** A roof's limit now ramps into a cut, and its caps are written only once it is there. A span opens along the ramp when its cut is eased. On `WSet`, a cut that is eased gives a hidden job nothing back, and a pause ramps it to 0.
+**What else changed.** A roof's limit now ramps into a cut, and its caps are written only once it is there. The limit counts from `WMax`, so it is written again at once: a poll later, the roof had dipped by 1 kW. A span opens along the ramp when its cut is eased. On `WSet`, a cut that is eased gives a hidden job nothing back, and a pause ramps it to 0.
 A roof that takes a limit only when enabled anew still gets one limit, since each step would free it.
 
 **What a random walk found.** 3,000 seeds of requests, orders and jobs for each kind of control found two more steps, which no case had. A cut zeroed the job that a command stood for past the ceiling, which dropped 3.1 kW at once.

@@ -10,6 +10,7 @@ from rigs.boxes.inverter_bench import MAKES, Quirks, eventually
 from rigs.boxes.standby_box import MODERN, change, engaged
 
 from fairvolt.control.registry.records import BarredScales, Record, Request
+from fairvolt.units import SOLAR
 
 NO_CAPS = [Quirks(fixed_caps=True), Quirks(hidden=("WMax", "VAMax"))]
 
@@ -92,6 +93,18 @@ def test_a_barred_cut_is_refused_for_good_and_a_deeper_one_is_taken():
         driver.barred_scales = BarredScales()  # a late repeat must not be taken once the sun is back
     assert ([answer["status"] for answer in answers], answers[0]["reason"]) == (["refused"] * 2, "why")
     assert street.serving[0].node.registry.record(0).scale == pytest.approx(0.6)
+
+
+def test_a_roof_without_caps_whose_inverter_does_not_answer_is_cut_only_to_0():
+    street = settled(4, engage=True, loss=0)
+    box, answers = street.serving[0], []
+    box.node._settings.controller["kind"], box.driver.poll = SOLAR, lambda: None
+    street.run(2)
+    for scale in 0.7, 0:
+        street.send(box, "capacity", {"id": str(scale), "scale": scale}, answers.append)
+        street.run(6)
+    assert "does not answer" in answers[0]["reason"]
+    assert [answer["status"] == "refused" for answer in answers] == [True, False]
 
 
 @pytest.mark.parametrize("kva", [4.3, 6.8, 7.6, 11.4])

@@ -7,6 +7,7 @@ import numpy as np
 
 from fairvolt.agent.driver import Driver, Order
 from fairvolt.agent.engagement import EngagementRequest, Engager
+from fairvolt.agent.export_level import BARRED_UNSEEN
 from fairvolt.agent.ratings import Rating
 from fairvolt.agent.set_points import Allowed
 from fairvolt.agent.settings import AgentSettings, usual_revert_s
@@ -17,7 +18,7 @@ from fairvolt.control.mesh.census import Census
 from fairvolt.control.node import Node, Output
 from fairvolt.control.registry.agent_registry import AgentRegistry
 from fairvolt.control.registry.rating import METER_SHARE
-from fairvolt.control.registry.records import MOST_SCALE, Answer, Request
+from fairvolt.control.registry.records import MOST_SCALE, Answer, BarredScales, Request
 from fairvolt.control.registry.recovery import Inheritance
 from fairvolt.control.rule import Rule
 from fairvolt.host.hosted_node import HostedNode
@@ -25,7 +26,7 @@ from fairvolt.host.open_radio import OpenRadio
 from fairvolt.host.store import Disk
 from fairvolt.radio.framing import framing_for
 from fairvolt.signals import MEASUREMENT
-from fairvolt.units import COMMAND_LIFE_TICKS, TICK_S, Array
+from fairvolt.units import COMMAND_LIFE_TICKS, SOLAR, TICK_S, Array
 
 _NO_MEASUREMENT = np.empty(0, MEASUREMENT)
 _ROW = np.array([0])
@@ -113,7 +114,7 @@ class AgentNode(HostedNode):
     def submit(self, request: Request) -> None:
         if nameplate := self._driver.nameplate:
             self.registry.most_scale = _most_scale(self._settings.controller[0], nameplate)
-        self.registry.barred_scales = self._driver.barred_scales
+        self.registry.barred_scales = self._barred_scales
         if not isinstance(request, EngagementRequest):
             self._driver.answer_wanted_s = self._tick * TICK_S
             super().submit(request)
@@ -210,6 +211,12 @@ class AgentNode(HostedNode):
     @property
     def _is_idle(self) -> bool:
         return bool(self.core.orders.why_idle(self._settings.id))
+
+    @property
+    def _barred_scales(self) -> BarredScales:
+        state, is_roof = self._state.now, self._settings.controller["kind"][0] == SOLAR
+        needs_proof = is_roof and state.engaged and not (state.has_caps or self._settings.inverter.no_export_limit)
+        return BARRED_UNSEEN if needs_proof and self.is_reading_overdue else self._driver.barred_scales
 
     @property
     def _has_let_go(self) -> bool:

@@ -15,6 +15,11 @@ from fairvolt.control.registry.records import BarredScales
 
 EXPORT_ADVICE = "could lift an export limit; if it has none, or that outranks Modbus, set `inverter.no_export_limit`"
 
+# While its inverter does not answer, no output shows what is allowed.
+BARRED_UNSEEN = BarredScales(
+    0, 1, f"its inverter has no caps and does not answer, so any limit but 0 {EXPORT_ADVICE}. Or ask again once it does"
+)
+
 _HELD_LOW = f"it is held below its rating, where it last was by itself, since a higher limit {EXPORT_ADVICE}"
 _PROMISED_S = 30.0  # so that a cloud between the acceptance of a cut and its first write does not set the level
 
