@@ -116,9 +116,8 @@ def test_preparing_again_never_drops_the_sheet_unasked(feeder, tmp_path, capsys)
     assert main([*prepare, "--regulators", "advised"]) == 0
     assert main(prepare) == 2 and "--regulators advised" in capsys.readouterr().err
     with (tables / "scenario.toml").open("a") as file:
-        print("", *sheet.toml_lines(advice := advice_for(scenario)), sep="\n", file=file)
-    assert main(prepare) == 0
-    assert load_scenario(tmp_path / "cluster/scenario").overrides == advice.after.scenario.overrides
+        print("", *sheet.toml_lines(advice_for(scenario)), sep="\n", file=file)
+    assert main(prepare) == 2 and "must say what was installed" in capsys.readouterr().err  # the next step
 
 
 def test_a_campaign_seed_keeps_its_weather_and_faults_under_the_sheet(opendss):
