@@ -86,6 +86,9 @@ def test_a_name_that_both_cells_were_asked_for_changes_no_device_by_mistake(flee
     fleet.prepare_again(TOWN)
     assert {first, "barn@cell1"} <= fleet.folder.placement().keys()
     assert halve(fleet, "barn").returncode == 1
+    assert "several cells" in fairvolt("opt-out", "barn", "--cluster", fleet.cluster).stderr
+    assert json.loads(fleet.ask("opt-out", "barn@cell0", "--json", *PATIENTLY))["no_answer"] == []
+    assert {name for name, state in fleet.await_controllers().items() if state.get("orders")} == {first}
 
 
 def test_a_host_is_exchanged_in_one_cell_and_no_device_of_the_other_moves(fleet):

@@ -22,8 +22,10 @@ def main(args: argparse.Namespace) -> int:
     from fairvolt.operator.switch_telling import SwitchTelling
 
     client, state, deadline_s = connect(args), _STATES[args.state], time.monotonic() + args.timeout
-    telling = SwitchTelling(args.switch, state, args.device, read_zones(cluster_path(args)).values())
-    answer = {} if args.device in (None, *client.names()) else client.status(args.device)
+    is_plain = args.device in (None, *client.names()) and not client.is_contested(args.device)
+    answer = {} if is_plain else client.status(args.device)
+    via = answer.get("device", args.device)
+    telling = SwitchTelling(args.switch, state, via, read_zones(cluster_path(args)).values())
     if answer.get("status") != "refused":
         with sending("Repeat the command"):
             answer = give(client, telling, lambda: time.monotonic() > deadline_s)

@@ -54,6 +54,10 @@ class Directory:
         self.learn({found.name: found.host})
         self._found[asked_for] = found
 
+    def is_contested(self, name: str) -> bool:
+        """Devices of several cells are known to go by it."""
+        return name in self.hosts and name in self._contested
+
     def known(self, name: str) -> Found | None:
         """Without asking anybody."""
         if name in self._found or name not in self.hosts or name in self._contested:

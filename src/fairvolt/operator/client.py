@@ -71,6 +71,9 @@ class Client:
         cells = self._cells.around(hosts)
         return [host for cell in cells for host in cell.hosts if host not in self._addresses.spare]
 
+    def is_contested(self, name: str) -> bool:
+        return self._directory.is_contested(name)
+
     def true_name(self, name: str) -> str:
         """As far as is known. One that was installed while another cell was dark has its own cell's tag."""
         return found.name if (found := self._directory.known(name)) else name

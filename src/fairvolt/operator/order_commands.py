@@ -70,9 +70,10 @@ def order(args: argparse.Namespace, kind: str, **terms: Any) -> int:
     names = list(dict.fromkeys(args.zone or ()))
     if unknown := [name for name in names if name not in zones]:
         raise InputError(f"there is no zone {unknown[0]!r}. The zones are {_listed([*map(repr, zones)])}")
-    for device in (fields[role] for role in ("member", "via") if role in fields):
-        if not any(device in zone.ids for zone in zones.values()):
-            _add_installed(zones, device, client, args.timeout)
+    for role in filter(fields.__contains__, ("member", "via")):
+        device = fields[role]
+        if client.is_contested(device) or not any(device in zone.ids for zone in zones.values()):
+            device = fields[role] = _add_installed(zones, device, client, args.timeout)
         home = next(name for name, zone in zones.items() if device in zone.ids)
         if (names := names or [home]) != [home]:
             raise InputError(f"{device!r} is a device of zone {home!r}")
@@ -122,7 +123,8 @@ def _checked(fields: Json) -> Json:
     return clean
 
 
-def _add_installed(zones: dict[str, Zone], device: str, client: "Client", timeout_s: float) -> None:
+def _add_installed(zones: dict[str, Zone], device: str, client: "Client", timeout_s: float) -> str:
+    """Returns the name by which its host knows it."""
     from fairvolt.operator.client import insist
 
     def ask() -> Json:
@@ -131,7 +133,8 @@ def _add_installed(zones: dict[str, Zone], device: str, client: "Client", timeou
 
     if "id" not in (state := insist(ask, time.monotonic() + timeout_s)):
         raise (CutShort if state["status"] == "retry" else InputError)(f"{device!r}: {state['reason']}")
-    next(zone for zone in zones.values() if zone.number == state["home_zone"]).ids[device] = state["id"]
+    next(zone for zone in zones.values() if zone.number == state["home_zone"]).ids[state["device"]] = state["id"]
+    return state["device"]
 
 
 def _lines(zone: str, fields: Json, answer: Json, again: str) -> list[str]:
