@@ -1,6 +1,8 @@
 """Where taps answer control, the audit holds a run against a run of its own with no control."""
 
+import tarfile
 from dataclasses import replace
+from pathlib import Path
 
 import numpy as np
 import pytest
@@ -154,3 +156,14 @@ def test_after_a_hole_no_control_goes_on_from_the_recorded_taps():
     block = play(scenario := under_clouds(200))
     summary = judge(scenario, cut(block, 0, 100), cut(block, 1100, 2000))
     assert not broken(summary, "harm") and summary["no_control"]["audited_s"] == 100
+
+
+def test_a_record_that_rolled_before_there_was_a_baseline_goes_on_with_one(tmp_path):
+    """0.3.0 judged its first 240 s. The sun rose at 100 s, and the regulator has long been at rest."""
+    with tarfile.open(Path(__file__).parents[1] / "endless/written_by_fac9a0b8/regulated_line.tar.xz") as sample:
+        sample.extractall(tmp_path, filter="data")
+    summary = check(tmp_path, 1)
+    assert (summary["audited_s"], summary["no_control"]["audited_s"], broken(summary, "harm")) == (290, 50, set())
+    assert summary["tap_operations"] > 10 and summary["no_control"]["tap_operations"] == 0
+    assert summary["substation_kvarh"] == pytest.approx(summary["no_control"]["substation_kvarh"], rel=1e-3)
+    assert "in the last 50 s only" in "".join(lines(summary))

@@ -124,7 +124,7 @@ def _loading_rows(summary: Summary) -> list[tuple[str, str, str]]:
     if summary["loading"] is None:
         return [("loading", "", "not known: this feeder was imported without its ratings; import it again")]
     rows = [("losses", "", f"{summary['losses_kwh']:,.1f} kWh")]
-    if "substation_kvarh" in summary:  # a light record of an earlier release has none
+    if summary.get("no_control"):  # what an earlier release judged has neither
         peak = f"{summary['substation_peak_kvar']:,.0f} at the peak"
         rows.append(
             ("substation", "", f"the feeder draws {mean_substation_kvar(summary):,.0f} kvar on average, {peak}")
@@ -141,7 +141,9 @@ def _loading_rows(summary: Summary) -> list[tuple[str, str, str]]:
 
 
 def mean_substation_kvar(summary: Summary) -> float:
-    return summary["substation_kvarh"] * 3600 / max(summary.get("audited_s", summary.get("duration_s")), TICK_S)
+    """A record that has rolled through an upgrade has them only for as long as it has its run with no control."""
+    audited_s = (summary.get("no_control") or summary)["audited_s"]
+    return summary["substation_kvarh"] * 3600 / max(audited_s, TICK_S)
 
 
 def _baseline_rows(summary: Summary) -> list[tuple[str, str, str]]:
@@ -155,7 +157,8 @@ def _baseline_rows(summary: Summary) -> list[tuple[str, str, str]]:
     if baseline["losses_kwh"] is not None:
         figures.append(f"{baseline['losses_kwh']:,.1f} kWh of losses")
         figures.append(f"{mean_substation_kvar(baseline):,.0f} kvar at the substation")
-    return [("no control", "", ", ".join(figures))]
+    is_partial = baseline["audited_s"] < summary.get("audited_s", 0)
+    return [("no control", "", f"in the last {baseline['audited_s']:,g} s only: " * is_partial + ", ".join(figures))]
 
 
 def lines(summary: Summary) -> list[str]:

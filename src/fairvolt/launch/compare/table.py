@@ -40,7 +40,7 @@ class Column:
         if self.key == "time_to_fair_s" and (word := unfair_at_end(summary)):
             return math.inf if word == "never" else None
         if self.key == "substation_kvar":
-            return None if summary.get("substation_kvarh") is None else mean_substation_kvar(summary)
+            return mean_substation_kvar(summary) if summary.get("loading") and summary.get("no_control") else None
         return summary.get(self.key) if self in _OF_THE_WIRES else summary[self.key]
 
     def text(self, summary: Summary) -> str:
