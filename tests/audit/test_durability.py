@@ -47,8 +47,14 @@ def test_a_battery_is_not_driven_without_an_estimate():
 
 @pytest.mark.parametrize(("share", "rules"), [(4.4, set()), (8.8, {"total stays wrong"}), (0, {"total stays wrong"})])
 def test_no_device_is_counted_twice_or_left_out_of_a_total(share, rules):
-    total = steps((0, [1, 1, 1, 1]), (40, [share, 2.2, 6.6, 4.4]))
+    total = steps((0, [1, 1, 1, 1]), (25, [share, 2.2, 6.6, 4.4]))
     assert broken(audit(feeder(duration_s=58), total=total), "durability") == rules
+
+
+@pytest.mark.parametrize(("until_s", "rules"), [(38, set()), (42, {"total stays wrong"})])
+def test_a_total_has_thirty_seconds_to_come_within_one_percent(until_s, rules):
+    total = steps((0, [4.4, 4.4, 4.4, 4.65]), (until_s, [4.4, 4.4, 4.4, 4.5]))
+    assert broken(audit(feeder(duration_s=55), total=total), "durability") == rules
 
 
 def test_an_acknowledged_change_that_holds():

@@ -7,9 +7,12 @@ import pytest
 from rigs.audits.runs import audit, broken, first_breach, judge, play, state, steps
 
 import fairvolt
+from fairvolt.audit.auditor import Auditor
 from fairvolt.audit.results.table import lines
+from fairvolt.audit.stream.stretch import cut
 from fairvolt.opendss.importer import FleetOrder, import_feeder
 from fairvolt.opendss.twin import Twin
+from fairvolt.record.rolling import LEAD_IN_TICKS
 from fairvolt.web.standing import standing_for_page
 
 FEEDER = """
@@ -94,3 +97,15 @@ def test_a_comparison_and_a_report_show_what_control_does_to_the_wires(street, t
     assert "overloads" in (tmp_path / "out/compare.html").read_text()
     figures = dict(standing_for_page(fairvolt.simulate(scenario, jobs=1).summary)["figures"])
     assert {"losses", "substation", "loading", "no control"} <= figures.keys()
+
+
+def test_an_overload_is_timed_across_the_seam_of_a_record_that_rolls(street):
+    """The later auditor's lead-in shows only 120 s of it."""
+    block, memory, counts = play(scenario := street(21, 260), ratio=steps((100, -1))), {}, []
+    for first_tick in (0, 2400 - LEAD_IN_TICKS):
+        (auditor := Auditor(scenario)).begin_at(first_tick, memory)
+        auditor.feed(cut(block, first_tick, 2400))
+        auditor.take_over(memory := memory or auditor.memory(), 2400)
+        auditor.feed(cut(block, 2400, 2600))
+        counts.append(auditor.findings().promises["harm"].counts["overloaded"])
+    assert counts[0] == counts[1] > 0

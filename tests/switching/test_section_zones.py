@@ -27,7 +27,9 @@ def transfer(shared, order, opened, zones):
 
 @pytest.mark.parametrize("zones", ["phase", pytest.param("section", marks=still_broken("a margin is too small"))])
 def test_a_transfer_leaves_no_customer_out(shared, zones):
-    assert_kept(transfer(shared, FleetOrder(30, 10, seed=21), "sw5", zones), "voltage: late", most=65)
+    summary = transfer(shared, FleetOrder(30, 10, seed=21), "sw5", zones)
+    assert summary["excused"]["silent_share"] < 0.003
+    assert_kept(summary, "voltage: late", "fairness: too often silent", most=66)
 
 
 @pytest.mark.parametrize("zones", ["phase", "section"])

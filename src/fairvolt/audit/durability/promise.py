@@ -21,8 +21,8 @@ from fairvolt.scenario.model import Event
 from fairvolt.scenario.switchgear import power_cuts
 from fairvolt.units import TICKS_PER_S, Array
 
-_TOTAL_ERROR = 0.02
-_TOTAL_SETTLE_TICKS = 45 * TICKS_PER_S
+_TOTAL_ERROR = 0.01
+_TOTAL_SETTLE_TICKS = 30 * TICKS_PER_S
 _TOTAL_WRONG_TICKS = 10 * TICKS_PER_S
 
 

@@ -11,6 +11,7 @@ from fairvolt.audit.harm.overloads import Overloads
 from fairvolt.audit.harm.recharge import Recharges
 from fairvolt.audit.harm.spills import Spills
 from fairvolt.audit.harm.time_out import TimeOut
+from fairvolt.audit.physics.no_control import NoControl, Unaided
 from fairvolt.audit.physics.plant import Plant
 from fairvolt.audit.results.tally import Breach, Tally, names
 from fairvolt.audit.stream.stretch import Stretch
@@ -20,13 +21,13 @@ PUSHED_PU = 0.01
 
 
 class Harm:
-    lasting = ("_time_out", "_futile_spills", "_overloads")
+    lasting = ("_beside_no_control",)
 
     def __init__(self, plant: Plant) -> None:
         self.tally = tally = Tally()
         self._plant, self._spills, self._recharges = plant, Spills(plant, tally), Recharges(plant, tally, PUSHED_PU)
-        self._time_out, self._futile_spills = TimeOut(plant, tally), FutileSpills(plant, tally)
-        self._overloads, self._most_spill = Overloads(plant.elements, tally), MostSpill(plant, tally)
+        self._most_spill = MostSpill(plant, tally)
+        self._beside_no_control = _BesideNoControl(plant, tally) if NoControl.is_needed(plant.scenario) else None
 
     def feed(self, stretch: Stretch, last_shock: Array, last_weather_shock: Array, undone_job_kw: Array) -> None:
         """`undone_job_kw` is what each job would give besides, had control left its charge alone."""
@@ -36,13 +37,8 @@ class Harm:
         self._spills.feed(stretch)
         self._most_spill.feed(stretch)
         self._recharges.feed(stretch)
-        if unaided := stretch.unaided:
-            if stretch.block.steppers.size or self._plant.has_own_curves:
-                self._time_out.feed(stretch, unaided, last_shock)
-            if stretch.block.steppers.size:
-                self._futile_spills.feed(stretch, unaided, self._spills)
-            if stretch.stress and unaided.stress:
-                self._overloads.feed(stretch, stretch.stress.loading, unaided.stress.loading)
+        if stretch.unaided and self._beside_no_control:
+            self._beside_no_control.feed(stretch, stretch.unaided, last_shock, self._spills)
 
     def _check_pushed(self, stretch: Stretch, last_shock: Array, undone_job_kw: Array) -> None:
         plant, voltages = self._plant, stretch.voltages
@@ -68,3 +64,21 @@ class Harm:
             unseen = stretch.misled[plant.nearest[buses[own.any(axis=0)]]].all() and number >= 0
             breach = replace(breach, buses=bus_names, bus_count=len(worst_first))
             self.tally.add(replace(breach, out_of_reach="unseen" if unseen else None), int(own.sum()))
+
+
+class _BesideNoControl:
+    """The rules that need the audit's own run."""
+
+    lasting = ("_time_out", "_futile_spills", "_overloads")
+
+    def __init__(self, plant: Plant, tally: Tally) -> None:
+        self._time_out, self._futile_spills = TimeOut(plant, tally), FutileSpills(plant, tally)
+        self._overloads = Overloads(plant.elements, tally)
+
+    def feed(self, stretch: Stretch, unaided: Unaided, last_shock: Array, spills: Spills) -> None:
+        if stretch.block.steppers.size or stretch.plant.has_own_curves:
+            self._time_out.feed(stretch, unaided, last_shock)
+        if stretch.block.steppers.size:
+            self._futile_spills.feed(stretch, unaided, spills)
+        if stretch.stress and unaided.stress:
+            self._overloads.feed(stretch, stretch.stress.loading, unaided.stress.loading)
