@@ -20,6 +20,21 @@ A second `Grid` that gets no command, a tick at a time, inside each region's aud
 
 It shares the simulator's physics, as the audit always did, and nothing of control. A part's baseline starts from the scouted taps, 180 s before the part, as the part's own grid does. A rolling audit keeps the baseline's taps, timers, relays and charge in its memory. Own curves are not kept: they settle in 10 s.
 
+## What it costs
+
+Seconds of CPU for the audit of one record in memory, as the median of three runs by turns on a busy machine:
+
+| record | without it | with it |
+|---|---|---|
+| J1, cloud, 200 s | 2.3 | 3.1 |
+| J1, broken cloud, 600 s | 12.1 | 15.2 |
+| IEEE 8500, noon, 130 s | 4.9 | 7.8 |
+| `cloud:2280` with own curves, 200 s | 0.6 | 1.5 |
+
+It adds at most 2.3% of a core in real time. A whole `simulate --jobs 1` of 20 imports took a median of 20% longer than at 0.3.0, in one run each. Balanced tables with no own curves get no such run. Nor does `hosting`, which reads no verdict on harm.
+
+Two what-ifs that bring the taps to rest cost more than the run itself at first: 5.7 of 14.8 s on the 8500 for futility, and 55 of 127 s on J1's wound-up hour for needless spills. Each is now worked out once a second, and the second every 5 s once the promise is broken.
+
 ## Readings of the promise
 
 - **A run of under 5 minutes is one window.** Otherwise no shipped `noon` or `cloud` would ever be judged by the 10%.

@@ -322,3 +322,16 @@ Where the promises' text asks for what no design can give, it reads them so:
 - A kill loses no unsynced write, so a power cut here is a kill of every process. A full disk is a limit on the size of files, and a slow one a preloaded `fsync`. Clock steps are scenario events.
 - No run has a faulty sensor, or a forged datagram that bears a peer's address.
 - It does not check that batteries return to their starting charge, the zones that the audit names, effort or speed.
+
+## The totals' allowance, measured
+
+A total had 45 s to come within 2%. Under `ratio`, on `balanced` seeds 8840041 to 8840100, this many broke "total stays wrong" with other allowances:
+
+| time after a change | error | of 60 |
+|---|---|---|
+| 0 s | 2% | 14 |
+| 5 s | 2% | 1 |
+| 10 s | 2% | 0 |
+| 20 s | 0.5% | 0 |
+
+It is now 30 s, as for fairness, and 1%, as in the independent check. Those zones are small, so I kept a margin. The allowances for an ordered band, a new group and a bus that is thrown across the band are still not measured.

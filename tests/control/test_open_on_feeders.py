@@ -111,3 +111,10 @@ def test_a_whole_drawn_run_keeps_every_promise(case, known):
 
 def test_a_silent_device_that_once_moved_late_holds_still():
     assert_kept(run_seed(9501012, DEFAULT_RULE, "feeders+hardware").summary)
+
+
+@still_broken("not traced: buses are out for 5 s in all, and never with no control")
+def test_a_drawn_feeder_is_out_of_band_no_longer_than_with_no_control():
+    summary = run_seed(8820024, DEFAULT_RULE, "feeders").summary
+    assert summary["out_of_band_bus_s"] < summary["no_control"]["out_of_band_bus_s"] + 7
+    assert_kept(summary, "harm: more time out of band", most=1)
