@@ -112,3 +112,18 @@ def test_a_standby_curve_goes_on_from_where_the_inverters_own_has_got(noon):
     """Behind a lag the set-point is far ahead of the output when the controller sets its curve."""
     world = replace(noon, duration_s=3, inverters=replace(noon.inverters, lag_s=2.2, poll_s=1.0, dead_s=0.5))
     assert "off its curve" not in broken(simulated(world), "safety")
+
+
+@pytest.mark.parametrize(
+    "event",
+    [
+        {"at_s": 2, "kind": "crash", "down_s": 2, "disk": "lost"},
+        {"at_s": 45, "kind": "retire"},
+        {"at_s": 45, "kind": "capacity", "scale": 0.2},
+    ],
+    ids=["a lost disk", "a retirement", "a cut"],
+)
+def test_a_paused_controller_may_leave_its_inverter_to_its_own_curves_beside(noon, event):
+    pause = {"at_s": 20, "kind": "order", "order": "pause", "zone": noon.zones[noon.devices.zone[-1]]}
+    summary = simulated(with_events(noon, [event | {"devices": [noon.devices.name[-1]]}, pause]))
+    assert state(summary, "durability") == state(summary, "safety") == "kept"

@@ -61,6 +61,7 @@ class Orders:
         zones = len(plant.scenario.zones) + 1
         self._unsettled_until, self._strained_until, self._narrowed_until = np.full((3, zones), -1)
         self._narrowed_pu = np.zeros(len(self._narrowed_until))
+        self._commanded_ticks = np.zeros(len(plant.kind), int)  # without a break: a change may need a few seconds
         self._resting = {side: Resting(plant) for side in (-1, 0, 1)}
         self._duties = Duties.of_no_order(np.zeros(0, bool), plant)
         self._unordered: Array | None = None  # the running devices, while those duties are of no order
@@ -142,6 +143,9 @@ class Orders:
         self._plant.has_new_band[:] = False
         if not self._given and not self._narrowed_pu.any() and stretch.first_tick > self._unsettled_until.max():
             return False
+        if self._plant.has_own_curves:
+            is_commanded = (stretch.block.command_age_ticks <= COMMAND_LIFE_TICKS) & ~stretch.on_own_settings
+            self._commanded_ticks = (self._commanded_ticks + len(stretch)) * is_commanded.all(axis=0)
         checks = {"band": self._check_band, "reserve": self._check_reserve}
         self._narrowed_pu *= stretch.first_tick < self._narrowed_until
         for order in self._given.values():
@@ -184,6 +188,9 @@ class Orders:
         acts = np.maximum(abs(block.cmd_kw), abs(block.cmd_kvar)) > 10 * plant.rounding_kw
         acts &= ~plant.is_stepper & (bound_ticks > stretch.excuse_ticks - EXCUSE_TICKS)
         acts &= ~_is_letting_go(stretch) & ~_is_ramping_down(stretch, order, "cmd_kw", "cmd_kvar")
+        if plant.has_own_curves:  # to carry out a change, a controller takes over from them and ramps down
+            acts &= ~stretch.on_own_settings
+            acts &= ~(plant.has_own_curve & stretch.is_falling("cmd_kw") & stretch.is_falling("cmd_kvar"))
         self._flag(stretch, acts & _is_its_doing(stretch), order, "its command is not neutral")
         is_long_up = (stretch.ticks[:, None] - stretch.standing.back_at > DEADLINE_TICKS) & stretch.accepted
         keeps_curve = (block.curve != 0) & block.enrolled & is_long_up & (bound_ticks > DEADLINE_TICKS)
@@ -191,7 +198,7 @@ class Orders:
         self._flag(stretch, keeps_curve | sets_curve, order, "its inverter holds a standby curve")
         if plant.has_own_curves:
             holds = plant.has_own_curve & is_long_up & (bound_ticks > DEADLINE_TICKS + stretch.excuse_ticks)
-            holds &= ~stretch.changed("version") & (stretch.standing.asked_at < 0)
+            holds &= (self._commanded_ticks > DEADLINE_TICKS) & (stretch.standing.asked_at < 0)
             self._flag(stretch, holds, order, "its commands keep its inverter off its own curves")
         leased = plant.is_stepper & stretch.accepted & ~stretch.changed("version") & (stretch.standing.asked_at < 0)
         self._flag(stretch, leased & (bound_ticks > EXCUSE_TICKS), order, "it is not under its own control")

@@ -33,6 +33,7 @@ class Recovery:
         waiting = block.enrolled[-1] & ~stretch.groups.member & ~self._plant.is_stepper
         waiting &= stretch.able[-1] | (block.p_kw[-1] != 0)  # beside a tripped roof no first command is safe yet
         waiting &= ~stretch.accepted.any(axis=0)  # one that an order idles is in no group either
+        waiting &= ~(stretch.idled & stretch.on_own_settings[-1])  # and leaves its inverter to any curves of its own
         waiting &= every_link_up and block.running.all()
         self._waited_ticks = (self._waited_ticks + len(stretch)) * waiting
         wrong = (self._waited_ticks >= _DEADLINE_TICKS) & (self._waited_ticks - len(stretch) < _DEADLINE_TICKS)
