@@ -4,6 +4,7 @@ from dataclasses import replace
 
 import numpy as np
 import pytest
+from known_faults import assert_kept, still_broken
 from rigs.grids.member_feeders import feeder, ganged, run
 from rigs.grids.tiny_grids import fitted, tiny
 
@@ -11,6 +12,8 @@ import fairvolt
 from fairvolt.commissioning.commission import commission
 from fairvolt.commissioning.preflight.checks import preflight
 from fairvolt.commissioning.preflight.concern import LOST_SUN
+from fairvolt.launch.campaign.draw import draw_case
+from fairvolt.launch.campaign.traits import Wishes
 from fairvolt.scenario.boxes import with_boxes
 from fairvolt.scenario.members import with_regulators
 
@@ -66,3 +69,11 @@ def test_a_futile_spill_ends_and_a_useful_one_goes_on():
 def test_members_are_told_beforehand_what_they_would_lose(world, words):
     told = " ".join(concern.text for concern in preflight(world()) if concern.topic == LOST_SUN)
     assert bool(told) == bool(words) and all(each in told for each in words), told
+
+
+@still_broken("a zone's first plan gives less than the own curves that it takes over from")
+def test_taking_over_from_own_curves_puts_no_bus_out():
+    pytest.importorskip("opendssdirect", reason="the extra `opendss` is not installed")
+    world = draw_case(6520124, "as-built", wishes=Wishes((), ("hours",))).scenario
+    summary = fairvolt.simulate(replace(world, duration_s=8), jobs=1).summary
+    assert_kept(summary, "harm: pushed out of band", "harm: more time out of band", most=85)
