@@ -46,6 +46,7 @@ MECHANISMS = {
     "push beside members": (REGULATED, "left_to_push", None),
     "brace": (REGULATED, "regulators.brace:Brace.step", lambda self, voltage, reached: None),
     "withholding": (REGULATED, "act.withholding:Withholding.step", lambda self, common, leeway: common),
+    "ringing": (REGULATED, "damps_rings", None),
     "false jumps": (REGULATED, "regulators.false_jump:FalseJump.step", lambda self, voltage, suspect_pu: None),
     "waiting": (REGULATED, "regulators.waiting:Waiting.step", lambda self, strain_pu, since_shock_s, fair: None),
     "bounds on spills": (

@@ -139,7 +139,8 @@ class Reading(Meter):
     shift_pu: BySide
     stuck: Flag
     seeing: Flag
-    rerated: F32  # the multiple of its commissioned swings that it goes by
+    rerated: F32  # the multiple of its commissioned swings that the ratings around it give
+    swing_multiple: F32  # and the one that it goes by
     _commissioned: Swing  # in full sun
     _last_pu: F32
     _before_pu: F32
@@ -161,7 +162,7 @@ class Reading(Meter):
         super().start(settings)
         for swing in self.swing, self._commissioned:
             swing.curtail, swing.absorb, swing.inject, swing.discharge = settings["swing_pu"].T
-        self.rerated = self.v_pu = self.smooth_pu = self._last_pu = self._before_pu = 1
+        self.rerated = self.swing_multiple = self.v_pu = self.smooth_pu = self._last_pu = self._before_pu = 1
         self._delay_s = delay_s = settings["lag_s"] + settings["dead_s"]
         self._showing_rate = TICK_S / (delay_s + TICK_S)
         self._displacement.start(settings)
@@ -201,7 +202,7 @@ class Reading(Meter):
 
     @inlined
     def follow_sun(self, sun: float) -> None:
-        swing, first, times = self.swing, self._commissioned, self.rerated
+        swing, first, times = self.swing, self._commissioned, self.swing_multiple
         swing.absorb, swing.inject = first.absorb * times, first.inject * times
         swing.discharge = first.discharge * times
         swing.follow_sun(first.curtail * times, sun)
@@ -270,6 +271,11 @@ class Reading(Meter):
         if side == HIGH:
             margin_pu += raised_pu * fmax(sun, 0) + self._ward_terms_pu[HIGH, 4] * self._unasked_spill(sun)
         return self.own_strain_pu[side] + minimum(margin_pu, most_ward_margin_pu(side))
+
+    @inlined
+    def helped_pu(self) -> float:
+        """How far it would have been moved by now, as commissioned, if its whole zone did as it does."""
+        return self._commissioned.voltage_pu(self._shown)
 
     @inlined
     def low_margin_pu(self, terms_pu: Array, sun: float) -> float:

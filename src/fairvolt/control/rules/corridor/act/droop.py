@@ -306,7 +306,7 @@ class Droop(LaneState):
         swing_pu = self._swing_pu
         if task.alone and task.sheds_sun and self.curve.slow:  # a spill can move the voltage far more than vars do
             swing_pu = maximum(swing_pu, self._spill_swing_pu)
-        swing_pu *= voltage.rerated
+        swing_pu *= voltage.swing_multiple
         if task.long_alone:
             return way * self._solo.pace(voltage, pushing, way * direction, left_pu, swing_pu, moved_s)
         creep = CREEP_PER_S * clip(moved_s / delay_s - 1, 0, MOST_CREEP)

@@ -82,7 +82,7 @@ class LocalControl(LaneState):
         strain_pu = voltage.strain_pu[side]
         error_pu = where(alone, strain_pu, minimum(strain_pu, voltage.own_strain_pu[side])) - _RESERVE_PU
         pace_pu = where(error_pu > 0, _RESERVE_GAIN * minimum(error_pu, _SMALL_RESERVE_PU), error_pu * (not alone))
-        return pace_pu * self._share / self._spill_swing_pu
+        return pace_pu * self._share / (self._spill_swing_pu * voltage.swing_multiple)
 
     @inlined
     def shift(self, ratio: float, common: float, spills_first: bool, slowly: bool) -> None:

@@ -122,7 +122,7 @@ class Needs(NamedTuple):
         """A cheap bound: False for the many lanes that have room even if the zone's push falls to this."""
         room_pu = BAND_PU - self.voltage.strain_pu[side] - self.own.guard_pu[side]
         room_pu -= 2 * (KEEP_PU + self.voltage.resolution_pu)
-        return room_pu < maximum(self.helped(side) - push, 0) * self.own.largest_swing_pu * self.voltage.rerated
+        return room_pu < maximum(self.helped(side) - push, 0) * self.own.largest_swing_pu * self.voltage.swing_multiple
 
     @compiled
     def pushes(self, side: int, base: float, gain: float, release: float, extra_pu: float = 0) -> Pushes:

@@ -30,6 +30,8 @@ class Terms(Lane):
     floods_at_once: Flag  # or else its zone's radios keep their gaps: see `sending`
     recalls_sun: Flag  # it reckons its swing partly by the brightest sun of late
     meets_sags_alone: Flag  # in a silence it acts for the far end, and leaps. Members would answer the same sag
+    # Where vars backfire it is capacitors that overshoot. Beside members: see journal/bugs/lasting-ring.md.
+    damps_rings: Flag
     left_to_push: Flag  # its zone waits for the taps, and leaves its bus to its droop
     overpowers: Flag  # its zone's headroom moves the far end further than all of a regulator's taps
     sag_guard_pu: F32  # more guard on the low side
@@ -49,7 +51,7 @@ class Terms(Lane):
         self.sets_caps = self.trades = self.claims_for_droop = self.judges_spill = self.floods_at_once = no_taps
         self.may_overshoot, self.helps_spent_side = ~behind, ~own_taps
         self.recalls_sun, self.left_to_push = regulated, has_members
-        self.meets_sags_alone = ~has_members
+        self.meets_sags_alone, self.damps_rings = ~has_members, ~has_members & ~settings["vars_backfire"]
         self.overpowers = settings["zone_swing_pu"] > TAP_RANGE_PU
         self.sag_guard_pu = sag_pu * (behind & ~has_members)
         self.ratio_per_s = np.where(regulated & has_members, taps_ratio_per_s, np.inf)

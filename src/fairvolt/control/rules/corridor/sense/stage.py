@@ -33,6 +33,7 @@ from fairvolt.control.rules.corridor.sense.jumps import Jumps
 from fairvolt.control.rules.corridor.sense.raises import FIRST_PERMILLE, Raises
 from fairvolt.control.rules.corridor.sense.ratings_around import RatingsAround
 from fairvolt.control.rules.corridor.sense.reports import Reports, leads_pu
+from fairvolt.control.rules.corridor.sense.ringing import Ringing
 from fairvolt.control.rules.corridor.sense.shortfalls import Shortfalls
 from fairvolt.control.rules.corridor.sense.spill_gauge import SpillGauge
 from fairvolt.control.rules.corridor.sense.split_margins import SplitMargins
@@ -56,6 +57,7 @@ class Sense(LaneState):
     _jumps: Jumps
     _voices: Voices
     _wards: Wards
+    _ringing: Ringing
     _far_end: FarEnd
     _raises: Raises
     _ratings_around: RatingsAround
@@ -80,6 +82,7 @@ class Sense(LaneState):
         self._voices.start(lanes)
         self._wards.start(settings, lanes.neighbors, guard_pu)
         self._far_end.start(settings, terms)
+        self._ringing.start(settings, terms)
         self._raises.start(lanes)
         self._ratings_around.start(lanes)
         self._shortfalls.start(settings)
@@ -182,6 +185,7 @@ class Sense(LaneState):
     def _read(self, view: LaneView, applied: float) -> None:
         self._ratings_around.step(view.scale)
         self._sensed.measured.rerated = self._ratings_around.multiple
+        self._sensed.measured.swing_multiple = self._ratings_around.multiple * self._ringing.multiple
         # Where all its neighbors have retired too, no guardian is left for its customers.
         self._is_lookout = view.still_reads & self._ratings_around.have_all_retired()
         self._sensed.measured.read(view, applied, view.member | self._is_lookout)
@@ -202,6 +206,7 @@ class Sense(LaneState):
     @inlined
     def _follow_neighbors(self, view: LaneView, prior: Prior, spoken: Spoken) -> None:
         shocked = self._jumps.step(self._sensed.measured, view)
+        self._ringing.step(self._sensed.measured)
         self._wards.step(self._sensed.measured.smooth_pu, shocked, spoken.called)
         self._wards.far.step()
         self._shortfalls.step(view, prior.reached, self._raises.told_permille)

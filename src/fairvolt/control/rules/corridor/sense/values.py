@@ -26,7 +26,8 @@ class Voltage(Lane):
     poll_s: F32
     resolution_pu: F32
     swing: Swing
-    rerated: F32  # the multiple of its commissioned swings that this is
+    swing_multiple: F32  # of its commissioned swings, that this is
+    rerated: F32  # the part of that which raised ratings explain
 
     @inlined
     def take(self, source: Reading) -> None:
@@ -36,6 +37,7 @@ class Voltage(Lane):
         self.smooth_pu, self.step_pu = source.smooth_pu, source.step_pu
         self.seeing, self.stuck, self.fresh = source.seeing, source.stuck, source.fresh
         self.poll_s, self.resolution_pu, self.rerated = source.poll_s, source.resolution_pu, source.rerated
+        self.swing_multiple = source.swing_multiple
         self.swing.take(source.swing)
 
     @inlined
