@@ -86,12 +86,11 @@ def test_a_biased_sensor_beside_own_taps_spills_nothing_needlessly():
     assert_kept(run_seed(495043, DEFAULT_RULE, "feeders", "own").summary, UNFAIR)
 
 
-@still_broken("a slow inverter is a little short of its limit after its controller restarts")
 def test_the_ieee_34_is_at_its_limit_after_a_crash(shared):
     world = imported(shared / IEEE_34, FleetOrder(solar=80, batteries=20, seed=494127), solar=0.0, load=0.5, **SLOW)
     evening = {"at_s": 30.7, "kind": "load", "to": 1.0, "over_s": 60}
     crash = {"at_s": 70, "kind": "crash", "down_s": 5, "devices": world.devices.name[::3].tolist()}
-    assert_kept(audited(world, 85, evening, crash), "voltage: not at limit")
+    assert_kept(audited(world, 85, evening, crash))
 
 
 @still_broken("with an underrated swing, a zone beside own taps is late and split after a step of load")

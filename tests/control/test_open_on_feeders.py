@@ -20,7 +20,6 @@ PUSHED, SPILLED, UNFAIR = "harm: pushed out of band", "harm: needless curtailmen
 TOO_OFTEN, SHORT, IN_VAIN = "voltage: out too often", "voltage: not at limit", "voltage: reserve spent in vain"
 SILENCE = {"at_s": 0, "kind": "silence"}
 DRAWN = {
-    "a zone with an underrated swing pulls a customer far down": (642020, "feeders+hardware", 78, [PUSHED, UNFAIR]),
     "slow inverters behind a high set-point leave a bus out again and again": (640072, "feeders", 35, [TOO_OFTEN]),
     "a small zone keeps a deep spill after the source steps": (900039, "feeders", 116, [SPILLED]),
     "a spill is kept behind a high set-point, in a run with a silence": (900114, "feeders", 163, [SPILLED, UNFAIR]),
@@ -107,6 +106,10 @@ def test_a_zone_beside_members_is_fair_in_time_after_a_silence():
 def test_a_whole_drawn_run_keeps_every_promise(case, known):
     seed, *family = case
     assert_kept(run_seed(seed, DEFAULT_RULE, *family).summary, *known)
+
+
+def test_a_zone_with_an_underrated_swing_pulls_no_customer_down():
+    assert_kept(audited(draw_case(642020, "feeders+hardware", "own").scenario, 78))
 
 
 def test_a_silent_device_that_once_moved_late_holds_still():

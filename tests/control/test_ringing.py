@@ -44,7 +44,7 @@ def test_a_ring_raises_its_swing_until_that_explains_its_moves(times, multiple):
 
 
 def test_one_overshoot_and_its_rebound_raise_nothing():
-    wave_pu = WAVE_PU * (T_S < 4 * np.pi)
+    wave_pu = WAVE_PU * (4 * np.pi > T_S)
     assert multiple_after(1.03 + wave_pu, wave_pu / 2) == 1
 
 

@@ -3,7 +3,8 @@
 import numpy as np
 
 from fairvolt.compiled import F32, F64, Flag, Lane
-from fairvolt.control.rules.corridor.thresholds import FREE_SPILL
+from fairvolt.control.inverter.model import response_s, slowest
+from fairvolt.control.rules.corridor.thresholds import FREE_SPILL, QUICK_S
 from fairvolt.units import Array
 
 TAP_RANGE_PU = 0.2  # from a usual regulator's lowest tap to its highest
@@ -47,12 +48,16 @@ class Terms(Lane):
         no_taps, own_taps = ~regulated, regulated & ~has_members
         sag_pu = (_SAG_PU_S * (settings["hops"] * settings["hop_s"] - _NARROW_S)).clip(0, _MOST_SAG_PU)
         taps_ratio_per_s = TAPS_PU_S / settings["zone_swing_pu"].clip(1e-6)
-        self.guards_with_reserve = self.claims_for_drift = self.anticipates = self.calls_roll = no_taps
-        self.sets_caps = self.trades = self.claims_for_droop = self.judges_spill = self.floods_at_once = no_taps
+        self.overpowers = overpowers = settings["zone_swing_pu"] > TAP_RANGE_PU
+        # Own taps wait half a minute, so until then the zone is on its own. But some would only wind them up sooner.
+        winds_up = (overpowers | settings["vars_backfire"]) & ~settings["taps_leave_room"]
+        is_slow = response_s(slowest(settings)) > QUICK_S  # quick inverters need no lead
+        self.anticipates = self.claims_for_drift = self.floods_at_once = no_taps | own_taps & is_slow & ~winds_up
+        self.guards_with_reserve = self.calls_roll = no_taps
+        self.sets_caps = self.trades = self.claims_for_droop = self.judges_spill = no_taps
         self.may_overshoot, self.helps_spent_side = ~behind, ~own_taps
         self.recalls_sun, self.left_to_push = regulated, has_members
         self.meets_sags_alone, self.damps_rings = ~has_members, ~has_members & ~settings["vars_backfire"]
-        self.overpowers = settings["zone_swing_pu"] > TAP_RANGE_PU
         self.sag_guard_pu = sag_pu * (behind & ~has_members)
         self.ratio_per_s = np.where(regulated & has_members, taps_ratio_per_s, np.inf)
         # Own taps may make it needless before it arrives, and beside a held bus no reserve is free.
