@@ -37,7 +37,10 @@ def test_no_fact_counts_as_saved_until_then(tmp_path, monkeypatch, desk):
     monkeypatch.setattr(store_sqlite, "write_log_again", failing := Mock(side_effect=FAILURE))
     monkeypatch.setattr(f"fairvolt.host.hosted_node.answer_{desk}", lambda *_: {"devices": [{"saved": True}]})
     with closing(store_sqlite.SqliteDisk(tmp_path)) as disk:
-        take = getattr(HostedNode(Mock(ids=np.arange(1), placement=Mock(count=1)), Mock(), disk), f"take_{desk}")
+        take = getattr(
+            HostedNode(Mock(ids=np.arange(1), placement=Mock(count=1), books=Mock(hosts=[])), Mock(), disk),
+            f"take_{desk}",
+        )
         until(lambda: failing.called)
         assert take(None, {})["devices"] == [{"saved": False}]
         failing.side_effect = None
