@@ -26,6 +26,9 @@
 
 The bridge is a budget of sun, and not of time, so a small spill that holds the band lasts longer. On 100 `feeders` seeds with own regulators (6510000) no figure changed.
 
+A lane whose own bus a spill does lower spends its bridge only near the full spill. Without that, seed 9500104 stopped asking for a bus that a third of the spill was holding.
+Letting such a lane spill for good mended that seed too, but J1 with all boxes then lost 10 to 19% of its sun in three hours of broken cloud, against 0.3 to 2.7%.
+
 ## Standing aside
 
 After a futile bridge, a weak zone can end its vars for a while, so that the taps move as they would with no control.
@@ -42,6 +45,7 @@ While it does, it withholds vars from buses that they would bring in, which the 
 
 ## What remains
 
+- With the 50 boxes the sun is saved and the run ends better than no control, but the audit still finds voltage and no harm broken: the spill ends before the promise's trial of 60 s is over, and buses are at times over 0.01 pu higher than with no control.
 - The model decides, with ideal regulators. A spill that holds a bus only because a regulator rests in its dead band ends too, and that bus goes out.
 - A zone that has own curves never stands aside. It would have to let go, as a paused one does.
 - The other warnings of `validate` take inverters with no box for neutral.

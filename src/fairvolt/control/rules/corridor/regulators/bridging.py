@@ -19,6 +19,7 @@ _ASIDE_S = 180.0  # for the plan to let go, and then for a substation's tap chan
 _EARNED_SHARE = 0.025  # of all the time: half of the sun that trying again may cost
 _WORTH_A_TRY_S = 30.0
 _NEAR_PU = 0.003
+_NEARLY_ALL = 0.9
 
 
 class Bridging(LaneState):
@@ -41,7 +42,9 @@ class Bridging(LaneState):
 
     @inlined
     def step(self, ratio: float) -> None:
-        spent_s = (clip((-ratio - 1) / self._most_spill, 0, 1) - _EARNED_SHARE) * TICK_S
+        share = clip((-ratio - 1) / self._most_spill, 0, 1)
+        # Where a spill does lasting good, a part of it may be holding the band. Only all of it is shown to be futile.
+        spent_s = (share * (~self._helps_own | (share > _NEARLY_ALL)) - _EARNED_SHARE) * TICK_S
         self._left_s = clip(self._left_s - spent_s, 0, _BRIDGE_S)
         self.is_over = self._left_s <= where(self.is_over, _WORTH_A_TRY_S, 0.0)
         self._over_s = (self._over_s + TICK_S) * self.is_over
