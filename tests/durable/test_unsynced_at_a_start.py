@@ -4,7 +4,7 @@ import errno
 import os
 import shutil
 from contextlib import closing
-from unittest.mock import Mock
+from unittest.mock import MagicMock, Mock
 
 import numpy as np
 import pytest
@@ -37,10 +37,8 @@ def test_no_fact_counts_as_saved_until_then(tmp_path, monkeypatch, desk):
     monkeypatch.setattr(store_sqlite, "write_log_again", failing := Mock(side_effect=FAILURE))
     monkeypatch.setattr(f"fairvolt.host.hosted_node.answer_{desk}", lambda *_: {"devices": [{"saved": True}]})
     with closing(store_sqlite.SqliteDisk(tmp_path)) as disk:
-        take = getattr(
-            HostedNode(Mock(ids=np.arange(1), placement=Mock(count=1), books=Mock(hosts=[])), Mock(), disk),
-            f"take_{desk}",
-        )
+        core = MagicMock(ids=np.arange(1), placement=Mock(count=1))
+        take = getattr(HostedNode(core, Mock(), disk), f"take_{desk}")
         until(lambda: failing.called)
         assert take(None, {})["devices"] == [{"saved": False}]
         failing.side_effect = None
