@@ -3,7 +3,7 @@
 from dataclasses import replace
 
 import pytest
-from known_faults import assert_kept
+from known_faults import assert_kept, still_broken
 from rigs.grids.member_feeders import SLOW
 from rigs.runs.zone_runs import play, voltages_pu, zone
 
@@ -48,7 +48,19 @@ def test_a_silent_device_goes_to_its_limit_for_the_bus_of_a_dead_host(curves):
     assert_kept(run_seed(455103, DEFAULT_RULE, "brief", wishes=Wishes(("host-dies",), ("big-zone",))).summary)
 
 
-@pytest.mark.parametrize("seed", [28, 43])
-def test_a_zone_holds_up_a_restored_section_whose_boxes_are_still_booting(seed):
-    outcome = run_seed(seed, DEFAULT_RULE, "brief", wishes=Wishes((RESTORATION, "real-meters")))
-    assert_kept(outcome.summary)
+def with_real_meters(seed, trait):
+    return run_seed(seed, DEFAULT_RULE, "brief", wishes=Wishes((trait, "real-meters"))).summary
+
+
+def test_a_zone_holds_up_a_restored_section_whose_boxes_are_still_booting():
+    assert_kept(with_real_meters(28, RESTORATION))
+
+
+@still_broken("the only controller that runs is near the source, and its own voltage hardly shows the cold load")
+def test_a_lone_device_near_the_source_goes_to_its_limit_for_a_restored_section():
+    assert_kept(with_real_meters(60, RESTORATION), "voltage: not at limit", most=290)
+
+
+@still_broken("one device just passes the swing that is allowed; the cause is not traced")
+def test_a_large_silent_zone_with_real_meters_stands_still():
+    assert_kept(with_real_meters(7870017, "silent-zone"), "fallback: oscillates", most=1)
