@@ -13,6 +13,8 @@ Any of them binds the home in an outage too, when a dead box cannot lift it. So 
 They go through the same record, ration of writes and hand-back as a roof's caps. The probe sets each rate to a tenth of the rating, commands twice that, and keeps the rates only if the output stops at the cap.
 It does so only at rest, since a cap under a running job would drop that job past its ramp.
 
+Once the rates hold, `WSet` is switched off. At first it stayed on, and a tester saw a job run only while its box was dead.
+
 **Not known.** No dump of a real make shows that these rates are writable or obeyed. One that ignores them is driven without them, as before.
 
 **Test.** `tests/agent/test_held_cuts.py`.

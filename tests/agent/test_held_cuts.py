@@ -168,6 +168,9 @@ def test_rates_hold_the_cut_of_a_battery_that_never_carries_its_home(box):
     box.server.job_w = 4500
     change(box, 0.4)
     assert not box.driver.standby.caveat(0.4, True)
+    box.drive(0, 0, lambda: not box.server.get(704, "WSetEna"), scale=0.4)
+    box.server.job_w = -1000
+    box.drive(0, 0, box.gives(-1, 0), scale=0.4)
     box.driver.close()
     for job_w in 5000, -5000:
         box.server.job_w = job_w

@@ -42,7 +42,7 @@ class Allowed(NamedTuple):
 
 
 class Capping(Enum):
-    """Whether a roof's own settings hold it inside its rating."""
+    """Whether an inverter's own settings hold it inside its rating."""
 
     NONE = auto()
     SOON = auto()  # and no cut is acknowledged until then
@@ -147,7 +147,7 @@ class ControlValues:
             wanted = wanted._replace(kw=0)
         write = Write({})
         if self._kind == BATTERY:
-            write, check = self._battery_write(wanted, check, quick_battery, takes_span)
+            write, check = self._battery_write(wanted, check, quick_battery, takes_span, capping)
         elif self._kind == SOLAR:
             check = check._replace(limit_ramps=not keeps_limit)
             write = self._roof_write(wanted, check, capping)
@@ -168,11 +168,11 @@ class ControlValues:
         return aims
 
     def _battery_write(
-        self, wanted: SetPoint, check: LastCheck, is_quick: bool, takes_span: bool
+        self, wanted: SetPoint, check: LastCheck, is_quick: bool, takes_span: bool, capping: Capping
     ) -> tuple[Write, LastCheck]:
         """And the check, once that knows what is the job's doing."""
         battery, ratings, reading = self._battery, check.ratings, check.reading
-        is_cut = ratings.binds_job(wanted.scale)
+        is_cut = ratings.binds_job(wanted.scale) and capping is not Capping.HELD  # caps leave its job running
         whole_cut = ratings.battery_cut(wanted.scale, 0) if is_cut else None
         kw = battery.asked_kw(wanted.kw, reading, whole_cut, takes_span, self.may_force_power and not wanted.idle)
         if is_quick:
