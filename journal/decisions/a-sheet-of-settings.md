@@ -55,3 +55,7 @@ Never giving up, alone, on 60 seeds from 8200000: nothing changes as shipped (17
 - **The IEEE 34's uncontrolled evening** falls from 0.925 to 0.912 pu. Its source has to come down for noon, and its first regulator is then at its last tap. The sheet prints that.
 - A wrong guess: that less compensation would cost voltage. It mended two seeds and broke none, because a regulator that follows the sun down is far too low when the sun goes.
 - Not tried: switchings and a wrong model under the sheet.
+
+## On seeds that guided nothing
+
+[The manual](../../docs/settings-sheet.md#results) has the figures. The aim for 150 `feeders` seeds was 12 broken and 3 by voltage, and they gave 13 and 5: 24 mended and 3 new. Three of the 13 break only the rule on loading. The longest spell with capacity rose from 39 to 101 s (seed 9340074, a conflict), which was not traced. The IEEE 8500 misses 5 s by 0.3 s.
