@@ -17,7 +17,7 @@ def unboxed_kvar(scenario: Scenario, network: Network, bare_pu: Array, section: 
     """
     devices, curve = scenario.devices, scenario.own_curve * ~has_radio(scenario)
     kvar, moved_pu = np.zeros(len(devices)), np.zeros(len(bare_pu))
-    _, part = np.unique(np.c_[devices.zone, section], axis=0, return_inverse=True)
+    part = np.unique(np.c_[devices.zone, section], axis=0, return_inverse=True)[1].ravel()
     for _ in range(_ROUNDS if curve.any() else 0):
         v_pu, highest_pu = network.at_devices(bare_pu + moved_pu), np.zeros(part.max() + 1)
         np.maximum.at(highest_pu, part, v_pu)
