@@ -1,18 +1,20 @@
 """Orders and switch states last when new tables rename zones, or move devices between them."""
 
+from contextlib import closing
 from dataclasses import replace
 from types import SimpleNamespace
 
 import numpy as np
 import pytest
-from known_faults import assert_mended, still_broken
 from orders.test_order_facts import KEY
 from rigs.grids.member_feeders import feeder, ganged
 from rigs.grids.switched_grids import TAIL, transfer, two_feeders
+from rigs.processes.credentials import keyring_of
 from rigs.runs.ordered_zones import Ordered, crash, order
 
 from fairvolt.cluster.continued_scenario import continued
 from fairvolt.cluster.grid_process.description import read_description
+from fairvolt.cluster.grid_process.install import Company, InstallApi
 from fairvolt.cluster.grid_process.newcomers import commissioned
 from fairvolt.cluster.grid_process.siting import Siting
 from fairvolt.cluster.zone_changes import ask_to_leave, former_homes
@@ -33,6 +35,9 @@ from fairvolt.scenario.order_events import with_id
 from fairvolt.scenario.write import write_scenario
 from fairvolt.simulation.region_run import RegionRun, VirtualCluster
 from fairvolt.units import COMMAND_LIFE_TICKS, STEPPER
+from fairvolt.wire.addresses import LOOPBACK
+from fairvolt.wire.amendments import join_in
+from fairvolt.wire.ledger import read_ledger, write_ledger
 from fairvolt.wire.moves import Moves
 from fairvolt.wire.zones import zones_of
 
@@ -164,6 +169,18 @@ def sited_at(scenario, bus):
     return siting.joins[0]
 
 
+def amendments_at_two_starts(scenario, join, folder):
+    """What a grid process adds to a ledger with that installation."""
+    write_ledger(path := folder / "joins.jsonl", [join.encode()])
+    for _ in range(2):
+        company = Company(grids=[1])
+        api = InstallApi((LOOPBACK, 0), keyring_of(0), scenario, HOSTS, range(6, 9), path, company=company)
+        with closing(api):
+            api.tend(0.0)
+    _, amended = filter(None, map(join_in, read_ledger(path)))
+    return [amended]
+
+
 def lender_at(scenario, bus):
     return sited_at(scenario, bus).neighbors[0]
 
@@ -199,26 +216,29 @@ def test_a_moved_device_stays_under_that_pause_on_a_lost_disk_and_takes_no_later
 
 
 @pytest.mark.parametrize(("buses", "bus", "zone"), [([1, 1, 2, 2], 3, 1), ([3, 3, 4, 4], 2, 0)], ids=["moves", "stays"])
-@pytest.mark.parametrize(
-    ("paused", "is_old"), [(0, False), (1, False), pytest.param(0, True, marks=still_broken("0.2.0 named no switch"))]
-)
-def test_a_device_that_is_alone_on_its_side_of_a_switch_obeys_the_zone_of_its_own_bus(buses, bus, zone, paused, is_old):
+@pytest.mark.parametrize(("paused", "amended_tick"), [(0, None), (1, None), (0, 0), (0, 40), (1, 40)])
+def test_a_device_that_is_alone_on_its_side_of_a_switch_obeys_the_zone_of_its_own_bus(
+    buses, bus, zone, paused, amended_tick, tmp_path
+):
+    """One that 0.2.0 installed is amended before the transfer, or after it."""
     tables = two_feeders(order(3, "pause", TABLES.zones[paused]), *transfer(12))
     scenario = replace(tables, devices=replace(tables.devices, bus=np.array([*buses, 6, 7])))
     run = RegionRun(scenario, VirtualCluster(scenario, "corridor", HOSTS, 3), lambda block: None)
     (join,) = commissioned(with_device(scenario, sited := sited_at(scenario, bus)), [sited])
-    if is_old:
+    if amended_tick is not None:
         del join.settings["behind"]
     for _ in range(100):
         run.step()
     run.control.node.join(join)
-    for _ in range(80):
+    for tick in range(80):
+        if tick == amended_tick:
+            run.control.node.join(*amendments_at_two_starts(scenario, join, tmp_path))
         measured = run.grid.step()[[*range(6), 2]]
         measured["device"][6] = 6
         run.control.step(run.grid.tick, measured)
     core = run.control.node.core
     assert core.fleet.settings["zone"][2] == 1 - zone
-    assert_mended(core.fleet.settings["zone"][6] == zone, "it has followed a device beyond the switch")
+    assert core.fleet.settings["zone"][6] == zone
     assert bool(core.orders.why_idle(6)) == (paused == zone)
 
 

@@ -17,9 +17,10 @@ from fairvolt.saving import Saver, log_failure
 from fairvolt.scenario.join import Join
 from fairvolt.units import Array
 from fairvolt.wire.addresses import grid_number
+from fairvolt.wire.amendments import join_in
 from fairvolt.wire.datagram import Datagram, Kind
 from fairvolt.wire.endpoint import rows_of
-from fairvolt.wire.ledger import HELD, MARK, PIECE, Ledger, read_ledger, write_ledger
+from fairvolt.wire.ledger import HELD, PIECE, Ledger, read_ledger, write_ledger
 from fairvolt.wire.recall import (
     AWAITED,
     COUNTED,
@@ -201,13 +202,12 @@ class GridCopy:
         return any(site.taken < min(len(site.ledger), site.missed) for site in self._sites.values())
 
     def new_joins(self) -> list[Join]:
-        """The next installations, each of them once."""
+        """The next installations and amendments, each of them once."""
         joins: list[Join] = []
         for site in self._sites.values():
             while not joins and (lines := site.ledger.lines[site.taken : site.taken + _JOINS_AT_ONCE]):
                 site.taken += len(lines)
-                stored = (Join.decode(line) for line in lines if not line.startswith(MARK))
-                joins += (join for join in stored if join.id > self.last_table_id)
+                joins += (join for join in map(join_in, lines) if join and join.id > self.last_table_id)
         return joins
 
     def close(self) -> None:

@@ -167,8 +167,10 @@ class HostedNode:
             yield
             self.core.build_ahead(grown[0])
             yield
-            for join in (join for join in joins if BEHIND in join.settings):
-                self.core.following.zone_finders[join.id] = partial(zone_behind, join.settings[BEHIND])
+        for join in (join for join in joins if BEHIND in join.settings):
+            if self.core.following.take_zone_finder(join.id, partial(zone_behind, join.settings[BEHIND])):
+                self.core.facts.changed.add(join.id)
+        if grown:
             self._grow(*grown)
 
     def status(self, device: int) -> dict[str, Any]:

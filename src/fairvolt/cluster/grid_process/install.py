@@ -16,7 +16,7 @@ from fairvolt.cluster.grid_process.description import Description, describes, re
 from fairvolt.cluster.grid_process.names import Finding, Names, OtherCells, Verdict, digest
 from fairvolt.cluster.grid_process.roll import Roll
 from fairvolt.cluster.grid_process.rounds import Rounds
-from fairvolt.cluster.grid_process.upgrade import LAST_OUT, lacking_joins
+from fairvolt.cluster.grid_process.upgrade import LAST_OUT, lacking_amendments, lacking_joins
 from fairvolt.errors import InputError
 from fairvolt.host.api_messages import INSTALL_PATH, NAME_LIMIT, list_field, text_field
 from fairvolt.host.api_server import Json, JsonServer, Replies, Reply, Route, refusal, retry
@@ -134,7 +134,8 @@ class InstallApi:
         An earlier start that still runs learns by it that it has been replaced.
         """
         count = len(self._ledger)
-        if self._ledger.append(b'%s"%s"}' % (MARK, secrets.token_hex(8).encode()), count):
+        mark = b'%s"%s"}' % (MARK, secrets.token_hex(8).encode())
+        if self._ledger.extend([mark, *lacking_amendments(self._table, self._ledger.lines, self._stored())], count):
             self._needs_mark, self._mark_end = False, count + 1
 
     def _verdict(self, name: bytes) -> Verdict:

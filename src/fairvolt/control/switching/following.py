@@ -17,6 +17,8 @@ from fairvolt.units import TICKS_PER_S, Array
 
 _STRAGGLING_S = 4.0  # beyond a crossing
 
+ZoneFinder = Callable[[WireMap, frozenset[str], int], int]
+
 
 class Rewiring(NamedTuple):
     rows: Array  # that have just learned of it
@@ -31,7 +33,8 @@ class Following:
         self._maps = {zone: each for each in commissioned.maps for zone in each.zones.tolist()}
         self._told: dict[int, Wiring] = {}
         self.unfed = Unfed()
-        self.zone_finders: dict[int, Callable[[WireMap, frozenset[str], int], int]] = {}  # for devices on no map
+        self._zone_finders: dict[int, ZoneFinder] = {}  # for devices on no map
+        self._misplaced: set[int] = set()  # those among them that followed a switch before they had one
         self._unvouched: set[int] = set()  # devices behind a tie that their facts take to be idle
         self._wary_until: dict[int, int] = {}  # the tick by which all know of its latest rewiring
 
@@ -45,6 +48,13 @@ class Following:
     def assumed(self, device: int) -> Wiring:
         """By its present settings."""
         return self.unfed.overruled.get(device) or self._told.get(device, USUAL_WIRING)
+
+    def take_zone_finder(self, device: int, find_zone: ZoneFinder) -> bool:
+        """Whether that device must `follow` its switches anew."""
+        if device not in self._zone_finders and self.assumed(device).moved:
+            self._misplaced.add(device)
+        self._zone_finders[device] = find_zone
+        return device in self._misplaced
 
     @property
     def watches_meters(self) -> bool:
@@ -77,9 +87,10 @@ class Following:
         # What only its meter had shown it was not in its digest, so it has been listening to the uninformed.
         borne_out = {device: old for device, old in told.items() if old != self._told.get(device, USUAL_WIRING)}
         rewirings = self._rewirings(tick, borne_out | changed)
-        if not changed:
+        refitting, self._misplaced = changed.keys() | self._misplaced, set()
+        if not refitting:
             return None, rewirings
-        fleet = self._refit(present, changed)
+        fleet = self._refit(present, refitting)
         same = not differing(fleet.settings, present.settings).any() and np.array_equal(fleet.relays, present.relays)
         if fleet.regulating is not None and present.regulating is not None:
             same &= not differing(fleet.regulating, present.regulating).any()
@@ -149,7 +160,7 @@ class Following:
         fleet = wires.refitted(own, *wiring)
         for row in np.flatnonzero(own.settings["id"] != own.settings["mapped_as"]).tolist():
             device, like = own.settings[["id", "mapped_as"]][row].tolist()
-            if not (find_zone := self.zone_finders.get(device)):  # an earlier release has installed it
+            if not (find_zone := self._zone_finders.get(device)):  # 0.2.0 installed it, and no amendment has come yet
                 continue
             if (zone := find_zone(wires, wiring.moved, like)) != fleet.settings["zone"][row]:
                 fleet.settings[row] = own.settings[row]
