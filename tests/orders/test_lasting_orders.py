@@ -99,7 +99,7 @@ def test_a_pause_is_told_before_later_opt_outs():
     for fact in (pause := fact_of(0), *(fact_of(n, OrderKind.OPT_OUT, n, NOW_S + n) for n in range(1, 9))):
         holder.keep(fact)
     holder.tell(holder.facts, is_news=False)
-    assert holder.reader.facts_in(holder.next_letter()) == [pause]
+    assert holder.facts_in(holder.next_letter()) == [pause]
 
 
 def test_many_orders_are_taken_a_few_in_a_tick_and_those_that_bind_first(monkeypatch):

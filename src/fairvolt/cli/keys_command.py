@@ -2,11 +2,13 @@
 
 import argparse
 import time
+from pathlib import Path
 from typing import TYPE_CHECKING
 
 from fairvolt.errors import InputError
 from fairvolt.operator import key_commands
-from fairvolt.operator.commands import cluster_folder, code_of_whole, harmless
+from fairvolt.operator.commands import cluster_folder, cluster_path, code_of_whole, harmless
+from fairvolt.wire.zones import read_zones
 
 if TYPE_CHECKING:
     from fairvolt.keys.badge import Badge
@@ -40,7 +42,7 @@ def main(args: argparse.Namespace) -> int:
             code = max(code, key_commands.NOT_DONE * lags)
         for name in keeper.store.token_names():
             try:
-                said = _standing(keeper.token(name), keeper.revocations)
+                said = _standing(keeper.token(name), keeper.revocations, cluster_path(args))
             except InputError as error:
                 said = str(error)
             print(harmless(f"{name}: {said}"))
@@ -48,9 +50,13 @@ def main(args: argparse.Namespace) -> int:
     return code_of_whole(keeper.why_outdated or keeper.why_plan_is_outdated, code)
 
 
-def _standing(token: "Badge", revocations: "Revocations") -> str:
+def _standing(token: "Badge", revocations: "Revocations", folder: Path) -> str:
     from fairvolt.keys.badge import Right
 
+    if token.scope and not revocations.voids(token):
+        zones = [name for name, zone in read_zones(folder).items() if zone.number in token.scope.zones]
+        where = ", ".join(zones) if token.scope.zones else "every zone"
+        return f"personal key {_since(token.serial)}, for {', '.join(token.scope.verb_names)} in {where}"
     if not revocations.voids(token):
         return "read-only " * (token.right == Right.READ) + f"token {_since(token.serial)}"
     if token.holder in revocations.exceptions:

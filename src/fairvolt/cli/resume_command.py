@@ -14,5 +14,5 @@ def configure(parser: argparse.ArgumentParser) -> None:
 
 def main(args: argparse.Namespace) -> int:
     if bool(args.ends) == args.all:
-        raise InputError("give either the ids of the orders to end, which `fairvolt status` shows, or --all")
+        raise InputError("give either the ids of the orders to end, which `fairvolt orders` shows, or --all")
     return order(args, "resume", ends=args.ends)

@@ -10,6 +10,7 @@ from http import HTTPStatus
 from typing import TYPE_CHECKING, NamedTuple
 from urllib.parse import unquote
 
+from fairvolt.control.facts.fact import NO_ZONE
 from fairvolt.control.registry.owner import REQUEST_TIMEOUT_TICKS
 from fairvolt.control.registry.records import Request
 from fairvolt.host.admission import Admission
@@ -24,6 +25,7 @@ from fairvolt.host.api_messages import (
 )
 from fairvolt.host.api_server import Json, JsonServer, Replies, Reply, Route, refusal, retry
 from fairvolt.host.directory import NotKnownYet, Unclear
+from fairvolt.host.order_authors import home_zone
 from fairvolt.host.order_desk import NewsRequest, OrderRequest, answer_news, parse_orders
 from fairvolt.host.switch_desk import SwitchRequest, parse_switch
 from fairvolt.keys.keyring import Keyring
@@ -76,7 +78,8 @@ class HostApi:
         self._listings: deque[_Listing] = deque()
         self.admission = Admission()
         self._submitted: dict[Request, Future[Json]] = {}
-        self._server = JsonServer(address, keys, self._route, pages)
+        self._node: HostedNode | None = None
+        self._server = JsonServer(address, keys, self._route, pages, self._zone_of)
         self.port = self._server.port
 
     def learn(self, name: str, device: int) -> None:
@@ -85,6 +88,7 @@ class HostApi:
 
     def exchange(self, node: "HostedNode") -> None:
         """Hand the node what was asked and take its answers. It never waits."""
+        self._node = node
         for _ in range(self._asked.qsize()):
             question, future = self._asked.get_nowait()
             if not future.set_running_or_notify_cancel():
@@ -110,6 +114,13 @@ class HostApi:
 
     def close(self) -> None:
         self._server.close()
+
+    def _zone_of(self, name: str) -> int | None:
+        """By the tables. None if it is not here."""
+        if (device := self._names.get(name)) is None:
+            return None
+        zone = home_zone(self._node.core, device) if self._node else None
+        return NO_ZONE if zone is None else zone
 
     def _list_some(self, node: "HostedNode") -> None:
         until_s = time.monotonic() + _LISTING_SLICE_S

@@ -1,6 +1,7 @@
 """Who may ask a machine for what, and the keys that an operator hands it."""
 
 import ipaddress
+from collections.abc import Callable
 from contextlib import suppress
 from http import HTTPStatus
 from typing import Any, NamedTuple
@@ -15,11 +16,14 @@ from fairvolt.host.api_messages import (
     RELEASE_PATH,
     refuse_unknown_fields,
 )
-from fairvolt.keys.badge import Right, bearer_of
+from fairvolt.host.api_verbs import why_out_of_scope
+from fairvolt.host.order_desk import parse_orders
+from fairvolt.keys.badge import Badge, Right, bearer_of
 from fairvolt.keys.credential import credential_in
 from fairvolt.keys.frame_key import signed_frame_key
 from fairvolt.keys.keyring import Keyring
 from fairvolt.keys.revocations import signed_list
+from fairvolt.keys.signer import author_of
 from fairvolt.serving import HttpRequest
 
 _NO_TOKEN = "send the cluster's token as `Authorization: Bearer TOKEN`"
@@ -38,7 +42,8 @@ def is_local(request: HttpRequest) -> bool:
     return ipaddress.ip_address(request.source).is_loopback
 
 
-def judge(request: HttpRequest, keys: Keyring) -> Entry:
+def judge(request: HttpRequest, keys: Keyring, zone_of: Callable[[str], int | None] | None = None) -> Entry:
+    """`zone_of` knows the devices of a host or a box."""
     if not (request.is_secure or is_local(request)):
         return Entry(None, HTTPStatus.FORBIDDEN, "use https, and change any token that you sent without it")
     own = keys.credential
@@ -52,7 +57,12 @@ def judge(request: HttpRequest, keys: Keyring) -> Entry:
     needed, verb = (Right.READ, "read") if only_reads else (Right.CHANGE, "change")
     if badge.right < needed:
         return Entry(badge.name, HTTPStatus.FORBIDDEN, f"the token of {badge.name} may {verb} nothing")
-    if not (only_reads or keys.has_caught_up or request.path in _NEVER_HELD_UP):
+    if badge.scope and not only_reads and (why := why_out_of_scope(request, badge.scope, zone_of)):
+        return Entry(badge.name, HTTPStatus.FORBIDDEN, f"the key of {badge.name} {why}")
+    # Only here: an order that a machine has taken stays in force, whatever becomes of its author.
+    if void := next(filter(keys.revocations.voids, authors := _authors(request)), None):
+        return Entry(badge.name, HTTPStatus.FORBIDDEN, f"the key of {void.name} was revoked or rotated out")
+    if not (only_reads or keys.has_caught_up or (request.path in _NEVER_HELD_UP and not authors)):
         return Entry(badge.name, HTTPStatus.SERVICE_UNAVAILABLE, _NOT_CAUGHT_UP)
     return Entry(badge.name)
 
@@ -88,6 +98,14 @@ def revocations_told(answer: dict[str, Any], authority: bytes) -> list[Fact]:
         return [signed_list(bytes.fromhex(text), authority) for text in texts]
     except (KeyError, TypeError, AttributeError) as error:
         raise ValueError from error
+
+
+def _authors(request: HttpRequest) -> list[Badge]:
+    """The people who have signed its orders."""
+    with suppress(InputError):
+        if request.path == ORDERS_PATH and request.body:
+            return [*filter(None, map(author_of, parse_orders(request.json_object()).facts))]
+    return []
 
 
 def _asks_for_orders(request: HttpRequest) -> bool:

@@ -57,14 +57,15 @@ class JsonServer(HttpServer):
         keys: Keyring,
         route: Callable[[str, Json | None], Reply | Replies],
         pages: Mapping[str, Callable[[], str]] | None = None,
+        zone_of: Callable[[str], int | None] | None = None,
     ) -> None:
-        self._keys, self._route, self._pages = keys, route, pages or {}
+        self._keys, self._route, self._pages, self._zone_of = keys, route, pages or {}, zone_of
         self._strangers, self._stranger_logged_s = 0, -math.inf
         super().__init__(address)
 
     def respond(self, request: HttpRequest) -> HttpResponse:
         page = self._pages.get(request.path) if request.body is None else None
-        entry = judge(request, self._keys)
+        entry = judge(request, self._keys, self._zone_of)
         method = "GET" if request.body is None else "POST"
         about = {"who": entry.who, "source": request.source, "method": method, "path": request.path[:_LOGGED_PATH]}
         if entry.code != HTTPStatus.OK and not (page and is_local(request)):

@@ -18,6 +18,7 @@ from fairvolt.control.registry.records import Answer, Entry, Record, Request
 from fairvolt.control.registry.transport import HostMail
 from fairvolt.control.settings import Fleet
 from fairvolt.host.api_messages import answer_message
+from fairvolt.host.order_authors import with_bylines
 from fairvolt.host.order_desk import OrderRequest, answer_orders
 from fairvolt.host.store import Disk
 from fairvolt.host.switch_desk import SwitchRequest, answer_switch
@@ -174,7 +175,7 @@ class HostedNode:
             self._grow(*grown)
 
     def status(self, device: int) -> dict[str, Any]:
-        status = self.core.status(device, self.up_to_date)
+        status = with_bylines(self.core.status(device, self.up_to_date), self.core, device)
         is_hindered = self.hindrance and status["state"] in ("starting", "unmeasured")
         return status | {"problem": self.hindrance} if is_hindered else status
 

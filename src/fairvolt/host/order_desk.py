@@ -7,6 +7,7 @@ import numpy as np
 
 from fairvolt.control.facts.fact import Fact, decoded
 from fairvolt.control.node import Node
+from fairvolt.control.orders.byline import badge_on
 from fairvolt.control.orders.order import OrderKind, is_understood, member_named, needs_signature, order_in
 from fairvolt.errors import InputError
 from fairvolt.host.api_messages import name_field, refuse_unknown_fields
@@ -14,6 +15,7 @@ from fairvolt.signals import Why
 from fairvolt.units import STEPPER, Array
 
 ENDED = "the order with that id has ended; a new one needs a new id"
+TAKEN = "a different order has that id"
 
 
 class OrderRequest(NamedTuple):
@@ -62,11 +64,16 @@ def answer_orders(
     if len(rows) and not orders.public_key:
         return {"status": "refused", "reason": "it has no operator's key yet: see `fairvolt allow-orders --help`"}
     if len(rows) and not all(map(orders.admits, request.facts)):
-        return {"status": "refused", "reason": "the order is not signed with this cluster's operator-key"}
+        return {
+            "status": "refused",
+            "reason": "the order is not signed with this cluster's operator-key, or by a person who may give it",
+        }
     if not all(map(is_understood, request.facts)):
         return {"status": "refused", "reason": "its release does not know that kind of order: upgrade it"}
     if request.facts and _has_ended(request.facts, facts.held_among(running, request.zone)):
         return {"status": "refused", "reason": ENDED}
+    if _takes_anothers_place(node, running, request.facts):
+        return {"status": "refused", "reason": TAKEN}
     told = [device for device in running if request.via in (None, names[device])]
     for place, fact in enumerate(request.facts):
         facts.give(told[:1] if place else told, fact)
@@ -98,8 +105,15 @@ def answer_orders(
     ]
     signed = [fact.encode().hex() for fact in facts.held_among(running, request.zone) if needs_signature(fact)]
     answer = {"status": "heard", "clock_s": orders.clock_s(tick), "signed": signed, "devices": devices}
-    answer["obeys"] = [kind.name.lower() for kind in OrderKind]
+    answer |= {"obeys": [kind.name.lower() for kind in OrderKind], "reads_bylines": True}
     return answer | ({"books": books, "cell": [*node.placement.cell_hosts]} if node.books.hosts else {})
+
+
+def _takes_anothers_place(node: Node, devices: Sequence[int], given: Sequence[Fact]) -> bool:
+    """With a chosen id, a person who may give some order could otherwise end any other."""
+    personal = {fact.key: order[:3] for fact in given if badge_on(fact) and (order := order_in(fact))}
+    held = (holder.facts.get(key) for key in personal for holder in node.facts.unlike_holders(devices))
+    return any((order := order_in(fact)) and order[:3] != personal[fact.key] for fact in held if fact)
 
 
 def _has_ended(given: Sequence[Fact], held: Sequence[Fact]) -> bool:

@@ -17,6 +17,7 @@ from fairvolt.keys.credential import RECORD_KEY_BYTES, Credential
 from fairvolt.keys.frame_key import FRAME_KEY_BYTES, FrameKey
 from fairvolt.keys.machine import Machine
 from fairvolt.keys.revocations import Revocations
+from fairvolt.keys.scope import Scope
 from fairvolt.keys.tls import ANY_MACHINE, certificate_number
 
 # Nothing expires: a box may boot with no clock, and a fleet must outlast an operator who forgets to renew.
@@ -36,8 +37,8 @@ class Authority:
         draft = _draft(_ISSUER, own, 1).add_extension(x509.BasicConstraints(ca=True, path_length=0), critical=True)
         return draft.add_extension(usage, critical=True).sign(self._signer, None).public_bytes(Encoding.PEM)
 
-    def token(self, name: str, right: Right, serial: int) -> Secret:
-        return self._secret(person(name), serial, right, name)
+    def token(self, name: str, right: Right, serial: int, scope: Scope | None = None) -> Secret:
+        return self._secret(person(name), serial, right, name, scope)
 
     def credential(self, machine: Machine, serial: int, revocations: Revocations) -> Credential:
         # Hosts look devices up at other machines. A box has no cause to.
@@ -62,10 +63,13 @@ class Authority:
         bare = FrameKey(revocations.version, self._derived(b"frames " + revocations.fact().encode())[:FRAME_KEY_BYTES])
         return bare._replace(signature=self._signer.sign(bare.statement))
 
-    def _secret(self, holder: int, serial: int, right: Right, name: str = "") -> Secret:
-        key = self._derived(f"secret {holder} {serial} {right.value} {name}".encode())
+    def _secret(self, holder: int, serial: int, right: Right, name: str = "", scope: Scope | None = None) -> Secret:
+        # Badges are public, so a key must fit none that allows more.
+        scoped = f" {scope.encode().hex()}" if scope else ""
+        key = self._derived(f"secret {holder} {serial} {right.value} {name}{scoped}".encode())
         kind = X25519PrivateKey if right == Right.LINK else Ed25519PrivateKey
-        bare = Badge(holder, serial, right.value, kind.from_private_bytes(key).public_key().public_bytes_raw(), name)
+        public_key = kind.from_private_bytes(key).public_key().public_bytes_raw()
+        bare = Badge(holder, serial, right.value, public_key, name, scope=scope)
         return Secret(bare._replace(signature=self._signer.sign(bare.statement)), key)
 
     def _derived(self, purpose: bytes) -> bytes:

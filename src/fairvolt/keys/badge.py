@@ -10,12 +10,14 @@ from typing import NamedTuple
 from cryptography.hazmat.primitives.asymmetric.ed25519 import Ed25519PrivateKey
 
 from fairvolt.control.orders.signatures import KEY_BYTES, SIGNATURE_BYTES, is_signature, public_key_of
+from fairvolt.keys.scope import Scope
 
 FIRST_PERSON = 1 << 31  # a machine's holder is its number on the wire
 
 _FIELDS = struct.Struct(f"<IIB{KEY_BYTES}s")
 _PROOF_OF = b"fairvolt token for "  # each kind of signed text begins differently, so none can pass for another
 _BADGE_OF = b"fairvolt badge "
+_BEFORE_SCOPE = b"\xff"  # no text has it, so a release that knows no scopes refuses the badge
 
 NAMELESS_BYTES = _FIELDS.size + SIGNATURE_BYTES
 
@@ -34,13 +36,15 @@ class Badge(NamedTuple):
     public_key: bytes
     name: str = ""
     signature: bytes = b""
+    scope: Scope | None = None  # of a personal key. A mere token signs no orders
 
     @property
     def statement(self) -> bytes:
         return _BADGE_OF + self._replace(signature=b"").encode()
 
     def encode(self) -> bytes:
-        return self.signature + _FIELDS.pack(*self[:4]) + self.name.encode()
+        scope = _BEFORE_SCOPE + self.scope.encode() if self.scope else b""
+        return self.signature + _FIELDS.pack(*self[:4]) + self.name.encode() + scope
 
 
 class Secret(NamedTuple):
@@ -72,13 +76,21 @@ def from_text(text: str) -> list[bytes]:
     return [base64.b64decode(part + "=" * (-len(part) % 4), b"-_", validate=True) for part in text.split(".")]
 
 
+def badge_in(data: bytes) -> Badge:
+    """Unchecked. Raises ValueError."""
+    name, has_scope, rest = data[NAMELESS_BYTES:].partition(_BEFORE_SCOPE)
+    try:
+        holder, serial, right, public_key = _FIELDS.unpack_from(data, SIGNATURE_BYTES)
+        scope = Scope.decode(rest) if has_scope else None
+    except struct.error:
+        raise ValueError("a badge is cut short") from None
+    return Badge(holder, serial, right, public_key, name.decode(), data[:SIGNATURE_BYTES], scope)
+
+
 @lru_cache(maxsize=4096)
 def signed_badge(data: bytes, authority: bytes) -> Badge:
     """Raises ValueError unless the operator has signed it."""
-    if len(data) < NAMELESS_BYTES:
-        raise ValueError("a badge is cut short")
-    holder, serial, right, public_key = _FIELDS.unpack_from(data, SIGNATURE_BYTES)
-    badge = Badge(holder, serial, right, public_key, data[NAMELESS_BYTES:].decode(), data[:SIGNATURE_BYTES])
+    badge = badge_in(data)
     if not is_signature(badge.signature, badge.statement, authority):
         raise ValueError("a badge is not signed with this cluster's operator-key")
     return badge

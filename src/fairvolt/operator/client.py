@@ -17,6 +17,7 @@ from fairvolt.host.api import WAIT_S
 from fairvolt.host.api_client import call, call_about
 from fairvolt.host.api_messages import DEVICES_PATH, INSTALL_PATH, ORDERS_PATH, REQUESTS_PATH
 from fairvolt.host.directory import Directory, Found, NotKnownYet, Unclear
+from fairvolt.keys.revocations import Revocations
 from fairvolt.operator.log import Json
 from fairvolt.operator.outdated import OUTDATED, why_outdated
 from fairvolt.operator.patience import Patience
@@ -57,6 +58,16 @@ class Client:
     def why_outdated(self) -> str:
         """By the answers so far."""
         return why_outdated(self._plan, self._access.runs_on)
+
+    @property
+    def operator_keys(self) -> list[bytes]:
+        """Public ones, under which orders may be in force."""
+        return [self._cluster.public_key()]
+
+    @property
+    def revocations(self) -> Revocations:
+        """As the folder has them."""
+        return self._access.revocations()
 
     @property
     def has_agents(self) -> bool:

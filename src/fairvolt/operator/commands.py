@@ -37,7 +37,9 @@ def add_cluster_option(parser: argparse.ArgumentParser) -> None:
 
 
 def add_token_option(parser: argparse.ArgumentParser) -> None:
-    parser.add_argument("--token", type=Path, metavar="FILE", help="your own (default: token, or else read-token)")
+    parser.add_argument(
+        "--token", type=Path, metavar="FILE", help="your token or personal key (default: token, or else read-token)"
+    )
 
 
 def add_options(parser: argparse.ArgumentParser, columns: str, changes: bool = True, timeout_s: int = 30) -> None:

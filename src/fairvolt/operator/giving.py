@@ -2,16 +2,21 @@
 
 import statistics
 from collections.abc import Collection, Mapping, Sequence
+from itertools import accumulate
 from typing import Any
 
-from fairvolt.control.facts.fact import Fact, Key
+from fairvolt.control.facts.fact import Fact, FactKind, Key
+from fairvolt.control.orders.byline import Origin
 from fairvolt.control.orders.order import CLOCK_ERROR_S, Order, OrderKind, Sweep, order_in, orders_in, packed, sweep_of
 from fairvolt.control.orders.signatures import signed
 from fairvolt.control.registry.placement import OTHER_COPIES
 from fairvolt.host.api_messages import ORDERS_PATH
-from fairvolt.host.order_desk import ENDED, fact_from_text
+from fairvolt.host.api_server import BODY_LIMIT_BYTES
+from fairvolt.host.order_desk import ENDED, TAKEN, fact_from_text
+from fairvolt.keys.scope import ALL, RESUME, verb_of
+from fairvolt.keys.signer import Signer, name_of, origin_of
 from fairvolt.operator.log import Json
-from fairvolt.operator.spreading import counted_disks, too_few
+from fairvolt.operator.spreading import counted_disks, may_hide_an_order, too_few
 from fairvolt.scenario.order_events import MOST_RESUMED, order_id
 from fairvolt.units import TICKS_PER_S
 from fairvolt.wire.zones import Zone
@@ -21,7 +26,7 @@ MOST_STANDING = 400  # in one zone, so that a sweep can name them
 _ROOM_FOR_PAUSES = 20
 _LAST_DATE_S = 2**32 - 1
 _SPREADING_TICKS = 5 * TICKS_PER_S  # leaves the other half of promise 2's time to act
-_TAKEN = "a different order has that id"
+_ROOM_FOR_ORDERS = BODY_LIMIT_BYTES - 500  # in one request, beside the name of a device
 _OBEYED_BY_0_3 = ("pause", "band", "reserve", "opt_out")
 _TOO_OLD: Json = {"status": "refused", "reason": "its release would store that order, but not obey it: upgrade it"}
 
@@ -40,11 +45,14 @@ class Giving:
     path = ORDERS_PATH
 
     def __init__(
-        self, fields: Mapping[str, Any], zone: Zone, private_key: bytes, begins_s: float | None = None
+        self, fields: Mapping[str, Any], zone: Zone, signer: Signer | bytes, begins_s: float | None = None
     ) -> None:
-        """Its `for_s` counts from `begins_s`, or else from when it is signed."""
+        """Its `for_s` counts from `begins_s`, or else from when it is signed.
+
+        The operator's key as mere bytes signs without a byline, so that a scenario's letters are the same on any day.
+        """
         self._begins_s = begins_s
-        self.fields, self.zone, self._private_key = fields, zone, private_key
+        self.fields, self.zone, self._signer = fields, zone, signer
         self.orders: list[Order] = []  # as signed, once a host has said what the zone holds
         self.now_s = 0.0
         self.answer: Json = {"status": "retry", "reason": "no controller of the zone answers"}
@@ -86,21 +94,42 @@ class Giving:
                 self._require_unbeaten(heard)
                 self.answer = self._counted(replies) | ({"problem": refusal} if refusal else {})
             elif heard:
-                self._unsent = [signed(fact, self._private_key).encode().hex() for fact in self._drafted(heard)]
+                self._unsent = [self._sign(fact, heard).encode().hex() for fact in self._drafted(heard)]
             if self._unsent and (not self._signed or self.answer["status"] == "acknowledged"):
-                self._signed, self._unsent = self._unsent[:MOST_RESUMED], self._unsent[MOST_RESUMED:]
+                sizes = accumulate(len(text) + len('"", ') for text in self._unsent[:MOST_RESUMED])
+                count = sum(size <= _ROOM_FOR_ORDERS for size in sizes) or 1
+                self._signed, self._unsent = self._unsent[:count], self._unsent[count:]
                 self.answer = {"status": "retry", "reason": "it is on its way"}
         except _Refused as reason:
             states = [state for reply in heard for state in reply["devices"]]
-            silent = len({*self.zone.hosts} - {state["host"] for state in states})
-            may_be_hidden = silent >= OTHER_COPIES or counted_disks(states, self.zone.hosts)["status"] == "retry"
-            is_open = isinstance(reason, _NotFound) and may_be_hidden
+            is_open = isinstance(reason, _NotFound) and may_hide_an_order(states, self.zone.hosts)
             self.answer = {"status": "retry" if is_open else "refused", "reason": str(reason)}
+
+    def _sign(self, fact: Fact, heard: Sequence[Json]) -> Fact:
+        signer, fields = self._signer, self.fields
+        if isinstance(signer, bytes):
+            return signed(fact, signer)
+        if not (signer.badge or all(reply.get("reads_bylines") for reply in heard)):
+            return signed(fact, signer.private_key)  # a pause must work halfway through an upgrade too
+        if fact.kind != FactKind.ORDER:
+            return signer.signed(fact)
+        origin: Origin | None = None
+        if fields["order"] == "resume":
+            ended = held_in(heard)[fact.key]
+            name, origin = name_of(ended), origin_of(ended)
+        else:
+            name = "" if fields.get("id", "") in ("", f"{self.orders[0].id:08x}") else fields["id"]
+        return signer.signed(fact, name, fields.get("reason", ""), origin)
+
+    def _may(self, *verbs: str) -> bool:
+        return isinstance(self._signer, bytes) or self._signer.scope.may(*verbs)
 
     def _is_too_old(self, reply: Json) -> bool:
         """0.3.0 does not say what it obeys. 0.2.0, which tells of no doubts, obeys no order that is signed today."""
         if not reply.get("devices"):
             return False
+        if isinstance(self._signer, Signer) and self._signer.badge and not reply.get("reads_bylines"):
+            return True
         kinds = {order.kind.name.lower() for order in self.orders if not order.is_crc_keyed} or {self.fields["order"]}
         return not kinds <= {"resume", *reply.get("obeys", _OBEYED_BY_0_3 * ("in_doubt" in reply["devices"][0]))}
 
@@ -136,7 +165,7 @@ class Giving:
         own = self.orders[0]
         for held in () if own.ended else orders_in(held_in(heard)):
             if held.fact().key == own.fact().key and (held.ended or held[:4] != own[:4]):
-                raise _Refused(ENDED if held[:4] == own[:4] else _TAKEN)
+                raise _Refused(ENDED if held[:4] == own[:4] else TAKEN)
 
     def _drafted(self, heard: Sequence[Json]) -> list[Fact]:
         held = held_in(heard)
@@ -148,6 +177,8 @@ class Giving:
         if self.fields["order"] == "resume":
             spreading_ticks = _SPREADING_TICKS * ("via" in self.fields)
             named = self._named(known, heard)
+            if barred := next((order for order in named if not self._may(RESUME, verb_of(order.kind))), None):
+                raise _Refused(f"to end that order, a key must also allow `{verb_of(barred.kind)}`")
             self.orders = [order if order.ended else order.end(given_s, spreading_ticks) for order in named]
             return [order.fact() for order in self.orders]
         standing = frozenset(order.id for order in known if order.stands(self.now_s))
@@ -158,7 +189,7 @@ class Giving:
             each["host"] for reply in heard if self._is_on_time(reply) for each in reply["devices"] if each["running"]
         }
         silent = max(self._machines, len(self.zone.hosts)) - len(hosts)
-        sweeps = silent < min(OTHER_COPIES, len(hosts)) and len(standing) <= MOST_STANDING
+        sweeps = silent < min(OTHER_COPIES, len(hosts)) and len(standing) <= MOST_STANDING and self._may(ALL)
         return [self.orders[0].fact(), *([sweep.fact()] if sweeps and any(map(sweep.voids, known)) else [])]
 
     def _new(self, known: Sequence[Order], standing: int, given_s: int) -> Order:
@@ -173,7 +204,7 @@ class Giving:
         namesakes = sorted((each for each in known if each.id == order.id), key=lambda each: each.fact().key == key)
         if not namesakes:
             if any(each.fact().key == key for each in known):
-                raise _Refused(_TAKEN)
+                raise _Refused(TAKEN)
             if standing >= MOST_STANDING - _ROOM_FOR_PAUSES * (kind != OrderKind.PAUSE):
                 raise _Refused(f"the zone has {standing} orders in force, which is the limit")
             return order
@@ -181,7 +212,7 @@ class Giving:
             raise _Refused(ENDED)
         is_as_long = self._begins_s is not None or abs(earlier.length_ticks - length_ticks) <= TICKS_PER_S
         if (earlier.kind, earlier.terms) != (kind, terms) or not is_as_long:
-            raise _Refused(_TAKEN)
+            raise _Refused(TAKEN)
         return earlier
 
     def _named(self, known: Sequence[Order], heard: Sequence[Json]) -> list[Order]:

@@ -21,6 +21,8 @@ from fairvolt.keys.revocations import (
     NAMES_KEPT,
     Revocations,
 )
+from fairvolt.keys.scope import CHANGES, Scope
+from fairvolt.keys.signer import OPERATOR_KEY
 from fairvolt.keys.store import USUAL_TOKENS, token_in
 from fairvolt.operator.asking_keys import ask_keys, lists_in
 from fairvolt.operator.handover import Handover
@@ -50,6 +52,12 @@ def _doubting_serial(revocations: Revocations) -> int:
     return revocations.least_of_machines - 1
 
 
+def _allows_more(earlier: Badge, scope: Scope | None) -> bool:
+    if not scope:
+        return bool(earlier.scope)
+    return earlier.right == Right.CHANGE and not scope.covers(earlier.scope or Scope.of(CHANGES))
+
+
 class Spread(NamedTuple):
     disks: int
     needed: int
@@ -68,7 +76,7 @@ class KeyKeeper:
         """Machines with the `shunned` numbers are not asked, so that a thief cannot hold up a revocation."""
         self.store, self._authority, self.machines = folder.keys, authority, folder.machines()
         self.revocations = self.store.revocations(authority.public_key)
-        token = authority.token("operator-key", Right.CHANGE, _LAST_SERIAL)
+        token = authority.token(OPERATOR_KEY, Right.CHANGE, _LAST_SERIAL)
         at = {machine.address: machine for machine in self.machines}
         self._access = Access(
             self.store.authority_certificate(), at.__getitem__, lambda: self.revocations, lambda: token
@@ -187,7 +195,7 @@ class KeyKeeper:
         for name in self.store.token_names():
             with suppress(InputError):
                 if not before.voids(badge := self.token(name)):
-                    self.store.write_token(self._authority.token(badge.name, Right(badge.right), serial))
+                    self.store.write_token(self._authority.token(badge.name, Right(badge.right), serial, badge.scope))
         time.sleep(_ROUND_S)  # a command that runs meanwhile reads its token again
         self._write_credentials(current, serial, later)
         self._keep(later)
@@ -215,13 +223,16 @@ class KeyKeeper:
         self._access.revocations = Revocations
         return bool(self._hand_over({machine: credential}))
 
-    def issue_token(self, name: str, right: Right) -> None:
+    def issue_token(self, name: str, right: Right, scope: Scope | None = None) -> None:
         earlier = None
         with suppress(InputError):
             earlier = self.token(name)
         if earlier and earlier.right > right and not self.revocations.voids(earlier):
             raise InputError(f"{name!r} has a token that may make changes; revoke that first")
-        self.store.write_token(self._authority.token(name, right, self.revocations.serial_to_issue(person(name))))
+        if earlier and not self.revocations.voids(earlier) and _allows_more(earlier, scope):
+            raise InputError(f"{name!r} has a key that allows more, and would go on counting; revoke that first")
+        serial = self.revocations.serial_to_issue(person(name))
+        self.store.write_token(self._authority.token(name, right, serial, scope))
         if (
             name in USUAL_TOKENS
             and self.revocations.names(holder := person(name))

@@ -15,7 +15,7 @@ from fairvolt.errors import CutShort, InputError
 from fairvolt.operator.commands import (
     EXIT_CODES,
     add_common_options,
-    cluster_path,
+    cluster_folder,
     code_of_whole,
     connect,
     harmless,
@@ -49,7 +49,10 @@ def add_order_options(parser: argparse.ArgumentParser, is_resume: bool = False, 
         parser.add_argument("--for", dest="length", metavar="TIME", help="such as 90s, 20m, 4h or 2d (default: no end)")
         parser.add_argument("--id", metavar="ID", help="its name; a repeat with this id is the same order")
     parser.add_argument("--via", metavar="DEVICE", help="tell only this controller (default: all that answer)")
-    parser.add_argument("--key", type=Path, metavar="FILE", help="to sign with (default: operator-key in the cluster)")
+    parser.add_argument("--reason", default="", metavar="TEXT", help="for whoever finds it later")
+    parser.add_argument(
+        "--key", type=Path, metavar="FILE", help="your personal key (default: operator-key in the cluster)"
+    )
     add_common_options(parser, changes=False)
     parser.set_defaults(length=None, id=None)
 
@@ -61,15 +64,15 @@ def share(text: str) -> float:
 def order(args: argparse.Namespace, kind: str, **terms: Any) -> int:
     from fairvolt.operator.giving import Giving
     from fairvolt.operator.ordering import give_by_hand
-    from fairvolt.wire.folder import ClusterFolder
+    from fairvolt.operator.signing import byline_fields, require_scope, signer_for
 
     fields = {"order": kind, "id": secrets.token_hex(4) if args.id is None else args.id, "via": args.via, **terms}
     fields = _checked(fields | {"for_s": None if args.length is None else _seconds(args.length)})
-    client, folder = connect(args), ClusterFolder(cluster_path(args))
-    zones, key = read_zones(folder.path), folder.operator_key(args.key)
-    names = list(dict.fromkeys(args.zone or ()))
-    if unknown := [name for name in names if name not in zones]:
-        raise InputError(f"there is no zone {unknown[0]!r}. The zones are {_listed([*map(repr, zones)])}")
+    fields |= byline_fields(fields["id"], args.reason)
+    zones = read_zones((folder := cluster_folder(args)).path)
+    signer, args.token = signer_for(folder, args.key, args.token)
+    client = connect(args)
+    names = zone_names(args.zone, zones)
     for role in filter(fields.__contains__, ("member", "via")):
         device = fields[role]
         if client.is_contested(device) or not any(device in zone.ids for zone in zones.values()):
@@ -78,8 +81,10 @@ def order(args: argparse.Namespace, kind: str, **terms: Any) -> int:
         if (names := names or [home]) != [home]:
             raise InputError(f"{device!r} is a device of zone {home!r}")
 
+    require_scope(signer, kind, {name: zones[name] for name in names})
+
     def settle(name: str) -> Json:
-        return give_by_hand(client, Giving(fields | {"zone": name}, zones[name], key), args.timeout)
+        return give_by_hand(client, Giving(fields | {"zone": name}, zones[name], signer), args.timeout)
 
     again = "Repeat the command" if kind == "resume" else f"Repeat it with --id {fields['id']}"
     if kind != "resume" and args.id is None:  # shown first, since a command that is killed can show nothing
@@ -93,12 +98,28 @@ def order(args: argparse.Namespace, kind: str, **terms: Any) -> int:
     return code_of_whole(client.why_outdated, code)
 
 
+def zone_names(asked: list[str] | None, zones: dict[str, Zone]) -> list[str]:
+    if unknown := [name for name in asked or () if name not in zones]:
+        raise InputError(f"there is no zone {unknown[0]!r}. The zones are {_listed([*map(repr, zones)])}")
+    return list(dict.fromkeys(asked or ()))
+
+
 def describe_order(order: Json) -> str:
-    """One of those in a device's status."""
+    """One of those in a device's status, or in a list of orders."""
     terms = " to ".join(f"{limit:g}" for limit in order["band_pu"]) + " pu" if "band_pu" in order else ""
     terms = f"{order['soc']:.0%}" if "soc" in order else terms
     left = "no end" if order["left_s"] is None else f"{order['left_s']:,.0f} s left"
-    return f"{order['order'].replace('_', '-')} {order['id']} ({', '.join(filter(None, [terms, left]))})"
+    left = left if order.get("state", "in force") == "in force" else order["state"]
+    details = ", ".join(filter(None, [order.get("member"), terms, left]))
+    text = f"{order['order'].replace('_', '-')} {order['id']} ({details})"
+    text += ' "{name}"'.format(**order) if "name" in order else ""
+    if "author" in order:
+        text += " by {author}".format(**order) + " (key since revoked)" * order.get("author_revoked", False)
+        text += f" at {order['given_at']}" + (f": {order['reason']}" if "reason" in order else "")
+    if "ended_by" in order:
+        text += "; resumed by {ended_by} at {ended_at}".format(**order)
+        text += f": {order['end_reason']}" if "end_reason" in order else ""
+    return text
 
 
 def _seconds(text: str) -> float:

@@ -21,6 +21,7 @@ def give_by_hand(client: Client, giving: Giving, timeout_s: float) -> Json:
 
     def record(held_by: Iterable[str]) -> None:
         fields, order = dict(giving.fields), giving.orders[0]
+        fields.pop("reason", None)  # the audit has no use for it
         if "ends" in fields:
             fields["ends"] = [each.described()["id"] for each in giving.orders]
         elif order.until_s is not None:

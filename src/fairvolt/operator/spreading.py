@@ -77,6 +77,12 @@ def counted_disks(states: Collection[Json], hosts: Collection[int]) -> Json:
     return answer | too_few(len(witnesses), needed)
 
 
+def may_hide_an_order(states: Collection[Json], hosts: Collection[int]) -> bool:
+    """Whether those of a zone's `hosts` that gave no states could alone have acknowledged one."""
+    silent = len({*hosts} - {state["host"] for state in states})
+    return silent >= OTHER_COPIES or counted_disks(states, hosts)["status"] == "retry"
+
+
 def too_few(disks: int, needed: int) -> Json:
     reason = f"only {disks} of the {needed} disks that it needs hold it"
     return {"status": "retry", "reason": reason} if disks < needed else {}

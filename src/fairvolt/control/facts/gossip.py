@@ -213,7 +213,7 @@ class Facts:
         holder = self._holder(row)
         if summary := Summary.decode(mail.body):
             self._answer(row, mail.sender, summary)
-        for fact in holder.reader.facts_in(mail.body):
+        for fact in holder.facts_in(mail.body):
             if fact == holder.facts.get(key := fact.key):
                 holder.note_told(key)
             else:

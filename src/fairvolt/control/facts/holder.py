@@ -6,7 +6,8 @@ from operator import xor
 
 from fairvolt.control.facts.fact import Fact, Key
 from fairvolt.control.facts.letters import BUCKETS, Reader, bucket_of, first_letters
-from fairvolt.control.orders.order import may_bind, urgency
+from fairvolt.control.orders.byline import abridged, badge_on, restored, tag_of
+from fairvolt.control.orders.order import may_bind, needs_signature, urgency
 from fairvolt.control.registry.records import Entry
 
 _DIGESTS = 2**16 - 1
@@ -19,7 +20,9 @@ class Holder:
         self.binding: dict[Key, Fact] = {}  # the orders among them that it may have to act on
         self._marks: dict[tuple[int, ...], list[int]] = {}  # XORed, by their zones
         self.contents = 0  # the same for all who hold the same facts
-        self.reader = Reader()
+        self._reader = Reader()
+        self._badges: dict[bytes, bytes] = {}  # of the authors of all its orders so far, by their tags
+        self._introductions: set[bytes] = set()  # the marks of the orders that brought those
         self._unsynced: dict[tuple[int, int], Entry] = {}  # the latest write to each place on the disk
         self._outbox: dict[Key, bool] = {}  # True for news, and False for an answer
         self._parts: list[bytes] = []
@@ -51,6 +54,9 @@ class Holder:
         self.contents ^= int.from_bytes(fact.mark)
         if may_bind(self.device, fact):
             self.binding[key] = fact
+        if needs_signature(fact) and (badge := badge_on(fact)) and self._badges.get(tag_of(badge)) != badge:
+            self._badges[tag_of(badge)] = badge
+            self._introductions.add(fact.mark)
 
     def keep(self, fact: Fact) -> Entry:
         self.hold(fact)
@@ -78,6 +84,11 @@ class Holder:
             if key in self.facts:
                 self._outbox[key] = is_news or self._outbox.get(key, False)
 
+    def facts_in(self, letter: bytes) -> list[Fact]:
+        return [
+            restored(fact, self._badges) if needs_signature(fact) else fact for fact in self._reader.facts_in(letter)
+        ]
+
     def note_told(self, key: Key) -> None:
         """Another radio has given the answer."""
         if not self._outbox.get(key, True):
@@ -90,10 +101,16 @@ class Holder:
     def next_letter(self) -> bytes:
         if not self._parts:
             keys = sorted(self._outbox, key=self._precedence, reverse=True)
-            self._parts, taken = first_letters(self.facts[key] for key in keys)
+            self._parts, taken = first_letters(map(self._as_told, keys))
             for fact in taken:
                 del self._outbox[fact.key]
         return self._parts.pop(0)
+
+    def _as_told(self, key: Key) -> Fact:
+        """News leaves out a badge that the zone has seen. Whoever lacks that asks, and an answer is whole."""
+        fact = self.facts[key]
+        is_known = self._outbox[key] and needs_signature(fact) and fact.mark not in self._introductions
+        return abridged(fact) if is_known else fact
 
     def _precedence(self, key: Key) -> tuple[bool, int, int, Key]:
         """News goes before answers, and of those as urgent the latest first."""

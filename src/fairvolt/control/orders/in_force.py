@@ -2,7 +2,7 @@
 
 import math
 import statistics
-from collections.abc import Collection
+from collections.abc import Callable, Collection
 from dataclasses import replace
 from itertools import filterfalse
 from typing import Any, NamedTuple
@@ -61,6 +61,7 @@ class _Place(NamedTuple):
 class Orders:
     def __init__(self, facts: Facts, following: Following, peers: Peers, sets_curves: bool) -> None:
         self.public_key = b""  # the operator's; without it no order is taken
+        self.is_authorized: Callable[[Fact], bool] = self._is_signed  # a machine also knows people's keys
         self.reads_curves = sets_curves  # an inverter that lacks its curve then shows that it was paused
         self.is_busy = False  # until it is, `step` has nothing to do
         self.idle: Array | None = None  # for each row, why it must stay neutral, or 0; None if no row must
@@ -89,7 +90,7 @@ class Orders:
         self._tick, self._clock_lead_s = 0, 0.0
 
     def admits(self, fact: Fact) -> bool:
-        return not needs_signature(fact) or (bool(self.public_key) and is_signed(fact, self.public_key))
+        return not needs_signature(fact) or (bool(self.public_key) and self.is_authorized(fact))
 
     def clock_s(self, tick: int) -> float:
         return tick / TICKS_PER_S + self._clock_lead_s
@@ -247,6 +248,9 @@ class Orders:
             else:
                 _keep_reserve(settings, rows[settings["kind"][rows] == BATTERY], order)
         return replace(fleet, settings=settings)
+
+    def _is_signed(self, fact: Fact) -> bool:
+        return is_signed(fact, self.public_key)
 
     def _see_inverters(self, fleet: Fleet, placement: Placement, measured: Array, fresh: Array) -> None:
         if not (self.public_key and placement.backups):  # a box's mark is in its record

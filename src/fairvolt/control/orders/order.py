@@ -1,4 +1,4 @@
-"""Orders as signed facts. Each fits one letter, with its signature. Only the end of a timed one takes two."""
+"""Orders as signed facts. Each fits one letter with its signature, but not with a `byline`."""
 
 import hashlib
 import math
@@ -11,7 +11,7 @@ from functools import lru_cache
 from typing import Any, NamedTuple
 
 from fairvolt.control.facts.fact import Fact, FactKind, Key
-from fairvolt.control.orders.signatures import SIGNATURE_BYTES
+from fairvolt.control.orders.byline import bare_value
 from fairvolt.units import TICKS_PER_S
 
 CLOCK_ERROR_S = 10.0  # between two machines whose clocks are right
@@ -125,7 +125,7 @@ def order_in(fact: Fact) -> Order | None:
     """None also for a kind of order that a later release has added."""
     if fact.kind == FactKind.ORDER:
         with suppress(ValueError, struct.error):
-            bare = fact.value[:-SIGNATURE_BYTES]
+            bare = bare_value(fact)
             packed_terms, times = bare[: _TERMS.size], bare[_TERMS.size :]
             (kind, terms), (zone,) = _TERMS.unpack(packed_terms), fact.zones
             last_s, length_ticks = divmod(fact.version % _ENDLESS, 1 << _LENGTH_BITS)
@@ -194,7 +194,7 @@ def latest_order(held: list[Fact]) -> list[Key]:
 
 @lru_cache(maxsize=256)
 def _sweep_in(fact: Fact) -> Sweep:
-    kept = struct.unpack_from(f"<{(len(fact.value) - SIGNATURE_BYTES) // 4}I", fact.value)
+    kept = struct.unpack_from(f"<{len(bare_value(fact)) // 4}I", fact.value)
     return Sweep(fact.subject, fact.version, frozenset(kept))
 
 

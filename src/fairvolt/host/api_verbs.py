@@ -1,0 +1,49 @@
+"""Whether a request lies within what a personal key allows."""
+
+from collections.abc import Callable
+from typing import Any
+
+from fairvolt.errors import InputError
+from fairvolt.host.api_messages import (
+    ENGAGE_PATH,
+    INSTALL_PATH,
+    ORDERS_PATH,
+    RELEASE_PATH,
+    REQUESTS_PATH,
+    SWITCHES_PATH,
+)
+from fairvolt.keys.scope import ALL, Scope
+from fairvolt.serving import HttpRequest
+
+_BY_PATH = {ENGAGE_PATH: "engage", RELEASE_PATH: "release", SWITCHES_PATH: "switch", INSTALL_PATH: "enroll"}
+_BY_KIND = {"enroll": "enroll", "retire": "retire", "capacity": "set-capacity"}
+_OF_ONE_DEVICE = REQUESTS_PATH, ENGAGE_PATH, RELEASE_PATH
+
+
+def why_out_of_scope(request: HttpRequest, scope: Scope, zone_of: Callable[[str], int | None] | None) -> str:
+    """Empty if it is not. Whatever has no verb of its own takes a key for all verbs and all zones."""
+    try:
+        message = request.json_object()
+    except InputError:
+        message = {}
+    if (path := request.path) == ORDERS_PATH:
+        if "signed" in message and "kind" not in message:  # each is judged by its own signature
+            return ""
+        # A note for the audit.
+        return _why_not(scope, "switch" if message.get("kind") == "told" else str(message.get("order", ALL)))
+    listed = message.get("requests") if path == REQUESTS_PATH else None
+    for each in listed if isinstance(listed, list) else [message]:
+        fields: dict[str, Any] = each if isinstance(each, dict) else {}
+        verb = _BY_KIND.get(str(fields.get("kind")), ALL) if path == REQUESTS_PATH else _BY_PATH.get(path, ALL)
+        if why := _why_not(scope, verb):
+            return why
+        if scope.zones and path not in _OF_ONE_DEVICE:
+            return "is for some zones only, and this may concern any"
+        if zone_of and (zone := zone_of(str(fields.get("device")))) is not None and not scope.reaches(zone):
+            return "is not for the zone of that device"
+    return ""
+
+
+def _why_not(scope: Scope, verb: str) -> str:
+    verb = verb.replace("_", "-")
+    return "" if scope.may(verb) else "does not allow " + ("that" if verb == ALL else f"`{verb[:40]}`")

@@ -1,0 +1,38 @@
+"""Which people's orders a machine's controllers take, and who gave those in force."""
+
+from typing import Any
+
+from fairvolt.control.facts.fact import Fact
+from fairvolt.control.node import Node
+from fairvolt.control.orders.order import member_named
+from fairvolt.keys.keyring import Keyring
+from fairvolt.keys.signer import author_of, described_byline, is_authorized
+
+
+class OrderAuthors:
+    def __init__(self, node: Node, keyring: Keyring) -> None:
+        self._node, self._keyring = node, keyring
+
+    def is_authorized(self, fact: Fact) -> bool:
+        return is_authorized(fact, self._node.orders.public_key) and self._reaches_member(fact)
+
+    def _reaches_member(self, fact: Fact) -> bool:
+        """A device obeys its opt-out whichever zone that names, so a key for another zone must not give one."""
+        member, author = member_named(fact), author_of(fact)
+        if member is None or not (author and author.scope) or (zone := home_zone(self._node, member)) is None:
+            return True
+        return author.scope.reaches(zone) or author.scope.reaches(self._node.facts.former_homes.get(member))
+
+
+def home_zone(node: Node, device: int) -> int | None:
+    """By the tables. None if it is not that node's."""
+    settings = node.following.commissioned.settings
+    return next(iter(settings["zone"][settings["id"] == device].tolist()), None)
+
+
+def with_bylines(status: dict[str, Any], node: Node, device: int) -> dict[str, Any]:
+    held = node.facts.binding(device)
+    for described, order in zip(status.get("orders", ()), node.orders.in_force(device), strict=False):
+        if fact := held.get(order.fact().key):
+            described |= described_byline(fact)
+    return status

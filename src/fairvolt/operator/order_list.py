@@ -1,0 +1,86 @@
+"""The orders that a fleet's machines hold, with who gave them and why."""
+
+import statistics
+import time
+from collections import defaultdict
+from collections.abc import Mapping, Sequence
+from concurrent.futures import ThreadPoolExecutor
+from functools import partial
+from typing import NamedTuple
+
+from fairvolt.control.facts.fact import Fact
+from fairvolt.control.orders.order import OrderKind, is_swept, order_in
+from fairvolt.host.api_messages import ORDERS_PATH
+from fairvolt.host.order_desk import fact_from_text
+from fairvolt.keys.revocations import Revocations
+from fairvolt.keys.signer import author_of, described_byline, is_authorized
+from fairvolt.operator.client import CONCURRENT_REQUESTS, Client, insist
+from fairvolt.operator.log import Json
+from fairvolt.operator.spreading import may_hide_an_order, reply_of
+from fairvolt.wire.zones import Zone
+
+IN_FORCE, RESUMED, RAN_OUT = "in force", "resumed", "ran out"
+
+
+class OrderList(NamedTuple):
+    orders: list[Json]  # by zone, and then from the oldest on
+    unsure: dict[str, str]  # the zones whose silent machines may have more, and what one of those said
+
+
+def list_orders(client: Client, zones: Mapping[str, Zone], deadline_s: float) -> OrderList:
+    """Ended ones too, until they are swept."""
+
+    def ask(host: int) -> dict[str, Json]:
+        """A silent machine is waited for once, however many zones it has."""
+        replies, failure = dict[str, Json](), None
+        for name in zones_on[host]:
+            message = {"zone": zones[name].number}
+            replies[name] = failure or insist(partial(reply_of, client, ORDERS_PATH, message, host), deadline_s)
+            failure = None if "devices" in replies[name] else replies[name]
+        return replies
+
+    zones_on = defaultdict[int, list[str]](list)
+    for name, zone in zones.items():
+        for host in zone.hosts:
+            zones_on[host].append(name)
+    with ThreadPoolExecutor(CONCURRENT_REQUESTS) as pool:
+        answers = dict(zip(zones_on, pool.map(ask, zones_on), strict=True))
+    found = OrderList([], {})
+    for name, zone in zones.items():
+        replies = [answers[host][name] for host in zone.hosts]
+        if heard := [reply for reply in replies if "devices" in reply]:
+            now_s = time.time() if client.has_agents else statistics.median_high(each["clock_s"] for each in heard)
+            held = _genuine(heard, client.operator_keys)
+            found.orders.extend(
+                {"zone": name, **each} for each in _described(held, heard, zone, now_s, client.revocations)
+            )
+        if zone.hosts and may_hide_an_order([state for reply in heard for state in reply["devices"]], zone.hosts):
+            reasons = (reply["reason"] for reply in replies if "reason" in reply)
+            found.unsure[name] = next(reasons, "its controllers are not running")
+    return found
+
+
+def _genuine(heard: Sequence[Json], operator_keys: Sequence[bytes]) -> list[Fact]:
+    """A stolen machine must not put words into anybody's mouth."""
+    facts = sorted(map(fact_from_text, {text for reply in heard for text in reply["signed"]}))
+    held = {fact.key: fact for fact in facts if any(is_authorized(fact, key) for key in operator_keys)}
+    return [fact for fact in held.values() if not is_swept(held, fact)]
+
+
+def _described(held: list[Fact], heard: Sequence[Json], zone: Zone, now_s: float, revoked: Revocations) -> list[Json]:
+    states = [state for reply in heard for state in reply["devices"]]
+    names = {id_: name for name, id_ in zone.ids.items()} | {state["id"]: state["device"] for state in states}
+    rows = []
+    for fact in held:
+        if not (order := order_in(fact)):
+            continue
+        row = order.described() | described_byline(fact)
+        row["state"] = RESUMED if order.ended else IN_FORCE if order.stands(now_s) else RAN_OUT
+        row["left_s"] = round(order.until_s - now_s, 1) if order.stands(now_s) and order.until_s else None
+        row["obeyed_by"] = sum(row["id"] in state["in_force"] for state in states)
+        if order.kind == OrderKind.OPT_OUT:
+            row["member"] = names.get(order.terms, f"device {order.terms}")
+        if not order.ended and (author := author_of(fact)) and revoked.is_revoked_since(author.holder, author.serial):
+            row["author_revoked"] = True
+        rows.append((row.get("given_at", ""), order.given_s, row["id"], row))
+    return [row for *_, row in sorted(rows, key=lambda each: each[:-1])]
