@@ -7,7 +7,7 @@ import pytest
 from rigs.drills.hosts import Drill, story, village
 from rigs.drills.schedules import STEPS, ClientSchedule, Schedule
 
-from fairvolt.control.registry import epochs, placement
+from fairvolt.control.registry import epochs
 from fairvolt.control.registry.records import Request
 from fairvolt.control.rules import find_rule
 from fairvolt.grid.simulator import Grid
@@ -120,7 +120,7 @@ def test_without_the_sync_a_change_is_lost():
 
 
 def test_without_the_copies_a_change_is_lost(monkeypatch):
-    monkeypatch.setattr(placement, "OTHER_COPIES", 0)
+    monkeypatch.setattr("fairvolt.store.quorums.OTHER_COPIES", 0)
     with pytest.raises(AssertionError, match="not reached"):
         lose_the_disk_after_an_acknowledgment(backups=0)
 

@@ -8,11 +8,11 @@ import fairvolt
 LAYERS = """
     version errors units signals files memory logs saving progress compiled array_types
     chance table workers precompile serving
-    scenario grid record opendss control radio keys
+    scenario grid record opendss store control radio keys
     audit commissioning wire host operator agent web simulation cluster launch
     api cli __init__ __main__
 """.split()  # noqa: SIM905
-KEPT_APART = {"audit": {"control", "table", "host"}, "control": {"scenario", "grid", "record", "opendss"}}
+KEPT_APART = {"audit": {"store", "control", "table", "host"}, "control": {"scenario", "grid", "record", "opendss"}}
 ROOT = Path(fairvolt.__file__).parent
 
 

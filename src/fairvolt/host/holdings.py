@@ -17,7 +17,7 @@ from pathlib import Path
 from fairvolt.control.facts.fact import is_fact, stored_fact
 from fairvolt.control.orders.books import book_holder
 from fairvolt.control.orders.order import needs_signature
-from fairvolt.control.registry.placement import OTHER_COPIES, backup_holder
+from fairvolt.control.registry.placement import backup_holder
 from fairvolt.control.registry.records import Entry
 from fairvolt.host.access import machines_access
 from fairvolt.host.api_client import call
@@ -28,6 +28,7 @@ from fairvolt.host.grid_copy import SITE_FILES
 from fairvolt.host.placements import HANDOVER_PATH
 from fairvolt.host.store_file import FILE_NAME, open_store, read_store
 from fairvolt.logs import log
+from fairvolt.store.quorums import may_hide_copies
 from fairvolt.wire.addresses import listening, own_address
 from fairvolt.wire.folder import ClusterFolder
 from fairvolt.wire.moves import Moves
@@ -133,7 +134,7 @@ class Holdings:
         """It is new, and lacks so many sources that they may have the only copies of an order."""
         if not (self.awaits() and self._moves) or self._index in self._moves.before:
             return False
-        return len(self._changeover.lacking) >= OTHER_COPIES or not self._changeover.taken_up.fetched
+        return may_hide_copies(len(self._changeover.lacking)) or not self._changeover.taken_up.fetched
 
     def close(self) -> None:
         self._closed.set()

@@ -14,9 +14,9 @@ from fairvolt.keys.revocations import revocations_in
 from fairvolt.keys.tls import server_context
 from fairvolt.logs import log
 from fairvolt.saving import Saver, log_failure, read_whole, set_aside, write_whole
+from fairvolt.store.quorums import are_enough_informants
 
 FILE_NAME = "credential"
-_ENOUGH_PEERS = 2  # one alone may be the stolen machine
 
 
 class Keyring:
@@ -46,7 +46,7 @@ class Keyring:
     @property
     def has_caught_up(self) -> bool:
         """Until then it may lack a revocation, since any start may be on an old disk."""
-        return len(self.consulted) >= min(_ENOUGH_PEERS, len(self.linked) / 2)
+        return are_enough_informants(len(self.consulted), len(self.linked))
 
     def keep_in(self, data: Path) -> None:
         """Before any peer is added."""

@@ -9,7 +9,6 @@ from fairvolt.control.facts.fact import Fact, FactKind, Key
 from fairvolt.control.orders.byline import Origin
 from fairvolt.control.orders.order import CLOCK_ERROR_S, Order, OrderKind, Sweep, order_in, orders_in, packed, sweep_of
 from fairvolt.control.orders.signatures import signed
-from fairvolt.control.registry.placement import OTHER_COPIES
 from fairvolt.host.api_messages import ORDERS_PATH
 from fairvolt.host.api_server import BODY_LIMIT_BYTES
 from fairvolt.host.order_desk import ENDED, TAKEN, fact_from_text
@@ -18,6 +17,7 @@ from fairvolt.keys.signer import Signer, name_of, origin_of
 from fairvolt.operator.log import Json
 from fairvolt.operator.spreading import counted_disks, may_hide_an_order, too_few
 from fairvolt.scenario.order_events import MOST_RESUMED, order_id
+from fairvolt.store.quorums import OTHER_COPIES, copies
 from fairvolt.units import TICKS_PER_S
 from fairvolt.wire.zones import Zone
 
@@ -135,7 +135,7 @@ class Giving:
 
     @property
     def _disks_needed(self) -> int:
-        return min(1 + OTHER_COPIES, len(self._cell))
+        return copies(len(self._cell))
 
     def _find_lenders(self, replies: Sequence[Json]) -> None:
         """A silent host would slow every round, so it is asked again only while too few answer."""

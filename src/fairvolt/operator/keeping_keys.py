@@ -8,7 +8,6 @@ from functools import reduce
 from itertools import filterfalse
 from typing import NamedTuple
 
-from fairvolt.control.registry.placement import OTHER_COPIES
 from fairvolt.errors import InputError
 from fairvolt.host.api_client import IS_VOID, Access
 from fairvolt.keys.authority import Authority
@@ -28,6 +27,7 @@ from fairvolt.operator.asking_keys import ask_keys, lists_in
 from fairvolt.operator.handover import Handover
 from fairvolt.operator.log import Json
 from fairvolt.operator.outdated import outdated, why_outdated
+from fairvolt.store.quorums import copies
 from fairvolt.wire.folder import ClusterFolder
 
 _ROUND_S = 0.1
@@ -44,7 +44,7 @@ class TooFewAnswer(Exception):
 
 
 def _disks_needed(machines: int) -> int:
-    return min(1 + OTHER_COPIES, max(machines, 1))
+    return copies(max(machines, 1))
 
 
 def _doubting_serial(revocations: Revocations) -> int:

@@ -6,9 +6,9 @@ from concurrent.futures import ThreadPoolExecutor
 from functools import partial
 from typing import Protocol
 
-from fairvolt.control.registry.placement import OTHER_COPIES
 from fairvolt.operator.client import CONCURRENT_REQUESTS, Client
 from fairvolt.operator.log import Json
+from fairvolt.store.quorums import copies, may_hide_copies
 
 _AWAITED = ("not_yet", "may_hold_curve", "ramping_down")
 _ROUND_S = 0.3
@@ -72,7 +72,7 @@ def counted_disks(states: Collection[Json], hosts: Collection[int]) -> Json:
     """Whether the devices in a round's replies make it durable. It concerns these `hosts`, even if they are silent."""
     witnesses = {state["host"]: state["device"] for state in states if state["running"] and state["saved"]}
     concerned = [state for state in states if not state.get("has_left")] or states
-    needed = min(1 + OTHER_COPIES, len({*hosts, *(state["host"] for state in concerned)}))
+    needed = copies(len({*hosts, *(state["host"] for state in concerned)}))
     answer = {"status": "acknowledged", "disks": len(witnesses), "witnesses": [*witnesses.values()][:needed]}
     return answer | too_few(len(witnesses), needed)
 
@@ -80,7 +80,7 @@ def counted_disks(states: Collection[Json], hosts: Collection[int]) -> Json:
 def may_hide_an_order(states: Collection[Json], hosts: Collection[int]) -> bool:
     """Whether those of a zone's `hosts` that gave no states could alone have acknowledged one."""
     silent = len({*hosts} - {state["host"] for state in states})
-    return silent >= OTHER_COPIES or counted_disks(states, hosts)["status"] == "retry"
+    return may_hide_copies(silent) or counted_disks(states, hosts)["status"] == "retry"
 
 
 def too_few(disks: int, needed: int) -> Json:

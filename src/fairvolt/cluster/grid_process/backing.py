@@ -12,7 +12,7 @@ from typing import NoReturn
 import numpy as np
 
 from fairvolt.cluster.grid_process.reservation import Reservation
-from fairvolt.control.registry.quorums import majority
+from fairvolt.store.quorums import majority
 from fairvolt.units import Array
 from fairvolt.wire.datagram import Datagram, Kind
 from fairvolt.wire.endpoint import rows_of

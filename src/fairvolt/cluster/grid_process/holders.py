@@ -1,8 +1,9 @@
 """Which hosts may hold the copies that a change was acknowledged on."""
 
 from fairvolt.cluster.grid_process.part import Part
-from fairvolt.control.registry.placement import OTHER_COPIES, Placement
+from fairvolt.control.registry.placement import Placement
 from fairvolt.scenario.graphs import pieces, rows_of_each
+from fairvolt.store.quorums import OTHER_COPIES
 
 Holders = dict[int, set[int]]  # for each host of a grid process
 

@@ -21,11 +21,10 @@ from fairvolt.cluster.grid_process.own_data import OwnData
 from fairvolt.cluster.grid_process.part import Part
 from fairvolt.cluster.grid_process.upgrade import UNCONFIRMED
 from fairvolt.cluster.grid_process.witnesses import Witnesses
-from fairvolt.control.registry.placement import OTHER_COPIES
-from fairvolt.control.registry.quorums import most_silent, quorum
 from fairvolt.grid.nameplates import Saved
 from fairvolt.logs import log
 from fairvolt.signals import ON_STANDBY
+from fairvolt.store.quorums import OTHER_COPIES, copies, most_silent, quorum
 from fairvolt.units import TICKS_PER_S, Array
 from fairvolt.wire.datagram import Datagram, Kind
 from fairvolt.wire.endpoint import rows_of
@@ -87,7 +86,7 @@ class Recollection:
         self._gone_back: set[int] = set()  # hosts that have lacked a witnessed change
         self._short: set[int] = set()  # those that still do
         self._stopping: set[int] = set()  # are decided again once their commands have lapsed, as a cut needs
-        self._other_copies = min(OTHER_COPIES, len(self._everyone) - 1)
+        self._other_copies = copies(len(self._everyone)) - 1
         self._rows: dict[int, Array] = {}  # by host: the latest for each device and source
         self._whole: set[int] = set()
         self._news: set[int] = set()
@@ -418,8 +417,8 @@ class Recollection:
         # What their old disks show as dropped, a run on empty data may have put in force since.
         plates["epoch"][np.isin(self._part.hosts_by_id(plates["device"]), list(self._gone_back))] = 0
         behind = short | (self._doubts - self._vouched)
-        copies = {host: self._from(host, Source.COPY) for host in self._rows} if hosts or behind else {}
-        later = later_copies(copies, plates)
+        held_copies = {host: self._from(host, Source.COPY) for host in self._rows} if hosts or behind else {}
+        later = later_copies(held_copies, plates)
         renewed, taken = [np.zeros(0, int)], [np.zeros(0, RECALLED)]
         self.provisional = self.provisional.difference(hosts).union(filter(self._would_wait, hosts))
         for host in hosts:
@@ -506,7 +505,7 @@ class Recollection:
 
     def _choose_copies(self, host: int, rows: Array, later: dict[int, Array], needed: int, silent: int) -> Array:
         ids = self._ids[rows]
-        held = {holder: copies[np.isin(copies["device"], ids)] for holder, copies in later.items()}
+        held = {holder: own[np.isin(own["device"], ids)] for holder, own in later.items()}
         own = np.zeros(0, RECALLED) if self._is_handing_over else held.pop(host, np.zeros(0, RECALLED))
         taken, unsure = choose(own, list(held.values()), needed, silent)
         if self._unheard_holders(host) and not silent and len(choose(own, list(held.values()), needed, 1)[1]):

@@ -5,8 +5,8 @@ from collections.abc import Collection
 
 import numpy as np
 
-from fairvolt.control.registry.quorums import quorum
 from fairvolt.control.registry.records import EPOCHS_AT_ONCE, block_of
+from fairvolt.store.quorums import quorum
 from fairvolt.units import Array
 from fairvolt.wire.recall import BLOCKS_PER_REMNANT, is_for_a_remnant
 

@@ -6,6 +6,7 @@ from pathlib import Path
 from fairvolt.host.access import machines_access
 from fairvolt.host.placements import placements_of, shows_handover
 from fairvolt.keys.keyring import Keyring
+from fairvolt.store.quorums import is_majority
 from fairvolt.wire.addresses import Address
 from fairvolt.wire.folder import ClusterFolder
 from fairvolt.wire.generations import Generations
@@ -37,7 +38,7 @@ class Scout:
 
     def _ask_around(self, earlier: dict[int, Address]) -> None:
         later = self._plan["placement"]
-        while 2 * len(self._unasked) >= len(self._hosts):
+        while not is_majority(len(self._hosts) - len(self._unasked), len(self._hosts)):
             words = dict(placements_of(earlier | self._hosts, self._access, self._plan))
             runs = TakenUp.read(self._data).runs_in(self._plan["edition"])
             if shows_handover(words, later, earlier.keys(), self._hosts.keys(), runs):

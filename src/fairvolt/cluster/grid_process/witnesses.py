@@ -11,8 +11,8 @@ import numpy as np
 
 from fairvolt.cluster.grid_process.backing import Send
 from fairvolt.cluster.grid_process.part import Part
-from fairvolt.control.registry.quorums import quorum
 from fairvolt.control.registry.records import EPOCHS_AT_ONCE, VERSIONS_PER_EPOCH
+from fairvolt.store.quorums import quorum
 from fairvolt.units import TICKS_PER_S, Array
 from fairvolt.wire.datagram import ROOM_BYTES, Datagram, Kind
 from fairvolt.wire.endpoint import rows_of

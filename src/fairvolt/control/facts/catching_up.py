@@ -28,8 +28,9 @@ from fairvolt.control.facts.host_letters import (
 )
 from fairvolt.control.orders.books import Books
 from fairvolt.control.orders.doubts import Grounds
-from fairvolt.control.registry.placement import OTHER_COPIES, Placement
+from fairvolt.control.registry.placement import Placement
 from fairvolt.control.registry.transport import HostMail, Message, MessageType
+from fairvolt.store.quorums import OTHER_COPIES
 from fairvolt.units import Array
 
 _REPEAT_TICKS = 5

@@ -9,7 +9,6 @@ from fairvolt.control.registry.budget import BROADCAST_COST
 from fairvolt.control.registry.owner import REQUEST_TIMEOUT_TICKS, RecordOwner
 from fairvolt.control.registry.placement import Placement
 from fairvolt.control.registry.polls import Witnesses
-from fairvolt.control.registry.quorums import majority
 from fairvolt.control.registry.rating import METER_SHARE
 from fairvolt.control.registry.records import Answer, BarredScales, Engagement, Entry, Record, Request
 from fairvolt.control.registry.recovery import LONG_FREEZE_TICKS, Inheritance, Recovery, Stage
@@ -19,6 +18,7 @@ from fairvolt.control.registry.transport import Message, MessageType, Transport
 from fairvolt.control.registry.witnesses import Memory, WitnessStore, claimant, is_from, start_of
 from fairvolt.control.settings import NOBODY, Fleet
 from fairvolt.signals import Action
+from fairvolt.store.quorums import majority
 from fairvolt.units import TICKS_PER_S, Array
 
 _ROW = np.array([0])

@@ -8,9 +8,9 @@ from functools import cached_property
 import numpy as np
 
 from fairvolt.control.settings import NOBODY, Fleet
+from fairvolt.store.quorums import copies
 from fairvolt.units import Array
 
-OTHER_COPIES = 2
 BACKUP_HOSTS = 4  # its radio neighbors may live on two of them
 
 _FIRST_BACKUP_HOLDER = 0xFFFF0000
@@ -54,7 +54,7 @@ class Placement:
     @property
     def other_copies(self) -> int:
         """On how many hosts besides its own a record must be synced."""
-        return min(OTHER_COPIES, len(self.cell_hosts) - 1)
+        return copies(len(self.cell_hosts)) - 1
 
     def backup_hosts(self, host: int) -> list[int]:
         """Those that hold copies for `host`, wherever its radio neighbors are."""

@@ -9,7 +9,6 @@ from collections.abc import Callable
 from dataclasses import dataclass
 from typing import NamedTuple, Self
 
-from fairvolt.control.registry.quorums import majority
 from fairvolt.control.registry.records import VERSIONS_PER_EPOCH
 from fairvolt.control.registry.replication import OwnerContext
 from fairvolt.control.registry.transport import Message, MessageType
@@ -23,6 +22,7 @@ from fairvolt.control.registry.witnesses import (
     start_of,
     view_in,
 )
+from fairvolt.store.quorums import majority
 
 _OLD_DISKS = 1  # among the witnesses that have not caught up, as well as any that are empty and the agent's own
 _PATIENCE_TICKS = 10  # for the rest of the witnesses, once a majority has answered

@@ -12,10 +12,10 @@ import zlib
 from collections.abc import Callable
 
 from fairvolt.control.registry.polls import Poll, Start, Witnesses
-from fairvolt.control.registry.quorums import majority
 from fairvolt.control.registry.replication import OwnerContext
 from fairvolt.control.registry.views import NO_WITNESS
 from fairvolt.control.registry.witnesses import view_message
+from fairvolt.store.quorums import majority
 
 _GAP_TICKS, _EAGER_GAP_TICKS, _EAGER_TICKS = 10, 3, 20
 _OVERDUE_TICKS, _LAST_CALL_TICKS, _GONE_TICKS = 8, 12, 20  # of silence

@@ -1,0 +1,72 @@
+"""One member's items in memory, with the digests by which two members find where they differ."""
+
+import zlib
+from collections import defaultdict
+from collections.abc import Iterable, Iterator, Mapping
+
+from fairvolt.store.items import Item, Key, Meaning
+
+BUCKETS = 128
+FIRST_DIGEST = 16  # users of a table's digest may give the numbers below it meanings of their own
+
+
+class Table:
+    """It only grows: an item gives way to a later one of its key, or to one that voids it."""
+
+    def __init__(self, meaning: Meaning) -> None:
+        self._meaning = meaning
+        self._shelves: dict[int, dict[Key, Item]] = defaultdict(dict)
+        self._buckets: list[dict[Key, Item]] = [{} for _ in range(BUCKETS)]
+        self._sum = 0
+        self.bucket_digests = [0] * BUCKETS
+
+    def __len__(self) -> int:
+        return sum(map(len, self._buckets))
+
+    def __iter__(self) -> Iterator[Item]:
+        return (item for bucket in self._buckets for item in bucket.values())
+
+    @property
+    def digest(self) -> int:
+        """32 bits, the same for all tables that have the same items."""
+        return max(self._sum, FIRST_DIGEST)
+
+    def get(self, key: Key) -> Item | None:
+        return self.shelf(key.shelf).get(key)
+
+    def shelf(self, number: int) -> Mapping[Key, Item]:
+        return self._shelves.get(number, {})
+
+    def bucket(self, number: int) -> Iterable[Item]:
+        return self._buckets[number].values()
+
+    def lacks(self, item: Item) -> bool:
+        held = (shelf := self.shelf(item.key.shelf)).get(item.key)
+        return (held is None or held < item) and not self._meaning.is_void(item, shelf)
+
+    def take(self, item: Item) -> list[Key]:
+        """One that it `lacks`. Returns the keys of those that it has voided."""
+        shelf = self._shelves[item.key.shelf]
+        if earlier := shelf.get(item.key):
+            self._drop(earlier)
+        shelf[item.key] = self._buckets[_bucket_of(item.key)][item.key] = item
+        self._count(item)
+        if not self._meaning.voids_others(item):
+            return []
+        void = [each for each in shelf.values() if self._meaning.is_void(each, shelf)]
+        for each in void:
+            self._drop(each)
+        return [each.key for each in void]
+
+    def _drop(self, item: Item) -> None:
+        del self._shelves[item.key.shelf][item.key], self._buckets[_bucket_of(item.key)][item.key]
+        self._count(item)
+
+    def _count(self, item: Item) -> None:
+        """In, or out again."""
+        self._sum ^= (digest := item.digest())
+        self.bucket_digests[_bucket_of(item.key)] ^= digest
+
+
+def _bucket_of(key: Key) -> int:
+    return zlib.crc32((key.shelf << 40 | key.kind << 32 | key.subject).to_bytes(7)) % BUCKETS
