@@ -40,7 +40,7 @@ Two what-ifs that bring the taps to rest cost more than the run itself at first:
 - **A run of under 5 minutes is one window.** Otherwise no shipped `noon` or `cloud` would ever be judged by the 10%.
 - **The 10 s after a shock** count for a run as much as they do for no control, and no more. Leaving them out of both would hide what control gained in them.
 - **Without taps or own curves the 10% is not judged.** I first judged it on every import. It broke 27 tests of the next phase, by 11 to 65%: a battery that helps a customer at 0.91 pu puts the next phase just out of band, and promise 2 demands that. The promise names taps and capacitors, so I kept to it. The trade is real, though.
-- **A spill while a regulator waits.** "Needless once the taps had come to rest" is impossible as it stands if a regulator's delay is over 40 s: promise 2 wants the spill within 10 s, and 30 s later no tap has moved. So the taps count as recorded while the record itself is on its way to a step in the same direction. A spill that keeps the regulator content gets nothing. Where no smaller spill holds the band and still wakes the regulator, the two promises conflict, and voltage comes first.
+- **A spill while a regulator waits.** "Needless once the taps had come to rest" is impossible as it stands if a regulator's delay is over 40 s: promise 2 wants the spill within 10 s, and 30 s later no tap has moved. So a control counts where it stands while the record itself is on its way to a step in the same direction. At first one such control froze all the others, with no time limit, so a spill that kept restarting a timer was never needless. It now holds for that control alone, for its own delay and 10 s. A spill that keeps the regulator content gets nothing. Where no smaller spill holds the band and still wakes the regulator, the two promises conflict, and voltage comes first.
 - **A futile spill is judged by zone,** since a silent zone's islands each have a few buses. The finding stands for 20 minutes, which is when 5% of the sun has paid for another minute's trial. It must stand at all because ending the spill lets the taps move, and from there a spill looks useful again. One account replaces two rules: after the finding, futile spills may cost 30 s at their largest rate and 5% of the sun.
 - **A spill that would be futile need not be tried.** That what-if puts the whole zone at its limit. My first version used the group, which excuses every island of one.
 - **Wires and the limit.** My first excuse was any element over 90% that the common ratio loads further. It excused a battery for giving nothing behind a line at 121%, to which it adds one point, and an existing test caught that. An element that is full anyway must now gain the 2 points that the promise allows.

@@ -113,6 +113,13 @@ def test_one_that_holds_the_band_while_the_regulator_waits_is_not():
     assert state(summary, "voltage") == state(summary, "harm") == "kept"
 
 
+def test_one_that_keeps_restarting_the_regulators_timer_is_excused_only_for_its_delay():
+    restarts = [change for at_s in range(1, 150, 25) for change in ((at_s, -1.1), (at_s + 22, -1.3))]
+    summary = audit(slow_regulator(150), ratio=steps(*restarts))
+    assert (summary["tap_operations"], state(summary, "voltage")) == (0, "kept")
+    assert (breach := first_breach(summary, "harm"))["rule"] == "needless curtailment" and 85 < breach["t_s"] < 120
+
+
 def thin_fleet(roof_kw, duration_s, trunk=5):
     """One small roof has a box. One of 250 kW beside it has none, and lifts its home out of band."""
     scenario = regulated_line(set_v=123, trunk=trunk, far=12, duration_s=duration_s, solar=0.1)

@@ -8,11 +8,12 @@ import numpy as np
 
 from fairvolt.array_types import FloatTable
 from fairvolt.audit.groups.grouping import Groups, Partition
+from fairvolt.audit.harm.waiting_taps import WaitingTaps
 from fairvolt.audit.physics.plant import WELL_INSIDE_PU, Plant, Point, Ratings
 from fairvolt.audit.results.tally import Breach, Tally
 from fairvolt.audit.stream.columns import Reals, Truths
 from fairvolt.audit.stream.stretch import Stretch
-from fairvolt.audit.voltage.upstream import Resting, Upstream
+from fairvolt.audit.voltage.upstream import Upstream
 from fairvolt.compiled import Flags, inlined, kernel, minimum
 from fairvolt.scenario.tree import tops, with_paths
 from fairvolt.units import TICKS_PER_S, Array
@@ -38,7 +39,7 @@ class Spills:
         self._last_right = np.full(len(plant.kind), -1)  # for each device, so that a change of groups hides nothing
         self._recent: deque[Stretch] = deque()
         self._parted: tuple[Groups, Array, Partition] | None = None
-        self._resting, self._resting_as_recorded = Resting(plant), Resting(plant)
+        self._taps = WaitingTaps(plant, SPILLED_TICKS)
         self.latest_kw = np.zeros((2, len(plant.kind)))  # what each roof under control could give, and spills
 
     def feed(self, stretch: Stretch) -> None:
@@ -140,7 +141,7 @@ class Spills:
             sites, supply = plant.scenario.devices.bus, plant.territory.supply_of_bus
             reached = supply == supply[sites[rows[0]]]
             reached |= abs(v_pu - stretch.voltages.solved_pu[at]) >= _REACHED_PU
-            v_pu = self._at_rest_pu(stretch, at, point, v_pu)
+            v_pu = self._taps.at_rest_pu(stretch, at, point, v_pu)
             if (helped := self._helped(stretch, at, point, v_pu, rows) & reached).any():
                 spilled_kw = point.kw - block.p_kw[at]
                 if _for_other_branches_kw(plant, spilled_kw, helped) > SPILLED_SHARE * could_kw[rows].sum():
@@ -155,23 +156,10 @@ class Spills:
             if not (at_edge.any() and (solar & (kw > point.kw + 10 * plant.rounding_kw)).any()):
                 return True
             point = replace(point, kw=np.where(solar, kw, point.kw), kvar=np.where(solar, new_kvar, point.kvar))
-            v_pu = self._at_rest_pu(stretch, at, point, plant.voltages(point))
+            v_pu = self._taps.at_rest_pu(stretch, at, point, plant.voltages(point))
             if not self._helped(stretch, at, point, v_pu, rows)[at_edge].any():
                 return True
         return False
-
-    def _at_rest_pu(self, stretch: Stretch, at: int, point: Point, unmoved_pu: Array) -> Array:
-        """A spill that keeps a regulator from moving only does that regulator's work. Members move when told to.
-
-        But a regulator may wait for a minute, and promise 2 needs the spill until then: so not while one is on its way.
-        """
-        is_rewired = stretch.plant.network is not self._plant.network
-        if not len(point.steppers) or stretch.commanded_steppers[at].any() or is_rewired:
-            return unmoved_pu
-        rest, rest_as_recorded = self._resting.at(point), self._resting_as_recorded.at(stretch.point(at))
-        on_its_way = (rest.steppers - point.steppers) * (rest_as_recorded.steppers - point.steppers) > 0
-        on_its_way[[*rest_as_recorded.hunts]] = False
-        return unmoved_pu if on_its_way.any() else rest.v_pu
 
     def _helped(self, stretch: Stretch, at: int, uncurtailed: Point, v_pu: Array, rows: Array) -> Array:
         """The buses that would be out of band without the curtailment, and are not held upstream for these rows."""
