@@ -5,16 +5,48 @@ from contextlib import suppress
 
 from fairvolt.errors import InputError
 from fairvolt.operator import key_commands
-from fairvolt.operator.commands import harmless, sending
+from fairvolt.operator.commands import check_timeout, cluster_folder, harmless, sending
 
 _REPEAT = "  Repeat this once they answer, or revoke those that are gone for good."
 
 
 def configure(parser: argparse.ArgumentParser) -> None:
     key_commands.add_options(parser, waits=True)
+    # Off because every machine must answer, and all who use the API then need new files. Use it if that key may have
+    # leaked. journal/decisions/replaced-operator-key.md
+    parser.add_argument("--replace-operator-key", action="store_true", help="also make a new operator-key")
 
 
 def main(args: argparse.Namespace) -> int:
+    return _replace_operator_key(args) if args.replace_operator_key else _rotate(args)
+
+
+def _replace_operator_key(args: argparse.Namespace) -> int:
+    from fairvolt.keys.store import AUTHORITY, LINEAGE
+    from fairvolt.operator.replacing_key import appoint_next_key, retire_former_key
+    from fairvolt.wire.folder import PRIVATE_KEY, PUBLIC_KEY
+
+    check_timeout(args)
+    folder = cluster_folder(args)
+    with key_commands.keeper(args) as keeper:
+        if keeper.why_outdated:
+            raise InputError(f"{args.cluster}: {keeper.why_outdated}")
+        unaware = appoint_next_key(folder, key_path := args.key or folder.path / PRIVATE_KEY, keeper)
+    if not (code := key_commands.NOT_DONE if unaware else _rotate(args)):
+        with key_commands.keeper(args) as keeper, sending("Repeat it"):
+            unaware = retire_former_key(folder, keeper)
+    if unaware:
+        print(f"No answer, or a release that cannot change that key: {key_commands.listed(args, unaware)}\n{_REPEAT}")
+    if code or unaware:
+        print(f"not replaced: the earlier {PRIVATE_KEY} still counts. Repeat this with --replace-operator-key")
+        return key_commands.NOT_DONE
+    print(harmless(f"replaced: {key_path} is new, and no machine takes the earlier one. Back it up."))
+    print(f"  With their new tokens, give all who use the API {AUTHORITY}, {PUBLIC_KEY} and {LINEAGE}.")
+    print("  Earlier orders stay in force: check them with `fairvolt orders`.")
+    return 0
+
+
+def _rotate(args: argparse.Namespace) -> int:
     from fairvolt.operator.keeping_keys import TooFewAnswer
 
     deadline_s = key_commands.deadline_s(args)

@@ -20,7 +20,6 @@ from fairvolt.errors import CutShort, InputError
 from fairvolt.grid.motion import limits_digest
 from fairvolt.host.access import persons_access
 from fairvolt.host.api_client import call
-from fairvolt.keys.authority import Authority
 from fairvolt.operator.client import Client, insist
 from fairvolt.operator.handover import Handover
 from fairvolt.operator.keeping_keys import KeyKeeper
@@ -147,7 +146,7 @@ def prepare_again(new: Scenario, earlier: Edition, addresses: Addresses) -> Clus
             last_edition.keep(folder.path)
         if added:
             with folder.keys.locked():
-                KeyKeeper(folder, Authority(folder.operator_key()))  # it learns of rotations from other copies
+                KeyKeeper(folder, folder.authority())  # it learns of rotations from other copies
         for machine in folder.machines():
             if machine.role == "host" and machine.place in added:  # one that was drained has missed rotations
                 folder.keys.credential_path(machine).unlink(missing_ok=True)

@@ -27,8 +27,11 @@ def persons_access(folder: ClusterFolder, addresses: Addresses, token_path: Path
 
 
 def machines_access(folder: ClusterFolder, addresses: Addresses, keyring: Keyring) -> Access:
-    certificate, finder = folder.keys.authority_certificate(), _finder(folder, addresses)
-    return Access(certificate, finder, lambda: keyring.revocations, lambda: keyring.credential.api)
+    def certificates() -> bytes:
+        return lineage.certificates if (lineage := keyring.credential.lineage) else first
+
+    first, finder = folder.keys.authority_certificate(), _finder(folder, addresses)
+    return Access(certificates, finder, lambda: keyring.revocations, lambda: keyring.credential.api)
 
 
 def _finder(folder: ClusterFolder, addresses: Addresses) -> Callable[[Address], Machine]:

@@ -42,14 +42,16 @@ class Access:
 
     def __init__(
         self,
-        authority_certificate: bytes,
+        authority_certificate: bytes | Callable[[], bytes],
         machine_at: Callable[[Address], Machine],
         revocations: Callable[[], Revocations],
         token: Callable[[], Secret],
     ) -> None:
         self.revocations, self.token = revocations, token
         self.runs_on: dict[Machine, str] = {}  # by the latest answer of each
-        self._tls, self._machine_at = client_context(authority_certificate), machine_at
+        self._certificates = authority_certificate if callable(authority_certificate) else lambda: authority_certificate
+        self._tls, self._machine_at = lru_cache(1)(client_context), machine_at
+        self._tls(self._certificates())  # once, and not by each of many threads
         self._idle: list[tuple[float, Address, _Line]] = []  # the longest idle first
         self._lock = threading.Lock()
         weakref.finalize(self, _close_all, self._idle)
@@ -84,7 +86,7 @@ class Access:
     def _new_line(self, address: Address, timeout_s: float) -> _Line:
         machine, connection = self._machine_at(address), http.client.HTTPConnection(*address, timeout=timeout_s)
         connection.connect()
-        connection.sock = self._tls.wrap_socket(connection.sock, server_hostname=machine.name)
+        connection.sock = self._tls(self._certificates()).wrap_socket(connection.sock, server_hostname=machine.name)
         holder, serial = holder_and_serial(connection.sock)
         # Another machine's certificate may have that name as its address.
         return _Line(connection, machine, serial if holder == machine.number else 0)

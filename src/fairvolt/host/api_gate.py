@@ -18,12 +18,13 @@ from fairvolt.host.api_messages import (
 )
 from fairvolt.host.api_verbs import why_out_of_scope
 from fairvolt.host.order_desk import parse_orders
-from fairvolt.keys.badge import Badge, Right, bearer_of
+from fairvolt.keys.badge import Right, bearer_of
 from fairvolt.keys.credential import credential_in
 from fairvolt.keys.frame_key import signed_frame_key
 from fairvolt.keys.keyring import Keyring
+from fairvolt.keys.lineage import lineage_in
 from fairvolt.keys.revocations import signed_list
-from fairvolt.keys.signer import author_of
+from fairvolt.keys.signer import author_of, is_authorized
 from fairvolt.serving import HttpRequest
 
 _NO_TOKEN = "send the cluster's token as `Authorization: Bearer TOKEN`"
@@ -48,7 +49,7 @@ def judge(request: HttpRequest, keys: Keyring, zone_of: Callable[[str], int | No
         return Entry(None, HTTPStatus.FORBIDDEN, "use https, and change any token that you sent without it")
     own = keys.credential
     try:
-        badge = bearer_of(request.token, own.authority, own.name, keys.serials | {keys.revocations.least(own.number)})
+        badge = bearer_of(request.token, own.trusted, own.name, keys.serials | {keys.revocations.least(own.number)})
     except ValueError:
         return Entry(None, HTTPStatus.UNAUTHORIZED, _NO_TOKEN)
     if keys.revocations.voids(badge):
@@ -60,7 +61,10 @@ def judge(request: HttpRequest, keys: Keyring, zone_of: Callable[[str], int | No
     if badge.scope and not only_reads and (why := why_out_of_scope(request, badge.scope, zone_of)):
         return Entry(badge.name, HTTPStatus.FORBIDDEN, f"the key of {badge.name} {why}")
     # Only here: an order that a machine has taken stays in force, whatever becomes of its author.
-    if void := next(filter(keys.revocations.voids, authors := _authors(request)), None):
+    authors = [*filter(None, map(author_of, orders := _orders_in(request)))]
+    if own.lineage and not all(is_authorized(order, own.trusted) for order in orders):
+        return Entry(badge.name, HTTPStatus.FORBIDDEN, "the order is not signed under the present operator-key")
+    if void := next(filter(keys.revocations.voids, authors), None):
         return Entry(badge.name, HTTPStatus.FORBIDDEN, f"the key of {void.name} was revoked or rotated out")
     if not (only_reads or keys.has_caught_up or (request.path in _NEVER_HELD_UP and not authors)):
         return Entry(badge.name, HTTPStatus.SERVICE_UNAVAILABLE, _NOT_CAUGHT_UP)
@@ -70,13 +74,15 @@ def judge(request: HttpRequest, keys: Keyring, zone_of: Callable[[str], int | No
 def answer_keys(keyring: Keyring, message: dict[str, Any] | None) -> dict[str, Any]:
     """It never waits: the operator asks again until `saved_revocations` and `saved_serial` will do."""
     own, message = keyring.credential, message or {}
-    refuse_unknown_fields(message, {"credential", "revocations", "frame_key"})
+    refuse_unknown_fields(message, {"credential", "revocations", "frame_key", "lineage"})
     try:
         offered = credential_in(message["credential"]) if "credential" in message else own
         if "revocations" in message:
-            offered = offered._replace(revocations=signed_list(bytes.fromhex(message["revocations"]), own.authority))
+            offered = offered._replace(revocations=signed_list(bytes.fromhex(message["revocations"]), own.trusted))
         if "frame_key" in message:
-            offered = offered._replace(frame_key=signed_frame_key(bytes.fromhex(message["frame_key"]), own.authority))
+            offered = offered._replace(frame_key=signed_frame_key(bytes.fromhex(message["frame_key"]), own.trusted))
+        if "lineage" in message:
+            offered = offered._replace(lineage=lineage_in(message["lineage"]))
         keyring.take(offered)
     except (ValueError, TypeError, AttributeError):
         raise InputError("these keys are damaged, or for another machine") from None
@@ -87,6 +93,7 @@ def answer_keys(keyring: Keyring, message: dict[str, Any] | None) -> dict[str, A
         "rivals_before": [each.encode().hex() for each in own.rivals],
         "saved_revocations": saved.revocations.version,
         "saved_serial": saved.serial,
+        "saved_lineage": saved.lineage.stage if saved.lineage else 0,
         "peers": [*keyring.peers],
     }
 
@@ -100,12 +107,11 @@ def revocations_told(answer: dict[str, Any], authority: bytes) -> list[Fact]:
         raise ValueError from error
 
 
-def _authors(request: HttpRequest) -> list[Badge]:
-    """The people who have signed its orders."""
+def _orders_in(request: HttpRequest) -> tuple[Fact, ...]:
     with suppress(InputError):
         if request.path == ORDERS_PATH and request.body:
-            return [*filter(None, map(author_of, parse_orders(request.json_object()).facts))]
-    return []
+            return parse_orders(request.json_object()).facts
+    return ()
 
 
 def _asks_for_orders(request: HttpRequest) -> bool:

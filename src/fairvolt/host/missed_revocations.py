@@ -27,7 +27,7 @@ def asking_for_revocations(folder: ClusterFolder, keyring: Keyring) -> Iterator[
         for number, address in itertools.cycle(hosts.items()):
             try:
                 _, answer = call(address, access, KEYS_PATH, None, _TIMEOUT_S)
-                for signed in revocations_told(answer, keyring.credential.authority):
+                for signed in revocations_told(answer, keyring.credential.trusted):
                     keyring.take_revocations(signed)
                 keyring.consulted.add(number)
             except ValueError:

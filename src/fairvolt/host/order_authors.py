@@ -14,7 +14,9 @@ class OrderAuthors:
         self._node, self._keyring = node, keyring
 
     def is_authorized(self, fact: Fact) -> bool:
-        return is_authorized(fact, self._node.orders.public_key) and self._reaches_member(fact)
+        lineage = self._keyring.credential.lineage
+        authorities = b"".join(lineage.keys) if lineage else self._node.orders.public_key
+        return is_authorized(fact, authorities) and self._reaches_member(fact)
 
     def _reaches_member(self, fact: Fact) -> bool:
         """A device obeys its opt-out whichever zone that names, so a key for another zone must not give one."""

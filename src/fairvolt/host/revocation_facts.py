@@ -37,12 +37,13 @@ class RevocationFacts:
             return False
         if fact.kind != FactKind.REVOCATIONS:
             return self._admits_others(fact)
-        if fact != self._keyring.credential.revocations:
+        if fact != (own := self._keyring.credential).revocations:
             data = fact.value if fact.subject else fact.encode()
             try:
-                self._keyring.take_revocations(signed := signed_list(data, self._keyring.credential.authority))
+                signed = signed_list(data, b"".join(own.authorities) if fact.subject else own.trusted)
             except ValueError:
                 return False
+            self._keyring.take_revocations(signed)  # it passes over a retired key's, which neighbors may still hold
             return fact in (signed, _wrapped(signed))
         return True
 

@@ -2,12 +2,14 @@
 
 import datetime
 import ipaddress
+from functools import cached_property
 
 from cryptography import x509
 from cryptography.hazmat.primitives.asymmetric.ed25519 import Ed25519PrivateKey, Ed25519PublicKey
 from cryptography.hazmat.primitives.asymmetric.x25519 import X25519PrivateKey
 from cryptography.hazmat.primitives.hashes import SHA256
 from cryptography.hazmat.primitives.kdf.hkdf import HKDF
+from cryptography.hazmat.primitives.keywrap import aes_key_unwrap, aes_key_wrap
 from cryptography.hazmat.primitives.serialization import Encoding
 
 from fairvolt.control.facts.fact import Fact
@@ -15,6 +17,7 @@ from fairvolt.control.orders.signatures import KEY_BYTES, public_key_of, signed
 from fairvolt.keys.badge import Badge, Right, Secret, person
 from fairvolt.keys.credential import RECORD_KEY_BYTES, Credential
 from fairvolt.keys.frame_key import FRAME_KEY_BYTES, FrameKey
+from fairvolt.keys.lineage import Generation, Lineage
 from fairvolt.keys.machine import Machine
 from fairvolt.keys.revocations import Revocations
 from fairvolt.keys.scope import Scope
@@ -23,19 +26,32 @@ from fairvolt.keys.tls import ANY_MACHINE, certificate_number
 # Nothing expires: a box may boot with no clock, and a fleet must outlast an operator who forgets to renew.
 _VALID = datetime.datetime(1950, 1, 1), datetime.datetime(9999, 12, 31, 23, 59, 59)
 _ISSUER = x509.Name([x509.NameAttribute(x509.NameOID.COMMON_NAME, "fairvolt operator")])
+_WRAPPING = b"wraps the first key"
 
 
 class Authority:
-    def __init__(self, operator_key: bytes) -> None:
-        self.public_key = public_key_of(operator_key)
+    def __init__(self, operator_key: bytes, lineage: Lineage | None = None) -> None:
+        self.public_key, self.lineage = public_key_of(operator_key), lineage
+        self.trusted = lineage.trusted if lineage else self.public_key
         self._key, self._signer = operator_key, Ed25519PrivateKey.from_private_bytes(operator_key)
 
-    def certificate(self) -> bytes:
-        """Its own, as PEM."""
+    def appointing(self, next_key: bytes) -> Lineage:
+        earlier = self.lineage.generations if self.lineage else (Generation(self.certificate(Encoding.DER)),)
+        first_key = aes_key_wrap(_derived(next_key, _WRAPPING), self._first_key)
+        bare = Generation(Authority(next_key).certificate(Encoding.DER), first_key)
+        return Lineage((*earlier, bare._replace(signature=self._signer.sign(Lineage((*earlier, bare)).appointment))))
+
+    def retiring(self) -> Lineage:
+        """The keys before this one."""
+        assert self.lineage and self.lineage.keys[-1] == self.public_key
+        return self.lineage._replace(retirement=self._signer.sign(self.lineage.farewell))
+
+    def certificate(self, encoding: Encoding = Encoding.PEM) -> bytes:
+        """Its own."""
         own = self._signer.public_key()
         usage = x509.KeyUsage(False, False, False, False, False, True, False, False, False)  # only to sign certificates
         draft = _draft(_ISSUER, own, 1).add_extension(x509.BasicConstraints(ca=True, path_length=0), critical=True)
-        return draft.add_extension(usage, critical=True).sign(self._signer, None).public_bytes(Encoding.PEM)
+        return draft.add_extension(usage, critical=True).sign(self._signer, None).public_bytes(encoding)
 
     def token(self, name: str, right: Right, serial: int, scope: Scope | None = None) -> Secret:
         return self._secret(person(name), serial, right, name, scope)
@@ -50,30 +66,37 @@ class Authority:
             self._certificate_of(machine, api.badge),
             self.signed(revocations),
             self.frame_key(revocations) if machine.is_box else None,
-            record_key=self._derived(b"records %d" % machine.number)[:RECORD_KEY_BYTES] * machine.is_box,
+            record_key=_derived(self._first_key, b"records %d" % machine.number)[:RECORD_KEY_BYTES] * machine.is_box,
+            lineage=self.lineage,
         )
 
     def at_its_address(self, credential: Credential, machine: Machine) -> Credential:
+        if credential.authority != self.public_key:  # a revoked machine's, from a key that has been replaced
+            return credential
         return credential._replace(certificate=self._certificate_of(machine, credential.api.badge))
 
     def signed(self, revocations: Revocations) -> Fact:
         return signed(revocations.fact(), self._key)
 
     def frame_key(self, revocations: Revocations) -> FrameKey:
-        bare = FrameKey(revocations.version, self._derived(b"frames " + revocations.fact().encode())[:FRAME_KEY_BYTES])
+        bare = FrameKey(
+            revocations.version, _derived(self._key, b"frames " + revocations.fact().encode())[:FRAME_KEY_BYTES]
+        )
         return bare._replace(signature=self._signer.sign(bare.statement))
 
     def _secret(self, holder: int, serial: int, right: Right, name: str = "", scope: Scope | None = None) -> Secret:
         # Badges are public, so a key must fit none that allows more.
         scoped = f" {scope.encode().hex()}" if scope else ""
-        key = self._derived(f"secret {holder} {serial} {right.value} {name}{scoped}".encode())
+        key = _derived(self._key, f"secret {holder} {serial} {right.value} {name}{scoped}".encode())
         kind = X25519PrivateKey if right == Right.LINK else Ed25519PrivateKey
         public_key = kind.from_private_bytes(key).public_key().public_bytes_raw()
         bare = Badge(holder, serial, right.value, public_key, name, scope=scope)
         return Secret(bare._replace(signature=self._signer.sign(bare.statement)), key)
 
-    def _derived(self, purpose: bytes) -> bytes:
-        return HKDF(SHA256(), KEY_BYTES, None, purpose).derive(self._key)
+    @cached_property
+    def _first_key(self) -> bytes:
+        own = self.lineage and self.lineage.generations[self.lineage.keys.index(self.public_key)]
+        return aes_key_unwrap(_derived(self._key, _WRAPPING), own.first_key) if own and own.first_key else self._key
 
     def _certificate_of(self, machine: Machine, badge: Badge) -> bytes:
         subject = x509.Name([x509.NameAttribute(x509.NameOID.COMMON_NAME, machine.name)])
@@ -82,6 +105,10 @@ class Authority:
         issuer = x509.AuthorityKeyIdentifier.from_issuer_public_key(self._signer.public_key())
         draft = draft.add_extension(names, critical=False).add_extension(issuer, critical=False)
         return draft.sign(self._signer, None).public_bytes(Encoding.DER)
+
+
+def _derived(key: bytes, purpose: bytes) -> bytes:
+    return HKDF(SHA256(), KEY_BYTES, None, purpose).derive(key)
 
 
 def _draft(subject: x509.Name, key: Ed25519PublicKey, number: int) -> x509.CertificateBuilder:

@@ -89,9 +89,13 @@ class Keyring:
 
     def _save(self, path: Path, credential: Credential) -> None:
         write_whole(path, f"{credential.text()}\n".encode(), secret=True)
-        if self._source and credential.serial > self.saved.serial:
+        if self._source and _standing(credential) > _standing(self.saved):
             try:  # so that it also outlasts the loss of its data
-                if (there := read_credential(self._source)).serial < credential.serial:
+                if _standing(there := read_credential(self._source)) < _standing(credential):
                     write_credential(self._source, there.merged(credential))
             except (OSError, ValueError, InputError) as error:
                 log("credential_not_copied", level="warning", problem=str(error))
+
+
+def _standing(credential: Credential) -> tuple[int, int]:
+    return credential.lineage.stage if credential.lineage else 0, credential.serial

@@ -9,6 +9,7 @@ from cryptography.hazmat.primitives.asymmetric.x25519 import X25519PrivateKey, X
 from cryptography.hazmat.primitives.hashes import SHA256
 from cryptography.hazmat.primitives.kdf.hkdf import HKDF
 
+from fairvolt.control.orders.signatures import is_signature
 from fairvolt.keys.badge import Badge, Right, signed_badge
 from fairvolt.keys.credential import Credential
 from fairvolt.keys.keyring import Keyring
@@ -38,7 +39,7 @@ class Links(Generic[Link]):
 
     def meet(self, data: bytes, number: int, heard_s: float) -> bool:
         """Whether this badge gives a new link to that peer, last heard then. Raises ValueError if it is no good."""
-        badge = signed_badge(data, self.credential.authority)
+        badge = signed_badge(data, self.credential.trusted)
         if (badge.holder, badge.right) != (number, Right.LINK):
             raise ValueError("the badge is another's")
         if self._keyring.revocations.voids(badge):
@@ -67,7 +68,7 @@ class Links(Generic[Link]):
         for number, badges in [*self._badges.items()]:
             if is_settled:
                 del badges[1:]
-            if voids(badges[0]):
+            if voids(badges[0]) or not is_signature(badges[0].signature, badges[0].statement, self.credential.trusted):
                 del self._badges[number], self.of[number]
             elif is_renewed:
                 self._agree(number)

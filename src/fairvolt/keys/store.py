@@ -15,6 +15,7 @@ from fairvolt.files import staying_listed
 from fairvolt.keys.badge import Right, Secret, person, secret_in
 from fairvolt.keys.credential import Credential
 from fairvolt.keys.credential_file import read_credential, text_in, write_credential, write_secret
+from fairvolt.keys.lineage import Lineage, lineage_in
 from fairvolt.keys.machine import Machine
 from fairvolt.keys.revocations import Revocations, revocations_in, signed_list
 from fairvolt.saving import write_whole
@@ -23,6 +24,7 @@ if TYPE_CHECKING:
     from fairvolt.keys.authority import Authority
 
 AUTHORITY, REVOCATIONS, CREDENTIALS, TOKENS = "authority.pem", "revocations", "credentials", "tokens"
+LINEAGE = "operator-keys.pub"  # once the key is being replaced. It then goes before `AUTHORITY`
 SHARED_KEY = "key"  # of an earlier release
 ON_A_SHARED_KEY = (
     "is from before 0.2.0, when all machines shared one key. Give each its own, which keeps every change: "
@@ -54,7 +56,7 @@ class KeyStore:
     def credential(self, machine: Machine) -> Credential:
         if (credential := read_credential(path := self.credential_path(machine))).name != machine.name:
             raise InputError(f"{path}: holds the credential of {credential.name}")
-        if not machine.is_box and credential.authority not in self.authority_certificate():
+        if not machine.is_box and not self._is_of_this_cluster(credential):
             raise InputError(f"{path}: is of another cluster than {self.authority_path}")
         return credential
 
@@ -94,8 +96,23 @@ class KeyStore:
             return revocations.voids(badge) and not revocations.has_renewed(machine.number, badge.serial)
         return revocations.names(machine.number) and not revocations.is_reissued(machine.number)
 
+    def lineage(self) -> Lineage | None:
+        if not (path := self.path / LINEAGE).exists():
+            return None
+        try:
+            return lineage_in(text_in(path))
+        except ValueError:
+            raise InputError(f"{path}: is damaged; copy it again from the folder that replaced the key") from None
+
+    def write_lineage(self, lineage: Lineage) -> None:
+        with staying_listed(self.path, path := self.path / LINEAGE):
+            write_whole(path, f"{lineage.text()}\n".encode())
+
     def authority_certificate(self) -> bytes:
+        """Two, while one key replaces another."""
         self.require_own_keys()
+        if lineage := self.lineage():
+            return lineage.certificates
         try:
             return ssl.PEM_cert_to_DER_cert(text_in(self.authority_path))
         except ValueError:
@@ -104,6 +121,8 @@ class KeyStore:
     def authority_key(self) -> bytes:
         from cryptography import x509  # hosts have no use for it
 
+        if lineage := self.lineage():
+            return lineage.trusted
         certificate = self.authority_certificate()
         try:
             key = x509.load_der_x509_certificate(certificate).public_key()
@@ -125,16 +144,21 @@ class KeyStore:
 
     def issue_tokens(self, authority: "Authority") -> None:
         """Last, since its certificate ends a shared key."""
-        revocations = self.revocations(authority.public_key)
+        revocations = self.revocations(authority.trusted)
         for name, (_, right) in USUAL_TOKENS.items():
             self.write_token(authority.token(name, right, revocations.serial_to_issue(person(name))))
         write_whole(self.authority_path, authority.certificate())
 
     def issue_credentials(self, authority: "Authority", machines: Iterable[Machine]) -> None:
         """Those of revoked machines are void."""
-        revocations = self.revocations(authority.public_key)
+        revocations = self.revocations(authority.trusted)
         for machine in machines:
             self.write_credential(machine, authority.credential(machine, revocations.least_of_machines, revocations))
+
+    def _is_of_this_cluster(self, credential: Credential) -> bool:
+        """Either may be from before the operator's key was replaced."""
+        known = b"".join(lineage.keys) if (lineage := self.lineage()) else self.authority_certificate()
+        return any(key in known for key in credential.authorities)
 
 
 def token_in(path: Path, authority: bytes) -> Secret:

@@ -61,8 +61,8 @@ class Client:
 
     @property
     def operator_keys(self) -> list[bytes]:
-        """Public ones, under which orders may be in force."""
-        return [self._cluster.public_key()]
+        """Public ones, under which orders may be in force. The latest is last."""
+        return lineage.keys if (lineage := self._cluster.keys.lineage()) else [self._cluster.public_key()]
 
     @property
     def revocations(self) -> Revocations:

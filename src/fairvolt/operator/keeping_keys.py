@@ -13,6 +13,7 @@ from fairvolt.host.api_client import IS_VOID, Access
 from fairvolt.keys.authority import Authority
 from fairvolt.keys.badge import FIRST_PERSON, Badge, Right, person
 from fairvolt.keys.credential import Credential
+from fairvolt.keys.lineage import Lineage
 from fairvolt.keys.machine import Machine
 from fairvolt.keys.revocations import (
     FIRST_SERIAL,
@@ -74,8 +75,8 @@ class KeyKeeper:
 
     def __init__(self, folder: ClusterFolder, authority: Authority, shunned: Collection[int] = ()) -> None:
         """Machines with the `shunned` numbers are not asked, so that a thief cannot hold up a revocation."""
-        self.store, self._authority, self.machines = folder.keys, authority, folder.machines()
-        self.revocations = self.store.revocations(authority.public_key)
+        self.store, self.authority, self.machines = folder.keys, authority, folder.machines()
+        self.revocations = self.store.revocations(authority.trusted)
         token = authority.token(OPERATOR_KEY, Right.CHANGE, _LAST_SERIAL)
         at = {machine.address: machine for machine in self.machines}
         self._access = Access(
@@ -145,11 +146,11 @@ class KeyKeeper:
 
     def lacks_revocations(self, machine: Machine) -> bool:
         """Of one that answered. A rotation that was cut short leaves a later version that voids no more."""
-        theirs = lists_in(self.states[machine], self._authority.public_key)
+        theirs = lists_in(self.states[machine], self.authority.trusted)
         return not (theirs and reduce(Revocations.merged, theirs).covers(self.revocations))
 
     def token(self, name: str) -> Badge:
-        return token_in(self.store.token_path(name), self._authority.public_key).badge
+        return token_in(self.store.token_path(name), self.authority.trusted).badge
 
     def revoke(self, holders: Collection[int]) -> None:
         """In the folder; see `spread`."""
@@ -174,7 +175,7 @@ class KeyKeeper:
         if len(silent) >= max(_disks_needed(len(current) - 1), len(current) / 2):
             raise TooFewAnswer(silent)
         self._keep(handed := before.handing_out(serial))
-        renewed = self._hand_over({each: self._authority.credential(each, serial, handed) for each in current})
+        renewed = self._hand_over({each: self.authority.credential(each, serial, handed) for each in current})
         behind = [machine for machine in current if machine not in renewed]
         later = replace(self.revocations.advanced(), least_of_people=serial)
         # One that another folder's rotation has renewed meanwhile would read as revoked.
@@ -195,7 +196,7 @@ class KeyKeeper:
         for name in self.store.token_names():
             with suppress(InputError):
                 if not before.voids(badge := self.token(name)):
-                    self.store.write_token(self._authority.token(badge.name, Right(badge.right), serial, badge.scope))
+                    self.store.write_token(self.authority.token(badge.name, Right(badge.right), serial, badge.scope))
         time.sleep(_ROUND_S)  # a command that runs meanwhile reads its token again
         self._write_credentials(current, serial, later)
         self._keep(later)
@@ -213,9 +214,7 @@ class KeyKeeper:
 
     def _write_credential(self, machine: Machine) -> Credential:
         serial = self.revocations.serial_to_issue(machine.number)
-        self.store.write_credential(
-            machine, credential := self._authority.credential(machine, serial, self.revocations)
-        )
+        self.store.write_credential(machine, credential := self.authority.credential(machine, serial, self.revocations))
         return credential
 
     def send(self, machine: Machine, credential: Credential) -> bool:
@@ -232,7 +231,7 @@ class KeyKeeper:
         if earlier and not self.revocations.voids(earlier) and _allows_more(earlier, scope):
             raise InputError(f"{name!r} has a key that allows more, and would go on counting; revoke that first")
         serial = self.revocations.serial_to_issue(person(name))
-        self.store.write_token(self._authority.token(name, right, serial, scope))
+        self.store.write_token(self.authority.token(name, right, serial, scope))
         if (
             name in USUAL_TOKENS
             and self.revocations.names(holder := person(name))
@@ -245,16 +244,25 @@ class KeyKeeper:
         current = self._current()
         needed = _disks_needed(len(current))
         while True:
-            sent = self.revocations
-            news = {"revocations": self._authority.signed(sent).encode().hex()}
-            if self.machines[0].is_box:
-                news["frame_key"] = self._authority.frame_key(sent).encode().hex()
+            news = self._news(sent := self.revocations)
             saved = self._until_saved(current, dict.fromkeys(current, news).__getitem__, "revocations", sent.version)
             missed = [machine for machine in current if machine not in saved]
             spread = Spread(len(saved), needed, missed, self._apart(missed, saved))
             if self.revocations == sent and (spread.is_acknowledged or time.monotonic() > deadline_s):
                 return spread
             time.sleep(_ROUND_S)
+
+    def tell_lineage(self, lineage: Lineage) -> list[Machine]:
+        """Returns the machines that have not saved it."""
+        current, news = self._current(), {"lineage": lineage.text(), **self._news(self.revocations)}
+        saved = self._until_saved(current, lambda _: news, "lineage", lineage.stage)
+        return [machine for machine in current if machine not in saved]
+
+    def _news(self, revocations: Revocations) -> Json:
+        news = {"revocations": self.authority.signed(revocations).encode().hex()}
+        if self.machines[0].is_box:
+            news["frame_key"] = self.authority.frame_key(revocations).encode().hex()
+        return news
 
     @property
     def why_outdated(self) -> str:
@@ -303,7 +311,7 @@ class KeyKeeper:
 
     def _learn(self, answers: Iterable[Json]) -> None:
         """Whatever another operator has revoked stays so."""
-        for theirs in (each for answer in answers for each in lists_in(answer, self._authority.public_key)):
+        for theirs in (each for answer in answers for each in lists_in(answer, self.authority.trusted)):
             merged = self.revocations.merged(theirs)
             is_rival = theirs.version == self.revocations.version and theirs != self.revocations
             if merged != self.revocations or is_rival:
@@ -327,11 +335,11 @@ class KeyKeeper:
             self._write_credentials([*{*current}.difference(in_doubt)], later.least_of_machines, later)
             for machine in in_doubt:
                 if self.store.credential_path(machine).exists():
-                    void = self._authority.credential(machine, _doubting_serial(later), later)
+                    void = self.authority.credential(machine, _doubting_serial(later), later)
                     self.store.write_credential(machine, void)
         for name, (_, right) in USUAL_TOKENS.items():
             if later.least_of_people > self.revocations.least(person(name)):
-                self.store.write_token(self._authority.token(name, right, later.least_of_people))
+                self.store.write_token(self.authority.token(name, right, later.least_of_people))
 
     def _shown_to_count(self, machines: list[Machine], later: Revocations) -> list[Machine]:
         """Where a rotation has dropped names, any other may have been revoked."""
@@ -346,9 +354,9 @@ class KeyKeeper:
         for machine in self.machines:
             has_file = self.store.credential_path(machine).exists()
             if has_file and machine in counts:
-                self.store.write_credential(machine, self._authority.credential(machine, serial, later))
+                self.store.write_credential(machine, self.authority.credential(machine, serial, later))
             elif not (has_file or machine in counts or machine.is_box):
-                self.store.write_credential(machine, self._authority.credential(machine, FIRST_SERIAL - 1, later))
+                self.store.write_credential(machine, self.authority.credential(machine, FIRST_SERIAL - 1, later))
 
     def _of_unknown_standing(self) -> list[Machine]:
         return [*filter(self.is_in_doubt, self.machines), *self.perhaps_replaced]
@@ -357,5 +365,5 @@ class KeyKeeper:
         return [machine for machine in self.machines if machine not in self.gone and not self.is_revoked(machine)]
 
     def _keep(self, revocations: Revocations) -> None:
-        self.store.write_revocations(self._authority, revocations)
+        self.store.write_revocations(self.authority, revocations)
         self.revocations = revocations

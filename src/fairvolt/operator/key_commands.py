@@ -34,11 +34,10 @@ def deadline_s(args: argparse.Namespace) -> float:
 
 @contextmanager
 def keeper(args: argparse.Namespace, shunned: Sequence[int] = ()) -> Iterator["KeyKeeper"]:
-    from fairvolt.keys.authority import Authority
     from fairvolt.operator.keeping_keys import KeyKeeper
 
     (folder := cluster_folder(args)).keys.require_own_keys()
-    authority = Authority(folder.operator_key(args.key))
+    authority = folder.authority(args.key)
     with folder.keys.locked():
         yield KeyKeeper(folder, authority, shunned)
 

@@ -3,7 +3,7 @@
 import statistics
 import time
 from collections import defaultdict
-from collections.abc import Mapping, Sequence
+from collections.abc import Callable, Mapping, Sequence
 from concurrent.futures import ThreadPoolExecutor
 from functools import partial
 from typing import NamedTuple
@@ -12,7 +12,6 @@ from fairvolt.control.facts.fact import Fact
 from fairvolt.control.orders.order import OrderKind, is_swept, order_in
 from fairvolt.host.api_messages import ORDERS_PATH
 from fairvolt.host.order_desk import fact_from_text
-from fairvolt.keys.revocations import Revocations
 from fairvolt.keys.signer import author_of, described_byline, is_authorized
 from fairvolt.operator.client import CONCURRENT_REQUESTS, Client, insist
 from fairvolt.operator.log import Json
@@ -45,15 +44,19 @@ def list_orders(client: Client, zones: Mapping[str, Zone], deadline_s: float) ->
             zones_on[host].append(name)
     with ThreadPoolExecutor(CONCURRENT_REQUESTS) as pool:
         answers = dict(zip(zones_on, pool.map(ask, zones_on), strict=True))
-    found = OrderList([], {})
+    found, operator_keys = OrderList([], {}), client.operator_keys
+
+    def is_void(signed: Fact) -> bool:
+        author = author_of(signed)
+        is_revoked = author and client.revocations.is_revoked_since(author.holder, author.serial)
+        return is_revoked or not is_authorized(signed, operator_keys[-1])
+
     for name, zone in zones.items():
         replies = [answers[host][name] for host in zone.hosts]
         if heard := [reply for reply in replies if "devices" in reply]:
             now_s = time.time() if client.has_agents else statistics.median_high(each["clock_s"] for each in heard)
-            held = _genuine(heard, client.operator_keys)
-            found.orders.extend(
-                {"zone": name, **each} for each in _described(held, heard, zone, now_s, client.revocations)
-            )
+            held = _genuine(heard, operator_keys)
+            found.orders.extend({"zone": name, **each} for each in _described(held, heard, zone, now_s, is_void))
         if zone.hosts and may_hide_an_order([state for reply in heard for state in reply["devices"]], zone.hosts):
             reasons = (reply["reason"] for reply in replies if "reason" in reply)
             found.unsure[name] = next(reasons, "its controllers are not running")
@@ -63,11 +66,13 @@ def list_orders(client: Client, zones: Mapping[str, Zone], deadline_s: float) ->
 def _genuine(heard: Sequence[Json], operator_keys: Sequence[bytes]) -> list[Fact]:
     """A stolen machine must not put words into anybody's mouth."""
     facts = sorted(map(fact_from_text, {text for reply in heard for text in reply["signed"]}))
-    held = {fact.key: fact for fact in facts if any(is_authorized(fact, key) for key in operator_keys)}
+    held = {fact.key: fact for fact in facts if is_authorized(fact, b"".join(operator_keys))}
     return [fact for fact in held.values() if not is_swept(held, fact)]
 
 
-def _described(held: list[Fact], heard: Sequence[Json], zone: Zone, now_s: float, revoked: Revocations) -> list[Json]:
+def _described(
+    held: list[Fact], heard: Sequence[Json], zone: Zone, now_s: float, is_void: Callable[[Fact], bool]
+) -> list[Json]:
     states = [state for reply in heard for state in reply["devices"]]
     names = {id_: name for name, id_ in zone.ids.items()} | {state["id"]: state["device"] for state in states}
     rows = []
@@ -80,7 +85,7 @@ def _described(held: list[Fact], heard: Sequence[Json], zone: Zone, now_s: float
         row["obeyed_by"] = sum(row["id"] in state["in_force"] for state in states)
         if order.kind == OrderKind.OPT_OUT:
             row["member"] = names.get(order.terms, f"device {order.terms}")
-        if not order.ended and (author := author_of(fact)) and revoked.is_revoked_since(author.holder, author.serial):
+        if not order.ended and is_void(fact):
             row["author_revoked"] = True
         rows.append((row.get("given_at", ""), order.given_s, row["id"], row))
     return [row for *_, row in sorted(rows, key=lambda each: each[:-1])]

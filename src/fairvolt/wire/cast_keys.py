@@ -127,7 +127,7 @@ class CastKeys:
         if own.number in grants:
             with suppress(InvalidUnwrap):
                 plain = aes_key_unwrap_with_padding(self._links.of[box].for_wrapping, grants[own.number])
-                self._keyring.take_frame_key(signed_frame_key(plain, own.authority))
+                self._keyring.take_frame_key(signed_frame_key(plain, own.trusted))
                 self.tend()
         self.owes_introduction |= own.number in wanted
         if box in self._neighbors and version > self._latest.version:

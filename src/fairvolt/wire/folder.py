@@ -9,7 +9,7 @@ from collections.abc import Iterator
 from contextlib import closing, contextmanager, suppress
 from dataclasses import replace
 from pathlib import Path
-from typing import Any
+from typing import TYPE_CHECKING, Any
 
 from fairvolt.control.orders import signatures
 from fairvolt.control.rules import stored_rule
@@ -22,6 +22,9 @@ from fairvolt.saving import write_whole
 from fairvolt.wire.addresses import Addresses, grid_number, read_addresses
 from fairvolt.wire.cells import Cells
 from fairvolt.wire.moves import Moves
+
+if TYPE_CHECKING:
+    from fairvolt.keys.authority import Authority
 
 FORMAT, EDITIONS_FORMAT = 1, 3  # a release that notes no edition's id must not run one that has it. In 2 none has
 CELLS_FORMAT = 4  # a release that knows no cells would count other quorums
@@ -159,13 +162,19 @@ class ClusterFolder:
 
     def public_key(self) -> bytes:
         """The operator's. Empty in the folder of an earlier release."""
-        return _key_in(self.path / PUBLIC_KEY, signatures.KEY_BYTES) if (self.path / PUBLIC_KEY).exists() else b""
+        return key_in(self.path / PUBLIC_KEY) if (self.path / PUBLIC_KEY).exists() else b""
 
     def operator_key(self, elsewhere: Path | None = None) -> bytes:
-        key = _key_in(path := elsewhere or self.path / PRIVATE_KEY, signatures.KEY_BYTES)
-        if self.public_key() not in (b"", signatures.public_key_of(key)):
+        key = key_in(path := elsewhere or self.path / PRIVATE_KEY)
+        expected = lineage.trusted if (lineage := self.keys.lineage()) else self.public_key()
+        if expected and signatures.public_key_of(key) not in expected:
             raise InputError(f"{path}: is not the key that goes with {self.path / PUBLIC_KEY}")
         return key
+
+    def authority(self, key_elsewhere: Path | None = None) -> "Authority":
+        from fairvolt.keys.authority import Authority  # hosts have no use for it
+
+        return Authority(self.operator_key(key_elsewhere), self.keys.lineage())
 
     def make_operator_key(self) -> None:
         """Unless it has one, whose private half may be kept elsewhere."""
@@ -176,22 +185,18 @@ class ClusterFolder:
 
     def make_secrets(self) -> None:
         """Those that its hosts and grid processes lack. With `operator-key`, certificates follow addresses."""
-        from fairvolt.keys.authority import Authority  # hosts have no use for it
-
         self.split_key()
         for machine in self.machines():
             with suppress(InputError):
                 own = self.keys.credential(machine)
-                if (moved := Authority(self.operator_key()).at_its_address(own, machine)) != own:
+                if (moved := self.authority().at_its_address(own, machine)) != own:
                     self.keys.write_credential(machine, moved)
 
     def split_key(self, operator_key: Path | None = None) -> None:
-        from fairvolt.keys.authority import Authority  # hosts have no use for it
-
         lacking = [machine for machine in self.machines() if not self.keys.credential_path(machine).exists()]
         if lacking or not self.keys.authority_path.exists():
             self.make_operator_key()
-            self.keys.issue_credentials(authority := Authority(self.operator_key(operator_key)), lacking)
+            self.keys.issue_credentials(authority := self.authority(operator_key), lacking)
             if not self.keys.authority_path.exists():
                 self.keys.issue_tokens(authority)
         (self.path / SHARED_KEY).unlink(missing_ok=True)
@@ -233,8 +238,8 @@ def _secret_in(path: Path) -> str:
         raise InputError(f"{path}: {error.strerror}") from error
 
 
-def _key_in(path: Path, size_bytes: int) -> bytes:
-    text = _secret_in(path)
+def key_in(path: Path) -> bytes:
+    text, size_bytes = _secret_in(path), signatures.KEY_BYTES
     try:
         key = bytes.fromhex(text)
     except ValueError:

@@ -92,7 +92,7 @@ class Seals:
     def meet(self, introduction: Datagram, heard_s: float, is_from_its_address: bool = False) -> bool:
         """As `Links.meet`."""
         badge, revocations = introduction.rows[:NAMELESS_BYTES], introduction.rows[NAMELESS_BYTES:]
-        self._keyring.take_revocations(signed := signed_list(revocations, self._links.credential.authority))
+        self._keyring.take_revocations(signed := signed_list(revocations, self._links.credential.trusted))
         if is_from_its_address:
             shown = self._shown.get(introduction.sender, set()) | {signed}
             self._shown[introduction.sender] = shown if signed in self._keyring.credential.lists else set()

@@ -1,5 +1,6 @@
 """Ed25519 signatures on facts. The library is loaded at the first, since most simulations never see one."""
 
+from contextlib import suppress
 from functools import lru_cache
 
 from fairvolt.control.facts.fact import Fact
@@ -26,12 +27,13 @@ def is_signed(fact: Fact, public_key: bytes) -> bool:
 
 
 @lru_cache(maxsize=4096)
-def is_signature(signature: bytes, text: bytes, public_key: bytes) -> bool:
+def is_signature(signature: bytes, text: bytes, public_keys: bytes) -> bool:
+    """By any of those keys, which follow each other."""
     from cryptography.exceptions import InvalidSignature
     from cryptography.hazmat.primitives.asymmetric.ed25519 import Ed25519PublicKey
 
-    try:
-        Ed25519PublicKey.from_public_bytes(public_key).verify(signature, text)
-    except InvalidSignature:
-        return False
-    return True
+    for at in reversed(range(0, len(public_keys), KEY_BYTES)):
+        with suppress(InvalidSignature):
+            Ed25519PublicKey.from_public_bytes(public_keys[at : at + KEY_BYTES]).verify(signature, text)
+            return True
+    return False

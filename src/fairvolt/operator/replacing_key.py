@@ -1,0 +1,44 @@
+"""Replaces the operator's key of a running fleet. Each step may be cut short, and repeated.
+
+All machines first learn of the new key, then get credentials under it, and only then stop trusting the old one.
+"""
+
+import secrets
+import ssl
+from pathlib import Path
+
+from fairvolt.control.orders.signatures import KEY_BYTES, public_key_of
+from fairvolt.errors import InputError
+from fairvolt.keys.credential_file import write_secret
+from fairvolt.keys.machine import Machine
+from fairvolt.operator.keeping_keys import KeyKeeper
+from fairvolt.saving import write_whole
+from fairvolt.wire.folder import PUBLIC_KEY, ClusterFolder, key_in
+
+
+def appoint_next_key(folder: ClusterFolder, key_path: Path, keeper: KeyKeeper) -> list[Machine]:
+    """Returns the machines that do not know of it yet. With none, it has taken the place of the key at that path."""
+    authority, next_path = keeper.authority, key_path.with_name(f"{key_path.name}.next")
+    lineage = authority.lineage
+    if not lineage or lineage.retirement:
+        write_secret(next_path, secrets.token_hex(KEY_BYTES))
+        folder.keys.write_lineage(lineage := authority.appointing(key_in(next_path)))
+    elif authority.public_key == lineage.keys[-1]:
+        return []
+    elif public_key_of(key_in(next_path)) != lineage.keys[-1]:
+        raise InputError(f"{next_path}: is not the key that this folder has appointed")
+    if not (unaware := keeper.tell_lineage(lineage)):
+        write_secret(key_path, key_in(next_path).hex())
+        next_path.unlink()
+    return unaware
+
+
+def retire_former_key(folder: ClusterFolder, keeper: KeyKeeper) -> list[Machine]:
+    """Once every machine has a credential under the keeper's key. Returns those that still trust the former."""
+    lineage = keeper.authority.retiring()
+    if not (unaware := keeper.tell_lineage(lineage)):
+        certificate = lineage.generations[-1].certificate
+        write_whole(folder.path / PUBLIC_KEY, f"{lineage.keys[-1].hex()}\n".encode())
+        write_whole(folder.keys.authority_path, ssl.DER_cert_to_PEM_cert(certificate).encode())
+        folder.keys.write_lineage(lineage)
+    return unaware
