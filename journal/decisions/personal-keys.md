@@ -12,7 +12,21 @@ A token already was a signing key with a badge, revocation and rotation. A perso
 | Badges travel with the revocations | The same race, and the list has room for one datagram. Not built |
 | **Each order carries its badge, and news leaves out one that the zone has seen** | An order is valid by itself, on any disk. A hearer puts the badge back by two bytes. If it cannot, digests differ and the answer is whole |
 
-A plain order is 88 bytes and one letter. A byline adds 8 bytes and its texts, and a badge about 115. So a person's first order in a zone takes three letters, and later ones two, with up to 68 bytes of name and reason.
+A plain order is 88 bytes and one letter. A byline adds 8 bytes and its texts, and a badge about 115. So a person's first order in a zone has three parts, and later ones two, with up to 68 bytes of name and reason.
+
+I had taken a second letter for harmless. It doubled the time of a pause, and broke the promise. `benchmarks/order_faults.py`, seeds 301 to 312, with every order padded to so many parts; the time until all that run are paused, as median and most:
+
+| | parts | links, s | runs with `order not obeyed` | `fsk150`, s |
+|---|---|---|---|---|
+| no byline | 1 | 8.7, 16.0 | 0 | 1.6, 1.9 |
+| a part every 0.2 s, as for other facts | 2 | 15.5, 16.0 | 4 | 3.7, 4.6 |
+| | 3 | 16.5, 16.9 | 11 | 6.2, 7.3 |
+| all parts in one tick | 2 | 11.7, 16.3 | 0 | 1.9, 3.1 |
+| | 3 | 14.2, 16.3 | 2 | 2.5, 4.3 |
+| **and their XOR as a spare** | 2 | 8.7, 15.7 | 0 | 1.6, 2.2 |
+| | 3 | 10.4, 15.7 | 0 | 2.2, 2.8 |
+
+A longer letter would be simpler, but no message of control may pass 99 bytes.
 
 The byline lies before the signature, with the time inverted, so of two who sign the same order the earlier wins wherever they meet. A repeat therefore needs no special case.
 Two bytes after the signature give the byline's length. They cannot be mistaken, since the last byte of an Ed25519 signature is under 128.

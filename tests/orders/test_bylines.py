@@ -149,7 +149,7 @@ def test_news_leaves_out_a_badge_that_the_zone_has_seen_and_an_answer_has_it():
     def letters(fact, is_news):
         teller.hold(fact)
         teller.tell([fact.key], is_news)
-        return [teller.next_letter() for _ in iter(lambda: teller.has_letters, False)]
+        return teller.next_letters()
 
     def heard(hearer, sent):
         return [fact for letter in sent for fact in hearer.facts_in(letter)]
@@ -159,7 +159,9 @@ def test_news_leaves_out_a_badge_that_the_zone_has_seen_and_an_answer_has_it():
     assert heard(old, whole := letters(first, True)) == [first]
     old.hold(first)
     assert heard(old, short := letters(second, True)) == [second]
-    assert (len(whole), len(short)) == (3, 2)
+    assert (len(whole), len(short)) == (4, 3)
+    for lost in range(4):
+        assert heard(Holder(3), whole[:lost] + whole[lost + 1 :]) == [first]
     assert not is_authorized(*heard(new, short), AUTHORITY.public_key)
     assert heard(new, letters(second, False)) == [second]
 

@@ -3,7 +3,6 @@
 from fairvolt.control.facts.fact import Fact, FactKind
 from fairvolt.control.facts.hearsay import Hearsay
 from fairvolt.control.node import Node
-from fairvolt.host.order_authors import OrderAuthors
 from fairvolt.keys.keyring import Keyring
 from fairvolt.keys.revocations import signed_list
 
@@ -12,7 +11,6 @@ class RevocationFacts:
     def __init__(self, node: Node, keyring: Keyring) -> None:
         self._node, self._keyring = node, keyring
         self._given: tuple[Fact, ...] = ()
-        node.orders.is_authorized = OrderAuthors(node, keyring).is_authorized
         self._admits_others, node.facts.admits = node.facts.admits, self._admits
         held = (fact for device in node.ids.tolist() for fact in node.facts.held_by(device).values())
         for fact in {fact for fact in held if fact.kind == FactKind.REVOCATIONS}:

@@ -298,8 +298,9 @@ class Facts:
             if not (holder := self._holders[device]).has_letters:
                 del self._sending[device]
             elif running[self._row(device)]:
-                self._mail.append(Mail(device, int(NOBODY), holder.next_letter()))
-                self._sending[device] = self._tick + _LETTER_GAP_TICKS
+                letters = holder.next_letters()
+                self._mail += [Mail(device, int(NOBODY), letter) for letter in letters]
+                self._sending[device] = self._tick + _LETTER_GAP_TICKS * len(letters)
 
     def _digest(self, row: int) -> None:
         self._digests.values[row] = [self._holder(row).digest(zone) for zone in self._digests.zones[row].tolist()]

@@ -4,13 +4,14 @@ from collections.abc import Iterable
 from functools import reduce
 from operator import xor
 
-from fairvolt.control.facts.fact import Fact, Key
+from fairvolt.control.facts.fact import Fact, FactKind, Key
 from fairvolt.control.facts.letters import BUCKETS, Reader, bucket_of, first_letters
 from fairvolt.control.orders.byline import abridged, badge_on, restored, tag_of
 from fairvolt.control.orders.order import may_bind, needs_signature, urgency
 from fairvolt.control.registry.records import Entry
 
 _DIGESTS = 2**16 - 1
+_MOST_AT_ONCE = 5
 
 
 class Holder:
@@ -26,6 +27,7 @@ class Holder:
         self._unsynced: dict[tuple[int, int], Entry] = {}  # the latest write to each place on the disk
         self._outbox: dict[Key, bool] = {}  # True for news, and False for an answer
         self._parts: list[bytes] = []
+        self._is_amid_an_order = False
 
     def of_zone(self, zone: int) -> list[Fact]:
         return [fact for fact in self.facts.values() if fact.concerns({zone})]
@@ -98,12 +100,20 @@ class Holder:
     def has_letters(self) -> bool:
         return bool(self._parts or self._outbox)
 
+    def next_letters(self) -> list[bytes]:
+        """An order's parts go together, or each hop would wait for the last."""
+        letters = [self.next_letter()]
+        while self._is_amid_an_order and self._parts and len(letters) < _MOST_AT_ONCE:
+            letters.append(self.next_letter())
+        return letters
+
     def next_letter(self) -> bytes:
         if not self._parts:
             keys = sorted(self._outbox, key=self._precedence, reverse=True)
             self._parts, taken = first_letters(map(self._as_told, keys))
             for fact in taken:
                 del self._outbox[fact.key]
+            self._is_amid_an_order = taken[0].kind == FactKind.ORDER
         return self._parts.pop(0)
 
     def _as_told(self, key: Key) -> Fact:

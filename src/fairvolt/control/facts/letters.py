@@ -2,10 +2,11 @@
 
 import struct
 from collections.abc import Iterable, Sequence
-from functools import lru_cache
+from functools import lru_cache, reduce
+from operator import xor
 from typing import NamedTuple
 
-from fairvolt.control.facts.fact import MARK_BYTES, Fact, decoded
+from fairvolt.control.facts.fact import MARK_BYTES, Fact, FactKind, decoded
 from fairvolt.control.frames import MAIL_BODY_LIMIT_BYTES
 
 BUCKETS = 16
@@ -55,8 +56,17 @@ def first_letters(facts: Iterable[Fact]) -> tuple[list[bytes], list[Fact]]:
             break
         else:
             parts = [data[at : at + _PART_BYTES] for at in range(0, len(data), _PART_BYTES)]
-            return [_PART_HEAD.pack(_PART, fact.mark, at, len(parts)) + part for at, part in enumerate(parts)], [fact]
+            spare = [_parity(parts)] if fact.kind == FactKind.ORDER else []
+            letters = [
+                _PART_HEAD.pack(_PART, fact.mark, at, len(parts)) + part for at, part in enumerate(parts + spare)
+            ]
+            return letters, [fact]
     return [body] if taken else [], taken
+
+
+def _parity(parts: Iterable[bytes]) -> bytes:
+    """It stands in for any one part, so that a long order crosses a lossy link as surely as a short one."""
+    return reduce(xor, (int.from_bytes(part, "little") for part in parts)).to_bytes(_PART_BYTES, "little")
 
 
 @lru_cache(maxsize=1024)  # a whole crowd hears each letter
@@ -77,6 +87,8 @@ class Reader:
             return []
         _, mark, index, count = _PART_HEAD.unpack_from(body)
         parts = self._unfinished.pop(mark, {}) | {index: body[_PART_HEAD.size :]}
+        if count in parts and len(missing := set(range(count)).difference(parts)) == 1:
+            parts[missing.pop()] = _parity(part[:_PART_BYTES] for part in parts.values())
         if all(at in parts for at in range(count)):
             return [fact for fact in decoded(b"".join(parts[at] for at in range(count))) if fact.mark == mark]
         self._unfinished[mark] = parts
