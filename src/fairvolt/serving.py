@@ -91,6 +91,9 @@ class HttpServer(socketserver.ThreadingTCPServer, ABC):
     @abstractmethod
     def refuse(self, code: int, reason: str) -> HttpResponse: ...
 
+    def body_limit_for(self, target: str) -> int:
+        return self.body_limit_bytes
+
     def tls(self) -> ssl.SSLContext | None:
         """For the clients that begin with a handshake."""
         return None
@@ -200,7 +203,7 @@ class _Handler(BaseHTTPRequestHandler):
     do_HEAD = do_GET
 
     def do_POST(self) -> None:
-        length, most = self.headers.get("Content-Length", ""), self.server.body_limit_bytes
+        length, most = self.headers.get("Content-Length", ""), self.server.body_limit_for(self.path)
         if not (length.isascii() and length.isdigit()):
             self._send(self.server.refuse(HTTPStatus.LENGTH_REQUIRED, "a POST needs a Content-Length"))
         elif len(length) > 9 or int(length) > most:

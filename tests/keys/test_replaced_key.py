@@ -88,7 +88,7 @@ def test_one_that_is_cut_short_at_any_step_is_finished_by_a_repeat(machines, mon
 def test_a_box_that_is_replaced_afterwards_can_open_its_record(tmp_path):
     with Machines(tmp_path, boxes=[4]) as machines:
         before = machines.folder.keys.credential(box := machines.all[0])
-        assert machines.do(*REPLACE) == machines.do(*REPLACE) == 0
+        assert [machines.do(*REPLACE) for _ in range(11)] == [0] * 10 + [2]
         preparing = ["prepare", tmp_path / "tables", "--agents", tmp_path / "boxes.csv", "--out", machines.folder.path]
         assert main([*map(str, preparing)]) == machines.do("reissue", box.name) == machines.do("keys") == 0
         after = machines.folder.keys.credential(box)

@@ -16,6 +16,7 @@ from fairvolt.logs import log
 from fairvolt.serving import HttpRequest, HttpResponse, HttpServer
 
 BODY_LIMIT_BYTES = 4096
+LONG_BODY_LIMIT_BYTES = 14_000  # for a credential, with all the operator's keys so far
 
 _STRANGERS_GAP_S = 1.0  # between lines of the log, which no stranger must be able to fill
 _LOGGED_PATH = 300
@@ -93,6 +94,9 @@ class JsonServer(HttpServer):
         if isinstance(reply := self._route(request.path, message), Reply):
             log("answered", **about, **{name: str(message.get(name, "")) for name in ("id", "device")}, code=reply.code)
         return reply
+
+    def body_limit_for(self, target: str) -> int:
+        return LONG_BODY_LIMIT_BYTES if target == KEYS_PATH else self.body_limit_bytes
 
     def tls(self) -> ssl.SSLContext:
         return self._keys.tls

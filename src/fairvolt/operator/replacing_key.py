@@ -15,12 +15,16 @@ from fairvolt.operator.keeping_keys import KeyKeeper
 from fairvolt.saving import write_whole
 from fairvolt.wire.folder import PUBLIC_KEY, ClusterFolder, key_in
 
+MOST_REPLACEMENTS = 10  # each credential carries every key, and must fit a request
+
 
 def appoint_next_key(folder: ClusterFolder, key_path: Path, keeper: KeyKeeper) -> list[Machine]:
     """Returns the machines that do not know of it yet. With none, it has taken the place of the key at that path."""
     authority, next_path = keeper.authority, key_path.with_name(f"{key_path.name}.next")
     lineage = authority.lineage
     if not lineage or lineage.retirement:
+        if lineage and len(lineage.keys) > MOST_REPLACEMENTS:
+            raise InputError(f"the operator's key has been replaced {MOST_REPLACEMENTS} times, which is the limit")
         write_secret(next_path, secrets.token_hex(KEY_BYTES))
         folder.keys.write_lineage(lineage := authority.appointing(key_in(next_path)))
     elif authority.public_key == lineage.keys[-1]:
