@@ -25,7 +25,7 @@ MEASUREMENT = np.dtype(
         ("v_pu", "<f4"),  # as read: with noise and sensor faults
         ("p_kw", "<f4"),  # actual output, solar included
         ("q_kvar", "<f4"),
-        ("sun_kw", "<f4"),  # what the panels could give
+        ("sun_kw", "<f4"),  # what the panels could give, within an export limit
         ("cmd_kw", "<f4"),  # the set-point in force, which ramps to the standby curve or to neutral at expiry
         ("cmd_kvar", "<f4"),
         ("epoch", "<u4"),  # the latest one granted; 0 before any
@@ -55,7 +55,7 @@ class Action(IntEnum):
     START = 2
     CURVE = 3
     CURVE_AND_NEUTRAL = 4  # also a SET of no kW and no kvar
-    MARK = 5  # stores only the mark of the orders in force, which all of these but START carry
+    MARK = 5  # only the mark of the orders in force and the export limit, which all of these but START carry
     LET_GO = 6  # ends the command in force at once, so that the inverter's own curves go on from its set-point
 
 
@@ -76,6 +76,7 @@ COMMAND = np.dtype(
         ("action", "u1"),
         ("leased", "u1"),  # read only by a stepper: its own control is held off while this command lives
         ("position", "i1"),  # where a leased stepper is to go
+        ("limit_depth", "<f4"),  # the share of its kw that an export limit takes off a roof. It lives as a SET does
     ],
     align=True,
 )

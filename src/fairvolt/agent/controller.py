@@ -1,6 +1,7 @@
 """The pure step between an agent's inverter and its radio. Its ticks count the clock that the driver reads."""
 
 import math
+from collections.abc import Mapping
 from typing import Any
 
 import numpy as np
@@ -16,6 +17,7 @@ from fairvolt.agent.terminal import Terminal
 from fairvolt.agent.var_sign import var_sign
 from fairvolt.control.mesh.census import Census
 from fairvolt.control.node import Node, Output
+from fairvolt.control.orders.order import is_limit, order_in
 from fairvolt.control.registry.agent_registry import AgentRegistry
 from fairvolt.control.registry.rating import METER_SHARE
 from fairvolt.control.registry.records import MOST_SCALE, Answer, BarredScales, Request
@@ -23,6 +25,7 @@ from fairvolt.control.registry.recovery import Inheritance
 from fairvolt.control.rule import Rule
 from fairvolt.host.hosted_node import HostedNode
 from fairvolt.host.open_radio import OpenRadio
+from fairvolt.host.order_desk import OrderRequest
 from fairvolt.host.store import Disk
 from fairvolt.radio.framing import framing_for
 from fairvolt.signals import MEASUREMENT
@@ -104,6 +107,7 @@ class AgentNode(HostedNode):
         self._was_current = current
         ordered = self._is_idle, orders.reserve_soc(self._settings.id), orders.mark(self._settings.id)
         driver.allowed = Allowed(record.scale, record.enrolled, *ordered) if record else None
+        driver.limit_wanted = orders.export_limits.share(self._settings.id)
         self._state.write_until_s = now_s + self._settings.wake_s + _STALL_S if current else -math.inf
         if driven and self.is_measured and terminal.set_point:
             driver.order = Order(self.lease or 0, now_s, terminal.set_point)
@@ -144,6 +148,21 @@ class AgentNode(HostedNode):
             else:
                 answers.append(answer)
         return answers + self.engager.answers(self._tick, self.registry.why_silent)
+
+    def take_orders(self, request: OrderRequest, ids: Mapping[str, int]) -> dict[str, Any]:
+        answer = super().take_orders(request, ids)
+        for state in answer.get("devices", ()):
+            state["cannot_limit"] = self._cannot_limit(request)
+        return answer
+
+    def _cannot_limit(self, request: OrderRequest) -> bool:
+        shares = [order.share for order in map(order_in, filter(is_limit, request.facts)) if order and not order.ended]
+        if self._settings.controller["kind"][0] != SOLAR or min(shares, default=1) == 1:
+            return False
+        is_in_hand = self._drives or (self._has_let_go and self.lease is not None)
+        return not (is_in_hand and (allowed := self._driver.allowed) and allowed.enrolled) or bool(
+            self._driver.why_no_spill and any(shares)
+        )
 
     def switch_version(self) -> int:
         """Boxes share only the wall clock."""

@@ -34,7 +34,7 @@ from fairvolt.agent.probing import Cancelled, Probing, nominal_habit
 from fairvolt.agent.problems import cause, noted
 from fairvolt.agent.ratings import Rating, Ratings
 from fairvolt.agent.registers import InverterError, Refused, Registers, Values
-from fairvolt.agent.set_points import NO_SPILL, Allowed, Capping, ControlValues, SetPoint
+from fairvolt.agent.set_points import NO_LIMIT, NO_SPILL, Allowed, Capping, ControlValues, SetPoint
 from fairvolt.agent.settings import AgentSettings
 from fairvolt.agent.silence import Hushed, Silence
 from fairvolt.agent.standby import Standby, StillHeld
@@ -75,7 +75,7 @@ class Order(NamedTuple):
 
 
 class Driver:
-    """Other threads read its attributes, and set `order`, `allowed`, `controller_waits` and those named `wanted`."""
+    """Other threads read its attributes, and set `order`, `allowed`, `controller_waits` and those `wanted`."""
 
     def __init__(self, settings: AgentSettings, state: ReplicatedState, waiting: bool = False) -> None:
         self.reading: Reading | None = None
@@ -85,6 +85,7 @@ class Driver:
         self.order: Order | None = None
         self._first_written, self._held_until_s = _NOT_WRITTEN, -math.inf
         self.allowed: Allowed | None = Allowed(1, True)  # None while its record is unknown
+        self.limit_wanted = 1.0  # the share of its kw that an export limit leaves a roof
         self.lease = 0  # counts up each time that it finds the inverter free
         self.has_lease = self.writing = self.probe_wanted = self.release_wanted = False
         self.let_go_scale: float | None = None  # at which an order has had it leave the inverter to its own settings
@@ -402,11 +403,16 @@ class Driver:
             return f"another client, or an earlier start, commands its {enabled[0]}{kept_alive}"
         if not ((wanted := self._wanted()) and (reading := self.reading)):
             return ""
+        self._values.limit_share, self._values.may_force_power = self.limit_wanted, not self._why_no_power(unit)
+        is_free = wanted.idle and not self._must_hold(unit, wanted.scale)
+        is_limited = self._values.ordered_kw(wanted.scale) != UNUSED
+        # A later start knows an earlier one's command by its vars, and must end one that its polls keep alive.
+        self._values.may_leave_vars = is_free and is_limited and not self._reads_renew
         if not wanted.enrolled:
             self._end_commands(controls, seen)
         elif self._state.now.is_put_back or self._state.now.is_partly_back:
             take_controls_again(controls, seen, self._state)
-        elif wanted.idle and self._values.are_neutral and not self._must_hold(unit, wanted.scale):
+        elif is_free and self._values.are_neutral and not is_limited:
             self._end_commands(controls, seen)  # vars that are held at 0 would silence the inverter's own curve
             self._values.leave(wanted.scale)
             self.let_go_scale = wanted.scale
@@ -469,13 +475,13 @@ class Driver:
         if controls.setup_changes(seen):
             return self._mend_settings(controls, seen)
         is_due = self._has_evicted or time.monotonic() - self._leased_s > RECHECK_S
-        if READS_RENEW in state.habits and self.writing and is_due and _is_idle(wanted, reading, unit.ratings):
+        if READS_RENEW in state.habits and self.writing and is_due and self._may_lapse(wanted, reading, unit):
             self._has_evicted, self._is_rechecking = False, True
             self._lose_lease()
             return ""
         self._values.forget(but=(enabled := controls.enabled(seen)))
         # A control that it begins to use ramps from the output, which may have moved since the last poll.
-        needs_power = wanted.kw or wanted.scale < self._values.scale
+        needs_power = wanted.kw or wanted.scale < self._values.scale or self.limit_wanted < 1
         if any(needs_power or name == VAR_CONTROL for name in controls.points.keys() - enabled):
             reading = self._read(unit.inverter)
         # A write that got no answer may have landed only now.
@@ -486,7 +492,6 @@ class Driver:
         if why_no_power := self._why_no_power(unit):
             wanted = wanted._replace(kw=0)
         on_edge, capping = needs_edge(LIMIT_CONTROL) in state.habits, self.standby.capping(wanted.scale)
-        self._values.may_force_power = not why_no_power
         if (level := self._values.level).kw is None:
             level.kw = state.level_kw
         commands = self._values.of(
@@ -514,9 +519,10 @@ class Driver:
         try:
             sign = var_sign(state, self._settings.inverter)
             signed = {name: value * (sign if name == VAR_CONTROL else 1) for name, value in commands.items()}
-            self._written = controls.command(seen, signed, state.habits, self._values.span)
+            self._written = controls.command(seen, {VAR_CONTROL: UNUSED} | signed, state.habits, self._values.span)
             self._silence.guard([controls.points[name] for name in used])
-            self.standby.hold_off(unit)
+            if VAR_CONTROL in commands:
+                self.standby.hold_off(unit)
         except NotKept:
             self._rest()
             self._lose_lease()
@@ -531,7 +537,12 @@ class Driver:
         if self._first_written[:2] != (self.lease, wanted.version) and self._values.are_final:
             self._first_written = self.lease, wanted.version, time.monotonic()
         problem = OTHER_METER_SIGN * doubts_vars or unit.ratings.oversized(wanted.scale) or self._values.problem
-        return fault.text if fault else problem or why_no_power * misses_power
+        misses_limit = bool(self.why_no_spill) and 0 < self.limit_wanted < 1
+        return fault.text if fault else problem or NO_LIMIT * misses_limit or why_no_power * misses_power
+
+    def _may_lapse(self, wanted: SetPoint, reading: Reading, unit: Unit) -> bool:
+        is_clear = reading.p_kw < _CLEAR_OF_LIMIT * self._values.ordered_kw(wanted.scale)
+        return is_clear and _is_idle(wanted, reading, unit.ratings)
 
     def _why_no_power(self, unit: Unit) -> str:
         if BATTERY_CONTROL not in unit.controls.points:

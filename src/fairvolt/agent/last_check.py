@@ -33,6 +33,7 @@ class LastCheck(NamedTuple):
     is_idle: bool = False  # by an order
     job_kws: tuple[float, ...] = ()  # that a battery gives for its owner, which the charge range does not bind
     limit_ramps: bool = True  # not where each new limit frees the output for a moment
+    ordered_kw: float = UNUSED  # the most that an export limit leaves a roof
 
     def of(self, wanted: Write) -> Write:
         commands, span = wanted.commands.copy(), wanted.span
@@ -40,7 +41,7 @@ class LastCheck(NamedTuple):
             return wanted
         kvar = commands[VAR_CONTROL] = self.kvar(commands[VAR_CONTROL])
         if LIMIT_CONTROL in commands:
-            commands[LIMIT_CONTROL] = self._limit_kw(commands[LIMIT_CONTROL], kvar)
+            commands[LIMIT_CONTROL] = self._limit_kw(min(commands[LIMIT_CONTROL], self.ordered_kw), kvar)
         elif span:
             commands[BATTERY_CONTROL], span = self._span(commands[BATTERY_CONTROL], span, kvar)
         elif wanted.uses(BATTERY_CONTROL):

@@ -20,6 +20,7 @@ from fairvolt.control.registry.rating import METER_SHARE
 from fairvolt.units import BATTERY, SOLAR
 
 NO_SPILL = f"it spills no sun, since a limit {EXPORT_ADVICE}"
+NO_LIMIT = f"it does not keep to its zone's limit, since any but 0 {EXPORT_ADVICE}"
 
 
 class SetPoint(NamedTuple):
@@ -56,6 +57,8 @@ class ControlValues:
         self._sun, self._fading, self._battery = Sun(settings), FadingVars(settings), BatteryPower(settings)
         self.span: Span | None = None  # that the last commands leave to a battery's own job
         self.may_force_power = True  # else only a cut uses its control of power, and as mildly as it can
+        self.limit_share = 1.0  # of its kw, that an export limit leaves a roof
+        self.may_leave_vars = False  # to its own settings, while only such a limit needs a command
         self._last: Commands = {}
         self._curtailed_kw = 0.0  # by the last limit
         self._ramp_kw_s, self._trims = float(settings.controller["ramp_kw_s"][0]), Trims(settings)
@@ -80,6 +83,13 @@ class ControlValues:
         """As last seen."""
         return self._battery.job.kw
 
+    def ordered_kw(self, scale: float) -> float:
+        """Only a limit of 0 is sure to lift no export limit of the home's own."""
+        is_safe = self.may_force_power or self.limit_share == 0
+        return (
+            self.limit_share * self._kw * scale if self._kind == SOLAR and self.limit_share < 1 and is_safe else UNUSED
+        )
+
     def leave(self, scale: float) -> None:
         """No command is needed at this rating, so a later cut is a new one, and is reached along the ramp."""
         self.scale, self._was_left = scale, True
@@ -98,16 +108,16 @@ class ControlValues:
             self._sun.follow(reading, self._last.get(LIMIT_CONTROL, UNUSED), LIMIT_CONTROL in in_force, curtails)
             self.level.follow(reading.at_s, self._sun.free_kw)
             self._fading.follow(reading, self._last.get(VAR_CONTROL, 0))
-            return reading._replace(sun_kw=self._sun.kw)
+            return reading._replace(sun_kw=min(self._sun.kw, self.ordered_kw(self.scale)))
         job_kw = self._battery.follow(reading, BATTERY_CONTROL in in_force, self._uses(BATTERY_CONTROL))
         return reading._replace(sun_kw=0.0, job_kw=job_kw, has_job=self._battery.job.has_shown)
 
     def withheld_kw(self, reading: Reading, ratings: Ratings, scale: float) -> float:
-        """The sun that its rating keeps from a roof. Where the inverter hides its sun, the most that this can be."""
-        if self._kind != SOLAR or not ratings.is_cut(scale, reading.q_kvar):
+        """The sun that its rating or a limit keeps from a roof. Where it hides its sun, the most that this can be."""
+        if self._kind != SOLAR or not (ratings.is_cut(scale, reading.q_kvar) or self.ordered_kw(scale) != UNUSED):
             return 0.0
         cut_kw = ratings.within({VAR_CONTROL: reading.q_kvar, LIMIT_CONTROL: UNUSED}, scale, None)[LIMIT_CONTROL]
-        spilled_kw = self._curtailed_kw * self._uses(LIMIT_CONTROL)
+        cut_kw, spilled_kw = min(cut_kw, self.ordered_kw(scale)), self._curtailed_kw * self._uses(LIMIT_CONTROL)
         left_kw = reading.p_kw + spilled_kw
         is_held = left_kw > min(cut_kw, self._last.get(LIMIT_CONTROL, UNUSED) + spilled_kw) - METER_SHARE * self._kw
         # It may count its caps into what it calls available.
@@ -135,7 +145,7 @@ class ControlValues:
         if not self._last or scale < self.scale:
             trims.forget()
         # Each new limit would let it pass its rating for a moment, and safety comes before voltage.
-        keeps_limit = limit_needs_edge and ratings.steady_limit_kw(scale) < math.inf
+        keeps_limit = limit_needs_edge and min(ratings.steady_limit_kw(scale), self.ordered_kw(scale)) < math.inf
         if not (keeps_limit and self._uses(LIMIT_CONTROL)):
             self._kept.forget()
         trims.follow(reading, scale, ratings.is_cut(scale), keeps_limit)
@@ -149,9 +159,12 @@ class ControlValues:
         if self._kind == BATTERY:
             write, check = self._battery_write(wanted, check, quick_battery, takes_span, capping)
         elif self._kind == SOLAR:
-            check = check._replace(limit_ramps=not keeps_limit)
+            check = check._replace(limit_ramps=not keeps_limit, ordered_kw=self.ordered_kw(scale))
             write = self._roof_write(wanted, check, capping)
-        self._last, self.span = write = check.of(write)
+        write = check.of(write)
+        if self.may_leave_vars and not self._last.get(VAR_CONTROL):  # held at 0, they would silence its own curve
+            write.commands.pop(VAR_CONTROL)
+        self._last, self.span = write
         self.scale, self._was_left = scale if check.is_inside(write, scale) else held_scale, False
         self.are_final = self.scale == scale and not trims.are_at_work
         if keeps_limit:
@@ -208,7 +221,7 @@ class ControlValues:
         return kw + (last_kw - kw) * math.exp(-self._poll_s / self._lag_s) if self._lag_s > 0 else kw
 
     def _limit_kw(self, wanted: SetPoint, reading: Reading, step: float) -> float:
-        sun_kw = min(self._sun.kw, self._kw * wanted.scale)
+        sun_kw = min(self._sun.kw, self._kw * wanted.scale, self.ordered_kw(wanted.scale))
         last_kw = self._curtailed_kw if LIMIT_CONTROL in self._last else max(sun_kw - reading.p_kw, 0)
         kw = self._curtailed_kw = toward(min(-wanted.kw, max(sun_kw - self._fading.least_kw, 0)), last_kw, step)
         return sun_kw - kw if kw > IDLE_SHARE * self._kw else UNUSED

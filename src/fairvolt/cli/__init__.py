@@ -34,6 +34,7 @@ COMMANDS = {
     "pause": "stop control in a zone, such as for line work",
     "resume": "end the pauses or other orders that it names",
     "band": "have a zone hold a narrower band",
+    "limit": "cap the roofs of a zone at a share of their rating",
     "reserve": "have a zone's batteries keep a charge, such as before a storm",
     "opt-out": "leave one member's device out of control",
     "orders": "list the orders in force, or also those that have ended, with who gave them and why",

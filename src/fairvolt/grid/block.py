@@ -43,14 +43,16 @@ class Block:
     curve: Array = _ZEROS  # uint64: the standby curve that it holds, as signals.CURVE
     job_kw: Array = _ZEROS  # what a battery would give with no command, at its present charge
     lag_s: Array = _ZEROS  # (ticks,): how long after its time on the wall clock the tick began; 0 in virtual time
+    limit_depth: Array = _ZEROS  # the share of its kw that an export limit takes off a roof, as far as that has come
 
     def __post_init__(self) -> None:
         if self.service is _ZEROS:
             object.__setattr__(self, "service", np.zeros(self.v_pu.shape, np.uint8))
         if self.curve is _ZEROS:
             object.__setattr__(self, "curve", np.zeros(self.v_pu.shape, np.uint64))
-        if self.job_kw is _ZEROS:
-            object.__setattr__(self, "job_kw", np.zeros(self.v_pu.shape, np.float32))
+        for name in ("job_kw", "limit_depth"):
+            if getattr(self, name) is _ZEROS:
+                object.__setattr__(self, name, np.zeros(self.v_pu.shape, np.float32))
         if self.lag_s is _ZEROS:
             object.__setattr__(self, "lag_s", np.zeros(len(self), np.float32))
 

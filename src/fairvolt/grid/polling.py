@@ -62,21 +62,21 @@ class Held:
 class DeadTime:
     """The way from the set-point in force to the one that the power stage follows."""
 
-    def __init__(self, beats: Beats) -> None:
+    def __init__(self, beats: Beats, axes: int = 2) -> None:
         self._beats = beats
-        self._taken = np.zeros((2, len(beats.period_ticks)), np.float32)
+        self._taken = np.zeros((axes, len(beats.period_ticks)), np.float32)
         self._waiting = np.zeros((beats.longest_dead_ticks + 1, *self._taken.shape), np.float32)
 
     @property
     def motion(self) -> Motion:
         return {"taken": self._taken, "waiting": self._waiting}
 
-    def followed(self, tick: int, set_point: Array, curves_kw: Array, curves_kvar: Array) -> Array:
-        """The last two flag the set-points that are a curve's, which waits for no poll."""
-        beats, depth, (kw, kvar) = self._beats, len(self._waiting), set_point
+    def followed(self, tick: int, set_point: Array, *of_curves: Array) -> Array:
+        """For each axis, `of_curves` flags the set-points that are a curve's, which waits for no poll."""
+        beats, depth = self._beats, len(self._waiting)
         if not beats.every_tick:
-            _renew(self._taken[0], kw, (polled := beats.polled(tick)) | curves_kw)
-            _renew(self._taken[1], kvar, polled | curves_kvar)
+            for taken, asked, of_curve in zip(self._taken, set_point, of_curves, strict=True):
+                _renew(taken, asked, beats.polled(tick) | of_curve)
             set_point = self._taken
         if depth == 1:
             return set_point
@@ -104,7 +104,8 @@ def _from_the_ring(
 ) -> None:
     for row in range(len(age_ticks)):
         slot = newest - age_ticks[row]  # a negative one counts from the end
-        followed[0, row], followed[1, row] = ring[slot, 0, row], ring[slot, 1, row]
+        for axis in range(len(followed)):
+            followed[axis, row] = ring[slot, axis, row]
 
 
 def _ticks(seconds: Array) -> Array:

@@ -10,6 +10,7 @@ from fairvolt.compiled import Flags, Floats, Indices, array_of, clip, compiled, 
 from fairvolt.grid.addressing import UNKNOWN, row_of, unsigned
 from fairvolt.grid.inverters import ABSURD_KW
 from fairvolt.grid.motion import Motion
+from fairvolt.grid.power_limits import AskedLimits
 from fairvolt.signals import COMMAND, Action
 from fairvolt.units import COMMAND_LIFE_TICKS, TICK_S, Array
 
@@ -85,6 +86,7 @@ class Terminals:
             ramp_step=(ramp_kw_s * TICK_S).astype(np.float32),
         )
         self.takes_curve, self.curve = takes_curve, np.zeros(count, np.uint64)
+        self.limits = AskedLimits(np.zeros(count, np.float32), np.full(count, _NEVER))
         self._has_own = has_own
         self.mark = np.zeros(count, np.uint32)
         self.refusals = np.zeros(len(REFUSALS), np.intp)
@@ -98,12 +100,13 @@ class Terminals:
 
     @property
     def motion(self) -> Motion:
-        return {name: getattr(self.held, name) for name in _OF_THE_COMMAND}
+        limits = {f"asked_limit_{name}": values for name, values in self.limits._asdict().items()}
+        return {name: getattr(self.held, name) for name in _OF_THE_COMMAND} | limits
 
     def accept(self, commands: Array, now_tick: int) -> None:
         """`now_tick` is that of the latest measurement."""
-        commands, curves = np.asarray(commands, COMMAND), (self.curve, self.takes_curve, self.mark)
-        self.commits += _accept(self.ids, self.committed, self.held, *curves, commands, now_tick, self.refusals)
+        commands, kept = np.asarray(commands, COMMAND), (self.curve, self.takes_curve, self.mark, self.limits)
+        self.commits += _accept(self.ids, self.committed, self.held, *kept, commands, now_tick, self.refusals)
 
     def expire(self, tick: int, enrolled: Array, connected: Array) -> Array:
         """Moves expired set-points a step toward neutral, but for what a curve moves. Returns each command's age."""
@@ -154,6 +157,7 @@ def _accept(
     curve: Uint64s,
     takes_curve: Flags,
     mark: Uint32s,
+    limits: AskedLimits,
     commands: _Commands,
     now_tick: int,
     refusals: Indices,
@@ -176,6 +180,10 @@ def _accept(
             carried = command["leased"] + 256 * np.uint8(command["position"])  # as `signals.carried_marks`
             commits += mark[row] != carried
             mark[row] = carried
+        # The inverter ramps a limit itself, so no set-point outdates one.
+        if refusal in (_ACCEPTED, _OUTDATED) and action >= _SET and command["tick"] > limits.cited_tick[row]:
+            depth = command["limit_depth"]
+            limits.depth[row], limits.cited_tick[row] = (depth if 0 < depth <= 1 else 0), command["tick"]
         if action in (_CURVE, _CURVE_AND_NEUTRAL):
             if refusal == _ACCEPTED and takes_curve[row] and command["version"] >= plates.version[row]:
                 commits += curve[row] != _carried_curve(kw, kvar)

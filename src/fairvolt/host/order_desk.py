@@ -96,7 +96,7 @@ def answer_orders(
             "has_left": bool(has_left[row]),
             "running": is_running,
             "saved": all(facts.is_saved(device, fact) for fact in request.facts),
-            "in_force": [f"{order.id:08x}" for order in orders.in_force(device)],
+            "in_force": [f"{order.id:08x}" for order in orders.listed(device)],
             "may_hold_curve": bool(may_hold_curve[row]),
             "ramping_down": node.ramps_down(int(row)),
             "winding_down": node.winds_down(int(row)),

@@ -7,13 +7,24 @@ from typing import Any
 
 from fairvolt.control.facts.fact import Fact, FactKind, Key
 from fairvolt.control.orders.byline import Origin
-from fairvolt.control.orders.order import CLOCK_ERROR_S, Order, OrderKind, Sweep, order_in, orders_in, packed, sweep_of
+from fairvolt.control.orders.order import (
+    CLOCK_ERROR_S,
+    Order,
+    OrderKind,
+    Sweep,
+    is_swept,
+    order_in,
+    orders_in,
+    packed,
+    sweep_of,
+)
 from fairvolt.control.orders.signatures import signed
 from fairvolt.host.api_messages import ORDERS_PATH
 from fairvolt.host.api_server import BODY_LIMIT_BYTES
 from fairvolt.host.order_desk import ENDED, TAKEN, fact_from_text
 from fairvolt.keys.scope import ALL, RESUME, verb_of
 from fairvolt.keys.signer import Signer, name_of, origin_of
+from fairvolt.operator.limit_drafts import MOST_AHEAD_S, after_all_limits_s, is_repeat, new_limit
 from fairvolt.operator.log import Json
 from fairvolt.operator.spreading import counted_disks, may_hide_an_order, too_few
 from fairvolt.scenario.order_events import MOST_RESUMED, order_id
@@ -27,6 +38,7 @@ _ROOM_FOR_PAUSES = 20
 _LAST_DATE_S = 2**32 - 1
 _SPREADING_TICKS = 5 * TICKS_PER_S  # leaves the other half of promise 2's time to act
 _ROOM_FOR_ORDERS = BODY_LIMIT_BYTES - 500  # in one request, beside the name of a device
+SUPERSEDED = "a later limit has taken its place"
 _OBEYED_BY_0_3 = ("pause", "band", "reserve", "opt_out")
 _TOO_OLD: Json = {"status": "refused", "reason": "its release would store that order, but not obey it: upgrade it"}
 
@@ -88,6 +100,11 @@ class Giving:
         try:
             if refusal and not heard:
                 raise _Refused(refusal)
+            if self._is_superseded(heard):
+                if self.answer["status"] != "acknowledged":
+                    raise _Refused(SUPERSEDED)
+                self.answer = self.answer | {"not_yet": []}
+                return
             if self.orders and self._is_swept(heard):
                 self.orders, self._signed = [], []
             if self.orders:
@@ -160,6 +177,10 @@ class Giving:
         """Those that answered first may have missed a sweep, which then voids what they dated."""
         return any(map(sweep_of(self.zone.number, held_in(heard)).voids, self.orders))
 
+    def _is_superseded(self, heard: Sequence[Json]) -> bool:
+        is_limit = self.orders and self.fields["order"] == "limit"
+        return bool(is_limit and not self._is_swept(heard) and is_swept(held_in(heard), self.orders[0].fact()))
+
     def _require_unbeaten(self, heard: Sequence[Json]) -> None:
         """Those that answered first may have missed an earlier use of its id."""
         own = self.orders[0]
@@ -182,6 +203,9 @@ class Giving:
             self.orders = [order if order.ended else order.end(given_s, spreading_ticks) for order in named]
             return [order.fact() for order in self.orders]
         standing = frozenset(order.id for order in known if order.stands(self.now_s))
+        if self.fields["order"] == "limit":
+            self.orders = [self._unless_given(self._limit(known, sweep, heard), known, len(standing))]
+            return [self.orders[0].fact()]
         self.orders = [self._new(known, len(standing), given_s)]
         sweep = Sweep(self.zone.number, int(self.now_s) - KEPT_S, standing)
         # It voids any old order that it has not seen, so too few may be silent to hide one, or have another clock.
@@ -200,7 +224,20 @@ class Giving:
         length_s = max(fields["for_s"] + begins_s - int(self.now_s), 1) if "for_s" in fields else 0
         length_ticks = round(length_s * TICKS_PER_S)
         order = Order(self.zone.number, order_id(fields["id"]), kind, terms, given_s, length_ticks)
-        key = order.fact().key
+        return self._unless_given(order, known, standing)
+
+    def _limit(self, known: Sequence[Order], sweep: Sweep, heard: Sequence[Json]) -> Order:
+        if self._begins_s is not None:  # a scenario's has its own date, so that a repeat displaces no later one
+            return new_limit(self.fields, self.zone.number, self._begins_s)
+        if (ahead_s := self.now_s - statistics.median_high(reply["clock_s"] for reply in heard)) > MOST_AHEAD_S:
+            raise _Refused(
+                f"this machine's clock is {ahead_s:,.0f} s ahead of most of the zone's: set those that are wrong"
+            )
+        return new_limit(self.fields, self.zone.number, self.now_s, max(after_all_limits_s(known), sweep.before_s))
+
+    def _unless_given(self, order: Order, known: Sequence[Order], standing: int) -> Order:
+        """Or else the one that it repeats."""
+        key, kind = order.fact().key, order.kind
         namesakes = sorted((each for each in known if each.id == order.id), key=lambda each: each.fact().key == key)
         if not namesakes:
             if any(each.fact().key == key for each in known):
@@ -210,8 +247,8 @@ class Giving:
             return order
         if not (earlier := namesakes[-1]).stands(self.now_s):
             raise _Refused(ENDED)
-        is_as_long = self._begins_s is not None or abs(earlier.length_ticks - length_ticks) <= TICKS_PER_S
-        if (earlier.kind, earlier.terms) != (kind, terms) or not is_as_long:
+        is_as_long = self._begins_s is not None or abs(earlier.length_ticks - order.length_ticks) <= TICKS_PER_S
+        if earlier[:4] != order[:4] or not (is_repeat(order, earlier) if kind == OrderKind.LIMIT else is_as_long):
             raise _Refused(TAKEN)
         return earlier
 
@@ -255,7 +292,9 @@ class Giving:
             answer["may_hold_curve"] = [name for name in bound if name not in has_it or states[name]["may_hold_curve"]]
             for key in ("ramping_down", "winding_down"):
                 answer[key] = [name for name in bound if running.get(name, {}).get(key)]
-        if "for_s" in self.fields:
+        if self.fields["order"] == "limit":
+            answer["cannot_limit"] = [name for name in bound if running.get(name, {}).get("cannot_limit")]
+        if "for_s" in self.fields or "in_s" in self.fields:
             wrong = (reply for reply in replies if reply.get("devices") and not self._is_on_time(reply))
             answer["wrong_clock"] = [each["device"] for reply in wrong for each in reply["devices"]]
         return answer

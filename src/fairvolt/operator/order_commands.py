@@ -1,4 +1,4 @@
-"""What `pause`, `resume`, `band`, `reserve` and `opt-out` share: their options and their output."""
+"""What `pause`, `resume`, `band`, `reserve`, `limit` and `opt-out` share: their options and their output."""
 
 import argparse
 import json
@@ -30,6 +30,7 @@ if TYPE_CHECKING:
 _UNITS_S = {"s": 1, "sec": 1, "second": 1, "m": 60, "min": 60, "minute": 60, "h": 3600, "hour": 3600}
 _UNITS_S |= {"d": 86_400, "day": 86_400}
 _OPTIONS = {"for_s": "--for, in seconds", "band_pu": "the band", "soc": "the charge"}
+_OPTIONS |= {"share": "the limit", "in_s": "the start, in seconds from now"}
 _MOST_NAMED, _ZONES_AT_ONCE = 20, 16
 _LISTS = {
     "not_yet": "Not yet",
@@ -37,6 +38,7 @@ _LISTS = {
     "may_hold_curve": "May still hold a standby curve",
     "ramping_down": "Still ramping to neutral",
     "winding_down": "Still winding their vars down, for up to 3 minutes",
+    "cannot_limit": "Not limited, and `fairvolt status` of each says why",
     "wrong_clock": "Their clocks differ from this one, so it may end early or late on",
 }
 
@@ -61,18 +63,18 @@ def share(text: str) -> float:
     return float(text.strip().removesuffix("%")) / (100 if text.strip().endswith("%") else 1)
 
 
-def order(args: argparse.Namespace, kind: str, **terms: Any) -> int:
+def order(args: argparse.Namespace, kind: str, to_all: bool = False, **terms: Any) -> int:
     from fairvolt.operator.giving import Giving
     from fairvolt.operator.ordering import give_by_hand
     from fairvolt.operator.signing import byline_fields, require_scope, signer_for
 
     fields = {"order": kind, "id": secrets.token_hex(4) if args.id is None else args.id, "via": args.via, **terms}
-    fields = _checked(fields | {"for_s": None if args.length is None else _seconds(args.length)})
+    fields = _checked(fields | {"for_s": None if args.length is None else seconds(args.length)})
     fields |= byline_fields(fields["id"], args.reason)
     zones = read_zones((folder := cluster_folder(args)).path)
     signer, args.token = signer_for(folder, args.key, args.token)
     client = connect(args)
-    names = zone_names(args.zone, zones)
+    names = [name for name, zone in zones.items() if zone.ids] if to_all else zone_names(args.zone, zones)
     for role in filter(fields.__contains__, ("member", "via")):
         device = fields[role]
         if client.is_contested(device) or not any(device in zone.ids for zone in zones.values()):
@@ -108,6 +110,10 @@ def describe_order(order: Json) -> str:
     """One of those in a device's status, or in a list of orders."""
     terms = " to ".join(f"{limit:g}" for limit in order["band_pu"]) + " pu" if "band_pu" in order else ""
     terms = f"{order['soc']:.0%}" if "soc" in order else terms
+    if "share" in order:
+        when = "" if order.get("binds", True) else "behind another"
+        when = f"begins in {order['in_s']:,.0f} s" if "in_s" in order else when
+        terms = ", ".join(filter(None, [f"{100 * order['share']:g}%", "standing" * ("standing" in order), when]))
     left = "no end" if order["left_s"] is None else f"{order['left_s']:,.0f} s left"
     left = left if order.get("state", "in force") == "in force" else order["state"]
     details = ", ".join(filter(None, [order.get("member"), terms, left]))
@@ -122,13 +128,13 @@ def describe_order(order: Json) -> str:
     return text
 
 
-def _seconds(text: str) -> float:
+def seconds(text: str, option: str = "--for") -> float:
     """A bare number could mean any unit."""
     with suppress(KeyError, ValueError):
         if re.fullmatch(r"([0-9.]+[a-z]+){1,4}", bare := text.lower().replace(" ", "")):
             parts = re.findall(r"([0-9.]+)([a-z]+)", bare)
             return sum(float(count) * _UNITS_S[unit.removesuffix("s") if unit[2:] else unit] for count, unit in parts)
-    raise InputError(f"--for: must be a time with its unit, such as 90s, 20m, 1h30m or 2d, not {text!r}")
+    raise InputError(f"{option}: must be a time with its unit, such as 90s, 20m, 1h30m or 2d, not {text!r}")
 
 
 def _checked(fields: Json) -> Json:
@@ -169,7 +175,8 @@ def _lines(zone: str, fields: Json, answer: Json, again: str) -> list[str]:
         disks = f"{answer['disks']} disks" if answer["disks"] > 1 else "the zone's only disk, and is lost if that is"
         lines = [f"{zone}: acknowledged: {'the end of ' * ('ends' in fields)}{what} is on {disks}"]
     bound = sum(len(answer[key]) for key in ("in_force", "not_yet", "no_answer"))
-    lines.append(f"In force on {len(answer['in_force']):,} of {bound:,} controllers.")
+    held = "Kept for later by" if fields.get("in_s") else "Held by" if fields.get("standing") else "In force on"
+    lines.append(f"{held} {len(answer['in_force']):,} of {bound:,} controllers.")
     lines += [f"{title}: {_listed(answer[key])}" for key, title in _LISTS.items() if answer.get(key)]
     if answer["silent_machines"]:
         lines.append("Not named: devices on a silent machine that were installed or switched into the zone.")

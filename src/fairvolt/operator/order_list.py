@@ -9,7 +9,8 @@ from functools import partial
 from typing import NamedTuple
 
 from fairvolt.control.facts.fact import Fact
-from fairvolt.control.orders.order import OrderKind, is_swept, order_in
+from fairvolt.control.orders.order import OrderKind, is_limit, is_swept, order_in
+from fairvolt.control.orders.superseding import limit_at
 from fairvolt.host.api_messages import ORDERS_PATH
 from fairvolt.host.order_desk import fact_from_text
 from fairvolt.keys.signer import author_of, described_byline, is_authorized
@@ -75,7 +76,7 @@ def _described(
 ) -> list[Json]:
     states = [state for reply in heard for state in reply["devices"]]
     names = {id_: name for name, id_ in zone.ids.items()} | {state["id"]: state["device"] for state in states}
-    rows = []
+    rows, binding = [], limit_at(filter(None, map(order_in, filter(is_limit, held))), now_s)
     for fact in held:
         if not (order := order_in(fact)):
             continue
@@ -83,6 +84,9 @@ def _described(
         row["state"] = RESUMED if order.ended else IN_FORCE if order.stands(now_s) else RAN_OUT
         row["left_s"] = round(order.until_s - now_s, 1) if order.stands(now_s) and order.until_s else None
         row["obeyed_by"] = sum(row["id"] in state["in_force"] for state in states)
+        if order.kind == OrderKind.LIMIT and order.stands(now_s):
+            row["binds"] = order == binding
+            row |= {"in_s": round(order.begins_s - now_s, 1)} if order.delay_ticks and order.begins_s > now_s else {}
         if order.kind == OrderKind.OPT_OUT:
             row["member"] = names.get(order.terms, f"device {order.terms}")
         if not order.ended and is_void(fact):

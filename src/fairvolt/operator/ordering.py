@@ -24,8 +24,11 @@ def give_by_hand(client: Client, giving: Giving, timeout_s: float) -> Json:
         fields.pop("reason", None)  # the audit has no use for it
         if "ends" in fields:
             fields["ends"] = [each.described()["id"] for each in giving.orders]
-        elif order.until_s is not None:
-            fields["for_s"] = max(order.until_s - giving.now_s, 1)
+        elif order.delay_ticks and order.begins_s > giving.now_s:
+            fields["in_s"] = round(order.begins_s - giving.now_s, 1)
+        else:
+            fields.pop("in_s", None)
+            fields |= {} if order.until_s is None else {"for_s": max(order.until_s - giving.now_s, 1)}
         event = {"at_s": round(max(giving.now_s, 0), 1), "kind": "order", **fields}
         recorded.extend(client.record_order(part, giving.zone.hosts) for part in _in_parts(event, held_by))
 

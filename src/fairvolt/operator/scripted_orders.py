@@ -14,7 +14,7 @@ from fairvolt.operator.client import Client
 from fairvolt.operator.giving import KEPT_S, Giving
 from fairvolt.operator.spreading import give
 from fairvolt.scenario.model import Event, Scenario
-from fairvolt.scenario.order_events import order_id, with_id
+from fairvolt.scenario.order_events import lasts_s, order_id, with_id
 from fairvolt.units import TICK_S
 from fairvolt.wire.zones import read_zones, zones_of
 
@@ -82,6 +82,6 @@ def give_in_real_time(
                 return
         fields = with_id(event)
         end_s = ended_s.get((fields["zone"], order_id(fields["id"])), math.inf)
-        if now_s() < min(event.at_s + fields.get("for_s", math.inf), event.at_s + KEPT_S, end_s):
+        if now_s() < min(event.at_s + lasts_s(fields), event.at_s + KEPT_S, end_s):
             giving = Giving(fields, zones[fields["zone"]], key, begins_s=event.at_s)
             threading.Thread(target=insist, args=[giving], name="orders", daemon=True).start()

@@ -49,9 +49,10 @@ SIGNAL_COLUMNS = {
     "curve": np.dtype("u8"),
     "lag_s": np.dtype("f4"),
     "job_kw": np.dtype("f4"),
+    "limit_depth": np.dtype("f4"),
 }
 STORED_NAMES = {"steppers": "switches"}  # where a file has another name for a column
-OPTIONAL_COLUMNS = ("service", "curve", "lag_s", "job_kw")  # earlier records lack these
+OPTIONAL_COLUMNS = ("service", "curve", "lag_s", "job_kw", "limit_depth")  # earlier records lack these
 
 
 def region_prefix(region: Scenario) -> str:

@@ -1,5 +1,6 @@
 """The keys of an `order` event. The operator's commands take the same."""
 
+import math
 import re
 import zlib
 from collections.abc import Iterable, Mapping
@@ -13,6 +14,8 @@ LONGEST_S = 366 * 86_400
 MOST_RESUMED = 20  # at once, so that they fit one request
 
 _OWN_KEYS = {"pause": (), "band": ("band_pu",), "reserve": ("soc",), "opt_out": ("member",), "resume": ("ends",)}
+_OWN_KEYS |= {"limit": ("share",)}
+_ONLY_FOR_LIMITS = {"in_s", "standing"}
 
 
 def _name(value: Any) -> str:
@@ -36,6 +39,9 @@ ORDER_KEYS: dict[str, keys.Check] = {
     "for_s": keys.number(1, LONGEST_S),
     "band_pu": _band,
     "soc": keys.number(0, 1, share=True),
+    "share": keys.number(0, 1, share=True),
+    "in_s": keys.number(0, LONGEST_S),
+    "standing": keys.flag,
     "member": _name,
     "ends": keys.list_of(_name),
     "via": _name,
@@ -53,10 +59,18 @@ def with_id(event: Event) -> dict[str, Any]:
     return {"id": f"event-{event.number}", **event.fields}
 
 
+def lasts_s(fields: Mapping[str, Any]) -> float:
+    """From when the order is given until it lapses."""
+    return float(fields.get("in_s", 0) + fields.get("for_s", math.inf))
+
+
 def needed_keys(table: Mapping[str, Any], where: str, problems: Problems) -> list[str]:
     """Also objects to the keys of other kinds of order."""
     own = _OWN_KEYS.get(order := table.get("order", ""), ())
     others = {key for each in _OWN_KEYS.values() for key in each} | ({"for_s"} if order == "resume" else set())
+    others |= _ONLY_FOR_LIMITS if order != "limit" else set()
+    if table.get("standing") is True and "for_s" in table:
+        problems.add(f"{where}: a standing limit takes no for_s")
     for key in sorted((others - set(own)) & table.keys()) if order else ():
         problems.add(f"{where}: an order to {order} takes no {key}")
     if not 0 < len(table.get("ends", "-")) <= MOST_RESUMED:

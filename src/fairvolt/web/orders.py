@@ -6,7 +6,7 @@ from typing import Any
 import numpy as np
 
 from fairvolt.scenario.model import Event
-from fairvolt.scenario.order_events import order_id, with_id
+from fairvolt.scenario.order_events import lasts_s, order_id, with_id
 from fairvolt.units import TICK_S, Array
 
 
@@ -27,7 +27,7 @@ def ends_by_time(orders: Sequence[Event]) -> list[tuple[float, Mapping[str, Any]
     for event in sorted(orders, key=lambda event: event.at_s):
         fields, zone = with_id(event), event.fields["zone"]
         if "for_s" in fields:
-            timed.setdefault((zone, order_id(fields["id"])), (event.at_s + fields["for_s"], event.fields))
+            timed.setdefault((zone, order_id(fields["id"])), (event.at_s + lasts_s(fields), event.fields))
         for name in fields.get("ends", ()) if fields.get("held_by", True) or fields.get("by_restore") else ():
             if event.at_s < timed.get(key := (zone, order_id(name)), (0, {}))[0]:
                 del timed[key]

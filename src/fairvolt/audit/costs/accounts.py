@@ -19,7 +19,7 @@ from fairvolt.units import TICK_S, Array
 _TICK_H = TICK_S / 3600
 _IN_SERVICE = Service.IN_SERVICE.value
 _ENERGIES = ("sun_kwh", "curtailed_kwh", "tripped_kwh", "kvarh", "battery_kwh")  # as in _Totals
-_SUMS = (*_ENERGIES, "out_of_band_s", "driven_in_vain_s", "derated_kwh", "bought_kwh")
+_SUMS = (*_ENERGIES, "out_of_band_s", "driven_in_vain_s", "derated_kwh", "bought_kwh", "limited_kwh")
 
 
 class Accounts:
@@ -37,7 +37,8 @@ class Accounts:
         device, bus = _buses_of_devices(self._plant.scenario).nonzero()
         self._buses_of_device = device.searchsorted(np.arange(len(self._plant.kind) + 1)), bus.astype(np.uint32)
 
-    def feed(self, stretch: Stretch) -> None:
+    def feed(self, stretch: Stretch, limited_kw: Array | None = None) -> None:
+        """`limited_kw` is the sun that export limits take off each roof."""
         plant, block, sums = self._plant, stretch.block, self._sums
         totals = _Totals(*np.zeros((len(_Totals._fields), len(plant.kind)), np.float32))
         outputs = block.p_kw, block.q_kvar, block.sun_kw, block.job_kw
@@ -56,6 +57,8 @@ class Accounts:
         if np.count_nonzero((stretch.scale < 1) | self._was_enrolled & ~stretch.changes.rows("enrolled")):
             derated_kw = plant.derated_kw(np.array([sky[0] for sky in stretch.skies]), block.scale, block.enrolled)
             sums["derated_kwh"] += derated_kw.sum(axis=0) * self._was_enrolled * _TICK_H
+        if limited_kw is not None:
+            sums["limited_kwh"] += (limited_kw * plant.connected(block.enrolled)).sum(axis=0) * _TICK_H
         means_kw = totals.curtailed_kw / len(block), totals.added_kw / len(block) * plant.is_battery
         sums["bought_kwh"] += self.purchases.feed(stretch, *means_kw) * len(block) * _TICK_H
         if stretch.voltages.any_out or (plant.scenario.circuit is None and not plant.scenario.buses.watched.all()):

@@ -12,8 +12,9 @@ from fairvolt.scenario.model import Event, Scenario
 from fairvolt.scenario.order_events import order_id, with_id
 from fairvolt.units import TICKS_PER_S, Array
 
-_CLOCK_SLACK_TICKS = 2 * TICKS_PER_S
+CLOCK_SLACK_TICKS = 2 * TICKS_PER_S
 _FORGOTTEN_TICKS = 600 * TICKS_PER_S
+_UNSHOWN = "band", "reserve", "limit"  # by a controller's reports
 
 
 class Moment(NamedTuple):
@@ -133,24 +134,34 @@ class GivenOrder:
         self._scenario, self._news = scenario, _News(event, scenario)
         self._id = order_id(with_id(event)["id"])
         self._end: _News | None = None
-        self._until = event.tick + round(event.fields.get("for_s", NEVER) * TICKS_PER_S)
+        self.given_at, self.begins_at = event.tick, event.tick + round(event.fields.get("in_s", 0) * TICKS_PER_S)
+        self.until = self.begins_at + round(event.fields["for_s"] * TICKS_PER_S) if "for_s" in event.fields else NEVER
+        self.is_standing = bool(event.fields.get("standing"))
         self._member = scenario.devices.name == event.fields["member"] if self.kind == "opt_out" else None
 
     @property
     def title(self) -> str:
         return f"the {self.kind.replace('_', '-')} of {self._news.tick / TICKS_PER_S:g} s"
 
+    @property
+    def known(self) -> Array:
+        return self._news.known
+
+    def has_begun_for_good(self, tick: int) -> bool:
+        """No resume has come before its start."""
+        return self._news.is_sure and self.begins_at <= min(tick, self._end.tick if self._end else tick)
+
     def changed_at(self, tick: int) -> int:
         """When it last began or ended."""
-        return max(at for at in (self._news.given_at, self._until, (self._end or self._news).given_at) if at <= tick)
+        return max(at for at in (self._news.given_at, self.until, (self._end or self._news).given_at) if at <= tick)
 
     def is_changing(self, tick: int) -> bool:
-        return tick <= self.changed_at(tick) + DEADLINE_TICKS or tick >= self._until - _CLOCK_SLACK_TICKS
+        return tick <= self.changed_at(tick) + DEADLINE_TICKS or tick >= self.until - CLOCK_SLACK_TICKS
 
     def may_change_within(self, first_tick: int, last_tick: int) -> Array:
         """For each device."""
         begins = self._news.may_know_since
-        ends = np.minimum(self._end.may_know_since if self._end else NEVER, self._until)
+        ends = np.minimum(self._end.may_know_since if self._end else NEVER, self.until)
         is_given = any(
             first_tick <= each.given_at <= last_tick and each.given_at > each.tick
             for each in (self._news, self._end)
@@ -162,11 +173,11 @@ class GivenOrder:
         return not self._news.is_sure and tick > self._news.tick + DEADLINE_TICKS
 
     def stands(self, tick: int) -> bool:
-        return self._news.is_sure and not self._end and tick < self._until
+        return self._news.is_sure and not self._end and tick < self.until
 
     def is_long_over(self, tick: int) -> bool:
         """An order with its id is then a new one, after a sweep."""
-        return tick > min(self._until, self._end.tick if self._end else self._until) + _FORGOTTEN_TICKS
+        return tick > min(self.until, self._end.tick if self._end else self.until) + _FORGOTTEN_TICKS
 
     def note(self, event: Event) -> None:
         """A repeat or an acknowledgment of it, or of a resume that names it."""
@@ -200,16 +211,16 @@ class GivenOrder:
             each.follow_reach(now)
         may_bind &= news.may_know_since < NEVER
         if news.awaits_a_listener(listening := now.radios & (in_zone | addressed), tick):
-            return tick < self._until
+            return tick < self.until
         if not (latest := end or news).awaits_a_listener(listening, tick) and end and end.is_sure:
             # Hosts hand an end to all that they can reach, and the record names only a few of those.
-            may_bind &= ~now.shows_work | (self.kind in ("band", "reserve") or tick <= end.tick + EXCUSE_TICKS)
+            may_bind &= ~now.shows_work | (self.kind in _UNSHOWN or tick <= end.tick + EXCUSE_TICKS)
         if not latest.is_sure and tick > latest.tick + DEADLINE_TICKS and not latest.awaits_a_listener(listening, tick):
-            may_bind &= now.shows_idle | (self.kind in ("band", "reserve"))
+            may_bind &= now.shows_idle | (self.kind in _UNSHOWN)
         latest.spread(now, in_zone | addressed)
         news.known_since[~(in_zone | addressed)] = NEVER
         self.may_bind = may_bind & ~end.known if end else may_bind
-        binds = not end and tick < self._until - _CLOCK_SLACK_TICKS
+        binds = not end and tick < self.until - CLOCK_SLACK_TICKS
         self.bound_since = np.where(addressed & binds, news.known_since, NEVER)
         is_forgotten = end and tick > end.tick + _FORGOTTEN_TICKS and not (self.may_bind & now.shows_idle).any()
-        return tick < self._until + _CLOCK_SLACK_TICKS and not is_forgotten and not (end and not self.may_bind.any())
+        return tick < self.until + CLOCK_SLACK_TICKS and not is_forgotten and not (end and not self.may_bind.any())

@@ -6,6 +6,7 @@ from typing import NamedTuple
 
 import numpy as np
 
+from fairvolt.audit.durability.limits import Limits
 from fairvolt.audit.durability.order_news import GivenOrder, Moment
 from fairvolt.audit.fairness.ratio_table import VAR_SHARE
 from fairvolt.audit.groups.grouping import DEADLINE_TICKS, Grouping
@@ -50,6 +51,7 @@ class Orders:
         self._plant, self._tally, self._zones = plant, tally, set(np.asarray(possible_zones(plant.scenario)).tolist())
         self._coming: list[Event] = []
         self._given: dict[tuple[str, int, str], GivenOrder] = {}
+        self._limits = Limits(plant, tally)
         self._over: Memory | None = None  # of orders that have ended, if a later audit goes on from this one
         self._first_tick = 0
         self.operator_absences: Sequence[range] = ()
@@ -122,7 +124,7 @@ class Orders:
             elif order.kind == "band":
                 until = order.changed_at(tick) + SETTLE_TICKS
                 self._unsettled_until[order.zone] = max(until, self._unsettled_until[order.zone])
-            else:
+            elif order.kind != "limit":
                 unbound &= ~order.may_bind
                 (on_its_word if is_hearsay else idled)[order.may_bind] = True
             if order.kind == "pause":
@@ -141,6 +143,7 @@ class Orders:
         """Returns the devices that need not be fair: their band has just changed."""
         self._plant.ordered_band_pu.clear()
         self._plant.has_new_band[:] = False
+        self._check_limits(stretch)
         if not self._given and not self._narrowed_pu.any() and stretch.first_tick > self._unsettled_until.max():
             return False
         if self._plant.has_own_curves:
@@ -148,7 +151,7 @@ class Orders:
             self._commanded_ticks = (self._commanded_ticks + len(stretch)) * is_commanded.all(axis=0)
         checks = {"band": self._check_band, "reserve": self._check_reserve}
         self._narrowed_pu *= stretch.first_tick < self._narrowed_until
-        for order in self._given.values():
+        for order in (order for order in self._given.values() if order.kind != "limit"):
             self._tally.exercised |= bool((order.bound_since < NEVER).any())
             checks.get(order.kind, self._check_idle)(stretch, order)
         self._plant.narrowed_pu[:] = self._narrowed_pu[self._plant.zone_of_bus]
@@ -171,7 +174,7 @@ class Orders:
                 self._forget(key, event.tick)
             if "ends" in fields:
                 return
-        terms = str([fields.get(name) for name in ("order", "band_pu", "soc", "member")])  # an id may be reused
+        terms = str([fields.get(name) for name in ("order", "band_pu", "soc", "member", "share")])  # ids get reused
         for key in [key for key in self._given if key[:2] in named] if "ends" in fields else [(*named[0], terms)]:
             if key in self._given and ("ends" in fields or not self._given[key].is_long_over(event.tick)):
                 self._given[key].note(event)
@@ -181,6 +184,12 @@ class Orders:
     def _flag(self, stretch: Stretch, wrong: Array, order: GivenOrder, what: str) -> None:
         detail = f"under {order.title}, {what}"
         self._tally.flag(_RULE, wrong, self._plant.scenario, stretch.first_tick, lambda *_: detail)
+
+    def _check_limits(self, stretch: Stretch) -> None:
+        keys = {order: key for key, order in self._given.items() if order.kind == "limit"}
+        for limit in self._limits.take_superseded([*keys], stretch.first_tick):
+            self._forget(keys.pop(limit), stretch.first_tick)
+        self._limits.feed(stretch, [*keys])
 
     def _check_idle(self, stretch: Stretch, order: GivenOrder) -> None:
         plant, block, bound_ticks = self._plant, stretch.block, stretch.ticks[:, None] - order.bound_since

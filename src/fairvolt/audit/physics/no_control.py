@@ -25,7 +25,7 @@ class Unaided:
 
 
 class NoControl:
-    """A grid simulator that gets no command. It takes only ratings and enrollments from the record.
+    """A grid simulator that gets no command. It takes only ratings, enrollments and export limits from the record.
 
     It runs every tick, since a regulator that saw other ticks would rest on another tap of its band for hours.
     """
@@ -64,7 +64,7 @@ class NoControl:
             if is_rerated:
                 self._set_plates(**{name: getattr(block, name)[at] for name in _RECORDED})
             steppers[at] = grid.steppers
-            grid.step()
+            grid.step(limit_depth=block.limit_depth[at].copy())
             v_pu[at] = grid.bus_v_pu
         v_pu[:, plant.dead] = plant.middle_pu
         kw, kvar, _ = grid.true_powers

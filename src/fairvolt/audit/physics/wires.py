@@ -33,7 +33,7 @@ class Wires:
             plant.scenario.circuit and Circuit.from_arrays(plant.scenario.circuit).has_jumping_loads
         )
         self.note_wires()
-        self._last_job_kw = np.zeros(len(plant.kind), np.float32)
+        self._last_job_kw, self._was_limited = np.zeros(len(plant.kind), np.float32), False
         # The sums of the steps that steppers have made: by control's doing, and in all.
         self._stepped_pu = np.zeros((2, len(plant.scenario.buses)), np.float32)
         # Where the weather alone would have left the steppers, and where the steps that it asked for have.
@@ -106,6 +106,8 @@ class Wires:
             block.scale[rows] * (plant.connected(block.enrolled[rows]) & (block.service[rows] == 0))
         )
         steady = len(scale) == 1 and in_service
+        is_limited = bool(np.count_nonzero(block.limit_depth))
+        steady, self._was_limited = steady and not (is_limited or self._was_limited), is_limited
         if plant.has_jobs:
             steady, self._last_job_kw = (
                 steady and bool((block.job_kw == self._last_job_kw).all()),
@@ -117,6 +119,8 @@ class Wires:
             return last[3]
         sun, load, source_pu = _stacked(skies)
         kw = np.minimum(plant.scenario.devices.sun_kw(sun).astype(np.float32), plant.kva) * scale
+        if is_limited:
+            kw = np.where(block.limit_depth > 0, np.minimum(kw, block.sun_kw), kw)
         if not in_service:
             kw = kw + block.p_kw * (plant.is_solar & (block.service != 0))
         if plant.has_jobs:

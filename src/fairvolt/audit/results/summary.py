@@ -40,10 +40,10 @@ _DEADLINE_S = DEADLINE_TICKS / TICKS_PER_S
 # For records that do not say. The radios of these rules carry only the registry's mail.
 _WITHOUT_RADIO = ("none", "ieee1547", "local", "power_factor")
 _SELDOM_DUE, _MOSTLY_FAIR = 0.1, 0.5  # shares of the run
-_DURABILITY_DEADLINES = {"record lost", "total stays wrong"}
+_DURABILITY_DEADLINES = {"record lost", "total stays wrong", "limit not kept"}
 _LEAST_LOSS_KWH = 0.0005
 _EFFORTS = ("kvarh", "battery_kwh", "curtailed_kwh")
-_SUN = ("sun_kwh", "tripped_kwh", "derated_kwh")
+_SUN = ("sun_kwh", "tripped_kwh", "derated_kwh", "limited_kwh")
 
 Summary = dict[str, Any]
 

@@ -96,6 +96,8 @@ def rows(summary: Summary) -> list[tuple[str, str, str]]:
         costs["withheld"] = (
             f"{summary['derated_kwh']:,.3f} kWh of sun by cuts and retirements, besides what was curtailed"
         )
+    if summary.get("limited_kwh"):
+        costs["limited"] = f"{summary['limited_kwh']:,.3f} kWh of sun by export limits, besides what was curtailed"
     if cycles["most"]:
         costs["cycles"] = (
             f"{cycles['least']:.4f} to {cycles['most']:.4f} for each battery, median {cycles['median']:.4f}"

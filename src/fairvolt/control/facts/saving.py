@@ -2,9 +2,9 @@
 
 from collections.abc import Callable, Collection, Iterable
 
-from fairvolt.control.facts.fact import Fact, FactKind
+from fairvolt.control.facts.fact import Fact
 from fairvolt.control.facts.holder import Holder
-from fairvolt.control.orders.order import is_swept
+from fairvolt.control.orders.order import swept_by
 from fairvolt.control.registry.records import Entry
 
 _REWRITE_TICKS = 50
@@ -17,8 +17,7 @@ class Saving:
 
     def keep(self, holder: Holder, fact: Fact) -> None:
         self.due.append(holder.keep(fact))
-        if fact.kind == FactKind.ORDER_SWEEP:
-            self.due += [holder.drop(old) for old in [*holder.facts.values()] if is_swept(holder.facts, old)]
+        self.due += map(holder.drop, swept_by(holder.facts, fact))
 
     def cancel(self, holders: Collection[int]) -> None:
         self.due = [entry for entry in self.due if entry.holder not in holders]

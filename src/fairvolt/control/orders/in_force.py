@@ -15,6 +15,7 @@ from fairvolt.control.facts.gossip import Facts
 from fairvolt.control.frames import Delivery
 from fairvolt.control.orders.doubts import Doubts, Peers
 from fairvolt.control.orders.inheritance import inherited
+from fairvolt.control.orders.limits_in_force import Limits, timetable_of
 from fairvolt.control.orders.marks import (
     MARKS,
     PRESUMED,
@@ -26,7 +27,15 @@ from fairvolt.control.orders.marks import (
     past_marks,
     presumed_limits,
 )
-from fairvolt.control.orders.order import CLOCK_ERROR_S, Order, OrderKind, ends_for, needs_signature, orders_in
+from fairvolt.control.orders.order import (
+    CLOCK_ERROR_S,
+    Order,
+    OrderKind,
+    ends_for,
+    is_limit,
+    needs_signature,
+    orders_in,
+)
 from fairvolt.control.orders.running_out import has_run_out, note_run_out
 from fairvolt.control.orders.signatures import is_signed
 from fairvolt.control.registry.placement import Placement
@@ -68,6 +77,7 @@ class Orders:
         self.blind: Array | None = None  # the rows whose voltage is to move nobody
         self.bound: Array | None = None  # the rows that have an order in force
         self.marks: Array | None = None  # for each row, unless all are 0
+        self.export_limits = Limits()
         self._blind_until: dict[int, int] = {}  # by device
         self._facts, self._following, self._peers, self._doubts = facts, following, peers, Doubts(following, peers)
         facts.admits, facts.unsure = self.admits, self._doubts.devices
@@ -150,6 +160,10 @@ class Orders:
     def in_force(self, device: int) -> list[Order]:
         return self._in_force.get(device, [])
 
+    def listed(self, device: int) -> list[Order]:
+        """With the limits that it keeps for later."""
+        return self.in_force(device) + self.export_limits.pending(device)
+
     def obeying(self, zone: int) -> list[int]:
         return [device for device, orders in self._in_force.items() if any(order.zone == zone for order in orders)]
 
@@ -168,7 +182,7 @@ class Orders:
         orders = [
             order.described() | {"left_s": left_s.get(order) if order.length_ticks else None}
             for order in self.in_force(device)
-        ]
+        ] + self.export_limits.described(device)
         problem = {"problem": _LIMITED_IN_DOUBT} if presumed_limits(self._doubts.starts.get(device, 0)) else {}
         problem |= {"problem": _IN_DOUBT} if self.why_idle(device) == Why.WAITING else {}
         return {"orders": orders, **problem} if orders else problem
@@ -210,12 +224,20 @@ class Orders:
                 self._stale.remove(place.device)
                 moves_limits |= self._review(place)
             self._doubts.warn_peers(fleet, placement)
-            self.lay_out(fleet)
+            self._lay_out_orders(fleet)
+        if self.export_limits:
+            neighbors_s = None if self._peers.share_a_clock else self._peers.clock_leads_s()
+            self.export_limits.step(tick, fleet, [self._clock_lead_s, *(neighbors_s or ())])
         is_starting = self._starting or self._seemed_new or self._ungranted or self._untimed
         self.is_busy = bool(is_starting or self._stale or self._in_force or self._doubts.devices or self._blind_until)
+        self.is_busy |= bool(self.export_limits)
         return moves_limits
 
     def lay_out(self, fleet: Fleet) -> None:
+        self._lay_out_orders(fleet)
+        self.export_limits.lay_out(fleet)
+
+    def _lay_out_orders(self, fleet: Fleet) -> None:
         idle, devices = np.zeros(len(fleet), np.uint8), [*self._in_force, *self._doubts.starts]
         idle[_rows(fleet, devices)] = [self.why_idle(device) for device in devices]
         blind = idle == Why.PAUSED
@@ -308,7 +330,9 @@ class Orders:
         """Returns whether its limits have changed."""
         device, zone = place.device, place.zone
         known, before = self._end_ticks.pop(device, {}), self._in_force.pop(device, [])
-        held = orders_in(self._facts.binding(device))
+        binding = self._facts.binding(device)
+        others = {key: fact for key, fact in binding.items() if not is_limit(fact)}
+        held = orders_in(others) if others else []
         pauses = {each.id for each in before if each.kind == OrderKind.PAUSE}
         for order in held:
             if order.ended and order.length_ticks and order.id in pauses:
@@ -331,7 +355,10 @@ class Orders:
         if standing := {order: tick for order, tick in end_ticks.items() if tick > self._tick}:
             self._in_force[device], self._zones[device] = list(standing), zone
             self._next_end_tick = min(self._next_end_tick, *standing.values())
-        if all(order.zone == zone for order in standing.keys() - personal):
+        self.export_limits.assign(device, timetable := timetable_of(tuple(filter(is_limit, binding.values())), zones))
+        if timetable:
+            self._zones[device] = zone
+        if all(order.zone == zone for order in (*(standing.keys() - personal), *timetable)):
             self._doubts.moves.pop(device, None)
         self._former_zones.pop(device, None)
         if former := personal and {order.zone for order in standing} - self._facts.zones_of(device):

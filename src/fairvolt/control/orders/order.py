@@ -12,11 +12,11 @@ from typing import Any, NamedTuple
 
 from fairvolt.control.facts.fact import Fact, FactKind, Key
 from fairvolt.control.orders.byline import bare_value
+from fairvolt.control.orders.superseding import CLOCK_ERROR_S as CLOCK_ERROR_S
+from fairvolt.control.orders.superseding import superseded
 from fairvolt.units import TICKS_PER_S
 
-CLOCK_ERROR_S = 10.0  # between two machines whose clocks are right
-
-_TERMS, _TIMES = struct.Struct("<BI"), struct.Struct("<II")
+_TERMS, _TIMES, _LIMIT_TIMES = struct.Struct("<BI"), struct.Struct("<II"), struct.Struct("<IH")
 _ENDED, _LENGTH_BITS = 1 << 63, 30  # of a version: an order's end outranks it, whatever the clocks said
 _ENDLESS = 1 << 62  # of two that differ only in their times, the one that lasts longer wins
 _PER_UNIT = 10_000
@@ -28,6 +28,10 @@ class OrderKind(IntEnum):
     BAND = 2
     RESERVE = 3
     OPT_OUT = 4
+    LIMIT = 5
+
+
+_LIMIT_BYTE = bytes([OrderKind.LIMIT | _HASH_KEYED])
 
 
 class Urgency(IntEnum):
@@ -44,12 +48,14 @@ class Order(NamedTuple):
     zone: int
     id: int  # 32 bits
     kind: OrderKind
-    terms: int  # a band or a charge from `packed`, or the id of the member that opts out
+    terms: int  # a band, a charge or a limit from `packed`, or the id of the member that opts out
     given_s: int
     length_ticks: int = 0  # from `given_s`, or 0 for no end. Once ended: how long that news may take to spread
     ended: bool = False
     is_crc_keyed: bool = False  # as an earlier release stored it; its end must have the same key
     former_times: tuple[int, ...] = ()  # in the end of a timed order, its `given_s` and `length_ticks`
+    delay_ticks: int = 0  # of a limit that begins later, from `given_s`
+    given_ms: int = 0  # of a limit, after `given_s`: the later of two wins
 
     @property
     def band_pu(self) -> tuple[float, float]:
@@ -58,6 +64,23 @@ class Order(NamedTuple):
     @property
     def soc(self) -> float:
         return self.terms / _PER_UNIT
+
+    @property
+    def share(self) -> float:
+        return (self.terms & 0xFFFF) / _PER_UNIT
+
+    @property
+    def is_standing(self) -> bool:
+        """Of a limit: it is in force only while no other is."""
+        return bool(self.terms >> 16)
+
+    @property
+    def dated_s(self) -> float:
+        return self.given_s + self.given_ms / 1000
+
+    @property
+    def begins_s(self) -> float:
+        return self.given_s + self.delay_ticks / TICKS_PER_S if self.delay_ticks else self.dated_s
 
     @property
     def idles(self) -> bool:
@@ -72,7 +95,7 @@ class Order(NamedTuple):
 
     def end(self, given_s: int, spreading_ticks: int = 0) -> "Order":
         """It takes this order's place on every disk, so it keeps the times by which a mark knows this one."""
-        former_times = (self.given_s, self.length_ticks) if self.length_ticks else ()
+        former_times = (self.given_s, self.length_ticks) if self.length_ticks or self.kind == OrderKind.LIMIT else ()
         given_s = max(given_s, self.given_s)
         return self._replace(given_s=given_s, length_ticks=spreading_ticks, ended=True, former_times=former_times)
 
@@ -85,11 +108,13 @@ class Order(NamedTuple):
         rank = _ENDED if self.ended else _ENDLESS * (not self.length_ticks)
         version = rank | (self.given_s + _whole_s(self.length_ticks, self.ended)) << _LENGTH_BITS | self.length_ticks
         terms = _TERMS.pack(self.kind | _HASH_KEYED * (not self.is_crc_keyed), self.terms)
-        value = terms + (_TIMES.pack(*self.former_times) if self.former_times else b"")
+        value = terms + _LIMIT_TIMES.pack(self.delay_ticks, self.given_ms) * (self.kind == OrderKind.LIMIT)
+        value += _TIMES.pack(*self.former_times) if self.former_times else b""
         return Fact(FactKind.ORDER.value, self.id ^ _salt(self.zone, terms), version, (self.zone,), value)
 
     def described(self) -> dict[str, Any]:
         terms: dict[int, dict] = {OrderKind.BAND: {"band_pu": [*self.band_pu]}, OrderKind.RESERVE: {"soc": self.soc}}
+        terms[OrderKind.LIMIT] = {"share": self.share, **({"standing": True} if self.is_standing else {})}
         return {"id": f"{self.id:08x}", "order": self.kind.name.lower(), **terms.get(self.kind, {})}
 
 
@@ -132,6 +157,9 @@ def order_in(fact: Fact) -> Order | None:
             id_, ended = fact.subject ^ _salt(zone, packed_terms), fact.version >= _ENDED
             given_s, is_crc_keyed = last_s - _whole_s(length_ticks, ended), kind < _HASH_KEYED
             order = Order(zone, id_, OrderKind(kind % _HASH_KEYED), terms, given_s, length_ticks, ended, is_crc_keyed)
+            if order.kind == OrderKind.LIMIT:
+                (delay_ticks, given_ms), times = _LIMIT_TIMES.unpack_from(times), times[_LIMIT_TIMES.size :]
+                order = order._replace(delay_ticks=delay_ticks, given_ms=given_ms)
             if not times:
                 return order
             if ended:
@@ -143,12 +171,17 @@ def is_understood(fact: Fact) -> bool:
     return fact.kind != FactKind.ORDER or order_in(fact) is not None
 
 
+def is_limit(fact: Fact) -> bool:
+    """Or the end of one."""
+    return fact.kind == FactKind.ORDER and fact.value[:1] == _LIMIT_BYTE
+
+
 def may_bind(device: int, fact: Fact) -> bool:
     """Whether that controller has to act on it, and not only keep it for others."""
     if not (order := order_in(fact)):
         return False
     if order.ended:
-        return order.kind == OrderKind.PAUSE and bool(order.length_ticks)
+        return order.kind == OrderKind.LIMIT or (order.kind == OrderKind.PAUSE and bool(order.length_ticks))
     return order.kind != OrderKind.OPT_OUT or order.terms == device
 
 
@@ -171,18 +204,31 @@ def sweep_of(zone: int, held: Mapping[Key, Fact]) -> Sweep:
 
 
 def is_swept(held: Mapping[Key, Fact], fact: Fact) -> bool:
-    order = order_in(fact)
-    return order is not None and sweep_of(order.zone, held).voids(order)
+    """Voided by a sweep, or by a later limit."""
+    if not (order := order_in(fact)):
+        return False
+    if order.kind == OrderKind.LIMIT and order in _superseded_among({**held, fact.key: fact}):
+        return True
+    return sweep_of(order.zone, held).voids(order)
+
+
+def swept_by(held: Mapping[Key, Fact], fact: Fact) -> list[Fact]:
+    """What may be forgotten, now that `held` has that fact."""
+    if fact.kind != FactKind.ORDER_SWEEP and not is_limit(fact):
+        return []
+    kept = set(orders_in(held))
+    return [old for old in held.values() if (order := order_in(old)) and order not in kept]
 
 
 def orders_in(held: Mapping[Key, Fact]) -> list[Order]:
     """Ended ones too."""
-    return sorted(order for fact in held.values() if (order := order_in(fact)) and not is_swept(held, fact))
+    orders = {*filter(None, map(order_in, held.values()))} - _superseded_among(held)
+    return sorted(order for order in orders if not sweep_of(order.zone, held).voids(order))
 
 
 def ends_for(device: int, zones: Collection[int], held: Mapping[Key, Fact]) -> Iterator[Order]:
     """Of its own opt-outs, and of those zones' other orders."""
-    ends = filter(None, (order_in(fact) for fact in held.values() if fact.version >= _ENDED))
+    ends = filter(None, (order_in(fact) for fact in held.values() if fact.version >= _ENDED and not is_limit(fact)))
     return (end for end in ends if (end.terms == device if end.kind == OrderKind.OPT_OUT else end.zone in zones))
 
 
@@ -190,6 +236,10 @@ def latest_order(held: list[Fact]) -> list[Key]:
     """The one that a neighbor most likely lacks, if there is any."""
     dated = [(order.given_s, fact.key) for fact in held if (order := order_in(fact))]
     return [key for _, key in sorted(dated)[-1:]]
+
+
+def _superseded_among(held: Mapping[Key, Fact]) -> frozenset[Order]:
+    return superseded(frozenset(filter(None, map(order_in, filter(is_limit, held.values())))))
 
 
 @lru_cache(maxsize=256)
