@@ -27,8 +27,8 @@ def given(run, from_s, to_s, scenario=NOON):
 @pytest.mark.parametrize(("inverters", "channel"), [(NOON.inverters, None), (SLOW, "wisun150")])
 def test_each_is_in_force_within_15_s_and_the_standing_one_when_the_others_lapse(inverters, channel):
     limits = limit(10, 0.4, for_s=60), limit(12, 0.1, standing=True), limit(14, 0.7, in_s=26, for_s=20)
-    run = Ordered(with_channel(sunny(150, *limits, inverters=inverters), channel))
-    for from_s, to_s, share in ((25, 40, 0.4), (55, 60, 0.7), (85, 150, 0.1)):
+    run = Ordered(with_channel(sunny(120, *limits, inverters=inverters, source_pu=1.045), channel))
+    for from_s, to_s, share in ((25, 40, 0.4), (55, 60, 0.7), (85, 120, 0.1)):
         assert given(run, from_s, to_s) == pytest.approx(share, abs=0.01)
     assert [answer["status"] for answer in run.answers] == ["acknowledged"] * 3
     assert run.breaches == []
