@@ -27,6 +27,7 @@ from fairvolt.host.hosted_node import HostedNode
 from fairvolt.host.open_radio import OpenRadio
 from fairvolt.host.order_desk import OrderRequest
 from fairvolt.host.store import Disk
+from fairvolt.host.zone_figures import Outputs
 from fairvolt.radio.framing import framing_for
 from fairvolt.signals import MEASUREMENT
 from fairvolt.units import COMMAND_LIFE_TICKS, SOLAR, TICK_S, Array
@@ -148,6 +149,13 @@ class AgentNode(HostedNode):
             else:
                 answers.append(answer)
         return answers + self.engager.answers(self._tick, self.registry.why_silent)
+
+    def outputs(self) -> Outputs:
+        outputs, driver = super().outputs(), self._driver
+        if reading := driver.reading:
+            outputs.kw[0], outputs.kvar[0] = reading.p_kw, reading.q_kvar
+        outputs.limit_depth[0] *= self._drives and not (driver.why_no_spill and driver.limit_wanted)
+        return outputs
 
     def take_orders(self, request: OrderRequest, ids: Mapping[str, int]) -> dict[str, Any]:
         answer = super().take_orders(request, ids)

@@ -36,7 +36,9 @@ _FIGURES = {
     "ratio": "ratio {ratio:+.2f}",
     "soc": "charge {soc:.0%}",
     "curtailed_kw": "curtailed {curtailed_kw:,.1f} kW",
-    "withheld_kw": "cuts withhold up to {withheld_kw:,.1f} kW",
+    "withheld_kw": "limits and cuts withhold up to {withheld_kw:,.1f} kW",
+    "kw": "delivering {kw:,.1f} kW and {kvar:,.1f} kvar",
+    "absorb_headroom_kvar": "headroom {absorb_headroom_kvar:,.0f} kvar down and {inject_headroom_kvar:,.0f} up",
     "air_load": "airtime {air_load:.0%}",
 }
 
@@ -101,12 +103,13 @@ def _summarize(args: argparse.Namespace) -> int:
 def _describe_zone(zone: Json) -> str:
     parts = [text for name, text in _TROUBLES.items() if zone[name]]
     parts += [text for name, text in _FIGURES.items() if zone[name] is not None]
+    parts += ["limited to {limit:.0%}"] * (zone["limit"] not in (None, 1))
     return "; ".join(["{zone}: {state}", "{measured:,} of {devices:,} measured", *parts]).format(**zone)
 
 
 def _describe(state: Json) -> str:
     of_agent = [state[name] for name in ("mode", "problem") if state.get(name)]
-    of_agent += [f"its cut withholds up to {state['withheld_kw']:.2f} kW"] if "withheld_kw" in state else []
+    of_agent += [f"a limit or its cut withholds up to {state['withheld_kw']:.2f} kW"] if "withheld_kw" in state else []
     return "; ".join([_describe_controller(state), *of_agent, *map(describe_order, state.get("orders", ()))])
 
 

@@ -23,6 +23,7 @@ from fairvolt.host.order_desk import OrderRequest, answer_orders
 from fairvolt.host.store import Disk
 from fairvolt.host.switch_desk import SwitchRequest, answer_switch
 from fairvolt.host.switch_radios import VERSIONS_PER_TICK
+from fairvolt.host.zone_figures import Outputs
 from fairvolt.radio.log import RadioLog
 from fairvolt.units import Array
 
@@ -138,6 +139,11 @@ class HostedNode:
         if not self.up_to_date:
             return _NO_CLOCK
         return self._as_synced(answer_switch(self.core, self.switch_version(), request, ids))
+
+    def outputs(self) -> Outputs:
+        measured, depth = self.core.readings()[0], self.core.orders.export_limits.depth
+        columns = measured["p_kw"], measured["q_kvar"], self.core.scale
+        return Outputs._make(np.array([*columns, np.zeros(len(measured)) if depth is None else depth], np.float32))
 
     def take_orders(self, request: OrderRequest, ids: Mapping[str, int]) -> dict[str, Any]:
         if not self.up_to_date:

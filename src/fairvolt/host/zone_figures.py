@@ -1,19 +1,20 @@
 """One look at each device's latest reading, added up by zone. `metrics.OF_ZONES` says what each figure means."""
 
-from typing import Annotated, Any
+from typing import Annotated, Any, NamedTuple
 
 import numpy as np
 
-from fairvolt.compiled import Flags, Indices, array_of, clip, double, fmax, fmin, kernel
+from fairvolt.compiled import Flags, Floats, Indices, array_of, clip, double, fmax, fmin, kernel
 from fairvolt.control.settings import SETTINGS, USUAL_FRAME_BYTES
 from fairvolt.signals import MEASUREMENT, OFF_GRID, REPORT, Why
-from fairvolt.units import BATTERY, SOLAR, STEPPER, Array
+from fairvolt.units import BATTERY, KVAR_SHARE, SENSOR, SOLAR, STEPPER, Array
 
 _COUNTS = ("devices", "measured", "dark", "alone", "paused", "opted_out", "out_of_band", "out_of_band_untimed")
-_SUMS = ("ratios", "stored_kwh", "capacity_kwh", "sun_kw", "curtailed_kw")
+_SUMS = ("ratios", "stored_kwh", "capacity_kwh", "sun_kw", "curtailed_kw", "roofs", "limit_depths")
+_POWERS = ("kw", "kvar", "inject_headroom_kvar", "absorb_headroom_kvar")
 _GAINS = ("out_of_band_seconds_total", "curtailed_kwh_total", "radio_bytes_total", "airtime_seconds_total")
 _EXTREMES = ("voltage_min_pu", "voltage_max_pu", "spell_seconds")
-FIGURES = np.dtype([(name, float) for name in (*_COUNTS, *_SUMS, *_GAINS, *_EXTREMES)])
+FIGURES = np.dtype([(name, float) for name in (*_COUNTS, *_SUMS, *_POWERS, *_GAINS, *_EXTREMES)])
 # Of a device, from look to look.
 WATCHED = np.dtype(
     [(name, float) for name in ("sent_bytes", "frames", "out_since_s", "last_out_s", "spell_s", "was_inside")]
@@ -22,6 +23,15 @@ WATCHED = np.dtype(
 _STAY_S = 2.0
 _ADDED_BYTES = 40  # to a frame, on most channels
 _STEPS_PER_PU = 1e5
+
+
+class Outputs(NamedTuple):
+    """Of each inverter as it is, which on a box may not be as its controller sees it."""
+
+    kw: Floats
+    kvar: Floats
+    scale: Floats
+    limit_depth: Floats
 
 
 def blank_figures(zones: int) -> Array:
@@ -45,6 +55,7 @@ def add_up(
     measured: Annotated[Array, array_of(MEASUREMENT, read_only=True)],
     reports: Annotated[Array, array_of(REPORT, read_only=True)],
     current: Flags,
+    outputs: Outputs,
     now_s: float,
     passed_s: float,
     is_driving: bool,
@@ -66,6 +77,12 @@ def add_up(
             zone.paused += (report.why == Why.PAUSED.value) | (report.why == Why.OPTED_OUT.value)
             zone.opted_out += report.why == Why.OPTED_OUT.value
             zone.ratios += report.ratio
+            zone.kw += outputs.kw[row]
+            zone.kvar += outputs.kvar[row]
+            if is_driving and own.kind < SENSOR and report.why not in (Why.PAUSED.value, Why.OPTED_OUT.value):
+                most_kvar = KVAR_SHARE * own.kva * outputs.scale[row]
+                zone.inject_headroom_kvar += fmax(fmin(most_kvar, own.most_kvar[0]) - outputs.kvar[row], 0)
+                zone.absorb_headroom_kvar += fmax(fmin(most_kvar, own.most_kvar[1]) + outputs.kvar[row], 0)
         zone.devices += expected
         zone.dark += dark
 
@@ -82,6 +99,8 @@ def add_up(
 
         if seeing and own.kind == SOLAR and not np.isnan(reading.sun_kw):
             curtailed_kw = double(clip(-reading.cmd_kw, 0, reading.sun_kw)) * is_driving
+            zone.roofs += 1
+            zone.limit_depths += outputs.limit_depth[row]
             zone.sun_kw += reading.sun_kw
             zone.curtailed_kw += curtailed_kw
             zone.curtailed_kwh_total += curtailed_kw * passed_s / 3600

@@ -60,7 +60,7 @@ class ZoneWatch:
             self._watched["was_inside"], passed_s = 0, _EVERY_S
         figures, (measured, reports, fresh) = blank_figures(len(self._numbers)), self._node.core.readings()
         is_known = self._node.up_to_date and not is_recovering
-        devices = self._watched, self._fleet.settings, measured, reports, fresh & is_known
+        devices = self._watched, self._fleet.settings, measured, reports, fresh & is_known, self._node.outputs()
         add_up(figures, self._places, *devices, now_s, passed_s, is_driving)
 
         zones = {name: {key: old[key] for key in old if key.endswith("_total")} for name, old in self.zones.items()}

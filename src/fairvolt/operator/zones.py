@@ -125,7 +125,11 @@ def _row(zone: str, parts: list[Figures], is_whole: bool = True) -> Json:
         "v_max_pu": max(each("voltage_max_pu"), default=None),
         "ratio": share("ratios", "measured"),
         "soc": share("stored_kwh", "capacity_kwh"),
-        "curtailed_kw": round(sums["curtailed_kw"], 2) if sums["measured"] else None,
+        **{
+            name: round(sums[name], 2) + 0 if any(name in part for part in parts) and sums["measured"] else None
+            for name in ("curtailed_kw", "kw", "kvar", "inject_headroom_kvar", "absorb_headroom_kvar")
+        },
+        "limit": round(1 - sums["limit_depths"] / sums["roofs"], 4) if sums["roofs"] else None,
         "withheld_kw": round(sums["withheld_kw"], 2) or None,
         "air_load": share("airtime", "measured") if sums["airtime_seconds_total"] else None,
     }

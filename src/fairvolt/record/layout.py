@@ -14,6 +14,7 @@ SCENARIO = "scenario"
 DEVICES = "devices.parquet"
 SIGNALS = "signals"
 EVENTS = "events.jsonl"
+LIMITS = "limits.jsonl"
 REQUESTS = "requests.jsonl"
 JOINS = "joins.jsonl"
 HEARING = "hearing.jsonl"
@@ -26,7 +27,7 @@ REPORT = "report.html"
 CLUSTER = "cluster"
 PILOT_FINDINGS, PILOT_LOG = "pilot.json", "agents.jsonl"
 
-GROWING = (EVENTS, REQUESTS, JOINS, HEARING, OTHER_HEARING)
+GROWING = (EVENTS, LIMITS, REQUESTS, JOINS, HEARING, OTHER_HEARING)
 EVIDENCE = (SCENARIO, DEVICES, SIGNALS, HOSTS, PILOT_FINDINGS, PILOT_LOG, *GROWING)
 AUDITED = (INFO, *EVIDENCE)  # all that the verdict of a full record rests on
 DERIVED = ("summary.json", "series.npz", ACCOUNTS, ACCOUNT_ARRAYS, REPORT, "replay.json")

@@ -21,6 +21,7 @@ from fairvolt.grid.live_network import LiveNetwork
 from fairvolt.grid.weather import Weather
 from fairvolt.record import checksums, joined, layout, public, rolling
 from fairvolt.record.bundles import bundled_regions
+from fairvolt.record.limits import UNNUMBERED
 from fairvolt.record.run_secrets import remove_if_left
 from fairvolt.record.strikes import as_struck
 from fairvolt.scenario.events import parse_event
@@ -76,19 +77,20 @@ class Record:
         if not (self.folder / layout.SCENARIO).is_dir():
             raise InputError(f"{self.folder / layout.SCENARIO} is missing")
         scenario = load_scenario(self.folder / layout.SCENARIO, any_units=True)
-        tables, first_number = self.added_events(), len(scenario.events)
+        tables, first_number = self._lines(layout.EVENTS), len(scenario.events)
         joins = self.joins()
         try:
             scenario = with_device(scenario, *joins)
         except (ValueError, LookupError, TypeError) as error:
             raise InputError(f"{self.folder / layout.JOINS}: cannot add its devices: {error!r}") from error
         live = [parse_event(table, scenario, number) for number, table in enumerate(tables, first_number)]
-        events = (as_struck(event, self.info) for event in (*scenario.events, *live))
+        limits = [parse_event(table, scenario, UNNUMBERED) for table in self._lines(layout.LIMITS)]
+        events = (as_struck(event, self.info) for event in (*scenario.events, *limits, *live))
         return replace(scenario, events=tuple(sorted(events, key=lambda event: event.tick)))
 
     def added_events(self) -> list[dict[str, Any]]:
         """As they were noted during the run. Unlike `scenario`, this reads no tables."""
-        return self._lines(layout.EVENTS)
+        return self._lines(layout.EVENTS) + self._lines(layout.LIMITS)
 
     def joins(self) -> list[Join]:
         path = self.folder / layout.JOINS

@@ -6,6 +6,7 @@ import math
 import secrets
 import threading
 import time
+from collections import deque
 from collections.abc import Callable, Iterator, Mapping, Sequence
 from contextlib import contextmanager
 from dataclasses import replace
@@ -38,6 +39,7 @@ from fairvolt.web.trends import trends_for_page
 from fairvolt.web.world import World, with_new_customers
 
 _WATCHED_FOR_S = 10.0
+_SHOWN_LIMITS = 40
 _TICKS_BETWEEN_FRAMES = 10
 _PRESENT_FOR_S = 3.0  # a page asks more often than this, even while it reloads
 _HIDDEN_WAIT_S = 1.0  # a hidden tab's timers are throttled, so it waits here instead
@@ -80,6 +82,7 @@ class Dashboard:
         self._host_of = {} if hosts is None else dict(zip(ids.tolist(), hosts.tolist(), strict=True))
         self._requests: list[Mapping[str, Any]] = []
         self._events = [list(region.events) for region in regions]
+        self._limits = [deque[Event](maxlen=_SHOWN_LIMITS) for _ in regions]
         self._grown = list(regions)
         self._cameras: dict[int, Camera] = {}
         self._latest: list[_Shot | None] = [None] * len(regions)
@@ -129,6 +132,8 @@ class Dashboard:
             self._take_frame(region)
 
     def add(self, region: int, event: Event) -> None:
+        if event.fields.get("order") == "limit":
+            return self._limits[region].append(event)
         self._events[region].append(event)
         if region in self._cameras:
             self._cameras[region].add(event)
@@ -257,7 +262,8 @@ class Dashboard:
             told["moves"] = moves_for_page(self._moves)
         asked = requests_for_page(requests, unlogged)
         reached_s = max(self._now_s, summary["duration_s"] if summary and not self._rolls else 0)
-        return told | {"events": events_for_page(self._regions, self._events, asked, reached_s)}
+        events = [own + list(limits) for own, limits in zip(self._events, self._limits, strict=True)]
+        return told | {"events": events_for_page(self._regions, events, asked, reached_s)}
 
     def _late_starts(self, findings: Sequence[Findings]) -> list[str]:
         from_s = max((first_s for found in findings for first_s in found.series.t_s[:1]), default=0)

@@ -71,11 +71,12 @@ class Orders:
             self.add(event)
 
     def add(self, event: Event) -> None:
-        if self._radios:
+        is_limit = event.fields.get("order") == "limit"
+        if self._radios and not is_limit:
             self._radios.add(event)
         if event.kind == "order" and self._plant.scenario.zones.index(event.fields["zone"]) in self._zones:
             insort(self._coming, event, key=lambda queued: queued.tick)
-            if event.fields.get("held_by"):
+            if event.fields.get("held_by") and not is_limit:
                 self._confirmed.add((event.fields["zone"], order_id(with_id(event)["id"])))
 
     def begin_at(self, tick: int, memory: Memory | None) -> None:

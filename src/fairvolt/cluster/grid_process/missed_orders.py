@@ -7,7 +7,7 @@ import threading
 from collections import deque
 from collections.abc import Callable, Collection, Sequence
 from functools import cache, cached_property, lru_cache, partial
-from itertools import cycle
+from itertools import cycle, filterfalse
 from pathlib import Path
 from typing import NamedTuple
 
@@ -24,6 +24,7 @@ from fairvolt.keys.keyring import Keyring
 from fairvolt.logs import log
 from fairvolt.operator.giving import held_in
 from fairvolt.operator.log import Json
+from fairvolt.record.limits import is_limit, note_limits
 from fairvolt.record.operator_absences import note_unreached
 from fairvolt.record.read import Record
 from fairvolt.scenario.model import Event, Scenario
@@ -131,7 +132,11 @@ class MissedOrders:
                 unasked.remove((host, name, number))
                 if lacking(recorded(), name, number, reply):
                     recorded.cache_clear()  # its giver, or another reply, may have noted it since
-                    self._unless_closed(self._grid.note_events, lacking(recorded(), name, number, reply))
+                    self._unless_closed(self._note, lacking(recorded(), name, number, reply))
+
+    def _note(self, lines: list[Json]) -> None:
+        self._grid.write(note_limits, self._out, [*filter(is_limit, lines)])
+        self._grid.note_events([*filterfalse(is_limit, lines)])
 
     def _operators_clock_s(self) -> float | None:
         return self._call(self._addresses.grids[0], {"zone": 0}).get("clock_s")
@@ -157,7 +162,7 @@ def posted(recorded: Sequence[Event], zone: str, number: int, reply: Json) -> li
         id_ = order_id(line["ends"][0] if "ends" in line else line["id"])
         given_s = max((order.given_s for order in held if order.id == id_), default=now_s)
         early_s = min(now_s - given_s, _MOST_DELAY_S)
-        length = {"for_s": line["for_s"] + early_s} if "for_s" in line else {}
+        length = {key: line[key] + early_s for key in ["in_s" if "in_s" in line else "for_s"] if key in line}
         lines += [line | {"at_s": round(now_s - early_s, 1), "held_by": [], **length}, line]
     return lines
 
@@ -177,14 +182,16 @@ def missed(recorded: Sequence[Event], zone: str, number: int, reply: Json, tick:
         if id_ in ended or sweep.voids_given(id_, event.at_s):
             free = [each["device"] for each in running if f"{id_:08x}" not in each["in_force"]]
             lines.append({"order": "resume", "ends": [f"{id_:08x}"], "held_by": free})
-    for order in orders:
+    for order in sorted(orders, key=lambda each: each.dated_s):
         if order.id not in known and order.stands(at_s + 1):
             lines += _as_given(order, running, at_s)
     return [{"at_s": at_s, "kind": "order", "zone": zone, **line} for line in lines]
 
 
 def _as_given(order: Order, running: Sequence[Json], at_s: float) -> list[Json]:
-    fields = order.described() | ({} if order.until_s is None else {"for_s": order.until_s - at_s})
+    begins_s = max(order.begins_s, at_s) if order.delay_ticks else at_s
+    fields = order.described() | ({} if order.until_s is None else {"for_s": max(order.until_s - begins_s, 1)})
+    fields |= {"in_s": begins_s - at_s} if begins_s > at_s else {}
     fields["held_by"] = [each["device"] for each in running if fields["id"] in each["in_force"]]
     if order.kind == OrderKind.OPT_OUT:  # the member's own host tells of it
         return [fields | {"member": each["device"]} for each in running if each["id"] == order.terms]

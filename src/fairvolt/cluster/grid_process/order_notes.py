@@ -10,6 +10,7 @@ from fairvolt.errors import InputError
 from fairvolt.files import append_lines
 from fairvolt.host.api_server import Json, Reply, retry
 from fairvolt.record import layout
+from fairvolt.record.limits import is_limit, note_limits
 from fairvolt.scenario.events import parse_event
 from fairvolt.scenario.model import Scenario
 from fairvolt.units import TICKS_PER_S
@@ -30,8 +31,9 @@ def note_order(out: Path, scenario: Scenario, table: Json) -> Reply:
     path = out / layout.EVENTS
     try:
         with _APPENDING:
-            # Grid processes may share the record.
-            if not (path.exists() and json.dumps(table).encode() in path.read_bytes()):
+            if is_limit(table):
+                note_limits(out, [table])
+            elif not (path.exists() and json.dumps(table).encode() in path.read_bytes()):  # it may be shared
                 append_lines(path, [table])
     except OSError as error:
         return retry(f"the record cannot be written: {error.strerror}")

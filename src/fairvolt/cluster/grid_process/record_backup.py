@@ -15,7 +15,8 @@ from fairvolt.record.write import finish_record
 from fairvolt.saving import write_whole
 from fairvolt.scenario.model import Scenario
 
-_NAMES = layout.EVENTS, rolling.ACCOUNTS, rolling.AUDIT  # the findings last: they say that there is a backup
+# The findings last: they say that there is a backup.
+_NAMES = layout.EVENTS, layout.LIMITS, rolling.ACCOUNTS, rolling.AUDIT
 _IDENTITY = "cluster", "edition", "placement_number", "first_ticks"
 
 

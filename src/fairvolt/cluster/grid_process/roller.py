@@ -19,6 +19,7 @@ from fairvolt.files import append_lines
 from fairvolt.logs import json_log, log
 from fairvolt.record import layout, rolling
 from fairvolt.record.budget import Budget
+from fairvolt.record.limits import forget_old_limits
 from fairvolt.record.read import Record
 from fairvolt.record.write import PIECE_TICKS, finish_record
 from fairvolt.scenario.model import Scenario
@@ -82,6 +83,7 @@ class Roller:
     def _roll_logs(self, tick: int) -> None:
         for path in self._logs:
             rolling.roll_log(self._out, path, tick)
+        forget_old_limits(self._out, tick)
         if standing_cuts := [line for line in self._last_heard.values() if line["unheard_since_s"]]:
             append_lines(self._hearing, standing_cuts)
 

@@ -35,8 +35,10 @@ def note_undone_orders(out: Path, zones: Collection[str], held_tick: int, first_
     for event in (held[key] for key in sorted(held.keys() - recorded.keys())):
         in_zone = scenario.devices.zone == scenario.zones.index(event.fields["zone"])
         fields = {"held_by": scenario.devices.name[in_zone].tolist()} | with_id(event)
-        if "for_s" in fields:
-            fields["for_s"] += event.at_s - at_s
+        if (late_s := at_s - event.at_s - fields.pop("in_s", 0)) < 0:
+            fields["in_s"] = -late_s
+        elif "for_s" in fields:
+            fields["for_s"] -= late_s
         lines += [fields] * (fields.get("for_s", 1) >= 1)
     append_lines(out / layout.EVENTS, [{"at_s": at_s, "kind": "order", **each, "by_restore": True} for each in lines])
 

@@ -20,6 +20,7 @@ from fairvolt.cluster.launcher.backlog import is_recorded
 from fairvolt.cluster.launcher.live_cuts import LiveCuts, Reports
 from fairvolt.grid.block import Block
 from fairvolt.record import layout
+from fairvolt.record.limits import UNNUMBERED
 from fairvolt.record.read import Record, with_late_joiners
 from fairvolt.record.rolling import LEAD_IN_TICKS, SHOWN_TICKS, lead_in
 from fairvolt.scenario.model import Event, Scenario
@@ -33,15 +34,15 @@ class RecordedFleet:
     """The regions as the record has them, with their hosts. Reading one takes reading all, so their audits share it."""
 
     def __init__(self, out: Path) -> None:
-        self._out, self._events_bytes, self.reports = out, 0, Reports(out)
+        self._out, self._written, self.reports = out, list[tuple[int, int]](), Reports(out)
         self._regions: list[tuple[Scenario, Array]] = []
 
     def region(self, part: int, least_devices: int) -> tuple[Scenario, Array]:
-        events = self._out / layout.EVENTS
-        events_bytes, known = events.stat().st_size if events.exists() else 0, self._regions
-        if not known or events_bytes != self._events_bytes or len(known[part][0].devices) < least_devices:
+        logs = [path.stat() for name in (layout.EVENTS, layout.LIMITS) if (path := self._out / name).exists()]
+        written, known = [(each.st_ino, each.st_size) for each in logs], self._regions
+        if not known or written != self._written or len(known[part][0].devices) < least_devices:
             known.clear()
-            record, self._events_bytes = Record(self._out), events_bytes
+            record, self._written = Record(self._out), written
             hosts, ids = record.hosts(), record.scenario.devices.id
             assert hosts is not None
             known += [(region, hosts[ids.searchsorted(region.devices.id)]) for region in record.regions()]
@@ -81,7 +82,7 @@ class LiveAudit:
         self._begin(region, hosts)
 
     def add(self, event: Event) -> None:
-        if event.number not in self._event_numbers:
+        if event.number == UNNUMBERED or event.number not in self._event_numbers:
             self.auditor.add(event)
 
     def hear(self, lines: Sequence[Mapping[str, Any]]) -> None:

@@ -34,6 +34,7 @@ from fairvolt.progress import shown
 from fairvolt.radio.links import radio_event
 from fairvolt.record import layout
 from fairvolt.record.budget import budget_bytes
+from fairvolt.record.limits import UNNUMBERED, NewLimits
 from fairvolt.record.read import Record, sound_lines
 from fairvolt.record.strikes import note_late_strike
 from fairvolt.record.write import append_event, claim_record, finish_record
@@ -131,7 +132,7 @@ class _Launcher:
         self._events = len(scenario.events)
         self._agenda = [(e.at_s, e.number, e) for e in scenario.events if e.kind in _HOST_FAULTS]
         heapq.heapify(self._agenda)
-        self._recorded_events = Tail(out / layout.EVENTS)
+        self._recorded_events, self._recorded_limits = Tail(out / layout.EVENTS), NewLimits(out)
         self._deaths: Counter[int] = Counter()
 
     def open_dashboard(self, control: str, port: int, host: Array) -> Any:
@@ -229,6 +230,9 @@ class _Launcher:
 
     def _follow_orders(self) -> None:
         """A grid process adds those that are given by hand to the record's events."""
+        if self.watch:
+            for limit in self._recorded_limits.tables():
+                self.watch.add(parse_event(limit, self._scenario, UNNUMBERED))
         for table in sound_lines(self._recorded_events.lines()):
             if table["kind"] in ("order", "told"):
                 self._events += 1

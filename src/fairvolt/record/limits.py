@@ -1,0 +1,98 @@
+"""The export limits that were given by hand. Each zone gets hundreds a day, so they lie apart from the other events.
+
+A record that rolls keeps only those that may have been in force in the ticks that it can still audit.
+"""
+
+import json
+import math
+from collections import defaultdict
+from collections.abc import Iterable, Mapping, Sequence
+from contextlib import suppress
+from pathlib import Path
+from typing import Any
+
+from fairvolt.files import append_lines
+from fairvolt.record import layout, rolling
+from fairvolt.saving import write_whole
+from fairvolt.scenario.order_events import lasts_s, order_id
+from fairvolt.units import TICKS_PER_S
+
+UNNUMBERED = -1  # as an event: it has no lasting place in any list
+
+_LINGERS_S = 120.0  # in an inverter, or on a controller that has yet to hear of the next
+_LONGEST_S = 86_400.0  # for detail that no audit takes away
+
+Table = Mapping[str, Any]
+
+
+def is_limit(table: Table) -> bool:
+    return table.get("order") == "limit"
+
+
+def note_limits(out: Path, tables: Iterable[Table]) -> None:
+    """Each once, since grid processes may share the record."""
+    with rolling.locked(out):
+        text = _read(out / layout.LIMITS)
+        if new := [table for table in tables if json.dumps(table).encode() not in text]:
+            append_lines(out / layout.LIMITS, new)
+
+
+def forget_old_limits(out: Path, tick: int) -> None:
+    if not (path := out / layout.LIMITS).exists():
+        return
+    first_ticks = (pieces[0].first_tick for pieces in rolling.pieces_on(out / rolling.DETAIL).values())
+    before_s = max(min(first_ticks, default=0) / TICKS_PER_S, tick / TICKS_PER_S - _LONGEST_S) - _LINGERS_S
+    ends = (each for each in _tables(_read(out / layout.EVENTS).splitlines()) if "ends" in each)
+    resumed = {(each["zone"], order_id(name)) for each in ends for name in each["ends"]}
+    with rolling.locked(out):
+        tables = _tables(_read(path).splitlines())
+        if len(kept := _of_use(tables, before_s, resumed)) < len(tables):
+            write_whole(path, "".join(f"{json.dumps(table)}\n" for table in kept).encode())
+
+
+def _of_use(tables: Sequence[Table], before_s: float, resumed: set[tuple[str, int]]) -> list[Table]:
+    """A limit has a line from when it was given, and one from when it was acknowledged."""
+    lines: dict[tuple[str, int, bool], list[Table]] = defaultdict(list)
+    for table in tables:
+        lines[table["zone"], order_id(table["id"]), bool(table.get("standing"))].append(table)
+    kept, covered_until_s = set(), defaultdict[tuple[str, bool], float](lambda: before_s)
+    for key in reversed(sorted(lines, key=lambda key: _begins_s(lines[key][0]))):
+        (zone, id_, is_standing), own = key, lines[key]
+        until_s = max(table["at_s"] + lasts_s(table) for table in own)
+        if until_s > covered_until_s[zone, is_standing]:
+            kept.add(key)
+            may_be_void = (own[0].get("in_s") and (zone, id_) in resumed) or not any(each["held_by"] for each in own)
+            if _begins_s(own[0]) < before_s and not may_be_void:
+                covered_until_s[zone, is_standing] = until_s
+    return [table for table in tables if (table["zone"], order_id(table["id"]), bool(table.get("standing"))) in kept]
+
+
+class NewLimits:
+    """The lines that the file has gained since the last look, though it may have been written anew."""
+
+    def __init__(self, out: Path) -> None:
+        self._path, self._stamp, self._seen = out / layout.LIMITS, (0, -math.inf), set[bytes]()
+
+    def tables(self) -> list[Table]:
+        with suppress(OSError):
+            if (stamp := ((found := self._path.stat()).st_ino, found.st_size)) != self._stamp:
+                seen, lines = self._seen, self._path.read_bytes().split(b"\n")[:-1]
+                self._stamp, self._seen = stamp, set(lines)
+                return _tables(line for line in lines if line not in seen)
+        return []
+
+
+def _begins_s(table: Table) -> float:
+    return float(table["at_s"] + table.get("in_s", 0))
+
+
+def _read(path: Path) -> bytes:
+    return path.read_bytes() if path.exists() else b""
+
+
+def _tables(lines: Iterable[bytes]) -> list[Table]:
+    tables = []
+    for line in lines:
+        with suppress(ValueError):  # a power cut may have torn it
+            tables.append(json.loads(line))
+    return [table for table in tables if isinstance(table, dict)]
