@@ -8,8 +8,10 @@ from rigs.grids.switched_grids import TAIL, transfer, two_feeders
 from rigs.runs.ordered_zones import NAMES, NOON, SLOW, Ordered, crash, order, sunny
 
 from fairvolt.errors import InputError
+from fairvolt.grid.simulator import Grid
 from fairvolt.scenario.earshot import with_channel
 from fairvolt.scenario.events import with_events
+from fairvolt.scenario.regions import take
 from fairvolt.units import SOLAR
 
 ROOFS = NOON.devices.kind == SOLAR
@@ -110,3 +112,10 @@ def test_the_audit_finds_a_limit_that_is_passed_or_was_not_ordered(done, claimed
 def test_a_mistake_is_named(event, problem):
     with pytest.raises(InputError, match=problem):
         sunny(9, event)
+
+
+def test_a_grid_that_takes_in_a_new_device_can_save_its_limit_too():
+    narrow, blocks = replace(NOON, devices=take(NOON.devices, np.arange(59)), inverters=SLOW), []
+    (grid := Grid(replace(narrow, links=NOON.links[(NOON.links < 59).all(axis=1)]), blocks.append)).step()
+    grid.grow(replace(NOON, inverters=SLOW))
+    assert len(grid.step()) == len(grid.motion()) == 60

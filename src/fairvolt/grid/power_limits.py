@@ -32,12 +32,12 @@ class PowerLimits:
         self._is_roof = (devices.kind == SOLAR) & (devices.kw > 0)
         self._step = (devices.ramp_kw_s * TICK_S / np.where(self._is_roof, devices.kw, 1)).astype(np.float32)
         self._decay = np.exp(-TICK_S / np.maximum(hardware.lag_s(scenario), 1e-9)).astype(np.float32)
-        self.dead_time, self._is_at_work = DeadTime(beats, axes=1), True
+        self._dead_time, self._is_at_work = DeadTime(beats, axes=1), True
         self._ramped, self.depth = np.zeros((2, len(devices)), np.float32)
 
     @property
     def motion(self) -> Motion:
-        delayed = {f"limit_{name}": values for name, values in self.dead_time.motion.items()}
+        delayed = {f"limit_{name}": values for name, values in self._dead_time.motion.items()}
         return delayed | {"limit_ramped": self._ramped, "limit_depth": self.depth}
 
     def step(self, asked: AskedLimits, tick: int, enrolled: Array) -> Array:
@@ -46,7 +46,7 @@ class PowerLimits:
             return self.depth
         asked.depth[(tick - asked.cited_tick > COMMAND_LIFE_TICKS) | ~(enrolled & self._is_roof)] = 0
         self._ramped[:] = asked.depth.clip(self._ramped - self._step, self._ramped + self._step)
-        (followed,) = self.dead_time.followed(tick, self._ramped[None], np.zeros_like(enrolled))
+        (followed,) = self._dead_time.followed(tick, self._ramped[None], np.zeros_like(enrolled))
         gap = (self.depth - followed) * self._decay
         self.depth[:] = followed + gap * (abs(gap) > _SETTLED)
         self._is_at_work = any(values.any() for values in self.motion.values())

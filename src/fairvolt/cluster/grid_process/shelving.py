@@ -132,16 +132,22 @@ def carry_events(out: Path, scenario: Scenario, plan: dict[str, Any], tick: int)
     """
     stages = {path: stage for path in out.glob(f"{SHELF}/*") if (stage := stage_in(path, plan["cluster"]))}
     shelf = max((path for path in stages if stages[path] <= stage_of(plan)), key=_written_ns, default=None)
-    if not shelf or (out / layout.EVENTS).exists() or not (last := shelf / layout.EVENTS).exists():
+    if not shelf:
         return
     is_restored = stages[max(stages, key=_written_ns)] > stage_of(plan)
-    kept, until_tick = [], tick if tick and is_restored else math.inf
+    for name in (layout.EVENTS, layout.LIMITS):
+        if (shelf / name).exists() and not (out / name).exists():
+            _carry_lines(shelf / name, out, scenario, tick if tick and is_restored else math.inf)
+
+
+def _carry_lines(last: Path, out: Path, scenario: Scenario, until_tick: float) -> None:
+    kept = []
     for line in last.read_bytes().splitlines():
         with suppress(ValueError):
             event = parse_event(json.loads(line), scenario, 0)
             kept += [line + b"\n"] * (event.kind not in _REQUESTS and event.tick <= until_tick)
     with files.writing_to(out):
-        write_whole(out / layout.EVENTS, b"".join(kept))
+        write_whole(out / last.name, b"".join(kept))
 
 
 def stage_in(folder: Path, cluster: str) -> tuple[int, int] | None:
