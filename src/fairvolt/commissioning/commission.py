@@ -80,11 +80,12 @@ def _study_wires(scenario: Scenario, network: Network, settings: Array) -> None:
     study_holding(scenario, network, settings, kw, kvar)
     if scenario.circuit is not None:
         commission_next_phases(scenario, network, settings, unloaded, np.array([loaded, loaded + rise]))
-    section = np.zeros(len(settings), int)
+    part = scenario.devices.zone
     if isinstance(network, UnbalancedNetwork) and len(network.circuit.regulators):
         section = network.ideal_regulators.holder()[scenario.devices.bus]
-    curves_kvar = unboxed_kvar(scenario, network, unloaded + LIGHT_LOAD * (loaded - unloaded) + rise, section)
+        part = np.unique(np.c_[part, section], axis=0, return_inverse=True)[1].ravel()
+    curves_kvar = unboxed_kvar(scenario, network, unloaded + LIGHT_LOAD * (loaded - unloaded) + rise, part)
     curves_pu = network.response(0 * curves_kvar, curves_kvar)
-    worst_bus = study_care(scenario, network, settings, responses, section, partial(guardians, scenario), curves_pu)
+    worst_bus = study_care(scenario, network, settings, responses, part, partial(guardians, scenario), curves_pu)
     study_spills(scenario, network, settings, responses, worst_bus[:, HIGH], curves_kvar)
     settings["held_alone"] = held_alone(scenario, network, settings["behind_regulator"], worst_bus[:, HIGH])

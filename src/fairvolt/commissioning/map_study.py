@@ -50,7 +50,7 @@ class Study:
         network, settings = BalancedNetwork(live, self._wires.dead), blank_settings(len(live.devices))
         settings["zone"], settings["enrolled"] = live.devices.zone, live.devices.takes_part
         responses = study_swings(live, network, settings)
-        study_care(live, network, settings, responses, np.zeros(len(settings), int), self._guardians)
+        study_care(live, network, settings, responses, live.devices.zone, self._guardians)
         return settings
 
     @cached_property

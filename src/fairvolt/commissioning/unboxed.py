@@ -10,14 +10,13 @@ from fairvolt.units import Array
 _ROUNDS, _DAMPING = 12, 0.4
 
 
-def unboxed_kvar(scenario: Scenario, network: Network, bare_pu: Array, section: Array) -> Array:
-    """What each absorbs in the weather of `bare_pu`, when each zone of each section is at its limit.
+def unboxed_kvar(scenario: Scenario, network: Network, bare_pu: Array, part: Array) -> Array:
+    """What each absorbs in the weather of `bare_pu`, when the highest device of each `part` is at the limit.
 
     That is when a margin matters. Without these vars, boxes would spill for neighbors that hold their own voltage.
     """
     devices, curve = scenario.devices, scenario.own_curve * ~has_radio(scenario)
     kvar, moved_pu = np.zeros(len(devices)), np.zeros(len(bare_pu))
-    part = np.unique(np.c_[devices.zone, section], axis=0, return_inverse=True)[1].ravel()
     for _ in range(_ROUNDS if curve.any() else 0):
         v_pu, highest_pu = network.at_devices(bare_pu + moved_pu), np.zeros(part.max() + 1)
         np.maximum.at(highest_pu, part, v_pu)

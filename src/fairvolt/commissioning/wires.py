@@ -14,11 +14,12 @@ from fairvolt.grid.distance import allowance_pu, nth_least
 from fairvolt.grid.network import Network
 from fairvolt.scenario.model import Scenario, enrolled_later
 from fairvolt.table import reach
-from fairvolt.units import Array
+from fairvolt.units import SOLAR, Array
 
 LUMP_ID = NOBODY - 1
 
 _LEAST_SWING_PU = 0.003
+_LEAST_BEYOND_KNEE = 0.03
 _CORNERS = np.array([-2.0, -1.0, 0.0, 1.0, 2.0])
 # A strain's terms (1, load, sun, headroom, reserve) on the days when a device reads furthest from its neighbors.
 _HARD_DAYS = np.array([[[1, 5, 0, 0, 0], [1, 5, 0.3, 1, 1]], [[1, 0, 1, 0, 0], [1, 0.5, 1, 1, 0.5]]])
@@ -61,12 +62,23 @@ def study_swings(scenario: Scenario, network: Network, settings: Array) -> Respo
 
     # A swing is the slope at which a spill begins. A margin has to be right where the owners end it.
     if (settings["most_spill"] < 1).any():
+        whole_pu, offered_kw = network.at_devices(segments[0]), kw[0] * (devices.kind == SOLAR)
         kw[0] *= settings["most_spill"]
         segments = network.response(kw, kvar)
+        settings["spill_knee"] = _spill_knees(settings, offered_kw, network.at_devices(segments[0]), whole_pu)
     nothing, every_bus = np.zeros(len(devices)), np.ones(len(scenario.buses))
     loaded = network.voltages(nothing, nothing, every_bus, scenario.source_pu * every_bus)
     unloaded = network.voltages(nothing, nothing, 0 * every_bus, scenario.source_pu * every_bus)
     return Responses(kw, kvar, segments, unloaded, loaded, network.response(sun_kw, nothing))
+
+
+def _spill_knees(settings: Array, sun_kw: Array, capped_pu: Array, whole_pu: Array) -> Array:
+    """The last two are each device's rise over the whole reserve, with the owners' limits and without."""
+    zone = settings["zone"]
+    allowed_kw, zone_kw = np.bincount(zone, sun_kw * settings["most_spill"]), np.bincount(zone, sun_kw)
+    knee = np.where(zone_kw > 0, allowed_kw / np.maximum(zone_kw, 1e-9), 1)[zone]
+    beyond = (capped_pu / np.maximum(whole_pu, 1e-9) - knee) / np.maximum(1 - knee, 1e-9)
+    return np.c_[knee, beyond.clip(_LEAST_BEYOND_KNEE, 1)]
 
 
 def study_care(
@@ -74,12 +86,13 @@ def study_care(
     network: Network,
     settings: Array,
     responses: Responses,
-    section: Array,
+    part: Array,
     guardians: Callable[[Array], Array],
     curves_pu: Array | float = 0.0,
 ) -> Array:
     """Fills in what each device knows of the buses and devices around it. Returns its worst bus on each side.
 
+    Devices share a number in `part` if they are of one zone, and no regulator lies between them.
     `curves_pu` is what inverters with no box do to a high voltage.
     """
     kw, kvar, segments, unloaded, loaded, rise = responses
@@ -88,12 +101,11 @@ def study_care(
     high = np.array([unloaded + curves_pu, -sag, rise, -segments[1], -segments[0]])
     terms = np.array([low, high])
     own, by_bus = np.moveaxis(network.at_devices(terms), -1, 0), np.moveaxis(terms, -1, 0)
-    zone, (a, b) = scenario.devices.zone, scenario.links.T
-    links = scenario.links[(zone[a] == zone[b]) & (section[a] == section[b])]
+    links = scenario.links[np.equal(*part[scenario.links.T])]
     settings["allowance_pu"] = allowance_pu(scenario)
     settings["lead_pu"] = _leads(links, own)
     worst_bus = commission_margins(scenario, settings, by_bus, own, kw, kvar, guardians)
-    commission_far_ends(scenario, settings, by_bus, own, worst_bus, section)
+    commission_far_ends(settings, by_bus, own, worst_bus, part)
     commission_wards(scenario, settings, links, own, kw, kvar, by_bus, worst_bus)
     commission_bare_wards(scenario, network, settings, links, own, kw, kvar)
     commission_districts(scenario, settings, worst_bus)

@@ -51,6 +51,8 @@ SETTINGS = np.dtype(
         ("noise_pu", "<f4"),
         ("band_pu", "<f4", 2),
         ("swing_pu", "<f4", 4),  # its voltage's rise over each of -2..-1, -1..0, 0..1 and 1..2, in full sun
+        # The share of their sun after which its zone's roofs give no more, and the share of that first rise that is left.
+        ("spill_knee", "<f4", 2),
         ("zone_swing_pu", "<f4"),  # the largest swing over the headroom of any device in its zone
         ("others_spill_share", "<f4"),  # of the first swing, what it owes to other zones that curtail with its own
         ("behind_regulator", "?"),
@@ -128,6 +130,7 @@ def blank_settings(count: int) -> Array:
     settings["most_absorbed"], settings["ward"] = RATIO_LIMIT, NOBODY
     settings["next_phase_roofs"] = settings["bare_wards"] = settings["ward_row"] = NOBODY
     settings["lightest_strain_pu"][:, 0] = settings["most_spill"] = settings["lasting_spill_pu"] = 1
+    settings["spill_knee"] = 1
     return settings
 
 

@@ -7,7 +7,7 @@ import numpy as np
 from fairvolt.audit.physics.plant import Plant
 from fairvolt.audit.voltage.upstream import HELD_PU
 from fairvolt.commissioning.preflight.concern import LOST_SUN, Concern
-from fairvolt.commissioning.preflight.weather import moments_of
+from fairvolt.commissioning.preflight.weather import ends_of_a_day, moments_of
 from fairvolt.commissioning.unboxed import unboxed_kvar
 from fairvolt.grid import hardware
 from fairvolt.scenario.earshot import has_radio
@@ -17,14 +17,18 @@ _WORTH_A_WORD = 0.02  # of their sun
 
 
 def lost_sun(plant: Plant) -> Iterator[Concern]:
-    """At the scenario's highest voltage, once the taps have come to rest and all vars are spent."""
+    """At the highest voltage, once the taps have come to rest and all vars are spent.
+
+    Boxes stay while the weather changes, so on a real feeder a light noon counts whatever the scenario shows.
+    """
     scenario, network, devices = plant.scenario, plant.network, plant.scenario.devices
     members = plant.is_solar & has_radio(scenario)
     if not len(thin_zones := np.intersect1d(devices.zone[members], devices.zone[plant.is_solar & ~members])):
         return
-    moment = max(moments_of(plant), key=lambda each: each.voltages(0.0)[scenario.buses.watched].max())
+    moments = moments_of(plant) + (ends_of_a_day(plant) if scenario.circuit is not None else [])
+    moment = max(moments, key=lambda each: each.voltages(0.0)[scenario.buses.watched].max())
     v_pu, nothing = network.at_rest(*moment.case(-1.0)).v_pu, np.zeros(len(devices))
-    v_pu = v_pu + network.held_response(nothing, unboxed_kvar(scenario, network, v_pu, 0 * devices.zone))
+    v_pu = v_pu + network.held_response(nothing, unboxed_kvar(scenario, network, v_pu, devices.zone))
     sun_kw, most_spill = devices.sun_kw(moment.sky[0]) * members, hardware.most_spill(scenario)
     for zone in thin_zones:
         customers = np.flatnonzero((plant.zone_of_bus == zone) & scenario.buses.watched & (v_pu > plant.high_pu))
@@ -37,7 +41,7 @@ def lost_sun(plant: Plant) -> Iterator[Concern]:
             continue
         name, after_pu = scenario.buses.name[bus], v_pu[bus] - min(lowered_pu, excess_pu)
         text = f"{moment.when}, the roofs with a box ({np.count_nonzero(own_kw):,}) would give up {share:.0%} of their "
-        text += f"sun, which lowers {quoted(name)} from {v_pu[bus]:.3f} to {after_pu:.3f} pu"
+        text += f"sun, which lowers {quoted(name)} from {v_pu[bus]:.4f} to {after_pu:.4f} pu"
         if lowered_pu < HELD_PU and network.held_band_pu()[bus] and scenario.regulators.control == "own":
             text += ". As that is so little, they stop after a minute, and later tries cost them a fortieth as much"
             share /= 40

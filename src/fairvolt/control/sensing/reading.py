@@ -62,6 +62,8 @@ class Swing(LaneState):
     absorb: F32
     inject: F32
     discharge: F32
+    knee: F32  # the share of the reserve at which its zone's roofs have given all that their owners allow
+    beyond_knee: F32  # the share of `curtail` that goes on from there
     displaced: F32  # the share of the sun that all the vars take anyway, so that a spill does nothing up to there
     free_push: F32  # see `Displacement`
 
@@ -69,6 +71,7 @@ class Swing(LaneState):
     def take(self, other: "Swing") -> None:
         self.curtail, self.absorb = other.curtail, other.absorb
         self.inject, self.discharge = other.inject, other.discharge
+        self.knee, self.beyond_knee = other.knee, other.beyond_knee
         self.displaced, self.free_push = other.displaced, other.free_push
 
     @inlined
@@ -82,13 +85,26 @@ class Swing(LaneState):
     @inlined
     def voltage_pu(self, u: float) -> float:
         head = clip(u, -1, 1)
-        return head * where(u > 0, self.inject, self.absorb) + (u - head) * where(u > 0, self.discharge, self.curtail)
+        reserve = u - head + self._lost_to_knee(head - u)
+        return head * where(u > 0, self.inject, self.absorb) + reserve * where(u > 0, self.discharge, self.curtail)
 
     @inlined
     def ratio(self, moved_pu: float) -> float:
         headroom = where(moved_pu > 0, self.inject, self.absorb)
         head = clip(moved_pu / headroom, -1, 1)
-        return head + (moved_pu - head * headroom) / where(moved_pu > 0, self.discharge, self.curtail)
+        reserve = (moved_pu - head * headroom) / where(moved_pu > 0, self.discharge, self.curtail)
+        return head + (reserve - self._lost_to_knee(-reserve) / self.beyond_knee)
+
+    @inlined
+    def spent_push(self, push: float, sun: float) -> float:
+        """As a margin counts it, whose last term is for all that the owners allow in full sun."""
+        spill = maximum(push - 1, 0)
+        spent = (spill - self._lost_to_knee(spill)) / (1 - self._lost_to_knee(single(1)))
+        return minimum(push, 1) + spent * where(np.isnan(sun), single(1), sun)
+
+    @inlined
+    def _lost_to_knee(self, spill: float) -> float:
+        return maximum(spill - self.knee, 0) * (1 - self.beyond_knee)
 
 
 class Meter(LaneState):
@@ -162,6 +178,7 @@ class Reading(Meter):
         super().start(settings)
         for swing in self.swing, self._commissioned:
             swing.curtail, swing.absorb, swing.inject, swing.discharge = settings["swing_pu"].T
+            swing.knee, swing.beyond_knee = settings["spill_knee"].T
         self.rerated = self.swing_multiple = self.v_pu = self.smooth_pu = self._last_pu = self._before_pu = 1
         self._delay_s = delay_s = settings["lag_s"] + settings["dead_s"]
         self._showing_rate = TICK_S / (delay_s + TICK_S)
@@ -215,9 +232,11 @@ class Reading(Meter):
             direction, shift_pu = direction_of(side), self.shift_pu[side]
             strain_pu = direction * (1 - self.smooth_pu) * self.seeing
             shared_pu = strain_pu - maximum(-direction * lone_pu, 0)
+            push = direction * applied
             if side == HIGH:
-                shared_pu = minimum(shared_pu, self._lightest_strain_pu(sun, -applied))
-            margin_pu = _margin_pu(self._margin_terms_pu[side], shared_pu, sun, direction * applied)
+                push = self.swing.spent_push(push, sun)
+                shared_pu = minimum(shared_pu, self._lightest_strain_pu(sun, push))
+            margin_pu = _margin_pu(self._margin_terms_pu[side], shared_pu, sun, push)
             margin_pu -= self._overrated_pu * (side == HIGH)
             self.own_strain_pu[side] = strain_pu + shift_pu
             self.strain_pu[side] = single(strain_pu + maximum(margin_pu, 0) * self.seeing) + shift_pu
@@ -225,8 +244,8 @@ class Reading(Meter):
     @inlined
     def weigh_output(self, view: LaneView) -> None:
         """A margin counts on what its own inverter does to its meter. That may be cut, full, dim or re-entering."""
-        terms_pu = self._own_lift_pu
-        foreseen_pu = terms_pu[2] * fmax(view.sun, 0) + pushed_pu(terms_pu[3], terms_pu[4], -self._shown)
+        terms_pu, push = self._own_lift_pu, self.swing.spent_push(-self._shown, view.sun)
+        foreseen_pu = terms_pu[2] * fmax(view.sun, 0) + pushed_pu(terms_pu[3], terms_pu[4], push)
         lifted_pu = terms_pu[0] * view.p_kw + terms_pu[1] * view.q_kvar
         overrated_pu = (lifted_pu - foreseen_pu) * (1 + self._margin_terms_pu[HIGH, 1])
         self._overrated_pu = where(np.isfinite(overrated_pu), overrated_pu, 0.0)
