@@ -4,7 +4,7 @@ from dataclasses import replace
 
 import numpy as np
 import pytest
-from known_faults import assert_kept, still_broken
+from known_faults import assert_kept
 from rigs.audits.runs import audit, broken, doctored, feeder, judge, play, state, steps
 
 import fairvolt
@@ -129,7 +129,6 @@ def test_a_paused_controller_may_leave_its_inverter_to_its_own_curves_beside(noo
     assert state(summary, "durability") == state(summary, "safety") == "kept"
 
 
-@still_broken("a resumed controller begins from neutral, not from what its inverter's own curves give")
 def test_a_resume_lifts_no_bus_out_of_the_band_that_own_curves_held():
     street = sunny(1.047, 50, {"x_ohm": 1.5}, own_curve="ieee1547")
     pause = {"at_s": 10, "kind": "order", "order": "pause", "zone": street.zones[0], "id": "p"}
@@ -137,5 +136,5 @@ def test_a_resume_lifts_no_bus_out_of_the_band_that_own_curves_held():
     paused, resumed = (simulated(with_events(street, orders)) for orders in ([pause], [pause, resume]))
     assert_kept(paused)
     assert paused["out_of_band_bus_s"] == resumed["no_control"]["out_of_band_bus_s"] == 0
-    assert resumed["out_of_band_bus_s"] < 2.5
-    assert_kept(resumed, "harm: more time out of band", most=1)
+    assert resumed["out_of_band_bus_s"] == 0
+    assert_kept(resumed)

@@ -82,6 +82,7 @@ def command(
         lanes, few = range(width(devices, tile)), NONE
         for i in lanes:
             _watch(devices[tile, i], memories[tile, i], wanted, fresh)
+            memories[tile, i].resumption.note_own_curves(devices[tile, i].seen, views[tile, i].idle)
             _open_limits(devices[tile, i], standing)
         for i in lanes:
             few |= lane_if(memories[tile, i].next_phase.pulls | memories[tile, i].gain.is_off(devices[tile, i].seen), i)
@@ -194,6 +195,8 @@ def _hold_on(device: Device, memory: Memory, ratio: float, why: int) -> None:
     alone, seen = memory.silent_s > SILENCE_S, device.seen
     if memory.resumption.holds(device.kvar, ratio, why, device.member, alone, seen, device.passed_s):
         device.kw, device.kvar = seen.cmd_kw, seen.cmd_kvar
+    if device.member:
+        device.kw, device.kvar = memory.resumption.with_own_curves(device.kw, device.kvar, seen, device.passed_s)
 
 
 @compiled

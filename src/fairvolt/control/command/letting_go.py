@@ -1,11 +1,9 @@
 """A neutral command would hold an inverter's vars at 0 over its own curves. So an idle controller ends its own."""
 
-import numpy as np
-
+from fairvolt.control.command.resumption import holds_no_standby_curve
 from fairvolt.control.inverter.device import Standing
-from fairvolt.control.orders.in_force import NO_CURVE
 from fairvolt.control.orders.wind_down import has_vars_to_unwind
-from fairvolt.signals import ON_STANDBY, TAKES_NO_CURVE, Action
+from fairvolt.signals import ON_STANDBY, Action
 from fairvolt.units import Array
 
 
@@ -28,4 +26,4 @@ def end_commands(commands: Array, measured: Array, settings: Array, letting_go: 
 
 
 def _has_only_own_curve(measured: Array, settings: Array) -> Array:
-    return settings["has_own_curve"] & np.isin(measured["still_ticks"], (NO_CURVE, TAKES_NO_CURVE))
+    return settings["has_own_curve"] & holds_no_standby_curve(measured["still_ticks"])

@@ -1,14 +1,22 @@
-"""A quick restart finds its last command still in force. That is a better guess than neutral, until it hears a plan."""
+"""A quick restart finds its last command still in force. That is a better guess than neutral, until it hears a plan.
+
+So is what an inverter's own curves gave, before a start or in a pause.
+"""
+
+from typing import Any
 
 import numpy as np
 
-from fairvolt.compiled import F32, Flag, clip, compiled, inlined, maximum
+from fairvolt.compiled import F32, Flag, clip, compiled, inlined, maximum, minimum, where
 from fairvolt.control.batch.rows import LaneState
+from fairvolt.control.orders.in_force import NO_CURVE
 from fairvolt.control.sensing.measured import Measured
-from fairvolt.signals import Why
+from fairvolt.signals import ON_STANDBY, TAKES_NO_CURVE, Why
 from fairvolt.table import LaneReach
+from fairvolt.units import Array
 
 HOLD_S = 5.0
+_HANDOVER_S = 22.0  # it must have reached its zone's ratio before fairness is due
 
 _TINY = 1e-3  # kW or kvar
 # It doubts any breach until it has heard a neighbor.
@@ -18,13 +26,36 @@ _BY_OWN_VOLTAGE = tuple(map(int, (Why.FALLBACK, Why.DROOP, Why.DOUBTED)))
 class Resumption(LaneState):
     holding: Flag
     _left_s: F32
+    _has_own_curve: Flag
+    _is_left_to_them: Flag  # by an order
+    _own_kw: F32  # what its inverter's own curves last gave
+    _own_kvar: F32
+    _fading_s: F32  # counts down
 
-    def start(self) -> None:
-        self._left_s = HOLD_S
+    def start(self, settings: Array) -> None:
+        self._left_s, self._has_own_curve = HOLD_S, settings["has_own_curve"]
+
+    @inlined
+    def note_own_curves(self, seen: Measured, idle: bool) -> None:
+        """While they govern its inverter. After a pause it goes on from them as after a start."""
+        governing = self._has_own_curve & holds_no_standby_curve(seen.still_ticks) & (seen.position >= ON_STANDBY)
+        self._own_kw = where(governing, seen.cmd_kw, self._own_kw)
+        self._own_kvar = where(governing, seen.cmd_kvar, self._own_kvar)
+        self._fading_s = where(governing, _HANDOVER_S, self._fading_s)
+        self._is_left_to_them = governing & idle
+        self._left_s = where(self._is_left_to_them, HOLD_S, self._left_s)
+
+    @inlined
+    def with_own_curves(self, kw: float, kvar: float, seen: Measured, passed_s: float) -> tuple[float, float]:
+        """Those gave most where the voltage was worst, which no common ratio does. So that fades as a cloud would."""
+        share = minimum(self._fading_s / (_HANDOVER_S - HOLD_S), 1) * (self._own_kvar * (1 - seen.v_pu) > 0)
+        self._fading_s = maximum(self._fading_s - passed_s, 0)
+        more_kw, more_kvar = minimum(self._own_kw - kw, 0) * (self._own_kw < 0), self._own_kvar - kvar
+        return kw + share * more_kw, kvar + share * more_kvar * (more_kvar * self._own_kvar > 0)
 
     @inlined
     def may_hold(self) -> bool:
-        return self._left_s != 0
+        return (self._left_s != 0) | (self._fading_s != 0)
 
     @compiled
     def holds(
@@ -38,8 +69,13 @@ class Resumption(LaneState):
         over = overtaken if why in _BY_OWN_VOLTAGE else ratio != 0
         over |= harmful or (seen.cmd_kw == 0 and held_kvar == 0)
         self._left_s = maximum(self._left_s - passed_s, 0) * (not (over and member))
-        self.holding = self._left_s > 0 and member
+        self.holding = self._left_s > 0 and member and not self._is_left_to_them
         return self.holding
+
+
+@inlined
+def holds_no_standby_curve(digest: Any) -> Any:
+    return (digest == NO_CURVE) | (digest == TAKES_NO_CURVE)
 
 
 @compiled

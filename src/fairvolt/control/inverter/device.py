@@ -109,6 +109,6 @@ class Memory(LaneState):
         self.lag_of_vars.start(settings, settings["has_job"] | is_slow(settings))
         self.gain.start(settings, meter_share)
         self.obedience.start(settings, meter_share)
-        self.resumption.start()
+        self.resumption.start(settings)
         self.sunshine.start(settings)
         self.curve_writer = CurveWriter(settings, has_curves=bool(rule.payload))  # a rival with no radio has none
