@@ -4,7 +4,7 @@ from dataclasses import replace
 
 import numpy as np
 import pytest
-from known_faults import assert_kept, still_broken
+from known_faults import assert_kept
 from rigs.grids.member_feeders import feeder, ganged, run
 from rigs.grids.tiny_grids import fitted, tiny
 
@@ -31,6 +31,11 @@ def high_noon(boxes, **inverters):
     """Behind a set-point that leaves the far customers high whatever a few boxes do."""
     world = with_regulators(feeder(((ganged, "reg", 1),), "edit regcontrol.reg vreg=125", 240), "own")
     return with_boxes(fitted(replace(world, solar=1.0, load=0.2), **inverters), boxes)
+
+
+def draw_as_built(seed):
+    pytest.importorskip("opendssdirect", reason="the extra `opendss` is not installed")
+    return draw_case(seed, "as-built", wishes=Wishes((), ("hours",))).scenario
 
 
 def lost_share(summary, world):
@@ -63,6 +68,7 @@ def test_a_futile_spill_ends_and_a_useful_one_goes_on():
         (lambda: street(1.03), ["roofs with a box (1) would give up 100%", "set `most_spill`"]),
         (lambda: street(1.03, most_spill=0.1), ["would give up 10% of their sun, which lowers 'b2'"]),
         (lambda: high_noon(9), ["they stop after a minute"]),
+        (lambda: replace(high_noon(9), solar=0.0, load=1.0), ["at light load in full sun, the roofs with a box"]),
         (lambda: street(1.018, own_curve="ieee1547"), []),
     ],
 )
@@ -71,9 +77,6 @@ def test_members_are_told_beforehand_what_they_would_lose(world, words):
     assert bool(told) == bool(words) and all(each in told for each in words), told
 
 
-@still_broken("a zone's first plan gives less than the own curves that it takes over from")
 def test_taking_over_from_own_curves_puts_no_bus_out():
-    pytest.importorskip("opendssdirect", reason="the extra `opendss` is not installed")
-    world = draw_case(6520124, "as-built", wishes=Wishes((), ("hours",))).scenario
-    summary = fairvolt.simulate(replace(world, duration_s=8), jobs=1).summary
-    assert_kept(summary, "harm: pushed out of band", "harm: more time out of band", most=85)
+    summary = fairvolt.simulate(replace(draw_as_built(6520124), duration_s=40), jobs=1).summary
+    assert_kept(summary)
