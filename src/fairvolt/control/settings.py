@@ -51,7 +51,7 @@ SETTINGS = np.dtype(
         ("noise_pu", "<f4"),
         ("band_pu", "<f4", 2),
         ("swing_pu", "<f4", 4),  # its voltage's rise over each of -2..-1, -1..0, 0..1 and 1..2, in full sun
-        # The share of their sun after which its zone's roofs give no more, and the share of that first rise that is left.
+        # The share of their sun after which its zone's roofs give no more, and what is then left of that first slope.
         ("spill_knee", "<f4", 2),
         ("zone_swing_pu", "<f4"),  # the largest swing over the headroom of any device in its zone
         ("others_spill_share", "<f4"),  # of the first swing, what it owes to other zones that curtail with its own
