@@ -23,6 +23,8 @@ COMMANDS = {
     "report": "write a run's report as one HTML file",
     "compare": "compare the control rules on one scenario",
     "hosting": "find how much solar a feeder takes under each rule",
+    "year": "work out what a year gains and costs under each alternative",
+    "sites": "choose the homes and regulators for the first boxes",
     "new": "write a small scenario to edit",
     "validate": "list a scenario's problems, and what cannot work in it",
     "import": "make a scenario from an OpenDSS feeder",

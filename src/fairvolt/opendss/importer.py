@@ -24,6 +24,7 @@ from fairvolt.opendss.steppers import Steppers
 from fairvolt.opendss.tree import Tree, grow_tree
 from fairvolt.opendss.twin import Opened
 from fairvolt.opendss.wires import Wires, entries
+from fairvolt.opendss.year_shapes import read_year_shapes
 from fairvolt.scenario import limits
 from fairvolt.scenario.links import default_links
 from fairvolt.scenario.model import Buses, Scenario
@@ -111,6 +112,7 @@ def import_feeder(
     progress.advance(15)
     profiles, day_loads = read_load_profiles(feeder, loads, buses.name, day_of_year)
     profiles += read_source_profiles(feeder, circuit, day_of_year)
+    year_shapes = read_year_shapes(feeder)
     demand_kw = _home_demand_kw(feeder, wires, rows, loads, order)
     units += seeded_units(demand_kw, order.solar, order.batteries, order.solar_kw, order.seed)
     devices, zones = parted_by_supply(buses, *as_devices(units, buses), circuit.arrays())
@@ -126,7 +128,7 @@ def import_feeder(
         devices=devices,
         zones=zones,
         links=default_links(buses, devices),
-        circuit=circuit.arrays() | ratings.arrays() | day_loads | switches | _rows_of_one_load(loads),
+        circuit=circuit.arrays() | ratings.arrays() | day_loads | year_shapes | switches | _rows_of_one_load(loads),
         curves=curves,
     )
     _, drawn_kw = loads.drawn_kw(wires.pu)

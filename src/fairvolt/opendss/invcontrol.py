@@ -23,6 +23,7 @@ _CONTROL = [
     " refreactivepower=varmax rateofchangemode=lpf lpftau=2.17 eventlog=no",
     "set mode=duty stepsize=1s number=1 controlmode=time maxcontroliter=200 tolerance=1e-4",
 ]
+_AT_REST = ["edit invcontrol.ieee1547 rateofchangemode=inactive", "set controlmode=static"]
 
 
 class Second(NamedTuple):
@@ -34,8 +35,11 @@ class Second(NamedTuple):
     settled: bool = True
 
 
-def seconds_under_invcontrol(scenario: Scenario) -> Iterator[Second]:
-    """It starts from the tap and capacitor positions that `simulate` has, with inverters at unity power factor."""
+def seconds_under_invcontrol(scenario: Scenario, at_rest: bool = False) -> Iterator[Second]:
+    """It starts from the tap and capacitor positions that `simulate` has, with inverters at unity power factor.
+
+    `at_rest` lets every control settle in each second, as in a yearly study, so that a second can stand for any time.
+    """
     weather = Weather(scenario)
     skies = [weather.at(tick) for tick in range(0, scenario.ticks, TICKS_PER_S)]
     if any(np.ptp(sun) for sun, *_ in skies):
@@ -55,6 +59,8 @@ def seconds_under_invcontrol(scenario: Scenario) -> Iterator[Second]:
     twin.set_steppers(build_network(scenario).steppers)
     twin.set_weather(*skies[0][1:])
     _warm_up(feeder)
+    for command in _AT_REST * at_rest:
+        feeder.command(command)
     for sun, load, source_pu in skies:
         twin.set_weather(load, source_pu)
         began_s, settled = time.perf_counter(), True

@@ -275,7 +275,7 @@ def _read_shape(feeder: Feeder, label: str, day_of_year: int | None) -> _Shape |
         return np.r_[0, v][passed] if in_steps else np.interp(from_s + clock_s, times_s, v, period=times_s[-1])
 
     columns = np.array([values, of_kvar][: 1 + has_own])
-    if (missing := np.any([_is_no_reading(column) for column in columns], axis=0)).any():
+    if (missing := np.any([is_no_reading(column) for column in columns], axis=0)).any():
         if missing.all() or (is_actual and missing[np.abs(np.nan_to_num(values)).argmax()]):
             # OpenDSS has already made the largest point the kW of the shape's loads.
             point = int(missing.argmax())
@@ -293,7 +293,7 @@ def _read_shape(feeder: Feeder, label: str, day_of_year: int | None) -> _Shape |
     return _Shape(clock_s, value, is_actual, *own)
 
 
-def _is_no_reading(values: Array) -> Array:
+def is_no_reading(values: Array) -> Array:
     """Loggers write nan for that, or a row of nines that lies far outside their readings."""
     is_mark = np.isin(np.trunc(np.abs(values)), _NO_READING_MARKS)
     readings = values[np.isfinite(values) & ~is_mark]

@@ -81,6 +81,15 @@ def read_cells(
     return Cells(columns, rows, header.delimiter, [name for name in header.names if name and name not in wanted])
 
 
+def column_name(cell: str) -> str:
+    return re.sub(r"[\s_-]*/[\s_-]*(?=time$)|[\s_-]+", "_", cell.strip().lower())
+
+
+def column_names(path: Path, known: set[str]) -> list[str]:
+    """Those of the header, as `read_cells` spells them. Empty if no row near the top has a known name."""
+    return [name for name in _find_header(read_text(path, MAX_CSV_BYTES), known).names if name]
+
+
 def _parse(body: str, header: _Header, wanted: list[str]) -> pa.Table:
     data = body.encode()
     return pyarrow.csv.read_csv(
@@ -123,7 +132,7 @@ def _find_header(text: str, known: set[str]) -> _Header:
         top = io.StringIO(text[:_HEADER_WITHIN_CHARACTERS])
         reader = csv.reader(top, delimiter=delimiter, skipinitialspace=True)
         for row, cells in enumerate(islice(reader, _HEADER_WITHIN_ROWS), 1):
-            names = [re.sub(r"[\s_-]*/[\s_-]*(?=time$)|[\s_-]+", "_", cell.strip().lower()) for cell in cells]
+            names = list(map(column_name, cells))
             if len(known.intersection(names)) > len(known.intersection(best.names)):
                 best = _Header(names, delimiter, row, top.tell())
     return best

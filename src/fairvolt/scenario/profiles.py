@@ -13,11 +13,11 @@ from fairvolt.scenario.problems import Problems, quoted
 from fairvolt.scenario.timestamps import DAY_S, LATEST_S, UNDATED, ZONED, date_orders, day_of, is_timestamp, moment
 from fairvolt.units import Array
 
-_TIME_COLUMNS = ("t_s", "time", "timestamp", "datetime", "date_time")
-_NIGHT_OFFSET = 0.05  # a meter of sun reads up to this much below 0
+TIME_COLUMNS = ("t_s", "time", "timestamp", "datetime", "date_time")
+NIGHT_OFFSET = 0.05  # a meter of sun reads up to this much below 0
 
 
-class _Times(NamedTuple):
+class Times(NamedTuple):
     seconds: Array
     zone_s: Array
     scale: str = ""
@@ -36,21 +36,22 @@ class Profile:
 def read_profile(value: Any, kind: str, folders: Sequence[Path] | None, date_order: str = "") -> Profile:
     """`value` is a list, or the name of a file in one of `folders`."""
     low, high = keys.LEVEL_RANGES[kind]
-    least, doubt = low - _NIGHT_OFFSET * (kind == "solar"), ""
+    least, doubt = low - NIGHT_OFFSET * (kind == "solar"), ""
     if isinstance(value, list) and len(value) <= limits.MAX_PROFILE_ROWS:
         pairs = keys.list_of(keys.list_of(keys.number(-LATEST_S, LATEST_S), 2))(value)
         seconds, values = np.array(pairs).reshape(-1, 2).T
-        times = _Times(seconds, 0 * seconds)
+        times = Times(seconds, 0 * seconds)
         for extreme in (values.min(), values.max()) if len(values) else ():
             keys.LEVELS[kind](low if least <= extreme < low else float(extreme))
     elif isinstance(value, str) and folders:
         paths, problems = [folder / value for folder in folders], Problems()
         path = next((path for path in paths if path.is_file()), paths[0])
         table = read_table(
-            path, ["value"], max_rows=limits.MAX_PROFILE_ROWS, problems=problems, others=[*_TIME_COLUMNS, "date"]
+            path, ["value"], max_rows=limits.MAX_PROFILE_ROWS, problems=problems, others=[*TIME_COLUMNS, "date"]
         )
-        column = next((name for name in (*_TIME_COLUMNS, "date") if name in table), "t_s")
-        times, values = _times(table, column, date_order), table.numbers("value", least, high, share=True)
+        column = time_column(table) or "t_s"
+        times, values = read_times(table, column, date_order), table.numbers("value", least, high, share=True)
+        _check_order(table, column, times)
         problems.raise_any()
         doubt = _check_repeats(table, column, times, values)
         problems.raise_any()
@@ -63,14 +64,19 @@ def read_profile(value: Any, kind: str, folders: Sequence[Path] | None, date_ord
     return Profile(rows, times.zone_s[order], times.scale, times.date_order, doubt)
 
 
-def _times(table: Table, column: str, date_order: str) -> _Times:
+def time_column(table: Table) -> str | None:
+    return next((name for name in (*TIME_COLUMNS, "date") if name in table), None)
+
+
+def read_times(table: Table, column: str, date_order: str = "") -> Times:
+    """A cell that cannot be read is noted in the table's problems, and then there is no `scale`."""
     first = table.first(column)
     if not is_timestamp(first):
         if column != "t_s" and first:
             table.problems.add(
                 f"{table.path}, {column}: plain numbers could be in any unit; name a column of seconds t_s"
             )
-        return _Times(table.numbers(column, -LATEST_S, LATEST_S), np.zeros(len(table)))
+        return Times(table.numbers(column, -LATEST_S, LATEST_S), np.zeros(len(table)))
     cells = table.text(column)
     if "date" in table and column != "date" and not day_of(first):
         cells = table.text("date") + " " + cells
@@ -99,10 +105,13 @@ def _times(table: Table, column: str, date_order: str) -> _Times:
         )
     if scale == UNDATED:
         seconds += DAY_S * np.cumsum(np.diff(seconds, prepend=0) < -0.75 * DAY_S)  # past midnight
-    if scale != ZONED and not why.any():
-        back = np.diff(seconds, prepend=seconds[0]) * np.sign(seconds[-1] - seconds[0]) < 0
+    return Times(seconds, zone_s, "" if why.any() else scale, date_order)
+
+
+def _check_order(table: Table, column: str, times: Times) -> None:
+    if times.scale not in ("", ZONED):
+        back = np.diff(seconds := times.seconds, prepend=seconds[0]) * np.sign(seconds[-1] - seconds[0]) < 0
         table.complain(column, back, "the clock turns back here; sort the rows, or give dates with their time zone")
-    return _Times(seconds, zone_s, scale, date_order)
 
 
 def _are_spans(seconds: Array, zone_s: Array) -> bool:
@@ -111,7 +120,7 @@ def _are_spans(seconds: Array, zone_s: Array) -> bool:
     return len(set(zone_s.tolist()) - {0}) > 2 or bool(np.ptp(zone_s) and not np.ptp(length_s))
 
 
-def _check_repeats(table: Table, column: str, times: _Times, values: Array) -> str:
+def _check_repeats(table: Table, column: str, times: Times, values: Array) -> str:
     """Two values at one timestamp are refused. In plain seconds they are a step, and doubted unless it is a stair's."""
     order = np.argsort(times.seconds, kind="stable")
     earlier, later = order[:-1], order[1:]

@@ -66,6 +66,12 @@ class Checkpoints:
             finally:
                 draft.unlink(missing_ok=True)
 
+    def discard_others(self) -> None:
+        """Those of other inputs. For work whose pieces stay after its end, so that it need not be done again."""
+        for folder in self._folder.parent.glob("*") if self._folder else ():
+            if folder != self._folder:
+                shutil.rmtree(folder, ignore_errors=True)
+
     def _pieces(self) -> Iterator[tuple[Any, Any, dict[str, int]]]:
         """A piece can run code, so one that is damaged or is somebody else's is left out, and done again."""
         for path in self._paths():

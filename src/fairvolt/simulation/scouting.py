@@ -13,9 +13,10 @@ import numpy as np
 from fairvolt.grid.lasting import remembered
 from fairvolt.scenario.model import Event, Scenario
 from fairvolt.scenario.switchgear import switchgear_events
+from fairvolt.simulation.lapse import counters_kwh, set_counters, soc_gained, with_more
 from fairvolt.simulation.parts import Part, Start
 from fairvolt.simulation.region_run import Control, RegionRun
-from fairvolt.units import BATTERY, TICKS_PER_S, Array
+from fairvolt.units import TICKS_PER_S, Array
 
 EVERY_S, EXTRACT_S = 900, 55
 COUNTED_S = 20  # the end of an extract, when controllers have got over the blend
@@ -30,27 +31,15 @@ def scouted_starts(
     steps = [np.linspace(a, b, max(round((b - a) / EVERY_S), 1) + 1) for a, b in pairwise(starts_s)]
     abridged = _abridged(scenario, np.concatenate([ends_s[1:] for ends_s in steps]))
     run, devices = RegionRun(abridged, make_control(abridged), lambda block: None), scenario.devices
-    moved_kwh, soc = np.zeros((2, len(devices))), devices.soc
-    is_battery, efficiency = devices.kind == BATTERY, np.maximum(devices.efficiency, 1e-9)
-    soc_per_kwh = np.array([efficiency, -1 / efficiency]) * is_battery / np.maximum(devices.kwh, 1e-9)
+    moved_kwh = np.zeros((2, len(devices)))
     for ends_s in steps:
         for step_s in np.diff(ends_s):
             run.run(run.grid.tick + 1 + (BLEND_S + EXTRACT_S - COUNTED_S) * TICKS_PER_S)
-            before_kwh = _counters_kwh(run.grid.nameplates())
+            before_kwh = counters_kwh(run.grid)
             run.run(run.grid.tick + 1 + COUNTED_S * TICKS_PER_S)
-            counters = run.grid.nameplates()
-            extra_kwh = (_counters_kwh(counters) - before_kwh) * step_s / COUNTED_S
-            change = (extra_kwh * soc_per_kwh).sum(axis=0)
-            room = np.where(change > 0, devices.soc_max - soc, soc - devices.soc_floor).clip(min=0)
-            moved_kwh += extra_kwh * np.minimum(room / np.maximum(abs(change), 1e-12), 1)
-            soc = devices.soc + (moved_kwh * soc_per_kwh).sum(axis=0)
-            counters["in_kwh"], counters["out_kwh"] = moved_kwh
-            run.grid.restore(counters)
-        yield Start(soc, remembered(run.grid))
-
-
-def _counters_kwh(nameplates: Array) -> Array:
-    return np.array([nameplates["in_kwh"], nameplates["out_kwh"]])
+            moved_kwh = with_more(devices, moved_kwh, (counters_kwh(run.grid) - before_kwh) * step_s / COUNTED_S)
+            set_counters(run.grid, moved_kwh)
+        yield Start(devices.soc + soc_gained(devices, moved_kwh), remembered(run.grid))
 
 
 def _abridged(scenario: Scenario, ends_s: Array) -> Scenario:

@@ -194,6 +194,9 @@ class UnbalancedNetwork:
         if len(self._controls):
             self.steppers = self._controls.advance(self._flow.v, self.steppers, leased, by)
 
+    def let_pass(self, seconds: float) -> None:
+        self._controls.let_pass(seconds)
+
     def _demand(self, kw: Array, kvar: Array, load: Array, source_pu: Array) -> tuple[Array, Array]:
         """The kVA that each branch draws, and the current into each node."""
         return self._drawn.kva(kw, kvar, load), self._sources.current(source_pu)

@@ -92,6 +92,12 @@ class StepperControls:
         _settle(self._steppers, self._timers(), v, moved := positions.astype(np.int16), *np.empty((2, len(self))))
         return moved
 
+    def let_pass(self, seconds: float) -> None:
+        """Each timer that runs is that much further, as if the voltages had stood still meanwhile."""
+        self.left_s -= seconds
+        self.open_s += seconds
+        self.turning_s += seconds * (self.turning_s > 0)
+
     def _start(self) -> None:
         regulators = len(self._steppers.regulators)
         self.left_s, self.open_s = np.full(len(self), np.inf), np.full(len(self) - regulators, np.inf)

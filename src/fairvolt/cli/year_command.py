@@ -1,0 +1,47 @@
+"""fairvolt year"""
+
+import argparse
+
+from fairvolt import files
+from fairvolt.cli.year_options import add_year_options, chosen_sources
+from fairvolt.launch.study_files import text_table
+from fairvolt.launch.year.alternatives import TITLES, USUAL, alternatives
+from fairvolt.launch.year.figures import PRICES, read_prices
+from fairvolt.launch.year.page import FILES, PAGE, write_year
+from fairvolt.launch.year.study import Effort, year
+from fairvolt.launch.year.table import Result, conclusion, notes, table
+from fairvolt.launch.year.weather import year_weather
+from fairvolt.memory import rare_collections
+from fairvolt.scenario.load import load_scenario
+
+
+def configure(parser: argparse.ArgumentParser) -> None:
+    add_year_options(parser, "out/year")
+    add, usual = parser.add_argument, Effort()
+    add("--rows", default=",".join(USUAL), metavar="A,B", help=f"of {', '.join(TITLES)} (default: the first four)")
+    add("--price", nargs="+", action="extend", default=[], metavar="NAME=DOLLARS", help=f"of {', '.join(PRICES)}")
+    add("--days", type=int, default=usual.days, metavar="N", help="that stand for the year (default: %(default)s)")
+    # A speed of 1 has no error of its own, and takes 60 times as long. journal/decisions/a-year-in-minutes.md
+    add(
+        "--speed",
+        type=float,
+        default=usual.speed,
+        metavar="N",
+        help="of the weather; 1 is exact (default: %(default)g)",
+    )
+    add("--check-days", type=int, default=usual.checked_days, metavar="N", help="run exactly (default: %(default)s)")
+
+
+@rare_collections()
+def main(args: argparse.Namespace) -> int:
+    effort, prices = Effort(args.days, args.speed, args.check_days), read_prices(args.price)
+    scenario = load_scenario(args.scenario)
+    weather = year_weather(scenario, chosen_sources(args))
+    with files.Claim(args.out, FILES) as claim:
+        rows = alternatives(scenario, args.rows.replace(",", " ").split())
+        study = year(scenario, rows, weather, effort, args.jobs, args.out)
+        write_year(study, prices, claim)
+    results = [Result(each, prices) for each in study.estimates]
+    print(conclusion(results), text_table(*table(results)), "\n".join(notes(study, prices)), sep="\n\n")
+    print(f"\nWrote {args.out / PAGE}, and CSV files beside it")
+    return 0

@@ -1,0 +1,1 @@
+"""`fairvolt sites`: where the first boxes do the most."""

@@ -1,0 +1,1 @@
+"""`fairvolt year`: what a year gains and costs under each alternative."""

@@ -1,0 +1,117 @@
+"""A year of load or sun from a planner's CSV file."""
+
+import re
+from dataclasses import dataclass
+from pathlib import Path
+
+import numpy as np
+
+from fairvolt.errors import InputError
+from fairvolt.scenario import limits
+from fairvolt.scenario.csv_cells import column_name, column_names
+from fairvolt.scenario.csv_table import read_table
+from fairvolt.scenario.problems import Problems, quoted, read_text
+from fairvolt.scenario.profiles import TIME_COLUMNS, Times, read_times, time_column
+from fairvolt.scenario.timestamps import DAY_S, UNZONED, ZONED
+from fairvolt.scenario.year_clock import DAYS, MIDDLES_S, STEP_S, STEPS_A_DAY, YEAR_S, in_quarter_hours, seconds_of_year
+from fairvolt.units import Array
+
+_TIMES = (*TIME_COLUMNS, "date")
+_COUNTERS = ("hour", "hours", "index", "step")  # a column that only numbers the rows
+_USUAL_NAMES = ("value", "mult", "pu", "kw", "mw", "load", "sun", "solar", "pv", "ghi")
+_ROWS_A_DAY = (24, 48, 96, 144, 288, 1440)
+_LEAP_DAY = 59
+_LONGEST_LINE_S = 3 * 3600  # a longer gap is filled from other days
+_MOST_MISSING = 0.1
+
+
+@dataclass(frozen=True)
+class Series:
+    values: Array  # for each quarter hour, in the file's unit
+    column: str
+    filled_h: float  # for which the file has no readings
+
+
+def read_series(path: Path, option: str, column: str | None = None, utc_offset_h: float | None = None) -> Series:
+    """`option` is what the file was given as, for messages."""
+    if column is None and (values := _bare_numbers(path)) is not None:
+        return gaps_filled(path, "", _evenly(path, len(values)), values)
+    column = _value_column(path, option, column)
+    problems = Problems()
+    table = read_table(path, [column], max_rows=limits.MAX_PROFILE_ROWS, problems=problems, others=_TIMES + _COUNTERS)
+    values = table.numbers(column, needed=False, default=np.nan, share=True)
+    times = read_times(table, name) if (name := time_column(table)) and len(table) else None
+    problems.raise_any()
+    t_s = _dated(path, times, utc_offset_h) if times else _evenly(path, len(values))
+    return gaps_filled(path, column, t_s, values)
+
+
+def words_of(column: str) -> set[str]:
+    return set(re.findall("[a-z]+", column))
+
+
+def _bare_numbers(path: Path) -> Array | None:
+    """One in each line and no header, as OpenDSS reads a shape."""
+    try:
+        lines = read_text(path, limits.MAX_CSV_BYTES).strip().splitlines()
+        values = np.array([line.strip(' \t,;"') or "nan" for line in lines], float)
+    except ValueError:
+        return None
+    return np.where(np.isfinite(values), values, np.nan)
+
+
+def _value_column(path: Path, option: str, column: str | None) -> str:
+    if column:
+        return column_name(column)
+    names = column_names(path, {*_TIMES, *_COUNTERS, *_USUAL_NAMES})
+    others = [name for name in names if name not in _TIMES + _COUNTERS]
+    usual = [name for name in others if not words_of(name).isdisjoint(_USUAL_NAMES)]
+    if "value" in others or len(usual or others) == 1:
+        return "value" if "value" in others else (usual or others)[0]
+    found = f"could be any of {', '.join(map(quoted, others))}" if others else "have no header that is known"
+    raise InputError(f"{path}: its values {found}; call their column value, or name it with --{option}-column")
+
+
+def _evenly(path: Path, count: int) -> Array:
+    """Each row is the mean of an equal part of the year."""
+    for days in (DAYS, DAYS + 1):
+        if count % days == 0 and count // days in _ROWS_A_DAY:
+            t_s = (np.arange(count) + 0.5) * days * DAY_S / count
+            day = t_s // DAY_S
+            return t_s if days == DAYS else np.where(day == _LEAP_DAY, np.nan, t_s - DAY_S * (day > _LEAP_DAY))
+    raise InputError(f"{path}: has {count:,} values and no dates; a year has 8,760 hours or 35,040 quarter hours")
+
+
+def _dated(path: Path, times: Times, utc_offset_h: float | None) -> Array:
+    if not times.scale:
+        return np.where(times.seconds <= YEAR_S, times.seconds % YEAR_S, np.nan)
+    if times.scale not in (ZONED, UNZONED):
+        raise InputError(f"{path}: each time needs a date that can be read one way only, as in 2026-06-01 10:00")
+    if times.scale == ZONED and utc_offset_h is None and not times.zone_s.any():
+        raise InputError(f"{path}: its times are in UTC; say with --utc-offset-h how far the feeder's clock is ahead")
+    # Standard time, as in weather files: the sun does not move with the clocks.
+    ahead_s = times.zone_s.min() if utc_offset_h is None else 3600 * utc_offset_h
+    local_s = times.seconds + ahead_s * (times.scale == ZONED)
+    if (days := len(np.unique(local_s // DAY_S))) > DAYS + 14:  # a typical year's months each end in a day of their own
+        raise InputError(f"{path}: has {days:,} days; keep one year")
+    if len(np.unique(local_s)) < (1 - _MOST_MISSING) * len(local_s):
+        raise InputError(f"{path}: many rows have the same time; keep one series in a file, with its time of day")
+    return seconds_of_year(local_s)
+
+
+def gaps_filled(path: Path, column: str, t_s: Array, values: Array) -> Series:
+    """A long gap takes the same time of the nearest days, since a straight line would put sun into its nights."""
+    kept = np.isfinite(t_s) & np.isfinite(values)
+    t_s, values = t_s[kept], values[kept]
+    around_s = np.sort(np.r_[t_s, t_s - YEAR_S, t_s + YEAR_S, -np.inf, np.inf])
+    after = around_s.searchsorted(MIDDLES_S)
+    missing = (around_s[after] - around_s[after - 1] > _LONGEST_LINE_S).reshape(DAYS, STEPS_A_DAY)
+    if missing.mean() > _MOST_MISSING or missing.all(axis=0).any():
+        raise InputError(
+            f"{path}: has no readings for {missing.mean():.0%} of the year; a year needs one at least every "
+            f"{_LONGEST_LINE_S // 3600} hours, on nine days in ten"
+        )
+    year, days = in_quarter_hours(t_s, values).reshape(missing.shape), np.arange(DAYS)
+    for step, gaps in enumerate(missing.T):
+        year[gaps, step] = np.interp(days[gaps], days[~gaps], year[~gaps, step], period=DAYS)
+    return Series(year.ravel(), column, float(missing.sum() * STEP_S / 3600))

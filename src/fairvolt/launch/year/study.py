@@ -1,0 +1,150 @@
+"""A year's figures for each alternative, from representative days, with a check on days that these did not see."""
+
+from collections.abc import Mapping, Sequence
+from contextlib import closing
+from dataclasses import dataclass
+from functools import partial
+from pathlib import Path
+
+import numpy as np
+
+from fairvolt.errors import InputError
+from fairvolt.launch.year.alternatives import Alternative
+from fairvolt.launch.year.days import Sample, sample_of, unseen_stretches
+from fairvolt.launch.year.figures import totals
+from fairvolt.launch.year.stretches import Stretches, run_stretches
+from fairvolt.launch.year.tally import Tally
+from fairvolt.launch.year.weather import YearWeather
+from fairvolt.precompile import precompile
+from fairvolt.progress import Progress
+from fairvolt.scenario.model import Scenario
+from fairvolt.scenario.timestamps import DAY_S
+from fairvolt.scenario.year_clock import DAYS, MONTH_OF_DAY
+from fairvolt.simulation.checkpoints import Checkpoints
+from fairvolt.units import Array
+from fairvolt.workers import job_count, on_demand
+
+USUAL_DAYS, USUAL_SPEED, USUAL_CHECKED_DAYS = 24, 60.0, 1
+MOST_SPEED = 300
+_HOUR_S = 3600
+_CHECK_S = 3 * _HOUR_S
+_SETTLING_S = 2 * _HOUR_S
+_SINCE_SUNRISE_S = 18 * _HOUR_S  # a battery with a job still holds the sun of the day before
+_CHECK_LEAD_IN_S = 9 * _HOUR_S
+
+Task = tuple[str, Stretches]
+
+
+@dataclass(frozen=True)
+class Effort:
+    days: int = USUAL_DAYS
+    speed: float = USUAL_SPEED
+    checked_days: int = USUAL_CHECKED_DAYS
+
+    def __post_init__(self) -> None:
+        if not 1 <= self.days <= DAYS:
+            raise InputError(f"days: must be from 1 to {DAYS}, not {self.days}")
+        if not 1 <= self.speed <= MOST_SPEED:
+            raise InputError(f"speed: must be from 1 to {MOST_SPEED}, not {self.speed:g}")
+        if not 0 <= self.checked_days <= DAYS // (DAY_S // _CHECK_S):
+            raise InputError(f"check-days: must be from 0 to {DAYS // (DAY_S // _CHECK_S)}, not {self.checked_days}")
+
+
+@dataclass(frozen=True)
+class Estimate:
+    alternative: Alternative
+    sample: Sample
+    days: Tally  # a row for each of the sample's
+    missed: Array | None  # (checked stretches, FIGURES): each one's part of what an exact year would have more
+
+    def yearly(self, of_days: Array) -> Array:
+        return self.sample.weights @ of_days
+
+    @property
+    def monthly(self) -> Array:
+        """(12, FIGURES)"""
+        return np.eye(12)[MONTH_OF_DAY].T @ totals(self.days)[self.sample.of_day]
+
+    def total(self, mix: Array) -> tuple[Array, Array]:
+        """The year's figures times `mix`, and their error: NaN if it is not known."""
+        days = totals(self.days) @ mix
+        missed = np.full_like(days, np.nan) if self.missed is None else self.missed @ mix
+        # Differences that happen to cancel do not show that there is no error.
+        of_speed = np.hypot(missed.sum(axis=0), missed.std(axis=0) * np.sqrt(len(missed)))
+        return self.yearly(days), np.hypot(self.sample.error(days), of_speed)
+
+
+@dataclass(frozen=True)
+class Year:
+    scenario: Scenario
+    weather: YearWeather
+    effort: Effort
+    estimates: list[Estimate]
+
+
+def year(
+    scenario: Scenario,
+    rows: Sequence[Alternative],
+    weather: YearWeather,
+    effort: Effort,
+    jobs: int | None = None,
+    out: Path | None = None,
+) -> Year:
+    """`out` keeps what is done, so that the same inputs go on from there."""
+    sample, worlds = sample_of(weather, effort.days), {row.name: row for row in rows if not row.same_as}
+    days = whole_days(scenario, sample.days, effort.speed)
+    # Hours, since a whole exact day would keep one core busy long after the others have ended.
+    count = effort.checked_days * DAY_S // _CHECK_S * (effort.speed > 1)
+    starts_s, stands_for = unseen_stretches(weather, sample, _CHECK_S, count, scenario.seed)
+    checks = [
+        Stretches(starts_s, _CHECK_S, each, _CHECK_LEAD_IN_S, effort.speed) for each in (1, effort.speed) if count
+    ]
+    inputs = [each.scenario for each in worlds.values()], weather.sun, weather.load
+    wanted = [(name, each) for name in worlds for each in (days, *checks)]
+    tallies = tallies_of(worlds, weather, wanted, "year", jobs, Checkpoints(out, inputs, []))
+
+    def estimate(row: Alternative) -> Estimate:
+        name = row.same_as or row.name
+        missed = (
+            np.subtract(*(totals(tallies[name, each]) for each in checks)) * stands_for[:, None] if checks else None
+        )
+        is_exact = effort.speed == 1
+        return Estimate(row, sample, of_days := tallies[name, days], 0 * totals(of_days) if is_exact else missed)
+
+    return Year(scenario, weather, effort, list(map(estimate, rows)))
+
+
+def whole_days(scenario: Scenario, days: Array, speed: float) -> Stretches:
+    lead_in_s = _SINCE_SUNRISE_S if scenario.devices.program.any() else _SETTLING_S
+    return Stretches(tuple((days * DAY_S).tolist()), DAY_S, speed, lead_in_s, max(speed, USUAL_SPEED))
+
+
+def tallies_of(
+    worlds: Mapping[str, Alternative],
+    weather: YearWeather,
+    wanted: Sequence[Task],
+    label: str,
+    jobs: int | None,
+    kept: Checkpoints,
+) -> dict[Task, Tally]:
+    batches = {task: [(task[0], each) for each in task[1].in_batches(worlds[task[0]].scenario)] for task in wanted}
+    cost = {task: task[1].cost(worlds[task[0]].has_boxes) for own in batches.values() for task in own}
+    kept.discard_others()
+    done = kept.load()
+    to_do = sorted((task for task in cost if task not in done), key=cost.__getitem__)
+    if to_do and job_count(jobs) > 1:
+        precompile(job_count(jobs))
+    finished = on_demand(partial(_run, worlds, weather), lambda: to_do.pop() if to_do else None, jobs)
+    try:
+        with Progress(label, sum(map(cost.__getitem__, to_do))), closing(finished):
+            for task, tally in finished:
+                kept.keep(task, tally)
+                done[task] = tally
+    except KeyboardInterrupt as interrupt:
+        interrupt.add_note("The same command goes on from the days that are done." * bool(len(kept)))
+        raise
+    return {task: Tally.joined([done[each] for each in own]) for task, own in batches.items()}
+
+
+def _run(worlds: Mapping[str, Alternative], weather: YearWeather, task: Task) -> Tally:
+    return run_stretches(worlds[task[0]].scenario, worlds[task[0]].has_boxes, weather, task[1])

@@ -1,0 +1,122 @@
+"""A year's figures, against what can be worked out by hand or run exactly."""
+
+from dataclasses import replace
+
+import numpy as np
+import pytest
+from rigs.grids import member_feeders
+from rigs.grids.tiny_grids import fitted, tiny
+from rigs.grids.years import HOUR, even_year, uneven_year
+
+from fairvolt.launch.year import study
+from fairvolt.launch.year.alternatives import alternatives, with_ieee_1547
+from fairvolt.launch.year.days import sample_of, unseen_stretches
+from fairvolt.launch.year.figures import BATTERY_KWH, OUT_OF_BAND, SUN_LOST, totals
+from fairvolt.launch.year.stretches import Stretches, run_stretches
+from fairvolt.launch.year.study import Effort, year
+from fairvolt.scenario.members import with_regulators
+from fairvolt.scenario.model import SELF_CONSUMPTION
+from fairvolt.scenario.overrides import with_overrides
+
+# Its bus is at 1.1 pu in full sun, and over 1.05 from half of that.
+ROOF = tiny([-1, 0], [{"bus": 1, "kind": "solar", "kva": 120, "kw": 100, "ramp_kw_s": 50}], x_ohm=0)
+
+
+def figures(scenario, weather, row, **effort):
+    found = year(scenario, alternatives(scenario, [row]), weather, Effort(**{"checked_days": 0} | effort), jobs=1)
+    return found.estimates[0].total(np.eye(6))
+
+
+def test_hours_out_of_band_are_those_of_all_365_days():
+    weather = uneven_year()
+    value, _ = figures(ROOF, weather, "none", days=16, speed=300)
+    assert value[OUT_OF_BAND] == pytest.approx((weather.sun > 0.5).sum() / 4, rel=0.03)
+
+
+def test_sun_lost_to_volt_watt_is_what_its_curve_gives():
+    weather = even_year()
+    value, _ = figures(ROOF, weather, "ieee1547", days=1, speed=120)
+    held = 1 / 1.4  # the share at which 1 + 0.1 * share meets the line from 1.06 to 1.10 pu
+    assert value[SUN_LOST] == pytest.approx(100 * (weather.sun - held).clip(min=0).sum() / 4, rel=0.05)
+
+
+def test_a_battery_fills_and_empties_once_a_day_however_fast_the_weather():
+    home = tiny([-1, 0], [{"bus": 1, "kind": "solar"}, {"bus": 1, "kw": 5}], load_kw=2)
+    value, _ = figures(fitted(home, {"program": [0, SELF_CONSUMPTION]}), even_year(), "none", days=1, speed=120)
+    assert value[BATTERY_KWH] == pytest.approx(365 * (8 / 0.95 + 8 * 0.95), rel=0.02)
+
+
+def test_the_error_of_few_days_covers_the_truth_and_is_none_for_all():
+    weather = uneven_year()
+    truth = (weather.sun.reshape(365, -1) - 0.7).clip(min=0).sum(axis=1)[:, None]
+    of_fewer = truth.sum()
+    for count in (6, 12, 24, 48):
+        sample = sample_of(weather, count)
+        error = sample.error(truth[sample.days])
+        assert abs(sample.weights @ truth[sample.days] - truth.sum()) < error < 0.8 * of_fewer
+        of_fewer = error
+    assert sample_of(weather, 365).error(truth) == 0
+
+
+def test_checked_stretches_are_of_other_days_and_stand_for_the_whole_year():
+    weather = uneven_year()
+    starts_s, stands_for = unseen_stretches(weather, sample := sample_of(weather, 24), 3 * HOUR, 200, seed=1)
+    assert not np.isin(np.array(starts_s) // 86_400, sample.days).any()
+    assert stands_for.sum() == pytest.approx(365 * 8, rel=0.1)
+
+
+def test_the_error_shows_what_the_speed_does(monkeypatch):
+    """Volt-watt is then too slow for the sun."""
+    monkeypatch.setattr(study, "_CHECK_S", 900)
+    monkeypatch.setattr(study, "_CHECK_LEAD_IN_S", 3 * HOUR)
+    value, error = figures(ROOF, even_year(), "ieee1547", days=3, speed=300, checked_days=1)
+    assert 0.01 < error[SUN_LOST] / value[SUN_LOST] < 0.5
+    assert np.isnan(figures(ROOF, even_year(), "ieee1547", days=3, speed=300)[1]).all()
+
+
+@pytest.fixture(scope="module")
+def regulated():
+    return with_ieee_1547(member_feeders.feeder(extra=member_feeders.bank(300, 60), solar=12))
+
+
+@pytest.mark.parametrize(("has_boxes", "regulators", "within"), [(False, "own", 1e-3), (True, "member", 0.1)])
+def test_days_side_by_side_give_what_each_does_alone(regulated, has_boxes, regulators, within):
+    feeder, weather = with_regulators(regulated, regulators), uneven_year()
+    both = Stretches((100 * 86_400 + 8 * HOUR, 200 * 86_400 + 16 * HOUR), 3 * HOUR, 120, HOUR, 120)
+    together = totals(run_stretches(feeder, has_boxes, weather, both))
+    for row, start_s in enumerate(both.starts_s):
+        alone = totals(run_stretches(feeder, has_boxes, weather, replace(both, starts_s=(start_s,))))
+        assert together[row] == pytest.approx(alone[0], rel=within, abs=20 * within)
+    assert not np.allclose(*together, rtol=0.1)
+
+
+def test_taps_move_as_often_as_in_the_exact_run(regulated):
+    feeder = with_overrides(with_regulators(regulated, "own"), [{"element": "reg", "band_v": 1, "delay_s": 45}])
+    weather = replace(even_year(), load=np.tile([0.1, 6.0], 35_040 // 2))
+    exact, quick = (run_stretches(feeder, False, weather, Stretches((0,), 900, each, 900, 30)) for each in (1, 30))
+    assert exact.tap_moves.sum() >= 2
+    assert quick.tap_moves.sum() == pytest.approx(exact.tap_moves.sum(), abs=1)
+    assert quick.losses_kwh == pytest.approx(exact.losses_kwh, rel=0.05)
+
+
+def test_it_goes_on_after_an_interrupt_with_the_same_result(tmp_path, monkeypatch):
+    rows, weather, runs = alternatives(ROOF, ["none", "ieee1547"]), even_year(), []
+
+    def counted(*task):
+        if len(runs) == 1:
+            runs.append("interrupted")
+            raise KeyboardInterrupt
+        runs.append(task)
+        return run_stretches(*task)
+
+    arguments = ROOF, rows, weather, Effort(1, 300, 0), 1
+    whole = year(*arguments)
+    monkeypatch.setattr(study, "run_stretches", counted)
+    with pytest.raises(KeyboardInterrupt):
+        year(*arguments, tmp_path)
+    for _ in range(2):
+        again = year(*arguments, tmp_path)
+    assert len(runs) == 3
+    assert [totals(each.days).tolist() for each in again.estimates] == [
+        totals(each.days).tolist() for each in whole.estimates
+    ]

@@ -1,0 +1,141 @@
+"""A year's sun and load, as planners have them."""
+
+import re
+from datetime import datetime, timedelta
+from pathlib import Path
+
+import numpy as np
+import pytest
+from rigs.grids.tiny_grids import tiny
+
+from fairvolt.errors import InputError
+from fairvolt.launch.year.weather import Sources, year_weather
+from fairvolt.launch.year.weather_files import Roof
+
+HOURS = np.arange(8760)
+SUN = np.sin(np.pi * (HOURS % 24 - 5.5) / 12).clip(min=0).round(3)
+LOAD = (0.5 + 0.2 * np.cos(2 * np.pi * (HOURS % 24 - 19) / 24) + HOURS // 24 / 3650).round(4)
+FEEDER = tiny([-1, 0], [{"bus": 1, "kind": "solar"}], load_kw=100)
+
+
+@pytest.fixture
+def read(tmp_path):
+    def weather(load=None, sun=None, **options):
+        (tmp_path / "sun.csv").write_text(sun or lines("", SUN))
+        (tmp_path / "load.csv").write_text(load or lines("", LOAD))
+        return year_weather(FEEDER, Sources(tmp_path / "sun.csv", tmp_path / "load.csv", **options))
+
+    return weather
+
+
+def lines(header, *columns, between=","):
+    return (
+        header + "\n" * bool(header) + "".join(between.join(map(str, row)) + "\n" for row in zip(*columns, strict=True))
+    )
+
+
+def stamps(form="%Y-%m-%d %H:%M", year=2025, later_h=0.5, count=8760):
+    return [(datetime(year, 1, 1) + timedelta(hours=hour + later_h)).strftime(form) for hour in range(count)]
+
+
+def hourly(weather, which=1):
+    return weather.at(3600 * HOURS + 1800)[which]
+
+
+LEAP_LOAD = np.insert(LOAD, 59 * 24, np.full(24, 1.9))
+SAME_LOAD = {
+    "bare": (lines("", LOAD), {}),
+    "a header": (lines("Load", LOAD), {}),
+    "numbered": (lines("Hour,Mult", HOURS + 1, LOAD), {}),
+    "dated": (lines("Timestamp,Feeder 7", stamps(), LOAD), {}),
+    "date and time": (lines("Date,Time,value", stamps("%m/%d/%Y"), stamps("%I:%M %p"), LOAD), {}),
+    "decimal commas": (lines("time;value", stamps("%d.%m.%Y %H:%M"), LOAD, between=";").replace(";0.", ";0,"), {}),
+    "kW": (lines("time,Load (kW)", stamps(), 200 * LOAD), {}),
+    "MW": (lines("time,MW", stamps(), LOAD / 5), {}),
+    "amperes": (lines("time,amps", stamps(), 400 * LOAD), {"peak_load": LOAD.max()}),
+    "one of two": (lines("time,North,South", stamps(), 0 * LOAD + 1, LOAD), {"load_column": "South"}),
+    "remarks": (lines("time,Remarks,kW", stamps(), ["fine"] * 8760, 200 * LOAD), {}),
+    "backward": (lines("time,value", stamps()[::-1], LOAD[::-1]), {}),
+    "UTC": (lines("time,value", stamps("%Y-%m-%dT%H:%MZ", later_h=5.5), LOAD), {"utc_offset_h": -5}),
+    "its own zone": (lines("time,value", stamps("%Y-%m-%dT%H:%M-05:00"), LOAD), {}),
+    "a leap year": (lines("time,value", stamps(year=2024, count=8784), LEAP_LOAD), {}),
+    "a bare leap year": (lines("", LEAP_LOAD), {}),
+    "quarter hours": (lines("", np.interp(np.arange(35_040) / 4 - 0.375, HOURS, LOAD, period=8760)), {}),
+}
+
+
+@pytest.mark.parametrize("form", SAME_LOAD)
+def test_each_form_gives_the_same_load(read, form):
+    text, options = SAME_LOAD[form]
+    assert hourly(read(text, **options)) == pytest.approx(LOAD, abs=0.007)
+
+
+def test_clocks_that_change_with_no_zone_are_read(read):
+    times = stamps()
+    times[70 * 24 : 305 * 24] = stamps(later_h=1.5)[70 * 24 : 305 * 24]
+    assert hourly(read(lines("time,value", times, LOAD))).sum() == pytest.approx(LOAD.sum(), rel=1e-3)
+
+
+def test_a_missing_week_takes_the_days_beside_it_and_is_named(read):
+    sun = SUN.astype(object)
+    sun[100 * 24 + 12 : 107 * 24 + 12] = ""
+    weather = read(sun=lines("time,value", stamps(), sun))
+    assert hourly(weather, 0) == pytest.approx(hourly(read(), 0), abs=1e-9)
+    assert "169 hours that it lacks" in weather.notes[0]
+
+
+def test_irradiance_is_scaled_by_full_sun(read):
+    assert read(sun=lines("GHI", 1000 * SUN), full_sun=1000).sun == pytest.approx(read().sun)
+
+
+REFUSED = {
+    "a month": ({"load": lines("", LOAD[:744])}, "has 744 values and no dates"),
+    "a dated month": ({"load": lines("time,value", stamps(count=744), LOAD[:744])}, "no readings for 92%"),
+    "two years": ({"load": lines("time,value", stamps(count=17_520), np.tile(LOAD, 2))}, "keep one year"),
+    "two columns": ({"load": lines("time,a,b", stamps(), LOAD, LOAD)}, "name it with --load-column"),
+    "no unit": ({"load": lines("", 400 * LOAD)}, "--peak-load"),
+    "net load": ({"load": lines("", LOAD - SUN)}, "without their solar's output"),
+    "UTC": ({"load": lines("time,value", stamps("%Y-%m-%dT%H:%MZ"), LOAD)}, "--utc-offset-h"),
+    "dates alone": ({"load": lines("date,value", stamps("%Y-%m-%d"), LOAD)}, "many rows have the same time"),
+    "a word": ({"load": lines("value", [*LOAD[1:], "lots"])}, "row 8761, value: 'lots' is not a number"),
+    "watts": ({"sun": lines("", 1000 * SUN)}, "--full-sun"),
+    "sun at night": ({"sun": lines("", np.roll(SUN, 7))}, "highest at about 19 h"),
+    "negative sun": ({"sun": lines("", -SUN)}, "output must be positive"),
+}
+
+
+@pytest.mark.parametrize("fault", REFUSED)
+def test_a_file_that_could_be_misread_is_refused_with_its_cause(read, fault):
+    files, words = REFUSED[fault]
+    with pytest.raises(InputError, match=re.escape(words)):
+        read(**files)
+
+
+@pytest.fixture(scope="module")
+def greensboro():
+    pvlib = pytest.importorskip("pvlib", reason="the extra `year` is not installed")
+    path = Path(pvlib.__file__).parent / "data" / "723170TYA.CSV"
+    return path, pvlib.iotools.read_tmy3(path)[0]
+
+
+def test_a_typical_year_gives_a_roof_s_usual_yield_and_follows_its_aspect(greensboro):
+    south, west = (year_weather(FEEDER, Sources(greensboro[0], roof=Roof(25, each))).sun for each in (None, 270))
+    assert 1550 < south.sum() / 4 < 1750 > 1.1 * west.sum() / 4
+    noon_h, later_h = (np.average(np.arange(35_040) % 96 / 4 + 0.125, weights=each) for each in (south, west))
+    assert noon_h == pytest.approx(12.33, abs=0.15)  # it lies 5 degrees west of its time zone's middle
+    assert later_h > noon_h + 0.3
+
+
+@pytest.mark.parametrize("zone_h", [-5, 0])
+def test_nsrdb_gives_what_tmy3_does_in_local_time_or_in_utc(greensboro, read, zone_h):
+    path, data = greensboro
+    times = stamps("%Y,%m,%d,%H,%M", later_h=0.5 + zone_h + 5)
+    head = f"Source,Latitude,Longitude,Time Zone,Elevation,Local Time Zone\nNSRDB,36.1,-79.95,{zone_h},273,-5\n"
+    columns = data.ghi, data.dni, data.dhi, data.temp_air, data.wind_speed
+    text = lines(head + "Year,Month,Day,Hour,Minute,GHI,DNI,DHI,Temperature,Wind Speed", times, *columns)
+    assert read(sun=text).sun == pytest.approx(year_weather(FEEDER, Sources(path)).sun, abs=0.01)
+
+
+def test_a_weather_file_that_is_cut_short_is_refused(greensboro, read):
+    with pytest.raises(InputError, match="no readings for"):
+        read(sun="".join(greensboro[0].read_text().splitlines(True)[:2000]))
