@@ -9,6 +9,7 @@ from fairvolt.cluster.order_ids import with_earlier_order_ids
 from fairvolt.cluster.zone_changes import with_zones_of
 from fairvolt.errors import InputError
 from fairvolt.grid.distance import nearest_device
+from fairvolt.scenario.forks import cut_as_before
 from fairvolt.scenario.join import Join, with_device
 from fairvolt.scenario.limits import NEVER_S
 from fairvolt.scenario.model import Event, Scenario
@@ -34,7 +35,8 @@ def continued(
     if new.regulators.control != earlier.regulators.control:
         raise InputError(f"regulators: this cluster's are {earlier.regulators.control!r}, and its frames rest on that")
     unlisted = installed - set(new.devices.name.tolist())
-    new = _with_installed(new, joins, name_of)
+    members = {zone: earlier.devices.name[earlier.devices.zone == at].tolist() for at, zone in enumerate(earlier.zones)}
+    new = _with_installed(cut_as_before(new, members), joins, name_of)
     if strayed := sorted(_among_another_zone(new, unlisted) - _among_another_zone(earlier, unlisted)):
         raise InputError(
             f"{strayed[0]!r} was installed beside devices that are now of another zone than its bus. "
@@ -42,7 +44,6 @@ def continued(
         )
     ids = np.array([earlier.devices.id[known[name]] if name in known else -1 for name in new.devices.name], np.int64)
     ids[ids < 0] = int(earlier.devices.id.max()) + 1 + np.arange(np.count_nonzero(ids < 0))
-    members = {zone: earlier.devices.name[earlier.devices.zone == at].tolist() for at, zone in enumerate(earlier.zones)}
     new = _by_id(with_zones_of(new, members), ids)
     earlier = _with_zones_named(earlier, new.zones)
     new = with_earlier_order_ids(_with_past_requests_as_done(new, earlier, tick), earlier, earlier_orders, tick)

@@ -22,6 +22,7 @@ from fairvolt.operator.commands import (
     sending,
 )
 from fairvolt.operator.log import Json
+from fairvolt.scenario.zone_parts import parts_of
 from fairvolt.wire.zones import Zone, read_zones
 
 if TYPE_CHECKING:
@@ -80,7 +81,7 @@ def order(args: argparse.Namespace, kind: str, to_all: bool = False, **terms: An
         if client.is_contested(device) or not any(device in zone.ids for zone in zones.values()):
             device = fields[role] = _add_installed(zones, device, client, args.timeout)
         home = next(name for name, zone in zones.items() if device in zone.ids)
-        if (names := names or [home]) != [home]:
+        if (names := [home] if not names or (role == "member" and home in names) else names) != [home]:
             raise InputError(f"{device!r} is a device of zone {home!r}")
 
     require_scope(signer, kind, {name: zones[name] for name in names})
@@ -101,9 +102,11 @@ def order(args: argparse.Namespace, kind: str, to_all: bool = False, **terms: An
 
 
 def zone_names(asked: list[str] | None, zones: dict[str, Zone]) -> list[str]:
-    if unknown := [name for name in asked or () if name not in zones]:
+    """The name of a zone that has been parted stands for all of its parts."""
+    meant = {name: [name] if name in zones else [*parts_of(name, zones)] for name in asked or ()}
+    if unknown := [name for name in meant if not meant[name]]:
         raise InputError(f"there is no zone {unknown[0]!r}. The zones are {_listed([*map(repr, zones)])}")
-    return list(dict.fromkeys(asked or ()))
+    return list(dict.fromkeys(name for names in meant.values() for name in names))
 
 
 def describe_order(order: Json) -> str:

@@ -18,6 +18,7 @@ from fairvolt.scenario.day import SKIES, Day, with_day
 from fairvolt.scenario.earshot import with_channel
 from fairvolt.scenario.events import parse_events
 from fairvolt.scenario.feeder_switches import with_operated_switches
+from fairvolt.scenario.forks import cut_at_forks, uncut
 from fairvolt.scenario.imported import WIRING, with_inverters_watched, with_shaped_loads
 from fairvolt.scenario.links import installed_links
 from fairvolt.scenario.members import with_regulators, with_stepper_rows
@@ -185,7 +186,7 @@ def _load_folder(path: Path, any_units: bool) -> Scenario:
     with problems.collecting():
         buses = read_buses(_file(folder, "buses.csv"), problems)
     with problems.collecting():
-        devices, zones = read_devices(_file(folder, "devices.csv"), buses, zones, settings["curves"], problems)
+        devices, zones, named = read_devices(_file(folder, "devices.csv"), buses, zones, settings["curves"], problems)
         if _file(folder, "links.csv").exists():
             links = read_links(_file(folder, "links.csv"), devices, problems)
     with problems.collecting():
@@ -229,6 +230,7 @@ def _load_folder(path: Path, any_units: bool) -> Scenario:
     )
     scenario = with_operated_switches(scenario)
     check_switchgear(scenario, str(path))
+    scenario = scenario if any_units else cut_at_forks(scenario, named)
     check_orders(scenario, events, str(path))
     scenario = line_switches.with_spare_zones(scenario if is_listed else with_tie_links(scenario))
     if day:
@@ -247,7 +249,7 @@ def as_if_loaded(scenario: Scenario) -> Scenario:
         return each.radio.neighbors, each.radio.range_m, *fleet, len(each.line_switches)
 
     def linked(each: Scenario) -> Scenario:
-        links = _drawn_links(each.buses, each.devices, each.radio, each.events, each.name)
+        links = _drawn_links(each.buses, uncut(each).devices, each.radio, each.events, each.name)
         return with_regulators(with_tie_links(replace(each, links=links)), each.regulators.control)
 
     def pairs(each: Scenario) -> set[frozenset[int]]:

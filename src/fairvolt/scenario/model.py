@@ -247,6 +247,8 @@ class Scenario:
     as_loaded: "Scenario | None" = field(default=None, repr=False, compare=False)  # shows what a program has replaced
     line_switches: LineSwitches = NO_LINE_SWITCHES
     curves: tuple[OwnCurve, ...] = BUILT_IN
+    # Nobody has named these, so they may have been cut at forks. Tables that fairvolt writes name every zone.
+    default_zones: tuple[str, ...] = field(default=(), compare=False)
 
     @property
     def ticks(self) -> int:

@@ -15,6 +15,7 @@ from fairvolt.scenario.graphs import pieces
 from fairvolt.scenario.imported import joined_buses, services, source_r_ohm
 from fairvolt.scenario.model import Buses, Devices
 from fairvolt.scenario.tree import most_below, sums_along, sums_below, tops
+from fairvolt.scenario.zone_parts import part_name
 from fairvolt.units import STEPPER, Array
 
 PARTED = "it spans sources, substations or feeders, which cannot help each other, so each has a zone of its own"
@@ -63,6 +64,12 @@ def supplies_by_feeder(buses: Buses, devices: Devices, circuit: Mapping[str, Arr
     return supply if circuit is not None else _feeders_of_tables(buses, devices, supply)
 
 
+def stiff_branches(buses: Buses, devices: Devices) -> Array:
+    """In balanced tables: the first buses of branches that hardly move each other, within a feeder too."""
+    is_main = _main_lines(buses)[1]
+    return _feeder_heads(buses, devices, is_main * buses.r_ohm, np.arange(len(buses)), is_main, _STIFF_SHARE)
+
+
 def parted_by_supply(
     buses: Buses, devices: Devices, zones: tuple[str, ...], circuit: Mapping[str, Array] | None
 ) -> tuple[Devices, tuple[str, ...]]:
@@ -77,7 +84,7 @@ def parted_by_supply(
     names, number = list(zones), was.copy()
     for part in parted.tolist():
         bus = buses.name[head[part]]
-        name = f"{zones[was[part]]}@{bus if circuit is None else bus.partition('.')[0]}"
+        name = part_name(zones[was[part]], bus if circuit is None else bus.partition(".")[0])
         if part and was[part] == was[part - 1]:
             number[part] = len(names)
             names.append(name)
@@ -105,12 +112,19 @@ def _stiffly_fed(buses: Buses, devices: Devices, is_branch: Array, is_substation
     return is_substation & (swing[buses.parent] < _STIFF_SHARE * widest)
 
 
-def _feeders_of_tables(buses: Buses, devices: Devices, station: Array) -> Array:
-    """A busbar is a bus of no feeder. At low voltage only a name tells a feeder from a service drop."""
-    rows, is_named = np.arange(len(buses)), buses.feeder != ""
+def _main_lines(buses: Buses) -> tuple[Array, Array]:
+    """The buses that may head a feeder, and those that are on no service drop.
+
+    A busbar is a bus of no feeder. At low voltage only a name tells a feeder from a service drop.
+    """
+    is_named = buses.feeder != ""
     is_primary, leaves_busbar = buses.kv > _LOW_VOLTAGE_KV, (buses.parent >= 0) & ~is_named[buses.parent]
     may_head = leaves_busbar & (is_primary | is_named)
-    is_main = (buses.parent >= 0) & (is_primary | (sums_along(buses.parent, may_head & ~is_primary) > 0))
+    return may_head, (buses.parent >= 0) & (is_primary | (sums_along(buses.parent, may_head & ~is_primary) > 0))
+
+
+def _feeders_of_tables(buses: Buses, devices: Devices, station: Array) -> Array:
+    rows, (may_head, is_main) = np.arange(len(buses)), _main_lines(buses)
     parent = np.where(station == rows, -1, buses.parent)
     busbars: dict[int, dict[str | int, list[int]]] = {}
     for head in _feeder_heads(buses, devices, is_main * buses.r_ohm, rows, may_head).tolist():
@@ -121,14 +135,16 @@ def _feeders_of_tables(buses: Buses, devices: Devices, station: Array) -> Array:
     return tops(parent)
 
 
-def _feeder_heads(buses: Buses, devices: Devices, r_ohm: Array, place: Array, may_head: Array) -> Array:
+def _feeder_heads(
+    buses: Buses, devices: Devices, r_ohm: Array, place: Array, may_head: Array, most_share: float = _BUSBAR_SHARE
+) -> Array:
     """The first buses of branches that leave one place, and whose power hardly moves each other.
 
     A spill acts through resistance. Loads count beside the fleet, so that a few roofs are not each a feeder.
     """
     kw_below = sums_below(buses.parent, np.bincount(devices.bus, devices.kva, len(buses)) + abs(buses.load_kw))
     swing = sums_along(buses.parent, kw_below * r_ohm / buses.kv**2)
-    rows = np.flatnonzero(may_head & (swing[buses.parent] < _BUSBAR_SHARE * most_below(buses.parent, swing)))
+    rows = np.flatnonzero(may_head & (swing[buses.parent] < most_share * most_below(buses.parent, swing)))
     rows = rows[np.unique(place[rows], return_index=True)[1]]
     leaves = place[buses.parent[rows]]
     return rows[np.bincount(leaves)[leaves] > 1]

@@ -89,12 +89,12 @@ def _check_loops(table: Table, name: Array, parent: Array) -> None:
 
 def read_devices(
     path: Path, buses: Buses | None, zones: tuple[str, ...], curves: Sequence[OwnCurve], problems: Problems
-) -> tuple[Devices, tuple[str, ...]]:
-    """The devices, and `zones` with the others that they name. Without `buses`, checks what it can."""
+) -> tuple[Devices, tuple[str, ...], set[str]]:
+    """The devices, `zones` with their others, and the zones that rows name. Without `buses`, checks what it can."""
     optional = ("zone", *DEVICE_NUMBERS, *DEVICE_DEFAULTS, "fleet_row")
     table = read_table(path, ("device", "bus", "kind"), optional, max_rows=limits.MAX_DEVICES, problems=problems)
     name = table.names("device")
-    zone = table.text("zone")
+    zone = written = table.text("zone")
     bus, recorded_bus = np.zeros((2, len(table)), int)
     if buses is not None:
         bus_rows = rows_by_name(buses.name)
@@ -136,7 +136,7 @@ def read_devices(
     table.complain("efficiency", battery & (devices.efficiency == 0), "must be above 0 for a battery")
     table.complain("soc_min", battery & (devices.soc_min > devices.soc_max), "is above soc_max")
     devices.efficiency[devices.efficiency == 0] = DEFAULT_EFFICIENCY
-    return devices, tuple(zone_index)
+    return devices, tuple(zone_index), set(written.tolist()) - {""}
 
 
 def _rare_numbers(table: Table, column: str) -> Array:

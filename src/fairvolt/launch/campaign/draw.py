@@ -17,6 +17,7 @@ from fairvolt.launch.campaign.switching import beside_each_other, draw_switching
 from fairvolt.launch.campaign.traits import AS_DRAWN, RESTORATION, Wishes
 from fairvolt.launch.campaign.world import draw_charge, draw_grid, draw_inverters, draw_planned_mesh, draw_radio
 from fairvolt.scenario.events import with_events
+from fairvolt.scenario.forks import cut_at_forks
 from fairvolt.scenario.members import with_regulators
 from fairvolt.scenario.model import Scenario
 from fairvolt.simulation.options import ADVISED, OWN, varied
@@ -70,6 +71,8 @@ def draw_case(seed: int, family: str = FAMILIES[0], regulators: str | None = Non
     faults += draw_storm_losses(world, dice("storm")) if as_built else []
     world, schedules = draw_programs(world, dice("programs"))
     world = _with_felt_events(world, story.events + faults + schedules)
+    if not on_feeders and dice("zones").has("default-zones", 0):
+        world = cut_at_forks(world)
     return Case(varied(world, regulators=ADVISED) if regulators == ADVISED else world, tuple(traits), script)
 
 

@@ -13,7 +13,7 @@ _EVERYWHERE = """sun-step cloud patchy-clouds reversals load-step source-step st
 full-and-empty-batteries low-loss churn long-range-mesh planned-mesh shared-radio cut one-way-cut flapping-cut
 silent-zone clock-off crash pause fleet-changes host-dies tenth-of-hosts-die programs real-meters meter-error"""
 _BALANCED = """opposed-branches overload mid-zone big-zone uneven-feeders few-batteries many-batteries blind-branch
-sensor-only-branch"""
+sensor-only-branch default-zones"""
 RESTORATION = "staged-restoration"
 SWITCHINGS = ("transfer", "there-and-back", "section-outage", "back-feed")
 SWITCH_REPORTS = ("late-report", "silent-switch", "wrong-report")
