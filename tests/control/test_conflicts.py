@@ -29,7 +29,8 @@ def forked(folder, load_kw, with_batteries=True, events=""):
 
 def sun_and_load_rise(folder, buses, devices, events=""):
     (folder / "buses.csv").write_text("\n".join(buses))
-    (folder / "devices.csv").write_text("\n".join(devices))
+    # The zone is named, or it would be cut at its fork.
+    (folder / "devices.csv").write_text("\n".join([f"zone,{devices[0]}", *(f"F,{row}" for row in devices[1:])]))
     moves = "".join(f'[[event]]\nat_s = 10\nkind = "{kind}"\nto = 1.0\nover_s = 3\n' for kind in ("solar", "load"))
     (folder / "scenario.toml").write_text(f"duration_s = 80\nsolar = 0.3\nload = 0.3\n{moves}{events}")
     return load_scenario(folder)
