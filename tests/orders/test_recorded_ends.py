@@ -24,6 +24,7 @@ def recorded_resume(zone, names, clock_s):
     devices = [state | {"device": name, "id": id_} for id_, name in enumerate(names)]
     reply = {"status": "heard", "clock_s": clock_s, "signed": [pause.encode().hex()], "obeys": ["pause"]}
     client = SimpleNamespace(
+        mesh_rounds=lambda is_urgent: None,
         hosts_around=lambda _: [0],
         has_agents=False,
         tell=lambda *_: reply | {"devices": devices},

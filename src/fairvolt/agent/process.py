@@ -14,6 +14,7 @@ from fairvolt.agent.controller import AgentNode
 from fairvolt.agent.data_folder import claim_folder, forget_inheritance, owner_of
 from fairvolt.agent.driver import Driver
 from fairvolt.agent.engagement import parse_engagement
+from fairvolt.agent.mesh_desk import MeshDesk
 from fairvolt.agent.newcomers import Newcomers
 from fairvolt.agent.settings import AgentSettings
 from fairvolt.agent.state import ReplicatedState
@@ -24,7 +25,7 @@ from fairvolt.control.rule import Rule
 from fairvolt.control.rules import find_rule
 from fairvolt.errors import InputError
 from fairvolt.host.api import HostApi
-from fairvolt.host.api_messages import ENGAGE_PATH, RELEASE_PATH
+from fairvolt.host.api_messages import ENGAGE_PATH, MESH_METRICS_PATH, RELEASE_PATH
 from fairvolt.host.broadcast_link import BroadcastLink
 from fairvolt.host.metrics import Metrics, StepTimes
 from fairvolt.host.neighbor_link import NeighborLink
@@ -107,9 +108,18 @@ class AgentProcess:
             self._zones = ZoneWatch(self._node, settings.zones, {settings.id: settings.name})
             self._peers = PeerWatch(self._link.missing, "agent")
             metrics = Metrics(settings.cluster, self._numbers, self._endpoint.dropped, self._steps, self._zones)
-            names, pages = {settings.name: settings.id}, {"/metrics": metrics.page}
+            self._mesh = mesh = held.enter_context(
+                contextlib.closing(MeshDesk(settings, keyring, self._link, self._figures))
+            )
+            names, pages = (
+                {settings.name: settings.id},
+                {"/metrics": metrics.page, MESH_METRICS_PATH: mesh.summary.page},
+            )
             with listening(self._endpoint.address):
-                self._api = HostApi(self._endpoint.address, keyring, names, lambda name: None, pages, parsers)
+                self._api = HostApi(
+                    self._endpoint.address, keyring, names, lambda name: None, pages, parsers, mesh.route
+                )
+            mesh.server = self._api.server
             held.callback(self._api.close)
             self._tracer = held.enter_context(socket.socket(type=socket.SOCK_DGRAM))
             self._held = held.pop_all()
@@ -158,6 +168,7 @@ class AgentProcess:
                 self._ask_again()
                 self._watch_radio()
                 self._revocations.tend()
+                self._mesh.tend(self._node.disk.failed_writes)
                 if self._newcomers:
                     self._newcomers.tend()
                 displaced = self._is_displaced()
@@ -173,6 +184,7 @@ class AgentProcess:
                 forget_inheritance(self._data, owner_of(self._settings))
                 self._has_inheritance = False
         self._api.exchange(node)
+        self._mesh.step()
         self._trace(tick, output)
         self._zones.count_sent()
         self._zones.withheld_kw = node.withheld_kw
@@ -215,6 +227,11 @@ class AgentProcess:
                 command = output.commands.tobytes()
             with contextlib.suppress(OSError):
                 self._tracer.sendto(tick.to_bytes(4) + output.reports.tobytes() + command, (LOOPBACK, self._trace_port))
+
+    def _figures(self) -> dict[str, float]:
+        """Of the zone that it is in now."""
+        figures = max(self._zones.figures().values(), key=lambda own: own.get("devices", 0), default={})
+        return figures | {"zone": int(self._node.fleet.settings["zone"][0])}
 
     def _numbers(self) -> dict[str, float]:
         return {

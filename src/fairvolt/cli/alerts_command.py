@@ -3,6 +3,7 @@
 import argparse
 import json
 import shlex
+from functools import partial
 from importlib.resources import files as package_files
 from pathlib import Path
 
@@ -20,6 +21,7 @@ scrape_configs:
 _JOB = """\
   - job_name: fairvolt-{name}
     scheme: https
+    metrics_path: {path}
     tls_config: {{ ca_file: {authority}, server_name: {name} }}
     authorization: {{ credentials: "{proof}" }}
     static_configs:
@@ -35,15 +37,23 @@ def configure(parser: argparse.ArgumentParser) -> None:
 
 
 def main(args: argparse.Namespace) -> int:
+    from fairvolt.host.access import persons_access
+    from fairvolt.host.api_messages import MESH_METRICS_PATH
+    from fairvolt.host.mesh_access import MeshAccess
     from fairvolt.keys.store import AUTHORITY
     from fairvolt.operator.stand_ins import stand_ins
 
     folder = cluster_folder(args)
     spare = folder.addresses().spare
     machines = [each for each in folder.machines() if each.number not in spare]
+    token, path = args.token or folder.keys.token_path("reader"), "/metrics"
+    access = persons_access(folder, folder.addresses(), token)
+    if isinstance(access, MeshAccess):  # scraping a dozen boxes would fill their channel
+        machines, path = [*access.gateways], MESH_METRICS_PATH
+    job = partial(_JOB.format, authority=AUTHORITY, path=path)
     jobs = [
-        _JOB.format(name=each.name, authority=AUTHORITY, proof=proof, target=json.dumps(address_text(each.address)))
-        for each, proof in stand_ins(folder, args.token or folder.keys.token_path("reader"), machines).items()
+        job(name=each.name, proof=proof, target=json.dumps(address_text(each.address)))
+        for each, proof in stand_ins(folder, token, machines).items()
     ]
     with files.Claim(args.out, ("prometheus.yml", "alerts.yml", AUTHORITY)) as claim, claim.replacing() as draft:
         (draft / AUTHORITY).write_bytes(folder.keys.authority_path.read_bytes())

@@ -23,7 +23,7 @@ from fairvolt.operator.order_commands import describe_order
 from fairvolt.operator.patience import Patience
 
 _TRY_AGAIN_EXIT = 3
-_LEAST_TIMEOUT_S = 0.5
+_LEAST_TIMEOUT_S, _NOTABLE_AGE_S = 0.5, 10.0
 _TROUBLES = {
     "out_of_band": "{out_of_band:,} out of band for up to {spell_s:,} s",
     "dark": "{dark:,} without power",
@@ -90,9 +90,11 @@ def _summarize(args: argparse.Namespace) -> int:
     if args.devices or args.csv or args.all:
         raise InputError("--summary is of every zone, so it takes no devices, --csv or --all")
     check_timeout(args)
-    zones, fleet, silent = fleet_standing(cluster_folder(args), max(args.timeout, _LEAST_TIMEOUT_S), args.token)
+    zones, fleet, silent, age_s = fleet_standing(cluster_folder(args), max(args.timeout, _LEAST_TIMEOUT_S), args.token)
     for zone in zones:
         print(json.dumps(zone) if args.json else harmless(_describe_zone(zone)))
+    if age_s > _NOTABLE_AGE_S:
+        print(f"These figures are {age_s:.0f} s old: a gateway asks only as often as the air allows.", file=sys.stderr)
     for line in silent:
         print(harmless(line), file=sys.stderr)
     if fleet["state"] == OUT_OF_BAND:

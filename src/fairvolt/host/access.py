@@ -7,12 +7,16 @@ from pathlib import Path
 
 from fairvolt.errors import InputError
 from fairvolt.host.api_client import Access
+from fairvolt.host.mesh_access import MeshAccess
 from fairvolt.keys.badge import Secret
+from fairvolt.keys.box_badges import BoxBadges
 from fairvolt.keys.keyring import Keyring
 from fairvolt.keys.machine import Machine
+from fairvolt.keys.revocations import Revocations
 from fairvolt.keys.store import token_in
 from fairvolt.wire.addresses import Address, Addresses
 from fairvolt.wire.folder import ClusterFolder
+from fairvolt.wire.gateways import THROUGH, gateways_of
 
 _READ_AGAIN_S = 0.05
 
@@ -23,7 +27,25 @@ def persons_access(folder: ClusterFolder, addresses: Addresses, token_path: Path
     usual = [path for name in ("operator", "reader") if (path := folder.keys.token_path(name)).exists()]
     token = _latest_token(token_path or next(iter(usual), folder.path / "token"), authority := store.authority_key())
     revocations = store.revocations(authority)
-    return Access(store.authority_certificate(), _finder(folder, addresses), lambda: revocations, token)
+    return offices_access(folder, _finder(folder, addresses), lambda: revocations, token)
+
+
+def offices_access(
+    folder: ClusterFolder,
+    machine_at: Callable[[Address], Machine],
+    revocations: Callable[[], Revocations],
+    token: Callable[[], Secret],
+) -> Access:
+    """Through the folder's gateways, if it has any."""
+    certificate, gateways, names = folder.keys.authority_certificate(), [], {}
+    if folder.through or (folder.path / THROUGH).exists():
+        machines = folder.machines()
+        names = {machines[at]: name for name, at in folder.placement().items()} if machines[0].is_box else {}
+        gateways = gateways_of(folder.path, folder.through, names)
+    if not gateways:
+        return Access(certificate, machine_at, revocations, token)
+    direct = Access(certificate, {each.address: each for each in gateways}.__getitem__, revocations, token)
+    return MeshAccess(direct, gateways, names, BoxBadges(folder.keys))
 
 
 def machines_access(folder: ClusterFolder, addresses: Addresses, keyring: Keyring) -> Access:

@@ -79,8 +79,8 @@ class HostApi:
         self.admission = Admission()
         self._submitted: dict[Request, Future[Json]] = {}
         self._node: HostedNode | None = None
-        self._server = JsonServer(address, keys, self._route, pages, self._zone_of)
-        self.port = self._server.port
+        self.server = JsonServer(address, keys, self._route, pages, self._zone_of)
+        self.port = self.server.port
 
     def learn(self, name: str, device: int) -> None:
         """A device has joined this host."""
@@ -113,7 +113,7 @@ class HostApi:
         self._list_some(node)
 
     def close(self) -> None:
-        self._server.close()
+        self.server.close()
 
     def _zone_of(self, name: str) -> int | None:
         """By the tables. None if it is not here."""

@@ -12,13 +12,14 @@ from fairvolt.host.api_messages import (
     DEVICES_PATH,
     HANDOVER_PATH,
     KEYS_PATH,
+    MESH_PATH,
     ORDERS_PATH,
     RELEASE_PATH,
     refuse_unknown_fields,
 )
 from fairvolt.host.api_verbs import why_out_of_scope
 from fairvolt.host.order_desk import parse_orders
-from fairvolt.keys.badge import Right, bearer_of
+from fairvolt.keys.badge import Badge, Right, bearer_of
 from fairvolt.keys.credential import credential_in
 from fairvolt.keys.frame_key import signed_frame_key
 from fairvolt.keys.keyring import Keyring
@@ -43,18 +44,22 @@ def is_local(request: HttpRequest) -> bool:
     return ipaddress.ip_address(request.source).is_loopback
 
 
-def judge(request: HttpRequest, keys: Keyring, zone_of: Callable[[str], int | None] | None = None) -> Entry:
-    """`zone_of` knows the devices of a host or a box."""
+def judge(
+    request: HttpRequest, keys: Keyring, zone_of: Callable[[str], int | None] | None = None, bearer: Badge | None = None
+) -> Entry:
+    """`zone_of` knows the devices of a host or a box. A `bearer` has signed the request, in place of a token."""
     if not (request.is_secure or is_local(request)):
         return Entry(None, HTTPStatus.FORBIDDEN, "use https, and change any token that you sent without it")
     own = keys.credential
     try:
-        badge = bearer_of(request.token, own.trusted, own.name, keys.serials | {keys.revocations.least(own.number)})
+        badge = bearer or bearer_of(
+            request.token, own.trusted, own.name, keys.serials | {keys.revocations.least(own.number)}
+        )
     except ValueError:
         return Entry(None, HTTPStatus.UNAUTHORIZED, _NO_TOKEN)
     if keys.revocations.voids(badge):
         return Entry(badge.name, HTTPStatus.UNAUTHORIZED, f"the token of {badge.name} was revoked or rotated out")
-    only_reads = request.body is None or request.path == DEVICES_PATH or _asks_for_orders(request)
+    only_reads = request.body is None or request.path in (DEVICES_PATH, MESH_PATH) or _asks_for_orders(request)
     needed, verb = (Right.READ, "read") if only_reads else (Right.CHANGE, "change")
     if badge.right < needed:
         return Entry(badge.name, HTTPStatus.FORBIDDEN, f"the token of {badge.name} may {verb} nothing")

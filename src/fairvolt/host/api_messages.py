@@ -14,6 +14,7 @@ DEVICES_PATH = "/v1/devices"
 ENGAGE_PATH, RELEASE_PATH = "/v1/engage", "/v1/release"  # an agent's
 HANDOVER_PATH = "/v1/handover"
 KEYS_PATH = "/v1/keys"
+MESH_PATH, FIGURES_PATH, MESH_METRICS_PATH = "/v1/mesh", "/v1/mesh/figures", "/v1/mesh/metrics"  # an agent's
 ORDERS_PATH = "/v1/orders"
 SWITCHES_PATH = "/v1/switches"
 INSTALL_PATH = "/v1/installations"

@@ -10,7 +10,8 @@ from typing import Any, NamedTuple
 
 from fairvolt.host.api_client import RUNS_ON
 from fairvolt.host.api_gate import Entry, answer_keys, is_local, judge
-from fairvolt.host.api_messages import KEYS_PATH, ORDERS_PATH
+from fairvolt.host.api_messages import KEYS_PATH, MESH_PATH, ORDERS_PATH
+from fairvolt.keys.badge import Badge
 from fairvolt.keys.keyring import Keyring
 from fairvolt.logs import log
 from fairvolt.serving import HttpRequest, HttpResponse, HttpServer
@@ -64,12 +65,12 @@ class JsonServer(HttpServer):
         self._strangers, self._stranger_logged_s = 0, -math.inf
         super().__init__(address)
 
-    def respond(self, request: HttpRequest) -> HttpResponse:
+    def respond(self, request: HttpRequest, bearer: Badge | None = None) -> HttpResponse:
         page = self._pages.get(request.path) if request.body is None else None
-        entry = judge(request, self._keys, self._zone_of)
+        entry = judge(request, self._keys, self._zone_of, bearer)
         method = "GET" if request.body is None else "POST"
         about = {"who": entry.who, "source": request.source, "method": method, "path": request.path[:_LOGGED_PATH]}
-        if entry.code != HTTPStatus.OK and not (page and is_local(request)):
+        if entry.code != HTTPStatus.OK and not (page and not bearer and is_local(request)):
             self._log_denial(entry, about)
             return self.refuse(entry.code, entry.reason)
         if page:
@@ -86,6 +87,8 @@ class JsonServer(HttpServer):
         if request.path == KEYS_PATH:
             log("asked", **about)  # without its secrets
             return Reply(HTTPStatus.OK, answer_keys(self._keys, message))
+        if request.path.startswith(MESH_PATH):  # it is polled, and each box logs what it is asked
+            return self._route(request.path, message)
         if message is None:
             if request.path != ORDERS_PATH:  # grid processes ask that each second, which would bury all else
                 log("asked", **about)
@@ -96,7 +99,7 @@ class JsonServer(HttpServer):
         return reply
 
     def body_limit_for(self, target: str) -> int:
-        return LONG_BODY_LIMIT_BYTES if target == KEYS_PATH else self.body_limit_bytes
+        return LONG_BODY_LIMIT_BYTES if target in (KEYS_PATH, MESH_PATH) else self.body_limit_bytes
 
     def tls(self) -> ssl.SSLContext:
         return self._keys.tls

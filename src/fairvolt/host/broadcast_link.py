@@ -42,6 +42,18 @@ class BroadcastLink:
             int(own["id"]), group, keys, endpoint.generations, self._counts, self._neighbors, gap_s
         )
         self.peers: list[int] = []
+        self._relayed: list[tuple[int, bytes]] = []
+
+    @property
+    def radios_heard(self) -> int:
+        return sum(time.monotonic() - at_s < _MISSING_S for at_s in self._caster.any_heard_s.values())
+
+    def relay(self, to: int, packet: bytes) -> None:
+        self._caster.send(Cargo.RELAYED, packet)
+
+    def take_relayed(self) -> list[tuple[int, bytes]]:
+        relayed, self._relayed = self._relayed, []
+        return relayed
 
     def add_neighbor(self, number: int, address: object) -> None:
         self._neighbors.append(number)
@@ -62,6 +74,8 @@ class BroadcastLink:
                     self._radio.hear(cast.sender, own_frame(self._rule, cast.sender, cast.body))
                 except ValueError:
                     self._counts["malformed"] += 1
+            elif cast.kind == Cargo.RELAYED:
+                self._relayed += [(cast.sender, cast.body)] * cast.is_recent
             elif cast.kind != Cargo.FRAME:
                 self._take(cast, letter_in(cast))
         self._group.tend(time.monotonic())

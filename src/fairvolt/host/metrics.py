@@ -66,6 +66,8 @@ OF_ZONES = {
     "out_of_band_seconds_total": "The time that those have done so, added up.",
     "out_of_band_untimed": "Devices out of band whose spell began unseen, so that it may be of any length.",
     "spell_seconds": "The longest spell out of band that has not ended.",
+    "recent_spell_seconds": "At a gateway, the longest spell since it last asked the boxes.",
+    "failing_disks": "At a gateway, the boxes whose disk has failed a write in the last 10 minutes.",
     "ratios": "The ratios of the measured devices, added up.",
     "stored_kwh": "The energy in its batteries.",
     "capacity_kwh": "What those batteries can hold.",
@@ -142,7 +144,7 @@ class Metrics(ProcessMetrics):
             "fairvolt_build", "Its cluster and release.", {"cluster": self._cluster, "version": VERSION}
         )
         yield from super().collect()
-        yield _labelled(
+        yield labelled(
             "datagrams_dropped_total", "Datagrams refused or not sent, by reason.", "reason", self._dropped()
         )
         buckets = list(zip(map(str, (*_STEP_EDGES_S, "+Inf")), itertools.accumulate(self._steps.counts), strict=True))
@@ -152,10 +154,10 @@ class Metrics(ProcessMetrics):
         zones = self._watch.figures()
         for name, meaning in OF_ZONES.items():
             if values := {zone: own[name] for zone, own in zones.items() if name in own}:
-                yield _labelled(f"zone_{name}", meaning, "zone", values)
+                yield labelled(f"zone_{name}", meaning, "zone", values)
 
 
-def _labelled(name: str, meaning: str, label: str, values: Mapping[str, float]) -> Metric:
+def labelled(name: str, meaning: str, label: str, values: Mapping[str, float]) -> Metric:
     kind = CounterMetricFamily if name.endswith("_total") else GaugeMetricFamily
     family = kind(f"fairvolt_{name}", meaning, labels=[label])
     for key, value in values.items():

@@ -16,6 +16,7 @@ from fairvolt.host.routes import LETTER, mail_of
 from fairvolt.wire.addresses import Address
 from fairvolt.wire.datagram import Datagram, Kind
 from fairvolt.wire.endpoint import Endpoint, rows_of
+from fairvolt.wire.relay.packets import TO_ALL
 
 _DEAF_S = 10.0  # by then some twenty greetings have gone unanswered
 
@@ -26,6 +27,20 @@ class NeighborLink(PeerLink):
     ) -> None:
         super().__init__(number, endpoint, node, addresses)
         self._rule, self._started_s = rule, time.monotonic()
+        self._relayed: list[tuple[int, bytes]] = []
+
+    @property
+    def radios_heard(self) -> int:
+        """On a channel that it shares."""
+        return 0
+
+    def relay(self, to: int, packet: bytes) -> None:
+        for peer in (peer for peer in self.peers if to in (peer, TO_ALL)):
+            self._endpoint.send(peer, Kind.RELAYED, 0, np.frombuffer(packet, np.uint8))
+
+    def take_relayed(self) -> list[tuple[int, bytes]]:
+        relayed, self._relayed = self._relayed, []
+        return relayed
 
     def add_neighbor(self, number: int, address: Address) -> None:
         """Which the node has joined."""
@@ -34,6 +49,9 @@ class NeighborLink(PeerLink):
 
     def deliver(self, arrived: Iterable[Datagram]) -> list[Datagram]:
         for datagram in super().deliver(filter(self._is_its_own, arrived)):
+            if datagram.kind == Kind.RELAYED:
+                self._relayed.append((datagram.sender, datagram.rows))
+                continue
             try:
                 self._node.arrive(datagram.tick, own_frame(self._rule, datagram.sender, datagram.rows))
             except ValueError:
@@ -56,4 +74,4 @@ class NeighborLink(PeerLink):
                 self._endpoint.send(peer, Kind.PACKED_FRAME, tick, np.frombuffer(packed, np.uint8))
 
     def _accepted(self) -> dict[Kind, np.dtype]:
-        return {Kind.MAIL: LETTER, Kind.PACKED_FRAME: np.dtype(np.uint8)}
+        return {Kind.MAIL: LETTER, Kind.PACKED_FRAME: np.dtype(np.uint8), Kind.RELAYED: np.dtype(np.uint8)}

@@ -3,7 +3,7 @@ groups:
   - name: fairvolt
     rules:
       - alert: FairvoltLongSpell
-        expr: max by (zone) (max_over_time(fairvolt_zone_spell_seconds[1m])) > 10
+        expr: max by (zone) (max_over_time(fairvolt_zone_recent_spell_seconds[1m]) or max_over_time(fairvolt_zone_spell_seconds[1m])) > 10
         labels: { severity: critical }
         annotations:
           summary: 'A device of zone {{ $labels.zone }} has been out of band for {{ $value | humanizeDuration }}.'
@@ -50,7 +50,7 @@ groups:
         annotations:
           summary: 'The radios of zone {{ $labels.zone }} ask for {{ $value | humanizePercentage }} of their channel.'
       - alert: FairvoltDiskFailing
-        expr: increase(fairvolt_disk_failed_writes_total[10m]) > 0
+        expr: increase(fairvolt_disk_failed_writes_total[10m]) > 0 or fairvolt_zone_failing_disks > 0
         labels: { severity: critical }
         annotations:
           summary: '{{ $labels.instance }} cannot write to its disk, so changes wait or ticks go unrecorded.'

@@ -17,8 +17,10 @@ from fairvolt.host.api import WAIT_S
 from fairvolt.host.api_client import call, call_about
 from fairvolt.host.api_messages import DEVICES_PATH, INSTALL_PATH, ORDERS_PATH, REQUESTS_PATH
 from fairvolt.host.directory import Directory, Found, NotKnownYet, Unclear
+from fairvolt.host.mesh_access import MeshAccess
 from fairvolt.keys.revocations import Revocations
 from fairvolt.operator.log import Json
+from fairvolt.operator.mesh_rounds import MeshRounds
 from fairvolt.operator.outdated import OUTDATED, why_outdated
 from fairvolt.operator.patience import Patience
 
@@ -68,6 +70,11 @@ class Client:
     def revocations(self) -> Revocations:
         """As the folder has them."""
         return self._access.revocations()
+
+    def mesh_rounds(self, is_urgent: bool = False) -> MeshRounds | None:
+        """None if it calls each machine itself."""
+        access = self._access
+        return MeshRounds(access, self._cluster.machines(), is_urgent) if isinstance(access, MeshAccess) else None
 
     @property
     def has_agents(self) -> bool:

@@ -34,6 +34,12 @@ def add_cluster_option(parser: argparse.ArgumentParser) -> None:
     parser.add_argument(
         "--cluster", type=Path, required=True, metavar="DIR", help="the --out folder of `run` or of `prepare`"
     )
+    parser.add_argument(
+        "--through",
+        action="append",
+        metavar="BOX",
+        help="reach all boxes through this one, as DEVICE or DEVICE@ADDRESS (default: those in through.txt, or none)",
+    )
 
 
 def add_token_option(parser: argparse.ArgumentParser) -> None:
@@ -111,6 +117,7 @@ def cluster_folder(args: argparse.Namespace) -> "ClusterFolder":
     from fairvolt.wire.folder import ClusterFolder
 
     folder = ClusterFolder(cluster_path(args))
+    folder.through = getattr(args, "through", None) or []
     if not os.path.exists(folder.plan_path):
         raise InputError(f"{args.cluster}: holds no cluster yet; give the --out folder of `run` or of `prepare`")
     if not (folder.path / "token").exists() and (folder.path.parent / "run.json").exists():

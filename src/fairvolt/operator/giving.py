@@ -64,6 +64,7 @@ class Giving:
         The operator's key as mere bytes signs without a byline, so that a scenario's letters are the same on any day.
         """
         self._begins_s = begins_s
+        self.is_urgent = fields["order"] in ("pause", "limit") or bool(fields.get("ends"))
         self.fields, self.zone, self._signer = fields, zone, signer
         self.orders: list[Order] = []  # as signed, once a host has said what the zone holds
         self.now_s = 0.0

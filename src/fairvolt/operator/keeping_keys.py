@@ -9,7 +9,9 @@ from itertools import filterfalse
 from typing import NamedTuple
 
 from fairvolt.errors import InputError
-from fairvolt.host.api_client import IS_VOID, Access
+from fairvolt.host.access import offices_access
+from fairvolt.host.api_client import IS_VOID
+from fairvolt.host.mesh_access import MeshAccess
 from fairvolt.keys.authority import Authority
 from fairvolt.keys.badge import FIRST_PERSON, Badge, Right, person
 from fairvolt.keys.credential import Credential
@@ -33,6 +35,7 @@ from fairvolt.wire.folder import ClusterFolder
 
 _ROUND_S = 0.1
 _SAVING_S = 5.0  # for a machine that has answered
+_RELAYED_SAVING_S = 60.0  # a mesh falters while its links take new keys
 _LAST_SERIAL = 2**32 - 1
 _ROOM_TO_REVOKE = 10  # that those who miss a rotation must leave in the list
 
@@ -79,9 +82,7 @@ class KeyKeeper:
         self.revocations = self.store.revocations(authority.trusted)
         token = authority.token(OPERATOR_KEY, Right.CHANGE, _LAST_SERIAL)
         at = {machine.address: machine for machine in self.machines}
-        self._access = Access(
-            self.store.authority_certificate(), at.__getitem__, lambda: self.revocations, lambda: token
-        )
+        self._access = offices_access(folder, at.__getitem__, lambda: self.revocations, lambda: token)
         self.states: dict[Machine, Json] = {machine: {"status": "retry"} for machine in self.machines}
         self.states |= ask_keys(self._access, [each for each in self.machines if each.number not in shunned])
         self._plan = folder.plan()
@@ -245,7 +246,7 @@ class KeyKeeper:
         needed = _disks_needed(len(current))
         while True:
             news = self._news(sent := self.revocations)
-            saved = self._until_saved(current, dict.fromkeys(current, news).__getitem__, "revocations", sent.version)
+            saved = self._until_saved(current, news, "revocations", sent.version)
             missed = [machine for machine in current if machine not in saved]
             spread = Spread(len(saved), needed, missed, self._apart(missed, saved))
             if self.revocations == sent and (spread.is_acknowledged or time.monotonic() > deadline_s):
@@ -254,15 +255,17 @@ class KeyKeeper:
 
     def tell_lineage(self, lineage: Lineage) -> list[Machine]:
         """Returns the machines that have not saved it."""
-        current, news = self._current(), {"lineage": lineage.text(), **self._news(self.revocations)}
-        saved = self._until_saved(current, lambda _: news, "lineage", lineage.stage)
+        current, news = self._current(), self._news(self.revocations)
+        saved = self._until_saved(current, lambda to: {"lineage": lineage.text(), **news(to)}, "lineage", lineage.stage)
         return [machine for machine in current if machine not in saved]
 
-    def _news(self, revocations: Revocations) -> Json:
+    def _news(self, revocations: Revocations) -> Callable[[Machine], Json]:
+        """Over a mesh a secret travels alone, so only the gateways get the frame key, and pass it on."""
         news = {"revocations": self.authority.signed(revocations).encode().hex()}
-        if self.machines[0].is_box:
-            news["frame_key"] = self.authority.frame_key(revocations).encode().hex()
-        return news
+        keyed = news | {"frame_key": self.authority.frame_key(revocations).encode().hex()}
+        near = self._access.gateways if isinstance(self._access, MeshAccess) else self.machines
+        boxes = {each.number for each in near if each.is_box}
+        return lambda machine: keyed if machine.number in boxes else news
 
     @property
     def why_outdated(self) -> str:
@@ -294,7 +297,7 @@ class KeyKeeper:
     def _until_saved(
         self, machines: list[Machine], message: Callable[[Machine], Json | None], what: str, least: int
     ) -> set[Machine]:
-        saved, until_s = set[Machine](), None
+        saved, until_s, is_relayed = set[Machine](), None, isinstance(self._access, MeshAccess)
         while machines and (until_s is None or time.monotonic() < until_s):
             answers = {
                 each: answer
@@ -304,8 +307,9 @@ class KeyKeeper:
             self._learn(answers.values())
             saved |= {machine for machine, answer in answers.items() if answer.get(f"saved_{what}", 0) >= least}
             # One that has answered once may be silent for a moment, as it begins again in a handover.
-            machines = [*({*(machines if until_s else answers)} - saved)]
-            until_s = until_s or time.monotonic() + _SAVING_S
+            awaited = {*machines} if until_s else {*answers} | {*machines}.intersection(self._heard() * is_relayed)
+            machines = [*(awaited - saved)]
+            until_s = until_s or time.monotonic() + (_RELAYED_SAVING_S if is_relayed else _SAVING_S)
             time.sleep(_ROUND_S * bool(machines))
         return saved
 

@@ -34,12 +34,16 @@ def deadline_s(args: argparse.Namespace) -> float:
 
 @contextmanager
 def keeper(args: argparse.Namespace, shunned: Sequence[int] = ()) -> Iterator["KeyKeeper"]:
+    from fairvolt.keys.box_badges import BoxBadges
+    from fairvolt.keys.store import TOKENS
     from fairvolt.operator.keeping_keys import KeyKeeper
 
     (folder := cluster_folder(args)).keys.require_own_keys()
     authority = folder.authority(args.key)
     with folder.keys.locked():
-        yield KeyKeeper(folder, authority, shunned)
+        yield (keeper := KeyKeeper(folder, authority, shunned))
+        if keeper.machines[0].is_box and (folder.path / TOKENS).exists():  # whose holders lack the boxes' files
+            BoxBadges(folder.keys).save(keeper.machines)
 
 
 def labels(folder: "ClusterFolder") -> dict["Machine", str]:

@@ -19,6 +19,7 @@ class Errand(Protocol):
     """Its first message only asks. It then drafts its fact once, so a message that arrives late undoes nothing."""
 
     path: str
+    is_urgent: bool  # where each round is slow, it may be drafted on one machine's word
     answer: Json
 
     @property
@@ -40,10 +41,14 @@ def give(
     """Every host of the cell is asked once, since a switch or an installation may have given any part of a zone."""
     own, durable_s = set(errand.hosts), None
     hosts = everybody = sorted(client.hosts_around(own), key=lambda host: host not in own)
+    mesh = client.mesh_rounds(errand.is_urgent)
     with ThreadPoolExecutor(CONCURRENT_REQUESTS) as pool:
         while True:
             was_drafted = errand.is_drafted
-            replies = list(pool.map(partial(reply_of, client, errand.path, errand.message), hosts))
+            if mesh:
+                hosts, replies = client.hosts, mesh.replies(errand)
+            else:
+                replies = list(pool.map(partial(reply_of, client, errand.path, errand.message), hosts))
             errand.take(replies, time.time() if client.has_agents else None)
             own = {*errand.hosts, *(host for host, reply in zip(hosts, replies, strict=True) if reply.get("devices"))}
             hosts = [host for host in everybody if host in own]

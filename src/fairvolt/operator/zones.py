@@ -6,6 +6,7 @@ from collections import Counter, defaultdict
 from collections.abc import Iterable
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import suppress
+from functools import partial
 from http import HTTPStatus
 from pathlib import Path
 from typing import NamedTuple
@@ -15,9 +16,11 @@ from prometheus_client.parser import text_string_to_metric_families
 from fairvolt.errors import InputError
 from fairvolt.host.access import persons_access
 from fairvolt.host.api_client import Access, fetch, why_unanswered
+from fairvolt.host.mesh_access import SILENT, MeshAccess
 from fairvolt.host.zone_watch import LONG_SPELL_S
 from fairvolt.operator.client import CONCURRENT_REQUESTS
 from fairvolt.operator.log import Json
+from fairvolt.operator.mesh_standing import mesh_figures
 from fairvolt.operator.outdated import why_outdated
 from fairvolt.wire.addresses import Address, address_text
 from fairvolt.wire.folder import ClusterFolder
@@ -34,15 +37,26 @@ class Standing(NamedTuple):
     zones: list[Json]  # by name
     fleet: Json
     silent: list[str]  # each process that gave no figures, and why
+    age_s: float = 0.0  # of figures that a gateway had kept
 
 
-def fleet_standing(folder: ClusterFolder, timeout_s: float, token_path: Path | None = None) -> Standing:
+def fleet_standing(
+    folder: ClusterFolder, timeout_s: float, token_path: Path | None = None, may_wait: bool = True
+) -> Standing:
     folder = folder.pinned()
     plan, addresses = folder.plan(), folder.addresses()
     access = persons_access(folder, addresses, token_path)
-    with ThreadPoolExecutor(CONCURRENT_REQUESTS) as pool:
-        answers = list(pool.map(lambda at: _ask(at, access, plan["cluster"], timeout_s), addresses.serving.values()))
-    parts, silent = defaultdict[str, list[Figures]](list), []
+    parts, silent, age_s = defaultdict[str, list[Figures]](list), list[str](), 0.0
+    answers: list[dict[str, Figures] | str]
+    if isinstance(access, MeshAccess):
+        added_up, heard, age_s, silent = mesh_figures(access, may_wait)
+        answers = [{} if box.number in heard else SILENT for box in folder.machines()]
+        for zone, figures in added_up:
+            parts[zone].append(figures)
+    else:
+        with ThreadPoolExecutor(CONCURRENT_REQUESTS) as pool:
+            ask = partial(_ask, access=access, cluster=plan["cluster"], timeout_s=timeout_s)
+            answers = list(pool.map(ask, addresses.serving.values()))
     prepared = _prepared(folder) if any(isinstance(answer, str) for answer in answers) else {}
     told = {zone for answer in answers if isinstance(answer, dict) for zone in answer}
     unnamed = told.difference(plan.get("zones", ())) if addresses.grids else set()
@@ -61,7 +75,7 @@ def fleet_standing(folder: ClusterFolder, timeout_s: float, token_path: Path | N
         silent.append(outdated)
     knows_all = is_placed and not outdated  # or else any zone may have devices that nobody has counted
     zones = [row for zone in sorted(parts) if (row := _row(zone, parts[zone], knows_all))["devices"]]
-    return Standing(zones, _row("", [figures for own in parts.values() for figures in own], not silent), silent)
+    return Standing(zones, _row("", [figures for own in parts.values() for figures in own], not silent), silent, age_s)
 
 
 def _names_by_number(folder: ClusterFolder) -> dict[str, str]:

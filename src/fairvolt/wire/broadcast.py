@@ -45,6 +45,7 @@ class Cargo(IntEnum):
     LETTER = 0x12
     NEWS = 0x13  # a letter for any box in range
     INTRODUCTION = 0x14
+    RELAYED = 0x15  # see `relay`
 
 
 class Cast(NamedTuple):
@@ -87,6 +88,7 @@ class Broadcaster:
     ) -> None:
         self.has_twin = False  # another start of this box has spoken, or was spoken to. For the caller to clear
         self.heard_s = dict.fromkeys(neighbors, float("-inf"))
+        self.any_heard_s: dict[int, float] = {}  # also of boxes that are no neighbors
         self._number, self._group, self._generations, self._counts = number, group, generations, counts
         self._keys = CastKeys(keys, neighbors)
         self._start, self._started_s, self._stamp = secrets.randbits(32), time.monotonic(), 0
@@ -157,7 +159,7 @@ class Broadcaster:
             return self._hear_introduction(cast)
         if kind == Cargo.LETTER and addressee_in(cast.body) not in (TO_ALL, self._number):
             return None
-        if kind == Cargo.NEWS and self._keys.is_revoked(sender):
+        if kind in (Cargo.NEWS, Cargo.RELAYED) and self._keys.is_revoked(sender):
             return self._drop("revoked")
         if not (key := self._key_that_fits(data, cast)):
             self._keys.note_trouble(sender)
@@ -171,7 +173,7 @@ class Broadcaster:
         if sender == self._number:
             self.has_twin = True
             return None
-        self._heard_any_s = time.monotonic()
+        self._heard_any_s = self.any_heard_s[sender] = time.monotonic()
         if kind == Cargo.GREETING:
             if name not in self._proven:
                 start.proving_stamp = stamp
@@ -183,7 +185,7 @@ class Broadcaster:
         is_recent = is_proven or (abs(age_s) < _RECENT_S and age_s + _RECENT_S <= time.monotonic() - self._started_s)
         if is_proven and sender in self.heard_s:
             self.heard_s[sender] = time.monotonic()
-        elif sender in self.heard_s or (kind == Cargo.FRAME and not is_recent):
+        elif sender in self.heard_s or (kind in (Cargo.FRAME, Cargo.RELAYED) and not is_recent):
             self._owe(name, start)
         if kind == Cargo.GREETING:
             return None

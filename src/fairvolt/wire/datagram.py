@@ -47,6 +47,7 @@ class Kind(IntEnum):
     WITNESSED = 22  # have enough hosts the tallies of these versions? From a grid process: they have
     COUNTED = 23  # keep these charge counters of another host's batteries
     PACKED_FRAME = 30  # between agents
+    RELAYED = 31  # likewise: see `relay`
     INTRODUCTION = 40  # the only kind without a MAC: see `seals`
 
 

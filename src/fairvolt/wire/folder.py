@@ -43,6 +43,7 @@ class ClusterFolder:
         self.scenario_path = path / "scenario"
         self.live_events_path = path / "host-events.jsonl"
         self.keys = KeyStore(path)
+        self.through: list[str] = []  # as `--through` gave them
         self._pinned: dict[Path, bytes] = {}
 
     def pinned(self) -> "ClusterFolder":

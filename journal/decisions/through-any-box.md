@@ -1,0 +1,45 @@
+# Every command through any one box
+
+**Problem.** The office had to reach each box over TLS. With one gateway, `status`, `set-capacity` and `release` failed, and a pause that had taken effect was not acknowledged. Scraping 13 boxes would have filled `fsk150`.
+
+## One mechanism for all commands
+
+| option | verdict |
+|---|---|
+| TLS through the mesh | A handshake is several round trips and 2 kB for each box. Not built |
+| A message of its own for each command | Each would need its own rules for what counts. Not built |
+| **A signed request that each box hands to its own API** | No command changed, and nothing new is acknowledged. The client's `Access` is the only seam |
+
+Calls that are made together share a question. Marks stand for a box's own name and number, and orders travel by their hashes, so 300 equal answers are one text and 300 receipts.
+
+| a receipt | bytes for 300 | verdict |
+|---|---|---|
+| a signature | 19,800 | Several times what the last hops carry in 10 s |
+| one XOR of all tags | 50 | One wrong or doubled tag voids all, and boxes must not be taken twice, which rules out the anycast below |
+| a bitmap | 38 | Any relay could say that a pause is in force |
+| **4 bytes of a MAC under X25519 of the box's badge and the command's key** | 1,800 | Only the asker can test a guess, and it reads four for each box |
+
+## Getting there and back
+
+All figures are for an order to 300 boxes on `fsk150` with 20% loss (`benchmarks/relay_channel.py`), on 3 to 10 seeds of those from 1 to 10.
+
+| design | result |
+|---|---|
+| Flood by lot, 10 tellers in a range, as facts are pushed | Reached 29 to 145 boxes. A feeder's mesh is 8 to 14 hops long, and hangs on single links |
+| The backbone tells it three times; each box has one parent | 10 to 63 boxes never answered. Parents were found over links of 1,200 m and more, which delivered 14 to 24% |
+| Any nearer teller takes an answer | 17 to 25 s where the flood had reached all, which it did in one run of three |
+| Told once, then short hints, and whoever missed it asks | 16 to 18 s, with a fringe that waited until the answers had died down |
+| **Answers wait 1.2 s, one packet under way, early repeats on the backbone** | 13.5 s; 13.8 s on fresh seeds |
+
+The aim was 10 s. That holds for 100 boxes, and not for 300. The channel is full: about 2,000 packets, and a radio disturbs others over 2.5 times its range, which I had not reckoned with.
+Spreading answers more or less, longer or shorter packets, and more or fewer hints each moved the median by less than the seeds differ. Knowing each link's length, which a box does not, gained about a fifth.
+The next thing to try is one bitmap of what nearer boxes hold, in place of the 550 packets that only say "taken".
+
+Two bugs that the runs found. A box dropped an answer that it had once overheard, although it had since come nearer the root; it now keeps the depth at which it saw each. And a late hint overwrote a teller's depth, so that a box had no parent.
+
+## The summary
+
+Sums must not be taken twice, so they go to one parent, with the numbers of their boxes. A round took 0.6, 1.8 and 2.7 s of air at most for 30, 100 and 300 boxes. The gap between rounds follows from that, and all readers of a gateway share it.
+Sums cannot be authenticated without giving up the merging. A stolen box can already lie about voltages.
+
+Every box's own status does not merge, and takes 300 boxes over two minutes. Use the summary, and then ask one box.

@@ -1,0 +1,130 @@
+"""The zones' figures, added up over the mesh. A gateway asks only while somebody reads them, and within a budget."""
+
+import math
+import os
+import threading
+import time
+from collections import Counter, defaultdict
+from collections.abc import Callable, Iterator
+from functools import reduce
+from typing import NamedTuple
+
+from prometheus_client import CollectorRegistry, generate_latest
+from prometheus_client.core import GaugeMetricFamily, Metric
+from prometheus_client.registry import Collector
+
+from fairvolt.agent.settings import AgentSettings
+from fairvolt.host.api_server import Json
+from fairvolt.host.mesh_figures import figures_in, tally_of
+from fairvolt.host.metrics import OF_ZONES, labelled
+from fairvolt.saving import Saver
+from fairvolt.wire.relay.haul import Haul, Tally
+from fairvolt.wire.relay.relay import QUIET_HOPS, Relay, name_of
+
+FIGURES = b"F"  # a question's first byte. Nobody signs it: any box hears its zone's voltages anyway
+
+_TALLY_BYTES = 40
+# A round takes up to five short packets' air for each box, up to as many as can disturb one place.
+_PACKETS_BETWEEN_ROUNDS, _MOST_RIVALS = 120, 200
+_LEAST_GAP_S, _STALE_AFTER_GAPS = 2.0, 3
+_DISK_RECALL_S = 600.0
+_RATES = {"out_of_band_seconds_total": "out_of_band", "airtime_seconds_total": "airtime"}
+
+
+class _Round(NamedTuple):
+    began_s: float
+    ended_s: float
+    tallies: dict[int, Tally]  # by zone
+
+
+class MeshSummary(Collector):
+    def __init__(self, settings: AgentSettings, relay: Relay, lock: threading.Lock, own: Callable[[], Json]) -> None:
+        """`own` gives this box's zone and figures. Only `described` and `page` take the lock themselves."""
+        self._settings, self._relay, self._lock, self._own = settings, relay, lock, own
+        self._asking: bytes | None = None
+        self._asked_s = self._news_s = self._read_s = self._disk_failed_s = -math.inf
+        self._count, self._latest = 0, _Round(-math.inf, -math.inf, {})
+        self._ever: dict[int, int] = {}  # the zone of each box that has answered since this start
+        self._totals = defaultdict[int, Counter[str]](Counter)
+        self._spells: list[tuple[float, float]] = []  # this box's own, lately: when, and how long
+        self._failures, self._answered_s = 0.0, -math.inf
+
+    def note(self, now_s: float, disk_failures: float) -> None:
+        """Call it each second or so, or a spell that ends between two rounds would raise no alert."""
+        self._spells = [each for each in self._spells if each[0] > max(self._answered_s, now_s - _DISK_RECALL_S)][-1:]
+        if (spell_s := self._own().get("spell_seconds", 0)) > max((each for _, each in self._spells), default=0):
+            self._spells = [(now_s, spell_s)]
+        if (failures := disk_failures + Saver.failures) > self._failures:
+            self._failures, self._disk_failed_s = failures, now_s
+
+    def answer(self, now_s: float, question: bytes) -> None:
+        figures = self._own() | {"failing_disks": now_s - self._disk_failed_s < _DISK_RECALL_S}
+        figures["recent_spell_seconds"] = max([figures.get("spell_seconds", 0), *(each for _, each in self._spells)])
+        self._answered_s, tally = now_s, tally_of(figures["zone"], self._settings.id, figures)
+        self._relay.answer(now_s, name_of(question), Haul(tallies=[tally]), self._settings.mesh_size, _TALLY_BYTES)
+
+    def step(self, now_s: float) -> None:
+        if self._asking:
+            self._collect(now_s, self._relay.collected(self._asking) or Haul())
+        elif now_s - self._asked_s >= self._gap_s and self._read_s > self._latest.ended_s:
+            self._relay.ask(now_s, question := FIGURES + os.urandom(8))
+            self._asking, self._asked_s, self._news_s, self._count = name_of(question), now_s, now_s, 0
+
+    def described(self) -> Json:
+        with self._lock:
+            self._read_s, latest = time.monotonic(), self._latest
+            zones = [
+                {"zone": self._name(zone), "boxes": sorted(tally.boxes), "figures": figures_in(tally)}
+                for zone, tally in latest.tallies.items()
+            ]
+            is_current = self._read_s - latest.ended_s < self._gap_s and not self._asking
+            if self._is_stale:
+                return {"status": "heard", "zones": [], "is_current": False}
+            return {"status": "heard", "zones": zones, "age_s": self._read_s - latest.began_s, "is_current": is_current}
+
+    def page(self) -> str:
+        (registry := CollectorRegistry()).register(self)
+        return generate_latest(registry).decode()
+
+    def collect(self) -> Iterator[Metric]:
+        with self._lock:
+            self._read_s = now_s = time.monotonic()
+            age_s = now_s - self._latest.began_s
+            zones = {}
+            for zone, count in Counter(self._ever.values()).items():
+                tally = (not self._is_stale and self._latest.tallies.get(zone)) or Tally(zone, frozenset(), {}, {})
+                zones[self._name(zone)] = figures = figures_in(tally) | self._totals[zone]
+                figures["devices"] += count - len(tally.boxes)  # one that has fallen silent is unmeasured
+        yield GaugeMetricFamily("fairvolt_mesh_age_seconds", "Since the boxes were asked for these figures.", age_s)
+        for name, meaning in OF_ZONES.items():
+            if values := {zone: own[name] for zone, own in zones.items() if name in own}:
+                yield labelled(f"zone_{name}", meaning, "zone", values)
+
+    @property
+    def _is_stale(self) -> bool:
+        return self._read_s - self._latest.ended_s > _STALE_AFTER_GAPS * self._gap_s + self._quiet_s
+
+    @property
+    def _gap_s(self) -> float:
+        rivals = min(len(self._ever), _MOST_RIVALS)
+        return max(_PACKETS_BETWEEN_ROUNDS * rivals * self._relay.pace.airtime_s(0), _LEAST_GAP_S)
+
+    @property
+    def _quiet_s(self) -> float:
+        return QUIET_HOPS * self._relay.pace.hop_s
+
+    def _collect(self, now_s: float, haul: Haul) -> None:
+        if (count := sum(len(each.boxes) for each in haul.tallies)) > self._count:
+            self._count, self._news_s = count, now_s
+        if count < self._settings.mesh_size and now_s - self._news_s < self._quiet_s:
+            return
+        zones = {each.zone for each in haul.tallies}
+        tallies = {zone: reduce(Tally.joined, (each for each in haul.tallies if each.zone == zone)) for zone in zones}
+        passed_s = min(self._asked_s - self._latest.began_s, _STALE_AFTER_GAPS * self._gap_s + self._quiet_s)
+        for zone, tally in tallies.items():
+            self._ever |= dict.fromkeys(tally.boxes, zone)
+            self._totals[zone].update({total: figures_in(tally)[rate] * passed_s for total, rate in _RATES.items()})
+        self._asking, self._latest = None, _Round(self._asked_s, now_s, tallies)
+
+    def _name(self, zone: int) -> str:
+        return self._settings.zones[zone] if 0 <= zone < len(self._settings.zones) else str(zone)

@@ -1,0 +1,227 @@
+"""Calls to boxes that the office cannot reach, through those that it can. Calls made together share one question."""
+
+import base64
+import io
+import itertools
+import json
+import os
+import threading
+import time
+from collections import defaultdict
+from collections.abc import Callable, Collection, Iterator, Mapping, Sequence
+from concurrent.futures import Future, ThreadPoolExecutor
+from contextlib import contextmanager, suppress
+from http import HTTPStatus
+from http.client import HTTPResponse
+from typing import Any, NamedTuple, cast
+
+from cryptography.hazmat.primitives.asymmetric.x25519 import X25519PrivateKey
+
+from fairvolt.control.orders.signatures import KEY_BYTES
+from fairvolt.host.api_client import IS_VOID, Access, call
+from fairvolt.host.api_messages import KEYS_PATH, MESH_PATH, ORDERS_PATH
+from fairvolt.host.mesh_questions import Answer, Ask, PairKey, Question, answer_named
+from fairvolt.host.mesh_texts import Box, general, json_bytes
+from fairvolt.keys.box_badges import BoxBadges
+from fairvolt.keys.machine import Machine
+from fairvolt.wire.addresses import Address
+from fairvolt.wire.relay.haul import Haul, Receipt
+from fairvolt.wire.relay.packets import ROOM_BYTES, whole_of
+from fairvolt.wire.relay.relay import QUIET_HOPS, name_of
+
+_GATHERING_S = 0.03
+_QUESTIONS_AT_ONCE = 8
+_GATEWAY_S = 5.0
+_MOST_KNOWN, _MOST_GUESSES = 60, 4
+_SECRETS = "credential", "frame_key"
+SILENT = "no answer came back through the mesh"
+
+Json = dict[str, Any]
+Outcome = tuple[int, Json]  # as from `call`
+
+
+class Call(NamedTuple):
+    box: Machine
+    path: str
+    message: Json | None
+
+
+class MeshAccess(Access):
+    def __init__(
+        self, direct: Access, gateways: Sequence[Machine], names: Mapping[Machine, str], badges: BoxBadges
+    ) -> None:
+        """`direct` knows the gateways by the addresses that these have. `names` has each box's device."""
+        self.direct, self.gateways, self.runs_on = direct, gateways, direct.runs_on
+        self.revocations, self.token = direct.revocations, direct.token
+        self._names = {box.number: name for box, name in names.items()}
+        self._badges, self._box_at = badges, {box.address: box for box in (*names, *gateways)}
+        self._private_key, self._counts = os.urandom(KEY_BYTES), itertools.count()
+        self._public_key = X25519PrivateKey.from_private_bytes(self._private_key).public_key().public_bytes_raw()
+        self._texts: dict[bytes, bytes] = {}  # that answers have brought, by their names
+        self._shared: dict[bytes, None] = {}  # the orders among them, which every box of a zone would give again
+        self._queued: list[tuple[Call, float, Future[Outcome]]] = []
+        self._lock, self._room = threading.Lock(), threading.Semaphore(_QUESTIONS_AT_ONCE)
+
+    @contextmanager
+    def response(self, address: Address, path: str, body: bytes | None, timeout_s: float) -> Iterator[HTTPResponse]:
+        asked, future = Call(self._box_at[address], path, json.loads(body) if body else None), Future[Outcome]()
+        with self._lock:
+            self._queued.append((asked, timeout_s, future))
+        time.sleep(_GATHERING_S)
+        while not future.done() and any(each is future for *_, each in self._queued):
+            if self._room.acquire(timeout=_GATHERING_S):
+                try:
+                    self._ask_queued()
+                finally:
+                    self._room.release()
+        code, answer = future.result()
+        if not code:
+            raise ConnectionError(answer["reason"])
+        response = io.BytesIO(json.dumps(answer).encode())
+        response.status = code  # type: ignore[attr-defined]
+        yield cast(HTTPResponse, response)
+
+    def ask(
+        self,
+        calls: Sequence[Call],
+        timeout_s: float,
+        others: Collection[Machine] = (),
+        is_enough: Callable[[Outcome], bool] = lambda _: False,
+        on_outcome: Callable[[Machine, Outcome], None] = lambda *_: None,
+    ) -> dict[Machine, Outcome]:
+        """Each call is to another box. The `others` get the first too, and are in the result only if they answer."""
+        text = (question := self._question(calls, bool(others))).signed_by(self.token())
+        self._texts |= question.blobs
+        if len(text) > ROOM_BYTES and not others and len({self._general(each, {}) for each in calls}) > 1:
+            halves = calls[: len(calls) // 2], calls[len(calls) // 2 :]
+            return {
+                box: out for half in halves for box, out in self.ask(half, timeout_s, on_outcome=on_outcome).items()
+            }
+        hearing = _Hearing(self, text, [*(each.box for each in calls), *others], on_outcome)
+        awaited = {each.box for each in calls}
+
+        def is_over() -> bool:
+            outcomes = hearing.outcomes.copy()
+            return awaited <= outcomes.keys() or any(map(is_enough, outcomes.values()))
+
+        with ThreadPoolExecutor(len(self.gateways)) as pool:
+            failures = list(pool.map(lambda gateway: hearing.follow(gateway, timeout_s, is_over), self.gateways))
+        self._badges.save()
+        silence = min(failures, key=lambda failure: (failure[1]["reason"] != SILENT, not failure[0]))
+        return dict.fromkeys(awaited, silence) | hearing.outcomes
+
+    def _ask_queued(self) -> None:
+        """One for each box. A secret goes alone, along its box's path."""
+        with self._lock:
+            firsts = {entry[0].box: entry for entry in reversed(self._queued)}
+            plain = [entry for entry in firsts.values() if not _has_secret(entry[0])]
+            taken = {entry[0].box: entry for entry in plain or self._queued[:1]}
+            futures = {box: future for box, (*_, future) in taken.items()}
+            self._queued = [entry for entry in self._queued if futures.get(entry[0].box) is not entry[2]]
+
+        def settle(box: Machine, outcome: Outcome) -> None:
+            if not futures[box].done():
+                futures[box].set_result(outcome)
+
+        try:
+            if taken:
+                calls, timeout_s = [each for each, *_ in taken.values()], max(each for _, each, _ in taken.values())
+                for box, outcome in self.ask(calls, timeout_s, on_outcome=settle).items():
+                    settle(box, outcome)
+        except Exception as error:
+            for future in futures.values():
+                if not future.done():
+                    future.set_exception(error)
+
+    def _question(self, calls: Sequence[Call], is_open: bool) -> Question:
+        blobs, alike = dict[bytes, bytes](), defaultdict[bytes, list[int]](list)
+        for each in calls:
+            alike[self._general(each, blobs)].append(each.box.number)
+        asks = [Ask(boxes, *json.loads(text)) for text, boxes in alike.items()]
+        known = [*self._shared][-_MOST_KNOWN:] if calls[0].path == ORDERS_PATH else []
+        return Question(int(time.time()), next(self._counts) % 2**16, self._public_key, asks, blobs, known, is_open)
+
+    def _general(self, asked: Call, blobs: dict[bytes, bytes]) -> bytes:
+        badge, box = self._badges.of(asked.box), self._box(asked.box)
+        message: Any = asked.message
+        if _has_secret(asked):  # without its badge it can only be asked for that
+            is_usable = badge and not self.revocations().voids(badge)
+            message = PairKey(self._private_key, badge.public_key, box).sealed(message) if badge and is_usable else ""
+        return json_bytes([badge.serial if badge and message != "" else 0, *general([asked.path, message], box, blobs)])
+
+    def _box(self, machine: Machine) -> Box:
+        return Box(machine.number, self._names[machine.number])
+
+    def _checked(self, question: bytes, box: Machine, receipt: Receipt, texts: Mapping[bytes, bytes]) -> Outcome | None:
+        """None unless that box has given it. Raises KeyError while a text is missing."""
+        with suppress(ValueError):
+            answer: Answer = answer_named(receipt, self._box(box), texts)
+            badge = self._badges.checked(box, answer.badge) if answer.badge else self._badges.of(box)
+            if badge and PairKey(self._private_key, badge.public_key, self._box(box)).vouches_for(
+                question, answer, receipt
+            ):
+                if self.revocations().voids(badge):
+                    return 0, {"status": "retry", "reason": f"the credential of {box.name} there {IS_VOID}"}
+                if answer.badge:
+                    self._badges.learn(badge)
+                if "clock_s" in answer.body:
+                    answer.body["clock_s"] += time.time()
+                self._shared |= dict.fromkeys(name_of(bytes.fromhex(each)) for each in answer.body.get("signed", ()))
+                return answer.code, answer.body
+        return None
+
+
+class _Hearing:
+    """The answers to one question, from all gateways."""
+
+    def __init__(
+        self, access: MeshAccess, question: bytes, boxes: Sequence[Machine], on_outcome: Callable[..., None]
+    ) -> None:
+        self.outcomes: dict[Machine, Outcome] = {}
+        self._access, self._question, self._on_outcome = access, question, on_outcome
+        self._boxes = {box.number: box for box in boxes}
+        self._pieces = defaultdict[bytes, set[bytes]](set)
+        self._unread: set[Receipt] = set()
+        self._tried = defaultdict[int, set[Receipt]](set)
+        self._lock, self._began_s = threading.Lock(), time.monotonic()
+        self._news_s = self._began_s
+
+    def follow(self, gateway: Machine, timeout_s: float, is_over: Callable[[], bool]) -> Outcome:
+        """Returns the outcome for any box that has not answered."""
+        message = {"question": base64.b64encode(self._question).decode(), "after": [0, 0]}
+        while True:
+            code, reply = call(gateway.address, self._access.direct, MESH_PATH, message, _GATEWAY_S)
+            if code != HTTPStatus.OK:
+                is_about_token = code in (HTTPStatus.UNAUTHORIZED, HTTPStatus.FORBIDDEN)
+                why = "its release passes nothing on" if code == HTTPStatus.NOT_FOUND else reply.get("reason")
+                return (code, reply) if is_about_token else (0, {"status": "retry", "reason": f"the gateway: {why}"})
+            message["after"] = reply["after"]
+            with self._lock:
+                self._take(reply["hauls"])
+            quiet_s = time.monotonic() - max(self._news_s, self._began_s + timeout_s)
+            if is_over() or quiet_s > QUIET_HOPS * min(reply["hop_s"], 1):
+                return 0, {"status": "retry", "reason": SILENT}
+
+    def _take(self, hauls: Sequence[str]) -> None:
+        access = self._access
+        for text in hauls:
+            with suppress(ValueError):
+                haul = Haul.decode(base64.b64decode(text))
+                self._unread.update(each for each in haul.receipts if each.box in self._boxes)
+                for name, piece in haul.pieces:
+                    self._pieces[name].add(piece)
+                    if name not in access._texts and (whole := whole_of(self._pieces[name])) and name_of(whole) == name:
+                        access._texts[name], self._news_s = whole, time.monotonic()
+        for receipt in [*self._unread] if hauls else ():
+            box, tried = self._boxes[receipt.box], self._tried[receipt.box]
+            with suppress(KeyError):
+                is_open = box not in self.outcomes and len(tried) < _MOST_GUESSES and receipt not in tried
+                if is_open and (outcome := access._checked(self._question, box, receipt, access._texts)):
+                    self.outcomes[box], self._news_s = outcome, time.monotonic()
+                    self._on_outcome(box, outcome)
+                tried.add(receipt)
+                self._unread.remove(receipt)
+
+
+def _has_secret(asked: Call) -> bool:
+    return asked.path == KEYS_PATH and any(name in (asked.message or ()) for name in _SECRETS)

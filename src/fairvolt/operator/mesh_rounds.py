@@ -1,0 +1,70 @@
+"""An errand's rounds over a mesh, where each costs seconds of airtime. So a box is asked only what it has not said."""
+
+import time
+from collections.abc import Sequence
+from typing import TYPE_CHECKING
+
+from fairvolt.host.mesh_access import Call, MeshAccess, Outcome
+from fairvolt.keys.machine import Machine
+from fairvolt.operator.log import Json
+
+if TYPE_CHECKING:
+    from fairvolt.operator.spreading import Errand
+
+_SAMPLE = 5
+_WAIT_S = 2.0
+_UNSETTLED = "may_hold_curve", "ramping_down", "in_doubt"
+_NOT_ASKED = {"status": "retry", "reason": "it has not been asked yet"}
+_NOT_CONCERNED = {"status": "heard", "devices": []}
+
+
+class MeshRounds:
+    def __init__(self, access: MeshAccess, boxes: Sequence[Machine], is_urgent: bool) -> None:
+        """An urgent one is drafted on the word of the first box that answers."""
+        self._access, self._boxes, self._may_sample = access, boxes, is_urgent
+        self._message: Json = {}
+        self._replies: dict[int, tuple[float, Json]] = {}  # to that message, by the box's place, with their times
+
+    def replies(self, errand: "Errand") -> list[Json]:
+        """Of every box, by its place. One that the errand does not name answers only if it is concerned."""
+        message, named, places = {**errand.message}, {*errand.hosts}, range(len(self._boxes))
+        if is_new := message != self._message:
+            self._message, self._replies = message, {}
+        is_durable = errand.answer["status"] == "acknowledged" and not is_new
+        late = {*errand.answer.get("not_yet", ())}
+        open_ = {at for at in places if self._is_open(at, is_durable, late)}
+        asked = [at for at in places if at in named and at in open_]
+        others = [at for at in places if at not in named and at in open_]
+        is_sample, self._may_sample = self._may_sample and not errand.is_drafted, False
+        if is_sample:
+            gateways = {gateway.number for gateway in self._access.gateways}
+            near = [at for at in asked if self._boxes[at].number in gateways]
+            asked, others = near[:1] or asked[:: max(len(asked) // _SAMPLE, 1)], []
+        if asked or (asked := others[:1]):
+            self._ask(errand.path, asked, others, is_sample)
+        return [self._reply(at) or (_NOT_ASKED if at in named else _NOT_CONCERNED) for at in places]
+
+    def _ask(self, path: str, asked: list[int], others: list[int], is_sample: bool) -> None:
+        def is_enough(outcome: Outcome) -> bool:
+            return is_sample and any(state["running"] for state in outcome[1].get("devices", ()))
+
+        calls = [Call(self._boxes[at], path, self._message) for at in asked]
+        places = {self._boxes[at]: at for at in (*asked, *others)}
+        outcomes = self._access.ask(calls, _WAIT_S, [self._boxes[at] for at in others if at not in asked], is_enough)
+        for box, (code, reply) in outcomes.items():
+            if code or not self._reply(places[box]).get("devices"):
+                self._replies[places[box]] = time.monotonic(), reply
+
+    def _is_open(self, at: int, is_durable: bool, late: set[str]) -> bool:
+        if "devices" not in (reply := self._reply(at)):
+            return not is_durable  # it will hear from its neighbors
+        states = reply["devices"]
+        return not is_durable or any(
+            each["device"] in late or not each["saved"] or any(map(each.get, _UNSETTLED)) for each in states
+        )
+
+    def _reply(self, at: int) -> Json:
+        came_s, reply = self._replies.get(at, (0, {}))
+        clock = {"clock_s": reply["clock_s"] + time.monotonic() - came_s} if "clock_s" in reply else {}
+        devices = {"devices": [state | {"host": at} for state in reply["devices"]]} if "devices" in reply else {}
+        return reply | clock | devices
