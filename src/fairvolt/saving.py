@@ -1,9 +1,11 @@
 """State that must outlive a power cut, saved without a tick ever waiting for the disk."""
 
 import errno
+import os
 import threading
 import time
 from collections.abc import Callable
+from contextlib import suppress
 from pathlib import Path
 from typing import ClassVar, Generic, TypeVar
 
@@ -96,6 +98,22 @@ def write_whole(path: Path, content: bytes, secret: bool = False) -> None:
     sync(draft)
     draft.replace(path)
     sync(*folders_naming(path))
+
+
+def write_in_kept_room(path: Path, content: bytes) -> None:
+    """As `write_whole`, for less than a block. A full disk does not stop it, since the old file is the next draft."""
+    draft, replaced = path.with_name(f".{path.name}.draft"), path.with_name(f".{path.name}.replaced")
+    with open(os.open(draft, os.O_WRONLY | os.O_CREAT, 0o666), "wb") as file:
+        file.write(content)
+        file.truncate()
+    sync(draft)
+    with suppress(OSError):  # it then has no room for next time
+        replaced.unlink(missing_ok=True)
+        os.link(path, replaced) if path.exists() else replaced.write_bytes(content)
+    draft.replace(path)
+    sync(*folders_naming(path))  # first, or a power cut could leave the draft and the file as one
+    with suppress(OSError):
+        replaced.replace(draft)
 
 
 def append_synced(path: Path, content: bytes) -> None:

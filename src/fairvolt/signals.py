@@ -14,7 +14,12 @@ ON_STANDBY = 256  # no command is in force, and the inverter follows its curve. 
 ON_STANDBY_SINCE_START = 257  # the same, and it has taken no command of the latest epoch
 BETWEEN_POLLS = 2  # added to that, or to 0, until it takes one: its readings are those of an earlier tick
 TAKES_NO_CURVE = 0  # in place of a digest
+NO_CURVE = 1  # the digest of none
 CURVE_STEP_PU = 0.001
+# In place of a store's digest, which is never so small.
+NO_DIGEST = 0  # an inverter has been told none, or has forgotten it; a command leaves it what it has
+NO_RESTRAINTS = 1  # so no store needs to bear them out
+RESTRAINED_IN_DOUBT = 2  # by a controller that had not caught up
 
 MEASUREMENT = np.dtype(
     [
@@ -33,6 +38,8 @@ MEASUREMENT = np.dtype(
         ("version", "<u4"),  # of the controller's durable record; 0 while that is still the row of devices.csv
         ("position", "<i2"),  # a stepper's tap, or its steps that are closed; an inverter's state, as named above
         ("still_ticks", "<u2"),  # since a stepper last moved, up to LONG_STILL_TICKS; an inverter's `curve_digest`
+        ("orders_digest", "<u4"),  # these two as a command last gave them
+        ("restraints", "<u2"),
     ],
     align=True,
 )
@@ -55,7 +62,7 @@ class Action(IntEnum):
     START = 2
     CURVE = 3
     CURVE_AND_NEUTRAL = 4  # also a SET of no kW and no kvar
-    MARK = 5  # only the mark of the orders in force and the export limit, which all of these but START carry
+    NOTE = 5  # only the restraints and the export limit, which all of these but START carry
     LET_GO = 6  # ends the command in force at once, so that the inverter's own curves go on from its set-point
 
 
@@ -77,6 +84,8 @@ COMMAND = np.dtype(
         ("leased", "u1"),  # read only by a stepper: its own control is held off while this command lives
         ("position", "i1"),  # where a leased stepper is to go
         ("limit_depth", "<f4"),  # the share of its kw that an export limit takes off a roof. It lives as a SET does
+        ("orders_digest", "<u4"),  # these two are kept for a controller that loses its disk: see `orders.host_doubts`
+        ("restraints", "<u2"),
     ],
     align=True,
 )
@@ -91,22 +100,11 @@ CURVE = np.dtype(
     ]
 )
 _CARRYING = np.dtype({"names": ["curve"], "formats": ["<u8"], "offsets": [16], "itemsize": COMMAND.itemsize})
-_MARKING = np.dtype({"names": ["mark"], "formats": ["<u2"], "offsets": [34], "itemsize": COMMAND.itemsize})
 
 
 def carried_curves(commands: Array) -> Array:
     """A view of the bytes of `kw` and `kvar`."""
     return commands.view(_CARRYING)["curve"]
-
-
-def carried_marks(commands: Array) -> Array:
-    """A view of the bytes of `leased` and `position`. An inverter keeps them for its controller: see `orders.marks`."""
-    return commands.view(_MARKING)["mark"]
-
-
-def shown_marks(measured: Array) -> Array:
-    """From a grant until its first SET, an inverter with a mark shows twice that in place of its curve's digest."""
-    return np.where(measured["still_ticks"] % 2, 0, measured["still_ticks"] // 2)
 
 
 def curve_digest(curves: Any) -> Any:

@@ -53,7 +53,8 @@ def test_a_cell_that_is_left_alone_starts_again_and_takes_changes_installations_
     fleet.ask("set-capacity", "barn@cell1", "--scale", 0.5, *PATIENTLY)
     assert "acknowledged" in fleet.ask("pause", "--zone", zone, *PATIENTLY)
     fleet.ask("token", "ann")
-    fleet.ask("revoke", "ann", *PATIENTLY)
+    revoking = fairvolt("revoke", "ann", "--cluster", fleet.cluster, "--timeout", 1)
+    assert revoking.returncode == 3 and "too few machines of cell 0" in revoking.stdout
 
     fleet.start_missing()
     fleet.scales = dict.fromkeys(own, 0.8) | {"barn@cell1": 0.25}
@@ -63,6 +64,7 @@ def test_a_cell_that_is_left_alone_starts_again_and_takes_changes_installations_
     assert len(fleet.assert_nothing_lost()) == len(TOWN.devices) + 1
     ann = Client(fleet.folder, fleet.cluster / "tokens/ann")
     until(lambda: all("revoked" in ann.status(name).get("reason", "") for name in REGIONS[0].devices.name.tolist()))
+    assert fleet.ask("revoke", "ann", *PATIENTLY).startswith("acknowledged")
 
 
 def test_a_name_that_both_cells_were_asked_for_changes_no_device_by_mistake(fleet):

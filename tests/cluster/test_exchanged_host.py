@@ -29,8 +29,8 @@ def test_an_empty_disk_is_no_word_against_a_handover(tmp_path, monkeypatch, has_
     stands = {addresses[2]: (200, {"edition": 1, "edition_id": edition_id(plan, 1), "placement": 1})}
 
     def answer_once(_folder, index, *others):
-        stands[addresses[index]] = others[-1](placements.HANDOVER_PATH, None)
-        return SimpleNamespace(generations=Generations(index, 0), catching_up=SimpleNamespace(), serve=lambda stop: 0)
+        stands[addresses[index]] = others[-2](placements.HANDOVER_PATH, None)
+        return SimpleNamespace(generations=Generations(index, 0), serve=lambda stop: 0)
 
     monkeypatch.setattr(serve, "HostProcess", answer_once)
     for index, was_measured in has_data.items():

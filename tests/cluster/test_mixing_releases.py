@@ -1,6 +1,7 @@
 """What lets two releases run side by side in a rolling upgrade.
 
-If this fails, they no longer can: raise `WIRE_VERSION`, and say in the changelog that the wire has changed.
+If this fails, they no longer can: raise `WIRE_VERSION`, or renumber a kind that only hosts and grid processes use, and
+say in the changelog that the wire has changed.
 Then run this file, which pins the new one. `benchmarks/change_drill.py --earlier` rolls one build into another.
 """
 
@@ -21,7 +22,7 @@ from fairvolt.wire.datagram import WIRE_VERSION, Kind
 from fairvolt.wire.hearing import UNHEARD
 from fairvolt.wire.ledger import HELD, PIECE
 
-RELEASED = Path(__file__).with_name("wire_of_0.2.0.json")
+RELEASED = Path(__file__).with_name("pinned_wire.json")
 
 
 def todays_wire():

@@ -20,9 +20,7 @@ from fairvolt.host.routes import LETTER
 from fairvolt.host.share import read_share
 from fairvolt.host.store_file import read_store
 from fairvolt.scenario.load import load_scenario
-from fairvolt.signals import MEASUREMENT
 from fairvolt.wire.addresses import grid_number, loopback_addresses
-from fairvolt.wire.answers import ANSWER
 from fairvolt.wire.datagram import Datagram, Kind, Seal
 from fairvolt.wire.endpoint import Endpoint, rows_of
 from fairvolt.wire.folder import ClusterFolder
@@ -115,10 +113,18 @@ class SealOfThen(Seal):
         return hashlib.blake2b(text, key=bytes(range(32)), digest_size=self.mac_bytes).digest()
 
 
-@pytest.mark.parametrize("name", sorted(DATAGRAMS.keys() - {"FRAMES schedule"}))  # that rule is gone
+@pytest.mark.parametrize("name", ["MEASUREMENTS", "ANSWERS"])
+def test_one_whose_rows_have_grown_since_is_of_no_kind_that_is_taken(name):
+    (datagram,) = SealOfThen(bytes(32)).open(data := bytes.fromhex(DATAGRAMS[name]["hex"]), len(data))
+    assert datagram.kind not in set(Kind)
+
+
+@pytest.mark.parametrize(
+    "name", sorted(DATAGRAMS.keys() - {"MEASUREMENTS", "ANSWERS", "FRAMES schedule"})
+)  # it is gone
 def test_a_datagram_reads_and_is_written_as_it_was(name):
     kind, *rule = name.split()
-    row_type = {"MEASUREMENTS": MEASUREMENT, "ANSWERS": ANSWER, "MAIL": LETTER}.get(kind)
+    row_type = LETTER if kind == "MAIL" else None
     seal, data = SealOfThen(bytes(32)), bytes.fromhex(DATAGRAMS[name]["hex"])
     (datagram,) = seal.open(data, len(data))
     assert datagram == Datagram(Kind[kind], 1, 2, 3, 4, 2, 5, datagram.rows)

@@ -10,6 +10,7 @@ from rigs.processes.credentials import credential_of
 
 from fairvolt.cli import main
 from fairvolt.cluster.prepare import prepare
+from fairvolt.saving import write_in_kept_room
 from fairvolt.scenario.load import load_scenario
 
 
@@ -66,3 +67,14 @@ def test_nor_is_an_agents(spoil_disk, tmp_path):
     )
     spoil_disk(errno.ENOSPC)
     assert exit_code("agent", tmp_path / "agent.toml") == 1
+
+
+def test_a_reservation_of_epochs_takes_no_new_room_on_the_disk(tmp_path):
+    def room():
+        return {path.stat().st_ino for path in tmp_path.iterdir()}
+
+    write_in_kept_room(path := tmp_path / "epochs", b"1000")
+    before = room()
+    for content in (b"200000", b"3", b"4000"):
+        write_in_kept_room(path, content)
+        assert path.read_bytes() == content and room() == before and len(before) == 2

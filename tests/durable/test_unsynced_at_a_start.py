@@ -37,12 +37,12 @@ def test_no_fact_counts_as_saved_until_then(tmp_path, monkeypatch, desk):
     monkeypatch.setattr(store_sqlite, "write_log_again", failing := Mock(side_effect=FAILURE))
     monkeypatch.setattr(f"fairvolt.host.hosted_node.answer_{desk}", lambda *_: {"devices": [{"saved": True}]})
     with closing(store_sqlite.SqliteDisk(tmp_path)) as disk:
-        core = MagicMock(ids=np.arange(1), placement=Mock(count=1))
+        core = MagicMock(ids=np.arange(1), placement=Mock(count=1), keeping=Mock(stores={}))
         take = getattr(HostedNode(core, Mock(), disk), f"take_{desk}")
         until(lambda: failing.called)
-        assert take(None, {})["devices"] == [{"saved": False}]
+        assert take(Mock(awaited=None), {})["devices"] == [{"saved": False}]
         failing.side_effect = None
-        until(lambda: take(None, {})["devices"] == [{"saved": True}])
+        until(lambda: take(Mock(awaited=None), {})["devices"] == [{"saved": True}])
 
 
 def test_ledgers_and_tallies_vouch_for_nothing_while_their_files_cannot_be_synced(tmp_path, monkeypatch):

@@ -6,7 +6,7 @@ import shutil
 import pytest
 from rigs.audits.rolling_runs import RollingRun, disk_bytes, endless
 
-from fairvolt.cluster.grid_process.order_notes import note_order
+from fairvolt.cluster.grid_process.order_notes import answer_about_orders
 from fairvolt.record import write
 from fairvolt.record.read import Record
 
@@ -14,7 +14,9 @@ from fairvolt.record.read import Record
 def test_half_an_order_after_a_power_cut_costs_neither_the_next_one_nor_the_accounts(tmp_path):
     run = RollingRun(tmp_path, scenario := endless(), "none").run(10)
     (tmp_path / "events.jsonl").write_text('{"at_s": 3, "kind": "ord')
-    note_order(tmp_path, scenario, {"at_s": 5, "kind": "order", "order": "pause", "zone": "F01", "held_by": []})
+    answer_about_orders(
+        tmp_path, scenario, int, {"at_s": 5, "kind": "order", "order": "pause", "zone": "F01", "held_by": []}
+    )
     run.stop()
     assert [event.at_s for event in Record(tmp_path).scenario.events if event.kind == "order"] == [5]
     assert any(tmp_path.glob("accounts/*/accounts.csv"))

@@ -164,7 +164,7 @@ def unaware(tmp_path):
     with Machines(tmp_path, hosts=6) as machines:
         backup = shutil.copytree(machines.folder.path, tmp_path / "backup")
         run_only(machines, 0, 1, 2)
-        assert machines.do("revoke", "host-3") == 0
+        assert machines.do("revoke", "host-3") == 3  # three of six are no quorum
         run_only(machines, 3, 4, 5, 6)
         yield machines, backup
 
@@ -243,7 +243,12 @@ def test_a_box_that_has_heard_one_of_three_neighbors_takes_only_what_no_thief_ga
 
 def test_whatever_a_stolen_box_said_of_a_switch_can_be_outranked_once_it_is_revoked():
     node, keyring = (
-        SimpleNamespace(facts=SimpleNamespace(admits=admit_all), ids=np.empty(0), poll=None),
+        SimpleNamespace(
+            facts=SimpleNamespace(admits=admit_all),
+            keeping=SimpleNamespace(admits=admit_all),
+            ids=np.empty(0),
+            poll=None,
+        ),
         keyring_of(0, "agent"),
     )
     RevocationFacts(node, keyring)

@@ -12,8 +12,8 @@ from drill_agents import Street
 
 from fairvolt.agent.state import State
 from fairvolt.control.facts.letters import is_about_facts
-from fairvolt.control.orders.marks import is_idle, presumed_limits
 from fairvolt.control.orders.order import Order, OrderKind, packed
+from fairvolt.control.orders.restraints import is_idle, presumed_orders
 from fairvolt.control.orders.signatures import public_key_of, signed
 from fairvolt.control.registry.records import Engagement
 from fairvolt.host.order_desk import OrderRequest
@@ -193,4 +193,4 @@ def test_what_the_first_release_noted_of_its_orders_is_still_read():
         return State.of(Engagement(b"x", True, zlib.compress(json.dumps(noted).encode()))).order_mark
 
     assert is_idle(mark(was_idle=True, reserve_soc=0.5))
-    assert [each.soc for each in presumed_limits(mark(reserve_soc=0.555))] == [0.56]
+    assert [each.soc for each in presumed_orders(mark(reserve_soc=0.555))] == [0.56]

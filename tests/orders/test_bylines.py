@@ -11,7 +11,7 @@ from fairvolt.control.facts.holder import Holder
 from fairvolt.control.orders.byline import Byline, Origin, Signed, parts_of
 from fairvolt.control.orders.order import Order, OrderKind, Sweep, order_in
 from fairvolt.control.orders.signatures import public_key_of, signed
-from fairvolt.host.order_authors import OrderAuthors
+from fairvolt.host.order_authors import admit_authors
 from fairvolt.host.order_desk import parse_orders
 from fairvolt.keys import signer
 from fairvolt.keys.authority import Authority
@@ -35,7 +35,7 @@ ANN, BO = key_of("ann", "pause resume", [0]), key_of("bo", "all")
 def bench():
     bench = Bench()
     bench.orders.public_key = public_key_of(OPERATOR.private_key)
-    bench.orders.is_authorized = OrderAuthors(bench.node.core, keyring_of(0)).is_authorized
+    admit_authors(bench.node.core, keyring_of(0))
     bench.set_clock(NOW_S)
     return bench
 

@@ -1,7 +1,6 @@
-"""Hosts fetch a zone's orders from each other."""
+"""Controllers get from their host's store the orders that they have missed."""
 
 from dataclasses import replace
-from itertools import combinations
 
 import numpy as np
 import pytest
@@ -12,14 +11,13 @@ from rigs.grids.switched_grids import transfer, two_feeders
 from rigs.runs.ordered_zones import NAMES, NOON, Ordered, crash, cut_hosts_apart, order, sunny
 
 from fairvolt.commissioning.placement import place
-from fairvolt.control.facts.catching_up import is_quorum
+from fairvolt.control.facts.as_items import Kept
 from fairvolt.control.facts.holder import Holder
-from fairvolt.control.orders.doubts import Grounds
+from fairvolt.control.facts.host_letters import is_for_the_store
 from fairvolt.control.orders.order import Order, OrderKind
 from fairvolt.control.orders.signatures import public_key_of, signed
 from fairvolt.host.switch_desk import parse_switch
 from fairvolt.operator.giving import Giving
-from fairvolt.operator.spreading import counted_disks
 from fairvolt.scenario.events import with_events
 from fairvolt.signals import Why
 from fairvolt.simulation.region_run import RegionRun, VirtualCluster
@@ -29,26 +27,10 @@ FAR = NAMES[-20:]
 DEAF = {"at_s": 12, "kind": "silence", "devices": FAR}
 
 
-def subsets(hosts):
-    return [set(each) for size in range(len(hosts) + 1) for each in combinations(hosts, size)]
-
-
-@pytest.mark.parametrize("count", range(2, 7))
-def test_every_quorum_has_an_acknowledged_order(count):
-    own, guests = set(range(count)), {count, count + 1}
-    for answering in (own, own | guests):
-        for holders in subsets(answering):
-            states = [{"host": host, "device": "", "running": True, "saved": host in holders} for host in answering]
-            if counted_disks(states, own)["status"] == "acknowledged":
-                for others in ((own | guests) - {lost} for lost in own | guests):
-                    quorums = (each for each in subsets(others) if is_quorum(len(others - each), bool(each & own)))
-                    assert all(each & holders for each in quorums)
-
-
 def test_a_lost_disk_gets_all_kinds_of_order_back_with_no_radio():
     orders = order(3, "band", band_pu=[0.97, 1.03]), order(4, "reserve", soc=0.5), order(5, "pause")
     events = *orders, order(6, "opt_out", member=NAMES[-1]), DEAF, crash(13, FAR, 1, "lost")
-    run = Ordered(sunny(16, *events), only_radio_fails=True)
+    run = Ordered(sunny(16, *events), only_radio_fails=True, apart=FAR)
     assert len(run.cluster.node.core.orders.in_force(len(NAMES) - 1)) == 4
     assert not run.acting(12, 16).any()
     assert run.breaches == []
@@ -56,13 +38,13 @@ def test_a_lost_disk_gets_all_kinds_of_order_back_with_no_radio():
 
 @pytest.mark.parametrize("control", ["ieee1547", "local"])
 def test_a_rule_with_no_radio_gets_the_pause_that_it_missed(control):
-    run = Ordered(sunny(20, crash(3, FAR, 6), order(5, "pause")), control=control)
+    run = Ordered(sunny(20, crash(3, FAR, 6), order(5, "pause")), control=control, apart=FAR)
     assert all(run.cluster.node.core.orders.in_force(device) for device in range(len(NAMES)))
     assert not run.acting(15, 20).any()
 
 
 def test_a_restart_in_a_pause_and_a_radio_silence_does_not_outlast_the_pause():
-    run = Ordered(sunny(25, order(5, "pause", for_s=15), DEAF, crash(13, FAR, 1)), only_radio_fails=True)
+    run = Ordered(sunny(25, order(5, "pause", for_s=15), DEAF, crash(13, FAR, 1)), only_radio_fails=True, apart=FAR)
     assert not run.acting(12, 20).any()
     assert run.acting(24, 25)[-20:].all()
 
@@ -80,11 +62,10 @@ def test_hosts_that_the_operator_could_not_reach_get_its_pause_under_a_rule_with
     scenario, hosts = sunny(20, {"at_s": 0, "kind": "silence"}), place(NOON, 4)
     cluster = VirtualCluster(scenario, "local", hosts, 4)
     core, run = cluster.node.core, RegionRun(scenario, cluster, lambda block: None)
-    core.orders.public_key, told = public_key_of(KEY), core.ids[hosts < 3].tolist()
+    cluster.node.open_store(public_key_of(KEY))
     for tick in range(60):
         if tick == 30:
-            core.facts.give(told, signed(Order(0, 1, OrderKind.PAUSE, 0, 3).fact(), KEY))
-            core.announce(told, [0])
+            core.keeping.stores[0].file(Kept(signed(Order(0, 1, OrderKind.PAUSE, 0, 3).fact(), KEY), False))
         run.step()
     assert core.orders.idle.all()
 
@@ -104,15 +85,18 @@ def test_a_pause_takes_the_curve_off_an_inverter_that_ramps_slowly():
 
 
 def test_a_host_that_is_handing_over_many_orders_draws_no_flood_of_them_by_radio(monkeypatch):
-    monkeypatch.setattr("fairvolt.control.facts.backlog._COPIES_PER_TICK", 10)
+    monkeypatch.setattr("fairvolt.control.facts.backlog.COPIES_PER_TICK", 2.5)  # for each of four hosts
     hosts = place(NOON, 4)
     scenario = sunny(30, crash(3, NOON.devices.name[hosts == 3].tolist(), 1, "lost"))
     cluster, letters = VirtualCluster(scenario, "corridor", hosts, 4), []
     core, run = cluster.node.core, RegionRun(scenario, cluster, lambda block: None)
-    core.orders.public_key, next_letter = public_key_of(KEY), Holder.next_letter
+    next_letter = Holder.next_letter
     for id_ in range(100):
         fact = signed(Order(0, id_, OrderKind.OPT_OUT, 0, 0).fact(), KEY)
-        core.facts.start(map(fact.entry, core.ids.tolist()))
+        cluster.node.disk.write(-1, stored := [*map(fact.entry, core.ids.tolist())])
+        core.facts.start(stored)
+    cluster.node.disk.poll(0)
+    cluster.node.open_store(public_key_of(KEY))
     monkeypatch.setattr(Holder, "next_letter", lambda holder: letters.append(1) or next_letter(holder))
     run.run()
     assert {len(core.facts.held_by(device)) for device in core.ids.tolist()} == {100}
@@ -150,12 +134,13 @@ def idle_after_lost_curves(live, given_up=0, disk="kept", slow=()):
     scenario = sunny(30, dead, crash(5, NAMES, 3), crash(5, NOON.devices.name[place(NOON, 7) == 0].tolist(), 3, disk))
     cluster = VirtualCluster(scenario, "corridor", place(NOON, 7), 7)
     core, run = cluster.node.core, RegionRun(scenario, cluster, lambda block: None)
-    core.orders.public_key, core.catching_up.given_up, talk = public_key_of(KEY), given_up, core.catching_up.talk
+    cluster.node.open_store(public_key_of(KEY))
+    core.host_doubts.given_up, arrive = given_up, cluster.node.arrive_from_hosts
     for tick in range(150):
         if tick == 60:
-            run.grid._terminals.curve[:] = 0
+            run.grid._terminals.curve[:] = run.grid._terminals.orders_digest[:] = 0
             cluster.node._network._back_at_tick |= dict.fromkeys(range(live, 7), 600)
-            core.catching_up.talk = lambda mail, *rest: talk([each for each in mail if each.to_host not in slow], *rest)
+            cluster.node.arrive_from_hosts = lambda mail: arrive([each for each in mail if each.to_host not in slow])
         run.step()
     own = core.placement.hosts == 0
     assert core.running[own].all()
@@ -180,13 +165,13 @@ def test_giving_up_hosts_ends_no_pause_that_an_inverter_shows():
     scenario = sunny(20, order(3, "pause"), crash(8, on(1, 2, 3, 4), 60), crash(8, on(0), 1, "lost"))
     cluster = VirtualCluster(scenario, "corridor", place(NOON, 5), 5)
     cut_hosts_apart(cluster.node)
-    cluster.node.core.catching_up.given_up = 4
+    cluster.node.core.host_doubts.given_up = 4
     RegionRun(scenario, cluster, lambda block: None).run()
     assert (cluster.node.core.orders.idle[place(NOON, 5) == 0] == Why.WAITING).all()
 
 
 @pytest.mark.parametrize(("disk", "down_s"), [("kept", 8), ("lost", 1)])
-def test_a_host_whose_mark_is_borne_out_is_resumed_though_two_others_are_dead(disk, down_s):
+def test_a_host_that_has_its_orders_back_is_resumed_though_two_others_are_dead(disk, down_s):
     orders = order(3, "pause", id="a"), order(13, "resume", ends=["a"])
     run = Ordered(sunny(25, *orders, crash(8, on(3, 4), 60), crash(8, on(0), down_s, disk)), hosts=5)
     assert not run.acting(8, 13).any()
@@ -225,20 +210,20 @@ def test_a_moved_section_leaves_its_old_pause_while_two_hosts_are_dead():
 
 
 def idle_after_an_upgrade(monkeypatch, *events):
-    """At each tick. As under 0.2.0, no host answers, no inverter has a mark, and orders are keyed by a CRC."""
+    """At each tick. As under 0.2.0, no inverter has restraints, and orders are keyed by a CRC."""
     new, scenario = Giving._new, sunny(40, *events)
     monkeypatch.setattr(Giving, "_new", lambda *terms: new(*terms)._replace(is_crc_keyed=True))
     cluster = VirtualCluster(scenario, "corridor", place(NOON, 5), 5)
+    cut_hosts_apart(cluster.node)
     core, run, idle = cluster.node.core, RegionRun(scenario, cluster, lambda block: None), []
-    core.catching_up.talk = lambda *_: []
     for _ in range(390):
-        run.grid._terminals.mark[:] = 0
+        run.grid._terminals.restraints[:] = run.grid._terminals.orders_digest[:] = 0
         run.step()
         idle.append([bool(core.orders.why_idle(device)) for device in core.ids.tolist()])
     return np.array(idle)
 
 
-def test_a_host_that_is_upgraded_in_a_pause_is_resumed_beside_hosts_that_never_answer(monkeypatch):
+def test_a_host_that_is_upgraded_in_a_pause_is_resumed(monkeypatch):
     events = order(3, "pause", id="a"), crash(8, on(0), 2), order(14, "resume", ends=["a"])
     idle = idle_after_an_upgrade(monkeypatch, *events)
     assert idle[130].all() and not idle[189:].any()
@@ -270,7 +255,7 @@ def test_the_radio_alone_brings_missed_orders_within_three_seconds():
     scenario = sunny(40, crash(2, on(0), 13), *reserves)
     cluster = VirtualCluster(scenario, "corridor", place(NOON, 5), 5)
     core, run, lacking_ticks = cluster.node.core, RegionRun(scenario, cluster, lambda block: None), 0
-    core.catching_up.talk = lambda *_: []
+    cluster.node.arrive_from_hosts = lambda mail: None
     for tick in range(280):
         run.step()
         lacking_ticks += tick >= 150 and any(len(core.orders.in_force(each)) < 5 for each in range(len(NAMES)))
@@ -278,13 +263,14 @@ def test_the_radio_alone_brings_missed_orders_within_three_seconds():
     assert_mended(lacking_ticks <= 30, lacking_ticks)
 
 
-def test_a_start_asks_each_host_about_dozens_of_zones_in_one_letter():
+def test_a_start_asks_each_host_once_however_many_zones_it_has():
     zones = tuple(f"z{row}" for row in range(len(NAMES)))
     scenario = sunny(5, zones=zones, devices=replace(NOON.devices, zone=np.arange(len(NAMES))))
     cluster, letters = VirtualCluster(scenario, "corridor", np.arange(len(NAMES)) % 3, 3), []
     core, run = cluster.node.core, RegionRun(scenario, cluster, lambda block: None)
-    core.orders.public_key, talk = public_key_of(KEY), core.catching_up.talk
-    core.catching_up.talk = lambda mail, *rest: letters.extend(mail) or talk(mail, *rest)
+    cluster.node.open_store(public_key_of(KEY))
+    arrive = cluster.node.arrive_from_hosts
+    cluster.node.arrive_from_hosts = lambda mail: letters.extend(filter(is_for_the_store, mail)) or arrive(mail)
     run.run()
-    assert all(core.catching_up.has_caught_up(row % 3, row, row, Grounds.MARK) for row in range(len(NAMES)))
-    assert len(letters) < len(zones)
+    assert not any(store.replica.is_getting for store in core.keeping.stores.values())
+    assert len(letters) == 3 * 2 * 2

@@ -3,9 +3,10 @@
 from pathlib import Path
 from types import SimpleNamespace
 
+import numpy as np
 import pytest
 from orders.test_order_facts import DAY_S, KEY, NOW_S, Bench
-from orders.test_stale_views import reply
+from orders.test_stale_views import of_boxes, of_one_host, reply
 from rigs.grids.switched_grids import TAIL, transfer, two_feeders
 from rigs.runs.ordered_zones import Ordered, order
 
@@ -39,7 +40,7 @@ def test_orders_that_the_first_release_stored_are_in_force_and_end_by_their_ids(
     bench = on_time()
     for line in Path(__file__).with_name("released_orders.txt").read_text().split():
         body = bytes.fromhex(line)
-        bench.facts.start([next(decoded(body[1:])).entry(0)._replace(body=body)])
+        bench.node.core.load(np.array([0]), [next(decoded(body[1:])).entry(0)._replace(body=body)], np.array([False]))
     bench.wait(1)
     assert {each.kind for each in bench.orders.in_force(0)} == set(OrderKind) - {OrderKind.LIMIT}
     assert bench.give("pause", id="crew")["status"] == "acknowledged" and len(bench.orders.in_force(0)) == 4
@@ -66,19 +67,20 @@ def test_resume_all_ends_any_number_of_pauses_and_can_be_repeated():
         bench.facts.give([0, 1, 2, 3], fact_of(id_))
     for _ in range(2):
         giving = Giving({"order": "resume", "ends": []}, bench._zone, KEY)
-        for _ in range(8):
+        for _ in range(11):  # one to draft, and three for each twenty ends
             giving.take([reply(bench, giving.message)], NOW_S)
             bench.wait(0.4)
         assert (giving.answer["status"], len(giving.answer["orders"])) == ("acknowledged", 45)
         assert not bench.orders.in_force(0)
 
 
-def test_nothing_is_swept_while_the_silent_machines_could_hide_an_order():
+@pytest.mark.parametrize("view", [of_boxes, of_one_host])
+def test_nothing_is_swept_while_the_silent_machines_could_hide_an_order(view):
     bench = on_time()
     bench.give("pause", id="over", for_s=5)
     giving = Giving({"order": "pause", "id": "new"}, bench._zone._replace(hosts=[*range(5)]), KEY)
     bench.set_clock(now_s := NOW_S + 8 * DAY_S)
-    giving.take([reply(bench, giving.message)], now_s)
+    giving.take([view(reply(bench, giving.message))], now_s)
     assert len(giving.message["signed"]) == 1
 
 
@@ -103,7 +105,7 @@ def test_a_pause_is_told_before_later_opt_outs():
 
 
 def test_many_orders_are_taken_a_few_in_a_tick_and_those_that_bind_first(monkeypatch):
-    monkeypatch.setattr("fairvolt.control.facts.backlog._COPIES_PER_TICK", 4)
+    monkeypatch.setattr("fairvolt.control.facts.backlog.COPIES_PER_TICK", 4 / 3)  # for each of three hosts
     bench = on_time()
     bench.node.core.backlog.add([0, 1, 2, 3], [*(fact_of(n, OrderKind.OPT_OUT, n) for n in range(30)), fact_of(99)])
     bench.wait(0.1)
@@ -138,8 +140,9 @@ def test_no_version_leaves_a_switch_without_a_later_one():
     assert not tell(state="closed", version=tell()["version"])["overruled"]
 
 
-def test_a_resume_is_not_refused_while_silent_machines_may_hold_its_order():
+@pytest.mark.parametrize("view", [of_boxes, of_one_host])
+def test_a_resume_is_not_refused_while_silent_machines_may_hold_its_order(view):
     bench = on_time()
     giving = Giving({"order": "resume", "ends": ["crew"]}, bench._zone._replace(hosts=[*range(6)]), KEY)
-    giving.take([reply(bench, giving.message)], NOW_S)
+    giving.take([view(reply(bench, giving.message))], NOW_S)
     assert giving.answer["status"] == "retry"

@@ -1,6 +1,7 @@
 """Controllers that cannot know all of their zone's orders yet: after a lost disk, a switching or their installation."""
 
 from dataclasses import replace
+from functools import partial
 from types import SimpleNamespace
 
 import numpy as np
@@ -8,13 +9,23 @@ import pytest
 from known_faults import assert_kept, assert_mended, still_broken
 from orders.test_catching_up import on
 from rigs.grids.switched_grids import TAIL, transfer, two_feeders
-from rigs.runs.ordered_zones import EVENING, NAMES, NOON, SLOW, Ordered, crash, cut_hosts_apart, order, sunny
+from rigs.runs.ordered_zones import (
+    EVENING,
+    NAMES,
+    NOON,
+    SLOW,
+    Ordered,
+    crash,
+    cut_hosts_apart,
+    order,
+    placed_apart,
+    sunny,
+)
 
 from fairvolt.commissioning.placement import place
-from fairvolt.control.orders.doubts import Grounds
 from fairvolt.control.orders.marks import mark_of
 from fairvolt.control.orders.order import Order, OrderKind, packed
-from fairvolt.signals import Why
+from fairvolt.signals import NO_RESTRAINTS, Why
 from fairvolt.simulation.region_run import RegionRun, VirtualCluster
 from fairvolt.units import BATTERY
 
@@ -22,6 +33,7 @@ FAR, MOVED = NAMES[-20:], two_feeders().devices.name[TAIL].tolist()
 DEAF, SAG = {"at_s": 24, "kind": "silence", "devices": FAR}, {"at_s": 25, "kind": "source", "to": 0.9}
 FAR_BATTERIES = np.isin(NAMES, FAR) & (NOON.devices.kind == BATTERY)
 RESERVE, PAUSE = {"kind": "reserve", "soc": 1.0}, {"kind": "pause"}
+Apart = partial(Ordered, apart=FAR)  # so that they lose their host's store with their disk, and hear no other
 
 
 @pytest.mark.parametrize("disk", ["old", "lost"])
@@ -102,7 +114,7 @@ def test_a_moved_section_that_hears_nobody_of_its_new_zone_is_resumed_with_its_o
         (1, transfer(1), Why.PAUSED),
         (
             0,
-            [{"at_s": 8, "kind": "silence"}, crash(9, MOVED, 1, "lost")],
+            [{"at_s": 8, "kind": "silence"}, crash(9, [*MOVED, "d5"], 1, "lost")],
             Why.WAITING,
         ),
     ],
@@ -125,40 +137,40 @@ def test_a_device_that_is_installed_during_a_pause_is_idle_like_the_nearest(zone
 
 @pytest.mark.parametrize("disk", ["old", "lost"])
 def test_a_reserve_holds_through_a_lost_disk_while_it_hears_nobody(disk):
-    run = Ordered(sunny(45, *EVENING, order(10, "reserve", soc=1.0), DEAF, crash(25, FAR, 1, disk), SAG))
+    run = Apart(sunny(45, *EVENING, order(10, "reserve", soc=1.0), DEAF, crash(25, FAR, 1, disk), SAG))
     assert not run.column("cmd_kw", 25, 45).max()
     assert (run.column("cmd_kvar", 44, 45) > 0).all()
 
 
 @pytest.mark.parametrize(("reserve", "disk"), [({"soc": 0.25}, "kept"), ({"soc": 1.0, "for_s": 8}, "lost")])
 def test_a_battery_that_restarts_in_silence_gives_what_no_reserve_withholds(reserve, disk):
-    run = Ordered(sunny(45, *EVENING, order(10, "reserve", **reserve), DEAF, crash(25, FAR, 1, disk), SAG))
+    run = Apart(sunny(45, *EVENING, order(10, "reserve", **reserve), DEAF, crash(25, FAR, 1, disk), SAG))
     assert (run.column("cmd_kw", 44, 45)[:, FAR_BATTERIES] > 0).all()
 
 
 @pytest.mark.parametrize("beside", [(), (order(5, "band", band_pu=[0.96, 1.04]),)])
 def test_a_reserve_that_runs_out_during_a_restart_in_silence_binds_no_longer(beside):
     events = order(10, "reserve", soc=1.0, for_s=17), *beside, DEAF, crash(25, FAR, 5), SAG
-    assert (Ordered(sunny(45, *EVENING, *events)).column("cmd_kw", 44, 45)[:, FAR_BATTERIES] > 0).all()
+    assert (Apart(sunny(45, *EVENING, *events)).column("cmd_kw", 44, 45)[:, FAR_BATTERIES] > 0).all()
 
 
 @pytest.mark.parametrize("for_s", [8, 40])
 def test_an_equal_reserve_on_an_old_disk_does_not_pass_for_its_renewal(for_s):
     orders = order(2, "reserve", soc=1.0, for_s=for_s), order(15, "reserve", soc=1.0, for_s=100)
-    run = Ordered(sunny(50, *EVENING, *orders, DEAF, SAG, crash(36, FAR, 1, "old")))
+    run = Apart(sunny(50, *EVENING, *orders, DEAF, SAG, crash(36, FAR, 1, "old")))
     assert not run.column("cmd_kw", 25, 50).max()
 
 
 def test_the_higher_of_two_reserves_holds_through_an_old_disk_while_it_hears_nobody():
     orders = order(2, "reserve", soc=0.25), order(15, "reserve", soc=1.0)
-    run = Ordered(sunny(50, *EVENING, *orders, DEAF, SAG, crash(36, FAR, 1, "old")))
+    run = Apart(sunny(50, *EVENING, *orders, DEAF, SAG, crash(36, FAR, 1, "old")))
     assert not run.column("cmd_kw", 25, 50).max()
 
 
 @pytest.mark.parametrize("terms", [RESERVE, PAUSE])
 def test_an_order_that_came_just_after_a_start_holds_through_a_lost_disk(terms):
     faults = crash(19, FAR, 3), crash(23.5, FAR, 1, "lost"), DEAF, SAG
-    run = Ordered(sunny(45, *EVENING, order(22.5, **terms), *faults, inverters=SLOW))
+    run = Apart(sunny(45, *EVENING, order(22.5, **terms), *faults, inverters=SLOW))
     assert set(run.answers[0]["in_force"]) >= set(FAR)
     assert not run.column("cmd_kw", 30, 45).max()
     assert run.summary["promises"]["safety"]["kept"]
@@ -167,18 +179,18 @@ def test_an_order_that_came_just_after_a_start_holds_through_a_lost_disk(terms):
 @pytest.mark.parametrize("terms", [RESERVE, PAUSE])
 def test_so_does_one_that_it_was_still_ramping_down_for(terms):
     faults = DEAF | {"at_s": 20.7}, crash(20.7, FAR, 1, "lost")
-    run = Ordered(sunny(32, *EVENING, SAG | {"at_s": 3}, order(20, **terms), *faults))
+    run = Apart(sunny(32, *EVENING, SAG | {"at_s": 3}, order(20, **terms), *faults))
     assert set(run.answers[0]["in_force"]) >= set(FAR)
     assert run.summary["promises"]["safety"]["kept"]
     assert not run.column("cmd_kw", 28, 32).max()
 
 
 def test_a_band_holds_through_a_lost_disk_while_it_hears_nobody():
-    run = Ordered(sunny(30, order(10, "band", band_pu=[0.97, 1.03]), DEAF, crash(25, FAR, 1, "lost")))
+    run = Apart(sunny(30, order(10, "band", band_pu=[0.97, 1.03]), DEAF, crash(25, FAR, 1, "lost")))
     assert run.cluster.node.fleet.settings["band_pu"].max() == pytest.approx(1.03)
 
 
-@still_broken("a mark has room for a check of only 31 values")
+@still_broken("a box's mark has room for a check of only 31 values")
 def test_no_renewal_of_a_reserve_has_the_mark_of_the_first():
     first, *renewals = (Order(0, id_, OrderKind.RESERVE, packed(0.8), id_, 600) for id_ in range(1001))
     alike = sum(mark_of([first, each], ()) == mark_of([first], ()) for each in renewals)
@@ -189,7 +201,7 @@ def test_no_renewal_of_a_reserve_has_the_mark_of_the_first():
 @still_broken("its inverter would show no mark either if the pause had come just before the crash")
 def test_a_resume_holds_through_an_old_disk_while_it_hears_nobody():
     orders = order(2, "pause", id="a"), order(15, "resume", ends=["a"])
-    run = Ordered(sunny(55, *orders, DEAF, crash(36, FAR, 1, "old"), {"at_s": 45, "kind": "heal"}))
+    run = Apart(sunny(55, *orders, DEAF, crash(36, FAR, 1, "old"), {"at_s": 45, "kind": "heal"}))
     assert run.summary["promises"]["safety"]["kept"] and run.acting(54, 55).all()
     assert_mended(not (idle := (~run.acting(44, 45)).sum()), idle)
 
@@ -197,22 +209,21 @@ def test_a_resume_holds_through_an_old_disk_while_it_hears_nobody():
 @still_broken("its disk and its inverters agree that there was none")
 def test_a_pause_holds_through_an_old_disk_and_old_grid_data_while_it_hears_nobody():
     scenario = sunny(32, order(10, "pause"), DEAF, crash(25, FAR, 1, "old"))
-    run = RegionRun(scenario, VirtualCluster(scenario, "corridor", place(NOON, 4), 4), lambda block: None)
+    run = RegionRun(scenario, VirtualCluster(scenario, "corridor", placed_apart(NOON, 4, FAR), 4), lambda block: None)
     cut_hosts_apart(run.control.node)
     terminals = run.grid._terminals
     for tick in range(300):
         if tick == 90:
             curves = terminals.curve[-20:].copy()
         if tick == 255:
-            terminals.curve[-20:], terminals.mark[-20:] = curves, 0
+            terminals.curve[-20:], terminals.restraints[-20:], terminals.orders_digest[-20:] = curves, 0, NO_RESTRAINTS
         run.step()
     idle = run.control.node.core.orders.idle
     assert idle[:-20].all()
     assert_mended(idle.all(), (idle == 0).sum())
 
 
-@still_broken("after lost grid data one answer of its zone will do, or two dead hosts would stop all control")
-def test_so_does_it_while_it_hears_only_hosts_that_missed_the_pause():
+def test_a_pause_holds_through_an_old_disk_and_lost_grid_data_while_it_hears_only_hosts_that_missed_the_pause():
     faults = crash(8, on(3, 4), 18), crash(25, on(1, 2), 8), crash(25, on(0), 1, "old")
     scenario, hosts = sunny(40, order(10, "pause"), *faults), place(NOON, 5)
     run = RegionRun(scenario, VirtualCluster(scenario, "corridor", hosts, 5), lambda block: None)
@@ -220,28 +231,23 @@ def test_so_does_it_while_it_hears_only_hosts_that_missed_the_pause():
     orders, terminals, lapsed = run.control.node.core.orders, run.grid._terminals, []
     for tick in range(390):
         if tick == 255:
-            terminals.curve[:] = terminals.mark[:] = 0
+            terminals.curve[:] = terminals.restraints[:] = terminals.orders_digest[:] = 0
         run.step()
         lapsed += [tick] * (tick > 262 and not orders.why_idle(int(hosts.argmin())))
-    assert orders.idle.all() and max(lapsed, default=0) < 350
-    assert_mended(not lapsed, len(lapsed))
+    assert orders.idle.all() and not lapsed
 
 
-@pytest.mark.parametrize("ends_by", [{"is_blank": lambda: False}, {"given_up": 2}])
-def test_new_hosts_that_have_fetched_nothing_are_no_quorum_for_each_other(ends_by):
+@pytest.mark.parametrize("given_up", [0, 2])
+def test_new_hosts_that_have_fetched_nothing_are_no_quorum_for_each_other(given_up):
     scenario = sunny(20)
     run = RegionRun(scenario, VirtualCluster(scenario, "corridor", place(NOON, 3), 3), lambda block: None)
-    peers = run.control.node.core.catching_up
-    peers.is_blank = lambda: True
-
-    def has_caught_up_by(tick):
-        peers.ask(0, device := int(NOON.devices.id[place(NOON, 3) == 0][0]), [0])
-        run.run(tick)
-        return peers.has_caught_up(0, device, 0, Grounds.UNKNOWN)
-
-    assert not has_caught_up_by(50)
-    vars(peers).update(ends_by)
-    assert has_caught_up_by(100)
+    (node := run.control.node).is_blank = lambda: True
+    node.open_store(b"")
+    run.run(50)
+    assert node.core.keeping.stores[0].replica.is_getting
+    node.is_blank, node.core.host_doubts.given_up = lambda: bool(given_up), given_up
+    run.run(100)
+    assert not node.core.keeping.stores[0].replica.is_getting
 
 
 def test_a_battery_beside_a_job_that_restarts_at_once_is_not_blamed_for_the_command_that_it_lets_expire():

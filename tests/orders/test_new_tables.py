@@ -18,8 +18,8 @@ from fairvolt.cluster.grid_process.install import Company, InstallApi
 from fairvolt.cluster.grid_process.newcomers import commissioned
 from fairvolt.cluster.grid_process.siting import Siting
 from fairvolt.cluster.zone_changes import ask_to_leave, former_homes
+from fairvolt.control.facts.as_items import Kept, row_of
 from fairvolt.control.facts.fact import is_fact
-from fairvolt.control.orders.books import book_holder
 from fairvolt.control.orders.order import Order, OrderKind, packed
 from fairvolt.control.orders.signatures import public_key_of, signed
 from fairvolt.errors import InputError
@@ -34,6 +34,7 @@ from fairvolt.scenario.load import load_scenario
 from fairvolt.scenario.order_events import with_id
 from fairvolt.scenario.write import write_scenario
 from fairvolt.simulation.region_run import RegionRun, VirtualCluster
+from fairvolt.store.writes import Write
 from fairvolt.units import COMMAND_LIFE_TICKS, STEPPER
 from fairvolt.wire.addresses import LOOPBACK
 from fairvolt.wire.amendments import join_in
@@ -44,6 +45,7 @@ from fairvolt.wire.zones import zones_of
 TABLES, HOSTS = two_feeders(duration_s=600), np.arange(6) % 3
 IDS = {name: id_ for id_, name in enumerate(TABLES.devices.name)}
 FIRST_ZONE = zones_of(TABLES, dict(enumerate(HOSTS.tolist())))[TABLES.zones[0]]
+HOST_OF_3 = TABLES.devices.name[[0, 3]].tolist()
 NEW_ZONES_PAUSE = Order(1, 1, OrderKind.PAUSE, 0, 0)
 
 
@@ -54,16 +56,21 @@ def with_tail_in(zone):
     return continued(replace(TABLES, zones=zones, devices=replace(TABLES.devices, zone=numbers)), TABLES, [])
 
 
+MOVED = former_homes(with_tail_in(1), TABLES, ())
+
+
 class Running:
     """On the facts that an `earlier` one has on its disks."""
 
-    def __init__(self, tables, earlier=None):
+    def __init__(self, tables, earlier=None, former_homes=()):
         cluster = VirtualCluster(tables, "corridor", HOSTS, 3)
         self.node, self.core = cluster.node, cluster.node.core
-        self._run, self.core.orders.public_key = RegionRun(tables, cluster, lambda block: None), public_key_of(KEY)
+        self._run, self.core.facts.former_homes = RegionRun(tables, cluster, lambda block: None), dict(former_homes)
         if earlier:
-            self.node.disk.write(0, stored := [*filter(is_fact, earlier.node.disk.load(IDS.values()))])
-            self.core.facts.start(stored)
+            self.node.disk.write(-1, stored := [*filter(is_fact, earlier.node.disk.load(earlier.node.disk.holders))])
+            self.node.disk.poll(0)
+            self.core.facts.start(each for each in stored if each.holder in IDS.values())
+        self.node.open_store(public_key_of(KEY))
         self.wait(3)
 
     def wait(self, seconds):
@@ -72,9 +79,9 @@ class Running:
 
     def give(self, kind, **fields):
         giving = Giving({"order": kind, **fields}, FIRST_ZONE, KEY)
-        for _ in range(3):
+        for wait_s in (1, 1, 0, 1):
             giving.take([self.node.take_orders(parse_orders(giving.message), IDS)])
-            self.wait(1)
+            self.wait(wait_s)
         return giving.answer
 
     @property
@@ -84,7 +91,7 @@ class Running:
     def client(self, hosts=(0, 1, 2)):
         def tell(host, path, message):
             reply = self.node.take_orders(parse_orders(message), IDS)
-            return reply | {"devices": [state for state in reply["devices"] if state["host"] == host]}
+            return reply | {key: [each for each in reply[key] if each["host"] == host] for key in ("devices", "stores")}
 
         return SimpleNamespace(hosts_around=lambda _: hosts, tell=tell)
 
@@ -204,8 +211,7 @@ def test_a_moved_device_stays_under_that_pause_on_a_lost_disk_and_takes_no_later
     first, moved = Running(TABLES), with_tail_in(1)
     if is_earlier:
         first.give("pause", id="crew")
-    second = Running(with_events(moved, [crash(8, [TABLES.devices.name[3]], 1, "lost")]), first)
-    second.core.facts.former_homes = dict(former_homes(moved, TABLES, ()))
+    second = Running(with_events(moved, [crash(8, HOST_OF_3, 1, "lost")]), first, MOVED)
     second.give("pause", id="crew")
     second.wait(4)
     for _ in range(50):
@@ -245,9 +251,8 @@ def test_a_device_that_is_alone_on_its_side_of_a_switch_obeys_the_zone_of_its_ow
 def test_a_moved_device_on_a_lost_disk_keeps_a_pause_that_reaches_it_before_its_mark():
     first, moved = Running(TABLES), with_tail_in(1)
     first.give("pause", id="crew")
-    second = Running(with_events(moved, [crash(8, [TABLES.devices.name[3]], 1, "lost")]), first)
+    second = Running(with_events(moved, [crash(8, HOST_OF_3, 1, "lost")]), first, MOVED)
     core, load = second.core, second.core.load
-    core.facts.former_homes = dict(former_homes(moved, TABLES, ()))
 
     def load_and_fetch(*disk):
         """As one that relays for its old zone does while its grid process is away."""
@@ -281,8 +286,7 @@ def test_on_a_lost_disk_it_gets_back_just_the_orders_from_before_its_move(kind, 
     first, moved = Running(TABLES), with_tail_in(1)
     for _ in range(had):
         first.give(kind, id="before", **terms)
-    second = Running(with_events(moved, [crash(12, [TABLES.devices.name[3]], 1, "lost")]), first)
-    second.core.facts.former_homes = dict(former_homes(moved, TABLES, ()))
+    second = Running(with_events(moved, [crash(12, HOST_OF_3, 1, "lost")]), first, MOVED)
     second.core.facts.give([2, 3, 4, 5], signed(Order(1, 1, OrderKind.RESERVE, packed(0.3), 0).fact(), KEY))
     second.wait(3)
     second.give(kind, id="after", **{"reserve": {"soc": 0.9}, "band": {"band_pu": [0.97, 1.03]}}.get(kind, {}))
@@ -294,8 +298,7 @@ def test_on_a_lost_disk_it_gets_back_just_the_orders_from_before_its_move(kind, 
 def paused_in_both_zones(down_s, pause=NEW_ZONES_PAUSE):
     """A moved device is about to lose its disk. Its former zone's pause came after the move."""
     first, moved = Running(TABLES), with_tail_in(1)
-    second = Running(with_events(moved, [crash(8, TABLES.devices.name[[0, 3]].tolist(), down_s, "lost")]), first)
-    second.core.facts.former_homes = dict(former_homes(moved, TABLES, ()))
+    second = Running(with_events(moved, [crash(8, HOST_OF_3, down_s, "lost")]), first, MOVED)
     second.core.facts.give([2, 3, 4, 5], signed(pause.fact(), KEY))
     second.give("pause", id="crew")
     return second
@@ -322,4 +325,4 @@ def test_nor_if_its_new_zone_is_resumed_while_it_is_down(ticks):
 def test_each_source_of_a_handover_gives_a_host_all_the_orders_that_it_has():
     pause = signed(Order(0, 1, OrderKind.PAUSE, 0, 0).fact(), KEY)
     moves = Moves(np.arange(3), before=np.arange(3), after=np.arange(3) + 3)
-    assert [*due_to(3, 1, [pause.entry(1)], moves)] == [pause.entry(book_holder(3, 0))]
+    assert [*due_to(3, 1, [pause.entry(1)], moves)] == [row_of(3, Write((item := Kept(pause, False).item).key, item))]

@@ -27,7 +27,8 @@ class Bench:
         scenario, hosts = two_feeders(duration_s=3600), np.arange(6) % 3
         cluster = VirtualCluster(scenario, "corridor", hosts, 3)
         self.node, self.orders, self.facts = cluster.node, cluster.node.core.orders, cluster.node.core.facts
-        self._run, self.orders.public_key = RegionRun(scenario, cluster, lambda block: None), public_key_of(KEY)
+        self._run = RegionRun(scenario, cluster, lambda block: None)
+        self.node.open_store(public_key_of(KEY))
         self._zone = zones_of(scenario, dict(enumerate(hosts.tolist())))[scenario.zones[0]]
         self._ids = {name: id_ for id_, name in enumerate(scenario.devices.name)}
         self.wait(1)
@@ -41,7 +42,7 @@ class Bench:
 
     def give(self, kind, now_s=NOW_S, key=KEY, **fields):
         giving = Giving({"order": kind, **fields}, self._zone, key)
-        for wait_s in (0, 0.4, 0):
+        for wait_s in (0, 0.4, 0, 0):
             giving.take([self.node.take_orders(parse_orders(giving.message), self._ids)], now_s)
             self.wait(wait_s)
         return giving.answer

@@ -9,7 +9,7 @@ from rigs.processes.real_cluster import until
 from rigs.runs.ordered_zones import NAMES, NOON, ZONE, order, sunny
 
 from fairvolt.cli import main
-from fairvolt.cluster.grid_process.order_notes import note_order
+from fairvolt.cluster.grid_process.order_notes import note_orders
 from fairvolt.cluster.prepare import prepare
 from fairvolt.operator.zones import fleet_standing
 from fairvolt.record import layout, rolling
@@ -20,7 +20,7 @@ from fairvolt.units import SOLAR
 
 def note(out, at_s, name, acknowledged=True, **fields):
     for held_by in ([], NAMES[:1])[: 1 + acknowledged]:
-        note_order(out, NOON, order(at_s, "limit", share=0.5, id=name, held_by=held_by, **fields))
+        note_orders(out, NOON, [order(at_s, "limit", share=0.5, id=name, held_by=held_by, **fields)])
 
 
 def kept_at(out, at_s):
@@ -50,7 +50,7 @@ def test_one_that_may_never_have_been_in_force_displaces_none(tmp_path):
     note(tmp_path, 0, "first")
     note(tmp_path, 10, "lost", acknowledged=False)
     note(tmp_path, 20, "called off", in_s=100)
-    note_order(tmp_path, NOON, order(30, "resume", ends=["called off"], held_by=NAMES[:1]))
+    note_orders(tmp_path, NOON, [order(30, "resume", ends=["called off"], held_by=NAMES[:1])])
     assert "first" in kept_at(tmp_path, 3000)
 
 

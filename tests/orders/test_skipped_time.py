@@ -1,15 +1,23 @@
 """Hosts time an order by their grid process's ticks, and that skips ahead to the others' beat when it has been away."""
 
+import json
 import time
 from functools import partial
+from types import SimpleNamespace
 from unittest.mock import MagicMock
 
 import pytest
-from known_faults import assert_mended, still_broken
-from orders.test_new_tables import TABLES, Running
+from orders.test_new_tables import HOST_OF_3, TABLES, Running
+from rigs.runs.ordered_zones import crash, order
 
 from fairvolt.cluster.grid_process.main import GridProcess
 from fairvolt.cluster.grid_process.pace import Pace
+from fairvolt.cluster.grid_process.undone_orders import note_leap
+from fairvolt.control.orders.leaps import Leap, LeapWatch
+from fairvolt.record import layout
+from fairvolt.scenario.events import with_events
+
+LENGTHS = {"endless": {}, "over": {"for_s": 3}, "cut short": {"for_s": 30}}
 
 
 @pytest.mark.parametrize(
@@ -35,11 +43,42 @@ def test_no_host_is_shown_a_tick_that_is_about_to_be_left_behind(others, away_s,
     assert [call.args[0] for call in process._endpoint.send.call_args_list] == shown
 
 
-@still_broken("one that starts cut off from the others runs on its old ticks until it hears them")
-def test_a_pause_that_is_given_before_a_late_skip_lasts_its_time():
-    running = Running(TABLES)
+def after_a_skip(*events, lost_s=0.0):
+    """The grid skips 40 s in a pause of 50 s, while `lost_s` pass on the hosts' clocks."""
+    running = Running(with_events(TABLES, events))
     assert running.give("pause", id="crew", for_s=50)["status"] == "acknowledged"
-    assert running.idle == [0, 1, 2, 3]
+    step = running.node.step
+    running.node.step = lambda tick, clock_s, measured: step(tick, clock_s - 40 + lost_s, measured)
     running._run.grid.skip_to(460)
-    running.wait(20)
-    assert_mended(running.idle == [0, 1, 2, 3], running.idle)
+    return running
+
+
+@pytest.mark.parametrize("faults", [(), (crash(50, HOST_OF_3, 1),), (crash(50, HOST_OF_3, 1, "lost"),)])
+def test_a_pause_that_is_given_before_a_late_skip_lasts_its_time(faults):
+    running = after_a_skip(*faults)
+    running.wait(46)
+    assert running.idle == [0, 1, 2, 3]
+    running.wait(2)
+    assert running.idle == []
+
+
+def test_but_time_that_has_really_passed_counts():
+    running = after_a_skip(lost_s=40)
+    running.wait(9)
+    assert running.idle == []
+
+
+def test_a_tick_that_was_held_up_is_followed_by_no_leap():
+    watch = LeapWatch()
+    steps = [*((tick, tick / 10) for tick in range(20)), (25, 60.0), (601, 60.1), (602, 60.2)]
+    assert not any(watch.leap_at(*step) for step in steps)
+    assert watch.leap_at(1003, 60.3) == (602, 400)
+
+
+def test_the_record_is_told_for_how_long_the_pause_goes_on(tmp_path, monkeypatch):
+    given = [order(5, "pause", TABLES.zones[0], id=name, held_by=["d0"], **end) for name, end in LENGTHS.items()]
+    record = SimpleNamespace(scenario=with_events(TABLES, given))
+    monkeypatch.setattr("fairvolt.cluster.grid_process.undone_orders.Record", lambda _: record)
+    note_leap(tmp_path, TABLES.zones, Leap(99, 400), 500)
+    (line,) = map(json.loads, (tmp_path / layout.EVENTS).read_text().splitlines())
+    assert (line["id"], line["at_s"], line["for_s"]) == ("cut short", 50, pytest.approx(25))

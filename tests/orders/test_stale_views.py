@@ -19,7 +19,15 @@ def reply(bench, message):
     return bench.node.take_orders(parse_orders(message), bench._ids)
 
 
-def after_one_stale_reply(earlier, wait_s=0.4, **fields):
+def of_one_host(reply):
+    return reply | {"devices": reply["devices"][:1], "stores": reply["stores"][:1]}
+
+
+def of_boxes(reply):
+    return {key: value for key, value in reply.items() if key not in ("stores", "cell")}
+
+
+def after_one_stale_reply(earlier, wait_s=0.4, view=dict, **fields):
     """At first, only a machine that has missed the `earlier` orders answers."""
     bench = Bench()
     bench.set_clock(NOW_S)
@@ -27,10 +35,10 @@ def after_one_stale_reply(earlier, wait_s=0.4, **fields):
     stale = reply(bench, giving.message)
     for kind, more in earlier:
         assert bench.give(kind, **more)["status"] == "acknowledged"
-    giving.take([stale | {"devices": stale["devices"][:1]}, {"status": "retry"}], NOW_S + 1)
+    giving.take([view(of_one_host(stale)), {"status": "retry"}], NOW_S + 1)
     first = giving.answer
-    for _ in range(3):
-        giving.take([reply(bench, giving.message)], NOW_S + 1)
+    for _ in range(4):
+        giving.take([view(reply(bench, giving.message))], NOW_S + 1)
         bench.wait(wait_s)
     return first, giving.answer, [each.kind for each in bench.orders.in_force(0)]
 
@@ -44,8 +52,9 @@ def test_a_pause_whose_id_has_ended_is_not_acknowledged():
 
 
 @pytest.mark.parametrize("ends", [["a"], []])
-def test_one_machine_cannot_say_that_there_is_no_pause(ends):
-    first, answer, in_force = after_one_stale_reply(PAUSED, order="resume", ends=ends)
+@pytest.mark.parametrize("view", [dict, of_boxes])
+def test_one_machine_cannot_say_that_there_is_no_pause(ends, view):
+    first, answer, in_force = after_one_stale_reply(PAUSED, view=view, order="resume", ends=ends)
     assert (first["status"], answer["status"], answer["silent_machines"], in_force) == ("retry", "acknowledged", 1, [])
 
 

@@ -119,6 +119,9 @@ def test_a_forged_item_stays_where_it_is_and_vouches_for_nothing():
     replicas[0].put(ITEM._replace(value=FORGED))
     cell.run(30)
     assert not [*replicas[1].table] and not replicas[1].has_all_of(replicas[0].table.digest)
+    get = replicas[1].begin_get()
+    cell.run(30)
+    assert replicas[1].silent_in(get) == {0}
 
 
 def test_members_that_were_just_added_are_no_quorum_for_each_other():
@@ -154,7 +157,7 @@ def test_an_erasure_waits_for_the_item_that_justifies_it():
 
 
 @pytest.mark.parametrize(
-    "letter", [Summary(7), Question(2**60, 5, (*range(128),)), Answer(3, 4, True, ALL_BUCKETS, (1, 2), (ITEM, ITEM))]
+    "letter", [Summary(7), Question(2**60, 5, (*range(64),)), Answer(3, 4, True, ALL_BUCKETS, (1, 2), (ITEM, ITEM))]
 )
 def test_a_letter_is_read_whole_or_not_at_all(letter):
     assert decoded_letter(data := letter.encode()) == letter

@@ -59,7 +59,7 @@ class AgentNode(HostedNode):
         super().__init__(core, self.open_radio, disk, nonce)
         self.engager, self.terminal = Engager(driver, state), Terminal(settings.controller)
         driver.standby.rule_has_curves = bool(rule.payload)
-        core.orders.public_key, core.orders.reads_curves = settings.operator_public_key, False
+        core.orders.public_key = settings.operator_public_key
         self._was_current = False
         self.is_measured = False
         self.why_deaf: str | None = None
@@ -104,7 +104,7 @@ class AgentNode(HostedNode):
         driver.controller_waits = not current
         noted, orders, record = self._state.now, self.core.orders, self.registry.record(0)
         if current and not self._was_current and noted.order_mark:
-            orders.recall(self._settings.id, noted.order_mark)
+            orders.recall(noted.order_mark)
         self._was_current = current
         ordered = self._is_idle, orders.reserve_soc(self._settings.id), orders.mark(self._settings.id)
         driver.allowed = Allowed(record.scale, record.enrolled, *ordered) if record else None

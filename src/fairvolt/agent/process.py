@@ -29,7 +29,7 @@ from fairvolt.host.api_messages import ENGAGE_PATH, MESH_METRICS_PATH, RELEASE_P
 from fairvolt.host.broadcast_link import BroadcastLink
 from fairvolt.host.metrics import Metrics, StepTimes
 from fairvolt.host.neighbor_link import NeighborLink
-from fairvolt.host.order_authors import OrderAuthors
+from fairvolt.host.order_authors import admit_authors
 from fairvolt.host.peer_watch import PeerWatch
 from fairvolt.host.revocation_facts import RevocationFacts
 from fairvolt.host.store_sqlite import SqliteDisk
@@ -97,7 +97,7 @@ class AgentProcess:
             state = ReplicatedState(settings.id)
             self._driver = held.enter_context(contextlib.closing(Driver(settings, state, waiting=True)))
             self._node = AgentNode(settings, rule, disk, state, self._driver, inherited, secrets.randbits(32))
-            self._node.core.orders.is_authorized = OrderAuthors(self._node.core, keyring).is_authorized
+            admit_authors(self._node.core, keyring)
             self._revocations = RevocationFacts(self._node.core, keyring)
             self._link = self._new_link(rule, held)
             self._newcomers = file and Newcomers(file, settings, self._node, self._link.add_neighbor, keyring)

@@ -12,7 +12,8 @@ from dataclasses import asdict, dataclass, field, replace
 from typing import Any, TypedDict
 
 from fairvolt.agent.points import Point
-from fairvolt.control.orders.marks import SOME_PAUSE, reserve_mark
+from fairvolt.control.orders.marks import SOME_PAUSE
+from fairvolt.control.orders.restraints import of_reserve
 from fairvolt.control.registry.records import (
     LATEST_VERSION,
     NOTE_LIMIT_BYTES,
@@ -93,7 +94,7 @@ class State:
     def of(cls, engagement: Engagement) -> "State":
         fields = json.loads(zlib.decompress(engagement.note)) if engagement.note else {}
         was_idle, soc = fields.pop("was_idle", False), fields.pop("reserve_soc", 0)  # as 0.2.0 noted its orders
-        fields.setdefault("order_mark", SOME_PAUSE if was_idle else reserve_mark(soc))
+        fields.setdefault("order_mark", SOME_PAUSE if was_idle else of_reserve(soc))
         return cls(engagement.engaged, **fields)
 
 

@@ -11,7 +11,7 @@ from fairvolt.units import Array
 
 Memory = dict[str, Array]
 
-_STORED_NAMES = {"steppers": "switches"}
+_STORED_NAMES = {"steppers": "switches", "restraints": "mark"}
 
 
 def remembered(part: object, prefix: str = "") -> Memory:

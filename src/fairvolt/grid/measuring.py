@@ -35,7 +35,7 @@ class Readings(NamedTuple):
 def measurements(tick: int, readings: Readings, terminals: Terminals, in_force: Plates, connected: Array) -> Array:
     measured = np.empty(len(connected), MEASUREMENT)
     own = terminals.ids, terminals.held, terminals.committed.epoch, terminals.curve, terminals.takes_curve
-    _fill(measured, tick, readings, *own, terminals.mark, in_force, connected)
+    _fill(measured, tick, readings, *own, terminals.restraints, terminals.orders_digest, in_force, connected)
     return measured
 
 
@@ -49,7 +49,8 @@ def _fill(
     latest_epoch: Uint32s,
     curve: Uint64s,
     takes_curve: Flags,
-    mark: Uint32s,
+    restraints: Uint32s,
+    orders_digest: Uint32s,
     in_force: Plates,
     connected: Flags,
 ) -> None:
@@ -69,5 +70,4 @@ def _fill(
         if is_starting and shown["position"] != DISCONNECTED and not readings.polled[row]:
             shown["position"] += BETWEEN_POLLS
         shown["still_ticks"] = _digest(curve[row]) if takes_curve[row] else TAKES_NO_CURVE
-        if mark[row] and is_starting:
-            shown["still_ticks"] = 2 * mark[row]
+        shown["orders_digest"], shown["restraints"] = orders_digest[row], restraints[row]

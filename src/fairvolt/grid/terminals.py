@@ -11,7 +11,7 @@ from fairvolt.grid.addressing import UNKNOWN, row_of, unsigned
 from fairvolt.grid.inverters import ABSURD_KW
 from fairvolt.grid.motion import Motion
 from fairvolt.grid.power_limits import AskedLimits
-from fairvolt.signals import COMMAND, Action
+from fairvolt.signals import COMMAND, NO_DIGEST, Action
 from fairvolt.units import COMMAND_LIFE_TICKS, TICK_S, Array
 
 _NEVER = -(2**40)
@@ -19,7 +19,7 @@ _OLDEST_TICKS = 255  # that an age shows
 _RISING = (("epoch", "start"), ("version", "scale", "enrolled"))  # each number, and what goes with it
 _OF_THE_COMMAND = ("set_point", "leased", "position", "epoch", "cited_tick", "on_standby", "on_own_settings")
 _SET, _START, _CURVE, _CURVE_AND_NEUTRAL = map(int, (Action.SET, Action.START, Action.CURVE, Action.CURVE_AND_NEUTRAL))
-_MARK, _LET_GO = int(Action.MARK), int(Action.LET_GO)
+_NOTHING, _LET_GO = int(Action.NOTHING), int(Action.LET_GO)
 
 REFUSALS = ("start", "fenced", "reordered", "stale", "outdated", "malformed", "out_of_range", "too_soon")
 _NOT_NEXT, _FENCED, _REORDERED, _STALE, _OUTDATED, _MALFORMED, OUT_OF_RANGE, TOO_SOON = range(len(REFUSALS))
@@ -67,7 +67,7 @@ class SetPoints(NamedTuple):
 class Terminals:
     """Follows the rules in `signals.Action`. Every array has a device on its last axis."""
 
-    lasting = ("curve", "mark")
+    lasting = ("curve", "restraints", "orders_digest")
 
     def __init__(self, ids: Array, ramp_kw_s: Array, enrolled: Array, takes_curve: Array, has_own: Array) -> None:
         count = len(ids)
@@ -88,9 +88,9 @@ class Terminals:
         self.takes_curve, self.curve = takes_curve, np.zeros(count, np.uint64)
         self.limits = AskedLimits(np.zeros(count, np.float32), np.full(count, _NEVER))
         self._has_own = has_own
-        self.mark = np.zeros(count, np.uint32)
+        self.restraints, self.orders_digest = np.zeros((2, count), np.uint32)
         self.refusals = np.zeros(len(REFUSALS), np.intp)
-        self.commits = 0  # rises with each grant, and each new version, curve or mark
+        self.commits = 0  # rises with each grant, and each new version, curve or note of orders
         self._saved: Plates | None = None  # unless it waits for a disk
         self._presumed: tuple[Array, Array] | None = None  # rows, and their nameplates
 
@@ -105,7 +105,10 @@ class Terminals:
 
     def accept(self, commands: Array, now_tick: int) -> None:
         """`now_tick` is that of the latest measurement."""
-        commands, kept = np.asarray(commands, COMMAND), (self.curve, self.takes_curve, self.mark, self.limits)
+        commands, kept = (
+            np.asarray(commands, COMMAND),
+            (self.curve, self.takes_curve, self.restraints, self.orders_digest, self.limits),
+        )
         self.commits += _accept(self.ids, self.committed, self.held, *kept, commands, now_tick, self.refusals)
 
     def expire(self, tick: int, enrolled: Array, connected: Array) -> Array:
@@ -156,7 +159,8 @@ def _accept(
     held: SetPoints,
     curve: Uint64s,
     takes_curve: Flags,
-    mark: Uint32s,
+    restraints: Uint32s,
+    orders_digest: Uint32s,
     limits: AskedLimits,
     commands: _Commands,
     now_tick: int,
@@ -176,10 +180,13 @@ def _accept(
         elif action == _START:
             refusals[_NOT_NEXT] += 1
         refusal, kw, kvar = _refusal(plates, held, row, command, now_tick), command["kw"], command["kvar"]
-        if refusal == _ACCEPTED and action in (_SET, _CURVE, _CURVE_AND_NEUTRAL, _MARK, _LET_GO):
-            carried = command["leased"] + 256 * np.uint8(command["position"])  # as `signals.carried_marks`
-            commits += mark[row] != carried
-            mark[row] = carried
+        if (
+            refusal in (_ACCEPTED, _OUTDATED)
+            and command["orders_digest"] != NO_DIGEST
+            and action not in (_NOTHING, _START)
+        ):
+            commits += (restraints[row] != command["restraints"]) | (orders_digest[row] != command["orders_digest"])
+            restraints[row], orders_digest[row] = command["restraints"], command["orders_digest"]
         # The inverter ramps a limit itself, so no set-point outdates one.
         if refusal in (_ACCEPTED, _OUTDATED) and action >= _SET and command["tick"] > limits.cited_tick[row]:
             depth = command["limit_depth"]

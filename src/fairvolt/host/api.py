@@ -26,7 +26,7 @@ from fairvolt.host.api_messages import (
 from fairvolt.host.api_server import Json, JsonServer, Replies, Reply, Route, refusal, retry
 from fairvolt.host.directory import NotKnownYet, Unclear
 from fairvolt.host.order_authors import home_zone
-from fairvolt.host.order_desk import NewsRequest, OrderRequest, answer_news, parse_orders
+from fairvolt.host.order_desk import NewsRequest, OrderRequest, answer_news, parse_orders, parse_zones
 from fairvolt.host.switch_desk import SwitchRequest, parse_switch
 from fairvolt.keys.keyring import Keyring
 from fairvolt.units import TICK_S
@@ -52,8 +52,11 @@ class _Asked(NamedTuple):
 
 
 class _Listing(NamedTuple):
-    left: list[tuple[str, int]]
-    states: list[Json]
+    """Questions that take too long for one tick."""
+
+    key: str  # of the list in its answer
+    left: list[tuple[str, int] | OrderRequest]  # the last first
+    answers: list[Json]
     future: Future[Json]
 
 
@@ -125,28 +128,31 @@ class HostApi:
     def _list_some(self, node: "HostedNode") -> None:
         until_s = time.monotonic() + _LISTING_SLICE_S
         while self._listings and time.monotonic() < until_s:
-            left, states, future = self._listings[0]
-            if left:
-                name, device = left.pop()
-                states.append({"device": name, **node.status(device)})
-            else:
+            key, left, answers, future = self._listings[0]
+            if not left:
                 self._listings.popleft()
-                future.set_result({"devices": states})
+                future.set_result({key: answers})
+            elif isinstance(question := left.pop(), OrderRequest):
+                answers.append(node.take_orders(question, self._names))
+            else:
+                answers.append({"device": question[0], **node.status(question[1])})
 
-    def _list(self) -> Reply:
-        if len(self._listings) >= _LISTINGS_LIMIT:
-            return retry("the host is listing its devices for others")
-        self._listings.append(listing := _Listing([*self._names.copy().items()][::-1], [], Future()))
+    def _list(self, key: str, questions: Sequence[tuple[str, int] | OrderRequest]) -> Reply:
+        if sum(each.key == key for each in self._listings.copy()) >= _LISTINGS_LIMIT:
+            return retry(f"the host is listing its {key} for others")
+        self._listings.append(listing := _Listing(key, [*questions][::-1], [], Future()))
         try:
             return Reply(HTTPStatus.OK, listing.future.result(WAIT_S))
         except TimeoutError:
-            return retry("the host has no time to list its devices")
+            return retry(f"the host has no time to list its {key}")
 
     def _route(self, path: str, message: Json | None) -> Reply | Replies:
         if self._first_route and (reply := self._first_route(path, message)):
             return reply
         if message is None and path == DEVICES_PATH:
-            return self._list()
+            return self._list("devices", [*self._names.copy().items()])
+        if message is not None and path == ORDERS_PATH and "zones" in message:
+            return self._list("zones", parse_zones(message))
         if message is not None and path == DEVICES_PATH:
             return self._ask([self._about(name) for name in list_field(message, "devices", str)])
         if message is not None and path == REQUESTS_PATH and "requests" in message:

@@ -15,10 +15,11 @@ from fairvolt.host.api_messages import (
     MESH_PATH,
     ORDERS_PATH,
     RELEASE_PATH,
+    list_field,
     refuse_unknown_fields,
 )
 from fairvolt.host.api_verbs import why_out_of_scope
-from fairvolt.host.order_desk import parse_orders
+from fairvolt.host.order_desk import parse_orders, parse_zones
 from fairvolt.keys.badge import Badge, Right, bearer_of
 from fairvolt.keys.credential import credential_in
 from fairvolt.keys.frame_key import signed_frame_key
@@ -97,6 +98,7 @@ def answer_keys(keyring: Keyring, message: dict[str, Any] | None) -> dict[str, A
         "revocations_before": own.revocations.encode().hex(),
         "rivals_before": [each.encode().hex() for each in own.rivals],
         "saved_revocations": saved.revocations.version,
+        "boot": keyring.boot,
         "saved_serial": saved.serial,
         "saved_lineage": saved.lineage.stage if saved.lineage else 0,
         "peers": [*keyring.peers],
@@ -115,11 +117,16 @@ def revocations_told(answer: dict[str, Any], authority: bytes) -> list[Fact]:
 def _orders_in(request: HttpRequest) -> tuple[Fact, ...]:
     with suppress(InputError):
         if request.path == ORDERS_PATH and request.body:
-            return parse_orders(request.json_object()).facts
+            asked = parse_zones(message) if "zones" in (message := request.json_object()) else [parse_orders(message)]
+            return tuple(fact for each in asked for fact in each.facts)
     return ()
 
 
 def _asks_for_orders(request: HttpRequest) -> bool:
     with suppress(InputError):
-        return request.path == ORDERS_PATH and request.json_object().keys() == {"zone"}
+        if request.path == ORDERS_PATH:
+            is_list = (message := request.json_object()).keys() == {"zones"}
+            return all(
+                each.keys() == {"zone"} for each in (list_field(message, "zones", dict) if is_list else [message])
+            )
     return False

@@ -17,6 +17,7 @@ from fairvolt.logs import log
 from fairvolt.serving import HttpRequest, HttpResponse, HttpServer
 
 BODY_LIMIT_BYTES = 4096
+ORDERS_LIMIT_BYTES = 128_000  # for an order to each of hundreds of zones
 LONG_BODY_LIMIT_BYTES = 14_000  # for a credential, with all the operator's keys so far
 
 _STRANGERS_GAP_S = 1.0  # between lines of the log, which no stranger must be able to fill
@@ -99,6 +100,8 @@ class JsonServer(HttpServer):
         return reply
 
     def body_limit_for(self, target: str) -> int:
+        if target == ORDERS_PATH:
+            return ORDERS_LIMIT_BYTES
         return LONG_BODY_LIMIT_BYTES if target in (KEYS_PATH, MESH_PATH) else self.body_limit_bytes
 
     def tls(self) -> ssl.SSLContext:

@@ -27,10 +27,15 @@ def why_out_of_scope(request: HttpRequest, scope: Scope, zone_of: Callable[[str]
     except InputError:
         message = {}
     if (path := request.path) == ORDERS_PATH:
-        if "signed" in message and "kind" not in message:  # each is judged by its own signature
-            return ""
-        # A note for the audit.
-        return _why_not(scope, "switch" if message.get("kind") == "told" else str(message.get("order", ALL)))
+        if ("signed" in message or "zones" in message) and not message.keys() & {"kind", "events"}:
+            return ""  # each is judged by its own signature
+        notes = message["events"] if isinstance(message.get("events"), list) else [message]  # for the audit
+        verbs = (
+            "switch" if each.get("kind") == "told" else str(each.get("order", ALL))
+            for each in notes
+            if isinstance(each, dict)
+        )
+        return next(filter(None, (_why_not(scope, verb) for verb in verbs)), "")
     listed = message.get("requests") if path == REQUESTS_PATH else None
     for each in listed if isinstance(listed, list) else [message]:
         fields: dict[str, Any] = each if isinstance(each, dict) else {}

@@ -3,6 +3,7 @@
 import math
 from bisect import bisect_left
 from collections.abc import Callable, Sequence
+from functools import partial
 from pathlib import Path
 
 import numpy as np
@@ -13,7 +14,7 @@ from fairvolt.grid import nameplates
 from fairvolt.host import counters
 from fairvolt.host.shown import Shown
 from fairvolt.host.tallies import Tallies
-from fairvolt.saving import Saver, log_failure
+from fairvolt.saving import Saver, log_failure, write_in_kept_room
 from fairvolt.scenario.join import Join
 from fairvolt.units import Array
 from fairvolt.wire.addresses import grid_number
@@ -56,6 +57,11 @@ _JOINS_AT_ONCE = 500
 _TURN = 0.618  # the golden ratio spreads its multiples most evenly
 
 
+def _save_epochs(path: Path, epochs: int) -> None:
+    """Nobody commands after a power cut until a quorum has done this, and the same logs fill all disks alike."""
+    write_ledger(path, [b"%d" % epochs], write_in_kept_room)
+
+
 class _Site:
     """One grid process's installations, reserved epochs and tallies, as this host has them."""
 
@@ -63,7 +69,7 @@ class _Site:
         joins, path, tallies = (data / name.format(grid) for name in SITE_FILES)
         self.ledger = Ledger(joins, saved)
         self.epochs = max(map(int, read_ledger(path)), default=0)
-        self.epochs_saver = Saver(lambda epochs: write_ledger(path, [b"%d" % epochs]), self.epochs, log_failure, saved)
+        self.epochs_saver = Saver(partial(_save_epochs, path), self.epochs, log_failure, saved)
         self.tallies = Tallies(tallies, saved)
         self.theirs: np.void | None = None  # the grid process's last word on its own
         self.words = 0  # how many of those it has heard

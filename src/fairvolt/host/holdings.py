@@ -14,9 +14,9 @@ from functools import lru_cache, partial
 from http import HTTPStatus
 from pathlib import Path
 
+from fairvolt.control.facts.as_items import host_of_store, stored_item
 from fairvolt.control.facts.fact import is_fact, stored_fact
-from fairvolt.control.orders.books import book_holder
-from fairvolt.control.orders.order import needs_signature
+from fairvolt.control.facts.keeping import carried_to
 from fairvolt.control.registry.placement import backup_holder
 from fairvolt.control.registry.records import Entry
 from fairvolt.host.access import machines_access
@@ -63,8 +63,7 @@ def due_to(host: int, source: int, entries: Iterable[Entry], moves: Moves) -> It
         elif own and is_fact(entry) and entry.body not in seen:
             # Or a host that starts without one source could vouch to others that the zone has no orders.
             seen.add(entry.body)
-            if (fact := stored_fact(entry)) and needs_signature(fact):
-                yield from (fact.entry(book_holder(host, zone)) for zone in fact.zones)
+            yield from filter(None, [carried_to(host, entry)])
         if entry.version and not is_fact(entry) and (entry.device in own or entry.device in backed_up):
             yield entry._replace(holder=entry.device if entry.device in own else backup_holder(host))
 
@@ -74,7 +73,7 @@ def merge_into(path: Path, entries: Iterable[Entry]) -> None:
     held, news = {entry[:3]: entry for entry in read_store(path).entries}, []
     for entry in entries:
         known = held.get(entry[:3])
-        if not known or (is_fact(entry) and (stored_fact(entry) or ()) > (stored_fact(known) or ())):
+        if not known or (is_fact(entry) and _rank(entry) > _rank(known)):
             held[entry[:3]] = entry
             news.append(entry)
     if news:
@@ -82,6 +81,13 @@ def merge_into(path: Path, entries: Iterable[Entry]) -> None:
             store.execute("BEGIN IMMEDIATE")
             store.executemany("INSERT OR REPLACE INTO records VALUES (?, ?, ?, ?)", news)
             store.execute("COMMIT")
+
+
+def _rank(row: Entry) -> tuple:
+    """An earlier release's book had an order in the very row that the store has for it."""
+    if (host := host_of_store(row.holder)) is None:
+        return stored_fact(row) or ()
+    return ((carried := carried_to(host, row)) and stored_item(carried)) or ()
 
 
 def _reseeds(message: Json) -> bool:

@@ -7,10 +7,11 @@ from typing import Any, Protocol
 import numpy as np
 
 from fairvolt.commissioning.installed_zone import BEHIND, zone_behind
+from fairvolt.control.facts.as_items import host_of_store
 from fairvolt.control.facts.fact import is_fact
+from fairvolt.control.facts.host_letters import is_for_the_store
 from fairvolt.control.frames import Delivery, Mail
 from fairvolt.control.node import Inputs, Node, Output, needs_no_note
-from fairvolt.control.orders.books import host_of_book
 from fairvolt.control.registry.join import NewDevice, joined
 from fairvolt.control.registry.owner import UNNOTED
 from fairvolt.control.registry.placement import Placement, backup_holder
@@ -19,8 +20,9 @@ from fairvolt.control.registry.transport import HostMail
 from fairvolt.control.settings import Fleet
 from fairvolt.host.api_messages import answer_message
 from fairvolt.host.order_authors import with_bylines
-from fairvolt.host.order_desk import OrderRequest, answer_orders
-from fairvolt.host.store import Disk
+from fairvolt.host.order_desk import OrderRequest, answer_from_stores, answer_orders
+from fairvolt.host.store import Disk, Written
+from fairvolt.host.store_votes import votes
 from fairvolt.host.switch_desk import SwitchRequest, answer_switch
 from fairvolt.host.switch_radios import VERSIONS_PER_TICK
 from fairvolt.host.zone_figures import Outputs
@@ -51,6 +53,7 @@ class HostedNode:
         self.frame_type = core.frame_type
         self.up_to_date = True  # whoever has a real clock clears this when the last measurements are old
         self.unreached: Callable[[], Collection[int]] = tuple  # the hosts that do not even answer greetings
+        self.is_blank: Callable[[], bool] = bool  # a handover has added it, and has yet to bring it the store
         self.hindrance = ""  # why measurements or changes are withheld, if that is known
         # Whether this host's disk says that the record is in force, should the inverter forget it.
         self.is_noted: Callable[[Record], bool] = needs_no_note
@@ -58,11 +61,13 @@ class HostedNode:
         self._answers: list[Answer] = []
         self._held_since_ticks: dict[Request, int] = {}  # an answer's own tick is that of a grid process that may lag
         self._host_mail: list[HostMail] = []
+        self._store_mail: list[HostMail] = []
+        self._written: list[Written] = []  # for the next step, if the store was tended without one
+        self._shelves_written: set[int] = set()  # their holders, so that a crash also meets the first write to one
+        self._names: dict[int, str] = {}  # of the devices that the API knows
         self._split_ticks = 0
         self._reclaim_after_ticks = _RECLAIM_TICKS + nonce % _RECLAIM_TICKS
         self._pages = core.leave_old_pages_on_disk() if disk.shelves else None
-        for host in core.books.hosts:
-            self._load_book(host)
         self._load(np.arange(len(core.ids)))
         for host in range(core.placement.count):
             self._load_backup(host)
@@ -79,19 +84,34 @@ class HostedNode:
     def fenced(self) -> Array:
         return self.core.fenced
 
+    def open_store(self, public_key: bytes, hosts: Collection[int] | None = None) -> None:
+        """From now on these hosts keep their cell's facts, by default those of its rows. Orders need that key."""
+        self.core.orders.public_key = public_key
+        for host in np.unique(self.placement.hosts).tolist() if hosts is None else hosts:
+            self._load_store(host)
+        self.core.move_to_store(self.disk.load(self.core.ids.tolist()))
+
+    def tend_store(self) -> list[HostMail]:
+        """In place of a step, while there are no measurements. Other hosts' quorums may need this one."""
+        self._note_standing()
+        mail, self._store_mail, written = self._store_mail, [], self.disk.poll(self._tick)
+        self._written += (each for each in written if host_of_store(each[0].holder) is None)
+        mail, writes = self.core.keeping.step(self.core.hosts_up, mail, written)
+        self._write(writes)
+        return mail
+
     def step(self, tick: int, clock_s: float, measurements: Array) -> Output:
         """One tick. The caller sends the commands, frames and mail; the writes are begun here."""
         self._tick = tick
         self._reclaim(tick)
-        self.core.catching_up.unreached = self._unreached_hosts()
+        self._note_standing()
         heard = self.radio.deliver(tick, self.core.running)
-        host_mail, self._host_mail = self._host_mail, []
-        written = self.disk.poll(tick)
+        host_mail, self._host_mail, self._store_mail = self._host_mail + self._store_mail, [], []
+        written, self._written = self._written + self.disk.poll(tick), []
         if self._pages and (wanted := self._pages.exchange(self.disk.pages_read())):
             self.disk.read_pages(wanted)
         output = self.core.step(Inputs(tick, clock_s, measurements, heard, written, host_mail, self.is_noted))
-        if output.writes:
-            self.disk.write(tick, output.writes)
+        self._write(output.writes)
         self.radio.log.count(output.sender_rows, output.frames, output.mail)
         running = slice(None) if len(output.reports) == len(output.running) else output.running
         self.radio.log.fill(output.reports, running)
@@ -104,7 +124,9 @@ class HostedNode:
 
     def arrive_from_hosts(self, mail: Sequence[HostMail]) -> None:
         """Host mail that is addressed to a host which this node stands for."""
-        self._host_mail += mail[: _HOST_MAIL_LIMIT - len(self._host_mail)]
+        for each in mail:
+            if len(queue := self._store_mail if is_for_the_store(each) else self._host_mail) < _HOST_MAIL_LIMIT:
+                queue.append(each)
 
     def submit(self, request: Request) -> None:
         """Each request gets one answer from `answers`."""
@@ -136,9 +158,9 @@ class HostedNode:
         return max(self._tick + 1, 0) * VERSIONS_PER_TICK
 
     def take_switch(self, request: SwitchRequest, ids: Mapping[str, int]) -> dict[str, Any]:
-        if not self.up_to_date:
-            return _NO_CLOCK
-        return self._as_synced(answer_switch(self.core, self.switch_version(), request, ids))
+        hosts = self._hosts_reached()
+        answer = answer_switch(self.core, self.switch_version(), request, ids, hosts) if self.up_to_date else _NO_CLOCK
+        return self._as_synced(answer | votes(self.core, hosts, filter(None, [request.awaited])))
 
     def outputs(self) -> Outputs:
         measured, depth = self.core.readings()[0], self.core.orders.export_limits.depth
@@ -146,14 +168,21 @@ class HostedNode:
         return Outputs._make(np.array([*columns, np.zeros(len(measured)) if depth is None else depth], np.float32))
 
     def take_orders(self, request: OrderRequest, ids: Mapping[str, int]) -> dict[str, Any]:
-        if not self.up_to_date:
-            return _NO_CLOCK
-        hosts = sorted({*self.core.open_books} - self._unreached_hosts())
-        return self._as_synced(answer_orders(self.core, self._tick, request, ids, self._may_hold_curve, hosts))
+        hosts = self._hosts_reached()
+        if len(self._names) != len(ids):
+            self._names = {device: name for name, device in ids.items()}
+        if self.up_to_date:
+            return self._as_synced(
+                answer_orders(self.core, self._tick, request, self._names, self._may_hold_curve, hosts)
+            )
+        return self._as_synced(_NO_CLOCK | answer_from_stores(self.core, request, hosts))
+
+    def _hosts_reached(self) -> list[int]:
+        return sorted({*self.core.hosts_up} - self._unreached_hosts())
 
     def _as_synced(self, answer: dict[str, Any]) -> dict[str, Any]:
         """A controller takes all that it has loaded for saved."""
-        for holder in () if self.disk.is_synced() else (*answer.get("devices", ()), *answer.get("books", ())):
+        for holder in () if self.disk.is_synced() else (*answer.get("devices", ()), *answer.get("stores", ())):
             holder["saved"] = False
         return answer
 
@@ -176,7 +205,7 @@ class HostedNode:
             yield
         for join in (join for join in joins if BEHIND in join.settings):
             if self.core.following.take_zone_finder(join.id, partial(zone_behind, join.settings[BEHIND])):
-                self.core.facts.changed.add(join.id)
+                self.core.facts.note_change([join.id])
         if grown:
             self._grow(*grown)
 
@@ -198,6 +227,18 @@ class HostedNode:
         self._load(np.delete(np.arange(len(fleet)), old_rows))
         return old_rows
 
+    def _write(self, entries: list[Entry]) -> None:
+        if entries:
+            self._shelves_written.update(each.holder for each in entries if host_of_store(each.holder) is not None)
+            self.disk.write(self._tick, entries)
+
+    def _note_standing(self) -> None:
+        if stores := self.core.keeping.stores:
+            doubts = self.core.host_doubts
+            doubts.unreached, counts = self._unreached_hosts(), bool(doubts.given_up) or not self.is_blank()
+            for store in stores.values():
+                store.replica.counts = counts
+
     def _unreached_hosts(self) -> set[int]:
         return set(self.unreached())
 
@@ -210,7 +251,7 @@ class HostedNode:
             self._restart(rows)
 
     def _stop(self, tick: int, rows: Array, disk_state: str) -> None:
-        self.core.stop(rows, disk_state == "kept")
+        self.core.stop(rows)
         self.disk.crash(tick, set(self.core.ids[rows].tolist()), disk_state)
 
     def _restart(self, rows: Array) -> None:
@@ -223,8 +264,11 @@ class HostedNode:
     def _load_backup(self, host: int) -> None:
         self.core.load_backup(host, self.disk.load([backup_holder(host)]))
 
-    def _load_book(self, host: int) -> None:
-        self.core.books.start(host, self.disk.load([each for each in self.disk.holders if host_of_book(each) == host]))
+    def _load_store(self, host: int) -> None:
+        self.core.keeping.start(host, self.placement.cell_hosts, self.disk.load(self._store_holders(host)))
+
+    def _store_holders(self, host: int) -> set[int]:
+        return {holder for holder in (*self.disk.holders, *self._shelves_written) if host_of_store(holder) == host}
 
     def _stored(self, rows: Array) -> tuple[list[Entry], Array]:
         ids = self.core.ids[rows].tolist()

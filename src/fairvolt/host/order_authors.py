@@ -9,6 +9,11 @@ from fairvolt.keys.keyring import Keyring
 from fairvolt.keys.signer import author_of, described_byline, is_authorized
 
 
+def admit_authors(node: Node, keyring: Keyring) -> None:
+    authors = OrderAuthors(node, keyring)
+    node.orders.is_authorized, node.orders.reaches_member = authors.is_authorized, authors.reaches_member
+
+
 class OrderAuthors:
     def __init__(self, node: Node, keyring: Keyring) -> None:
         self._node, self._keyring = node, keyring
@@ -16,9 +21,9 @@ class OrderAuthors:
     def is_authorized(self, fact: Fact) -> bool:
         lineage = self._keyring.credential.lineage
         authorities = b"".join(lineage.keys) if lineage else self._node.orders.public_key
-        return is_authorized(fact, authorities) and self._reaches_member(fact)
+        return is_authorized(fact, authorities)
 
-    def _reaches_member(self, fact: Fact) -> bool:
+    def reaches_member(self, fact: Fact) -> bool:
         """A device obeys its opt-out whichever zone that names, so a key for another zone must not give one."""
         member, author = member_named(fact), author_of(fact)
         if member is None or not (author and author.scope) or (zone := home_zone(self._node, member)) is None:

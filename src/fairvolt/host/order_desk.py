@@ -1,17 +1,20 @@
 """Takes signed orders from an operator, and says which of this host's controllers hold them."""
 
 from collections.abc import Mapping, Sequence
+from functools import lru_cache
+from itertools import product
 from typing import Any, NamedTuple
 
 import numpy as np
 
+from fairvolt.control.facts.as_items import Kept
 from fairvolt.control.facts.fact import Fact, decoded
 from fairvolt.control.node import Node
 from fairvolt.control.orders.byline import badge_on
 from fairvolt.control.orders.order import OrderKind, is_understood, member_named, needs_signature, order_in
 from fairvolt.errors import InputError
-from fairvolt.host.api_messages import name_field, refuse_unknown_fields
-from fairvolt.signals import Why
+from fairvolt.host.api_messages import list_field, name_field, refuse_unknown_fields
+from fairvolt.host.store_votes import votes
 from fairvolt.units import STEPPER, Array
 
 ENDED = "the order with that id has ended; a new one needs a new id"
@@ -22,6 +25,7 @@ class OrderRequest(NamedTuple):
     zone: int
     facts: tuple[Fact, ...]
     via: str | None  # the only controller to be told; the others hear it by radio
+    is_brief: bool = False  # controllers whose states are alike share one, which names the others
 
 
 class NewsRequest:
@@ -29,7 +33,8 @@ class NewsRequest:
 
 
 def answer_news(node: Node) -> dict[str, Any]:
-    return {"status": "heard", "signed": sorted(fact.encode().hex() for fact in node.books.news())}
+    recent = set().union(*(store.recent_orders() for store in node.keeping.stores.values()))
+    return {"status": "heard", "signed": sorted(fact.encode().hex() for fact in recent)}
 
 
 def parse_orders(message: Mapping[str, Any]) -> OrderRequest:
@@ -43,77 +48,122 @@ def parse_orders(message: Mapping[str, Any]) -> OrderRequest:
     return OrderRequest(zone, facts, name_field(message) if "device" in message else None)
 
 
+def parse_zones(message: Mapping[str, Any]) -> list[OrderRequest]:
+    """A request about many zones, each as for `parse_orders`."""
+    refuse_unknown_fields(message, {"zones"})
+    return [parse_orders(each)._replace(is_brief=True) for each in list_field(message, "zones", dict)]
+
+
+@lru_cache(maxsize=4096)  # each host of a cell tells the same, in every round
 def fact_from_text(text: str) -> Fact:
     (fact,) = filter(needs_signature, decoded(bytes.fromhex(text)))
     return fact
 
 
 def answer_orders(
-    node: Node, tick: int, request: OrderRequest, ids: Mapping[str, int], may_hold_curve: Array, hosts: Sequence[int]
+    node: Node, tick: int, request: OrderRequest, names: Mapping[int, str], may_hold_curve: Array, hosts: Sequence[int]
 ) -> dict[str, Any]:
-    """For those `hosts`, which keep books. It never waits, and acknowledges nothing: the operator counts the disks."""
-    facts, orders, names = node.facts, node.orders, {device: name for name, device in ids.items()}
-    in_zone = node.fleet.settings["zone"] == request.zone
-    is_named = np.isin(node.ids, [member for member in map(member_named, request.facts) if member is not None])
-    regulates = (node.fleet.settings["kind"] == STEPPER) & facts.follows(request.zone)
-    belongs = in_zone | regulates | (node.following.commissioned.settings["zone"] == request.zone)
-    former = facts.keepers(request.zone) + facts.seekers(request.zone) + orders.obeying(request.zone)
-    has_left = ~belongs & np.isin(node.ids, former)
-    rows = np.flatnonzero(belongs | has_left | is_named)
+    """For a box, or for those `hosts`. It never waits, and acknowledges nothing: the operator counts the disks."""
+    facts, orders, zone = node.facts, node.orders, request.zone
+    in_zone = node.fleet.settings["zone"] == zone
+    regulates = (node.fleet.settings["kind"] == STEPPER) & facts.follows(zone)
+    belongs = in_zone | regulates | (node.following.commissioned.settings["zone"] == zone)
+    former = orders.obeying_from_outside(zone) + (
+        [] if node.keeping.stores else facts.keepers(zone) + facts.seekers(zone)
+    )
+    has_left = ~belongs & _among(node.ids, former)
+    rows = np.flatnonzero(belongs | has_left | _among(node.ids, [*map(member_named, request.facts)]))
     running = node.ids[rows[node.running[rows]]].tolist()
     if len(rows) and not orders.public_key:
         return {"status": "refused", "reason": "it has no operator's key yet: see `fairvolt allow-orders --help`"}
-    if len(rows) and not all(map(orders.admits, request.facts)):
-        return {
-            "status": "refused",
-            "reason": "the order is not signed with this cluster's operator-key, or by a person who may give it",
-        }
-    if not all(map(is_understood, request.facts)):
-        return {"status": "refused", "reason": "its release does not know that kind of order: upgrade it"}
-    if request.facts and _has_ended(request.facts, facts.held_among(running, request.zone)):
-        return {"status": "refused", "reason": ENDED}
-    if _takes_anothers_place(node, running, request.facts):
-        return {"status": "refused", "reason": TAKEN}
-    told = [device for device in running if request.via in (None, names[device])]
-    for place, fact in enumerate(request.facts):
-        facts.give(told[:1] if place else told, fact)
-    node.backlog.add(told, request.facts[1:])
-    if request.facts:
-        node.announce(told, [request.zone], by_radio=bool(request.via))
-    # A host that was not to tell its controllers must not hand them the order later, as if it had.
-    untold = {*node.placement.hosts[rows].tolist()} - {*node.placement.hosts[node.ids.searchsorted(told)].tolist()}
-    for host in set(hosts) - untold:
-        node.books.file(host, filter(orders.admits, request.facts))
-    books = [{"host": host, "saved": all(node.books.has_saved(host, fact) for fact in request.facts)} for host in hosts]
-    devices = [
-        {
-            "device": names[device],
-            "id": device,
-            "host": int(node.placement.hosts[row]),
-            "in_zone": bool(in_zone[row]),
-            "regulates": bool(regulates[row]),
-            "in_doubt": orders.why_idle(device) == Why.WAITING,
-            "has_left": bool(has_left[row]),
-            "running": is_running,
-            "saved": all(facts.is_saved(device, fact) for fact in request.facts),
-            "in_force": [f"{order.id:08x}" for order in orders.listed(device)],
-            "may_hold_curve": bool(may_hold_curve[row]),
-            "ramping_down": node.ramps_down(int(row)),
-            "winding_down": node.winds_down(int(row)),
-        }
-        for row, device, is_running in zip(rows, node.ids[rows].tolist(), node.running[rows].tolist(), strict=True)
+    if reason := _why_refused(node, request, _held(node, hosts, zone, running), is_concerned=bool(len(rows))):
+        return {"status": "refused", "reason": reason}
+    told = running if request.via is None else [device for device in running if names[device] == request.via]
+    if request.via is None and node.keeping.stores:
+        _file(node, hosts, request)
+    elif told:
+        for place, fact in enumerate(request.facts):
+            facts.give(told[:1] if place else told, fact)
+        node.backlog.add(told, request.facts[1:])
+        if not node.has_frames:  # only frames show who has missed one
+            _file(node, hosts, request._replace(via=None))
+    answer = {"status": "heard", "clock_s": orders.clock_s(tick), **votes(node, hosts, request.facts)}
+    flags = {"in_zone": in_zone, "regulates": regulates, "has_left": has_left, "may_hold_curve": may_hold_curve}
+    answer["devices"] = _states(node, rows, request, names, flags)
+    answer["signed"] = [fact.encode().hex() for fact in _held(node, hosts, zone, running)]
+    return answer | {"obeys": [kind.name.lower() for kind in OrderKind], "reads_bylines": True}
+
+
+def answer_from_stores(node: Node, request: OrderRequest, hosts: Sequence[int]) -> dict[str, Any]:
+    """A host with no measurements knows nothing of its controllers, but its cell's quorums may need its disk."""
+    if not node.keeping.stores:
+        return {}
+    if request.via is None and not _why_refused(node, request, _held(node, hosts, request.zone, ()), is_concerned=True):
+        _file(node, hosts, request)
+    signed = [fact.encode().hex() for fact in _held(node, hosts, request.zone, ())]
+    return votes(node, hosts, request.facts) | {"signed": signed}
+
+
+def _among(ids: Array, devices: Sequence[int | None]) -> Array:
+    named = [device for device in devices if device is not None]
+    return np.isin(ids, named) if named else np.zeros(len(ids), bool)
+
+
+def _held(node: Node, hosts: Sequence[int], zone: int, running: Sequence[int]) -> list[Fact]:
+    if not (stores := node.keeping.stores):
+        return [*filter(needs_signature, node.facts.held_among(running, zone))]
+    return [
+        *{fact.key: fact for fact in sorted({each for host in hosts for each in stores[host].orders_of(zone)})}.values()
     ]
-    signed = [fact.encode().hex() for fact in facts.held_among(running, request.zone) if needs_signature(fact)]
-    answer = {"status": "heard", "clock_s": orders.clock_s(tick), "signed": signed, "devices": devices}
-    answer |= {"obeys": [kind.name.lower() for kind in OrderKind], "reads_bylines": True}
-    return answer | ({"books": books, "cell": [*node.placement.cell_hosts]} if node.books.hosts else {})
 
 
-def _takes_anothers_place(node: Node, devices: Sequence[int], given: Sequence[Fact]) -> bool:
+def _file(node: Node, hosts: Sequence[int], request: OrderRequest) -> None:
+    """Each store hands them to its own controllers, so they take no airtime."""
+    for fact, host in product(filter(node.orders.admits, request.facts), hosts):
+        node.keeping.stores[host].file(Kept(fact, is_for_radio=False))
+
+
+def _why_refused(node: Node, request: OrderRequest, held: Sequence[Fact], is_concerned: bool) -> str:
+    if is_concerned and not all(map(node.orders.admits, request.facts)):
+        return "the order is not signed with this cluster's operator-key, or by a person who may give it"
+    if not all(map(is_understood, request.facts)):
+        return "its release does not know that kind of order: upgrade it"
+    if request.facts and _has_ended(request.facts, held):
+        return ENDED
+    return TAKEN * _takes_anothers_place(request.facts, held)
+
+
+def _states(
+    node: Node, rows: Array, request: OrderRequest, names: Mapping[int, str], flags: Mapping[str, Array]
+) -> list[dict[str, Any]]:
+    """Of those controllers, each with its `flags`."""
+    if not len(rows):
+        return []
+    facts, orders, stores, given = node.facts, node.orders, node.keeping.stores, request.facts
+    hosts, members = node.placement.hosts[rows].tolist(), {*map(member_named, given)}
+    unsynced = {host for host in stores.keys() & hosts if not all(map(stores[host].has_synced, given))}
+    columns = {name: own[rows] for name, own in flags.items()} | {"running": node.running[rows]}
+    columns["ramping_down"], columns["winding_down"] = node.slowing_down(rows)
+    states: dict[tuple, dict[str, Any]] = {}
+    own_flags = zip(*(each.tolist() for each in columns.values()), strict=True)
+    for device, host, own in zip(node.ids[rows].tolist(), hosts, own_flags, strict=True):
+        listed = orders.listed(device)
+        is_saved = host not in unsynced and all(facts.is_saved(device, fact) for fact in given)
+        is_in_doubt = orders.is_in_doubt(device)
+        key = (host, is_saved, is_in_doubt, own, *listed) if request.is_brief and device not in members else (device,)
+        if key in states:
+            states[key].setdefault("alike", []).append(names[device])
+        else:
+            states[key] = {"device": names[device], "id": device, "host": host, "saved": is_saved}
+            states[key] |= {"in_doubt": is_in_doubt, "in_force": [f"{order.id:08x}" for order in listed]}
+            states[key] |= zip(columns, own, strict=True)
+    return [*states.values()]
+
+
+def _takes_anothers_place(given: Sequence[Fact], held: Sequence[Fact]) -> bool:
     """With a chosen id, a person who may give some order could otherwise end any other."""
     personal = {fact.key: order[:3] for fact in given if badge_on(fact) and (order := order_in(fact))}
-    held = (holder.facts.get(key) for key in personal for holder in node.facts.unlike_holders(devices))
-    return any((order := order_in(fact)) and order[:3] != personal[fact.key] for fact in held if fact)
+    return any(fact.key in personal and (order := order_in(fact)) and order[:3] != personal[fact.key] for fact in held)
 
 
 def _has_ended(given: Sequence[Fact], held: Sequence[Fact]) -> bool:

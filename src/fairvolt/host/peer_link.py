@@ -2,11 +2,10 @@
 
 import contextlib
 from collections.abc import Iterable, Mapping, Sequence
-from itertools import filterfalse
 
 import numpy as np
 
-from fairvolt.control.facts.catching_up import is_about_catching_up
+from fairvolt.control.facts.host_letters import is_for_the_store
 from fairvolt.control.facts.letters import is_about_facts
 from fairvolt.control.node import Output
 from fairvolt.control.registry.transport import HostMail
@@ -41,6 +40,10 @@ class PeerLink:
         for peer, letters in self._routes.letters(output.mail):
             self._endpoint.send(peer, Kind.MAIL, tick, letters)
         self._send_host_mail(tick, output.host_mail)
+
+    def tend_store(self, tick: int) -> None:
+        """While the node is not stepped."""
+        self._send_host_mail(tick, self._node.tend_store())
 
     def deliver(self, arrived: Iterable[Datagram]) -> list[Datagram]:
         """Hands the node what its peers sent, and returns the rest."""
@@ -80,13 +83,8 @@ class PeerLink:
 
     def _deliver_host_mail(self, datagram: Datagram) -> None:
         mail = host_mail_of(self._number, rows_of([datagram], HOST_LETTER))
-        about_facts = [*filter(is_about_catching_up, mail)]
-        if self._endpoint.vouches_for(datagram.sender):
-            self._node.arrive_from_hosts([*filterfalse(is_about_catching_up, mail)])
-        if self._node.up_to_date:
-            self._node.arrive_from_hosts(about_facts)
-        elif about_facts:
-            self._send_host_mail(datagram.tick, self._node.core.answer_hosts(about_facts))
+        is_trusted = self._endpoint.vouches_for(datagram.sender)  # if not, a pause must still get through
+        self._node.arrive_from_hosts(mail if is_trusted else [*filter(is_for_the_store, mail)])
 
     def _send_frames(self, tick: int, output: Output) -> None:
         for peer, frames in self._routes.frames(output.sender_rows, output.frames):

@@ -1,8 +1,13 @@
-"""Carries the revocations between a machine's keyring and its controllers, among which they spread as a fact."""
+"""Carries the revocations between a machine's keyring and the others: a host's store, or a box's radio."""
 
-from fairvolt.control.facts.fact import Fact, FactKind
+from collections.abc import Callable, Iterable
+from functools import partial
+
+from fairvolt.control.facts.as_items import Kept
+from fairvolt.control.facts.fact import NO_ZONE, Fact, FactKind
 from fairvolt.control.facts.hearsay import Hearsay
 from fairvolt.control.node import Node
+from fairvolt.control.orders.signatures import is_signed
 from fairvolt.keys.keyring import Keyring
 from fairvolt.keys.revocations import signed_list
 
@@ -11,15 +16,20 @@ class RevocationFacts:
     def __init__(self, node: Node, keyring: Keyring) -> None:
         self._node, self._keyring = node, keyring
         self._given: tuple[Fact, ...] = ()
-        self._admits_others, node.facts.admits = node.facts.admits, self._admits
+        node.facts.admits = partial(self._admits, node.facts.admits)
+        node.keeping.admits = partial(self._admits_to_store, node.keeping.admits)
         held = (fact for device in node.ids.tolist() for fact in node.facts.held_by(device).values())
-        for fact in {fact for fact in held if fact.kind == FactKind.REVOCATIONS}:
-            self._admits(fact)
+        self._read({*held})
         self._hearsay, self._tended = None, keyring.revocations  # a letter may have come in before any later ones
         if node.poll:
             usual = {key: state for wires in node.fleet.maps for key, state in wires.usual_states().items()}
             self._hearsay = Hearsay(node.facts, int(node.ids[0]), usual, lambda box: self._tended.least(box))
             node.seal.key = lambda: keyring.credential.record_key
+
+    def read_store(self) -> None:
+        """Once it is open."""
+        for store in self._node.keeping.stores.values():
+            self._read(store.on_shelf(NO_ZONE))
 
     def tend(self) -> None:
         if self._hearsay:
@@ -28,13 +38,31 @@ class RevocationFacts:
         if (own := self._keyring.credential).revocations.version and own.lists != self._given:
             self._given = own.lists
             for fact in (own.revocations, *map(_wrapped, own.rivals)):
-                self._node.facts.give(self._node.ids[self._node.running].tolist(), fact)
+                self._spread(fact)
 
-    def _admits(self, fact: Fact) -> bool:
+    def _spread(self, fact: Fact) -> None:
+        for store in (stores := self._node.keeping.stores).values():
+            store.file(Kept(fact, is_for_radio=False))
+        if not stores:
+            self._node.facts.give(self._node.ids[self._node.running].tolist(), fact)
+
+    def _read(self, held: Iterable[Fact]) -> None:
+        for fact in held:
+            if fact.kind == FactKind.REVOCATIONS:
+                self._admits(bool, fact)
+
+    def _admits_to_store(self, admits_others: Callable[[Fact], bool], fact: Fact) -> bool:
+        """Other stores may still hold a retired key's list. To refuse that would be never to catch up with them."""
+        if fact.kind == FactKind.REVOCATIONS and not fact.subject:
+            self._admits(admits_others, fact)
+            return is_signed(fact, b"".join(self._keyring.credential.authorities))
+        return self._admits(admits_others, fact)
+
+    def _admits(self, admits_others: Callable[[Fact], bool], fact: Fact) -> bool:
         if fact.kind == FactKind.SWITCH and fact.version > _last_switch_version(self._keyring.revocations.version):
             return False
         if fact.kind != FactKind.REVOCATIONS:
-            return self._admits_others(fact)
+            return admits_others(fact)
         if fact != (own := self._keyring.credential).revocations:
             data = fact.value if fact.subject else fact.encode()
             try:

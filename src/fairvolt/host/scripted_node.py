@@ -114,9 +114,10 @@ class ScriptedNode(HostedNode):
                     self.disk.crash(tick, {backup_holder(host)}, fault.disk)
                     self._load_backup(host)
                 hosts = self.placement.hosts
-                for host in {*fault.hosts, *np.setdiff1d(hosts[rows], np.delete(hosts, rows)).tolist()}:
-                    self.disk.crash(tick, self.core.books.holders_on(host), fault.disk)
-                    self._load_book(host)
+                whole = {*fault.hosts, *np.setdiff1d(hosts[rows], np.delete(hosts, rows)).tolist()}
+                for host in sorted(whole & self.core.keeping.stores.keys()):
+                    self.disk.crash(tick, self._store_holders(host), fault.disk)
+                    self._load_store(host)
         awake[:] = faulted.back_at_tick <= tick
         self._next_waking_tick = int(faulted.back_at_tick[~awake].min(initial=_NEVER))
         if len(rows := np.flatnonzero(faulted.crashed & awake)):

@@ -30,8 +30,9 @@ def serve_host(
                 changeover.note_edition()
                 code = serve_spare(placed, index, listen, generation, changeover, holdings.route)
             else:
-                process = HostProcess(placed, index, data, listen, direct, generation, holdings.route)
-                process.catching_up.is_blank = holdings.is_blank
+                process = HostProcess(
+                    placed, index, data, listen, direct, generation, holdings.route, holdings.is_blank
+                )
                 changeover.generations, process.note_run = process.generations, changeover.has_noted_run
                 changeover.note_edition()
                 with recalling_the_end(changeover, placed):

@@ -10,6 +10,7 @@ from operator import itemgetter
 from pathlib import Path
 from typing import NamedTuple, TypeVar
 
+from fairvolt.control.facts.as_items import stored_item
 from fairvolt.control.facts.fact import is_fact, stored_fact
 from fairvolt.control.registry.old_pages import old_pages
 from fairvolt.control.registry.records import Entry, is_record
@@ -19,7 +20,7 @@ from fairvolt.host.store_log import has_lost_commits, last_synced_commit
 from fairvolt.logs import log
 from fairvolt.saving import wait_to_read_again
 
-STORE_FORMAT = 2  # the table is that of 1, whose releases cannot read today's records
+STORE_FORMAT = 3  # the table is that of 1 and 2, whose releases cannot read today's rows
 FILE_NAME = "records.sqlite"
 
 _TABLE = """CREATE TABLE records (
@@ -204,4 +205,4 @@ def _schema(connection: sqlite3.Connection) -> set[str]:
 
 def _is_sound(row: tuple) -> bool:
     typed = isinstance(row[3], bytes) and all(isinstance(key, int) and 0 <= key < 2**32 for key in row[:3])
-    return typed and bool(is_record(*row[1:]) or stored_fact(Entry(*row)))
+    return typed and bool(is_record(*row[1:]) or stored_fact(Entry(*row)) or stored_item(Entry(*row)))

@@ -1,8 +1,10 @@
 """Takes the state of a line switch, and says which of this host's controllers hold it."""
 
-from collections.abc import Mapping
+from collections.abc import Mapping, Sequence
 from typing import Any, NamedTuple
 
+from fairvolt.control.facts.as_items import Kept
+from fairvolt.control.facts.fact import Fact, decoded
 from fairvolt.control.node import Node
 from fairvolt.errors import InputError
 from fairvolt.host.api_messages import name_field, refuse_unknown_fields
@@ -16,10 +18,11 @@ class SwitchRequest(NamedTuple):
     closed: bool | None  # None only asks
     version: int | None  # None dates it on arrival
     via: str | None  # the only controller to be told; the others hear it by radio
+    awaited: Fact | None = None  # as an answer has given it: a host says whether its store has synced that
 
 
 def parse_switch(message: Mapping[str, Any]) -> SwitchRequest:
-    refuse_unknown_fields(message, {"switch", "state", "version", "device"})
+    refuse_unknown_fields(message, {"switch", "state", "version", "device", "stored"})
     if message.get("state", "open") not in ("open", "closed"):
         raise InputError("`state` must be open or closed")
     if not isinstance(name := message.get("switch"), str):
@@ -27,10 +30,17 @@ def parse_switch(message: Mapping[str, Any]) -> SwitchRequest:
     if type(version := message.get("version", 0)) is not int or not 0 <= version < 2**64:
         raise InputError("`version` must be a whole number, as in an answer")
     closed = message["state"] == "closed" if "state" in message else None
-    return SwitchRequest(name, closed, message.get("version"), name_field(message) if "device" in message else None)
+    try:
+        (awaited,) = decoded(bytes.fromhex(message["stored"])) if "stored" in message else [None]
+    except (TypeError, ValueError):
+        raise InputError("`stored` must be as in an answer") from None
+    via = name_field(message) if "device" in message else None
+    return SwitchRequest(name, closed, message.get("version"), via, awaited)
 
 
-def answer_switch(node: Node, version_now: int, request: SwitchRequest, ids: Mapping[str, int]) -> dict[str, Any]:
+def answer_switch(
+    node: Node, version_now: int, request: SwitchRequest, ids: Mapping[str, int], hosts: Sequence[int] = ()
+) -> dict[str, Any]:
     """As for an order, it never waits, and acknowledges nothing."""
     facts, names = node.facts, {device: name for name, device in ids.items()}
     reports = {wires: wires.report(request.switch, bool(request.closed), version_now) for wires in node.fleet.maps}
@@ -44,6 +54,9 @@ def answer_switch(node: Node, version_now: int, request: SwitchRequest, ids: Map
         return {"status": "retry", "reason": "the controller is not running"}
     fact = next(filter(None, reports.values()))
     fact = max((facts.outranking(device, fact) for device in running), default=fact)
+    stores = {host: node.keeping.stores[host] for host in hosts}
+    kept = [each for store in stores.values() if (each := store.latest(fact))]
+    fact = fact._replace(version=max([fact.version, *(each.version + 1 for each in kept)]))
     if request.version is not None:
         if request.version > max(_MOST_CHOSEN_VERSION, fact.version + _MOST_LEAD):
             return {"status": "refused", "reason": "`version` is far above both the clock and the version held"}
@@ -52,17 +65,21 @@ def answer_switch(node: Node, version_now: int, request: SwitchRequest, ids: Map
         told = [device for device in running if request.via in (None, names[device])]
         # A box that has had it by radio then has it at first hand too.
         confirmed = [device for device in running if node.poll and facts.held_by(device).get(fact.key) == fact]
-        facts.give(told or confirmed, fact)
-        node.announce(told, fact.zones, by_radio=bool(request.via))
-    latest = max([fact, *(facts.held_by(device).get(fact.key, fact) for device in running)])
+        if not stores or request.via:
+            facts.give(told or confirmed, fact)
+        for store in stores.values() if not request.via or (told and not node.has_frames) else ():
+            store.file(Kept(fact, is_for_radio=False))
+    unsynced = {host for host, store in node.keeping.stores.items() if not store.has_synced(fact)}
+    latest = max([fact, *kept, *(facts.held_by(device).get(fact.key, fact) for device in running)])
     devices = [
         {
             "device": names[device],
-            "host": int(node.placement.hosts[row := node.row(device)]),
+            "host": (host := int(node.placement.hosts[(row := node.row(device))])),
             "running": bool(node.running[row]),
-            "saved": facts.is_saved(device, fact),
+            "saved": host not in unsynced and facts.is_saved(device, fact),
         }
         for device in concerned
     ]
-    about = {"version": fact.version, "zones": fact.zones, "overruled": latest.value[-1:] != fact.value}
+    about: dict[str, Any] = {"version": fact.version, "zones": fact.zones, "overruled": latest.value[-1:] != fact.value}
+    about |= {"stored": fact.encode().hex()} if stores and request.closed is not None else {}
     return {"status": "heard", **about, "devices": devices}

@@ -1,6 +1,7 @@
 """A running machine's credential, which takes news from any thread and keeps it through restarts."""
 
 import contextlib
+import secrets
 import ssl
 import threading
 from pathlib import Path
@@ -25,6 +26,7 @@ class Keyring:
         self.credential = self._first = credential
         self.revocations = revocations_in(*credential.lists)
         self.serials = frozenset([credential.serial])  # that it has had since its start
+        self.boot = secrets.randbits(32)  # tells its starts apart, for `store.acknowledgment`
         self.peers: set[int] = set()  # numbers that it knows to be in use
         self.linked: set[int] = set()  # its peers in this start,
         self.consulted: set[int] = set()  # and those that have proved to be alive, and whose revocations it has

@@ -32,6 +32,7 @@ PAUSE_S = 0.3
 
 _MOST_LOOKUPS = 8  # for more names than that, one list of all that were installed is quicker
 _ORDER_WAIT_S = 1.5  # a host answers between two ticks, and one that hangs must not hold up its zone
+_ZONE_WAIT_S = 0.01
 _NOT_TAKEN_IN = {"status": "retry", "reason": "it is installed, but its host has yet to take it in"}
 
 
@@ -185,8 +186,10 @@ class Client:
         """As `attempt` of each, as the answers come. They are for different devices, and must fit one request."""
         return self._ask_about({each["device"]: each for each in requests}, REQUESTS_PATH, "requests", self.attempt)
 
-    def tell(self, host: int, path: str, message: Json) -> Json:
-        return self._understood(*call(self._addresses.hosts[host], self._access, path, message, _ORDER_WAIT_S))
+    def tell(self, host: int, path: str, message: Json, zones: int = 0) -> Json:
+        """A message about so many `zones` takes its host some ticks."""
+        wait_s = min(_ORDER_WAIT_S + zones * _ZONE_WAIT_S, WAIT_S + 1)
+        return self._understood(*call(self._addresses.hosts[host], self._access, path, message, wait_s))
 
     def record_order(self, event: Json, hosts: Iterable[int]) -> bool:
         """Whether the grid processes of these hosts' cells have it, and process 0, into whose record the others' go."""

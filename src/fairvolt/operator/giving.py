@@ -1,8 +1,9 @@
 """One order on its way to a zone: what to send to its hosts next, and what their replies add up to. It does no I/O."""
 
 import statistics
-from collections.abc import Collection, Mapping, Sequence
+from collections.abc import Callable, Iterable, Mapping, Sequence
 from itertools import accumulate
+from operator import itemgetter
 from typing import Any
 
 from fairvolt.control.facts.fact import Fact, FactKind, Key
@@ -24,11 +25,11 @@ from fairvolt.host.api_server import BODY_LIMIT_BYTES
 from fairvolt.host.order_desk import ENDED, TAKEN, fact_from_text
 from fairvolt.keys.scope import ALL, RESUME, verb_of
 from fairvolt.keys.signer import Signer, name_of, origin_of
+from fairvolt.operator.counting import StoreVotes, counted_with_stores, may_hide_an_order
 from fairvolt.operator.limit_drafts import MOST_AHEAD_S, after_all_limits_s, is_repeat, new_limit
 from fairvolt.operator.log import Json
-from fairvolt.operator.spreading import counted_disks, may_hide_an_order, too_few
 from fairvolt.scenario.order_events import MOST_RESUMED, order_id
-from fairvolt.store.quorums import OTHER_COPIES, copies
+from fairvolt.store.quorums import may_hide_copies
 from fairvolt.units import TICKS_PER_S
 from fairvolt.wire.zones import Zone
 
@@ -72,12 +73,12 @@ class Giving:
         self._signed: list[str] = []
         self._unsent: list[str] = []  # they wait until those before them are acknowledged
         self._machines = 0  # that may have part of the zone; a silent one of another zone is not asked again
-        self._cell: list[int] = []  # the hosts that keep books of its orders. Boxes keep none
-        self._lenders: list[int] = []  # those of them that are asked, since the zone has too few disks of its own
+        self._held: dict[Key, Fact] = {}  # by the last round
+        self.votes = StoreVotes()
 
     @property
     def hosts(self) -> list[int]:
-        return sorted({*self.zone.hosts, *self._lenders})
+        return sorted({*self.zone.hosts, *self.votes.hosts})
 
     @property
     def is_drafted(self) -> bool:
@@ -91,7 +92,8 @@ class Giving:
     def take(self, replies: Sequence[Json], wall_clock_s: float | None = None) -> None:
         """Of one round. Agents go by the operator's wall clock, and hosts by their grid's."""
         replies = [_TOO_OLD if self._is_too_old(reply) else reply for reply in replies]
-        self._find_lenders(replies)
+        self.votes.take(replies)
+        self._held = held_in([reply for reply in replies if "signed" in reply])
         heard = [reply for reply in replies if any(each["running"] for each in reply.get("devices", ()))]
         refusal = next((reply["reason"] for reply in replies if reply["status"] == "refused"), "")
         self._machines = max(self._machines, sum(reply.get("devices") != [] for reply in replies))
@@ -101,26 +103,26 @@ class Giving:
         try:
             if refusal and not heard:
                 raise _Refused(refusal)
-            if self._is_superseded(heard):
+            if self._is_superseded():
                 if self.answer["status"] != "acknowledged":
                     raise _Refused(SUPERSEDED)
                 self.answer = self.answer | {"not_yet": []}
                 return
-            if self.orders and self._is_swept(heard):
+            if self.orders and self._is_swept():
                 self.orders, self._signed = [], []
             if self.orders:
-                self._require_unbeaten(heard)
+                self._require_unbeaten()
                 self.answer = self._counted(replies) | ({"problem": refusal} if refusal else {})
             elif heard:
-                self._unsent = [self._sign(fact, heard).encode().hex() for fact in self._drafted(heard)]
+                self._unsent = [self._sign(fact, heard).encode().hex() for fact in self._drafted(heard, replies)]
             if self._unsent and (not self._signed or self.answer["status"] == "acknowledged"):
                 sizes = accumulate(len(text) + len('"", ') for text in self._unsent[:MOST_RESUMED])
                 count = sum(size <= _ROOM_FOR_ORDERS for size in sizes) or 1
                 self._signed, self._unsent = self._unsent[:count], self._unsent[count:]
+                self.votes.begin_again()
                 self.answer = {"status": "retry", "reason": "it is on its way"}
         except _Refused as reason:
-            states = [state for reply in heard for state in reply["devices"]]
-            is_open = isinstance(reason, _NotFound) and may_hide_an_order(states, self.zone.hosts)
+            is_open = isinstance(reason, _NotFound) and may_hide_an_order(replies, self.zone.hosts)
             self.answer = {"status": "retry" if is_open else "refused", "reason": str(reason)}
 
     def _sign(self, fact: Fact, heard: Sequence[Json]) -> Fact:
@@ -133,7 +135,7 @@ class Giving:
             return signer.signed(fact)
         origin: Origin | None = None
         if fields["order"] == "resume":
-            ended = held_in(heard)[fact.key]
+            ended = self._held[fact.key]
             name, origin = name_of(ended), origin_of(ended)
         else:
             name = "" if fields.get("id", "") in ("", f"{self.orders[0].id:08x}") else fields["id"]
@@ -151,46 +153,23 @@ class Giving:
         kinds = {order.kind.name.lower() for order in self.orders if not order.is_crc_keyed} or {self.fields["order"]}
         return not kinds <= {"resume", *reply.get("obeys", _OBEYED_BY_0_3 * ("in_doubt" in reply["devices"][0]))}
 
-    @property
-    def _disks_needed(self) -> int:
-        return copies(len(self._cell))
-
-    def _find_lenders(self, replies: Sequence[Json]) -> None:
-        """A silent host would slow every round, so it is asked again only while too few answer."""
-        self._cell = next((each["cell"] for each in replies if each.get("devices") and "cell" in each), self._cell)
-        answering = [book["host"] for book in self._books_in(replies)]
-        if len(self.zone.hosts) < self._disks_needed:
-            self._lenders = answering if len(answering) >= self._disks_needed else self._cell
-
-    def _books_in(self, replies: Sequence[Json]) -> list[Json]:
-        return [book for reply in replies for book in reply.get("books", ()) if book["host"] in self._cell]
-
-    def _disks(self, states: Collection[Json], replies: Sequence[Json]) -> Json:
-        """The zone's own must hold it, as if there were no books. Those only make up the three."""
-        answer = counted_disks(states, self.zone.hosts)
-        if answer["status"] == "retry" or answer["disks"] >= self._disks_needed:
-            return answer
-        own = {state["host"] for state in states if state["running"] and state["saved"]}
-        disks = len(own | {book["host"] for book in self._books_in(replies) if book["saved"]})
-        return answer | {"disks": disks} | too_few(disks, self._disks_needed)
-
-    def _is_swept(self, heard: Sequence[Json]) -> bool:
+    def _is_swept(self) -> bool:
         """Those that answered first may have missed a sweep, which then voids what they dated."""
-        return any(map(sweep_of(self.zone.number, held_in(heard)).voids, self.orders))
+        return any(map(sweep_of(self.zone.number, self._held).voids, self.orders))
 
-    def _is_superseded(self, heard: Sequence[Json]) -> bool:
+    def _is_superseded(self) -> bool:
         is_limit = self.orders and self.fields["order"] == "limit"
-        return bool(is_limit and not self._is_swept(heard) and is_swept(held_in(heard), self.orders[0].fact()))
+        return bool(is_limit and not self._is_swept() and is_swept(self._held, self.orders[0].fact()))
 
-    def _require_unbeaten(self, heard: Sequence[Json]) -> None:
+    def _require_unbeaten(self) -> None:
         """Those that answered first may have missed an earlier use of its id."""
         own = self.orders[0]
-        for held in () if own.ended else orders_in(held_in(heard)):
+        for held in () if own.ended else orders_in(self._held):
             if held.fact().key == own.fact().key and (held.ended or held[:4] != own[:4]):
                 raise _Refused(ENDED if held[:4] == own[:4] else TAKEN)
 
-    def _drafted(self, heard: Sequence[Json]) -> list[Fact]:
-        held = held_in(heard)
+    def _drafted(self, heard: Sequence[Json], replies: Sequence[Json]) -> list[Fact]:
+        held = self._held
         known, sweep = orders_in(held), sweep_of(self.zone.number, held)
         given_s = max(int(self.now_s), sweep.before_s)
         if "for_s" not in self.fields:  # its date only ranks it, and the operator's clock may be behind a sweep's
@@ -214,7 +193,10 @@ class Giving:
             each["host"] for reply in heard if self._is_on_time(reply) for each in reply["devices"] if each["running"]
         }
         silent = max(self._machines, len(self.zone.hosts)) - len(hosts)
-        sweeps = silent < min(OTHER_COPIES, len(hosts)) and len(standing) <= MOST_STANDING and self._may(ALL)
+        has_seen_all = not may_hide_copies(silent) and silent < len(hosts)
+        if self.votes.cell:
+            has_seen_all = bool(hosts) and not may_hide_an_order(replies, self.zone.hosts)
+        sweeps = has_seen_all and len(standing) <= MOST_STANDING and self._may(ALL)
         return [self.orders[0].fact(), *([sweep.fact()] if sweeps and any(map(sweep.voids, known)) else [])]
 
     def _new(self, known: Sequence[Order], standing: int, given_s: int) -> Order:
@@ -276,13 +258,21 @@ class Giving:
         return in_force or [order for order in pauses if order.ended and order.given_s == last_end_s]
 
     def _counted(self, replies: Sequence[Json]) -> Json:
-        states = {each["device"]: each for reply in replies for each in reply.get("devices", ())}
-        running = {name: state for name, state in states.items() if state["running"]}
-        ids = self.zone.ids | {name: state["id"] for name, state in states.items()}
-        bound = [name for name, id_ in ids.items() if self._binds(id_, states.get(name, {"in_zone": True}))]
-        has_it = {name for name in bound if name in running and self._has_it(running[name])}
+        told = [each for reply in replies for each in reply.get("devices", ())]
+        states = {name: each for each in told for name in _names_in(each)}
+        unheard = {name: id_ for name, id_ in self.zone.ids.items() if name not in states}
+        is_bound = {name for name, id_ in unheard.items() if self._binds(id_, {"in_zone": True})}
+        is_bound |= _named_where(told, lambda each: self._binds(each["id"], each))
+        bound = [name for name in self.zone.ids | states if name in is_bound]
+        running = _named_where(told, itemgetter("running"))
+        has_it = _named_where(told, lambda each: each["running"] and self._has_it(each))
+
+        def flagged(key: str) -> list[str]:
+            names = _named_where(told, lambda each: each["running"] and each.get(key))
+            return [name for name in bound if name in names] if names else []
+
         answer: Json = {
-            **self._disks(states.values(), replies),
+            **counted_with_stores(told, self.zone.hosts, self.votes, "via" in self.fields),
             "orders": [order.described() | {"until_s": order.until_s} for order in self.orders],
             "in_force": [name for name in bound if name in has_it],
             "not_yet": [name for name in bound if name in running and name not in has_it],
@@ -291,13 +281,12 @@ class Giving:
         }
         if self.fields["order"] in ("pause", "opt_out"):
             answer["may_hold_curve"] = [name for name in bound if name not in has_it or states[name]["may_hold_curve"]]
-            for key in ("ramping_down", "winding_down"):
-                answer[key] = [name for name in bound if running.get(name, {}).get(key)]
+            answer |= {key: flagged(key) for key in ("ramping_down", "winding_down")}
         if self.fields["order"] == "limit":
-            answer["cannot_limit"] = [name for name in bound if running.get(name, {}).get("cannot_limit")]
+            answer["cannot_limit"] = flagged("cannot_limit")
         if "for_s" in self.fields or "in_s" in self.fields:
             wrong = (reply for reply in replies if reply.get("devices") and not self._is_on_time(reply))
-            answer["wrong_clock"] = [each["device"] for reply in wrong for each in reply["devices"]]
+            answer["wrong_clock"] = [name for reply in wrong for each in reply["devices"] for name in _names_in(each)]
         return answer
 
     def _binds(self, device: int, state: Json) -> list[Order]:
@@ -317,6 +306,14 @@ class Giving:
 
     def _is_on_time(self, reply: Json) -> bool:
         return bool(abs(reply["clock_s"] - self.now_s) < CLOCK_ERROR_S)
+
+
+def _names_in(state: Json) -> list[str]:
+    return [state["device"], *state.get("alike", ())]
+
+
+def _named_where(states: Iterable[Json], holds: Callable[[Json], object]) -> set[str]:
+    return {name for state in states if holds(state) for name in _names_in(state)}
 
 
 def held_in(heard: Sequence[Json]) -> dict[Key, Fact]:

@@ -1,7 +1,7 @@
 """Revokes and rotates the credentials of a running fleet. Each step may be cut short, and repeated."""
 
 import time
-from collections.abc import Callable, Collection, Iterable
+from collections.abc import Callable, Collection, Iterable, Mapping
 from contextlib import suppress
 from dataclasses import replace
 from functools import reduce
@@ -30,7 +30,10 @@ from fairvolt.operator.asking_keys import ask_keys, lists_in
 from fairvolt.operator.handover import Handover
 from fairvolt.operator.log import Json
 from fairvolt.operator.outdated import outdated, why_outdated
+from fairvolt.store.acknowledgment import Acknowledgment
 from fairvolt.store.quorums import copies
+from fairvolt.wire.addresses import grid_number
+from fairvolt.wire.cells import Cells
 from fairvolt.wire.folder import ClusterFolder
 
 _ROUND_S = 0.1
@@ -67,10 +70,11 @@ class Spread(NamedTuple):
     needed: int
     missed: list[Machine]
     apart: list[Machine]  # boxes that no chain of radios joins to one that has it
+    short_cells: tuple[int, ...] = ()  # in which no quorum has it
 
     @property
     def is_acknowledged(self) -> bool:
-        return self.disks >= self.needed and not self.apart
+        return self.disks >= self.needed and not self.apart and not self.short_cells
 
 
 class KeyKeeper:
@@ -248,7 +252,7 @@ class KeyKeeper:
             news = self._news(sent := self.revocations)
             saved = self._until_saved(current, news, "revocations", sent.version)
             missed = [machine for machine in current if machine not in saved]
-            spread = Spread(len(saved), needed, missed, self._apart(missed, saved))
+            spread = Spread(len(saved), needed, missed, self._apart(missed, saved), self._short_cells(saved, sent))
             if self.revocations == sent and (spread.is_acknowledged or time.monotonic() > deadline_s):
                 return spread
             time.sleep(_ROUND_S)
@@ -280,7 +284,20 @@ class KeyKeeper:
         """That alone holds up no task."""
         return why_outdated(self._plan, self._access.runs_on)
 
-    def _apart(self, missed: list[Machine], saved: set[Machine]) -> list[Machine]:
+    def _short_cells(self, saved: Mapping[Machine, int], sent: Revocations) -> tuple[int, ...]:
+        """A cell that is cut off must know of it by itself. This asks those that have `saved` it a second time."""
+        if self.machines[0].is_box:
+            return ()
+        again = self._until_saved([*saved], lambda _: None, "revocations", sent.version)
+        current, short = {each.number for each in self._current()} - {*self._plan["spare"]}, []
+        for cell in Cells.in_plan(self._plan):
+            acknowledgment = Acknowledgment(current & {*cell.hosts, *map(grid_number, cell.grids)})
+            for round_ in (saved, again):
+                acknowledgment.take_round({machine.number: boot for machine, boot in round_.items()})
+            short += [cell.number] * (not acknowledgment.is_due)
+        return (*short,)
+
+    def _apart(self, missed: list[Machine], saved: Collection[Machine]) -> list[Machine]:
         """Hosts are all joined by their grid processes."""
         links = {box: self.store.neighbors(box) for box in missed if box.is_box}
         reached = {machine.number for machine in saved}
@@ -290,14 +307,15 @@ class KeyKeeper:
             links = {box: neighbors for box, neighbors in links.items() if box not in joined}
         return [*links]
 
-    def _hand_over(self, credentials: dict[Machine, Credential]) -> set[Machine]:
+    def _hand_over(self, credentials: dict[Machine, Credential]) -> Collection[Machine]:
         serial = max((credential.serial for credential in credentials.values()), default=0)
         return self._until_saved([*credentials], lambda to: {"credential": credentials[to].text()}, "serial", serial)
 
     def _until_saved(
         self, machines: list[Machine], message: Callable[[Machine], Json | None], what: str, least: int
-    ) -> set[Machine]:
-        saved, until_s, is_relayed = set[Machine](), None, isinstance(self._access, MeshAccess)
+    ) -> dict[Machine, int]:
+        """Those that have, each with its boot."""
+        saved, until_s, is_relayed = dict[Machine, int](), None, isinstance(self._access, MeshAccess)
         while machines and (until_s is None or time.monotonic() < until_s):
             answers = {
                 each: answer
@@ -305,10 +323,12 @@ class KeyKeeper:
                 if answer["status"] == "heard"
             }
             self._learn(answers.values())
-            saved |= {machine for machine, answer in answers.items() if answer.get(f"saved_{what}", 0) >= least}
+            saved |= {
+                each: said.get("boot", 0) for each, said in answers.items() if said.get(f"saved_{what}", 0) >= least
+            }
             # One that has answered once may be silent for a moment, as it begins again in a handover.
             awaited = {*machines} if until_s else {*answers} | {*machines}.intersection(self._heard() * is_relayed)
-            machines = [*(awaited - saved)]
+            machines = [*(awaited - saved.keys())]
             until_s = until_s or time.monotonic() + (_RELAYED_SAVING_S if is_relayed else _SAVING_S)
             time.sleep(_ROUND_S * bool(machines))
         return saved

@@ -73,6 +73,9 @@ def name_perhaps_replaced(args: argparse.Namespace, keeper: "KeyKeeper") -> None
 def report(args: argparse.Namespace, spread: "Spread", what: str) -> int:
     if spread.is_acknowledged:
         print(f"acknowledged: {what}. That is on {spread.disks} machines' disks")
+    elif spread.disks >= spread.needed and spread.short_cells:
+        cells = " and ".join(f"cell {number}" for number in spread.short_cells)
+        print(f"not acknowledged: too few machines of {cells} have it. The others obey it already. Repeat it")
     elif spread.disks >= spread.needed:
         print(
             f"not acknowledged: no neighbor can tell these, so repeat it once they answer: {listed(args, spread.apart)}"

@@ -6,7 +6,6 @@ import re
 import secrets
 import sys
 import time
-from concurrent.futures import ThreadPoolExecutor
 from contextlib import suppress
 from pathlib import Path
 from typing import TYPE_CHECKING, Any
@@ -32,7 +31,7 @@ _UNITS_S = {"s": 1, "sec": 1, "second": 1, "m": 60, "min": 60, "minute": 60, "h"
 _UNITS_S |= {"d": 86_400, "day": 86_400}
 _OPTIONS = {"for_s": "--for, in seconds", "band_pu": "the band", "soc": "the charge"}
 _OPTIONS |= {"share": "the limit", "in_s": "the start, in seconds from now"}
-_MOST_NAMED, _ZONES_AT_ONCE = 20, 16
+_MOST_NAMED = 20
 _LISTS = {
     "not_yet": "Not yet",
     "no_answer": "No answer, so they take it from their neighbors",
@@ -45,9 +44,10 @@ _LISTS = {
 
 
 def add_order_options(parser: argparse.ArgumentParser, is_resume: bool = False, needs_zone: bool = True) -> None:
-    parser.add_argument(
-        "--zone", action="append", type=str.strip, required=needs_zone, metavar="NAME", help="repeat it for several"
-    )
+    where = parser.add_mutually_exclusive_group(required=True) if needs_zone else parser
+    where.add_argument("--zone", action="append", type=str.strip, metavar="NAME", help="repeat it for several")
+    if needs_zone:
+        where.add_argument("--all-zones", action="store_true", help="to every zone that has devices")
     if not is_resume:
         parser.add_argument("--for", dest="length", metavar="TIME", help="such as 90s, 20m, 4h or 2d (default: no end)")
         parser.add_argument("--id", metavar="ID", help="its name; a repeat with this id is the same order")
@@ -57,7 +57,7 @@ def add_order_options(parser: argparse.ArgumentParser, is_resume: bool = False, 
         "--key", type=Path, metavar="FILE", help="your personal key (default: operator-key in the cluster)"
     )
     add_common_options(parser, changes=False)
-    parser.set_defaults(length=None, id=None)
+    parser.set_defaults(length=None, id=None, all_zones=False)
 
 
 def share(text: str) -> float:
@@ -66,7 +66,7 @@ def share(text: str) -> float:
 
 def order(args: argparse.Namespace, kind: str, to_all: bool = False, **terms: Any) -> int:
     from fairvolt.operator.giving import Giving
-    from fairvolt.operator.ordering import give_by_hand
+    from fairvolt.operator.ordering import give_all_by_hand
     from fairvolt.operator.signing import byline_fields, require_scope, signer_for
 
     fields = {"order": kind, "id": secrets.token_hex(4) if args.id is None else args.id, "via": args.via, **terms}
@@ -75,7 +75,9 @@ def order(args: argparse.Namespace, kind: str, to_all: bool = False, **terms: An
     zones = read_zones((folder := cluster_folder(args)).path)
     signer, args.token = signer_for(folder, args.key, args.token)
     client = connect(args)
-    names = [name for name, zone in zones.items() if zone.ids] if to_all else zone_names(args.zone, zones)
+    names = (
+        [name for name, zone in zones.items() if zone.ids] if to_all or args.all_zones else zone_names(args.zone, zones)
+    )
     for role in filter(fields.__contains__, ("member", "via")):
         device = fields[role]
         if client.is_contested(device) or not any(device in zone.ids for zone in zones.values()):
@@ -86,15 +88,12 @@ def order(args: argparse.Namespace, kind: str, to_all: bool = False, **terms: An
 
     require_scope(signer, kind, {name: zones[name] for name in names})
 
-    def settle(name: str) -> Json:
-        return give_by_hand(client, Giving(fields | {"zone": name}, zones[name], signer), args.timeout)
-
     again = "Repeat the command" if kind == "resume" else f"Repeat it with --id {fields['id']}"
     if kind != "resume" and args.id is None:  # shown first, since a command that is killed can show nothing
         print(f"If this is cut short, repeat it with --id {fields['id']}", file=sys.stderr, flush=True)
-    code, pool = 0, ThreadPoolExecutor(_ZONES_AT_ONCE)
+    code, givings = 0, [Giving(fields | {"zone": name}, zones[name], signer) for name in names]
     with sending(again):
-        for name, answer in zip(names, pool.map(settle, names) if names[1:] else map(settle, names), strict=True):
+        for name, answer in zip(names, give_all_by_hand(client, givings, args.timeout), strict=True):
             lines = [json.dumps({"zone": name, **answer})] if args.json else _lines(name, fields, answer, again)
             print("\n  ".join(map(harmless, lines)), flush=True)
             code = max(code, EXIT_CODES.get(answer["status"], 0))

@@ -15,8 +15,9 @@ from fairvolt.host.api_messages import ORDERS_PATH
 from fairvolt.host.order_desk import fact_from_text
 from fairvolt.keys.signer import author_of, described_byline, is_authorized
 from fairvolt.operator.client import CONCURRENT_REQUESTS, Client, insist
+from fairvolt.operator.counting import may_hide_an_order
 from fairvolt.operator.log import Json
-from fairvolt.operator.spreading import may_hide_an_order, reply_of
+from fairvolt.operator.spreading import reply_of
 from fairvolt.wire.zones import Zone
 
 IN_FORCE, RESUMED, RAN_OUT = "in force", "resumed", "ran out"
@@ -39,9 +40,12 @@ def list_orders(client: Client, zones: Mapping[str, Zone], deadline_s: float) ->
             failure = None if "devices" in replies[name] else replies[name]
         return replies
 
+    keepers = {
+        name: zone.hosts if client.has_agents else client.hosts_around(zone.hosts) for name, zone in zones.items()
+    }
     zones_on = defaultdict[int, list[str]](list)
-    for name, zone in zones.items():
-        for host in zone.hosts:
+    for name, hosts in keepers.items():
+        for host in hosts:
             zones_on[host].append(name)
     with ThreadPoolExecutor(CONCURRENT_REQUESTS) as pool:
         answers = dict(zip(zones_on, pool.map(ask, zones_on), strict=True))
@@ -53,12 +57,12 @@ def list_orders(client: Client, zones: Mapping[str, Zone], deadline_s: float) ->
         return is_revoked or not is_authorized(signed, operator_keys[-1])
 
     for name, zone in zones.items():
-        replies = [answers[host][name] for host in zone.hosts]
+        replies = [answers[host][name] for host in keepers[name]]
         if heard := [reply for reply in replies if "devices" in reply]:
             now_s = time.time() if client.has_agents else statistics.median_high(each["clock_s"] for each in heard)
-            held = _genuine(heard, operator_keys)
+            held = _genuine([reply for reply in replies if "signed" in reply], operator_keys)
             found.orders.extend({"zone": name, **each} for each in _described(held, heard, zone, now_s, is_void))
-        if zone.hosts and may_hide_an_order([state for reply in heard for state in reply["devices"]], zone.hosts):
+        if zone.hosts and may_hide_an_order(replies, zone.hosts):
             reasons = (reply["reason"] for reply in replies if "reason" in reply)
             found.unsure[name] = next(reasons, "its controllers are not running")
     return found
@@ -84,6 +88,8 @@ def _described(
         row["state"] = RESUMED if order.ended else IN_FORCE if order.stands(now_s) else RAN_OUT
         row["left_s"] = round(order.until_s - now_s, 1) if order.stands(now_s) and order.until_s else None
         row["obeyed_by"] = sum(row["id"] in state["in_force"] for state in states)
+        if row["state"] == RAN_OUT and row["obeyed_by"] and now_s > (order.until_s or 0) + 1:  # the clock has leapt
+            row["state"] = IN_FORCE
         if order.kind == OrderKind.LIMIT and order.stands(now_s):
             row["binds"] = order == binding
             row |= {"in_s": round(order.begins_s - now_s, 1)} if order.delay_ticks and order.begins_s > now_s else {}

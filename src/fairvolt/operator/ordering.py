@@ -2,13 +2,17 @@
 
 import json
 import time
-from collections.abc import Iterable, Iterator
+from collections import defaultdict
+from collections.abc import Iterable, Iterator, Sequence
+from concurrent.futures import Future, ThreadPoolExecutor
 
-from fairvolt.host.api_server import BODY_LIMIT_BYTES
+from fairvolt.host.api_server import BODY_LIMIT_BYTES, ORDERS_LIMIT_BYTES
 from fairvolt.operator.client import Client
 from fairvolt.operator.giving import Giving
 from fairvolt.operator.log import Json
-from fairvolt.operator.spreading import give
+from fairvolt.operator.spreading import give_together, in_parts
+
+_GROUPS_AT_ONCE = 16
 
 
 class _ZoneInDoubt(Exception):
@@ -16,45 +20,69 @@ class _ZoneInDoubt(Exception):
 
 
 def give_by_hand(client: Client, giving: Giving, timeout_s: float) -> Json:
-    """The record is told before the order leaves, and again of who was said to hold it."""
+    return _give_group(client, [giving], timeout_s)[0]
+
+
+def give_all_by_hand(client: Client, givings: Sequence[Giving], timeout_s: float) -> Iterator[Json]:
+    """Each one's answer in turn. Those of one cell go together, and no cell waits for another."""
+    groups = defaultdict[object, list[int]](list)
+    for at, giving in enumerate(givings):
+        groups[at if client.has_agents else (*client.hosts_around(giving.zone.hosts),)].append(at)
+    if len(groups) == 1:  # on this thread, which an interrupt then ends
+        yield from _give_group(client, givings, timeout_s)
+        return
+    pool = ThreadPoolExecutor(_GROUPS_AT_ONCE if client.has_agents else len(groups) or 1)
+    answers: dict[int, tuple[Future[list[Json]], int]] = {}
+    for own in groups.values():
+        future = pool.submit(_give_group, client, [givings[at] for at in own], timeout_s)
+        answers |= {at: (future, place) for place, at in enumerate(own)}
+    for future, place in map(answers.__getitem__, range(len(givings))):
+        yield future.result()[place]
+
+
+def _give_group(client: Client, givings: Sequence[Giving], timeout_s: float) -> list[Json]:
+    """The record is told before an order leaves, and again of who was said to hold it."""
     deadline_s, recorded = time.monotonic() + timeout_s, list[bool]()
+    hosts = sorted({host for giving in givings for host in giving.zone.hosts})
 
-    def record(held_by: Iterable[str]) -> None:
-        fields, order = dict(giving.fields), giving.orders[0]
-        fields.pop("reason", None)  # the audit has no use for it
-        if "ends" in fields:
-            fields["ends"] = [each.described()["id"] for each in giving.orders]
-        elif order.delay_ticks and order.begins_s > giving.now_s:
-            fields["in_s"] = round(order.begins_s - giving.now_s, 1)
-        else:
-            fields.pop("in_s", None)
-            fields |= {} if order.until_s is None else {"for_s": max(order.until_s - giving.now_s, 1)}
-        event = {"at_s": round(max(giving.now_s, 0), 1), "kind": "order", **fields}
-        recorded.extend(client.record_order(part, giving.zone.hosts) for part in _in_parts(event, held_by))
+    def record(events: list[Json]) -> None:
+        if givings[1:] and events:
+            events = [
+                {"events": part} for part in in_parts(events, lambda each: len(json.dumps(each)), ORDERS_LIMIT_BYTES)
+            ]
+        recorded.extend(client.record_order(each, hosts) for each in events)
 
-    def before_it_leaves() -> None:
-        if "member" in giving.fields and client.why_outdated:
+    def before_they_leave(places: list[int]) -> None:
+        if any("member" in givings[at].fields for at in places) and client.why_outdated:
             raise _ZoneInDoubt
-        record([])
+        record([event for at in places for event in _events(givings[at], ())])
 
     try:
-        answer = give(client, giving, lambda: time.monotonic() > deadline_s, before_it_leaves)
+        answers = give_together(client, givings, lambda: time.monotonic() > deadline_s, before_they_leave)
     except _ZoneInDoubt:
-        return {"status": "retry", "reason": client.why_outdated}
-    if answer["status"] == "acknowledged":
-        # The audit would take a controller's own word that it is still paused, so an end names all who have it.
-        record(dict.fromkeys([*answer["witnesses"], *answer["in_force"] * ("ends" in giving.fields)]))
-    return answer if all(recorded) else answer | {"unrecorded": True}
+        return [{"status": "retry", "reason": client.why_outdated} for _ in givings]
+    record([event for giving, answer in zip(givings, answers, strict=True) for event in _confirmations(giving, answer)])
+    return answers if all(recorded) else [answer | {"unrecorded": True} for answer in answers]
 
 
-def _in_parts(event: Json, held_by: Iterable[str]) -> Iterator[Json]:
+def _confirmations(giving: Giving, answer: Json) -> Iterable[Json]:
+    """The audit would take a controller's own word that it is still paused, so an end names all who have it."""
+    if answer["status"] != "acknowledged":
+        return ()
+    return _events(giving, dict.fromkeys([*answer["witnesses"], *answer["in_force"] * ("ends" in giving.fields)]))
+
+
+def _events(giving: Giving, held_by: Iterable[str]) -> list[Json]:
     """Each with as many of those names as a request has room for."""
-    part = list[str]()
-    room = empty_room = BODY_LIMIT_BYTES - len(json.dumps(event | {"held_by": []}))
-    for name in held_by:
-        if (size := len(json.dumps(name) + ", ")) > room and part:
-            yield event | {"held_by": part}
-            part, room = [], empty_room
-        part.append(name)
-        room -= size
-    yield event | {"held_by": part}
+    fields, order = dict(giving.fields), giving.orders[0]
+    fields.pop("reason", None)  # the audit has no use for it
+    if "ends" in fields:
+        fields["ends"] = [each.described()["id"] for each in giving.orders]
+    elif order.delay_ticks and order.begins_s > giving.now_s:
+        fields["in_s"] = round(order.begins_s - giving.now_s, 1)
+    else:
+        fields.pop("in_s", None)
+        fields |= {} if order.until_s is None else {"for_s": max(order.until_s - giving.now_s, 1)}
+    event = {"at_s": round(max(giving.now_s, 0), 1), "kind": "order", **fields}
+    room = BODY_LIMIT_BYTES - len(json.dumps(event))
+    return [event | {"held_by": part} for part in in_parts(held_by, lambda name: len(json.dumps(name)), room)]

@@ -38,8 +38,7 @@ class VirtualOrders:
         self._coming, self._node = scripted_orders(region), node
         self._ids = dict(zip(region.devices.name.tolist(), region.devices.id.tolist(), strict=True))
         self._zones = zones_of(region, dict(enumerate(node.placement.hosts.tolist())))
-        node.core.orders.public_key = public_key_of(_VIRTUAL_KEY)
-        node.core.books.hosts = node.placement.cell_hosts  # also those that run none of this region
+        node.open_store(public_key_of(_VIRTUAL_KEY), node.placement.cell_hosts)  # also those with none of this region
 
     def step(self, tick: int) -> None:
         """Call it after the node's step."""
@@ -57,7 +56,10 @@ class VirtualOrders:
         ]
 
     def _ask(self, giving: Giving) -> None:
-        giving.take([self._node.take_orders(parse_orders(giving.message), self._ids)])
+        for _ in range(2):
+            giving.take([self._node.take_orders(parse_orders(giving.message), self._ids)])
+            if not giving.votes.lacks_only_a_round:
+                return
 
 
 def give_in_real_time(

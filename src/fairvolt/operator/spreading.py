@@ -1,18 +1,24 @@
 """Brings a fact, such as an order or a switch's state, onto enough of a running cluster's disks."""
 
+import json
 import time
-from collections.abc import Callable, Collection, Sequence
+from collections import defaultdict
+from collections.abc import Callable, Collection, Iterable, Iterator, Mapping, Sequence
 from concurrent.futures import ThreadPoolExecutor
 from functools import partial
-from typing import Protocol
+from typing import Protocol, TypeVar
 
+from fairvolt.host.api_server import ORDERS_LIMIT_BYTES
 from fairvolt.operator.client import CONCURRENT_REQUESTS, Client
+from fairvolt.operator.counting import StoreVotes
 from fairvolt.operator.log import Json
-from fairvolt.store.quorums import copies, may_hide_copies
 
 _AWAITED = ("not_yet", "may_hold_curve", "ramping_down")
 _ROUND_S = 0.3
 _SPREADING_S = 6.0  # once it is durable, for the rest of the zone to take it and its curves to come off
+_WRAPPING_BYTES = 20
+
+_Item = TypeVar("_Item")
 
 
 class Errand(Protocol):
@@ -30,64 +36,114 @@ class Errand(Protocol):
     def is_drafted(self) -> bool: ...
 
     @property
+    def votes(self) -> StoreVotes: ...
+
+    @property
     def message(self) -> Json: ...
 
     def take(self, replies: Sequence[Json], wall_clock_s: float | None = None) -> None: ...
 
 
-def give(
-    client: Client, errand: Errand, gives_up: Callable[[], bool], on_drafting: Callable[[], None] = lambda: None
-) -> Json:
+class _Progress:
     """Every host of the cell is asked once, since a switch or an installation may have given any part of a zone."""
-    own, durable_s = set(errand.hosts), None
-    hosts = everybody = sorted(client.hosts_around(own), key=lambda host: host not in own)
-    mesh = client.mesh_rounds(errand.is_urgent)
+
+    def __init__(self, errand: Errand, cell: Iterable[int]) -> None:
+        own, self.errand = set(errand.hosts), errand
+        self.hosts = self._everybody = sorted(cell, key=lambda host: host not in own)
+        self.outcome: Json | None = None
+        self.is_just_drafted = self.is_in_a_hurry = self._is_overdue = False
+        self._durable_s: float | None = None
+
+    def take(self, replies: Sequence[Json], wall_clock_s: float | None, gives_up: bool) -> None:
+        errand, was_drafted = self.errand, self.errand.is_drafted
+        errand.take(replies, wall_clock_s)
+        own = {*errand.hosts, *(host for host, reply in zip(self.hosts, replies, strict=True) if reply.get("devices"))}
+        self.hosts, answer = [host for host in self._everybody if host in own], errand.answer
+        self.is_just_drafted = errand.is_drafted and not was_drafted
+        self.is_in_a_hurry = self.is_just_drafted or (answer["status"] == "retry" and errand.votes.lacks_only_a_round)
+        if not self.hosts:
+            self.outcome = {"status": "refused", "reason": "the zone has no controllers"}
+        elif not self.is_just_drafted and (answer["status"] == "refused" or self._has_spread(answer) or gives_up):
+            is_last_chance, self._is_overdue = self.is_in_a_hurry and not self._is_overdue, gives_up
+            self.outcome = None if is_last_chance else answer
+
+    def _has_spread(self, answer: Json) -> bool:
+        if answer["status"] != "acknowledged":
+            return False
+        self._durable_s = self._durable_s or time.monotonic()
+        awaited = {name for key in _AWAITED for name in answer.get(key, ())}
+        return awaited <= {*answer.get("no_answer", ())} or time.monotonic() > self._durable_s + _SPREADING_S
+
+
+def give(client: Client, errand: Errand, gives_up: Callable[[], bool]) -> Json:
+    return give_together(client, [errand], gives_up)[0]
+
+
+def give_together(
+    client: Client,
+    errands: Sequence[Errand],
+    gives_up: Callable[[], bool],
+    on_drafting: Callable[[list[int]], None] = lambda places: None,
+) -> list[Json]:
+    """Several must be orders to one cell of hosts. A round then asks each host about all of them at once."""
+    cell = client.hosts_around({host for errand in errands for host in errand.hosts})
+    progress = [_Progress(errand, cell) for errand in errands]
+    mesh = client.mesh_rounds(errands[0].is_urgent)
     with ThreadPoolExecutor(CONCURRENT_REQUESTS) as pool:
-        while True:
-            was_drafted = errand.is_drafted
+        while pending := {at: each for at, each in enumerate(progress) if each.outcome is None}:
+            began_s = time.monotonic()
             if mesh:
-                hosts, replies = client.hosts, mesh.replies(errand)
-            else:
-                replies = list(pool.map(partial(reply_of, client, errand.path, errand.message), hosts))
-            errand.take(replies, time.time() if client.has_agents else None)
-            own = {*errand.hosts, *(host for host, reply in zip(hosts, replies, strict=True) if reply.get("devices"))}
-            hosts = [host for host in everybody if host in own]
-            if not hosts:
-                return {"status": "refused", "reason": "the zone has no controllers"}
-            if errand.is_drafted and not was_drafted:
-                on_drafting()
-                continue
-            if (answer := errand.answer)["status"] == "acknowledged":
-                durable_s = durable_s or time.monotonic()
-                awaited = {name for key in _AWAITED for name in answer.get(key, ())}
-                if awaited <= {*answer.get("no_answer", ())} or time.monotonic() > durable_s + _SPREADING_S:
-                    return answer
-            if answer["status"] == "refused" or gives_up():
-                return answer
-            time.sleep(_ROUND_S)
+                progress[0].hosts = client.hosts
+            replies = {0: mesh.replies(errands[0])} if mesh else _round(client, pool, pending)
+            wall_clock_s, is_late = time.time() if client.has_agents else None, gives_up()
+            for at, each in pending.items():
+                each.take(replies[at], wall_clock_s, is_late)
+            left = {at: each for at, each in pending.items() if each.outcome is None}
+            if drafted := [at for at, each in left.items() if each.is_just_drafted]:
+                on_drafting(drafted)
+            if left and not any(each.is_in_a_hurry for each in left.values()):
+                time.sleep(_ROUND_S if client.has_agents else max(began_s + _ROUND_S - time.monotonic(), _ROUND_S / 3))
+    return [each.outcome or {} for each in progress]
+
+
+def _round(client: Client, pool: ThreadPoolExecutor, pending: Mapping[int, _Progress]) -> dict[int, list[Json]]:
+    """For each errand, the reply of each of its hosts."""
+    asked, path = defaultdict[int, dict[int, Json]](dict), ""
+    for at, each in pending.items():
+        message, path = each.errand.message, each.errand.path
+        for host in each.hosts:
+            asked[host][at] = message
+    replies = dict(zip(asked, pool.map(partial(replies_of, client, path), asked, asked.values()), strict=True))
+    return {at: [replies[host][at] for host in each.hosts] for at, each in pending.items()}
+
+
+def replies_of(client: Client, path: str, host: int, messages: Mapping[int, Json]) -> dict[int, Json]:
+    """To each message, under its key. Several go as lists of `zones`."""
+    replies: dict[int, Json] = {}
+    for keys in in_parts(messages, lambda key: len(json.dumps(messages[key])), ORDERS_LIMIT_BYTES):
+        whole = client.tell(host, path, {"zones": [messages[key] for key in keys]}, len(keys)) if keys[1:] else {}
+        if "zones" in whole:
+            replies |= zip(keys, whole["zones"], strict=True)
+        elif whole.get("status") == "retry":  # a silent host is waited for once
+            return dict.fromkeys(messages, whole) | replies
+        else:  # whatever it has against one must not hold up the rest
+            replies |= {key: reply_of(client, path, messages[key], host) for key in keys}
+    return replies
+
+
+def in_parts(items: Iterable[_Item], size_of: Callable[[_Item], int], limit_bytes: int) -> Iterator[list[_Item]]:
+    """Each part's list of JSON fits that limit, with room for a key around it."""
+    part, room = list[_Item](), limit_bytes - _WRAPPING_BYTES
+    for item in items:
+        if (size := size_of(item) + len(", ")) > room and part:
+            yield part
+            part, room = [], limit_bytes - _WRAPPING_BYTES
+        part.append(item)
+        room -= size
+    yield part
 
 
 def reply_of(client: Client, path: str, message: Json, host: int) -> Json:
     """A box knows itself by its device's id, and the cluster's folder by its place among the boxes."""
     reply = client.tell(host, path, message)
     return reply | {"devices": [state | {"host": host} for state in reply["devices"]]} if "devices" in reply else reply
-
-
-def counted_disks(states: Collection[Json], hosts: Collection[int]) -> Json:
-    """Whether the devices in a round's replies make it durable. It concerns these `hosts`, even if they are silent."""
-    witnesses = {state["host"]: state["device"] for state in states if state["running"] and state["saved"]}
-    concerned = [state for state in states if not state.get("has_left")] or states
-    needed = copies(len({*hosts, *(state["host"] for state in concerned)}))
-    answer = {"status": "acknowledged", "disks": len(witnesses), "witnesses": [*witnesses.values()][:needed]}
-    return answer | too_few(len(witnesses), needed)
-
-
-def may_hide_an_order(states: Collection[Json], hosts: Collection[int]) -> bool:
-    """Whether those of a zone's `hosts` that gave no states could alone have acknowledged one."""
-    silent = len({*hosts} - {state["host"] for state in states})
-    return may_hide_copies(silent) or counted_disks(states, hosts)["status"] == "retry"
-
-
-def too_few(disks: int, needed: int) -> Json:
-    reason = f"only {disks} of the {needed} disks that it needs hold it"
-    return {"status": "retry", "reason": reason} if disks < needed else {}

@@ -3,8 +3,8 @@
 from collections.abc import Collection, Iterable, Sequence
 
 from fairvolt.host.api_messages import SWITCHES_PATH
+from fairvolt.operator.counting import StoreVotes, counted_with_stores
 from fairvolt.operator.log import Json
-from fairvolt.operator.spreading import counted_disks
 from fairvolt.wire.zones import Zone
 
 
@@ -13,9 +13,13 @@ class SwitchTelling:
 
     def __init__(self, switch: str, state: str, via: str | None, zones: Iterable[Zone]) -> None:
         self._state, self._zone_hosts = state, {zone.number: zone.hosts for zone in zones}
-        self.hosts: Collection[int] = self._hosts_of(self._zone_hosts)
+        self._own_hosts, self.votes = self._hosts_of(self._zone_hosts), StoreVotes()
         self.message: Json = {"switch": switch} | ({} if via is None else {"device": via})
         self.answer: Json = {"status": "retry", "reason": "no controller that answers knows of that switch"}
+
+    @property
+    def hosts(self) -> Collection[int]:
+        return {*self._own_hosts, *self.votes.hosts}
 
     @property
     def is_drafted(self) -> bool:
@@ -29,9 +33,14 @@ class SwitchTelling:
             self.answer = {"status": "refused", "reason": "controllers have later news that says otherwise"}
         elif self.is_drafted:
             states = [state for reply in concerned for state in reply["devices"]]
-            self.answer = counted_disks(states, self.hosts) | {"version": self.message["version"]}
+            self.votes.take(replies)
+            if "stored" not in self.message:  # a host with none of its zones could not have told what was asked
+                self.votes.begin_again()
+                self.message |= next(({"stored": each["stored"]} for each in concerned if "stored" in each), {})
+            answer = counted_with_stores(states, self._own_hosts, self.votes, "device" in self.message)
+            self.answer = answer | {"version": self.message["version"]}
         elif concerned:
-            self.hosts = self._hosts_of(concerned[0]["zones"])
+            self._own_hosts = self._hosts_of(concerned[0]["zones"])
             self.message |= {"state": self._state, "version": max(reply["version"] for reply in concerned)}
         elif all(reply["status"] == "heard" for reply in replies):
             reason = f"no switch {self.message['switch'][:80]!r} concerns any controller"

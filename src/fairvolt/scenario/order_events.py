@@ -46,7 +46,7 @@ ORDER_KEYS: dict[str, keys.Check] = {
     "ends": keys.list_of(_name),
     "via": _name,
     "held_by": keys.list_of(keys.text),  # only in a record: it was given by hand, and the answer said that these had it
-    "by_restore": keys.flag,  # only in a record: a restore from backup has brought it back, or has ended these
+    "by_restore": keys.flag,  # only in a record: a restore or a leap of the ticks has brought it back, or ended these
 }
 
 

@@ -1,7 +1,7 @@
 """From an event's selectors to the rows that it hits, and back."""
 
 from collections.abc import Mapping, Sequence
-from functools import cached_property
+from functools import cached_property, lru_cache
 from typing import Any
 
 import numpy as np
@@ -20,13 +20,19 @@ SELECTOR_KEYS = {
 }
 
 
+@lru_cache(maxsize=2)
+def _all_rows(count: int) -> Array:
+    """Shared, or each of a large fleet's orders would take megabytes."""
+    return np.arange(count)
+
+
 class Selector:
     """Feeders, buses and a box hit those buses with their devices; devices hit themselves and their buses."""
 
     def __init__(self, buses: Buses, devices: Devices) -> None:
         self._buses = buses
         self._devices = devices
-        self.everything = np.arange(len(buses)), np.arange(len(devices))
+        self.everything = _all_rows(len(buses)), _all_rows(len(devices))
 
     def resolve(self, table: Mapping[str, Any], where: str, problems: Problems) -> tuple[Array, Array]:
         """The rows of the buses and of the devices that any of the table's selectors hits."""

@@ -14,17 +14,16 @@ class History:
         self._latest = dict.fromkeys(found)  # the oldest first
         # A long catching up must not push these out before anybody has asked about them.
         self._found = frozenset(self._latest)
+        self.latest = tuple(self._latest)
 
     def __contains__(self, digest: int) -> bool:
         return digest in self._latest or digest in self._found
 
-    def latest(self) -> tuple[int, ...]:
-        return tuple(self._latest)
-
     def add_own(self, digest: int) -> None:
-        self._latest.pop(digest, None)
-        self._latest[digest] = None
-        self._trim()
+        if self.latest[-1:] != (digest,):
+            self._latest.pop(digest, None)
+            self._latest[digest] = None
+            self._trim()
 
     def add_inherited(self, digests: Iterable[int]) -> None:
         """Those of a member whose table this one has all of. Its own stay the latest, and go last."""
@@ -37,6 +36,7 @@ class History:
     def _trim(self) -> None:
         while len(self._latest) > MOST_DIGESTS:
             del self._latest[next(iter(self._latest))]
+        self.latest = tuple(self._latest)
 
 
 def packed_digests(digests: Iterable[int]) -> bytes:

@@ -34,11 +34,11 @@ class Meaning(Protocol):
     def admits(self, item: Item) -> bool:
         """Asked of each item that comes from another member, as for a signature."""
 
-    def voids_others(self, item: Item) -> bool:
-        """Whether its arrival may make `is_void` true of others on its shelf."""
-
     def is_void(self, item: Item, shelf: Mapping[Key, Item]) -> bool:
         """A void item is forgotten. It must stay void as the shelf takes later items, or it would come back."""
+
+    def voided_by(self, item: Item, shelf: Mapping[Key, Item]) -> list[Key]:
+        """Those of which `is_void` has become true, now that the shelf has this item."""
 
 
 def decoded_items(data: bytes) -> Iterator[Item]:

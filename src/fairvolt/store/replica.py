@@ -39,7 +39,7 @@ class _Pull:
     unchecked: deque[Item] = field(default_factory=deque)
     due_step: int = 0
     repeats: int = 0
-    has_refused: bool = False  # an item, so this member does not have all that the peer has
+    has_refused: bool = False  # an item, perhaps for want of a newer key. So the pull proves nothing
     is_outdated: bool = False  # the peer has had news since, so another pull follows
 
 
@@ -65,11 +65,13 @@ class Replica:
             for key in self.table.take(item) if self.table.lacks(item) else [item.key]:
                 self._writes.erase(key)
         self._history, self._told_digest = History([*saved_history, self.table.digest]), self.table.digest
-        self.begin_get()
+        self.first_get = self._get = Get(self._next_pull)
+        self._has_got = False
 
     @property
     def is_getting(self) -> bool:
-        return not self.has_got(self._get)
+        self._has_got = self._has_got or self.has_got(self._get)
+        return not self._has_got
 
     @property
     def is_synced(self) -> bool:
@@ -98,7 +100,7 @@ class Replica:
         return digest == self.table.digest or digest in self._history
 
     def begin_get(self) -> Get:
-        self._get = Get(self._next_pull)
+        self._get, self._has_got = Get(self._next_pull), False
         return self._get
 
     def silent_in(self, get: Get) -> set[int]:
@@ -147,7 +149,7 @@ class Replica:
 
     def take_writes(self) -> list[Write]:
         """Once a step. They are to be saved in this order, and each reported to `note_written`."""
-        return self._writes.take(self._history if any(self.table.bucket_digests) else None)
+        return self._writes.take(None if self.table.is_empty else self._history)
 
     def take_letters(self) -> list[tuple[int, Letter]]:
         """Each with the member that it is for."""
@@ -175,9 +177,9 @@ class Replica:
                     items += self.table.bucket(bucket)
                     size += sum(len(item.value) for item in self.table.bucket(bucket))
         history: tuple[int, ...] = ()
-        if question.buckets == ALL_BUCKETS and any(self.table.bucket_digests):
+        if question.buckets == ALL_BUCKETS and not self.table.is_empty:
             self.name_table()
-            history = self._history.latest()
+            history = self._history.latest
         return Answer(question.pull, self._era, self.counts, buckets, history, (*items,))
 
     def _check_answers(self) -> None:
@@ -205,9 +207,9 @@ class Replica:
             del self._pulls[peer]
             if not pull.has_refused:
                 self._history.add_inherited(first.history)
-            if first.counts:
+            if has_counted := first.counts and not pull.has_refused:
                 self._pulled[peer] = pull.number
-            if pull.is_outdated or (self.is_getting and not first.counts):
+            if pull.is_outdated or (self.is_getting and not has_counted):
                 self._begin_pull(peer, self._steps + _REPEAT_STEPS * (not pull.is_outdated))
 
     def _tell_peers(self) -> None:
@@ -215,7 +217,7 @@ class Replica:
         if is_news:
             count = min(len(self.peers), _MOST_TOLD)
         else:
-            count = self._steps % _ROUTINE_STEPS == 0 and bool(self.peers) and any(self.table.bucket_digests)
+            count = self._steps % _ROUTINE_STEPS == 0 and bool(self.peers) and not self.table.is_empty
         for place in range(count):
             at = self.member + self._steps // _ROUTINE_STEPS + place * len(self.peers) // count
             self._letters.append((self.peers[at % len(self.peers)], Summary(self.name_table())))

@@ -6,7 +6,7 @@ from collections.abc import Iterable, Iterator, Mapping
 
 from fairvolt.store.items import Item, Key, Meaning
 
-BUCKETS = 128
+BUCKETS = 64
 FIRST_DIGEST = 16  # users of a table's digest may give the numbers below it meanings of their own
 
 
@@ -18,10 +18,8 @@ class Table:
         self._shelves: dict[int, dict[Key, Item]] = defaultdict(dict)
         self._buckets: list[dict[Key, Item]] = [{} for _ in range(BUCKETS)]
         self._sum = 0
+        self.is_empty = True
         self.bucket_digests = [0] * BUCKETS
-
-    def __len__(self) -> int:
-        return sum(map(len, self._buckets))
 
     def __iter__(self) -> Iterator[Item]:
         return (item for bucket in self._buckets for item in bucket.values())
@@ -50,13 +48,12 @@ class Table:
         if earlier := shelf.get(item.key):
             self._drop(earlier)
         shelf[item.key] = self._buckets[_bucket_of(item.key)][item.key] = item
+        self.is_empty = False
         self._count(item)
-        if not self._meaning.voids_others(item):
-            return []
-        void = [each for each in shelf.values() if self._meaning.is_void(each, shelf)]
-        for each in void:
-            self._drop(each)
-        return [each.key for each in void]
+        void = self._meaning.voided_by(item, shelf)
+        for key in void:
+            self._drop(shelf[key])
+        return void
 
     def _drop(self, item: Item) -> None:
         del self._shelves[item.key.shelf][item.key], self._buckets[_bucket_of(item.key)][item.key]

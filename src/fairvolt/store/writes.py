@@ -57,9 +57,9 @@ class Writes:
         if not self._unsynced:
             while self._void:
                 self._begin(Write(self._void.pop(), None))
-            if history is not None and (latest := history.latest()) != self._history:
-                self._history = latest
-                self._begin(Write(HISTORY_KEY, Item(HISTORY_KEY, 0, packed_digests(latest))))
+            if history is not None and history.latest is not self._history and history.latest != self._history:
+                self._history = history.latest
+                self._begin(Write(HISTORY_KEY, Item(HISTORY_KEY, 0, packed_digests(history.latest))))
         due, self._due = [*self._due.values()], {}
         return due
 

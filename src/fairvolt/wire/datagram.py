@@ -27,14 +27,12 @@ ROOM_BYTES, ROOM_BYTES_ON_LOOPBACK = MOST_BYTES - _ROWS_START - MAC_BYTES, 59_95
 class Kind(IntEnum):
     HELLO = 0
     OFFER = 1
-    MEASUREMENTS = 2
-    ANSWERS = 3
     FRAMES = 4
     MAIL = 5
     PACE = 6
     DISPLACED = 8  # in place of an OFFER: another live process has your number
     HOST_MAIL = 9
-    WHERE = 11  # where have you heard these processes? (7, 10 and 16 are spent)
+    WHERE = 11  # where have you heard these processes? (2, 3, 7, 10 and 16 are spent)
     WHERE_HEARD = 12
     UNHEARD = 13
     RECALL = 14  # what have your inverters shown you?
@@ -46,6 +44,8 @@ class Kind(IntEnum):
     TALLIES = 21  # keep these; from a host: these are synced
     WITNESSED = 22  # have enough hosts the tallies of these versions? From a grid process: they have
     COUNTED = 23  # keep these charge counters of another host's batteries
+    MEASUREMENTS = 24  # these two are renumbered whenever their rows change, or an older process could misread them
+    ANSWERS = 25
     PACKED_FRAME = 30  # between agents
     RELAYED = 31  # likewise: see `relay`
     INTRODUCTION = 40  # the only kind without a MAC: see `seals`

@@ -176,9 +176,9 @@ class Ledger:
         self._file_end = end
 
 
-def write_ledger(path: Path, lines: list[bytes]) -> None:
+def write_ledger(path: Path, lines: list[bytes], write: Callable[[Path, bytes], None] | None = None) -> None:
     text, seal, _ = _sealed(lines)
-    write_whole(path, text + seal)
+    (write or write_whole)(path, text + seal)
 
 
 def _sealed(lines: list[bytes], after: _End | None = None) -> tuple[bytes, bytes, _End]:

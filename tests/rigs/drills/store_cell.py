@@ -20,8 +20,8 @@ class Series:
     def admits(self, item):
         return item.value != FORGED
 
-    def voids_others(self, item):
-        return item.key.kind == SERIES
+    def voided_by(self, item, shelf):
+        return [key for key, each in shelf.items() if self.is_void(each, shelf)]
 
     def is_void(self, item, shelf):
         later = (each for each in shelf.values() if each.key.kind == SERIES and each.stamp > item.stamp)

@@ -7,6 +7,7 @@ import numpy as np
 from fairvolt.audit.auditor import Auditor
 from fairvolt.audit.results.summary import summarize
 from fairvolt.commissioning.placement import place
+from fairvolt.control.facts.host_letters import is_for_the_store
 from fairvolt.scenario.events import with_events
 from fairvolt.scenario.load import load_scenario
 from fairvolt.simulation.region_run import RegionRun, VirtualCluster
@@ -31,26 +32,28 @@ def sunny(duration_s, *events, **changes):
 
 
 def cut_hosts_apart(node):
-    """What a silence or a partition cuts off gets no facts from any host either, not even from its own."""
-    catching_up = node.core.catching_up
-    ask, step = catching_up.ask, catching_up.step
+    """A host hears no other once a silence or a partition has cut off all of its devices."""
+    arrive, hosts = node.arrive_from_hosts, node.placement.hosts
 
-    def step_unless_all_down(arrived, own, running, placement):
-        return step([mail for mail in arrived if mail.to_host in placement.hosts[running]], own, running, placement)
+    def arrive_unless_cut_off(mail):
+        linked = ~np.isin(node.core.ids[: len(hosts)], node._network._cut_off(node._tick, node.core.ids))
+        apart = set(np.setdiff1d(hosts, hosts[linked]).tolist())
+        arrive([each for each in mail if not (is_for_the_store(each) and {each.to_host, each.message.host} & apart)])
 
-    def ask_unless_cut_off(host, device, zones):
-        if not len(node._network._cut_off(node._tick, np.array([device], np.uint32))):
-            ask(host, device, zones)
-
-    catching_up.ask, catching_up.step = ask_unless_cut_off, step_unless_all_down
+    node.arrive_from_hosts = arrive_unless_cut_off
     node.unreached = lambda: np.setdiff1d(node.placement.hosts, node.placement.hosts[node.core.running]).tolist()
+
+
+def placed_apart(scenario, hosts, names):
+    """Those devices are all that the last host has."""
+    return np.where(np.isin(scenario.devices.name, names), hosts - 1, place(scenario, hosts - 1))
 
 
 class Ordered:
     """A finished run. `claimed` is the scenario that the audit is told of."""
 
-    def __init__(self, scenario, hosts=4, claimed=None, control="corridor", only_radio_fails=False):
-        placed, self._blocks = place(scenario, hosts), []
+    def __init__(self, scenario, hosts=4, claimed=None, control="corridor", only_radio_fails=False, apart=()):
+        placed, self._blocks = placed_apart(scenario, hosts, apart) if apart else place(scenario, hosts), []
         self.cluster, auditor = (
             VirtualCluster(scenario, control, placed, hosts),
             Auditor(claimed or scenario, placed),

@@ -295,6 +295,7 @@ class GridProcess:
             # Nobody commands while it replays what the others ran without it. Only a launcher runs for a whole record.
             self._may_skip = self._tick > 0 or "launched" not in self._plan
             self._feed.put("restart", self._tick)
+            self._pace.take_gain_s()
             began_s, stepped_s = time.monotonic(), -math.inf
             while self._tick < self._scenario.ticks and not self._feed.broken:
                 # The next start begins on a whole second, so a record that goes on has no hole.
@@ -365,9 +366,9 @@ class GridProcess:
             silent = self._recollection.silent
             answered_s = math.inf if silent else min(answered_s, turn_ends_s)
             ready = not silent and (self._recollection.has_reserved or turn_ends_s >= answered_s + _GRACE_S)
-            # Nobody commands meanwhile, so a restart does not wait for hosts that it can do without.
-            may_go_on = self._recollection.knows_epochs or self._recollection.lets_hosts_run_on
-            if wait_s is None and silent and self._tick and may_go_on:
+            # Nobody commands meanwhile. Hosts that have run on need no other, and the rest can join at any tick.
+            ready |= wait_s is None and self._recollection.lets_hosts_run_on
+            if wait_s is None and silent and self._tick and self._recollection.knows_epochs:
                 until_s = min(until_s, turn_ends_s + _GRACE_S)
             overdue = turn_ends_s >= until_s
             # Nor for another grid process. One that runs has told its beat by then, and a later one takes this beat.
@@ -525,6 +526,8 @@ class GridProcess:
             self._has_noted_run(self._run)
         self._state.skip_to(self._beat_tick(tick))
         if skips := self._tick > tick:
+            if leapt_ticks := min(round(self._pace.take_gain_s() / TICK_S), self._tick - tick):
+                self._feed.put("leap", tick - 1, leapt_ticks, self._tick)
             self._record_blocks()
             self._hearing = HearingLog(resumed=True)
             self._pace.skip_to(self._tick, time.monotonic())
@@ -548,5 +551,6 @@ class GridProcess:
         except ValueError as error:
             log("bad_event", level="warning", file=str(self._out / layout.EVENTS), problem=str(error))
             return
-        self._part.add(event)
-        self._feed.put("event", event)
+        if event.kind != "order":  # which only the audit reads, and which may come by the thousand
+            self._part.add(event)
+            self._feed.put("event", event)

@@ -2,12 +2,13 @@
 
 import json
 import threading
-from collections.abc import Callable
+from collections.abc import Callable, Sequence
 from http import HTTPStatus
 from pathlib import Path
 
 from fairvolt.errors import InputError
 from fairvolt.files import append_lines
+from fairvolt.host.api_messages import list_field
 from fairvolt.host.api_server import Json, Reply, retry
 from fairvolt.record import layout
 from fairvolt.record.limits import is_limit, note_limits
@@ -22,19 +23,24 @@ def answer_about_orders(out: Path, scenario: Scenario, tick: Callable[[], int], 
     """As on a host, a `zone` alone only asks."""
     if message.keys() == {"zone"}:
         return Reply(HTTPStatus.OK, {"status": "heard", "clock_s": tick() / TICKS_PER_S})
-    return note_order(out, scenario, message)
+    return note_orders(
+        out, scenario, list_field(message, "events", dict) if message.keys() == {"events"} else [message]
+    )
 
 
-def note_order(out: Path, scenario: Scenario, table: Json) -> Reply:
-    if "held_by" not in (event := parse_event(table, scenario, 0)).fields and event.kind != "told":
-        raise InputError("only an order or a switch's state that was given by hand is noted here")
+def note_orders(out: Path, scenario: Scenario, tables: Sequence[Json]) -> Reply:
+    for event in (parse_event(table, scenario, 0) for table in tables):
+        if "held_by" not in event.fields and event.kind != "told":
+            raise InputError("only an order or a switch's state that was given by hand is noted here")
     path = out / layout.EVENTS
     try:
         with _APPENDING:
-            if is_limit(table):
-                note_limits(out, [table])
-            elif not (path.exists() and json.dumps(table).encode() in path.read_bytes()):  # it may be shared
-                append_lines(path, [table])
+            if limits := [*filter(is_limit, tables)]:
+                note_limits(out, limits)
+            others = [table for table in tables if not is_limit(table)]
+            noted = set(path.read_bytes().splitlines()) if others and path.exists() else set()  # it may be shared
+            if news := [table for table in others if json.dumps(table).encode() not in noted]:
+                append_lines(path, news)
     except OSError as error:
         return retry(f"the record cannot be written: {error.strerror}")
     return Reply(HTTPStatus.OK, {"status": "noted"})

@@ -31,6 +31,7 @@ class Pace:
         self._delay_s = delay_s  # of its ticks, after the common beat
         self.origin_s: float | None = None  # the monotonic time of tick 0
         self._unready = set(others)
+        self._gain_s = 0.0
 
     @property
     def others_ready(self) -> bool:
@@ -54,4 +55,10 @@ class Pace:
     def hear(self, sender: int, elapsed_s: float, now_s: float) -> None:
         self._unready.discard(sender)
         if math.isfinite(elapsed_s) and (self.origin_s is None or now_s - elapsed_s < self.origin_s - _CLOSE_ENOUGH_S):
+            self._gain_s = max(self._gain_s, 0 if self.origin_s is None else self.origin_s - now_s + elapsed_s)
             self.origin_s = now_s - elapsed_s
+
+    def take_gain_s(self) -> float:
+        """By how much another's beat has put this one's forward at once, at most. No time has passed in that."""
+        gain_s, self._gain_s = self._gain_s, 0.0
+        return gain_s

@@ -26,8 +26,9 @@ from fairvolt.cluster.grid_process.record import (
 from fairvolt.cluster.grid_process.record_disk import RecordDisk
 from fairvolt.cluster.grid_process.roller import Roller, note_reached
 from fairvolt.cluster.grid_process.undone_joins import UndoneJoins
-from fairvolt.cluster.grid_process.undone_orders import note_restore, note_undone_orders
+from fairvolt.cluster.grid_process.undone_orders import note_leap, note_restore, note_undone_orders
 from fairvolt.cluster.grid_process.whole_fleet import whole_fleet
+from fairvolt.control.orders.leaps import Leap
 from fairvolt.errors import InputError
 from fairvolt.files import append_lines
 from fairvolt.logs import json_log, log
@@ -159,6 +160,8 @@ def _serve(brief: Brief, inbox: Iterator[tuple], disk: RecordDisk, watch_fd: int
                         grid = Grid(brief.index, tick, now_s, disk.write, note_events)
                         missed = MissedOrders(brief.folder, brief.out, regions[min(regions)], zones, grid)
                         held.callback(missed.close)
+                case ("leap", from_tick, ticks, next_tick):
+                    disk.write(note_leap, brief.out, zones, Leap(from_tick, ticks), next_tick)
                 case ("credential", credential) if missed:
                     missed.credential = credential
                 case ("held_until", tick, first_tick, recorded_ticks):

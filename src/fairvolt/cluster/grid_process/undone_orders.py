@@ -2,7 +2,9 @@
 
 from collections.abc import Collection, Sequence
 from pathlib import Path
+from typing import Any
 
+from fairvolt.control.orders.leaps import Leap
 from fairvolt.files import append_lines
 from fairvolt.host.shown import SAVING_GAP_TICKS
 from fairvolt.record import layout, rolling
@@ -33,14 +35,33 @@ def note_undone_orders(out: Path, zones: Collection[str], held_tick: int, first_
     for key in sorted(recorded.keys() - held.keys()):
         lines.append({"order": "resume", "zone": key[0], "ends": [with_id(recorded[key])["id"]], "held_by": []})
     for event in (held[key] for key in sorted(held.keys() - recorded.keys())):
-        in_zone = scenario.devices.zone == scenario.zones.index(event.fields["zone"])
-        fields = {"held_by": scenario.devices.name[in_zone].tolist()} | with_id(event)
-        if (late_s := at_s - event.at_s - fields.pop("in_s", 0)) < 0:
-            fields["in_s"] = -late_s
-        elif "for_s" in fields:
-            fields["for_s"] -= late_s
-        lines += [fields] * (fields.get("for_s", 1) >= 1)
+        lines += _given_again(event, scenario, at_s - event.at_s)
     append_lines(out / layout.EVENTS, [{"at_s": at_s, "kind": "order", **each, "by_restore": True} for each in lines])
+
+
+def note_leap(out: Path, zones: Collection[str], leap: Leap, next_tick: int) -> None:
+    """The timed orders go on as if those ticks had not been, as they do on the hosts."""
+    scenario, at_s = Record(out).scenario, next_tick / TICKS_PER_S
+    standing = standing_orders(recorded_orders(scenario, zones), leap.from_tick).values()
+    lines = [
+        {"at_s": at_s, "kind": "order", **fields, "by_restore": True}
+        for event in standing
+        if event.fields.keys() & {"for_s", "in_s"}
+        for fields in _given_again(event, scenario, at_s - event.at_s - leap.ticks / TICKS_PER_S)
+    ]
+    if lines:
+        append_lines(out / layout.EVENTS, lines)
+
+
+def _given_again(event: Event, scenario: Scenario, after_s: float) -> list[dict[str, Any]]:
+    """Its fields for the time that is left, unless none is."""
+    in_zone = scenario.devices.zone == scenario.zones.index(event.fields["zone"])
+    fields = {"held_by": scenario.devices.name[in_zone].tolist()} | with_id(event)
+    if (late_s := after_s - fields.pop("in_s", 0)) < 0:
+        fields["in_s"] = -late_s
+    elif "for_s" in fields:
+        fields["for_s"] -= late_s
+    return [fields] * (fields.get("for_s", 1) >= 1)
 
 
 def recorded_orders(scenario: Scenario, zones: Collection[str]) -> list[Event]:

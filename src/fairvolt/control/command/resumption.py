@@ -9,9 +9,8 @@ import numpy as np
 
 from fairvolt.compiled import F32, Flag, clip, compiled, inlined, maximum, minimum, where
 from fairvolt.control.batch.rows import LaneState
-from fairvolt.control.orders.in_force import NO_CURVE
 from fairvolt.control.sensing.measured import Measured
-from fairvolt.signals import ON_STANDBY, TAKES_NO_CURVE, Why
+from fairvolt.signals import NO_CURVE, ON_STANDBY, TAKES_NO_CURVE, Why
 from fairvolt.table import LaneReach
 from fairvolt.units import Array
 

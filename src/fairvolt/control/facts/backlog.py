@@ -4,9 +4,10 @@ from collections.abc import Collection, Iterable
 
 from fairvolt.control.facts.fact import Fact
 from fairvolt.control.facts.gossip import Facts
-from fairvolt.control.orders.order import Urgency, member_named, urgency
+from fairvolt.control.orders.order import Urgency, changes_settings, member_named, urgency
 
-_COPIES_PER_TICK = 1000.0
+COPIES_PER_TICK = 450  # for each host. A copy takes about 50 µs, with the controller's review of its orders
+SETTINGS_COPIES = 2  # as much as so many if that builds its state anew
 _LOOK = 0.05  # of a copy, to find that a controller has it
 
 
@@ -17,11 +18,11 @@ class Backlog:
         self.binds = False  # a controller may have yet to get something that restrains it
 
     def add(self, devices: Collection[int], facts: Iterable[Fact]) -> None:
-        for fact in facts:
+        for fact in map(self._facts.widened, facts) if devices else ():
             if (member := member_named(fact)) is not None and member in devices:
-                self._facts.catch_up(member, fact)
+                self._facts.hand(member, fact)
             self._due.setdefault(fact, set()).update(devices)
-            self.binds = True
+            self.binds |= urgency(fact) >= Urgency.BINDS_ALL
         if self._due:
             self._facts.supplied.update(devices)
 
@@ -29,15 +30,15 @@ class Backlog:
         for due in self._due.values():
             due.difference_update(devices)
 
-    def step(self) -> None:
-        room, self.binds = _COPIES_PER_TICK, False
+    def step(self, hosts: int) -> None:
+        room, self.binds = float(COPIES_PER_TICK * hosts), False
         for fact in sorted(self._due, key=urgency, reverse=True):
-            key, due = fact.key, self._due[fact]
+            key, due, cost = fact.key, self._due[fact], SETTINGS_COPIES if changes_settings(fact) else 1
             while due and room > 0:
                 is_held = self._facts.held_by(device := due.pop()).get(key) == fact
-                room -= _LOOK if is_held else 1
+                room -= _LOOK if is_held else cost
                 if not is_held:
-                    self._facts.catch_up(device, fact)
+                    self._facts.hand(device, fact)
             if due:
                 self.binds = urgency(fact) >= Urgency.BINDS_ALL
                 return

@@ -127,7 +127,7 @@ class Asking(RowState):
         self._lone_questions = np.zeros(len(ids), np.int64)  # since its last news
         self._due_tick, self._whom, self._zone = np.zeros((3, len(ids)), np.int64)  # its next question
 
-    def note_news(self, row: int, tick: int) -> None:
+    def note_news(self, row: int | Array, tick: int) -> None:
         """Digests differ while news spreads."""
         self._due_tick[row], self._lone_questions[row], self._rest_ticks[row] = 0, 0, _SHORTEST_REST_TICKS
         self._rested_tick[row] = tick + _PATIENCE_TICKS

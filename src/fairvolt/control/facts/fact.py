@@ -16,7 +16,7 @@ MOST_MARKS = 500  # that a value has room for
 NO_ZONE = 0xFFFF
 
 _HEAD = struct.Struct("<BIQHH")
-_FIRST_ON_DISK = 0xFFFFFF00  # a kind is stored in place of a device, and no device has such an id
+FIRST_ON_DISK = 0xFFFFFF00  # a kind is stored in place of a device, and no device has such an id
 _STORED_FORMAT = b"\xf0"  # nor does a record begin so
 
 Key = tuple[int, int]
@@ -33,8 +33,10 @@ class FactKind(IntEnum):
     HOME = 6  # see `orders.inheritance`
     RUN_OUT = 128  # see `orders.running_out`
     HEARSAY = 129  # see `hearsay`
+    LEAPS = 130  # see `orders.leaps`
 
 
+OF_THE_WIRES = FactKind.SWITCH, FactKind.IN_SERVICE
 NEVER_PASSED_ON = FactKind.HOME, FactKind.RUN_OUT, FactKind.HEARSAY
 
 
@@ -63,7 +65,7 @@ class Fact(NamedTuple):
         return head + struct.pack(f"<{len(self.zones)}H", *self.zones) + self.value
 
     def entry(self, holder: int) -> Entry:
-        return Entry(holder, _FIRST_ON_DISK + self.kind, self.subject, _stored(self))
+        return Entry(holder, FIRST_ON_DISK + self.kind, self.subject, _stored(self))
 
 
 def decoded(data: bytes) -> Iterator[Fact]:
@@ -78,7 +80,7 @@ def decoded(data: bytes) -> Iterator[Fact]:
 
 
 def is_fact(entry: Entry) -> bool:
-    return entry.device >= _FIRST_ON_DISK
+    return entry.device >= FIRST_ON_DISK
 
 
 def stored_fact(entry: Entry) -> Fact | None:

@@ -11,13 +11,22 @@ import numpy as np
 from fairvolt import chance
 from fairvolt.control.batch.rows import copied, every
 from fairvolt.control.facts.digests import Asking, Digests
-from fairvolt.control.facts.fact import FACT_LIMIT_BYTES, MOST_ZONES, NEVER_PASSED_ON, Fact, FactKind, Key, stored_fact
+from fairvolt.control.facts.fact import (
+    FACT_LIMIT_BYTES,
+    MOST_ZONES,
+    NEVER_PASSED_ON,
+    OF_THE_WIRES,
+    Fact,
+    FactKind,
+    Key,
+    stored_fact,
+)
 from fairvolt.control.facts.holder import Holder, latest_among
 from fairvolt.control.facts.letters import Summary, bucket_of, is_about_facts
 from fairvolt.control.facts.saving import Saving
 from fairvolt.control.frames import Delivery, Mail, addressees
 from fairvolt.control.mesh.airtime import is_crowded
-from fairvolt.control.orders.order import is_swept, latest_order, member_named, needs_signature
+from fairvolt.control.orders.order import is_swept, latest_order, member_named, needs_signature, swept_by
 from fairvolt.control.registry.records import Entry
 from fairvolt.control.settings import NOBODY, Fleet
 from fairvolt.units import Array
@@ -27,7 +36,7 @@ _PUSHES = ((0, 8.0), (5, 3.0), (20, 2.0))
 _LETTER_GAP_TICKS = 2
 # With no channel to share all push a switch's state: over a long mesh it is as fast as each hop's quickest try.
 _LINK_PUSH_TICKS = (0, 2, 4)
-_OF_THE_WIRES, _FACTS_OF_A_TRANSFER = (FactKind.SWITCH, FactKind.IN_SERVICE), 3
+_FACTS_OF_A_TRANSFER = 3
 
 
 def admit_all(fact: Fact) -> bool:
@@ -35,7 +44,7 @@ def admit_all(fact: Fact) -> bool:
 
 
 def _latest_of_the_wires(held: list[Fact]) -> list[Key]:
-    dated = sorted((fact.version, fact.key) for fact in held if fact.kind in _OF_THE_WIRES)
+    dated = sorted((fact.version, fact.key) for fact in held if fact.kind in OF_THE_WIRES)
     return [key for _, key in dated[-_FACTS_OF_A_TRANSFER:]]
 
 
@@ -45,16 +54,19 @@ class Facts:
         self.admits: Callable[[Fact], bool] = admit_all  # asked before a row takes one, as for a signature
         # Told a switch's state as it is taken or confirmed, the one that it displaces, and the device that it is from.
         self.note_switch: Callable[[Fact, Fact | None, int], None] | None = None
+        # On a host, its store keeps the facts in place of each controller. It is told a row, and one that it has heard.
+        self.keeper: Callable[[int, Fact], None] | None = None
         self.former_homes: Mapping[int, int] = {}  # by device, the zone that new tables last took it out of
         self.unsure: Collection[int] = ()  # the devices whose frames must not vouch for their facts
         self.supplied: set[int] = set()  # their machine is handing them facts, which the radio then need not
         self.changed: set[int] = set()  # the devices whose facts have changed, until `take_changed`
+        self.rewired: set[int] = set()  # those of them for which that may be more than orders
         self.differing = np.empty(0, np.intp)  # those of this tick's deliveries whose digest is not their hearer's
         self._holders: dict[int, Holder] = {}  # by device id, as is all that outlives a change of rows
-        self._of_stopped: dict[int, Holder] = {}  # what their machine can still tell others
         self._pushes: dict[int, list[tuple[Holder, Key]]] = defaultdict(list)  # by tick
         self._sending: dict[int, int] = {}  # the tick at which each may send its next letter
         self._saving = Saving()
+        self._handed: list[int] = []  # devices, since the last step
         self._mail: list[Mail] = []
         self._tick = 0
         self._ids = fleet.settings["id"]
@@ -82,29 +94,26 @@ class Facts:
             zones = self._digests.zones_of(row := self._row(holder.device))
             for fact in [*holder.facts.values()]:
                 if not (fact.concerns(zones) or needs_signature(fact) or fact.kind in NEVER_PASSED_ON):
-                    self._saving.due.append(holder.drop(fact))
-                    self.changed.add(holder.device)
-            self._digest(row)
+                    holder.let_go(fact) if self.keeper else self._saving.due.append(holder.drop(fact))
+                    self.note_change([holder.device])
+            self._digest(np.array([row]))
 
     def start(self, stored: Iterable[Entry]) -> None:
         """What controllers find on disk."""
-        found = [(entry.holder, self._widened(fact)) for entry in stored if (fact := stored_fact(entry))]
+        found = [(entry.holder, self.widened(fact)) for entry in stored if (fact := stored_fact(entry))]
         for device, fact in found:
             holder = self._holders.get(device) or self._holder(self._row(device))
-            self._of_stopped.pop(device, None)
             holder.hold(max(fact, holder.facts.get(fact.key, fact)))
-            self.changed.add(device)
+            self.note_change([device])
 
-    def stop(self, rows: Array, keeps_disk: bool = False) -> None:
+    def stop(self, rows: Array) -> None:
         """These controllers lose all that is not on disk."""
         stopped = self._holders.keys() & self._ids[rows].tolist()
         for device in stopped:
-            self._of_stopped[device] = self._holders.pop(device)
+            del self._holders[device]
             self._sending.pop(device, None)
-        for device in () if keeps_disk else self._ids[rows].tolist():
-            self._of_stopped.pop(device, None)
         self._saving.cancel(stopped)
-        self.changed |= stopped
+        self.note_change(stopped)
         self._digests.values[rows] = 0
         self._asking.restore(rows, Asking(self._ids[rows]).save(np.arange(len(rows))))
 
@@ -120,9 +129,7 @@ class Facts:
 
     def unlike_holders(self, devices: Iterable[int]) -> list[Holder]:
         """One for each set of facts that those hold. Most of a zone hold the same, so these are few."""
-        if not (self._holders or self._of_stopped):
-            return []
-        holders = (self._holders.get(device) or self._of_stopped.get(device) for device in devices)
+        holders = map(self._holders.get, devices)
         return [*{holder.contents: holder for holder in holders if holder and holder.facts}.values()]
 
     def follows(self, zone: int) -> Array:
@@ -159,6 +166,16 @@ class Facts:
         """One that is no news to its neighbors, so it is not pushed."""
         self._keep(self._row(device), fact)
 
+    def hand(self, device: int, fact: Fact) -> None:
+        """The same, for one that its machine has admitted and found to concern it."""
+        holder = self._holders.get(device) or self._holder(self._row(device))
+        held = holder.facts.get(fact.key)
+        if (held and held >= fact) or fact.kind in NEVER_PASSED_ON or is_swept(holder.facts, fact):
+            return
+        if member_named(fact) != device or self.admits(fact):  # only its own machine knows who may speak for it
+            self._take(holder, fact)
+            self._handed.append(device)
+
     def keep_private(self, device: int, fact: Fact) -> None:
         self._saving.keep(self._holder(self._row(device)), fact)
 
@@ -174,6 +191,9 @@ class Facts:
     def step(self, heard: Delivery, written: Sequence[tuple[Entry, bool]], running: Array) -> Delivery:
         """Returns what is left for the rule and the registry: no digests, and none of the mail that was read here."""
         self._tick, self.differing = self._tick + 1, self.differing[:0]
+        if self._handed:
+            self._asking.note_news(self._ids.searchsorted(np.array(self._handed, np.uint32)), self._tick)
+            self._handed = []
         if letters := [(row, mail) for row, mail in heard.mail if is_about_facts(mail.body)]:
             heard = heard._replace(mail=[each for each in heard.mail if not is_about_facts(each[1].body)])
             for row, mail in dict.fromkeys(letters):
@@ -198,8 +218,8 @@ class Facts:
         """Their frames show the new digests only from now on, when they act on those facts."""
         devices = self.changed.intersection(self.changed if among is None else among)
         self.changed -= devices
-        for device in devices & self._holders.keys():
-            self._digest(self._row(device))
+        self.rewired -= devices
+        self._digest(self._ids.searchsorted(np.array([*(devices & self._holders.keys())], np.uint32)))
         return devices
 
     def take_writes(self) -> list[Entry]:
@@ -221,7 +241,7 @@ class Facts:
 
     def _keep(self, row: int, fact: Fact, teller: int | None = None) -> bool:
         """Returns whether it took it."""
-        holder, fact = self._holder(row), self._widened(fact)
+        holder, fact = self._holder(row), self.widened(fact)
         held = holder.facts.get(fact.key)
         note = self.note_switch if fact.kind == FactKind.SWITCH else None
         if note and held == fact and teller is None:
@@ -235,14 +255,26 @@ class Facts:
             return False
         if note:
             note(fact, held, holder.device if teller is None else teller)
-        self._saving.keep(holder, fact)
-        self.changed.add(holder.device)
+        self._take(holder, fact)
         self._asking.note_news(row, self._tick)
+        if self.keeper:
+            self.keeper(row, fact)
         return True
 
-    def _widened(self, fact: Fact) -> Fact:
+    def _take(self, holder: Holder, fact: Fact) -> None:
+        self.changed.add(holder.device)
+        if not needs_signature(fact):
+            self.rewired.add(holder.device)
+        if not self.keeper:
+            self._saving.keep(holder, fact)
+            return
+        holder.hold(fact)
+        for old in swept_by(holder.facts, fact):
+            holder.let_go(old)
+
+    def widened(self, fact: Fact) -> Fact:
         """New tables may have a switch concern more zones than when it moved. The longer tuple wins everywhere."""
-        zones = self._concerned.get(fact.subject, ()) if fact.kind in _OF_THE_WIRES and fact.zones else ()
+        zones = self._concerned.get(fact.subject, ()) if fact.kind in OF_THE_WIRES and fact.zones else ()
         more = tuple(zone for zone in zones if zone not in fact.zones)
         return fact._replace(zones=(fact.zones + more)[:MOST_ZONES]) if more else fact
 
@@ -256,7 +288,7 @@ class Facts:
             tellers = _PUSHES[0][1] if fact.kind == FactKind.ORDER else tellers  # a paused zone shows few digests
             if is_first or self._thinness[row] >= max(turn, 1) or lots[turn] * self._hearers[row] < tellers:
                 self._pushes[self._tick + after_ticks + is_first].append((holder, fact.key))
-        for after_ticks in _LINK_PUSH_TICKS * bool(self._has_only_links[row] and fact.kind in _OF_THE_WIRES):
+        for after_ticks in _LINK_PUSH_TICKS * bool(self._has_only_links[row] and fact.kind in OF_THE_WIRES):
             self._pushes[self._tick + after_ticks + is_first].append((holder, fact.key))
 
     def _compare(self, heard: Delivery) -> None:
@@ -302,8 +334,19 @@ class Facts:
                 self._mail += [Mail(device, int(NOBODY), letter) for letter in letters]
                 self._sending[device] = self._tick + _LETTER_GAP_TICKS * len(letters)
 
-    def _digest(self, row: int) -> None:
-        self._digests.values[row] = [self._holder(row).digest(zone) for zone in self._digests.zones[row].tolist()]
+    def note_change(self, devices: Collection[int]) -> None:
+        self.changed.update(devices)
+        self.rewired.update(devices)
+
+    def _digest(self, rows: Array) -> None:
+        """Most of a zone hold the same, and share the work."""
+        known, digests = dict[tuple[int, ...], list[int]](), []
+        for device, zones in zip(self._ids[rows].tolist(), self._digests.zones[rows].tolist(), strict=True):
+            if (key := ((holder := self._holders[device]).contents, *zones)) not in known:
+                known[key] = [holder.digest(zone) for zone in zones]
+            digests.append(known[key])
+        if digests:
+            self._digests.values[rows] = digests
 
     def _holder(self, row: int) -> Holder:
         if (device := self._ids.item(row)) not in self._holders:

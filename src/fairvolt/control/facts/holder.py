@@ -65,9 +65,12 @@ class Holder:
         return self._written(fact.entry(self.device))
 
     def drop(self, fact: Fact) -> Entry:
+        self.let_go(fact)
+        return self._written(fact.entry(self.device)._replace(body=None))
+
+    def let_go(self, fact: Fact) -> None:
         self._forget(fact)
         self._outbox.pop(fact.key, None)
-        return self._written(fact.entry(self.device)._replace(body=None))
 
     def awaits(self, entry: Entry) -> bool:
         return self._unsynced.get((entry.device, entry.version)) == entry
@@ -79,7 +82,7 @@ class Holder:
     def has_saved(self, fact: Fact) -> bool:
         """That one, or one that outranks it."""
         held = self.facts.get(fact.key)
-        return held is not None and held >= fact and not self.awaits(held.entry(self.device))
+        return held is not None and held >= fact and not (self._unsynced and self.awaits(held.entry(self.device)))
 
     def tell(self, keys: Iterable[Key], is_news: bool) -> None:
         for key in keys:

@@ -1,7 +1,7 @@
 """A box asks its radio neighbors which orders they hold, and what their clocks say."""
 
 import struct
-from collections.abc import Collection, Iterable, Mapping, Sequence
+from collections.abc import Iterable, Sequence
 from dataclasses import dataclass, field
 from functools import reduce
 from operator import xor
@@ -9,7 +9,6 @@ from operator import xor
 from fairvolt.control.facts.gossip import Facts
 from fairvolt.control.facts.letters import POLL_ANSWER, POLL_QUESTION
 from fairvolt.control.frames import Mail
-from fairvolt.control.orders.doubts import Grounds
 from fairvolt.control.orders.order import needs_signature
 from fairvolt.control.settings import NOBODY
 from fairvolt.units import TICK_S, Array
@@ -30,32 +29,28 @@ class _Round:
 
 
 class NeighborPoll:
-    """Implements `orders.doubts.Peers`."""
-
-    share_a_clock = False
-
     def __init__(self, facts: Facts, device: int, nonce: int, has_frames: bool) -> None:
         self._facts, self._device, self._number, self._has_frames = facts, device, nonce, has_frames
         self._rounds: dict[int, _Round] = {}  # by zone
         self._leads_s: dict[int, float] = {}  # by neighbor
         self._knows_clocks = False
 
-    def ask(self, host: int, device: int, zones: Iterable[int]) -> None:
+    def ask(self, zones: Iterable[int]) -> None:
         self._number, self._leads_s, self._knows_clocks = (self._number + 1) % 2**32, {}, False
         self._rounds |= {zone: _Round(self._number) for zone in zones}
 
-    def has_caught_up(self, host: int, device: int, zone: int, grounds: Grounds) -> bool:
+    def has_caught_up(self, zone: int) -> bool:
+        """It asks, if it has not yet."""
         if zone not in self._rounds:
-            self.ask(host, device, [zone])
+            self.ask([zone])
         return self._rounds[zone].is_over and self._knows_clocks
 
-    def warn(self, lost_marks: Mapping[tuple[int, int], list[int]]) -> None:
-        """One box's mark may be that of its own opt-out, so it shows its neighbors nothing."""
-
-    def forget(self, devices: Collection[int]) -> None:
+    def forget(self) -> None:
+        """What it has been told no longer shows that it has caught up."""
         self._rounds.clear()
 
     def clock_leads_s(self) -> list[float] | None:
+        """How far their clocks are ahead of this box's ticks. None until enough have said so."""
         return [*self._leads_s.values()] if self._knows_clocks else None
 
     def step(self, tick: int, clock_s: float, heard: Sequence[tuple[int, Mail]], links: Array) -> list[Mail]:

@@ -4,7 +4,7 @@ A zone gets one every few minutes, so a limit is in no mark and changes no setti
 """
 
 import statistics
-from collections.abc import Collection, Iterable, Sequence
+from collections.abc import Callable, Collection, Iterable, Sequence
 from functools import lru_cache
 from typing import Any
 
@@ -26,7 +26,8 @@ def timetable_of(facts: tuple[Fact, ...], zones: tuple[int, ...]) -> Timetable:
 
 
 class Limits:
-    def __init__(self) -> None:
+    def __init__(self, leapt_ticks: Callable[[Order], int] = lambda limit: 0) -> None:
+        self._leapt_ticks = leapt_ticks
         self.depth: Array | None = None  # for each row, as in `signals.COMMAND`; None if all are 0
         self._timetables: dict[int, Timetable] = {}  # by device
         self._rows: dict[Timetable, Array] | None = None  # of the roofs that keep to each, unless that has changed
@@ -56,6 +57,9 @@ class Limits:
     def pending(self, device: int) -> list[Order]:
         """Those that are in force, or may yet be."""
         return sorted(filter(self._is_pending, self._timetables.get(device, ())), key=precedence, reverse=True)
+
+    def held(self) -> set[Order]:
+        return set().union(*set(self._timetables.values()))
 
     def share(self, device: int) -> float:
         return self._share_by(self._timetables.get(device, ()))
@@ -94,7 +98,7 @@ class Limits:
 
     def _now_s(self, limit: Order) -> float:
         """By its own clock, unless those around it outvote that. If all are before the limit's date, it counts down."""
-        ticks_s, own_s = self._tick / TICKS_PER_S, self._leads_s[0]
+        ticks_s, own_s = (self._tick - self._leapt_ticks(limit)) / TICKS_PER_S, self._leads_s[0]
         if not (sound := [lead_s for lead_s in self._leads_s if ticks_s + lead_s >= limit.given_s - CLOCK_ERROR_S]):
             return limit.dated_s + ticks_s - self._learned_at_s(limit)
         lead_s = statistics.median_low(sound)

@@ -185,6 +185,10 @@ def may_bind(device: int, fact: Fact) -> bool:
     return order.kind != OrderKind.OPT_OUT or order.terms == device
 
 
+def changes_settings(fact: Fact) -> bool:
+    return (order := order_in(fact)) is not None and order.kind in (OrderKind.BAND, OrderKind.RESERVE)
+
+
 def member_named(fact: Fact) -> int | None:
     """By an opt-out."""
     return order.terms if (order := order_in(fact)) and order.kind == OrderKind.OPT_OUT else None

@@ -68,7 +68,7 @@ class Following:
         """An inverter that is in service behind a tie says so. After an outage none is, and swings leave them out."""
         if not self._maps:
             return
-        devices = np.array(sorted(facts.changed | self._unvouched), np.uint32)
+        devices = np.array(sorted(facts.rewired | self._unvouched), np.uint32)
         rows = self._ids.searchsorted(devices)
         for device in devices[is_in_service(self.commissioned.settings["kind"][rows], measured[rows])].tolist():
             for fact in wires.vouchers(facts.held_by(device), device) if (wires := self.map_of(device)) else ():

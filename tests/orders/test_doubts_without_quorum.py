@@ -1,4 +1,4 @@
-"""While two hosts are dead no quorum ends a doubt, so a mark must be borne out wherever the orders explain it."""
+"""While many hosts are dead no quorum ends a doubt, so any store that has all of the lost one must end it."""
 
 import numpy as np
 import pytest
@@ -17,20 +17,20 @@ def on(*hosts):
 
 
 def resumed_on_a_lost_disk(*orders):
-    faults = crash(0, on(5, 6), 60), crash(8, on(0), 6, "lost")
+    faults = crash(0, on(4, 5, 6), 60), crash(8, on(0), 6, "lost")
     return Ordered(sunny(25, *faults, *orders, order(10, "resume", ends=["a"])), hosts=7)
 
 
 @pytest.mark.parametrize("end", [{}, {"for_s": 99}])
-def test_the_end_of_a_pause_explains_its_mark(end):
+def test_a_host_is_resumed_though_it_never_sees_the_pause_that_it_had(end):
     run = resumed_on_a_lost_disk(order(4, "pause", id="a", **end))
-    assert run.acting(13, 14)[np.isin(HOSTS, (1, 2, 3, 4))].all() and run.summary["promises"]["safety"]["kept"]
-    assert run.acting(24, 25)[HOSTS < 5].all()
+    assert run.acting(13, 14)[np.isin(HOSTS, (1, 2, 3))].all() and run.summary["promises"]["safety"]["kept"]
+    assert run.acting(24, 25)[HOSTS < 4].all()
 
 
-def test_but_not_that_of_two_pauses():
+def test_but_not_by_the_end_of_one_of_two_pauses():
     run = resumed_on_a_lost_disk(order(3, "pause", id="b"), order(4, "pause", id="a"))
-    assert not run.acting(8, 25)[HOSTS < 5].any()
+    assert not run.acting(8, 25)[HOSTS < 4].any()
 
 
 def test_the_lost_opt_out_of_a_hosts_only_device_idles_nobody_else():
@@ -42,7 +42,7 @@ def test_the_lost_opt_out_of_a_hosts_only_device_idles_nobody_else():
 
 @pytest.mark.parametrize("paused", [ZONES[:1], ZONES[:2]], ids=["the old zone", "both"])
 @pytest.mark.parametrize("down_s", [5, 5.1, 5.2])
-def test_one_that_is_switched_as_it_starts_holds_its_mark_against_the_zone_that_it_has_left(down_s, paused):
+def test_one_that_is_switched_as_it_starts_keeps_to_the_zone_that_it_has_left(down_s, paused):
     faults = crash(6, ["d0", "d4"], 60), crash(8, ["d2", "d3"], down_s)
     scenario = two_feeders(*(order(3, "pause", zone) for zone in paused), *faults)
     cluster = VirtualCluster(scenario, "corridor", np.arange(6), 6)

@@ -1,4 +1,4 @@
-"""Every host keeps a book of its cell's orders, so a zone that lies on one host loses none with that disk."""
+"""Every host keeps its cell's orders, so a zone that lies on one host loses none with that disk."""
 
 from dataclasses import replace
 
@@ -8,7 +8,8 @@ from orders.test_order_facts import KEY
 from rigs.runs.ordered_zones import NAMES, NOON, Ordered, crash, order, sunny
 
 from fairvolt.commissioning.placement import place
-from fairvolt.control.orders.books import book_holder, host_of_book
+from fairvolt.control.facts.as_items import Kept, kept_in, store_holder, stored_item
+from fairvolt.control.facts.fact import is_fact
 from fairvolt.control.orders.order import Order, OrderKind, Sweep
 from fairvolt.control.orders.signatures import public_key_of, signed
 from fairvolt.host.holdings import due_to
@@ -37,16 +38,19 @@ class Cell:
     def __init__(self, hosts, count, stored=()):
         cluster = VirtualCluster(scenario := with_farm(600), "corridor", hosts, count)
         self.node, self.core, self._run = cluster.node, cluster.node.core, RegionRun(scenario, cluster, lambda _: None)
-        self.core.orders.public_key = public_key_of(KEY)
-        for host in self.core.books.hosts:
-            self.core.books.start(host, [entry for entry in stored if host_of_book(entry.holder) == host])
+        self.node.disk.write(-1, stored)
+        self.node.disk.poll(0)
+        self.core.facts.start(each for each in stored if each.holder in IDS.values())
+        self.core.placement = replace(self.core.placement, spare=frozenset(range(count)) - {*hosts.tolist()})
+        self.node.open_store(public_key_of(KEY))
+        self.stores = self.core.keeping.stores
 
     def wait(self, seconds):
         for _ in range(round(10 * seconds)):
             self._run.step()
 
     def stored(self, host, zone=1):
-        return self.node.disk.load([book_holder(host, zone)])
+        return self.node.disk.load([store_holder(host, zone)])
 
 
 @pytest.mark.parametrize("disk", ["old", "lost"])
@@ -70,9 +74,9 @@ def test_it_is_in_force_but_not_acknowledged_on_two_disks():
     assert run.answers[0]["in_force"] == [NAMES[FARM]]
 
 
-def test_a_book_whose_disk_is_full_does_not_count_until_it_has_room():
+def test_a_store_whose_disk_is_full_does_not_count_until_it_has_room():
     cell = Cell(np.arange(len(NAMES)) % 3, 3)
-    cell.node.disk.full.add(book_holder(0, 1))
+    cell.node.disk.full.add(store_holder(0, 1))
     giving = Giving({"order": "pause", "id": "crew"}, Zone(1, {NAMES[FARM]: FARM}, [FARM % 3]), KEY)
 
     def status_after(rounds):
@@ -94,29 +98,34 @@ def test_the_new_host_of_a_drained_one_that_is_dead_gets_its_zones_pause():
     first.wait(1)
     moves = Moves(NOON.devices.id, before, after := before + (before == 3))
     second = Cell(after, 5, [*due_to(4, 0, first.stored(0), moves)])
-    second.core.placement = replace(second.core.placement, spare=frozenset({3}))
     second.wait(1)
     assert second.core.orders.in_force(FARM)
 
 
-def test_books_copy_from_each_other_all_that_is_signed_and_not_swept():
+def test_stores_copy_from_each_other_all_that_is_signed_and_not_swept():
     cell = Cell(np.arange(len(NAMES)) % 3, 3)
     many = [signed(Order(zone, id_, OrderKind.PAUSE, 0, 9).fact(), KEY) for zone in range(2, 42) for id_ in range(9)]
     many += [signed(Order(1, id_, OrderKind.OPT_OUT, 0, 9).fact(), KEY) for id_ in range(400)]
     forged, sweep = signed(Order(1, 2, OrderKind.PAUSE, 0, 9).fact(), bytes(32)[:-1] + b"x"), Sweep(1, before_s=5)
-    cell.core.books.file(0, [*many, forged, PAUSE])
-    cell.core.books.file(1, [sweep := signed(sweep.fact(), KEY)])
+    for fact in (*many, forged, PAUSE):
+        cell.stores[0].file(Kept(fact, False))
+    cell.stores[1].file(Kept(sweep := signed(sweep.fact(), KEY), False))
     cell.wait(15)
-    stored = {entry.body for zone in range(42) for entry in cell.stored(2, zone)}
-    assert stored == {fact.entry(0).body for fact in (*many, sweep)}
-    assert not cell.core.books.has_saved(0, PAUSE)
+    stored = {kept_in(stored_item(entry)).fact for zone in range(1, 42) for entry in cell.stored(2, zone)}
+    assert stored == {*many, sweep}
+    assert PAUSE not in cell.stores[0].orders_of(1)
 
 
-def test_an_order_from_before_there_were_books_reaches_them_at_the_next_start():
-    cell = Cell(np.arange(len(NAMES)) % 3, 3)
-    cell.core.load(np.array([FARM]), [PAUSE.entry(FARM)], np.array([False]))
-    cell.wait(4)
-    assert all(cell.core.books.has_saved(host, PAUSE) for host in range(3))
+@pytest.mark.parametrize("holder", [FARM, store_holder(FARM % 3, 1)], ids=["a controller's", "a book's"])
+def test_an_earlier_releases_row_moves_to_the_store_once_that_is_synced(holder):
+    cell = Cell(np.arange(len(NAMES)) % 3, 3, [row := PAUSE.entry(holder)])
+    cell.node.disk.full.add(store_holder(FARM % 3, 1))
+    cell.wait(3)
+    assert cell.core.orders.in_force(FARM) and row in cell.node.disk.load([holder])
+    cell.node.disk.full.clear()
+    cell.wait(3)
+    assert all(store.has_synced(PAUSE) for store in cell.stores.values())
+    assert not any(is_fact(each) and each.body == row.body for each in cell.node.disk.load(cell.node.disk.holders))
 
 
 def test_a_host_refuses_a_kind_of_order_that_it_does_not_know():

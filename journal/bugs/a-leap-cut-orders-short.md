@@ -1,0 +1,18 @@
+# A leap of the ticks cut orders short
+
+**What happened.** A site was down for 50 s, and returned before its link to the other grid processes. A pause of 45 s was given there. When the link healed, its grid process skipped ahead to the common beat, and the pause ended after 3 s.
+
+| option | why not |
+|---|---|
+| never skip | Hosts that two grid processes share step on the later tick, and the record has one clock |
+| guess the beat from the wall clock at a start | A fleet that was stopped for a night would skip the night |
+| time hosts' orders by wall clocks | The audit and a scenario's orders go by ticks |
+| **hosts note the leap** | |
+
+A host sees ticks advance by more than its own clock does. It files the leap in the store for each zone that has a timed order, so a host that restarts or loses its disk agrees. The grid process gives those orders again in the record, for the time that is left.
+
+**A trap.** A host that was frozen reads an old tick, and then the present one. That looks like a leap, and would have prolonged a whole cell's orders. So a leap counts only beyond the earliest that any tick has ever come.
+
+**Left open.** An order that was given before the site went down is prolonged too, as under a single grid process, whose time stands still. An export limit that was given by hand is not given again in the record.
+
+**Tests.** `tests/orders/test_skipped_time.py`.

@@ -1,0 +1,122 @@
+"""Facts as items of a cell's store, and those as rows of a host's disk."""
+
+import struct
+from collections.abc import Callable, Iterator, Mapping
+from functools import lru_cache
+from typing import NamedTuple
+
+from fairvolt.control.facts import fact as facts
+from fairvolt.control.facts.fact import FIRST_ON_DISK, NEVER_PASSED_ON, NO_ZONE, Fact
+from fairvolt.control.orders.order import is_swept, needs_signature, swept_by
+from fairvolt.control.registry.records import Entry
+from fairvolt.store.items import Item, Key, decoded_items
+from fairvolt.store.writes import Write
+
+_FIRST_HOLDER, _SHELVES, _HOSTS = 0x8000_0000, 2**16, 2**14
+_ROW_FORMAT, _CHECK_BYTES = b"\xf1", 4  # no record begins so, and no controller's fact
+_CACHED = 2**15
+
+
+class Kept(NamedTuple):
+    fact: Fact
+    is_for_radio: bool  # one controller was told or has heard it, so running ones are to get it by radio alone
+
+    @property
+    def item(self) -> Item:
+        return _item_of(self)
+
+
+class FactMeaning:
+    """Implements `store.items.Meaning`."""
+
+    def __init__(self, admits: Callable[[Fact], bool]) -> None:
+        self._admits = admits
+
+    def admits(self, item: Item) -> bool:
+        return (kept := kept_in(item)) is not None and self._admits(kept.fact)
+
+    def is_void(self, item: Item, shelf: Mapping[Key, Item]) -> bool:
+        return (kept := kept_in(item)) is not None and is_swept(_OrdersOn(item.key.shelf, shelf), kept.fact)
+
+    def voided_by(self, item: Item, shelf: Mapping[Key, Item]) -> list[Key]:
+        kept = kept_in(item)
+        return [key_of(each) for each in swept_by(_OrdersOn(item.key.shelf, shelf), kept.fact)] if kept else []
+
+
+class _OrdersOn(Mapping[facts.Key, Fact]):
+    """A zone's shelf as a controller would hold it. Most questions look at one key, so nothing is copied."""
+
+    def __init__(self, zone: int, shelf: Mapping[Key, Item]) -> None:
+        self._zone, self._shelf = zone, shelf
+
+    def __getitem__(self, key: facts.Key) -> Fact:
+        if not (kept := kept_in(self._shelf[Key(self._zone, *key)])):
+            raise KeyError(key)
+        return kept.fact
+
+    def __iter__(self) -> Iterator[facts.Key]:
+        return (key[1:] for key, item in self._shelf.items() if (kept := kept_in(item)) and needs_signature(kept.fact))
+
+    def __len__(self) -> int:
+        return sum(1 for _ in self)
+
+
+def key_of(fact: Fact) -> Key:
+    """A subject is a hash, too short to keep a whole cell's facts apart. So each zone has a shelf."""
+    return Key(fact.zones[0] if fact.zones else NO_ZONE, fact.kind, fact.subject)
+
+
+@lru_cache(maxsize=_CACHED)
+def kept_in(item: Item) -> Kept | None:
+    """None if it is malformed."""
+    count = int.from_bytes(item.value[:2])
+    if len(item.value) <= (value_at := 2 + 2 * count) or item.value[-1] > 1:
+        return None
+    zones = struct.unpack_from(f">{count}H", item.value, 2)
+    fact = Fact(item.key.kind, item.key.subject, item.stamp, zones, item.value[value_at:-1])
+    is_sound = key_of(fact) == item.key and (len(zones) == 1 or not needs_signature(fact))
+    return Kept(fact, not item.value[-1]) if is_sound else None
+
+
+@lru_cache(maxsize=_CACHED)
+def _item_of(kept: Kept) -> Item:
+    """Of two that are otherwise alike, the one for all controllers is the greater."""
+    fact = kept.fact
+    zones = struct.pack(f">{1 + len(fact.zones)}H", len(fact.zones), *fact.zones)
+    return Item(key_of(fact), fact.version, zones + fact.value + bytes([not kept.is_for_radio]))
+
+
+def is_for_store(fact: Fact) -> bool:
+    """The others are one controller's own notes, which stay under its id."""
+    return fact.kind not in NEVER_PASSED_ON
+
+
+def store_holder(host: int, shelf: int) -> int:
+    """The id under which a host's disk has a shelf."""
+    return _FIRST_HOLDER + int(host) * _SHELVES + shelf
+
+
+def host_of_store(holder: int) -> int | None:
+    return host if 0 <= (host := (holder - _FIRST_HOLDER) // _SHELVES) < _HOSTS else None
+
+
+def row_of(host: int, write: Write) -> Entry:
+    key, item = write
+    body = item and _ROW_FORMAT + item.encode() + item.digest().to_bytes(_CHECK_BYTES)
+    return Entry(store_holder(host, key.shelf), FIRST_ON_DISK + key.kind, key.subject, body or None)
+
+
+def write_in(row: Entry) -> Write:
+    """Of a row that `row_of` has made."""
+    return Write(Key(row.holder % _SHELVES, row.device - FIRST_ON_DISK, row.version), stored_item(row))
+
+
+def stored_item(row: Entry) -> Item | None:
+    """None unless the row is an undamaged one."""
+    if not (row.body or b"").startswith(_ROW_FORMAT) or (host := host_of_store(row.holder)) is None:
+        return None
+    try:
+        (item,) = decoded_items((row.body or b"")[len(_ROW_FORMAT) : -_CHECK_BYTES])
+    except ValueError:
+        return None
+    return item if row_of(host, Write(item.key, item)) == row else None

@@ -1,0 +1,163 @@
+"""A host keeps the facts of its whole cell in its replica of the store. journal/decisions/store.md"""
+
+from collections import defaultdict, deque
+from collections.abc import Callable, Collection, Iterable, Sequence
+
+from fairvolt.control.facts.as_items import (
+    FactMeaning,
+    Kept,
+    host_of_store,
+    is_for_store,
+    kept_in,
+    key_of,
+    row_of,
+    stored_item,
+    write_in,
+)
+from fairvolt.control.facts.fact import OF_THE_WIRES, Fact, FactKind, is_fact, stored_fact
+from fairvolt.control.facts.host_letters import Binders, pages
+from fairvolt.control.orders.order import member_named, needs_signature
+from fairvolt.control.registry.records import Entry
+from fairvolt.control.registry.transport import HostMail, MessageType
+from fairvolt.store.items import Key
+from fairvolt.store.replica import Replica
+from fairvolt.store.writes import Write
+
+_MOST_RECENT, _RECENT_STEPS = 2000, 100
+_ERASURES_PER_STEP = 1000
+
+
+class HostStore:
+    """One start of one host's replica, in terms of facts."""
+
+    def __init__(self, host: int, cell: Collection[int], boot: int, meaning: FactMeaning, rows: list[Entry]) -> None:
+        self.replica = Replica(host, cell, boot, meaning, filter(None, map(stored_item, rows)))
+        self._host, self._steps = host, 0
+        self._wires: set[Key] = set()
+        self._opt_outs: dict[int, set[Key]] = defaultdict(set)  # by member
+        self._news: list[Fact] = []
+        self._recent: deque[tuple[int, Fact]] = deque(maxlen=_MOST_RECENT)  # orders, with the step of their arrival
+        self._converted: deque[Entry] = deque()  # rows of an earlier release, to be erased
+        for kept in filter(None, map(kept_in, self.replica.table)):
+            self._index(kept.fact)
+        self.convert(rows)
+
+    def convert(self, rows: Iterable[Entry]) -> None:
+        """Earlier releases saved a fact once for each controller, and an order also in a book."""
+        facts: dict[tuple, Fact | None] = {}  # by all that a row has but its holder
+        for row in filter(is_fact, rows):
+            if row[1:] not in facts:
+                facts[row[1:]] = stored_fact(row)
+            if (fact := facts[row[1:]]) and is_for_store(fact):
+                self._converted.append(row)
+        for fact in sorted(fact for fact in facts.values() if fact and is_for_store(fact)):
+            self.file(Kept(fact, is_for_radio=False))
+
+    def file(self, kept: Kept) -> None:
+        """One that its caller has admitted."""
+        if kept_in(item := kept.item) and self.replica.table.lacks(item):
+            self.replica.put(item)
+            self._note(kept, is_wanted=not kept.is_for_radio)
+
+    def has_synced(self, fact: Fact) -> bool:
+        """That one, or one that outranks or voids it."""
+        item, replica = Kept(fact, is_for_radio=True).item, self.replica
+        return replica.has_synced(item) or (not replica.table.lacks(item) and replica.is_synced)
+
+    def latest(self, fact: Fact) -> Fact | None:
+        """What it has under that one's key."""
+        return next(iter(self._facts_at([key_of(fact)])), None)
+
+    def on_shelf(self, zone: int) -> list[Fact]:
+        return self._facts_at(self.replica.table.shelf(zone))
+
+    def orders_of(self, zone: int) -> list[Fact]:
+        return [*filter(needs_signature, self.on_shelf(zone))]
+
+    def leaps(self) -> list[Fact]:
+        return self._facts_at(item.key for item in self.replica.table if item.key.kind == FactKind.LEAPS)
+
+    def opt_outs_of(self, device: int) -> list[Fact]:
+        return self._facts_at(self._opt_outs[device]) if device in self._opt_outs else []
+
+    def of_the_wires(self) -> list[Fact]:
+        return self._facts_at(sorted(self._wires))
+
+    def recent_orders(self) -> set[Fact]:
+        """Those that it has taken in the last ten seconds."""
+        return {fact for step, fact in self._recent if step > self._steps - _RECENT_STEPS}
+
+    def step(self) -> list[HostMail]:
+        self._steps += 1
+        is_catching_up = self.replica.is_getting  # then its controllers have missed whatever the radio has carried
+        self.replica.step()
+        for kept in filter(None, map(kept_in, self.replica.take_news())):
+            self._note(kept, is_wanted=is_catching_up or not kept.is_for_radio)
+        return [page for to, letter in self.replica.take_letters() for page in pages(self._host, to, letter)]
+
+    def take_news(self) -> list[Fact]:
+        """For its running controllers."""
+        news, self._news = self._news, []
+        return news
+
+    def take_writes(self) -> list[Entry]:
+        erasures = []
+        if self._converted and self.replica.is_synced:  # no sooner, or a power cut could leave a fact in neither place
+            rows = [self._converted.popleft() for _ in range(min(len(self._converted), _ERASURES_PER_STEP))]
+            erasures = [row._replace(body=None) for row in rows if not self._is_overwritten(row)]
+        return erasures + [row_of(self._host, write) for write in self.replica.take_writes()]
+
+    def _is_overwritten(self, row: Entry) -> bool:
+        return host_of_store(row.holder) is not None and self.replica.table.get(write_in(row).key) is not None
+
+    def _note(self, kept: Kept, is_wanted: bool) -> None:
+        self._index(kept.fact)
+        self._news += [kept.fact] * is_wanted
+        if needs_signature(kept.fact):
+            self._recent.append((self._steps, kept.fact))
+
+    def _index(self, fact: Fact) -> None:
+        if fact.kind in OF_THE_WIRES:
+            self._wires.add(key_of(fact))
+        elif (member := member_named(fact)) is not None:
+            unswept = filter(self.replica.table.get, self._opt_outs[member])
+            self._opt_outs[member] = {*unswept, key_of(fact)}
+
+    def _facts_at(self, keys: Iterable[Key]) -> list[Fact]:
+        items = filter(None, map(self.replica.table.get, keys))
+        return [kept.fact for kept in map(kept_in, items) if kept]
+
+
+class Keeping:
+    """The stores of a batch's hosts: one in a host's process, all of the cell's in a simulation, and none in a box."""
+
+    def __init__(self, admits: Callable[[Fact], bool], nonce: int) -> None:
+        self.admits = admits  # asked of what comes from other hosts. All of them must answer alike
+        self.stores: dict[int, HostStore] = {}  # by host
+        self._boot, self._binders = nonce, Binders()
+
+    def start(self, host: int, cell: Collection[int], rows: list[Entry]) -> None:
+        """With what that host finds on its disk, and nothing else."""
+        self._boot = (self._boot + 1) % 2**32
+        self.stores[host] = HostStore(host, cell, self._boot, FactMeaning(lambda fact: self.admits(fact)), rows)
+
+    def step(
+        self, hosts: Collection[int], arrived: Sequence[HostMail], written: Sequence[tuple[Entry, bool]]
+    ) -> tuple[list[HostMail], list[Entry]]:
+        """For those `hosts` that are up. Returns their mail and their writes. It needs no measurement."""
+        for row, is_synced in written:
+            if (host := host_of_store(row.holder)) is not None and host in self.stores:
+                self.stores[host].replica.note_written(write_in(row), is_synced)
+        for page in arrived:
+            is_page = page.message.kind == MessageType.STORE_PAGE
+            if is_page and page.to_host in hosts and (letter := self._binders.letter_with(page)):
+                self.stores[page.to_host].replica.hear(page.message.host, letter)
+        mail = [page for host in hosts for page in self.stores[host].step()]
+        return mail, [row for host in hosts for row in self.stores[host].take_writes()]
+
+
+def carried_to(host: int, row: Entry) -> Entry | None:
+    """That row of another host's disk, as this host's store would have it. None unless it has a fact for the store."""
+    fact = stored_fact(row)
+    item = Kept(fact, is_for_radio=False).item if fact and is_for_store(fact) else stored_item(row)
+    return row_of(host, Write(item.key, item)) if item and kept_in(item) else None

@@ -1,0 +1,24 @@
+"""What a host says of its store to a writer that counts a quorum, with `store.acknowledgment`."""
+
+from collections.abc import Collection, Iterable
+from typing import Any
+
+from fairvolt.control.facts.fact import Fact
+from fairvolt.control.node import Node
+
+
+def votes(node: Node, hosts: Collection[int], facts: Iterable[Fact]) -> dict[str, Any]:
+    """For each of those hosts, whether it has synced them all. A box has no store."""
+    if not node.keeping.stores:
+        return {}
+    facts, stores = [*facts], {host: node.keeping.stores[host] for host in hosts}
+    said = [
+        {
+            "host": host,
+            "boot": store.replica.boot,
+            "saved": all(map(store.has_synced, facts)),
+            "counts": store.replica.counts,
+        }
+        for host, store in stores.items()
+    ]
+    return {"stores": said, "cell": [*node.placement.cell_hosts]}
