@@ -118,12 +118,15 @@ def test_boxes_are_counted_by_their_place_in_the_folder_whatever_their_ids():
     bench = on_time()
 
     def tell(host, path, message):
-        answer = reply(bench, message)
+        answer = of_boxes(reply(bench, message))
         bench.wait(0.5)
         return answer | {"devices": [answer["devices"][0] | {"host": 7}]}
 
     giving = Giving({"order": "reserve", "soc": 0.5, "id": "a"}, bench._zone._replace(hosts=[0]), KEY)
-    client, rounds = SimpleNamespace(hosts_around=lambda _: [0], tell=tell, has_agents=False), iter(range(9))
+    client, rounds = (
+        SimpleNamespace(hosts_around=lambda _: [0], tell=tell, has_agents=False, mesh_rounds=lambda _: None),
+        iter(range(9)),
+    )
     assert give(client, giving, lambda: next(rounds) > 2)["status"] == "acknowledged"
 
 
