@@ -7,6 +7,7 @@ import numpy as np
 
 from fairvolt.cluster.cell_layout import part_of
 from fairvolt.commissioning.placement import STRIPE, place
+from fairvolt.commissioning.rebalancing import rebalanced
 from fairvolt.errors import InputError
 from fairvolt.scenario.links import graph
 from fairvolt.scenario.model import Scenario
@@ -57,8 +58,11 @@ def placed_again(
     after = before.copy()
     for cell in cells:
         rows, part = part_of(regions, region_grids, cell)
-        if (numbers := [host for host in cell.hosts if host in serving]) != np.unique(before[rows]).tolist():
-            after[rows] = placed_anew(part, before[rows], numbers)
+        numbers, earlier = {*cell.hosts}.intersection(serving), set(before[rows].tolist())
+        if 2 * min(len(numbers), len(earlier)) <= max(len(numbers), len(earlier)):  # half of the devices move anyway
+            after[rows] = placed_anew(part, before[rows], sorted(numbers))
+        else:
+            after[rows] = rebalanced(part, before[rows], sorted(numbers - earlier), sorted(earlier - numbers))
     return after
 
 

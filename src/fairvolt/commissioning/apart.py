@@ -1,7 +1,7 @@
 """Which controllers should not die together, as a matrix with a cost for each pair that shares a host."""
 
 import numpy as np
-from scipy.sparse import csr_array, diags_array, vstack
+from scipy.sparse import csr_array, diags_array, eye_array, vstack
 
 from fairvolt.commissioning.radio import beacons
 from fairvolt.grid.balanced import branch_pu
@@ -104,6 +104,11 @@ def disks_apart(around: csr_array, host: Array, wanted: int) -> csr_array:
     size = np.diff(around.indptr)
     narrow = around[np.flatnonzero((spanned < np.minimum(size, wanted)) & (size <= 2 * _LARGEST_SET))]
     return _NARROW_COST * (narrow.T @ narrow)
+
+
+def neighbors_apart(mesh: csr_array) -> csr_array:
+    """Each neighborhood, so that it comes to span no fewer hosts. A small one has few to spare."""
+    return _NARROW_COST * _within((mesh + eye_array(mesh.shape[0])).tocsr())
 
 
 def _sets(label: Array, member: Array, count: int, weight: Array | None = None) -> csr_array:

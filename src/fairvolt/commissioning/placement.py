@@ -25,9 +25,9 @@ __all__ = ["STRIPE", "place", "team_hosts"]
 # Wide teams lose less of a zone, but a small host cannot afford their peers (journal/decisions/wide-teams.md).
 _TEAMS = {0: (4, STRIPE), 30: (6, 6), 300: (10, 10)}
 _WIDEST_TEAM = 24
-_LOSSES = 4  # each test of the mesh loses one host in this many
+LOSSES = 4  # each test of the mesh loses one host in this many
 _LEAST_TESTS, _MOST_TESTS = 6, 40
-_MESH_TESTS = 12  # with more hosts than `_LOSSES` each test loses others, so there is always something to find
+MESH_TESTS = 12  # with more hosts than `LOSSES` each test loses others, so there is always something to find
 _TURNS, _OFFERS = 16, 12
 
 
@@ -47,8 +47,8 @@ def place(scenario: Scenario, hosts: int, commissioned: Array | None = None) -> 
     lanes = lane_links(scenario)
     for test in range(_MOST_TESTS):
         found = disks_apart(around, seating.host, disks)
-        if hosts >= STRIPE and (test < _MESH_TESTS or hosts <= _LOSSES):
-            found += cuts_apart(*lanes, rng.permutation(seating.seats)[seating.seat] % min(hosts, _LOSSES))
+        if hosts >= STRIPE and (test < MESH_TESTS or hosts <= LOSSES):
+            found += cuts_apart(*lanes, rng.permutation(seating.seats)[seating.seat] % min(hosts, LOSSES))
         if not found.nnz or (found.data.max() < 0 and test >= _LEAST_TESTS):
             break
         seating.add(found)
