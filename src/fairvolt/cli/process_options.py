@@ -12,7 +12,6 @@ if TYPE_CHECKING:
 
 _MOST_GENERATION = 2**32 - 1
 
-_SETUPS = ("own", "advised", "member")
 _SETUPS_HELP = (
     "regulators and capacitors keep their own settings, take those that `validate` advises, or join the consensus"
 )
@@ -70,22 +69,26 @@ def add_cluster_options(parser: argparse.ArgumentParser) -> None:
 
 
 def add_scenario_options(parser: argparse.ArgumentParser) -> None:
+    from fairvolt.simulation.options import SETUPS
+
     _add_scenario(parser)
     # `member` is explained at RegulatorSettings.control.
     parser.add_argument(
         "--regulators",
-        choices=_SETUPS,
+        choices=SETUPS,
         help=f"{_SETUPS_HELP} (default: the scenario's)",
     )
 
 
 def add_study_options(parser: argparse.ArgumentParser, usual_rules: str) -> None:
     """For commands that give each rule a row."""
+    from fairvolt.simulation.options import SETUPS
+
     _add_scenario(parser)
     parser.add_argument(
         "--regulators",
         dest="setup",
-        choices=_SETUPS,
+        choices=SETUPS,
         help=f"{_SETUPS_HELP} (default: each rule with all three)",
     )
     parser.add_argument(
