@@ -1,10 +1,12 @@
 """The numbers that an inverter keeps through a restart of the grid simulator, and the file of all that it keeps."""
 
 import io
+import zipfile
 from pathlib import Path
 from typing import Any, NamedTuple
 
 import numpy as np
+from numpy.lib import format as npy
 
 from fairvolt.errors import InputError, require_format
 from fairvolt.grid.lasting import Memory
@@ -41,7 +43,13 @@ class Saved(NamedTuple):
 def save(path: Path, saved: Saved) -> None:
     """Replaces the file whole, and returns once that would survive a power loss."""
     arrays: dict[str, Any] = {"format": FORMAT, "tick": saved.tick, "nameplates": saved.nameplates, **saved.memory}
-    np.savez(content := io.BytesIO(), **arrays)
+    # As `np.savez`, which would copy each row field by field, and keep the tick's thread waiting meanwhile.
+    with zipfile.ZipFile(content := io.BytesIO(), "w") as archive:
+        for name, values in arrays.items():
+            values = np.asarray(values, order="C")
+            with archive.open(f"{name}.npy", "w", force_zip64=True) as member:
+                npy.write_array_header_1_0(member, npy.header_data_from_array_1_0(values))
+                member.write(values.reshape(-1).view(np.uint8).data)
     write_whole(path, content.getvalue())
 
 

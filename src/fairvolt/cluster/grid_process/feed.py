@@ -8,7 +8,11 @@ import threading
 from collections.abc import Iterator
 from typing import IO, Any
 
-PIPE_BYTES = 1 << 20
+import numpy as np
+
+from fairvolt.units import Array
+
+_PIPE_BYTES = 1 << 20
 
 
 class Feed:
@@ -17,7 +21,7 @@ class Feed:
         self._pipe, self._most_waiting = pipe, most_waiting
         self._waiting: queue.Queue[tuple | None] = queue.Queue(most_waiting if waits else 0)
         with contextlib.suppress(AttributeError, OSError):
-            fcntl.fcntl(pipe, fcntl.F_SETPIPE_SZ, PIPE_BYTES)
+            fcntl.fcntl(pipe, fcntl.F_SETPIPE_SZ, _PIPE_BYTES)
         self._writer = threading.Thread(target=self._write, daemon=True)
         self._writer.start()
 
@@ -38,8 +42,7 @@ class Feed:
     def _write(self) -> None:
         while (message := self._waiting.get()) is not None:
             try:
-                pickle.dump(message, self._pipe, protocol=5)
-                self._pipe.flush()
+                send(self._pipe, *message)
             except (OSError, MemoryError):  # a dead thread would leave `put` waiting for good
                 self.broken = True
         with contextlib.suppress(OSError):
@@ -48,6 +51,23 @@ class Feed:
 
 def messages(pipe: IO[bytes]) -> Iterator[tuple]:
     """Until the writer closes the pipe or dies."""
-    with contextlib.suppress(EOFError, pickle.UnpicklingError):
+    with contextlib.suppress(EOFError):
         while True:
-            yield pickle.load(pipe)
+            (count,) = _read(pipe, 1, np.int64)
+            text, *arrays = [_read(pipe, size, np.uint8) for size in _read(pipe, count, np.int64).tolist()]
+            yield pickle.loads(text.data, buffers=arrays)
+
+
+def send(pipe: IO[bytes], *message: Any) -> None:
+    """Arrays go apart from the rest, since unpickling from a pipe would copy each several times."""
+    arrays: list[pickle.PickleBuffer] = []
+    parts = [memoryview(pickle.dumps(message, 5, buffer_callback=arrays.append)), *(each.raw() for each in arrays)]
+    pipe.writelines([np.array([len(parts), *map(len, parts)], np.int64).data, *parts])
+    pipe.flush()
+
+
+def _read(pipe: Any, count: int, kind: type) -> Array:
+    values: Array = np.empty(count, kind)
+    if pipe.readinto(values.data) < values.nbytes:
+        raise EOFError
+    return values

@@ -1,15 +1,14 @@
 """Plans installations in a process of its own and at a low priority, so that no tick waits for the commissioning."""
 
-import pickle
 import signal
 import subprocess
 import sys
 from collections.abc import Sequence
 from contextlib import suppress
 from dataclasses import replace
-from typing import IO, Any
+from typing import Any
 
-from fairvolt.cluster.grid_process.feed import messages
+from fairvolt.cluster.grid_process.feed import messages, send
 from fairvolt.cluster.grid_process.newcomers import Planned, plan
 from fairvolt.scenario.join import Join
 from fairvolt.scenario.model import Scenario
@@ -32,12 +31,12 @@ class Planner:
                 command = [sys.executable, "-P", "-c", _MAIN]
                 self._process = process = subprocess.Popen(command, stdin=subprocess.PIPE, stdout=subprocess.PIPE)
                 self._told = 0
-                _send(process.stdin, table, hosts)
-            _send(process.stdin, [replace(join, settings={}) for join in earlier[self._told :]], *task)
+                self._send(table, hosts)
+            self._send([replace(join, settings={}) for join in earlier[self._told :]], *task)
             self._told = len(earlier)
             assert process.stdout
-            planned: Planned = pickle.load(process.stdout)
-        except (OSError, EOFError, ValueError, pickle.UnpicklingError):
+            planned: Planned = next(messages(process.stdout))
+        except (OSError, StopIteration, ValueError):
             self.close()
             return None
         return planned
@@ -48,6 +47,10 @@ class Planner:
             with suppress(OSError), process:
                 process.kill()
 
+    def _send(self, *message: Any) -> None:
+        assert self._process and self._process.stdin
+        send(self._process.stdin, *message)
+
 
 def main() -> None:
     for number in (signal.SIGTERM, signal.SIGINT, signal.SIGHUP):
@@ -57,10 +60,4 @@ def main() -> None:
     for table, hosts in inbox:
         for joins, *task in inbox:
             earlier += joins
-            _send(sys.stdout.buffer, *plan(table, hosts, earlier, *task))
-
-
-def _send(pipe: IO[bytes] | None, *message: Any) -> None:
-    assert pipe
-    pickle.dump(message, pipe, protocol=5)
-    pipe.flush()
+            send(sys.stdout.buffer, *plan(table, hosts, earlier, *task))

@@ -10,7 +10,7 @@ from contextlib import suppress
 from pathlib import Path
 from typing import Any
 
-from fairvolt.cluster.grid_process.feed import PIPE_BYTES, messages
+from fairvolt.cluster.grid_process.feed import messages
 from fairvolt.cluster.launcher.backlog import Backlog
 from fairvolt.cluster.launcher.live_audit import LiveAudit, RecordedFleet
 from fairvolt.memory import give_memory_back
@@ -83,7 +83,7 @@ class Watch:
             self.dashboard.close()
 
     def _read(self, read_end: int) -> None:
-        with os.fdopen(read_end, "rb", PIPE_BYTES) as pipe:
+        with os.fdopen(read_end, "rb") as pipe:
             for part, block in messages(pipe):
                 self._backlog.put(part, block)
 
