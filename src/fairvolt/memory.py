@@ -41,12 +41,18 @@ def lasting_imports() -> Iterator[None]:
         gc.enable()
 
 
+def reuse_large_arrays() -> None:
+    """What is freed stays in the heap, since the kernel would have to clear every page of it for the next second."""
+    with suppress(AttributeError):  # only glibc has it
+        ctypes.CDLL(None).mallopt(_M_TRIM_THRESHOLD, 2 * _HEAP_BYTES)
+        ctypes.CDLL(None).mallopt(_M_MMAP_THRESHOLD, 2 * _PIECE_BYTES)
+
+
 def keep_heap_on_huge_pages() -> None:
     """For a process in virtual time, as it gives nothing back from then on. journal/decisions/the-world-again.md"""
     import numpy as np
 
-    with suppress(AttributeError, MemoryError):  # only glibc has it
-        ctypes.CDLL(None).mallopt(_M_TRIM_THRESHOLD, 2 * _HEAP_BYTES)
-        ctypes.CDLL(None).mallopt(_M_MMAP_THRESHOLD, 2 * _PIECE_BYTES)
+    reuse_large_arrays()
+    with suppress(MemoryError):
         # NumPy asks for huge pages for each large array. These are never touched, and leave that advice behind.
         [np.empty(_PIECE_BYTES, np.uint8) for _ in range(_HEAP_BYTES // _PIECE_BYTES)]

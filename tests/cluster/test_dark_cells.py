@@ -5,7 +5,7 @@ import math
 
 import pytest
 from rigs.processes.changing_fleet import Hosts, cloudy_town, cut_all
-from rigs.processes.real_cluster import fairvolt, until
+from rigs.processes.real_cluster import fairvolt, logged, until
 
 from fairvolt.host.api_messages import REQUESTS_PATH
 from fairvolt.operator.client import Client
@@ -93,13 +93,35 @@ def test_a_name_that_both_cells_were_asked_for_changes_no_device_by_mistake(flee
     assert {name for name, state in fleet.await_controllers().items() if state.get("orders")} == {first}
 
 
-def test_a_host_is_exchanged_in_one_cell_and_no_device_of_the_other_moves(fleet):
+def begun_again(fleet, cell):
+    """How often each of its hosts has left a placement."""
+    return {len(logged(fleet.log(f"host-{host}"), "placement_changed")) for host in fleet.folder.cells()[cell].hosts}
+
+
+def test_each_cell_hands_over_alone_while_the_other_runs_on_or_is_dark(fleet):
     cut_all(fleet, 0.8)
     before, drained = fleet.folder.placement(), fleet.folder.cells()[1].hosts[0]
     fleet.prepare_again(TOWN, "--hosts", 11, "--drain", drained)
     fleet.start_missing()
     fleet.restart(*(name for name in fleet.names if name != "host-11"))
+    assert install(fleet, "barn", 0) == "barn"  # which waits for no handover of another cell
     fleet.ask("handover", *PATIENTLY)
     hosts = {name: state["host"] for name, state in fleet.assert_nothing_lost().items()}
-    assert all(hosts[name] == before[name] for name in REGIONS[0].devices.name.tolist())
-    assert {*hosts.values()} == {*range(12)} - {drained}
+    assert all(hosts[name] == (11 if host == drained else host) for name, host in before.items())
+    assert (begun_again(fleet, 0), begun_again(fleet, 1)) == ({0}, {1})
+    assert [record.name for record in fleet.records] == ["edition-0.0", "edition-1.0", "record"]
+    until(lambda: f"host-{drained}" not in fleet.names)
+
+    drained, own = fleet.folder.cells()[0].hosts[1], [*REGIONS[0].devices.name.tolist(), "barn"]
+    fleet.prepare_again(TOWN, "--drain", drained)
+    fleet.stop_together(*fleet.names)
+    for name in ("grid-0", *(f"host-{host}" for host in fleet.folder.cells()[0].hosts)):
+        fleet.run(name)
+    until(lambda: "grid process 1" in fairvolt("handover", "--cluster", fleet.cluster, "--timeout", 1).stderr)
+    fleet.ask("set-capacity", *own, "--scale", 0.5, *PATIENTLY)
+    fleet.scales |= dict.fromkeys(own, 0.4) | {"barn": 0.5}
+    fleet.start_missing()
+    assert f"Host {drained}," in fleet.ask("handover", *PATIENTLY)
+    later = {name: state["host"] for name, state in fleet.assert_nothing_lost().items()}
+    assert all((later[name] != host) == (host == drained) for name, host in hosts.items())
+    assert begun_again(fleet, 0) == {1}

@@ -2,7 +2,6 @@
 
 import math
 import shutil
-from types import SimpleNamespace
 from unittest.mock import Mock
 
 import pytest
@@ -11,6 +10,7 @@ from rigs.processes.real_cluster import until
 
 from fairvolt.host import handover_end
 from fairvolt.host.placements import Word
+from fairvolt.wire.addresses import grid_number
 from fairvolt.wire.taken_up import TakenUp
 
 TOWN = cloudy_town(12, feeders=1, duration_s=math.inf)
@@ -39,7 +39,7 @@ def test_prepare_needs_no_drained_host_after_each_machine_has_lost_its_data(tmp_
 @pytest.mark.parametrize(("told", "is_believed"), [([1, 1], True), ([1, 0], False), ([1], False)])
 def test_one_host_that_is_left_from_before_a_restore_ends_no_handover(monkeypatch, told, is_believed):
     changeover, placed, closed = Mock(taken_up=TakenUp(1, 1), number=0), Mock(), Mock()
-    placed.addresses.return_value = SimpleNamespace(grids=[None], serving={0: None, 2: None})
+    placed.in_own_cell.return_value = {0: None, 2: None}, {grid_number(0): None}
     closed.is_set = lambda: closed.wait.called
     monkeypatch.setattr(handover_end, "placements_of", lambda *_: enumerate(Word(1, (), each) for each in told))
     handover_end._ask(changeover, placed, closed)

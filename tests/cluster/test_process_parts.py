@@ -29,6 +29,7 @@ from fairvolt.scenario.load import load_scenario
 from fairvolt.signals import MEASUREMENT, Action
 from fairvolt.wire.addresses import loopback_addresses
 from fairvolt.wire.answers import ANSWER
+from fairvolt.wire.cells import Cells
 from fairvolt.wire.datagram import Datagram, Kind
 from fairvolt.wire.service import Tail
 
@@ -237,8 +238,6 @@ def test_a_backlog_that_is_read_on_waking_is_neither_answered_nor_shown_however_
     assert inbox.stale_rows == 8
 
 
-@pytest.mark.parametrize(("grids", "grids_of_a_host"), [(1, 1), (10, 2), (50, 2), (50, 50)])
-def test_grid_processes_take_turns_that_fit_a_tick_and_a_hosts_patience(grids, grids_of_a_host):
-    each_s = turn_s(np.arange(grids) // grids_of_a_host, np.arange(grids))
-    assert 0 < each_s * grids < 0.1
-    assert each_s * (grids_of_a_host - 1) <= PATIENCE_S / 2 + 1e-9
+def test_cells_take_even_turns_within_a_tick_and_a_host_waits_for_no_other_turn():
+    cells = Cells((0, 1, 2, 3) * 5, (0, 0, 1, 2, 2, 3))
+    assert [turn_s(cells, grid) for grid in range(6)] == pytest.approx([0, 0, 0.025, 0.05, 0.05, 0.075])

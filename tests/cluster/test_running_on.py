@@ -9,7 +9,7 @@ from rigs.processes.changing_fleet import Hosts, cloudy_town, cut_all
 from rigs.processes.real_cluster import logged, until
 
 from fairvolt.cluster.grid_process import last_save
-from fairvolt.cluster.grid_process.last_save import LastSave
+from fairvolt.cluster.grid_process.last_save import LastSave, note_path, remove_idle_notes
 from fairvolt.control.registry.records import Request
 from fairvolt.operator.client import Client
 from fairvolt.wire.folder import ClusterFolder
@@ -121,6 +121,18 @@ def test_a_note_counts_only_until_the_machine_boots(tmp_path, monkeypatch):
     (tmp_path / "boot").write_text("another\n")
     monkeypatch.setattr(last_save, "_BOOT_ID", tmp_path / "boot")
     assert not LastSave(tmp_path / "note").start_on(1)
+
+
+def test_a_note_goes_once_its_data_has_gone(tmp_path, monkeypatch):
+    monkeypatch.setattr(last_save.tempfile, "tempdir", str(tmp_path))
+    for cluster in ("kept", "gone"):
+        (tmp_path / cluster).mkdir()
+        with LastSave(note_path(cluster, 0), tmp_path / cluster).noting(1):
+            pass
+    (tmp_path / "gone").rmdir()
+    remove_idle_notes()
+    assert list(tmp_path.glob("fairvolt-*")) == [note_path("kept", 0)]
+    assert LastSave(note_path("kept", 0)).start_on(1)
 
 
 def test_a_note_that_cannot_be_written_goes(tmp_path, monkeypatch):

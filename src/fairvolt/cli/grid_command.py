@@ -50,7 +50,10 @@ def main(args: argparse.Namespace) -> int:
         options = args.data, args.listen, args.watch_fd, args.give_up, args.generation, args.record, args.record_gb
         changeover = Changeover(ClusterFolder(args.cluster, args.addresses), "grid", args.index, args.data, stop)
         process, code = serve_grid(
-            changeover, lambda folder: GridProcess(folder, args.index, args.out, *options), args.out, args.wait_s
+            changeover,
+            lambda folder, head_start: GridProcess(folder, args.index, args.out, *options, head_start),
+            args.out,
+            args.wait_s,
         )
         if args.die_with_parent:  # a launcher audits itself
             return code

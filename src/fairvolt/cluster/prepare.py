@@ -13,7 +13,6 @@ import numpy as np
 
 from fairvolt import files
 from fairvolt.cluster.cell_layout import USUAL_HOSTS, in_runs, new_cells, part_of
-from fairvolt.cluster.grid_process.pace import turn_s
 from fairvolt.commissioning.commission import commission
 from fairvolt.commissioning.placement import STRIPE, place
 from fairvolt.control.registry.placement import Placement
@@ -32,13 +31,15 @@ from fairvolt.scenario.write import write_scenario
 from fairvolt.units import Array
 from fairvolt.wire.addresses import MOST_HOSTS, Addresses, loopback_addresses
 from fairvolt.wire.cells import Cells
-from fairvolt.wire.folder import CELLS_FORMAT, FORMAT, ClusterFolder
+from fairvolt.wire.folder import CELLS_FORMAT, FORMAT, ClusterFolder, plan_of_cell
 from fairvolt.wire.zones import write_zones, zones_of
 from fairvolt.workers import in_parallel, job_count
 
 _DEVICES_PER_HOST = 3_500  # one tick's measurements then fit Linux's default socket buffer
-_PLENTY_OF_HOSTS, _MOST_PER_LAUNCHED_HOST = 32, 6_000  # on one machine: each costs a core 3% whatever its size
 _DEVICES_PER_GRID = 15_000
+# On one machine each further process, and each peer, costs all of them time. A host's rows from each of a cell's two
+# grid processes still fit that buffer, in a launcher's long datagrams. journal/decisions/the-cost-of-real-time.md
+_DEVICES_PER_LAUNCHED_CELL, _DEVICES_PER_LAUNCHED_GRID = 75_000, 37_500
 _HOSTS_PER_GRID = 300
 _DEVICES_PER_JOB = 5_000  # fewer do not repay a process
 
@@ -114,7 +115,7 @@ def write_cluster(
     }
     plan, folder = with_cells(plan, cells), ClusterFolder(path)
     if launched:
-        plan |= {"launched": True, "turn_s": turn_s(host, grid)}
+        plan |= {"launched": True}
     path.mkdir(parents=True, exist_ok=True)
     folder.addresses_path.write_text(addresses.text(), encoding="utf-8")
     write_scenario(scenario, folder.scenario_path)
@@ -152,20 +153,22 @@ def process_counts(
     if not devices:
         raise InputError("the scenario has no devices, so there is nothing for a host to run")
     named = max((host for event in scenario.events for host in event.fields.get("hosts", ())), default=0)
+    least_cells = math.ceil(devices / _DEVICES_PER_LAUNCHED_CELL)
     if hosts is None:
         hosts = math.ceil(devices / _DEVICES_PER_HOST)
         if is_launched:
-            hosts = min(hosts, max(_PLENTY_OF_HOSTS, math.ceil(devices / _MOST_PER_LAUNCHED_HOST)))
+            hosts = min(hosts, least_cells * USUAL_HOSTS[0])
         hosts = max(STRIPE, hosts, named + 1)
     if not 1 <= hosts <= MOST_HOSTS:
         raise InputError(f"hosts: must be from 1 to {MOST_HOSTS:,}, not {hosts}")
     hosts = min(hosts, devices)  # the others would have nothing to run
     if named >= hosts:
         raise InputError(f"an event of the scenario hits host {named}, but the hosts are 0 to {hosts - 1}")
-    if grids is None:
-        # Each cell needs one. Only a launcher gets them unasked, since a user would have to start them.
-        cells = min(math.ceil(hosts / USUAL_HOSTS[-1]), hosts // USUAL_HOSTS[0]) * is_launched
-        grids = min(math.ceil(max(devices / _DEVICES_PER_GRID, hosts / _HOSTS_PER_GRID, cells)), regions)
+    if grids is None and is_launched:  # each cell needs one. A user who had to start them gets none unasked
+        cells = max(min(max(math.ceil(hosts / USUAL_HOSTS[-1]), least_cells), hosts // USUAL_HOSTS[0]), 1)
+        grids = min(cells * math.ceil(devices / cells / _DEVICES_PER_LAUNCHED_GRID), regions)
+    elif grids is None:
+        grids = min(math.ceil(max(devices / _DEVICES_PER_GRID, hosts / _HOSTS_PER_GRID)), regions)
     if not 1 <= grids <= regions:
         air = ". Sources whose radios hear each other are one region" * bool(scenario.radio.shared)
         raise InputError(f"{grids} grid processes cannot share {regions} independent regions: give 1 to {regions}{air}")
@@ -188,7 +191,7 @@ def _write_shares(
         own_faults = [replace(fault, ids=[hit for hit in fault.ids if hit in ids]) for fault in mishaps]
         share = Share(
             cluster=plan["cluster"],
-            stage=(plan.get("edition", 0), plan.get("placement", 0)),
+            stage=(plan.get("edition", 0), plan_of_cell(plan, cells.of_hosts[index]).get("placement", 0)),
             host=index,
             fleet=own,
             placement=replace(placement.take(rows), cell=hosts_of_cell[cells.of_hosts[index]]),

@@ -35,7 +35,7 @@ from fairvolt.wire import last_edition
 from fairvolt.wire.addresses import Address, Addresses
 from fairvolt.wire.cells import Cells
 from fairvolt.wire.changed_limits import ChangedLimits
-from fairvolt.wire.folder import EDITIONS_FORMAT, FOLLOWING, ClusterFolder, edition_id
+from fairvolt.wire.folder import EDITIONS_FORMAT, FOLLOWING, ClusterFolder, edition_id, plan_of_cell
 from fairvolt.wire.moves import Moves
 from fairvolt.wire.zones import zones_of
 
@@ -232,10 +232,17 @@ def _write(
     host = hosts_for_new_devices(scenario, earlier.hosts, grid)
     has_handover = (staying := sorted(addresses.serving)) != np.unique(host).tolist()
     plan["coming_placement"] = number if has_handover else plan["placement"]
+    later: Json = {"placement": number}
+    if len(cells) > 1:
+        moving = {cells.of_hosts[each] for each in {*staying} ^ {*host.tolist()}}
+        now = [plan_of_cell(earlier.plan, cell.number)["placement"] for cell in cells]
+        coming = [number if cell in moving else placement for cell, placement in enumerate(now)]
+        plan |= {"cell_placements": now, "coming_cell_placements": coming}
+        later["cell_placements"] = coming
     write_placed(scenario, fleet, folder, plan, host, grid)
     if has_handover:
         after = placed_again(Regions(present, Regions(scenario).bus_rows), plan["region_grids"], cells, host, staying)
         moves = Moves(scenario.devices.id, host, after)
         following = ClusterFolder(folder.path, is_following=True)
-        write_placed(scenario, fleet, following, plan | {"placement": number}, moves.after, grid)
+        write_placed(scenario, fleet, following, plan | later, moves.after, grid)
         moves.write(following.moves_path)

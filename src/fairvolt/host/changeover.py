@@ -28,7 +28,7 @@ from fairvolt.host.store_file import FILE_NAME as STORE_FILE
 from fairvolt.logs import log
 from fairvolt.saving import Saver, log_failure
 from fairvolt.wire import last_edition
-from fairvolt.wire.addresses import HOST_PORT, Address, Addresses, grid_number, parse_address
+from fairvolt.wire.addresses import HOST_PORT, Address, grid_number, parse_address
 from fairvolt.wire.folder import ClusterFolder, edition_id
 from fairvolt.wire.generations import Generations
 from fairvolt.wire.service import Stop
@@ -47,7 +47,7 @@ class Changeover(Stop):
     """As a `Stop`, it is also `asked` when the process must begin again."""
 
     def __init__(self, folder: ClusterFolder, role: str, index: int, data: Path | None, stop: Stop) -> None:
-        self.folder, self._role, self._index, self._stop = folder, role, index, stop
+        self.folder, self._role, self._index, self._stop = folder.seen_by(role, index), role, index, stop
         self.data = data or folder.data_path(role, index)
         self.number = grid_number(index) if role == "grid" else index
         self.taken_up = TakenUp()
@@ -156,7 +156,7 @@ class Changeover(Stop):
     def _was_its_handover_undone(self) -> bool:
         """By a restore of a backup that lacks this host. Until the others can say, it runs and keeps asking."""
         if self._is_undone is None and (self.taken_up.fetched or self.taken_up.finished == self._latest):
-            ask = partial(self._ask_if_undone, self.folder.addresses(), self.access(), self._plan)
+            ask = partial(self._ask_if_undone, *self.folder.in_own_cell(), self.access(), self._plan)
             if (is_undone := ask()) is None:
                 threading.Thread(target=self._keep_asking, args=[ask], daemon=True).start()
             self._is_undone = bool(is_undone)
@@ -170,10 +170,11 @@ class Changeover(Stop):
         if is_undone:
             self._is_undone = self._begins_again = True
 
-    def _ask_if_undone(self, earlier: Addresses, access: Access, plan: dict[str, Any]) -> bool | None:
+    def _ask_if_undone(
+        self, hosts: dict[int, Address], grids: dict[int, Address], access: Access, plan: dict[str, Any]
+    ) -> bool | None:
         """One host alone may only be on an old disk."""
-        hosts, unmoved = earlier.serving, set[int]()
-        grids = {grid_number(index): address for index, address in enumerate(earlier.grids)}
+        unmoved = set[int]()
         for number, word in placements_of(grids | hosts, access, plan):
             if word.placement == self._latest:
                 return False

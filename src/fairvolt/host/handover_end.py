@@ -7,7 +7,6 @@ from contextlib import contextmanager, suppress
 from fairvolt.errors import InputError
 from fairvolt.host.changeover import Changeover
 from fairvolt.host.placements import placements_of
-from fairvolt.wire.addresses import grid_number
 from fairvolt.wire.folder import ClusterFolder
 
 _MOST_ASKED = 5
@@ -31,8 +30,8 @@ def _ask(changeover: Changeover, placed: ClusterFolder, closed: threading.Event)
         with suppress(InputError, OSError):
             if not placed.moves():  # a later edition needs no such word
                 return
-            addresses = placed.addresses()
-            machines = {grid_number(0): addresses.grids[0]} | addresses.serving
+            hosts, grids = placed.in_own_cell()
+            machines = dict([min(grids.items())]) | hosts
             others = dict([each for each in machines.items() if each[0] != changeover.number][:_MOST_ASKED])
             words = placements_of(others, changeover.access(), placed.plan())
             # A few may be left from before a restore.

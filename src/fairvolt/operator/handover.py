@@ -14,8 +14,9 @@ from fairvolt.operator.asking_keys import known_revocations
 from fairvolt.operator.client import CONCURRENT_REQUESTS
 from fairvolt.operator.log import Json
 from fairvolt.wire import zones
-from fairvolt.wire.addresses import address_text
-from fairvolt.wire.folder import FOLLOWING, ClusterFolder, edition_id
+from fairvolt.wire.addresses import Address, address_text
+from fairvolt.wire.cells import Cells
+from fairvolt.wire.folder import FOLLOWING, ClusterFolder, edition_id, plan_of_cell
 
 _TIMEOUT_S = 2.0
 _ROUND_S = 0.2
@@ -37,10 +38,15 @@ class Handover:
         self.plan = (self._following or folder).plan()
         moves = self._following.moves() if self._following else None
         self.drained: list[int] = sorted({*moves.before.tolist()} & {*self.plan["spare"]}) if moves else []
-        hosts = {number: at for number, at in enumerate(addresses.hosts) if number not in self.plan["spare"]}
-        self._staying = {f"grid process {number}": at for number, at in enumerate(addresses.grids)}
-        self._staying |= {f"host {number}": at for number, at in hosts.items()}
-        self._everyone = self._staying | {f"host {number}": addresses.hosts[number] for number in self.drained}
+        self._staying: dict[str, Address] = {}  # in the cells that hand over
+        self._onlookers: dict[str, Address] = {}  # in the others
+        for cell in Cells.in_plan(self.plan):
+            own = {f"grid process {number}": addresses.grids[number] for number in cell.grids}
+            own |= {f"host {host}": addresses.hosts[host] for host in cell.hosts if host not in self.plan["spare"]}
+            is_moving = moves and plan_of_cell(self.plan, cell.number)["placement"] == self.plan["placement"]
+            (self._staying if is_moving else self._onlookers).update(own)
+        self._moving = self._staying | {f"host {number}": addresses.hosts[number] for number in self.drained}
+        self._everyone = self._moving | self._onlookers
         # Until the folder is switched, these may be left from before a restore, so their word shows no handover.
         self._added = self._staying.keys() & {f"host {number}" for number in addresses.spare}
 
@@ -66,30 +72,35 @@ class Handover:
             )
         if not self.is_finished():
             self._get_ready(deadline_s)
-            self._ask(self._everyone, {"move_to": placement})
+            self._ask(self._moving, {"move_to": placement})
             self._until(deadline_s, self._staying, {"move_to": placement}, self._why_not_moved, self._switch_folder)
         if self._following:
             self._switch_folder()
             self._until(deadline_s, self._staying, {"finished": placement}, lambda stand: "")
-            self._ask(self._everyone.keys() - self._staying, {"finished": placement})
-        self._until(deadline_s, self._staying, None, self._why_not_ready)
+            self._ask(self._moving.keys() - self._staying, {"finished": placement})
+        self._until(deadline_s, self._staying | self._onlookers, None, self._why_not_on_edition)
 
     def _get_ready(self, deadline_s: float) -> None:
         """The folder may have missed a rotation, and a new host has no peer yet that would refuse a void key."""
-        machines = [each for each in self._folder.machines() if each.address in self._everyone.values()]
-        self._until(deadline_s, self._everyone, {"get_ready": True}, self._why_not_ready, self._switch_folder)
+        machines = [each for each in self._folder.machines() if each.address in self._moving.values()]
+        self._until(deadline_s, self._moving, {"get_ready": True}, self._why_not_ready, self._switch_folder)
         known = known_revocations(self._access, machines, self._folder.keys.authority_key())
         if not self._access.revocations().covers(known):
             self._access.revocations = lambda: known
-            self._until(deadline_s, self._everyone, {"get_ready": True}, self._why_not_ready, self._switch_folder)
+            self._until(deadline_s, self._moving, {"get_ready": True}, self._why_not_ready, self._switch_folder)
 
-    def _why_not_ready(self, stand: Json) -> str:
+    def _why_not_on_edition(self, stand: Json) -> str:
         if stand["edition"] > self.plan["edition"]:
             return "it runs on a later folder than this one"
         if stand["edition"] < self.plan["edition"]:
             return "it runs on an earlier folder; copy this one to it, and restart it"
         if not self._is_of_this_history(stand):
             return "it runs on a folder that was prepared apart from this one; copy this one to it, and restart it"
+        return ""
+
+    def _why_not_ready(self, stand: Json) -> str:
+        if reason := self._why_not_on_edition(stand):
+            return reason
         if stand["can_take"] < self.plan["placement"]:
             return f"its folder lacks part of {FOLLOWING}/; copy that to it, and restart it"
         return stand["awaits"] if stand["placement"] < self.plan["placement"] else ""

@@ -19,7 +19,7 @@ from fairvolt.keys.keyring import Keyring
 from fairvolt.keys.machine import Machine
 from fairvolt.keys.store import SHARED_KEY, KeyStore
 from fairvolt.saving import write_whole
-from fairvolt.wire.addresses import Addresses, grid_number, read_addresses
+from fairvolt.wire.addresses import Address, Addresses, grid_number, read_addresses
 from fairvolt.wire.cells import Cells
 from fairvolt.wire.moves import Moves
 
@@ -45,6 +45,18 @@ class ClusterFolder:
         self.keys = KeyStore(path)
         self.through: list[str] = []  # as `--through` gave them
         self._pinned: dict[Path, bytes] = {}
+        self._seen_by: tuple[str, int] | None = None
+
+    def seen_by(self, role: str, index: int) -> "ClusterFolder":
+        """By that process: the plan has its cell's placement, and the handover of other cells is none."""
+        own = copy.copy(self)
+        own._seen_by = role, index
+        return own
+
+    def of_whole_fleet(self) -> "ClusterFolder":
+        whole = copy.copy(self)
+        whole._seen_by = None
+        return whole
 
     def pinned(self) -> "ClusterFolder":
         """As it is now, whatever `handover` replaces later. That begins with the plan, so the plan is read last."""
@@ -74,26 +86,43 @@ class ClusterFolder:
         except (OSError, ValueError, KeyError, TypeError) as error:
             raise InputError(f"{self.plan_path}: cannot be read ({error}); `fairvolt prepare` writes it") from error
         require_format(self.plan_path, found, FORMAT, 2, EDITIONS_FORMAT, CELLS_FORMAT)
-        return (
+        plan = (
             {"edition": 0, "placement": 0, "spare": [], "last_id": -1, "passed_over": []}
             | {"edition_ids": {}, "coming_placement": 0, "changed_limits": {}}
             | plan
             | {"control": stored_rule(plan["control"])}
         )
+        return plan if (cell := self._cell_in(plan)) is None else plan_of_cell(plan, cell)
 
     def cells(self) -> Cells:
         return Cells.in_plan(self.plan())
 
     def following(self) -> "ClusterFolder | None":
-        """As it is after its handover, if this edition has one. Copying may have left an earlier edition's behind."""
+        """As it is after its handover, if this edition has one."""
+        return self._later(is_own=True) if self.placed_path == self.path else None
+
+    def after_other_cells(self) -> "ClusterFolder | None":
+        """As it is after this edition's handover, if that leaves the process's own cell alone."""
+        return self._later(is_own=False)
+
+    def _later(self, is_own: bool) -> "ClusterFolder | None":
+        """Copying may have left an earlier edition's behind."""
         later = self._as_following()
-        is_there = self.placed_path == self.path and later.plan_path.exists()
-        plans = (self.plan(), later.plan()) if is_there else ()
-        return later if len({(plan["edition"], edition_id(plan, plan["edition"])) for plan in plans}) == 1 else None
+        plans = [self.plan(), later.plan()] if later.plan_path.exists() else []
+        is_current = len({(plan["edition"], edition_id(plan, plan["edition"])) for plan in plans}) == 1
+        return later if is_current and _is_moved(plans[1]) == is_own else None
 
     def moves(self) -> Moves | None:
         """Those that have led to this placement, if this edition has brought it in."""
-        return None if self.placed_path == self.path else Moves.read(self.moves_path, self.cells())
+        is_new = self.placed_path != self.path and _is_moved(self.plan())
+        return Moves.read(self.moves_path, self.cells()) if is_new else None
+
+    def in_own_cell(self) -> tuple[dict[int, Address], dict[int, Address]]:
+        """The hosts that have devices, and the grid processes, by number on the wire."""
+        addresses, number = self.addresses(), self._cell_in(plan := self.plan())
+        cell = Cells.one(plan["hosts"], plan["grids"])[0] if number is None else Cells.in_plan(plan)[number]
+        hosts = {host: addresses.hosts[host] for host in cell.hosts if host not in addresses.spare}
+        return hosts, {grid_number(grid): addresses.grids[grid] for grid in cell.grids}
 
     def addresses(self) -> Addresses:
         path, plan = self.addresses_path, self.plan()
@@ -220,11 +249,34 @@ class ClusterFolder:
 
     def _as_following(self) -> "ClusterFolder":
         later = ClusterFolder(self.path, self.addresses_path, is_following=True)
-        later._pinned, later.keys = self._pinned, self.keys
+        later._pinned, later.keys, later._seen_by = self._pinned, self.keys, self._seen_by
         return later
+
+    def _cell_in(self, plan: dict[str, Any]) -> int | None:
+        """None where one placement holds for all."""
+        if not self._seen_by or "cell_placements" not in plan:
+            return None
+        role, index = self._seen_by
+        return cells[index] if 0 <= index < len(cells := plan[f"{role}_cells"]) else None
 
     def _read(self, path: Path) -> bytes:
         return self._pinned[path] if path in self._pinned else path.read_bytes()
+
+
+def plan_of_cell(plan: dict[str, Any], cell: int) -> dict[str, Any]:
+    """A cell's placement has the number of the last edition that changed its hosts, and the fleet's is the highest."""
+    if "cell_placements" not in plan:
+        return plan
+    own = {"placement": plan["cell_placements"][cell], "coming_placement": plan["coming_cell_placements"][cell]}
+    return plan | own | {"fleet_placement": plan["placement"]}
+
+
+def fleet_placement(plan: dict[str, Any]) -> int:
+    return plan.get("fleet_placement", plan["placement"])
+
+
+def _is_moved(following: dict[str, Any]) -> bool:
+    return following["placement"] == fleet_placement(following)
 
 
 def edition_id(plan: dict[str, Any], number: int) -> str:

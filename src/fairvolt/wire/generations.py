@@ -1,9 +1,10 @@
 """Generation numbers: an operator gives a replacement a higher one than the machine that it replaces.
 
 Processes name theirs in every greeting. That a generation has existed stays true, so even a replayed word counts.
-They name their placement too, and give a ticket to no process of another. Last comes their edition.
+They name their placement too, and give a ticket to no process of another in their cell. Last comes their edition.
 """
 
+from collections.abc import Collection
 from pathlib import Path
 from typing import NamedTuple
 
@@ -37,6 +38,8 @@ class Generations:
         self.own = own
         self.why_outranked = ""  # once a peer has heard a later generation of this process
         self.placement = self.latest_placement = 0  # its own, and of any peer
+        self.elsewhere: Collection[int] = ()  # the peers in other cells, whose placements are their own
+        self.latest_elsewhere = 0
         self.edition = WireEdition()
         self._number = number
         self._highest: dict[int, int] = {}  # by number on the wire
@@ -57,8 +60,12 @@ class Generations:
             numbers.pop()
         return b"".join(number.to_bytes(_BYTES, "little") for number in numbers)
 
-    def require_same_placement(self, greeting: bytes) -> None:
-        self.latest_placement = max(self.latest_placement, placement := generation_in(greeting[_BYTES:]))
+    def require_same_placement(self, peer: int, greeting: bytes) -> None:
+        placement = generation_in(greeting[_BYTES:])
+        if peer in self.elsewhere:
+            self.latest_elsewhere = max(self.latest_elsewhere, placement)
+            return
+        self.latest_placement = max(self.latest_placement, placement)
         if placement != self.placement:
             raise Refused("other_version")
 

@@ -39,7 +39,7 @@ def _changed_while_provisional(memory: Memory) -> frozenset[int]:
 class InverterState:
     def __init__(self, data: Path, note: Path | None = None) -> None:
         """`note` is where its machine keeps the `LastSave`."""
-        self._path, self._last_save = data / nameplates.FILE_NAME, LastSave(note)
+        self._path, self._last_save = data / nameplates.FILE_NAME, LastSave(note, data)
         self.shelved_ticks: Callable[[], int] = lambda: 0  # of the last record, if this start begins a new one
         self.found = found = nameplates.recover(self._path)
         self.first_tick = self.tick = first_tick_after(found)  # `tick` is the next one
@@ -108,8 +108,8 @@ class InverterState:
             self._go_on_after(whole_second_from(reached_tick + 1 + unsaved_ticks))
         self.recollection.ask()
 
-    def step(self, lag_s: float = 0.0) -> Iterator[tuple[int, Array]]:
-        """The measurements that each host may see."""
+    def step(self, lag_s: float = 0.0, read_answers: Callable[[], object] = tuple) -> Iterator[tuple[int, Array]]:
+        """The measurements that each host may see. It calls `read_answers` before a save that nobody waits for."""
         part = self._part
         if (saved := self._saver.saved) is not self._taken:
             part.take_saved(saved.nameplates)
@@ -120,7 +120,10 @@ class InverterState:
         self.tick, self._has_stepped = self.tick + 1, True
         yield from part.for_hosts(measured, self.recollection.may_show(measured, self.tick - 1, saved.tick))
         self._send_counters(measured)
-        if part.urgent_state != self._offered or self.tick % TICKS_PER_S == 0 or outdates_a_stop:
+        if part.urgent_state != self._offered or outdates_a_stop:
+            self._save()
+        elif self.tick % TICKS_PER_S == 0:
+            read_answers()
             self._save()
 
     def close(self) -> None:

@@ -11,17 +11,27 @@ from contextlib import contextmanager, suppress
 from pathlib import Path
 
 _BOOT_ID = Path("/proc/sys/kernel/random/boot_id")
-_NOTE_BYTES = 128
+_NOTE_BYTES = 128  # the path of its data follows
 
 
-def note_path(cluster: str, index: int) -> Path:
+def note_path(cluster: str, index: int | str) -> Path:
     return Path(tempfile.gettempdir()) / f"fairvolt-{os.getuid()}-{cluster}-grid-{index}"
+
+
+def remove_idle_notes() -> None:
+    """Those whose data is gone. To lose a note is safe: a start without one waits for a quorum."""
+    for path in (pattern := note_path("*", "*")).parent.glob(pattern.name):
+        with suppress(OSError):
+            data = path.read_bytes()[_NOTE_BYTES:] if path.lstat().st_uid == os.getuid() else b""
+            if data and not os.path.isdir(data):
+                path.unlink()
 
 
 class LastSave:
     """Without a path, or where no note can be kept, it vouches for nothing."""
 
-    def __init__(self, path: Path | None) -> None:
+    def __init__(self, path: Path | None, data: Path | None = None) -> None:
+        self._data = os.fsencode(data.resolve()) if data else b""
         self._path, self._boot, self._noted = path, b"", list[bytes]()
         with suppress(OSError), self._opened() as note:
             self._boot = _BOOT_ID.read_bytes().strip()
@@ -45,7 +55,7 @@ class LastSave:
         """A note that fell behind would vouch for a backup, so one that cannot be written must go."""
         try:
             with self._opened() as note:
-                os.write(note, b" ".join([self._boot, *saves]).ljust(_NOTE_BYTES))
+                os.ftruncate(note, os.write(note, b" ".join([self._boot, *saves]).ljust(_NOTE_BYTES) + self._data))
         except OSError:
             if self._path and self._noted:
                 self._path.unlink(missing_ok=True)

@@ -15,17 +15,17 @@ from pathlib import Path
 
 import numpy as np
 
-from fairvolt.cluster.children import start_helper
 from fairvolt.cluster.grid_process.backing import Replaced, voters
 from fairvolt.cluster.grid_process.closing import ENDED
 from fairvolt.cluster.grid_process.feed import Feed
+from fairvolt.cluster.grid_process.head_start import HeadStart
 from fairvolt.cluster.grid_process.holders import holders_of, keepers_of
 from fairvolt.cluster.grid_process.install import Company, InstallApi
 from fairvolt.cluster.grid_process.inverter_state import InverterState
-from fairvolt.cluster.grid_process.last_save import note_path
+from fairvolt.cluster.grid_process.last_save import note_path, remove_idle_notes
 from fairvolt.cluster.grid_process.names import NAME, OtherCells
 from fairvolt.cluster.grid_process.order_notes import answer_about_orders
-from fairvolt.cluster.grid_process.pace import PACE, Pace
+from fairvolt.cluster.grid_process.pace import PACE, Pace, turn_s
 from fairvolt.cluster.grid_process.part import Part
 from fairvolt.cluster.grid_process.planner import Planner
 from fairvolt.cluster.grid_process.recollection import RECOLLECTED
@@ -39,6 +39,7 @@ from fairvolt.cluster.grid_process.record import (
     recorded_end_tick,
     shelved_end_tick,
 )
+from fairvolt.cluster.grid_process.recorder_process import RecorderProcess
 from fairvolt.cluster.grid_process.recording import Brief
 from fairvolt.cluster.grid_process.scout import Scout
 from fairvolt.cluster.grid_process.shelving import last_record, seal_shelved, stage_in, stage_of, writing
@@ -51,7 +52,8 @@ from fairvolt.errors import InputError
 from fairvolt.host.api_messages import ORDERS_PATH
 from fairvolt.host.changeover import Changeover
 from fairvolt.logs import log
-from fairvolt.memory import give_memory_back
+from fairvolt.memory import give_memory_back, reuse_large_arrays
+from fairvolt.operator.request_labels import REQUEST_KINDS
 from fairvolt.precompile import ready_kernels
 from fairvolt.record import layout
 from fairvolt.record.budget import Budget
@@ -72,10 +74,10 @@ from fairvolt.wire.ledger import HELD, PIECE, Superseded
 from fairvolt.wire.service import Stop, Tail, give_way, must_restart, short_collections, usage
 
 CUT_SHORT_EXIT = 3
-_RECORDER = "from fairvolt.cluster.grid_process.recording import main; raise SystemExit(main())"
 _RECORD_BACKLOG_S = 20  # past this a cluster's record gets a hole. A launcher's ticks wait: it runs for the record
 _MOST_ANSWERS_PER_DEVICE = 32  # between two ticks
 _CATCH_UP_GAP_S = TICK_S / 4  # hosts still get to answer while a grid that was held up makes good the time
+_CHORES_AFTER_S = TICK_S / 2  # or once the answers are in, which would otherwise lie unread meanwhile
 _MOST_LAG_S = 5.0
 _USUAL_WAIT_S, _BEAT_WAIT_S = 60.0, 0.5
 _MOST_ROUND_TICKS = 15  # it waits for the rest of a round of installations, since each growth rebuilds the regions
@@ -103,14 +105,16 @@ class GridProcess:
         generation: int = 0,
         record: str | None = None,
         record_gb: float | None = None,
+        head_start: HeadStart | None = None,
     ) -> None:
         self._record_options = record, record_gb
+        self._head_start = head_start = head_start or HeadStart()
         self._plan = plan = folder.plan()
         if not 0 <= index < plan["grids"]:
             raise InputError(f"there is no grid process {index}: this cluster has 0 to {plan['grids'] - 1}")
         for host in set(given_up).difference(range(plan["hosts"])):
             raise InputError(f"there is no host {host}: this cluster has hosts 0 to {plan['hosts'] - 1}")
-        if not inherited(folder) and (edit := folder.scenario_edit()):
+        if not (inherited(folder) or head_start.regions(plan)) and (edit := folder.scenario_edit()):
             raise InputError(edit)
         ready_kernels()
         addresses = folder.addresses()
@@ -120,7 +124,7 @@ class GridProcess:
         self._numbers = [number for number, grid in enumerate(plan["region_grids"]) if grid == index]
         others = {grid_number(other): address for other, address in enumerate(addresses.grids) if other != index}
         self._others = list(others)
-        self._pace, self._timing = Pace(self._others, index * plan.get("turn_s", 0)), Timing()
+        self._pace, self._timing = Pace(self._others, turn_s(folder.cells(), index) * ("launched" in plan)), Timing()
         self._round_ticks, self._awaited = 0, set[int]()  # the hosts that answered the last tick, but not this one yet
         self._arriving: list[Join] = []
         self._blocks: list[tuple] = []  # each with its region's number
@@ -134,7 +138,7 @@ class GridProcess:
                 grid_number(index), (listen or name, port), keyring, generation, "launched" in plan
             )
             self._held.callback(self._endpoint.close)
-            self._start_recorder(watch_fd)
+            self._take_recorder(head_start.recorder() or RecorderProcess.start(watch_fd))
             self._load(folder.claim_data("grid", index, data), given_up)
             load_kernels()  # its kind of network has brought more
             self._endpoint.unjudged.update(self._part.host_rows)
@@ -152,16 +156,10 @@ class GridProcess:
         self._heard: set[int] = set()
         self._may_skip = False
 
-    def _start_recorder(self, watch_fd: int | None) -> None:
-        ready_fd, its_end = os.pipe()
-        # A byte once it is ready, and then one for each write that it loses.
-        self._recorders_word = self._held.enter_context(os.fdopen(ready_fd, "rb", buffering=0))
-        its_input, feed_fd = os.pipe()
-        self._recorder = start_helper(["-c", _RECORDER, its_end, *filter(None, [watch_fd])], {0: its_input})
-        os.close(its_end)
-        os.close(its_input)
+    def _take_recorder(self, recorder: RecorderProcess) -> None:
+        self._recorder, self._recorders_word = recorder.child, self._held.enter_context(recorder.word)
         most_waiting = _RECORD_BACKLOG_S * (len(self._numbers) + 2)
-        self._feed = Feed(os.fdopen(feed_fd, "wb"), most_waiting, waits="launched" in self._plan)
+        self._feed = Feed(recorder.input, most_waiting, waits="launched" in self._plan)
         self._drops_blocks = self._has_run_its_course = False
         self._held.callback(self._end_recorder)
 
@@ -184,7 +182,8 @@ class GridProcess:
         folder, index, out, plan = self._folder, self._index, self._out, self._plan
         self._endpoint.generations.keep_in(data)
         self._endpoint.generations.edition, self._limits = edition_on_wire(plan, plan["edition"]), ChangedLimits(plan)
-        regions, placement, host = whole_fleet(folder)
+        regions, placement, host = whole_fleet(folder, self._head_start.regions(plan))
+        self._regions = regions
         self._scenario = scenario = regions.scenario
         asked_bytes = asked_budget(out, plan["cluster"], scenario, *self._record_options)
         self._state = state = InverterState(data, self._note)
@@ -207,10 +206,14 @@ class GridProcess:
         else:
             self._budget = self._budget_of(asked_bytes)
         if "launched" in plan:
-            self._feed.put(Brief(index, out, folder, dict.fromkeys(part.regions), None, self._budget, has_record))
+            self._feed.put(
+                Brief(index, out, folder.of_whole_fleet(), dict.fromkeys(part.regions), None, self._budget, has_record)
+            )
         else:
             whole = None if index else scenario
-            self._feed.put(Brief(index, out, folder, dict(part.regions), whole, self._budget, has_record))
+            self._feed.put(
+                Brief(index, out, folder.of_whole_fleet(), dict(part.regions), whole, self._budget, has_record)
+            )
 
         ids = range(int(scenario.devices.id[-1]) + 1 + index, _END_OF_IDS, self._plan["grids"])
         cell = (cells := folder.cells()).of_grid(index)
@@ -220,6 +223,7 @@ class GridProcess:
         planner = self._held.enter_context(closing(Planner()))
         voting, await_idle = voters(hosts, self._keepers), partial(self._is_idle.wait, TICK_S)
         elsewhere = set(self._others).difference(map(grid_number, cell.grids))
+        self._endpoint.generations.elsewhere = elsewhere
         outside = OtherCells(CellNames(len(cells), cell.number), elsewhere, self._endpoint.missing)
         company = Company(voting, self._others, send, self._endpoint.wake, planner.plan, await_idle, outside)
         with listening(address):
@@ -240,6 +244,7 @@ class GridProcess:
         self._keepers += former.difference(hosts, self._keepers)
         state.begin(part, self._site.backing, self._send_in_run, holders, given_up, recorded_ticks, former)
         self._held.callback(state.close)
+        remove_idle_notes()  # its own names its data by now
         self._saved_tick = state.found.tick if state.found and not given_up else None
         self._recollection, self._hearing = state.recollection, HearingLog(resumed=self._tick > 0)
         self._scout = self._held.enter_context(closing(Scout(folder, self._keyring, self._endpoint.generations, data)))
@@ -262,7 +267,13 @@ class GridProcess:
         """The next one."""
         return self._state.tick
 
+    @property
+    def plays_operator(self) -> bool:
+        return self._index == 0 and any(event.kind in (*REQUEST_KINDS, "order") for event in self._scenario.events)
+
     def take_part_in(self, changeover: Changeover) -> None:
+        if self._folder.following() or self._folder.after_other_cells():
+            self._head_start.prepare(self._plan, self._regions)
         changeover.generations, changeover.awaits = self._endpoint.generations, self._recollection.handover_wait
         self._site.first_route, self._has_noted_run = changeover.route, changeover.has_noted_run
 
@@ -286,6 +297,7 @@ class GridProcess:
     def _serve(self, stop: Stop, wait_s: float | None) -> int:
         log("ready", hosts=len(self._part.host_rows), first_tick=self._tick, **usage())
         give_memory_back()
+        reuse_large_arrays()
         self._held.enter_context(short_collections())
         with self._held:
             self._gather(stop, wait_s)
@@ -432,15 +444,21 @@ class GridProcess:
         self._answers, self._answer_rows = [], 0
         due_s, now_s = self._pace.due_s(tick), time.monotonic()
         self._timing.tick(tick, due_s, now_s)
-        for host, rows in self._state.step(now_s - due_s):
+        read_answers = partial(self._read_answers, due_s + _CHORES_AFTER_S)
+        for host, rows in self._state.step(now_s - due_s, read_answers):
             safe = self._limits.same_in(self._endpoint.edition_of(host), rows)
             if len(safe) and self._beat_tick(tick) <= tick:  # or a host would date an order by a time long past
                 self._endpoint.send(host, Kind.MEASUREMENTS, tick, safe)
+        read_answers()
         self._record_blocks()
         if self._catch_up():
             self._feed.put("restart", self._tick)
         if tick == self._first_tick or self._tick % TICKS_PER_S == 0:
             self._report()
+
+    def _read_answers(self, until_s: float) -> None:
+        while self._awaited and time.monotonic() < until_s:
+            self._receive(until_s)
 
     def _record_blocks(self) -> None:
         """Not from within a step, whose measurements would wait for the feed's thread."""

@@ -9,21 +9,15 @@ import math
 import numpy as np
 
 from fairvolt.units import TICK_S, Array
+from fairvolt.wire.cells import Cells
 
 PACE = np.dtype("<f8")  # seconds into the scenario; NaN from one that is ready to begin
 _CLOSE_ENOUGH_S = 0.002
-_TURN_S, _ALL_TURNS_S, _MOST_WAIT_S = 0.004, 0.08, 0.02
 
 
-def turn_s(host: Array, grid: Array) -> float:
-    """By how much each grid process of one machine steps after the one before, so that hosts do not all step at once.
-
-    A host waits for all the turns that have its devices.
-    """
-    first, last = np.full(host.max() + 1, grid.max()), np.zeros(host.max() + 1, int)
-    np.minimum.at(first, host, grid)
-    np.maximum.at(last, host, grid)
-    return float(min(_TURN_S, _ALL_TURNS_S / (grid.max() + 1), _MOST_WAIT_S / max((last - first).max(), 1)))
+def turn_s(cells: Cells, grid: int) -> float:
+    """When a grid process steps within the tick. The cells of one machine take turns at its cores and its memory."""
+    return TICK_S * cells.of_grids[grid] / len(cells)
 
 
 class Pace:

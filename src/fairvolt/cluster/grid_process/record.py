@@ -27,6 +27,7 @@ from fairvolt.saving import append_synced, write_whole
 from fairvolt.scenario.join import Join, read_joins
 from fairvolt.scenario.model import Scenario
 from fairvolt.units import TICKS_PER_S, Array
+from fairvolt.wire.folder import fleet_placement
 
 _MOST_NOTES = 20
 _LEDGER_IN_A_RECORD = "own-joins.jsonl"
@@ -44,7 +45,7 @@ def run_info(plan: dict[str, Any], budget_bytes: int | None = None) -> dict[str,
     """What run.json says of the cluster. An earlier version's plan has no `radio`."""
     about: dict[str, Any] = {key: plan[key] for key in ("control", "radio", "hosts", "grids", "cluster") if key in plan}
     if plan.get("edition"):
-        about |= {"edition": plan["edition"], "placement_number": plan["placement"]}
+        about |= {"edition": plan["edition"], "placement_number": fleet_placement(plan)}
     if budget_bytes:
         about |= {"budget_bytes": budget_bytes, "region_grids": plan["region_grids"]}
     return about | {_EARLIER_JOINS: []}

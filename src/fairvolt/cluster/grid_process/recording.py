@@ -60,7 +60,7 @@ class Brief:
     has_record: bool = True
 
 
-def main() -> int:
+def main() -> None:
     for number in (signal.SIGTERM, signal.SIGINT, signal.SIGHUP):
         signal.signal(number, signal.SIG_IGN)
     os.nice(3)
@@ -77,8 +77,7 @@ def main() -> int:
             log("ready")
             tell_the_grid_process()  # which waits for this
             _serve(brief, inbox, disk := RecordDisk(brief.budget is not None, tell_the_grid_process), *watch_fds)
-            return int(disk.has_failed)
-    return 0
+        os._exit(int(disk.has_failed))  # nobody commands while the interpreter would take itself apart
 
 
 def _serve(brief: Brief, inbox: Iterator[tuple], disk: RecordDisk, watch_fd: int | None = None) -> None:

@@ -22,10 +22,10 @@ class Scout:
         self._closed, self._generations, self._data = threading.Event(), generations, data
         self._unasked: set[int] = set()
         # With more hosts, each quorum has a second disk, whose host tells of the handover in its greeting.
-        self._has_one_host = len(earlier := folder.addresses().serving) == 1
+        self._has_one_host = len(earlier := folder.in_own_cell()[0]) == 1
         if following := folder.following():
             self._plan, addresses = following.plan(), following.addresses()
-            self._hosts, self._access = addresses.serving, machines_access(following, addresses, keyring)
+            self._hosts, self._access = following.in_own_cell()[0], machines_access(following, addresses, keyring)
             self._unasked = set(self._hosts)
             threading.Thread(target=self._ask_around, args=[earlier], daemon=True).start()
 

@@ -3,7 +3,9 @@
 from collections.abc import Callable
 from pathlib import Path
 
+from fairvolt.cluster.grid_process.head_start import HeadStart
 from fairvolt.cluster.grid_process.main import GridProcess
+from fairvolt.cluster.grid_process.onlooker import Onlooker
 from fairvolt.cluster.grid_process.record import ledger_path
 from fairvolt.cluster.grid_process.shelving import stage_in, stage_of
 from fairvolt.host.changeover import Changeover
@@ -20,7 +22,7 @@ def _follow_the_record(changeover: Changeover, out: Path) -> None:
     """On old or empty data it would otherwise end the record, only to hear of the handover from its hosts."""
     folder, following = changeover.folder, changeover.folder.following()
     if following and stage_in(out, (plan := following.plan())["cluster"]) == stage_of(plan):
-        before, after, later = folder.addresses().serving, following.addresses().serving, plan["placement"]
+        (before, _), (after, _), later = folder.in_own_cell(), following.in_own_cell(), plan["placement"]
         if max(folder.plan()["placement"], (own := TakenUp.read(changeover.data)).placement) < later:
             words = dict(placements_of(before | after, changeover.access(), plan))
             if shows_handover(words, later, before.keys(), after.keys(), own.runs_in(plan["edition"])):
@@ -28,7 +30,10 @@ def _follow_the_record(changeover: Changeover, out: Path) -> None:
 
 
 def serve_grid(
-    changeover: Changeover, new_process: Callable[[ClusterFolder], GridProcess], out: Path, wait_s: float | None
+    changeover: Changeover,
+    new_process: Callable[[ClusterFolder, HeadStart], GridProcess],
+    out: Path,
+    wait_s: float | None,
 ) -> tuple[GridProcess, int]:
     """Its last start, and that one's exit code."""
 
@@ -38,14 +43,16 @@ def serve_grid(
 
     last_edition.settle(changeover.folder.path)
     _follow_the_record(changeover, out)
+    onlooker, head_start = Onlooker(changeover, out), HeadStart()
     while True:
-        placed = changeover.begin(migrate)
+        placed = onlooker.folder_for(changeover.begin(migrate))
         with changeover.starting():
-            process = new_process(placed)
+            process = new_process(placed, head_start)
         changeover.note_edition()
         process.take_part_in(changeover)
-        with recalling_the_end(changeover, placed):
+        with recalling_the_end(changeover, placed), onlooker.watching(placed, process.plays_operator):
             code = process.serve(changeover, wait_s)
         if not changeover.goes_on:
+            head_start.close()
             return process, code
         wait_s = _HANDOVER_WAIT_S if wait_s is None else min(wait_s, _HANDOVER_WAIT_S)

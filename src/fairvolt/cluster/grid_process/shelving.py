@@ -22,6 +22,7 @@ from fairvolt.record.writers import writing
 from fairvolt.saving import read_whole, write_whole
 from fairvolt.scenario.events import parse_event
 from fairvolt.scenario.model import Scenario
+from fairvolt.wire.folder import fleet_placement
 
 _NAMES = (layout.KEPT_SUMMARY, *layout.EVIDENCE, *layout.DERIVED, *rolling.FOLDERS, layout.INFO)  # run.json last
 _UNSEALED = ".unsealed"  # until a record's last ticks are in its accounts
@@ -32,7 +33,7 @@ _REQUESTS = ("enroll", "retire", "capacity")
 
 def stage_of(about: dict[str, Any]) -> tuple[int, int]:
     """Of a plan, or of a record's run.json."""
-    return about.get("edition", 0), about.get("placement_number", about.get("placement", 0))
+    return about.get("edition", 0), about.get("placement_number", fleet_placement({"placement": 0} | about))
 
 
 def shelve_earlier(out: Path, plan: dict[str, Any]) -> None:

@@ -40,10 +40,11 @@ def inherited(folder: ClusterFolder) -> WholeFleet | None:
     return _inherited.get(folder.plan_path.read_bytes())
 
 
-def whole_fleet(folder: ClusterFolder) -> WholeFleet:
+def whole_fleet(folder: ClusterFolder, regions: Regions | None = None) -> WholeFleet:
+    """`regions` are those of its edition, if they have been read before."""
     if found := inherited(folder):
         return found
-    scenario = load_scenario(folder.scenario_path, any_units=True)  # as its hosts have it
+    regions = regions or Regions(load_scenario(folder.scenario_path, any_units=True))  # as its hosts have it
     placement = {name.strip(): host for name, host in folder.placement().items()}  # 0a5b6a60 may have left blanks
-    host = np.array([placement[name] for name in scenario.devices.name.tolist()])
-    return WholeFleet(Regions(scenario), placement, host)
+    host = np.array([placement[name] for name in regions.scenario.devices.name.tolist()])
+    return WholeFleet(regions, placement, host)
