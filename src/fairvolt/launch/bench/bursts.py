@@ -58,7 +58,7 @@ def measure(folder: Path, kind: str, scenario: str, count: int, most_s: int, con
     running = ["run", str(folder / "scenario"), "--out", str(out), "--control", control, "--quiet"]
     with subprocess.Popen([*_FAIRVOLT, *running], stdout=subprocess.DEVNULL) as run:
         try:
-            while _progress(out)["tick"] < _BEFORE_S * TICKS_PER_S:
+            while grid_counts(out)["tick"] < _BEFORE_S * TICKS_PER_S:
                 if run.poll() is not None:
                     raise InputError(f"the run failed with status {run.returncode}")
                 time.sleep(0.2)
@@ -80,7 +80,7 @@ def _new_devices(world: Scenario, count: int, pick: np.random.Generator) -> Iter
         yield row | ({"kind": "solar"} if number % 3 else battery)
 
 
-def _progress(out: Path) -> Counter[str]:
+def grid_counts(out: Path) -> Counter[str]:
     """The grid processes' counts so far."""
     counts: Counter[str] = Counter()
     for path in (out / "cluster/logs").glob("grid-*.jsonl"):
@@ -96,10 +96,10 @@ def _burst(out: Path, words: list[str], most_s: int, rows: list[Json], busy: lis
     with ThreadPoolExecutor(len(clients)) as pool:
         taken = pool.map(lambda each: _keep_busy(out, client, over, *each), clients)
         try:
-            before, began_s = _progress(out), time.monotonic()
+            before, began_s = grid_counts(out), time.monotonic()
             command = subprocess.Popen([*_FAIRVOLT, *words, "--cluster", str(out)], stdout=subprocess.DEVNULL)
             answers = _watch(out, command, began_s + most_s)
-            wall_s, counts = time.monotonic() - began_s, _progress(out) - before
+            wall_s, counts = time.monotonic() - began_s, grid_counts(out) - before
         finally:
             over.set()
         busy_changes = Counter(itertools.chain.from_iterable(taken))
