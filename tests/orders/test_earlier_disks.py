@@ -1,5 +1,7 @@
 """Clusters from before the store, on real processes. Their keys guard nothing else."""
 
+import errno
+import itertools
 import shutil
 from pathlib import Path
 
@@ -7,8 +9,10 @@ import pytest
 from rigs.processes.changing_fleet import Hosts
 from rigs.processes.real_cluster import until
 
-from fairvolt.control.facts.as_items import is_for_store
+from fairvolt.cli import main
+from fairvolt.control.facts.as_items import is_for_store, kept_in, stored_item
 from fairvolt.control.facts.fact import stored_fact
+from fairvolt.host import store_sqlite
 from fairvolt.host.store_file import FILE_NAME, read_store
 from fairvolt.wire.addresses import loopback_addresses
 from fairvolt.wire.folder import ClusterFolder
@@ -25,16 +29,52 @@ def is_as_written(fleet):
     return is_sure and orders == AS_WRITTEN and all(each["moved_switches"] == ["S1", "tie"] for each in states.values())
 
 
-@pytest.mark.parametrize("commit", ["fac9a0b8", "0fb4a545"])
-def test_all_facts_move_to_the_store_and_then_outlast_a_lost_disk(commit, tmp_path):
+def sample(commit, tmp_path):
     folder = ClusterFolder(shutil.copytree(SAMPLES / commit, tmp_path / "cluster"))
     folder.addresses_path.write_text(loopback_addresses(3, 1).text())
+    return folder
+
+
+def rows_on(folder, host):
+    return read_store(folder.data_path("host", host) / FILE_NAME).entries
+
+
+def facts_in(rows):
+    return {each.fact for each in map(kept_in, filter(None, map(stored_item, rows))) if each}
+
+
+@pytest.mark.parametrize("commit", ["fac9a0b8", "0fb4a545"])
+@pytest.mark.parametrize("failing_commit", [None, 1, 2, 3])
+def test_the_command_converts_every_fact_though_it_is_cut_short(commit, failing_commit, tmp_path, monkeypatch, capsys):
+    folder, commits, real_commit = sample(commit, tmp_path), itertools.count(), store_sqlite._commit
+    before = [{*filter(is_for_store, filter(None, map(stored_fact, rows_on(folder, host))))} for host in range(3)]
+
+    def commit_until_full(connection, batch):
+        if failing_commit is not None and next(commits) >= failing_commit:
+            raise OSError(errno.ENOSPC, "No space left on device")
+        real_commit(connection, batch)
+
+    with monkeypatch.context() as full:
+        full.setattr(store_sqlite, "_commit", commit_until_full)
+        assert main(["upgrade", str(folder.path)]) == (0 if failing_commit is None else 3)
+    assert main(["upgrade", str(folder.path)]) == main(["upgrade", str(folder.path)]) == 0
+    assert capsys.readouterr().out.splitlines()[-2].endswith(" 0 rows converted")
+    for host, facts in enumerate(before):
+        assert len(facts) > 5 and facts_in(rows := rows_on(folder, host)) == facts
+        assert not any(map(is_for_store, filter(None, map(stored_fact, rows))))
+
+
+@pytest.mark.parametrize("commit", ["fac9a0b8", "0fb4a545"])
+def test_all_facts_move_to_the_store_and_then_outlast_a_lost_disk(commit, tmp_path):
+    folder = sample(commit, tmp_path)
+    assert main(["upgrade", str(folder.path), "--data", str(folder.data_path("host", 1))]) == 0  # the others do without
     with Hosts(tmp_path) as fleet:
         until(lambda: is_as_written(fleet))
+        assert main(["upgrade", str(folder.path)]) == 2  # they are running
         fleet.ask("pause", "--zone", "z0", "--id", "crew")  # a repeat, which waits for all three disks
         fleet.stop_together(*fleet.names)
         for host in range(3):
-            facts = filter(None, map(stored_fact, read_store(folder.data_path("host", host) / FILE_NAME).entries))
+            facts = filter(None, map(stored_fact, rows_on(folder, host)))
             assert not any(map(is_for_store, facts))
         shutil.rmtree(folder.data_path("host", 0))
         fleet.start_missing()

@@ -52,6 +52,7 @@ COMMANDS = {
     "alerts": "write Prometheus's configuration and alert rules for a cluster",
     "prepare": "write the files that each machine of a cluster needs",
     "handover": "see a cluster's new folder into force, and move devices to its new hosts",
+    "upgrade": "make a stopped machine's data and code ready for this release",
     "host": "run one machine's controllers",
     "grid": "run the grid simulator",
     "agent": "run one device's controller beside its SunSpec inverter",

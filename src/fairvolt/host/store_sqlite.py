@@ -52,7 +52,7 @@ class SqliteDisk(Disk):
 
     def __init__(self, folder: Path, shelves: bool = False) -> None:
         self.path = Path(folder) / FILE_NAME
-        self.syncs = 0
+        self.syncs, self.has_failed = 0, False
         stored, whole = read_store(self.path, shelves)
         super().__init__(stored, not whole, shelves)
         self._file_behind = threading.Event()
@@ -156,7 +156,7 @@ class SqliteDisk(Disk):
                 log("store_write_failed", level="error", file=str(self.path), problem=str(error))
                 if connection:
                     connection.close()
-                connection, synced, self._is_synced = None, False, False
+                connection, synced, self._is_synced, self.has_failed = None, False, False, True
                 if is_damage(error):
                     with contextlib.suppress(*FAILURES):
                         replace_damaged(self.path, error, readable_pages(self.path) if self.shelves else ())

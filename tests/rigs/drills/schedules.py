@@ -35,6 +35,8 @@ def step_reached(drill, device):
 class Schedule:
     """Three copies outlast the loss of two disks, so only two hosts of a schedule ever lose theirs."""
 
+    drill_type = Drill
+
     def __init__(self, seed, disk=VirtualDisk, control=None):
         self.random = pick = random.Random(seed)
         self.done = Counter()
@@ -50,7 +52,7 @@ class Schedule:
         self.placed = Drill(world, hosts).host_of
         self.scenario = story(world, *self._requests(world), *self._events(len(world.devices)))
         wire_faults = pick.choice((0, 0, 0.1))
-        self.drill = Drill(self.scenario, hosts, self.rule, disk, self.placed, wire_faults)
+        self.drill = self.drill_type(self.scenario, hosts, self.rule, disk, self.placed, wire_faults)
         self.drill.after_step = self._strike_at_step
         self.struck = False
 

@@ -42,6 +42,10 @@ class HostStore:
             self._index(kept.fact)
         self.convert(rows)
 
+    @property
+    def unconverted_rows(self) -> int:
+        return len(self._converted)
+
     def convert(self, rows: Iterable[Entry]) -> None:
         """Earlier releases saved a fact once for each controller, and an order also in a book."""
         facts: dict[tuple, Fact | None] = {}  # by all that a row has but its holder
