@@ -5,6 +5,8 @@ from dataclasses import replace
 import numpy as np
 import pytest
 from orders.test_order_facts import KEY
+from rigs.drills.schedules import Schedule
+from rigs.drills.stored_schedules import OrderSchedule, ShadowDrill
 from rigs.runs.ordered_zones import NAMES, NOON, Ordered, crash, order, sunny
 
 from fairvolt.commissioning.placement import place
@@ -153,3 +155,24 @@ def test_a_machine_that_would_only_store_an_order_is_not_counted(of_release, sta
     for _ in range(2):
         giving.take([{"status": "heard", "clock_s": 9, "signed": [], "devices": [state | of_release]}])
     assert giving.answer["status"] == status and giving.is_drafted == (status != "refused")
+
+
+@pytest.mark.parametrize("seed", range(4))
+def test_no_device_leaves_an_acknowledged_pause_under_a_schedule_of_faults(seed):
+    counts = OrderSchedule(seed).run()
+    assert counts["checks"] and counts["bad disks"]
+
+
+def test_those_schedules_find_a_host_that_trusts_any_disk(monkeypatch):
+    monkeypatch.setattr("fairvolt.store.replica.Replica.has_all_of", lambda self, digest: True)
+    with pytest.raises(AssertionError, match="has left its pause"):
+        for seed in range(20):
+            OrderSchedule(seed).run()
+
+
+def test_records_in_the_stores_shadow_end_as_their_controllers_have_them():
+    schedule = type("Shadowed", (Schedule,), {"drill_type": ShadowDrill})(1)
+    schedule.run()
+    for device in schedule.changed:
+        schedule.drill.assert_shadow_equals(device)
+    assert schedule.drill.counts["shadow: final records that are equal"] == len(schedule.changed)
