@@ -9,9 +9,11 @@ from scipy.sparse.csgraph import connected_components
 
 from fairvolt import chance
 from fairvolt.array_types import Int32s
+from fairvolt.commissioning.beacon_rates import beacon_rates
 from fairvolt.commissioning.fringes import fringe_beacons
 from fairvolt.compiled import Doubles, Flags, Indices, kernel
 from fairvolt.control.mesh.airtime import is_crowded
+from fairvolt.control.mesh.beacons import beacon_slowness
 from fairvolt.control.settings import USUAL_FRAME_BYTES
 from fairvolt.scenario.channels import Channel
 from fairvolt.scenario.earshot import Earshot, has_radio
@@ -46,7 +48,13 @@ def survey_channel(
     settings["thinness"] = 2 * (at_gap & beside_crowd)
     least_s = channel.airtime_s(USUAL_FRAME_BYTES) * beside_crowd  # see `all_speak`
     settings["beacons_round_s"] = np.maximum(round_s(earshot, settings["beacon"]), least_s)
-    settings["beacon"] = fringe_beacons(scenario, channel, settings)
+    if channel.open_share == 1:
+        settings["beacon"] = fringe_beacons(scenario, channel, settings)
+    elif settings["beacon"].any():
+        rate = beacon_rates(scenario, channel, settings)
+        settings["beacon"], settings["sole_link"] = rate > 0, False
+        rate = np.where(rate > 0, rate, 1 / beacon_slowness(settings))
+        settings["beacon_gap_s"] = crowded * channel.cycle_s / rate
     return links
 
 

@@ -109,6 +109,7 @@ SETTINGS = np.dtype(
         ("peers", "<u2"),  # the radios of its zone that it can overhear; 0 without a shared channel
         ("round_s", "<f4"),  # how long that channel takes to carry a frame from every radio in its range
         ("beacons_round_s", "<f4"),  # and from every beacon
+        ("beacon_gap_s", "<f4"),  # where that channel opens only now and then: between its frames as a beacon; else 0
         ("sole_link", "?"),  # some neighbor hears nobody else, or only across a gap that few frames cross
         # Its inverter's standby curve, under [0] and over [1] 1.0 pu, as in `signals.CURVE`. All 0 for none.
         ("curve_dead_band_pu", "<f4", 2),

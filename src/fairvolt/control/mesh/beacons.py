@@ -18,8 +18,10 @@ _MOST_LOAD, _SLOWEST = 0.15, 2.5
 _JITTER = 0.25  # lest two that cannot hear each other collide every time
 _SPELL_PERIODS = 3  # a beacon counts until it has been unheard for one or two such spells, so loss seldom hides it
 _ENOUGH, _ENOUGH_IN_A_CROWD = 2, 3
+_JAMMED_S = 0.3  # of `beacons_round_s`: so many paced beacons leave no air for more volunteers than it must have
 _DOUBLING_S = 1.0
 _BRIDGING_SPELLS = (10, 200)  # the longer where beacons have died: elsewhere the gap may have been bad luck
+_PACED_BRIDGING_SPELLS = 3  # collisions there pass for deaths, and lasting bridges would cause more of them
 _USUALLY_DELIVERED, _LEAST_DELIVERED, _LEARNING = 1.0, 0.3, 0.5
 _BEREFT_SHARE = 0.3
 
@@ -31,7 +33,8 @@ def beacon_slowness(settings: Array) -> Array:
 
 def beacon_frames_per_s(settings: Array) -> Array:
     """Of each radio if it serves, while its zone acts and has no news."""
-    return 1 / (beacon_slowness(settings) * np.where(settings["sole_link"], _SOLE_PERIOD_S, _PERIOD_S))
+    usual_s = beacon_slowness(settings) * np.where(settings["sole_link"], _SOLE_PERIOD_S, _PERIOD_S)
+    return 1 / np.where(settings["beacon_gap_s"] > 0, settings["beacon_gap_s"], usual_s)
 
 
 class Beacons(LaneState):
@@ -47,7 +50,8 @@ class Beacons(LaneState):
     slowness: F32
     _usual_ticks: F32
     _resting_ticks: F32
-    _sole_share: F32
+    _own_share: F32  # of that period
+    paced: Flag  # the survey has set the gap between its frames, and only urgent news comes sooner
 
     serving: Flag
     _wait_share: F32  # of a period, until its next frame
@@ -67,12 +71,15 @@ class Beacons(LaneState):
         self._crowded = crowded = is_crowded(settings)
         self._dice = dice = voice_dice(settings, "volunteer")
         self._peers = peers = np.maximum(settings["peers"], (lanes.neighbors != NOBODY).sum(axis=1)).clip(1)
-        self._enough = np.minimum(np.where(crowded, _ENOUGH_IN_A_CROWD, _ENOUGH * lanes.own), peers)
+        self.paced = paced = settings["beacon_gap_s"] > 0
+        in_a_crowd = np.where(paced & (settings["beacons_round_s"] > _JAMMED_S), _ENOUGH, _ENOUGH_IN_A_CROWD)
+        self._enough = np.minimum(np.where(crowded, in_a_crowd, _ENOUGH * lanes.own), peers)
         self._surveyed = self.serving = settings["beacon"] & (lanes.own | crowded)
         self.slowness = slowness = beacon_slowness(settings)
         self._usual_ticks = slowness * np.float32(_PERIOD_S * TICKS_PER_S)
         self._resting_ticks = np.where(crowded, slowness * _RESTING_PERIOD_S * TICKS_PER_S, np.inf)
-        self._sole_share = self._wait_share = np.where(settings["sole_link"], _SOLE_PERIOD_S / _PERIOD_S, 1)
+        share = np.where(settings["sole_link"], _SOLE_PERIOD_S / _PERIOD_S, 1)
+        self._own_share = self._wait_share = np.where(paced, settings["beacon_gap_s"] / (slowness * _PERIOD_S), share)
         self._earlier, self._spell, self.delivered = EVERY_NAME, -chance.uniform(dice, 0), 1
 
     @inlined
@@ -92,7 +99,8 @@ class Beacons(LaneState):
     @inlined
     def bridge(self) -> None:
         """It joins radios that no beacon joins, and serves however many beacons it hears."""
-        self.serving, self._bridging_spells = True, _BRIDGING_SPELLS[1] if self.mourns() else _BRIDGING_SPELLS[0]
+        spells = _BRIDGING_SPELLS[1] if self.mourns() else _BRIDGING_SPELLS[0]
+        self.serving, self._bridging_spells = True, _PACED_BRIDGING_SPELLS if self.paced else spells
 
     @inlined
     def watch(self, acting: bool, active: bool, hearing: bool) -> bool:
@@ -121,7 +129,9 @@ class Beacons(LaneState):
     @inlined
     def note_sent(self, luck: float) -> None:
         jitter = _JITTER * (2 * luck - 1) if self._crowded else 0.0
-        self._wait_share = self._sole_share * (1 + jitter)
+        if self.paced:  # the channel spreads its frames, so this only rounds its gap to ticks without a bias
+            jitter = (luck - 0.5) / (self._usual_ticks * self._own_share)
+        self._wait_share = self._own_share * (1 + jitter)
 
     @inlined
     def _end_spell(self, heard: int, luck: float) -> None:
@@ -133,7 +143,8 @@ class Beacons(LaneState):
             expected = _USUALLY_DELIVERED * _SPELL_PERIODS / self.delivered * np.float32(count_names(recent))
             self.delivered += (clip(self._frames / expected, _LEAST_DELIVERED, 1) - self.delivered) * _LEARNING
 
-        known, living = self._known | recent, recent | self._earlier
+        steady = recent & self._earlier if self.paced else recent  # a far beacon is seldom heard there
+        known, living = self._known | steady, recent | self._earlier
         self.bereft = self._crowded and count_names(known & ~living) > _BEREFT_SHARE * count_names(known)
         self._known = known & living if self.bereft else known
         self._mourning_spells = _BRIDGING_SPELLS[1] if self.bereft else max(self._mourning_spells - 1, 0)

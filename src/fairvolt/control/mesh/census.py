@@ -80,6 +80,7 @@ def _among(fleet: Fleet, at: Array, radios: Array, peers: Array) -> Fleet:
     settings["beacon"][at] &= was_crowded | by_lot
     for name in ("thinness", "sole_link"):
         settings[name][at] *= was_crowded | (peers < _CANDIDATES)
+    settings["beacon_gap_s"][at] = 0
     zones = radios / np.maximum(peers, _CANDIDATES)
     settings["beacons_round_s"][at] = np.maximum(settings["beacons_round_s"][at], zones * _BEACONS * _FRAME_S)
     settings["peers"][at], settings["round_s"][at] = np.rint(peers), radios * _FRAME_S

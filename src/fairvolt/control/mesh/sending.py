@@ -26,7 +26,7 @@ from fairvolt.compiled import (
 )
 from fairvolt.control.batch.rows import LaneState
 from fairvolt.control.mesh.airtime import U64, Budget, Turns, is_crowded, voice_dice
-from fairvolt.control.mesh.beacons import Beacons
+from fairvolt.control.mesh.beacons import Beacons, beacon_frames_per_s
 from fairvolt.control.mesh.company import Company
 from fairvolt.control.rule import Lanes
 from fairvolt.control.settings import NOBODY
@@ -39,7 +39,9 @@ _WIDE_S = 15  # a zone that takes longer to cross has no time for gaps, and is n
 _BEAT_S, _IDLE_BEAT_S = (8.0, 5.0, 1.0), 11.0  # by thinness, if the budget allows
 _RETRY_S = 0.5
 _ANSWERS = 2.5  # wanted for a first ask
-_REMINDERS = 2  # of urgent news, a second apart, in case deaths have left the mesh thinner than surveyed
+_REMINDERS = 2  # of urgent news, in case deaths have left the mesh thinner than surveyed
+_REMINDER_GAP_S = 1.0
+_PACED_REMINDERS, _PACED_EXTRA = 4, 0.15  # a paced beacon pays for those, and earns this share of its usual frames
 _LOAD, _ALARMED_LOAD = 0.03, 0.15  # see `Budget.earn`
 _HAILING_LOAD = 1.0  # for the seconds in which a whole crowd finds out that it hears nothing
 _PROBES, _PROBE_S = 7, 3.0  # where beacons have died, early heartbeats show who must bridge the gaps
@@ -104,6 +106,7 @@ class Sending(LaneState):
     _probe_odds: F32
     _hail_odds: F32
     _peers: F32
+    _paced_load: F32
 
     _beat_ticks: I32  # until each of these four is due
     _ask_ticks: I64
@@ -141,6 +144,7 @@ class Sending(LaneState):
         self._probe_odds = TICK_S / np.maximum(settings["round_s"] / _ALARMED_LOAD, _PROBE_S)
         self._hail_odds = _HAILING_LOAD * TICK_S / np.maximum(settings["round_s"], TICK_S)
         self._peers = np.maximum(settings["peers"], 1)
+        self._paced_load = _PACED_EXTRA * settings["round_s"] * beacon_frames_per_s(settings)
 
         self._beat_ticks = chance.uniform(self._dice[:], 0) * _IDLE_BEAT_S * TICKS_PER_S
         self._news_ticks = self._correction_ticks = np.inf
@@ -162,8 +166,12 @@ class Sending(LaneState):
         if not self._passes_on():
             self._since_news_ticks = 0
             return
+        self._has_news = True
+        if self.beacons.paced:
+            self._reminders = _PACED_REMINDERS if urgent else self._reminders
+            return
         self._news_ticks = minimum(self._news_ticks, self._gap_ticks[urgent] - self._since_news_ticks)
-        self._has_news, self._repeats = True, self._thinness
+        self._repeats = self._thinness
         if urgent and not self.crowded:
             self._reminders = _REMINDERS
 
@@ -224,7 +232,8 @@ class Sending(LaneState):
     def prepare(self, motives: Motives, age_ticks: int) -> bool:
         """False for the many lanes that have no cause to speak."""
         usual_load = _LOAD * (self.beacons.delivered * self.beacons.delivered) / self.beacons.slowness
-        self._budget.earn(where(motives.alarmed, _ALARMED_LOAD, usual_load))
+        load = where(motives.alarmed, _ALARMED_LOAD, usual_load)
+        self._budget.earn(where(self.beacons.paced & self.beacons.serving, self._paced_load, load))
         self._unanswered = where(motives.lonesome | motives.curious, self._unanswered, 0)
         wondering, claiming = self._wonders(motives), self._has_claim(motives)
         self._asking.note(wondering)
@@ -287,18 +296,23 @@ class Sending(LaneState):
 
     @inlined
     def _would_hail(self, motives: Motives) -> bool:
-        """At a crowd's fringe a lapse may be its own. It asks once, and the less often the more radios could."""
-        affordable = self._budget.ample() | self.beacons.are_thinned()
+        """At a crowd's fringe a lapse may be its own. It asks once, and the less often the more radios could.
+
+        Among paced beacons the answer would come too late, so it asks only if many of them are gone.
+        """
+        affordable = self._budget.ample() & ~self.beacons.paced | self.beacons.are_thinned()
         return self.crowded & motives.lonesome & motives.hearing & (self._unanswered == 0) & affordable
 
     @inlined
     def _would_pay(self, motives: Motives, age_ticks: int) -> bool:
-        """For a call, a heartbeat or a correction."""
+        """For a call, a heartbeat, a correction or a paced beacon's urgent news."""
         at_rest = (self._since_news_ticks > _REST_TICKS) & ~motives.active & ~motives.alarmed  # heartbeats call too
         watching = motives.watching & self._budget.full() & ~at_rest
         calling = motives.insisting | watching | motives.acting & self.company.is_kept(age_ticks)
         beating = (self._beat_ticks <= 0) & self._budget.full()
-        return calling & (self._quiet_ticks >= self._retry_ticks) | beating | (self._correction_ticks <= 0)
+        gap_ticks = where(self._reminders == _PACED_REMINDERS, _URGENT_GAP_S, _REMINDER_GAP_S) * TICKS_PER_S
+        urging = self.beacons.paced & (self._reminders > 0) & (self._quiet_ticks >= gap_ticks)
+        return calling & (self._quiet_ticks >= self._retry_ticks) | beating | urging | (self._correction_ticks <= 0)
 
     @inlined
     def _ask(self) -> int:
@@ -316,7 +330,7 @@ class Sending(LaneState):
         if self._repeats:
             self._news_ticks = self._retry_ticks if self.crowded else 2
         else:
-            self._news_ticks = TICKS_PER_S if self._reminders else np.inf
+            self._news_ticks = _REMINDER_GAP_S * TICKS_PER_S if self._reminders and not self.crowded else np.inf
         self._reminders, self._repeats = max(self._reminders - 1, 0), max(self._repeats - 1, 0)
         self._probes = max(self._probes - 1, 0)
         self._last_gap_ticks, self._quiet_ticks, self._correction_ticks = self._quiet_ticks, 0, np.inf

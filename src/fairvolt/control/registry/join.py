@@ -10,7 +10,7 @@ from fairvolt.control.settings import NOBODY, SETTINGS, Fleet, blank_settings
 from fairvolt.units import Array
 
 # The other controllers keep the districts and the survey of the mesh that they were given, so a newcomer shares those.
-_SURVEYED = ("hops", "hop_s", "thinness", "peers", "round_s", "beacons_round_s")
+_SURVEYED = ("hops", "hop_s", "thinness", "peers", "round_s", "beacons_round_s", "beacon_gap_s")
 _LENT = ("zone", "mapped_as", "district", "sway", "outswayed", "slowest_s", *_SURVEYED)
 # Duties were dealt among the table's devices. A second guardian would take a ward that it cannot hear for a dead one.
 _WARDS = ("ward", "ward_margin_pu", "ward_sun_pu", "ward_lacks_curve", "bare_wards", "bare_margin_pu")

@@ -40,6 +40,7 @@ def as_zones(settings: Array, lanes: Array) -> Array:
     settings["beacon"] = lanes["beacon"] & (crowded := is_crowded(settings))
     settings["round_s"][crowded] *= _DEARER_ROUND
     settings["beacons_round_s"] *= _DEARER_BEACONS
+    settings["beacon_gap_s"] = 0  # that is for the zones' beacons
     settings["peers"], settings["thinness"] = lanes["peers"], lanes["repeats"]
     return settings
 
