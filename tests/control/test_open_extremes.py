@@ -2,6 +2,7 @@
 
 from dataclasses import replace
 
+import pytest
 from known_faults import assert_all_kept, assert_kept, still_broken
 from rigs.grids.switched_grids import outage, with_switches
 from rigs.grids.tiny_grids import fitted
@@ -56,7 +57,9 @@ def test_a_zone_of_two_keeps_in_touch_on_a_channel(tmp_path):
     assert_all_kept(summaries)
 
 
-@still_broken("a few ticks of a cloud are unfair on so slow a channel")
-def test_a_cloud_is_fair_on_wisun():
-    world = with_channel(load_scenario("cloud:950"), "wisun150")
+@pytest.mark.parametrize(
+    "devices", [950, pytest.param(2850, marks=still_broken("where nine zones meet, a few ticks of a cloud are unfair"))]
+)
+def test_a_cloud_is_fair_on_wisun(devices):
+    world = with_channel(load_scenario(f"cloud:{devices}"), "wisun150")
     assert_kept(play(world, every_ticks=50).summary, "fairness: unfair", most=100)

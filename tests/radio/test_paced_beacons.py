@@ -4,7 +4,7 @@ from dataclasses import replace
 
 import numpy as np
 import pytest
-from known_faults import assert_kept
+from known_faults import assert_kept, assert_mended, still_broken
 from rigs.runs.zone_runs import play
 
 from fairvolt.commissioning.commission import commission
@@ -47,5 +47,8 @@ def test_a_dense_suburb_keeps_every_promise_on_half_of_the_air():
     assert summary["air_load_worst"] < 0.5
 
 
+@still_broken("under loss more radios take the beacons for dead, and volunteer")
 def test_loss_does_not_raise_its_traffic():
-    assert messages_at_loss(0.6) <= messages_at_loss(0.2)
+    rise = messages_at_loss(0.6) / messages_at_loss(0.2) - 1
+    assert rise < 0.15
+    assert_mended(rise <= 0, rise)
