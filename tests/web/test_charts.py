@@ -81,11 +81,13 @@ def test_the_fleets_page(visit):
     figures = {"devices": 3, "measured": 3, "voltage_min_pu": 1.0, "voltage_max_pu": 1.07, "out_of_band": 2}
     figures |= {"ratios": -0.9, "stored_kwh": 6, "capacity_kwh": 10, "curtailed_kw": 1234.5}
     figures |= {"airtime": 0.15, "airtime_seconds_total": 9}
+    figures |= {"kw": 9, "kvar": -4, "inject_headroom_kvar": 8, "absorb_headroom_kvar": 2}
     plan = {"scenario": "town", "control": "corridor", "hosts": 3, "grids": 1}
     with closing(FleetDashboard(plan, 0)) as dashboard:
         for age_s in range(60, -1, -5):
             dashboard.show(Standing([_row("A", [figures])], _row("", [figures]), []), age_s=age_s)
-        assert_drawn(visit(dashboard.url), ("Voltage", "Out of band", "Ratio", "Charge", "Curtailed", "Airtime"))
+        titles = "Voltage", "Out of band", "Ratio", "Delivered", "Vars", "Headroom", "Charge", "Curtailed", "Airtime"
+        assert_drawn(visit(dashboard.url), titles)
 
 
 def test_the_hosting_page(visit, tmp_path):

@@ -94,7 +94,7 @@ def order(args: argparse.Namespace, kind: str, to_all: bool = False, **terms: An
     code, givings = 0, [Giving(fields | {"zone": name}, zones[name], signer) for name in names]
     with sending(again):
         for name, answer in zip(names, give_all_by_hand(client, givings, args.timeout), strict=True):
-            lines = [json.dumps({"zone": name, **answer})] if args.json else _lines(name, fields, answer, again)
+            lines = [json.dumps({"zone": name, **answer})] if args.json else answer_lines(name, fields, answer, again)
             print("\n  ".join(map(harmless, lines)), flush=True)
             code = max(code, EXIT_CODES.get(answer["status"], 0))
     return code_of_whole(client.why_outdated, code)
@@ -108,8 +108,8 @@ def zone_names(asked: list[str] | None, zones: dict[str, Zone]) -> list[str]:
     return list(dict.fromkeys(name for names in meant.values() for name in names))
 
 
-def describe_order(order: Json) -> str:
-    """One of those in a device's status, or in a list of orders."""
+def describe_terms(order: Json) -> str:
+    """Of an order in a device's status, or in a list of orders."""
     terms = " to ".join(f"{limit:g}" for limit in order["band_pu"]) + " pu" if "band_pu" in order else ""
     terms = f"{order['soc']:.0%}" if "soc" in order else terms
     if "share" in order:
@@ -118,8 +118,11 @@ def describe_order(order: Json) -> str:
         terms = ", ".join(filter(None, [f"{100 * order['share']:g}%", "standing" * ("standing" in order), when]))
     left = "no end" if order["left_s"] is None else f"{order['left_s']:,.0f} s left"
     left = left if order.get("state", "in force") == "in force" else order["state"]
-    details = ", ".join(filter(None, [order.get("member"), terms, left]))
-    text = f"{order['order'].replace('_', '-')} {order['id']} ({details})"
+    return ", ".join(filter(None, [order.get("member"), terms, left]))
+
+
+def describe_order(order: Json) -> str:
+    text = f"{order['order'].replace('_', '-')} {order['id']} ({describe_terms(order)})"
     text += ' "{name}"'.format(**order) if "name" in order else ""
     if "author" in order:
         text += " by {author}".format(**order) + " (key since revoked)" * order.get("author_revoked", False)
@@ -166,7 +169,7 @@ def _add_installed(zones: dict[str, Zone], device: str, client: "Client", timeou
     return state["device"]
 
 
-def _lines(zone: str, fields: Json, answer: Json, again: str) -> list[str]:
+def answer_lines(zone: str, fields: Json, answer: Json, again: str) -> list[str]:
     if answer["status"] == "refused":
         return [f"{zone}: refused: {answer['reason']}"]
     lines = [f"{zone}: not acknowledged: {answer.get('reason')}. {again}"]

@@ -1,9 +1,10 @@
-"""The dashboard of a running fleet: each zone as its controllers see it. It only reads."""
+"""The dashboard of a running fleet: each zone as its controllers see it."""
 
 import json
 import time
 from collections import deque
-from collections.abc import Mapping
+from collections.abc import Callable, Mapping
+from dataclasses import replace
 from typing import Any
 
 import numpy as np
@@ -12,6 +13,7 @@ from fairvolt.errors import InputError
 from fairvolt.operator.log import Json
 from fairvolt.operator.zones import IN_ORDER, OUT_OF_BAND, OUTAGE, UNSEEN, Standing
 from fairvolt.units import V_HIGH_PU, V_LOW_PU, Array
+from fairvolt.web.control_room import ControlRoom
 from fairvolt.web.packing import pack, pack_times
 from fairvolt.web.page import fleet_page
 from fairvolt.web.server import Routes, Server
@@ -19,6 +21,7 @@ from fairvolt.web.server import Routes, Server
 PAUSED = "paused"
 
 _FIGURES = {"v_min_pu": 1e5, "v_max_pu": 1e5, "ratio": 1e4, "soc": 1e4, "curtailed_kw": 100, "air_load": 1e4}
+_FIGURES |= dict.fromkeys(("kw", "kvar", "inject_headroom_kvar", "absorb_headroom_kvar"), 10)
 _CHARTED = {
     **_FIGURES,
     **{f"{name}_of_seen": per_unit for name, per_unit in _FIGURES.items()},
@@ -30,7 +33,7 @@ _STALE_S = 10.0
 
 
 class FleetDashboard:
-    def __init__(self, plan: Mapping[str, Any], port: int) -> None:
+    def __init__(self, plan: Mapping[str, Any], port: int, room: ControlRoom | None = None) -> None:
         now, self._began_s = time.localtime(), time.monotonic()
         self._start_s = 3600 * now.tm_hour + 60 * now.tm_min + now.tm_sec
         self._plan = plan
@@ -38,8 +41,15 @@ class FleetDashboard:
         self._columns: dict[str, int] = {}
         self._looks: deque[tuple[float, Array]] = deque(maxlen=_KEPT_LOOKS)
         routes = Routes(fleet_page(plan["scenario"]), lambda: b"{}", self._state, self._history, _refuse)
+        if room:
+            questions: dict[str, Callable[[str], Json]] = {
+                "/room": lambda _: {"orders": room.orders(), "rights": room.rights()},
+                "/find": lambda text: {"found": room.find(text)},
+                "/device": room.device,
+            }
+            routes = replace(routes, press=room.press, questions=questions)
         self._server = Server(port, routes)
-        self.url = self._server.url.partition("#")[0]
+        self.url = self._server.url if room and room.signer else self._server.url.partition("#")[0]
 
     def show(self, standing: Standing, plan: Mapping[str, Any] | None = None, age_s: float = 0) -> None:
         """`plan` is the folder's as it is now: that may have been prepared again, or hold another run."""
@@ -64,6 +74,7 @@ class FleetDashboard:
             "fleet": rows[0],
             "zones": rows[1:],
             "silent": standing.silent,
+            "kept_s": standing.age_s,
         }
 
     def close(self) -> None:
@@ -95,8 +106,8 @@ def _for_page(row: Json) -> Json:
         "state": state,
         "all_seen": all_seen,
         "paused": paused,
-        **{name: row[name] if all_seen else None for name in _FIGURES},
-        **{f"{name}_of_seen": None if all_seen else row[name] for name in _FIGURES},
+        **{name: row.get(name) if all_seen else None for name in _FIGURES},
+        **{f"{name}_of_seen": None if all_seen else row.get(name) for name in _FIGURES},
         "out_of_band": count if is_counted else None,
         "out_at_least": count if count and not is_counted else None,
     }

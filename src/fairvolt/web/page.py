@@ -41,7 +41,7 @@ def dashboard_page(name: str) -> Page:
 
 
 def fleet_page(name: str) -> Page:
-    return _page(f"{name}, fleet", _asset("fleet.html"), (*_CHARTS, "asking", "fleet"), None)
+    return _page(f"{name}, fleet", _asset("fleet.html"), (*_CHARTS, "asking", "roles", "room", "fleet"), None)
 
 
 def report_page(name: str, data: Mapping[str, Any]) -> Page:

@@ -2,8 +2,8 @@
 
 import json
 import secrets
-from collections.abc import Callable
-from dataclasses import dataclass
+from collections.abc import Callable, Mapping
+from dataclasses import dataclass, field
 from http import HTTPStatus
 from typing import Any
 from urllib.parse import parse_qs
@@ -22,6 +22,7 @@ class Routes:
     state: Callable[[str], bytes]  # takes the serial of the state that the browser already has
     history: Callable[[str], bytes]  # takes the number of a bus
     press: Callable[[Any], str]  # raises InputError to refuse
+    questions: Mapping[str, Callable[[str], Any]] = field(default_factory=dict)  # by path; each takes what it is about
 
 
 class Server(HttpServer):
@@ -50,6 +51,9 @@ class Server(HttpServer):
                 return self._response(HTTPStatus.OK, routes.state(parse_qs(request.query).get("after", [""])[0]))
             case "/history", None:
                 return self._response(HTTPStatus.OK, routes.history(parse_qs(request.query).get("bus", [""])[0]))
+            case path, None if path in routes.questions:
+                answer = routes.questions[path](parse_qs(request.query).get("about", [""])[0])
+                return self._response(HTTPStatus.OK, json.dumps(answer).encode())
             case "/press", bytes() if request.carries(self._token):
                 return self._message(HTTPStatus.OK, routes.press(request.json_object()))
             case "/press", bytes():

@@ -1,0 +1,130 @@
+"""What the fleet's page asks of the fleet itself: its orders, one device, and a pause or a resume."""
+
+import secrets
+import threading
+import time
+from collections.abc import Callable, Mapping
+from functools import partial
+from itertools import islice
+from pathlib import Path
+from typing import Any
+
+from fairvolt.errors import InputError
+from fairvolt.keys.scope import RESUME
+from fairvolt.keys.signer import Signer
+from fairvolt.operator.client import Client
+from fairvolt.operator.giving import Giving
+from fairvolt.operator.log import Json
+from fairvolt.operator.order_commands import answer_lines, describe_terms, zone_names
+from fairvolt.operator.order_list import IN_FORCE, list_orders
+from fairvolt.operator.ordering import give_by_hand
+from fairvolt.operator.signing import byline_fields, require_scope
+from fairvolt.wire.folder import ClusterFolder
+from fairvolt.wire.zones import Zone, read_zones
+
+_MOST_FOUND, _MOST_WATCHED = 8, 32
+_LEAST_GAP_S = 2.0
+_REST = 10  # times as long as an answer took, so that a page never fills a radio
+_GIVING_S = 30.0
+
+
+class _Watched:
+    """The latest answer to a slow question, which is asked again only while a page wants it."""
+
+    def __init__(self, ask: Callable[[], Json]) -> None:
+        self._ask, self._lock = ask, threading.Lock()
+        self._answer: Json = {}
+        self._asked_s = self._due_s = self._outdated_s = 0.0
+        self._is_asking = False
+
+    def latest(self) -> Json:
+        with self._lock:
+            if not self._is_asking and (time.monotonic() >= self._due_s or self._outdated_s > self._asked_s):
+                self._is_asking = True
+                threading.Thread(target=self._renew, daemon=True).start()
+            return self._answer and self._answer | {"age_s": time.monotonic() - self._asked_s}
+
+    def outdate(self) -> None:
+        self._outdated_s = time.monotonic()
+
+    def _renew(self) -> None:
+        began_s, answer = time.monotonic(), {"status": "retry", "reason": "the dashboard has failed to ask"}
+        try:
+            answer = self._ask()
+        except InputError as error:  # as while `prepare` replaces the files
+            answer = {"status": "retry", "reason": str(error)}
+        finally:
+            with self._lock:
+                self._answer, self._asked_s, self._is_asking = answer, began_s, False
+                self._due_s = time.monotonic() + max(_REST * (time.monotonic() - began_s), _LEAST_GAP_S)
+
+
+class ControlRoom:
+    def __init__(self, folder: ClusterFolder, token: Path | None, signer: Signer | None) -> None:
+        """Without a `signer` it only shows."""
+        self.signer, self._folder, self._token = signer, folder, token
+        self._orders, self._devices = _Watched(self._list_orders), dict[str, _Watched]()
+        self._lock = threading.Lock()
+        self._read: tuple[int, Client, dict[str, Zone]] | None = None
+
+    def orders(self) -> Json:
+        return self._orders.latest()
+
+    def find(self, text: str) -> list[Json]:
+        """Devices of the tables, the very name first."""
+        wanted, zones = text.strip().casefold(), self._connected()[1]
+        hits = [(name, zone) for zone, own in zones.items() for name in own.ids if wanted in name.casefold()]
+        best = sorted(hits, key=lambda hit: (len(hit[0]), hit[0]))
+        return [{"device": name, "zone": zone} for name, zone in islice(best, _MOST_FOUND)] if wanted else []
+
+    def device(self, name: str) -> Json:
+        with self._lock:
+            self._devices[name] = watched = self._devices.pop(name, None) or _Watched(partial(self._status, name))
+            self._devices = dict([*self._devices.items()][-_MOST_WATCHED:])
+        return watched.latest()
+
+    def rights(self) -> Json | None:
+        if not self.signer:
+            return None
+        scope, zones = self.signer.scope, self._connected()[1]
+        named = [name for name, zone in zones.items() if scope.reaches(zone.number)] if scope.zones else None
+        return {
+            "name": self.signer.name,
+            "pause": scope.may("pause"),
+            "resume": scope.may(RESUME, "pause"),
+            "zones": named,
+        }
+
+    def press(self, asked: Mapping[str, Any]) -> str:
+        """Raises InputError if nothing was sent."""
+        kind, zone, name, reason = (asked.get(key, "") for key in ("order", "zone", "id", "reason"))
+        if not self.signer:
+            raise InputError("This dashboard only shows the fleet. To give orders, start it with --key.")
+        if kind not in ("pause", RESUME) or not all(isinstance(text, str) for text in (zone, name, reason)):
+            raise InputError("The page can only pause a zone, or end a pause.")
+        client, zones = self._connected()
+        require_scope(self.signer, kind, {each: zones[each] for each in zone_names([zone], zones)})
+        name = name.strip() or secrets.token_hex(4)
+        fields = {"order": kind, "zone": zone, **({"ends": [name]} if kind == RESUME else {}), "id": name}
+        giving = Giving(fields | byline_fields(name, reason), zones[zone], self.signer)
+        answer = give_by_hand(client, giving, _GIVING_S)
+        for watched in (self._orders, *self._devices.values()):
+            watched.outdate()
+        doubt = [f"Some machines may have been missed, since {client.why_outdated}."] * bool(client.why_outdated)
+        return "\n".join([*answer_lines(zone, fields, answer, "Press again"), *doubt])
+
+    def _connected(self) -> tuple[Client, dict[str, Zone]]:
+        with self._lock:
+            if not self._read or self._read[0] != self._folder.placement_written_ns():
+                written_ns = self._folder.placement_written_ns()
+                self._read = written_ns, Client(self._folder, self._token), read_zones(self._folder.path)
+            return self._read[1:]
+
+    def _list_orders(self) -> Json:
+        orders, unsure = list_orders(*self._connected(), time.monotonic())
+        standing = [order for order in orders if order["state"] == IN_FORCE or order["obeyed_by"]]
+        return {"orders": [order | {"terms": describe_terms(order)} for order in standing], "unsure": [*unsure]}
+
+    def _status(self, name: str) -> Json:
+        state = self._connected()[0].status(name)
+        return state | {"orders": [order | {"terms": describe_terms(order)} for order in state.get("orders", ())]}
