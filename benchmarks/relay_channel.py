@@ -19,7 +19,7 @@ LIMIT_S = 120
 CASES = {"an order": (400, True, False), "status --all": (330, False, False), "one box": (330, False, True)}
 
 
-def ask(street, gateway, size_bytes, is_alike, box):
+def ask(street, entry_box, size_bytes, is_alike, box):
     def answer(at, text):
         if box in (None, at):
             said = b"alike" if is_alike else b"%d" % at
@@ -27,13 +27,13 @@ def ask(street, gateway, size_bytes, is_alike, box):
             street.relays[at].answer(street.now_s + 0.4, name_of(text), haul, crowd, 14 if is_alike else 140)
 
     street.on_question, text, crowd = answer, os.urandom(size_bytes), len(street.relays) if box is None else 1
-    street.relays[gateway].ask(street.now_s, text, box)
-    haul = street.relays[gateway].collected(name_of(text))
+    street.relays[entry_box].ask(street.now_s, text, box)
+    haul = street.relays[entry_box].collected(name_of(text))
     took_s = street.run(LIMIT_S, lambda: len(haul.receipts) == crowd and len(haul.pieces) == (1 if is_alike else crowd))
     return took_s, crowd - len(haul.receipts)
 
 
-def ask_figures(street, gateway):
+def ask_figures(street, entry_box):
     def answer(at, text):
         tally = Tally(
             0, frozenset([at]), {0: 1, 1: 1, 8: -412, 11: 437, 14: 380, 15: -120, 16: 90}, {0: 10401, 1: -10401}
@@ -41,8 +41,8 @@ def ask_figures(street, gateway):
         street.relays[at].answer(street.now_s, name_of(text), Haul(tallies=[tally]), len(street.relays), 40)
 
     street.on_question, text = answer, os.urandom(9)
-    street.relays[gateway].ask(street.now_s, text)
-    haul = street.relays[gateway].collected(name_of(text))
+    street.relays[entry_box].ask(street.now_s, text)
+    haul = street.relays[entry_box].collected(name_of(text))
     missing = lambda: len(street.relays) - sum(len(each.boxes) for each in haul.tallies)  # noqa: E731
     return street.run(LIMIT_S, lambda: not missing()), missing()
 
@@ -52,12 +52,12 @@ if __name__ == "__main__":
     rows = {name: [] for name in (*CASES, "figures")}
     for seed in range(asked.first_seed, asked.first_seed + asked.seeds):
         street = RelayStreet(feeder(asked.boxes, asked.channel, seed), asked.loss_percent / 100, seed=seed)
-        gateway, one = np.random.default_rng(seed).choice(asked.boxes, 2, replace=False).tolist()
+        entry_box, one = np.random.default_rng(seed).choice(asked.boxes, 2, replace=False).tolist()
         for name, found in rows.items():
             street.airtime_s[:] = 0
             size_bytes, is_alike, is_for_one = CASES.get(name, (0, 0, 0))
-            result = ask(street, gateway, size_bytes, is_alike, one if is_for_one else None) if size_bytes else None
-            result = result or ask_figures(street, gateway)
+            result = ask(street, entry_box, size_bytes, is_alike, one if is_for_one else None) if size_bytes else None
+            result = result or ask_figures(street, entry_box)
             street.run(LIMIT_S, lambda: not any(relay.is_busy for relay in street.relays))  # noqa: B023
             found.append((*result, street.airtime_s.max()))
     print("median and most, of the seconds until the last answer; answers that never came; air at the worst place, s")

@@ -1,6 +1,6 @@
 # Every command through any one box
 
-**Problem.** The office had to reach each box over TLS. With one gateway, `status`, `set-capacity` and `release` failed, and a pause that had taken effect was not acknowledged. Scraping 13 boxes would have filled `fsk150`.
+**Problem.** The office had to reach each box over TLS. With one entry box, `status`, `set-capacity` and `release` failed, and a pause that had taken effect was not acknowledged. Scraping 13 boxes would have filled `fsk150`.
 
 ## One mechanism for all commands
 
@@ -39,7 +39,7 @@ Two bugs that the runs found. A box dropped an answer that it had once overheard
 
 ## The summary
 
-Sums must not be taken twice, so they go to one parent, with the numbers of their boxes. A round took 0.6, 1.8 and 2.7 s of air at most for 30, 100 and 300 boxes. The gap between rounds follows from that, and all readers of a gateway share it.
+Sums must not be taken twice, so they go to one parent, with the numbers of their boxes. A round took 0.6, 1.8 and 2.7 s of air at most for 30, 100 and 300 boxes. The gap between rounds follows from that, and all readers of an entry box share it.
 Sums cannot be authenticated without giving up the merging. A stolen box can already lie about voltages.
 
 Every box's own status does not merge, and takes 300 boxes over two minutes. Use the summary, and then ask one box.

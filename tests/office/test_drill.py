@@ -6,7 +6,7 @@ from rigs.processes.real_cluster import until
 PATIENT = "--timeout", 120
 
 
-def test_every_answer_through_the_gateway_is_true(tmp_path):
+def test_every_answer_through_the_entry_box_is_true(tmp_path):
     with BoxMesh(tmp_path, boxes=5) as mesh:
         names, zone, ann = mesh.names, ("--zone", mesh.world.zones[0]), ("--token", mesh.office / "tokens/ann")
 

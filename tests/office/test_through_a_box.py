@@ -114,10 +114,10 @@ def test_figures_are_added_up_and_a_silent_box_stays_counted(row, monkeypatch):
     assert (standing.zones[0]["state"], len(standing.silent)) == ("unseen", 1)
 
 
-def test_a_second_gateway_stands_in_and_a_wrong_one_is_named(row, capsys):
+def test_a_second_entry_box_stands_in_and_a_wrong_one_is_named(row, capsys):
     row.answer = lambda box, path, message: Reply(200, {"state": "unmeasured", "host": box.number})
     row.stop(row.all[0])
-    assert row.do("status", "roof1", "--timeout", 0) == 3 and "the gateway" in capsys.readouterr().out
+    assert row.do("status", "roof1", "--timeout", 0) == 3 and "the entry box" in capsys.readouterr().out
     far = "roof3@{}:{}".format(*row.all[3].address)
     assert row.do("status", "roof1", "--through", "roof0", "--through", far, "--timeout", 60) == 0
     assert row.do("status", "roof1", "--through", "roof9") == 2 and "no box 'roof9'" in capsys.readouterr().err

@@ -1,4 +1,4 @@
-"""Answers the office's questions that come over the mesh, by the box's own API, and takes them in as a gateway."""
+"""Answers the office's questions that come over the mesh, by the box's own API, and takes them in as an entry box."""
 
 import base64
 import json

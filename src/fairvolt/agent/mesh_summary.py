@@ -1,4 +1,4 @@
-"""The zones' figures, added up over the mesh. A gateway asks only while somebody reads them, and within a budget."""
+"""The zones' figures, added up over the mesh. An entry box asks only while somebody reads them, and within a budget."""
 
 import math
 import os

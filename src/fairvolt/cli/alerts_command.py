@@ -49,7 +49,7 @@ def main(args: argparse.Namespace) -> int:
     token, path = args.token or folder.keys.token_path("reader"), "/metrics"
     access = persons_access(folder, folder.addresses(), token)
     if isinstance(access, MeshAccess):  # scraping a dozen boxes would fill their channel
-        machines, path = [*access.gateways], MESH_METRICS_PATH
+        machines, path = [*access.entry_boxes], MESH_METRICS_PATH
     job = partial(_JOB.format, authority=AUTHORITY, path=path)
     jobs = [
         job(name=each.name, proof=proof, target=json.dumps(address_text(each.address)))

@@ -94,7 +94,9 @@ def _summarize(args: argparse.Namespace) -> int:
     for zone in zones:
         print(json.dumps(zone) if args.json else harmless(_describe_zone(zone)))
     if age_s > _NOTABLE_AGE_S:
-        print(f"These figures are {age_s:.0f} s old: a gateway asks only as often as the air allows.", file=sys.stderr)
+        print(
+            f"These figures are {age_s:.0f} s old: an entry box asks only as often as the air allows.", file=sys.stderr
+        )
     for line in silent:
         print(harmless(line), file=sys.stderr)
     if fleet["state"] == OUT_OF_BAND:

@@ -15,8 +15,8 @@ from fairvolt.keys.machine import Machine
 from fairvolt.keys.revocations import Revocations
 from fairvolt.keys.store import token_in
 from fairvolt.wire.addresses import Address, Addresses
+from fairvolt.wire.entry_boxes import THROUGH, entry_boxes_of
 from fairvolt.wire.folder import ClusterFolder
-from fairvolt.wire.gateways import THROUGH, gateways_of
 
 _READ_AGAIN_S = 0.05
 
@@ -36,16 +36,16 @@ def offices_access(
     revocations: Callable[[], Revocations],
     token: Callable[[], Secret],
 ) -> Access:
-    """Through the folder's gateways, if it has any."""
-    certificate, gateways, names = folder.keys.authority_certificate(), [], {}
+    """Through the folder's entry boxes, if it has any."""
+    certificate, entry_boxes, names = folder.keys.authority_certificate(), [], {}
     if folder.through or (folder.path / THROUGH).exists():
         machines = folder.machines()
         names = {machines[at]: name for name, at in folder.placement().items()} if machines[0].is_box else {}
-        gateways = gateways_of(folder.path, folder.through, names)
-    if not gateways:
+        entry_boxes = entry_boxes_of(folder.path, folder.through, names)
+    if not entry_boxes:
         return Access(certificate, machine_at, revocations, token)
-    direct = Access(certificate, {each.address: each for each in gateways}.__getitem__, revocations, token)
-    return MeshAccess(direct, gateways, names, BoxBadges(folder.keys))
+    direct = Access(certificate, {each.address: each for each in entry_boxes}.__getitem__, revocations, token)
+    return MeshAccess(direct, entry_boxes, names, BoxBadges(folder.keys))
 
 
 def machines_access(folder: ClusterFolder, addresses: Addresses, keyring: Keyring) -> Access:

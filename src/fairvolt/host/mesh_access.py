@@ -31,7 +31,7 @@ from fairvolt.wire.relay.relay import QUIET_HOPS, name_of
 
 _GATHERING_S = 0.03
 _QUESTIONS_AT_ONCE = 8
-_GATEWAY_S = 5.0
+_ENTRY_BOX_S = 5.0
 _MOST_KNOWN, _MOST_GUESSES = 60, 4
 _SECRETS = "credential", "frame_key"
 SILENT = "no answer came back through the mesh"
@@ -48,13 +48,13 @@ class Call(NamedTuple):
 
 class MeshAccess(Access):
     def __init__(
-        self, direct: Access, gateways: Sequence[Machine], names: Mapping[Machine, str], badges: BoxBadges
+        self, direct: Access, entry_boxes: Sequence[Machine], names: Mapping[Machine, str], badges: BoxBadges
     ) -> None:
-        """`direct` knows the gateways by the addresses that these have. `names` has each box's device."""
-        self.direct, self.gateways, self.runs_on = direct, gateways, direct.runs_on
+        """`direct` knows the entry boxes by the addresses that these have. `names` has each box's device."""
+        self.direct, self.entry_boxes, self.runs_on = direct, entry_boxes, direct.runs_on
         self.revocations, self.token = direct.revocations, direct.token
         self._names = {box.number: name for box, name in names.items()}
-        self._badges, self._box_at = badges, {box.address: box for box in (*names, *gateways)}
+        self._badges, self._box_at = badges, {box.address: box for box in (*names, *entry_boxes)}
         self._private_key, self._counts = os.urandom(KEY_BYTES), itertools.count()
         self._public_key = X25519PrivateKey.from_private_bytes(self._private_key).public_key().public_bytes_raw()
         self._texts: dict[bytes, bytes] = {}  # that answers have brought, by their names
@@ -104,8 +104,8 @@ class MeshAccess(Access):
             outcomes = hearing.outcomes.copy()
             return awaited <= outcomes.keys() or any(map(is_enough, outcomes.values()))
 
-        with ThreadPoolExecutor(len(self.gateways)) as pool:
-            failures = list(pool.map(lambda gateway: hearing.follow(gateway, timeout_s, is_over), self.gateways))
+        with ThreadPoolExecutor(len(self.entry_boxes)) as pool:
+            failures = list(pool.map(lambda entry_box: hearing.follow(entry_box, timeout_s, is_over), self.entry_boxes))
         self._badges.save()
         silence = min(failures, key=lambda failure: (failure[1]["reason"] != SILENT, not failure[0]))
         return dict.fromkeys(awaited, silence) | hearing.outcomes
@@ -172,7 +172,7 @@ class MeshAccess(Access):
 
 
 class _Hearing:
-    """The answers to one question, from all gateways."""
+    """The answers to one question, from all entry boxes."""
 
     def __init__(
         self, access: MeshAccess, question: bytes, boxes: Sequence[Machine], on_outcome: Callable[..., None]
@@ -186,15 +186,15 @@ class _Hearing:
         self._lock, self._began_s = threading.Lock(), time.monotonic()
         self._news_s = self._began_s
 
-    def follow(self, gateway: Machine, timeout_s: float, is_over: Callable[[], bool]) -> Outcome:
+    def follow(self, entry_box: Machine, timeout_s: float, is_over: Callable[[], bool]) -> Outcome:
         """Returns the outcome for any box that has not answered."""
         message = {"question": base64.b64encode(self._question).decode(), "after": [0, 0]}
         while True:
-            code, reply = call(gateway.address, self._access.direct, MESH_PATH, message, _GATEWAY_S)
+            code, reply = call(entry_box.address, self._access.direct, MESH_PATH, message, _ENTRY_BOX_S)
             if code != HTTPStatus.OK:
                 is_about_token = code in (HTTPStatus.UNAUTHORIZED, HTTPStatus.FORBIDDEN)
                 why = "its release passes nothing on" if code == HTTPStatus.NOT_FOUND else reply.get("reason")
-                return (code, reply) if is_about_token else (0, {"status": "retry", "reason": f"the gateway: {why}"})
+                return (code, reply) if is_about_token else (0, {"status": "retry", "reason": f"the entry box: {why}"})
             message["after"] = reply["after"]
             with self._lock:
                 self._take(reply["hauls"])

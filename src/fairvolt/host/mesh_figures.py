@@ -1,4 +1,4 @@
-"""A zone's figures as whole numbers, which boxes add up on the way to their gateway."""
+"""A zone's figures as whole numbers, which boxes add up on the way to their entry box."""
 
 import math
 from collections.abc import Mapping

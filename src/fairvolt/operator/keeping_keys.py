@@ -264,10 +264,10 @@ class KeyKeeper:
         return [machine for machine in current if machine not in saved]
 
     def _news(self, revocations: Revocations) -> Callable[[Machine], Json]:
-        """Over a mesh a secret travels alone, so only the gateways get the frame key, and pass it on."""
+        """Over a mesh a secret travels alone, so only the entry boxes get the frame key, and pass it on."""
         news = {"revocations": self.authority.signed(revocations).encode().hex()}
         keyed = news | {"frame_key": self.authority.frame_key(revocations).encode().hex()}
-        near = self._access.gateways if isinstance(self._access, MeshAccess) else self.machines
+        near = self._access.entry_boxes if isinstance(self._access, MeshAccess) else self.machines
         boxes = {each.number for each in near if each.is_box}
         return lambda machine: keyed if machine.number in boxes else news
 

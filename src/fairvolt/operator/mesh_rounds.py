@@ -37,8 +37,8 @@ class MeshRounds:
         others = [at for at in places if at not in named and at in open_]
         is_sample, self._may_sample = self._may_sample and not errand.is_drafted, False
         if is_sample:
-            gateways = {gateway.number for gateway in self._access.gateways}
-            near = [at for at in asked if self._boxes[at].number in gateways]
+            entry_boxes = {entry_box.number for entry_box in self._access.entry_boxes}
+            near = [at for at in asked if self._boxes[at].number in entry_boxes]
             asked, others = near[:1] or asked[:: max(len(asked) // _SAMPLE, 1)], []
         if asked or (asked := others[:1]):
             self._ask(errand.path, asked, others, is_sample)

@@ -1,4 +1,4 @@
-"""The zones' figures from a mesh's gateways, which have them added up on the way."""
+"""The zones' figures from a mesh's entry boxes, which have them added up on the way."""
 
 import time
 from typing import NamedTuple
@@ -7,7 +7,7 @@ from fairvolt.host.api_client import call
 from fairvolt.host.api_messages import FIGURES_PATH
 from fairvolt.host.mesh_access import MeshAccess
 
-_GATEWAY_S, _ASK_AGAIN_S, _LONGEST_ROUND_S = 5.0, 0.2, 90.0
+_ENTRY_BOX_S, _ASK_AGAIN_S, _LONGEST_ROUND_S = 5.0, 0.2, 90.0
 
 
 class MeshFigures(NamedTuple):
@@ -20,14 +20,14 @@ class MeshFigures(NamedTuple):
 def mesh_figures(access: MeshAccess, may_wait: bool) -> MeshFigures:
     """Unless it `may_wait` for a round, it takes the last one that is not stale."""
     found = MeshFigures([], set(), 0.0, [])
-    for gateway in (each for each in access.gateways if each.number not in found.boxes):
+    for entry_box in (each for each in access.entry_boxes if each.number not in found.boxes):
         until_s = time.monotonic() + _LONGEST_ROUND_S
-        while "zones" in (reply := call(gateway.address, access.direct, FIGURES_PATH, None, _GATEWAY_S)[1]):
+        while "zones" in (reply := call(entry_box.address, access.direct, FIGURES_PATH, None, _ENTRY_BOX_S)[1]):
             if reply["is_current"] or (reply["zones"] and not may_wait) or time.monotonic() > until_s:
                 break
             time.sleep(_ASK_AGAIN_S)
         if "zones" not in reply:
-            found.problems.append(f"the gateway {gateway.name}: {reply.get('reason')}")
+            found.problems.append(f"the entry box {entry_box.name}: {reply.get('reason')}")
         for zone in (each for each in reply.get("zones", ()) if found.boxes.isdisjoint(each["boxes"])):
             found.parts.append((zone["zone"], zone["figures"] | {"airtime_seconds_total": zone["figures"]["airtime"]}))
             found.boxes.update(zone["boxes"])

@@ -5,7 +5,6 @@ import time
 from collections import defaultdict
 from collections.abc import Callable, Mapping, Sequence
 from concurrent.futures import ThreadPoolExecutor
-from functools import partial
 from typing import NamedTuple
 
 from fairvolt.control.facts.fact import Fact
@@ -17,7 +16,7 @@ from fairvolt.keys.signer import author_of, described_byline, is_authorized
 from fairvolt.operator.client import CONCURRENT_REQUESTS, Client, insist
 from fairvolt.operator.counting import may_hide_an_order
 from fairvolt.operator.log import Json
-from fairvolt.operator.spreading import reply_of
+from fairvolt.operator.spreading import replies_of
 from fairvolt.wire.zones import Zone
 
 IN_FORCE, RESUMED, RAN_OUT = "in force", "resumed", "ran out"
@@ -32,13 +31,15 @@ def list_orders(client: Client, zones: Mapping[str, Zone], deadline_s: float) ->
     """Ended ones too, until they are swept."""
 
     def ask(host: int) -> dict[str, Json]:
-        """A silent machine is waited for once, however many zones it has."""
-        replies, failure = dict[str, Json](), None
-        for name in zones_on[host]:
-            message = {"zone": zones[name].number}
-            replies[name] = failure or insist(partial(reply_of, client, ORDERS_PATH, message, host), deadline_s)
-            failure = None if "devices" in replies[name] else replies[name]
-        return replies
+        messages = dict(enumerate({"zone": zones[name].number} for name in zones_on[host]))
+
+        def attempt() -> Json:
+            replies.update(replies_of(client, ORDERS_PATH, host, messages))
+            return next((reply for reply in replies.values() if "devices" not in reply), {})
+
+        replies = dict[int, Json]()
+        insist(attempt, deadline_s)
+        return {name: replies[at] for at, name in enumerate(zones_on[host])}
 
     keepers = {
         name: zone.hosts if client.has_agents else client.hosts_around(zone.hosts) for name, zone in zones.items()

@@ -37,7 +37,7 @@ class Standing(NamedTuple):
     zones: list[Json]  # by name
     fleet: Json
     silent: list[str]  # each process that gave no figures, and why
-    age_s: float = 0.0  # of figures that a gateway had kept
+    age_s: float = 0.0  # of figures that an entry box had kept
 
 
 def fleet_standing(

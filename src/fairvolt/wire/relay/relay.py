@@ -81,7 +81,7 @@ class Relay:
         return bool(self._open or self._floods or self._downs or self._hops.is_busy)
 
     def ask(self, now_s: float, text: bytes, box: int | None = None) -> None:
-        """As the office's gateway. It is for that one box, or else any may be meant."""
+        """As the office's entry box. It is for that one box, or else any may be meant."""
         if (question := self._question(now_s, name_of(text))).depth:
             question.depth, question.is_teller, question.pieces = 0, True, {*pieces_of(text, ROOM_BYTES)}
             self._pass_on(now_s, question, box)
