@@ -69,6 +69,15 @@ def test_regulators_wait_out_clouds_only_for_a_fleet_that_can_take_them(feeder, 
     assert advice_for(scenario).after.scenario.circuit["regulators"]["delay_s"] == (120 if waits else 10)
 
 
+@pytest.mark.parametrize(("vars", "band_v"), [("", 3), (NO_VARS, 2)])
+def test_a_band_is_widened_only_where_the_fleet_has_room_for_it(feeder, vars, band_v):
+    advice = advice_for(feeder("vreg=126", ohm=5, sun_kw=2400, vars=vars, more="edit line.trunk length=9"))
+    rows = [" ".join(line.split()) for line in sheet.crew_lines(advice)]
+    assert advice.after.scenario.circuit["regulators"]["band_v"][0, 0] == band_v
+    assert ("transformer.reg bandwidth 2 V 3 V" in rows) == (band_v == 3)
+    assert band_v == 2 or advice.holds
+
+
 def test_the_sheet_lists_each_change_and_the_evening_that_it_costs(feeder):
     advice = advice_for(feeder("vreg=126 r=1 x=4"))
     rows = [" ".join(line.split()) for line in sheet.crew_lines(advice)]

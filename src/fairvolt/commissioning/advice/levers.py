@@ -67,13 +67,16 @@ class Levers:
         for row, control in enumerate(self._controls):
             settings = {}
             if target_pu[row]:
-                forward_v, reverse_v = (control["target_v"] + target_pu[row] * self._volts[row]).round(2).tolist()
-                settings["target_v"] = forward_v
-                if np.isfinite(control["reverse_kw"]):
-                    settings["reverse_target_v"] = reverse_v
+                settings = both_ways(control, "target_v", control["target_v"] + target_pu[row] * self._volts[row])
             if drop_pu[row]:
                 drop = control["drop"][0].real + drop_pu[row] * self._drop_per_pu[row]
                 settings["r_v_per_a"] = float(f"{round(drop / self._amps_per_kva[row], 9):.3g}") + 0.0
             if settings:
                 found.append({"element": self._names[row], **settings})
         return found
+
+
+def both_ways(control: Array, key: str, volts: Array) -> dict[str, float]:
+    """A regulator's setting for forward flow, and for reverse flow if it has one."""
+    forward_v, reverse_v = volts.round(2).tolist()
+    return {key: forward_v, f"reverse_{key}": reverse_v} if np.isfinite(control["reverse_kw"]) else {key: forward_v}

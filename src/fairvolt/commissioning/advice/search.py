@@ -65,9 +65,10 @@ def advice_for(scenario: Scenario) -> Advice | None:
     best = min([Advice(own, own, []), *_candidates(own)], key=lambda advice: advice.badness)
     if best.after is own:
         return None
-    if scenario.regulators.control == "own" and (delays := clouds.patient_regulators(best.after)):
-        overrides = _one_for_each_element(best.overrides + delays)
-        return replace(best, after=_at_rest(own, best.after.scenario.source_pu, overrides), overrides=overrides)
+    for calming in (clouds.patient_regulators, clouds.wider_bands) if scenario.regulators.control == "own" else ():
+        if more := calming(best.after):
+            overrides = _one_for_each_element(best.overrides + more)
+            best = replace(best, after=_at_rest(own, best.after.scenario.source_pu, overrides), overrides=overrides)
     return best
 
 

@@ -53,13 +53,16 @@ def _settings(rest: AtRest) -> dict[tuple[str, str], str]:
         drop_v, reverses = control["drop"][0] * v_per_pu_a, np.isfinite(control["reverse_kw"])
         settings = {
             "set-point": f"{control['target_v'][0]:g} V",
+            "bandwidth": f"{control['band_v'][0]:g} V",
             "line drop R": f"{drop_v.real:.3g} V",
             "line drop X": f"{drop_v.imag:.3g} V",
             "line drop Z": f"{control['drop_abs'][0] * v_per_pu_a:.3g} V",
             "delay": f"{control['delay_s']:g} s",
             "in reverse flow": "reverses" if reverses and control["in_reverse"] != SAME_SIDE else "holds the same side",
-            **({"reverse set-point": f"{control['target_v'][1]:g} V"} if reverses else {}),
         }
+        if reverses:
+            settings["reverse set-point"] = f"{control['target_v'][1]:g} V"
+            settings["reverse bandwidth"] = f"{control['band_v'][1]:g} V"
         found |= {(str(circuit["switch_name"][control["switch"]]), key): value for key, value in settings.items()}
     for control in circuit["capacitors"]:
         name, unit = str(circuit["switch_name"][control["switch"]]), _UNITS[control["by"]]
