@@ -138,12 +138,11 @@ def test_a_strong_inverter_is_fair_after_a_restart():
     assert_kept(audited(world, 55, crash))
 
 
-@still_broken("the devices that still talk part for a moment after the source steps")
 def test_a_zone_with_silent_devices_stays_fair():
     world = needing(0.32, zone(10, 497017))
     silence = {"at_s": 10, "kind": "silence", "devices": far_end_first(world)[:3]}
     sag = {"at_s": 40, "kind": "source", "to": world.source_pu - 0.008}
-    assert_kept(audited(world, 50, silence, sag), UNFAIR, most=2)
+    assert_kept(audited(world, 50, silence, sag))
 
 
 @still_broken("devices of the low branch part while its load grows")

@@ -6,7 +6,7 @@ from rigs.runs.zone_runs import play
 
 from fairvolt.launch.campaign.draw import draw_case
 
-SPILLED, UNFAIR, SHORT = "harm: needless curtailment", "fairness: unfair", "voltage: not at limit"
+SPILLED, UNFAIR = "harm: needless curtailment", "fairness: unfair"
 OPEN = {
     "a wide zone keeps a needless spill after a sun step, and is fair late": (900514, "brief", 75, [SPILLED, UNFAIR]),
     "a wide zone keeps a needless spill in a conflict": (900504, "brief", 118, [SPILLED]),
@@ -15,8 +15,6 @@ OPEN = {
     "on a radio with bursts, a part of a zone follows a planned rise late": (731016, "balanced", 122, [UNFAIR]),
     "a drift reaches the limit within a crossing of its start": (9500629, "brief", 45, [UNFAIR]),
     "an empty battery's lag leaves it charging by a few watts": (9500014, "hardware", 45, [UNFAIR]),
-    "an overloaded zone is late at its limit after a silence": (9500189, "hardware", 105, [SHORT]),
-    "a trade spills on once the low side has reserve again": (9720206, "hardware", 105, [SPILLED]),
 }
 
 
@@ -26,6 +24,14 @@ OPEN = {
 )
 def test_a_drawn_scenario_keeps_every_promise(seed, family, seconds, known):
     assert_kept(play(draw_case(seed, family).scenario, seconds, every_ticks=10).summary, *known)
+
+
+def test_an_overloaded_zone_is_at_its_limit_in_time_after_a_silence():
+    assert_kept(play(draw_case(9500189, "hardware").scenario, 105, every_ticks=10).summary)
+
+
+def test_a_trade_ends_its_spill_once_the_low_side_has_reserve_again():
+    assert_kept(play(draw_case(9720206, "hardware").scenario, 105, every_ticks=10).summary)
 
 
 def test_a_device_keeps_pushing_for_an_unmetered_bus_as_a_silence_ends():

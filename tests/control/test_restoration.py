@@ -61,6 +61,10 @@ def test_a_lone_device_near_the_source_goes_to_its_limit_for_a_restored_section(
     assert_kept(with_real_meters(60, RESTORATION), "voltage: not at limit", most=290)
 
 
-@still_broken("one device just passes the swing that is allowed; the cause is not traced")
-def test_a_large_silent_zone_with_real_meters_stands_still():
-    assert_kept(with_real_meters(7870017, "silent-zone"), "fallback: oscillates", most=1)
+def test_a_zone_does_not_count_on_the_sun_of_a_restored_section_whose_inverters_have_tripped():
+    assert_kept(with_real_meters(8330007, RESTORATION))
+
+
+@pytest.mark.parametrize("seed", [7870017, 8360046])
+def test_a_zone_that_was_holding_up_its_far_end_stands_still_in_a_silence(seed):
+    assert_kept(with_real_meters(seed, "silent-zone"))

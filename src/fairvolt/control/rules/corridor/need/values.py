@@ -34,6 +34,7 @@ from fairvolt.control.sensing.reading import BAND_PU, HIGH, LOW, BySide, FlagByS
 KEEP_PU = 0.001  # slack smaller than this is kept
 DROOPED_S = 2.0  # a push by droop is averaged over this time
 _DROOPED_SHARE = 0.5  # since not all lanes droop as much
+_DUE_RESPONSES = 2.0, 1.2  # until it is overdue. A slow lane has less, or a second claim would miss the deadline
 _OVERDUE_GAIN = 1.5  # for each second that a bus stays out, it asks for this multiple of its excess on top,
 _OVERDUE_PU = 0.0003  # and this for the square of those seconds, as the deadline nears
 _BEREFT_HASTE = 2.0  # more of those seconds for each, where much of the zone may be idle
@@ -236,7 +237,8 @@ class Needs(NamedTuple):
         if self.sensed.covering & self.terms.claims_for_droop & (out_s > 0) & (shock_s < _DEADLINE_S):
             out_s = maximum(out_s, shock_s)
         bereft = single(self.is_bereft() & (self.prior.next_ratio < -SPILLING))
-        overdue_s = maximum(out_s - 2 * (1 - bereft) * self.own.response_s - self.voltage.poll_s - 0.5, 0)
+        due_s = where(self.own.anticipates(), _DUE_RESPONSES[1], _DUE_RESPONSES[0]) * self.own.response_s
+        overdue_s = maximum(out_s - (1 - bereft) * due_s - self.voltage.poll_s - 0.5, 0)
         overdue_s = minimum(overdue_s, maximum(self.limits.since_waiting_s - 0.5, 0))
         excess_pu = maximum(self.voltage.strain_pu[side] - BAND_PU, 0)
         urgent_s = minimum(overdue_s * (1 + _BEREFT_HASTE * bereft), 8)

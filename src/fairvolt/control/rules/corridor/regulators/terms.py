@@ -55,7 +55,8 @@ class Terms(Lane):
         self.anticipates = self.claims_for_drift = self.floods_at_once = no_taps | own_taps & is_slow & ~winds_up
         self.guards_with_reserve = self.calls_roll = no_taps
         self.sets_caps = self.trades = self.claims_for_droop = self.judges_spill = no_taps
-        self.may_overshoot, self.helps_spent_side = ~behind, ~own_taps
+        self.may_overshoot = ~behind | self.anticipates[:] & settings["taps_leave_room"]
+        self.helps_spent_side = ~own_taps
         self.recalls_sun, self.left_to_push = regulated, has_members
         self.meets_sags_alone, self.damps_rings = ~has_members, ~has_members & ~settings["vars_backfire"]
         self.sag_guard_pu = sag_pu * (behind & ~has_members)
