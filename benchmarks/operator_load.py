@@ -90,7 +90,7 @@ def changes(out, rate, clients):
     states = Client(ClusterFolder(out / "cluster")).all_statuses(time.monotonic() + 30)
     return {
         "changes_per_s": round(np.count_nonzero((at_s > STREAM_S / 4) & (at_s <= STREAM_S)) / (STREAM_S * 3 / 4)),
-        "in_busy_zones": round(is_busy.mean(), 2),
+        "in_busy_zones": round(float(is_busy.mean()), 2),
         "median_and_p99_s": np.percentile(wait_s, [50, 99]).round(2).tolist(),
         "wrong": sum(not np.isclose(state.get("scale", 0), SCALE ** changed[name]) for name, state in states.items()),
     }

@@ -170,6 +170,11 @@ class _Intake:
         data, self._unread = self._unread[:size], self._unread[size:]
         return data
 
+    def read_body(self, size: int) -> bytes:
+        """Of a size that the server allows, which may be more than the room for a request's head."""
+        self._room_bytes = max(self._room_bytes, size - len(self._unread))
+        return self.read(size)
+
     def close(self) -> None:
         pass
 
@@ -194,7 +199,8 @@ class _Handler(BaseHTTPRequestHandler):
         self._is_kept = True
         with contextlib.suppress(OSError):
             while self._is_kept:
-                self.rfile, self._is_kept = _Intake(self.connection), False  # type: ignore[assignment]
+                self._intake, self._is_kept = _Intake(self.connection), False
+                self.rfile = self._intake  # type: ignore[assignment]
                 self.handle_one_request()
 
     def do_GET(self) -> None:
@@ -209,7 +215,7 @@ class _Handler(BaseHTTPRequestHandler):
         elif len(length) > 9 or int(length) > most:
             self._send(self.server.refuse(HTTPStatus.REQUEST_ENTITY_TOO_LARGE, f"a body has {most} bytes at most"))
         else:
-            self._respond(self.rfile.read(int(length)))
+            self._respond(self._intake.read_body(int(length)))
 
     def send_error(self, code: int, message: str | None = None, explain: str | None = None) -> None:
         self._send(self.server.refuse(code, HTTPStatus(code).phrase.lower()))
