@@ -157,3 +157,10 @@ def test_a_settled_silent_controller_does_not_take_a_capacitor_for_weather():
     settled, _ = bench.hold(1.036, 20, hearing=False)
     switched = [bench.hold(v_pu, 3, hearing=False)[0] for v_pu in (1.03, 1.023, 1.035, 1.028, 1.021, 1.014)]
     assert settled < -0.3 and switched == [settled] * 6
+
+
+def test_a_lane_that_has_given_up_keeps_its_vars_when_the_common_ratio_is_reset():
+    bench = Bench()
+    assert bench.hold(1.04, 3, common=-0.9, given_up=~NO)[0] == pytest.approx(-0.9)
+    assert bench.hold(1.04, 0.2, common=0.1, given_up=~NO)[0] < -0.85
+    assert bench.hold(1.0, 30, common=0.1, given_up=~NO)[0] == pytest.approx(0.1)
