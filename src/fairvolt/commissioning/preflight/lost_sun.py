@@ -5,10 +5,10 @@ from collections.abc import Iterator
 import numpy as np
 
 from fairvolt.audit.physics.plant import Plant
-from fairvolt.audit.voltage.upstream import HELD_PU
 from fairvolt.commissioning.preflight.concern import LOST_SUN, Concern
 from fairvolt.commissioning.preflight.weather import ends_of_a_day, moments_of
 from fairvolt.commissioning.unboxed import unboxed_kvar
+from fairvolt.control.rules.corridor.thresholds import LASTING_SPILL_PU
 from fairvolt.grid import hardware
 from fairvolt.scenario.earshot import has_radio
 from fairvolt.scenario.problems import quoted
@@ -42,7 +42,7 @@ def lost_sun(plant: Plant) -> Iterator[Concern]:
         name, after_pu = scenario.buses.name[bus], v_pu[bus] - min(lowered_pu, excess_pu)
         text = f"{moment.when}, the roofs with a box ({np.count_nonzero(own_kw):,}) would give up {share:.0%} of their "
         text += f"sun, which lowers {quoted(name)} from {v_pu[bus]:.4f} to {after_pu:.4f} pu"
-        if lowered_pu < HELD_PU and network.held_band_pu()[bus] and scenario.regulators.control == "own":
+        if lowered_pu < LASTING_SPILL_PU and network.held_band_pu()[bus] and scenario.regulators.control == "own":
             text += ". As that is so little, they stop after a minute, and later tries cost them a fortieth as much"
             share /= 40
         elif (most_spill[own_kw > 0] == 1).all():

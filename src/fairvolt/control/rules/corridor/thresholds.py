@@ -8,6 +8,7 @@ SLIDE_POLL_S = 2.5  # a meter that is read less often shows too little of a slid
 FREE_SPILL = 0.025  # under the 5% that counts as harm
 SPILLING = 1.04  # a push of nearly those 5%
 HELD_PU = 0.005  # as the promises define "held upstream"
+LASTING_SPILL_PU = 0.008  # by the model. Less may be no gain at all, since a regulator can rest anywhere in its band
 SOLAR_SHARE = 0.7  # of the reserve's swing, what is surely curtailment's
 LEAST_SWING_SHARE = 0.3  # that is surely real: it may be overrated threefold, or the zone be an island
 SPREAD_SHARE = 0.17  # of a crossing: the time constant with which an unplanned change takes effect

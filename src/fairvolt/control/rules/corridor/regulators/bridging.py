@@ -10,7 +10,7 @@ import numpy as np
 from fairvolt.compiled import F32, Flag, clip, inlined, maximum, minimum, where
 from fairvolt.control.batch.rows import LaneState
 from fairvolt.control.rules.corridor.sense.values import Voltage
-from fairvolt.control.rules.corridor.thresholds import EDGE_PU, HELD_PU
+from fairvolt.control.rules.corridor.thresholds import EDGE_PU, LASTING_SPILL_PU
 from fairvolt.control.sensing.reading import HIGH
 from fairvolt.units import TICK_S, Array
 
@@ -38,7 +38,7 @@ class Bridging(LaneState):
         self._left_s, self._own_pu = _BRIDGE_S, settings["lasting_spill_pu"][:, 0]
         self._most_spill = settings["most_spill"].clip(0.01)
         self._needs_taps = settings["needs_taps"]
-        self._helps_own, self._helps_care = np.transpose(settings["lasting_spill_pu"] >= HELD_PU)
+        self._helps_own, self._helps_care = np.transpose(settings["lasting_spill_pu"] >= LASTING_SPILL_PU)
 
     @inlined
     def step(self, ratio: float) -> None:
