@@ -92,10 +92,19 @@ def test_members_of_the_ieee_8500_leave_room_on_the_air_beside_ieee_1547(shared)
     assert load < 0.6
 
 
-def test_the_taps_of_epri_j1_come_down_again_in_broken_cloud(shared):
+def five_cloudy_minutes_on_epri_j1(shared):
     world = with_day(public_feeder(shared, "epri-j1/Master_withPV.dss", 620, 155, 1), Day(11, 11.25))
-    grid = (region := RegionRun(world, VirtualCluster(world, DEFAULT_RULE, place(world, 3), 3), lambda _: None)).grid
-    region.run(3000)
+    (region := RegionRun(world, VirtualCluster(world, DEFAULT_RULE, place(world, 3), 3), lambda _: None)).run(3000)
+    return region
+
+
+def test_a_guard_that_yields_winds_the_taps_of_epri_j1_up_less(shared):
+    assert five_cloudy_minutes_on_epri_j1(shared).grid.steppers.max() <= 6
+
+
+def test_the_taps_of_epri_j1_come_down_again_in_broken_cloud(shared, monkeypatch):
+    monkeypatch.setattr("fairvolt.commissioning.holding._taps_ratchet", lambda scenario, network: False)
+    grid = (region := five_cloudy_minutes_on_epri_j1(shared)).grid
     wound = grid.steppers.copy()
     region.run()
     assert wound.max() >= 8 and grid.steppers.max() < wound.max()

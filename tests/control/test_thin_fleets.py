@@ -12,6 +12,10 @@ import fairvolt
 from fairvolt.commissioning.commission import commission
 from fairvolt.commissioning.preflight.checks import preflight
 from fairvolt.commissioning.preflight.concern import LOST_SUN
+from fairvolt.compiled import Floats, kernel
+from fairvolt.control.rules import DEFAULT_RULE
+from fairvolt.control.sensing.reading import Reading
+from fairvolt.grid.network import build_network
 from fairvolt.launch.campaign.draw import draw_case
 from fairvolt.launch.campaign.traits import Wishes
 from fairvolt.scenario.boxes import with_boxes
@@ -54,6 +58,24 @@ def test_a_margin_counts_on_no_more_spill_than_the_owner_allows():
     assert tenth["margin_pu"][1, 4] == pytest.approx(whole["margin_pu"][1, 4] / 10)
 
 
+@pytest.mark.parametrize("ratio", [-0.5, -1.05, -1.1, -1.5, -2])
+def test_a_swing_follows_the_wires_beyond_the_owners_limit(ratio):
+    """There the ratio moves nothing, so it must not be raised or let go as if it did."""
+    world = fitted(tiny([-1, 0], [ROOF | {"bus": 1}] * 3, r_ohm=1.0, x_ohm=0.3), most_spill=0.1)
+    (reading := Reading(3)).start(commission(world).settings)
+    kw, kvar = np.full(3, max(min(ratio + 1, 0), -0.1) * 10), np.full(3, max(ratio, -1) * 0.44 * 12)
+    found = np.empty(2, np.float32)
+    there_and_back(reading, ratio, found)
+    assert found[0] == pytest.approx(build_network(world).response(kw, kvar)[1], abs=1e-3)
+    assert found[1] == pytest.approx(ratio, abs=1e-4)
+
+
+@kernel
+def there_and_back(reading: Reading, ratio: float, out: Floats) -> None:
+    out[0] = reading[0].swing.voltage_pu(ratio)
+    out[1] = reading[0].swing.ratio(out[0])
+
+
 def test_a_futile_spill_ends_and_a_useful_one_goes_on():
     thin, full = high_noon(9), high_noon(240)
     summary = run(thin, 150).summary
@@ -80,3 +102,19 @@ def test_members_are_told_beforehand_what_they_would_lose(world, words):
 def test_taking_over_from_own_curves_puts_no_bus_out():
     summary = fairvolt.simulate(replace(draw_as_built(6520124), duration_s=40), jobs=1).summary
     assert_kept(summary)
+
+
+def test_a_lone_box_near_the_limit_gives_no_less_than_the_curve_that_it_replaced():
+    roofs = [ROOF | {"bus": 1}] * 2
+    world = replace(tiny([-1, 0], roofs, duration_s=60, r_ohm=0.1, x_ohm=0.1), source_pu=1.042)
+    world = fitted(world, {"takes_part": [True, False]}, own_curve="ieee1547")
+    ours, alone = (fairvolt.simulate(world, control=rule, jobs=1).devices() for rule in (DEFAULT_RULE, "none"))
+    assert ours.v_pu.max() < 1.047 and ours.q_kvar.iloc[-2] < alone.q_kvar.iloc[-2] < -1
+
+
+def test_a_few_meters_that_may_be_off_widen_the_guard_and_many_hardly_do():
+    def guard_pu(boxes):
+        world = fitted(tiny([-1, 0], [ROOF | {"bus": 1}] * boxes), meter_error_pu=0.01)
+        return commission(world).settings["least_guard_pu"][0]
+
+    assert [guard_pu(boxes) for boxes in (1, 3, 39)] == pytest.approx([0.01, 0.005, 0.0005])

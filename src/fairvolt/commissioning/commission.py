@@ -13,6 +13,7 @@ from fairvolt.commissioning.areas import wire_maps
 from fairvolt.commissioning.curves import commission_curves
 from fairvolt.commissioning.feeder_transfers import with_feeder_map
 from fairvolt.commissioning.holding import LIGHT_LOAD, study_holding, study_spills
+from fairvolt.commissioning.least_guard import least_guard_pu
 from fairvolt.commissioning.mail import commission_mail
 from fairvolt.commissioning.mistakes import as_recorded, miscount_hops
 from fairvolt.commissioning.next_phase import commission_next_phases
@@ -88,4 +89,5 @@ def _study_wires(scenario: Scenario, network: Network, settings: Array) -> None:
     curves_pu = network.response(0 * curves_kvar, curves_kvar)
     worst_bus = study_care(scenario, network, settings, responses, part, partial(guardians, scenario), curves_pu)
     study_spills(scenario, network, settings, responses, worst_bus[:, HIGH], curves_kvar)
+    settings["least_guard_pu"] = least_guard_pu(scenario, settings["zone_swing_pu"], part)
     settings["held_alone"] = held_alone(scenario, network, settings["behind_regulator"], worst_bus[:, HIGH])

@@ -19,6 +19,7 @@ LIGHT_LOAD, _FULL_LOAD = 0.25, 1.0
 _HIGHEST_SHARE = 0.05  # of its customers, if fewer would be out of band
 _WEAK_PU = 0.03  # a zone's swing that is not much more than a regulator's band
 _ROOM_PU, _LITTLE_HELP = 0.008, 0.5  # about the guard, for this share of the vars
+_GUARD_AND_TAP_PU, _RATCHETING_SECTIONS = 0.016, 3  # with fewer, the guard gains more than the taps take back
 _WOUND_PU = 0.1  # half of a usual regulator's range
 _WORTH_A_FIGHT = 0.3  # of the zone's largest swing: a lasting swing this large is worth the taps that it sets off
 
@@ -40,6 +41,7 @@ def study_holding(scenario: Scenario, network: Network, settings: Array, kw: Arr
     if scenario.regulators.control == "own":
         settings["taps_leave_room"] = is_roomy = _taps_leave_room(scenario, network)
         settings["vars_backfire"] = not is_roomy and _vars_backfire(scenario, network)
+        settings["taps_ratchet"] = _taps_ratchet(scenario, network) & (not is_roomy)
     settings["keeps_vars"] = behind & takes_curve(scenario)
 
     # The least strain that the zone can give it without taps that take the gain back, or only by a fight worth having.
@@ -107,6 +109,17 @@ def _taps_leave_room(scenario: Scenario, network: UnbalancedNetwork) -> bool:
         return bool(top_pu[scenario.buses.watched].max(initial=0) < scenario.band_pu[1] - _ROOM_PU)
 
     return has_room(0, 0) and (has_room(1, 0) or has_room(1, _LITTLE_HELP))
+
+
+def _taps_ratchet(scenario: Scenario, network: UnbalancedNetwork) -> Array:
+    """For each device. Vars for one section then tap another up, and a guard keeps that one from ever tapping down."""
+    devices, every_bus, nothing = scenario.devices, np.ones(len(scenario.buses)), np.zeros(len(scenario.devices))
+    dark_pu = network.at_set_points(nothing, nothing, LIGHT_LOAD * every_bus, scenario.source_pu * every_bus).v_pu
+    top_pu, holder = dark_pu + network.held_band_pu() / 2, network.ideal_regulators.holder()
+    is_high = scenario.buses.watched & (holder >= 0) & (top_pu > scenario.band_pu[1] - _GUARD_AND_TAP_PU)
+    sections = np.unique(np.c_[devices.zone, holder[devices.bus]], axis=0)
+    high_zones = sections[np.isin(sections[:, 1], holder[is_high]), 0]
+    return (np.bincount(high_zones, minlength=len(scenario.zones)) >= _RATCHETING_SECTIONS)[devices.zone]
 
 
 def _vars_backfire(scenario: Scenario, network: UnbalancedNetwork) -> bool:

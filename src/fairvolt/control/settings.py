@@ -49,6 +49,7 @@ SETTINGS = np.dtype(
         ("slowest_s", "<f4", 3),  # the longest of each of those three in its zone
         ("step_pu", "<f4"),
         ("noise_pu", "<f4"),
+        ("least_guard_pu", "<f4"),  # by how much its zone's meters and margins may underrate the worst bus
         ("band_pu", "<f4", 2),
         ("swing_pu", "<f4", 4),  # its voltage's rise over each of -2..-1, -1..0, 0..1 and 1..2, in full sun
         # The share of their sun after which its zone's roofs give no more, and what is then left of that first slope.
@@ -65,6 +66,7 @@ SETTINGS = np.dtype(
         ("needs_taps", "?"),  # its zone is too weak to hold a noon, and does less than one step of the taps would
         ("vars_backfire", "?"),  # its fleet's absorption would close capacitors and wind up taps, and not hold the band
         ("taps_leave_room", "?"),  # its regulators' settings keep customers well inside the band with little help
+        ("taps_ratchet", "?"),  # its zone spans several regulators, whose bands reach into the guard even in the dark
         ("held_alone", "?"),  # the source holds its high voltage against all that it can do without its zone
         # How far the unmetered buses near it lie below [0] and above [1] it: a constant, and a term for each of its own
         # distance from 1.0 pu that way, the sun, and the headroom and the reserve used against it.

@@ -17,6 +17,7 @@ def headroom_guard_pu(settings: Array, options: Options, terms: Terms) -> Array:
     """(lanes, side)."""
     wanted_pu = (options.guard_pu + _GUARD_PU_PER_S * answer_s(settings))[:, None]
     guard_pu = np.minimum(wanted_pu, options.guard_per_swing * settings["swing_pu"][:, [2, 1]])
+    guard_pu = np.maximum(guard_pu, settings["least_guard_pu"][:, None])
     guard_pu[:, LOW] += terms.sag_guard_pu[:]
     return guard_pu
 

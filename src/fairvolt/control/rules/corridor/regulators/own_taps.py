@@ -32,6 +32,7 @@ _LAST_AIM_PU = 0.047  # what is left of the guard where the taps would take the 
 _AMPLE_SHARE = 0.4  # of the ratio at which the guard is down to that: with less, a zone keeps all of it
 _LASTING_S = 60.0  # longer than a regulator's delay
 _PROMPT_PU, _PROMPT_S = (0.04, 0.015), 6.0  # a strong zone that can wait for its plan yields it for this much help
+_LAST_HIGH_AIM_PU = 0.0485  # for a zone whose taps ratchet, and that is too weak to give up
 _FAILED_S, _DESPERATE_S = 3.0, 2.0  # of the last minute, out of band: before, and after, its zone gave up
 _OVERDUE_S = 9.0  # of the last minute too. More vars that backfire are worse than a shorter spell
 _DESPERATE_FOR_S, _SPENT = 300.0, 1.9
@@ -65,6 +66,7 @@ class BesideOwnTaps(LaneState):
     _recall_s: F32
     _was_fresh: Flag
     _yielding_ratio: BySide
+    _last_aim_pu: BySide
     _lasting: F32  # its zone's mean ratio
     _lasting_s: F64
     _overdue: Flag  # meanwhile, its bus has been out for too long
@@ -83,8 +85,12 @@ class BesideOwnTaps(LaneState):
         self._most_if_held, self._held_terms_pu = settings["most_absorbed"], settings["held_strain_pu"]
         prompt = is_strong & can_wait(settings)
         prompt_ratio = (_PROMPT_PU / settings["swing_pu"][:, [2, 1]].clip(1e-6)).clip(0, 1)
-        self._yielding_ratio = np.where(prompt[:, None], prompt_ratio, 1)
-        self._lasting_s = np.where(prompt, _PROMPT_S, _LASTING_S)
+        yielding_ratio, ratchets = np.where(prompt[:, None], prompt_ratio, 1), settings["taps_ratchet"]
+        # Vars that move the far end by a regulator's band set off taps, which a guard then keeps from returning.
+        yielding_ratio[ratchets, HIGH] = (_PROMPT_PU[HIGH] / swing_pu[ratchets].clip(1e-6)).clip(0, 1)
+        self._yielding_ratio, self._lasting_s = yielding_ratio, np.where(prompt | ratchets, _PROMPT_S, _LASTING_S)
+        last_aim_pu = np.where((ratchets & ~is_strong)[:, None], (_LAST_AIM_PU, _LAST_HIGH_AIM_PU), _LAST_AIM_PU)
+        self._last_aim_pu = np.minimum(last_aim_pu, BAND_PU - settings["least_guard_pu"][:, None])
         self._vars_backfire, self._keeps_vars = settings["vars_backfire"], settings["keeps_vars"]
         is_far = settings["swing_pu"][:, 1] > _FAR_SHARE * swing_pu
         self._owes_respite = settings["vars_backfire"] & settings["keeps_vars"] & is_far
@@ -152,7 +158,7 @@ class BesideOwnTaps(LaneState):
         """The guard shrinks as its zone helps more. The taps answer that help, and a crash would leave them there."""
         share = direction_of(side) * self._lasting / self._yielding_ratio[side]
         spent = (share - _AMPLE_SHARE) / (1 - _AMPLE_SHARE)
-        return aim_pu + maximum(_LAST_AIM_PU - aim_pu, 0) * clip(spent, 0, 1)
+        return aim_pu + maximum(self._last_aim_pu[side] - aim_pu, 0) * clip(spent, 0, 1)
 
     @inlined
     def _count_climbs(self, voltage: Voltage, reached: float) -> float:
