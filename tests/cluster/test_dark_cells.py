@@ -103,9 +103,14 @@ def test_each_cell_hands_over_alone_while_the_other_runs_on_or_is_dark(fleet):
     before, drained = fleet.folder.placement(), fleet.folder.cells()[1].hosts[0]
     fleet.prepare_again(TOWN, "--hosts", 11, "--drain", drained)
     fleet.start_missing()
-    fleet.restart(*(name for name in fleet.names if name != "host-11"))
+    lacking = fleet.folder.cells()[1].hosts[1]
+    hidden = (share := fleet.folder.following().share_path(lacking)).rename(fleet.path / "not-copied")
+    words = "handover", "--restart", "--cluster", fleet.cluster, "--timeout", 3
+    until(lambda: f"host {lacking}: its folder lacks part" in fairvolt(*words).stderr)
     assert install(fleet, "barn", 0) == "barn"  # which waits for no handover of another cell
-    fleet.ask("handover", *PATIENTLY)
+    hidden.rename(share)
+    fleet.ask("handover", "--restart", *PATIENTLY)
+    assert {*fleet.exits} <= {(f"host-{drained}", 0)}
     hosts = {name: state["host"] for name, state in fleet.assert_nothing_lost().items()}
     assert all(hosts[name] == (11 if host == drained else host) for name, host in before.items())
     assert (begun_again(fleet, 0), begun_again(fleet, 1)) == ({0}, {1})

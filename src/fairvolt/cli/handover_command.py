@@ -12,6 +12,11 @@ from fairvolt.wire.addresses import address_text
 def configure(parser: argparse.ArgumentParser) -> None:
     add_cluster_option(parser)
     parser.add_argument("--timeout", type=float, default=30, metavar="S", help="keep trying this long (default: 30)")
+    # Saves a restart by hand on every machine. Off because `handover` used only to look, and a script may
+    # restart them in its own order. Use it once the folder is copied. journal/decisions/one-cell-hands-over.md
+    parser.add_argument(
+        "--restart", action="store_true", help="first have each machine begin again on its copy of this folder, in turn"
+    )
     parser.epilog = "Exit status: 0 done, 2 bad input, 3 not done yet, repeat it."
 
 
@@ -28,7 +33,10 @@ def main(args: argparse.Namespace) -> int:
     if not addresses.grids:
         raise InputError(f"{args.cluster}: agents need no handover; each takes up its file when it is restarted")
     try:
-        (handover := Handover(folder)).carry_out(time.monotonic() + args.timeout)
+        handover, deadline_s = Handover(folder), time.monotonic() + args.timeout
+        for problem in handover.restart_in_turn(deadline_s) if args.restart else ():
+            print(harmless(problem), file=sys.stderr)
+        handover.carry_out(deadline_s)
     except Unfinished as unfinished:
         print(
             *map(harmless, unfinished.args),

@@ -92,7 +92,7 @@ def _prepare_again(args: argparse.Namespace) -> int:
     if names or Handover(earlier.folder).may_mix_limits():
         how = "restart all processes together"
     print(f"Copy its public and own files to each machine and {how}. Installations wait until you have run:")
-    print(f"  fairvolt handover --cluster {folder}")
+    print(f"  fairvolt handover --cluster {folder}  # with --restart, it does those restarts itself")
     _show_cells((prepared.following() or prepared).plan())
     for host in sorted(addresses.serving.keys() - earlier.addresses.serving.keys()):
         print(f"Before that, on {address_text(addresses.hosts[host])}: fairvolt host {folder} --index {host}")

@@ -29,7 +29,7 @@ from fairvolt.logs import log
 from fairvolt.saving import Saver, log_failure
 from fairvolt.wire import last_edition
 from fairvolt.wire.addresses import HOST_PORT, Address, grid_number, parse_address
-from fairvolt.wire.folder import ClusterFolder, edition_id
+from fairvolt.wire.folder import FOLLOWING, ClusterFolder, edition_id
 from fairvolt.wire.generations import Generations
 from fairvolt.wire.service import Stop
 from fairvolt.wire.taken_up import FILE_NAME as TAKEN_UP_FILE
@@ -86,7 +86,7 @@ class Changeover(Stop):
         self._latest = (following or folder).plan()["placement"]
         if self._joins_with_old_data(following):
             self._set_data_aside()
-        if not self._is_of_this_history():
+        if not self._is_of_history(plan):
             raise InputError(
                 f"{folder.path}: {_UNKNOWN_EDITION}. Only if the cluster has gone back to a backup that lacks this "
                 f"machine, start it on empty data in place of {self.data}"
@@ -141,8 +141,8 @@ class Changeover(Stop):
         number = self._plan["edition"]
         return {"edition": number, "edition_id": edition_id(self._plan, number), "runs": self.taken_up.runs_in(number)}
 
-    def _is_of_this_history(self) -> bool:
-        plan, noted = self._plan, self.taken_up
+    def _is_of_history(self, plan: dict[str, Any]) -> bool:
+        noted = self.taken_up
         if noted.edition in plan["passed_over"]:  # in which a grid process may have given out ids
             return self._role == "host"
         return noted.edition <= plan["edition"] and noted.edition_id == edition_id(plan, noted.edition)
@@ -222,6 +222,8 @@ class Changeover(Stop):
         try:
             if message is None:
                 return self._stand()
+            if "take_up" in message:
+                return self._take_up(message["take_up"])
             self._was_told = True
             # One that has moved before the rest are ready may be left from a restore, which the runs must show.
             if "runs" in message and not (message.get("get_ready") and self.taken_up.placement == self._latest):
@@ -240,6 +242,30 @@ class Changeover(Stop):
         except OSError as error:
             return retry(f"cannot write to its disk: {error.strerror}")
         return self._stand()
+
+    def _take_up(self, edition: object) -> Reply:
+        """As a restart would. Only if its folder is whole, since a start that fails ends a process that was sound."""
+        if edition != self._plan["edition"]:
+            try:
+                self._require_whole(self.folder.pinned(), edition)
+            except InputError as error:
+                return refusal(HTTPStatus.CONFLICT, str(error))
+            self.begin_again()
+        return self._stand()
+
+    def _require_whole(self, folder: ClusterFolder, edition: object) -> None:
+        plan, _ = folder.plan(), folder.addresses()
+        stage, is_grid = (plan["edition"], plan["placement"]), self._role == "grid"
+        if plan["edition"] != edition or last_edition.is_unsettled(folder.path) or not self._is_of_history(plan):
+            raise InputError("its folder does not have that edition; copy this one to it")
+        if is_grid and (edit := folder.scenario_edit()):
+            raise InputError(edit)
+        if is_grid:
+            folder.placement()
+        elif self._index not in plan["spare"] and read_share(folder.share_path(self._index)).stage != stage:
+            raise InputError("its folder has the share of another edition; copy this one to it")
+        if plan["coming_placement"] == edition and not self._whole_following(folder):
+            raise InputError(f"its folder lacks part of {FOLLOWING}/; copy that to it")
 
     def _stand(self) -> Reply:
         stand = {name: getattr(self.taken_up, name) for name in ("edition", "edition_id", "placement", "finished")}

@@ -2,8 +2,9 @@
 
 import shutil
 import time
-from collections.abc import Callable, Collection
+from collections.abc import Callable, Collection, Iterator
 from concurrent.futures import ThreadPoolExecutor
+from itertools import zip_longest
 
 from fairvolt import files
 from fairvolt.errors import InputError
@@ -40,7 +41,8 @@ class Handover:
         self.drained: list[int] = sorted({*moves.before.tolist()} & {*self.plan["spare"]}) if moves else []
         self._staying: dict[str, Address] = {}  # in the cells that hand over
         self._onlookers: dict[str, Address] = {}  # in the others
-        for cell in Cells.in_plan(self.plan):
+        self._cells = Cells.in_plan(self.plan)
+        for cell in self._cells:
             own = {f"grid process {number}": addresses.grids[number] for number in cell.grids}
             own |= {f"host {host}": addresses.hosts[host] for host in cell.hosts if host not in self.plan["spare"]}
             is_moving = moves and plan_of_cell(self.plan, cell.number)["placement"] == self.plan["placement"]
@@ -62,6 +64,20 @@ class Handover:
         since = max(map(int, self.plan["changed_limits"]), default=0)
         running = self._everyone.keys() - {f"host {number}" for number in self._folder.plan()["spare"]}
         return bool(since) and any(stand.get("edition", 0) < since for stand in self._ask(running, None))
+
+    def restart_in_turn(self, deadline_s: float) -> Iterator[str]:
+        """One host of each cell at a time, and grid processes together, since they may share a record.
+
+        Yields the words of those that would not. `carry_out` names all that are left.
+        """
+        grids = [f"grid process {number}" for number in range(self.plan["grids"])]
+        hosts = [[name for host in cell.hosts if (name := f"host {host}") in self._everyone] for cell in self._cells]
+        turns = [grids, *([*filter(None, turn)] for turn in zip_longest(*hosts))]
+        for names in [[*self._everyone]] if self.may_mix_limits() else turns:
+            stands = dict(zip(names, self._ask(names, {"take_up": self.plan["edition"]}), strict=True))
+            yield from (f"{name}: {each['reason']}" for name, each in stands.items() if each.get("status") == "refused")
+            willing = [name for name, stand in stands.items() if "edition" in stand]
+            self._until(deadline_s, willing, None, self._why_not_restarted)
 
     def carry_out(self, deadline_s: float) -> None:
         placement = self.plan["placement"]
@@ -97,6 +113,9 @@ class Handover:
         if not self._is_of_this_history(stand):
             return "it runs on a folder that was prepared apart from this one; copy this one to it, and restart it"
         return ""
+
+    def _why_not_restarted(self, stand: Json) -> str:
+        return "it is starting" * (stand["edition"] < self.plan["edition"])
 
     def _why_not_ready(self, stand: Json) -> str:
         if reason := self._why_not_on_edition(stand):
@@ -141,7 +160,8 @@ class Handover:
             if self.plan["placement"] in placements:
                 once_any_has_moved()
             elif None not in placements:
-                reasons |= {name: reasons[name] or _STRAY for name in self._added if self._has_taken_over(stands[name])}
+                strays = (name for name in self._added & stands.keys() if self._has_taken_over(stands[name]))
+                reasons |= {name: reasons[name] or _STRAY for name in strays}
             if not any(reasons.values()):
                 return
             if time.monotonic() > deadline_s:
