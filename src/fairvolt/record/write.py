@@ -63,9 +63,17 @@ def claim_record(out: Path | str, with_cluster: bool = False, cluster: str | Non
 
 @contextmanager
 def starting_record(
-    claim: files.Claim, scenario: Scenario, record: str, placement: Array | None, info: Mapping[str, Any]
+    claim: files.Claim,
+    scenario: Scenario,
+    record: str,
+    placement: Array | None,
+    info: Mapping[str, Any],
+    written: Mapping[str, bytes] | None = None,
 ) -> Iterator[Path]:
-    """Yields the draft of an empty record, to add to. `info`, as it is by then, goes into run.json."""
+    """Yields the draft of an empty record, to add to. `info`, as it is by then, goes into run.json.
+
+    `written` has the scenario's files by name, which only saves time.
+    """
     if record not in ("full", "light"):
         raise InputError(f"a record is 'full' or 'light', not {record!r}")
     if "budget_bytes" in info:
@@ -85,20 +93,28 @@ def starting_record(
         (draft / layout.INFO).write_text(_as_json(begun), encoding="utf-8")
         if placement is not None:
             hosts = dict(zip(scenario.devices.name.tolist(), placement.tolist(), strict=True))
-            (draft / layout.HOSTS).write_text(json.dumps(hosts, indent=0), encoding="utf-8")
-        for name in (layout.DEVICES, layout.SIGNALS):
+            (draft / layout.HOSTS).write_text(json.dumps(hosts, separators=(",\n", ": ")), encoding="utf-8")
+        for name in (layout.DEVICES, layout.SIGNALS, layout.SCENARIO):
             (draft / name).mkdir()
-        write_scenario(scenario, draft / layout.SCENARIO)
+        for name, content in (written or {}).items():
+            (draft / layout.SCENARIO / name).write_bytes(content)
+        if not written:
+            write_scenario(scenario, draft / layout.SCENARIO)
     files.start_growing(claim.folder, layout.GROWING)
 
 
 def start_record(
-    out: Path | str, scenario: Scenario, record: str = "full", placement: Array | None = None, **info: Any
+    out: Path | str,
+    scenario: Scenario,
+    record: str = "full",
+    placement: Array | None = None,
+    written: Mapping[str, bytes] | None = None,
+    **info: Any,
 ) -> files.Lock:
     """Makes `out` an empty record, with each device's host as `placement` says. Keep the lock while writing."""
     claim = claim_record(out, cluster=info.get("cluster"))
     try:
-        with starting_record(claim, scenario, record, placement, info):
+        with starting_record(claim, scenario, record, placement, info, written):
             return claim
     except BaseException:
         claim.close()

@@ -22,7 +22,7 @@ from fairvolt.cluster.grid_process.head_start import HeadStart
 from fairvolt.cluster.grid_process.holders import holders_of, keepers_of
 from fairvolt.cluster.grid_process.install import Company, InstallApi
 from fairvolt.cluster.grid_process.inverter_state import InverterState
-from fairvolt.cluster.grid_process.last_save import note_path, remove_idle_notes
+from fairvolt.cluster.grid_process.last_save import note_path
 from fairvolt.cluster.grid_process.names import NAME, OtherCells
 from fairvolt.cluster.grid_process.order_notes import answer_about_orders
 from fairvolt.cluster.grid_process.pace import PACE, Pace, turn_s
@@ -114,7 +114,7 @@ class GridProcess:
             raise InputError(f"there is no grid process {index}: this cluster has 0 to {plan['grids'] - 1}")
         for host in set(given_up).difference(range(plan["hosts"])):
             raise InputError(f"there is no host {host}: this cluster has hosts 0 to {plan['hosts'] - 1}")
-        if not (inherited(folder) or head_start.regions(plan)) and (edit := folder.scenario_edit()):
+        if not (inherited(folder) or head_start.tables(plan)) and (edit := folder.scenario_edit()):
             raise InputError(edit)
         ready_kernels()
         addresses = folder.addresses()
@@ -182,8 +182,10 @@ class GridProcess:
         folder, index, out, plan = self._folder, self._index, self._out, self._plan
         self._endpoint.generations.keep_in(data)
         self._endpoint.generations.edition, self._limits = edition_on_wire(plan, plan["edition"]), ChangedLimits(plan)
-        regions, placement, host = whole_fleet(folder, self._head_start.regions(plan))
-        self._regions = regions
+        known, written = self._head_start.tables(plan) or (None, None)
+        regions, placement, host = whole_fleet(folder, known)
+        if (later := folder.following() or folder.after_other_cells()) and stage_of(later.plan()) != stage_of(plan):
+            self._head_start.prepare(folder, regions)
         self._scenario = scenario = regions.scenario
         asked_bytes = asked_budget(out, plan["cluster"], scenario, *self._record_options)
         self._state = state = InverterState(data, self._note)
@@ -197,7 +199,7 @@ class GridProcess:
             take_over_joins(recorded, own, state.found.nameplates["device"], ledger)
         self._budget, has_record = None, True
         try:
-            self._held.enter_context(open_record(out, scenario, plan, host, asked_bytes, self._tick))
+            self._held.enter_context(open_record(out, scenario, plan, host, asked_bytes, self._tick, written))
         except (InputError, OSError) as error:
             if not last_record(out, plan["cluster"]):
                 raise
@@ -244,7 +246,6 @@ class GridProcess:
         self._keepers += former.difference(hosts, self._keepers)
         state.begin(part, self._site.backing, self._send_in_run, holders, given_up, recorded_ticks, former)
         self._held.callback(state.close)
-        remove_idle_notes()  # its own names its data by now
         self._saved_tick = state.found.tick if state.found and not given_up else None
         self._recollection, self._hearing = state.recollection, HearingLog(resumed=self._tick > 0)
         self._scout = self._held.enter_context(closing(Scout(folder, self._keyring, self._endpoint.generations, data)))
@@ -272,8 +273,6 @@ class GridProcess:
         return self._index == 0 and any(event.kind in (*REQUEST_KINDS, "order") for event in self._scenario.events)
 
     def take_part_in(self, changeover: Changeover) -> None:
-        if self._folder.following() or self._folder.after_other_cells():
-            self._head_start.prepare(self._plan, self._regions)
         changeover.generations, changeover.awaits = self._endpoint.generations, self._recollection.handover_wait
         self._site.first_route, self._has_noted_run = changeover.route, changeover.has_noted_run
 

@@ -1,6 +1,6 @@
 """One record that several grid processes, and several lives of each, write together."""
 
-from collections.abc import Iterator, Sequence
+from collections.abc import Iterator, Mapping, Sequence
 from contextlib import ExitStack, contextmanager, suppress
 from pathlib import Path
 from typing import Any
@@ -52,12 +52,18 @@ def run_info(plan: dict[str, Any], budget_bytes: int | None = None) -> dict[str,
 
 
 def open_record(
-    out: Path, scenario: Scenario, plan: dict[str, Any], host: Array, budget_bytes: int | None = None, tick: int = 0
+    out: Path,
+    scenario: Scenario,
+    plan: dict[str, Any],
+    host: Array,
+    budget_bytes: int | None = None,
+    tick: int = 0,
+    written: Mapping[str, bytes] | None = None,
 ) -> ExitStack:
     """Start the record, unless a process of this cluster has. Hold the result while writing."""
     shelve_earlier(out, plan)
     with _locked(out), ExitStack() as held:
-        held.enter_context(_begun(out, scenario, plan, host, budget_bytes))
+        held.enter_context(_begun(out, scenario, plan, host, budget_bytes, written))
         held.enter_context(writing(out))
         carry_events(out, scenario, plan, tick)
         return held.pop_all()
@@ -72,7 +78,14 @@ def asked_budget(out: Path, cluster: str, scenario: Scenario, kind: str | None, 
     return asked_bytes
 
 
-def _begun(out: Path, scenario: Scenario, plan: dict[str, Any], host: Array, budget_bytes: int | None) -> Lock:
+def _begun(
+    out: Path,
+    scenario: Scenario,
+    plan: dict[str, Any],
+    host: Array,
+    budget_bytes: int | None,
+    written: Mapping[str, bytes] | None,
+) -> Lock:
     with suppress(InputError):
         if Record(out).info.get("cluster") == plan["cluster"]:
             return Lock(out)
@@ -88,7 +101,7 @@ def _begun(out: Path, scenario: Scenario, plan: dict[str, Any], host: Array, bud
         copy_list(out, out)  # readers of the last record are left with their lock on the old one
         info["first_ticks"] = {}
     backup = shelve_backup(out)
-    lock = start_record(out, scenario, kind, placement=host, mode="run", **info)
+    lock = start_record(out, scenario, kind, placement=host, written=written, mode="run", **info)
     if backup:
         take_up_backup(backup, out, plan, bool(budget_bytes))
     return lock

@@ -4,6 +4,7 @@ from collections.abc import Callable
 from pathlib import Path
 
 from fairvolt.cluster.grid_process.head_start import HeadStart
+from fairvolt.cluster.grid_process.last_save import remove_idle_notes
 from fairvolt.cluster.grid_process.main import GridProcess
 from fairvolt.cluster.grid_process.onlooker import Onlooker
 from fairvolt.cluster.grid_process.record import ledger_path
@@ -41,6 +42,7 @@ def serve_grid(
         """The tables now have every installation, and other hosts vote on the next."""
         ledger_path(data, out).unlink(missing_ok=True)
 
+    remove_idle_notes()
     last_edition.settle(changeover.folder.path)
     _follow_the_record(changeover, out)
     onlooker, head_start = Onlooker(changeover, out), HeadStart()
