@@ -47,6 +47,6 @@ Asking every grid process kept names unique, and let one dark area stop all inst
 
 1. A grid process still reads the whole fleet's tables, since its record holds them and events are parsed against them. A host reads only its share. A record for each cell would end that, and is what an audit by cell needs.
 2. Grid processes of one cell still need each other to install. Tagging by grid process would end that, but would rename devices in stored clusters.
-3. `handover` moves devices only in cells whose hosts change, but still restarts every process, and `shows_handover` counts over the fleet. Give each cell its own number of placement first. Model the change of members before moving single devices.
+3. [One cell hands over alone](one-cell-hands-over.md), but all its processes begin again. Model the change of members before moving single devices.
 4. A stored cluster cannot be divided. That needs devices to change cell at a handover, with a ring before and a ring after in `Moves`.
 5. One store for orders, switch states and revocations comes next, and then records and epochs. `control/registry/quorums.py` has the arithmetic so far. A revocation is still acknowledged on any three machines, and not on three in each cell.
