@@ -72,3 +72,9 @@ def shared():
     if not (folder / "scenarios").is_dir():
         pytest.skip("the reference folder ../shared is absent")
     return folder
+
+
+@pytest.fixture
+def no_relief(monkeypatch):
+    """For a test of another mechanism, on a drawn feeder whose full transformers would take the zone another way."""
+    monkeypatch.setattr("fairvolt.commissioning.commission.commission_bottlenecks", lambda *_: None)

@@ -89,6 +89,7 @@ def test_a_plan_that_the_weather_reversed_in_a_silence_is_void_when_that_ends():
     assert_kept(run_seed(820045, DEFAULT_RULE, "hardware", wishes=wishes).summary)
 
 
+@pytest.mark.usefixtures("no_relief")
 def test_a_lane_under_its_own_cloud_goes_by_the_brightest_sun_of_late():
     pytest.importorskip("opendssdirect", reason="the extra `opendss` is not installed")
     wishes = Wishes(("patchy-clouds", "much-solar"), ("large-feeder",))

@@ -18,7 +18,7 @@ MAY_DIFFER = {
         Auditor._blind_until Orders._first_tick Voltage._began_at Voltage._first_until Groups.tick Fairness._largest""",
     "it matters for less time than a lead-in has": """
         Standing.back_at _Presence.back_at Talk._last_sent Shocks.of_bus Shocks._from Shocks._latest Fairness._clocks
-        Excuses._caused_at Excuses._last_away Excuses._by_silence Excuses._joined_at Ramps._next_tick
+        Excuses._caused_at Excuses._last_away Excuses._by_silence Excuses._joined_at Excuses.is_held Ramps._next_tick
         Safety._last_accepted Answerable._judged_until Answerable._answered_at HeldVerdicts._reserve_needed_at
         Voltage._side Voltage._last_out Voltage._answered ShortSpells._ticks_out ShortSpells._out_at
         ExcuseTime._least ExcuseTime._most Recharges._right_until Purchases.undone_job_kw

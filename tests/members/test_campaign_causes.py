@@ -8,7 +8,6 @@ from fairvolt.launch.campaign.run import run_seed
 
 pytest.importorskip("opendssdirect", reason="the extra `opendss` is not installed")
 
-OVERLOADED = "harm: overloaded"
 MENDED = {
     "on a lossy radio, a zone is fair a second too late after a shock": 830175,
     "pushes ring while a regulator is cut off": 470123,
@@ -16,17 +15,11 @@ MENDED = {
     "a regulator with no device in its section is cut off": 407031,
     "regulators in series are too slow for a sag to 0.81 pu": 470214,
     "a zone with an underrated swing lets go of too much of its spill": 470206,
+    "the vars overload a transformer": 470204,
 }
 OPEN = {
     "one device holds a section that is as wide as the band": (470111, ["fairness: unfair"]),
-    "just after a start, control pushes a customer out": (
-        500043,
-        ["harm: pushed out of band", "fairness: unfair", OVERLOADED],
-    ),
-    "the vars overload a transformer; the lossy link between two parts of its zone breaks nothing": (
-        470204,
-        [OVERLOADED],
-    ),
+    "just after a start, control pushes a customer out": (500043, ["harm: pushed out of band", "fairness: unfair"]),
 }
 
 
@@ -46,7 +39,7 @@ def test_an_open_cause_breaks_nothing(seed, known):
 def test_pushes_do_not_ring_between_regulators_in_series():
     summary = run_seed(407015, DEFAULT_RULE, "feeders", "member").summary
     assert summary["promises"]["voltage"]["counts"].get("late", 0) <= 10
-    assert_kept(summary, "voltage: late", OVERLOADED)
+    assert_kept(summary, "voltage: late", "fairness: unfair")
 
 
 @still_broken("one frame for each section of each radio is already more than that")

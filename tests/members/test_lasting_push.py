@@ -20,4 +20,4 @@ def test_a_push_that_rang_once_does_not_stay_for_good_in_a_zone_that_spills():
 def test_nothing_is_spilled_for_a_sensor_that_reads_a_little_high():
     world = draw_case(470260, "feeders", "member").scenario
     summaries = [play(replace(world, source_pu=each), every_ticks=10).summary for each in (1.041, 1.04, 1.038)]
-    assert_all_kept(summaries, "harm: needless curtailment")
+    assert_all_kept(summaries, "harm: needless curtailment", "fairness: unfair")

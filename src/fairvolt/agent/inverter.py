@@ -13,7 +13,7 @@ from fairvolt.agent.identity import Identity
 from fairvolt.agent.points import Point
 from fairvolt.agent.registers import InverterError, Registers, Values
 from fairvolt.agent.settings import InverterAccess
-from fairvolt.units import BATTERY, SOLAR
+from fairvolt.units import BATTERY, SENSOR, SOLAR
 
 _PLAUSIBLE_PU = 0.25  # from 1.0; phase and line voltages lie further apart
 _JUMP_PU = 0.02
@@ -123,6 +123,13 @@ class Inverter:
         labels = registers.implemented((160, f"{row}IDStr") for row in registers.rows(160, "module"))
         self.is_hybrid = kind == BATTERY and self._has_panels(labels)
         self._watts = self._battery_watts(labels) if self.is_hybrid else dict.fromkeys(self._one(points.WATTS), 1)
+        self._var_sign = self._access.meter_var_sign
+        if kind == SENSOR and not self._watts:  # a meter counts what its customers draw as positive
+            self._watts, self._vars = (
+                dict.fromkeys(self._one(points.METERED_WATTS), -1),
+                self._first(points.METERED_VARS),
+            )
+            self._var_sign *= -1
         shown = {"its battery's power apart from its solar" if self.is_hybrid else "its power": self._watts}
         has = {**shown, "its vars": self._vars, "its charge": self._charge or kind != BATTERY}
         self.unshown = [name for name, found in has.items() if not found]
@@ -241,7 +248,7 @@ class Inverter:
             at_s,
             self._worst(phases_pu),
             sum(sign * values[point] for point, sign in self._watts.items()) / 1000,
-            values[self._vars] / 1000 * self._access.meter_var_sign if self._vars else 0.0,
+            values[self._vars] / 1000 * self._var_sign if self._vars else 0.0,
             None if sun_w is None else sun_w / 1000,
             values[self._charge] / 100 if self._charge else None,
             charge_range=self.nameplate.charge_range,

@@ -30,6 +30,7 @@ NOMINAL_VOLTAGE = ((702, "VNom"), (121, "VRef"), (702, "VNomRtg"))
 VOLTAGE_OFFSET = (121, "VRefOfs")  # model 126 takes it off the voltage
 WATTS = ((701, "W"), *((model, "W") for model in _INVERTERS))
 VARS = ((701, "Var"), *((model, "VAr") for model in _INVERTERS))
+METERED_WATTS, METERED_VARS = (tuple((model, name) for model in _METERS) for name in ("W", "VAR"))
 AVAILABLE_WATTS = ((122, "WAval"),)
 CHARGE_PERCENT = ((713, "SoC"), (124, "ChaState"), (802, "SoC"))
 IDENTITY = ("Mn", "Md", "Vr", "SN")  # of model 1

@@ -30,7 +30,9 @@ class Terminal:
         if not (obeyed and set_point.scale < 1 and abs(kw) > own["kw"] * set_point.scale):
             kw -= reading.job_kw
         sun_kw = min(reading.sun_kw or 0, own["kw"] * set_point.scale)
-        if not driven:
+        if own["metered_kva"]:
+            kw = reading.p_kw
+        elif not driven:
             kw, kvar = set_point.kw, set_point.kvar
             if own["kind"] == SOLAR:
                 room_kw = math.sqrt(max((own["kva"] * set_point.scale) ** 2 - kvar**2, 0))

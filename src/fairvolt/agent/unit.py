@@ -10,7 +10,7 @@ from fairvolt.agent.inverter import Inverter
 from fairvolt.agent.lasting_write import adopting, write_lasting
 from fairvolt.agent.points import Point
 from fairvolt.agent.ratings import Ratings
-from fairvolt.agent.registers import Registers, Values
+from fairvolt.agent.registers import InverterError, Registers, Values
 from fairvolt.agent.settings import AgentSettings
 from fairvolt.agent.standby_curve import StandbyCurve
 from fairvolt.agent.volt_var import VoltVar
@@ -32,6 +32,8 @@ class Unit(NamedTuple):
 def discover(settings: AgentSettings, registers: Registers, memory: Memory) -> Unit:
     access, kind = settings.inverter, int(settings.controller["kind"][0])
     inverter = Inverter(registers, access, kind, memory.lasting)
+    if settings.controller["metered_kva"][0] and inverter.unshown:  # a flow of 0 would pass for room
+        raise InverterError(f"it meters a line or transformer, but does not show {inverter.unshown[0]}")
     controls, ratings = Controls(registers, access.revert_s, kind, inverter, memory), Ratings(settings, inverter)
     curve = StandbyCurve(settings, volt_var, inverter, ratings) if (volt_var := VoltVar.find(registers)) else None
     if curve:

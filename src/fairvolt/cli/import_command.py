@@ -15,7 +15,7 @@ from fairvolt.files import Claim
 from fairvolt.progress import Progress
 from fairvolt.scenario.model import REGULATOR_CONTROLS, RegulatorSettings, Scenario
 from fairvolt.scenario.own_curves import BUILT_IN, curve_name
-from fairvolt.units import BATTERY, SOLAR
+from fairvolt.units import BATTERY, SENSOR, SOLAR
 
 if TYPE_CHECKING:
     from fairvolt.opendss.accuracy import Case
@@ -51,6 +51,14 @@ def configure(parser: argparse.ArgumentParser) -> None:
         default="none",
         choices=[curve.name for curve in BUILT_IN],
         help="what inverters follow by themselves, unless an InvControl of the feeder says (default: none)",
+    )
+    parser.add_argument(
+        "--meters",
+        nargs="+",
+        action="extend",
+        default=[],
+        metavar="NAME",
+        help="put a meter on these lines and transformers, if boxes lie behind them; * matches anything",
     )
     # `all` gives a larger fleet; no gain was measured. Off because it puts a roof on a lumped load or a plant, of which
     # J1 has four. Use it if those stand for homes. journal/bugs/misread-inputs.md
@@ -138,6 +146,8 @@ def _import(args: argparse.Namespace, draft: Path) -> tuple["Imported", Scenario
     from fairvolt.opendss.folder import write_folder
     from fairvolt.opendss.importer import FleetOrder, import_feeder
     from fairvolt.opendss.zoning import with_links_across_zones, with_zones_split_at_regulators
+    from fairvolt.scenario.elements import with_meters
+    from fairvolt.scenario.links import installed_links
     from fairvolt.scenario.load import load_scenario
 
     order = FleetOrder(args.solar, args.batteries, args.solar_kw, args.seed, args.place_at == "all")
@@ -151,6 +161,9 @@ def _import(args: argparse.Namespace, draft: Path) -> tuple["Imported", Scenario
     scenario = _as_built(scenario, args.own_curve, args.boxes)
     if args.zones == "section":
         scenario = with_zones_split_at_regulators(scenario)
+    if args.meters:
+        scenario = with_meters(scenario, args.meters)
+        scenario = replace(scenario, links=installed_links(scenario.buses, scenario.devices, scenario.radio))
     if args.links == "nearest":
         scenario = with_links_across_zones(scenario)
     write_folder(scenario, imported, draft, keep_links=args.links == "nearest")
@@ -190,8 +203,11 @@ def _print_contents(imported: "Imported") -> None:
     )
     for kind, label in ((SOLAR, "solar inverters"), (BATTERY, "batteries")):
         print(f"{(devices.kind == kind).sum():,} {label}, {devices.kw[devices.kind == kind].sum():,.0f} kW")
+    if meters := np.count_nonzero(devices.meters != ""):
+        print(f"{meters:,} meters on lines and transformers")
     if not devices.takes_part.all() or scenario.own_curve.any():
-        print(f"{devices.takes_part.sum():,} have a box, and {(scenario.own_curve > 0).sum():,} curves of their own")
+        boxes = np.count_nonzero(devices.takes_part & (devices.kind < SENSOR))
+        print(f"{boxes:,} have a box, and {(scenario.own_curve > 0).sum():,} curves of their own")
     for label, lines in (("note:", imported.notes), ("warning:", imported.warnings)):
         for line in lines:
             print(label, textwrap.shorten(line, _NOTE_WIDTH, placeholder=f" ... (all in {NOTES_FILE})"))

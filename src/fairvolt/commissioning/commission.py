@@ -10,6 +10,7 @@ import numpy as np
 
 from fairvolt.commissioning.alone import held_alone
 from fairvolt.commissioning.areas import wire_maps
+from fairvolt.commissioning.bottlenecks import commission_bottlenecks
 from fairvolt.commissioning.curves import commission_curves
 from fairvolt.commissioning.feeder_transfers import with_feeder_map
 from fairvolt.commissioning.holding import LIGHT_LOAD, study_holding, study_spills
@@ -58,6 +59,8 @@ def commission(scenario: Scenario) -> Fleet:
         _find_slowest(settings)
         commission_mail(scenario, settings)
         regulating = commission_sections(scenario, network)
+        if isinstance(network, UnbalancedNetwork):
+            commission_bottlenecks(scenario, network, settings)
         survey_radio(scenario, settings, ends, relay_rows, relay_zones)
         settings["hops"][devices.kind == STEPPER] = settings["hops"].max()  # a stepper may serve every zone
         miscount_hops(scenario, settings)

@@ -13,7 +13,7 @@ from fairvolt.commissioning.map_study import Study
 from fairvolt.commissioning.wires import study_swings
 from fairvolt.control.batch.rows import filled_by_name
 from fairvolt.control.facts.fact import Fact
-from fairvolt.control.settings import Fleet, blank_settings
+from fairvolt.control.settings import SETTINGS, Fleet, blank_settings
 from fairvolt.grid.balanced import BalancedNetwork
 from fairvolt.grid.live_tree import LiveWires
 from fairvolt.scenario.model import Scenario, plain_line_name
@@ -22,6 +22,7 @@ from fairvolt.units import Array
 
 _OF_THE_HOLDER = ["held_strain_pu", "most_absorbed", "held_alone"]
 _OF_THE_NEXT_PHASE = ["next_phase_pu", "next_phase_roofs", "next_phase_sun_pu", "next_phase_vars_pu", "next_phase_gap"]
+_OF_BOTTLENECKS = [name for name in SETTINGS.names or () if name.startswith("bottleneck")]
 
 
 @dataclass(eq=False)
@@ -42,7 +43,7 @@ class FeederMap(AreaMap):
         "vars_backfire",
         "taps_leave_room",
     )
-    of_the_device = (*OF_THE_DEVICE, *_OF_THE_NEXT_PHASE)
+    of_the_device = (*OF_THE_DEVICE, *_OF_THE_NEXT_PHASE, *_OF_BOTTLENECKS)
 
     def __post_init__(self) -> None:
         """An earlier release may have written it."""

@@ -71,6 +71,8 @@ class Rule(RowState, ABC):
 
     spares_next_phase: ClassVar[bool] = False  # a device holds back before it pulls another phase out of band
 
+    spares_wires: ClassVar[bool] = False  # full lines and transformers are relieved, with the two methods for that
+
     shares_settings: ClassVar[bool] = False  # it never writes to them, which saves a copy of 0.5 kB a lane
 
     refits_in_place: ClassVar[bool] = False  # new settings for a few lanes need no new batch: see `new_settings`
@@ -101,6 +103,14 @@ class Rule(RowState, ABC):
 
     def note_restored(self, lanes: Array) -> None:
         """A dead section has just returned to their zone. Most of its controllers have yet to boot."""
+
+    def zone_time_s(self, lanes: Array) -> Array:
+        """For `spares_wires`: a time that the lanes of a zone agree on."""
+        raise NotImplementedError
+
+    def sun_around(self, lanes: Array) -> Array:
+        """For `spares_wires`: the sun of the roofs that they hear, or NaN."""
+        raise NotImplementedError
 
     def power(self, view: View, decision: Decision) -> tuple[Array, Array]:
         """The kW and kvar wanted, before the safety guards."""

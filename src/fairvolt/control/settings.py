@@ -2,6 +2,7 @@
 
 from collections.abc import Mapping
 from dataclasses import dataclass
+from enum import IntEnum
 from typing import NamedTuple, Protocol
 
 import numpy as np
@@ -17,8 +18,20 @@ DISTRICTS = 16
 TELLING_ROOFS = 3
 BARE_WARDS = 3
 ROW_LENGTH = 8
+BOTTLENECKS = 4
 # A bus further off cannot be told from a lane's own voltage. To overrate a low one [0] costs no sun.
 MOST_WARD_MARGIN_PU = (0.06, 0.03)
+
+
+class Duty(IntEnum):
+    """A controller's part in the relief of a bottleneck."""
+
+    RELAYS = 0
+    ESTIMATES = 1  # it lies behind one that has no meter
+    ESTIMATES_ALONE = 2  # and it is the only box of its zone there
+    FOLLOWS_METER = 3
+    METERS = 4
+
 
 SETTINGS = np.dtype(
     [
@@ -97,6 +110,14 @@ SETTINGS = np.dtype(
         ("next_phase_sun_pu", "<f4", TELLING_ROOFS + 1),
         ("next_phase_vars_pu", "<f4", (TELLING_ROOFS, 2)),  # what the vars of each add to that help, and to that lead
         ("next_phase_gap", "<f4", 2),  # that phase with no load, in pu; how much further the lowest customer sags
+        # The lines and transformers that it helps to keep inside their ratings: see `control.relief`.
+        ("bottleneck", "<u4", BOTTLENECKS),  # their numbers in the feeder, padded with NOBODY
+        ("bottleneck_duty", "u1", BOTTLENECKS),
+        ("bottleneck_passes_on", "u1", BOTTLENECKS),  # 1 if others need its radio to hear the claims
+        ("bottleneck_round_s", "u1", BOTTLENECKS),
+        ("bottleneck_flows", "<i2", (BOTTLENECKS, 14)),  # as `Flows.stored`
+        ("bottleneck_vars_pu", "<f4", BOTTLENECKS),  # how much of its swing is owed to the vars behind it
+        ("metered_kva", "<f4"),  # for a meter: what it shows at 1.0 pu when its element is full
         ("district", "u1", 2),  # the part of its zone's wires where its worst bus lies
         ("sway", "<f4", DISTRICTS),  # how much it moves each district, on a log scale
         ("outswayed", "<f4", DISTRICTS),  # and by how much more any device of its zone does
@@ -131,7 +152,7 @@ def blank_settings(count: int) -> Array:
     settings = np.zeros(count, SETTINGS)
     settings["soc_target"], settings["most_kvar"], settings["band_pu"] = np.nan, np.inf, (V_LOW_PU, V_HIGH_PU)
     settings["most_absorbed"], settings["ward"] = RATIO_LIMIT, NOBODY
-    settings["next_phase_roofs"] = settings["bare_wards"] = settings["ward_row"] = NOBODY
+    settings["bottleneck"] = settings["next_phase_roofs"] = settings["bare_wards"] = settings["ward_row"] = NOBODY
     settings["lightest_strain_pu"][:, 0] = settings["most_spill"] = settings["lasting_spill_pu"] = 1
     settings["spill_knee"] = 1
     return settings

@@ -33,6 +33,8 @@ class LaneView(Lane):
     scale: F32
     idle: Flag
     paused: Flag
+    relieves: Flag  # a full line or transformer bars some of its kW
+    lost_swing_pu: F32  # what absorbed vars that such an element bars no longer do for its bus
     has_sections: Flag  # the next two hold
     regulator_is_own: Flag
     section_strain_pu: Annotated[Any, cells(np.float32, 2)]

@@ -117,6 +117,9 @@ class BalancedNetwork:
     def at_devices(self, v_pu: Array) -> Array:
         return v_pu.take(self._device_bus, axis=-1)
 
+    def with_metered(self, kw: Array, kvar: Array) -> tuple[Array, Array]:
+        return kw, kvar
+
     def advance(self, leased: Array | None = None, by: Array | None = None) -> None:
         """A balanced network has no steppers."""
 

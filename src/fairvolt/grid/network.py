@@ -36,6 +36,9 @@ class Network(Protocol):
     def at_devices(self, v_pu: Array) -> Array:
         """The voltage that each device sees, from those of the buses."""
 
+    def with_metered(self, kw: Array, kvar: Array) -> tuple[Array, Array]:
+        """The devices' powers, and for a meter on a line or transformer what it reads in the last solution."""
+
     def advance(self, leased: Array | None = None, by: Array | None = None) -> None:
         """Let regulators and capacitors act for one tick on the last solution. Those `leased` move `by` that much."""
 

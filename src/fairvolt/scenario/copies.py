@@ -39,6 +39,7 @@ def copies(scenario: Scenario, count: int) -> Scenario:
             name=_named(devices.name, copy),
             bus=_moved(devices.bus, copy * len(buses)),
             recorded_bus=_moved(devices.recorded_bus, copy * len(buses)),
+            meters=np.where(devices.meters == "", "", _named(devices.meters, copy)),
             zone=_moved(devices.zone, copy * len(scenario.zones)),
         )
         for copy in each

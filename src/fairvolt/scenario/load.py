@@ -16,6 +16,7 @@ from fairvolt.scenario import keys, limits, line_switches
 from fairvolt.scenario.channels import CHANNELS
 from fairvolt.scenario.day import SKIES, Day, with_day
 from fairvolt.scenario.earshot import with_channel
+from fairvolt.scenario.elements import check_meters
 from fairvolt.scenario.events import parse_events
 from fairvolt.scenario.feeder_switches import with_operated_switches
 from fairvolt.scenario.forks import cut_at_forks, uncut
@@ -231,6 +232,8 @@ def _load_folder(path: Path, any_units: bool) -> Scenario:
     scenario = with_operated_switches(scenario)
     check_switchgear(scenario, str(path))
     scenario = scenario if any_units else cut_at_forks(scenario, named)
+    check_meters(scenario, str(folder / "devices.csv"), problems)
+    problems.raise_any()
     check_orders(scenario, events, str(path))
     scenario = line_switches.with_spare_zones(scenario if is_listed else with_tie_links(scenario))
     if day:

@@ -27,8 +27,8 @@ RARE_DEVICE_NUMBERS = {
 }
 # Those that a new device may have.
 DEVICE_LIMITS = ("kw_min", "kw_max", "kvar_inject", "kvar_absorb", "soc_target", "soc_reserve", "most_spill")
-DEVICE_DEFAULTS = {**RARE_DEVICE_NUMBERS, "takes_part": True, "takes_curve": np.nan, "recorded_bus": -1}
-DEVICE_DEFAULTS |= {"program": NO_PROGRAM, "vars_only": False, "vars_first": False, "own_curve": -1}
+DEVICE_DEFAULTS: dict[str, Any] = {**RARE_DEVICE_NUMBERS, "takes_part": True, "takes_curve": np.nan, "recorded_bus": -1}
+DEVICE_DEFAULTS |= {"program": NO_PROGRAM, "vars_only": False, "vars_first": False, "own_curve": -1, "meters": ""}
 _LEFT_OUT: Any = None
 
 
@@ -84,11 +84,12 @@ class Devices:
     own_curve: Array = _LEFT_OUT  # index into `Scenario.curves`; -1 where the one in `InverterSettings` holds
     meter_error_pu: Array = _LEFT_OUT  # these two are NaN where the value in `InverterSettings` holds
     most_spill: Array = _LEFT_OUT
+    meters: Array = _LEFT_OUT  # sensors: the name of the line or transformer whose flow it reads, or nothing
 
     def __post_init__(self) -> None:
         for name, default in DEVICE_DEFAULTS.items():
             if getattr(self, name) is _LEFT_OUT:
-                object.__setattr__(self, name, np.full(len(self), default))
+                object.__setattr__(self, name, np.full(len(self), default, object if default == "" else None))
 
     def __len__(self) -> int:
         return len(self.name)

@@ -127,9 +127,11 @@ def read_devices(
         program=_programs(table) * battery,
         vars_only=_yes_or_no(table, "vars_only") == 1,
         vars_first=(_yes_or_no(table, "vars_first") == 1) & battery,
+        meters=np.array([name.lower() for name in table.text("meters")], object),
         own_curve=_own_curves(table, [curve.name for curve in curves]),
     )
     table.complain("vars_only", devices.vars_only & (kind == SOLAR), _NOT_FOR_SOLAR)
+    table.complain("meters", (devices.meters != "") & powered, "is for a sensor; give the meter a row of its own")
     outside = (devices.soc_target < devices.soc_min) | (devices.soc_target > devices.soc_max)
     table.complain("soc_target", battery & outside, "is not between soc_min and soc_max")
     table.complain("kwh", battery & (devices.kwh == 0), "must be above 0 for a battery")

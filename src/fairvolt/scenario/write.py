@@ -107,6 +107,8 @@ def write_tables(scenario: Scenario, folder: Path) -> None:
     for name in ("vars_only", "vars_first"):
         if getattr(devices, name).any():
             columns[name] = np.where(getattr(devices, name), "yes", "no")
+    if (devices.meters != "").any():
+        columns["meters"] = devices.meters
     if (devices.recorded_bus >= 0).any():
         columns["recorded_bus"] = np.append(buses.name, "")[devices.recorded_bus]
     if not np.array_equal(devices.id, np.arange(len(devices))):

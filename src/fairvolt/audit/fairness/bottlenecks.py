@@ -1,4 +1,7 @@
-"""A device that gives less because of its wires is at its limit, if the common ratio would take them over 90%."""
+"""A device that gives less because of its wires is at its limit, if the common ratio would take them over 90%.
+
+No controller knows the load behind an element with no meter, so that one is also judged at a light load.
+"""
 
 from dataclasses import dataclass, replace
 from typing import NamedTuple
@@ -13,7 +16,9 @@ from fairvolt.scenario.tree import sums_along
 from fairvolt.units import RATIO_LIMIT, Array
 
 _FULL = 0.9  # of an element's normal rating
-_ADDED_WHEN_FULL = 0.02  # what control may add to one that is that full anyway
+_LIGHT_LOAD = 0.25
+_ADDED_WHEN_FULL = 0.02  # what control may add to one that its load fills anyway
+_BY_THE_VOLTAGE = 0.01  # of its loading: what is withheld elsewhere moves that too
 _NEXT_STEP = 2 * TOLERANCE  # where a whole group is behind one element, it is the next step that would overload it
 
 
@@ -22,6 +27,14 @@ class Withheld(NamedTuple):
 
     kw: Array
     kvar: Array
+    is_held: Array  # it does give less
+
+
+class _Behind(NamedTuple):
+    """For each device."""
+
+    which: Array  # a number that it shares with those behind the same full elements; 0 if there are none
+    is_relieved: Array  # one of those is clearly less full than it would be
 
 
 @dataclass(frozen=True)
@@ -37,41 +50,74 @@ class Bottlenecks:
 
     def withheld(self, table: Table, low: Array, high: Array) -> Withheld | None:
         """The last two are the ratios that each output fits. Vars go first, so kW are withheld only without them."""
-        groups, block = self.groups, self.block
-        up, down = groups.reduce(np.maximum, low), groups.reduce(np.minimum, high)
+        groups, block, plant, now = self.groups, self.block, self.plant, self.point
+        # One that relieves its wires with kW fits no ratio, and says nothing of the common one.
+        fits = low <= high + 2 * TOLERANCE
+        up, down = groups.reduce(np.maximum, low * fits), groups.reduce(np.minimum, high * fits)
         furthest = groups.spread(np.where(up > -down, up.clip(min=0), down.clip(max=0)), 0)
-        if not (way := np.sign(furthest) * (abs(furthest) > TOLERANCE)).any():
+        way = np.sign(furthest) * (abs(furthest) > TOLERANCE)
+        is_unequal = bool((groups.member & ~fits).any() or (up > down + 2 * TOLERANCE).any())
+        if not (way.any() or is_unequal):
             return None
         ratio = way * np.maximum(abs(furthest), np.minimum(abs(furthest) + _NEXT_STEP, 1)).clip(max=RATIO_LIMIT)
         kw, kvar = table.power(ratio[None])
-        kw, kvar = self.plant.output(kw[-1], kvar[-1], block.sun_kw[-1], block.scale[-1], block.job_kw[-1])
-        moves, now = (way != 0) & (block.service[-1] == 0), self.point
+        kw, kvar = plant.output(kw[-1], kvar[-1], block.sun_kw[-1], block.scale[-1], block.job_kw[-1])
+        moves = groups.member & (block.service[-1] == 0)
         common = replace(now, kw=np.where(moves, kw, now.kw), kvar=np.where(moves, kvar, now.kvar))
-        if not (behind := self._behind_full_elements(common)).any():
+        if not (behind := self._behind_full_elements(common, is_unequal)).which.any():
             return None
-        var_share = way * now.kvar / np.maximum(np.broadcast_to(table.kvar, block.p_kw.shape)[-1], TINY)
-        gives_up_vars = (behind > 0) & self._is_equal(behind, var_share, moves & (self.plant.useful_kvar == 1))
-        if not (has_no_vars := gives_up_vars & (var_share <= TOLERANCE)).any():
-            return Withheld(0 * way, way * gives_up_vars)
-        behind = self._behind_full_elements(replace(common, kvar=now.kvar))
-        return Withheld(way * (has_no_vars & (behind > 0)), way * gives_up_vars)
 
-    def _behind_full_elements(self, point: Point) -> Array:
-        """For each device, a number that it shares with those behind the same such elements; 0 if there are none."""
-        plant, stress = self.plant, stress_at(self.plant.network, point)
-        assert stress is not None
-        full_from = np.where(self.unaided_loading > _FULL, self.unaided_loading + _ADDED_WHEN_FULL, _FULL)
-        if not len(full := np.flatnonzero(stress.loading > np.maximum(full_from, self.loading + 1e-4))):
-            return np.zeros(len(plant.kind))
+        full_kvar = np.maximum(np.broadcast_to(table.kvar, block.p_kw.shape)[-1], TINY)
+        var_shares, counts = block.q_kvar[[0, -1]] / full_kvar, moves & (plant.useful_kvar == 1)
+        has_equal_vars = (behind.which > 0) & self._is_equal(behind.which, var_shares, counts)
+        gives_fewer = way * (furthest.clip(-1, 1) - var_shares[-1]) > TOLERANCE
+        withheld_vars = way * (has_equal_vars & (behind.is_relieved | gives_fewer))
+        # Where a load fills the element, injected vars relieve it, so they may stay beside the kW.
+        alike = np.unique(behind.which, return_inverse=True)[1]
+        feeds_less = np.bincount(alike, common.kw - now.kw)[alike] > 0
+        given = np.array([var_shares[-1], block.cmd_kvar[-1] / full_kvar])  # a slow inverter's output lags
+        least, most = given.min(axis=0), given.max(axis=0)
+        if not (has_no_vars := has_equal_vars & (most >= -TOLERANCE) & (least * feeds_less <= TOLERANCE)).any():
+            return Withheld(0 * way, withheld_vars, has_equal_vars & gives_fewer)
+
+        anyway = self._behind_full_elements(replace(common, kvar=now.kvar), is_unequal)
+        could_kw = np.minimum(block.sun_kw[[0, -1]], plant.kva * block.scale[-1])
+        spills = 1 - block.p_kw[[0, -1]] / np.maximum(could_kw, TINY)
+        could_spill_more = moves & plant.is_solar & could_kw.all(axis=0) & (spills[-1] < plant.most_spill - TOLERANCE)
+        is_right = has_no_vars & (anyway.which > 0) & self._is_equal(behind.which, spills, could_spill_more)
+        withheld_kw = np.where(feeds_less, 1, -1 * anyway.is_relieved) * is_right
+        return Withheld(withheld_kw, withheld_vars, has_equal_vars & gives_fewer | (withheld_kw != 0) & ~fits)
+
+    def _behind_full_elements(self, point: Point, also_at_light_load: bool) -> _Behind:
+        plant, loading = self.plant, self._loading(point)
+        is_full = loading > np.maximum(_FULL, self.loading - _BY_THE_VOLTAGE)
+        is_relieved = loading > self.loading + 1e-4
+        if also_at_light_load and (point.load > _LIGHT_LOAD).any():
+            lighter, fed = replace(point, load=np.minimum(point.load, _LIGHT_LOAD)), plant.territory.fed_by_elements
+            # Only the load behind it is in doubt, and not its voltage.
+            light = self._loading(lighter) * (fed @ plant.voltages(lighter)) / (fed @ plant.voltages(point)).clip(TINY)
+            is_harmed = is_full & ((self.unaided_loading < _FULL) | (loading > self.unaided_loading + _ADDED_WHEN_FULL))
+            is_full = np.where(plant.territory.is_metered, is_full, np.where(light > loading, light > _FULL, is_harmed))
+        if not len(full := np.flatnonzero(is_full)):
+            return _Behind(np.zeros(len(plant.kind)), np.zeros(len(plant.kind), bool))
         # No two sets of elements have the same sum of logarithms, but by chance.
-        marks = np.log(full + np.e) @ plant.territory.fed_by_elements[full]
-        return plant.network.at_devices(sums_along(plant.scenario.buses.parent, marks)).round(6)
+        marks = np.array([np.log(full + np.e), is_relieved[full]]) @ plant.territory.fed_by_elements[full]
+        which, relieved = (plant.network.at_devices(sums_along(plant.scenario.buses.parent, each)) for each in marks)
+        return _Behind(which.round(6), relieved > 0)
 
-    def _is_equal(self, behind: Array, share: Array, counts: Array) -> Array:
-        """For each device, whether those of its group behind the same elements give up equal shares."""
+    def _loading(self, point: Point) -> Array:
+        stress = stress_at(self.plant.network, point)
+        assert stress is not None
+        return stress.loading
+
+    def _is_equal(self, behind: Array, shares: Array, counts: Array) -> Array:
+        """For each device, whether those of its group behind the same elements give up equal shares.
+
+        `shares` are for the first tick and the last, since polled inverters do not move at the same instant.
+        """
         alike = np.unique(np.array([behind, self.groups.label]), axis=1, return_inverse=True)[1].ravel()
         least, most = np.full(len(alike), np.inf), np.full(len(alike), -np.inf)
         counts = counts & (self.plant.kva > 0)
-        np.minimum.at(least, alike[counts], share[counts])
-        np.maximum.at(most, alike[counts], share[counts])
+        np.minimum.at(least, alike[counts], shares.max(axis=0)[counts])
+        np.maximum.at(most, alike[counts], shares.min(axis=0)[counts])
         return (most - least)[alike] <= 2 * TOLERANCE

@@ -1,4 +1,4 @@
-"""Which devices the fairness promise excuses: silent, misled, restarted or re-rated, until they are back."""
+"""Which devices fairness excuses: silent, misled, restarted, re-rated or freed by their wires, until they are back."""
 
 from typing import NamedTuple
 
@@ -47,6 +47,7 @@ class Excuses:
         self._caused_at = np.full(count, -NEVER)  # unless it has come back since
         self._last_away = np.full(count, -1)
         self._by_silence = np.zeros(count, bool)
+        self.is_held = np.zeros(count, bool)  # by its wires, so that its output shows no ratio
         self._requests = RequestExcuse(count)
         self._joined_at = np.full(count, -NEVER)
         # A device that looks back may still be drifting out, through its inverter's lag.
@@ -62,7 +63,7 @@ class Excuses:
         self._caused_at[misled] = self._last_away[misled] = stretch.ticks[-1]
         self._by_silence[misled] = False
 
-    def feed(self, stretch: Stretch, span: Span, doubted: Array) -> Excused | None:
+    def feed(self, stretch: Stretch, span: Span, doubted: Array, is_unfair: bool) -> Excused | None:
         groups, scale, standing = stretch.groups, stretch.block.scale, stretch.standing
         silent = stretch.silent & stretch.talking.lately if stretch.any_silent else stretch.silent
         cause = silent | (stretch.misled | doubted) | ~stretch.able
@@ -70,6 +71,10 @@ class Excuses:
             cause |= stretch.grid_restarts[:, None]
         if "scale" in stretch.changes:
             cause |= scale != stretch.before("scale")
+        if self.is_held.any() or is_unfair:
+            withheld = stretch.outputs.withheld
+            is_held = withheld.is_held if withheld else np.zeros(len(self.is_held), bool)
+            cause, self.is_held = cause | (self.is_held & ~is_held), is_held
         busy, stopped = groups.spread(groups.reduce(np.maximum, stretch.active), False), stretch.just_stopped
         if not busy.all():
             self.note_idle(stretch, ~busy)

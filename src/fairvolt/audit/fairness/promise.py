@@ -86,7 +86,7 @@ class Fairness:
             low, high = bounds(groups, span)
             fair = low - high <= _WIDTH
             all_fair = np.count_nonzero(fair) == fair.size
-            excused = self._excuses.feed(stretch, span if all_fair else stretch.outputs.settled, doubted)
+            excused = self._excuses.feed(stretch, span if all_fair else stretch.outputs.settled, doubted, not all_fair)
             if not all_fair:
                 bound = groups.spread(due, False)
                 span = self._ramps.credited(stretch, bound if excused is None else bound & ~excused.any_reason)
@@ -170,8 +170,9 @@ class Fairness:
             powered = self._plant.kva > 0
             away = groups.reduce(np.add, (excused.any_reason & powered).view(np.uint8).astype(np.int32))
             bound = bound - away
-            low, high = bounds(groups, stretch.outputs.exact.without(excused.any_reason))
-            acting = np.where(bound > 0, _not_zero(low, high), acting)
+            low, high = bounds(groups, stretch.outputs.exact.without(excused.any_reason | self._excuses.is_held))
+            is_asked = groups.reduce(np.maximum, (stretch.block.cmd_kw != 0) | (stretch.block.cmd_kvar != 0))
+            acting = np.where(bound > 0, _not_zero(low, high), acting & is_asked)
             silent = groups.reduce(np.add, (excused.silence & powered).view(np.uint8).astype(np.int32))
             silent *= acting & (groups.size > 1)
             self._counts["silent_while_due"] += int(silent[due].sum())

@@ -188,8 +188,8 @@ class Outputs:
         ranges.allow_for_lag(self._shown, self.table.corners, self.kw[1], kw, kvar)
         if self._held is not None:
             kw, kvar = (each.opened(np.zeros_like(self._held), self._held) for each in (kw, kvar))
-        if withheld := self._withheld:
-            kw, kvar = (each.opened(way < 0, way > 0) for each, way in zip((kw, kvar), withheld, strict=True))
+        if withheld := self.withheld:
+            kw, kvar = (each.opened(way < 0, way > 0) for each, way in zip((kw, kvar), withheld[:2], strict=True))
         if self._plant.limits_spills:
             kw = kw.opened(self._spills_its_most(kw.least, self._block.sun_kw), np.zeros(1, bool))
         absorb_kw, inject_kw = self.stoppable_kw
@@ -199,7 +199,7 @@ class Outputs:
         return kw.opened(kw.least <= -absorb_kw, kw.most >= inject_kw), kvar
 
     @cached_property
-    def _withheld(self) -> Withheld | None:
+    def withheld(self) -> Withheld | None:
         span = self.exact
         return self._bottlenecks.withheld(self.table, span.low[-1], span.high[-1]) if self._bottlenecks else None
 

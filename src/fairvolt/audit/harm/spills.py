@@ -108,9 +108,11 @@ class Spills:
         return _could_kw(sun_kw, plant.kva * stretch.scale, plant.is_solar, block.enrolled, stretch.able)
 
     def _exempt(self, stretch: Stretch) -> Array:
-        """What an inverter's own curves curtail is no spill of control's."""
-        misled = self._misled(stretch)
-        return misled | stretch.on_own_settings.any(axis=0) if self._plant.has_own_curves else misled
+        """What an inverter's own curves curtail is no spill of control's, and what its wires cannot carry is needed."""
+        exempt = self._misled(stretch)
+        if withheld := stretch.outputs.withheld:
+            exempt = exempt | (withheld.kw > 0)
+        return exempt | stretch.on_own_settings.any(axis=0) if self._plant.has_own_curves else exempt
 
     def _misled(self, stretch: Stretch) -> Array:
         """One that would falsely read high without the spill must do as one that alone sees a high bus."""

@@ -5,9 +5,9 @@ from functools import cached_property
 import numpy as np
 from scipy.sparse import csr_array
 
-from fairvolt.audit.physics.elements import fed_by_elements
 from fairvolt.audit.voltage.holders import Holders
 from fairvolt.grid.distance import nearest_device
+from fairvolt.scenario.elements import fed_by_elements
 from fairvolt.scenario.model import Scenario
 from fairvolt.scenario.supplies import supplies_by_feeder
 from fairvolt.units import Array
@@ -38,7 +38,14 @@ class Territory:
 
     @cached_property
     def fed_by_elements(self) -> csr_array:
-        return fed_by_elements(self._scenario)
+        assert self._scenario.circuit is not None
+        return fed_by_elements(self._scenario.buses, self._scenario.circuit)
+
+    @cached_property
+    def is_metered(self) -> Array:
+        """For each of those elements."""
+        assert self._scenario.circuit is not None
+        return np.isin(self._scenario.circuit["equipment_name"], self._scenario.devices.meters.astype(str))
 
     def nearest(self, present: Array) -> Array:
         """Each bus's nearest present device of its own zone; -1 if there is none on its wires."""

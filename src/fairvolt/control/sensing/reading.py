@@ -79,6 +79,10 @@ class Swing(LaneState):
         self.curtail = curtail_in_full_sun * maximum(where(np.isnan(sun), _GUESSED_SUN, sun), _LEAST_SUN)
 
     @inlined
+    def derate_vars(self, lost_pu: float, least_share: float) -> None:
+        self.absorb = fmax(self.absorb - lost_pu, least_share * self.absorb)
+
+    @inlined
     def derate_spill(self, share: float) -> None:
         self.curtail *= share
 

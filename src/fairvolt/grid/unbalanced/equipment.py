@@ -52,7 +52,8 @@ class Equipment:
         self._source_nodes = np.unique(place[circuit.source_node])
         count, nodes = ratings.first_gauge[-1], expand.shape[0]
         gauges = sparse.csr_array((ratings.gauge_y, tuple(ratings.gauge_entries.T)), shape=(count, nodes))
-        self._gauges = Rows.of(gauges @ expand)
+        self.gauges = sparse.csr_array(gauges @ expand)  # from a solution to complex currents; 0 for a regulator
+        self.first_gauge, self._gauges = ratings.first_gauge, Rows.of(self.gauges)
         sources = sparse.csr_array((ratings.source_y, tuple(ratings.source_entries.T)), shape=(nodes, nodes))
         self._sources = Rows.of(expand.T @ sources @ expand)
 

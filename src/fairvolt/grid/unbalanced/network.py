@@ -17,6 +17,7 @@ from fairvolt.grid.solution import Rest
 from fairvolt.grid.unbalanced.bus_rows import circuit_rows
 from fairvolt.grid.unbalanced.circuit import CURVE_PU, DEVICE_LOWEST_PU, GROUND, Circuit, across
 from fairvolt.grid.unbalanced.demand import Demand, Sources
+from fairvolt.grid.unbalanced.element_meters import ElementMeters
 from fairvolt.grid.unbalanced.equations import Equations
 from fairvolt.grid.unbalanced.equipment import Equipment, Ratings, Stress
 from fairvolt.grid.unbalanced.flow import Case, Flow
@@ -81,6 +82,7 @@ class UnbalancedNetwork:
         kept, y, expand = _reduced(circuit, branches)
         meters = meters @ expand
         self._meters = _Meters(Rows.of(meters), self._joint, RealRows.of(wiring[self._joint]))
+        self._scenario, self._across = scenario, meters
         self._bus_count = meters.shape[0]
         self._place = np.full(nodes + 1, GROUND)
         self._place[kept] = np.arange(len(kept))
@@ -128,6 +130,45 @@ class UnbalancedNetwork:
         assert self.equipment is not None
         kva, current = self._demand(kw, kvar, load, source_pu)
         return self.equipment.stress(self._admittance(), self._solve(kva, current), self.steppers, current)
+
+    def gauges(self, kw: Array, kvar: Array, load: Array, source_pu: Array) -> Array:
+        """The complex current in each phase of each line and transformer, as a multiple of its rating."""
+        assert self.equipment is not None
+        return self.equipment.gauges @ self._solve(*self._demand(kw, kvar, load, source_pu))
+
+    def gauge_response(self, kw: Array) -> Array:
+        assert self.equipment is not None
+        return self.equipment.gauges @ self._factors.solve(self._inject_rows.times(np.r_[kw, 0 * kw]).view(complex))
+
+    def gauge_sensitivity(self, gauge: int) -> Array:
+        """What a kW of each device adds to that gauge, if that device is at 1.0 pu."""
+        assert self.equipment is not None
+        weights = self.equipment.gauges[[gauge]].toarray()[0].conj()
+        return (self._per_power(weights)[0] + 1j * self._per_power(1j * weights)[0]) * self._linearized_device_pu
+
+    @cached_property
+    def _linearized_device_pu(self) -> Array:
+        self._meters.read(self._linearized_at[0], v_pu := np.empty(self._bus_count))
+        return self.at_devices(v_pu)
+
+    def turned_phasors(self, rows: Array) -> Rows:
+        """From a solution to those devices' complex voltages, which are real where the network was linearized."""
+        start, column, value = self._device_wiring
+        wiring = sparse.csr_array((value, column, start), shape=(len(start) - 1, self._bus_count))
+        turn = sparse.diags_array(np.exp(-1j * np.angle(self._across @ self._linearized_at[0])))
+        return Rows.of(wiring[rows] @ turn @ self._across)
+
+    @cached_property
+    def element_meters(self) -> ElementMeters | None:
+        return ElementMeters(self._scenario, self) if (self._scenario.devices.meters != "").any() else None
+
+    def with_metered(self, kw: Array, kvar: Array) -> tuple[Array, Array]:
+        """The devices' powers, with each meter's reading of the case that was last solved."""
+        if not (meters := self.element_meters):
+            return kw, kvar
+        kw, kvar, kva = kw.copy(), kvar.copy(), meters.kva(self._flow.v)
+        kw[meters.rows], kvar[meters.rows] = kva.real, kva.imag
+        return kw, kvar
 
     def at_rest(self, kw: Array, kvar: Array, load: Array, source_pu: Array, start: Array | None = None) -> Rest:
         if self._spare is None:
@@ -183,7 +224,11 @@ class UnbalancedNetwork:
         return change_pu - holding.pu_per_v @ holding.sensed_change_v(at_nodes) if holding else change_pu
 
     def sensitivity(self, bus: int) -> tuple[Array, Array]:
-        at_nodes = self._factors.solve(self._read_rows.row(bus, self._read.shape[1]).view(complex), transposed=True)
+        return self._per_power(self._read_rows.row(bus, self._read.shape[1]).view(complex))
+
+    def _per_power(self, weights: Array) -> tuple[Array, Array]:
+        """How a weighted sum of the real and imaginary parts of the nodes' voltages answers each kW, and each kvar."""
+        at_nodes = self._factors.solve(weights, transposed=True)
         per_kw, per_kvar = self._inject_columns.times(at_nodes.view(float)).reshape(2, -1)
         return per_kw, per_kvar
 

@@ -89,7 +89,7 @@ class Act(LaneState):
             self._droop.step_tile(tile, needs.voltage, view, self._conduct)
             for i in lanes:
                 lane = self[tile, i]
-                lane._hand_on(needs.limits[tile, i], claimed[tile, i], agreed[tile, i])
+                lane._hand_on(view[tile, i], needs.limits[tile, i], claimed[tile, i], agreed[tile, i])
                 is_moot = _is_moot(view[tile, i], needs.at((tile, i)))
                 ratio[lane.row] = own = where(is_moot, lane._conduct.common, lane._droop.ratio)
                 why[lane.row] = _why(view[tile, i], needs.sensed[tile, i].doubted, agreed[tile, i], own)
@@ -120,10 +120,10 @@ class Act(LaneState):
         self._conduct.reflex = self._own_reach.borne(self._conduct.reflex, view, limits.heeded)
 
     @inlined
-    def _hand_on(self, limits: Limits, claimed: Claimed, agreed: Agreed) -> None:
+    def _hand_on(self, view: LaneView, limits: Limits, claimed: Claimed, agreed: Agreed) -> None:
         self._action.table.has_own_spill, self._action.table.spill = limits.given_up, self._droop.local.spill
         self._action.table.traded, self._action.table.lean = claimed.traded, agreed.lean
-        self._action.acting = (self._droop.ratio != 0) | limits.given_up
+        self._action.acting = (self._droop.ratio != 0) | limits.given_up | view.relieves
         self._action.at_edge = limits.heeded.worst_pu() > EDGE_PU
         self._action.curve_would_act = self._droop.curve.would_act(limits.heeded)
 

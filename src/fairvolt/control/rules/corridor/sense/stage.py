@@ -37,6 +37,7 @@ from fairvolt.control.rules.corridor.sense.ringing import Ringing
 from fairvolt.control.rules.corridor.sense.shortfalls import Shortfalls
 from fairvolt.control.rules.corridor.sense.spill_gauge import SpillGauge
 from fairvolt.control.rules.corridor.sense.split_margins import SplitMargins
+from fairvolt.control.rules.corridor.sense.sun_around import SunAround
 from fairvolt.control.rules.corridor.sense.sun_news import SunNews
 from fairvolt.control.rules.corridor.sense.values import Sensed
 from fairvolt.control.rules.corridor.sense.voices import Voices
@@ -52,6 +53,7 @@ _SUN_MEMORY_S, _CONFLICT_MEMORY_S = 1200.0, 60.0
 
 
 class Sense(LaneState):
+    sun_around: SunAround
     _sensed: Sensed
     _reports: Reports
     _jumps: Jumps
@@ -88,6 +90,7 @@ class Sense(LaneState):
         self._shortfalls.start(settings)
         self._split_margins.start(settings)
         self._sun_news.start(lanes)
+        self.sun_around.start()
         self._spill_gauge.start(terms)
         self._free_vars.start(settings)
         self._near_pu, self._recalls_sun = BAND_PU - guard_pu, terms.recalls_sun
@@ -173,6 +176,7 @@ class Sense(LaneState):
         self._wards.far.hear(said)
         self._ratings_around.hear(said)
         self._sun_news.hear(said, view)
+        self.sun_around.hear(said)
         self._free_vars.hear(said)
         if self._wards.is_ward(HIGH, said):
             self._raises.hear_ward(said)
@@ -192,6 +196,7 @@ class Sense(LaneState):
         # Its own roof may be under a cloud while its zone is not. It would then underrate the swing, and ring.
         self._brightest = fmax(self._brightest * (1 - TICK_S / _SUN_MEMORY_S), view.sun * self._recalls_sun)
         self._sensed.measured.follow_sun(where(self._recalls_sun, (view.sun + self._brightest) / 2, view.sun))
+        self._sensed.measured.swing.derate_vars(view.lost_swing_pu, LEAST_SWING_SHARE)
 
     @inlined
     def _add_margins(self, view: LaneView, prior: Prior, applied: float) -> None:

@@ -1,0 +1,1 @@
+"""Relief for a full line or transformer: the devices behind it agree, by max, on what each leaves unused."""

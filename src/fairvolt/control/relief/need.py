@@ -1,0 +1,103 @@
+"""The bars that would keep a bottleneck inside its rating: vars first, and then kW."""
+
+from collections.abc import Callable
+from typing import NamedTuple
+
+import numpy as np
+
+from fairvolt.control.relief.bars import ABSORBING, FEEDING, INJECTING, KW, VARS, kw_within, vars_within
+from fairvolt.control.relief.flows import Flows
+from fairvolt.units import RATIO_LIMIT, Array
+
+FULL = 0.97  # of its rating. Under 0.9 it would be unfair to hold back, and over 1.01 harmful not to
+_ROOMY = 0.92
+_HALVINGS = 10
+
+
+class Case(NamedTuple):
+    """What some controllers know of their bottlenecks."""
+
+    flows: Flows
+    sun: Array
+    v_pu: Array
+    ratio: Array  # that the devices would have without any bars
+    vars_ratio: Array
+    allowed: Array  # loading
+    unmodelled: Array  # what a meter shows beyond `Flows.fed`
+
+    def fed(self, kw_ratio: Array, vars_ratio: Array) -> Array:
+        """As a share of the rating at this voltage."""
+        return (self.flows.fed(self.sun, self.v_pu, kw_ratio, vars_ratio) + self.unmodelled) / self.v_pu
+
+    def fed_within(self, bars: Array) -> Array:
+        return self.fed(kw_within(bars, self.ratio), vars_within(bars, self.vars_ratio))
+
+
+def needed_bars(case: Case) -> Array:
+    ratio, wanted, bars = case.ratio, case.vars_ratio, np.zeros((len(case.ratio), 4))
+    if not (is_over := abs(case.fed(ratio, wanted)) > case.allowed).any():
+        return bars
+
+    def vars_fit(vars_ratio: Array) -> Array:
+        fed = case.fed(ratio, vars_ratio)
+        return (abs(fed) <= case.allowed) | (fed.imag * wanted <= 0)  # those that cancel a load's vars are a help
+
+    borne = _nearest_fit(wanted, 0 * wanted, vars_fit)
+    bars[:, ABSORBING], bars[:, INJECTING] = (1 + borne) * (borne > wanted), (1 - borne) * (borne < wanted)
+    fed = case.fed(ratio, borne)
+    needs_kw, way = abs(fed) > case.allowed, np.sign(fed.real)
+    bars[:, KW] = _kw_bars(case, ratio, borne.clip(min=0) * (way < 0), way) * needs_kw[:, None]
+    bars[needs_kw, ABSORBING], bars[needs_kw & (way > 0), INJECTING] = 1, 1
+    return bars * is_over[:, None]
+
+
+def has_room(case: Case) -> Array:
+    """Clearly, and whatever another device there may know of its batteries."""
+    cases = case, case._replace(flows=case.flows.with_room(0 * case.ratio))
+    return np.maximum(*(abs(each.fed(case.ratio, case.vars_ratio)) for each in cases)) < _ROOMY
+
+
+def bars_under_spill(case: Case) -> Array:
+    """A spill for voltage may end at once, and would leave the sun to overload the element for two rounds."""
+    bars, nothing = np.zeros((len(case.ratio), 4)), 0 * case.ratio
+    if (is_spilling := case.ratio < -1).any():
+        bars[:, KW] = _kw_bars(case, nothing - 1, nothing, nothing + 1)
+    return bars * (is_spilling & (bars[:, FEEDING] < RATIO_LIMIT - case.ratio))[:, None]
+
+
+def _kw_bars(case: Case, ratio: Array, vars_ratio: Array, way: Array) -> Array:
+    """`way` is 1 where the element feeds the source, and -1 where it draws."""
+
+    def kw_fit(kw_ratio: Array) -> Array:
+        fed = case.fed(kw_ratio, vars_ratio)
+        return (abs(fed) <= case.allowed) | (fed.real * way <= 0)
+
+    borne = _nearest_fit(ratio, -RATIO_LIMIT * way, kw_fit)
+    return np.c_[(RATIO_LIMIT - borne) * (borne < ratio), (RATIO_LIMIT + borne) * (borne > ratio)]
+
+
+def next_bars(case: Case, last: Array, step: Array) -> Array:
+    """As far from the `last` toward the needed ones as that `step` of the vars allows. kW wait for the vars."""
+    bars = needed_bars(case)
+    most = np.maximum(last[:, VARS], _unused_vars(case)) + step[:, None]
+    bars[:, KW] *= (bars[:, VARS] <= most).all(axis=1, keepdims=True)
+    bars[:, VARS] = np.minimum(bars[:, VARS], most)
+    return bars
+
+
+def steps_to_go(case: Case, step: Array) -> Array:
+    """From no bars at all."""
+    return np.ceil((needed_bars(case)[:, VARS] - _unused_vars(case)).max(axis=1) / step).clip(1)
+
+
+def _unused_vars(case: Case) -> Array:
+    return 1 - np.c_[-case.vars_ratio, case.vars_ratio].clip(0, 1)
+
+
+def _nearest_fit(start: Array, end: Array, fits: Callable[[Array], Array]) -> Array:
+    """On the way from one to the other; the `end` if there is none."""
+    fitting, step = end, start - end
+    for _ in range(_HALVINGS):
+        step = step / 2
+        fitting = np.where(fits(fitting + step), fitting + step, fitting)
+    return np.where(fits(start), start, fitting)
