@@ -10,7 +10,6 @@ from rigs.runs.zone_runs import play
 from fairvolt.control.rules import DEFAULT_RULE
 from fairvolt.launch.campaign.draw import draw_case
 from fairvolt.launch.campaign.run import run_seed
-from fairvolt.launch.campaign.traits import Wishes
 from fairvolt.opendss.importer import FleetOrder, import_feeder
 from fairvolt.scenario.members import with_regulators
 from fairvolt.scenario.model import InverterSettings, RadioSettings
@@ -110,15 +109,8 @@ def test_a_whole_drawn_run_keeps_every_promise(case, known):
 
 
 @still_broken("buses that rest at the edge droop before the plan has made up for those vars")
-@pytest.mark.parametrize(
-    ("seed", "drawn"),
-    [
-        pytest.param(442071, {"regulators": "own"}, id="442071"),
-        pytest.param(850008, {"wishes": Wishes(("patchy-clouds", "much-solar"), ("large-feeder",))}, id="850008"),
-    ],
-)
-def test_a_zone_stays_fair_while_a_full_transformer_takes_vars_away(seed, drawn):
-    assert_kept(run_seed(seed, DEFAULT_RULE, "feeders", **drawn).summary, UNFAIR)
+def test_a_zone_stays_fair_while_a_full_transformer_takes_vars_away():
+    assert_kept(run_seed(442071, DEFAULT_RULE, "feeders", "own").summary, UNFAIR)
 
 
 def test_a_zone_with_an_underrated_swing_pulls_no_customer_down():

@@ -44,7 +44,7 @@ def test_an_island_of_epri_j1_spills_nothing_needlessly(shared):
     world = replace(public_feeder(shared, "epri-j1/Master_noPV.dss", 620, 155, 494072), solar=1.0, load=0.21)
     far = world.devices.name[world.devices.bus > np.median(world.devices.bus)].tolist()
     run = play(world, 138, [{"at_s": 25, "kind": "partition", "devices": far}], every_ticks=10)
-    assert_kept(run.summary, "fairness: unfair", "fallback: oscillates")
+    assert_kept(run.summary, "fairness: unfair", "fallback: oscillates", "voltage: out too often")
 
 
 def test_a_spill_for_a_bus_above_the_ieee_34s_regulators_drags_nobody_out(shared):
@@ -102,6 +102,7 @@ def test_a_guard_that_yields_winds_the_taps_of_epri_j1_up_less(shared):
     assert five_cloudy_minutes_on_epri_j1(shared).grid.steppers.max() <= 6
 
 
+@pytest.mark.usefixtures("no_relief")
 def test_the_taps_of_epri_j1_come_down_again_in_broken_cloud(shared, monkeypatch):
     monkeypatch.setattr("fairvolt.commissioning.holding._taps_ratchet", lambda scenario, network: False)
     grid = (region := five_cloudy_minutes_on_epri_j1(shared)).grid
