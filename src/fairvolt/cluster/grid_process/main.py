@@ -78,6 +78,8 @@ _RECORD_BACKLOG_S = 20  # past this a cluster's record gets a hole. A launcher's
 _MOST_ANSWERS_PER_DEVICE = 32  # between two ticks
 _CATCH_UP_GAP_S = TICK_S / 4  # hosts still get to answer while a grid that was held up makes good the time
 _CHORES_AFTER_S = TICK_S / 2  # or once the answers are in, which would otherwise lie unread meanwhile
+# A start takes some questions and answers, and nobody commands meanwhile. They are few, since waits count in rounds.
+_QUICK_ROUNDS_S = [TICK_S / 4] * 6
 _MOST_LAG_S = 5.0
 _USUAL_WAIT_S, _BEAT_WAIT_S = 60.0, 0.5
 _MOST_ROUND_TICKS = 15  # it waits for the rest of a round of installations, since each growth rebuilds the regions
@@ -367,10 +369,13 @@ class GridProcess:
     def _gather(self, stop: Stop, wait_s: float | None) -> None:
         """Catch up with the hosts, and then wait for the other grid processes, unless one of those has begun."""
         silent, answered_s = self._recollection.silent, math.inf
+        quick_rounds_s = iter(_QUICK_ROUNDS_S)
         until_s = (began_s := time.monotonic()) + (_USUAL_WAIT_S if wait_s is None else wait_s)
         while not stop.asked:
             self._endpoint.greet_silent()
-            begun, turn_ends_s = self._pace.origin_s is not None, time.monotonic() + TICK_S
+            are_all_there = self._part.host_rows.keys().isdisjoint(self._endpoint.missing())
+            round_s = next(quick_rounds_s, TICK_S) if are_all_there else TICK_S
+            begun, turn_ends_s = self._pace.origin_s is not None, time.monotonic() + round_s
             while time.monotonic() < turn_ends_s and (begun or self._pace.origin_s is None):
                 self._receive(turn_ends_s)
             self._catch_up()
