@@ -32,11 +32,10 @@ def test_the_ieee_34_ends_a_spill_in_time_after_a_tap(shared):
     assert_kept(run.summary, "voltage: reserve spent in vain", most=4)
 
 
-@still_broken("a bus that waits for a spill that the plan keeps taking back is out again and again")
 def test_the_ieee_34_holds_the_band_as_the_sun_rises(shared):
     world = replace(public_feeder(shared, IEEE_34, 200, 50, 494005), solar=0.3, load=0.26)
     run = play(world, 95, [{"at_s": 30.7, "kind": "solar", "to": 1.0, "over_s": 90}], every_ticks=10)
-    assert_kept(run.summary, "voltage: out too often", "fairness: unfair")
+    assert_kept(run.summary)
 
 
 @still_broken("a wide zone gives up its common ratio, and a silent device moves with its neighbors")

@@ -19,7 +19,8 @@ from fairvolt.commissioning.mail import commission_mail
 from fairvolt.commissioning.mistakes import as_recorded, miscount_hops
 from fairvolt.commissioning.next_phase import commission_next_phases
 from fairvolt.commissioning.radio import survey_radio
-from fairvolt.commissioning.sections import commission_sections, guardians
+from fairvolt.commissioning.same_taps import guardians_behind_same_taps
+from fairvolt.commissioning.sections import commission_sections
 from fairvolt.commissioning.unboxed import unboxed_kvar
 from fairvolt.commissioning.wires import study_care, study_swings
 from fairvolt.control.sensing.reading import HIGH
@@ -90,7 +91,8 @@ def _study_wires(scenario: Scenario, network: Network, settings: Array) -> None:
         part = np.unique(np.c_[part, section], axis=0, return_inverse=True)[1].ravel()
     curves_kvar = unboxed_kvar(scenario, network, unloaded + LIGHT_LOAD * (loaded - unloaded) + rise, part)
     curves_pu = network.response(0 * curves_kvar, curves_kvar)
-    worst_bus = study_care(scenario, network, settings, responses, part, partial(guardians, scenario), curves_pu)
+    guardians = partial(guardians_behind_same_taps, scenario, network)
+    worst_bus = study_care(scenario, network, settings, responses, part, guardians, curves_pu)
     study_spills(scenario, network, settings, responses, worst_bus[:, HIGH], curves_kvar)
     settings["least_guard_pu"] = least_guard_pu(scenario, settings["zone_swing_pu"], part)
     settings["held_alone"] = held_alone(scenario, network, settings["behind_regulator"], worst_bus[:, HIGH])
