@@ -78,3 +78,7 @@ def test_a_needless_spill_ends_with_its_lease_on_coarse_meters():
 @still_broken("a spill that has been taken back crosses the zone ahead of its reset")
 def test_9500026_spills_nothing_needlessly():
     assert_kept(run_seed(9500026, DEFAULT_RULE, "hardware").summary, "harm: needless curtailment")
+
+
+def test_a_planned_rise_enters_the_reserve_only_once_slow_outputs_have_caught_up():
+    assert_kept(run_seed(8320182, DEFAULT_RULE, "brief", wishes=Wishes(("real-meters",))).summary)

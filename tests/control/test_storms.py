@@ -73,9 +73,8 @@ def test_a_need_that_answered_a_slides_reset_is_not_reset_again(storm):
     assert all(breach["t_s"] < 80 for breach in promises["voltage"]["breaches"])  # the next test has that one
 
 
-@still_broken("under the cloud, the zone's limit would leave that bus only 0.0001 pu inside the band")
 def test_a_bus_that_needs_all_that_its_zone_has_comes_back_in_time(storm):
-    assert_kept(storm("pumps", 9503, 80), "voltage: late")
+    assert_kept(storm("pumps", 9503, 80))
 
 
 def test_a_reflex_that_few_share_is_claimed_for_the_zone(storm):

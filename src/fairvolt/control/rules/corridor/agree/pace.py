@@ -15,7 +15,7 @@ from fairvolt.control.rules.corridor.regulators.terms import Terms
 from fairvolt.control.rules.corridor.thresholds import QUICK_S
 from fairvolt.units import RATIO_LIMIT, TICK_S, Array
 
-_PAST_CORNER = 0.03  # it heads this far beyond, as the slowest output may be that far behind
+_PAST_CORNER = 0.015  # it heads this far beyond. With more, a flat battery leaves the slowest outputs behind
 _MOST_PER_S = 0.2  # or ramp limits would hold back some hurried commands
 _URGENT = 0.05  # a smaller unplanned move may be late news of the plan
 
