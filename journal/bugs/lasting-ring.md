@@ -30,3 +30,15 @@ The first version also took the most help since the last turn for the help at th
 A multiple does not outlive a restart, and does not reach the fallback's curve. The next step is to tell it to the zone, so that one lane's evidence is enough.
 
 **Test.** `tests/control/test_ringing.py`.
+
+## Two more ideas, and neither gained
+
+On the six seeds above and three more that overshoot (8340138, 9340001, 9340031), with own regulators and real meters:
+
+| option | broken | by voltage, by harm | mean longest spell, up to 15 s | bus-seconds |
+|---|---|---|---|---|
+| as it is | 7 | 5, 5 | 6.8 | 1,183 |
+| every lane takes its zone's largest multiple within a second, for free | 7 | 6, 5 | 7.6 | 1,140 |
+| one leg counts if it is over 0.08 pu and 1.4 times what was expected | 7 | 5, 4 | 6.7 | 1,201 |
+
+The first is the most that a field in the frame could give. A ring moves every bus of a zone, so sharing seems to tell nobody anything new. The second also left 60 `feeders --with low-swing` seeds at 17 broken. Most breaches come in the first overshoot, before there is anything to learn from.

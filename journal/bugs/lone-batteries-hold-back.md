@@ -38,3 +38,30 @@ On the first 12 cold loads it cost about 15% more kvarh and a third more battery
 The 40 s stand for `boot_s`, which no controller is told.
 
 **Test.** `tests/control/test_restoration.py`.
+
+## A second look, at 200 staged restorations and 150 silences
+
+**A zone let go of its far end as a silence began.** This was the cause of the device that "moved by 0.052". The far end came into a lane's care only once it seemed out. So a zone that was holding it up eased for 15 s, and pushed again after the 20 s that the fallback allows. A lane that injects over half of its headroom as the silence begins now has the far end in its care from the start.
+Of 150 `brief --with silent-zone --without big-zone` seeds from 8360000 with real meters, 9 broke before and 4 after. All five breaches of the fallback went, none came, and it cost 2% more kvarh. Five seeds that had shown it elsewhere were mended too.
+
+**The estimate counted on inverters that had tripped.** A margin takes the far end to have its share of the zone's sun and help, but a restored section re-enters up to 300 s later. The estimate now adds back 0.6 of both, and may reach 0.12 pu. On 140 restorations from 8330000:
+
+| option | broken | by voltage | spell with capacity: mean up to 15 s, and 95th percentile |
+|---|---|---|---|
+| before | 35 | 23 | 5.88, 11.1 |
+| 2.5 times the margin | 36 | 20 | 10.2 at the 95th |
+| for 200 s, and not 40 | 34 | 21 | 5.73, 10.2 |
+| a lone lane's cap at five times its sag | 35 | 22 | 11.9 at the 95th |
+| **the tripped share** | 34 | 21 | 5.74, 10.2 |
+| the same, with twice the margin | 35 | 21 | 5.75, 10.2 |
+
+So the counts hardly move, and the reason is in who is running. Of the 34 in 200 that broke voltage:
+
+| cause | seeds |
+|---|---|
+| a silent device above 1.0 pu is "not at limit", although the fallback forbids it to push | about 6 |
+| a silent device near the source, at 0.975 to 0.995 pu, does not push | about 9 |
+| nobody of the zone runs on those wires | 3 |
+| boxes that have just booted or been healed are late, or a zone that hears underrates its tail | the rest |
+
+The second group can lift the tail by no more than it may lift its own bus, which is up to 1.0 pu. Five of the 13 unfair runs are only "too often silent": their radios had too few live neighbors.
