@@ -13,6 +13,7 @@ from fairvolt.control.rules.corridor.guard import battery_guard_pu
 from fairvolt.control.rules.corridor.need.idle_spill import IdleSpill
 from fairvolt.control.rules.corridor.need.lurch import Lurch
 from fairvolt.control.rules.corridor.need.reading_age import ReadingAge
+from fairvolt.control.rules.corridor.need.sunny_guard import SunnyGuard
 from fairvolt.control.rules.corridor.need.values import DROOPED_S, Needs, OwnNeeds
 from fairvolt.control.rules.corridor.options import Options
 from fairvolt.control.rules.corridor.regulators.terms import Terms
@@ -36,6 +37,7 @@ class Need(LaneState):
     _own: OwnNeeds
     _idle_spill: IdleSpill
     _lurch: Lurch
+    _sunny_guard: SunnyGuard
     _recent_sun_pu: F32
     _reading_age: ReadingAge
 
@@ -43,6 +45,7 @@ class Need(LaneState):
         super().__init__(len(settings := lanes.settings))
         self._idle_spill.start(settings, terms)
         self._lurch.start(settings, terms)
+        self._sunny_guard.start(settings, options.sunny_guard_pu)
         self._terms, self._any_slow = terms, bool(self._lurch.allowed[:].any())
         self._own.response_s, self._own.largest_swing_pu = response_s(settings), settings["swing_pu"].max(axis=1)
         self._own.guard_pu, self._own.battery_guard_pu = guard_pu, battery_guard_pu(settings, terms)
@@ -72,6 +75,7 @@ class Need(LaneState):
                 self[at]._date_reading(limits[at].heeded, prior[at])
                 self[at]._time_droop(prior[at], effort[at])
                 self[at]._follow_sun(limits[at].heeded)
+                self[at]._thin_guard(view[at], prior[at], sensed[at])
                 self[at]._choose_pressed(prior[at], sensed[at], limits[at])
             if len(unshown):
                 for i in lanes:
@@ -113,6 +117,10 @@ class Need(LaneState):
         risen_pu *= abs(risen_pu) < _SUN_STEP_PU
         self._recent_sun_pu = voltage.swing.curtail - risen_pu * (1 - TICK_S / _SUN_MEAN_S)
         self._own.sunrise_pu_per_s = maximum(risen_pu / _SUN_MEAN_S - _SLOWEST_SUN_PU_PER_S, 0)
+
+    @inlined
+    def _thin_guard(self, view: LaneView, prior: Prior, sensed: Sensed) -> None:
+        self._own.sunny_aim_pu = self._sunny_guard.aim_pu(view.sun, minimum(prior.calm_s, sensed.since_shock_s))
 
     @inlined
     def _choose_pressed(self, prior: Prior, sensed: Sensed, limits: Limits) -> None:

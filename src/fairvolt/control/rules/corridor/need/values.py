@@ -56,6 +56,7 @@ class OwnNeeds(LaneState):
     able: Flag  # it may claim
     outdated: Flag  # its side has been reset since its reading
     guard_pu: BySide
+    sunny_aim_pu: F32  # see `SunnyGuard`
     pressed_pu: F32  # the strain at which it stops waiting for the plan
     out_s: BySide  # for how long its bus has been pressed
     response_s: F32  # of its inverter
@@ -196,7 +197,7 @@ class Needs(NamedTuple):
     @inlined
     def _aims_pu(self, side: int, base: float) -> tuple[float, float, float]:
         """The strain that it aims for with the headroom, with the reserve, and at the limit."""
-        aim_pu = self.limits.aim_pu[side]
+        aim_pu = maximum(self.limits.aim_pu[side], where(side == HIGH, self.own.sunny_aim_pu, -inf))
         thin_pu = RESERVE_GUARD_PU * clip(base * (side == HIGH) - 0.8, 0.3, 0.8)
         # Near a source, a guard that grew as fast as the spill helps would ask for ever more of it.
         earned_pu = clip(_GUARD_PER_SPILL * self.voltage.spilled_pu(base), 0.3 * RESERVE_GUARD_PU, thin_pu)
