@@ -11,7 +11,7 @@ from fairvolt.control.relief.letters import KNOT_NUMBERS, Letter, rounded
 from fairvolt.units import RATIO_LIMIT, Array
 
 _BEFORE, _BEGUN, _ENDING, _CLAIMED = range(4)  # this round runs from the second to the third
-_FADE = 0.1  # in each round of which it has heard nothing, after the first
+_HELD_ROUNDS, _FADE = 3, 0.1  # of which it has heard nothing: the bars stay for so many, and then fade in each
 
 
 class Knots(RowState):
@@ -21,17 +21,18 @@ class Knots(RowState):
         self.round = np.full(count, -np.inf)  # the number of the present one
         self.unmetered_rounds = np.zeros(count, int)  # that have passed with no word from the element's meter
         self._bars = np.zeros((count, 4, 4))
-        self._is_told, self._was_told = np.zeros((2, count), bool)  # of the last knot, and of the one before
+        self._is_told, self._untold_rounds = np.zeros(count, bool), np.zeros(count, int)  # of the last knot
         self._is_metered, self._is_void = np.zeros((2, count), bool)  # as in `Letter`
 
     def roll(self, duties: Array, rounds: Array) -> None:
         bars, last = self._bars[duties], self._bars[duties, _ENDING]
-        faded = (last - _FADE * ~self._was_told[duties, None]).clip(0)
+        self._untold_rounds[duties] = (self._untold_rounds[duties] + 1) * ~self._is_told[duties]
+        faded = (last - _FADE * (self._untold_rounds[duties, None] > _HELD_ROUNDS)).clip(0)
         faded[:, VARS] = np.where(faded[:, KW].any(axis=1, keepdims=True), last[:, VARS], faded[:, VARS])
         bars[:, _CLAIMED] = np.where(self._is_told[duties, None], bars[:, _CLAIMED], rounded(faded))
         self._bars[duties, :_CLAIMED], self._bars[duties, _CLAIMED] = bars[:, _BEGUN:], 0
         self.unmetered_rounds[duties] = (self.unmetered_rounds[duties] + 1) * ~self._is_metered[duties]
-        self.round[duties], self._was_told[duties] = np.floor(rounds), self._is_told[duties]
+        self.round[duties] = np.floor(rounds)
         self._is_told[duties] = self._is_metered[duties] = self._is_void[duties] = False
 
     def last_agreed(self, duties: Array) -> Array:

@@ -21,6 +21,7 @@ from fairvolt.units import Array
 
 _STRIDE_TICKS = 5  # between two steps of the bars
 _VARS_GONE_S, _EXCESS_S = 50, 12  # for a meter: slowly, unless the excess is large
+_STEEP = 0.05
 _AT_WORK = 0.2  # vars, as a share of the kva
 _METER_MISSED_ROUNDS = 4
 _NEARLY_FULL = FULL - 0.1
@@ -48,6 +49,7 @@ class Relief:
         self._is_behind = (self._role != Duty.RELAYS) & (self._role != Duty.METERS)
         self._vars_pu = settings["bottleneck_vars_pu"][at]
         self._round_s = settings["bottleneck_round_s"][at].clip(1).astype(float)
+        self._lag_rounds = self._own["slowest_s"].sum(axis=1) / self._round_s  # until a reading shows a bar
         named = self._own["id"].tolist(), self._own["zone"].tolist(), self._element.tolist()
         self._names = [*zip(*named, strict=True)]
         self._duty_of = {name: duty for duty, name in enumerate(self._names)}
@@ -123,10 +125,8 @@ class Relief:
         return estimated(taken(self._own, duties), Flows.of(self._flows[duties]), seen)
 
     def _measured(self, duties: Array, seen: Seen, rounds: Array) -> Case:
-        own = taken(self._own, duties)
-        shown_at = rounds - own["slowest_s"].sum(axis=1) / self._round_s[duties]
-        bars = self._state.knots.bars_at(duties, shown_at, seen.ratio)
-        return measured(own, Flows.of(self._flows[duties]), seen, bars)
+        bars = self._state.knots.bars_at(duties, rounds - self._lag_rounds[duties], seen.ratio)
+        return measured(taken(self._own, duties), Flows.of(self._flows[duties]), seen, bars)
 
     def _claim_by_estimate(self, tick: int, duties: Array, seen: Seen) -> None:
         state, case = self._state, self._estimated(duties, seen)
@@ -144,7 +144,10 @@ class Relief:
         last = knots.last_agreed(duties)
         excess = abs(case.fed_within(last)) - case.allowed
         step = self._round_s[duties] * np.maximum(1 / _VARS_GONE_S, excess / _EXCESS_S)
-        bars = rounded(np.maximum(next_bars(case, last, step), bars_under_spill(case)))
+        # During a steep ramp a reading may be ahead of that lag, and would pass for room.
+        now, before = (knots.bars_at(duties, rounds - lags * self._lag_rounds[duties], seen.ratio) for lags in (0, 2))
+        kept = last * ((now - before)[:, KW] > _STEEP).any(axis=1, keepdims=True)
+        bars = rounded(np.max([next_bars(case, last, step), bars_under_spill(case), kept], axis=0))
         # It also speaks while those behind it might otherwise hold back by their estimates.
         estimate = self._estimated(duties, seen)._replace(allowed=np.full(len(duties), _NEARLY_FULL))
         tells = (bars + last + needed_bars(estimate)).any(axis=1)
