@@ -67,6 +67,14 @@ def test_a_battery_that_has_filled_since_it_was_commissioned_claims_for_the_room
     assert with_room == 0 and full > 0.5
 
 
+def test_a_battery_that_is_filling_still_counts_its_whole_reserve(tmp_path):
+    flows = Flows.of(commission(village(tmp_path, more=BATTERY.format(50))).settings["bottleneck_flows"][3, :1])
+    one = np.ones(1)
+    assert flows.with_room(0.2 * one).fed(0 * one, one, -2 * one, -one) == pytest.approx(
+        flows.fed(0 * one, one, -2 * one, -one)
+    )
+
+
 def test_a_restarted_controller_takes_up_its_neighbors_bars(tmp_path):
     run = play(village(tmp_path), 160, [{"at_s": 140, "kind": "crash", "devices": ["pvsystem.barn"], "down_s": 2}])
     assert_kept(run.summary)

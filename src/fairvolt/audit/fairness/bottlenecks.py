@@ -67,13 +67,13 @@ class Bottlenecks:
         if not (behind := self._behind_full_elements(common, is_unequal)).which.any():
             return None
 
+        alike = np.unique(np.array([behind.which, groups.label]), axis=1, return_inverse=True)[1].ravel()
         full_kvar = np.maximum(np.broadcast_to(table.kvar, block.p_kw.shape)[-1], TINY)
         var_shares, counts = block.q_kvar[[0, -1]] / full_kvar, moves & (plant.useful_kvar == 1)
-        has_equal_vars = (behind.which > 0) & self._is_equal(behind.which, var_shares, counts)
+        has_equal_vars = (behind.which > 0) & self._is_equal(alike, var_shares, counts)
         gives_fewer = way * (furthest.clip(-1, 1) - var_shares[-1]) > TOLERANCE
         withheld_vars = way * (has_equal_vars & (behind.is_relieved | gives_fewer))
         # Where a load fills the element, injected vars relieve it, so they may stay beside the kW.
-        alike = np.unique(behind.which, return_inverse=True)[1]
         feeds_less = np.bincount(alike, common.kw - now.kw)[alike] > 0
         given = np.array([var_shares[-1], block.cmd_kvar[-1] / full_kvar])  # a slow inverter's output lags
         least, most = given.min(axis=0), given.max(axis=0)
@@ -84,7 +84,7 @@ class Bottlenecks:
         could_kw = np.minimum(block.sun_kw[[0, -1]], plant.kva * block.scale[-1])
         spills = 1 - block.p_kw[[0, -1]] / np.maximum(could_kw, TINY)
         could_spill_more = moves & plant.is_solar & could_kw.all(axis=0) & (spills[-1] < plant.most_spill - TOLERANCE)
-        is_right = has_no_vars & (anyway.which > 0) & self._is_equal(behind.which, spills, could_spill_more)
+        is_right = has_no_vars & (anyway.which > 0) & self._is_equal(alike, spills, could_spill_more)
         withheld_kw = np.where(feeds_less, 1, -1 * anyway.is_relieved) * is_right
         return Withheld(withheld_kw, withheld_vars, has_equal_vars & gives_fewer | (withheld_kw != 0) & ~fits)
 
@@ -110,12 +110,11 @@ class Bottlenecks:
         assert stress is not None
         return stress.loading
 
-    def _is_equal(self, behind: Array, shares: Array, counts: Array) -> Array:
+    def _is_equal(self, alike: Array, shares: Array, counts: Array) -> Array:
         """For each device, whether those of its group behind the same elements give up equal shares.
 
         `shares` are for the first tick and the last, since polled inverters do not move at the same instant.
         """
-        alike = np.unique(np.array([behind, self.groups.label]), axis=1, return_inverse=True)[1].ravel()
         least, most = np.full(len(alike), np.inf), np.full(len(alike), -np.inf)
         counts = counts & (self.plant.kva > 0)
         np.minimum.at(least, alike[counts], shares.max(axis=0)[counts])

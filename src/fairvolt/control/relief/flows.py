@@ -38,8 +38,9 @@ class Flows:
         return np.rint(terms / _STEP).clip(-most, most)
 
     def with_room(self, share: Array) -> "Flows":
-        """Its batteries can take only that share of what they could."""
-        return replace(self, charging=self.charging * share, charging_reserve=self.charging_reserve * share)
+        """Its batteries have only that share of their headroom. The rest lies in their reserve, until they are full."""
+        reserve = (self.charging_reserve + self.charging * (1 - share)) * (share > 0)
+        return replace(self, charging=self.charging * share, charging_reserve=reserve)
 
     def fed(self, sun: Array, v_pu: Array, kw_ratio: Array, vars_ratio: Array) -> Array:
         """Toward the source: kW, and kvar as the imaginary part."""
