@@ -217,6 +217,8 @@ class AgentNode(HostedNode):
         problem = why_silent or driver.problem or driver.refusal or status.get("problem")
         if self.why_deaf:
             problem = f"{problem}; {self.why_deaf}" if problem else self.why_deaf
+        if why_silent and self.registry.is_blank and not (self.registry.has_copies or self.registry.is_held):
+            problem = f"{problem}. If it is new, and some of them are yet to be installed, run `fairvolt install`"
         if why_silent:  # a replacement may have released it
             return status | {"mode": "recovering", "problem": problem}
         return status | {"mode": self.engager.mode, "problem": problem} | self._standby

@@ -31,19 +31,20 @@ class _Neighbor:
 class Newcomers:
     def __init__(
         self,
-        path: Path,
+        path: Path | None,
         settings: AgentSettings,
         node: HostedNode,
         meet: Callable[[int, Address], None],
         keyring: Keyring,
     ) -> None:
+        """`settings` has all the neighbors that were planned at its start."""
         self._path, self._settings, self._node, self._meet = path, settings, node, meet
         self._keyring = keyring
         self._known, self._read_ns = {neighbor.id for neighbor in settings.neighbors}, 0
 
     def tend(self) -> None:
         try:
-            if (written_ns := self._path.stat().st_ctime_ns) == self._read_ns:
+            if not self._path or (written_ns := self._path.stat().st_ctime_ns) == self._read_ns:
                 return
             self._read_ns, later = written_ns, read_settings(self._path)
         except (OSError, InputError):  # it may be half copied
@@ -55,6 +56,9 @@ class Newcomers:
         for neighbor in later.neighbors:
             if neighbor.id not in self._known:
                 self._known.add(neighbor.id)
-                self._node.join(_Neighbor(neighbor.id, neighbor.id, [neighbor.id, own], [neighbor.id, own]))
-                self._meet(*neighbor)
-                log("neighbor_added", neighbor=neighbor.id)
+                self.take_up(*neighbor)
+
+    def take_up(self, number: int, address: Address) -> None:
+        self._node.join(_Neighbor(number, number, [number, self._settings.id], [number, self._settings.id]))
+        self._meet(number, address)
+        log("neighbor_added", neighbor=number)

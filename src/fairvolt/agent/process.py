@@ -18,6 +18,7 @@ from fairvolt.agent.mesh_desk import MeshDesk
 from fairvolt.agent.newcomers import Newcomers
 from fairvolt.agent.settings import AgentSettings
 from fairvolt.agent.state import ReplicatedState
+from fairvolt.agent.witnessing import Witnessing
 from fairvolt.compiled.shelf import keep_code_at_need_in
 from fairvolt.control.node import Output
 from fairvolt.control.registry.recovery import Inheritance
@@ -63,6 +64,7 @@ class AgentProcess:
         trace_port: int | None = None,
         generation: int = 0,
         file: Path | None = None,
+        is_sure_of_witnesses: bool = False,
     ) -> None:
         """To `trace_port` on loopback go each tick's report and command, for the pilot's record.
 
@@ -76,6 +78,7 @@ class AgentProcess:
         ready_kernels_frugally()
         self._settings, self._trace_port, self._steps = settings, trace_port, StepTimes()
         self._turned_away_ticks, self._missing = 0, set[int]()
+        self.must_start_again = False  # with more witnesses, once `serve` has returned 0
         self._clock_offset_s = time.time() - time.monotonic()
         self._keyring = keyring = Keyring(settings.credential, file)
         with ExitStack() as held:
@@ -92,15 +95,20 @@ class AgentProcess:
             keyring.roster = settings.roster
             keyring.keep_in(data)
             held.callback(keyring.close)
+            self._witnessing, planned = Witnessing(settings, data, file, keyring, is_sure_of_witnesses), settings
+            self._settings = settings = self._witnessing.settings
             inherited = inherited.in_generation(self._endpoint.generations.own)
             disk = held.enter_context(contextlib.closing(SqliteDisk(data)))
             state = ReplicatedState(settings.id)
             self._driver = held.enter_context(contextlib.closing(Driver(settings, state, waiting=True)))
             self._node = AgentNode(settings, rule, disk, state, self._driver, inherited, secrets.randbits(32))
+            self._node.registry.is_held = self._witnessing.is_listening
             admit_authors(self._node.core, keyring)
             self._revocations = RevocationFacts(self._node.core, keyring)
             self._link = self._new_link(rule, held)
-            self._newcomers = file and Newcomers(file, settings, self._node, self._link.add_neighbor, keyring)
+            for absent in self._witnessing.absent.items():
+                self._link.expect(*absent)
+            self._newcomers = Newcomers(file, planned, self._node, self._link.add_neighbor, keyring)
             parsers = {
                 ENGAGE_PATH: partial(parse_engagement, "engage"),
                 RELEASE_PATH: partial(parse_engagement, "release"),
@@ -125,12 +133,17 @@ class AgentProcess:
             self._held = held.pop_all()
         self._wake_ticks, self._talk_until_tick = round(settings.wake_s * TICKS_PER_S), present_tick() + _START_TICKS
 
+    @property
+    def is_sure_of_witnesses(self) -> bool:
+        """One that starts again before it has listened to the end must listen anew."""
+        return not self._node.registry.is_held
+
     def serve(self, stop: Stop) -> int:
         band_pu = [round(limit, 4) for limit in self._settings.controller["band_pu"][0].tolist()]
         log("ready", name=self._settings.name, band_pu=band_pu, neighbors=len(self._settings.neighbors), **usage())
         tick, displaced, generations = present_tick(), False, self._endpoint.generations
         with self._held:
-            while not (stop.asked or displaced or generations.why_outranked):
+            while not (stop.asked or displaced or generations.why_outranked or self.must_start_again):
                 if not self._driver.alive:
                     log("must_restart", level="error", problem="the thread that talks to the inverter has failed")
                     return RESTART_EXIT
@@ -145,7 +158,8 @@ class AgentProcess:
                     return RESTART_EXIT
         if displaced or generations.why_outranked:
             return give_way(generations, any(map(self._endpoint.displaced_for_s, self._link.peers)), **usage())
-        log("stopped", **usage())
+        if stop.asked or not self.must_start_again:
+            log("stopped", **usage())
         return 0
 
     def _new_link(self, rule: type[Rule], held: ExitStack) -> NeighborLink | BroadcastLink:
@@ -169,8 +183,8 @@ class AgentProcess:
                 self._watch_radio()
                 self._revocations.tend()
                 self._mesh.tend(self._node.disk.failed_writes)
-                if self._newcomers:
-                    self._newcomers.tend()
+                self._newcomers.tend()
+                self._tend_witnesses()
                 displaced = self._is_displaced()
         return displaced
 
@@ -193,6 +207,13 @@ class AgentProcess:
         if tick % max(round(self._settings.poll_s * TICKS_PER_S), TICKS_PER_S) == 0:
             log("status", **node.status(self._settings.id))
         self._steps.add(time.monotonic() - began_s)
+
+    def _tend_witnesses(self) -> None:
+        def take_up(number: int) -> None:
+            self._newcomers.take_up(number, self._witnessing.absent[number])
+
+        is_replacement = self._endpoint.generations.own > 0
+        self.must_start_again |= self._witnessing.tend(self._link, self._node, is_replacement, take_up)
 
     def _watch_radio(self) -> None:
         if (why := self._link.why_deaf()) != self._node.why_deaf:

@@ -56,6 +56,7 @@ COMMANDS = {
     "host": "run one machine's controllers",
     "grid": "run the grid simulator",
     "agent": "run one device's controller beside its SunSpec inverter",
+    "install": "let a box that has just been mounted start before all of its neighbors exist",
     "engage": "let agents drive their inverters, once each has passed a probe",
     "release": "hand inverters back to their own settings",
     "pilot": "run agents against OpenDER inverters and OpenDSS, then audit them",

@@ -42,7 +42,13 @@ def main(args: argparse.Namespace) -> int:
         from fairvolt.agent.process import AgentProcess
 
         data = args.data or args.file.with_name(f"{args.file.stem}-data")
-        return AgentProcess(settings, data, args.trace_port, args.generation, args.file).serve(stop)
+        process = AgentProcess(settings, data, args.trace_port, args.generation, args.file)
+        while not (code := process.serve(stop)) and process.must_start_again and not stop.asked:
+            settings = read_settings(args.file)
+            process = AgentProcess(
+                settings, data, args.trace_port, args.generation, args.file, process.is_sure_of_witnesses
+            )
+        return code
 
 
 def _check(args: argparse.Namespace) -> int:

@@ -45,7 +45,8 @@ def main(args: argparse.Namespace) -> int:
 
     folder = cluster_folder(args)
     spare = folder.addresses().spare
-    machines = [each for each in folder.machines() if each.number not in spare]
+    absent = folder.absent()
+    machines = [each for at, each in enumerate(folder.machines()) if each.number not in spare and at not in absent]
     token, path = args.token or folder.keys.token_path("reader"), "/metrics"
     access = persons_access(folder, folder.addresses(), token)
     if isinstance(access, MeshAccess):  # scraping a dozen boxes would fill their channel

@@ -8,7 +8,9 @@ from fairvolt.operator.engaging import add_options, ask_agents
 
 def configure(parser: argparse.ArgumentParser) -> None:
     add_options(parser, timeout_s=180)
-    parser.add_argument("--at-once", type=int, default=1, metavar="N", help="probes, which add up (default: 1)")
+    parser.add_argument(
+        "--at-once", type=int, metavar="N", help="probes, whether they add up or not (default: all that do not)"
+    )
     # It holds the band when boxes die, where IEEE 1547's usual curve does not. Off since the curve that is there may be
     # a condition of the home's connection: turn it on with the utility's consent.
     # See journal/decisions/standby-over-sunspec.md
@@ -20,7 +22,7 @@ def configure(parser: argparse.ArgumentParser) -> None:
 def main(args: argparse.Namespace) -> int:
     from fairvolt.host.api_messages import ENGAGE_PATH
 
-    if not 1 <= args.at_once <= 96:
+    if args.at_once is not None and not 1 <= args.at_once <= 96:
         raise InputError("--at-once must be from 1 to 96")
     consent = {"replace_curve": True} if args.replace_curve else {}  # earlier agents refuse that field
-    return ask_agents(args, ENGAGE_PATH, "not engaged", args.at_once, alone=args.at_once == 1, **consent)
+    return ask_agents(args, ENGAGE_PATH, "not engaged", args.at_once, alone=args.at_once in (None, 1), **consent)

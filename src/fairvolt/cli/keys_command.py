@@ -32,6 +32,8 @@ def main(args: argparse.Namespace) -> int:
                 said, lags = "no answer, and this folder missed a rotation that does not say if it was revoked", True
             elif keeper.is_revoked(machine):
                 said, lags = "revoked", False
+            elif machine in keeper.absent:
+                said, lags = "not yet installed", False
             elif machine in keeper.gone:
                 said, lags = "drained; its key counts until you revoke it", False
             elif keeper.shows_void_credential(machine):

@@ -5,9 +5,8 @@ import json
 import sys
 import time
 
-from fairvolt.operator.commands import EXIT_CODES, add_common_options, cluster_path, code_of_whole, connect, harmless
+from fairvolt.operator.commands import EXIT_CODES, add_common_options, cluster_folder, code_of_whole, connect, harmless
 from fairvolt.operator.order_commands import describe_order, zone_names
-from fairvolt.wire.zones import read_zones
 
 
 def configure(parser: argparse.ArgumentParser) -> None:
@@ -21,7 +20,7 @@ def configure(parser: argparse.ArgumentParser) -> None:
 def main(args: argparse.Namespace) -> int:
     from fairvolt.operator.order_list import IN_FORCE, list_orders
 
-    client, zones = connect(args), read_zones(cluster_path(args))
+    client, zones = connect(args), cluster_folder(args).zones()
     asked = {name: zones[name] for name in zone_names(args.zone, zones) or zones}
     orders, unsure = list_orders(client, asked, time.monotonic() + args.timeout)
     # One that a controller still obeys has not ended for whoever works on its line.

@@ -3,9 +3,8 @@
 import argparse
 import time
 
-from fairvolt.operator.commands import add_common_options, cluster_path, code_of_whole, connect, sending, show
+from fairvolt.operator.commands import add_common_options, cluster_folder, code_of_whole, connect, sending, show
 from fairvolt.units import TICKS_PER_S
-from fairvolt.wire.zones import read_zones
 
 _STATES = {"open": "open", "close": "closed", "closed": "closed"}
 
@@ -25,7 +24,7 @@ def main(args: argparse.Namespace) -> int:
     is_plain = args.device in (None, *client.names()) and not client.is_contested(args.device)
     answer = {} if is_plain else client.status(args.device)
     via = answer.get("device", args.device)
-    telling = SwitchTelling(args.switch, state, via, read_zones(cluster_path(args)).values())
+    telling = SwitchTelling(args.switch, state, via, cluster_folder(args).zones().values())
     if answer.get("status") != "refused":
         with sending("Repeat the command"):
             answer = give(client, telling, lambda: time.monotonic() > deadline_s)

@@ -22,6 +22,7 @@ from fairvolt.host.api_verbs import why_out_of_scope
 from fairvolt.host.order_desk import parse_orders, parse_zones
 from fairvolt.keys.badge import Badge, Right, bearer_of
 from fairvolt.keys.credential import credential_in
+from fairvolt.keys.first_start import signed_first_start
 from fairvolt.keys.frame_key import signed_frame_key
 from fairvolt.keys.keyring import Keyring
 from fairvolt.keys.lineage import lineage_in
@@ -80,7 +81,7 @@ def judge(
 def answer_keys(keyring: Keyring, message: dict[str, Any] | None) -> dict[str, Any]:
     """It never waits: the operator asks again until `saved_revocations` and `saved_serial` will do."""
     own, message = keyring.credential, message or {}
-    refuse_unknown_fields(message, {"credential", "revocations", "frame_key", "lineage"})
+    refuse_unknown_fields(message, {"credential", "revocations", "frame_key", "lineage", "first_start"})
     try:
         offered = credential_in(message["credential"]) if "credential" in message else own
         if "revocations" in message:
@@ -90,6 +91,9 @@ def answer_keys(keyring: Keyring, message: dict[str, Any] | None) -> dict[str, A
         if "lineage" in message:
             offered = offered._replace(lineage=lineage_in(message["lineage"]))
         keyring.take(offered)
+        if "first_start" in message:
+            word = signed_first_start(bytes.fromhex(message["first_start"]), own.trusted)
+            keyring.first_start = word if word[:2] == (own.number, keyring.boot) else keyring.first_start
     except (ValueError, TypeError, AttributeError):
         raise InputError("these keys are damaged, or for another machine") from None
     saved = keyring.saved
@@ -102,6 +106,7 @@ def answer_keys(keyring: Keyring, message: dict[str, Any] | None) -> dict[str, A
         "saved_serial": saved.serial,
         "saved_lineage": saved.lineage.stage if saved.lineage else 0,
         "peers": [*keyring.peers],
+        **keyring.installation,
     }
 
 

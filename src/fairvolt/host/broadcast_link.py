@@ -19,6 +19,7 @@ from fairvolt.keys.keyring import Keyring
 from fairvolt.wire.broadcast import TO_ALL, Broadcaster, Cargo, Cast, addressee_in
 from fairvolt.wire.endpoint import Endpoint
 from fairvolt.wire.group import Group
+from fairvolt.wire.relay.packets import Packet, Way
 
 _GREETINGS_IN_A_CALL = 6  # by airtime, with its answers
 _MISSING_S = 600.0  # nobody is greeted for being quiet, and a heartbeat may be a minute apart
@@ -56,8 +57,22 @@ class BroadcastLink:
         return relayed
 
     def add_neighbor(self, number: int, address: object) -> None:
-        self._neighbors.append(number)
-        self._caster.heard_s[number] = float("-inf")
+        if number not in self._caster.heard_s:
+            self._neighbors.append(number)
+            self._caster.heard_s[number] = float("-inf")
+        self._caster.expected.discard(number)
+
+    def expect(self, number: int, address: object) -> None:
+        """One that may not have been installed. Its silence is no fault."""
+        self.add_neighbor(number, address)
+        self._caster.expected.add(number)
+
+    def call_expected(self) -> None:
+        """Any word from a new start makes its neighbors greet it."""
+        self._caster.send(Cargo.RELAYED, Packet(Way.TAKEN).encode())
+
+    def heard_s(self, number: int) -> float:
+        return self._caster.heard_s[number]
 
     def send(self, tick: int, output: Output) -> None:
         for frame in pack(self._rule, output.frames):
@@ -104,7 +119,8 @@ class BroadcastLink:
         return 0
 
     def missing(self) -> list[int]:
-        return [peer for peer, at_s in list(self._caster.heard_s.items()) if time.monotonic() - at_s > _MISSING_S]
+        silent = [peer for peer, at_s in list(self._caster.heard_s.items()) if time.monotonic() - at_s > _MISSING_S]
+        return [peer for peer in silent if peer not in self._caster.expected]
 
     def numbers(self) -> dict[str, float]:
         return traffic(len(self.missing()), self._counts)

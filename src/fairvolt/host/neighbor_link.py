@@ -28,6 +28,7 @@ class NeighborLink(PeerLink):
         super().__init__(number, endpoint, node, addresses)
         self._rule, self._started_s = rule, time.monotonic()
         self._relayed: list[tuple[int, bytes]] = []
+        self._expected: set[int] = set()
 
     @property
     def radios_heard(self) -> int:
@@ -45,7 +46,22 @@ class NeighborLink(PeerLink):
     def add_neighbor(self, number: int, address: Address) -> None:
         """Which the node has joined."""
         self._addresses = {**self._addresses, number: address}
+        self._expected.discard(number)
         self.relink()
+
+    def expect(self, number: int, address: Address) -> None:
+        """One that may not have been installed. Its silence is no fault."""
+        self._endpoint.add_peer(number, address, self._accepted(), vouches=False)
+        self._expected.add(number)
+
+    def call_expected(self) -> None:
+        """The endpoint greets them anyway."""
+
+    def heard_s(self, number: int) -> float:
+        return self._endpoint.heard_s(number)
+
+    def missing(self) -> list[int]:
+        return [peer for peer in super().missing() if peer not in self._expected]
 
     def deliver(self, arrived: Iterable[Datagram]) -> list[Datagram]:
         for datagram in super().deliver(filter(self._is_its_own, arrived)):

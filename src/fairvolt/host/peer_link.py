@@ -74,7 +74,7 @@ class PeerLink:
         return self._endpoint.missing()
 
     def numbers(self) -> dict[str, float]:
-        return traffic(len(self._endpoint.missing()), self._endpoint.counts)
+        return traffic(len(self.missing()), self._endpoint.counts)
 
     def _send_host_mail(self, tick: int, mail: Sequence[HostMail]) -> None:
         for peer, letters in host_letters(mail):

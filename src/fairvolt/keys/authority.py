@@ -16,6 +16,7 @@ from fairvolt.control.facts.fact import Fact
 from fairvolt.control.orders.signatures import KEY_BYTES, public_key_of, signed
 from fairvolt.keys.badge import Badge, Right, Secret, person
 from fairvolt.keys.credential import RECORD_KEY_BYTES, Credential
+from fairvolt.keys.first_start import FirstStart
 from fairvolt.keys.frame_key import FRAME_KEY_BYTES, FrameKey
 from fairvolt.keys.lineage import Generation, Lineage
 from fairvolt.keys.machine import Machine
@@ -77,6 +78,9 @@ class Authority:
 
     def signed(self, revocations: Revocations) -> Fact:
         return signed(revocations.fact(), self._key)
+
+    def permitting(self, start: FirstStart) -> FirstStart:
+        return start._replace(signature=self._signer.sign(start.statement))
 
     def frame_key(self, revocations: Revocations) -> FrameKey:
         bare = FrameKey(

@@ -10,6 +10,7 @@ from fairvolt.control.facts.fact import Fact
 from fairvolt.errors import InputError
 from fairvolt.keys.credential import Credential, credential_in
 from fairvolt.keys.credential_file import read_credential, write_credential
+from fairvolt.keys.first_start import FirstStart
 from fairvolt.keys.frame_key import FrameKey
 from fairvolt.keys.revocations import revocations_in
 from fairvolt.keys.tls import server_context
@@ -31,6 +32,8 @@ class Keyring:
         self.linked: set[int] = set()  # its peers in this start,
         self.consulted: set[int] = set()  # and those that have proved to be alive, and whose revocations it has
         self.edition: dict[str, object] = {}  # of a host's or a grid process's folder
+        self.installation: dict[str, object] = {}  # a box's: whether it waits for a `first_start`, and its witnesses
+        self.first_start: FirstStart | None = None
         self.roster = ""  # of a box's file
         self.tls: ssl.SSLContext = server_context(credential)
         self._source, self._lock = source, threading.Lock()

@@ -18,6 +18,7 @@ from fairvolt.host.api_client import call, call_about
 from fairvolt.host.api_messages import DEVICES_PATH, INSTALL_PATH, ORDERS_PATH, REQUESTS_PATH
 from fairvolt.host.directory import Directory, Found, NotKnownYet, Unclear
 from fairvolt.host.mesh_access import MeshAccess
+from fairvolt.keys.machine import Machine
 from fairvolt.keys.revocations import Revocations
 from fairvolt.operator.log import Json
 from fairvolt.operator.mesh_rounds import MeshRounds
@@ -54,7 +55,8 @@ class Client:
         written_ns, folder = self._cluster.placement_written_ns(), self._cluster.pinned()
         access = persons_access(folder, addresses := folder.addresses(), self._token_path)
         directory = Directory(folder.placement, addresses.grids, access, cells := folder.cells())
-        self._addresses, self._host_of, self._directory = addresses, directory.hosts, directory
+        self._addresses, self._directory, self._absent = addresses, directory, folder.absent()
+        self._host_of = {name: at for name, at in directory.hosts.items() if at not in self._absent}
         self._access, self._plan, self._written_ns, self._cells = access, folder.plan(), written_ns, cells
 
     @property
@@ -75,7 +77,7 @@ class Client:
     def mesh_rounds(self, is_urgent: bool = False) -> MeshRounds | None:
         """None if it calls each machine itself."""
         access = self._access
-        return MeshRounds(access, self._cluster.machines(), is_urgent) if isinstance(access, MeshAccess) else None
+        return MeshRounds(access, self._present_boxes(), is_urgent) if isinstance(access, MeshAccess) else None
 
     @property
     def has_agents(self) -> bool:
@@ -83,12 +85,21 @@ class Client:
 
     @property
     def hosts(self) -> list[int]:
-        return list(self._addresses.serving)
+        return [host for host in self._addresses.serving if host not in self._absent]
 
     def hosts_around(self, hosts: Iterable[int]) -> list[int]:
         """All that serve in the cells of these."""
         cells = self._cells.around(hosts)
-        return [host for cell in cells for host in cell.hosts if host not in self._addresses.spare]
+        return [
+            host
+            for cell in cells
+            for host in cell.hosts
+            if host not in self._addresses.spare and host not in self._absent
+        ]
+
+    def is_absent(self, name: str) -> bool:
+        """Its box is prepared, but not yet installed."""
+        return self._directory.hosts.get(name) in self._absent
 
     def is_contested(self, name: str) -> bool:
         return self._directory.is_contested(name)
@@ -134,6 +145,9 @@ class Client:
             listings = dict(zip(self.hosts, answers, strict=True))
         states = {name: why_unlisted(at) for name, at in (self._host_of | installed.result()["hosts"]).items()}
         return states | {state["device"]: state for each in listings.values() for state in each.get("devices", ())}
+
+    def _present_boxes(self) -> dict[int, Machine]:
+        return {at: box for at, box in enumerate(self._cluster.machines()) if at not in self._absent}
 
     def _installed(self) -> tuple[dict[str, int], bool]:
         """The host of each installed device, by the grid processes, and whether that is surely all."""

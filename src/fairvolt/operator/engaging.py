@@ -21,19 +21,24 @@ def add_options(parser: argparse.ArgumentParser, timeout_s: int) -> None:
 
 def ask_agents(args: argparse.Namespace, path: str, undone: str, at_once: int | None = None, **fields: bool) -> int:
     """Ends with the names of those for which it is not done."""
-    from fairvolt.operator.client import insist
+    from fairvolt.host.api_messages import ENGAGE_PATH
+    from fairvolt.operator.client import CONCURRENT_REQUESTS, insist
+    from fairvolt.operator.probe_turns import Reach, Turns, in_turns
 
     commands.require_all_alone(args)
     client, request_id, missed = commands.connect(args), secrets.token_hex(8), []
     if not client.has_agents:
         raise InputError(f"{args.cluster}: is a cluster of hosts; only agents are engaged and released")
     rows = [{"device": name} for name in client.names()] if args.all else commands.read_rows(args)
+    is_probe, by_name = path == ENGAGE_PATH, {row["device"]: row for row in rows}
+    if is_probe and (absent := next(filter(client.is_absent, by_name), None)):
+        raise InputError(f"{absent!r}: is not listed as installed; first run `fairvolt install` for it")
 
     def ask(row: Json) -> Json:
         message = {"id": request_id, **row, **fields}
         # One that is down must not hold up those whose turn comes after it. A release is tried whatever its state.
-        answer = insist(lambda: client.status(row["device"]), time.monotonic() + (_REACH_S if at_once else 0))
-        if "status" not in answer or not at_once:
+        answer = insist(lambda: client.status(row["device"]), time.monotonic() + _REACH_S * is_probe)
+        if "status" not in answer or not is_probe:
             message |= {"seen_version": answer["version"]} if "version" in answer else {}
             answer = insist(lambda: client.call_host(row["device"], path, message), time.monotonic() + args.timeout)
         if answer["status"] != "acknowledged":
@@ -41,7 +46,13 @@ def ask_agents(args: argparse.Namespace, path: str, undone: str, at_once: int | 
         return answer
 
     with commands.sending("Repeat the command"):
-        code = commands.report(args, rows, ask, _describe, at_once)
+        if is_probe and not at_once:
+            known = commands.cluster_folder(args).plan().get("probe_reaches", {})  # a folder of 0.3.0 has none
+            turns = Turns({name: Reach(*reach) for name, reach in known.items()}, by_name)
+            answers = in_turns(turns, lambda name: ask(by_name[name]), CONCURRENT_REQUESTS)
+            code = commands.show(args, answers, _describe)
+        else:
+            code = commands.report(args, rows, ask, _describe, at_once)
         if missed:
             print(f"{len(missed)} of {len(rows)} {undone}: {', '.join(map(repr, sorted(missed)))}", file=sys.stderr)
     return commands.code_of_whole(client.why_outdated, code) if args.all else code

@@ -15,6 +15,7 @@ from fairvolt.host.mesh_access import MeshAccess
 from fairvolt.keys.authority import Authority
 from fairvolt.keys.badge import FIRST_PERSON, Badge, Right, person
 from fairvolt.keys.credential import Credential
+from fairvolt.keys.first_start import FirstStart
 from fairvolt.keys.lineage import Lineage
 from fairvolt.keys.machine import Machine
 from fairvolt.keys.revocations import (
@@ -88,7 +89,11 @@ class KeyKeeper:
         at = {machine.address: machine for machine in self.machines}
         self._access = offices_access(folder, at.__getitem__, lambda: self.revocations, lambda: token)
         self.states: dict[Machine, Json] = {machine: {"status": "retry"} for machine in self.machines}
-        self.states |= ask_keys(self._access, [each for each in self.machines if each.number not in shunned])
+        self.absent, self._shunned = (
+            {self.machines[at] for at in folder.absent()},
+            shunned,
+        )  # prepared, but not installed
+        self.look_for([each for each in self.machines if each not in self.absent])
         self._plan = folder.plan()
         bases = folder.plan().get("bases", {})  # also of boxes that were left out since
         drained = {*folder.plan()["spare"]} & {*(folder.following() or folder).plan()["spare"]}
@@ -100,6 +105,24 @@ class KeyKeeper:
         self._known = {*(each.number for each in self.machines), *(each["id"] for each in bases.values())}
         self._revoked: dict[int, int] = {}  # by this command, and with which version at first
         self._catch_up()
+
+    @property
+    def present(self) -> set[int]:
+        """The machines that answer, and the boxes that those count on."""
+        heard = self._heard()
+        return {each.number for each in heard}.union(*(self.states[each].get("witnesses", ()) for each in heard))
+
+    def look_for(self, machines: Iterable[Machine]) -> None:
+        """And for any that they know of, which the folder has as absent."""
+        asked = [*machines]
+        while asked:
+            self.states |= ask_keys(self._access, [each for each in asked if each.number not in self._shunned])
+            present = self.present
+            found = {each for each in self.absent if each.number in present}
+            self.absent, asked = self.absent - found, [*found.difference(asked)]
+
+    def tell_first_starts(self, words: Mapping[Machine, FirstStart]) -> None:
+        ask_keys(self._access, [*words], lambda box: {"first_start": words[box].encode().hex()})
 
     def _catch_up(self) -> None:
         before = self.revocations
@@ -177,11 +200,11 @@ class KeyKeeper:
         before, serial = self.revocations, self.revocations.version
         current = self._current()
         silent = [each for each in current if each in missed and self.states[each]["status"] != "heard"]
-        if len(silent) >= max(_disks_needed(len(current) - 1), len(current) / 2):
+        if len(silent) >= max(_disks_needed(len(running := self._running()) - 1), len(running) / 2):
             raise TooFewAnswer(silent)
         self._keep(handed := before.handing_out(serial))
-        renewed = self._hand_over({each: self.authority.credential(each, serial, handed) for each in current})
-        behind = [machine for machine in current if machine not in renewed]
+        renewed = self._hand_over({each: self.authority.credential(each, serial, handed) for each in running})
+        behind = [machine for machine in running if machine not in renewed]
         later = replace(self.revocations.advanced(), least_of_people=serial)
         # One that another folder's rotation has renewed meanwhile would read as revoked.
         unrenewed = [each.number for each in behind if later.least(each.number) < serial or later.names(each.number)]
@@ -246,7 +269,7 @@ class KeyKeeper:
 
     def spread(self, deadline_s: float) -> Spread:
         """To every machine that answers, until enough have saved the revocations. The rest get them from those."""
-        current = self._current()
+        current = self._running()
         needed = _disks_needed(len(current))
         while True:
             news = self._news(sent := self.revocations)
@@ -259,7 +282,7 @@ class KeyKeeper:
 
     def tell_lineage(self, lineage: Lineage) -> list[Machine]:
         """Returns the machines that have not saved it."""
-        current, news = self._current(), self._news(self.revocations)
+        current, news = self._running(), self._news(self.revocations)
         saved = self._until_saved(current, lambda to: {"lineage": lineage.text(), **news(to)}, "lineage", lineage.stage)
         return [machine for machine in current if machine not in saved]
 
@@ -384,6 +407,10 @@ class KeyKeeper:
 
     def _of_unknown_standing(self) -> list[Machine]:
         return [*filter(self.is_in_doubt, self.machines), *self.perhaps_replaced]
+
+    def _running(self) -> list[Machine]:
+        """A box that is not yet installed gets its keys with its file."""
+        return [machine for machine in self._current() if machine not in self.absent]
 
     def _current(self) -> list[Machine]:
         return [machine for machine in self.machines if machine not in self.gone and not self.is_revoked(machine)]

@@ -1,7 +1,7 @@
 """An errand's rounds over a mesh, where each costs seconds of airtime. So a box is asked only what it has not said."""
 
 import time
-from collections.abc import Sequence
+from collections.abc import Mapping
 from typing import TYPE_CHECKING
 
 from fairvolt.host.mesh_access import Call, MeshAccess, Outcome
@@ -19,15 +19,15 @@ _NOT_CONCERNED = {"status": "heard", "devices": []}
 
 
 class MeshRounds:
-    def __init__(self, access: MeshAccess, boxes: Sequence[Machine], is_urgent: bool) -> None:
-        """An urgent one is drafted on the word of the first box that answers."""
+    def __init__(self, access: MeshAccess, boxes: Mapping[int, Machine], is_urgent: bool) -> None:
+        """`boxes` are by their places. An urgent one is drafted on the word of the first box that answers."""
         self._access, self._boxes, self._may_sample = access, boxes, is_urgent
         self._message: Json = {}
         self._replies: dict[int, tuple[float, Json]] = {}  # to that message, by the box's place, with their times
 
     def replies(self, errand: "Errand") -> list[Json]:
-        """Of every box, by its place. One that the errand does not name answers only if it is concerned."""
-        message, named, places = {**errand.message}, {*errand.hosts}, range(len(self._boxes))
+        """Of every box, in their order. One that the errand does not name answers only if it is concerned."""
+        message, named, places = {**errand.message}, {*errand.hosts}, [*self._boxes]
         if is_new := message != self._message:
             self._message, self._replies = message, {}
         is_durable = errand.answer["status"] == "acknowledged" and not is_new

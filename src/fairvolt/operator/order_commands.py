@@ -22,7 +22,7 @@ from fairvolt.operator.commands import (
 )
 from fairvolt.operator.log import Json
 from fairvolt.scenario.zone_parts import parts_of
-from fairvolt.wire.zones import Zone, read_zones
+from fairvolt.wire.zones import Zone
 
 if TYPE_CHECKING:
     from fairvolt.operator.client import Client
@@ -72,7 +72,7 @@ def order(args: argparse.Namespace, kind: str, to_all: bool = False, **terms: An
     fields = {"order": kind, "id": secrets.token_hex(4) if args.id is None else args.id, "via": args.via, **terms}
     fields = _checked(fields | {"for_s": None if args.length is None else seconds(args.length)})
     fields |= byline_fields(fields["id"], args.reason)
-    zones = read_zones((folder := cluster_folder(args)).path)
+    zones = (folder := cluster_folder(args)).zones()
     signer, args.token = signer_for(folder, args.key, args.token)
     client = connect(args)
     names = (

@@ -45,32 +45,31 @@ def fleet_standing(
 ) -> Standing:
     folder = folder.pinned()
     plan, addresses = folder.plan(), folder.addresses()
-    access = persons_access(folder, addresses, token_path)
+    access, absent = persons_access(folder, addresses, token_path), folder.absent()
+    serving = {at: address for at, address in addresses.serving.items() if at not in absent}
     parts, silent, age_s = defaultdict[str, list[Figures]](list), list[str](), 0.0
     answers: list[dict[str, Figures] | str]
     if isinstance(access, MeshAccess):
         added_up, heard, age_s, silent = mesh_figures(access, may_wait)
-        answers = [{} if box.number in heard else SILENT for box in folder.machines()]
+        answers = [{} if box.number in heard else SILENT for at, box in enumerate(folder.machines()) if at in serving]
         for zone, figures in added_up:
             parts[zone].append(figures)
     else:
         with ThreadPoolExecutor(CONCURRENT_REQUESTS) as pool:
             ask = partial(_ask, access=access, cluster=plan["cluster"], timeout_s=timeout_s)
-            answers = list(pool.map(ask, addresses.serving.values()))
+            answers = list(pool.map(ask, serving.values()))
     prepared = _prepared(folder) if any(isinstance(answer, str) for answer in answers) else {}
     told = {zone for answer in answers if isinstance(answer, dict) for zone in answer}
     unnamed = told.difference(plan.get("zones", ())) if addresses.grids else set()
     names = {number: name for number, name in _names_by_number(folder).items() if number in unnamed} if unnamed else {}
-    for number, answer in zip(addresses.serving, answers, strict=True):
+    for number, answer in zip(serving, answers, strict=True):
         if isinstance(answer, str):
             who = f"host {number}" if addresses.grids else "the agent"
             silent.append(f"{who} at {address_text(addresses.hosts[number])}: {answer}")
             answer = {zone: {"devices": count} for zone, count in prepared[number].items()}
         for zone, figures in answer.items():
             parts[names.get(zone, zone)].append(figures)
-    is_placed = all(
-        prepared[at] for at, answer in zip(addresses.serving, answers, strict=True) if isinstance(answer, str)
-    )
+    is_placed = all(prepared[at] for at, answer in zip(serving, answers, strict=True) if isinstance(answer, str))
     if outdated := why_outdated(plan, access.runs_on):
         silent.append(outdated)
     knows_all = is_placed and not outdated  # or else any zone may have devices that nobody has counted

@@ -20,7 +20,8 @@ from fairvolt.operator.order_list import IN_FORCE, list_orders
 from fairvolt.operator.ordering import give_by_hand
 from fairvolt.operator.signing import byline_fields, require_scope
 from fairvolt.wire.folder import ClusterFolder
-from fairvolt.wire.zones import Zone, read_zones
+from fairvolt.wire.installed import read_installed
+from fairvolt.wire.zones import Zone
 
 _MOST_FOUND, _MOST_WATCHED = 8, 32
 _LEAST_GAP_S = 2.0
@@ -65,7 +66,7 @@ class ControlRoom:
         self.signer, self._folder, self._token = signer, folder, token
         self._orders, self._devices = _Watched(self._list_orders), dict[str, _Watched]()
         self._lock = threading.Lock()
-        self._read: tuple[int, Client, dict[str, Zone]] | None = None
+        self._read: tuple[object, Client, dict[str, Zone]] | None = None
 
     def orders(self) -> Json:
         return self._orders.latest()
@@ -115,9 +116,9 @@ class ControlRoom:
 
     def _connected(self) -> tuple[Client, dict[str, Zone]]:
         with self._lock:
-            if not self._read or self._read[0] != self._folder.placement_written_ns():
-                written_ns = self._folder.placement_written_ns()
-                self._read = written_ns, Client(self._folder, self._token), read_zones(self._folder.path)
+            edition = self._folder.placement_written_ns(), read_installed(self._folder.path)
+            if not self._read or self._read[0] != edition:
+                self._read = edition, Client(self._folder, self._token), self._folder.zones()
             return self._read[1:]
 
     def _list_orders(self) -> Json:

@@ -88,6 +88,7 @@ class Broadcaster:
     ) -> None:
         self.has_twin = False  # another start of this box has spoken, or was spoken to. For the caller to clear
         self.heard_s = dict.fromkeys(neighbors, float("-inf"))
+        self.expected: set[int] = set()  # those of them that may not have been installed
         self.any_heard_s: dict[int, float] = {}  # also of boxes that are no neighbors
         self._number, self._group, self._generations, self._counts = number, group, generations, counts
         self._keys = CastKeys(keys, neighbors)
@@ -102,7 +103,7 @@ class Broadcaster:
     @property
     def is_deaf(self) -> bool:
         """It has neighbors, and hears no box although it has asked them."""
-        return bool(self.heard_s) and time.monotonic() - self._heard_any_s > _DEAF_S
+        return bool(self.heard_s.keys() - self.expected) and time.monotonic() - self._heard_any_s > _DEAF_S
 
     def ask_if_quiet(self) -> None:
         """Call it often. Boxes at rest may say nothing for minutes, which a dead antenna must not pass for."""

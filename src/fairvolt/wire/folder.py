@@ -21,7 +21,9 @@ from fairvolt.keys.store import SHARED_KEY, KeyStore
 from fairvolt.saving import write_whole
 from fairvolt.wire.addresses import Address, Addresses, grid_number, read_addresses
 from fairvolt.wire.cells import Cells
+from fairvolt.wire.installed import read_installed
 from fairvolt.wire.moves import Moves
+from fairvolt.wire.zones import Zone, read_zones
 
 if TYPE_CHECKING:
     from fairvolt.keys.authority import Authority
@@ -143,6 +145,26 @@ class ClusterFolder:
             return json.loads(self._read(self.placement_path))
         except (OSError, ValueError) as error:
             raise InputError(f"{self.placement_path}: cannot be read: {error}") from error
+
+    def absent(self) -> set[int]:
+        """The places of the boxes that are prepared, but not yet installed."""
+        installed = read_installed(self.path)
+        return {at for name, at in self.placement().items() if name not in installed.devices} if installed else set()
+
+    def zones(self) -> dict[str, Zone]:
+        """Without those."""
+        absent, zones = self.absent(), read_zones(self.path)
+        if not absent:
+            return zones
+        places = self.placement()
+        return {
+            name: Zone(
+                number,
+                {each: id_ for each, id_ in ids.items() if places[each] not in absent},
+                sorted({*hosts} - absent),
+            )
+            for name, (number, ids, hosts) in zones.items()
+        }
 
     def placement_written_ns(self) -> int:
         try:

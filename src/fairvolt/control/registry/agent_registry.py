@@ -26,6 +26,7 @@ _FREEZE_TICKS = TICKS_PER_S  # a replacement needs longer than this to take over
 _BURST = 480  # messages; an engagement travels whole, in many parts
 _HAND_BACK_TICKS = 8 * TICKS_PER_S  # then it may have been replaced, and must not begin to hand back
 _TOO_NEW = "with a single neighbor, it acknowledges nothing so soon after its start"
+_HELD = "it has just started, and listens for neighbors that were installed since"
 _FOR_WITNESSES = (MessageType.STORE, MessageType.FETCH, MessageType.CLAIM, MessageType.CONFIRM)
 
 
@@ -34,6 +35,7 @@ class AgentRegistry(Registry):
         super().__init__(fleet, placement, seed, nonce)
         self.most_scale: float | None = None  # until the inverter has told its nameplate
         self.barred_scales = BarredScales()
+        self.is_held = False  # its witnesses may be too few, so it claims nothing yet
         self.holds_inverter = False  # its command is in force, so no replacement can have acknowledged a change
         self.replicas = self._store = WitnessStore(self._answer_as_holder, nonce)
         self._device, self._nonce, self._inherited = int(self._ids[0]), nonce, inherited
@@ -65,6 +67,20 @@ class AgentRegistry(Registry):
         return bool(self.columns.ready[0])
 
     @property
+    def is_blank(self) -> bool:
+        """It has no record, on its disk or from its witnesses."""
+        has_own = self._store.newest(self._device, self._device) or self._inherited.engagement.engaged
+        return self.recovery.stage == Stage.CLAIMING and not has_own
+
+    @property
+    def has_copies(self) -> bool:
+        return self.recovery.has_copies
+
+    @property
+    def has_requests(self) -> bool:
+        return bool(self._submitted_ticks)
+
+    @property
     def is_collecting(self) -> bool:
         """It has its own record and acts on it, but acknowledges nothing yet."""
         return self.recovery.stage == Stage.COLLECTING
@@ -72,6 +88,8 @@ class AgentRegistry(Registry):
     @property
     def why_silent(self) -> str:
         """Why it may not answer, if it may not. That goes for an answer that was held over a freeze too."""
+        if self.is_held:
+            return _HELD
         return self.recovery.delay if self.is_collecting or not self.is_current else ""
 
     @property
@@ -121,7 +139,7 @@ class AgentRegistry(Registry):
             owner.barred_scales = self.barred_scales
             super().submit(row, request)
         else:
-            self.turn_away(request, self.recovery.delay)
+            self.turn_away(request, self.why_silent)
 
     def answers(self) -> list[Answer]:
         answers, self._held, given = self._held + super().answers(), [], []
@@ -154,7 +172,9 @@ class AgentRegistry(Registry):
             self.recovery.doubt(frozen_ticks=tick - self._tick)
         self._tick = tick
         owner = self._owners.get(self._device)
-        self.recovery.step(tick, (owner.copied or owner.record) if owner else None, bool(owner and owner.page_is_lost))
+        if not self.is_held:
+            copied = (owner.copied or owner.record) if owner else None
+            self.recovery.step(tick, copied, bool(owner and owner.page_is_lost))
         self._follow()
 
     def _step_owner(

@@ -106,6 +106,11 @@ class Recovery:
             )
         return f"it is catching up: {self._poll.missing}"
 
+    @property
+    def has_copies(self) -> bool:
+        """A witness has answered its claim with a version."""
+        return self.stage != Stage.CLAIMING or any(self._poll.granted.values())
+
     def claim(self, above: int = 0) -> None:
         device = self._context.device
         if epoch_of(self.record.version) < self.epoch:  # it may not have what those whom it admitted have forgotten

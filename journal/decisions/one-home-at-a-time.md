@@ -1,0 +1,38 @@
+# A box works before its neighbors exist
+
+**Problem.** A first start needs every neighbor, since it [cannot be told from lost disks](../bugs/blank-witness-votes.md). With one of 20 boxes not yet mounted, 8 others never left `recovering`.
+
+| option | verdict |
+|---|---|
+| Start alone after a wait | A replacement in an outage would forget its cut |
+| A flag in the box's file | The file is what a replacement is flashed from |
+| Prepare again for each home | Works today, but changes every file and needs a visit to each neighbor |
+| Count an absent box as a blank answer | Still needs most of the planned neighbors, so the first box of a street never starts |
+| **The office tells one start which neighbors exist; from then on the set of witnesses only grows** | Taken |
+
+No quorum changed. A start has a fixed set of witnesses, as it had from `[neighbors]`, and growing it between two starts is what an edit of that table did.
+A poll of a larger set finds what a smaller one stored. It needs all of its members, or as many that know the record as meet each of its majorities, and those are at least as many as meet each majority of the smaller set.
+This was argued, not model-checked. The argument is weakest where several new witnesses have overheard an earlier version, and the box loses its disk before its next start has ended.
+
+- The word is signed for one start's random number, so a recording is useless. The folder's list is written first, and takes in every box that answers and every witness that those name.
+- A box that never had the word keeps all planned neighbors, and so does its replacement: `install` refuses it.
+- A box takes any planned neighbor that proves to be there, and needs no word for that.
+
+**Wrong guess.** I first held up only changes while a box listened for new neighbors. The test's box came back on the disk that it had alone, and showed its old rating. It now claims nothing until it has listened.
+
+**Left open.** The list of witnesses is on the box, in two places. If both are old, and a later witness is down for those 10 s, the box polls too few. Keeping the list in the record would close that wherever one witness answers.
+
+## Probes side by side
+
+Probes went one at a time, since each checks that the voltage moves with its vars, by 0.001 pu. Now they run together while each feels under half of that from all the others.
+
+My first rule knew only feeders and transformers. Harrowmere's feeders hang behind substation transformers, so it saw two feeders, and needed 29 hours for 5,000 boxes.
+The folder now lists the boxes in the order of a walk along the wires, each with the impedance that it shares with the one before. Any two share the least of those between them, so two numbers for each box give every pair.
+
+| boxes of Harrowmere, seed 1 | turns | at 77 s each | before |
+|---|---|---|---|
+| 20 | 20 | 26 minutes | the same |
+| 300 | 117 | 2.5 hours | 6.4 hours |
+| 5,000 | 153 | 3.3 hours | 107 hours |
+
+These are counted from the schedule, not run. The wires are taken as prepared, so a closed tie is not seen.

@@ -1,0 +1,111 @@
+"""Which of a box's planned neighbors are its witnesses, while some have yet to be installed.
+
+The set only grows, and only between two starts. A poll of a larger set finds whatever a smaller one has stored.
+journal/decisions/one-home-at-a-time.md
+"""
+
+import json
+import math
+import random
+import time
+from collections.abc import Callable
+from contextlib import suppress
+from dataclasses import replace
+from pathlib import Path
+from typing import Protocol
+
+from fairvolt.agent.controller import AgentNode
+from fairvolt.agent.settings import AgentSettings
+from fairvolt.keys.keyring import Keyring
+from fairvolt.logs import log
+from fairvolt.saving import read_whole, write_whole
+from fairvolt.wire.addresses import Address
+
+FORMAT, FILE_NAME = 1, "witnesses.json"
+
+_LISTENING_S = 10.0  # after a start, for neighbors that an old disk does not know of
+_ANSWERING_S = 2.0  # for its answer to reach the office, before it starts again
+_SPREAD_S = 3.0  # for each neighbor, so that they do not all start again at once
+_ALIVE_S = 150.0  # a heartbeat may be a minute apart
+
+
+class Link(Protocol):
+    def expect(self, number: int, address: Address) -> None: ...
+
+    def call_expected(self) -> None: ...
+
+    def heard_s(self, number: int) -> float: ...
+
+
+class Witnessing:
+    def __init__(self, planned: AgentSettings, data: Path, file: Path | None, keyring: Keyring, is_sure: bool) -> None:
+        """It `is_sure` of the stored ones if this process has just run on them."""
+        self._path, self._keyring, self._planned = data / FILE_NAME, keyring, {id_ for id_, _ in planned.neighbors}
+        self._copy_path = file and file.with_name(f"{file.stem}-{FILE_NAME}")  # so that either may be old
+        self._stored = _stored(self._path)
+        if self._stored is not None and self._copy_path:
+            self._stored |= _stored(self._copy_path) or set()
+        self._own = self._planned if self._stored is None else self._planned & self._stored
+        self.settings = replace(planned, neighbors=[each for each in planned.neighbors if each.id in self._own])
+        self.absent = {id_: address for id_, address in planned.neighbors if id_ not in self._own}
+        self._met: set[int] = set()
+        self._listening_until_s = time.monotonic() + _LISTENING_S if self.absent and not is_sure else -math.inf
+        self._due_s = math.inf
+
+    @property
+    def is_listening(self) -> bool:
+        return time.monotonic() < self._listening_until_s
+
+    def tend(self, link: Link, node: AgentNode, is_replacement: bool, take_up: Callable[[int], None]) -> bool:
+        """Returns whether the box must start again, with other witnesses. Call it twice a second."""
+        now_s, word, registry = time.monotonic(), self._keyring.first_start, node.registry
+        is_listening = registry.is_held
+        is_waiting = self._stored is None and registry.is_blank
+        if is_listening:
+            link.call_expected()
+        for number in [each for each in self.absent.keys() - self._met if link.heard_s(each) > -math.inf]:
+            self._met.add(number)
+            take_up(number)
+            self._due_s = min(self._due_s, now_s + _SPREAD_S * len(self._own) * random.random() * (not is_listening))
+        self._keyring.installation = {
+            "waits": is_waiting,
+            "is_replacement": is_replacement or registry.has_copies,
+            "witnesses": [] if is_waiting else sorted(self._own | self._met),
+        }
+        registry.is_held = self.is_listening or (is_listening and bool(self._met))  # until it has stored those
+        if word and is_waiting:
+            self._due_s = min(self._due_s, now_s + _ANSWERING_S)
+            heard = {each for each in self._planned if link.heard_s(each) > -math.inf}
+            return now_s >= self._due_s and self._store({*word.witnesses} | heard)
+        # A start may need every witness, so a box that runs does not give that up while one is down.
+        are_all_up = all(now_s - link.heard_s(each) < _ALIVE_S for each in self._own | self._met)
+        is_at_leisure = not registry.has_requests and node.engager.mode not in ("probing", "releasing")
+        is_due = self._met and now_s >= self._due_s and (is_listening or (are_all_up and is_at_leisure))
+        return bool(is_due) and self._store((self._stored or set()) | self._met)
+
+    def _store(self, witnesses: set[int]) -> bool:
+        content = json.dumps({"format": FORMAT, "witnesses": sorted(witnesses)}).encode()
+        with suppress(OSError):  # its settings may be on a disk that it cannot write to
+            if self._copy_path:
+                write_whole(self._copy_path, content)
+        try:
+            write_whole(self._path, content)
+        except OSError as error:
+            log("cannot_save", level="error", file=str(self._path), problem=str(error))
+            self._due_s = time.monotonic() + _ALIVE_S
+            return False
+        log("new_witnesses", witnesses=sorted(witnesses))
+        return True
+
+
+def _stored(path: Path) -> set[int] | None:
+    """None if it was never told. All that are planned are then its witnesses, which is always safe."""
+    try:
+        if not (content := read_whole(path)):
+            return None
+        if (fields := json.loads(content))["format"] == FORMAT:
+            return {*map(int, fields["witnesses"])}
+    except (ValueError, TypeError, KeyError, OverflowError):
+        pass
+    log("damaged_state", level="error", file=str(path), problem="it holds no list of witnesses")
+    return None
