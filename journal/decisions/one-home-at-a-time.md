@@ -22,6 +22,8 @@ This was argued, not model-checked. The argument is weakest where several new wi
 
 **Left open.** The list of witnesses is on the box, in two places. If both are old, and a later witness is down for those 10 s, the box polls too few. Keeping the list in the record would close that wherever one witness answers.
 
+`benchmarks/office_drill.py` installs six real boxes one by one through one of them, and then engages, cuts, pauses, revokes, resumes and releases, with four kills. With seed 1 and 20% loss no answer was untrue.
+
 ## Probes side by side
 
 Probes went one at a time, since each checks that the voltage moves with its vars, by 0.001 pu. Now they run together while each feels under half of that from all the others.

@@ -33,7 +33,8 @@ All figures are for an order to 300 boxes on `fsk150` with 20% loss (`benchmarks
 
 The aim was 10 s. That holds for 100 boxes, and not for 300. The channel is full: about 2,000 packets, and a radio disturbs others over 2.5 times its range, which I had not reckoned with.
 Spreading answers more or less, longer or shorter packets, and more or fewer hints each moved the median by less than the seeds differ. Knowing each link's length, which a box does not, gained about a fifth.
-The next thing to try is one bitmap of what nearer boxes hold, in place of the 550 packets that only say "taken".
+Saying "taken" inside the next packet saved 200 packets, and leaving out the shared text 12 kB; with both the median was 13.5 s, and 9.5 s on an otherwise empty channel. Neither was kept.
+What is left is ten hops each way at about 0.5 s, of which a tick at each end is a third. Reaching 10 s would take relaying outside the tick.
 
 Two bugs that the runs found. A box dropped an answer that it had once overheard, although it had since come nearer the root; it now keeps the depth at which it saw each. And a late hint overwrote a teller's depth, so that a box had no parent.
 

@@ -114,7 +114,7 @@ def test_a_dispatchers_pause_outlasts_her_key_and_a_wiped_disk(tmp_path, capsys)
         shutil.rmtree(folder.data_path("host", 0))
         start(tmp_path / "log", "host", folder.path, "--index", 0)
         until(lambda: paused() == list(NAMES))
-        (line,) = says("orders")[1].splitlines()
+        (line,) = says("orders", "--token", folder.path / "read-token", cluster=desk)[1].splitlines()
         assert line.startswith(f'{ZONE}: pause cccf97b1 (no end) "crew 7" by ann (key since revoked) at ')
         assert line.endswith("Z: pole 12 is down")
         assert says("resume", "crew 7", "--zone", ZONE, "--reason", "ann has left", "--timeout", 120)[0] == 0

@@ -44,6 +44,9 @@ def test_the_earlier_key_opens_nothing_and_that_outlasts_lost_data(machines):
             shutil.rmtree(machines.theirs.data_path(machine.role, machine.place))
             machines.start(machine)
         assert machines.codes(thief) == {401}
+        assert {machines.folder.keys.credential(each).trusted for each in machines.all} == {
+            machines.folder.public_key()
+        }
         assert machines.codes(machines.access()) == machines.codes(machines.access("tokens/ann")) == {200}
         order = Signer(old_key).signed(Order(0, 1, OrderKind.PAUSE, 0, 0).fact()).encode().hex()
         token = (machines.folder.path / "token").read_text().strip()

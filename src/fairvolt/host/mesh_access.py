@@ -11,6 +11,7 @@ from collections import defaultdict
 from collections.abc import Callable, Collection, Iterator, Mapping, Sequence
 from concurrent.futures import Future, ThreadPoolExecutor
 from contextlib import contextmanager, suppress
+from functools import partial
 from http import HTTPStatus
 from http.client import HTTPResponse
 from typing import Any, NamedTuple, cast
@@ -57,8 +58,7 @@ class MeshAccess(Access):
         self._badges, self._box_at = badges, {box.address: box for box in (*names, *entry_boxes)}
         self._private_key, self._counts = os.urandom(KEY_BYTES), itertools.count()
         self._public_key = X25519PrivateKey.from_private_bytes(self._private_key).public_key().public_bytes_raw()
-        self._texts: dict[bytes, bytes] = {}  # that answers have brought, by their names
-        self._shared: dict[bytes, None] = {}  # the orders among them, which every box of a zone would give again
+        self._orders: dict[bytes, bytes] = {}  # that answers have brought lately, and that every box would bring again
         self._queued: list[tuple[Call, float, Future[Outcome]]] = []
         self._lock, self._room = threading.Lock(), threading.Semaphore(_QUESTIONS_AT_ONCE)
 
@@ -90,14 +90,16 @@ class MeshAccess(Access):
         on_outcome: Callable[[Machine, Outcome], None] = lambda *_: None,
     ) -> dict[Machine, Outcome]:
         """Each call is to another box. The `others` get the first too, and are in the result only if they answer."""
-        text = (question := self._question(calls, bool(others))).signed_by(self.token())
-        self._texts |= question.blobs
+        orders = self._orders
+        text = (question := self._question(calls, bool(others), orders)).signed_by(self.token())
         if len(text) > ROOM_BYTES and not others and len({self._general(each, {}) for each in calls}) > 1:
             halves = calls[: len(calls) // 2], calls[len(calls) // 2 :]
             return {
                 box: out for half in halves for box, out in self.ask(half, timeout_s, on_outcome=on_outcome).items()
             }
-        hearing = _Hearing(self, text, [*(each.box for each in calls), *others], on_outcome)
+        hearing = _Hearing(
+            partial(self._checked, text), orders | question.blobs, [*(each.box for each in calls), *others], on_outcome
+        )
         awaited = {each.box for each in calls}
 
         def is_over() -> bool:
@@ -105,7 +107,12 @@ class MeshAccess(Access):
             return awaited <= outcomes.keys() or any(map(is_enough, outcomes.values()))
 
         with ThreadPoolExecutor(len(self.entry_boxes)) as pool:
-            failures = list(pool.map(lambda entry_box: hearing.follow(entry_box, timeout_s, is_over), self.entry_boxes))
+            failures = list(
+                pool.map(
+                    lambda entry_box: hearing.follow(partial(self._poll, entry_box, text), timeout_s, is_over),
+                    self.entry_boxes,
+                )
+            )
         self._badges.save()
         silence = min(failures, key=lambda failure: (failure[1]["reason"] != SILENT, not failure[0]))
         return dict.fromkeys(awaited, silence) | hearing.outcomes
@@ -133,12 +140,12 @@ class MeshAccess(Access):
                 if not future.done():
                     future.set_exception(error)
 
-    def _question(self, calls: Sequence[Call], is_open: bool) -> Question:
+    def _question(self, calls: Sequence[Call], is_open: bool, orders: Collection[bytes] = ()) -> Question:
         blobs, alike = dict[bytes, bytes](), defaultdict[bytes, list[int]](list)
         for each in calls:
             alike[self._general(each, blobs)].append(each.box.number)
         asks = [Ask(boxes, *json.loads(text)) for text, boxes in alike.items()]
-        known = [*self._shared][-_MOST_KNOWN:] if calls[0].path == ORDERS_PATH else []
+        known = [*orders] if calls[0].path == ORDERS_PATH else []
         return Question(int(time.time()), next(self._counts) % 2**16, self._public_key, asks, blobs, known, is_open)
 
     def _general(self, asked: Call, blobs: dict[bytes, bytes]) -> bytes:
@@ -151,6 +158,10 @@ class MeshAccess(Access):
 
     def _box(self, machine: Machine) -> Box:
         return Box(machine.number, self._names[machine.number])
+
+    def _poll(self, entry_box: Machine, question: bytes, after: list[int]) -> Outcome:
+        message = {"question": base64.b64encode(question).decode(), "after": after}
+        return call(entry_box.address, self.direct, MESH_PATH, message, _ENTRY_BOX_S)
 
     def _checked(self, question: bytes, box: Machine, receipt: Receipt, texts: Mapping[bytes, bytes]) -> Outcome | None:
         """None unless that box has given it. Raises KeyError while a text is missing."""
@@ -166,7 +177,10 @@ class MeshAccess(Access):
                     self._badges.learn(badge)
                 if "clock_s" in answer.body:
                     answer.body["clock_s"] += time.time()
-                self._shared |= dict.fromkeys(name_of(bytes.fromhex(each)) for each in answer.body.get("signed", ()))
+                orders = self._orders | {
+                    name_of(each): each for each in map(bytes.fromhex, answer.body.get("signed", ()))
+                }
+                self._orders = dict([*orders.items()][-_MOST_KNOWN:])
                 return answer.code, answer.body
         return None
 
@@ -175,10 +189,15 @@ class _Hearing:
     """The answers to one question, from all entry boxes."""
 
     def __init__(
-        self, access: MeshAccess, question: bytes, boxes: Sequence[Machine], on_outcome: Callable[..., None]
+        self,
+        check: Callable[[Machine, Receipt, Mapping[bytes, bytes]], Outcome | None],
+        texts: dict[bytes, bytes],
+        boxes: Sequence[Machine],
+        on_outcome: Callable[[Machine, Outcome], None],
     ) -> None:
+        """`texts` are those that the asker has, by their names."""
         self.outcomes: dict[Machine, Outcome] = {}
-        self._access, self._question, self._on_outcome = access, question, on_outcome
+        self._check, self._texts, self._on_outcome = check, texts, on_outcome
         self._boxes = {box.number: box for box in boxes}
         self._pieces = defaultdict[bytes, set[bytes]](set)
         self._unread: set[Receipt] = set()
@@ -186,16 +205,16 @@ class _Hearing:
         self._lock, self._began_s = threading.Lock(), time.monotonic()
         self._news_s = self._began_s
 
-    def follow(self, entry_box: Machine, timeout_s: float, is_over: Callable[[], bool]) -> Outcome:
+    def follow(self, poll: Callable[[list[int]], Outcome], timeout_s: float, is_over: Callable[[], bool]) -> Outcome:
         """Returns the outcome for any box that has not answered."""
-        message = {"question": base64.b64encode(self._question).decode(), "after": [0, 0]}
+        after = [0, 0]
         while True:
-            code, reply = call(entry_box.address, self._access.direct, MESH_PATH, message, _ENTRY_BOX_S)
+            code, reply = poll(after)
             if code != HTTPStatus.OK:
                 is_about_token = code in (HTTPStatus.UNAUTHORIZED, HTTPStatus.FORBIDDEN)
                 why = "its release passes nothing on" if code == HTTPStatus.NOT_FOUND else reply.get("reason")
                 return (code, reply) if is_about_token else (0, {"status": "retry", "reason": f"the entry box: {why}"})
-            message["after"] = reply["after"]
+            after = reply["after"]
             with self._lock:
                 self._take(reply["hauls"])
             quiet_s = time.monotonic() - max(self._news_s, self._began_s + timeout_s)
@@ -203,20 +222,19 @@ class _Hearing:
                 return 0, {"status": "retry", "reason": SILENT}
 
     def _take(self, hauls: Sequence[str]) -> None:
-        access = self._access
         for text in hauls:
             with suppress(ValueError):
                 haul = Haul.decode(base64.b64decode(text))
                 self._unread.update(each for each in haul.receipts if each.box in self._boxes)
                 for name, piece in haul.pieces:
                     self._pieces[name].add(piece)
-                    if name not in access._texts and (whole := whole_of(self._pieces[name])) and name_of(whole) == name:
-                        access._texts[name], self._news_s = whole, time.monotonic()
+                    if name not in self._texts and (whole := whole_of(self._pieces[name])) and name_of(whole) == name:
+                        self._texts[name], self._news_s = whole, time.monotonic()
         for receipt in [*self._unread] if hauls else ():
             box, tried = self._boxes[receipt.box], self._tried[receipt.box]
             with suppress(KeyError):
                 is_open = box not in self.outcomes and len(tried) < _MOST_GUESSES and receipt not in tried
-                if is_open and (outcome := access._checked(self._question, box, receipt, access._texts)):
+                if is_open and (outcome := self._check(box, receipt, self._texts)):
                     self.outcomes[box], self._news_s = outcome, time.monotonic()
                     self._on_outcome(box, outcome)
                 tried.add(receipt)

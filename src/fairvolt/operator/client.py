@@ -69,10 +69,14 @@ class Client:
         """Public ones, under which orders may be in force. The latest is last."""
         return lineage.keys if (lineage := self._cluster.keys.lineage()) else [self._cluster.public_key()]
 
-    @property
-    def revocations(self) -> Revocations:
-        """As the folder has them."""
-        return self._access.revocations()
+    def revocations(self, hosts: Sequence[int]) -> Revocations:
+        """The folder's, which may be a person's old copy, with those of these machines, or else of the entry boxes."""
+        from fairvolt.operator.asking_keys import known_revocations
+
+        access, authority = self._access, self._cluster.keys.authority_key()
+        if isinstance(access, MeshAccess):
+            return known_revocations(access.direct, access.entry_boxes, authority)
+        return known_revocations(access, [*map(self._cluster.machines().__getitem__, hosts)], authority)
 
     def mesh_rounds(self, is_urgent: bool = False) -> MeshRounds | None:
         """None if it calls each machine itself."""
@@ -272,6 +276,8 @@ class Client:
         self._may_have_changed |= code != HTTPStatus.UNAUTHORIZED
         if code == HTTPStatus.UNAUTHORIZED and self._may_have_changed:  # a rotation came between two attempts
             return answer | {"status": "retry"}
+        if code == HTTPStatus.UNAUTHORIZED and "Bearer" in answer["reason"] and self._access.token().badge.scope:
+            return answer | {"reason": "it does not know that personal key; a machine of 0.3.0 knows none"}
         if code != HTTPStatus.TEMPORARY_REDIRECT:
             return answer
         # No refusal: an earlier attempt may have changed the device before it moved.

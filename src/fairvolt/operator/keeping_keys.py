@@ -286,6 +286,12 @@ class KeyKeeper:
         saved = self._until_saved(current, lambda to: {"lineage": lineage.text(), **news(to)}, "lineage", lineage.stage)
         return [machine for machine in current if machine not in saved]
 
+    def note_in_credentials(self, lineage: Lineage) -> None:
+        """Or a machine that is later set up from the folder would trust a retired key."""
+        for machine in self._current():
+            if self.store.credential_path(machine).exists():
+                self.store.write_credential(machine, self.store.credential(machine)._replace(lineage=lineage))
+
     def _news(self, revocations: Revocations) -> Callable[[Machine], Json]:
         """Over a mesh a secret travels alone, so only the entry boxes get the frame key, and pass it on."""
         news = {"revocations": self.authority.signed(revocations).encode().hex()}

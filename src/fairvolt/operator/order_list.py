@@ -5,6 +5,7 @@ import time
 from collections import defaultdict
 from collections.abc import Callable, Mapping, Sequence
 from concurrent.futures import ThreadPoolExecutor
+from functools import cache, partial
 from typing import NamedTuple
 
 from fairvolt.control.facts.fact import Fact
@@ -20,6 +21,8 @@ from fairvolt.operator.spreading import replies_of
 from fairvolt.wire.zones import Zone
 
 IN_FORCE, RESUMED, RAN_OUT = "in force", "resumed", "ran out"
+
+_ASKED_FOR_REVOCATIONS = 2
 
 
 class OrderList(NamedTuple):
@@ -52,9 +55,12 @@ def list_orders(client: Client, zones: Mapping[str, Zone], deadline_s: float) ->
         answers = dict(zip(zones_on, pool.map(ask, zones_on), strict=True))
     found, operator_keys = OrderList([], {}), client.operator_keys
 
+    answering = [host for host, own in answers.items() if all("devices" in reply for reply in own.values())]
+    revocations = cache(partial(client.revocations, answering[:_ASKED_FOR_REVOCATIONS]))
+
     def is_void(signed: Fact) -> bool:
         author = author_of(signed)
-        is_revoked = author and client.revocations.is_revoked_since(author.holder, author.serial)
+        is_revoked = author and revocations().is_revoked_since(author.holder, author.serial)
         return is_revoked or not is_authorized(signed, operator_keys[-1])
 
     for name, zone in zones.items():

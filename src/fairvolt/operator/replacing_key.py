@@ -41,6 +41,7 @@ def retire_former_key(folder: ClusterFolder, keeper: KeyKeeper) -> list[Machine]
     """Once every machine has a credential under the keeper's key. Returns those that still trust the former."""
     lineage = keeper.authority.retiring()
     if not (unaware := keeper.tell_lineage(lineage)):
+        keeper.note_in_credentials(lineage)
         certificate = lineage.generations[-1].certificate
         write_whole(folder.path / PUBLIC_KEY, f"{lineage.keys[-1].hex()}\n".encode())
         write_whole(folder.keys.authority_path, ssl.DER_cert_to_PEM_cert(certificate).encode())
