@@ -6,7 +6,6 @@ from collections import Counter, defaultdict
 from collections.abc import Iterable
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import suppress
-from functools import partial
 from http import HTTPStatus
 from pathlib import Path
 from typing import NamedTuple
@@ -56,8 +55,7 @@ def fleet_standing(
             parts[zone].append(figures)
     else:
         with ThreadPoolExecutor(CONCURRENT_REQUESTS) as pool:
-            ask = partial(_ask, access=access, cluster=plan["cluster"], timeout_s=timeout_s)
-            answers = list(pool.map(ask, serving.values()))
+            answers = list(pool.map(lambda at: _ask(at, access, plan["cluster"], timeout_s), serving.values()))
     prepared = _prepared(folder) if any(isinstance(answer, str) for answer in answers) else {}
     told = {zone for answer in answers if isinstance(answer, dict) for zone in answer}
     unnamed = told.difference(plan.get("zones", ())) if addresses.grids else set()
