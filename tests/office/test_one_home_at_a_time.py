@@ -1,13 +1,69 @@
 """Boxes that start before their neighbors exist, and probes side by side."""
 
+import shutil
+
 import numpy as np
+import pytest
+from rigs.processes.box_mesh import BoxMesh
 from rigs.processes.credentials import plain_call, token_of
+from rigs.processes.real_cluster import logged, until
 
 from fairvolt.cluster.probe_reach import probe_reaches
 from fairvolt.keys.first_start import FirstStart
 from fairvolt.operator.probe_turns import Turns, in_turns
 from fairvolt.scenario.generate import harrowmere
 from fairvolt.units import KVAR_SHARE
+
+PATIENT = "--timeout", 120
+
+
+@pytest.mark.parametrize("channel", ["fsk150", "none"])
+def test_a_first_box_works_alone_and_its_cut_outlasts_an_old_and_a_lost_disk(tmp_path, channel):
+    with BoxMesh(tmp_path, boxes=4, channel=channel, loss=0.1) as mesh:
+        names, data = mesh.names, mesh.theirs.path / "agents/agent-0-data"
+
+        def first():
+            return plain_call(mesh.addresses[0], token_of(mesh.theirs), f"/v1/devices/{names[0]}")[1]
+
+        def cut(scale):
+            return mesh.answers("set-capacity", names[0], "--scale", scale, *PATIENT)[1][0]["new_scale"]
+
+        def witnesses():
+            return [each["witnesses"] for each in logged(mesh.log(0), "new_witnesses")][-1]
+
+        mesh.switch_on(0)
+        until(lambda: "neighbors have answered" in first().get("problem", ""))
+        assert mesh.says("install", names[0], *PATIENT) == (
+            0,
+            f"{names[0]}: installed; only its own disk keeps its record\n",
+        )
+        assert cut(0.5) == 0.5
+        assert mesh.says("pause", "--zone", mesh.world.zones[0], "--for", "1s", *PATIENT)[0] == 0
+        assert [each["device"] for each in mesh.answers("status", "--all", *PATIENT)[1]] == names[:1]
+        assert mesh.says("engage", names[1])[0] == 2
+        mesh.switch_off(0)
+        alone = shutil.copytree(data, tmp_path / "alone")
+
+        mesh.switch_on(0, 1, 2)
+        assert mesh.says("install", *names[1:3], *PATIENT)[0] == 0
+        until(lambda: witnesses() == [1, 2])
+        assert cut(0.5) == 0.25
+        mesh.switch_off(0)
+        shutil.rmtree(data)
+        shutil.copytree(alone, data)
+        data.with_name("agent-0-witnesses.json").unlink()
+        mesh.switch_on(0)
+        assert until(lambda: first().get("scale")) == 0.25
+
+        mesh.switch_off(0, 1)
+        shutil.rmtree(data)
+        mesh.switch_off(2)
+        mesh.switch_on(0)
+        until(lambda: first().get("state") == "recovering")
+        assert mesh.says("install", names[0], "--timeout", 0)[0] == 3
+        until(lambda: len(logged(mesh.log(0), "ready")) and "it needs 2" in first().get("problem", ""))
+        mesh.switch_on(1, 2)
+        assert until(lambda: first().get("scale")) == 0.25
 
 
 def test_only_the_operators_word_to_this_very_start_counts(row):
