@@ -59,3 +59,51 @@ Never giving up, alone, on 60 seeds from 8200000: nothing changes as shipped (17
 ## On seeds that guided nothing
 
 [The manual](../../docs/settings-sheet.md#results) has the figures. The aim for 150 `feeders` seeds was 12 broken and 3 by voltage, and they gave 13 and 5: 24 mended and 3 new. Three of the 13 break only the rule on loading. The longest spell with capacity rose from 39 to 101 s (seed 9340074, a conflict), which was not traced. The IEEE 8500 misses 5 s by 0.3 s.
+
+## Wider bands
+
+Tap and capacitor moves in an hour of broken cloud with real meters:
+
+| settings and rule | IEEE 34, seed 5 | J1, seed 5 | IEEE 34, seeds 5 to 8 | J1, seeds 6 and 7 |
+|---|---|---|---|---|
+| IEEE 1547, as shipped | 153 | 11 | 117 | 14 |
+| the sheet as it was | 285 | 30 | | |
+| every band 3 V | 126 | 2 | | |
+| every band 4 V | 36, with seven times the kvarh | 9 | | |
+| every band 3 V, and every delay 120 s | 11 | 2 | | |
+| **3 V where 0.008 pu is left** | 176 | | 180 | 22 |
+| 3 V where 0.004 pu is left | 209 | | | |
+
+To widen every band meets the aim of 1.25, but took 101 hard `feeders` seeds from 31 broken to 35. So a band is widened only where the fleet has room, which gives 1.5. On the IEEE 34 that leaves out the second regulator, which moves most. To widen those too that a cloud moves by one step gave 18 moves on J1 against 13, over seeds 5 to 7, and was not kept.
+Four days that stand for a year on J1 with no boxes give 15,387 moves against 12,629. A whole year under the earlier sheet had given 29,000 against 13,300.
+
+## Evenings, switchings and a wrong model
+
+One seed each. A cell has the longest spell and the bus-seconds.
+
+| load from 0.7 to 1 in a minute | as shipped | the sheet | for a model with 0.8 of the load | with 1.25 |
+|---|---|---|---|---|
+| IEEE 34 | 96 s, 315 | 98 s, 322 | 97 s, 321 | no sheet is found |
+| J1 | 10.9 s, 55 | 8.7 s, 931 | 55 s, 4,189 | 12.3 s, 421 |
+| IEEE 8500 | 13.7 s, 915 | 14.7 s, 1,698 | 16.1 s, 3,180 | 7.3 s, 1,382 |
+
+J1's regulators wait 120 s, so the fleet takes that ramp alone. A test of the evening beside `_fleet_takes_a_cloud` is the next thing to try.
+At noon the wrong models gave 2.6 and 3.0 s on J1, and 3.9 and 6.8 s on the 8500.
+
+Three transfers of the IEEE 123 in the dark took 14.0, 3.2 and 4.7 s as shipped, and 9.5, 3.2 and 0 s with the sheet, which broke no promise. At a light noon they took 0 s as shipped, and up to 1.9 s with it.
+
+**Seed 9340074.** After the source falls, the lowest customers stay at 0.947 pu with their devices at the limit, while the highest are at 1.047 and hold the common ratio to 0.6. One tap comes in the 100 s. It is a true conflict that only taps can end, and was not mended.
+
+## The table on fresh seeds
+
+All have real meters, and overloads are left out. "After" has all that this entry and its neighbors kept: the far end in a silence, the tripped share, the earlier second claim, the spare in a first one, and the corner.
+
+| family | seeds | broken before | after | mended, new | by voltage, before and after | aim |
+|---|---|---|---|---|---|---|
+| `brief` | 600 from 8400000 | 27 | 21 | 6, 0 | 10, 9 | 3 |
+| `hardware` | 300 from 8410000 | 22 | 22 | 2, 2 | 5, 4 | 9 |
+| `feeders`, advised | 150 from 8420000 | 21 | 19 | 4, 2 | 4, 6 | 12, and 3 by voltage |
+| staged restorations | 100 from 8430000 | 28 | 25 | 3, 0 | 25, 22 | |
+| cold load | 20 from 3001 | | 0 | | 0 | 0 |
+
+Between the two columns came other work on regulators too, so `feeders` is not this work's alone.
