@@ -46,12 +46,13 @@ The longest time without a new measurement at an enrolled controller, polled fiv
 |---|---|---|---|
 | a placement for each cell | 2.9 s, for 3,007 devices | | |
 | the recorder exits at once, the next one is ready, and the tables are kept | | 1.8 s | 2.7 s |
-| the record's tables are not written anew | GAP | | 2.5 s |
+| the record's tables are not written anew | 1.8 s | | 2.5 s |
+| a start's first six rounds take 25 ms, if all hosts are there | 1.7 s | 1.4 s | 2.2 s |
 
-Of the first row's 2.9 s, 0.7 were the recorder's interpreter as it ended, and 1.3 the next one's imports. Of the last 2.5 s, the hosts' new start takes 0.6 to 0.9, four rounds with the grid process 0.6, and new epochs 0.4.
+Of the first row's 2.9 s, 0.7 were the recorder's interpreter as it ended, and 1.3 the next one's imports. Of the 2.5 s, the hosts' new start takes 0.6 to 0.9, four rounds with the grid process 0.6, and new epochs 0.4.
 
 ## What is left
 
-The whole cell still begins again, so its controllers forget their plans, and a cell of tens of thousands misses 2 s. Shorter rounds at a start might save 0.3 s, but the waits for hosts that are given up count those rounds.
+The whole cell still begins again, so its controllers forget their plans, and a cell of tens of thousands misses 2 s.
 To move single devices, records and epochs must be in the store first: a tally is the sum over one host's devices, so it cannot follow a device. Rows must also be able to leave a running batch.
 That changes the members of a running quorum, and needs a model before any code.
