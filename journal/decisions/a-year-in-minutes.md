@@ -27,6 +27,19 @@ The controllers and grid are the real ones in every option. Batteries' counters 
 I expected the steps to win, since they let the rule settle. They did on the IEEE 34, where the steady speed finds a quarter too few hours out of band. But each blend is a small shock, and on J1 that made up spills and breaches which the exact day does not have.
 The steady speed was kept. It makes up nothing, has one setting, and at 1 it is the exact run, so the check needs no code of its own. With no boxes it is nearly exact: 497 against 497 bus-hours on the IEEE 34, and 20.2 against 20.3 on J1.
 
+Runs that came after that choice, at a steady 60 times against exact:
+
+| | hours out | battery kWh | kvarh | tap moves |
+|---|---|---|---|---|
+| J1, a day in July | 0, 0 | 666, 494 | 4,096, 3,428 | 99, 91 |
+| IEEE 123, 8 days | 0, 0 | 6,495, 6,252 | 124,800, 122,920 | 34, 17 |
+| ckt7, 2 days, at d37e2e0a | 19.4, 19.3 | 682, 671 | | 0, 0 |
+
+So the aim of 10% is missed for J1's batteries. I think that the rule's slow letting go lasts 60 times too long, but have not traced it.
+
+**Twice the speed of OpenDSS is missed.** For IEEE 1547 on ckt7, its static solves take 1.7 s by hours and 5.0 s by quarter hours, and are within 2% of the exact run. Ours take 13.5 s, since they are 14,400 ticks a day.
+The rows with no boxes could take a higher speed: at 180 times, the IEEE 34 was still within 1% in hours and 3% in tap moves, and J1 within 14 and 22%.
+
 Exact runs of representative days are `--speed 1`. In the same time they could run one day where the other runs 50, and even 16 days at random are off by 8 to 15%.
 
 ## Which days
@@ -42,6 +55,7 @@ All 365 days of the IEEE 34 were run at 180 times, with and without boxes. The t
 | by both, with weights fitted to the year's sums | 3.9 | 0.9 | 1.7 | 4.7 |
 
 Fitted weights gain little, and with them no day of the calendar has a day that stands for it. 48 days gain a fifth or so. A group's middle day is smoother than most, so tap moves come out low.
+On all 365 days of J1 with no boxes, which guided nothing here, 24 days gave 21% too few hours out of band, and 8 to 64 days 21 to 40% too few. Those hours are rare, and a group's middle day misses them. Drawing each group's day at random would remove that bias, and should be tried.
 
 ## The error beside each figure
 
@@ -68,3 +82,8 @@ So a batch has up to 2,400 devices and buses, and J1 runs alone.
 The highest voltages are a poor guide, because neighbors share one breach and the regulator gives back what is done near it. So the ranking is greedy, on the feeder's linear response with ideal regulators, and counts what a box adds to the inverter's own curve.
 The logarithm of a breach's depth is what it lowers: a plain count gives the first box of several no credit, and the depth itself spends all on one hopeless bus. Those two were rejected on paper.
 A regulator's box has no linear model, and the scenario makes members of all or none, so both plans are simply run.
+
+| customer-hours out of band in a year, on four days that chose nothing | no boxes | chosen | at random | advised settings alone |
+|---|---|---|---|---|
+| J1 on IEEE 1547, 50 boxes on homes | 190 | 0, as with the first 10 | 206, the median of 3 | 0 |
+| IEEE 34 as shipped, 20 boxes | 15,649 | 15,156 | 15,995, one draw | 102 |

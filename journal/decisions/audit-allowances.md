@@ -334,4 +334,16 @@ A total had 45 s to come within 2%. Under `ratio`, on `balanced` seeds 8840041 t
 | 10 s | 2% | 0 |
 | 20 s | 0.5% | 0 |
 
-It is now 30 s, as for fairness, and 1%, as in the independent check. Those zones are small, so I kept a margin. The allowances for an ordered band, a new group and a bus that is thrown across the band are still not measured.
+It is now 30 s, as for fairness, and 1%, as in the independent check. Those zones are small, so I kept a margin.
+
+## Three more, measured
+
+`benchmarks/trials/audit_allowances.py` ran 152 `brief` seeds from 9910000, half with real meters, with and without a band of 0.96 to 1.04 pu on the largest zone.
+
+| allowance | used |
+|---|---|
+| 30 s outside an ordered band with vars left | 141 runs used none, 8 used 1 s, and two 2 and 3 s. Seed 9910127 passed all 30 |
+| a new group | never |
+| a bus that is thrown across the band | it excused no run |
+
+The band now has the 10 s of any spell, or an excuse's length where inverters are slower. The other two changed no verdict there. They stay, since each is for a case in which no design could act sooner.

@@ -241,11 +241,12 @@ class Orders:
         slack &= plant.scenario.buses.watched[plant.scenario.devices.bus]
         slack &= (order.bound_since < NEVER) & (tick > self._strained_until[zone])
         order.slack_since[:] = np.where(slack, np.minimum(order.slack_since, tick), NEVER)
-        wrong = stretch.ticks[:, None] > order.slack_since + SETTLE_TICKS
+        allowed_ticks = np.clip(stretch.excuse_ticks, DEADLINE_TICKS, SETTLE_TICKS)
+        wrong = stretch.ticks[:, None] > order.slack_since + allowed_ticks
         source_pu = np.broadcast_to(stretch.skies[-1][2], plant.zone_of_bus.shape)[plant.zone_of_bus == zone]
         if block.steppers.size or ((source_pu < low_pu) | (source_pu > high_pu)).any():
             wrong &= self._gain_pu(stretch, way * wrong[-1]) >= HELD_PU
-        self._flag(stretch, wrong, order, "its bus has been outside that band for 30 s, and its group has vars left")
+        self._flag(stretch, wrong, order, "its bus stays outside that band, and its group has vars left")
 
     def _gain_pu(self, stretch: Stretch, way: Array) -> Array:
         """How far its group's headroom would move each device's bus that way, once the taps had come to rest."""
