@@ -10,7 +10,9 @@ _EXTRA_OF = {
     **dict.fromkeys(("opendssdirect", "dss"), "opendss"),
     **dict.fromkeys(("pymodbus", "sunspec2"), "sunspec"),
     "opender": "pilot",
-    "playwright": "dev",
+    "py1815": "dnp3",
+    "paho": "mqtt",
+    **dict.fromkeys(("playwright", "opendnp3"), "dev"),
 }
 
 

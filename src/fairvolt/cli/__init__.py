@@ -49,6 +49,7 @@ COMMANDS = {
     "split-key": "give each host of an earlier release its own credential",
     "status": "show devices or zones of a running cluster",
     "dashboard": "watch the zones of a running cluster in a browser",
+    "gateway": "show a fleet to a control room, and take its orders",
     "alerts": "write Prometheus's configuration and alert rules for a cluster",
     "prepare": "write the files that each machine of a cluster needs",
     "handover": "see a cluster's new folder into force, and move devices to its new hosts",

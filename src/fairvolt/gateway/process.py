@@ -1,0 +1,64 @@
+"""A gateway's process: it reads the fleet, and hands that to each protocol."""
+
+import time
+from collections.abc import Callable
+from contextlib import ExitStack, closing
+from importlib.util import find_spec
+from typing import Protocol
+
+from fairvolt.errors import InputError
+from fairvolt.gateway.desk import Desk
+from fairvolt.gateway.readings import Readings
+from fairvolt.gateway.settings import Settings
+from fairvolt.host.access import persons_access
+from fairvolt.operator.order_commands import zone_names
+from fairvolt.units import TICK_S
+from fairvolt.wire.folder import ClusterFolder
+from fairvolt.wire.zones import Zone, read_zones
+
+_PACKAGES = {"dnp3": "py1815", "mqtt": "paho"}  # by table, which is also the extra
+
+
+class _Link(Protocol):
+    def publish(self) -> None:
+        """After each poll. It must not wait."""
+
+    def close(self) -> None: ...
+
+
+def folder_of(settings: Settings) -> ClusterFolder:
+    folder = ClusterFolder(nested if (nested := settings.cluster / "cluster").is_dir() else settings.cluster)
+    if not folder.plan_path.exists():
+        raise InputError(f"{settings.cluster}: holds no cluster yet; give the --out folder of `run` or of `prepare`")
+    return folder
+
+
+def served_zones(settings: Settings) -> dict[str, Zone]:
+    zones = read_zones(folder_of(settings).path)
+    names = zone_names([*settings.zones], zones) or [name for name, zone in zones.items() if zone.ids]
+    return {name: zones[name] for name in names}
+
+
+def serve(settings: Settings, is_stopped: Callable[[], bool]) -> None:
+    if missing := [extra for extra, name in _PACKAGES.items() if getattr(settings, extra) and not find_spec(name)]:
+        raise InputError(f'this gateway needs more packages: in the checkout, run pip install ".[{",".join(missing)}]"')
+    folder, zones = folder_of(settings), served_zones(settings)
+    persons_access(folder, folder.addresses(), settings.key)  # so that a wrong key is named at once
+    desk = Desk(folder, settings.key) if settings.gives_orders and settings.key else None
+    readings, links = Readings(folder, settings.key, zones, settings.poll_s), list[_Link]()
+    with ExitStack() as held:
+        if settings.dnp3:
+            from fairvolt.gateway.dnp3 import Outstation
+
+            links.append(held.enter_context(closing(Outstation(settings.dnp3, zones, readings, desk))))
+        if settings.mqtt:
+            from fairvolt.gateway.mqtt import Publisher
+
+            links.append(held.enter_context(closing(Publisher(settings.mqtt, readings))))
+        while not is_stopped():
+            due_s = time.monotonic() + settings.poll_s
+            readings.poll()
+            for link in links:
+                link.publish()
+            while time.monotonic() < due_s and not is_stopped():
+                time.sleep(TICK_S)

@@ -1,0 +1,171 @@
+"""A gateway's one file of settings. Paths in it count from its folder."""
+
+import ipaddress
+import socket
+import ssl
+import tomllib
+from collections.abc import Mapping
+from contextlib import suppress
+from dataclasses import dataclass, field
+from pathlib import Path
+from typing import Any
+
+from fairvolt.errors import InputError
+from fairvolt.scenario import keys
+from fairvolt.scenario.order_events import LONGEST_S
+from fairvolt.scenario.problems import Problems, read_text
+from fairvolt.wire.addresses import Address, parse_address
+
+_MOST_BYTES = 2**20
+_DNP3_PORT, _MQTT_PORT, _MQTT_TLS_PORT = 20000, 1883, 8883
+_LAST_LINK_ADDRESS = 65519
+
+
+@dataclass(frozen=True)
+class Tls:
+    ca: Path | None = None  # that has signed the other side's certificate
+    certificate: Path | None = None
+    private_key: Path | None = None  # unless it is in the certificate's file
+
+    def __bool__(self) -> bool:
+        return bool(self.ca or self.certificate)
+
+    def context(self, purpose: ssl.Purpose) -> ssl.SSLContext:
+        try:
+            context = ssl.create_default_context(purpose, cafile=self.ca)
+            context.verify_mode = ssl.CERT_REQUIRED
+            if self.certificate:
+                context.load_cert_chain(self.certificate, self.private_key, password="")
+        except OSError as error:
+            files = ", ".join(str(path) for path in (self.ca, self.certificate, self.private_key) if path)
+            raise InputError(
+                f"{files}: must be PEM files, with the certificate's own key unencrypted: {error}"
+            ) from None
+        return context
+
+
+@dataclass(frozen=True)
+class Dnp3Settings:
+    tls: Tls
+    listen: Address = ("127.0.0.1", _DNP3_PORT)
+    address: int = 1024
+    master_address: int = 1
+    masters: tuple[str, ...] = ()  # the names in their certificates
+    controls: bool = False
+    unsolicited: bool = False
+    confirm_s: float = 4.0  # a master waits 5 s by default
+    limit_for_s: float | None = None
+
+
+@dataclass(frozen=True)
+class MqttSettings:
+    tls: Tls
+    broker: Address
+    topic: str = field(default_factory=lambda: f"fairvolt/{socket.gethostname()}")
+    username: str | None = None
+    password_file: Path | None = None
+
+
+@dataclass(frozen=True)
+class Settings:
+    cluster: Path
+    key: Path | None = None
+    zones: tuple[str, ...] = ()  # or all
+    poll_s: float = 2.0
+    dnp3: Dnp3Settings | None = None
+    mqtt: MqttSettings | None = None
+
+    @property
+    def gives_orders(self) -> bool:
+        return bool(self.dnp3 and self.dnp3.controls)
+
+
+def read_settings(path: Path) -> Settings:
+    try:
+        table = tomllib.loads(read_text(path, _MOST_BYTES))
+    except tomllib.TOMLDecodeError as error:
+        raise InputError(f"{path}: {error}") from None
+    reader = _Reader(path)
+    protocols = {"dnp3": reader.dnp3, "mqtt": reader.mqtt}
+    checks = {"cluster": reader.path, "key": reader.path, "zones": _names, "poll_s": keys.number(0.5, 600)}
+    values = keys.check_keys(table, checks | protocols, str(path), reader.problems)
+    reader.require(table, "", "cluster")
+    if protocols.keys().isdisjoint(table):
+        reader.problems.add(f"{path}: needs at least one of the tables {', '.join(map('[{}]'.format, protocols))}")
+    reader.problems.raise_any()
+    if (settings := Settings(**values)).gives_orders and not settings.key:
+        raise InputError(f"{path}: controls need a `key`, which `fairvolt token NAME --may VERBS` writes")
+    return settings
+
+
+def _names(value: Any) -> tuple[str, ...]:
+    return tuple(keys.list_of(keys.text)(value if isinstance(value, list) else [value]))
+
+
+def _is_loopback(name: str) -> bool:
+    with suppress(ValueError):
+        return ipaddress.ip_address(name).is_loopback
+    return name == "localhost"
+
+
+def _topic(value: Any) -> str:
+    if not (topic := keys.text(value).strip("/")) or set(topic) & {"+", "#", "\0"}:
+        raise ValueError("must be a topic without + or #")
+    return topic
+
+
+class _Reader:
+    def __init__(self, path: Path) -> None:
+        self._path, self.problems = path, Problems()
+
+    def path(self, value: Any) -> Path:
+        if not (path := self._path.parent / Path(keys.text(value)).expanduser()).exists():
+            raise ValueError(f"there is no {path}")
+        return path
+
+    def require(self, table: Any, title: str, *names: str) -> None:
+        for name in names if isinstance(table, Mapping) else ():
+            if name not in table:
+                self._object(title, f"needs `{name}`")
+
+    def dnp3(self, table: Any) -> Dnp3Settings:
+        checks: dict[str, keys.Check] = {
+            "listen": lambda text: parse_address(keys.text(text), _DNP3_PORT, "it"),
+            **dict.fromkeys(("address", "master_address"), keys.whole(0, _LAST_LINK_ADDRESS)),
+            **dict.fromkeys(("controls", "unsolicited"), keys.flag),
+            "masters": _names,
+            "confirm_s": keys.number(0.5, 60),
+            "limit_for_s": keys.number(1, LONGEST_S),
+        }
+        settings = Dnp3Settings(**self._with_tls(table, "dnp3", checks))
+        if settings.tls or settings.masters:
+            self.require(table, "dnp3", "ca", "certificate", "masters")
+        elif settings.controls and not _is_loopback(settings.listen[0]):
+            self._object("dnp3", "controls from other machines need TLS: give `ca`, `certificate` and `masters`")
+        return settings
+
+    def mqtt(self, table: Any) -> MqttSettings:
+        port = _MQTT_TLS_PORT if isinstance(table, Mapping) and table.keys() & {"ca", "certificate"} else _MQTT_PORT
+        checks: dict[str, keys.Check] = {
+            "broker": lambda text: parse_address(keys.text(text), port, "it"),
+            "topic": _topic,
+            "username": keys.text,
+            "password_file": self.path,
+        }
+        values = self._with_tls(table, "mqtt", checks)
+        settings = MqttSettings(broker=values.pop("broker", ("127.0.0.1", port)), **values)
+        if settings.password_file:
+            self.require(table, "mqtt", "username")
+            if not (settings.tls or _is_loopback(settings.broker[0])):
+                self._object("mqtt", "a password for another machine needs TLS: give `ca`")
+        return settings
+
+    def _with_tls(self, table: Any, title: str, checks: Mapping[str, keys.Check]) -> dict[str, Any]:
+        files = dict.fromkeys(("ca", "certificate", "private_key"), self.path)
+        values = keys.check_keys(table, {**checks, **files}, f"{self._path}, [{title}]", self.problems)
+        if "private_key" in values:
+            self.require(table, title, "certificate")
+        return {"tls": Tls(*(values.pop(name, None) for name in files))} | values
+
+    def _object(self, title: str, problem: str) -> None:
+        self.problems.add(f"{self._path}{f', [{title}]' * bool(title)}: {problem}")

@@ -1,0 +1,131 @@
+"""The outstation, as opendnp3's master sees it."""
+
+from concurrent.futures import ThreadPoolExecutor
+from contextlib import ExitStack
+
+import pytest
+from rigs.processes import real_cluster
+from rigs.processes.control_room import COMM_LOST, INEXACT, ONLINE, free_port, masters, personal_key, write_certificates
+from rigs.processes.real_cluster import fairvolt, logged, until
+from rigs.runs.ordered_zones import NAMES, NOON, ZONE
+
+from fairvolt.units import SOLAR
+
+pytest.importorskip("py1815", reason="needs fairvolt[dnp3]")
+pytest.importorskip("opendnp3", reason="needs fairvolt[dev]")
+
+STATE, V_MAX, KW, LIMIT, MEASURED = 0, 2, 3, 8, 10
+ALL_VERBS = "pause,resume,limit"
+
+
+def outstation(site, more="", verbs=None, tls=None):
+    settings = site.settings(f'[dnp3]\nlisten = "127.0.0.1:{(port := free_port())}"\n{more}', verbs)
+    site.start_gateway(settings)
+    master = site.held.enter_context(masters())(port, tls)
+    until(lambda: master.points)
+    return master
+
+
+def test_figures_are_flagged_as_far_as_nobody_has_read_them_and_by_default_it_only_reads(site):
+    master = outstation(site)
+    assert len(master.points) == 16 and {flags for _, flags in master.points.values()} == {COMM_LOST}
+    hosts, full_kw = site.start_fleet(), NOON.devices.kw[NOON.devices.kind == SOLAR].sum()
+    until(lambda: master.analog(MEASURED) == (len(NAMES), ONLINE) and master.analog(KW)[0] > 5 * full_kw)
+    assert 10_000 < master.analog(V_MAX)[0] < 11_000 and master.analog(KW)[0] < 10.1 * full_kw
+    assert master.limit(40) == "NOT_SUPPORTED" and not site.orders("limit")
+    hosts[0].kill()
+    until(lambda: master.analog(KW)[1] == ONLINE | INEXACT and master.analog(STATE) == (1, ONLINE))
+    master.points.clear()
+    master.read(30, 3, MEASURED, 40)  # which has no room for flags
+    until(lambda: master.analog(MEASURED + 1) == (len(NAMES), ONLINE | INEXACT))
+    for host in hosts:
+        host.kill()
+    until(lambda: master.analog(V_MAX)[1] == master.points.get(("Binary", 0), (0, 0))[1] == COMM_LOST)
+
+
+def test_two_gateways_give_one_order_and_confirm_none_that_is_not_acknowledged(site):
+    hosts = site.start_fleet()
+    both = [outstation(site, "controls = true\nconfirm_s = 30", ALL_VERBS) for _ in range(2)]
+    hasty = outstation(site, "controls = true\nconfirm_s = 1", "pause,limit")
+    until(lambda: both[0].analog(MEASURED) == (len(NAMES), ONLINE))
+    assert fairvolt("pause", "--zone", ZONE, "--id", "crew", "--cluster", site.folder.path).returncode == 0
+    with ThreadPoolExecutor() as pool:
+        for _ in range(2):
+            assert set(pool.map(lambda master: master.switch("LATCH_ON"), both)) == {"SUCCESS"}
+            assert [each["state"] for each in site.orders("pause")].count("in force") == 2
+            assert set(pool.map(lambda master: master.switch("LATCH_OFF"), both)) == {"SUCCESS"}
+            assert [each["name"] for each in site.orders("pause") if each["state"] == "in force"] == ["crew"]
+        for percent in (40, 62.5, 40):
+            assert set(pool.map(lambda master, to=percent: master.limit(to), both)) == {"SUCCESS"}
+            assert [each["share"] for each in site.orders("limit")] == [percent / 100]
+    assert len(site.orders("pause")) == 3
+    until(lambda: both[1].analog(LIMIT) == (4000, ONLINE))
+    assert [hasty.limit(101), hasty.limit(float("nan")), hasty.limit(50, index=7)] == ["OUT_OF_RANGE"] * 2 + [
+        "NOT_SUPPORTED"
+    ]
+    assert [hasty.switch("PULSE_OFF"), hasty.switch("LATCH_OFF")] == ["NOT_SUPPORTED", "NOT_AUTHORIZED"]
+    hosts[0].kill()
+    hosts[0].wait()
+    assert hasty.limit(10) == "DOWNSTREAM_FAIL"
+    site.start_host(0)
+    assert both[0].limit(10) == "SUCCESS"
+
+
+def test_over_tls_it_serves_only_the_masters_that_it_names(site):
+    write_certificates(site.path, "gateway", "scada", "stranger")
+    tls = 'controls = true\nca = "ca.pem"\ncertificate = "gateway.pem"\nmasters = ["scada"]'
+    site.start_gateway(site.settings(f'[dnp3]\nlisten = "127.0.0.1:{(port := free_port())}"\n{tls}', ALL_VERBS))
+    connect = site.held.enter_context(masters())
+    known, *others = (
+        connect(port, (site.path / "ca.pem", site.path / f"{name}.pem")) for name in ("scada", "stranger")
+    )
+    others.append(connect(port))
+    until(lambda: known.points and any("refusing" in entry["text"] for entry in logged(site.log, "message")))
+    assert not any(master.points for master in others)
+
+
+def test_a_limit_and_a_pause_move_a_street_of_agents_while_the_gateway_is_killed(tmp_path, capsys):
+    from agent.test_commands import NAMES, Boxes
+
+    with ExitStack() as held:
+        boxes, start = Boxes(held, tmp_path, capsys), held.enter_context(real_cluster.started())
+        for row in (0, 1):  # nobody vouches for the third roof
+            path = boxes.out / "agents" / f"agent-{row}.toml"
+            path.write_text(path.read_text().replace("no_export_limit = false", "no_export_limit = true"))
+            boxes.restart(row)
+        boxes.plant.source_pu = 1.0
+        until(lambda: all("cmd_kvar" in state for state in boxes.operate("status", "--all")[1]))
+        assert boxes.operate("engage", "--all", "--at-once", "4")[0] == 0
+        boxes.plant.source_pu, port = 1.05, free_port()
+        text = f'cluster = "out"\nkey = "{personal_key(boxes.out)}"\n[dnp3]\nlisten = "127.0.0.1:{port}"\n'
+        (settings := tmp_path / "gateway.toml").write_text(f"{text}controls = true\nconfirm_s = 30")
+        gateway, master = start(log := tmp_path / "log", "gateway", settings), held.enter_context(masters())(port)
+
+        def restarted():
+            gateway.kill()
+            until(lambda: not master.is_open)
+            master.points.clear()
+            process = start(log, "gateway", settings)
+            until(lambda: master.analog(MEASURED) == (4, ONLINE))
+            return process
+
+        def give(*kw):
+            return all(abs(der.w / 1000 - each) < 0.05 for der, each in zip(boxes.ders, kw, strict=False))
+
+        until(lambda: master.analog(MEASURED) == (4, ONLINE) and all(der.var < -100 for der in boxes.ders))
+        assert master.limit(40) == "SUCCESS"
+        until(lambda: logged(log, "order"))
+        assert logged(log, "order")[0]["cannot_limit"] == [NAMES[2]]
+        gateway = restarted()
+        until(lambda: give(2, 2, 4) and master.analog(LIMIT)[0] == 6000)
+        assert master.limit(40) == master.switch("LATCH_ON") == "SUCCESS"
+        gateway = restarted()
+        until(lambda: master.points["Binary", 1] == (True, ONLINE) and not boxes.servers[0].get(704, "VarSetEna"))
+        assert master.switch("LATCH_ON") == "SUCCESS"
+        assert sorted(order["order"] for order in boxes.operate("status", NAMES[0])[1][0]["orders"]) == [
+            "limit",
+            "pause",
+        ]
+        assert give(2, 2, 4)
+        assert master.switch("LATCH_OFF") == master.limit(100) == "SUCCESS"
+        until(lambda: give(4, 4, 4) and boxes.servers[0].get(704, "VarSetEna"))

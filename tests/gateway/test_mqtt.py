@@ -1,0 +1,80 @@
+"""What a gateway leaves with Mosquitto."""
+
+import json
+import os
+import shutil
+import subprocess
+from contextlib import suppress
+
+import pytest
+from rigs.processes.control_room import free_port, write_certificates
+from rigs.processes.real_cluster import logged, until
+from rigs.runs.ordered_zones import NAMES, ZONE
+
+mqtt = pytest.importorskip("paho.mqtt.client", reason="needs fairvolt[mqtt]")
+MOSQUITTO = shutil.which("mosquitto", path=f"{os.environ['PATH']}:/usr/sbin")
+pytestmark = pytest.mark.skipif(not MOSQUITTO, reason="needs Mosquitto")
+
+
+def start_broker(site, port, more=""):
+    lines = f"user root\nper_listener_settings true\nlistener {port} 127.0.0.1\nallow_anonymous true\n{more}"
+    (site.path / "mosquitto.conf").write_text(lines)
+    broker = site.held.enter_context(subprocess.Popen([MOSQUITTO, "-c", "mosquitto.conf"], cwd=site.path))
+    site.held.callback(broker.kill)
+    return broker
+
+
+def retained(port):
+    """As a subscriber finds them that comes only now."""
+    found, client = {}, mqtt.Client(mqtt.CallbackAPIVersion.VERSION2)
+    client.on_message = lambda *told: told[2].retain and found.update({told[2].topic: told[2].payload.decode()})
+    with suppress(ConnectionError):
+        client.connect("127.0.0.1", port)
+        client.subscribe("site/#")
+        for _ in range(6):
+            client.loop(0.05)
+        client.disconnect()
+    return {"status": found.get("site/status")} | json.loads(found.get(f"site/zones/{ZONE}", "{}"))
+
+
+def shows(port, **fields):
+    return until(lambda: fields.items() <= (found := retained(port)).items() and found)
+
+
+def test_figures_are_retained_through_a_new_broker_and_a_last_will_tells_of_the_gateways_death(site):
+    settings = site.settings(f'[mqtt]\nbroker = "127.0.0.1:{(port := free_port())}"\ntopic = "site"')
+    gateway = site.start_gateway(settings)
+    until(lambda: logged(site.log, "no_broker"))
+    broker = start_broker(site, port)
+    shows(port, status="online", quality="unread", kw=None, v_max_pu=None)
+    site.start_fleet()
+    assert 1 < shows(port, quality="good", measured=len(NAMES), limit=1)["v_max_pu"] < 1.1
+    broker.kill()
+    broker.wait()
+    start_broker(site, port)
+    shows(port, status="online", quality="good")
+    gateway.kill()
+    shows(port, status="offline")
+    gateway = site.start_gateway(settings)
+    shows(port, status="online")
+    gateway.terminate()
+    assert gateway.wait() == 0
+    shows(port, status="offline", quality="unread", kw=None)
+
+
+def test_it_logs_in_over_tls_and_says_so_if_it_is_refused(site):
+    write_certificates(site.path, "broker")
+    (site.path / "passwords").touch(0o600)
+    subprocess.run(["mosquitto_passwd", "-b", site.path / "passwords", "gateway", "open sesame"], check=True)
+    port, secure = free_port(), free_port()
+    start_broker(
+        site, port, f"listener {secure} 127.0.0.1\ncertfile broker.pem\nkeyfile broker.pem\npassword_file passwords"
+    )
+    table = (
+        f'[mqtt]\nbroker = "127.0.0.1:{secure}"\ntopic = "site"\nca = "ca.pem"\nusername = "gateway"\npassword_file = '
+    )
+    for name, password in (("wrong", "abracadabra"), ("right", "open sesame\r\n")):
+        (site.path / name).write_text(password)
+        site.start_gateway(site.settings(f'{table}"{name}"'))
+        until(lambda: any("refuses" in entry["problem"] for entry in logged(site.log, "no_broker")))
+    shows(port, status="online")
