@@ -101,7 +101,7 @@ def test_hosts_keep_to_the_latest_limit_and_the_record_has_it(tmp_path, capsys):
         listed = says("status", NAMES[0])
         assert ("(60%, " in listed, "begins in" in listed, "standing, behind another" in listed) == (True,) * 3
         assert "40%" not in listed.partition("limit")[2]
-        says("resume", "second", "--zone", ZONE)
+        says("resume", "second", "--every-zone")
         until(lambda: delivers(0.2))
         main(["status", "--summary", "--cluster", str(folder.path)])
         assert "limited to 20%" in capsys.readouterr().out

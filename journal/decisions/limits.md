@@ -1,0 +1,51 @@
+# Export limits
+
+**Problem.** A utility sends each zone a limit every 5 minutes, for ever, and wants it in force in 15 s. Orders were built for a few a month: each changed settings, a mark in the inverter and a box's record, and stayed on every disk for a week.
+
+## Where the cap lives
+
+| option | verdict |
+|---|---|
+| The controller curtails the sun less the limit, through `cmd_kw` | Not built. A sun that rises between polls passes the limit, and 24 files of the audit would have had to tell a limit from a spill |
+| `WMax`, as for a cut | Not built. It is in flash, and cuts the vars |
+| **The inverter holds it while commands renew it, as `WMaxLimPct` does** | Taken. Controller and audit see only the sun that is left, so neither the rule nor any promise changed |
+
+The inverter ramps it, since a measurement has no room to echo it and a new start could not know where to ramp from. The price: the limit of a dead box lapses after 2 s.
+
+## How old ones are forgotten
+
+| option | verdict |
+|---|---|
+| Sweeps, as for other orders | 2,016 limits on each disk, and a sweep needs a key that may do anything |
+| One fact for each zone, with a rising version | It cannot hold a later start beside a running limit, and of two writers one loses an acknowledged order |
+| Each box forgets by its own clock | A box with a wrong clock would forget too much, or hand lapsed limits round for ever |
+| **A limit voids those that it outlasts, or that lapsed before its date** | Taken. It rests on signed bytes alone. A day of limits leaves 2 or 3, and 6 if each is given 15 minutes ahead |
+
+A date far in the future would void all later limits. So a giver dates its limit after all that it sees, and refuses if its clock is a minute ahead of the zone's.
+
+The latest start wins, and not the lowest share as with bands: a utility that raises its limit expects that at once, and often lets limits overlap.
+
+Limits are in no mark. On a box, a mark is a write to its neighbors' disks, and a timed order also starts a poll of their clocks: 300 of each in a zone every 5 minutes. A limit uses the clocks of the last poll.
+
+A record kept every order as an event for good, and each audit read them all. Limits have their own file, from which a record that rolls drops those that its detail no longer needs.
+
+## Real inverters
+
+A cut may use a Modbus limit up to what the roof gives by itself, which lifts an export limit only if the home's load falls. A utility's limit stands for hours, and loads do fall. So without `no_export_limit` only 0 is written, and the answer names the roof.
+
+Under a pause the limit holds, since a crew does not expect a pause to raise the output. The var control is switched off then, so the inverter's own curve acts. Where reads renew timers it stays on: a later start knows an earlier one's command only by its vars.
+
+## Measured
+
+`noon:300` in full sun, with limits of 40%, 80%, none, 0 and none. Seeds 1 to 6 on `wisun150`.
+
+| | ideal meters | real meters |
+|---|---|---|
+| until every roof is within 2%, from full sun to 40% and to 0 | 2.4 s, 4.0 s | 9.7 s, 11.8 s |
+| out of band when 0 lapses in full sun | 1.1 to 1.3 s | 0 s |
+| runs with a breach | 2 of 6 | 0 of 6 |
+
+Both breaches are `unfair`, by 0.04, while batteries recharge with no sun. A cloud of the same shape gives that in 1 of 6 with no limit, so it is the rule's.
+A slower return from a limit was planned for the voltage's sake, and these figures made it needless.
+
+**A slip.** `Grid.grow` copied the limits' delay line without widening it, and every installation then killed the grid process at its next save. No test of limits installed anything.
