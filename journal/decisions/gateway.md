@@ -28,3 +28,13 @@ A partly read zone is `ONLINE` with `REFERENCE_ERR`. One box of 300 is nearly al
 | `py1815` 0.3 | SunSpec's and DER Security's, in pure Python, with conformance runs in its CI by its own account. It calls itself early, and a minor release may break | Pinned to 0.3. One file imports it |
 | `yadnp3` | An experimental fork of opendnp3, which ended in 2022 | Only as the independent master in tests |
 | `paho-mqtt` 2 | Eclipse's, and the usual one | |
+| `py20305` 0.16 | The same makers', and as young | Pinned to 0.16. One file imports it, for its transport, models and responses |
+
+## IEEE 2030.5: order ahead
+
+The library has an engine that keeps the schedule and calls a connector when an event starts. The gateway would then have to be alive at that moment, and each start would wait for an acknowledgment.
+So the gateway cuts the schedule into times that have one winner each, and gives those as limits with later starts. Each turn compares them with what the zone holds, gives what is missing, and only then ends what is left over.
+
+- Two limits that follow each other are timed by different rounds, so a tenth of a second could lie between them, and roofs would be let go. Each lasts half a second longer.
+- To give a running limit anew would undo a person's emergency limit within a minute. So one that somebody else has overridden since it began is left, and the server is told.
+- An order that a zone merely lists may be on one disk. A gateway that has just started repeats each, and responds only then.

@@ -12,6 +12,7 @@ _EXTRA_OF = {
     "opender": "pilot",
     "py1815": "dnp3",
     "paho": "mqtt",
+    "py20305": "ieee2030_5",
     **dict.fromkeys(("playwright", "opendnp3"), "dev"),
 }
 

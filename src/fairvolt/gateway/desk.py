@@ -9,6 +9,7 @@ from pathlib import Path
 from typing import Any
 
 from fairvolt.errors import InputError
+from fairvolt.keys.signer import Signer
 from fairvolt.logs import log
 from fairvolt.operator.client import Client
 from fairvolt.operator.giving import Giving
@@ -32,6 +33,20 @@ class Outcome(StrEnum):
 
 Plan = Callable[[list[Json]], Json | None]
 """From the orders that a zone holds to the fields of the one to give, or None if there is nothing to do."""
+
+
+class _Timely(Giving):
+    """A limit may have a `span_s` on the wall clock. That becomes its times only when the fleet first answers."""
+
+    def __init__(self, fields: Json, zone: Zone, signer: Signer) -> None:
+        self._span_s = fields.pop("span_s", None)
+        super().__init__(fields, zone, signer)
+
+    def take(self, replies: Sequence[Json], wall_clock_s: float | None = None) -> None:
+        if self._span_s and not self.is_drafted:
+            start_s = max(self._span_s[0], now_s := time.time())
+            self.fields = {**self.fields, "in_s": start_s - now_s, "for_s": max(self._span_s[1] - start_s, 1)}
+        super().take(replies, wall_clock_s)
 
 
 class Desk:
@@ -86,7 +101,7 @@ class Desk:
             return Outcome.ACKNOWLEDGED, {}
         if not self.allows(fields["order"], zone):
             return Outcome.FORBIDDEN, fields | {"problem": f"{self._key} does not allow that"}
-        giving = Giving(fields | {"zone": name}, zone, self._signer)
+        giving = _Timely(fields | {"zone": name}, zone, self._signer)
         given = self._unsettled[name] = self._pool.submit(
             give_by_hand, self._client, giving, deadline_s - time.monotonic()
         )

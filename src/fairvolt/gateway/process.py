@@ -9,14 +9,14 @@ from typing import Protocol
 from fairvolt.errors import InputError
 from fairvolt.gateway.desk import Desk
 from fairvolt.gateway.readings import Readings
-from fairvolt.gateway.settings import Settings
+from fairvolt.gateway.settings import Ieee2030Settings, Settings
 from fairvolt.host.access import persons_access
 from fairvolt.operator.order_commands import zone_names
 from fairvolt.units import TICK_S
 from fairvolt.wire.folder import ClusterFolder
 from fairvolt.wire.zones import Zone, read_zones
 
-_PACKAGES = {"dnp3": "py1815", "mqtt": "paho"}  # by table, which is also the extra
+_PACKAGES = {"dnp3": "py1815", "mqtt": "paho", "ieee2030_5": "py20305"}  # by table, which is also the extra
 
 
 class _Link(Protocol):
@@ -39,6 +39,12 @@ def served_zones(settings: Settings) -> dict[str, Zone]:
     return {name: zones[name] for name in names}
 
 
+def _check_programs(settings: Ieee2030Settings, zones: dict[str, Zone], desk: Desk | None) -> None:
+    for name in zone_names([zone for program in settings.program for zone in program.zones], zones):
+        if settings.controls and desk and not all(desk.allows(verb, zones[name]) for verb in ("limit", "resume")):
+            raise InputError(f"to follow a program, the gateway's key must allow `limit` and `resume` in zone {name!r}")
+
+
 def serve(settings: Settings, is_stopped: Callable[[], bool]) -> None:
     if missing := [extra for extra, name in _PACKAGES.items() if getattr(settings, extra) and not find_spec(name)]:
         raise InputError(f'this gateway needs more packages: in the checkout, run pip install ".[{",".join(missing)}]"')
@@ -55,6 +61,11 @@ def serve(settings: Settings, is_stopped: Callable[[], bool]) -> None:
             from fairvolt.gateway.mqtt import Publisher
 
             links.append(held.enter_context(closing(Publisher(settings.mqtt, readings))))
+        if settings.ieee2030_5:
+            from fairvolt.gateway.ieee2030_5.client import Client
+
+            _check_programs(settings.ieee2030_5, zones, desk)
+            links.append(held.enter_context(closing(Client(settings.ieee2030_5, readings, desk))))
         while not is_stopped():
             due_s = time.monotonic() + settings.poll_s
             readings.poll()

@@ -1,6 +1,7 @@
 """A gateway's one file of settings. Paths in it count from its folder."""
 
 import ipaddress
+import re
 import socket
 import ssl
 import tomllib
@@ -9,6 +10,7 @@ from contextlib import suppress
 from dataclasses import dataclass, field
 from pathlib import Path
 from typing import Any
+from urllib.parse import SplitResult, urlsplit
 
 from fairvolt.errors import InputError
 from fairvolt.scenario import keys
@@ -67,6 +69,26 @@ class MqttSettings:
 
 
 @dataclass(frozen=True)
+class ProgramSettings:
+    name: str  # its mRID or its description
+    zones: tuple[str, ...]
+    rated_kw: float | None = None  # that a limit in watts is a share of
+
+
+@dataclass(frozen=True)
+class Ieee2030Settings:
+    tls: Tls
+    url: SplitResult
+    program: tuple[ProgramSettings, ...] = ()
+    controls: bool = False
+    end_device: str | None = None  # its LFDI, unless that is the certificate's
+    edition: int = 2018  # which CSIP requires
+    ciphers: tuple[str, ...] = ()  # beside the standard's
+    poll_s: float | None = None  # or as the server asks
+    post_s: float = 60.0
+
+
+@dataclass(frozen=True)
 class Settings:
     cluster: Path
     key: Path | None = None
@@ -74,10 +96,11 @@ class Settings:
     poll_s: float = 2.0
     dnp3: Dnp3Settings | None = None
     mqtt: MqttSettings | None = None
+    ieee2030_5: Ieee2030Settings | None = None
 
     @property
     def gives_orders(self) -> bool:
-        return bool(self.dnp3 and self.dnp3.controls)
+        return any(each and each.controls for each in (self.dnp3, self.ieee2030_5))
 
 
 def read_settings(path: Path) -> Settings:
@@ -86,7 +109,7 @@ def read_settings(path: Path) -> Settings:
     except tomllib.TOMLDecodeError as error:
         raise InputError(f"{path}: {error}") from None
     reader = _Reader(path)
-    protocols = {"dnp3": reader.dnp3, "mqtt": reader.mqtt}
+    protocols = {"dnp3": reader.dnp3, "mqtt": reader.mqtt, "ieee2030_5": reader.ieee2030_5}
     checks = {"cluster": reader.path, "key": reader.path, "zones": _names, "poll_s": keys.number(0.5, 600)}
     values = keys.check_keys(table, checks | protocols, str(path), reader.problems)
     reader.require(table, "", "cluster")
@@ -112,6 +135,22 @@ def _topic(value: Any) -> str:
     if not (topic := keys.text(value).strip("/")) or set(topic) & {"+", "#", "\0"}:
         raise ValueError("must be a topic without + or #")
     return topic
+
+
+def _url(value: Any) -> SplitResult:
+    if (url := urlsplit(keys.text(value).strip())).scheme != "https" or not url.hostname or url.port == 0:
+        raise ValueError("must be the server's DeviceCapability, such as https://HOST:PORT/dcap")
+    return url
+
+
+def _lfdi(value: Any) -> str:
+    if not re.fullmatch("[0-9a-f]{40}", lfdi := re.sub("[-: ]", "", keys.text(value).lower())):
+        raise ValueError("must be an LFDI, which has 40 hexadecimal digits")
+    return lfdi
+
+
+def _edition(value: Any) -> int:
+    return int(keys.one_of("2018", "2023")(keys.text(value)))
 
 
 class _Reader:
@@ -159,6 +198,26 @@ class _Reader:
             if not (settings.tls or _is_loopback(settings.broker[0])):
                 self._object("mqtt", "a password for another machine needs TLS: give `ca`")
         return settings
+
+    def ieee2030_5(self, table: Any) -> Ieee2030Settings:
+        checks: dict[str, keys.Check] = {
+            "url": _url,
+            "program": lambda tables: tuple(keys.list_of(self._program)(tables)),
+            "controls": keys.flag,
+            "end_device": _lfdi,
+            "edition": _edition,
+            "ciphers": _names,
+            **dict.fromkeys(("poll_s", "post_s"), keys.number(0.5, 86_400)),
+        }
+        values = self._with_tls(table, "ieee2030_5", checks)
+        self.require(table, "ieee2030_5", "url", "ca", "certificate", "program")
+        return Ieee2030Settings(url=values.pop("url", urlsplit("")), **values)
+
+    def _program(self, table: Any) -> ProgramSettings:
+        checks: dict[str, keys.Check] = {"name": keys.text, "zones": _names, "rated_kw": keys.number(0.001, 1e7)}
+        values = keys.check_keys(table, checks, f"{self._path}, [[ieee2030_5.program]]", self.problems)
+        self.require(table, "[ieee2030_5.program]", "name", "zones")
+        return ProgramSettings(values.get("name", "").strip(), values.get("zones", ()), values.get("rated_kw"))
 
     def _with_tls(self, table: Any, title: str, checks: Mapping[str, keys.Check]) -> dict[str, Any]:
         files = dict.fromkeys(("ca", "certificate", "private_key"), self.path)
