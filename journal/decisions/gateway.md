@@ -38,3 +38,6 @@ So the gateway cuts the schedule into times that have one winner each, and gives
 - Two limits that follow each other are timed by different rounds, so a tenth of a second could lie between them, and roofs would be let go. Each lasts half a second longer.
 - To give a running limit anew would undo a person's emergency limit within a minute. So one that somebody else has overridden since it began is left, and the server is told.
 - An order that a zone merely lists may be on one disk. A gateway that has just started repeats each, and responds only then.
+
+**Against a real server.** BSGIP's envoy 1.8.3 on PostgreSQL, once by hand, with 60 devices on three hosts. Its default of 1,500 W and two export limits of 15 s each became 30%, 80% and 40% of 5 kW.
+The changes came 0.1, 0.1 and 0.5 s after their times. It stored received, started and completed for both, and the readings.
