@@ -19,6 +19,7 @@ class Accounts {
       return values.map((value, i) => (Number.isNaN(value) ? NaN : medians[devices.zone[i]]));
     };
     const derated_kwh = recorded.derated_kwh ?? sun_kwh.map(() => NaN); // an earlier release's accounts lack it
+    const limited_kwh = recorded.limited_kwh ?? sun_kwh.map(() => NaN);
     const bought_kwh = recorded.bought_kwh ?? sun_kwh.map(() => NaN);
     const lost = sun_kwh.map((sun, i) => (sun > 0 ? (100 * (curtailed_kwh[i] + tripped_kwh[i])) / sun : NaN));
     const cycles = battery_cycles.map((count, i) => (devices.kind[i] === BATTERY ? count : NaN));
@@ -39,6 +40,7 @@ class Accounts {
       ["curtailed, kWh", curtailed_kwh, 2],
       ["trips and outages, kWh", tripped_kwh, 2],
       ["cut or retired, kWh", derated_kwh, 2],
+      ...(limited_kwh.some(Boolean) ? [["export limits, kWh", limited_kwh, 2]] : []),
       ["trips", recorded.trips, 0],
       ["battery, kWh", recorded.battery_kwh, 2],
       ["battery cycles", cycles, this.cycleDigits],
@@ -85,6 +87,7 @@ class Accounts {
     const work = `${fixed(own.battery_kwh, 2)} kWh moved, ${fixed(own.battery_cycles, this.cycleDigits)} cycles; its zone's median is ${fixed(own.zone_median_battery_cycles, this.cycleDigits)}`;
     const derated = `${fixed(own.derated_kwh, 3)} kWh more lost, ${percent(own.derated_kwh / (own.derated_kwh + own.sun_kwh), 1)} of all its sun`;
     const ofSun = [...(Number.isNaN(own.sun_lost_percent) ? [] : [["Whole run", sun]]), ...(own.derated_kwh ? [["Cut or retired", derated]] : [])];
+    if (own.limited_kwh) ofSun.push(["Export limits", `${fixed(own.limited_kwh, 3)} kWh more withheld`]);
     const purchase = `${fixed(Math.abs(own.bought_kwh), 2)} kWh ${own.bought_kwh > 0 ? "more" : "less"} than without control`;
     const bought = own.bought_kwh ? [["Bought", purchase]] : [];
     if (ofSun.length) return [...ofSun, ...bought];
