@@ -49,3 +49,22 @@ Both breaches are `unfair`, by 0.04, while batteries recharge with no sun. A clo
 A slower return from a limit was planned for the voltage's sake, and these figures made it needless.
 
 **A slip.** `Grid.grow` copied the limits' delay line without widening it, and every installation then killed the grid process at its next save. No test of limits installed anything.
+
+## In the campaign's cases
+
+Seeds 9000 to 9024 of four families, 95 cases, each with two random limits to every zone. None broke `limit not kept` or raised an error.
+13 had a breach, and 9 of those have one without the limits too. The other 4 are `unfair` after a limit of 70% or less, and one is also `late`. They were not traced; three have a sparse mesh and the fourth a killed regulator.
+
+## By radio alone
+
+With `--via` on `wisun150`, until the last of 237 roofs begins to move. A limit takes three letters, with its spare part, and the channel's cycle of 1.02 s sets the pace. Seeds 1 to 6.
+
+| how many radios in range push it at once, after 0.5 s and after 2 s | seconds | worst second's load |
+|---|---|---|
+| 8, 8, 8, as for a pause | 9.8 to 13.0 | 2.3 to 3.6 |
+| 8, 3, 2, as for a switch | 8.9 to 11.9 | 2.3 to 3.6 |
+| 16 at once, and 4 after 2 s | 7.7 to 11.9 | 2.4 to 3.2 |
+| 4, 2, 2, the second after 1 s | 9.7 to 14.9 | 1.9 to 2.9 |
+| 2, 2, 1, likewise | 10.7 to 14.3 | 1.7 to 2.1 |
+
+None makes the 15 s with real meters, which need 9 s more, so nothing was changed. A pause of one letter takes 5.4 to 9.3 s. A limit that is given ahead, or to the hosts directly, does not depend on this.

@@ -58,12 +58,12 @@ class Readings:
         self._problems: list[str] = []
 
     def poll(self) -> None:
-        began_s, unix_s = time.monotonic(), time.time()
+        began_s = time.time()
         try:
-            rows, _, problems = fleet_standing(self._folder, _TIMEOUT_S, self._token)[:3]
+            rows, _, problems, age_s = fleet_standing(self._folder, _TIMEOUT_S, self._token, may_wait=False)
         except (InputError, OSError) as error:
-            rows, problems = [], [str(error)]
-        self._last = began_s + self._life_s, {row["zone"]: Reading.of(row, unix_s) for row in rows}
+            rows, problems, age_s = [], [str(error)], 0
+        self._last = time.monotonic() + self._life_s, {row["zone"]: Reading.of(row, began_s - age_s) for row in rows}
         if problems != self._problems:
             log("fleet_read", level="warning" if problems else "info", silent=len(problems), problems=problems[:3])
         self._problems = problems
