@@ -52,8 +52,8 @@ A slower return from a limit was planned for the voltage's sake, and these figur
 
 ## In the campaign's cases
 
-Seeds 9000 to 9024 of four families, 95 cases, each with two random limits to every zone. None broke `limit not kept` or raised an error.
-13 had a breach, and 9 of those have one without the limits too. The other 4 are `unfair` after a limit of 70% or less, and one is also `late`. They were not traced; three have a sparse mesh and the fourth a killed regulator.
+Seeds 9000 to 9024 of four families, 96 cases, each with two random limits to every zone. None broke `limit not kept` or raised an error.
+13 had a breach, and 9 of those have one without the limits too. The other 4 are `unfair`, and one is also `late`. They were not traced; three have a sparse mesh and the fourth a killed regulator.
 
 ## By radio alone
 
