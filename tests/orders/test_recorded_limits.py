@@ -57,7 +57,6 @@ def test_one_that_may_never_have_been_in_force_displaces_none(tmp_path):
 @pytest.mark.parametrize(
     ("words", "problem"),
     [
-        (["40%"], "either --zone or --all"),
         (["40", "--all"], "the limit: "),
         (["40%", "--all", "--standing", "--for", "5m"], "takes no --for"),
         (["40%", "--all", "--in", "5"], "--in: must be a time with its unit"),
@@ -101,7 +100,7 @@ def test_hosts_keep_to_the_latest_limit_and_the_record_has_it(tmp_path, capsys):
         listed = says("status", NAMES[0])
         assert ("(60%, " in listed, "begins in" in listed, "standing, behind another" in listed) == (True,) * 3
         assert "40%" not in listed.partition("limit")[2]
-        says("resume", "second", "--every-zone")
+        says("resume", "second", "--all-zones")
         until(lambda: delivers(0.2))
         main(["status", "--summary", "--cluster", str(folder.path)])
         assert "limited to 20%" in capsys.readouterr().out

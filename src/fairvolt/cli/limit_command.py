@@ -11,21 +11,18 @@ from fairvolt.operator.order_commands import add_order_options, order, seconds, 
 
 def configure(parser: argparse.ArgumentParser) -> None:
     parser.add_argument("share", type=share, metavar="SHARE", help="of each roof's kw, such as 40%% or 0.4")
-    parser.add_argument("--all", action="store_true", help="to every zone")
     start = parser.add_mutually_exclusive_group()
     start.add_argument("--in", dest="delay", metavar="TIME", help="begin later, such as in 20m (default: now)")
     start.add_argument("--at", metavar="TIME", help="begin at a local time, such as 14:30 or 2027-01-31T14:30+10:00")
     parser.add_argument("--standing", action="store_true", help="in force whenever no other limit is")
-    add_order_options(parser, needs_zone=False)
+    add_order_options(parser, to_all=("--all",))
 
 
 def main(args: argparse.Namespace) -> int:
-    if args.all == bool(args.zone):
-        raise InputError("give either --zone or --all")
     if args.standing and args.length is not None:
         raise InputError("a standing limit takes no --for: it lasts until the next one, or until it is resumed")
     in_s = seconds(args.delay, "--in") if args.delay is not None else None if args.at is None else _until_s(args.at)
-    return order(args, "limit", to_all=args.all, share=args.share, in_s=in_s, standing=args.standing or None)
+    return order(args, "limit", share=args.share, in_s=in_s, standing=args.standing or None)
 
 
 def _until_s(text: str) -> float:

@@ -1,8 +1,10 @@
 """Gives a gateway's orders. Their ids follow from what the fleet holds, so two gateways give one and the same order."""
 
+import threading
 import time
 import zlib
-from collections.abc import Callable, Sequence
+from collections import Counter, defaultdict
+from collections.abc import Callable, Iterable, Iterator, Mapping, Sequence
 from concurrent.futures import Future, ThreadPoolExecutor
 from enum import StrEnum
 from pathlib import Path
@@ -14,13 +16,15 @@ from fairvolt.logs import log
 from fairvolt.operator.client import Client
 from fairvolt.operator.giving import Giving
 from fairvolt.operator.log import Json
+from fairvolt.operator.order_commands import zone_names
 from fairvolt.operator.order_list import IN_FORCE, list_orders
-from fairvolt.operator.ordering import give_by_hand
+from fairvolt.operator.ordering import give_all_by_hand
 from fairvolt.operator.signing import signer_for
 from fairvolt.wire.folder import ClusterFolder
 from fairvolt.wire.zones import Zone, read_zones
 
-_ZONES_AT_ONCE = 32
+_GIVEN_AT_ONCE = 64
+_NAMED = ("cannot_limit",)
 _LOOK_S = 0.02
 
 
@@ -53,75 +57,90 @@ class Desk:
     def __init__(self, folder: ClusterFolder, key: Path) -> None:
         self._folder, self._key = folder, key
         self._signer, token = signer_for(folder, key)
-        self._client, self._pool = Client(folder, token), ThreadPoolExecutor(_ZONES_AT_ONCE, "orders")
-        self._unsettled: dict[str, Future[Json]] = {}  # by zone
+        self._client, self._pool = Client(folder, token), ThreadPoolExecutor(_GIVEN_AT_ONCE, "orders")
+        self._last: dict[str, tuple[Giving, Future[list[Json]]]] = {}  # by zone
 
     def allows(self, verb: str, zone: Zone) -> bool:
         return self._signer.scope.may(verb) and self._signer.scope.reaches(zone.number)
 
     def held(self, zone: str) -> list[Json] | None:
         """As `fairvolt orders` lists them. None if silent machines may have more."""
-        orders, unsure = list_orders(self._client, {zone: self._zone(zone)}, deadline_s=0)
+        orders, unsure = list_orders(self._client, self._zones([zone]), deadline_s=0)
         return None if unsure else orders
 
     def carry_out(self, plans: Sequence[tuple[str, Plan]], timeout_s: float) -> list[Outcome]:
-        """Zones go side by side, and the plans of one zone in turn."""
+        """Zones go together, and the plans of one zone in turn. It returns in time, even if a machine hangs."""
         deadline_s, outcomes = time.monotonic() + timeout_s, dict[int, Outcome]()
+        turns, counts = defaultdict[int, dict[str, int]](dict), Counter[str]()
+        for at, (zone, _) in enumerate(plans):
+            turns[counts[zone]][zone] = at
+            counts[zone] += 1
 
-        def in_turn(zone: str) -> None:
-            for at in (at for at, (name, _) in enumerate(plans) if name == zone):
-                outcomes[at] = self._attempt(zone, plans[at][1], deadline_s)
+        def work() -> None:
+            try:
+                for turn in turns.values():
+                    for zone, outcome, detail in self._settle(
+                        {zone: plans[at][1] for zone, at in turn.items()}, deadline_s
+                    ):
+                        outcomes[turn[zone]] = outcome
+                        if detail:
+                            level = "info" if outcome == Outcome.ACKNOWLEDGED else "warning"
+                            log("order", level=level, zone=zone, outcome=outcome, **detail)
+            except (InputError, OSError) as error:
+                log("order", level="warning", outcome=Outcome.UNCONFIRMED, problem=str(error))
 
-        pool = ThreadPoolExecutor(_ZONES_AT_ONCE, "plans")
-        turns = [pool.submit(in_turn, zone) for zone in dict(plans)]
-        pool.shutdown(wait=False)
-        while not all(turn.done() for turn in turns) and time.monotonic() < deadline_s:
-            time.sleep(_LOOK_S)
+        (worker := threading.Thread(target=work, name="plans", daemon=True)).start()
+        worker.join(timeout_s)
         return [outcomes.get(at, Outcome.UNCONFIRMED) for at in range(len(plans))]
 
-    def _attempt(self, zone: str, plan: Plan, deadline_s: float) -> Outcome:
-        try:
-            outcome, detail = self._settle(zone, plan, deadline_s)
-        except (InputError, OSError) as error:
-            outcome, detail = Outcome.UNCONFIRMED, {"problem": str(error)}
-        if detail:
-            level = "info" if outcome == Outcome.ACKNOWLEDGED else "warning"
-            log("order", level=level, zone=zone, outcome=outcome, **detail)
-        return outcome
-
-    def _settle(self, name: str, plan: Plan, deadline_s: float) -> tuple[Outcome, Json]:
+    def _settle(self, plans: Mapping[str, Plan], deadline_s: float) -> Iterator[tuple[str, Outcome, Json]]:
         # An earlier order that is still on its way could land after this one, and undo it.
-        while (earlier := self._unsettled.get(name)) and not earlier.done() and time.monotonic() < deadline_s:
+        while any(self._is_unsettled(name) for name in plans) and time.monotonic() < deadline_s:
             time.sleep(_LOOK_S)
-        orders, unsure = list_orders(self._client, {name: (zone := self._zone(name))}, deadline_s=0)
-        fields = plan(orders)
-        if time.monotonic() >= deadline_s or (unsure and not fields):
-            return Outcome.UNCONFIRMED, {"problem": unsure.get(name, "the zone has not answered in time")}
-        if not fields:
-            return Outcome.ACKNOWLEDGED, {}
-        if not self.allows(fields["order"], zone):
-            return Outcome.FORBIDDEN, fields | {"problem": f"{self._key} does not allow that"}
-        giving = _Timely(fields | {"zone": name}, zone, self._signer)
-        given = self._unsettled[name] = self._pool.submit(
-            give_by_hand, self._client, giving, deadline_s - time.monotonic()
-        )
-        # It goes on until all of the zone has the order, which the control room need not wait for.
-        while giving.answer["status"] == "retry" and not given.done():
-            time.sleep(_LOOK_S)
-        answer = giving.answer if giving.answer["status"] != "retry" else given.result()
-        if answer["status"] == "retry":
-            return Outcome.UNCONFIRMED, fields | {"problem": answer["reason"]}
-        self._unsettled.pop(name, None)
-        if answer["status"] == "refused":
-            return Outcome.REFUSED, fields | {"problem": answer["reason"]}
-        is_hidden = unsure and fields["order"] == "resume"  # another of its pauses may be on a silent machine
-        named = {key: answer[key] for key in ["cannot_limit"] if answer.get(key)}
-        return Outcome.UNCONFIRMED if is_hidden else Outcome.ACKNOWLEDGED, fields | named
+        zones, givings = self._zones(plans), dict[str, Giving]()
+        orders, unsure = list_orders(self._client, zones, deadline_s=0)
+        for name, plan in plans.items():
+            fields = plan([order for order in orders if order["zone"] == name])
+            if time.monotonic() >= deadline_s or (name in unsure and not fields):
+                yield name, Outcome.UNCONFIRMED, {"problem": unsure.get(name, "the zone has not answered in time")}
+            elif not fields:
+                yield name, Outcome.ACKNOWLEDGED, {}
+            elif not self.allows(fields["order"], zones[name]):
+                yield name, Outcome.FORBIDDEN, fields | {"problem": f"{self._key} does not allow that"}
+            else:
+                givings[name] = _Timely(fields | {"zone": name}, zones[name], self._signer)
+        for name, giving in self._give(givings, deadline_s):
+            answer, detail = giving.answer, {key: value for key, value in giving.fields.items() if key != "zone"}
+            if answer["status"] != "acknowledged":
+                outcome = Outcome.REFUSED if answer["status"] == "refused" else Outcome.UNCONFIRMED
+                yield name, outcome, detail | {"problem": answer["reason"]}
+            elif name in unsure and "ends" in detail:  # another of its pauses may be on a silent machine
+                yield name, Outcome.UNCONFIRMED, detail | {"problem": unsure[name]}
+            else:
+                yield name, Outcome.ACKNOWLEDGED, detail | {key: answer[key] for key in _NAMED if answer.get(key)}
 
-    def _zone(self, name: str) -> Zone:
-        if name not in (zones := read_zones(self._folder.path)):
-            raise InputError(f"the fleet's tables no longer have a zone {name!r}")
-        return zones[name]
+    def _give(self, givings: dict[str, Giving], deadline_s: float) -> Iterator[tuple[str, Giving]]:
+        """Each as soon as it is decided. They go on until all of a zone has them, which nobody need wait for."""
+        if not givings:
+            return
+        answers = give_all_by_hand(self._client, [*givings.values()], deadline_s - time.monotonic())
+        given = self._pool.submit(list, answers)
+        self._last |= {name: (giving, given) for name, giving in givings.items()}
+        while givings:
+            time.sleep(_LOOK_S)
+            for name in [name for name, each in givings.items() if given.done() or each.answer["status"] != "retry"]:
+                yield name, givings.pop(name)
+        if given.done():
+            given.result()
+
+    def _is_unsettled(self, zone: str) -> bool:
+        last = self._last.get(zone)
+        return bool(last and last[0].answer["status"] == "retry" and not last[1].done())
+
+    def _zones(self, names: Iterable[str]) -> dict[str, Zone]:
+        """A handover may have given them other hosts."""
+        zones = read_zones(self._folder.path)
+        return {name: zones[name] for name in zone_names([*names], zones)}
 
 
 def standing_among(orders: Sequence[Json], kind: str, source: str) -> list[Json]:

@@ -43,11 +43,14 @@ _LISTS = {
 }
 
 
-def add_order_options(parser: argparse.ArgumentParser, is_resume: bool = False, needs_zone: bool = True) -> None:
+def add_order_options(
+    parser: argparse.ArgumentParser, is_resume: bool = False, needs_zone: bool = True, to_all: tuple[str, ...] = ()
+) -> None:
+    """`to_all` has other spellings of --all-zones."""
     where = parser.add_mutually_exclusive_group(required=True) if needs_zone else parser
     where.add_argument("--zone", action="append", type=str.strip, metavar="NAME", help="repeat it for several")
     if needs_zone:
-        where.add_argument("--all-zones", action="store_true", help="to every zone that has devices")
+        where.add_argument("--all-zones", *to_all, action="store_true", help="to every zone that has devices")
     if not is_resume:
         parser.add_argument("--for", dest="length", metavar="TIME", help="such as 90s, 20m, 4h or 2d (default: no end)")
         parser.add_argument("--id", metavar="ID", help="its name; a repeat with this id is the same order")
@@ -64,7 +67,7 @@ def share(text: str) -> float:
     return float(text.strip().removesuffix("%")) / (100 if text.strip().endswith("%") else 1)
 
 
-def order(args: argparse.Namespace, kind: str, to_all: bool = False, **terms: Any) -> int:
+def order(args: argparse.Namespace, kind: str, **terms: Any) -> int:
     from fairvolt.operator.giving import Giving
     from fairvolt.operator.ordering import give_all_by_hand
     from fairvolt.operator.signing import byline_fields, require_scope, signer_for
@@ -75,9 +78,7 @@ def order(args: argparse.Namespace, kind: str, to_all: bool = False, **terms: An
     zones = (folder := cluster_folder(args)).zones()
     signer, args.token = signer_for(folder, args.key, args.token)
     client = connect(args)
-    names = (
-        [name for name, zone in zones.items() if zone.ids] if to_all or args.all_zones else zone_names(args.zone, zones)
-    )
+    names = [name for name, zone in zones.items() if zone.ids] if args.all_zones else zone_names(args.zone, zones)
     for role in filter(fields.__contains__, ("member", "via")):
         device = fields[role]
         if client.is_contested(device) or not any(device in zone.ids for zone in zones.values()):
