@@ -5,6 +5,7 @@ from rigs.processes import real_cluster
 from rigs.processes.control_room import personal_key
 from rigs.runs.ordered_zones import sunny
 
+from fairvolt.cli import main
 from fairvolt.cluster.prepare import prepare
 from fairvolt.operator.client import Client
 from fairvolt.operator.order_list import list_orders
@@ -31,12 +32,15 @@ class Site:
         name = f"gateway{self._gateways}"
         key = f'key = "{personal_key(self.folder.path, name, verbs)}"' if verbs else ""
         (path := self.path / f"gateway-{self._gateways}.toml").write_text(
-            f'cluster = "cluster"\npoll_s = 0.5\n{key}\n{text}'
+            f'cluster = "cluster"\npoll_s = 1\n{key}\n{text}'
         )
         return path
 
     def start_gateway(self, settings):
         return self._start(self.log, "gateway", settings)
+
+    def operate(self, *words):
+        assert main([*words, "--cluster", str(self.folder.path)]) == 0
 
     def orders(self, kind):
         held = list_orders(Client(self.folder), read_zones(self.folder.path), 0).orders

@@ -6,7 +6,7 @@ from contextlib import ExitStack
 import pytest
 from rigs.processes import real_cluster
 from rigs.processes.control_room import COMM_LOST, INEXACT, ONLINE, free_port, masters, personal_key, write_certificates
-from rigs.processes.real_cluster import fairvolt, logged, until
+from rigs.processes.real_cluster import logged, until
 from rigs.runs.ordered_zones import NAMES, NOON, ZONE
 
 from fairvolt.units import SOLAR
@@ -48,7 +48,7 @@ def test_two_gateways_give_one_order_and_confirm_none_that_is_not_acknowledged(s
     both = [outstation(site, "controls = true\nconfirm_s = 30", ALL_VERBS) for _ in range(2)]
     hasty = outstation(site, "controls = true\nconfirm_s = 1", "pause,limit")
     until(lambda: both[0].analog(MEASURED) == (len(NAMES), ONLINE))
-    assert fairvolt("pause", "--zone", ZONE, "--id", "crew", "--cluster", site.folder.path).returncode == 0
+    site.operate("pause", "--zone", ZONE, "--id", "crew")
     with ThreadPoolExecutor() as pool:
         for _ in range(2):
             assert set(pool.map(lambda master: master.switch("LATCH_ON"), both)) == {"SUCCESS"}

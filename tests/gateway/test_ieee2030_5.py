@@ -4,7 +4,7 @@ import time
 
 import pytest
 from rigs.processes.control_room import write_certificates
-from rigs.processes.real_cluster import fairvolt, logged, until
+from rigs.processes.real_cluster import logged, until
 from rigs.processes.utility_server import percent, utility_server, watts
 from rigs.runs.ordered_zones import NAMES, ZONE
 
@@ -46,7 +46,7 @@ def served(site):
     write_certificates(site.path, "utility", "gateway")
     utility, port = site.held.enter_context(utility_server(site.path, lead_s=500))
     table = f'[ieee2030_5]\nurl = "https://127.0.0.1:{port}/dcap"\nca = "ca.pem"\ncertificate = "gateway.pem"\n'
-    table += "controls = true\nedition = 2023\npoll_s = 0.5\npost_s = 1\n"
+    table += "controls = true\nedition = 2023\npoll_s = 1\npost_s = 2\n"
     program = f'[[ieee2030_5.program]]\nname = "Export"\nzones = ["{ZONE}"]\nrated_kw = 5'
     return utility, site.settings(table + program, "limit,resume")
 
@@ -57,24 +57,7 @@ def in_force(site):
     return next((order["share"] for order in orders if order["binds"]), None)
 
 
-def test_a_scheduled_limit_begins_and_ends_on_time_though_the_gateway_is_dead(site, served):
-    (utility, settings), _ = served, site.start_fleet()
-    utility.default, gateway = percent(0.3), site.start_gateway(settings)
-    until(lambda: in_force(site) == 0.3 and (38, 1) in {(unit, flags) for unit, _, flags in utility.readings})
-    start_s = utility.add(1, watts(3000), 12, 6)
-    until(lambda: utility.responses.get(1))
-    gateway.kill()
-    seen = [
-        (time.time(), in_force(site), time.time())
-        for _ in iter(lambda: time.sleep(0.1) or time.time() > start_s + 10, True)
-    ]
-    # The server tells whole seconds, and controllers look at their limits once a second.
-    assert {share for _, share, then_s in seen if then_s < start_s - 1.5} <= {0.3}
-    assert {share for at_s, share, then_s in seen if at_s > start_s + 2.5 and then_s < start_s + 4.5} == {0.6}
-    assert in_force(site) == 0.3
-
-
-def test_each_control_is_answered_truly_and_a_second_gateway_doubles_nothing(site, served):
+def test_controls_are_answered_truly_are_not_doubled_and_keep_their_times_though_the_gateway_dies(site, served):
     utility, settings = served
     utility.add(1, percent(0.4), 0, 3000)
     utility.add(2, "<opModFixedW>5000</opModFixedW>", 0, 3000)
@@ -84,7 +67,7 @@ def test_each_control_is_answered_truly_and_a_second_gateway_doubles_nothing(sit
     assert (utility.responses, utility.readings) == ({2: [NOT_SUPPORTED], 3: [NOT_APPLICABLE]}, [])
     site.start_fleet()
     until(lambda: utility.responses.get(1) == [RECEIVED, STARTED] and in_force(site) == 0.4)
-    given, _ = site.orders("limit"), site.start_gateway(settings)
+    given, second = site.orders("limit"), site.start_gateway(settings)
     until(lambda: len(utility.responses[1]) == 4)
     assert [order["id"] for order in site.orders("limit")] == [given[0]["id"]]
     first.kill()
@@ -103,7 +86,22 @@ def test_each_control_is_answered_truly_and_a_second_gateway_doubles_nothing(sit
 
     utility.add(6, percent(0.7), 0, 3000)
     until(lambda: utility.responses.get(6) == [RECEIVED, STARTED])
-    assert fairvolt("limit", "0", "--all", "--cluster", site.folder.path).returncode == 0
+    site.operate("limit", "0", "--all", "--id", "emergency")
     utility.default = percent(0.2)  # so that it looks again at once
     until(lambda: utility.responses[6][-1] == OVERRIDDEN)
     assert in_force(site) == 0
+
+    del utility.controls[6]
+    site.operate("resume", "emergency", "--all-zones")
+    until(lambda: in_force(site) == 0.2 and (38, 1) in {(unit, flags) for unit, _, flags in utility.readings})
+    start_s = utility.add(7, watts(3000), 12, 6)
+    until(lambda: utility.responses.get(7))
+    second.kill()
+    seen = []
+    while time.time() < start_s + 10:
+        seen.append((time.time(), in_force(site), time.time()))
+        time.sleep(0.2)
+    # The server tells whole seconds, and controllers look at their limits once a second.
+    assert {share for _, share, then_s in seen if then_s < start_s - 1.5} <= {0.2}
+    assert {share for at_s, share, then_s in seen if at_s > start_s + 2.5 and then_s < start_s + 4.5} == {0.6}
+    assert in_force(site) == 0.2

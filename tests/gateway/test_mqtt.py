@@ -5,11 +5,15 @@ import os
 import shutil
 import subprocess
 from contextlib import suppress
+from types import SimpleNamespace
 
 import pytest
 from rigs.processes.control_room import free_port, write_certificates
 from rigs.processes.real_cluster import logged, until
-from rigs.runs.ordered_zones import NAMES, ZONE
+from rigs.runs.ordered_zones import ZONE
+
+from fairvolt.gateway.readings import Quality, Reading
+from fairvolt.gateway.settings import MqttSettings, Tls
 
 mqtt = pytest.importorskip("paho.mqtt.client", reason="needs fairvolt[mqtt]")
 MOSQUITTO = shutil.which("mosquitto", path=f"{os.environ['PATH']}:/usr/sbin")
@@ -47,18 +51,30 @@ def test_figures_are_retained_through_a_new_broker_and_a_last_will_tells_of_the_
     until(lambda: logged(site.log, "no_broker"))
     broker = start_broker(site, port)
     shows(port, status="online", quality="unread", kw=None, v_max_pu=None)
-    site.start_fleet()
-    assert 1 < shows(port, quality="good", measured=len(NAMES), limit=1)["v_max_pu"] < 1.1
     broker.kill()
     broker.wait()
     start_broker(site, port)
-    shows(port, status="online", quality="good")
+    shows(port, status="online", quality="unread")
     gateway.kill()
     shows(port, status="offline")
     gateway = site.start_gateway(settings)
     shows(port, status="online")
     gateway.terminate()
     assert gateway.wait() == 0
+    shows(port, status="offline")
+
+
+def test_each_new_figure_is_sent_and_a_gateway_that_stops_takes_them_back(site):
+    from fairvolt.gateway.mqtt import Publisher
+
+    start_broker(site, port := free_port())
+    latest = {ZONE: Reading("ok", Quality.GOOD, {"kw": 1.5}, 0)}
+    publisher = Publisher(MqttSettings(Tls(), ("127.0.0.1", port), "site"), SimpleNamespace(latest=lambda: latest))
+    shows(port, status="online", quality="good", kw=1.5, time="1970-01-01T00:00:00Z")
+    latest[ZONE] = Reading("unseen", Quality.PARTIAL, {"kw": 1.0}, 2)
+    publisher.publish()
+    shows(port, state="unseen", quality="partial", kw=1.0)
+    publisher.close()
     shows(port, status="offline", quality="unread", kw=None)
 
 

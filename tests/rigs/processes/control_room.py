@@ -8,8 +8,9 @@ from contextlib import contextmanager
 from cryptography import x509
 from cryptography.hazmat.primitives import hashes, serialization
 from cryptography.hazmat.primitives.asymmetric import ec
-from rigs.processes.real_cluster import PATIENCE_S, fairvolt
+from rigs.processes.real_cluster import PATIENCE_S
 
+from fairvolt.cli import main
 from fairvolt.wire.addresses import loopback_addresses
 from fairvolt.wire.folder import ClusterFolder
 
@@ -21,8 +22,7 @@ def free_port():
 
 
 def personal_key(cluster, name="gateway", verbs="pause,resume,limit"):
-    made = fairvolt("token", name, "--may", verbs, "--cluster", cluster)
-    assert made.returncode == 0, made.stderr
+    assert main(["token", name, "--may", verbs, "--cluster", str(cluster)]) == 0
     return ClusterFolder(cluster).keys.token_path(name)
 
 
