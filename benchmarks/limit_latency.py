@@ -73,7 +73,7 @@ def main():
     for share, first, end in zip(SHARES, ticks, [*ticks[1:], scenario.ticks], strict=True):
         moved_s, arrived_s = delays_s(record, share, np.arange(first, min(end, duration_s * TICKS_PER_S)))
         print(
-            f"{share:.0%}: the last of {len(moved_s):,} roofs began to move after {moved_s.max():.1f} s. It was in force"
+            f"{share:.0%}: the last of {len(moved_s):,} roofs began to move after {moved_s.max():.1f} s. In force"
             f" after {np.median(arrived_s):.1f} s at the median, and {arrived_s.max():.1f} s at most"
         )
     return run.returncode
