@@ -54,6 +54,12 @@ def test_one_that_may_never_have_been_in_force_displaces_none(tmp_path):
     assert "first" in kept_at(tmp_path, 3000)
 
 
+def test_one_that_is_given_again_after_it_was_superseded_is_kept(tmp_path):
+    for at_s, name in enumerate(("first", "second", "first")):
+        note(tmp_path, 10 * at_s, name)
+    assert "first" in kept_at(tmp_path, 3000)
+
+
 @pytest.mark.parametrize(
     ("words", "problem"),
     [

@@ -51,20 +51,23 @@ def forget_old_limits(out: Path, tick: int) -> None:
 
 
 def _of_use(tables: Sequence[Table], before_s: float, resumed: set[tuple[str, int]]) -> list[Table]:
-    """A limit has a line from when it was given, and one from when it was acknowledged."""
-    lines: dict[tuple[str, int, bool], list[Table]] = defaultdict(list)
+    """A limit has a line from each time that it was given, and one from each acknowledgment."""
+    lines: dict[tuple[str, bool], dict[int, list[Table]]] = defaultdict(lambda: defaultdict(list))
     for table in tables:
-        lines[table["zone"], order_id(table["id"]), bool(table.get("standing"))].append(table)
-    kept, covered_until_s = set(), defaultdict[tuple[str, bool], float](lambda: before_s)
-    for key in reversed(sorted(lines, key=lambda key: _begins_s(lines[key][0]))):
-        (zone, id_, is_standing), own = key, lines[key]
-        until_s = max(table["at_s"] + lasts_s(table) for table in own)
-        if until_s > covered_until_s[zone, is_standing]:
-            kept.add(key)
-            may_be_void = (own[0].get("in_s") and (zone, id_) in resumed) or not any(each["held_by"] for each in own)
-            if _begins_s(own[0]) < before_s and not may_be_void:
-                covered_until_s[zone, is_standing] = until_s
-    return [table for table in tables if (table["zone"], order_id(table["id"]), bool(table.get("standing"))) in kept]
+        lines[_kind_of(table)][order_id(table["id"])].append(table)
+    kept = set()
+    for kind, limits in lines.items():
+        covers = [
+            (_begins_s(own[0]), _until_s(own))
+            for id_, own in limits.items()
+            if _begins_s(own[0]) < before_s and any(each["held_by"] for each in own)
+            if not (own[0].get("in_s") and (kind[0], id_) in resumed)
+        ]
+        for id_, own in limits.items():
+            last_s = max(_begins_s(each) for each in own if each is own[0] or not each["held_by"])
+            if _until_s(own) > max([before_s, *(until_s for begins_s, until_s in covers if begins_s > last_s)]):
+                kept.add((kind, id_))
+    return [table for table in tables if (_kind_of(table), order_id(table["id"])) in kept]
 
 
 class NewLimits:
@@ -80,6 +83,15 @@ class NewLimits:
                 self._stamp, self._seen = stamp, set(lines)
                 return _tables(line for line in lines if line not in seen)
         return []
+
+
+def _kind_of(table: Table) -> tuple[str, bool]:
+    """A limit displaces only others of its zone, and standing ones only if it is one."""
+    return table["zone"], bool(table.get("standing"))
+
+
+def _until_s(lines: Sequence[Table]) -> float:
+    return max(float(table["at_s"] + lasts_s(table)) for table in lines)
 
 
 def _begins_s(table: Table) -> float:
