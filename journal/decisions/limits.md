@@ -68,3 +68,15 @@ With `--via` on `wisun150`, until the last of 237 roofs begins to move. A limit 
 | 2, 2, 1, likewise | 10.7 to 14.3 | 1.7 to 2.1 |
 
 None makes the 15 s with real meters, which need 9 s more, so nothing was changed. A pause of one letter takes 5.4 to 9.3 s. A limit that is given ahead, or to the hosts directly, does not depend on this.
+
+## A stream with no end
+
+`benchmarks/limit_stream.py`: 864 limits, three days' worth, to each of 3 zones on 3 hosts, on two busy cores.
+
+| limits so far | 216 | 432 | 648 | 864 |
+|---|---|---|---|---|
+| a host's disk, kB | 3,714 | 4,179 | 4,179 | 4,179 |
+| its memory, MB | 77.4 | 81.0 | 84.0 | 86.3 |
+| its start, s | 2.1 | 6.6 | 5.9 | 2.2 |
+
+The disk is SQLite's log at its usual size, beside a database of 16 kB. The memory had not stopped growing. In virtual time, all that kept old limits were caches and queues of fixed lengths, the longest of 32,768 entries. No run has been long enough to fill that one.
