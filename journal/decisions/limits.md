@@ -80,3 +80,8 @@ None makes the 15 s with real meters, which need 9 s more, so nothing was change
 | its start, s | 2.1 | 6.6 | 5.9 | 2.2 |
 
 The disk is SQLite's log at its usual size, beside a database of 16 kB. The memory had not stopped growing. In virtual time, all that kept old limits were caches and queues of fixed lengths, the longest of 32,768 entries. No run has been long enough to fill that one.
+
+## On real hosts
+
+`benchmarks/limit_latency.py` with `noon:3000`, real meters and `wisun150`, on two cores: one run, with limits of 40%, 70% and 10% to all 9 zones.
+Each was acknowledged within 2.0 s of the command's start. The last roof began to move after 2.8 to 3.1 s, and was within 2% after 11.0, 8.8 and 11.2 s. So the hardware takes 8 of the 15 s.
