@@ -47,11 +47,11 @@ def test_three_machines_of_six_do_not_vouch_for_each_other():
     assert_mended(not keyrings[0].has_caught_up, keyrings[0].consulted)
 
 
-@still_broken("every secret is derived from operator-key, which does not rotate")
-def test_a_rotation_shuts_out_whoever_has_copied_the_operators_key(machines):
+def test_a_new_key_shuts_out_whoever_has_copied_the_operators_key(machines):
     token = Authority(machines.folder.operator_key()).token("thief", Right.CHANGE, 2**32 - 1)
-    assert machines.do("rotate-keys") == 0
-    assert_mended(not (taking := machines.taking(token.text(), {})), taking)
+    assert machines.taking(token.text(), {})
+    assert machines.do("rotate-keys", "--replace-operator-key") == 0
+    assert not machines.taking(token.text(), {})
 
 
 @still_broken("a box that was replaced may have only one neighbor to tell it so")
