@@ -38,3 +38,5 @@ Bold cells miss the aim of never more bus-seconds, and at most 2 points more sun
 
 - Zones too weak to give up still ratchet until their vars are spent, and then do no better than the curves that they replaced. J1 with 30% spent twice the vars of IEEE 1547 alone.
 - J1's four plants form a zone that once spilled for 11 minutes, 3.2% of that hour's sun, while no bus was high. A margin's term for the reserve is for full sun, and a cloud does not scale it. That was read in the code, and no mend was tried.
+
+[A later entry](../decisions/never-worse.md) takes up both.
