@@ -67,6 +67,17 @@ With no guard at all, a strong zone on J1 still ratchets and gives up: a ratio o
 | The swing of the unmetered bus in place of the lane's own, which can be seven times as large | Harm 21 and 21; 16% more sun spilled. ckt7 at 30% went from 3,290 to 2,862 bus-seconds, against 1,071 |
 | Roofs also care for the high buses of a battery, which cannot see the sun | The same 50 of 77 thin seeds broke |
 
+## On seeds that guided nothing
+
+Of 200 `as-built` seeds from 7300000, 65 broke a promise before and after. Harm fell from 19 to 13, fairness rose from 28 to 33, and voltage stayed at 39. The later commit also has other work on control, and the relief of full wires.
+
+J1 with all boxes, in bus-seconds before and after, for the placement of seed 8317 under four seeds of clouds: 293 and **31,512**; 1 and 191; 595 and 580; 1,323 and 37.
+The same first case with a meter's step of 0.00042 pu, not 0.000417, gave 962 and 95. So the bad run is a draw, but it was not shown that the yield makes it no likelier.
+In it all zones gave up in the first three minutes. From the second hour one phase shared a spill, put its far end under the band, was reset, and began again, for up to ten minutes at a time.
+It rang as well without the mend of resets (27,832). The shared spill of a zone that has given up is the place to look.
+
+ckt7 with 3% and 10% of the boxes left customers at 1.051 pu where the curves alone peak at 1.048. That was not traced.
+
 ## Next
 
 - A margin takes every zone to move with its own. Splitting its term for the headroom by zone needs the other zones' ratios, which a shared channel already carries.
