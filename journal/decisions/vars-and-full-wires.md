@@ -2,7 +2,7 @@
 
 **Problem.** The common ratio asks vars of every device. They took a service transformer from 94% to 115% of its rating for as long as the sun shone, and the audit's rule `overloaded` broke on most noons of EPRI J1 and ckt7.
 
-**Decision.** Not adopted. The variant that takes most overloads away breaks voltage and fairness in more runs, and the variant that does not mends little. That one also makes a known breach larger. It is `vars-and-full-wires.patch`, with its tests and its page of the manual, and the files named here are in it.
+**Decision.** Not adopted. The variant that takes most overloads away breaks voltage and fairness in more runs, and the variant that does not mends little. That one also makes a known breach larger. Its patch is in the history, with the files named here. What replaced it is in [relief-of-full-wires.md](relief-of-full-wires.md).
 
 **The mechanism.** Commissioning gives each device nine terms for the one element above it that would lose the most vars (`commissioning/bottlenecks.py`). From them, its own sun and its own ratio, it works out the loading (`control/bottleneck.py`). All behind one element have the same terms, so they arrive at the same share with no message.
 The ratio has to be in the model: a spill or a charging battery makes room, and to hold back is then unfair.
