@@ -51,3 +51,5 @@ A device that is held counts as at its limit, so a group of such devices is righ
 ## Next
 
 Trace the unfair ticks of a trunk under clouds, where the brightest roof speaks for all. Let a meter learn its zone's own spill, so that a zone that has given up does not pass for room. Use a survey's phases in the estimate.
+
+Of the results in the manual, only the first row and ckt7's were measured after vars were lent back. The 31 drawn feeders with the most duties were run again then, and were no worse in any count of runs.
