@@ -43,7 +43,7 @@ def commanded_kvar(steps, ratio, why, v_pu=0.97):
     """With 1 kvar in force, and a rule that wants `ratio` of 2 kvar."""
     resumption, measured = Resumption(1), np.zeros(1, MEASUREMENT)
     measured["cmd_kvar"], measured["v_pu"] = 1, v_pu
-    resumption.start()
+    resumption.start(blank_settings(1))
     held = [holds(resumption, as_lanes(measured), float(ratio), int(why), why == Why.FALLBACK) for _ in range(steps)]
     return 1 if held[-1] else 2.0 * ratio
 

@@ -243,7 +243,7 @@ def test_a_released_file_opens_whole_and_is_marked_before_it_gets_a_record_of_to
     assert written(disk, 1, new := entry(900, 900, 1001)) == [(new, True)]
     disk.close()
     with closing(sqlite3.connect(disk.path)) as connection:
-        assert connection.execute("PRAGMA user_version").fetchone() == (2,)
+        assert connection.execute("PRAGMA user_version").fetchone() == (3,)
     after = store_file.read_store(disk.path)
     assert before.entries and before.whole and after == ([*before.entries, new], True)
 

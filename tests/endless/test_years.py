@@ -53,7 +53,10 @@ def test_memory_and_disk_stay_flat_over_two_hours_and_the_end_of_a_month(tmp_pat
     for roll in range(1, 31):
         assert run.run(240 * roll + 20).roll() == 0
         gc.collect()
-        sizes.append((disk_bytes(tmp_path), len([*tmp_path.rglob("*")]), held_bytes(run.runs), len(gc.get_objects())))
+        # Each month's accounts are kept for good, so they are held to the size of one month.
+        monthly = sum(map(disk_bytes, [tmp_path / "accounts", *tmp_path.glob("audit/*/months")]))
+        on_disk = disk_bytes(tmp_path) - monthly, monthly // len([*(tmp_path / "accounts").iterdir()])
+        sizes.append((*on_disk, len([*tmp_path.rglob("*")]), held_bytes(run.runs), len(gc.get_objects())))
     assert (np.max(sizes[20:], axis=0) <= 1.02 * np.max(sizes[10:20], axis=0)).all(), sizes
     assert max(size for size, *_ in sizes) < 0.008e9
     assert pd.read_parquet(tmp_path / "devices.parquet").t_s.min() > 3600

@@ -29,7 +29,7 @@ def zones_of(scenario, stepper, role):
 
 
 def test_datagram_rows_keep_their_size():
-    assert (MEASUREMENT.itemsize, COMMAND.itemsize) == (64, 40)
+    assert (MEASUREMENT.itemsize, COMMAND.itemsize) == (72, 48)
     assert (MEASUREMENT.fields["version"][1], COMMAND.fields["action"][1]) == (56, 33)
 
 

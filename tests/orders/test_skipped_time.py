@@ -33,7 +33,7 @@ def test_no_host_is_shown_a_tick_that_is_about_to_be_left_behind(others, away_s,
     for name in ("_lag_s", "_beat_tick"):
         setattr(process, name, partial(getattr(GridProcess, name), process))
 
-    def measure(_):
+    def measure(*_):
         for host in range(2):
             process._pace.origin_s -= away_s * (host == before_host)
             yield host, ["measurement"]

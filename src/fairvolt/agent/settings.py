@@ -13,7 +13,7 @@ import numpy as np
 from fairvolt.control.orders import signatures
 from fairvolt.control.registry.placement import Placement
 from fairvolt.control.rules import stored_rule
-from fairvolt.control.settings import NOBODY, Fleet, WireMap, blank_settings
+from fairvolt.control.settings import Fleet, WireMap, blank_settings
 from fairvolt.errors import InputError
 from fairvolt.keys.credential import Credential, credential_in
 from fairvolt.units import SENSOR, TICK_S, Array
@@ -25,6 +25,7 @@ FORMAT = 1
 MODBUS_PORT = 502
 
 _REQUIRED = ("id", "kind", "poll_s")
+_FOR_INSTALLERS = ("soc_target", "most_spill", "most_kvar", "band_pu")
 _VOUCHED = ("only_client", "no_backup", "no_export_limit")
 _PUBLIC_KEY = "operator_public_key"
 
@@ -122,12 +123,11 @@ def settings_text(settings: AgentSettings) -> str:
 
 
 def _worth_writing(controller: np.void) -> dict[str, Any]:
-    """Zeros and empty lists of devices that the reader would fill in are left out."""
+    """What the reader would fill in is left out, unless an installer may want to change it."""
     blank, names = blank_settings(1)[0], controller.dtype.names or ()
-    optional = [name for name in names if name not in _REQUIRED]
+    optional = [name for name in names if name not in (*_REQUIRED, *_FOR_INSTALLERS)]
     unset = [name for name in optional if blank[name].tobytes() == controller[name].tobytes()]
-    empty = [name for name in unset if np.isin(blank[name], (0, int(NOBODY))).all()]
-    return {name: controller[name] for name in names if name not in empty}
+    return {name: controller[name] for name in names if name not in unset}
 
 
 def read_settings(path: Path) -> AgentSettings:
