@@ -4,7 +4,7 @@ from dataclasses import replace
 
 import numpy as np
 import pytest
-from known_faults import assert_kept
+from known_faults import assert_kept, still_broken
 from rigs.grids.member_feeders import feeder, ganged, run
 from rigs.grids.tiny_grids import fitted, tiny
 
@@ -118,3 +118,9 @@ def test_a_few_meters_that_may_be_off_widen_the_guard_and_many_hardly_do():
         return commission(world).settings["least_guard_pu"][0]
 
     assert [guard_pu(boxes) for boxes in (1, 3, 39)] == pytest.approx([0.01, 0.005, 0.0005])
+
+
+@still_broken("a thin fleet spills for a bus that would be in band")
+def test_a_thin_fleet_does_no_harm_after_a_step_of_the_source():
+    summary = fairvolt.simulate(replace(draw_as_built(7300051), duration_s=75), jobs=1).summary
+    assert_kept(summary, "harm: needless curtailment", most=2)
