@@ -4,7 +4,7 @@ from dataclasses import replace
 
 import numpy as np
 import pytest
-from known_faults import assert_kept, still_broken
+from known_faults import assert_kept, assert_mended, still_broken
 from rigs.runs.zone_runs import play
 
 from fairvolt.commissioning.placement import place
@@ -101,10 +101,12 @@ def test_a_guard_that_yields_winds_the_taps_of_epri_j1_up_less(shared):
     assert five_cloudy_minutes_on_epri_j1(shared).grid.steppers.max() <= 6
 
 
-@pytest.mark.usefixtures("no_relief")
-def test_the_taps_of_epri_j1_come_down_again_in_broken_cloud(shared, monkeypatch):
+@pytest.mark.parametrize("relieved", [False, pytest.param(True, marks=still_broken("full wires take vars away"))])
+def test_the_taps_of_epri_j1_come_down_again_in_broken_cloud(shared, monkeypatch, request, relieved):
+    if not relieved:
+        request.getfixturevalue("no_relief")
     monkeypatch.setattr("fairvolt.commissioning.holding._taps_ratchet", lambda scenario, network: False)
     grid = (region := five_cloudy_minutes_on_epri_j1(shared)).grid
     wound = grid.steppers.copy()
     region.run()
-    assert wound.max() >= 8 and grid.steppers.max() < wound.max()
+    assert_mended(wound.max() >= 8 and grid.steppers.max() < wound.max(), int(grid.steppers.max()))
