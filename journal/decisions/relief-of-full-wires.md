@@ -53,3 +53,8 @@ A device that is held counts as at its limit, so a group of such devices is righ
 Trace the unfair ticks of a trunk under clouds, where the brightest roof speaks for all. Let a meter learn its zone's own spill, so that a zone that has given up does not pass for room. Use a survey's phases in the estimate.
 
 Of the results in the manual, only the first row and ckt7's were measured after vars were lent back. The 31 drawn feeders with the most duties were run again then, and were no worse in any count of runs.
+
+## What it costs the air
+
+A test of `validate`'s prediction found this. On ckt7 with 400 roofs and 100 batteries, under the cloud that `import` writes, the busiest place went from 17.3% to 22.1% of `fsk150`, and its worst second from 37% to 101%.
+The longest spell where capacity suffices stayed at 3.5 s. Every device claims as a round begins, which is the likely cause of that second. Spreading the first claims over the round has not been tried.

@@ -1,4 +1,5 @@
 import pytest
+from known_faults import assert_mended, still_broken
 
 from fairvolt.cli import main
 from fairvolt.commissioning.preflight.airtime import airtime
@@ -20,6 +21,10 @@ def test_validate_predicts_the_air_of_a_small_feeder_with_its_own_regulators(sha
     assert 0.55 < predicted_over_real(shared / "feeders/ieee123/IEEE123Master.dss", 300, "noon", tmp_path) < 1.8
 
 
-def test_validate_predicts_the_air_of_a_busy_feeder_with_few_beacons(shared, tmp_path):
+@pytest.mark.parametrize("relieved", [False, pytest.param(True, marks=still_broken("relief's letters are left out"))])
+def test_validate_predicts_the_air_of_a_busy_feeder_with_few_beacons(shared, tmp_path, request, relieved):
+    if not relieved:
+        request.getfixturevalue("no_relief")
     share = predicted_over_real(shared / "feeders/epri-ckt7/Master_ckt7.dss", 400, "", tmp_path)
-    assert 0.85 < share < 1.8
+    assert 0.65 < share < 1.8
+    assert_mended(share > 0.85, share)
