@@ -102,7 +102,8 @@ def write_whole(path: Path, content: bytes, secret: bool = False) -> None:
 
 def write_in_kept_room(path: Path, content: bytes) -> None:
     """As `write_whole`, for less than a block. A full disk does not stop it, since the old file is the next draft."""
-    draft, replaced = path.with_name(f".{path.name}.draft"), path.with_name(f".{path.name}.replaced")
+    # Not hidden, or a record would take them for the user's and leave them behind.
+    draft, replaced = path.with_name(f"{path.name}.spare"), path.with_name(f"{path.name}.replaced")
     with open(os.open(draft, os.O_WRONLY | os.O_CREAT, 0o666), "wb") as file:
         file.write(content)
         file.truncate()

@@ -52,6 +52,8 @@ def _written_by_processes(hosts: int, grids: int) -> list[str]:
 
     processes = numbered("host-", hosts) + numbered("grid-", grids)
     ledgers = [name.format(each) for name in SITE_FILES for each in numbered("", grids)]
-    names = [f"data/{each}/{name}" for each in processes for name in (*_STORED, *ledgers, "*.owner", "damaged-*")]
+    names = [
+        f"data/{each}/{name}" for each in processes for name in (*_STORED, *ledgers, "*.owner", "*.spare", "damaged-*")
+    ]
     names += [f"logs/{each}.jsonl" for each in processes]
     return [f"{layout.CLUSTER}/{name}" for name in (*names, "host-events.jsonl", REVOCATIONS)]
