@@ -1,5 +1,7 @@
 # Timers guessed when a disk had its orders back
 
+On hosts, [the store](store.md) has replaced this, and its model.
+
 **Found by** the outside check of 0a5b6a60: `core/lone-radio-loses-its-pause`, `core/moved-device-misses-opt-out`, `core/regulator-never-gets-missed-order`, `core/radioless-rule-never-gets-missed-pause`, `core/installed-estate-leaves-its-pause` and `core/ended-pause-keeps-island-neutral`. One lost disk or one restart ended an order for good.
 
 **Cause.** Facts came only by radio, and a controller's doubt of its disk ended after 2, 5 or 25 s.

@@ -1,5 +1,7 @@
 # Every host keeps a book of its cell's orders
 
+On hosts, [the store](store.md) has replaced this, and its model.
+
 **Problem.** Only a zone's own controllers kept its orders. A zone on one host was acknowledged on one disk, and lost its pause with it. The same happened when that host was drained and died as the handover began. Such zones are ordinary: the IEEE 123 with zones by section has 4 among 11.
 
 | option | verdict |

@@ -1,5 +1,7 @@
 # A start on a current disk waits for no quorum
 
+On hosts, [the store](store.md) has replaced this, and its model.
+
 **Problem.** Two hosts of five are down while a pause is given. They return while the three that have it are down, and command.
 
 **Tried.** Every start waits for the orders' quorum, which meets any three holders. `noon:60` on five hosts, with the source at 1.045 pu in the last three rows, which last 70 s and have no pause:

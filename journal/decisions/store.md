@@ -33,7 +33,37 @@ A pull that has refused an item counts toward no quorum. A host on an empty disk
 
 ## Faults
 
-2,000 schedules of the pure store are in the table below. A power cut there takes all members at once, and keeps a random half of the unsynced writes. The schedules find each of four weakened stores.
+A power cut takes all members at once, and keeps a random half of the unsynced writes. The schedules find each of four weakened stores.
+
+| schedules | failed | in them |
+|---|---|---|
+| 2,000 of the pure store, from seed 9000000 | 0 | 41,727 items acknowledged, 60,052 gets, 11,861 bad disks, 21,843 unsynced writes at a power cut |
+| 1,000 of orders on hosts, from 9600000 (`fault_schedules.py --store orders`) | 0 | 3,448 pauses, 2,726 resumes, 6,058 bad disks, 2,025 power cuts |
+
+## Records in its shadow: the gate is not passed
+
+`fault_schedules.py --store records` also puts each acknowledged record in the store. A host that has caught up must find it there. Of 2,000 schedules from seed 9500000:
+
+| | |
+|---|---|
+| records acknowledged in the shadow | 70,869 |
+| final records that equal the registry's | 9,323 of 9,323 |
+| gets that missed one, with one bad disk at a time | 0 of 10,028 |
+| **the same after two bad disks at once** | **64 of 2,685** |
+| schedules that failed | 4 |
+
+The registry outlasts two bad disks, because the inverter's version tells a host that its copy is old. The store alone does not, as its model says. So records stay where they are.
+
+The four (9500360, 9500605, 9500675, 9501235) have a solar device's very first command arrive 9 to 18 ticks old, and so more than a step of the ramp from the output of the standby curve. The first also fails without the shadow, and before there was a store. The others pass without it. It is not mended.
+
+On real processes, the load checker has run with one seed of the gate's ten, and found nothing.
+
+**To move records:**
+
+1. Give `store.m` a witness, which keeps the highest stamp that it was shown. A get ends only at an item that is as high. It must hold with two bad disks.
+2. Make the same rule in `ShadowDrill`, from the inverter's version. The 64 must become 0.
+3. Keep a record on its three holders only. A cell's whole map would multiply the writes of each change.
+4. Only then delete the registry's copies, repairs and checks, with samples of released disks first.
 
 ## A pause to every zone
 
@@ -46,3 +76,17 @@ A host with 7,500 devices, in virtual time, in milliseconds of processor for its
 
 Orders are no longer pushed over the radio when hosts carry them. The command asked each host about each zone in each round, and now asks once. Alike devices share one state in the answer.
 A grid process made two arrays of the whole fleet's rows for each order, and pickled them for its recorder, which had no use for them.
+
+`benchmarks/operator_load.py`, on real processes. Other work shared the cores in each run, so none says what a quiet machine does:
+
+| | pause, with the ramp | resume | band | changes a second |
+|---|---|---|---|---|
+| 15,000 devices, 3 cores | 5.3 s, none late | 2.1 s, none late | 3.1 s, 20% late | 128, with 61% in four zones, none late |
+| 150,000, 32 cores under a load of 50 to 80 | 8.2 s, 10% late | 8.4 s, 16% late | 46% had it after 17 s, 59% late | 150, and 64% late |
+| the same under 35 to 65, with no order in force | | | | 754, with 23% in four zones, none late |
+
+The targets were 5 s, 2,000 changes and none late. All three are missed.
+
+- **A band** costs a host of 2,500 devices about 22 ms in each tick in which any of them takes it, to build controllers anew, and 0.09 ms for each that does. So a slower pace hardly helps: at a fifth, a tick still takes 27 ms, against 43. Next: change a band in place, with no new controllers.
+- **A change** costs 3 ms, with 42 radio letters, 28 between hosts and 18 writes. Two thirds of that are the checks of its copies afterwards. Fewer checks would find a lost copy later, so they stay until records move.
+- The server cut each request off at 16 kB, whatever its limit for a body, so a pause of a few hundred zones reached nobody. `orders/test_many_zones.py` has that case.
