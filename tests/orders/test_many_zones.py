@@ -26,4 +26,8 @@ def test_a_pause_to_all_zones_takes_few_calls_and_names_every_device(tmp_path):
             assert sorted(name for answer in answers for name in answer["in_force"]) == sorted(town.devices.name)
             assert fleet.paused() == set(paused)
         assert sum(line["path"] == "/v1/orders" for line in logged(fleet.log("host-0"), "asked")) < ZONES
+        assert fairvolt("pause", "--id", "one", "--zone", zones[1], "--cluster", fleet.cluster).returncode == 0
+        for name, code in (("other", 1), ("one", 0)):
+            done = fairvolt("resume", name, "--zone", zones[0], "--zone", zones[1], "--cluster", fleet.cluster)
+            assert (done.returncode, bool(fleet.paused())) == (code, bool(code)), done.stdout
         fleet.assert_sound()

@@ -52,6 +52,10 @@ class _NotFound(_Refused):
     """Machines that do not answer may have it."""
 
 
+class _NoneFound(_NotFound):
+    """Not one of the orders that a resume names."""
+
+
 class Giving:
     """`fields` are those of an `order` event. A resume that `ends` nothing names each pause that it finds."""
 
@@ -69,6 +73,7 @@ class Giving:
         self.fields, self.zone, self._signer = fields, zone, signer
         self.orders: list[Order] = []  # as signed, once a host has said what the zone holds
         self.now_s = 0.0
+        self.is_elsewhere = False  # the zone has none of the orders that a resume names
         self.answer: Json = {"status": "retry", "reason": "no controller of the zone answers"}
         self._signed: list[str] = []
         self._unsent: list[str] = []  # they wait until those before them are acknowledged
@@ -124,6 +129,7 @@ class Giving:
         except _Refused as reason:
             is_open = isinstance(reason, _NotFound) and may_hide_an_order(replies, self.zone.hosts)
             self.answer = {"status": "retry" if is_open else "refused", "reason": str(reason)}
+            self.is_elsewhere = isinstance(reason, _NoneFound) and not is_open
 
     def _sign(self, fact: Fact, heard: Sequence[Json]) -> Fact:
         signer, fields = self._signer, self.fields
@@ -240,7 +246,8 @@ class Giving:
         listed = ", ".join("{order} {id}".format(**order.described()) for order in standing[:MOST_RESUMED]) or "nothing"
         ids = {name: order_id(name) for name in self.fields["ends"]}
         if unknown := [name for name, id_ in ids.items() if all(order.id != id_ for order in known)]:
-            raise _NotFound(f"no controller that answers has an order {unknown[0]!r}. In force: {listed}")
+            why = f"no controller that answers has an order {unknown[0]!r}. In force: {listed}"
+            raise _NoneFound(why) if len(unknown) == len(ids) else _NotFound(why)
         named = [order for id_ in ids.values() for order in known if order.id == id_] or self._pauses(known, heard)
         if not named:
             raise _NotFound(f"it finds no pause. In force: {listed}")

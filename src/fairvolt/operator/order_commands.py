@@ -6,6 +6,7 @@ import re
 import secrets
 import sys
 import time
+from collections.abc import Iterable, Iterator
 from contextlib import suppress
 from pathlib import Path
 from typing import TYPE_CHECKING, Any
@@ -26,6 +27,7 @@ from fairvolt.wire.zones import Zone
 
 if TYPE_CHECKING:
     from fairvolt.operator.client import Client
+    from fairvolt.operator.giving import Giving
 
 _UNITS_S = {"s": 1, "sec": 1, "second": 1, "m": 60, "min": 60, "minute": 60, "h": 3600, "hour": 3600}
 _UNITS_S |= {"d": 86_400, "day": 86_400}
@@ -94,11 +96,23 @@ def order(args: argparse.Namespace, kind: str, **terms: Any) -> int:
         print(f"If this is cut short, repeat it with --id {fields['id']}", file=sys.stderr, flush=True)
     code, givings = 0, [Giving(fields | {"zone": name}, zones[name], signer) for name in names]
     with sending(again):
-        for name, answer in zip(names, give_all_by_hand(client, givings, args.timeout), strict=True):
+        for name, answer in _that_matter(givings, give_all_by_hand(client, givings, args.timeout)):
             lines = [json.dumps({"zone": name, **answer})] if args.json else answer_lines(name, fields, answer, again)
             print("\n  ".join(map(harmless, lines)), flush=True)
             code = max(code, EXIT_CODES.get(answer["status"], 0))
     return code_of_whole(client.why_outdated, code)
+
+
+def _that_matter(givings: "list[Giving]", answers: Iterable[Json]) -> Iterator[tuple[str, Json]]:
+    """A resume to many zones is not refused by those that never had its orders, unless no zone had them."""
+    elsewhere = []
+    for giving, answer in zip(givings, answers, strict=True):
+        if giving.is_elsewhere:
+            elsewhere.append((giving.fields["zone"], answer))
+        else:
+            yield giving.fields["zone"], answer
+    if len(elsewhere) == len(givings):
+        yield from elsewhere
 
 
 def zone_names(asked: list[str] | None, zones: dict[str, Zone]) -> list[str]:
