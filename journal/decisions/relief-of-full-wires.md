@@ -58,3 +58,8 @@ Of the results in the manual, only the first row and ckt7's were measured after 
 
 A test of `validate`'s prediction found this. On ckt7 with 400 roofs and 100 batteries, under the cloud that `import` writes, the busiest place went from 17.3% to 22.1% of `fsk150`, and its worst second from 37% to 101%.
 The longest spell where capacity suffices stayed at 3.5 s. Every device claims as a round begins, which is the likely cause of that second. Spreading the first claims over the round has not been tried.
+
+## Lending was taken out again
+
+With it, the longest spell of the IEEE 8500's noon step was 45.7 s, where its test allows 30. That test passes without lending, and with no relief. The cause is not traced.
+So relief again breaks voltage in 6 of J1's 20 noons above, and seed 500043 is unfair for 567 ticks. [The patch](relief-of-full-wires-lending.patch) is kept.

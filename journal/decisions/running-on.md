@@ -22,5 +22,5 @@ Of that, 1 s is the wait for hosts that may still answer. In virtual time, all f
 **Limits.** After a boot, in a new container, or off Linux, it waits as before. So does a host that has restarted too.
 A grid process that was replaced on another machine, and is started again on the old one, commands the hosts that never reached its successor. So would one that had kept running.
 
-**Later.** A process whose hosts ran on no longer waits that second: it begins at once, and takes the others as they answer.
+**Later.** A process whose hosts ran on no longer waits that second: it begins without them, and takes the others as they answer. The longest gap in one run of a lone area was still 1.5 s.
 A start on a full disk could not reserve epochs, so nobody commanded. A host now keeps the file that it replaced as its next draft (`write_in_kept_room`), which needs no new block.

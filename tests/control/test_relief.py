@@ -14,7 +14,6 @@ from fairvolt.control.relief.estimate import Seen, estimated
 from fairvolt.control.relief.flows import Flows
 from fairvolt.control.relief.letters import Letter
 from fairvolt.control.relief.need import needed_bars
-from fairvolt.control.relief.patience import Patience
 from fairvolt.control.settings import NOBODY, Duty
 from fairvolt.scenario.earshot import with_channel
 
@@ -52,12 +51,6 @@ def test_the_vars_return_when_a_cloud_has_made_room(tmp_path):
     run = play(village(tmp_path), 180, events)
     assert_kept(run.summary)
     assert absorbed(run, 148).min() > absorbed(run, 138)[0] + 0.2
-
-
-def test_a_bus_that_is_out_gets_its_vars_back_for_ten_seconds_and_no_longer():
-    patience, duty, is_out = Patience(1), np.array([0]), np.array([True])
-    lent = [patience.lent_vars(duty, is_out, np.array([0.7])).item() for _ in range(120)]
-    assert lent[2] == lent[18] == 0.7 and max(lent[50:]) == 0
 
 
 def test_a_battery_gives_the_same_share_as_the_roofs_whose_sun_it_hears(tmp_path):

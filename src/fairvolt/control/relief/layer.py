@@ -115,11 +115,9 @@ class Relief:
         knots, rows = self._state.knots, self._rows[duties]
         bars = knots.bars_at(duties, rounds, ratio)
         if len(own := np.flatnonzero(self._role[duties] != Duty.FOLLOWS_METER)):
-            seen = batch.seen_by(rows[own], ratio[own])
-            is_out = seen.v_pu > self._own["band_pu"][duties[own], 1]
-            bars[own, ABSORBING] -= self._state.patience.lent_vars(duties[own], is_out, bars[own, ABSORBING])
             # A cloud makes room far sooner than the next claims could say so.
-            bars[own[has_room(self._estimated(duties[own], seen))]] = 0
+            is_free = own[has_room(self._estimated(duties[own], batch.seen_by(rows[own], ratio[own])))]
+            bars[is_free] = 0
         is_binding = bars[:, ABSORBING] - 1 > ratio.clip(-1, 0)
         return Barred(rows, bars.astype(np.float32), is_binding * self._vars_pu[duties])
 
