@@ -6,7 +6,7 @@ A row's conditions are joined by commas:
 
     ideal, real       the scenario's meters, or 0.1 V steps, a poll a second, 0.5 s dead time, 2 s lag and fading vars
     links, fsk150...  no shared channel, or that one
-    own, member       the regulators
+    own, member       the regulators; or advised
     no-curve=0.3      this share of the inverters takes no standby curve
     mode-change=5.9   `mode_change_s`
     crash=0.9         this share of the controllers takes the place of those in each crash
@@ -74,7 +74,7 @@ def under(world, condition: str, options: dict):
             return replace(world, inverters=replace(world.inverters, **REAL_METERS))
         case [name] if name in ("links", *CHANNELS):
             return replace(world, radio=replace(world.radio, channel="" if name == "links" else name))
-        case ["own" | "member" as regulators]:
+        case ["own" | "advised" | "member" as regulators]:
             options["regulators"] = regulators
             return world
         case ["no-curve", share]:

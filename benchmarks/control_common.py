@@ -6,7 +6,7 @@ from pathlib import Path
 
 sys.path.insert(0, str(Path(__file__).parents[1] / "tests"))
 
-import zone_runs as zones
+from rigs.runs import zone_runs as zones
 
 __all__ = ["broken", "command_line", "print_table", "zones"]
 

@@ -1,87 +1,173 @@
 """Runs real agents from an office that reaches one of them, over a lossy shared channel, while boxes are killed.
 
-Each answer is held against the boxes' own APIs and their inverters, which the office cannot reach.
+It installs homes one by one, engages, cuts, pauses, sends settings, adds a home, revokes a person, resumes and
+releases. Meanwhile one box after another is killed, a third of the time the entry box, and some return on an old disk.
+What the office cannot reach, the boxes' own APIs and their inverters, goes into OUT/history.jsonl with its answers.
+tests/independent/office.py judges that. It takes about 12 minutes.
 """
 
+import json
 import random
+import shutil
+import subprocess
 import sys
 import tempfile
+import threading
 import time
+from contextlib import ExitStack
+from dataclasses import replace
+from functools import partial
 from pathlib import Path
 
 from arguments import arguments
 
-sys.path.append(str(Path(__file__).parents[1] / "tests"))
+sys.path.append(str(TESTS := Path(__file__).parents[1] / "tests"))
+from rigs.boxes.inverter_bench import Quirks
 from rigs.processes.box_mesh import BoxMesh
+from rigs.processes.credentials import plain_call, token_of
+from rigs.processes.real_cluster import FAIRVOLT
 
-TRIES, NOT_ACKNOWLEDGED = 6, 3
+from fairvolt.agent.settings import read_settings
+from fairvolt.cluster.prepare_agents import agent_path
+
+TRIES, REFUSED, NOT_ACKNOWLEDGED = 8, 1, 3
+WITHOUT_JSON = "install", "token", "revoke"
+HIGH_PU, CALM_PU = 1.052, 1.025  # at the second an inverter absorbs only under a narrower band
 
 
-def drill(mesh, dice):
-    names, zone, ann = mesh.names, ("--zone", mesh.world.zones[0]), ("--token", mesh.office / "tokens/ann")
-    untrue = []
+class Drill(ExitStack):
+    def __init__(self, mesh, seed):
+        super().__init__()
+        self.mesh, self.names, self.undone = mesh, mesh.names, []
+        self._dice, self._is_over, self._switching = random.Random(seed), threading.Event(), threading.Lock()
+        self._history = self.enter_context((mesh.path / "history.jsonl").open("w", buffering=1))
+        self._high_pu, self._have_started, self._installed = {name: {} for name in self.names}, set(), set()
+        self._note_editions(range(len(self.names) - 1))
+        for work in (self._watch_inverters, self._kill, *(partial(self._watch, row) for row in range(len(self.names)))):
+            (thread := threading.Thread(target=work)).start()
+            self.callback(thread.join)
+        self.callback(self._is_over.set)
 
-    def do(*words, is_json=True):
-        """As an operator would, it repeats what is not acknowledged."""
-        began_s = time.monotonic()
+    def run(self):
+        mesh, names, zone = self.mesh, self.names, ("--zone", self.mesh.world.zones[0])
+        homes = range(len(names) - 1)
+        for row in homes:
+            self._install(row)
+        self.do("engage", "--all")
+        mesh.bench.source_pu = HIGH_PU
+        self.do("token", "ann", "--may", "pause,set-capacity")
+        self.do("set-capacity", names[-2], "--scale", 0.5, "--id", "cut", "--timeout", 60, by="ann")
+        self.do("pause", *zone, "--id", "crew", "--reason", "pole 12", "--timeout", 60, by="ann")
+        self.do("status", "--all", "--timeout", 30)
+
+        mesh.bench.source_pu = CALM_PU
+        self._send(world := replace(mesh.world, band_pu=(0.95, CALM_PU - 0.002)), homes)
+        self.do("revoke", "ann", "--timeout", 60)
+        self.do("set-capacity", names[1], "--scale", 0.5, "--id", "late", by="ann", expected=1)
+        self.do("resume", "crew", *zone, "--timeout", 60)
+        time.sleep(30)
+
+        self._send(world, range(len(names)))
+        self._install(len(names) - 1)
+        self.do("engage", names[-1])
+        self.do("set-capacity", names[-2], "--scale", 0.5, "--id", "deeper", "--timeout", 60)
+        self.do("status", "--all", "--timeout", 30)
+        self.do("release", "--all", "--timeout", 60)
+        time.sleep(30)
+        self.do("status", "--all", "--timeout", 30)
+
+    def do(self, *words, by=None, expected=0):
+        """As an operator would, it repeats what is not acknowledged, and a probe that a death has spoiled."""
+        words, first_s, is_json = [*map(str, words)], time.time(), words[0] not in WITHOUT_JSON
+        more = ["--cluster", self.mesh.office, *["--json"] * is_json]
+        more += ["--token", self.mesh.office / "tokens" / by] if by else []
         for tries in range(1, TRIES + 1):  # noqa: B007
-            code, said = (mesh.answers if is_json else mesh.says)(*words)
-            if code != NOT_ACKNOWLEDGED:
+            began_s, done = time.time(), subprocess.run([*FAIRVOLT, *words, *more], capture_output=True, text=True)
+            answers = [*map(json.loads, done.stdout.splitlines())] if is_json else []
+            said = {"code": done.returncode, "answers": answers, "text": done.stdout * (not is_json) + done.stderr}
+            self._note("command", began=began_s, words=words, by=by, **said)
+            if done.returncode != NOT_ACKNOWLEDGED and (words[0], done.returncode) != ("engage", REFUSED):
                 break
-        print(
-            f"{words[0]} {words[1]}: exit {code} after {time.monotonic() - began_s:.0f} s, in {tries} tries", flush=True
-        )
-        check(code == 0, f"{words[0]} is done: {said}")
-        return said
+            time.sleep(3)
+        print(f"{' '.join(words[:2])}: exit {done.returncode} after {time.time() - first_s:.0f} s, in {tries} tries")
+        if done.returncode != expected:
+            self.undone.append(words)
+            print(f"  NOT DONE: {done.stdout} {done.stderr}")
 
-    def check(holds, what):
-        if not holds:
-            untrue.append(what)
-            print(f"  UNTRUE: {what}", flush=True)
+    def _install(self, row):
+        self._switch_on(row)
+        self.do("install", self.names[row], "--timeout", 60)
+        self._installed.add(row)
 
-    def kill_one(row=None):
-        row = dice.randrange(len(names)) if row is None else row
-        print(f"  kills {names[row]}", flush=True)
-        mesh.switch_off(row)
-        mesh.switch_on(row)
+    def _switch_on(self, row):
+        with self._switching:
+            if row not in self.mesh.processes:
+                self.mesh.switch_on(row)
 
-    def paused():
-        return {name for name, state in mesh.truth().items() if state.get("orders")}
+    def _send(self, world, rows):
+        self.mesh.prepare(world, rows)
+        self._note_editions(rows)
+        self._switch_on(rows[-1])  # a new box first, as the manual says
+        self.do("send-settings")
 
-    for row, name in enumerate(names):
-        mesh.switch_on(row)
-        do("install", name, "--timeout", 60, is_json=False)
-    for answer in do("engage", "--all"):
-        check(mesh.truth()[answer["device"]]["mode"] in ("engaged", "recovering"), f"{answer['device']} is engaged")
-    do("token", "ann", "--may", "pause,set-capacity", is_json=False)
+    def _note_editions(self, rows):
+        for row in rows:
+            own = read_settings(agent_path(self.mesh.office, row))
+            (editions := self._high_pu[own.name])[own.edition.number] = float(own.controller["band_pu"].max())
+            self._note("facts", device=own.name, kva=float(own.controller["kva"][0]), high_pu=editions)
 
-    kill_one()
-    (cut,) = do("set-capacity", names[-2], "--scale", 0.5, "--id", "cut", "--timeout", 60, *ann)
-    given_w = mesh.bench.servers[-2].der.w
-    check(not cut.get("in_force") or given_w <= 0.51 * 1000 * mesh.world.devices.kva[-2], f"it is cut: {given_w:.0f} W")
-    kill_one(0)
-    (pause,) = do("pause", *zone, "--id", "crew", "--reason", "pole 12", "--timeout", 60, *ann)
-    check({*pause["in_force"]} <= paused(), "those named are paused")
+    def _note(self, kind, **fields):
+        self._history.write(json.dumps(fields | {"kind": kind, "t": time.time()}) + "\n")
 
-    kill_one()
-    do("revoke", "ann", is_json=False)
-    check(mesh.says("set-capacity", names[-1], "--scale", 0.5, *ann)[0] != 0, "a revoked key changes nothing")
-    (order,) = do("orders", "--timeout", 30)
-    check((order["author"], order.get("author_revoked")) == ("ann", True), "the pause shows its author")
-    (resume,) = do("resume", "crew", *zone, "--timeout", 60)
-    check(paused().isdisjoint(resume["in_force"]), "those named are resumed")
+    def _watch(self, row):
+        token, path = token_of(self.mesh.theirs), f"/v1/devices/{self.names[row]}"
+        while not self._is_over.wait(0.5):
+            began_s, (code, state) = time.time(), plain_call(self.mesh.addresses[row], token, path, timeout_s=3)
+            (self._have_started.add if "version" in state else self._have_started.discard)(row)
+            if code == 200:
+                self._note("box", began=began_s, **state)
 
-    kill_one()
-    for answer in do("release", "--all", "--timeout", 60):
-        check(mesh.truth()[answer["device"]]["mode"] in ("watching", "recovering"), f"{answer['device']} is released")
-    scales = {answer["device"]: answer.get("scale") for answer in do("status", "--all", "--timeout", 60)}
-    check(scales == dict.fromkeys(names, 1) | {names[-2]: 0.5}, f"only the one cut stands: {scales}")
-    return untrue
+    def _watch_inverters(self):
+        while not self._is_over.wait(0.25):
+            for name, server in zip(self.names, self.mesh.bench.servers, strict=True):
+                self._note(
+                    "inverter",
+                    device=name,
+                    w=server.der.w,
+                    var=server.der.var,
+                    writes=server.writes,
+                    source_pu=self.mesh.bench.source_pu,
+                )
+
+    def _kill(self):
+        """One at a time, since a box at the end of the road has only two neighbors."""
+        while not self._is_over.wait(self._dice.uniform(5, 35)):
+            while not ((self._installed and self._installed <= self._have_started) or self._is_over.wait(0.5)):
+                pass
+            row = 0 if self._dice.random() < 1 / 3 else self._dice.choice(sorted(self._installed) or [0])
+            data, image = self.mesh.theirs.path / f"agents/agent-{row}-data", self.mesh.path / f"image-{row}"
+            with self._switching:
+                self.mesh.switch_off(row)
+                if is_old := image.exists() and self._dice.random() < 0.4:
+                    shutil.rmtree(data)
+                    shutil.copytree(image, data)
+                elif not image.exists() and len(self._installed) >= len(self.names) - 1:
+                    shutil.copytree(data, image)
+                self._note("kill", device=self.names[row], is_old=is_old)
+                print(f"  kills {self.names[row]}{', which gets an old disk' * is_old}")
+                time.sleep(self._dice.uniform(1, 8))
+                self.mesh.switch_on(row)
 
 
 if __name__ == "__main__":
-    asked = arguments(__doc__, boxes=6, loss_percent=20, seed=1)
-    with tempfile.TemporaryDirectory() as folder, BoxMesh(Path(folder), asked.boxes, asked.loss_percent / 100) as mesh:
-        untrue = drill(mesh, random.Random(asked.seed))
-    print(f"{len(untrue)} answers were untrue, or never came")
-    sys.exit(bool(untrue))
+    asked = arguments(__doc__, boxes=6, loss_percent=20, seed=1, out=None)
+    sys.stdout.reconfigure(line_buffering=True)
+    with tempfile.TemporaryDirectory() as scratch:
+        (out := Path(asked.out or scratch)).mkdir(exist_ok=True)
+        quirks = Quirks(curve_off=True)  # so that all vars are the agents'
+        mesh = BoxMesh(out, asked.boxes, asked.loss_percent / 100, prepared=asked.boxes - 1, quirks=quirks)
+        with mesh, Drill(mesh, asked.seed) as drill:
+            drill.run()
+        is_untrue = subprocess.run([sys.executable, TESTS / "independent/office.py", out / "history.jsonl"]).returncode
+    print(f"{len(drill.undone)} commands were not done")
+    sys.exit(bool(is_untrue or drill.undone))

@@ -1,7 +1,7 @@
 """Times a pause, a resume and a band for all zones of a running fleet, and then a stream of changes of ratings.
 
 Of the changes, 60% go to four zones. CLIENTS processes send them, each for a share of the hosts, at most RATE a second
-in all. Each figure comes with the share of commands that were late meanwhile.
+in all; a RATE of 0 leaves them out. Each figure comes with the share of commands that were late.
 
 python benchmarks/operator_load.py noon:150000 2500 4
 """
@@ -107,7 +107,8 @@ def main(folder):
             print(with_lateness(out, lambda: {"order": "none"}), flush=True)
             for words in (("pause", "--id", "p"), ("resume", "p"), ("band", "0.96", "1.04", "--id", "b")):
                 print(with_lateness(out, partial(order, out, *words)), flush=True)
-            print(with_lateness(out, partial(changes, out, asked.rate, asked.clients)), flush=True)
+            if asked.rate:
+                print(with_lateness(out, partial(changes, out, asked.rate, asked.clients)), flush=True)
         finally:
             run.terminate()
 

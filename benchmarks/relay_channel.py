@@ -11,7 +11,7 @@ sys.path.append(str(Path(__file__).parents[1] / "tests"))
 from rigs.drills.channel import feeder
 from rigs.drills.relaying import RelayStreet
 
-from fairvolt.wire.relay.haul import Haul, Piece, Receipt, Tally
+from fairvolt.wire.relay.haul import Haul, Piece, Receipt, Subtotal
 from fairvolt.wire.relay.relay import name_of
 
 LIMIT_S = 120
@@ -35,15 +35,18 @@ def ask(street, entry_box, size_bytes, is_alike, box):
 
 def ask_figures(street, entry_box):
     def answer(at, text):
-        tally = Tally(
-            0, frozenset([at]), {0: 1, 1: 1, 8: -412, 11: 437, 14: 380, 15: -120, 16: 90}, {0: 10401, 1: -10401}
+        subtotal = Subtotal(
+            0,
+            frozenset([at]),
+            {0: 1, 1: 1, 8: -412, 11: 437, 14: 380, 15: -120, 16: 90, 23: 2**31},
+            {0: 10401, 1: -10401},
         )
-        street.relays[at].answer(street.now_s, name_of(text), Haul(tallies=[tally]), len(street.relays), 40)
+        street.relays[at].answer(street.now_s, name_of(text), Haul(subtotals=[subtotal]), len(street.relays), 46)
 
-    street.on_question, text = answer, os.urandom(9)
+    street.on_question, text = answer, os.urandom(33)
     street.relays[entry_box].ask(street.now_s, text)
     haul = street.relays[entry_box].collected(name_of(text))
-    missing = lambda: len(street.relays) - sum(len(each.boxes) for each in haul.tallies)  # noqa: E731
+    missing = lambda: len(street.relays) - sum(len(each.boxes) for each in haul.subtotals)  # noqa: E731
     return street.run(LIMIT_S, lambda: not missing()), missing()
 
 

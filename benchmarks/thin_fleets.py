@@ -1,11 +1,11 @@
 """Boxes on a share of a feeder's inverters, beside IEEE 1547 alone: hours of broken cloud with real meters.
 
-    python benchmarks/thin_fleets.py FEEDER... [--boxes 3 10 30 100] [--hours 10 14] [--seed N] [--jobs N]
+    python benchmarks/thin_fleets.py FEEDER... [--boxes 3 10 30 100] [--hours 10 14] [--seed N] [--audit]
 
 A FEEDER is a folder that `fairvolt import` wrote. Regulators keep their own settings, and every inverter has IEEE
 1547's curves as its own. The seed draws the clouds and the boxes. Where only some have a box, their roofs give up at
 most a tenth of their sun, as after `import --boxes`. Sun lost is that of the roofs with a box, and then in brackets
-what the same roofs lose under IEEE 1547 alone.
+what the same roofs lose under IEEE 1547 alone. Only `--audit` fills in the last two columns.
 """
 
 import argparse
@@ -16,6 +16,7 @@ from typing import Any, NamedTuple
 
 import pandas as pd
 from real_feeders import SLOW_METERS
+from unaudited import unaudited
 
 import fairvolt
 from fairvolt.control.rules import DEFAULT_RULE
@@ -42,6 +43,7 @@ class Row(NamedTuple):
     percent: float  # 0 for IEEE 1547 alone
     day: Day
     seed: int
+    audit: bool = False
 
 
 class Outcome(NamedTuple):
@@ -59,9 +61,13 @@ def scenario_of(row: Row) -> Scenario:
 
 
 def outcome_of(row: Row) -> Outcome:
-    scenario = scenario_of(row)
-    run = fairvolt.simulate(scenario, control=DEFAULT_RULE if row.percent else "none", jobs=1, record="light")
-    return Outcome(run.summary, run.accounts().loc[scenario.devices.name[scenario.devices.takes_part]])
+    scenario, control = scenario_of(row), DEFAULT_RULE if row.percent else "none"
+    if row.audit:
+        run = fairvolt.simulate(scenario, control=control, jobs=1, record="light")
+        summary, accounts = run.summary, run.accounts()
+    else:
+        summary, accounts = unaudited(scenario, control)
+    return Outcome(summary, accounts.loc[scenario.devices.name[scenario.devices.takes_part]])
 
 
 def lost_share(accounts: pd.DataFrame) -> float:
@@ -85,9 +91,11 @@ def main() -> None:
     parser.add_argument("--hours", nargs=2, type=float, default=[10, 14], metavar=("FROM", "TO"))
     parser.add_argument("--seed", type=int, default=1)
     parser.add_argument("--jobs", type=int)
+    parser.add_argument("--audit", action="store_true", help="also judge the promises, which takes far longer")
     args = parser.parse_args()
 
-    rows = [Row(*row, Day(*args.hours), args.seed) for row in itertools.product(args.feeders, [0, *args.boxes])]
+    fleets = itertools.product(args.feeders, [0, *args.boxes])
+    rows = [Row(*fleet, Day(*args.hours), args.seed, args.audit) for fleet in fleets]
     headings = ["feeder", "boxes", "sun lost", *(column[0] for column in COLUMNS), "broken"]
     print("| " + " | ".join(headings) + " |\n" + "|---" * len(headings) + "|")
     alone = {}

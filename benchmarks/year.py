@@ -11,11 +11,11 @@ import numpy as np
 
 from fairvolt.cli.year_options import add_year_options, chosen_sources
 from fairvolt.launch.year.alternatives import IEEE_1547, alternatives
+from fairvolt.launch.year.counts import customers
 from fairvolt.launch.year.days import sample_of
 from fairvolt.launch.year.figures import FIGURES, totals
 from fairvolt.launch.year.stretches import run_stretches
-from fairvolt.launch.year.study import USUAL_DAYS, whole_days
-from fairvolt.launch.year.tally import customers
+from fairvolt.launch.year.study import USUAL_DAYS, Effort, days_without_boxes, whole_days
 from fairvolt.launch.year.weather import year_weather
 from fairvolt.opendss.invcontrol import seconds_under_invcontrol
 from fairvolt.scenario.events import with_events
@@ -46,6 +46,12 @@ def under_invcontrol(scenario, day, step_s):
     return np.array([is_out.sum() * step_s / 3600, lost_kwh, 0, np.nan, moves, np.nan, took_s])
 
 
+def stretches_of(row, days, speed):
+    if row.has_boxes:
+        return whole_days(row.scenario, days, speed)
+    return days_without_boxes(row.scenario, days, Effort(speed=speed).speed_without_boxes)
+
+
 def show(name, sums):
     print(name.ljust(36), *(f"{value:18,.1f}" for value in sums), flush=True)
 
@@ -63,7 +69,7 @@ if __name__ == "__main__":
     print(f"days {days + 1}".ljust(36), *(each.column.rjust(18) for each in FIGURES), "processor s".rjust(18))
     rows = alternatives(scenario, args.rows.split(","))
     tasks = {
-        (row.name, speed): [(row, each) for each in whole_days(scenario, days, speed).in_batches(scenario)]
+        (row.name, speed): [(row, each) for each in stretches_of(row, days, speed).in_batches(scenario)]
         for speed in args.speeds
         for row in rows
     }

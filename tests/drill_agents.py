@@ -62,6 +62,7 @@ class Street:
         self.neighbors = [[n for n in self.devices if 0 < abs(n - d) <= (reach or count)] for d in self.devices]
         if links:
             self.neighbors = [[n for n in self.devices if (d, n) in links or (n, d) in links] for d in self.devices]
+        self.witnesses = {}  # by device, where they are only some of its neighbors
         self.inverters = [Inverter(KVA, KW) for _ in self.devices]
         self.disks = [VirtualDisk() for _ in self.devices]
         self.acknowledged = [Standing() for _ in self.devices]
@@ -84,6 +85,8 @@ class Street:
         driver.nameplate = Rating(KVA, KW)
         nonce = self.random.getrandbits(32)
         node = AgentNode(self._settings(device), Slam, self.disks[device], state, driver, inherited, nonce)
+        if device in self.witnesses:
+            node.registry.planned = frozenset(self.neighbors[device])
         box = self.serving[device] = Box(device, node, driver, max(self._epochs[device]))
         self.boxes.append(box)
         return box
@@ -195,7 +198,10 @@ class Street:
         self._see_record(box)
         for answer in node.answers():
             self._open.pop(answer.request, (None, lambda message: None))[1](node.describe(answer))
-        if node.fenced.all():  # it exits
+        if (others := node.registry.recovery.other_witnesses) is not None:
+            self.witnesses[box.device] = sorted(others)
+            restart(self, box.device)
+        elif node.fenced.all():  # it exits
             self.boxes.remove(box)
             if self.serving.get(box.device) is box:
                 del self.serving[box.device]
@@ -264,7 +270,7 @@ class Street:
         for name, value in (numbers | {"soc": 0.5, "soc_min": 0.1, "soc_max": 0.9}).items():
             controller[name] = value
         address = "127.0.0.1", 0  # never used
-        neighbors = [Neighbor(id_, address) for id_ in self.neighbors[device]]
+        neighbors = [Neighbor(id_, address) for id_ in self.witnesses.get(device, self.neighbors[device])]
         access = InverterAccess(address, 1, 240.0, REVERT_S)
         return AgentSettings("c", "n", "", 1, b"", "t", address, access, controller, neighbors, [], len(self.devices))
 

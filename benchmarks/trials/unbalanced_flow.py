@@ -28,7 +28,7 @@ def impedance_steps(steps, warm):
 
     def prepare(network, first):
         equations, y, last = network._equations, network._admittance(), [network._flow.v]
-        factors = equations.factors(y, last[0], network._demand(0 * first[0], *first[1:])[0], as_impedances=True)
+        factors = equations.factors(y, last[0], network._demand(0 * first[0], *first[1:])[0], steepest=0.0)
 
         def solve(*case):
             (kva, current), v = network._demand(*case), last[0]

@@ -42,3 +42,5 @@ On the six seeds above and three more that overshoot (8340138, 9340001, 9340031)
 | one leg counts if it is over 0.08 pu and 1.4 times what was expected | 7 | 5, 4 | 6.7 | 1,201 |
 
 The first is the most that a field in the frame could give. A ring moves every bus of a zone, so sharing seems to tell nobody anything new. The second also left 60 `feeders --with low-swing` seeds at 17 broken. Most breaches come in the first overshoot, before there is anything to learn from.
+
+What kept 7720138 going was [a reset that took all help away](../decisions/slow-loops.md).

@@ -58,7 +58,7 @@ Never giving up, alone, on 60 seeds from 8200000: nothing changes as shipped (17
 
 ## On seeds that guided nothing
 
-[The manual](../../docs/settings-sheet.md#results) has the figures. The aim for 150 `feeders` seeds was 12 broken and 3 by voltage, and they gave 13 and 5: 24 mended and 3 new. Three of the 13 break only the rule on loading. The longest spell with capacity rose from 39 to 101 s (seed 9340074, a conflict), which was not traced. The IEEE 8500 misses 5 s by 0.3 s.
+[Another entry](the-manual-s-words.md#advised-settings) has the figures. The aim for 150 `feeders` seeds was 12 broken and 3 by voltage, and they gave 13 and 5: 24 mended and 3 new. Three of the 13 break only the rule on loading. The longest spell with capacity rose from 39 to 101 s (seed 9340074, a conflict), which was not traced. The IEEE 8500 misses 5 s by 0.3 s.
 
 ## Wider bands
 

@@ -1,7 +1,7 @@
 # A whole utility, again
 
 **Problem.** After [the first attempt](a-utility-on-one-machine.md), `run noon:150000` took 0.52 of 3a68a72's cores, 0.61 of its memory and 0.70 of its 99th percentile. The target is a third of each.
-[The benchmarks](../../docs/benchmarks.md#one-machine) have later figures. This ended at 5.2 cores, 5.3 GB and a 99th percentile of 47 ms (45 to 52).
+[The benchmarks](benchmarks-of-earlier-commits.md#one-machine) have later figures. This ended at 5.2 cores, 5.3 GB and a 99th percentile of 47 ms (45 to 52).
 
 ## The roofline
 

@@ -37,10 +37,27 @@ Runs that came after that choice, at a steady 60 times against exact:
 
 So the aim of 10% is missed for J1's batteries. I think that the rule's slow letting go lasts 60 times too long, but have not traced it.
 
-**Twice the speed of OpenDSS is missed.** For IEEE 1547 on ckt7, its static solves take 1.7 s by hours and 5.0 s by quarter hours, and are within 2% of the exact run. Ours take 13.5 s, since they are 14,400 ticks a day.
-The rows with no boxes could take a higher speed: at 180 times, the IEEE 34 was still within 1% in hours and 3% in tap moves, and J1 within 14 and 22%.
+**At that speed, twice the speed of OpenDSS was missed.** For IEEE 1547 on ckt7, its static solves take 1.7 s by hours and 5.0 s by quarter hours, and are within 2% of the exact run. Ours take 13.5 s, since they are 14,400 ticks a day.
 
 Exact runs of representative days are `--speed 1`. In the same time they could run one day where the other runs 50, and even 16 days at random are off by 8 to 15%.
+
+## With no boxes, quasi-static after all
+
+With no controller to wait for, a tick can stand for 90 s. The inverters' own curves then get a response of eight ticks, and the taps get their time after every tick. It is the same grid, so nothing is written twice.
+
+| 8 days | speed | hours out | losses, kWh | tap moves | processor s |
+|---|---|---|---|---|---|
+| IEEE 34 on IEEE 1547 | 60 | 260 | 9,572 | 375 | 7.1 |
+| | **900** | 261 | 9,563 | 374 | 0.7 |
+| | 3,600 | 263 | 9,513 | 360 | 0.2 |
+| J1 on IEEE 1547 | 60 | 39 | 20,851 | 360 | 49 |
+| | **900** | 40 | 20,823 | 330 | 5.0 |
+| | 3,600 | 37 | 20,674 | 316 | 2.8 |
+| J1 with no control | 60 | 1,004 | 20,107 | 710 | 40 |
+| | **900** | 848 | 20,085 | 684 | 4.0 |
+| | 3,600 | 1,078 | 19,941 | 644 | 1.7 |
+
+The last case depends on where the taps happen to rest. The gain went into days: those rows now run all 365. The manual has two feeders that guided nothing, beside OpenDSS.
 
 ## Which days
 
@@ -55,7 +72,17 @@ All 365 days of the IEEE 34 were run at 180 times, with and without boxes. The t
 | by both, with weights fitted to the year's sums | 3.9 | 0.9 | 1.7 | 4.7 |
 
 Fitted weights gain little, and with them no day of the calendar has a day that stands for it. 48 days gain a fifth or so. A group's middle day is smoother than most, so tap moves come out low.
-On all 365 days of J1 with no boxes, which guided nothing here, 24 days gave 21% too few hours out of band, and 8 to 64 days 21 to 40% too few. Those hours are rare, and a group's middle day misses them. Drawing each group's day at random would remove that bias, and should be tried.
+On all 365 days of J1 with no boxes, which guided nothing here, 24 days gave 21% too few hours out of band, and 8 to 64 days 21 to 40% too few. Those hours are rare, and a group's middle day misses them. 
+Once the rows with no boxes had all their days, that bias would have flattered the boxes. So their figures now help to group the days. This is the root mean square error in %, for 16 to 32 days:
+
+| grouped by the weather, and by | J1 on IEEE 1547: hours out | IEEE 34 with boxes: hours out | sun lost | batteries |
+|---|---|---|---|---|
+| nothing else | 21.3 | 1.4 | 2.5 | 2.0 |
+| **the hours out with no boxes** | 3.9 | 2.3 | 4.1 | 1.4 |
+| the same with twice the weight | 1.7 | 5.5 | 11.2 | 2.8 |
+| every figure with no boxes | not run | 1.3 | 7.6 | 2.2 |
+
+The first column stands for a thin fleet, whose hard days are those with no boxes. I had hoped that one row's figures would also find another's rare days. They do not: grouped by J1's figures with no control, its hours under IEEE 1547 were still 16% low.
 
 ## The error beside each figure
 
@@ -87,3 +114,21 @@ A regulator's box has no linear model, and the scenario makes members of all or 
 |---|---|---|---|---|
 | J1 on IEEE 1547, 50 boxes on homes | 190 | 0, as with the first 10 | 206, the median of 3 | 0 |
 | IEEE 34 as shipped, 20 boxes | 15,649 | 15,156 | 15,995, one draw | 102 |
+
+### Why the ranking can lose to chance on ckt7
+
+One import of ckt7 had the chosen sites lose to random ones. Three more imports, with 50 boxes on homes and the real controllers, on days that chose nothing:
+
+| import | no boxes | chosen | at random |
+|---|---|---|---|
+| 450 PV systems and 110 batteries, the feeder's own load | 2,749 | 2,057 | 2,698, one draw |
+| 350 and 88, the load of shape 25607 | 8,853 | 7,665 | 8,136 and 9,182 |
+| the same with seed 911, by the command itself | 8,752 | 9,130; 8,323 with the first 25 | 8,791, the median of 3 |
+
+The first two rows count only the days that have a breach with no boxes, and their ranking looked at days that ran 900 times as fast.
+
+**A wrong guess: batteries.** The ranking lets a battery last four hours. On ckt7 a spell lasts 13, and the zone empties its batteries in the first. Ranking with 12 hours gave 7,544 in place of 7,665, and with no real power at all 7,545; on the other import 2,059 in place of 2,057. That is too little to change it for.
+
+**Nor is it the logarithm.** In the linear model, three saturating measures of harm left 4,536 to 4,692 bus-hours, and the logarithm 4,536.
+
+**What the trace shows.** With seed 911 every box injects all of its vars for most of a heavy day. Some customers who were at 0.95 to 0.96 pu then fall by up to 0.01 pu, and leave the band: 41 bus-hours on the worst day, beside 257 that were gained. The ranking holds only buses that are out with no boxes, so it cannot see that cost. Adding the buses near the band's edge to it is the next thing to try. It was not tried, and that this is the whole of the loss was not shown.

@@ -36,7 +36,7 @@ worker as the audit, with a socket each, so a death is an end of file. Forked wo
 It gave each rule a fixed share of the cores. With 3 jobs on `cloud` that took 94 s for 211 s of processor, and the last
 third was `central` alone. All rules' regions now go into one pool, the costliest first.
 
-That does not reach the target of 15 s on 4 cores: it took 40 s ([current figures](../../docs/benchmarks.md#each-command)). That is six
+That does not reach the target of 15 s on 4 cores: it took 40 s ([current figures](benchmarks-of-earlier-commits.md#each-command)). That is six
 simulations of about 25 s each. Even `none` is not cheap: half of its profile is the audit of its long spells.
 Only cheaper simulations can close the gap. Dropping a rival from the table would shorten it, but that is no gain in speed.
 

@@ -64,6 +64,6 @@ A block has 80 bytes for a device and tick, which one core could read in about 5
 
 ## Where it ended
 
-With the whole tick compiled, `simulate noon` took 0.56 of 3a68a72's time on an idle machine, and not a third ([later figures](../../docs/benchmarks.md#each-command)).
+With the whole tick compiled, `simulate noon` took 0.56 of 3a68a72's time on an idle machine, and not a third ([later figures](benchmarks-of-earlier-commits.md#each-command)).
 The made-up stage above misled us: it fits a core's cache, and the fleet's 64 MB do not. Small fleets, which do, gained most: the rule's tick on 150 devices fell from 2.95 to 0.18 ms.
 Stepping one region at a time, in batches of 3,000 or 6,000, gained nothing on a busy machine (16.4 to 17.5 s against 14.9 and 17.0). Fusing the stages, and a smaller state, are still untried.

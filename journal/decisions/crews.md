@@ -39,7 +39,7 @@ Single runs of `benchmarks/run_cost.py`. The first two had cores of their own on
 | crews, idle machine | 4.12 | 4.57 | 22, 57 |
 | the same with cores apart, on another such machine | 4.51 | 4.90 | 15, 55 |
 
-In [three runs by turns](../../docs/benchmarks.md#one-machine), crews take 0.34 of 3a68a72's cores, 0.45 of its memory and 0.71 of its 99th percentile. **So the percentile did not gain**, and may have lost.
+In [three runs by turns](benchmarks-of-earlier-commits.md#one-machine), crews take 0.34 of 3a68a72's cores, 0.45 of its memory and 0.71 of its 99th percentile. **So the percentile did not gain**, and may have lost.
 The idle machines had twice the latency for a sixth more processor time. I suspect that their scheduler queues a crew on a few cores.
 "Keep each process of a large crew to cores of its own" cut the median, which supports that. It gained nothing in the percentile and took more cores, so it was removed.
 

@@ -38,3 +38,11 @@ They are safe only with the charge and the rating of that same tick:
 - The drill shortened `--wait-s`. By default a restart waited 60 s for a dead host that it could do without; now it waits 1 s.
 - At a handover, one grid process could shelve the record before another had noted its stop there, which then "ended early".
 - Spells were in the grid's time, which stands still through a restart. The drill now counts each standstill as out of band at every bus.
+
+## The wait for the verdict, and for the recorder
+
+At SIGTERM a grid process audits for up to 5 s, and a supervisor waits for that. To drop it would break the promise that SIGTERM ends a run with a verdict. A child that outlives it is ended by the supervisor.
+So it leaves the audit out only at SIGUSR1, which systemd's `RestartKillSignal` sends for restarts alone. That setting was not tried under systemd.
+I also left it out once the folder had a later edition, and took that back: a script that reads the accounts after such a stop found them empty.
+
+A restart also waited 1.2 s for its recorder's imports. The first ticks now wait in the feed.

@@ -396,3 +396,34 @@ A trial with seed 8 then raised two alarms that look false. Both rules stay, unt
 
 **A test reviewed. Easier, with cause:** `test_a_restart_does_not_wait_out_a_job_that_keeps_moving` gives three batteries at their rating 24 s to command again, where all had 5.5 s.
 Safety comes first, and their number is fixed. The others keep the old limit.
+
+## The territory
+
+The check had no export limits, personal keys, gateways or cells in its traffic. The `territory` drills reuse the seasons, and judge each cell by its own faults alone.
+A limit is judged by the set of shares that its commands' earliest and latest times allow. The DNP3 master is written from the standard, so it shares no library with the gateway.
+
+| finding | outcome |
+|---|---|
+| A gateway confirmed a latch-off, and the pause stayed | [Mended](../bugs/no-orders-without-a-clock.md) |
+| First commands passed the ramp after a power cut | [Mended](../bugs/unmeasured-taken-for-retired.md) |
+| A host crashed as it logged a spell | [Mended](../bugs/a-spell-in-a-zone-with-no-readings.md) |
+| An inverter dropped its vars when its grid process restarted, once | The known issue of a derating that is learned late |
+| `/metrics` failed 31 times beside installations | Open. `Node.counts` read arrays of two lengths |
+
+The judge changed twice after its first runs. It now takes the sun that a limit leaves from the record, which ended 642 false breaches of the ramp. It also lets a command exit with 3 for an outdated folder during a handover, as the manual says.
+
+Three drills at once on five cores made single commands take up to a minute. That run of `--core` was stopped after its first drill, which had found the crash.
+On overloaded cores, a season's report of the transfer can also arrive after the transfer has been undone. The fleet then rightly believes the later news, and the judge raises a false alarm.
+
+The live audit by cell was tried on 950 devices, with its threshold lowered so that two processes ran. In two runs with kills, orders and an installation, its last verdicts and figures were those of the final audit.
+
+## The whole core on the final code
+
+`--core --seed 8301` ran once at d09c745d, and exited with 1. Both breaches were traced in the kept records. The judge was not changed, and the run was not repeated.
+
+**`territory-upgraded`: "only an order that stands is in force", 1,537 times.** A reserve of 15 s was sent at 156.1 s and acknowledged at 158.0 s. Controllers showed it from tick 1428 to tick 1571, and no longer at 1583, which is right.
+The judge dates an order's end from the last tick that an answer to a change has carried. A grid process had restarted at 150 s, and no change in its zones was answered from then until after 159 s. So the judge began from tick 1341 when the grid was at 1437, and took the order for over at 1506.
+It needs an upper bound on the tick there, and uses a lower one. The ticks in the listings would give it one.
+
+**`season`: "output inside the largest rating so far", 6 times.** One PV system had been raised to 1.084 times its nameplate. It was derated to 1.011 during a hole in the record, from 97.1 to 105 s. After the hole its vars were 1.020 times the nameplate's, and fell with the inverter's lag. Its commands were inside the new rating.
+The judge takes the largest rating only from the stretch since the hole, so it had forgotten the 1.084.

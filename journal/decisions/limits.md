@@ -79,7 +79,7 @@ None makes the 15 s with real meters, which need 9 s more, so nothing was change
 | its memory, MB | 77.4 | 81.0 | 84.0 | 86.3 |
 | its start, s | 2.1 | 6.6 | 5.9 | 2.2 |
 
-The disk is SQLite's log at its usual size, beside a database of 16 kB. The memory had not stopped growing. In virtual time, all that kept old limits were caches and queues of fixed lengths, the longest of 32,768 entries. No run has been long enough to fill that one.
+The disk is SQLite's log at its usual size, beside a database of 16 kB. The memory had not stopped growing. In virtual time, all that kept old limits were caches and queues of fixed lengths, the longest of 32,768 entries. A later run filled it, with 50 zones: after 500, 1,000, 1,500 and 2,000 limits to each, a host had 133.5, 140.1, 140.5 and 141.4 MB, and 4,220 kB on disk each time.
 
 ## On real hosts
 

@@ -51,6 +51,25 @@ The longest time without a new measurement at an enrolled controller, polled fiv
 
 Of the first row's 2.9 s, 0.7 were the recorder's interpreter as it ended, and 1.3 the next one's imports. Of the 2.5 s, the hosts' new start takes 0.6 to 0.9, four rounds with the grid process 0.6, and new epochs 0.4.
 
+## Later: other cells stay on their edition
+
+The obstacle was the ids. But a grid process need not run an edition to give that edition's ids. If the user's tables are unchanged, `prepare` has each other cell write a line in its ledger with the new tables' last id, and installations go on from there.
+
+- A cell on an earlier edition does not know the names that the moving cell has installed since, and that cell's ledger is gone after its handover. So a grid process now also says that such a row of its tables is taken.
+- A grid process that shares its record, or plays the operator, still begins again. Its hosts do not.
+- To close no other cell at all lost: its installations would lie among the tables' ids, and every reader takes them to lie above.
+
+`handover --restart`, with 11,400 devices in four cells, on four cores of a machine at a load of 60 to 110. The longest gap, in one run each:
+
+| | the moving cell | the others |
+|---|---|---|
+| before, with two cells | 2.7 s | 2.7 s, of which 1.2 s for the recorder's imports |
+| other cells stay; no wait for the recorder; tables are read while the last edition runs | 2.6 s, 3.4 s | 0.5 to 0.7 s, as with no handover |
+| a host that expects a handover freezes only its imports | 2.4 s | 0.6 s |
+
+There, twelve hosts share the cores, so processor time sets the gap. A host's fell from 0.38 to 0.23 s, since a full collection of garbage had searched all imports. Most of the rest is its fetch, with a TLS handshake for each source.
+I blamed stalls at new sockets on the kernel's table of files, and sized that at the start. A growth does take 40 ms beside threads, but these stalls were the collection, which hid from my sampler.
+
 ## What is left
 
 The whole cell still begins again, so its controllers forget their plans, and a cell of tens of thousands misses 2 s.

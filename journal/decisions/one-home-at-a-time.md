@@ -12,7 +12,7 @@
 
 No quorum changed. A start has a fixed set of witnesses, as it had from `[neighbors]`, and growing it between two starts is what an edit of that table did.
 A poll of a larger set finds what a smaller one stored. It needs all of its members, or as many that know the record as meet each of its majorities, and those are at least as many as meet each majority of the smaller set.
-This was argued, not model-checked. The argument is weakest where several new witnesses have overheard an earlier version, and the box loses its disk before its next start has ended.
+That was only argued, and it is wrong: see [the model](#what-the-model-found).
 
 - The word is signed for one start's random number, so a recording is useless. The folder's list is written first, and takes in every box that answers and every witness that those name.
 - A box that never had the word keeps all planned neighbors, and so does its replacement: `install` refuses it.
@@ -20,9 +20,38 @@ This was argued, not model-checked. The argument is weakest where several new wi
 
 **Wrong guess.** I first held up only changes while a box listened for new neighbors. The test's box came back on the disk that it had alone, and showed its old rating. It now claims nothing until it has listened.
 
-**Left open.** The list of witnesses is on the box, in two places. If both are old, and a later witness is down for those 10 s, the box polls too few. Keeping the list in the record would close that wherever one witness answers.
-
 `benchmarks/office_drill.py` installs six real boxes one by one through one of them, and then engages, cuts, pauses, revokes, resumes and releases, with four kills. With seed 1 and 20% loss no answer was untrue.
+
+## What the model found
+
+`growing_witnesses.m` lost an acknowledged cut in two ways. `durable/test_growing_witnesses.py` has both.
+
+- **Newcomers outvote the holder.** A box has one witness. Three newcomers overhear its record, and miss a cut. The box loses its disk and is told of all four, and the three pass for witnesses that have forgotten nothing. It takes one bad disk, and one neighbor down.
+- **An old image polls too few,** as was known.
+
+| option | verdict |
+|---|---|
+| Newcomers store nothing until they are told | Mends the first only |
+| The size of the set in the epoch | Two lists that fork from an old image can have one size |
+| Joint majorities of every list since the last change, as in Raft | It needs a chain of lists in the record, and gains only a growth beside a dead witness |
+| **The record names the witnesses. Growing needs all of them to answer and to store it, and then a second write says that they have** | Taken |
+
+| neighbors, epochs | | states | result |
+|---|---|---|---|
+| 3, 3 | | 23,094,328 | holds |
+| 3, 3 | two witnesses at least, and one loses its disk too | 10,404,169 | holds |
+| 4, 2 | | 32,520,638 | holds |
+| 3, 3 | as it was before | | a cut is lost |
+| 4, 3 | as it was, with no old image | | a cut is lost |
+| 3, 3 | stored on a majority only | | a cut is lost |
+| 4, 3 | with one write | | a version has two contents |
+| 3, 3 | an image from when it had no witness | | the same |
+
+Four neighbors with three epochs were not run to the end, and twins are not in the model.
+The list lies in front of the driver's note, where a neighbor of 0.3.0 sees only bytes. A box that was never given the word names none, and is as it was.
+A box with any witness no longer listens for 10 s at each start, and no longer grows at a start, when a dead witness would block it.
+
+**Left open.** An image from when the box was alone looks just like a box that still is. Nothing can tell them apart while its neighbors are silent. And a named witness that the box's file does not list counts as taken out.
 
 ## Probes side by side
 

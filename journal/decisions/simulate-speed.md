@@ -97,7 +97,7 @@ Rounding is monotone, so the bound on a shock never clears a lane that the full 
 | `simulate cloud` on one idle core, wall seconds; 6fdfa4f and 745c225 | 28.6, 26.3, 26.7 | 23.3, 23.2, 21.6 |
 | the same against the release; 870f34c and 745c225 | 23.6, 21.6, 20.8 | 24.5, 23.3, 25.3 |
 
-At d518331 it was a tenth above the release's, and the target of 10 s [is still missed](../../docs/benchmarks.md#each-command). The rule
+At d518331 it was a tenth above the release's, and the target of 10 s [is still missed](benchmarks-of-earlier-commits.md#each-command). The rule
 was still 36% of a sampled run at da76e7f, with no line over 1.5%, so even a rule that cost nothing would miss it.
 
 `benchmarks/fingerprint.py` gave the same hashes at 6fdfa4f and 745c225 on `cloud`, `noon`, `small` and 25 generated scenarios of every family.

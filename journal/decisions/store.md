@@ -90,3 +90,14 @@ The targets were 5 s, 2,000 changes and none late. All three are missed.
 - **A band** costs a host of 2,500 devices about 22 ms in each tick in which any of them takes it, to build controllers anew, and 0.09 ms for each that does. So a slower pace hardly helps: at a fifth, a tick still takes 27 ms, against 43. Next: change a band in place, with no new controllers.
 - **A change** costs 3 ms, with 42 radio letters, 28 between hosts and 18 writes. Two thirds of that are the checks of its copies afterwards. Fewer checks would find a lost copy later, so they stay until records move.
 - The server cut each request off at 16 kB, whatever its limit for a body, so a pause of a few hundred zones reached nobody. `orders/test_many_zones.py` has that case.
+
+## Later: losses of power, and ten seeds
+
+`benchmarks/power_cuts.py` gives each machine a file system in a file, and shuts all of them down with no flush. In 20 such cuts of a cell of five hosts, six with a disk emptied too, nothing acknowledged was lost. It has no switch states.
+It did find that the record's notes of orders were never synced. The limit held, the record had lost it, and the audit called that a breach. They are now synced before they are called noted.
+
+The load checker ran with ten seeds, 6701 to 6710, and found nothing lost, counted twice or untrue. Four of them flag a step past the ramp. Those that I looked at are each a first command in a new epoch, within one step of the output but not of the last set-point. The audit allows that. Its option for ties no longer runs, so no seed had a switch.
+
+One of 200 schedules of orders from 9720000 fails, 9720071, and did before this work. It is a false alarm. A host took a resume, died before its inverter showed that, and missed the next pause. The judge took the first pause's restraint for the second's.
+
+**The old decoders stay where they are.** Only `HostStore.convert` could move to `fairvolt upgrade`. But a host may be started on a backup of any age, also on a full disk, so it must read those rows itself. The rest is the protocol by which a grid process distrusts an earlier release's data, which no single disk can settle.

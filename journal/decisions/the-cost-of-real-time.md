@@ -47,6 +47,11 @@ Four ticks are 0.7% of a minute, so 30 ms at the 99th percentile needs hosts of 
 At 750,000 those ticks need about 4 core-seconds each, and 32 cores give 3.2. So by these figures they come late, while the mean of about 22 cores fits. A kill and the host's return made no command late at 75,000.
 My one run at that size got 11 cores of the busy machine, and 95% of its commands were late. It began after 127 s and took 31 GB.
 
+## A switch that moves costs more than a tick
+
+In `storm:7500` as one batch in virtual time, the 30 slowest ticks took 130 to 370 ms, and the usual one 11. That was one run under the profiler, on busy cores.
+Two thirds of the slowest twelve was `Controllers.with_settings`. Where a switch changes any relay or the width of a table, it builds every controller of the batch anew. That is not mended.
+
 ## What failed
 
 | attempt | result |

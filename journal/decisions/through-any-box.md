@@ -34,13 +34,24 @@ All figures are for an order to 300 boxes on `fsk150` with 20% loss (`benchmarks
 The aim was 10 s. That holds for 100 boxes, and not for 300. The channel is full: about 2,000 packets, and a radio disturbs others over 2.5 times its range, which I had not reckoned with.
 Spreading answers more or less, longer or shorter packets, and more or fewer hints each moved the median by less than the seeds differ. Knowing each link's length, which a box does not, gained about a fifth.
 Saying "taken" inside the next packet saved 200 packets, and leaving out the shared text 12 kB; with both the median was 13.5 s, and 9.5 s on an otherwise empty channel. Neither was kept.
-What is left is ten hops each way at about 0.5 s, of which a tick at each end is a third. Reaching 10 s would take relaying outside the tick.
+What is left is ten hops each way at about 0.5 s, of which a tick at each end is a third. I guessed that relaying outside the tick would reach 10 s, and [tried it](through-any-box-between-ticks.patch) on seeds 1 to 12:
+
+| design | median, s | runs' missing answers after 40 s | air at the worst place, s |
+|---|---|---|---|
+| As built | 13.8 | 2 | 3.5 |
+| A turn every 25 ms while a question is open | 13.1 | 0 | 3.6 |
+| And repeats, "taken" and gathering two or three times as quick | 11.0 | 1 | 4.8 |
+| And more air for each box | over 40 | 10 | 5.5 |
+
+The question has reached nine in ten after 1 to 4 s. The rest is the way back, at about a second a hop while 300 first answers crowd the air. Quicker repeats buy 3 s for 37% more air, next to a collapse, so none was kept.
 
 Two bugs that the runs found. A box dropped an answer that it had once overheard, although it had since come nearer the root; it now keeps the depth at which it saw each. And a late hint overwrote a teller's depth, so that a box had no parent.
 
 ## The summary
 
 Sums must not be taken twice, so they go to one parent, with the numbers of their boxes. A round took 0.6, 1.8 and 2.7 s of air at most for 30, 100 and 300 boxes. The gap between rounds follows from that, and all readers of an entry box share it.
-Sums cannot be authenticated without giving up the merging. A stolen box can already lie about voltages.
+Figures cannot be authenticated while they merge, and a stolen box can shift any sum by lying about itself. But it could also hide the trouble of all boxes behind it.
+So each box that is well adds a 32-bit MAC to one more sum, under a key that the entry box draws for the round and gives its readers. A reader with the boxes' badges adds up the same, and a box in trouble has given none.
+It costs 24 bytes in the question and about 6 in each tally. A key for each reader would also cover a stolen entry box, but readers could then not share a round.
 
 Every box's own status does not merge, and takes 300 boxes over two minutes. Use the summary, and then ask one box.

@@ -25,4 +25,4 @@ By `perf`, Zen 3 runs the scalar loops about as fast as Zen 5, and takes up to t
 LLVM's back end then made masked stores of about 260 whole ones again, and Zen 3 is known to run those in microcode. They are now volatile, which leaves none on a tile's fields.
 That costs nothing on Zen 5. **Its gain on Zen 3 was not timed**, and the table is from before it.
 
-With every later change, `noon` takes [0.40 of 3a68a72's time](../../docs/benchmarks.md#each-command) on Zen 3, and 0.45 on `fsk150`. Against the old run just before each, those are 0.38 to 0.45, and 0.42 to 0.51.
+With every later change, `noon` takes [0.40 of 3a68a72's time](benchmarks-of-earlier-commits.md#each-command) on Zen 3, and 0.45 on `fsk150`. Against the old run just before each, those are 0.38 to 0.45, and 0.42 to 0.51.

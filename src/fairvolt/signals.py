@@ -37,7 +37,7 @@ MEASUREMENT = np.dtype(
         ("start", "<u4"),  # the nonce of the start that it was granted to
         ("version", "<u4"),  # of the controller's durable record; 0 while that is still the row of devices.csv
         ("position", "<i2"),  # a stepper's tap, or its steps that are closed; an inverter's state, as named above
-        ("still_ticks", "<u2"),  # since a stepper last moved, up to LONG_STILL_TICKS; an inverter's `curve_digest`
+        ("still_ticks", "<u2"),  # since a stepper last moved, up to LONG_STILL_TICKS; see also `shown_curves`
         ("orders_digest", "<u4"),  # these two as a command last gave them
         ("restraints", "<u2"),
     ],
@@ -51,7 +51,8 @@ class Action(IntEnum):
     START is granted if its epoch is the inverter's plus one. SET is accepted if its epoch and start are the granted
     ones, it cites a later measurement than the last accepted command did, that measurement is under 2 s old, and the
     set-point in force is still the one that measurement echoed. So no ramp is ever counted from an outdated set-point.
-    A standby curve may never rest, so its moves outdate nothing: a late command ramps on from where the curve is.
+    A standby curve may never rest, so its moves outdate nothing: a late command ramps on from where the curve is,
+    and the first of an epoch from where the output is.
 
     CURVE stores a standby curve, on the terms of a SET and from a record that is no older than the inverter's. It
     has the curve in place of `kw` and `kvar`, and prolongs no command.
@@ -105,6 +106,11 @@ _CARRYING = np.dtype({"names": ["curve"], "formats": ["<u8"], "offsets": [16], "
 def carried_curves(commands: Array) -> Array:
     """A view of the bytes of `kw` and `kvar`."""
     return commands.view(_CARRYING)["curve"]
+
+
+def shown_curves(measured: Array) -> Array:
+    """The `curve_digest` that each inverter shows. It takes the bytes of `still_ticks`, which only a stepper needs."""
+    return measured["still_ticks"]
 
 
 def curve_digest(curves: Any) -> Any:

@@ -227,7 +227,7 @@ def test_with_the_files_that_prepare_writes_no_roof_spills_and_no_cut_lifts_an_e
         return min(seen), max(seen)
 
     def misses_its_spill():
-        return "spills no sun" in (boxes.operate("status", NAMES[0])[1][0].get("problem") or "")
+        return "curtails nothing" in (boxes.operate("status", NAMES[0])[1][0].get("problem") or "")
 
     boxes.plant.source_pu, boxes.plant.pu_per_kvar = 1.058, 0.001
     eventually(misses_its_spill, 60)
@@ -238,7 +238,7 @@ def test_with_the_files_that_prepare_writes_no_roof_spills_and_no_cut_lifts_an_e
     assert watts_through_some_polls() == pytest.approx((2000, 2000), abs=20)
     assert boxes.operate("set-capacity", NAMES[0], "--scale", "0.3")[0] == 0
     assert server.get(704, "WMaxLimPctEna") and max(watts_through_some_polls()) < 0.3 * der.most_w
-    assert "cuts withhold up to 2.5 kW" in boxes.says("status", "--summary")[1]
+    assert "deratings withhold up to 2.5 kW" in boxes.says("status", "--summary")[1]
 
 
 def test_a_generation_that_no_version_has_room_for_is_refused(capsys):

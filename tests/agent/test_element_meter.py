@@ -5,7 +5,7 @@ from rigs.boxes.driver_box import SOLAR_ROW
 from rigs.boxes.inverter_bench import Quirks, eventually
 
 from fairvolt.agent.terminal import Terminal
-from fairvolt.control.registry.records import Record
+from fairvolt.control.registry.records import DeviceRecord
 from fairvolt.launch.pilot.server import InverterServer
 from fairvolt.units import SENSOR
 
@@ -26,7 +26,7 @@ def beside_meter(box, monkeypatch, model, **points):
 def test_its_controller_is_shown_the_flow_toward_the_source(box, monkeypatch, model):
     box = beside_meter(box, monkeypatch, model, PhV=246, W=-24_000, VAR=9_000)
     eventually(lambda: box.driver.reading)
-    record = Record(0, 0, 1.0, True, 0.0)
+    record = DeviceRecord(0, 0, 1.0, True, 0.0)
     measured = Terminal(box.settings.controller).measure(1, box.driver.reading, False, record, 0)
     assert measured[["v_pu", "p_kw", "q_kvar"]].item() == pytest.approx((1.025, 24, -9))
 

@@ -146,7 +146,7 @@ def test_one_that_is_driven_only_for_its_cut_keeps_the_lease_while_its_record_is
 def test_a_cut_waits_for_a_paused_curve_that_a_scan_has_missed(box, monkeypatch):
     box = engaged(box, MODERN, BATTERY_ROW)
     pause(box)
-    box.drive(0, 0, lambda: not box.state.now.marked)
+    box.drive(0, 0, lambda: not box.state.now.overwritten)
     with monkeypatch.context() as starting:
         starting.setattr(VoltVar, "find", lambda _: None)
         box.restart()

@@ -1,5 +1,7 @@
 """Under a pause or an opt-out an inverter follows its own settings, as far as no cut forbids that."""
 
+from concurrent.futures import Future
+
 import pytest
 from rigs.boxes.driver_box import BATTERY_ROW, SOLAR_ROW, after
 from rigs.boxes.inverter_bench import MAKES
@@ -44,6 +46,24 @@ def test_its_own_curve_acts_until_the_order_ends(box, start, quirks, row):
     change(box, 1)
     box.drive(0, -2, lambda: box.server.der.var < -1980)
     assert box.driver.lease == lease + 1  # so it has asked its neighbors whether it was replaced meanwhile
+
+
+@pytest.mark.parametrize(("quirks", "restarts"), [(MODERN, False), (LEGACY, True), (OVERRIDING, False)])
+def test_the_vars_stay_at_0_until_the_standby_curve_is_off(box, monkeypatch, quirks, restarts):
+    box = engaged(box, quirks)
+    change(box, 1)
+    with monkeypatch.context() as neighbors:
+        neighbors.setattr(box.state, "save_in_background", lambda **_: unanswered)
+        unanswered = Future()
+        if restarts:
+            box.restart()
+        box.driver.allowed = Allowed(1, True, idle=True)
+        box.drive(0, 0, lambda: "yet to come off" in box.driver.standby.describe())
+        writes = box.server.writes
+        box.drive(0, 0, lambda: box.server.writes > writes + 10 and abs(box.server.der.var) < 20, limit_s=60)
+        assert "yet to come off" in box.driver.standby.describe()
+    unanswered.cancel()
+    box.drive(0, 0, lambda: box.driver.let_go_scale and follows_own_curve(box)(), limit_s=60)
 
 
 def test_a_box_that_starts_under_a_pause_writes_nothing(box):

@@ -1,13 +1,14 @@
 """What an agent leaves in its inverter for when no command is in force: the standby curve, and a roof's caps."""
 
 import time
+from concurrent.futures import Future
 from dataclasses import replace
 
 import pytest
 from known_faults import assert_mended, still_broken
 from rigs.boxes.driver_box import BATTERY_ROW, SOLAR_ROW, after, changed, client_of
 from rigs.boxes.inverter_bench import Quirks, eventually
-from rigs.boxes.standby_box import ALL_KVAR, LEGACY, MODERN, OVERRIDING, change, engaged
+from rigs.boxes.standby_box import ALL_KVAR, LEGACY, MODERN, OVERRIDING, change, engaged, pause
 
 from fairvolt.agent import standby
 from fairvolt.agent.set_points import Allowed
@@ -203,3 +204,17 @@ def test_nor_a_curve(box):
     eventually(lambda: changed(box) == {})
     assert -0.02 < left_kvar < ALL_KVAR / 2 + 0.02
     assert_mended(left_kvar < 0.02, left_kvar)
+
+
+def test_a_paused_box_says_that_its_curve_is_on_until_its_neighbors_let_it_come_off(box, monkeypatch):
+    box = engaged(box, MODERN)
+    change(box, 1)
+    standby = box.driver.standby
+    with monkeypatch.context() as silence:
+        silence.setattr(box.state, "save_in_background", lambda **changes: unsaved)
+        unsaved, box.driver.allowed = Future(), Allowed(1, True, idle=True)
+        box.drive(0, 0, lambda: "an order keeps it idle" in standby.describe())
+        assert standby.describe().startswith("its standby curve, which has yet to come off")
+    unsaved.cancel()
+    pause(box)
+    assert standby.describe().startswith("no standby curve (an order keeps it idle)")

@@ -78,7 +78,7 @@ def test_the_probe_keeps_to_a_cut_and_to_the_ramp(box, row, point, per_kw):
     ("allowed", "told", "cause"),
     [
         (Allowed(1, False), {}, "it is retired"),
-        (Allowed(0.1, True), {}, "cut to 10% of its rating"),
+        (Allowed(0.1, True), {}, "derated to 10% of its rating"),
         (Allowed(1, True), {"kva": 5600}, "its nameplate says 5.6"),
     ],
 )
@@ -109,7 +109,7 @@ def test_a_retirement_ends_a_probe(box):
     eventually(lambda: box.written("VarSet"))
     box.driver.allowed, commands = Allowed(1, False), len(box.written("VarSet"))
     eventually(lambda: not box.driver.probe_wanted)
-    assert "cut or retired while it was probed" in box.driver.refusal
+    assert "derated or retired while it was probed" in box.driver.refusal
     assert len(box.written("VarSet")) <= commands + 2  # one under way, and the value that it found
     assert box.server.settings() == as_found
 

@@ -9,7 +9,7 @@ from rigs.boxes.driver_box import SOLAR_ROW, after, changed
 from rigs.boxes.inverter_bench import MAKES, Quirks, eventually
 from rigs.boxes.standby_box import MODERN, change, engaged
 
-from fairvolt.control.registry.records import BarredScales, Record, Request
+from fairvolt.control.registry.records import BarredScales, DeviceRecord, Request
 from fairvolt.units import SOLAR
 
 NO_CAPS = [Quirks(fixed_caps=True), Quirks(hidden=("WMax", "VAMax"))]
@@ -109,7 +109,9 @@ def test_a_roof_without_caps_whose_inverter_does_not_answer_is_cut_only_to_0():
 
 @pytest.mark.parametrize("kva", [4.3, 6.8, 7.6, 11.4])
 def test_to_set_the_listed_kva_leaves_no_cut(kva):
-    record = Record(0, 1, 0.5, True, 0.5).after(Request("back", 0, "capacity", kva=kva), float(np.float32(kva)), 2)
+    record = DeviceRecord(0, 1, 0.5, True, 0.5).after(
+        Request("back", 0, "capacity", kva=kva), float(np.float32(kva)), 2
+    )
     assert record.scale >= 1
 
 

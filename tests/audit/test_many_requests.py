@@ -104,3 +104,17 @@ def test_a_change_that_a_restore_took_back_may_be_made_again(steps, rules):
     halve, ledger = {"kind": "capacity", "scale": 0.5}, Ledger(False, 10**6, restores=[Restore(50, 300)])
     ledger.judge(parse(lines("a", halve, 90, cut) + lines("a", halve, 390, again)), {"d": states}, {"d": KVA})
     assert ledger.durability.counts.keys() == rules
+
+
+@pytest.mark.parametrize("is_applied", [True, False])
+def test_a_cell_that_lags_the_operators_clock_is_judged_by_the_versions_that_it_cites(is_applied):
+    """The last halving is too small to show, so its request would fit the first one better."""
+    half, tiny = {"kind": "capacity", "scale": 0.5}, {"kind": "capacity", "scale": 1e-9}
+    first = 0.5 if is_applied else 1
+    states = [State(0, 0, 1, True), State(100, 1001, first, True), State(200, 1002, first * 1e-9, True)]
+    states.append(State(300, 1003, first * 0.5e-9, True))
+    log = lines("a", half, 115, State(120, 1001, first, True)) + lines("b", tiny, 190, states[2])
+    log += [line | {"t_s": 33} for line in lines("c", half, 330, states[3])]
+    ledger = Ledger(False, 10**6)
+    ledger.judge(parse(log), {"d": states}, {"d": KVA})
+    assert set(ledger.durability.counts) == (set() if is_applied else {"acknowledged but not held"})

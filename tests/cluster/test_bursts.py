@@ -30,7 +30,7 @@ from fairvolt.control.batch.growth import overlaid
 from fairvolt.control.node import Node
 from fairvolt.control.registry.join import joined
 from fairvolt.control.registry.placement import Placement
-from fairvolt.control.registry.records import Answer, Record, Request
+from fairvolt.control.registry.records import Answer, DeviceRecord, Request
 from fairvolt.control.rules import find_rule
 from fairvolt.host import admission
 from fairvolt.host.admission import Admission
@@ -230,7 +230,7 @@ class SlowAndQuick:
     def answers(self):
         done = [request for request in self.waiting if request.device >= self.least_device]
         self.waiting[:] = [request for request in self.waiting if request not in done]
-        return [Answer(each, "acknowledged", "", Record(each.device, 1001, 1.0, True, 0.5)) for each in done]
+        return [Answer(each, "acknowledged", "", DeviceRecord(each.device, 1001, 1.0, True, 0.5)) for each in done]
 
 
 def test_a_slow_device_holds_up_no_other_answer_of_its_list():

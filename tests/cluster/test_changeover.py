@@ -189,15 +189,19 @@ def test_the_dashboard_outlasts_a_folder_that_is_being_replaced(cluster, monkeyp
     assert not steps and "warning: " in capsys.readouterr().err
 
 
-@still_broken("it books its accounts before it exits, and a supervisor waits for that exit")
-def test_a_restart_for_a_new_edition_waits_for_no_verdict(cluster, monkeypatch):
+@pytest.mark.parametrize(
+    "is_told",
+    [True, pytest.param(False, marks=still_broken("at SIGTERM it books its accounts before it exits"))],
+)
+def test_a_restart_for_a_new_edition_waits_for_no_verdict(cluster, monkeypatch, is_told):
     def serve(changeover, *_):
         changeover.begin(lambda data: None)
         prepared_again(cluster)
         return Mock(), 0
 
     (out := cluster / "record").mkdir()
-    monkeypatch.setattr("fairvolt.wire.service.Stop", lambda: SimpleNamespace(asked=True, is_by_hand=False))
+    stop = SimpleNamespace(asked=True, is_by_hand=False, is_for_a_restart=is_told)
+    monkeypatch.setattr("fairvolt.wire.service.Stop", lambda: stop)
     monkeypatch.setattr("fairvolt.cluster.grid_process.serve.serve_grid", serve)
     monkeypatch.setattr("fairvolt.record.writers.listen_for_a_knock", Mock())
     monkeypatch.setattr("fairvolt.cli.cpu_limit.run_briefly", verdict := Mock())
@@ -318,7 +322,7 @@ def test_a_grid_process_that_begins_a_record_skips_once_whatever_its_hosts_have_
         state = world.machines[GRID].state
         state.shelved_ticks, skipped_to = lambda: 9000, set()
         for saved_tick in (8953, 8978, 9004):
-            state.recollection.reached_tick = saved_tick
+            state.recollection.inverters.reached_tick = saved_tick
             state.catch_up({})
             skipped_to.add(state.tick)
         assert skipped_to == {9000}

@@ -130,3 +130,28 @@ def test_each_cell_hands_over_alone_while_the_other_runs_on_or_is_dark(fleet):
     later = {name: state["host"] for name, state in fleet.assert_nothing_lost().items()}
     assert all((later[name] != host) == (host == drained) for name, host in hosts.items())
     assert begun_again(fleet, 0) == {1}
+
+
+def test_other_cells_stay_on_their_edition_and_go_on_installing_while_hosts_change(tmp_path):
+    def starts(cell):
+        names = f"grid-{cell}", *(f"host-{host}" for host in cells[cell].hosts)
+        return [len(logged(fleet.log(name), "stopped")) for name in names]
+
+    (fleet := Hosts(tmp_path, TOWN, hosts=11, grids=2)).shares_a_record = False
+    with fleet:
+        cells, bus = ClusterFolder(fleet.cluster).cells(), REGIONS[0].buses.name[REGIONS[0].devices.bus[0]]
+        cut_all(fleet, 0.8)
+        for name, cell in (("shed", 0), ("barn", 1), ("mill", 1), ("byre", 1)):
+            install(fleet, name, cell)
+        until(lambda: "written_by_grids" in (fleet.path / "grid-0/run.json").read_text())
+        fleet.prepare_again(TOWN, "--hosts", 11, "--drain", cells[1].hosts[0])
+        fleet.install("before", bus)  # whose id must be above the other cell's three
+        fleet.start_missing()
+        assert "that it concerns" in fleet.ask("handover", "--restart", *PATIENTLY)
+        fleet.install("after", bus)
+        assert fairvolt("enroll", "barn", "--bus", bus, *ROOF, "--cluster", fleet.cluster, *PATIENTLY).returncode == 1
+        assert not any(starts(0)) and all(starts(1))
+
+        fleet.restart("grid-0", f"host-{cells[0].hosts[0]}")  # so onto the new edition
+        fleet.install("later", bus)
+        assert len(fleet.assert_nothing_lost()) == len(TOWN.devices) + 7

@@ -7,6 +7,7 @@ import pytest
 from rigs.processes.real_cluster import fairvolt, logged, started, until
 
 from fairvolt.cluster.grid_process import main, whole_fleet
+from fairvolt.cluster.grid_process.head_start import written_scenario
 from fairvolt.cluster.prepare import placed, prepare, write_cluster
 from fairvolt.host import process
 from fairvolt.scenario.load import load_scenario
@@ -52,3 +53,12 @@ def test_other_line_ends_are_no_edit(folder):
     for path in folder.scenario_path.iterdir():
         path.write_bytes(codecs.BOM_UTF8 + path.read_bytes().replace(b"\n", b"\r\n") + b"\r\n")
     assert not folder.scenario_edit()
+
+
+def test_a_new_record_gets_a_copy_of_the_tables_only_while_they_are_those_of_the_plan(folder):
+    plan, files = folder.plan(), {path.name: path.read_bytes() for path in folder.scenario_path.iterdir()}
+    assert written_scenario(folder, plan) == files
+    assert not written_scenario(folder, plan | {"scenario_digests": {"devices.csv": "of another edition"}})
+    with (folder.scenario_path / "scenario.toml").open("a") as file:
+        file.write("[[event]]\n")
+    assert not written_scenario(folder, plan)

@@ -13,7 +13,7 @@ from fairvolt.cluster.new_hosts import next_addresses, placed_anew
 from fairvolt.cluster.prepare import prepare
 from fairvolt.control.facts.fact import Fact, FactKind
 from fairvolt.control.registry.placement import Placement, backup_holder
-from fairvolt.control.registry.records import Entry, Record
+from fairvolt.control.registry.records import DeviceRecord, Entry
 from fairvolt.errors import InputError
 from fairvolt.host.holdings import due_to, merge_into
 from fairvolt.host.store_file import read_store
@@ -57,7 +57,7 @@ def test_ids_zones_and_installations_last_through_editions(tmp_path):
 @pytest.mark.parametrize("lost", range(6))
 def test_a_handover_leaves_three_copies_of_a_record_whose_controller_is_stopped_and_has_lost_its_disk(lost):
     moves = Moves(np.arange(40), np.arange(40), 40 + np.random.default_rng(0).permutation(40))
-    body = Record(lost, 1001, 0.5, True, 0.4, ()).encode()
+    body = DeviceRecord(lost, 1001, 0.5, True, 0.4, ()).encode()
     held = {host: [Entry(backup_holder(host), lost, 1001, body)] for host in ring_of(moves.before).backup_hosts(lost)}
     fetched = [
         any(list(due_to(host, source, held.get(source, []), moves)) for source in moves.sources(host))
@@ -120,7 +120,7 @@ def test_hosts_keep_their_numbers_and_a_drained_one_is_nobodys_backup(tmp_path):
 
 def test_a_controller_moves_with_its_disk_and_no_fact_goes_back(tmp_path):
     def copy(holder, device):
-        return Entry(holder, device, 1001, Record(device, 1001, 0.5, True, 0.0).encode())
+        return Entry(holder, device, 1001, DeviceRecord(device, 1001, 0.5, True, 0.0).encode())
 
     older, newer = (Fact(FactKind.SWITCH, 1, version, (0,), b"\1").entry(1) for version in (1, 2))
     moves = Moves(np.arange(3), before=np.array([0, 0, 1]), after=np.array([0, 2, 1]))

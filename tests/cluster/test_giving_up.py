@@ -6,7 +6,7 @@ import numpy as np
 import pytest
 from rigs.drills.grid_schedules import GRID, WAIT_TICKS, EpochReused, GivingUpSchedule, Schedule
 
-from fairvolt.cluster.grid_process.recollection import Recollection
+from fairvolt.cluster.grid_process.recollection.trust import Trust
 from fairvolt.control.registry.records import Request
 from fairvolt.grid import nameplates
 from fairvolt.host.store import VirtualDisk
@@ -153,7 +153,7 @@ def test_nor_does_a_restart_after_that_return_put_a_host_in_doubt(is_saved, worl
     world._wait(WAIT_TICKS)
     world._crash(GRID, 1)
     world._wait(3 * WAIT_TICKS)
-    assert not (world.machines[GRID].recollection.provisional or world.asking)
+    assert not (world.machines[GRID].recollection.trust.provisional or world.asking)
     assert world.scale_once_all_return() == 0.5
 
 
@@ -174,7 +174,7 @@ def test_no_device_is_given_a_request_that_was_dropped_meanwhile(return_ticks, w
 
 def test_a_loss_that_a_change_under_the_last_release_has_hidden_is_mended_after_the_upgrade(world, monkeypatch):
     with monkeypatch.context() as last_release:
-        last_release.setattr(Recollection, "_would_wait", lambda *_: False)
+        last_release.setattr(Trust, "would_wait", lambda *_: False)
         world.give_up_the_holders()
         world.halve(world.sibling)
     assert not world.asking

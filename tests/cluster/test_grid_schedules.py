@@ -2,10 +2,10 @@ import numpy as np
 import pytest
 from rigs.drills.grid_schedules import FAULTS, EpochFell, IslandSchedule, Schedule, WildSchedule
 
-from fairvolt.cluster.grid_process import recollection
 from fairvolt.cluster.grid_process.backing import Backing
 from fairvolt.cluster.grid_process.holders import holders_of
 from fairvolt.cluster.grid_process.part import Part
+from fairvolt.cluster.grid_process.recollection import decisions
 from fairvolt.control.registry.placement import Placement
 from fairvolt.scenario.generate import harrowmere
 
@@ -170,7 +170,7 @@ def test_another_grid_processs_hosts_give_back_what_only_they_hold(fault, tmp_pa
     ("fault", "owner", "name", "stand_in"),
     [
         ("lost", Part, "catch_up", lambda *_: 0),
-        ("lost with a host", recollection, "choose", lambda own, *_: (own[:0], [])),
+        ("lost with a host", decisions, "choose", lambda own, *_: (own[:0], [])),
         ("old", Backing, "_offer", lambda *_: None),
     ],
 )

@@ -10,7 +10,7 @@ from pathlib import Path
 
 from fairvolt.cluster.grid_process.names import NAME
 from fairvolt.cluster.grid_process.pace import PACE
-from fairvolt.control.registry.records import Record
+from fairvolt.control.registry.records import DeviceRecord
 from fairvolt.control.registry.transport import HostMail, Message, MessageType
 from fairvolt.control.rule import FRAME_VERSIONS
 from fairvolt.control.rules import DEFAULT_RULE, find_rule
@@ -30,7 +30,7 @@ def todays_wire():
     rows |= {"letter": LETTER, "host letter": HOST_LETTER, "held": HELD, "piece": PIECE, "unheard": UNHEARD}
     rows |= {"name": NAME, "pace": PACE, "recalled": recall.RECALLED, "tally": recall.TALLY}
     rows |= {"witnessed": recall.WITNESSED, "awaited": recall.AWAITED}
-    store = Message(MessageType.STORE, 1, 2, 3, 4, 5, 6, body=Record(1, 2, 0.5, True, 0.25, (bytes(8),)).encode())
+    store = Message(MessageType.STORE, 1, 2, 3, 4, 5, 6, body=DeviceRecord(1, 2, 0.5, True, 0.25, (bytes(8),)).encode())
     return {
         "version": WIRE_VERSION,
         "frame versions": FRAME_VERSIONS.start,

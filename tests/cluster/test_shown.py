@@ -8,7 +8,7 @@ import pytest
 from rigs.drills.hosts import Drill, village
 from rigs.processes.real_cluster import until
 
-from fairvolt.control.registry.records import Record
+from fairvolt.control.registry.records import DeviceRecord
 from fairvolt.grid import nameplates
 from fairvolt.host.inbox import Inbox
 from fairvolt.host.shown import Shown
@@ -16,7 +16,7 @@ from fairvolt.signals import COMMAND, MEASUREMENT, Action
 from fairvolt.wire.datagram import Datagram, Kind
 from fairvolt.wire.recall import Source
 
-CUT = Record(7, 2001, 0.5, True, 0.0)
+CUT = DeviceRecord(7, 2001, 0.5, True, 0.0)
 
 
 def see_cut(shown):

@@ -47,7 +47,9 @@ def test_a_handover_outlasts_a_recorder_that_hangs(tmp_path):
         cut_all(fleet, 0.5)
         fleet.prepare_again(town, "--drain", 1)
         fleet.restart(*fleet.names)
-        recorder = [line["pid"] for line in logged(fleet.log("grid-0"), "ready") if "recorder" in line][-1]
+        (recorder,) = until(
+            lambda: [line["pid"] for line in logged(fleet.log("grid-0"), "ready") if "recorder" in line][1:]
+        )
         os.kill(recorder, signal.SIGSTOP)
         try:
             fleet.ask("handover", "--timeout", 100)

@@ -25,7 +25,8 @@ class Upgrade(Schedule):
         for name, kind, scale in ((self.roof, "retire", None), ("barn", "capacity", 0.25)):
             self.asking[name] = Request("only", self.devices[name]["id"], kind, scale)
         self._settle()
-        self.joins = self.machines[GRID].site._stored()
+        grid = self.machines[GRID]
+        self.joins, self.earlier_data = grid.site._stored(), grid.part.state(grid.state.tick - 1)
         for number in list(self.machines):
             self._crash(number, 1)
             shutil.rmtree(self.folder / str(number))
@@ -93,6 +94,20 @@ class Upgrade(Schedule):
 def test_an_installed_device_keeps_its_changes(hosts, tmp_path):
     with (world := Upgrade(0, tmp_path, hosts=hosts))._started():
         world.run_the_earlier_release()
+        world.start_grid(world.joins)
+        world._settle()
+        assert list(world._states())[-1]["kva"] == pytest.approx(SOLAR["kva"] * 0.25)
+
+
+@pytest.mark.parametrize("hosts", [1, 3, 5])
+def test_the_earlier_releases_data_may_come_after_the_hosts_ledger_has_begun(hosts, tmp_path):
+    with (world := Upgrade(0, tmp_path, hosts=hosts))._started():
+        world.run_the_earlier_release()
+        world._wait(3 * WAIT_TICKS)
+        world._crash(GRID, 1)
+        shutil.rmtree(data := tmp_path / str(GRID))
+        data.mkdir()
+        nameplates.save(data / nameplates.FILE_NAME, world.earlier_data)
         world.start_grid(world.joins)
         world._settle()
         assert list(world._states())[-1]["kva"] == pytest.approx(SOLAR["kva"] * 0.25)

@@ -2,9 +2,12 @@
 
 from dataclasses import replace
 
+import numpy as np
 import pytest
 from rigs.grids.tiny_grids import event, fitted, tiny
 from rigs.runs.zone_runs import needing, play, zone
+
+from fairvolt.control.node import Node
 
 REAL_METERS = {"step_pu": 0.00042, "poll_s": 1.0, "dead_s": 0.5, "lag_s": 2.2}
 
@@ -87,4 +90,22 @@ def test_a_first_command_does_not_ramp_from_a_reading_that_is_older_than_a_trip(
     world = tiny([-1, 0], [{"bus": 1}] * 20, events=events, links=links, r_ohm=0.01, x_ohm=0.01)
     run = play(fitted(world, trip_pu=1.1, **REAL_METERS | {"lag_s": 0.2}), 25)
     assert run[18:19].q_kvar.min() > 1 and not run[23:].q_kvar.any()
+    assert_safe_and_durable(run)
+
+
+def test_a_start_that_has_no_measurement_yet_does_not_forget_that_a_curtailment_may_linger(monkeypatch):
+    """As on a host with two grid processes, of which one starts a second later."""
+    step = Node.step
+
+    def unmeasured_at_first(node, inputs):
+        if 345 <= inputs.tick < 360:
+            node._state.measured = np.zeros_like(node._state.measured)  # these two are blank in a new process
+            node._registry.columns.commands["scale"] = 0
+            inputs = inputs._replace(measurements=inputs.measurements[:0])
+        return step(node, inputs)
+
+    monkeypatch.setattr(Node, "step", unmeasured_at_first)
+    world = needing(-1.8, zone(60, **REAL_METERS))
+    run = play(world, 50, crashes(world.devices.name, 30, 0, 5))
+    assert run[29:30].cmd_kw.min() < -1 and run[49:].cmd_kw.min() < -1
     assert_safe_and_durable(run)

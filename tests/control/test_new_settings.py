@@ -7,10 +7,12 @@ import pytest
 from rigs.runs.zone_runs import needing, play, zone
 
 from fairvolt.commissioning.commission import commission
+from fairvolt.compiled import Column, Lane
+from fairvolt.control.batch.rows import RowState
 from fairvolt.control.controllers import Controllers
 from fairvolt.control.node import Node
 from fairvolt.control.rules import DEFAULT_RULE, find_rule
-from fairvolt.control.settings import NOBODY
+from fairvolt.control.settings import LIMITS, NOBODY
 from fairvolt.launch.campaign.draw import draw_case
 
 
@@ -66,6 +68,43 @@ def test_rows_that_are_refitted_in_place_go_on_as_in_a_new_batch(change, monkeyp
     monkeypatch.setattr(find_rule(DEFAULT_RULE), "refits_in_place", False)
     np.testing.assert_array_equal(in_place, play_with_change(world, 12, 6, after, **options).q_kvar)
     assert (in_place != play(world, 12, **options).q_kvar).any()
+
+
+def cells_of(state):
+    for name, part in vars(state).items():
+        if isinstance(part, RowState | Lane):
+            yield from ((f"{name}.{inner}", values) for inner, values in cells_of(part))
+        elif isinstance(part, Column | np.ndarray):
+            yield name, repr(np.asarray(part).tolist())
+
+
+@pytest.mark.parametrize("family", ["balanced", "feeders"])
+def test_a_band_and_a_reserve_are_taken_in_place_as_a_new_batch_would_have_them(family):
+    """It fails for any part that reads one of the `LIMITS` outside its `take_limits`."""
+    if family == "feeders":
+        pytest.importorskip("opendssdirect", reason="the extra `opendss` is not installed")
+    world = draw_case(5, family, *["member"] * (family == "feeders")).scenario
+    before, rows, rule = commission(world), np.arange(1, len(world.devices), 2), find_rule(DEFAULT_RULE)
+    after = replace(before, settings=before.settings.copy())
+    for name, value in zip(LIMITS, [(0.97, 1.03), 0.6, 0.7], strict=True):
+        after.settings[name][rows] = value
+    in_place, anew = Controllers(before, rule), Controllers(after, rule)
+    assert in_place.with_limits(after, rows) is in_place
+    for part in ("_rule", "_memory", "_devices"):
+        ours, theirs = (dict(cells_of(getattr(each, part))) for each in (in_place, anew))
+        assert [name for name in theirs if ours[name] != theirs[name]] == []
+        assert theirs != dict(cells_of(getattr(Controllers(before, rule), part)))
+
+
+def test_a_users_kind_of_corridor_may_read_its_band_as_it_is_built():
+    class Own(find_rule(DEFAULT_RULE)):
+        def __init__(self, lanes):
+            super().__init__(lanes)
+            self.low_pu = lanes.settings["band_pu"][:, 0].copy()
+
+    world = zone(10)
+    controllers = Controllers(commission(world), Own).with_limits(told(world, band_pu=(0.97, 1.03)), np.arange(10))
+    assert controllers._rule.low_pu == pytest.approx(0.97)
 
 
 def test_a_batch_is_built_anew_only_for_what_concerns_all_its_rows():

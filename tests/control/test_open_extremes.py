@@ -57,9 +57,15 @@ def test_a_zone_of_two_keeps_in_touch_on_a_channel(tmp_path):
     assert_all_kept(summaries)
 
 
-@pytest.mark.parametrize(
-    "devices", [950, pytest.param(2850, marks=still_broken("where nine zones meet, a few ticks of a cloud are unfair"))]
-)
+@pytest.mark.parametrize("devices", [950, 2850])
 def test_a_cloud_is_fair_on_wisun(devices):
     world = with_channel(load_scenario(f"cloud:{devices}"), "wisun150")
-    assert_kept(play(world, every_ticks=50).summary, "fairness: unfair", most=100)
+    assert_kept(play(world, every_ticks=50).summary)
+
+
+@still_broken("near the source, two openings running bring some radio nothing, and it drops its ratio")
+def test_a_cloud_is_fair_on_wisun_that_loses_two_frames_in_five():
+    """At the usual loss one substation's cloud in five is unfair, so no seed would show it for long."""
+    world = with_channel(load_scenario("cloud:2850"), "wisun150")
+    summary = play(replace(world, radio=replace(world.radio, loss=0.4)), every_ticks=50).summary
+    assert_kept(summary, "fairness: unfair", most=300)

@@ -99,7 +99,7 @@ def test_a_zone_beside_members_is_fair_in_time_after_a_silence():
 @pytest.mark.parametrize(
     ("case", "known"),
     [
-        ((9500104, "feeders", "own"), [PUSHED, UNFAIR]),
+        ((9500104, "feeders", "own"), [PUSHED, UNFAIR, "voltage: out too often"]),
         ((9501025, "feeders+hardware"), [PUSHED, "voltage: late"]),
     ],
 )

@@ -4,7 +4,7 @@ from dataclasses import replace
 
 import numpy as np
 import pytest
-from known_faults import assert_kept, assert_mended, still_broken
+from known_faults import assert_kept, still_broken
 from rigs.runs.zone_runs import play
 
 from fairvolt.commissioning.placement import place
@@ -43,7 +43,7 @@ def test_an_island_of_epri_j1_spills_nothing_needlessly(shared):
     world = replace(public_feeder(shared, "epri-j1/Master_noPV.dss", 620, 155, 494072), solar=1.0, load=0.21)
     far = world.devices.name[world.devices.bus > np.median(world.devices.bus)].tolist()
     run = play(world, 138, [{"at_s": 25, "kind": "partition", "devices": far}], every_ticks=10)
-    assert_kept(run.summary, "fairness: unfair", "fallback: oscillates", "voltage: out too often")
+    assert_kept(run.summary, "fairness: unfair", "fallback: oscillates")
 
 
 def test_a_spill_for_a_bus_above_the_ieee_34s_regulators_drags_nobody_out(shared):
@@ -98,15 +98,13 @@ def five_cloudy_minutes_on_epri_j1(shared):
 
 
 def test_a_guard_that_yields_winds_the_taps_of_epri_j1_up_less(shared):
-    assert five_cloudy_minutes_on_epri_j1(shared).grid.steppers.max() <= 6
+    steppers = five_cloudy_minutes_on_epri_j1(shared).grid.steppers
+    assert steppers.sum() <= 11 and steppers.max() < 8  # with the whole guard they add up to 28
 
 
-@pytest.mark.parametrize("relieved", [False, pytest.param(True, marks=still_broken("full wires take vars away"))])
-def test_the_taps_of_epri_j1_come_down_again_in_broken_cloud(shared, monkeypatch, request, relieved):
-    if not relieved:
-        request.getfixturevalue("no_relief")
+def test_the_taps_of_epri_j1_come_down_again_in_broken_cloud(shared, monkeypatch):
     monkeypatch.setattr("fairvolt.commissioning.holding._taps_ratchet", lambda scenario, network: False)
     grid = (region := five_cloudy_minutes_on_epri_j1(shared)).grid
     wound = grid.steppers.copy()
     region.run()
-    assert_mended(wound.max() >= 8 and grid.steppers.max() < wound.max(), int(grid.steppers.max()))
+    assert wound.max() >= 8 and grid.steppers.max() < wound.max()

@@ -68,4 +68,4 @@ def test_a_feeder_that_rang_from_a_sun_step_on_comes_to_rest():
     assert world.inverters.swing_error < 0.6 and world.inverters.poll_s == SLOW["poll_s"]
     run = play(world, 150)
     assert np.ptp(run[35:60].v_pu, axis=0).max() > 0.2 and np.ptp(run[110:].v_pu, axis=0).max() < 0.03
-    assert run[110:].in_band
+    assert run[110:].in_band and 0.95 < run[50:].v_pu.min() < run[50:].v_pu.max() < 1.06

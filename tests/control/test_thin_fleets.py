@@ -10,6 +10,7 @@ from rigs.grids.tiny_grids import fitted, tiny
 
 import fairvolt
 from fairvolt.commissioning.commission import commission
+from fairvolt.commissioning.placement import place
 from fairvolt.commissioning.preflight.checks import preflight
 from fairvolt.commissioning.preflight.concern import LOST_SUN
 from fairvolt.compiled import Floats, kernel
@@ -18,8 +19,11 @@ from fairvolt.control.sensing.reading import Reading
 from fairvolt.grid.network import build_network
 from fairvolt.launch.campaign.draw import draw_case
 from fairvolt.launch.campaign.traits import Wishes
+from fairvolt.opendss.importer import FleetOrder, import_feeder
 from fairvolt.scenario.boxes import with_boxes
+from fairvolt.scenario.events import with_events
 from fairvolt.scenario.members import with_regulators
+from fairvolt.simulation.region_run import RegionRun, VirtualCluster
 
 ROOF = {"kind": "solar", "kva": 12, "kw": 10}
 
@@ -87,16 +91,23 @@ def test_a_futile_spill_ends_and_a_useful_one_goes_on():
 @pytest.mark.parametrize(
     ("world", "words"),
     [
-        (lambda: street(1.03), ["roofs with a box (1) would give up 100%", "set `most_spill`"]),
-        (lambda: street(1.03, most_spill=0.1), ["would give up 10% of their sun, which lowers 'b2'"]),
+        (lambda: street(1.03), ["PV systems with a box (1) would give up 100%", "set `most_spill`"]),
+        (lambda: street(1.03, most_spill=0.1), ["would give up 10% of their output, which lowers 'b2'"]),
         (lambda: high_noon(9), ["they stop after a minute"]),
-        (lambda: replace(high_noon(9), solar=0.0, load=1.0), ["at light load in full sun, the roofs with a box"]),
+        (lambda: replace(high_noon(9), solar=0.0, load=1.0), ["at light load in full sun, the PV systems with a box"]),
         (lambda: street(1.018, own_curve="ieee1547"), []),
     ],
 )
 def test_members_are_told_beforehand_what_they_would_lose(world, words):
     told = " ".join(concern.text for concern in preflight(world()) if concern.topic == LOST_SUN)
     assert bool(told) == bool(words) and all(each in told for each in words), told
+
+
+def test_members_are_not_warned_of_a_spill_for_a_bus_that_the_source_holds(shared):
+    pytest.importorskip("opendssdirect", reason="the extra `opendss` is not installed")
+    world = import_feeder(shared / "feeders/ieee34/ieee34Mod1.dss", FleetOrder(120, 30)).scenario
+    told = " ".join(concern.text for concern in preflight(with_boxes(world, 20)) if concern.topic == LOST_SUN)
+    assert "'806." not in told and "'802." not in told
 
 
 def test_taking_over_from_own_curves_puts_no_bus_out():
@@ -118,6 +129,36 @@ def test_a_few_meters_that_may_be_off_widen_the_guard_and_many_hardly_do():
         return commission(world).settings["least_guard_pu"][0]
 
     assert [guard_pu(boxes) for boxes in (1, 3, 39)] == pytest.approx([0.01, 0.005, 0.0005])
+
+
+@pytest.mark.parametrize("seed", [7300025, 7100064])
+def test_a_silent_box_spills_nothing_for_a_customer_whom_that_cannot_help(seed):
+    summary = fairvolt.simulate(replace(draw_as_built(seed), duration_s=125), jobs=1).summary
+    assert "needless curtailment" not in summary["promises"]["harm"]["counts"]
+
+
+def test_a_few_boxes_lift_no_high_customer_of_the_next_phase_for_their_guard(shared):
+    pytest.importorskip("opendssdirect", reason="the extra `opendss` is not installed")
+    ckt7 = import_feeder(shared / "feeders/epri-ckt7/Master_ckt7.dss", FleetOrder(350, 88, seed=8317)).scenario
+    world = with_boxes(replace(ckt7, seed=8317, solar=1.0, load=0.3, events=(), duration_s=40), 13)
+    world = fitted(world, own_curve="ieee1547")
+    ours, alone = (last_voltages_pu(world, rule) for rule in (DEFAULT_RULE, "none"))
+    is_high = alone > alone.max() - 0.005
+    assert 0.0005 < (ours - alone)[is_high].max() < 0.003
+
+
+def test_beside_capacitors_alone_a_battery_takes_a_high_bus_for_sunny(shared):
+    """In the dark, the margin of one among many roofs would hold its zone at the limit, and lift the next phase."""
+    pytest.importorskip("opendssdirect", reason="the extra `opendss` is not installed")
+    ckt7 = import_feeder(shared / "feeders/epri-ckt7/Master_ckt7.dss", FleetOrder(350, 88, seed=6529)).scenario
+    world = fitted(with_boxes(replace(ckt7, seed=6529, solar=0.5, load=0.4, duration_s=110), 131), own_curve="ieee1547")
+    noon = [{"at_s": 1, "kind": kind, "to": to, "over_s": 40} for kind, to in (("solar", 0.99), ("load", 0.305))]
+    assert last_voltages_pu(with_events(replace(world, events=()), noon), DEFAULT_RULE).max() < 1.049
+
+
+def last_voltages_pu(world, rule):
+    (region := RegionRun(world, VirtualCluster(world, rule, place(world, 3), 3), lambda _: None)).run()
+    return region.grid.bus_v_pu[world.buses.watched]
 
 
 @still_broken("a thin fleet spills for a bus that would be in band")

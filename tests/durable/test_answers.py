@@ -8,7 +8,7 @@ from rigs.drills.hosts import Drill, settle, story, village
 
 from fairvolt.control.registry import owner
 from fairvolt.control.registry.rating import Rating
-from fairvolt.control.registry.records import Record, Request
+from fairvolt.control.registry.records import DeviceRecord, Request
 from fairvolt.control.rules import find_rule
 from fairvolt.signals import MEASUREMENT
 from fairvolt.units import BATTERY, KVAR_SHARE, SOLAR
@@ -61,7 +61,7 @@ def test_what_a_roof_gives_by_itself_holds_up_no_answer(solar, takes_part, rule)
 
 @pytest.mark.parametrize("kva", [0.01, 0.3, 7.6])
 def test_the_rounding_that_a_cut_is_allowed_shrinks_with_the_device(kva):
-    measurement, record = np.zeros(1, MEASUREMENT)[0], Record(0, 1001, 0.0, True, 0.5)
+    measurement, record = np.zeros(1, MEASUREMENT)[0], DeviceRecord(0, 1001, 0.0, True, 0.5)
     assert Rating(BATTERY, kva, kva).excess(record, measurement) <= 0
     measurement["q_kvar"] = kva * 1e-5 + 1e-6
     assert Rating(BATTERY, kva, kva).excess(record, measurement) > 0

@@ -8,7 +8,7 @@ from rigs.drills.hosts import Drill, story, village
 from rigs.grids import member_feeders
 
 from fairvolt.control.registry import owner
-from fairvolt.control.registry.records import MOST_SCALE, Record, Request
+from fairvolt.control.registry.records import MOST_SCALE, DeviceRecord, Request
 from fairvolt.control.rules import find_rule
 from fairvolt.signals import Why
 from fairvolt.units import BATTERY, STEPPER
@@ -91,7 +91,7 @@ def test_a_refused_request_stays_refused_once_it_would_fit_and_its_id_can_be_cor
 
 
 def test_a_rating_that_an_earlier_release_let_grow_can_still_be_cut_and_retired():
-    grown = Record(3, 1001, 500.0, True, 0.5)
+    grown = DeviceRecord(3, 1001, 500.0, True, 0.5)
     for request in (Request("a", 3, "capacity", 0.5), Request("b", 3, "retire"), Request("c", 3, "capacity", kva=7)):
         assert grown.refusal(request, 7.6, MOST_SCALE) is None
 

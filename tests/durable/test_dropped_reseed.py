@@ -2,13 +2,13 @@
 
 from fairvolt.control.registry.owner import RecordOwner
 from fairvolt.control.registry.rating import Rating
-from fairvolt.control.registry.records import Record, Request
+from fairvolt.control.registry.records import DeviceRecord, Request
 from fairvolt.control.registry.replicas import ReplicaStore
 from fairvolt.control.registry.replication import OwnerContext
 from fairvolt.control.registry.transport import Message, MessageType, Transport
 from fairvolt.units import BATTERY
 
-TABLE = Record(7, 0, 1.0, True, 0.5)
+TABLE = DeviceRecord(7, 0, 1.0, True, 0.5)
 RETIRED = TABLE.after(Request("retire", 7, "retire"), 5, 1001)
 
 
@@ -22,7 +22,7 @@ def test_a_record_that_turns_up_is_stored_above_the_reseeding_that_was_given_up(
             transport.begin_tick(None)
             owner.step(tick, None, False, lambda _: True)
         _, device, version, body = max(replicas.collect(), key=lambda entry: entry.version, default=(0, 7, 0, b""))
-        return Record.decode(device, version, body)
+        return DeviceRecord.decode(device, version, body)
 
     assert newest_after(range(100)) is None
     owner.submit(100, Request("reseed", 7, "capacity", 0.5, reseed=True))

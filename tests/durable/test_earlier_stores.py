@@ -11,7 +11,7 @@ from pathlib import Path
 import numpy as np
 from rigs.drills.hosts import Drill, settle, with_small_zone
 
-from fairvolt.control.registry.records import Record
+from fairvolt.control.registry.records import DeviceRecord
 from fairvolt.control.rules import find_rule
 from fairvolt.host.store_sqlite import SqliteDisk
 
@@ -25,7 +25,7 @@ def test_every_record_and_every_id_outlasts_the_upgrade(tmp_path):
         with closing(SqliteDisk(tmp_path / f"host-{host}")) as disk:
             entries = disk.load(drill.holders_on(host))
             assert (len(entries), disk.is_blank(host)) == (count, False)
-        assert all(Record.decode(*entry[1:]).encode() == entry.body for entry in entries)
+        assert all(DeviceRecord.decode(*entry[1:]).encode() == entry.body for entry in entries)
         drill.disks[host].write(-2, entries)
         drill.disks[host].poll(-1)
         drill.kill(host, down_ticks=1)

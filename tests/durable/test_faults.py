@@ -135,11 +135,11 @@ def test_without_the_controllers_fence_a_device_is_counted_twice(monkeypatch):
 def test_without_the_inverters_fence_a_twin_gets_through(monkeypatch):
     accept = Terminals.accept
 
-    def believing(self, commands, now_tick):
+    def believing(self, commands, *more):
         commands = commands.copy()
         rows = commands["device"][setting := commands["action"] == 1]
         commands["epoch"][setting], commands["start"][setting] = self.committed.epoch[rows], self.committed.start[rows]
-        accept(self, commands, now_tick)
+        accept(self, commands, *more)
 
     monkeypatch.setattr(Terminals, "accept", believing)
     with pytest.raises(AssertionError):

@@ -8,10 +8,10 @@ from contextlib import closing
 import pytest
 
 from fairvolt import saving
-from fairvolt.control.registry.records import Entry, Record
+from fairvolt.control.registry.records import DeviceRecord, Entry
 from fairvolt.host import store_file
 
-ENTRY = Entry(1, 1, 1001, Record(1, 1001, 0.5, True, 0.5).encode())
+ENTRY = Entry(1, 1, 1001, DeviceRecord(1, 1001, 0.5, True, 0.5).encode())
 WRITER = """
 import os, pathlib, sys
 from fairvolt.host.store_file import open_store

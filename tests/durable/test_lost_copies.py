@@ -7,7 +7,7 @@ import pytest
 from rigs.drills.hosts import Drill, settle, story, village, with_small_zone
 
 from fairvolt.control.registry.placement import backup_holder
-from fairvolt.control.registry.records import Entry, Record, Request, is_page
+from fairvolt.control.registry.records import DeviceRecord, Entry, Request, is_page
 from fairvolt.control.registry.replicas import ReplicaStore
 from fairvolt.control.registry.transport import Message, MessageType
 from fairvolt.control.rules import find_rule
@@ -124,7 +124,7 @@ def test_an_id_is_not_called_forgotten_while_a_host_that_has_its_page_is_down():
 
 def test_a_holder_does_not_vouch_for_a_version_of_which_it_has_other_content():
     answers, hashes = [], tuple(bytes([n]) * 8 for n in range(9))
-    held, meant = Record(7, 1005, 2.0, True, 0.5, hashes), Record(7, 1005, 0.5, True, 0.5, hashes[::-1])
+    held, meant = DeviceRecord(7, 1005, 2.0, True, 0.5, hashes), DeviceRecord(7, 1005, 0.5, True, 0.5, hashes[::-1])
     store = ReplicaStore(lambda holder, answer, host: answers.append(answer.kind))
     store.load([Entry(1, 7, 1005, held.encode())])
     for record in (held, meant):

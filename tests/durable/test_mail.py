@@ -10,16 +10,17 @@ from fairvolt.control.frames import MAIL_BODY_LIMIT_BYTES, Mail
 from fairvolt.control.registry.records import (
     NOTE_LIMIT_BYTES,
     REMEMBERED_REQUESTS,
+    DeviceRecord,
     Engagement,
-    Record,
     Request,
+    WitnessList,
     completed,
 )
 from fairvolt.control.registry.transport import HOPS_LIMIT, Message, MessageType, Transport
 from fairvolt.control.settings import NOBODY
 
 host_records = st.builds(
-    Record,
+    DeviceRecord,
     device=st.just(7),
     version=st.integers(1, 2**32 - 1),
     scale=st.floats(0, 1000, width=32),
@@ -31,10 +32,15 @@ host_records = st.builds(
     format=st.just(2),
     engagement=st.none(),
 )
+lists = st.builds(WitnessList, st.frozensets(st.integers(0, 49_999), max_size=32), st.booleans())
 engagements = st.builds(
-    Engagement, st.sampled_from([b"", b"8 bytes."]), st.booleans(), st.binary(max_size=NOTE_LIMIT_BYTES)
+    Engagement,
+    st.sampled_from([b"", b"8 bytes."]),
+    st.booleans(),
+    st.binary(max_size=NOTE_LIMIT_BYTES),
+    st.none() | lists,
 )
-records = host_records | st.builds(Record.with_engagement, host_records, engagements)
+records = host_records | st.builds(DeviceRecord.with_engagement, host_records, engagements)
 
 
 @given(records, st.randoms(use_true_random=False))
@@ -48,16 +54,16 @@ def test_a_record_crosses_the_longest_path_in_any_order(record, shuffler):
         (message,) = filter(None, [transport.receive(0, relay, item) for item in mail])
     assert transport.collect() == []
     assert message.path == (100, 101, 102)
-    assert Record.decode(7, record.version, message.body) == record
+    assert DeviceRecord.decode(7, record.version, message.body) == record
 
 
 @given(records, st.integers(0, 2**20))
 def test_a_damaged_or_misfiled_record_is_never_read(record, bit):
     body = bytearray(record.encode())
-    assert Record.decode(8, record.version, bytes(body)) is None
-    assert Record.decode(7, record.version ^ 1, bytes(body)) is None
+    assert DeviceRecord.decode(8, record.version, bytes(body)) is None
+    assert DeviceRecord.decode(7, record.version ^ 1, bytes(body)) is None
     body[bit // 8 % len(body)] ^= 1 << bit % 8
-    assert Record.decode(7, record.version, bytes(body)) is None
+    assert DeviceRecord.decode(7, record.version, bytes(body)) is None
 
 
 @given(records, st.integers(1, 6))
@@ -75,7 +81,9 @@ def test_garbled_mail_changes_no_command_and_no_record():
     clean, garbled = Drill(village()), Drill(village())
     transport, pick = Transport(), random.Random(1)
     for kind in MessageType:
-        transport.send(3, Message(kind, 3, 1001, hops=2, body=Record(3, 1001, 0.1, False, 0.5).encode()[:-1] + b"?"))
+        transport.send(
+            3, Message(kind, 3, 1001, hops=2, body=DeviceRecord(3, 1001, 0.1, False, 0.5).encode()[:-1] + b"?")
+        )
     samples = [item.body for item in transport.collect()]
     for _ in range(100):
         for _ in range(20):

@@ -40,6 +40,8 @@ def test_a_change_outlasts_old_disks_in_turn(hosts):
 
 def test_copies_return_as_soon_as_a_partition_that_hid_the_restart_heals(monkeypatch):
     drill = long_after_a_change(3)
+    drill.run_until(lambda: MessageType.IN_STOCK in drill.host_mail_kinds, 90)
+    drill.run(1)  # no routine check is due for half a minute after one
     with monkeypatch.context() as cut:
         for way in ("arrive", "arrive_from_hosts"):
             cut.setattr(drill.serving[0].node, way, lambda *_: None)

@@ -18,6 +18,7 @@ WORLD = replace(harrowmere(30, seed=1, feeders=1), duration_s=30.0, source_pu=1.
 NAMES = WORLD.devices.name.tolist()
 
 
+@pytest.mark.real_time  # its requests must fit into the run
 def test_an_operator_changes_a_running_cluster_and_the_audit_agrees(tmp_path, capsys):
     events = (2, "capacity", [9], {"scale": 0.5}), (15, "wipe", None, {"hosts": [0], "down_s": 0.5})
     write_scenario(story(WORLD, *events), tmp_path / "scenario")

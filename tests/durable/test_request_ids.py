@@ -10,7 +10,7 @@ import pytest
 from rigs.drills.hosts import Drill, settle, village
 
 from fairvolt.control.registry import history
-from fairvolt.control.registry.records import REMEMBERED_REQUESTS, Record, Request
+from fairvolt.control.registry.records import REMEMBERED_REQUESTS, DeviceRecord, Request
 from fairvolt.control.rules import find_rule
 from fairvolt.host.store_sqlite import SqliteDisk
 
@@ -70,7 +70,7 @@ def test_a_database_of_the_first_release_opens_whole(tmp_path):
     drill = Drill(replace(WORLD, devices=replace(WORLD.devices, soc=np.full(12, 0.5))), rule=find_rule("none"))
     drill.run(1)
     for entry in entries:
-        assert Record.decode(*entry[1:]).encode() == entry.body
+        assert DeviceRecord.decode(*entry[1:]).encode() == entry.body
         drill.disks[drill.host_of[entry.device]]._apply(entry)
     see = drill.grid.step
 

@@ -72,7 +72,7 @@ def test_a_release_names_the_unit_that_keeps_an_agents_cap():
     street = settled(4, engage=True)
     debt = {"identity": "A17", "to_restore": [[702, "WMax", [5000, 2487]]], "revert_s": 2}
     street.run_until(street.serving[0].node._state.begin_saving(owed=[debt]).done, 20)
-    assert "curve or caps stay in 'A17'" in street.insist(0, "release", id="x")["reason"]
+    assert "curve or power limits stay in 'A17'" in street.insist(0, "release", id="x")["reason"]
 
 
 def test_the_answer_says_that_a_cut_without_caps_lapses_with_its_box():

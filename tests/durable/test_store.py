@@ -12,7 +12,7 @@ from pathlib import Path
 
 import pytest
 
-from fairvolt.control.registry.records import Entry, Record
+from fairvolt.control.registry.records import DeviceRecord, Entry
 from fairvolt.errors import InputError
 from fairvolt.host import store_file, store_sqlite
 from fairvolt.host.store import VirtualDisk
@@ -21,7 +21,7 @@ from fairvolt.host.store_sqlite import SqliteDisk
 
 def entry(holder, device, version, ids=0):
     hashes = tuple(bytes([n]) * 8 for n in range(ids))
-    return Entry(holder, device, version, Record(device, version, 0.5, True, 0.4, hashes).encode())
+    return Entry(holder, device, version, DeviceRecord(device, version, 0.5, True, 0.4, hashes).encode())
 
 
 A, B, C = entry(1, 1, 1001), entry(1, 2, 1001), entry(2, 1, 1001)
@@ -250,11 +250,11 @@ def test_a_released_file_opens_whole_and_is_marked_before_it_gets_a_record_of_to
 
 WRITER = """
 import itertools, sys
-from fairvolt.control.registry.records import Entry, Record
+from fairvolt.control.registry.records import Entry, DeviceRecord
 from fairvolt.host.store_sqlite import SqliteDisk
 disk = SqliteDisk(sys.argv[1])
 for version in itertools.count():
-    disk.write(0, [Entry(1, 1, version, Record(1, version, 1.0, True, 0.5).encode())])
+    disk.write(0, [Entry(1, 1, version, DeviceRecord(1, version, 1.0, True, 0.5).encode())])
     for entry, synced in disk.poll(0):
         if synced:
             print(entry.version, flush=True)

@@ -10,7 +10,7 @@ import numpy as np
 import pytest
 from rigs.processes.real_cluster import until
 
-from fairvolt.control.registry.records import Entry, Record
+from fairvolt.control.registry.records import DeviceRecord, Entry
 from fairvolt.host import store_sqlite
 from fairvolt.host.hosted_node import HostedNode
 from fairvolt.host.store_file import FILE_NAME, open_store, read_store
@@ -18,7 +18,7 @@ from fairvolt.host.tallies import Tallies
 from fairvolt.wire.ledger import Ledger, read_ledger, write_ledger, write_numbers
 from fairvolt.wire.recall import TALLY
 
-ENTRY = Entry(1, 1, 1001, Record(1, 1001, 0.5, True, 0.4, ()).encode())
+ENTRY = Entry(1, 1, 1001, DeviceRecord(1, 1001, 0.5, True, 0.4, ()).encode())
 FAILURE = OSError(errno.EIO, "Input/output error")
 
 

@@ -25,6 +25,20 @@ def test_a_gap_in_the_readings_does_not_make_a_long_spell_ok():
     assert (states[5], states[15], states[-1]) == ("ok", "OUT OF BAND", "ok") and "ok" not in states[15:35]
 
 
+def test_a_long_spell_may_come_to_a_zone_that_has_no_readings():
+    """A switch moves its device there while the grid process is silent."""
+    scenario = endless([{"at_s": 3, "kind": "source", "to": 1.08}])
+    cluster = VirtualCluster(scenario, "none", np.zeros(24, int), 1)
+    run, watch = RegionRun(scenario, cluster, lambda block: None), ZoneWatch(cluster.node, scenario.zones, {})
+    for second in range(1, 17):
+        run.run(10 * second)
+        watch.tend(second)
+    cluster.node.up_to_date, cluster.node.fleet.settings["zone"] = False, 9
+    watch._follow_zones()
+    watch.tend(17)
+    assert watch.zones["9"]["spell_seconds"] > 10 and not watch.zones["9"]["measured"]
+
+
 def test_a_host_whose_loop_hangs_is_not_ok(monkeypatch):
     cluster, clock = VirtualCluster(scenario := endless(), "none", np.zeros(24, int), 1), SimpleNamespace()
     monkeypatch.setattr(zone_watch, "time", clock)

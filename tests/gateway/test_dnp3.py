@@ -5,10 +5,13 @@ from contextlib import ExitStack
 
 import pytest
 from rigs.processes import real_cluster
+from rigs.processes.box_mesh import BoxMesh
 from rigs.processes.control_room import COMM_LOST, INEXACT, ONLINE, free_port, masters, personal_key, write_certificates
 from rigs.processes.real_cluster import logged, until
-from rigs.runs.ordered_zones import NAMES, NOON, ZONE
+from rigs.runs.ordered_zones import NAMES, NOON, ZONE, sunny
 
+from fairvolt.cli import main
+from fairvolt.scenario.write import write_scenario
 from fairvolt.units import SOLAR
 
 pytest.importorskip("py1815", reason="needs fairvolt[dnp3]")
@@ -48,13 +51,13 @@ def test_two_gateways_give_one_order_and_confirm_none_that_is_not_acknowledged(s
     both = [outstation(site, "controls = true\nconfirm_s = 30", ALL_VERBS) for _ in range(2)]
     hasty = outstation(site, "controls = true\nconfirm_s = 1", "pause,limit")
     until(lambda: both[0].analog(MEASURED) == (len(NAMES), ONLINE))
-    site.operate("pause", "--zone", ZONE, "--id", "crew")
+    site.operate("pause", "--zone", ZONE, "--id", "scada-upgrade")
     with ThreadPoolExecutor() as pool:
         for _ in range(2):
             assert set(pool.map(lambda master: master.switch("LATCH_ON"), both)) == {"SUCCESS"}
             assert [each["state"] for each in site.orders("pause")].count("in force") == 2
             assert set(pool.map(lambda master: master.switch("LATCH_OFF"), both)) == {"SUCCESS"}
-            assert [each["name"] for each in site.orders("pause") if each["state"] == "in force"] == ["crew"]
+            assert [each["name"] for each in site.orders("pause") if each["state"] == "in force"] == ["scada-upgrade"]
         for percent in (40, 62.5, 40):
             assert set(pool.map(lambda master, to=percent: master.limit(to), both)) == {"SUCCESS"}
             assert [each["share"] for each in site.orders("limit")] == [percent / 100]
@@ -69,6 +72,18 @@ def test_two_gateways_give_one_order_and_confirm_none_that_is_not_acknowledged(s
     assert hasty.limit(10) == "DOWNSTREAM_FAIL"
     site.start_host(0)
     assert both[0].limit(10) == "SUCCESS"
+
+
+def test_it_takes_up_an_added_host_and_a_rotated_key(site):
+    site.start_fleet()
+    master = outstation(site, "controls = true\nconfirm_s = 30", ALL_VERBS)
+    until(lambda: master.analog(MEASURED) == (len(NAMES), ONLINE))
+    write_scenario(sunny(600), site.path / "tables")
+    assert main(["prepare", str(site.path / "tables"), "--out", str(site.folder.path), "--hosts", "4"]) == 0
+    site.start_host(3)
+    site.operate("handover", "--restart")
+    site.operate("rotate-keys")
+    assert master.limit(40) == "SUCCESS"
 
 
 def test_over_tls_it_serves_only_the_masters_that_it_names(site):
@@ -129,3 +144,24 @@ def test_a_limit_and_a_pause_move_a_street_of_agents_while_the_gateway_is_killed
         assert give(2, 2, 4)
         assert master.switch("LATCH_OFF") == master.limit(100) == "SUCCESS"
         until(lambda: give(4, 4, 4) and boxes.servers[0].get(704, "VarSetEna"))
+
+
+def test_through_one_box_a_master_limits_pauses_and_resumes_a_road(tmp_path):
+    with BoxMesh(tmp_path, boxes=5, loss=0, channel="none") as mesh, real_cluster.started() as start, masters() as dial:
+        mesh.switch_on(*range(5))
+        until(lambda: all("version" in state for state in mesh.truth().values()))
+        key, port = personal_key(mesh.office), free_port()
+        text = f'cluster = "office"\nkey = "{key}"\n[dnp3]\nlisten = "127.0.0.1:{port}"'
+        (settings := tmp_path / "gateway.toml").write_text(f"{text}\ncontrols = true\nconfirm_s = 30")
+        start(tmp_path / "log", "gateway", settings)
+        master = dial(port)
+        until(lambda: master.points)
+
+        def all_have(*kinds):
+            states = mesh.truth().values()
+            return all(sorted(order["order"] for order in state.get("orders", ())) == [*kinds] for state in states)
+
+        assert master.limit(40) == master.limit(40) == master.switch("LATCH_ON") == "SUCCESS"
+        until(lambda: all_have("limit", "pause"))
+        assert master.switch("LATCH_OFF") == "SUCCESS"
+        until(lambda: all_have("limit"))

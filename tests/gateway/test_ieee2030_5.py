@@ -1,6 +1,7 @@
 """A utility's schedule, from its server to real hosts and back."""
 
 import time
+from urllib.parse import urlsplit
 
 import pytest
 from rigs.processes.control_room import write_certificates
@@ -9,7 +10,10 @@ from rigs.processes.utility_server import percent, utility_server, watts
 from rigs.runs.ordered_zones import NAMES, ZONE
 
 from fairvolt.gateway.ieee2030_5.schedule import Control, Program, Standing, default_of, pieces_of
+from fairvolt.gateway.process import _with_parts
+from fairvolt.gateway.settings import Ieee2030Settings, ProgramSettings, Tls
 from fairvolt.operator.client import Client
+from fairvolt.scenario.order_events import LONGEST_S
 
 RECEIVED, STARTED, COMPLETED, CANCELLED, SUPERSEDED, OVERRIDDEN, NOT_SUPPORTED, NOT_APPLICABLE = (
     1,
@@ -38,6 +42,18 @@ def test_the_lowest_primacy_wins_and_then_the_latest_and_an_interrupted_control_
     found = [(piece.control.share, *piece[1:]) for piece in pieces_of(programs, "A", 5)]
     assert found == [(0.5, 0, 20), (0.6, 20, 30), (0, 30, 60), (0.5, 60, 100)]
     assert [default_of(programs, zone) for zone in "ABC"] == [0.3, 0.1, None]
+
+
+def test_a_control_with_no_end_is_ordered_for_as_long_as_an_order_may_last():
+    endless = Control("a", 0.5, True, 0, 2**32 - 1, 0)
+    for now_s in range(0, 10**8, 10**6):
+        (piece,) = pieces_of([Program(("A",), 1, (endless,), None)], "A", now_s)
+        assert LONGEST_S / 3 < piece.end_s - now_s < LONGEST_S
+
+
+def test_a_program_s_zone_stands_for_all_of_its_parts():
+    settings = Ieee2030Settings(Tls(), urlsplit(""), (ProgramSettings("Export", ("A",)),))
+    assert _with_parts(settings, dict.fromkeys(("A@east", "B", "A@west"))).program[0].zones == ("A@east", "A@west")
 
 
 @pytest.fixture
@@ -86,13 +102,13 @@ def test_controls_are_answered_truly_are_not_doubled_and_keep_their_times_though
 
     utility.add(6, percent(0.7), 0, 3000)
     until(lambda: utility.responses.get(6) == [RECEIVED, STARTED])
-    site.operate("limit", "0", "--all", "--id", "emergency")
+    site.operate("limit", "0", "--all", "--id", "sep-14")
     utility.default = percent(0.2)  # so that it looks again at once
     until(lambda: utility.responses[6][-1] == OVERRIDDEN)
     assert in_force(site) == 0
 
     del utility.controls[6]
-    site.operate("resume", "emergency", "--all-zones")
+    site.operate("resume", "sep-14", "--all-zones")
     until(lambda: in_force(site) == 0.2 and (38, 1) in {(unit, flags) for unit, _, flags in utility.readings})
     start_s = utility.add(7, watts(3000), 12, 6)
     until(lambda: utility.responses.get(7))

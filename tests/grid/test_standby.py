@@ -113,3 +113,22 @@ def test_it_lasts_through_a_restart_of_the_grid():
     new.grid.restore(old.grid.nameplates())
     recall(new.grid, remembered(old.grid))
     assert new.step(60)["q_kvar"] == pytest.approx(-FULL_KVAR, abs=1e-3)
+
+
+@pytest.mark.parametrize("late_ticks", [1, 10, 18])
+def test_a_late_first_command_ramps_from_where_the_curve_has_taken_the_output(late_ticks):
+    driver = write(Driver(at(1.05, ramp_kw_s=1, lag_s=1.0)), action=Action.CURVE)
+    driver.step(3)
+    late = driver.commands(kvar=driver.measured["q_kvar"] + 0.1)
+    reached = driver.step(late_ticks)["q_kvar"]
+    driver.send(late)
+    assert driver.step()["position"] == 0 and driver.measured["cmd_kvar"] == pytest.approx(reached + 0.1)
+
+
+def test_a_bad_first_command_still_shows_though_it_is_late():
+    driver = write(Driver(at(1.05, ramp_kw_s=1, lag_s=1.0)), action=Action.CURVE)
+    driver.step(3)
+    bad = driver.commands(kvar=2.0)
+    driver.step(2)
+    driver.send(bad)
+    assert driver.step()["cmd_kvar"] == pytest.approx(1.8)

@@ -16,10 +16,12 @@ from .drills import drills
 from .judge import judge
 from .runs import PILOTS, SIMULATED, USAGE, audit_of, examine
 from .season.drills import SEASONS
+from .territory.drills import TERRITORIES
 from .verdicts import PROMISES, Verdicts
 
-EVERYTHING = [*SIMULATED, *drills(0), *SEASONS, *AIMED, *agent_drills(0), *PILOTS, *USAGE]
+EVERYTHING = [*SIMULATED, *drills(0), *SEASONS, *TERRITORIES, *AIMED, *agent_drills(0), *PILOTS, *USAGE]
 CORE = [  # the longest first
+    *TERRITORIES,
     "agents-disks",
     "agents-orders",
     "third-in-the-field",

@@ -40,7 +40,9 @@ def limit_files(pid, size_bytes):
 
 def listed_ports(folder):
     lines = [
-        line.split() for line in (folder / "addresses.txt").read_text().splitlines() if line[:4] in ("grid", "host")
+        line.replace("drained", "host").split()
+        for line in (folder / "addresses.txt").read_text().splitlines()
+        if line.startswith(("grid", "host", "drained"))
     ]
     grids, hosts = (
         [int(address.split(":")[1]) for role, address in lines if role == wanted] for wanted in ("grid", "host")
@@ -131,17 +133,25 @@ class ByHand(Cluster):
         """Nobody is told that another has moved."""
         return self.prepared_ports | {node: port}
 
-    def _launch(self, node, port):
-        self.ports[node] = port
+    def _address_options(self, node, port):
         addresses, ports = self.work / f"addresses-{port}.txt", self._ports_told_to(node, port)
         lines = (f"{'grid' if is_grid(other) else 'host'} {LOOPBACK}:{ports[other]}\n" for other in ports)
         addresses.write_text("".join(lines))
+        return "--addresses", addresses
+
+    def _launch(self, node, port):
+        self.ports[node] = port
         role = ("host", self.folder, "--index", node)
         if is_grid(node):
             role = ("grid", self.folder, "--index", node.removeprefix("grid") or 0, "--out", self.record_of(node))
             role += self.grid_options
-        self.processes[node] = self._spawn(f"node-{node}", *role, "--data", self.data(node), "--addresses", addresses)
-        self._all.append(self.processes[node])
+        role += "--data", self.data(node), *self._address_options(node, port)
+        self.processes[node] = self.spawn_beside(f"node-{node}", *role)
+
+    def spawn_beside(self, log, *arguments):
+        """It ends with the cluster."""
+        self._all.append(process := self._spawn(log, *arguments))
+        return process
 
     def kill(self, node, how=signal.SIGKILL):
         self.processes[node].send_signal(how)
@@ -234,17 +244,28 @@ class ByHand(Cluster):
                 process.wait()
 
 
+class InTheFolder(ByHand):
+    """Each process goes by the folder's own list of addresses, which `prepare` may lengthen."""
+
+    def _address_options(self, node, port):
+        return ()
+
+    def add_host(self):
+        self.hosts += 1
+        self._launch(self.hosts - 1, listed_ports(self.folder)[self.hosts - 1])
+
+
 class Relayed(ByHand):
     """With a relay between the processes, which can cut hosts off. Twins then share one address."""
 
     def start(self):
-        self.relay = Relay([*range(self.hosts), "grid"])
+        self.relay = Relay([*range(self.hosts), "grid", "grid1"])
         super().start()
 
     def _ports_told_to(self, node, port):
         if port not in self.relay.private[node]:
             self.relay.private[node].append(port)
-        return {other: self.relay.public_port(other) for other in self.relay.private} | {node: port}
+        return {other: self.relay.public_port(other) for other in self.prepared_ports} | {node: port}
 
     def cut_off(self, *hosts):
         self.relay.cut_off = set(hosts)

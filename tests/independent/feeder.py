@@ -269,6 +269,16 @@ class FeederWires:
         rows = np.arange(len(self.load))[rows]
         return np.array([self._put(self.circuit, *each).solve() for each in zip(rows, kw, kvar, strict=True)])
 
+    def loading(self, rows, kw, kvar):
+        """The lines and transformers by name, and in each of these rows their percent of their normal ratings."""
+        elements, percent = self.circuit.dss.PDElements, []
+        for row in rows:
+            self._put(self.circuit, row, kw[row], kvar[row]).solve()
+            percent.append(elements.AllPctNorm())
+        names = np.char.lower(elements.AllNames())
+        is_wire = ~np.char.startswith(names, "capacitor.")
+        return names[is_wire], np.array(percent)[:, is_wire]
+
     def as_recorded(self, s):
         """Every tick's voltages at the buses, and at the devices."""
         solved = []

@@ -13,7 +13,7 @@ from .wires import BalancedWires
 from .world import TICK_S, World, ticks
 
 PUBLIC = ["v_pu", "cmd_kw", "cmd_kvar", "p_kw", "q_kvar", "soc", "epoch"]
-FLOAT_SIGNALS = ["read_pu", "scale", "soc_estimate", "total_kvar", "job_kw"]
+FLOAT_SIGNALS = ["read_pu", "scale", "soc_estimate", "total_kvar", "job_kw", "limit_depth"]
 WHOLE_SIGNALS = ["enrolled", "running", "command_age_ticks", "silent_ticks", "messages", "service", "curve"]
 BEFORE_JOINING = {"scale": 1, "soc_estimate": np.nan, "total_kvar": np.nan, "command_age_ticks": 255}
 LAGS_TO_SETTLE = 5
@@ -80,6 +80,13 @@ class Stretch:
 
     @cached_property
     def sun_kw(self):
+        """What an export limit leaves. That is taken from the record, and judged by the drills that give limits."""
+        if not self.limit_depth.any():
+            return self.whole_sun_kw
+        return np.minimum(self.whole_sun_kw, np.where(self.limit_depth > 0, (1 - self.limit_depth) * self.kw, np.inf))
+
+    @cached_property
+    def whole_sun_kw(self):
         column = self.world.column
         panels_kw = column("kw") * self.world.weather("solar", self.tick) * self.solar
         return np.minimum(panels_kw, column("kw_max")) * (panels_kw >= column("kw_min")) * self.scale

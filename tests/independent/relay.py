@@ -3,6 +3,8 @@
 import selectors
 import socket
 import threading
+import time
+from collections import deque
 from contextlib import suppress
 
 LOOPBACK = "127.0.0.1"
@@ -13,8 +15,9 @@ class Relay:
 
     def __init__(self, nodes):
         self.private = {node: [] for node in nodes}
-        self.cut_off = set()  # these hosts reach each other and the grid, and no other host
+        self.cut_off = set()  # these hosts reach each other and the grid processes, and no other host
         self.unplugged = set()  # private ports that reach nobody
+        self.delay_to_grid_s, self._held_up = 0, deque()
         self.copies = None  # or a list that gets all that is carried
         self._public, self._selector = {}, selectors.DefaultSelector()
         for node in nodes:
@@ -31,11 +34,17 @@ class Relay:
 
     def _carry(self):
         while not self._closing.is_set():
-            for key, _ in self._selector.select(0.1):
+            while self._held_up and self._held_up[0][0] + self.delay_to_grid_s < time.monotonic():
+                with suppress(OSError):
+                    self.forward(*self._held_up.popleft()[1:])
+            for key, _ in self._selector.select(0.005 if self._held_up else 0.1):
                 with suppress(OSError):
                     while True:
                         datagram, (_, port) = key.fileobj.recvfrom(65536, socket.MSG_DONTWAIT)
-                        self.forward(datagram, port, key.data)
+                        if self.delay_to_grid_s and key.data == "grid":
+                            self._held_up.append((time.monotonic(), datagram, port, key.data))
+                        else:
+                            self.forward(datagram, port, key.data)
                         if (copies := self.copies) is not None:
                             copies.append((datagram, port, key.data))
 
@@ -43,7 +52,7 @@ class Relay:
         sender = next((node for node, ports in self.private.items() if from_port in ports), None)
         if sender is None or from_port in self.unplugged:
             return
-        if "grid" in (sender, to) or (sender in self.cut_off) == (to in self.cut_off):
+        if isinstance(sender, str) or isinstance(to, str) or (sender in self.cut_off) == (to in self.cut_off):
             for port in set(self.private[to]) - self.unplugged:
                 self._public[sender].sendto(datagram, (LOOPBACK, port))
 

@@ -15,6 +15,8 @@ from .perform import perform
 from .scenarios import FEEDERS, MEMBERS, SHARED, SLOW_METERS, create, read_settings, write_settings
 from .season.drills import SEASONS
 from .season.stage import perform_season
+from .territory.drills import TERRITORIES
+from .territory.stage import perform_territory
 from .usage import commands, earlier, long_runs, reading
 from .usage.api import try_the_api
 from .usage.desk import try_at_the_desk
@@ -77,6 +79,8 @@ def make_and_judge(name, work, seed, options):
             return perform_aimed(AIMED[name], work, seed, options), {}
         if name in SEASONS:
             return perform_season(SEASONS[name], work, seed, options), {}
+        if name in TERRITORIES:
+            return perform_territory(TERRITORIES[name], work, seed, options), {}
         if name == "api":
             return perform_aimed(Aimed(try_the_api, 3, clients=0), work, seed, options), {}
         if name == "guards":

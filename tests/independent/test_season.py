@@ -32,7 +32,7 @@ def broken_rules(at_s=0, shown=None, code=None, troubles=(), more_commands=()):
         visits.append(times | {"name": "ann", "code": code if t_s == at_s and code else 403 if t_s < 40 else 401})
     commands = [command(10, "pause", order=PAUSE), command(70, "resume", ends="a"), command(40, "revoke", voids="ann")]
     commands += [command(20, "switch", "spur0", "open"), command(80, "switch", "spur0", "closed"), *more_commands]
-    noted = {"listings": listings, "visits": visits, "commands": commands, "troubles": troubles, "hosts": 3}
+    noted = {"listings": listings, "visits": visits, "commands": commands, "troubles": troubles, "hosts": [0, 1, 2]}
     noted |= {"devices": {"roof": {"zone": "F01", "movable": False}}, "ticks": [(t_s, 10 * t_s) for t_s in range(100)]}
     judge_season(Seen(noted | {"drained": [], "began_s": 0, "at_the_end": None}), verdicts := Verdicts())
     return [rule for _, rule in verdicts.breaches]

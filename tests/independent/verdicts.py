@@ -6,7 +6,8 @@ from dataclasses import dataclass, field
 import numpy as np
 
 SIX_PROMISES = ["safety", "voltage", "fairness", "durability", "fallback", "harm"]
-PROMISES = [*SIX_PROMISES, "idempotence", "epochs", "orders", "switches", "keys", "physics", "operation", "timing"]
+PROMISES = [*SIX_PROMISES, "idempotence", "epochs", "orders", "limits", "switches", "keys", "gateways", "cells"]
+PROMISES += ["physics", "operation", "timing"]
 
 
 @dataclass

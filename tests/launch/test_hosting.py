@@ -153,7 +153,7 @@ def test_a_run_too_short_for_a_spell_goes_on_until_one_would_show(monkeypatch):
 
 def test_short_spells_that_keep_coming_back_fail():
     blinking = scripted(lambda t_s: np.where(t_s % 10 < 6, 0, -0.5))
-    assert "short spells add up to 31 s" in tried(feeder(), 75, blinking).where
+    assert "short excursions add up to 31 s" in tried(feeder(), 75, blinking).where
 
 
 def test_a_lasting_oscillation_fails_even_inside_the_band():
@@ -176,7 +176,7 @@ def test_one_customers_loss_is_limited_though_the_fleets_is_small():
     scenario = tiny([-1, 0, 0], roofs, r_ohm=[0, 0.01, 45], x_ohm=0.01, duration_s=12)
     rule = "ieee1547:watt_v1=1.01:watt_v2=1.05:watt_response_s=2"
     limit, figures = tried(scenario, 100, rule), tried(scenario, 100, rule, customer_loss=0.6)
-    assert limit.kind == "curtailment" and "'far' loses 41% of its sun" in limit.where
+    assert limit.kind == "curtailment" and "'far' loses 41% of its energy" in limit.where
     assert figures.curtailed_share < 0.005 and figures.most_lost_share == pytest.approx(0.41, abs=0.01)
 
 

@@ -28,6 +28,8 @@ def test_every_answer_through_the_entry_box_is_true(tmp_path):
         assert mesh.says("resume", "crew", *zone, "--timeout", 0)[0] == 3
         mesh.switch_on(0, 3)
         until(lambda: paused() == {*names})
+        code, said = mesh.says("engage", names[1], "--timeout", 600)
+        assert code == 1 and "an order keeps it idle" in said and mesh.bench.servers[1].writes == 0
         assert mesh.says("revoke", "ann", *PATIENT)[0] == 0
         assert mesh.says("status", names[4], *ann)[0] == 1
         (order,) = until(lambda: mesh.answers("orders")[1])

@@ -6,7 +6,7 @@ import pytest
 from rigs.drills.channel import feeder
 from rigs.drills.relaying import RelayStreet
 
-from fairvolt.wire.relay.haul import Haul, Piece, Receipt, Tally
+from fairvolt.wire.relay.haul import Haul, Piece, Receipt, Subtotal
 from fairvolt.wire.relay.packets import Packet, Way
 from fairvolt.wire.relay.relay import Relay, name_of
 
@@ -43,9 +43,9 @@ def test_all_answer_once_and_a_single_box_is_then_asked_without_a_flood(seed):
 
 def test_figures_count_each_box_once_whatever_is_repeated():
     street = RelayStreet(feeder(BOXES), loss=0.35)
-    haul = ask(street, b"F", lambda box: Haul(tallies=[Tally(box % 2, frozenset([box]), {0: box}, {0: -box})]))
-    assert sorted(haul.tallies) == [
-        Tally(zone, frozenset(boxes := range(zone, BOXES, 2)), {0: sum(boxes)}, {0: -zone}) for zone in (0, 1)
+    haul = ask(street, b"F", lambda box: Haul(subtotals=[Subtotal(box % 2, frozenset([box]), {0: box}, {0: -box})]))
+    assert sorted(haul.subtotals) == [
+        Subtotal(zone, frozenset(boxes := range(zone, BOXES, 2)), {0: sum(boxes)}, {0: -zone}) for zone in (0, 1)
     ]
 
 
@@ -53,7 +53,7 @@ def test_any_packet_is_taken_or_refused():
     dice, relay = random.Random(1), Relay(0, random.Random(1))
     relay.ask(0, b"F")
     whole = Haul(*vars(receipt(1)).values())
-    whole.tallies.append(Tally(0, frozenset([1, 300]), {0: -70_000}, {}))
+    whole.subtotals.append(Subtotal(0, frozenset([1, 300]), {0: -70_000}, {}))
     body = whole.take()
     for at in range(3000):
         damaged = bytes(dice.randrange(256) if dice.random() < 0.05 else byte for byte in body[: dice.randrange(200)])
@@ -63,5 +63,5 @@ def test_any_packet_is_taken_or_refused():
             relay.hear(at / 10, dice.randrange(1, 5), packet.encode()[: dice.choice([3, 999])])
         except ValueError:
             continue
-        relay.answer(at / 10, name, Haul(tallies=[Tally(0, frozenset([0]), {}, {})]), 1, 1)
+        relay.answer(at / 10, name, Haul(subtotals=[Subtotal(0, frozenset([0]), {}, {})]), 1, 1)
         assert all(each.encode() for each in relay.step(at / 10))

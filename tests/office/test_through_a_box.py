@@ -114,6 +114,29 @@ def test_figures_are_added_up_and_a_silent_box_stays_counted(row, monkeypatch):
     assert (standing.zones[0]["state"], len(standing.silent)) == ("unseen", 1)
 
 
+def test_no_relay_can_hide_a_long_spell_behind_it(row):
+    def hide(sender, data):
+        if (packet := Packet.decode(data)).way == Way.UP and sender == 1:
+            haul = Haul.decode(packet.body)
+            haul.subtotals = [each._replace(peaks={}) for each in haul.subtotals]
+            return packet._replace(body=haul.take()).encode()
+        return data
+
+    row.figures = lambda box: {"zone": 0, "devices": 1, "measured": 1, "spell_seconds": 15 * (box.number == 3)}
+    row.alter = hide
+    standing = fleet_standing(row.folder, 1)
+    assert standing.zones[0]["state"] == "unseen" and "falsified" in standing.silent[0]
+    row.alter = lambda sender, data: data
+    until(lambda: fleet_standing(row.folder, 1).zones[0]["state"] == "OUT OF BAND")
+
+
+def test_a_reader_without_the_boxes_files_fetches_their_badges_for_the_summary(row):
+    shutil.rmtree(row.folder.path / "agents")
+    assert fleet_standing(row.folder, 1, may_wait=False).fleet["state"] == "unseen"
+    assert fleet_standing(row.folder, 1).fleet["state"] == "ok"
+    assert fleet_standing(row.folder, 1, may_wait=False).fleet["state"] == "ok"
+
+
 def test_a_second_entry_box_stands_in_and_a_wrong_one_is_named(row, capsys):
     row.answer = lambda box, path, message: Reply(200, {"state": "unmeasured", "host": box.number})
     row.stop(row.all[0])

@@ -110,6 +110,13 @@ def test_an_order_keeps_its_first_author_and_its_end_tells_of_both(bench, monkey
     assert not bench.orders.in_force(0)
 
 
+def test_a_status_tells_who_gave_a_limit(bench):
+    assert bench.give("pause", key=ANN, id="crew 7")["status"] == "acknowledged"
+    assert bench.give("limit", key=BO, id="noon", share=0.4)["status"] == "acknowledged"
+    told = [(each["order"], each["name"], each["author"]) for each in bench.node.status(0)["orders"]]
+    assert told == [("pause", "crew 7", "ann"), ("limit", "noon", "bo")]
+
+
 def test_a_limited_key_neither_ends_other_kinds_nor_sweeps(bench):
     bench.give("reserve", key=BO, id="storm", soc=0.5)
     assert "`reserve`" in bench.give("resume", key=ANN, ends=["storm"])["reason"]
@@ -176,3 +183,10 @@ def test_halfway_through_an_upgrade_the_operators_key_still_pauses(bench):
     plain = signed(PAUSE.fact(), OPERATOR.private_key).encode().hex()
     assert as_before(Giving(fields, bench._zone, OPERATOR)).message["signed"] == [plain]
     assert "upgrade it" in as_before(Giving(fields, bench._zone, ANN)).answer["reason"]
+
+
+def test_a_box_that_takes_a_byline_for_a_wrong_signature_is_called_too_old(bench):
+    giving = Giving({"order": "limit", "id": "noon", "share": 0.4}, bench._zone, OPERATOR)
+    giving.take([bench.node.take_orders(parse_orders(giving.message), bench._ids)], NOW_S)
+    giving.take([{"status": "refused", "reason": "the order is not signed with this cluster's operator-key"}], NOW_S)
+    assert "upgrade it" in giving.answer["reason"]

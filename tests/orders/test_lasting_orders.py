@@ -42,7 +42,7 @@ def test_orders_that_the_first_release_stored_are_in_force_and_end_by_their_ids(
         body = bytes.fromhex(line)
         bench.node.core.load(np.array([0]), [next(decoded(body[1:])).entry(0)._replace(body=body)], np.array([False]))
     bench.wait(1)
-    assert {each.kind for each in bench.orders.in_force(0)} == set(OrderKind) - {OrderKind.LIMIT}
+    assert {each.kind for each in bench.orders.in_force(0)} == set(OrderKind) - {OrderKind.LIMIT, OrderKind.SURVEY}
     assert bench.give("pause", id="crew")["status"] == "acknowledged" and len(bench.orders.in_force(0)) == 4
     assert bench.give("resume", ends=["crew", "narrow", "storm", "home"])["status"] == "acknowledged"
     assert not bench.orders.in_force(0)
@@ -117,7 +117,7 @@ def test_many_orders_are_taken_a_few_in_a_tick_and_those_that_bind_first(monkeyp
 def test_boxes_are_counted_by_their_place_in_the_folder_whatever_their_ids():
     bench = on_time()
 
-    def tell(host, path, message):
+    def tell(host, path, message, is_drafted):
         answer = of_boxes(reply(bench, message))
         bench.wait(0.5)
         return answer | {"devices": [answer["devices"][0] | {"host": 7}]}

@@ -4,6 +4,7 @@ from dataclasses import replace
 
 import numpy as np
 import pytest
+from known_faults import assert_mended, still_broken
 from rigs.grids.switched_grids import TAIL, transfer, two_feeders
 from rigs.runs.ordered_zones import NAMES, NOON, SLOW, Ordered, crash, order, sunny
 
@@ -63,6 +64,40 @@ def test_one_that_was_down_takes_the_limit_that_it_missed(disk):
     run = Ordered(sunny(75, limit(5, 0.2), crash(15, NAMES[-15:], 20, disk), limit(20, 0.6)))
     assert given(run, 45, 75) == pytest.approx(0.6, abs=0.001)
     assert run.breaches == []
+
+
+def cut_off(*events):
+    """The last 20 devices have a host to themselves, which hears nobody from 36 s to 60 s."""
+    silence = {"at_s": 36, "kind": "silence", "devices": NAMES[-20:]}, {"at_s": 60, "kind": "heal"}
+    return Ordered(sunny(75, *silence, *events), apart=NAMES[-20:])
+
+
+@pytest.mark.parametrize("disk", ["old", "lost"])
+@pytest.mark.parametrize("beside", [(), (order(3, "pause"),), (order(12, "reserve", soc=1.0),)])
+def test_one_holds_through_a_bad_disk_while_it_hears_nobody_and_then_gives_way_to_the_true_one(disk, beside):
+    run = cut_off(*beside, limit(2, 0.8), limit(20, 0.33), crash(37, NAMES[-20:], 1, disk), crash(45, NAMES[-20:], 1))
+    assert given(run, 30, 75).max() < 0.331 and given(run, 30, 75).min() > 0.299
+    assert given(run, 72, 75) == pytest.approx(0.33, abs=0.001)
+
+
+@still_broken("it cannot tell a limit on its old disk from one that is later than its inverter's")
+def test_a_lower_one_on_an_old_disk_does_not_come_back():
+    run = cut_off(limit(2, 0.2), limit(20, 0.6), crash(37, NAMES[-20:], 1, "old"))
+    assert given(run, 30, 75).max() < 0.601 and given(run, 70, 75) == pytest.approx(0.6, abs=0.001)
+    held_s = np.count_nonzero(given(run, 30, 75).min(axis=1) < 0.59) // 10
+    assert held_s < 27
+    assert_mended(not held_s, held_s)
+
+
+def test_one_holds_through_a_lost_disk_though_it_has_yet_to_begin():
+    run = cut_off(limit(20, 0.4, in_s=25), crash(37, NAMES[-20:], 1, "lost"))
+    assert given(run, 50, 75) == pytest.approx(0.4, abs=0.001)
+
+
+@pytest.mark.parametrize(("for_s", "disk"), [(20, "lost"), (40, "kept")])
+def test_one_that_has_lapsed_is_not_presumed(for_s, disk):
+    run = cut_off(limit(5, 0.4, for_s=for_s), crash(37, NAMES[-20:], 1, disk))
+    assert given(run, 52, 60).min() > 0.6
 
 
 def test_a_stream_of_them_leaves_two_on_each_controller():

@@ -89,7 +89,7 @@ class Running:
         return [device for device in IDS.values() if self.core.orders.why_idle(device)]
 
     def client(self, hosts=(0, 1, 2)):
-        def tell(host, path, message):
+        def tell(host, path, message, is_drafted):
             reply = self.node.take_orders(parse_orders(message), IDS)
             return reply | {key: [each for each in reply[key] if each["host"] == host] for key in ("devices", "stores")}
 
@@ -144,6 +144,14 @@ def test_devices_in_a_new_zone_keep_the_states_of_switches():
     renumbered = replace(TABLES.devices, zone=TABLES.devices.zone + 2)
     second = Running(replace(TABLES, zones=(*TABLES.zones, "C", "D"), devices=renumbered), first)
     assert {second.core.following.moved(device) for device in IDS.values()} == {frozenset({"S1", "tie"})}
+
+
+def test_a_device_may_leave_a_zone_that_has_a_limit_and_does_not_take_that_along():
+    before, moved = Running(TABLES), with_tail_in(1)
+    assert before.give("limit", id="usual", share=0.4, standing=True)["status"] == "acknowledged"
+    assert ask_to_leave(before.client(), FIRST_ZONE, moved)["status"] == "acknowledged"
+    shares = [*map(Running(moved, before, MOVED).core.orders.export_limits.share, range(4))]
+    assert shares == [1 if device in range(4)[TAIL] else 0.4 for device in range(4)]
 
 
 def test_prepare_asks_the_zone_for_the_orders_of_controllers_that_are_down():

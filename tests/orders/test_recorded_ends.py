@@ -27,7 +27,7 @@ def recorded_resume(zone, names, clock_s):
         mesh_rounds=lambda is_urgent: None,
         hosts_around=lambda _: [0],
         has_agents=False,
-        tell=lambda *_: reply | {"devices": devices},
+        tell=lambda *_, is_drafted: reply | {"devices": devices},
         record_order=lambda event, _: events.append(event),
     )
     ids = {name: id_ for id_, name in enumerate(names)}

@@ -1,6 +1,7 @@
 """Limits that are given by hand, on real hosts and in their record."""
 
 import json
+import os
 
 import numpy as np
 import pytest
@@ -116,3 +117,11 @@ def test_hosts_keep_to_the_latest_limit_and_the_record_has_it(tmp_path, capsys):
     shares = [event.fields["share"] for event in record.scenario.events if "share" in event.fields]
     assert list(dict.fromkeys(shares)) == [0.2, 0.4, 0.6, 0]
     assert max(np.max(depth) for _, depth in record.signal(record.regions()[0], "limit_depth")) > 0.75
+
+
+@pytest.mark.parametrize(("kind", "terms", "file"), [("limit", {"share": 0.5}, "limits"), ("pause", {}, "events")])
+def test_an_order_is_synced_before_it_is_called_noted(kind, terms, file, tmp_path, monkeypatch):
+    synced = set()
+    monkeypatch.setattr(os, "fsync", lambda handle: synced.add(os.fstat(handle).st_ino))
+    assert note_orders(tmp_path, NOON, [order(5, kind, **terms, id="a", held_by=[])]).body == {"status": "noted"}
+    assert synced == {path.stat().st_ino for path in (tmp_path, tmp_path / f"{file}.jsonl")}

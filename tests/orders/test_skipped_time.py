@@ -27,7 +27,7 @@ LENGTHS = {"endless": {}, "over": {"for_s": 3}, "cut short": {"for_s": 30}}
 )
 def test_no_host_is_shown_a_tick_that_is_about_to_be_left_behind(others, away_s, before_host, shown):
     process = MagicMock(_tick=100, _others=others, _may_skip=True, _answers=[], _pace=Pace(others))
-    process._scenario.ticks, process._recollection.hosts_tick = 10_000, 0
+    process._scenario.ticks, process._recollection.inverters.hosts_tick = 10_000, 0
     process._pace.begin(100, time.monotonic())
     process._limits.same_in = lambda _, rows: rows
     for name in ("_lag_s", "_beat_tick"):

@@ -1,9 +1,14 @@
+from dataclasses import replace
+
 import pytest
-from known_faults import assert_mended, still_broken
+from rigs.runs.zone_runs import play
 
 from fairvolt.cli import main
 from fairvolt.commissioning.preflight.airtime import airtime
+from fairvolt.opendss.importer import FleetOrder, import_feeder
+from fairvolt.scenario.earshot import with_channel
 from fairvolt.scenario.load import load_scenario
+from fairvolt.scenario.members import with_regulators
 from fairvolt.simulation.simulate import simulate
 
 
@@ -21,10 +26,14 @@ def test_validate_predicts_the_air_of_a_small_feeder_with_its_own_regulators(sha
     assert 0.55 < predicted_over_real(shared / "feeders/ieee123/IEEE123Master.dss", 300, "noon", tmp_path) < 1.8
 
 
-@pytest.mark.parametrize("relieved", [False, pytest.param(True, marks=still_broken("relief's letters are left out"))])
-def test_validate_predicts_the_air_of_a_busy_feeder_with_few_beacons(shared, tmp_path, request, relieved):
-    if not relieved:
-        request.getfixturevalue("no_relief")
+def test_validate_predicts_the_air_that_the_relief_of_trunks_takes(shared):
+    pytest.importorskip("opendssdirect", reason="the extra `opendss` is not installed")
+    world = import_feeder(shared / "feeders/ieee123/IEEE123Master.dss", FleetOrder(150, 30, solar_kw=80)).scenario
+    world = with_regulators(with_channel(replace(world, solar=1.0, load=0.25, duration_s=200), "fsk150"), "member")
+    load = play(world, events=[], every_ticks=50).summary["air_load_worst"]
+    assert load < 0.5 and 0.7 < airtime(world).share / load < 1.5
+
+
+def test_validate_predicts_the_air_of_a_busy_feeder_with_few_beacons(shared, tmp_path):
     share = predicted_over_real(shared / "feeders/epri-ckt7/Master_ckt7.dss", 400, "", tmp_path)
-    assert 0.65 < share < 1.8
-    assert_mended(share > 0.85, share)
+    assert 0.85 < share < 1.8

@@ -302,3 +302,16 @@ def test_the_direct_radio_delivers_what_a_perfect_medium_does():
             heard.append((copies, got.mail, got.hearing.tolist(), radio.log.silent_ticks.tolist()))
         assert heard[0] == heard[1]
     assert not radios[1].log.silent_ticks.all()
+
+
+@pytest.mark.parametrize("ids", [[5, 6, 7, 8], [5, 9, 1000, 1001, 1002], [1, 2, 3, 70_000, 2**31, 2**32 - 70_000]])
+def test_frames_find_their_links_however_the_ids_lie(ids):
+    ids = np.array(ids, np.uint32)
+    air = Medium(ids, np.roll(ids, 1)[:, None], PERFECT, (), 1, FRAME)
+    strangers = np.setdiff1d(np.r_[0, ids - 1, ids + 1, 2**32 - 2].astype(np.uint32), ids)
+    air.arrive(0, frames_from(np.r_[strangers, ids[::-1]]))
+    heard = deliver(air, 1)
+    assert sorted(zip(heard.rows.tolist(), heard.sent["sender"][heard.index].tolist(), strict=True)) == [
+        *enumerate(np.roll(ids, 1).tolist())
+    ]
+    assert air.dropped == {"stranger": len(strangers)}

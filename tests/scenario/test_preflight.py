@@ -70,7 +70,7 @@ def test_the_suggested_sensor_ends_the_concern(tmp_path):
 
 
 def test_wires_with_no_device(tmp_path):
-    assert "no device on its wires" in concerns(tmp_path, bus("a", "grid", 72), "")[found.CAPACITY].text
+    assert "no device on its circuit" in concerns(tmp_path, bus("a", "grid", 72), "")[found.CAPACITY].text
 
 
 @pytest.mark.parametrize(

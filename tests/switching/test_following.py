@@ -190,5 +190,5 @@ def test_an_agents_file_has_its_map_and_names_damage(tmp_path):
     fleet = read_settings(path).fleet()
     assert fleet.maps[0].refitted(fleet, frozenset(["S1", "tie"])).settings["zone"] == 1
     path.write_text(path.read_text()[:-402] + '"\n')
-    with pytest.raises(InputError, match="map of the wires is damaged"):
+    with pytest.raises(InputError, match="map of the feeder is damaged"):
         read_settings(path)

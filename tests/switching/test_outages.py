@@ -5,6 +5,8 @@ import pytest
 from rigs.grids.switched_grids import HEAD, TAIL, opens, outage, transfer, two_feeders
 from rigs.grids.tiny_grids import Driver, fitted
 
+from fairvolt.audit.auditor import Auditor
+from fairvolt.audit.stream.stretch import cut
 from fairvolt.grid.lasting import recall, remembered
 from fairvolt.grid.simulator import Grid
 from fairvolt.grid.trips import Service
@@ -88,3 +90,18 @@ def test_a_battery_off_the_grid_is_not_commanded_and_its_reading_moves_nobody(ru
     assert low.cmd_kvar[99, 2] > 0.3
     assert not low.cmd_kw[130:200, 2].any() and not low.cmd_kvar[130:200, 2].any()
     np.testing.assert_array_equal([low.cmd_kw, low.cmd_kvar], [high.cmd_kw, high.cmd_kvar])
+
+
+@pytest.mark.parametrize("period_ends", [False, True])
+@pytest.mark.parametrize(("drained_to", "is_breach"), [(None, False), (0.05, True)])
+def test_a_battery_may_have_carried_its_home_during_a_hole_in_the_record(drained_to, is_breach, period_ends):
+    scenario = fitted(two_feeders(*outage(2, 4), duration_s=6), {"soc": [0.3] * 6, "soc_reserve": [0.3] * 6})
+    block, auditor = left_alone(scenario), Auditor(scenario, np.zeros(6, int), [])
+    assert block.soc[50, 2] < block.soc[9, 2] - 1e-5
+    if drained_to:
+        block.soc[50:, 2] = drained_to
+    auditor.feed(cut(block, 0, 10))
+    if period_ends:
+        auditor.end_period(50)
+    auditor.feed(cut(block, 50, 60))
+    assert ("charge" in auditor.findings().promises["safety"].counts) == is_breach

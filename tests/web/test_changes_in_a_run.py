@@ -48,7 +48,7 @@ def test_devices_that_are_enrolled_cut_and_retired_show_on_both_pages(visit, tmp
 
         wait_for(page, "#promises", "3 of 3 requests acknowledged")
         wait_for(page, "#about", f"{len(scenario.devices) + 1} devices")
-        wait_for(page, "#device-facts", "more lost to its cut")
+        wait_for(page, "#device-facts", "more lost to its derating")
         assert text(page, "#device-title") == cut
         assert all(words in text(page, "#event-rows") for words in asked)
         find(page, bus)
@@ -102,7 +102,7 @@ def test_an_account_has_the_sun_that_a_cut_or_a_retirement_cost(changed, visit):
     for name, least, most in ((cut, 35, 50), (retired, 70, 100)):
         page.fill("#find-account", name)
         page.click("#account-rows button")
-        assert least < float(re.search(r"([\d.]+)% of all its sun", text(page, "#device-facts"))[1]) < most
+        assert least < float(re.search(r"([\d.]+)% of all its PV energy", text(page, "#device-facts"))[1]) < most
         assert 0 < page.locator("#device-title").bounding_box()["y"] < 600
 
 
@@ -116,7 +116,7 @@ def test_a_live_audit_that_falls_far_behind_catches_up_from_the_record(changed, 
         for at in range(0, len(block), 10):
             pipe.put(0, stretch.cut(block, at, at + 10))
     pipe.close()
-    watch._readers[0].join()
+    watch._auditors[0]._readers[0].join()
     released.set()
     until(lambda: found and found[-1].ticks == record.scenario.ticks)
     watch.close()

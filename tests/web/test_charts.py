@@ -18,7 +18,7 @@ OF_A_RUN = (
     "Ratio of each group",
     "Spread within groups",
     "Radio messages",
-    "Islands",
+    "Partitions",
     "Battery charge",
     "Voltage along",
     "History of a bus",

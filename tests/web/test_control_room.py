@@ -4,16 +4,18 @@ import re
 import urllib.error
 import urllib.request
 from contextlib import closing, contextmanager
+from dataclasses import replace
 
 import pytest
 from rigs.processes import real_cluster
 from rigs.processes.box_mesh import BoxMesh
 from rigs.processes.pages import cut_off, find, text
 from rigs.processes.real_cluster import fairvolt, until
-from rigs.runs.ordered_zones import NAMES, ZONE, sunny
+from rigs.runs.ordered_zones import NAMES, NOON, ZONE
 
 from fairvolt.cluster.prepare import prepare
 from fairvolt.operator.zones import Standing, _row
+from fairvolt.scenario.events import with_events
 from fairvolt.web.fleet import FleetDashboard
 
 PLAN = {"scenario": "town", "control": "corridor", "hosts": 3, "grids": 1}
@@ -68,7 +70,9 @@ def test_of_500_zones_the_worst_come_first_and_any_can_be_found(visit):
 
 
 def test_a_dispatcher_pauses_hosts_and_an_onlooker_cannot(visit, tmp_path):
-    folder = prepare(sunny(600), tmp_path / "cluster", "corridor", hosts=3)
+    # In full sun a paused zone leaves the band, and after 10 s its row would show that instead of the pause.
+    calm = with_events(replace(NOON, duration_s=600), [])
+    folder = prepare(calm, tmp_path / "cluster", "corridor", hosts=3)
     assert fairvolt("token", "ann", "--may", "pause,resume", "--cluster", folder.path).returncode == 0
     with real_cluster.started() as start:
         start(tmp_path / "log", "grid", folder.path, "--out", tmp_path / "out")

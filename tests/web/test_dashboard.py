@@ -68,7 +68,7 @@ def test_buttons_send_their_events(visit, live):
 
 def test_without_the_token_it_only_watches(visit, live):
     page = watch(visit, live, live.dashboard.url.partition("#")[0])
-    assert reading(page, "Islands") == "0 groups cut off"
+    assert reading(page, "Partitions") == "0 groups cut off"
     assert page.is_disabled("button[value=kill]") and "no token" in text(page, "#no-token")
     page.goto(live.dashboard.url)
     page.wait_for_selector("#no-token", state="hidden")
@@ -202,13 +202,13 @@ def test_a_real_run_obeys_the_buttons_and_its_record_knows(visit, tmp_path):
         run = start(log, "run", scenario_folder(tmp_path / "scenario", 600), "--out", out, "--hosts", 3)
         page = visit(until(lambda: re.search(r"http://\S+#token=\S+", log.read_text()))[0])
         try:
-            page.wait_for_selector(".chart:has(h2:text-is('Islands')) .reading:text-is('0 groups cut off')")
+            page.wait_for_selector(".chart:has(h2:text-is('Partitions')) .reading:text-is('0 groups cut off')")
             page.click("button[value=cut]")
-            page.wait_for_selector(".chart:has(h2:text-is('Islands')) .reading:not(:text-is('0 groups cut off'))")
+            page.wait_for_selector(".chart:has(h2:text-is('Partitions')) .reading:not(:text-is('0 groups cut off'))")
             page.click("button[value=kill]")
             page.wait_for_selector("#health:has-text('2 of 3 hosts up')")
             page.wait_for_selector("#map-legend:has-text('down')")
-            assert "The radio is cut" in text(page, "#event-rows") and "Host 0 killed for 10 s" in text(
+            assert "The radio is partitioned" in text(page, "#event-rows") and "Host 0 killed for 10 s" in text(
                 page, "#event-rows"
             )
         finally:

@@ -41,9 +41,9 @@ def test_the_slider_moves_every_picture(visit, report):
     seek(page, 10)
     assert pixels(page, "map", ABOVE_BAND) and pixels(page, "profile", ABOVE_BAND)
     assert not pixels(page, "map", BELOW_BAND)
-    assert int(reading(page, "Islands").split()[0]) > 0
+    assert int(reading(page, "Partitions").split()[0]) > 0
     seek(page, 15)
-    assert reading(page, "Islands") == "0 groups cut off"
+    assert reading(page, "Partitions") == "0 groups cut off"
 
 
 def test_play_runs_to_the_end_and_stops(visit, report):

@@ -56,13 +56,15 @@ def test_any_account_is_found_and_stands_beside_its_zones_median(visit, tripping
     for name in (lost.idxmax(), lost.idxmin()):
         page.fill("#find-account", f" {name.swapcase()}")
         row, median = account_row(page), lost[zone == zone[name]].median()
-        assert (row["device"], row["sun lost, %"]) == (name, f"{lost[name]:.1f}")
+        assert (row["device"], row["PV lost, %"]) == (name, f"{lost[name]:.1f}")
         assert row["zone's median, %"] == f"{median:.1f}"
         find(page, name)
-        assert re.search(rf"{lost[name]:.1f}% of its sun lost.*median is {median:.1f}%", text(page, "#device-facts"))
+        assert re.search(
+            rf"{lost[name]:.1f}% of its PV energy lost.*median is {median:.1f}%", text(page, "#device-facts")
+        )
     page.fill("#find-account", battery)
     row = account_row(page)
-    assert (row["sun lost, %"], row["battery, kWh"]) == ("\N{EN DASH}", f"{accounts.battery_kwh[battery]:.2f}")
+    assert (row["PV lost, %"], row["battery, kWh"]) == ("\N{EN DASH}", f"{accounts.battery_kwh[battery]:.2f}")
     assert row["zone's median cycles"] == f"{cycles[zone[cycles.index] == zone[battery]].median():.3f}"
     page.fill("#find-account", "nobody")
     assert "No device or bus" in text(page, "#account-rows")

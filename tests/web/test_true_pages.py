@@ -18,6 +18,7 @@ from fairvolt.web.world import World
 from fairvolt.wire.folder import ClusterFolder
 
 
+@pytest.mark.real_time  # its requests must fit into the run
 def test_a_live_run_with_requests_and_a_new_device_shows_what_the_audit_will(visit, tmp_path):
     log, out = tmp_path / "log", tmp_path / "out"
     scenario = scenario_folder(tmp_path / "scenario", 60, [{"at_s": 0, "kind": "solar", "to": 1.0}])

@@ -21,7 +21,7 @@ from fairvolt.record.read import Record
 from fairvolt.record.write import Recorder, start_record
 from fairvolt.scenario.order_events import order_id
 from fairvolt.simulation.simulate import simulate
-from fairvolt.web.bus_history import BusHistory
+from fairvolt.web.bus_history import BusHistory, telling_voltages
 from fairvolt.web.events import events_for_page
 from fairvolt.web.film import Camera
 from fairvolt.web.report import write_report
@@ -52,7 +52,7 @@ def test_a_dead_bus_has_a_gap_in_its_live_history(unpacked, tmp_path):
     simulate(scenario := two_feeders(opens(2, "S1"), duration_s=4), tmp_path / "run", "none", jobs=1)
     history, camera = BusHistory(scenario, len(scenario.buses)), Camera(scenario)
     for block in seconds_of(Record(tmp_path / "run")):
-        history.note(block, camera)
+        history.note(telling_voltages(block, camera, scenario.band_pu))
     for line in ("low", "high"):
         np.testing.assert_allclose(unpacked(history.for_page(4)[line]), [1, 1, np.nan, np.nan], atol=0.05)
 

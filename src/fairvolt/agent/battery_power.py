@@ -1,4 +1,4 @@
-"""What a battery is told: its own job with the zone's kW added, and nothing while neither zone nor cut needs it."""
+"""What a battery is told: its own job with the zone's kW added, and nothing while neither zone nor derate needs it."""
 
 import math
 from collections import deque
@@ -14,7 +14,7 @@ IDLE_SHARE = 0.001  # of its kw: less is not worth a control
 
 _PASSING_SHARE = 0.08  # of its kva, which is more than a meter's error
 _RECENT_LAGS = 3
-_HELD_BY_CUT = "only a fixed power keeps its battery inside the cut, so its own program cannot run"
+_HELD_BY_DERATE = "only a fixed power keeps its battery inside the derating, so its own program cannot run"
 
 
 class BatteryPower:
@@ -28,31 +28,33 @@ class BatteryPower:
         self._passed_kw: float | None = None  # an output that went beyond its commands, since the zone last rested
         # The job that its command stands for, and its power when that began, less what the ramp could have taken since.
         self._stood_for_kw = self._first_kw = 0.0
-        self._replayed_kw = math.inf  # the most of the job that a fixed power under a cut may stand for
+        self._replayed_kw = math.inf  # the most of the job that a fixed power under a derate may stand for
         self._trusts_job = False  # a command may give what the job gave, also where an agent's own may not
-        self._cut: Span | None = None  # that its last command left to the job
+        self._derate: Span | None = None  # that its last command left to the job
 
     def follow(self, reading: Reading, is_enabled: bool, is_own: bool) -> float:
         """Returns how much of the output is not this agent's doing."""
         self.job.follow(reading, is_free=not is_enabled or (is_own and not self.binds))
         return self._base_kw if is_enabled and is_own and self.binds else reading.p_kw
 
-    def asked_kw(self, added_kw: float, reading: Reading, cut: Span | None, takes_span: bool, may_force: bool) -> float:
+    def asked_kw(
+        self, added_kw: float, reading: Reading, derate: Span | None, takes_span: bool, may_force: bool
+    ) -> float:
         """The job and the zone's part, before any bound of an agent's own."""
-        job, is_fixed = self.job, bool(cut) and not takes_span
+        job, is_fixed = self.job, bool(derate) and not takes_span
         if takes_span and self._has_passed(reading) and not self._overshoots:
             self._passed_kw = job.kw = reading.p_kw
             job.doubt()
         elif abs(added_kw) < self._idle_kw:
             self._passed_kw = None
-        if is_fixed and (job.is_stale(reading) or not may_force):  # a look could pass the cut
+        if is_fixed and (job.is_stale(reading) or not may_force):  # a look could pass the derate
             job.kw = 0.0
         is_looking = abs(added_kw) < self._idle_kw or (job.needs_look(reading) and not is_fixed)
         self._added_kw = 0 if is_looking else added_kw
         self._trusts_job = not is_fixed and (is_looking or not job.is_stale(reading))
-        # A job that is hidden may have ended, so a cut that is eased gives it none of its power back.
-        self._replayed_kw = min(self._replayed_kw, abs(cut.nearest(job.kw))) if cut and is_fixed else math.inf
-        self.problem = _HELD_BY_CUT * (is_fixed and job.has_shown)
+        # A job that is hidden may have ended, so a derate that is eased gives it none of its power back.
+        self._replayed_kw = min(self._replayed_kw, abs(derate.nearest(job.kw))) if derate and is_fixed else math.inf
+        self.problem = _HELD_BY_DERATE * (is_fixed and job.has_shown)
         return toward(job.kw, 0, self._replayed_kw) + self._added_kw
 
     def job_kws(self, check: LastCheck) -> tuple[float, float]:
@@ -67,14 +69,14 @@ class BatteryPower:
         return Span(bounded_kw, bounded_kw).including(check.job_kws[1] if self._trusts_job else 0).nearest(asked_kw)
 
     def command(
-        self, asked_kw: float, aim_kw: float, kvar: float, cut: Span | None, check: LastCheck, takes_span: bool
+        self, asked_kw: float, aim_kw: float, kvar: float, derate: Span | None, check: LastCheck, takes_span: bool
     ) -> tuple[float, Span | None]:
         """Its power or `UNUSED`, and the span that the job is left, if the control takes one."""
         reading, from_kw = check.reading, check.origin(BATTERY_CONTROL)
         ramped_kw, bounded_kw = toward(asked_kw, from_kw, check.step), check.battery_kw(aim_kw, kvar)
         if takes_span:
-            cut = self._cut = self._eased(cut, check)
-        job_kw, whole = self.job.kw, cut or check.ratings.battery_rates
+            derate = self._derate = self._eased(derate, check)
+        job_kw, whole = self.job.kw, derate or check.ratings.battery_rates
         if takes_span:  # to hold a job back forces no power, so the charge range has no say in that
             job_kw = whole.nearest(job_kw)
             bounded_kw = Span(job_kw, job_kw).including(bounded_kw).nearest(ramped_kw)
@@ -86,10 +88,10 @@ class BatteryPower:
         # On its way back to the job it may meet a bound, and would then hold that job back for good.
         is_returning = self.binds and (bounded_kw == ramped_kw or abs(bounded_kw - from_kw) >= self._idle_kw)
         self.binds = sets_out or (gain_kw >= self._idle_kw and (way == self._way or is_returning))
-        self.binds |= bool(cut) and not takes_span
+        self.binds |= bool(derate) and not takes_span
         if not self.binds:
             self._recent_kw.clear()
-            return (cut.nearest(reading.p_kw), cut) if cut else (UNUSED, None)
+            return (derate.nearest(reading.p_kw), derate) if derate else (UNUSED, None)
         self._base_kw = bounded_kw - self._added_kw
         self._recent_kw.extend([bounded_kw] if self._recent_kw else [reading.p_kw, bounded_kw])
         if not takes_span or self._overshoots:
@@ -98,18 +100,18 @@ class BatteryPower:
 
     def forget(self) -> None:
         """No command of its own is in force."""
-        self.binds, self._cut, self._replayed_kw = False, None, math.inf
+        self.binds, self._derate, self._replayed_kw = False, None, math.inf
         self._recent_kw.clear()
 
-    def _eased(self, cut: Span | None, check: LastCheck) -> Span | None:
-        """A cut that is eased or ended opens along the ramp, or the job that it held back would leap."""
-        if not self._cut:
-            return cut
+    def _eased(self, derate: Span | None, check: LastCheck) -> Span | None:
+        """A derate that is eased or ended opens along the ramp, or the job that it held back would leap."""
+        if not self._derate:
+            return derate
         most_kw = check.ratings.nameplate.kw
-        whole = cut or Span(*map(check.ratings.battery_rates.nearest, (-most_kw, most_kw)))
-        opened = Span(self._cut.least_kw - check.step, self._cut.most_kw + check.step)
+        whole = derate or Span(*map(check.ratings.battery_rates.nearest, (-most_kw, most_kw)))
+        opened = Span(self._derate.least_kw - check.step, self._derate.most_kw + check.step)
         eased = Span(*map(opened.nearest, whole))
-        return cut if eased == whole else eased
+        return derate if eased == whole else eased
 
     @property
     def _way(self) -> int:

@@ -1,4 +1,4 @@
-"""The settings that hold a cut with no command: a roof's `WMax` and `VAMax`, or a battery's rates of model 702."""
+"""The settings that hold a derate with no command: a roof's `WMax` and `VAMax`, or a battery's rates of model 702."""
 
 from collections.abc import Collection
 from itertools import chain

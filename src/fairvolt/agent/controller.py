@@ -6,6 +6,7 @@ from typing import Any
 
 import numpy as np
 
+from fairvolt.agent.doings import doings
 from fairvolt.agent.driver import Driver, Order
 from fairvolt.agent.engagement import EngagementRequest, Engager
 from fairvolt.agent.export_level import BARRED_UNSEEN
@@ -31,6 +32,7 @@ from fairvolt.host.zone_figures import Outputs
 from fairvolt.radio.framing import framing_for
 from fairvolt.signals import MEASUREMENT
 from fairvolt.units import COMMAND_LIFE_TICKS, SOLAR, TICK_S, Array
+from fairvolt.version import VERSION
 
 _NO_MEASUREMENT = np.empty(0, MEASUREMENT)
 _ROW = np.array([0])
@@ -63,6 +65,7 @@ class AgentNode(HostedNode):
         self._was_current = False
         self.is_measured = False
         self.why_deaf: str | None = None
+        self.why_behind = ""
         self.commanding = False  # its latest command is meant for the inverter
         self._settings, self._state, self._driver = settings, state, driver
         self.lease: int | None = None  # of its set-point, and None unless it drives; the driver may have a later one
@@ -112,7 +115,7 @@ class AgentNode(HostedNode):
         self._state.write_until_s = now_s + self._settings.wake_s + _STALL_S if current else -math.inf
         if driven and self.is_measured and terminal.set_point:
             driver.order = Order(self.lease or 0, now_s, terminal.set_point)
-        elif current and self.registry.holds_inverter and driver.order:  # or a cut would lapse meanwhile
+        elif current and self.registry.holds_inverter and driver.order:  # or a derate would lapse meanwhile
             driver.order = driver.order._replace(at_s=now_s)
         return output
 
@@ -123,8 +126,8 @@ class AgentNode(HostedNode):
         if not isinstance(request, EngagementRequest):
             self._driver.answer_wanted_s = self._tick * TICK_S
             super().submit(request)
-        elif request.kind == "engage" and self._is_idle and self.engager.mode == "watching":
-            self._turned_away.append(Answer(request, "retry", "an order keeps it idle, and a probe would move it"))
+        elif request.kind == "engage" and self._may_be_idle and self.engager.mode == "watching":
+            self._turned_away.append(Answer(request, "retry", "an order may keep it idle, and a probe would move it"))
         elif answer := self.engager.admit(self._tick, request, self.registry.is_new(request)):
             self._turned_away.append(answer)
         else:
@@ -156,6 +159,13 @@ class AgentNode(HostedNode):
             outputs.kw[0], outputs.kvar[0] = reading.p_kw, reading.q_kvar
         outputs.limit_depth[0] *= self._drives and not (driver.why_no_spill and driver.limit_wanted)
         return outputs
+
+    def doings(self) -> dict[str, float]:
+        if not (reading := self._driver.reading) or self.is_reading_overdue:
+            return {}
+        command, why = self.terminal.set_point if self.commanding else None, self.core.readings()[1]["why"][0]
+        limit = 1 - float(self.outputs().limit_depth[0])
+        return doings(self._settings.controller[0], reading, command, why, limit, self.withheld_kw)
 
     def take_orders(self, request: OrderRequest, ids: Mapping[str, int]) -> dict[str, Any]:
         answer = super().take_orders(request, ids)
@@ -211,12 +221,13 @@ class AgentNode(HostedNode):
             status = {"host": status["host"], "tick": status["tick"], "state": "unmeasured"}
         if "p_kw" in status and (reading := driver.reading):  # and not as if it obeyed
             status |= {"p_kw": round(reading.p_kw, 4), "q_kvar": round(reading.q_kvar, 4), **command}
+            status |= {"curtailed_kw": round(kw, 3)} if (kw := self.doings().get("curtailed_kwh", 0)) > 0 else {}
             status |= {"withheld_kw": round(self.withheld_kw, 3)} if self.withheld_kw else {}
             status |= {"soc": None} if reading.soc is None else {}  # the controller then has only the table's
         why_silent = self.registry.why_silent
         problem = why_silent or driver.problem or driver.refusal or status.get("problem")
-        if self.why_deaf:
-            problem = f"{problem}; {self.why_deaf}" if problem else self.why_deaf
+        problem = "; ".join(filter(None, (problem, self.why_deaf, self.why_behind))) or problem
+        status |= {"edition": self._settings.edition.number, "release": VERSION}
         if why_silent and self.registry.is_blank and not (self.registry.has_copies or self.registry.is_held):
             problem = f"{problem}. If it is new, and some of them are yet to be installed, run `fairvolt install`"
         if why_silent:  # a replacement may have released it
@@ -242,6 +253,11 @@ class AgentNode(HostedNode):
         return bool(self.core.orders.why_idle(self._settings.id))
 
     @property
+    def _may_be_idle(self) -> bool:
+        """Under an order that it is sure of, the probe refuses, and its record remembers that."""
+        return self.core.orders.is_in_doubt(self._settings.id)
+
+    @property
     def _barred_scales(self) -> BarredScales:
         state, is_roof = self._state.now, self._settings.controller["kind"][0] == SOLAR
         needs_proof = is_roof and state.engaged and not (state.has_caps or self._settings.inverter.no_export_limit)
@@ -249,7 +265,7 @@ class AgentNode(HostedNode):
 
     @property
     def _has_let_go(self) -> bool:
-        """Under an order, and at the present rating: a new cut has yet to be commanded."""
+        """Under an order, and at the present rating: a new derate has yet to be commanded."""
         record, set_point = self.registry.record(0), self.terminal.set_point
         return bool(record and set_point and self._driver.let_go_scale == min(record.scale, set_point.scale))
 
@@ -279,7 +295,7 @@ class AgentNode(HostedNode):
         self.lease = lease
         self.core.restart_control(_ROW)
         self.terminal.restart()
-        if lease is not None:  # its controls had lapsed: a replacement may have cut or released it
+        if lease is not None:  # its controls had lapsed: a replacement may have derated or released it
             self.registry.doubt()
 
     def _measure(self, tick: int, driven: bool) -> Array:

@@ -133,7 +133,7 @@ class Controls(ControlState):
         return not any(self._is_timed(name, seen) for name in self._found)
 
     def forces_battery_past(self, seen: Values, kw: float, way: float) -> bool:
-        """A span that only holds its own job back, as for a cut, forces nothing."""
+        """A span that only holds its own job back, as for a derate, forces nothing."""
         control, at_kw = self._found[BATTERY_CONTROL].control, self._values(BATTERY_CONTROL, kw, ())
         return all(way * control.values[point[1]] * (seen[point] - value) > 0 for point, value in at_kw.items())
 

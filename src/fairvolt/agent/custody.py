@@ -104,18 +104,20 @@ def before_a_probe(unit: Unit, state: State, seen: Values) -> dict[str, Any]:
 def _reclaiming(unit: Unit, owed: list[Debt]) -> dict[str, Any]:
     """The changes to the record that have this unit handed back, if it is owed that."""
     for debt in owed:
-        may_hold_agents = State(**debt).marked  # those outlast a power cut
+        may_hold_agents = State(**debt).overwritten  # those outlast a power cut
         if not State(**debt).as_found and unit.caps.zeroed(may_hold_agents):
             continue
         if unit.inverter.identity.match(debt["identity"]) in _OWN and (may_hold_agents or any(_traces(unit, debt))):
             # Those with the same settings may be its stand-ins.
             alike = [other for other in owed if other is not debt and State(**other).as_found == State(**debt).as_found]
-            others = [other for other in owed if other is not debt and (other not in alike or State(**other).marked)]
-            return {**_payable(unit, _with_marks(debt, alike)), "habits": [], "is_put_back": False, "owed": others}
+            others = [
+                other for other in owed if other is not debt and (other not in alike or State(**other).overwritten)
+            ]
+            return {**_payable(unit, _with_written(debt, alike)), "habits": [], "is_put_back": False, "owed": others}
     return {}
 
 
-def _with_marks(debt: Debt, stand_ins: list[Debt]) -> Debt:
+def _with_written(debt: Debt, stand_ins: list[Debt]) -> Debt:
     lasting = (own := State(**debt)).lasting
     for point, entry in (pair for other in stand_ins for pair in State(**other).lasting.items()):
         lasting[point] = lasting.get(point, entry[:1]) + entry[1:]
@@ -127,7 +129,7 @@ def _payable(unit: Unit, debt: Debt) -> Debt:
     kept = debt["to_restore"]
     if not unit.controls.lacking:  # or it may still be starting
         unit.inverter.read_nameplate()
-        shown = {*unit.controls.read(), *unit.lasting_points, *unit.caps.zeroed(State(**debt).marked)}
+        shown = {*unit.controls.read(), *unit.lasting_points, *unit.caps.zeroed(State(**debt).overwritten)}
         kept = [[model, name, value] for model, name, value in kept if (model, name) in shown]
     return Debt(identity=str(unit.inverter.identity), to_restore=kept, revert_s=debt["revert_s"])
 

@@ -35,8 +35,7 @@ def claim_folder(folder: Path, owner: str) -> Inheritance:
     try:
         fields = json.loads(path.read_bytes())
         require_format(path, fields["format"], *range(1, FORMAT + 1))
-        if fields["owner"] != owner:
-            raise InputError(f"{folder}: {_whose(str(fields['owner']), owner)}")
+        _require_owner(folder, fields["owner"], owner)
         if 1 < fields["format"] < FORMAT:
             with contextlib.suppress(OSError):  # a disk that is full takes no record either
                 forget_inheritance(folder, owner)
@@ -56,6 +55,17 @@ def claim_folder(folder: Path, owner: str) -> Inheritance:
     return Inheritance()
 
 
+def refuse_foreign_data(folder: Path, owner: str) -> None:
+    """It changes nothing."""
+    with contextlib.suppress(FileNotFoundError, json.JSONDecodeError, TypeError, KeyError):
+        _require_owner(folder, json.loads((folder / FILE_NAME).read_bytes())["owner"], owner)
+
+
+def _require_owner(folder: Path, found: object, owner: str) -> None:
+    if found != owner:
+        raise InputError(f"{folder}: {_whose(str(found), owner)}")
+
+
 def forget_inheritance(folder: Path, owner: str) -> None:
     """Once its record has it. Or a released agent that lost that record would start engaged. Raises OSError."""
     path = folder / FILE_NAME
@@ -72,8 +82,9 @@ def _whose(found: str, owner: str) -> str:
     if number != owner.partition(_OF)[0]:
         return "holds the data of another agent; give this one its own --data, and keep the order of devices.csv"
     return (
-        "holds the data of another cluster, whose cuts and retirements another --data would forget. If these boxes "
-        f'were only prepared again, prepare them into their earlier folder, or set `cluster = "{cluster}"` in the file'
+        "holds the data of another cluster, whose deratings and retirements another --data would forget. "
+        "If these boxes were only prepared again, prepare them into their earlier folder, "
+        f'or set `cluster = "{cluster}"` in the file'
     )
 
 

@@ -114,7 +114,7 @@ class Driver:
         self._shown_timer_s = 0  # where the record does not tell the probe's
         self._written: Values = {}
         self._alone, self._is_off_grid = True, False
-        self._is_cut = False  # by the last record that it knew, since each new lease puts that in doubt
+        self._is_derated = False  # by the last record that it knew, since each new lease puts that in doubt
         self._rescan, self._putting_back = BackOff(), BackOff()
         self._believed = False  # its voltage has borne out `nominal_v`
         self._unconfirmed = False  # a write was cut short, so the registers may hold the old values or the new
@@ -325,9 +325,9 @@ class Driver:
             if self.writing and LIMIT_CONTROL in unit.controls.in_force and unit.inverter.stated != stated:
                 self._poll_now(unit)
         except InverterError as error:
-            if isinstance(error, Hushed) or not (self.writing and unit.ratings.is_cut(allowed.scale)):
+            if isinstance(error, Hushed) or not (self.writing and unit.ratings.is_derated(allowed.scale)):
                 raise
-            return cause(error)  # failures in a row would cost the lease, and so the cut
+            return cause(error)  # failures in a row would cost the lease, and so the derate
         if self.standby.owes_controls and not allowed.enrolled:
             return self._put_controls_back(unit.controls)
         self.standby.refuses_controls = False
@@ -368,12 +368,12 @@ class Driver:
         if not controls.perhaps_agents(seen):
             controls.note_left(seen)
         if allowed := self.allowed:
-            unit.ratings.reserve_soc, self._is_cut = allowed.reserve_soc, allowed.scale < 1
+            unit.ratings.reserve_soc, self._is_derated = allowed.reserve_soc, allowed.scale < 1
             self.standby.foresee(unit, allowed, self._is_off_grid)
             if self.let_go_scale is not None and not allowed.idle:  # as after any lapse, it may have been replaced
                 self._lose_lease()
         objected = objections(unit.inverter, controls)
-        if objected and controls.points and not self._is_cut:  # only its commands hold a cut
+        if objected and controls.points and not self._is_derated:  # only its commands hold a derate
             self._lose_lease()
             if allowed:
                 self._values.leave(allowed.scale)
@@ -404,7 +404,8 @@ class Driver:
         if not ((wanted := self._wanted()) and (reading := self.reading)):
             return ""
         self._values.limit_share, self._values.may_force_power = self.limit_wanted, not self._why_no_power(unit)
-        is_free = wanted.idle and not self._must_hold(unit, wanted.scale)
+        # The standby curve comes off only once the neighbors have noted that, and would give vars until then.
+        is_free = wanted.idle and not (self._must_hold(unit, wanted.scale) or self.standby.has_outdated_curve)
         is_limited = self._values.ordered_kw(wanted.scale) != UNUSED
         # A later start knows an earlier one's command by its vars, and must end one that its polls keep alive.
         self._values.may_leave_vars = is_free and is_limited and not self._reads_renew
@@ -431,9 +432,9 @@ class Driver:
         self._must_lapse = False
 
     def _must_hold(self, unit: Unit, scale: float) -> bool:
-        """Whether its own settings could pass its rating. No cap binds the vars of a cut."""
+        """Whether its own settings could pass its rating. No cap binds the vars of a derate."""
         has_no_caps = LIMIT_CONTROL in unit.controls.points and self.standby.capping(scale) is Capping.NONE
-        return unit.ratings.binds_job(scale) or (has_no_caps and unit.ratings.is_cut(scale))
+        return unit.ratings.binds_job(scale) or (has_no_caps and unit.ratings.is_derated(scale))
 
     def _prolonged(self, controls: Controls, seen: Values, now_s: float) -> list[str]:
         """The controls with a command that should end, and that this look has kept alive."""
@@ -499,8 +500,8 @@ class Driver:
         )
         if self.why_no_spill and (capping is Capping.NONE or not level.kw):
             self.standby.level_kw = level.kw
-        cut_kw = unit.ratings.within(commands | {LIMIT_CONTROL: UNUSED}, wanted.scale, None)[LIMIT_CONTROL]
-        fault = self._obedience.judge(reading, commands, cut_kw)
+        derated_kw = unit.ratings.within(commands | {LIMIT_CONTROL: UNUSED}, wanted.scale, None)[LIMIT_CONTROL]
+        fault = self._obedience.judge(reading, commands, derated_kw)
         if fault and fault.dangerous:
             return self._disengage(fault.text)
         if fault and fault.control == BATTERY_CONTROL and unit.inverter.barred_from_grid and wanted.kw < 0:
@@ -652,11 +653,11 @@ class Driver:
         self._believed, self.reading = True, self._values.interpret(reading, in_force)
         inverter.note_job(self._values.job_kw)
         if self._unit:
-            self._note_cost_of_cuts(self._unit.ratings, self.reading)
+            self._note_cost_of_derates(self._unit.ratings, self.reading)
         self.read_s = reading.at_s + min(took_s, needs_s)
         return self.reading
 
-    def _note_cost_of_cuts(self, ratings: Ratings, reading: Reading) -> None:
+    def _note_cost_of_derates(self, ratings: Ratings, reading: Reading) -> None:
         allowed, is_engaged = self.allowed, self._is_engaged
         is_bound = allowed and allowed.enrolled and is_engaged
         self.withheld_kw = self._values.withheld_kw(reading, ratings, allowed.scale) if allowed and is_bound else 0.0
@@ -694,7 +695,7 @@ class Driver:
 
 
 def _is_idle(wanted: SetPoint, reading: Reading, ratings: Ratings) -> bool:
-    """Whether its command may lapse for a moment. Only the command holds an inverter inside a cut."""
+    """Whether its command may lapse for a moment. Only the command holds an inverter inside a derate."""
     limit_kw = ratings.within({LIMIT_CONTROL: math.inf}, wanted.scale, None)[LIMIT_CONTROL]
-    is_uncut = wanted.scale == 1 or not ratings.is_cut(wanted.scale)
-    return is_uncut and reading.p_kw < _CLEAR_OF_LIMIT * limit_kw and max(abs(wanted.kw), abs(wanted.kvar)) < _IDLE_KW
+    is_whole = wanted.scale == 1 or not ratings.is_derated(wanted.scale)
+    return is_whole and reading.p_kw < _CLEAR_OF_LIMIT * limit_kw and max(abs(wanted.kw), abs(wanted.kvar)) < _IDLE_KW

@@ -117,11 +117,11 @@ class Engager:
                 problem = driver.problem or "slow"
                 return Answer(request, "retry", f"it has stopped commanding, but cannot hand back yet: {problem}")
             if answer.status == "acknowledged" and (owed := self._state.now.owed):
-                is_cap = State(**owed[-1]).marked and not State(**owed[-1]).as_found
-                what = "a cap that reads 0" if is_cap else "its revert timers and modes"
+                is_cap = State(**owed[-1]).overwritten and not State(**owed[-1]).as_found
+                what = "a power limit that reads 0" if is_cap else "its revert timers and modes"
                 reason = f"{owed[-1]['identity']!r} gets {what} back if it shows again"
-                if marked := [repr(debt["identity"]) for debt in owed if State(**debt).marked]:
-                    reason += f". Until then, an agent's curve or caps stay in {' and '.join(marked)}"
+                if overwritten := [repr(debt["identity"]) for debt in owed if State(**debt).overwritten]:
+                    reason += f". Until then, an agent's curve or power limits stay in {' and '.join(overwritten)}"
                 return answer._replace(reason=reason)
         elif answer.status == "acknowledged" and mode == "probing":
             return Answer(request, "retry", driver.problem or "its inverter is being probed")

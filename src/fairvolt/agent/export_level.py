@@ -17,17 +17,20 @@ EXPORT_ADVICE = "could lift an export limit; if it has none, or that outranks Mo
 
 # While its inverter does not answer, no output shows what is allowed.
 BARRED_UNSEEN = BarredScales(
-    0, 1, f"its inverter has no caps and does not answer, so any limit but 0 {EXPORT_ADVICE}. Or ask again once it does"
+    0,
+    1,
+    f"its inverter stores no power limits and does not answer, so any limit but 0 {EXPORT_ADVICE}. "
+    "Or ask again once it answers",
 )
 
 _HELD_LOW = f"it is held below its rating, where it last was by itself, since a higher limit {EXPORT_ADVICE}"
-_PROMISED_S = 30.0  # so that a cloud between the acceptance of a cut and its first write does not set the level
+_PROMISED_S = 30.0  # so that a cloud between the acceptance of a derate and its first write does not set the level
 
 
 class ExportLevel:
     def __init__(self, settings: AgentSettings) -> None:
         self._rated_kw = float(settings.controller["kw"][0])
-        # That bounds a cut's limit: 0 until it has one, infinite if none was known then, and None until it is read.
+        # That bounds a derate's limit: 0 until it has one, infinite if none was known then, and None until it is read.
         self.kw: float | None = None
         self.problem = ""
         self._free_kw = self._promised_kw = 0.0

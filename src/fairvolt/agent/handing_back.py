@@ -13,7 +13,7 @@ from fairvolt.logs import log
 
 def hand_back(unit: Unit, state: State, pace: Pace) -> Values:
     """Returns the part of `lasting` that is still owed, since it shows 0."""
-    owed = {point: state.lasting[point] for point in unit.caps.zeroed(state.marked)}
+    owed = {point: state.lasting[point] for point in unit.caps.zeroed(state.overwritten)}
     shown = {point: entry for point, entry in state.lasting.items() if point not in owed}
     _hand_back(unit, replace(state, to_restore=state.with_lasting(shown)), pace)
     return owed

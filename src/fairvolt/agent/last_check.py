@@ -21,8 +21,8 @@ class Write(NamedTuple):
 class LastCheck(NamedTuple):
     """For one write. No command forces the output further than one `step` from where it is.
 
-    So a new cut or order is reached along the ramp. Only what binds already outranks it: the owner's settings, the
-    charge range, and a cut that was in force when the agent took over.
+    So a new derate or order is reached along the ramp. Only what binds already outranks it: the owner's settings, the
+    charge range, and a derate that was in force when the agent took over.
     """
 
     ratings: Ratings
@@ -58,8 +58,10 @@ class LastCheck(NamedTuple):
             return write.commands[LIMIT_CONTROL] <= bounded[LIMIT_CONTROL] + _ROUNDING_KW
         if not (write.uses(BATTERY_CONTROL) and self.ratings.binds_job(scale)):
             return True
-        cut = self.ratings.battery_cut(scale, kvar)
-        return all(abs(cut.nearest(kw) - kw) <= _ROUNDING_KW for kw in write.span or [write.commands[BATTERY_CONTROL]])
+        derate = self.ratings.battery_derate(scale, kvar)
+        return all(
+            abs(derate.nearest(kw) - kw) <= _ROUNDING_KW for kw in write.span or [write.commands[BATTERY_CONTROL]]
+        )
 
     def origin(self, control: str) -> float:
         """The command in force, which the output may still trail, or else that output."""
@@ -90,7 +92,7 @@ class LastCheck(NamedTuple):
         forceable = self._forceable(kvar)
         checked = Span(min(ramped.least_kw, forceable.most_kw), max(ramped.most_kw, forceable.least_kw))
         if self.ratings.binds_job(self.held_scale):
-            checked = Span(*map(self.ratings.battery_cut(self.held_scale, kvar).nearest, checked))
+            checked = Span(*map(self.ratings.battery_derate(self.held_scale, kvar).nearest, checked))
         return checked.nearest(kw if ramped == span else output_kw), checked
 
     def _limit_kw(self, wanted_kw: float, kvar: float) -> float:

@@ -1,7 +1,6 @@
 """The zones' figures, added up over the mesh. An entry box asks only while somebody reads them, and within a budget."""
 
 import math
-import os
 import threading
 import time
 from collections import Counter, defaultdict
@@ -9,21 +8,24 @@ from collections.abc import Callable, Iterator
 from functools import reduce
 from typing import NamedTuple
 
+from cryptography.hazmat.primitives.asymmetric.x25519 import X25519PrivateKey
 from prometheus_client import CollectorRegistry, generate_latest
 from prometheus_client.core import GaugeMetricFamily, Metric
 from prometheus_client.registry import Collector
 
 from fairvolt.agent.settings import AgentSettings
 from fairvolt.host.api_server import Json
-from fairvolt.host.mesh_figures import figures_in, tally_of
+from fairvolt.host.mesh_figures import figures_in, is_well, subtotal_of
+from fairvolt.host.mesh_questions import PairKey
+from fairvolt.host.mesh_texts import Box
 from fairvolt.host.metrics import OF_ZONES, labelled
 from fairvolt.saving import Saver
-from fairvolt.wire.relay.haul import Haul, Tally
+from fairvolt.wire.relay.haul import Haul, Subtotal
 from fairvolt.wire.relay.relay import QUIET_HOPS, Relay, name_of
 
-FIGURES = b"F"  # a question's first byte. Nobody signs it: any box hears its zone's voltages anyway
+FIGURES = b"F"  # then a public key for this round. Nobody signs it: any box hears its zone's voltages anyway
 
-_TALLY_BYTES = 40
+_SUBTOTAL_BYTES = 46
 # A round takes up to five short packets' air for each box, up to as many as can disturb one place.
 _PACKETS_BETWEEN_ROUNDS, _MOST_RIVALS = 120, 200
 _LEAST_GAP_S, _STALE_AFTER_GAPS = 2.0, 3
@@ -34,7 +36,8 @@ _RATES = {"out_of_band_seconds_total": "out_of_band", "airtime_seconds_total": "
 class _Round(NamedTuple):
     began_s: float
     ended_s: float
-    tallies: dict[int, Tally]  # by zone
+    subtotals: dict[int, Subtotal]  # by zone
+    key: bytes = b""  # private, with which a reader checks the boxes' vouchers
 
 
 class MeshSummary(Collector):
@@ -47,6 +50,8 @@ class MeshSummary(Collector):
         self._ever: dict[int, int] = {}  # the zone of each box that has answered since this start
         self._totals = defaultdict[int, Counter[str]](Counter)
         self._spells: list[tuple[float, float]] = []  # this box's own, lately: when, and how long
+        self._key = b""
+        self._last, self._most = b"", 0  # the question that has ended, and how many answered it
         self._failures, self._answered_s = 0.0, -math.inf
 
     def note(self, now_s: float, disk_failures: float) -> None:
@@ -57,30 +62,44 @@ class MeshSummary(Collector):
         if (failures := disk_failures + Saver.failures) > self._failures:
             self._failures, self._disk_failed_s = failures, now_s
 
-    def answer(self, now_s: float, question: bytes) -> None:
+    def answer(self, now_s: float, question: bytes, own_key: bytes) -> None:
+        """Raises ValueError."""
+        key = PairKey(own_key, question.removeprefix(FIGURES), Box(self._settings.id, self._settings.name))
         figures = self._own() | {"failing_disks": now_s - self._disk_failed_s < _DISK_RECALL_S}
         figures["recent_spell_seconds"] = max([figures.get("spell_seconds", 0), *(each for _, each in self._spells)])
-        self._answered_s, tally = now_s, tally_of(figures["zone"], self._settings.id, figures)
-        self._relay.answer(now_s, name_of(question), Haul(tallies=[tally]), self._settings.mesh_size, _TALLY_BYTES)
+        figures["vouchers"] = key.voucher(figures["zone"]) * is_well(figures)
+        self._answered_s, haul = now_s, Haul(subtotals=[subtotal_of(figures["zone"], self._settings.id, figures)])
+        self._relay.answer(now_s, name_of(question), haul, self._settings.mesh_size, _SUBTOTAL_BYTES)
 
     def step(self, now_s: float) -> None:
         if self._asking:
             self._collect(now_s, self._relay.collected(self._asking) or Haul())
         elif now_s - self._asked_s >= self._gap_s and self._read_s > self._latest.ended_s:
-            self._relay.ask(now_s, question := FIGURES + os.urandom(8))
+            self._key = (key := X25519PrivateKey.generate()).private_bytes_raw()
+            self._relay.ask(now_s, question := FIGURES + key.public_key().public_bytes_raw())
             self._asking, self._asked_s, self._news_s, self._count = name_of(question), now_s, now_s, 0
+        elif (late := self._relay.collected(self._last)) and sum(
+            len(each.boxes) for each in late.subtotals
+        ) > self._count:
+            self._collect(now_s, late)  # its mesh has grown since its settings were made
 
     def described(self) -> Json:
         with self._lock:
             self._read_s, latest = time.monotonic(), self._latest
             zones = [
-                {"zone": self._name(zone), "boxes": sorted(tally.boxes), "figures": figures_in(tally)}
-                for zone, tally in latest.tallies.items()
+                {
+                    "zone": self._name(zone),
+                    "number": zone,
+                    "boxes": sorted(subtotal.boxes),
+                    "figures": figures_in(subtotal),
+                }
+                for zone, subtotal in latest.subtotals.items()
             ]
             is_current = self._read_s - latest.ended_s < self._gap_s and not self._asking
             if self._is_stale:
                 return {"status": "heard", "zones": [], "is_current": False}
-            return {"status": "heard", "zones": zones, "age_s": self._read_s - latest.began_s, "is_current": is_current}
+            timing = {"age_s": self._read_s - latest.began_s, "is_current": is_current}
+            return {"status": "heard", "zones": zones, "key": latest.key.hex(), **timing}
 
     def page(self) -> str:
         (registry := CollectorRegistry()).register(self)
@@ -92,9 +111,10 @@ class MeshSummary(Collector):
             age_s = now_s - self._latest.began_s
             zones = {}
             for zone, count in Counter(self._ever.values()).items():
-                tally = (not self._is_stale and self._latest.tallies.get(zone)) or Tally(zone, frozenset(), {}, {})
-                zones[self._name(zone)] = figures = figures_in(tally) | self._totals[zone]
-                figures["devices"] += count - len(tally.boxes)  # one that has fallen silent is unmeasured
+                known = None if self._is_stale else self._latest.subtotals.get(zone)
+                subtotal = known or Subtotal(zone, frozenset(), {}, {})
+                zones[self._name(zone)] = figures = figures_in(subtotal) | self._totals[zone]
+                figures["devices"] += count - len(subtotal.boxes)  # one that has fallen silent is unmeasured
         yield GaugeMetricFamily("fairvolt_mesh_age_seconds", "Since the boxes were asked for these figures.", age_s)
         for name, meaning in OF_ZONES.items():
             if values := {zone: own[name] for zone, own in zones.items() if name in own}:
@@ -114,17 +134,20 @@ class MeshSummary(Collector):
         return QUIET_HOPS * self._relay.pace.hop_s
 
     def _collect(self, now_s: float, haul: Haul) -> None:
-        if (count := sum(len(each.boxes) for each in haul.tallies)) > self._count:
+        if (count := sum(len(each.boxes) for each in haul.subtotals)) > self._count:
             self._count, self._news_s = count, now_s
-        if count < self._settings.mesh_size and now_s - self._news_s < self._quiet_s:
+        if count < max(self._settings.mesh_size, self._most) and now_s - self._news_s < self._quiet_s:
             return
-        zones = {each.zone for each in haul.tallies}
-        tallies = {zone: reduce(Tally.joined, (each for each in haul.tallies if each.zone == zone)) for zone in zones}
+        zones = {each.zone for each in haul.subtotals}
+        subtotals = {
+            zone: reduce(Subtotal.joined, (each for each in haul.subtotals if each.zone == zone)) for zone in zones
+        }
         passed_s = min(self._asked_s - self._latest.began_s, _STALE_AFTER_GAPS * self._gap_s + self._quiet_s)
-        for zone, tally in tallies.items():
-            self._ever |= dict.fromkeys(tally.boxes, zone)
-            self._totals[zone].update({total: figures_in(tally)[rate] * passed_s for total, rate in _RATES.items()})
-        self._asking, self._latest = None, _Round(self._asked_s, now_s, tallies)
+        for zone, subtotal in subtotals.items():
+            self._ever |= dict.fromkeys(subtotal.boxes, zone)
+            self._totals[zone].update({total: figures_in(subtotal)[rate] * passed_s for total, rate in _RATES.items()})
+        self._last, self._most = self._asking or self._last, count
+        self._asking, self._latest = None, _Round(self._asked_s, now_s, subtotals, self._key)
 
     def _name(self, zone: int) -> str:
         return self._settings.zones[zone] if 0 <= zone < len(self._settings.zones) else str(zone)

@@ -34,15 +34,15 @@ class Obedience:
         """No command is in force."""
         self._polls.clear()
 
-    def judge(self, reading: Reading, commands: Commands, cut_kw: float = math.inf) -> Fault | None:
-        """Once a poll, with the commands that answer this reading. Its caps may hold a roof at `cut_kw`."""
+    def judge(self, reading: Reading, commands: Commands, derated_kw: float = math.inf) -> Fault | None:
+        """Once a poll, with the commands that answer this reading. Its caps may hold a roof at `derated_kw`."""
         polls = self._polls
         if polls and polls[-1][1].keys() != commands.keys():
             polls.clear()
         last_kw = polls[-1][1].get(LIMIT_CONTROL, math.inf) if polls else math.inf
         if commands.get(LIMIT_CONTROL, math.inf) < min(last_kw, reading.p_kw):
             self._lowered_kw, self._free_kw, self._is_stuck = commands[LIMIT_CONTROL], reading.sun_kw or 0, False
-        self._free_kw = min(self._free_kw, cut_kw)
+        self._free_kw = min(self._free_kw, derated_kw)
         polls.append((reading, commands))
         while len(polls) > 1 and reading.at_s - polls[1][0].at_s >= self._window_s:
             polls.popleft()

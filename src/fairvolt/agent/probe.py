@@ -49,7 +49,7 @@ class Probed(NamedTuple):
 
 
 class Probe:
-    """Its commands keep to the same ratings, cut, charge range and ramp as the controller's."""
+    """Its commands keep to the same ratings, derate, charge range and ramp as the controller's."""
 
     def __init__(
         self,
@@ -79,7 +79,7 @@ class Probe:
         """The kW to try. Raises Unfit if there is none; nothing has been written by then."""
         own, before, step = self._own, self._before, self._steps[self._power]
         if self._scale < _LEAST_SCALE:
-            raise Unfit(f"it is cut to {self._scale:.0%} of its rating, and the probe needs {_LEAST_SCALE:.0%}")
+            raise Unfit(f"it is derated to {self._scale:.0%} of its rating, and the probe needs {_LEAST_SCALE:.0%}")
         if self._power == LIMIT_CONTROL:
             if before.p_kw < LEAST_SUN * own["kva"] * max(self._scale, 1):
                 raise Unfit(f"it gives only {before.p_kw:.2f} kW, and the probe needs {LEAST_SUN:.0%} of its rating")

@@ -205,7 +205,7 @@ class Probing:
             if asker.release_wanted or closed.is_set():
                 raise Cancelled
             if asker.allowed not in (self._allowed, None):
-                raise Unfit("it was paused, cut or retired while it was probed: engage it again")
+                raise Unfit("it was paused, derated or retired while it was probed: engage it again")
             if (left_s := asker.registers.asked_s + silent_s - time.monotonic()) <= 0:
                 return
             closed.wait(min(left_s, TICK_S))

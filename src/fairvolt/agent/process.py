@@ -8,25 +8,30 @@ import time
 import traceback
 from contextlib import ExitStack
 from functools import partial
+from http import HTTPStatus
 from pathlib import Path
 
+from fairvolt.agent.account import Account
 from fairvolt.agent.controller import AgentNode
 from fairvolt.agent.data_folder import claim_folder, forget_inheritance, owner_of
 from fairvolt.agent.driver import Driver
+from fairvolt.agent.edition_keeping import EditionKeeping
+from fairvolt.agent.edition_shelf import EditionShelf
 from fairvolt.agent.engagement import parse_engagement
 from fairvolt.agent.mesh_desk import MeshDesk
 from fairvolt.agent.newcomers import Newcomers
 from fairvolt.agent.settings import AgentSettings
 from fairvolt.agent.state import ReplicatedState
 from fairvolt.agent.witnessing import Witnessing
-from fairvolt.compiled.shelf import keep_code_at_need_in
+from fairvolt.compiled import keep_code_at_need_in
 from fairvolt.control.node import Output
 from fairvolt.control.registry.recovery import Inheritance
 from fairvolt.control.rule import Rule
 from fairvolt.control.rules import find_rule
 from fairvolt.errors import InputError
 from fairvolt.host.api import HostApi
-from fairvolt.host.api_messages import ENGAGE_PATH, MESH_METRICS_PATH, RELEASE_PATH
+from fairvolt.host.api_messages import ACCOUNT_PATH, ENGAGE_PATH, MESH_METRICS_PATH, RELEASE_PATH, SETTINGS_PATH
+from fairvolt.host.api_server import Json, Reply
 from fairvolt.host.broadcast_link import BroadcastLink
 from fairvolt.host.metrics import Metrics, StepTimes
 from fairvolt.host.neighbor_link import NeighborLink
@@ -39,7 +44,7 @@ from fairvolt.keys.keyring import Keyring
 from fairvolt.keys.store import ON_A_SHARED_KEY
 from fairvolt.logs import log
 from fairvolt.precompile import ready_kernels_frugally
-from fairvolt.units import TICK_S, TICKS_PER_S
+from fairvolt.units import BATTERY, TICK_S, TICKS_PER_S
 from fairvolt.wire.addresses import LOOPBACK, listening
 from fairvolt.wire.endpoint import Endpoint
 from fairvolt.wire.group import Group
@@ -78,7 +83,7 @@ class AgentProcess:
         ready_kernels_frugally()
         self._settings, self._trace_port, self._steps = settings, trace_port, StepTimes()
         self._turned_away_ticks, self._missing = 0, set[int]()
-        self.must_start_again = False  # with more witnesses, once `serve` has returned 0
+        self.must_start_again = False  # with other witnesses or settings, once `serve` has returned 0
         self._clock_offset_s = time.time() - time.monotonic()
         self._keyring = keyring = Keyring(settings.credential, file)
         with ExitStack() as held:
@@ -91,10 +96,12 @@ class AgentProcess:
                 raise InputError(f"{data}: cannot keep data here: {error.strerror}") from error
             self._data, self._has_inheritance = data, inherited != Inheritance()
             self._endpoint.generations.keep_in(data)
-            keyring.peers.update(number for number, _ in settings.neighbors)
-            keyring.roster = settings.roster
             keyring.keep_in(data)
             held.callback(keyring.close)
+            self._shelf = EditionShelf(settings, data, keyring)
+            settings = self._shelf.latest[0]
+            keyring.peers.update(number for number, _ in settings.neighbors)
+            keyring.roster = settings.roster
             self._witnessing, planned = Witnessing(settings, data, file, keyring, is_sure_of_witnesses), settings
             self._settings = settings = self._witnessing.settings
             inherited = inherited.in_generation(self._endpoint.generations.own)
@@ -103,6 +110,7 @@ class AgentProcess:
             self._driver = held.enter_context(contextlib.closing(Driver(settings, state, waiting=True)))
             self._node = AgentNode(settings, rule, disk, state, self._driver, inherited, secrets.randbits(32))
             self._node.registry.is_held = self._witnessing.is_listening
+            self._node.registry.planned = self._witnessing.planned
             admit_authors(self._node.core, keyring)
             self._revocations = RevocationFacts(self._node.core, keyring)
             self._link = self._new_link(rule, held)
@@ -114,18 +122,22 @@ class AgentProcess:
                 RELEASE_PATH: partial(parse_engagement, "release"),
             }
             self._zones = ZoneWatch(self._node, settings.zones, {settings.id: settings.name})
+            self._account = held.enter_context(contextlib.closing(Account(data)))
             self._peers = PeerWatch(self._link.missing, "agent")
             metrics = Metrics(settings.cluster, self._numbers, self._endpoint.dropped, self._steps, self._zones)
             self._mesh = mesh = held.enter_context(
                 contextlib.closing(MeshDesk(settings, keyring, self._link, self._figures))
             )
+            self._editions = EditionKeeping(self._shelf, state, mesh.neighbors.ask)
+            self._node.registry.names_later_settings = self._editions.is_behind
+            mesh.neighbors.answer = self._editions.answer_neighbor
             names, pages = (
                 {settings.name: settings.id},
                 {"/metrics": metrics.page, MESH_METRICS_PATH: mesh.summary.page},
             )
             with listening(self._endpoint.address):
                 self._api = HostApi(
-                    self._endpoint.address, keyring, names, lambda name: None, pages, parsers, mesh.route
+                    self._endpoint.address, keyring, names, lambda name: None, pages, parsers, self._route
                 )
             mesh.server = self._api.server
             held.callback(self._api.close)
@@ -185,6 +197,7 @@ class AgentProcess:
                 self._mesh.tend(self._node.disk.failed_writes)
                 self._newcomers.tend()
                 self._tend_witnesses()
+                self._tend_edition()
                 displaced = self._is_displaced()
         return displaced
 
@@ -204,6 +217,8 @@ class AgentProcess:
         self._zones.withheld_kw = node.withheld_kw
         self._zones.tend(began_s, node.commanding, node.registry.is_collecting or node.is_reading_overdue)
         self._peers.tend(began_s)
+        if self._account.is_due(began_s):
+            self._account.count(began_s, node.doings())
         if tick % max(round(self._settings.poll_s * TICKS_PER_S), TICKS_PER_S) == 0:
             log("status", **node.status(self._settings.id))
         self._steps.add(time.monotonic() - began_s)
@@ -214,6 +229,12 @@ class AgentProcess:
 
         is_replacement = self._endpoint.generations.own > 0
         self.must_start_again |= self._witnessing.tend(self._link, self._node, is_replacement, take_up)
+
+    def _tend_edition(self) -> None:
+        self._newcomers.learn(latest := self._shelf.latest[0])
+        up, witnesses = self._witnessing.standing_of([number for number, _ in latest.neighbors], self._link)
+        self.must_start_again |= self._editions.tend(self._node, up, witnesses)
+        self._node.why_behind = self._editions.why_behind
 
     def _watch_radio(self) -> None:
         if (why := self._link.why_deaf()) != self._node.why_deaf:
@@ -248,6 +269,12 @@ class AgentProcess:
                 command = output.commands.tobytes()
             with contextlib.suppress(OSError):
                 self._tracer.sendto(tick.to_bytes(4) + output.reports.tobytes() + command, (LOOPBACK, self._trace_port))
+
+    def _route(self, path: str, message: Json | None) -> Reply | None:
+        if path == ACCOUNT_PATH and message is None:
+            is_battery = bool(self._settings.controller["kind"][0] == BATTERY)
+            return Reply(HTTPStatus.OK, self._account.described() | {"is_battery": is_battery})
+        return self._editions.answer_office(message) if path == SETTINGS_PATH else self._mesh.route(path, message)
 
     def _figures(self) -> dict[str, float]:
         """Of the zone that it is in now."""

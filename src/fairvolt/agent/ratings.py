@@ -8,7 +8,7 @@ from fairvolt.agent.points import BATTERY_CONTROL, LIMIT_CONTROL, UNUSED, VAR_CO
 from fairvolt.agent.settings import AgentSettings
 from fairvolt.units import KVAR_SHARE
 
-_INSIDE_A_CUT = 0.995  # so that a meter's rounding shows the output inside the new rating
+_INSIDE_A_DERATE = 0.995  # so that a meter's rounding shows the output inside the new rating
 _OVERSIZED = 1.1
 _PAST_AN_EDGE = 0.002  # of the charge: a job that stops at an edge is seen to fade a little beyond it
 _SAME_RATING = 0.999  # a nameplate's registers round it
@@ -57,19 +57,19 @@ class Ratings:
         in_kw, out_kw = (math.inf if most is None else most for most in (stated.charge_kw, stated.discharge_kw))
         return Span(-in_kw, out_kw)
 
-    def battery_cut(self, scale: float, kvar: float) -> Span:
-        """What that job may use under a cut."""
+    def battery_derate(self, scale: float, kvar: float) -> Span:
+        """What that job may use under a derate."""
         most_kw = _room_kw(Rating(self._own["kva"] * scale, self._own["kw"] * scale), kvar)
         return Span(*map(self.battery_rates.nearest, (-most_kw, most_kw)))
 
-    def is_cut(self, scale: float, kvar: float = 0) -> bool:
+    def is_derated(self, scale: float, kvar: float = 0) -> bool:
         """Whether its own bounds would let it pass the device's rating, while it gives these vars."""
         rated_kw = _room_kw(Rating(self._own["kva"] * scale, self._own["kw"] * scale), kvar)
         return scale < 1 or rated_kw < _SAME_RATING * _room_kw(self.nameplate, kvar)
 
     def binds_job(self, scale: float) -> bool:
-        """Only an operator's cut does, and not a rating that is merely listed below the nameplate."""
-        return scale != 1 and self.is_cut(scale)
+        """Only an operator's derate does, and not a rating that is merely listed below the nameplate."""
+        return scale != 1 and self.is_derated(scale)
 
     def steady_limit_kw(self, scale: float) -> float:
         """A roof's limit that is inside its rating whatever vars it gives. Infinite if its own bounds see to that."""
@@ -80,10 +80,10 @@ class Ratings:
         """That hold a roof inside its rating. Infinite where its own bounds see to that."""
         rated = Rating(self._own["kva"] * scale, self._own["kw"] * scale)
         pairs = zip(rated, self.nameplate, strict=True)
-        return Rating(*(own * _INSIDE_A_CUT if own < _SAME_RATING * stated else math.inf for own, stated in pairs))
+        return Rating(*(own * _INSIDE_A_DERATE if own < _SAME_RATING * stated else math.inf for own, stated in pairs))
 
     def rate_cap_kw(self, scale: float) -> float:
-        """That holds a battery's job inside a cut, whatever vars its standby curve gives."""
+        """That holds a battery's job inside a derate, whatever vars its standby curve gives."""
         rated = Rating(*(own * scale for own in self.listed))
         return _room_kw(rated, KVAR_SHARE * rated.kva) if self.binds_job(scale) else math.inf
 
@@ -110,7 +110,7 @@ class Ratings:
         kvar = min(max(commands.get(VAR_CONTROL, 0), -absorb * stated.may_absorb), inject * stated.may_inject)
         bounded = {VAR_CONTROL: kvar}
         if LIMIT_CONTROL in commands:
-            highest_kw = self._most_kw(scale, kvar) * _INSIDE_A_CUT if self.is_cut(scale, kvar) else UNUSED
+            highest_kw = self._most_kw(scale, kvar) * _INSIDE_A_DERATE if self.is_derated(scale, kvar) else UNUSED
             least_kw = self._least_limit * self.nameplate.kw
             bounded[LIMIT_CONTROL] = min(max(commands[LIMIT_CONTROL], least_kw), highest_kw)
         if BATTERY_CONTROL in commands:
@@ -118,7 +118,7 @@ class Ratings:
         return {name: bounded[name] for name in commands}
 
     def battery_limits(self, scale: float, kvar: float) -> Span:
-        """That no command passes even for the battery's own job: its nameplate, its owner's settings and a cut."""
+        """That no command passes even for the battery's own job: its nameplate, its owner's settings and a derate."""
         stated, rates = self._inverter.nameplate, self.battery_rates
         most_kw = self._most_kw(scale, kvar) if self.binds_job(scale) else _room_kw(self.nameplate, kvar)
         in_kw, out_kw = min(-rates.least_kw, most_kw), min(rates.most_kw, most_kw)

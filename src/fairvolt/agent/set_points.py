@@ -19,7 +19,7 @@ from fairvolt.agent.trim import FLAT, Trims
 from fairvolt.control.registry.rating import METER_SHARE
 from fairvolt.units import BATTERY, SOLAR
 
-NO_SPILL = f"it spills no sun, since a limit {EXPORT_ADVICE}"
+NO_SPILL = f"it curtails nothing, since a limit {EXPORT_ADVICE}"
 NO_LIMIT = f"it does not keep to its zone's limit, since any but 0 {EXPORT_ADVICE}"
 
 
@@ -46,7 +46,7 @@ class Capping(Enum):
     """Whether an inverter's own settings hold it inside its rating."""
 
     NONE = auto()
-    SOON = auto()  # and no cut is acknowledged until then
+    SOON = auto()  # and no derate is acknowledged until then
     HELD = auto()
 
 
@@ -56,7 +56,7 @@ class ControlValues:
         self._poll_s = settings.poll_s
         self._sun, self._fading, self._battery = Sun(settings), FadingVars(settings), BatteryPower(settings)
         self.span: Span | None = None  # that the last commands leave to a battery's own job
-        self.may_force_power = True  # else only a cut uses its control of power, and as mildly as it can
+        self.may_force_power = True  # else only a derate uses its control of power, and as mildly as it can
         self.limit_share = 1.0  # of its kw, that an export limit leaves a roof
         self.may_leave_vars = False  # to its own settings, while only such a limit needs a command
         self._last: Commands = {}
@@ -91,7 +91,7 @@ class ControlValues:
         )
 
     def leave(self, scale: float) -> None:
-        """No command is needed at this rating, so a later cut is a new one, and is reached along the ramp."""
+        """No command is needed at this rating, so a later derate is a new one, and is reached along the ramp."""
         self.scale, self._was_left = scale, True
 
     def forget(self, but: Collection[str] = ()) -> None:
@@ -114,14 +114,14 @@ class ControlValues:
 
     def withheld_kw(self, reading: Reading, ratings: Ratings, scale: float) -> float:
         """The sun that its rating or a limit keeps from a roof. Where it hides its sun, the most that this can be."""
-        if self._kind != SOLAR or not (ratings.is_cut(scale, reading.q_kvar) or self.ordered_kw(scale) != UNUSED):
+        if self._kind != SOLAR or not (ratings.is_derated(scale, reading.q_kvar) or self.ordered_kw(scale) != UNUSED):
             return 0.0
-        cut_kw = ratings.within({VAR_CONTROL: reading.q_kvar, LIMIT_CONTROL: UNUSED}, scale, None)[LIMIT_CONTROL]
-        cut_kw, spilled_kw = min(cut_kw, self.ordered_kw(scale)), self._curtailed_kw * self._uses(LIMIT_CONTROL)
+        derated_kw = ratings.within({VAR_CONTROL: reading.q_kvar, LIMIT_CONTROL: UNUSED}, scale, None)[LIMIT_CONTROL]
+        derated_kw, spilled_kw = min(derated_kw, self.ordered_kw(scale)), self._curtailed_kw * self._uses(LIMIT_CONTROL)
         left_kw = reading.p_kw + spilled_kw
-        is_held = left_kw > min(cut_kw, self._last.get(LIMIT_CONTROL, UNUSED) + spilled_kw) - METER_SHARE * self._kw
+        is_held = left_kw > min(derated_kw, self._last.get(LIMIT_CONTROL, UNUSED) + spilled_kw) - METER_SHARE * self._kw
         # It may count its caps into what it calls available.
-        is_capped = cut_kw > 0 and abs(self._sun.most_kw - cut_kw) < FLAT * self._kw
+        is_capped = derated_kw > 0 and abs(self._sun.most_kw - derated_kw) < FLAT * self._kw
         sun_kw = min(math.inf if is_capped else self._sun.most_kw, ratings.nameplate.kw)
         return is_held * max(sun_kw - max(left_kw, 0), 0)
 
@@ -148,7 +148,7 @@ class ControlValues:
         keeps_limit = limit_needs_edge and min(ratings.steady_limit_kw(scale), self.ordered_kw(scale)) < math.inf
         if not (keeps_limit and self._uses(LIMIT_CONTROL)):
             self._kept.forget()
-        trims.follow(reading, scale, ratings.is_cut(scale), keeps_limit)
+        trims.follow(reading, scale, ratings.is_derated(scale), keeps_limit)
         held_scale = max(scale, self.scale) if self._last or self._was_left else scale
         if self.span and self._uses(BATTERY_CONTROL) and not self._battery.binds:  # its job moves freely inside that
             self._last = self._last | {BATTERY_CONTROL: self.span.nearest(reading.p_kw)}
@@ -185,17 +185,17 @@ class ControlValues:
     ) -> tuple[Write, LastCheck]:
         """And the check, once that knows what is the job's doing."""
         battery, ratings, reading = self._battery, check.ratings, check.reading
-        is_cut = ratings.binds_job(wanted.scale) and capping is not Capping.HELD  # caps leave its job running
-        whole_cut = ratings.battery_cut(wanted.scale, 0) if is_cut else None
-        kw = battery.asked_kw(wanted.kw, reading, whole_cut, takes_span, self.may_force_power and not wanted.idle)
+        is_derated = ratings.binds_job(wanted.scale) and capping is not Capping.HELD  # caps leave its job running
+        whole_derate = ratings.battery_derate(wanted.scale, 0) if is_derated else None
+        kw = battery.asked_kw(wanted.kw, reading, whole_derate, takes_span, self.may_force_power and not wanted.idle)
         if is_quick:
             kw = self._slowed(kw, check.origin(BATTERY_CONTROL))
         check = check._replace(job_kws=battery.job_kws(check))
         aims = self._aims({VAR_CONTROL: wanted.kvar, BATTERY_CONTROL: kw}, wanted.scale, check)
         kvar = check.kvar(aims[VAR_CONTROL])
-        cut = ratings.battery_cut(self._trims.power_scale, kvar) if is_cut else None
+        derate = ratings.battery_derate(self._trims.power_scale, kvar) if is_derated else None
         aim_kw = battery.aim_kw(kw, aims[BATTERY_CONTROL], check)
-        kw, span = battery.command(kw, cut.nearest(aim_kw) if cut else aim_kw, kvar, cut, check, takes_span)
+        kw, span = battery.command(kw, derate.nearest(aim_kw) if derate else aim_kw, kvar, derate, check, takes_span)
         return Write({VAR_CONTROL: kvar, BATTERY_CONTROL: kw}, span), check
 
     def _roof_write(self, wanted: SetPoint, check: LastCheck, capping: Capping) -> Write:
@@ -231,16 +231,16 @@ class ControlValues:
     ) -> bool:
         """A client's limit may outrank the inverter's export limit.
 
-        So none is above the free output, but for that of a cut which no caps hold.
+        So none is above the free output, but for that of a derate which no caps hold.
         """
-        cut_kw = check.ratings.within({VAR_CONTROL: kvar, LIMIT_CONTROL: UNUSED}, scale, None)[LIMIT_CONTROL]
-        is_past_cut = check.reading.p_kw > self._kw * (scale + METER_SHARE)
-        if is_past_cut and capping is Capping.HELD and self._was_left_to_caps:
+        derated_kw = check.ratings.within({VAR_CONTROL: kvar, LIMIT_CONTROL: UNUSED}, scale, None)[LIMIT_CONTROL]
+        is_past_derate = check.reading.p_kw > self._kw * (scale + METER_SHARE)
+        if is_past_derate and capping is Capping.HELD and self._was_left_to_caps:
             self._passed_scale = scale
         self._was_left_to_caps = False
-        if cut_kw != UNUSED and (capping is Capping.NONE or self._passed_scale == scale):
+        if derated_kw != UNUSED and (capping is Capping.NONE or self._passed_scale == scale):
             return False
-        if capping is Capping.HELD and limit_kw >= cut_kw:
-            self._was_left_to_caps = not is_past_cut
-            return not is_past_cut
+        if capping is Capping.HELD and limit_kw >= derated_kw:
+            self._was_left_to_caps = not is_past_derate
+            return not is_past_derate
         return limit_kw > self._sun.free_kw

@@ -32,7 +32,7 @@ _LOOK_EVERY_S = 60.0  # at the curve; the caps are read at each poll
 _SOON_S = 10.0
 _SILENT_TIMERS = 3
 _BLOCK_WRITES = 6
-_SWITCHED_OFF = [0]  # a mark that no curve matches, for an installer's that an agent has only switched off
+_SWITCHED_OFF = [0]  # a written value that no curve matches, for an installer's that an agent has only switched off
 _ANOTHERS = "another client has set a curve since"
 _KEEPS_CONTROLS = "Its inverter keeps an agent's revert timers and modes until it takes a write"
 _HIDES_CAP = "Its `WMax` or `VAMax` reads 0, which may hide an agent's cap: leave its box on until that ends"
@@ -67,6 +67,7 @@ class Standby:
         self.level_kw: float | None = None  # for the record to keep
         self._allowed: Allowed | None = None
         self._curve_agrees: Allowed | None = None
+        self._is_yet_to_come_off = self._shows_own_curve = False
         self._caps_agree: Allowed | None = None  # as far as they can
         self._capped_scale, self._caps_fall_short, self._why_off = math.inf, False, ""
         self._noted: tuple[list[Any], Future[None]] | None = None
@@ -74,7 +75,7 @@ class Standby:
         self._answered_s, self.refuses_controls = -math.inf, False
         self._retry, self._lease, self._may_hide_cap = BackOff(), 0, False
         self._made_up: dict[tuple[Point, float], bool] = {}  # whether the inverter made that cap of an agent's
-        self._lifts_caps = False  # past a cut, which a limit must hold first
+        self._lifts_caps = False  # past a derate, which a limit must hold first
         self._limited_s = math.inf  # since when it has been on; an inverter may ramp down to it from its whole rating
 
     def delay(self, allowed: Allowed | None, drives: bool) -> str:
@@ -83,14 +84,19 @@ class Standby:
         if state.has_curve and not (allowed and self._curve_agrees == allowed):
             return self.problem or "its inverter's standby curve does not agree with that yet"
         is_retired = bool(allowed and not allowed.enrolled)
-        may_be_capped = is_retired and any(name != "curve" for _, name in state.marked)
+        may_be_capped = is_retired and any(name != "curve" for _, name in state.overwritten)
         if state.has_caps and (drives or may_be_capped) and not (allowed and self._caps_agree == allowed):
-            return self.problem or "its inverter's caps do not agree with that yet"
+            return self.problem or "its inverter's stored power limits do not agree with that yet"
         # One that is dead or locked can be retired all the same, since timers and modes alone move nothing.
         answers = time.monotonic() - self._answered_s < _SILENT_TIMERS * self._revert_s
         if is_retired and self.owes_controls and answers and not self.refuses_controls:
             return "its inverter's revert timers and modes are not back yet"
         return ""
+
+    @property
+    def has_outdated_curve(self) -> bool:
+        """The inverter still holds an agent's curve, which the record or an order has overtaken."""
+        return self._shows_own_curve and self._curve_agrees != self._allowed
 
     @property
     def owes_controls(self) -> bool:
@@ -100,22 +106,25 @@ class Standby:
         """What an acknowledgment must add."""
         if not enrolled:
             return ". ".join([_KEEPS_CONTROLS] * self.owes_controls + [_HIDES_CAP] * self._may_hide_cap)
-        return "Only its box's commands hold that, so it lapses whenever they do" * (scale < 1 and not self._holds_cuts)
+        may_lapse = scale < 1 and not self._holds_derates
+        return "Only its box's commands hold that, so it lapses whenever they do" * may_lapse
 
     @property
-    def _holds_cuts(self) -> bool:
+    def _holds_derates(self) -> bool:
         return self._state.now.has_caps and not self._caps_fall_short
 
     @property
     def can_cap(self) -> bool:
-        """Its caps would hold a new cut."""
+        """Its caps would hold a new derate."""
         return self._state.now.has_caps and self._has_spare_write
 
     def describe(self) -> str:
         state = self._state.now
         why_not = self._why_off if state.has_curve else state.no_curve or _NOT_PROBED
         curve = f"no standby curve ({why_not})" if why_not else "its standby curve"
-        return f"{curve}, and {'any' if self._holds_cuts else 'no'} cut of its power"
+        if state.has_curve and self._is_yet_to_come_off:
+            curve = f"its standby curve, which has yet to come off ({why_not})"
+        return f"{curve}, and {'any' if self._holds_derates else 'no'} cut of its power"
 
     def capping(self, scale: float) -> Capping:
         if self._capped_scale <= scale * (1 + 1e-6):
@@ -130,21 +139,21 @@ class Standby:
             self._allowed, self.problem = allowed, ""
             self._retry.make_due()
             self._curve_agrees = self._caps_agree = None
-        self._may_hide_cap = bool(self._state.now.marked & unit.inverter.zeroed)
-        _require_shown(unit, self._state.now.marked - unit.inverter.zeroed)
+        self._may_hide_cap = bool(self._state.now.overwritten & unit.inverter.zeroed)
+        _require_shown(unit, self._state.now.overwritten - unit.inverter.zeroed)
         self._cap_changes(unit, allowed, is_off_grid)
 
     def keep(self, unit: Unit, lease: int, is_off_grid: bool, is_ramping: bool) -> None:
         """After each command. It never waits for the neighbors, since the command would lapse meanwhile.
 
-        While that command `is_ramping` into a cut, a cap would drop the output there at once.
+        While that command `is_ramping` into a derate, a cap would drop the output there at once.
         """
         if not (allowed := self._allowed):
             return
         is_noted = self._note_orders(allowed)
         if not self._state.now.lasting:
             return
-        if is_off_grid:  # no cut holds there, whichever box has the record
+        if is_off_grid:  # no derate holds there, whichever box has the record
             unit.caps.put_back()
         if doubted := unit.caps.in_doubt(self._state.now.lasting):
             self._caps_agree = None
@@ -184,10 +193,12 @@ class Standby:
         return self._allowed is not None and self._state.now.has_curve and not unit.curve
 
     def _make(self, unit: Unit, changes: list[_Change], scale: float) -> None:
-        cut_kw, inverter = unit.ratings.within({LIMIT_CONTROL: UNUSED}, scale, None)[LIMIT_CONTROL], unit.inverter
-        lifts = [each for each in changes if each.point in unit.caps.points and self._lifts_caps and cut_kw != UNUSED]
+        derated_kw, inverter = unit.ratings.within({LIMIT_CONTROL: UNUSED}, scale, None)[LIMIT_CONTROL], unit.inverter
+        lifts = [
+            each for each in changes if each.point in unit.caps.points and self._lifts_caps and derated_kw != UNUSED
+        ]
         lifts *= not unit.caps.are_rates  # no command of a battery with such caps counts from them
-        is_limited = lifts and unit.controls.limits_to(cut_kw)
+        is_limited = lifts and unit.controls.limits_to(derated_kw)
         self._limited_s = min(self._limited_s, time.monotonic()) if is_limited else math.inf
         if time.monotonic() < self._limited_s + LEAP_S:
             inverter.rising_caps = {}
@@ -227,7 +238,7 @@ class Standby:
         if (spent := _in_blocks(self._spent_writes)) < state.spent_writes:
             news["spent_writes"] = spent
         lasting = state.lasting | unit.caps.confirmed(state.lasting)
-        if self._curve_is_back and unit.curve and (point := unit.curve.point) in state.marked:
+        if self._curve_is_back and unit.curve and (point := unit.curve.point) in state.overwritten:
             lasting[point] = lasting[point][:1]
         if lasting != state.lasting:
             news["to_restore"] = state.with_lasting(lasting)
@@ -250,7 +261,7 @@ class Standby:
         return self._spent_writes < SPARE_WRITES
 
     def _cap_changes(self, unit: Unit, allowed: Allowed, is_off_grid: bool) -> list[_Change]:
-        """With no spare write, caps that are too low go back to the installer's, and commands alone hold the cut."""
+        """With no spare write, caps that are too low go back to the installer's, and commands alone hold the derate."""
         caps, shown, now_s = unit.caps, unit.inverter.stated, time.monotonic()
         is_bound = allowed.enrolled and not is_off_grid
         if unit.inverter.zeroed & self._state.now.lasting.keys():
@@ -280,7 +291,7 @@ class Standby:
         ]
 
     def _cap_changes_beside_a_zero(self, unit: Unit, is_bound: bool) -> list[_Change]:
-        """Its owner's 0 stays, and may end at any value, so a limit holds the cut meanwhile."""
+        """Its owner's 0 stays, and may end at any value, so a limit holds the derate meanwhile."""
         self._capped_scale, self._caps_due_s = math.inf, time.monotonic()
         self._caps_fall_short, self._lifts_caps = True, False
         caps, shown, found = unit.caps, unit.inverter.stated, unit.inverter.installed
@@ -298,17 +309,18 @@ class Standby:
         volt_var, overrides = curve.volt_var, CURVE_OVERRIDES in state.habits
         self._curve_is_back = False
         if curve.is_another_clients(shown := self._look_at(curve, entry), entry):
-            self._why_off = _ANOTHERS
+            self._why_off, self._is_yet_to_come_off = _ANOTHERS, False
             return None
-        if curve.point not in state.marked:  # its installer may have switched it off since
+        if curve.point not in state.overwritten:  # its installer may have switched it off since
             entry = [volt_var.packed(shown)]
         is_held = curve.is_agents(shown, entry) and volt_var.is_enabled(shown)
         why_unfit = OTHER_NOMINAL * (not curve.volts) or NO_MOST_VARS * (not var_whole(unit.inverter))
         why_unwanted = self._why_unwanted(allowed, is_held) or why_unfit
+        self._is_yet_to_come_off = is_held and bool(why_unwanted)
         self._why_off = why_unwanted or "it is not set yet" * (not is_held)
         if why_unwanted:
             found = curve.found(entry)
-            # It would override a command, or pass a cut while no command is in force.
+            # It would override a command, or pass a derate while no command is in force.
             would_disobey = allowed.enrolled and (allowed.scale < 1 or (overrides and not allowed.idle))
             if would_disobey:
                 found = volt_var.switched_off(found)
@@ -325,13 +337,13 @@ class Standby:
         may_write = self._has_spare_write and not objections(unit.inverter, unit.controls)
         if not (is_too_large or (may_write and differing(wanted, shown))):
             return None
-        marks = [volt_var.volts(wanted), *(mark for mark in entry[1:] if mark != volt_var.volts(wanted))]
-        return _Change(curve.point, [entry[0], *marks[:3]], wanted, volt_var.write)
+        written = [volt_var.volts(wanted), *(value for value in entry[1:] if value != volt_var.volts(wanted))]
+        return _Change(curve.point, [entry[0], *written[:3]], wanted, volt_var.write)
 
     def _look_at(self, curve: StandbyCurve, entry: Entry) -> Curves:
         shown, overrides = curve.volt_var.read(), CURVE_OVERRIDES in self._state.now.habits
-        is_held = curve.is_agents(shown, entry) and curve.volt_var.is_enabled(shown)
-        self.holds_off = is_held and overrides and bool(shown.head["RvrtTms"])
+        self._shows_own_curve = curve.is_agents(shown, entry) and curve.volt_var.is_enabled(shown)
+        self.holds_off = self._shows_own_curve and overrides and bool(shown.head["RvrtTms"])
         return shown
 
     def _why_unwanted(self, allowed: Allowed, is_held: bool) -> str:
@@ -396,9 +408,9 @@ def put_back(unit: Unit, state: State) -> list[str]:
     """Its curve and its caps, unless another client has set them since. Returns what it would not take back."""
     if state.has_caps:
         unit.inverter.read_nameplate()
-    _require_shown(unit, state.marked)
+    _require_shown(unit, state.overwritten)
     writes, problems = [], []
-    curve = unit.curve if unit.curve and unit.curve.point in state.marked else None
+    curve = unit.curve if unit.curve and unit.curve.point in state.overwritten else None
     if curve and (entry := state.lasting[curve.point]):
         if curve.is_another_clients(curve.volt_var.read(), entry):
             log("left_to_another_client", level="warning", controls=["curve"])
@@ -424,6 +436,6 @@ def put_back(unit: Unit, state: State) -> list[str]:
     return problems
 
 
-def _require_shown(unit: Unit, marked: set[Point]) -> None:
-    for model, name in marked - unit.lasting_points:
+def _require_shown(unit: Unit, overwritten: set[Point]) -> None:
+    for model, name in overwritten - unit.lasting_points:
         raise InverterError(f"it no longer shows its {name} in model {model}, which an agent has set")

@@ -6,7 +6,7 @@ import numpy as np
 
 from fairvolt.agent.inverter import Reading
 from fairvolt.agent.set_points import SetPoint
-from fairvolt.control.registry.records import Record
+from fairvolt.control.registry.records import DeviceRecord
 from fairvolt.signals import MEASUREMENT
 from fairvolt.units import COMMAND_LIFE_TICKS, KVAR_SHARE, KW_SHARE, SOLAR, TICK_S, Array
 
@@ -21,12 +21,12 @@ class Terminal:
     def restart(self) -> None:
         self.set_point = None
 
-    def measure(self, tick: int, reading: Reading, driven: bool, record: Record, obeyed: int) -> Array:
+    def measure(self, tick: int, reading: Reading, driven: bool, record: DeviceRecord, obeyed: int) -> Array:
         """`obeyed` is the version that the reading shows. An inverter that is not `driven` is shown as obeying."""
         self._expire(tick)
         own, kw, kvar = self._own, reading.p_kw, reading.q_kvar
         set_point = self._shown = self.set_point or self._resumed(reading, driven, record)
-        # The controller's kW are added to a battery's job. But a cut is held against all that it gives.
+        # The controller's kW are added to a battery's job. But a derate is held against all that it gives.
         if not (obeyed and set_point.scale < 1 and abs(kw) > own["kw"] * set_point.scale):
             kw -= reading.job_kw
         sun_kw = min(reading.sun_kw or 0, own["kw"] * set_point.scale)
@@ -61,8 +61,8 @@ class Terminal:
         self.set_point = SetPoint(kw, kvar, scale, bool(command["enrolled"]), int(command["version"]))
         self._cited_tick = int(command["tick"])
 
-    def _resumed(self, reading: Reading, driven: bool, record: Record) -> SetPoint:
-        """A start takes over from the inverter's own settings. If those pass a cut, the cut outranks the ramp."""
+    def _resumed(self, reading: Reading, driven: bool, record: DeviceRecord) -> SetPoint:
+        """A start takes over from the inverter's own settings. If those pass a derate, the derate outranks the ramp."""
         own, share = self._own, record.scale * record.enrolled * driven
         kw, kvar = reading.p_kw - reading.job_kw, reading.q_kvar
         most_kw = min(own["kw"], own["kva"] * KW_SHARE) * share

@@ -1,4 +1,4 @@
-"""How far inside a cut the commands must stay, so that the inverter's own meter reads inside it."""
+"""How far inside a derate the commands must stay, so that the inverter's own meter reads inside it."""
 
 import math
 from collections import deque
@@ -11,8 +11,8 @@ from fairvolt.control.registry.rating import METER_SHARE
 from fairvolt.units import KVAR_SHARE
 
 MOST_TRIM = METER_SHARE / KVAR_SHARE  # of its rating; more is disobedience
-_STILL = 0.6  # of what was past the cut a lag ago; an output that is on its way has 0.37 left
-_BEYOND = 0.003  # of its rating, so that the reading crosses the cut and does not only near it
+_STILL = 0.6  # of what was past the derate a lag ago; an output that is on its way has 0.37 left
+_BEYOND = 0.003  # of its rating, so that the reading crosses the derate and does not only near it
 _TRIES = 5  # lags in a row in which the reading comes no nearer
 FLAT = 0.01  # of its rating: a command holds an output this still, and a cloud does not
 
@@ -23,36 +23,36 @@ class Trims:
     def __init__(self, settings: AgentSettings) -> None:
         self._kva, self._kw = (float(settings.controller[name][0]) for name in ("kva", "kw"))
         self._vars, self._power = _Trim(settings), _Trim(settings)
-        self._cut = 1.0
+        self._derate = 1.0
 
     @property
     def are_at_work(self) -> bool:
-        """The reading is past the cut, and may yet be brought inside."""
+        """The reading is past the derate, and may yet be brought inside."""
         return self._vars.is_at_work or self._power.is_at_work
 
     def forget(self) -> None:
-        """No command inside the cut is in force."""
+        """No command inside the derate is in force."""
         self._vars.forget()
         self._power.forget()
 
-    def follow(self, reading: Reading, scale: float, is_cut: bool, keeps_limit: bool) -> None:
+    def follow(self, reading: Reading, scale: float, is_derated: bool, keeps_limit: bool) -> None:
         """Once a poll. A roof that `keeps_limit` has only its vars trimmed here."""
-        if scale != self._cut or not is_cut:
-            self._cut, self._vars.size, self._power.size = scale, 0.0, 0.0
+        if scale != self._derate or not is_derated:
+            self._derate, self._vars.size, self._power.size = scale, 0.0, 0.0
             self.forget()
-        if is_cut:
+        if is_derated:
             self._vars.follow(reading.at_s, _share(abs(reading.q_kvar), KVAR_SHARE * self._kva), scale)
-        if is_cut and not keeps_limit:
+        if is_derated and not keeps_limit:
             self._power.follow(reading.at_s, power_share(reading, self._kw, self._kva), scale)
 
     def within(self, commands: Commands, ratings: Ratings, soc: float | None) -> Commands:
-        of_vars = ratings.within(commands, self._cut - self._vars.size, soc)
+        of_vars = ratings.within(commands, self._derate - self._vars.size, soc)
         kvar = {name: value for name, value in of_vars.items() if name == VAR_CONTROL}
         return ratings.within(commands | kvar, self.power_scale, soc) | kvar
 
     @property
     def power_scale(self) -> float:
-        return self._cut - self._power.size
+        return self._derate - self._power.size
 
     def note_held(self, controls: list[str]) -> None:
         """Those whose commands it holds back."""
@@ -65,7 +65,7 @@ class _Trim:
     def __init__(self, settings: AgentSettings) -> None:
         self._answer_s = answer_s(settings)
         self.size, self.holds, self.is_at_work, self._tries = 0.0, False, False, 0
-        self._earlier: tuple[float, float] | None = None  # a reading's time, and how far it was past the cut
+        self._earlier: tuple[float, float] | None = None  # a reading's time, and how far it was past the derate
         self._held: deque[float] = deque(maxlen=math.ceil(_TRIES * self._answer_s / settings.poll_s))
 
     def forget(self) -> None:

@@ -1,6 +1,6 @@
 """Which of a box's planned neighbors are its witnesses, while some have yet to be installed.
 
-The set only grows, and only between two starts. A poll of a larger set finds whatever a smaller one has stored.
+The set changes only between two starts. This list says whom a start asks first, and its record has the last word.
 journal/decisions/one-home-at-a-time.md
 """
 
@@ -23,7 +23,7 @@ from fairvolt.wire.addresses import Address
 
 FORMAT, FILE_NAME = 1, "witnesses.json"
 
-_LISTENING_S = 10.0  # after a start, for neighbors that an old disk does not know of
+_LISTENING_S = 10.0  # after a start with no witness, for neighbors that an old disk does not know of
 _ANSWERING_S = 2.0  # for its answer to reach the office, before it starts again
 _SPREAD_S = 3.0  # for each neighbor, so that they do not all start again at once
 _ALIVE_S = 150.0  # a heartbeat may be a minute apart
@@ -49,8 +49,14 @@ class Witnessing:
         self.settings = replace(planned, neighbors=[each for each in planned.neighbors if each.id in self._own])
         self.absent = {id_: address for id_, address in planned.neighbors if id_ not in self._own}
         self._met: set[int] = set()
-        self._listening_until_s = time.monotonic() + _LISTENING_S if self.absent and not is_sure else -math.inf
-        self._due_s = math.inf
+        is_alone = self.absent and not self._own
+        self._listening_until_s = time.monotonic() + _LISTENING_S if is_alone and not is_sure else -math.inf
+        self._due_s, self._failed_s = math.inf, -math.inf
+
+    @property
+    def planned(self) -> frozenset[int] | None:
+        """None if its witnesses were never chosen among them."""
+        return None if self._stored is None else frozenset(self._planned)
 
     @property
     def is_listening(self) -> bool:
@@ -73,17 +79,27 @@ class Witnessing:
             "witnesses": [] if is_waiting else sorted(self._own | self._met),
         }
         registry.is_held = self.is_listening or (is_listening and bool(self._met))  # until it has stored those
+        if (others := registry.recovery.other_witnesses) is not None:
+            return self._store({*others})
         if word and is_waiting:
             self._due_s = min(self._due_s, now_s + _ANSWERING_S)
             heard = {each for each in self._planned if link.heard_s(each) > -math.inf}
             return now_s >= self._due_s and self._store({*word.witnesses} | heard)
         # A start may need every witness, so a box that runs does not give that up while one is down.
         are_all_up = all(now_s - link.heard_s(each) < _ALIVE_S for each in self._own | self._met)
-        is_at_leisure = not registry.has_requests and node.engager.mode not in ("probing", "releasing")
+        is_busy = registry.has_requests or node.engager.mode in ("probing", "releasing")
+        is_at_leisure = registry.is_current and not is_busy
         is_due = self._met and now_s >= self._due_s and (is_listening or (are_all_up and is_at_leisure))
         return bool(is_due) and self._store((self._stored or set()) | self._met)
 
+    def standing_of(self, planned: list[int], link: Link) -> tuple[set[int], set[int]]:
+        """The neighbors that are up, and those of a later plan that would be its witnesses."""
+        up = {each for each in self._planned.union(planned) if time.monotonic() - link.heard_s(each) < _ALIVE_S}
+        return up, {each for each in planned if self._stored is None or each in self._stored}
+
     def _store(self, witnesses: set[int]) -> bool:
+        if time.monotonic() < self._failed_s + _ALIVE_S:
+            return False
         content = json.dumps({"format": FORMAT, "witnesses": sorted(witnesses)}).encode()
         with suppress(OSError):  # its settings may be on a disk that it cannot write to
             if self._copy_path:
@@ -92,7 +108,7 @@ class Witnessing:
             write_whole(self._path, content)
         except OSError as error:
             log("cannot_save", level="error", file=str(self._path), problem=str(error))
-            self._due_s = time.monotonic() + _ALIVE_S
+            self._failed_s = time.monotonic()
             return False
         log("new_witnesses", witnesses=sorted(witnesses))
         return True

@@ -13,9 +13,17 @@ def configure(parser: argparse.ArgumentParser) -> None:
     what = parser.add_mutually_exclusive_group(required=True)
     what.add_argument("file", nargs="?", type=Path, metavar="FILE", help="its settings, from `prepare --agents`")
     what.add_argument("--check", metavar="ADDRESS", help="only read this inverter, and say whether it could be engaged")
-    parser.add_argument("--data", type=Path, metavar="DIR", help="for what outlives a restart (default: beside FILE)")
+    parser.add_argument(
+        "--data", type=Path, metavar="DIR", help="the folder for its saved state (default: beside FILE)"
+    )
+    parser.add_argument(
+        "--log", type=Path, metavar="FILE", help="log here, and not to standard output; rotates at 16 MB"
+    )
+    parser.add_argument("--validate", action="store_true", help="only check FILE, and that the data is this box's")
     parser.add_argument("--unit", type=int, metavar="N", help="with --check: its Modbus unit (default: 1)")
-    parser.add_argument("--nominal-v", type=float, metavar="V", help="with --check: 1.0 pu (default: a guess)")
+    parser.add_argument(
+        "--nominal-v", type=float, metavar="V", help="with --check: the volts of 1.0 pu (default: a guess)"
+    )
     add_generation_option(parser)
     # For the pilot's rig alone, which audits what it is sent. Off because a real box has nobody to tell. No gain was
     # measured. journal/decisions/pilot-rig.md
@@ -38,10 +46,16 @@ def main(args: argparse.Namespace) -> int:
     if args.generation > MOST_GENERATION:
         raise InputError(f"a box's --generation is at most {MOST_GENERATION}: count its replacements from 1")
     settings = read_settings(args.file)
-    with service(args.die_with_parent, agent=settings.id) as stop:
+    data = args.data or args.file.with_name(f"{args.file.stem}-data")
+    if args.validate:
+        from fairvolt.agent.data_folder import owner_of, refuse_foreign_data
+
+        refuse_foreign_data(data, owner_of(settings))
+        print(f"{args.file}: the settings of {settings.name}, in the cluster {settings.cluster}")
+        return 0
+    with service(args.die_with_parent, args.log, agent=settings.id) as stop:
         from fairvolt.agent.process import AgentProcess
 
-        data = args.data or args.file.with_name(f"{args.file.stem}-data")
         process = AgentProcess(settings, data, args.trace_port, args.generation, args.file)
         while not (code := process.serve(stop)) and process.must_start_again and not stop.asked:
             settings = read_settings(args.file)

@@ -12,5 +12,5 @@ def add_channel_option(parser: argparse.ArgumentParser) -> None:
         type=str.lower,
         choices=(*CHANNELS, "none", ""),
         metavar="NAME",
-        help=f"that all radios in range share: {', '.join(CHANNELS)} or none (default: the scenario's)",
+        help=f"the radio channel to share: {', '.join(CHANNELS)} or none (default: the scenario's)",
     )

@@ -7,7 +7,7 @@ from fairvolt.errors import InputError
 def configure(parser: argparse.ArgumentParser) -> None:
     parser.add_argument("dir", metavar="DIR", help="the record of a run")
     parser.add_argument("--jobs", type=int, metavar="N", help="processes to use (default: one for each core)")
-    when = parser.add_argument_group("of a record that rolls (default: all its time)").add_mutually_exclusive_group()
+    when = parser.add_argument_group("for a rolling record (default: all its time)").add_mutually_exclusive_group()
     when.add_argument("--month", metavar="YYYY-MM", help="only this month")
     when.add_argument("--hours", type=float, metavar="H", help="only the last hours")
     parser.epilog = (

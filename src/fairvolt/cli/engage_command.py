@@ -9,7 +9,7 @@ from fairvolt.operator.engaging import add_options, ask_agents
 def configure(parser: argparse.ArgumentParser) -> None:
     add_options(parser, timeout_s=180)
     parser.add_argument(
-        "--at-once", type=int, metavar="N", help="probes, whether they add up or not (default: all that do not)"
+        "--at-once", type=int, metavar="N", help="probe N at a time (default: all that cannot affect each other)"
     )
     # It holds the band when boxes die, where IEEE 1547's usual curve does not. Off since the curve that is there may be
     # a condition of the home's connection: turn it on with the utility's consent.

@@ -1,8 +1,10 @@
 import argparse
 import math
+from contextlib import nullcontext
 from pathlib import Path
 
 from fairvolt.cli.process_options import add_process_options, add_record_options
+from fairvolt.memory import lasting_imports
 
 # At SIGTERM a supervisor may be restarting it, and nobody commands meanwhile. Its next start judges the rest.
 _BRIEF_AUDIT_CPU_S, _BRIEF_AUDIT_WALL_S = 5.0, 20.0
@@ -38,12 +40,13 @@ def main(args: argparse.Namespace) -> int:
     from fairvolt.wire.service import service
 
     with service(args.die_with_parent, grid=args.index) as stop:
-        from fairvolt.cluster.grid_process.main import GridProcess
-        from fairvolt.cluster.grid_process.serve import serve_grid
-        from fairvolt.compiled import uncompiled_kernels
-        from fairvolt.host.changeover import Changeover
-        from fairvolt.record.writers import listen_for_a_knock
-        from fairvolt.wire.folder import ClusterFolder
+        with lasting_imports() if args.owns_process else nullcontext():
+            from fairvolt.cluster.grid_process.main import GridProcess
+            from fairvolt.cluster.grid_process.serve import serve_grid
+            from fairvolt.compiled import uncompiled_kernels
+            from fairvolt.host.changeover import Changeover
+            from fairvolt.record.writers import listen_for_a_knock
+            from fairvolt.wire.folder import ClusterFolder
 
         if not args.die_with_parent and uncompiled_kernels():
             import fairvolt.audit.rolling.sealing  # noqa: F401 (so its kernels are compiled with the rest, and not at a stop)
@@ -56,6 +59,8 @@ def main(args: argparse.Namespace) -> int:
             args.wait_s,
         )
         if args.die_with_parent:  # a launcher audits itself
+            return code
+        if stop.is_for_a_restart:
             return code
         if stop.asked or code == 0:
             is_brief = stop.asked and not stop.is_by_hand

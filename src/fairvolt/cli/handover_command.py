@@ -34,6 +34,7 @@ def main(args: argparse.Namespace) -> int:
         raise InputError(f"{args.cluster}: agents need no handover; each takes up its file when it is restarted")
     try:
         handover, deadline_s = Handover(folder), time.monotonic() + args.timeout
+        handover.let_other_cells_go_on()
         for problem in handover.restart_in_turn(deadline_s) if args.restart else ():
             print(harmless(problem), file=sys.stderr)
         handover.carry_out(deadline_s)
@@ -45,7 +46,8 @@ def main(args: argparse.Namespace) -> int:
             file=sys.stderr,
         )
         return EXIT_CODES["retry"]
-    print(f"Every machine runs on edition {handover.plan['edition']}.")
+    where = " that it concerns" * bool(handover.left_alone)
+    print(f"Every machine{where} runs on edition {handover.plan['edition']}.")
     for host in handover.drained:
         print(harmless(f"Host {host}, at {address_text(addresses.hosts[host])}, may be switched off."))
     return 0

@@ -1,6 +1,8 @@
 import argparse
+from contextlib import nullcontext
 
 from fairvolt.cli.process_options import add_process_options
+from fairvolt.memory import lasting_imports
 
 
 def configure(parser: argparse.ArgumentParser) -> None:
@@ -18,8 +20,9 @@ def main(args: argparse.Namespace) -> int:
     from fairvolt.wire.service import service
 
     with service(args.die_with_parent, host=args.index) as stop:
-        from fairvolt.host.serve import serve_host
-        from fairvolt.wire.folder import ClusterFolder
+        with lasting_imports() if args.owns_process else nullcontext():
+            from fairvolt.host.serve import serve_host
+            from fairvolt.wire.folder import ClusterFolder
 
         folder = ClusterFolder(args.cluster, args.addresses)
         return serve_host(folder, args.index, args.data, args.listen, args.direct, args.generation, stop)

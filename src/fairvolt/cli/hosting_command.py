@@ -11,14 +11,31 @@ from fairvolt.memory import keep_heap_on_huge_pages, rare_collections
 def configure(parser: argparse.ArgumentParser) -> None:
     add_study_options(parser, usual_rules="none, power_factor, ieee1547, local, the default rule")
     add = parser.add_argument
-    add("--out", type=Path, default=Path("out/hosting"), metavar="DIR", help="for its files (default: %(default)s)")
-    add("--cases", type=int, default=3, metavar="N", help="placements and resting taps (default: %(default)s)")
-    add("--curtailed", type=float, default=0.02, metavar="SHARE", help="the most of the sun (default: %(default)s)")
-    add("--customer-loss", type=float, metavar="SHARE", help="the most of anyone's sun (default: 5 times --curtailed)")
-    add("--time-out-s", type=float, default=30, metavar="S", help="out of band in ten minutes (default: %(default)s)")
+    add("--out", type=Path, default=Path("out/hosting"), metavar="DIR", help="the output folder (default: %(default)s)")
+    add("--cases", type=int, default=3, metavar="N", help="PV placements to try (default: %(default)s)")
+    add("--curtailed", type=float, default=0.02, metavar="SHARE", help="most PV energy lost (default: %(default)s)")
+    add(
+        "--customer-loss",
+        type=float,
+        metavar="SHARE",
+        help="the same for any one customer (default: 5 times --curtailed)",
+    )
+    add(
+        "--time-out-s",
+        type=float,
+        default=30,
+        metavar="S",
+        help="most time out of band in ten minutes (default: %(default)s)",
+    )
     add("--peak-pu", type=float, metavar="PU", help="the highest voltage (default: 0.05 above the band)")
-    add("--loading", type=float, default=1.0, metavar="MULTIPLE", help="the most of a rating (default: %(default)s)")
-    add("--grow", metavar="PATTERN", help="the names of the solar that grows (default: all but the feeder's own)")
+    add(
+        "--loading",
+        type=float,
+        default=1.0,
+        metavar="MULTIPLE",
+        help="highest loading, in ratings (default: %(default)s)",
+    )
+    add("--grow", metavar="PATTERN", help="the PV systems to scale (default: all but the feeder's own)")
     add("--master", type=Path, metavar="FILE", help="the feeder's OpenDSS master file, if it has moved")
 
 

@@ -41,7 +41,7 @@ def configure(parser: argparse.ArgumentParser) -> None:
         "--boxes",
         type=int,
         metavar="N",
-        help="only N inverters, drawn by the seed, get a box; their roofs give up at most 10%% of their sun",
+        help="only N inverters, chosen by the seed, get a box; each may be curtailed by at most 10%%",
     )
     parser.add_argument(
         "--own-curve",
@@ -85,7 +85,7 @@ def configure(parser: argparse.ArgumentParser) -> None:
         action="extend",
         default=[],
         metavar="LINE=BUS",
-        help="a line that the files end on a dummy bus is an open tie to this bus, as in Sw7=300",
+        help="treat this line, which the files end on a dummy bus, as an open tie to this bus, as in Sw7=300",
     )
     parser.add_argument(
         "--day",
@@ -102,7 +102,7 @@ def configure(parser: argparse.ArgumentParser) -> None:
         "--regulators",
         choices=REGULATOR_CONTROLS,
         default="own",
-        help="regulators and capacitors keep their own settings (default), or join the consensus",
+        help="regulators and capacitors keep their own settings (default), or get a controller and a radio",
     )
     parser.add_argument("--coordinates", type=Path, metavar="FILE", help="a file for OpenDSS's BusCoords command")
     # In a cloud on the IEEE 8500, `section` was fair 95 to 98% of the time, against 30 to 51%. Off because over an hour

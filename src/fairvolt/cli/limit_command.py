@@ -10,7 +10,7 @@ from fairvolt.operator.order_commands import add_order_options, order, seconds, 
 
 
 def configure(parser: argparse.ArgumentParser) -> None:
-    parser.add_argument("share", type=share, metavar="SHARE", help="of each roof's kw, such as 40%% or 0.4")
+    parser.add_argument("share", type=share, metavar="SHARE", help="of each PV system's kw, such as 40%% or 0.4")
     start = parser.add_mutually_exclusive_group()
     start.add_argument("--in", dest="delay", metavar="TIME", help="begin later, such as in 20m (default: now)")
     start.add_argument("--at", metavar="TIME", help="begin at a local time, such as 14:30 or 2027-01-31T14:30+10:00")

@@ -31,11 +31,13 @@ def configure(parser: argparse.ArgumentParser) -> None:
     # has no journal entry.
     parser.add_argument("--json", action="store_true", help="with --report: as JSON")
     parser.add_argument(
-        "--scenario", metavar="DIR", help="in place of the cases: yours, with a box at each that takes part"
+        "--scenario", metavar="DIR", help="run this scenario, with a box at each device that takes part"
     )
     add_control_option(parser)
     add_channel_option(parser)
-    parser.add_argument("--homes", type=int, default=24, metavar="N", help="4 agents for every 3 (default: 24)")
+    parser.add_argument(
+        "--homes", type=int, default=24, metavar="N", help="homes, with homes, with 4 agents for every 3 (default: 24)"
+    )
     # Explained at AgentSettings.wake_s.
     parser.add_argument("--wake-s", type=float, default=0.1, metavar="S", help="how often agents wake (default: 0.1)")
     parser.add_argument("--jobs", type=int, metavar="N", help="cases at once (default: one for every 4 cores)")

@@ -1,9 +1,10 @@
 import argparse
 import shlex
 import sys
+from collections.abc import Iterable
 from dataclasses import replace
 from pathlib import Path
-from typing import Any
+from typing import TYPE_CHECKING, Any
 
 from fairvolt.cli.process_options import add_cluster_options, chosen_scenario
 from fairvolt.control.rules import DEFAULT_RULE
@@ -12,6 +13,9 @@ from fairvolt.scenario.model import Scenario
 from fairvolt.wire.addresses import GRID_PORT, HOST_PORT, Addresses, address_text, parse_address, read_addresses
 from fairvolt.wire.cells import Cells
 from fairvolt.wire.group import parse_group
+
+if TYPE_CHECKING:
+    from fairvolt.cluster.earlier_agents import EarlierAgents
 
 
 def configure(parser: argparse.ArgumentParser) -> None:
@@ -74,6 +78,7 @@ def _prepare_again(args: argparse.Namespace) -> int:
     from fairvolt.cluster.new_hosts import next_addresses
     from fairvolt.cluster.prepare_again import Edition, prepare_again
     from fairvolt.operator.handover import Handover
+    from fairvolt.wire.folder import same_tables
 
     earlier, added = Edition(args.out), [parse_address(text, HOST_PORT, "--add-host") for text in args.add_host]
     for name, asked in (("control", args.control), ("grids", args.grids)):
@@ -91,7 +96,10 @@ def _prepare_again(args: argparse.Namespace) -> int:
         print("Each gets no commands while its host and its grid process run different editions.")
     if names or Handover(earlier.folder).may_mix_limits():
         how = "restart all processes together"
-    print(f"Copy its public and own files to each machine and {how}. Installations wait until you have run:")
+    which = "machine"
+    if same_tables(plan).edition < plan["edition"] and len(prepared.cells()) > 1:
+        which = "machine of a cell whose hosts change"
+    print(f"Copy its public and own files to each {which} and {how}. Installations wait until you have run:")
     print(f"  fairvolt handover --cluster {folder}  # with --restart, it does those restarts itself")
     _show_cells((prepared.following() or prepared).plan())
     for host in sorted(addresses.serving.keys() - earlier.addresses.serving.keys()):
@@ -154,11 +162,31 @@ def _prepare_agents(args: argparse.Namespace) -> int:
     for warning in warnings + link_warnings + (earlier.warnings if earlier else []):
         print(f"warning: {warning}", file=sys.stderr)
     if earlier:
-        print(f"These boxes stay the cluster of {earlier.folder.path}. Put each new file in the place of the old one.")
+        print(f"These boxes stay the cluster of {earlier.folder.path}.")
+        sites = {row: sites[row] for row in _tell_changes(earlier, args.out, sites)}
+    if not sites:
+        return 0
     print(f"Prepared {scenario.name}. Each file holds one box's secrets. Copy it to that box, and start it there:")
     for row in sites:
         print(f"  fairvolt agent {shlex.quote(str(agent_path(args.out, row)))}  # {names[row]!r}")
     return 0
+
+
+def _tell_changes(earlier: "EarlierAgents", out: Path, rows: Iterable[int]) -> list[int]:
+    """Returns the rows of the boxes that need their file."""
+    from fairvolt.agent.settings import needs_new_file, read_settings
+    from fairvolt.cluster.prepare_agents import agent_path
+
+    pairs = [(earlier.settings_of(new.name), new) for new in (read_settings(agent_path(out, row)) for row in rows)]
+    to_copy = [new.id for old, new in pairs if not old or needs_new_file(old, new)]
+    if to_send := sum(old.edition != new.edition for old, new in pairs if old and new.id not in to_copy):
+        print(
+            f"{to_send:,} of {len(pairs):,} need new settings. Put each new file in the place of the old one, or run:"
+        )
+        print(f"  fairvolt send-settings --cluster {shlex.quote(str(out))}")
+    elif not to_copy:
+        print("No box needs new settings.")
+    return to_copy
 
 
 def _addresses(args: argparse.Namespace) -> Addresses | None:

@@ -13,14 +13,14 @@ if TYPE_CHECKING:
 _MOST_GENERATION = 2**32 - 1
 
 _SETUPS_HELP = (
-    "regulators and capacitors keep their own settings, take those that `validate` advises, or join the consensus"
+    "regulators and capacitors keep their own settings, take those that `validate` advises, or get a controller"
 )
 
 
 def add_process_options(parser: argparse.ArgumentParser) -> None:
     parser.add_argument("cluster", type=Path, metavar="CLUSTER", help="the folder that `fairvolt prepare` wrote")
     parser.add_argument(
-        "--data", type=Path, metavar="DIR", help="for what outlives a restart (default: in CLUSTER/data)"
+        "--data", type=Path, metavar="DIR", help="the folder for its saved state (default: in CLUSTER/data)"
     )
     parser.add_argument("--addresses", type=Path, metavar="FILE", help="in place of CLUSTER/addresses.txt")
     # Lets a process be reached where its own name resolves to loopback: use it there. Off so that no more is exposed
@@ -38,7 +38,7 @@ def add_record_options(parser: argparse.ArgumentParser) -> None:
     parser.add_argument(
         "--record",
         choices=("full", "light"),
-        help="a light one is audited as it goes, and rolls (default: full, or light for a run with no end)",
+        help="a light record drops old ticks once they are audited (default: full, or light for a run with no end)",
     )
     parser.add_argument(
         "--record-gb", type=float, metavar="GB", help="the disk for a light record (default: about 1 for 1,000 devices)"
@@ -97,7 +97,7 @@ def add_study_options(parser: argparse.ArgumentParser, usual_rules: str) -> None
         metavar="A,B",
         help=f"any that --control takes (default: {usual_rules})",
     )
-    parser.add_argument("--jobs", type=int, metavar="N", help="cores to fill (default: all)")
+    parser.add_argument("--jobs", type=int, metavar="N", help="cores to use (default: all)")
     parser.set_defaults(regulators=None)
 
 
@@ -117,7 +117,7 @@ def add_parts_option(parser: argparse.ArgumentParser) -> None:
         "--parts",
         type=int,
         metavar="N",
-        help="stretches of time that run side by side, which is approximate and proves no promise (default: 1)",
+        help="split the time into N parts that run side by side; this proves no promise (default: 1)",
     )
 
 

@@ -12,7 +12,7 @@ def configure(parser: argparse.ArgumentParser) -> None:
         "--until-s",
         type=float,
         metavar="S",
-        help="of a record that rolls: picture the hour before this time (default: the last)",
+        help="for a rolling record: show the hour before this time (default: the last hour)",
     )
 
 

@@ -14,7 +14,7 @@ def configure(parser: argparse.ArgumentParser) -> None:
         type=Path,
         default=Path("out"),
         metavar="DIR",
-        help="for the record; replaces an earlier one, unless that rolls (default: out)",
+        help="the folder for the record; replaces an earlier one, unless that is a rolling record (default: out)",
     )
     add_record_options(parser)
     parser.add_argument("--port", type=int, default=0, help="of the dashboard, on loopback (default: any free one)")

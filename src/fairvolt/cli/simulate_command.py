@@ -16,10 +16,12 @@ def configure(parser: argparse.ArgumentParser) -> None:
         type=Path,
         required=True,
         metavar="DIR",
-        help="for the record; replaces an earlier one, unless that rolls",
+        help="the folder for the record; replaces an earlier one, unless that is a rolling record",
     )
-    parser.add_argument("--hosts", type=int, default=3, metavar="N", help="virtual machines, a disk each (default: 3)")
-    parser.add_argument("--jobs", type=int, metavar="N", help="cores to fill (default: all)")
+    parser.add_argument(
+        "--hosts", type=int, default=3, metavar="N", help="simulated hosts, with a disk each (default: 3)"
+    )
+    parser.add_argument("--jobs", type=int, metavar="N", help="cores to use (default: all)")
     # `light` saves 87% of the space, and about 2 s of 28. Off for short runs because `check` can then only repeat the
     # run's verdict. Use it when disk is short. journal/decisions/record-layout.md
     parser.add_argument(

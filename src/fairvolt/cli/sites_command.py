@@ -15,10 +15,10 @@ from fairvolt.scenario.load import load_scenario
 def configure(parser: argparse.ArgumentParser) -> None:
     add_year_options(parser, "out/sites")
     add = parser.add_argument
-    add("--boxes", type=int, required=True, metavar="N", help="how many there are")
+    add("--boxes", type=int, required=True, metavar="N", help="how many boxes to place")
     add("--range-m", type=float, metavar="M", help="how far a radio reaches (default: the scenario's, or 1500)")
     add("--homes-only", action="store_true", help="no regulator or capacitor can get a box")
-    add("--days", type=int, default=USUAL_DAYS, metavar="N", help="to choose on, and to judge (default: %(default)s)")
+    add("--days", type=int, default=USUAL_DAYS, metavar="N", help="days of the year to sample (default: %(default)s)")
     add("--draws", type=int, default=USUAL_DRAWS, metavar="N", help="random choices to beat (default: %(default)s)")
 
 

@@ -36,7 +36,7 @@ _FIGURES = {
     "ratio": "ratio {ratio:+.2f}",
     "soc": "charge {soc:.0%}",
     "curtailed_kw": "curtailed {curtailed_kw:,.1f} kW",
-    "withheld_kw": "limits and cuts withhold up to {withheld_kw:,.1f} kW",
+    "withheld_kw": "limits and deratings withhold up to {withheld_kw:,.1f} kW",
     "kw": "delivering {kw:,.1f} kW and {kvar:,.1f} kvar",
     "absorb_headroom_kvar": "headroom {absorb_headroom_kvar:,.0f} kvar down and {inject_headroom_kvar:,.0f} up",
     "air_load": "airtime {air_load:.0%}",
@@ -51,7 +51,8 @@ def configure(parser: argparse.ArgumentParser) -> None:
     parser.add_argument(
         "--summary",
         action="store_true",
-        help="a line for each zone; exits with 1 if a spell has passed 10 s, or 3 if a device is unseen, dark or deaf",
+        help="a line for each zone; exits with 1 if a device has been out of band for over 10 s, "
+        "or with 3 if one is unseen, has no power or hears no neighbor",
     )
 
 
@@ -113,7 +114,8 @@ def _describe_zone(zone: Json) -> str:
 
 def _describe(state: Json) -> str:
     of_agent = [state[name] for name in ("mode", "problem") if state.get(name)]
-    of_agent += [f"a limit or its cut withholds up to {state['withheld_kw']:.2f} kW"] if "withheld_kw" in state else []
+    of_agent += [f"a limit or derating withholds up to {state['withheld_kw']:.2f} kW"] if "withheld_kw" in state else []
+    of_agent += ["edition {edition}, fairvolt {release}".format(**state)] if "edition" in state else []
     return "; ".join([_describe_controller(state), *of_agent, *map(describe_order, state.get("orders", ()))])
 
 

@@ -24,7 +24,7 @@ def configure(parser: argparse.ArgumentParser) -> None:
     parser.add_argument(
         "--zone", action="append", type=str.strip, metavar="NAME", help="only there; repeat it for several"
     )
-    parser.add_argument("--at", metavar="MACHINE", help="only print a stand-in for it, which no other machine takes")
+    parser.add_argument("--at", metavar="MACHINE", help="only print a signature of it, valid at that machine alone")
     key_commands.add_options(parser)
 
 
@@ -44,7 +44,8 @@ def main(args: argparse.Namespace) -> int:
     scope = _scope(args)
     with key_commands.keeper(args) as keeper:
         keeper.issue_token(args.name, Right.READ if args.read_only or args.name == "reader" else Right.CHANGE, scope)
-    print(harmless(f"Wrote {keeper.store.token_path(args.name)}. Its holder gives that file as --token."))
+    option = "--key to give an order, and otherwise as --token" if args.may else "--token"
+    print(harmless(f"Wrote {keeper.store.token_path(args.name)}. Its holder gives that file as {option}."))
     return 0
 
 

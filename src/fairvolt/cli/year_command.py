@@ -20,16 +20,22 @@ def configure(parser: argparse.ArgumentParser) -> None:
     add, usual = parser.add_argument, Effort()
     add("--rows", default=",".join(USUAL), metavar="A,B", help=f"of {', '.join(TITLES)} (default: the first four)")
     add("--price", nargs="+", action="extend", default=[], metavar="NAME=DOLLARS", help=f"of {', '.join(PRICES)}")
-    add("--days", type=int, default=usual.days, metavar="N", help="that stand for the year (default: %(default)s)")
+    add("--days", type=int, default=usual.days, metavar="N", help="days to sample (default: %(default)s)")
     # A speed of 1 has no error of its own, and takes 60 times as long. journal/decisions/a-year-in-minutes.md
     add(
         "--speed",
         type=float,
         default=usual.speed,
         metavar="N",
-        help="of the weather; 1 is exact (default: %(default)g)",
+        help="how much faster than real the weather passes; 1 is exact (default: %(default)g)",
     )
-    add("--check-days", type=int, default=usual.checked_days, metavar="N", help="run exactly (default: %(default)s)")
+    add(
+        "--check-days",
+        type=int,
+        default=usual.checked_days,
+        metavar="N",
+        help="days to run exactly (default: %(default)s)",
+    )
 
 
 @rare_collections()

@@ -5,12 +5,12 @@ import time
 from dataclasses import replace
 from functools import partial
 from pathlib import Path
+from tempfile import TemporaryDirectory
 
 import numpy as np
 
 from fairvolt.cluster.cell_layout import next_cells
 from fairvolt.cluster.continued_scenario import as_present, continued
-from fairvolt.cluster.grid_process.closing import CLOSING_PATH
 from fairvolt.cluster.new_hosts import hosts_for_new_devices, placed_again
 from fairvolt.cluster.order_ids import with_orders_of
 from fairvolt.cluster.prepare import grids_of_devices, with_cells, write_placed
@@ -20,6 +20,7 @@ from fairvolt.errors import CutShort, InputError
 from fairvolt.grid.motion import limits_digest
 from fairvolt.host.access import persons_access
 from fairvolt.host.api_client import call
+from fairvolt.host.placements import CLOSING_PATH
 from fairvolt.operator.client import Client, insist
 from fairvolt.operator.handover import Handover
 from fairvolt.operator.keeping_keys import KeyKeeper
@@ -35,7 +36,15 @@ from fairvolt.wire import last_edition
 from fairvolt.wire.addresses import Address, Addresses
 from fairvolt.wire.cells import Cells
 from fairvolt.wire.changed_limits import ChangedLimits
-from fairvolt.wire.folder import EDITIONS_FORMAT, FOLLOWING, ClusterFolder, edition_id, plan_of_cell
+from fairvolt.wire.folder import (
+    EDITIONS_FORMAT,
+    FOLLOWING,
+    ClusterFolder,
+    SameTables,
+    edition_id,
+    plan_of_cell,
+    same_tables,
+)
 from fairvolt.wire.moves import Moves
 from fairvolt.wire.zones import zones_of
 
@@ -69,6 +78,16 @@ class Edition:
         self.number: int = self.plan["edition"]  # the highest that was ever begun
         self.tick = 0  # the latest that a grid process has reached
         self.placed = placed
+
+    @property
+    def given_digests(self) -> dict[str, str] | None:
+        """Of the user's own tables, which lack the installed devices."""
+        return self.plan.get("given_digests" if self.plan["edition"] else "scenario_digests")
+
+    @property
+    def same_tables(self) -> SameTables:
+        since = same_tables(self.plan)
+        return since._replace(last_id=min(since.last_id, int(self._tables.devices.id[-1])))
 
     def ask_for_installations(self, closing: int = 0) -> bool:
         """Whether there were any more. From `closing` on, grid processes take none until they run that edition."""
@@ -141,7 +160,7 @@ def prepare_again(new: Scenario, earlier: Edition, addresses: Addresses) -> Clus
         if earlier.ask_for_installations(closing=(number := earlier.number + 1)):
             scenario, grid = _checked(new, earlier, addresses)
         with claim.replacing() as draft:
-            _write(ClusterFolder(draft), scenario, grid, cells, earlier, addresses, number)
+            _write(ClusterFolder(draft), scenario, _digests_of(new), grid, cells, earlier, addresses, number)
             _require_runnable(ClusterFolder(draft))
             last_edition.keep(folder.path)
         if added:
@@ -152,7 +171,14 @@ def prepare_again(new: Scenario, earlier: Edition, addresses: Addresses) -> Clus
                 folder.keys.credential_path(machine).unlink(missing_ok=True)
         folder.make_secrets()
         last_edition.drop(folder.path)
+    Handover(folder).let_other_cells_go_on()
     return folder
+
+
+def _digests_of(given: Scenario) -> dict[str, str]:
+    with TemporaryDirectory() as scratch:
+        write_scenario(given, (folder := ClusterFolder(Path(scratch))).scenario_path)
+        return folder.scenario_digests()
 
 
 def _require_runnable(draft: ClusterFolder) -> None:
@@ -201,6 +227,7 @@ def _require_orders_to_hold(scenario: Scenario, earlier: Edition) -> None:
 def _write(
     folder: ClusterFolder,
     scenario: Scenario,
+    given_digests: dict[str, str],
     grid: Array,
     cells: Cells,
     earlier: Edition,
@@ -232,6 +259,8 @@ def _write(
     host = hosts_for_new_devices(scenario, earlier.hosts, grid)
     has_handover = (staying := sorted(addresses.serving)) != np.unique(host).tolist()
     plan["coming_placement"] = number if has_handover else plan["placement"]
+    are_same = has_handover and given_digests == earlier.given_digests
+    plan |= {"given_digests": given_digests, "same_tables_since": earlier.same_tables if are_same else None}
     later: Json = {"placement": number}
     if len(cells) > 1:
         moving = {cells.of_hosts[each] for each in {*staying} ^ {*host.tolist()}}

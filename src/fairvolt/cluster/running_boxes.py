@@ -33,7 +33,7 @@ def refuse_boxes_of_another_cluster(boxes: Mapping[str, Address], earlier: Clust
         whose = f"another cluster than {earlier.path}" if earlier else "a cluster that was prepared before"
         raise InputError(
             f"the box of {name!r} already runs at {address_text(boxes[name])}, in {whose}; give the folder that it "
-            "runs on as --out. For new files, which have none of its cuts, retirements or orders, add --new"
+            "runs on as --out. For new files, which have none of its deratings, retirements or orders, add --new"
         )
 
 

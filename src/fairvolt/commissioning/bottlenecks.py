@@ -9,6 +9,7 @@ from scipy.sparse.csgraph import shortest_path
 
 from fairvolt.commissioning.holding import LIGHT_LOAD
 from fairvolt.control.relief.flows import Flows
+from fairvolt.control.relief.knots import SHORTEST_ROUND_S
 from fairvolt.control.relief.need import FULL
 from fairvolt.control.settings import NOBODY, Duty
 from fairvolt.grid.network import build_network
@@ -22,7 +23,9 @@ from fairvolt.scenario.model import Scenario
 from fairvolt.table import reach
 from fairvolt.units import KVAR_SHARE, SENSOR, SOLAR, STEPPER, Array
 
-_ROUND_S, _HOP_S = (6, 36), 1.0  # a claim must cross its bottleneck's radios in a round
+_ROUND_S, _HOP_S = (SHORTEST_ROUND_S, 36), 1.0  # a claim must cross its bottleneck's radios in a round
+_FEW_DEVICES = 12  # the claims of more would fill the air, however few the hops between them
+_TRUNK_ROUND_S, _METERED_TRUNK_ROUND_S = 15, 7  # at least
 _TRIAL_VARS = 0.5
 _LOW_PU, _HIGH_PU = 0.97, np.array(1.05)
 # The sun, and the ratios of kW and of vars: no control, and the corners at which control loads an element most.
@@ -198,7 +201,10 @@ def _deal_duties(scenario: Scenario, found: list[_Bottleneck], settings: Array) 
         settings["bottleneck_duty"][at] = np.where(rows == new.meter, Duty.METERS, duty)
         settings["bottleneck_vars_pu"][new.rows, at[1][rows.searchsorted(new.rows)]] = new.vars_pu
         settings["bottleneck_passes_on"][at] = np.isin(rows, on_the_way)
-        settings["bottleneck_round_s"][at] = np.clip(_HOP_S * np.nan_to_num(hops[ends], posinf=0).max(), *_ROUND_S)
+        crossing_s = _HOP_S * np.nan_to_num(hops[ends], posinf=0).max()
+        least_s = _TRUNK_ROUND_S if new.meter is None else _METERED_TRUNK_ROUND_S
+        round_s = max(crossing_s, least_s * (len(ends) > _FEW_DEVICES))
+        settings["bottleneck_round_s"][at] = np.clip(round_s, *_ROUND_S)
         for row in new.rows.tolist():
             dealt.setdefault(row, []).append(new)
 

@@ -10,7 +10,9 @@ from fairvolt.compiled import Doubles, Indices, inlined, kernel
 from fairvolt.units import Array
 
 _DELIVERED = 0.8
-_OVERLAPS = 3  # in lengths of a frame. As in ALOHA it is 2, and the rest is for weaker rivals that add up
+_OVERLAPS = (
+    4  # in lengths of a frame. As in ALOHA it is 2; the rest is for weaker rivals that add up, and for others' frames
+)
 _SENSED_SHARE = 0.1  # of the rivals that a sender can sense, those that still overlap it
 _CAPTURE_RATIO, _NOISE, _FALL = 10.0, 0.05, 3.5  # as in `radio.reception`
 _DROWNING_RANGES = 2.4

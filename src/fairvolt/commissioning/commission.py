@@ -21,6 +21,7 @@ from fairvolt.commissioning.next_phase import commission_next_phases
 from fairvolt.commissioning.radio import survey_radio
 from fairvolt.commissioning.same_taps import guardians_behind_same_taps
 from fairvolt.commissioning.sections import commission_sections
+from fairvolt.commissioning.thin_zones import most_for_guard, unspilled_share
 from fairvolt.commissioning.unboxed import unboxed_kvar
 from fairvolt.commissioning.wires import study_care, study_swings
 from fairvolt.control.sensing.reading import HIGH
@@ -89,10 +90,14 @@ def _study_wires(scenario: Scenario, network: Network, settings: Array) -> None:
     if isinstance(network, UnbalancedNetwork) and len(network.circuit.regulators):
         section = network.ideal_regulators.holder()[scenario.devices.bus]
         part = np.unique(np.c_[part, section], axis=0, return_inverse=True)[1].ravel()
-    curves_kvar = unboxed_kvar(scenario, network, unloaded + LIGHT_LOAD * (loaded - unloaded) + rise, part)
+    noon_pu = unloaded + LIGHT_LOAD * (loaded - unloaded) + rise
+    curves_kvar = unboxed_kvar(scenario, network, noon_pu, part)
     curves_pu = network.response(0 * curves_kvar, curves_kvar)
     guardians = partial(guardians_behind_same_taps, scenario, network)
     worst_bus = study_care(scenario, network, settings, responses, part, guardians, curves_pu)
     study_spills(scenario, network, settings, responses, worst_bus[:, HIGH], curves_kvar)
+    if isinstance(network, UnbalancedNetwork) and not scenario.devices.takes_part.all():
+        settings["unspilled_share"] = unspilled_share(scenario, network, worst_bus[:, HIGH])
+        settings["most_for_guard"] = most_for_guard(scenario, network, responses, noon_pu + curves_pu)
     settings["least_guard_pu"] = least_guard_pu(scenario, settings["zone_swing_pu"], part)
     settings["held_alone"] = held_alone(scenario, network, settings["behind_regulator"], worst_bus[:, HIGH])

@@ -15,5 +15,5 @@ def read_map(text: str) -> AreaMap:
     try:
         saved = dict(np.load(io.BytesIO(zlib.decompress(base64.b64decode(text)))))
     except (zlib.error, ValueError) as error:
-        raise ValueError("its map of the wires is damaged") from error
+        raise ValueError("its map of the feeder is damaged") from error
     return (FeederMap if "transfers" in saved else AreaMap).from_arrays(saved)

@@ -77,6 +77,8 @@ class Rule(RowState, ABC):
 
     refits_in_place: ClassVar[bool] = False  # new settings for a few lanes need no new batch: see `new_settings`
 
+    takes_limits: ClassVar[bool] = False  # its parts read bands and reserves only in `take_limits`; not inherited
+
     def __init__(self, lanes: Lanes) -> None:
         self.lanes = lanes
         self._frame_type, self._header = self.frame_type(), np.zeros(len(lanes.settings), FRAME_HEADER)

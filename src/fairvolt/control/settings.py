@@ -13,6 +13,7 @@ from fairvolt.units import RATIO_LIMIT, V_HIGH_PU, V_LOW_PU, Array
 
 NOBODY = np.uint32(0xFFFFFFFF)
 TIMING = ("lag_s", "dead_s", "poll_s")
+LIMITS = ("band_pu", "soc_reserve", "soc_target")  # the settings that orders change
 USUAL_FRAME_BYTES = 30
 DISTRICTS = 16
 TELLING_ROOFS = 3
@@ -76,6 +77,8 @@ SETTINGS = np.dtype(
         ("most_absorbed", "<f4"),  # the ratio worth spending on its high voltage: 1 if the taps hold it, 0 if a source
         # How far its zone's reserve lowers its own bus, and the highest in its care, once the taps have answered.
         ("lasting_spill_pu", "<f4", 2),
+        ("unspilled_share", "<f4"),  # of its high margin: no sun goes for that, since a spill hardly moves that bus
+        ("most_for_guard", "<f4"),  # the ratio beyond which its zone's vars lift a high customer of another phase
         ("needs_taps", "?"),  # its zone is too weak to hold a noon, and does less than one step of the taps would
         ("vars_backfire", "?"),  # its fleet's absorption would close capacitors and wind up taps, and not hold the band
         ("taps_leave_room", "?"),  # its regulators' settings keep customers well inside the band with little help
@@ -154,7 +157,7 @@ def blank_settings(count: int) -> Array:
     settings["most_absorbed"], settings["ward"] = RATIO_LIMIT, NOBODY
     settings["bottleneck"] = settings["next_phase_roofs"] = settings["bare_wards"] = settings["ward_row"] = NOBODY
     settings["lightest_strain_pu"][:, 0] = settings["most_spill"] = settings["lasting_spill_pu"] = 1
-    settings["spill_knee"] = 1
+    settings["spill_knee"], settings["most_for_guard"] = 1, RATIO_LIMIT
     return settings
 
 

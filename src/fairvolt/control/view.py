@@ -33,8 +33,11 @@ class LaneView(Lane):
     scale: F32
     idle: Flag
     paused: Flag
-    relieves: Flag  # a full line or transformer bars some of its kW
+    sends_code: Flag  # of a survey of phases, for as long as it hears frames
+    relieves: Flag  # a full line or transformer bars some of its kW, or soon will
     lost_swing_pu: F32  # what absorbed vars that such an element bars no longer do for its bus
+    lent_pu: F32  # how much higher its bus would be without those that it has back for a while
+    coming_pu: F32  # and how much higher the bars that are planned will leave it
     has_sections: Flag  # the next two hold
     regulator_is_own: Flag
     section_strain_pu: Annotated[Any, cells(np.float32, 2)]

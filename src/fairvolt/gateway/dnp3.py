@@ -163,13 +163,16 @@ class _Controls:
         if not self._desk or control.index not in self._zones:
             return CommandStatus.NOT_SUPPORTED
         (name, zone), command = self._zones[control.index], control.command
+        limit_for_s, confirm_s = self._settings.limit_for_s, self._settings.confirm_s
         plan: Plan
         if isinstance(command, AnalogOutput):
             if not 0 <= command.value <= 100:
                 return CommandStatus.OUT_OF_RANGE
-            verb, plan = "limit", partial(set_points.limit, command.value / 100, self._settings.limit_for_s)
+            verb, plan = "limit", partial(set_points.limit, command.value / 100, limit_for_s, confirm_s)
         elif (code := (command.operation, command.trip_close)) in _SWITCHINGS and command.count == 1:
-            verb, plan = ("pause", set_points.pause) if _SWITCHINGS[code] else ("resume", set_points.resume)
+            verb, plan = (
+                ("pause", partial(set_points.pause, confirm_s)) if _SWITCHINGS[code] else ("resume", set_points.resume)
+            )
         else:
             return CommandStatus.NOT_SUPPORTED
         return (name, plan) if self._desk.allows(verb, zone) else CommandStatus.NOT_AUTHORIZED

@@ -3,6 +3,7 @@
 import time
 from collections.abc import Callable
 from contextlib import ExitStack, closing
+from dataclasses import replace
 from importlib.util import find_spec
 from typing import Protocol
 
@@ -39,8 +40,14 @@ def served_zones(settings: Settings) -> dict[str, Zone]:
     return {name: zones[name] for name in names}
 
 
+def _with_parts(settings: Ieee2030Settings, zones: dict[str, Zone]) -> Ieee2030Settings:
+    """A program's zone stands for all of its parts."""
+    programs = (replace(each, zones=tuple(zone_names([*each.zones], zones))) for each in settings.program)
+    return replace(settings, program=tuple(programs))
+
+
 def _check_programs(settings: Ieee2030Settings, zones: dict[str, Zone], desk: Desk | None) -> None:
-    for name in zone_names([zone for program in settings.program for zone in program.zones], zones):
+    for name in (zone for program in settings.program for zone in program.zones):
         if settings.controls and desk and not all(desk.allows(verb, zones[name]) for verb in ("limit", "resume")):
             raise InputError(f"to follow a program, the gateway's key must allow `limit` and `resume` in zone {name!r}")
 
@@ -64,8 +71,8 @@ def serve(settings: Settings, is_stopped: Callable[[], bool]) -> None:
         if settings.ieee2030_5:
             from fairvolt.gateway.ieee2030_5.client import Client
 
-            _check_programs(settings.ieee2030_5, zones, desk)
-            links.append(held.enter_context(closing(Client(settings.ieee2030_5, readings, desk))))
+            _check_programs(followed := _with_parts(settings.ieee2030_5, zones), zones, desk)
+            links.append(held.enter_context(closing(Client(followed, readings, desk))))
         while not is_stopped():
             due_s = time.monotonic() + settings.poll_s
             readings.poll()

@@ -1,6 +1,7 @@
 """A gateway's one file of settings. Paths in it count from its folder."""
 
 import ipaddress
+import os
 import re
 import socket
 import ssl
@@ -121,8 +122,17 @@ def read_settings(path: Path) -> Settings:
     return settings
 
 
+def _name(value: Any) -> str:
+    if not (name := keys.text(value).strip()):
+        raise ValueError("must not be blank")
+    return name
+
+
 def _names(value: Any) -> tuple[str, ...]:
-    return tuple(keys.list_of(keys.text)(value if isinstance(value, list) else [value]))
+    """An empty list of zones would pass for all of them."""
+    if not (names := keys.list_of(_name)(value)):
+        raise ValueError("must name at least one")
+    return names
 
 
 def _is_loopback(name: str) -> bool:
@@ -132,8 +142,8 @@ def _is_loopback(name: str) -> bool:
 
 
 def _topic(value: Any) -> str:
-    if not (topic := keys.text(value).strip("/")) or set(topic) & {"+", "#", "\0"}:
-        raise ValueError("must be a topic without + or #")
+    if not (topic := keys.text(value).strip("/")) or set(topic) & {"+", "#", "\0"} or topic.startswith("$"):
+        raise ValueError("must be a topic without + or #, which does not begin with $")
     return topic
 
 
@@ -158,7 +168,7 @@ class _Reader:
         self._path, self.problems = path, Problems()
 
     def path(self, value: Any) -> Path:
-        if not (path := self._path.parent / Path(keys.text(value)).expanduser()).exists():
+        if not os.path.exists(path := self._path.parent / os.path.expanduser(keys.text(value))):
             raise ValueError(f"there is no {path}")
         return path
 
@@ -177,6 +187,8 @@ class _Reader:
             "limit_for_s": keys.number(1, LONGEST_S),
         }
         settings = Dnp3Settings(**self._with_tls(table, "dnp3", checks))
+        if settings.address == settings.master_address:
+            self._object("dnp3", f"`address` and `master_address` must differ, but both are {settings.address}")
         if settings.tls or settings.masters:
             self.require(table, "dnp3", "ca", "certificate", "masters")
         elif settings.controls and not _is_loopback(settings.listen[0]):
@@ -202,22 +214,29 @@ class _Reader:
     def ieee2030_5(self, table: Any) -> Ieee2030Settings:
         checks: dict[str, keys.Check] = {
             "url": _url,
-            "program": lambda tables: tuple(keys.list_of(self._program)(tables)),
+            "program": self._programs,
             "controls": keys.flag,
             "end_device": _lfdi,
             "edition": _edition,
-            "ciphers": _names,
+            "ciphers": keys.list_of(_name),
             **dict.fromkeys(("poll_s", "post_s"), keys.number(0.5, 86_400)),
         }
         values = self._with_tls(table, "ieee2030_5", checks)
         self.require(table, "ieee2030_5", "url", "ca", "certificate", "program")
         return Ieee2030Settings(url=values.pop("url", urlsplit("")), **values)
 
+    def _programs(self, tables: Any) -> tuple[ProgramSettings, ...]:
+        programs = keys.list_of(self._program)(tables)
+        names = [program.name.casefold() for program in programs]
+        if repeated := [name for name in names if name and names.count(name) > 1]:  # only the first would be followed
+            raise ValueError(f"{repeated[0]!r} is listed twice: give all of its zones in one table")
+        return programs
+
     def _program(self, table: Any) -> ProgramSettings:
-        checks: dict[str, keys.Check] = {"name": keys.text, "zones": _names, "rated_kw": keys.number(0.001, 1e7)}
+        checks: dict[str, keys.Check] = {"name": _name, "zones": _names, "rated_kw": keys.number(0.001, 1e7)}
         values = keys.check_keys(table, checks, f"{self._path}, [[ieee2030_5.program]]", self.problems)
         self.require(table, "[ieee2030_5.program]", "name", "zones")
-        return ProgramSettings(values.get("name", "").strip(), values.get("zones", ()), values.get("rated_kw"))
+        return ProgramSettings(values.get("name", ""), values.get("zones", ()), values.get("rated_kw"))
 
     def _with_tls(self, table: Any, title: str, checks: Mapping[str, keys.Check]) -> dict[str, Any]:
         files = dict.fromkeys(("ca", "certificate", "private_key"), self.path)

@@ -87,7 +87,7 @@ def _follow(
     for row in range(len(scale) if any_on_standby else 0):
         if not held.on_standby[row]:
             continue
-        kva = own.kva[row] * min(committed_scale[row], scale[row])  # a cut that waits for the disk counts already
+        kva = own.kva[row] * min(committed_scale[row], scale[row])  # a derate that waits for the disk counts already
         most_kvar, lag_share = KVAR_SHARE * own.kva[row] * scale[row], own.lag_share[row]
         held_kvar = clip(_or_zero(np.float64(held.set_point[1, row])), -most_kvar, most_kvar)
         lagged = held_kvar if own.standby_ticks[row] == 1 else clip(own.lagged_kvar[row], -most_kvar, most_kvar)

@@ -103,13 +103,14 @@ class Terminals:
         limits = {f"asked_limit_{name}": values for name, values in self.limits._asdict().items()}
         return {name: getattr(self.held, name) for name in _OF_THE_COMMAND} | limits
 
-    def accept(self, commands: Array, now_tick: int) -> None:
-        """`now_tick` is that of the latest measurement."""
+    def accept(self, commands: Array, now_tick: int, output_kvar: Array) -> None:
+        """`now_tick` is that of the latest measurement, and `output_kvar` what the inverters truly gave then."""
         commands, kept = (
             np.asarray(commands, COMMAND),
             (self.curve, self.takes_curve, self.restraints, self.orders_digest, self.limits),
         )
-        self.commits += _accept(self.ids, self.committed, self.held, *kept, commands, now_tick, self.refusals)
+        given = commands, now_tick, output_kvar
+        self.commits += _accept(self.ids, self.committed, self.held, *kept, *given, self.refusals)
 
     def expire(self, tick: int, enrolled: Array, connected: Array) -> Array:
         """Moves expired set-points a step toward neutral, but for what a curve moves. Returns each command's age."""
@@ -164,6 +165,7 @@ def _accept(
     limits: AskedLimits,
     commands: _Commands,
     now_tick: int,
+    output_kvar: Floats,
     refusals: Indices,
 ) -> int:
     """Returns the number of commits."""
@@ -180,15 +182,12 @@ def _accept(
         elif action == _START:
             refusals[_NOT_NEXT] += 1
         refusal, kw, kvar = _refusal(plates, held, row, command, now_tick), command["kw"], command["kvar"]
-        if (
-            refusal in (_ACCEPTED, _OUTDATED)
-            and command["orders_digest"] != NO_DIGEST
-            and action not in (_NOTHING, _START)
-        ):
+        is_heeded = refusal in (_ACCEPTED, _OUTDATED) and action not in (_NOTHING, _START)
+        if is_heeded and command["orders_digest"] != NO_DIGEST:
             commits += (restraints[row] != command["restraints"]) | (orders_digest[row] != command["orders_digest"])
             restraints[row], orders_digest[row] = command["restraints"], command["orders_digest"]
         # The inverter ramps a limit itself, so no set-point outdates one.
-        if refusal in (_ACCEPTED, _OUTDATED) and action >= _SET and command["tick"] > limits.cited_tick[row]:
+        if is_heeded and command["tick"] > limits.cited_tick[row]:
             depth = command["limit_depth"]
             limits.depth[row], limits.cited_tick[row] = (depth if 0 < depth <= 1 else 0), command["tick"]
         if action in (_CURVE, _CURVE_AND_NEUTRAL):
@@ -203,11 +202,13 @@ def _accept(
             continue
 
         asked_kvar, newer = kvar, command["version"] > plates.version[row]
-        # A late command ramps on from where the curve is. One of a new epoch counts from the output.
-        if held.on_standby[row] and command["tick"] < now_tick and command["epoch"] == held.epoch[row]:
-            kvar = clip(
-                kvar, held.set_point[1, row] - held.ramp_step[row], held.set_point[1, row] + held.ramp_step[row]
-            )
+        # A late command ramps on from where the curve has got to. One of a new epoch counts from the output.
+        if held.on_standby[row] and command["tick"] < now_tick:
+            from_kvar = held.set_point[1, row] if command["epoch"] == held.epoch[row] else output_kvar[row]
+            kvar = clip(kvar, from_kvar - held.ramp_step[row], from_kvar + held.ramp_step[row])
+            # But by no more than the curve can have moved meanwhile, so that a bad command still shows.
+            moved_kvar = held.ramp_step[row] * np.float32(now_tick - command["tick"])
+            kvar = clip(kvar, asked_kvar - moved_kvar, asked_kvar + moved_kvar)
             if newer and kvar != asked_kvar and refusal == _ACCEPTED:  # it may be outside the new rating
                 refusal = _OUTDATED
         if newer and refusal == _ACCEPTED and not 0 <= command["scale"] < np.inf:

@@ -36,7 +36,7 @@ def offices_access(
     revocations: Callable[[], Revocations],
     token: Callable[[], Secret],
 ) -> Access:
-    """Through the folder's entry boxes, if it has any."""
+    """It goes through the folder's entry boxes, if the folder has any."""
     certificate, entry_boxes, names = folder.keys.authority_certificate(), [], {}
     if folder.through or (folder.path / THROUGH).exists():
         machines = folder.machines()
@@ -62,7 +62,7 @@ def _finder(folder: ClusterFolder, addresses: Addresses) -> Callable[[Address], 
 
 
 def _latest_token(path: Path, authority: bytes) -> Callable[[], Secret]:
-    """A caller that runs for long outlasts a rotation."""
+    """A rotation may replace the token while its caller runs. So the file is read again."""
     latest, read_s = token_in(path, authority), time.monotonic()
 
     def token() -> Secret:

@@ -33,7 +33,7 @@ class Admission:
         self._waiting.append((request, time.monotonic() + _PATIENCE_S))
 
     def take(self) -> tuple[list[Request], list[Answer]]:
-        """Those that may begin, and the answers to those that have waited too long."""
+        """The requests that may begin, and the answers to those that have waited too long."""
         admitted, turned_away, now_s = [], [], time.monotonic()
         while self._waiting and (self._room >= 1 or self._waiting[0][1] < now_s):
             request, until_s = self._waiting.popleft()

@@ -71,9 +71,10 @@ class HostApi:
         parsers: Mapping[str, Callable[[Json, int], Request]] | None = None,
         first_route: Route | None = None,
     ) -> None:
-        """`names` gives the ids of this host's devices; `locate` gives the address of any other device's host.
+        """`names` gives the ids of this host's devices, and `locate` the address of any other device's host.
 
-        It returns None only if there is surely no such device, and may raise `NotKnownYet`. `parsers` read more POSTs.
+        `locate` returns None only if there is surely no such device, and may raise `NotKnownYet`. `parsers` read the
+        POSTs to further paths.
         """
         self._names, self._locate, self._first_route = dict(names), locate, first_route
         self._parsers = {REQUESTS_PATH: parse_request, **(parsers or {})}
@@ -89,8 +90,11 @@ class HostApi:
         """A device has joined this host."""
         self._names[name] = device
 
-    def exchange(self, node: "HostedNode") -> None:
-        """Hand the node what was asked and take its answers. It never waits."""
+    def exchange(self, node: "HostedNode", listing_s: float = _LISTING_SLICE_S) -> None:
+        """Hands the node what was asked, and takes its answers.
+
+        It never waits, and long answers get only `listing_s`.
+        """
         self._node = node
         for _ in range(self._asked.qsize()):
             question, future = self._asked.get_nowait()
@@ -98,7 +102,8 @@ class HostApi:
                 continue
             if isinstance(question, Request):
                 self._submitted[question] = future
-                # A host that does not step earns no room, and the node has the true reason for that.
+                # A host that does not step would never admit the request. The node refuses it at once, with the true
+                # reason.
                 (self.admission.put if node.up_to_date else node.submit)(question)
             elif isinstance(question, SwitchRequest):
                 future.set_result(node.take_switch(question, self._names))
@@ -113,20 +118,19 @@ class HostApi:
             node.submit(request)
         for answer in (*node.answers(), *turned_away):
             self._submitted.pop(answer.request).set_result(node.describe(answer))
-        self._list_some(node)
+        self._list_some(node, time.monotonic() + listing_s)
 
     def close(self) -> None:
         self.server.close()
 
     def _zone_of(self, name: str) -> int | None:
-        """By the tables. None if it is not here."""
+        """The device's zone by the tables. None if the device is not here."""
         if (device := self._names.get(name)) is None:
             return None
         zone = home_zone(self._node.core, device) if self._node else None
         return NO_ZONE if zone is None else zone
 
-    def _list_some(self, node: "HostedNode") -> None:
-        until_s = time.monotonic() + _LISTING_SLICE_S
+    def _list_some(self, node: "HostedNode", until_s: float) -> None:
         while self._listings and time.monotonic() < until_s:
             key, left, answers, future = self._listings[0]
             if not left:

@@ -58,7 +58,7 @@ class Access:
 
     @contextmanager
     def response(self, address: Address, path: str, body: bytes | None, timeout_s: float) -> Iterator[HTTPResponse]:
-        """Its connection is kept if it is read to its end."""
+        """The connection is kept for the next call if the response is read to its end."""
         with ExitStack() as closer:
 
             def ask(line: _Line) -> HTTPResponse:
@@ -71,7 +71,7 @@ class Access:
 
             response = None
             if line := self._idle_line(address):
-                with suppress(ConnectionError, ssl.SSLError):  # it has restarted. Any request may be repeated
+                with suppress(ConnectionError, ssl.SSLError):  # the server has restarted. Any request may be repeated
                     response = ask(line)
             if not (line and response):
                 closer.close()
@@ -88,7 +88,7 @@ class Access:
         connection.connect()
         connection.sock = self._tls(self._certificates()).wrap_socket(connection.sock, server_hostname=machine.name)
         holder, serial = holder_and_serial(connection.sock)
-        # Another machine's certificate may have that name as its address.
+        # Another machine's certificate may have that name as its address. It gets serial 0, which is always void.
         return _Line(connection, machine, serial if holder == machine.number else 0)
 
     def _idle_line(self, address: Address) -> _Line | None:
@@ -119,7 +119,7 @@ def call(
 def call_about(
     count: int, address: Address, access: Access, path: str, message: dict[str, Any], timeout_s: float
 ) -> Iterator[list[tuple[int, int, dict[str, Any]]]]:
-    """For a message with that many questions: each one's place, code and answer, in groups as they come."""
+    """Sends a message with that many questions. Yields each one's place, code and answer, in groups as they come."""
     unanswered, code, answer = set(range(count)), 0, _no_answer(address, "it hung up")
     try:
         with access.response(address, path, json.dumps(message).encode(), timeout_s) as response:
@@ -137,7 +137,7 @@ def call_about(
 
 
 def why_unanswered(error: object) -> str:
-    """TLS names a line of its C source when the time is up."""
+    """A timeout's own text names a line of TLS's C source, which helps nobody."""
     return "timed out; it may be frozen, overloaded or cut off" if isinstance(error, TimeoutError) else str(error)
 
 

@@ -15,6 +15,7 @@ from fairvolt.host.api_messages import (
     MESH_PATH,
     ORDERS_PATH,
     RELEASE_PATH,
+    SETTINGS_PATH,
     list_field,
     refuse_unknown_fields,
 )
@@ -32,8 +33,9 @@ from fairvolt.serving import HttpRequest
 
 _NO_TOKEN = "send the cluster's token as `Authorization: Bearer TOKEN`"
 _NOT_CAUGHT_UP = "since it started, too few of its peers have told it which tokens are revoked"
-# The operator has signed keys and orders, and has put a handover into the machine's own folder. A release is safe.
-_NEVER_HELD_UP = KEYS_PATH, ORDERS_PATH, HANDOVER_PATH, RELEASE_PATH
+# These need no current revocations. The operator has signed keys, orders and settings, and has put a handover into the
+# folder. A release is always safe.
+_NEVER_HELD_UP = KEYS_PATH, ORDERS_PATH, SETTINGS_PATH, HANDOVER_PATH, RELEASE_PATH
 
 
 class Entry(NamedTuple):
@@ -67,7 +69,7 @@ def judge(
         return Entry(badge.name, HTTPStatus.FORBIDDEN, f"the token of {badge.name} may {verb} nothing")
     if badge.scope and not only_reads and (why := why_out_of_scope(request, badge.scope, zone_of)):
         return Entry(badge.name, HTTPStatus.FORBIDDEN, f"the key of {badge.name} {why}")
-    # Only here: an order that a machine has taken stays in force, whatever becomes of its author.
+    # Authors are checked only here. An order that a machine has taken stays in force, whatever becomes of its author.
     authors = [*filter(None, map(author_of, orders := _orders_in(request)))]
     if own.lineage and not all(is_authorized(order, own.trusted) for order in orders):
         return Entry(badge.name, HTTPStatus.FORBIDDEN, "the order is not signed under the present operator-key")
@@ -111,7 +113,7 @@ def answer_keys(keyring: Keyring, message: dict[str, Any] | None) -> dict[str, A
 
 
 def revocations_told(answer: dict[str, Any], authority: bytes) -> list[Fact]:
-    """In such an answer. Raises ValueError if it is none."""
+    """The lists in an answer of `answer_keys`. Raises ValueError if it is no such answer."""
     try:
         texts = *answer.get("rivals_before", ()), answer["revocations_before"]
         return [signed_list(bytes.fromhex(text), authority) for text in texts]

@@ -11,7 +11,8 @@ ID_LIMIT = 128
 NAME_LIMIT = 64  # of a device that is installed while the cluster runs
 REQUESTS_PATH = "/v1/requests"
 DEVICES_PATH = "/v1/devices"
-ENGAGE_PATH, RELEASE_PATH = "/v1/engage", "/v1/release"  # an agent's
+ENGAGE_PATH, RELEASE_PATH, ACCOUNT_PATH = "/v1/engage", "/v1/release", "/v1/account"  # an agent's
+SETTINGS_PATH = "/v1/settings"  # an agent's
 HANDOVER_PATH = "/v1/handover"
 KEYS_PATH = "/v1/keys"
 MESH_PATH, FIGURES_PATH, MESH_METRICS_PATH = "/v1/mesh", "/v1/mesh/figures", "/v1/mesh/metrics"  # an agent's
@@ -30,14 +31,14 @@ def text_field(message: Mapping[str, Any], name: str, limit: int = 256) -> str:
 
 
 def name_field(message: Mapping[str, Any]) -> str:
-    """A table may have given a device any name at all."""
+    """A table may have given a device any name at all, so this takes any text."""
     if not isinstance(name := message.get("device"), str):
         raise InputError("`device` must be the name of a device")
     return name
 
 
 def list_field(message: Mapping[str, Any], name: str, kind: type) -> list[Any]:
-    """The message's only field."""
+    """The list must be the message's only field."""
     refuse_unknown_fields(message, {name})
     if not (isinstance(items := message.get(name), list) and all(isinstance(item, kind) for item in items)):
         raise InputError(f"`{name}` must be a list of {'objects' if kind is dict else 'names'}")

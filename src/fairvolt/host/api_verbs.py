@@ -21,7 +21,7 @@ _OF_ONE_DEVICE = REQUESTS_PATH, ENGAGE_PATH, RELEASE_PATH
 
 
 def why_out_of_scope(request: HttpRequest, scope: Scope, zone_of: Callable[[str], int | None] | None) -> str:
-    """Empty if it is not. Whatever has no verb of its own takes a key for all verbs and all zones."""
+    """Empty if it is in scope. A request that has no verb of its own takes a key for all verbs and all zones."""
     try:
         message = request.json_object()
     except InputError:

@@ -63,7 +63,7 @@ class BroadcastLink:
         self._caster.expected.discard(number)
 
     def expect(self, number: int, address: object) -> None:
-        """One that may not have been installed. Its silence is no fault."""
+        """That neighbor may not have been installed yet, so its silence is no fault."""
         self.add_neighbor(number, address)
         self._caster.expected.add(number)
 
@@ -115,7 +115,7 @@ class BroadcastLink:
         return has_heard
 
     def displaced_at(self, peers: Iterable[int]) -> int:
-        """Neighbors hear both twins, and their registries fence the earlier."""
+        """Neighbors hear both twins, and their registries fence the earlier one. So none is displaced here."""
         return 0
 
     def missing(self) -> list[int]:

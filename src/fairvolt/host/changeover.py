@@ -53,14 +53,16 @@ class Changeover(Stop):
         self.taken_up = TakenUp()
         self.generations = Generations(index, 0)  # the running process's, which hears of a later placement
         self.awaits: Callable[[], str] = lambda: "it is starting"  # why the handover cannot go on yet, if it cannot
-        self.lacking: set[int] = set()  # the hosts from which it has yet to fetch,
-        self.told_addresses: dict[int, Address] = {}  # and where the operator finds them
+        # Prepares to begin again on that folder, while it runs.
+        self.get_ready: Callable[[ClusterFolder], None] = lambda folder: None
+        self.lacking: set[int] = set()  # the hosts from which it has yet to fetch
+        self.told_addresses: dict[int, Address] = {}  # where the operator finds those hosts
         self._plan: dict[str, Any] = {}  # of this start
-        self.has_moved_untold = False  # by no word of the operator, so perhaps long after the others
+        self.has_moved_untold = False  # it moved without the operator's word, so perhaps long after the others
         self._begins_again = self._was_told = False
-        self._ordered = self._latest = 0  # placements: by the operator, and of the folder
-        self._is_undone: bool | None = None  # the handover that added this host, once it has asked
-        self._noting = threading.RLock()
+        self._ordered = self._latest = 0  # the placement that the operator ordered, and the folder's latest
+        self._is_undone: bool | None = None  # whether the handover that added this host was undone, once it has asked
+        self._noting, self._getting_ready = threading.RLock(), threading.Lock()
 
     @property
     def asked(self) -> bool:  # type: ignore[override]
@@ -104,14 +106,17 @@ class Changeover(Stop):
         return following if following and due == self._latest else folder
 
     def note_edition(self) -> None:
-        """Once the process has shown that it can run it. Until then it may go back to the last one."""
+        """Call it once the process has shown that it can run this edition.
+
+        Until then it may go back to the last one.
+        """
         if self._plan["edition"] > self.taken_up.edition:
             with suppress(OSError):  # control goes on on a full disk
                 self.note(**self._edition)
             self.taken_up = self.taken_up._replace(**self._edition)
 
     def has_noted_run(self, run: int) -> bool:
-        """If not, it begins to. Without a handover to come, there is no need."""
+        """Whether the run is on its disk. If not, it begins to save it. With no handover to come, there is no need."""
         if not run or self._latest <= self.taken_up.placement or run in self.taken_up.runs:
             return True
         self._run_saver.offer((run,))
@@ -128,7 +133,7 @@ class Changeover(Stop):
 
     @contextmanager
     def starting(self) -> Iterator[None]:
-        """A start that `prepare` has overtaken has met no bad input, and only needs to be repeated."""
+        """A start that `prepare` has overtaken has met no bad input. It only needs to be repeated."""
         try:
             yield
         except InputError as error:
@@ -154,7 +159,10 @@ class Changeover(Stop):
         return self.taken_up.edition_id != self._edition["edition_id"] or self._was_its_handover_undone()
 
     def _was_its_handover_undone(self) -> bool:
-        """By a restore of a backup that lacks this host. Until the others can say, it runs and keeps asking."""
+        """A restore of a backup that lacks this host undoes it.
+
+        Until the others can say, this host runs and keeps asking.
+        """
         if self._is_undone is None and (self.taken_up.fetched or self.taken_up.finished == self._latest):
             ask = partial(self._ask_if_undone, *self.folder.in_own_cell(), self.access(), self._plan)
             if (is_undone := ask()) is None:
@@ -173,7 +181,7 @@ class Changeover(Stop):
     def _ask_if_undone(
         self, hosts: dict[int, Address], grids: dict[int, Address], access: Access, plan: dict[str, Any]
     ) -> bool | None:
-        """One host alone may only be on an old disk."""
+        """None while it cannot tell. A single unmoved host may just be on an old disk, so it takes several."""
         unmoved = set[int]()
         for number, word in placements_of(grids | hosts, access, plan):
             if word.placement == self._latest:
@@ -187,7 +195,7 @@ class Changeover(Stop):
             return machines_access(self.folder, self.folder.addresses(), keyring)
 
     def _set_data_aside(self) -> None:
-        """Its records may be of a history that a restore has dropped, and would outrank the acknowledged ones."""
+        """Its records may be of a history that a restore has dropped. They would outrank the acknowledged ones."""
         sites = [name.format("*") for name in SITE_FILES]
         names = [f"{STORE_FILE}*", nameplates.FILE_NAME, counters.FILE_NAME, *sites, TAKEN_UP_FILE]
         with files.writing_to(self.data):
@@ -225,7 +233,8 @@ class Changeover(Stop):
             if "take_up" in message:
                 return self._take_up(message["take_up"])
             self._was_told = True
-            # One that has moved before the rest are ready may be left from a restore, which the runs must show.
+            # A machine that has moved before the rest are ready may be left from a restore. Its runs must show that, so
+            # it takes no others.
             if "runs" in message and not (message.get("get_ready") and self.taken_up.placement == self._latest):
                 self._note_runs(list_field({"runs": message["runs"]}, "runs", int))
             if message.get("move_to") == self._latest:
@@ -235,7 +244,7 @@ class Changeover(Stop):
                         self.told_addresses[host] = parse_address(text_field(message, field, 300), HOST_PORT, field)
             elif message.get("finished") == self.taken_up.placement:
                 self.note(finished=self.taken_up.placement)
-            elif message.get("get_ready"):  # on a full disk it would stop, and could not begin again
+            elif message.get("get_ready"):  # try a write now: on a full disk it would stop, and could not begin again
                 self.note()
             else:
                 return refusal(HTTPStatus.CONFLICT, "its folder has no such placement")
@@ -244,14 +253,25 @@ class Changeover(Stop):
         return self._stand()
 
     def _take_up(self, edition: object) -> Reply:
-        """As a restart would. Only if its folder is whole, since a start that fails ends a process that was sound."""
+        """Takes up an edition, as a restart would.
+
+        A failed start would end a sound process, so the folder must be whole.
+        """
         if edition != self._plan["edition"]:
             try:
-                self._require_whole(self.folder.pinned(), edition)
+                self._require_whole(folder := self.folder.pinned(), edition)
             except InputError as error:
                 return refusal(HTTPStatus.CONFLICT, str(error))
-            self.begin_again()
+            if not self._begins_again and self._getting_ready.acquire(blocking=False):
+                threading.Thread(target=self._begin_again_on, args=[folder], daemon=True).start()
         return self._stand()
+
+    def _begin_again_on(self, folder: ClusterFolder) -> None:
+        try:
+            self.get_ready(folder)
+        finally:
+            self.begin_again()
+            self._getting_ready.release()
 
     def _require_whole(self, folder: ClusterFolder, edition: object) -> None:
         plan, _ = folder.plan(), folder.addresses()

@@ -1,10 +1,11 @@
-"""The charge counters of other hosts' batteries, whose own host may share a disk with their grid process."""
+"""A host may lose its disk together with its grid process. So other hosts keep its batteries' charge counters too."""
 
 from pathlib import Path
 
 import numpy as np
 
 from fairvolt.grid import nameplates
+from fairvolt.grid.addressing import UNKNOWN, rows_of
 from fairvolt.host.shown import SAVING_GAP_TICKS
 from fairvolt.saving import Saver, log_failure
 from fairvolt.units import Array
@@ -23,10 +24,11 @@ class Counters:
         self._offered_tick, self._has_news = 0, False
 
     def keep(self, rows: Array, tick: int) -> None:
-        if len(new := rows[~np.isin(rows["device"], self._rows["device"])]):
+        at = rows_of(self._rows["device"], rows["device"])
+        if len(new := rows[at == UNKNOWN]):
             both = np.concatenate([self._rows, new])
             self._rows = both[both["device"].argsort()]
-        at = self._rows["device"].searchsorted(rows["device"])
+            at = rows_of(self._rows["device"], rows["device"])
         for name in ("tick", "in_kwh", "out_kwh"):
             self._rows[name][at] = np.maximum(self._rows[name][at], rows[name])
         self._has_news = True

@@ -55,7 +55,7 @@ class Directory:
         self._found[asked_for] = found
 
     def is_contested(self, name: str) -> bool:
-        """Devices of several cells are known to go by it."""
+        """Whether devices of several cells are known to go by that name."""
         return name in self.hosts and name in self._contested
 
     def known(self, name: str) -> Found | None:
@@ -69,7 +69,8 @@ class Directory:
         if (known := self.known(name)) or not self._grids or len(name) > NAME_LIMIT or not name.isprintable():
             return known
         found, silence = self._ask(name)
-        # Once a tagged one is known, no cell can begin to give the plain name. But one may have done so meanwhile.
+        # Once a tagged name is known, no cell can begin to give the plain one. But one may have done so meanwhile, so
+        # it asks again.
         if is_by_plain_name := self._names.cell_in(name) is None and any(each.name != name for each in found):
             found, silence = self._ask(name)
         tagged = [CellNames(own=self._cells.of_hosts[each.host]).tagged(self._names.plain(name)) for each in found]
@@ -87,7 +88,7 @@ class Directory:
         return None
 
     def _ask(self, name: str) -> tuple[list[Found], str]:
-        """With the reason of one that cannot say."""
+        """What the grid processes have found, and the reason of any that cannot say."""
         cell, path = self._names.cell_in(name), f"{INSTALL_PATH}/{quote(name, safe='')}"
         grids = self._grids if cell is None else [self._grids[grid] for grid in self._cells[cell].grids]
         with ThreadPoolExecutor(len(grids)) as pool:

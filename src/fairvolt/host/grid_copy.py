@@ -1,14 +1,13 @@
 """All that a host keeps for its grid processes, so that none of them depends on its own disk alone."""
 
 import math
-from bisect import bisect_left
 from collections.abc import Callable, Sequence
-from functools import partial
+from functools import lru_cache, partial
 from pathlib import Path
 
 import numpy as np
 
-from fairvolt.control.registry.records import VERSIONS_PER_EPOCH, Entry, Record
+from fairvolt.control.registry.records import VERSIONS_PER_EPOCH, DeviceRecord, Entry
 from fairvolt.control.settings import NOBODY
 from fairvolt.grid import nameplates
 from fairvolt.host import counters
@@ -55,6 +54,8 @@ _ADVICE_LIFE_S = 3.0
 _STANDSTILL_S = 2.0
 _JOINS_AT_ONCE = 500
 _TURN = 0.618  # the golden ratio spreads its multiples most evenly
+
+_is_for_a_remnant = lru_cache(is_for_a_remnant)
 
 
 def _save_epochs(path: Path, epochs: int) -> None:
@@ -139,16 +140,14 @@ class GridCopy:
             site.may_give_up, site.given_up = bool(datagram.tick), max(datagram.tick - 1, 0)
             self._compare(grid, site, rows_of([datagram], HELD)[0])
 
-    def is_noted(self, record: Record) -> bool:
+    def is_noted(self, record: DeviceRecord) -> bool:
         """Whether it would stay in force if its grid process lost its disk, alone or with this host's.
 
         Nor may its epoch be forgotten then: a proposal made in it would outrank the changes of later runs.
         A grid process that gives up hosts is asked even about the table's record, since it may know of no later one.
         """
-        rows = self.shown.rows
-        at = bisect_left(rows["device"], record.device)
-        epoch = int(rows["epoch"][at]) if at < len(rows) and rows["device"][at] == record.device else 0
-        version = max(record.version, epoch * VERSIONS_PER_EPOCH if is_for_a_remnant(np.asarray(epoch)) else 0)
+        epoch = self.shown.epoch_of(record.device)
+        version = max(record.version, epoch * VERSIONS_PER_EPOCH if _is_for_a_remnant(epoch) else 0)
         unasked = -1 if any(self._sites[grid].may_give_up for grid in self._own_grids) else 0
         if not (is_witnessed := self._witnessed.get(record.device, unasked) >= version):
             self._unwitnessed[record.device] = version
@@ -253,7 +252,7 @@ class GridCopy:
 
 def _newest(entries: list[Entry]) -> Array:
     newest = {entry.device: entry for entry in sorted(entries, key=lambda entry: entry.version)}
-    decoded = (Record.decode(device, version, body or b"") for _, device, version, body in newest.values())
+    decoded = (DeviceRecord.decode(device, version, body or b"") for _, device, version, body in newest.values())
     records = [record for record in decoded if record]
     rows = np.zeros(len(records), RECALLED)
     for name in ("device", "version", "scale", "enrolled"):

@@ -1,4 +1,4 @@
-"""Only the machines know that a handover is over, so one on old or empty data must hear that again from the others."""
+"""Only the machines know that a handover is over. So a machine on old or empty data asks the others again."""
 
 import threading
 from collections.abc import Iterator
@@ -34,7 +34,7 @@ def _ask(changeover: Changeover, placed: ClusterFolder, closed: threading.Event)
             machines = dict([min(grids.items())]) | hosts
             others = dict([each for each in machines.items() if each[0] != changeover.number][:_MOST_ASKED])
             words = placements_of(others, changeover.access(), placed.plan())
-            # A few may be left from before a restore.
+            # A few machines may be left from before a restore, so it takes a majority.
             if 2 * sum(word.finished == placement for _, word in words) > len(others) and not closed.is_set():
                 changeover.note(finished=placement)
         closed.wait(_GAP_S)

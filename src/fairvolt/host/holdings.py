@@ -1,7 +1,8 @@
-"""At a handover a controller moves with its disk, so to the registry it has only restarted.
+"""At a handover a controller moves with its stored entries, so to the registry it has only restarted.
 
-Before it starts under a new placement, a host fetches that, and what it is to back up, from the hosts that had it.
-No source deletes anything, and a host notes a source only once it has synced all of it, so any step may be repeated.
+Before a host starts under a new placement, it fetches those entries, and what it is to back up, from the hosts that had
+them. No source deletes anything, and a host notes a source only once it has synced all of it. So any step may be
+repeated.
 """
 
 import secrets
@@ -42,7 +43,7 @@ _AT_ONCE = 16
 
 
 def migrate(data: Path) -> None:
-    """The tables now have every installation, and tallies and notes of a device's host were by the old hosts."""
+    """Drops the installations, which the tables now have, and the tallies and home notes, which go by the old hosts."""
     joins, _, tallies = SITE_FILES
     for path in [*data.glob(joins.format("*")), *data.glob(tallies.format("*"))]:
         path.unlink()
@@ -61,7 +62,8 @@ def due_to(host: int, source: int, entries: Iterable[Entry], moves: Moves) -> It
         if entry.holder in moved:
             yield entry
         elif own and is_fact(entry) and entry.body not in seen:
-            # Or a host that starts without one source could vouch to others that the zone has no orders.
+            # Every source gives its facts. Otherwise a host that lacks one source could vouch that a zone has no
+            # orders.
             seen.add(entry.body)
             yield from filter(None, [carried_to(host, entry)])
         if entry.version and not is_fact(entry) and (entry.device in own or entry.device in backed_up):
@@ -137,7 +139,7 @@ class Holdings:
         return f"it has yet to fetch from these hosts: {lacking}" if lacking and not self._is_over else ""
 
     def is_blank(self) -> bool:
-        """It is new, and lacks so many sources that they may have the only copies of an order."""
+        """Whether this host is new, and lacks so many sources that they may have the only copies of an order."""
         if not (self.awaits() and self._moves) or self._index in self._moves.before:
             return False
         return may_hide_copies(len(self._changeover.lacking)) or not self._changeover.taken_up.fetched
@@ -159,7 +161,7 @@ class Holdings:
 
     def _fetch(self, moves: Moves) -> None:
         changeover, path = self._changeover, self._changeover.data / FILE_NAME
-        # Read now, and only now: to open the file beside the running store would drop SQLite's locks.
+        # Opening the file beside the running store would drop SQLite's locks. So it is read now, and never again.
         self._stored = read_store(path).entries
         self._has_read.set()
         sources = sorted(moves.sources(self._index).difference(changeover.taken_up.fetched))
@@ -195,7 +197,7 @@ class Holdings:
     def _page(self, source: int, first: int) -> Json:
         path = f"{_PATH}/{self._changeover.taken_up.placement}/{self._index}/{first}"
         listed = self._listed_hosts[source]
-        # A replacement's address is in the operator's list alone, which need not hold from here.
+        # A replacement's address is only in the operator's list, and may not be reachable from here. So both are tried.
         for address in dict.fromkeys([self._changeover.told_addresses.get(source, listed), listed]):
             self._hosts[source] = address
             code, page = call(address, self._access, path, None, _TIMEOUT_S)

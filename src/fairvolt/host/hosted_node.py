@@ -15,12 +15,13 @@ from fairvolt.control.node import Inputs, Node, Output, needs_no_note
 from fairvolt.control.registry.join import NewDevice, joined
 from fairvolt.control.registry.owner import UNNOTED
 from fairvolt.control.registry.placement import Placement, backup_holder
-from fairvolt.control.registry.records import Answer, Entry, Record, Request
+from fairvolt.control.registry.records import Answer, DeviceRecord, Entry, Request
 from fairvolt.control.registry.transport import HostMail
 from fairvolt.control.settings import Fleet
 from fairvolt.host.api_messages import answer_message
 from fairvolt.host.order_authors import with_bylines
 from fairvolt.host.order_desk import OrderRequest, answer_from_stores, answer_orders
+from fairvolt.host.order_states import OrderStates
 from fairvolt.host.store import Disk, Written
 from fairvolt.host.store_votes import votes
 from fairvolt.host.switch_desk import SwitchRequest, answer_switch
@@ -31,7 +32,7 @@ from fairvolt.units import Array
 
 _RECLAIM_TICKS = 100
 _NOTING_TICKS = 20
-_HOST_MAIL_LIMIT = 2000  # for one tick; calls are repeated
+_HOST_MAIL_LIMIT, _HOST_MAIL_PER_ROW = 2000, 8  # for one tick. In a simulation, all rows may be changed at once
 _NO_CLOCK = {"status": "retry", "reason": "the host has no current measurements"}
 
 
@@ -56,7 +57,7 @@ class HostedNode:
         self.is_blank: Callable[[], bool] = bool  # a handover has added it, and has yet to bring it the store
         self.hindrance = ""  # why measurements or changes are withheld, if that is known
         # Whether this host's disk says that the record is in force, should the inverter forget it.
-        self.is_noted: Callable[[Record], bool] = needs_no_note
+        self.is_noted: Callable[[DeviceRecord], bool] = needs_no_note
         self._tick = 0
         self._answers: list[Answer] = []
         self._held_since_ticks: dict[Request, int] = {}  # an answer's own tick is that of a grid process that may lag
@@ -65,6 +66,7 @@ class HostedNode:
         self._written: list[Written] = []  # for the next step, if the store was tended without one
         self._shelves_written: set[int] = set()  # their holders, so that a crash also meets the first write to one
         self._names: dict[int, str] = {}  # of the devices that the API knows
+        self._order_states: OrderStates | None = None
         self._split_ticks = 0
         self._reclaim_after_ticks = _RECLAIM_TICKS + nonce % _RECLAIM_TICKS
         self._pages = core.leave_old_pages_on_disk() if disk.shelves else None
@@ -85,14 +87,14 @@ class HostedNode:
         return self.core.fenced
 
     def open_store(self, public_key: bytes, hosts: Collection[int] | None = None) -> None:
-        """From now on these hosts keep their cell's facts, by default those of its rows. Orders need that key."""
+        """From now on these hosts, by default those of its rows, keep their cell's facts. Orders need that key."""
         self.core.orders.public_key = public_key
         for host in np.unique(self.placement.hosts).tolist() if hosts is None else hosts:
             self._load_store(host)
         self.core.move_to_store(self.disk.load(self.core.ids.tolist()))
 
     def tend_store(self) -> list[HostMail]:
-        """In place of a step, while there are no measurements. Other hosts' quorums may need this one."""
+        """Call it in place of a step while there are no measurements. Other hosts' quorums may need this store."""
         self._note_standing()
         mail, self._store_mail, written = self._store_mail, [], self.disk.poll(self._tick)
         self._written += (each for each in written if host_of_store(each[0].holder) is None)
@@ -102,7 +104,7 @@ class HostedNode:
 
     def step(self, tick: int, clock_s: float, measurements: Array) -> Output:
         """One tick. The caller sends the commands, frames and mail; the writes are begun here."""
-        self._tick = tick
+        self._tick, self._order_states = tick, None
         self._reclaim(tick)
         self._note_standing()
         heard = self.radio.deliver(tick, self.core.running)
@@ -124,8 +126,9 @@ class HostedNode:
 
     def arrive_from_hosts(self, mail: Sequence[HostMail]) -> None:
         """Host mail that is addressed to a host which this node stands for."""
+        most = _HOST_MAIL_LIMIT + _HOST_MAIL_PER_ROW * len(self.core.ids)
         for each in mail:
-            if len(queue := self._store_mail if is_for_the_store(each) else self._host_mail) < _HOST_MAIL_LIMIT:
+            if len(queue := self._store_mail if is_for_the_store(each) else self._host_mail) < most:
                 queue.append(each)
 
     def submit(self, request: Request) -> None:
@@ -170,10 +173,12 @@ class HostedNode:
     def take_orders(self, request: OrderRequest, ids: Mapping[str, int]) -> dict[str, Any]:
         hosts = self._hosts_reached()
         if len(self._names) != len(ids):
-            self._names = {device: name for name, device in ids.items()}
+            self._names, self._order_states = {device: name for name, device in ids.items()}, None
         if self.up_to_date:
+            if not (self._order_states and request.is_brief):
+                self._order_states = OrderStates(self.core, self._names, self._may_hold_curve)
             return self._as_synced(
-                answer_orders(self.core, self._tick, request, self._names, self._may_hold_curve, hosts)
+                answer_orders(self.core, self._tick, request, self._names, self._order_states, hosts)
             )
         return self._as_synced(_NO_CLOCK | answer_from_stores(self.core, request, hosts))
 
@@ -181,7 +186,10 @@ class HostedNode:
         return sorted({*self.core.hosts_up} - self._unreached_hosts())
 
     def _as_synced(self, answer: dict[str, Any]) -> dict[str, Any]:
-        """A controller takes all that it has loaded for saved."""
+        """A controller takes all that it has loaded for saved.
+
+        So nothing is called saved until the disk is known to be synced.
+        """
         for holder in () if self.disk.is_synced() else (*answer.get("devices", ()), *answer.get("stores", ())):
             holder["saved"] = False
         return answer
@@ -198,7 +206,7 @@ class HostedNode:
         return bool(list(self.joining(*joins)))
 
     def joining(self, *joins: NewDevice) -> Iterator[None]:
-        """The same in stages, between which the node may be stepped."""
+        """As `join`, but in stages, between which the node may be stepped."""
         if grown := joins and joined(self.core.following.commissioned, self.placement, *joins):
             yield
             self.core.build_ahead(grown[0])
@@ -215,14 +223,14 @@ class HostedNode:
         return status | {"problem": self.hindrance} if is_hindered else status
 
     def records(self) -> list[Entry]:
-        """All on its disk, also those of controllers whose installation this host has yet to hear of again."""
+        """All records on its disk, even of controllers whose installation this host has yet to hear of again."""
         return [entry for entry in self.disk.load(self.disk.holders) if not is_fact(entry)]
 
     def counts(self) -> dict[str, int]:
         return self.core.counts() | {"disk_writes": self.disk.writes, "disk_failed_writes": self.disk.failed_writes}
 
     def _grow(self, fleet: Fleet, placement: Placement, relinked: Sequence[int]) -> Array:
-        old_rows = self.core.grow(fleet, placement, relinked)
+        old_rows, self._order_states = self.core.grow(fleet, placement, relinked), None
         self.radio.relink(self.core.ids, fleet.neighbors)
         self._load(np.delete(np.arange(len(fleet)), old_rows))
         return old_rows
@@ -243,7 +251,10 @@ class HostedNode:
         return set(self.unreached())
 
     def _reclaim(self, tick: int) -> None:
-        """A successor takes over every row. If only some stay fenced, twins have split them, and one must win all."""
+        """A successor takes over every row.
+
+        If only some rows stay fenced, twins have split them, and one must win all.
+        """
         self._split_ticks = self._split_ticks + 1 if 0 < np.count_nonzero(self.fenced) < len(self.fenced) else 0
         if self._split_ticks >= self._reclaim_after_ticks:
             rows = np.flatnonzero(self.fenced & self.core.awake)

@@ -61,7 +61,10 @@ class Inbox:
         return whole or now_s >= self.deadline_s
 
     def take(self, now_s: float) -> dict[int, Array]:
-        """The current measurements from each grid process that has any. One that lags goes along with the others."""
+        """The current measurements of each grid process that has any.
+
+        A process that lags goes along with the others.
+        """
         self.deadline_s = None
         current = {}
         for grid, batch in self._batches.items():

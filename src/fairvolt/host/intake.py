@@ -1,4 +1,4 @@
-"""Takes installed devices into a running host, a stage after some ticks' commands, since it rebuilds every row."""
+"""Takes installed devices into a running host. That rebuilds every row, so it goes in stages between ticks."""
 
 import itertools
 from collections.abc import Callable, Iterator, Sequence
@@ -15,9 +15,9 @@ _AMPLE = 0.5  # with such leeway, all hosts of a machine may rebuild at once
 
 class Intake:
     def __init__(self, copy: GridCopy, node: HostedNode, taken: Callable[[Sequence[Join]], None]) -> None:
-        """`taken` hears of those after which the node has more rows or links."""
+        """`taken` is told of the joins after which the node has more rows or links."""
         self._copy, self._node, self._taken = copy, node, taken
-        self.coming: dict[str, int] = {}  # the host of each that has been heard of, but not taken in
+        self.coming: dict[str, int] = {}  # the host of each device that has been heard of, but not taken in
         self._waiting: list[Join] = []
         self._is_urgent = False
         self._turn, self._leeway = 0, 1.0

@@ -58,7 +58,8 @@ class MeshAccess(Access):
         self._badges, self._box_at = badges, {box.address: box for box in (*names, *entry_boxes)}
         self._private_key, self._counts = os.urandom(KEY_BYTES), itertools.count()
         self._public_key = X25519PrivateKey.from_private_bytes(self._private_key).public_key().public_bytes_raw()
-        self._orders: dict[bytes, bytes] = {}  # that answers have brought lately, and that every box would bring again
+        # Orders that answers have brought lately, and that every box would bring again.
+        self._orders: dict[bytes, bytes] = {}
         self._queued: list[tuple[Call, float, Future[Outcome]]] = []
         self._lock, self._room = threading.Lock(), threading.Semaphore(_QUESTIONS_AT_ONCE)
 
@@ -89,7 +90,10 @@ class MeshAccess(Access):
         is_enough: Callable[[Outcome], bool] = lambda _: False,
         on_outcome: Callable[[Machine, Outcome], None] = lambda *_: None,
     ) -> dict[Machine, Outcome]:
-        """Each call is to another box. The `others` get the first too, and are in the result only if they answer."""
+        """Each call is to a different box.
+
+        The `others` get the first call too, and are in the result only if they answer.
+        """
         orders = self._orders
         text = (question := self._question(calls, bool(others), orders)).signed_by(self.token())
         if len(text) > ROOM_BYTES and not others and len({self._general(each, {}) for each in calls}) > 1:
@@ -117,8 +121,19 @@ class MeshAccess(Access):
         silence = min(failures, key=lambda failure: (failure[1]["reason"] != SILENT, not failure[0]))
         return dict.fromkeys(awaited, silence) | hearing.outcomes
 
+    def vouchers(self, key: bytes, zone: int, boxes: Collection[int]) -> int | None:
+        """The sum of these boxes' vouchers in a round, if all are well. None if a badge is unknown or void."""
+        badges = {box: self._badges.of(box) for box in self.boxes(boxes)}
+        sound = {box: badge for box, badge in badges.items() if badge and not self.revocations().voids(badge)}
+        if len(sound) < len(boxes):
+            return None
+        return sum(PairKey(key, badge.public_key, self._box(box)).voucher(zone) for box, badge in sound.items())
+
+    def boxes(self, numbers: Collection[int]) -> list[Machine]:
+        return [*{box.number: box for box in self._box_at.values() if box.number in numbers}.values()]
+
     def _ask_queued(self) -> None:
-        """One for each box. A secret goes alone, along its box's path."""
+        """Asks one queued call of each box. A call with a secret goes alone, along its box's path."""
         with self._lock:
             firsts = {entry[0].box: entry for entry in reversed(self._queued)}
             plain = [entry for entry in firsts.values() if not _has_secret(entry[0])]
@@ -151,7 +166,7 @@ class MeshAccess(Access):
     def _general(self, asked: Call, blobs: dict[bytes, bytes]) -> bytes:
         badge, box = self._badges.of(asked.box), self._box(asked.box)
         message: Any = asked.message
-        if _has_secret(asked):  # without its badge it can only be asked for that
+        if _has_secret(asked):  # without the box's badge, it can only ask for that badge
             is_usable = badge and not self.revocations().voids(badge)
             message = PairKey(self._private_key, badge.public_key, box).sealed(message) if badge and is_usable else ""
         return json_bytes([badge.serial if badge and message != "" else 0, *general([asked.path, message], box, blobs)])
@@ -164,7 +179,7 @@ class MeshAccess(Access):
         return call(entry_box.address, self.direct, MESH_PATH, message, _ENTRY_BOX_S)
 
     def _checked(self, question: bytes, box: Machine, receipt: Receipt, texts: Mapping[bytes, bytes]) -> Outcome | None:
-        """None unless that box has given it. Raises KeyError while a text is missing."""
+        """The outcome, or None unless that box has really given it. Raises KeyError while a text is missing."""
         with suppress(ValueError):
             answer: Answer = answer_named(receipt, self._box(box), texts)
             badge = self._badges.checked(box, answer.badge) if answer.badge else self._badges.of(box)

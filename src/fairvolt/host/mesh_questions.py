@@ -45,7 +45,7 @@ class Ask(NamedTuple):
 
 class Question(NamedTuple):
     asked_s: int
-    place: int  # among its asker's; with the time, it makes each question another
+    place: int  # its number among the asker's questions. With the time, it makes each question unique
     public_key: bytes  # the asker's for this command
     asks: list[Ask]
     blobs: dict[bytes, bytes]
@@ -62,7 +62,7 @@ class Question(NamedTuple):
 
 
 def question_in(text: bytes, authority: bytes) -> tuple[Question, Badge]:
-    """And its asker. Raises ValueError unless that has signed it."""
+    """The question and its asker. Raises ValueError unless the asker has signed it."""
     try:
         _, asked_s, place, public_key, badge_bytes = _HEAD.unpack_from(text)
         data, signed = text[_HEAD.size :][:badge_bytes], text[:-SIGNATURE_BYTES]
@@ -87,7 +87,7 @@ class Answer(NamedTuple):
 
 
 class PairKey:
-    """Of one command and one box."""
+    """The key between one command and one box."""
 
     def __init__(self, private_key: bytes, public_key: bytes, box: Box) -> None:
         """Raises ValueError."""
@@ -116,11 +116,15 @@ class PairKey:
         pieces = [Piece(each, piece) for each, data in news.items() for piece in pieces_of(data, PIECE_BYTES)]
         return Haul(pieces, [Receipt(name, self._box.number, self._tag(question, answer))])
 
+    def voucher(self, zone: int) -> int:
+        """The box's word that it is well, for the one round of a summary that has this key."""
+        return int.from_bytes(hashlib.blake2b(b"%d" % zone, key=self._for_tags, digest_size=TAG_BYTES).digest())
+
     def vouches_for(self, question: bytes, answer: Answer, receipt: Receipt) -> bool:
         return compare_digest(receipt.tag, self._tag(question, answer))
 
     def _tag(self, question: bytes, answer: Answer) -> bytes:
-        """Short, since a forger can test a guess only by getting the asker to take it."""
+        """It may be short, since a forger can test a guess only by getting the asker to take it."""
         text = hashlib.sha256(question).digest() + json_bytes(answer)
         return hashlib.blake2b(text, key=self._for_tags, digest_size=TAG_BYTES).digest()
 

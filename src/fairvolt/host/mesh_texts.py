@@ -12,7 +12,7 @@ from fairvolt.wire.relay.relay import name_of
 
 _MOST_BYTES = 1 << 20
 _HEX = re.compile(r"([0-9a-f]{2}){40,}")
-_BLOB, _OWN_NAME, _OWN_NUMBER, _OWN_PATH, _ESCAPE = MARKS = "#@$&~"  # each begins a string
+_BLOB, _OWN_NAME, _OWN_NUMBER, _OWN_PATH, _ESCAPE = SIGILS = "#@$&~"  # each begins a string
 _NUMBER_KEYS = "id", "host"
 # Words that most texts have. It is part of the format, so it never changes.
 _DICTIONARY = (
@@ -41,7 +41,7 @@ class Box(NamedTuple):
 
 
 def general(value: Any, box: Box, blobs: dict[bytes, bytes], key: str = "") -> Any:
-    """With marks for what is that box's own. Long hexadecimal texts, such as orders, go into `blobs` by their names."""
+    """Sigils stand for what is that box's own. Long hexadecimal texts, such as orders, go into `blobs` by name."""
     if isinstance(value, dict):
         return {key: general(each, box, blobs, key) for key, each in value.items()}
     if isinstance(value, list | tuple):
@@ -52,11 +52,11 @@ def general(value: Any, box: Box, blobs: dict[bytes, bytes], key: str = "") -> A
         name = name_of(blob := bytes.fromhex(value))
         blobs[name] = blob
         return _BLOB + name.hex()
-    return {box.name: _OWN_NAME, box.path: _OWN_PATH}.get(value) or _ESCAPE * value.startswith((*MARKS,)) + value
+    return {box.name: _OWN_NAME, box.path: _OWN_PATH}.get(value) or _ESCAPE * value.startswith((*SIGILS,)) + value
 
 
 def particular(value: Any, box: Box, blobs: Mapping[bytes, bytes]) -> Any:
-    """The reverse. Raises KeyError for a blob that is missing, and ValueError."""
+    """The reverse of `general`. Raises KeyError for a blob that is missing, and ValueError."""
     if isinstance(value, dict):
         return {key: particular(each, box, blobs) for key, each in value.items()}
     if isinstance(value, list):
@@ -73,7 +73,7 @@ def json_bytes(value: Any) -> bytes:
 
 
 def deflated(data: bytes, known: bytes = b"") -> bytes:
-    """`known` is more that the reader has."""
+    """`known` is further text that the reader has."""
     packer = zlib.compressobj(9, wbits=-15, zdict=_DICTIONARY + known)
     return packer.compress(data) + packer.flush()
 

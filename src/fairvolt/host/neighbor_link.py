@@ -32,7 +32,7 @@ class NeighborLink(PeerLink):
 
     @property
     def radios_heard(self) -> int:
-        """On a channel that it shares."""
+        """It counts only radios on a shared channel, and this link has none."""
         return 0
 
     def relay(self, to: int, packet: bytes) -> None:
@@ -44,13 +44,13 @@ class NeighborLink(PeerLink):
         return relayed
 
     def add_neighbor(self, number: int, address: Address) -> None:
-        """Which the node has joined."""
+        """The node must have joined that neighbor already."""
         self._addresses = {**self._addresses, number: address}
         self._expected.discard(number)
         self.relink()
 
     def expect(self, number: int, address: Address) -> None:
-        """One that may not have been installed. Its silence is no fault."""
+        """That neighbor may not have been installed yet, so its silence is no fault."""
         self._endpoint.add_peer(number, address, self._accepted(), vouches=False)
         self._expected.add(number)
 

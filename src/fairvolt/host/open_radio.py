@@ -39,7 +39,7 @@ class OpenRadio(DirectRadio):
             self._overheard.append(frames[addressees(frames) == NOBODY])
 
     def overhear(self, letter: Mail) -> None:
-        """Of a stranger's mail it takes only facts, which do no harm if they are replayed."""
+        """Of the mail of radios that are no neighbors it takes only facts, which do no harm if they are replayed."""
         if self._overhears and letter.to in self._addresses and is_about_facts(letter.body):
             self._facts.append(letter)
 

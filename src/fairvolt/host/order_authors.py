@@ -39,7 +39,7 @@ def home_zone(node: Node, device: int) -> int | None:
 
 def with_bylines(status: dict[str, Any], node: Node, device: int) -> dict[str, Any]:
     held = node.facts.binding(device)
-    for described, order in zip(status.get("orders", ()), node.orders.in_force(device), strict=False):
+    for described, order in zip(status.get("orders", ()), node.orders.listed(device), strict=False):
         if fact := held.get(order.fact().key):
             described |= described_byline(fact)
     return status

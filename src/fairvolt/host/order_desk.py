@@ -5,17 +5,15 @@ from functools import lru_cache
 from itertools import product
 from typing import Any, NamedTuple
 
-import numpy as np
-
 from fairvolt.control.facts.as_items import Kept
 from fairvolt.control.facts.fact import Fact, decoded
 from fairvolt.control.node import Node
 from fairvolt.control.orders.byline import badge_on
-from fairvolt.control.orders.order import OrderKind, is_understood, member_named, needs_signature, order_in
+from fairvolt.control.orders.order import OrderKind, is_understood, needs_signature, order_in
 from fairvolt.errors import InputError
 from fairvolt.host.api_messages import list_field, name_field, refuse_unknown_fields
+from fairvolt.host.order_states import OrderStates
 from fairvolt.host.store_votes import votes
-from fairvolt.units import STEPPER, Array
 
 ENDED = "the order with that id has ended; a new one needs a new id"
 TAKEN = "a different order has that id"
@@ -61,18 +59,11 @@ def fact_from_text(text: str) -> Fact:
 
 
 def answer_orders(
-    node: Node, tick: int, request: OrderRequest, names: Mapping[int, str], may_hold_curve: Array, hosts: Sequence[int]
+    node: Node, tick: int, request: OrderRequest, names: Mapping[int, str], states: OrderStates, hosts: Sequence[int]
 ) -> dict[str, Any]:
     """For a box, or for those `hosts`. It never waits, and acknowledges nothing: the operator counts the disks."""
     facts, orders, zone = node.facts, node.orders, request.zone
-    in_zone = node.fleet.settings["zone"] == zone
-    regulates = (node.fleet.settings["kind"] == STEPPER) & facts.follows(zone)
-    belongs = in_zone | regulates | (node.following.commissioned.settings["zone"] == zone)
-    former = orders.obeying_from_outside(zone) + (
-        [] if node.keeping.stores else facts.keepers(zone) + facts.seekers(zone)
-    )
-    has_left = ~belongs & _among(node.ids, former)
-    rows = np.flatnonzero(belongs | has_left | _among(node.ids, [*map(member_named, request.facts)]))
+    rows, flags = states.concerned(zone, request.facts)
     running = node.ids[rows[node.running[rows]]].tolist()
     if len(rows) and not orders.public_key:
         return {"status": "refused", "reason": "it has no operator's key yet: see `fairvolt allow-orders --help`"}
@@ -88,8 +79,7 @@ def answer_orders(
         if not node.has_frames:  # only frames show who has missed one
             _file(node, hosts, request._replace(via=None))
     answer = {"status": "heard", "clock_s": orders.clock_s(tick), **votes(node, hosts, request.facts)}
-    flags = {"in_zone": in_zone, "regulates": regulates, "has_left": has_left, "may_hold_curve": may_hold_curve}
-    answer["devices"] = _states(node, rows, request, names, flags)
+    answer["devices"] = states.of(rows, flags, request.facts, request.is_brief)
     answer["signed"] = [fact.encode().hex() for fact in _held(node, hosts, zone, running)]
     return answer | {"obeys": [kind.name.lower() for kind in OrderKind], "reads_bylines": True}
 
@@ -104,11 +94,6 @@ def answer_from_stores(node: Node, request: OrderRequest, hosts: Sequence[int]) 
     return votes(node, hosts, request.facts) | {"signed": signed}
 
 
-def _among(ids: Array, devices: Sequence[int | None]) -> Array:
-    named = [device for device in devices if device is not None]
-    return np.isin(ids, named) if named else np.zeros(len(ids), bool)
-
-
 def _held(node: Node, hosts: Sequence[int], zone: int, running: Sequence[int]) -> list[Fact]:
     if not (stores := node.keeping.stores):
         return [*filter(needs_signature, node.facts.held_among(running, zone))]
@@ -118,7 +103,7 @@ def _held(node: Node, hosts: Sequence[int], zone: int, running: Sequence[int]) -
 
 
 def _file(node: Node, hosts: Sequence[int], request: OrderRequest) -> None:
-    """Each store hands them to its own controllers, so they take no airtime."""
+    """Each store hands the orders to its own controllers, so they take no airtime."""
     for fact, host in product(filter(node.orders.admits, request.facts), hosts):
         node.keeping.stores[host].file(Kept(fact, is_for_radio=False))
 
@@ -133,40 +118,13 @@ def _why_refused(node: Node, request: OrderRequest, held: Sequence[Fact], is_con
     return TAKEN * _takes_anothers_place(request.facts, held)
 
 
-def _states(
-    node: Node, rows: Array, request: OrderRequest, names: Mapping[int, str], flags: Mapping[str, Array]
-) -> list[dict[str, Any]]:
-    """Of those controllers, each with its `flags`."""
-    if not len(rows):
-        return []
-    facts, orders, stores, given = node.facts, node.orders, node.keeping.stores, request.facts
-    hosts, members = node.placement.hosts[rows].tolist(), {*map(member_named, given)}
-    unsynced = {host for host in stores.keys() & hosts if not all(map(stores[host].has_synced, given))}
-    columns = {name: own[rows] for name, own in flags.items()} | {"running": node.running[rows]}
-    columns["ramping_down"], columns["winding_down"] = node.slowing_down(rows)
-    states: dict[tuple, dict[str, Any]] = {}
-    own_flags = zip(*(each.tolist() for each in columns.values()), strict=True)
-    for device, host, own in zip(node.ids[rows].tolist(), hosts, own_flags, strict=True):
-        listed = orders.listed(device)
-        is_saved = host not in unsynced and all(facts.is_saved(device, fact) for fact in given)
-        is_in_doubt = orders.is_in_doubt(device)
-        key = (host, is_saved, is_in_doubt, own, *listed) if request.is_brief and device not in members else (device,)
-        if key in states:
-            states[key].setdefault("alike", []).append(names[device])
-        else:
-            states[key] = {"device": names[device], "id": device, "host": host, "saved": is_saved}
-            states[key] |= {"in_doubt": is_in_doubt, "in_force": [f"{order.id:08x}" for order in listed]}
-            states[key] |= zip(columns, own, strict=True)
-    return [*states.values()]
-
-
 def _takes_anothers_place(given: Sequence[Fact], held: Sequence[Fact]) -> bool:
-    """With a chosen id, a person who may give some order could otherwise end any other."""
+    """By choosing an id, a person who may give some order could replace any other. This finds such a clash."""
     personal = {fact.key: order[:3] for fact in given if badge_on(fact) and (order := order_in(fact))}
     return any(fact.key in personal and (order := order_in(fact)) and order[:3] != personal[fact.key] for fact in held)
 
 
 def _has_ended(given: Sequence[Fact], held: Sequence[Fact]) -> bool:
-    """Its end would count as `saved`, and a giver that cannot read that end would take the order to be in force."""
+    """An order's end would count as `saved`. A giver that cannot read the end would take the order to be in force."""
     keys = {fact.key for fact in given if (order := order_in(fact)) and not order.ended}
     return any(fact.key in keys and (order := order_in(fact)) and order.ended for fact in held)

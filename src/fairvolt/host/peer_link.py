@@ -10,6 +10,7 @@ from fairvolt.control.facts.letters import is_about_facts
 from fairvolt.control.node import Output
 from fairvolt.control.registry.transport import HostMail
 from fairvolt.errors import InputError
+from fairvolt.host.frame_deltas import WORD, from_deltas, to_deltas
 from fairvolt.host.hosted_node import HostedNode
 from fairvolt.host.routes import HOST_LETTER, LETTER, Routes, host_letters, host_mail_of, mail_of
 from fairvolt.wire.addresses import Address
@@ -21,6 +22,8 @@ class PeerLink:
     def __init__(self, number: int, endpoint: Endpoint, node: HostedNode, addresses: Mapping[int, Address]) -> None:
         self._number, self._endpoint, self._node, self._addresses = number, endpoint, node, addresses
         node.unreached = endpoint.missing
+        if Kind.FRAME_DELTAS in self._accepted():
+            endpoint.generations.delta_frame_bytes = node.frame_type.itemsize
         self.relink()
 
     @property
@@ -47,12 +50,12 @@ class PeerLink:
 
     def deliver(self, arrived: Iterable[Datagram]) -> list[Datagram]:
         """Hands the node what its peers sent, and returns the rest."""
-        node, frames, rest = self._node, dict[int, list[Datagram]](), []
+        node, frames, rest = self._node, dict[tuple[int, int], list[Datagram]](), []
         while self._endpoint.strangers:
             self._meet(self._endpoint.strangers.pop())
         for datagram in arrived:
-            if datagram.kind == Kind.FRAMES:
-                frames.setdefault(datagram.tick, []).append(datagram)
+            if datagram.kind in (Kind.FRAMES, Kind.FRAME_DELTAS):
+                frames.setdefault((datagram.tick, datagram.kind), []).append(datagram)
             elif datagram.kind == Kind.MAIL:
                 letters = mail_of(rows_of([datagram], LETTER))
                 if not self._endpoint.vouches_for(datagram.sender):  # a pause must still get through
@@ -62,8 +65,11 @@ class PeerLink:
                 self._deliver_host_mail(datagram)
             else:
                 rest.append(datagram)
-        for tick, datagrams in frames.items():
-            node.arrive(tick, rows_of(datagrams, node.frame_type))
+        for (tick, kind), datagrams in frames.items():
+            if kind == Kind.FRAMES:
+                node.arrive(tick, rows_of(datagrams, node.frame_type))
+            else:
+                self._deliver_deltas(tick, datagrams)
         return rest
 
     def displaced_at(self, peers: Iterable[int]) -> int:
@@ -86,12 +92,25 @@ class PeerLink:
         is_trusted = self._endpoint.vouches_for(datagram.sender)  # if not, a pause must still get through
         self._node.arrive_from_hosts(mail if is_trusted else [*filter(is_for_the_store, mail)])
 
+    def _deliver_deltas(self, tick: int, datagrams: list[Datagram]) -> None:
+        try:
+            frames = from_deltas(rows_of(datagrams, WORD), self._node.frame_type)
+        except ValueError:
+            self._endpoint.counts["malformed"] += sum(datagram.length for datagram in datagrams)
+        else:
+            self._node.arrive(tick, frames)
+
     def _send_frames(self, tick: int, output: Output) -> None:
+        endpoint = self._endpoint
         for peer, frames in self._routes.frames(output.sender_rows, output.frames):
-            self._endpoint.send(peer, Kind.FRAMES, tick, frames)
+            if endpoint.delta_frame_bytes_of(peer) == frames.itemsize:
+                endpoint.send(peer, Kind.FRAME_DELTAS, tick, to_deltas(frames, endpoint.room_bytes))
+            else:
+                endpoint.send(peer, Kind.FRAMES, tick, frames)
 
     def _accepted(self) -> dict[Kind, np.dtype]:
-        return {Kind.FRAMES: self._node.frame_type, Kind.MAIL: LETTER, Kind.HOST_MAIL: HOST_LETTER}
+        frames = {Kind.FRAMES: self._node.frame_type, Kind.FRAME_DELTAS: WORD}
+        return frames | {Kind.MAIL: LETTER, Kind.HOST_MAIL: HOST_LETTER}
 
     def _meet(self, peer: int) -> bool:
         """Any two hosts may have to pass on the records of a third that is gone. They link when one first calls."""

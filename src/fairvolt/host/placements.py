@@ -8,7 +8,7 @@ from fairvolt.host.api_client import Access, call
 from fairvolt.wire.addresses import Address
 from fairvolt.wire.folder import edition_id
 
-HANDOVER_PATH = "/v1/handover"
+HANDOVER_PATH, CLOSING_PATH = "/v1/handover", "/v1/closing"
 FORGOTTEN = -1  # the placement of a host whose data has never been measured, and that has heard of no handover
 MOST_RUNS = 200  # so many fit a request
 _TIMEOUT_S = 2.0
@@ -22,7 +22,10 @@ class Word(NamedTuple):
 
 
 def placements_of(hosts: Mapping[int, Address], access: Access, plan: dict[str, Any]) -> Iterator[tuple[int, Word]]:
-    """Each host with its word, as they answer. One of another history, or of a later edition, cannot say."""
+    """Each host with its word, as they answer.
+
+    A host of another history or a later edition cannot say, and is left out.
+    """
     pool = ThreadPoolExecutor(_AT_ONCE)
     try:
         asked = {pool.submit(call, at, access, HANDOVER_PATH, None, _TIMEOUT_S): host for host, at in hosts.items()}
@@ -43,9 +46,11 @@ def placements_of(hosts: Mapping[int, Address], access: Access, plan: dict[str, 
 def shows_handover(
     words: Mapping[int, Word], later: int, before: Set[int], after: Set[int], own_runs: Collection[int] = ()
 ) -> bool:
-    """Hosts that it adds may be left from before a restore, so their word counts only against no better one.
+    """Whether these words show that the handover to the `later` placement has taken place.
 
-    An old disk knows only of runs that led to the handover. One that was restored, and has been at work, knows of more.
+    A host that the handover adds may be left from before a restore, so its word counts only if no better one denies it.
+    An old disk knows only of the runs that led to the handover. A disk that was restored, and has been at work since,
+    knows of more.
     """
     moved = {host for host, word in words.items() if word.placement == later}
     if not moved or moved & before:

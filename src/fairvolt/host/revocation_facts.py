@@ -8,6 +8,7 @@ from fairvolt.control.facts.fact import NO_ZONE, Fact, FactKind
 from fairvolt.control.facts.hearsay import Hearsay
 from fairvolt.control.node import Node
 from fairvolt.control.orders.signatures import is_signed
+from fairvolt.host.notary import HostNotary
 from fairvolt.keys.keyring import Keyring
 from fairvolt.keys.revocations import signed_list
 
@@ -18,6 +19,7 @@ class RevocationFacts:
         self._given: tuple[Fact, ...] = ()
         node.facts.admits = partial(self._admits, node.facts.admits)
         node.keeping.admits = partial(self._admits_to_store, node.keeping.admits)
+        node.keeping.notary = HostNotary(keyring)
         held = (fact for device in node.ids.tolist() for fact in node.facts.held_by(device).values())
         self._read({*held})
         self._hearsay, self._tended = None, keyring.revocations  # a letter may have come in before any later ones
@@ -37,6 +39,7 @@ class RevocationFacts:
             self._hearsay.tend(self._tended.is_revoked_since)
         if (own := self._keyring.credential).revocations.version and own.lists != self._given:
             self._given = own.lists
+            self._node.read_leaps()
             for fact in (own.revocations, *map(_wrapped, own.rivals)):
                 self._spread(fact)
 
@@ -52,7 +55,7 @@ class RevocationFacts:
                 self._admits(bool, fact)
 
     def _admits_to_store(self, admits_others: Callable[[Fact], bool], fact: Fact) -> bool:
-        """Other stores may still hold a retired key's list. To refuse that would be never to catch up with them."""
+        """Other stores may still hold a retired key's list. A store that refused it would never catch up with them."""
         if fact.kind == FactKind.REVOCATIONS and not fact.subject:
             self._admits(admits_others, fact)
             return is_signed(fact, b"".join(self._keyring.credential.authorities))
@@ -75,10 +78,10 @@ class RevocationFacts:
 
 
 def _last_switch_version(revocations_version: int) -> int:
-    """Far above any honest one. Each revocation makes room to outrank what a stolen machine has said."""
+    """It is far above any honest version. Each revocation raises it, to outrank what a stolen machine has said."""
     return 2**63 + 2**48 + (revocations_version << 24)
 
 
 def _wrapped(rival: Fact) -> Fact:
-    """Under a subject of its own, where the latest list does not displace it."""
-    return rival._replace(subject=int.from_bytes(rival.mark) or 1, value=rival.encode())
+    """A rival list gets a subject of its own, so that the latest list does not displace it."""
+    return rival._replace(subject=int.from_bytes(rival.checksum) or 1, value=rival.encode())

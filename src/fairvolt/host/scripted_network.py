@@ -12,7 +12,7 @@ from fairvolt.scenario.model import RadioSettings
 from fairvolt.units import Array
 
 _CUTTING = ("silence", "partition", "heal")
-_CALLS = (MessageType.STORE, MessageType.FETCH)
+_CALLS = (MessageType.STORE, MessageType.FETCH, MessageType.RESTOCK)
 
 
 class ScriptedNetwork:
@@ -34,7 +34,8 @@ class ScriptedNetwork:
         return {host for host, back in self._back_at_tick.items() if tick < back}
 
     def passing(self, tick: int, mail: Sequence[HostMail]) -> list[HostMail]:
-        down = self.down(tick)
+        if not ((down := self.down(tick)) or self._events):
+            return [*mail]
         callers = [item.message.device for item in mail if item.message.kind in _CALLS]
         cut = set(self._cut_off(tick, np.unique(np.array(callers, np.uint32))).tolist())
         return [

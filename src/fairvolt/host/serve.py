@@ -1,5 +1,6 @@
 """Runs one host, through any handovers."""
 
+import gc
 from contextlib import closing
 from pathlib import Path
 
@@ -24,6 +25,9 @@ def serve_host(
             if is_to_be_added(placed, index):  # once the handover has begun, others wait for it
                 find_rule(placed.plan()["control"], placed.path)
                 ready_kernels()
+            if placed.following():  # so that the start at the handover has only this one's garbage to search
+                gc.collect()
+                gc.freeze()
         with changeover.starting(), closing(Holdings(placed, index, listen, changeover)) as holdings:
             changeover.awaits = holdings.awaits
             if index in placed.plan()["spare"]:
@@ -37,5 +41,6 @@ def serve_host(
                 changeover.note_edition()
                 with recalling_the_end(changeover, placed):
                     code = process.serve(changeover)
+                del process
         if not changeover.goes_on:
             return code

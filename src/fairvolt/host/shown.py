@@ -1,7 +1,7 @@
 """A host's own copy of what its inverters have shown it: epoch, version, charge counters and tick.
 
-The grid process keeps these, but its disk may be lost or old. A host acts on no measurement that has gone back on
-them, and gives the grid process the copy to catch up from.
+The grid process keeps these, but its disk may be lost or old. So a host acts on no measurement that has gone back on
+them, and gives the grid process this copy to catch up from.
 """
 
 from bisect import bisect_left
@@ -12,7 +12,8 @@ from typing import Annotated
 import numpy as np
 
 from fairvolt.compiled import Flags, Indices, array_of, kernel
-from fairvolt.control.registry.records import Record
+from fairvolt.control.batch.rows import copied
+from fairvolt.control.registry.records import DeviceRecord
 from fairvolt.grid import nameplates
 from fairvolt.grid.nameplates import SHOWN
 from fairvolt.saving import Saver, log_failure
@@ -34,6 +35,7 @@ class Shown:
         found = nameplates.recover(path)
         self.rows = found.nameplates if found else np.zeros(0, SHOWN)  # ascending by device
         self._path, self._sources = path, np.full(len(self.rows), Source.STORED, np.uint8)
+        self._devices = self.rows["device"].copy()  # far quicker to search
         self._saver = Saver(self._save, self.rows.copy(), log_failure, saved)
         self._changed, self._ticks_unsaved = False, 0
         self._unnoted: dict[int, int] = {}  # by device: a version that was measured before its record was found
@@ -73,9 +75,15 @@ class Shown:
         """The host has stood still for so long that another may have taken its place."""
         self._sources[:] = Source.STORED
 
-    def has_synced(self, record: Record) -> bool:
+    def epoch_of(self, device: int) -> int:
+        """0 if it has never been measured."""
+        at = bisect_left(devices := self._devices.data, device)
+        return self.rows["epoch"].item(at) if at < len(devices) and devices[at] == device else 0
+
+    def has_synced(self, record: DeviceRecord) -> bool:
         saved = self._saver.saved
-        at = bisect_left(saved["device"], record.device)
+        has_same_rows = len(saved) == len(self.rows)  # none is ever removed
+        at = bisect_left(self._devices.data if has_same_rows else saved["device"], record.device)
         return bool(at < len(saved) and saved["device"][at] == record.device and saved["version"][at] >= record.version)
 
     def close(self) -> None:
@@ -84,22 +92,25 @@ class Shown:
         self._saver.close()
 
     def _to_save(self) -> Array:
-        """An epoch says that no earlier one has committed a later version. So it waits for the version to be noted."""
-        rows = self.rows.copy()
+        """An epoch says that no earlier epoch has committed a later version.
+
+        So it is saved only once the version is noted.
+        """
+        rows = copied(self.rows)
         rows["epoch"][self._recovering()] = 0
         return rows
 
     def _recovering(self) -> list[int]:
         places = []
         for device, version in list(self._unnoted.items()):
-            if self.rows["version"][at := int(self.rows["device"].searchsorted(np.uint32(device)))] < version:
+            if self.rows["version"].item(at := bisect_left(self._devices.data, device)) < version:
                 places.append(at)
             else:
                 del self._unnoted[device]
         return places
 
     def _places(self, devices: Array) -> Array:
-        """Their rows, which are made for those that have none."""
+        """These devices' rows. It adds a row for any device that has none."""
         at = np.empty(len(devices), np.intp)
         while not _find(devices, self.rows, at):
             unknown = np.setdiff1d(devices, self.rows["device"])
@@ -107,6 +118,7 @@ class Shown:
             new["device"] = unknown
             gaps = self.rows["device"].searchsorted(unknown)
             self.rows, self._sources = np.insert(self.rows, gaps, new), np.insert(self._sources, gaps, Source.SEEN)
+            self._devices = self.rows["device"].copy()
         return at
 
     def _save(self, rows: Array) -> None:

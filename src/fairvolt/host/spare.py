@@ -27,7 +27,7 @@ def is_to_be_added(folder: ClusterFolder, index: int) -> bool:
 def serve_spare(
     folder: ClusterFolder, index: int, listen: str | None, generation: int, changeover: Changeover, route: Route
 ) -> int:
-    """It tells any grid process that calls what it has kept."""
+    """It tells any grid process that calls what it has kept for that process."""
     addresses, moves, is_new = folder.addresses(), folder.moves(), is_to_be_added(folder, index)
 
     def is_needed() -> bool:

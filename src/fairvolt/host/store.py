@@ -18,7 +18,7 @@ Written = tuple[Entry, bool]  # and whether it was synced
 
 @lru_cache(2048)
 def _shared(device: int, version: int, body: bytes | None) -> tuple[tuple[int, int], bytes | None]:
-    """Many controllers of a host store a record within a second or two. They then hold the same objects."""
+    """Many controllers of a host store the same record within a second or two. This lets them share one object."""
     return (device, version), body
 
 
@@ -120,7 +120,7 @@ class Disk(ABC):
             held[key] = body
             if self.shelves and entry.is_page:
                 self._shelve(entry.holder, *key)
-        return entry._replace(body=replaced)
+        return Entry(entry.holder, *key, replaced)
 
     def _shelve(self, holder: int, device: int, new_page: int) -> None:
         held, versions = self._image[holder], (*self._pages.get((holder, device), ()), new_page)

@@ -91,7 +91,10 @@ def open_store(path: Path) -> sqlite3.Connection:
 
 
 def write_log_again(connection: sqlite3.Connection) -> None:
-    """A commit whose sync failed or never came is read like any other, and no later sync need write it."""
+    """A commit whose sync failed is read like any other, and no later sync need write it.
+
+    So the log is written again.
+    """
     if connection.execute("PRAGMA wal_checkpoint(RESTART)").fetchone()[0]:
         raise BlockingIOError(errno.EBUSY, "another process reads the store")
     connection.execute(f"PRAGMA user_version = {STORE_FORMAT}")  # any commit begins a new log
@@ -121,7 +124,7 @@ def replace_damaged(path: Path, error: BaseException, saved: Iterable[Entry] = (
 
 
 def readable_pages(path: Path) -> list[Entry]:
-    """Of a damaged file, which nobody has open."""
+    """The pages that can still be read from a damaged file, which nobody has open."""
     entries: list[Entry] = []
     with contextlib.suppress(*FAILURES):
         _read_file(path, entries)
@@ -139,7 +142,7 @@ def _read_file(path: Path, entries: list[Entry], shelves: bool = False) -> bool:
 
 
 def read_unopened(path: Path, read: Callable[[sqlite3.Connection], _Read]) -> _Read:
-    """Also on a full disk."""
+    """It works on a full disk too."""
     # Read-only, or closing would copy the log into the file and sync both: a start must not wait for a slow disk.
     address = f"{path.absolute().as_uri()}?mode=ro"
     try:

@@ -1,4 +1,4 @@
-"""SQLite takes any damage to its log for a torn last write, and drops the rest in silence."""
+"""SQLite takes any damage to its log for a torn last write, and drops the rest in silence. This detects that loss."""
 
 import sys
 from contextlib import suppress
@@ -19,9 +19,9 @@ class Commit(NamedTuple):
 
 
 def last_synced_commit(index: Path) -> Commit | None:
-    """SQLite notes a commit in its index only after the sync. Read it before SQLite does, which makes a new one.
+    """SQLite notes a commit in its index only after the sync. Read the index before SQLite does, which makes a new one.
 
-    The index itself is never synced, so after a power cut it may tell of an earlier commit, or of none.
+    The index is never synced, so after a power cut it may tell of an earlier commit, or of none.
     """
     with suppress(OSError), index.open("rb") as file:
         header, copy = file.read(_INDEX_HEADER_BYTES), file.read(_INDEX_HEADER_BYTES)
@@ -45,7 +45,7 @@ def has_lost_commits(path: Path, synced: Commit | None) -> bool:
     is_sound = (np.hstack([np.tile(stored[4:6], (count, 1)), found]) == frames[:, 2:6]).all(axis=1)
     if synced and synced.salts == content[16:24] and not is_sound[: synced.frames].all():
         return True
-    # A write begins only once the one before is synced.
+    # A write begins only once the one before is synced. So a sound frame after a damaged write shows a loss.
     ends_a_lost_write = np.logical_or.accumulate(~is_sound) & (frames[:, 1] > 0)
     return bool((ends_a_lost_write[:-1] & is_sound[1:] & (frames[:-1, 2] == stored[4])).any())
 

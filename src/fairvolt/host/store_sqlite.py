@@ -65,7 +65,7 @@ class SqliteDisk(Disk):
         self._read: deque[PagesRead] = deque()
         self._reading, self._reads_at_once = 0, _FEWEST_READS
         self._interrupted: dict[int, int] = {}  # for a holder, the last job from before its crash
-        self._losing: set[int] = set()  # their disks, in the last crash
+        self._losing: set[int] = set()  # holders that lost their disks in the last crash
         self._is_synced = False
         self._thread = threading.Thread(target=self._work, name="store", daemon=True)
         self._thread.start()
@@ -217,7 +217,7 @@ def _commit(connection: sqlite3.Connection, batch: Sequence[_Job]) -> None:
 
 
 def _run(connection: sqlite3.Connection, statement: str, rows: Sequence[tuple]) -> None:
-    """Many rows to a statement: after each one, this thread may wait 5 ms for a busy loop to yield the interpreter."""
+    """After each statement this thread may wait 5 ms for the interpreter. So each statement takes many rows."""
     for first in range(0, len(rows), _ROWS_PER_STATEMENT):
         some = rows[first : first + _ROWS_PER_STATEMENT]
         places = ", ".join([f"({', '.join('?' * len(some[0]))})"] * len(some))

@@ -8,7 +8,7 @@ from fairvolt.control.node import Node
 
 
 def votes(node: Node, hosts: Collection[int], facts: Iterable[Fact]) -> dict[str, Any]:
-    """For each of those hosts, whether it has synced them all. A box has no store."""
+    """For each of those hosts, whether it has synced all these facts. A box has no store."""
     if not node.keeping.stores:
         return {}
     facts, stores = [*facts], {host: node.keeping.stores[host] for host in hosts}

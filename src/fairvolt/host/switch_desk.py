@@ -9,7 +9,7 @@ from fairvolt.control.node import Node
 from fairvolt.errors import InputError
 from fairvolt.host.api_messages import name_field, refuse_unknown_fields
 
-# So that there is always a later version, whatever a caller has sent.
+# A caller's version is bounded, so that there is always a later one.
 _MOST_CHOSEN_VERSION, _MOST_LEAD = 2**63 + 2**32, 2**20
 
 
@@ -63,7 +63,7 @@ def answer_switch(
         fact = fact._replace(version=request.version)
     if request.closed is not None:
         told = [device for device in running if request.via in (None, names[device])]
-        # A box that has had it by radio then has it at first hand too.
+        # A box that has heard it by radio is given it too, and so has it at first hand.
         confirmed = [device for device in running if node.poll and facts.held_by(device).get(fact.key) == fact]
         if not stores or request.via:
             facts.give(told or confirmed, fact)

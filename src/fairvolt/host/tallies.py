@@ -30,7 +30,7 @@ class Tallies:
             self._saver.offer(self._kept)
 
     def answer(self) -> Array:
-        """What is synced, of those that were named or have risen since the last answer."""
+        """The synced tallies of the hosts that were named, or whose tallies have risen, since the last answer."""
         if (saved := self._saver.saved) is _UNCONFIRMED:  # a lower tally would vouch for an old disk
             return _NONE
         if saved is not self._answered:

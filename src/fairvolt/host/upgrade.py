@@ -63,7 +63,7 @@ def upgrade_data(folder: ClusterFolder, host: int, data: Path) -> Upgraded:
 
 @contextmanager
 def _in_its_place(folder: ClusterFolder, host: int) -> Iterator[None]:
-    """Two writers would damage the file. A host binds its port before it opens that, so this holds the port."""
+    """Two writers would damage the file. A host binds its port before it opens the file, so this holds the port."""
     address = own_address(folder.addresses().hosts[host])
     with socket.socket(family(address), socket.SOCK_DGRAM) as port:
         try:

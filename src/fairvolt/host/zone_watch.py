@@ -2,7 +2,8 @@
 
 import math
 import time
-from collections.abc import Sequence
+from collections.abc import Mapping, Sequence
+from typing import NamedTuple
 
 import numpy as np
 
@@ -17,27 +18,59 @@ _EVERY_S = 1.0
 _LONGEST_GAP_S = 3.0  # nothing is known of more time than this between two looks
 _AIR_RECALL_S = 10.0
 _NAMED = 5
-_LASTING = {"devices", "spell_seconds", *(name for name in FIGURES.names or () if name.endswith("_total"))}
+_TOTALS = [name for name in FIGURES.names or () if name.endswith("_total")]
+_LASTING = {"devices", "spell_seconds", *_TOTALS}
+
+
+class _Look(NamedTuple):
+    """Of every zone that one of its devices has ever been in."""
+
+    numbers: Array
+    figures: Array  # with the totals so far
+    airtime: Array
+    is_present: Array
+    is_deaf: bool = False
+    withheld: Mapping[str, float] = {}
+
+    def with_zones(self, present: Array) -> "_Look":
+        numbers = np.union1d(self.numbers, present)
+        figures, airtime, is_present = blank_figures(len(numbers)), np.zeros(len(numbers)), np.isin(numbers, present)
+        at = numbers.searchsorted(self.numbers)
+        figures[at], airtime[at] = self.figures, self.airtime
+        return self._replace(numbers=numbers, figures=figures, airtime=airtime * is_present, is_present=is_present)
+
+    def of_zone(self, at: int) -> dict[str, float]:
+        own = dict(zip(FIGURES.names or (), self.figures[at].tolist(), strict=True))
+        if not self.is_present[at]:
+            return {key: own[key] for key in _TOTALS}
+        own |= {"deaf": own["devices"] * self.is_deaf, **self.withheld, "airtime": self.airtime.item(at)}
+        return {key: value for key, value in own.items() if not math.isnan(value)}
 
 
 class ZoneWatch:
-    """Looks once a second. Other threads may call `figures`, since `zones` is replaced whole."""
+    """Looks once a second. Other threads may call `figures`, since the last look is replaced whole."""
 
     def __init__(self, node: HostedNode, zone_names: Sequence[str], device_names: dict[int, str]) -> None:
-        self.zones: dict[str, dict[str, float]] = {}
         self.device_names = device_names
         self.is_deaf = False  # a box's radio
-        self.withheld_kw: float | None = None  # of its roof's sun, by a cut; only a box counts that
+        self.withheld_kw: float | None = None  # of its roof's sun, by a derate; only a box counts that
         self._node, self._zone_names = node, zone_names
         self._ids, self._looked_s = node.core.ids, -np.inf
         self._watched, self._fleet = unwatched(len(self._ids)), node.fleet
-        self._numbers, self._places = np.unique(node.fleet.settings["zone"], return_inverse=True)
-        self._long: dict[str, float] = {}
+        self._look = _Look(np.zeros(0, np.uint32), blank_figures(0), np.zeros(0), np.zeros(0, bool))
+        self._follow_zones()
+        self._long: dict[int, float] = {}  # by zone
         self.tend(0.0)
         self._looked_s = -np.inf
 
+    @property
+    def zones(self) -> dict[str, dict[str, float]]:
+        """A host follows hundreds of zones, so their figures get names only when somebody asks."""
+        look = self._look
+        return {self._name(number): look.of_zone(at) for at, number in enumerate(look.numbers.tolist())}
+
     def figures(self) -> dict[str, dict[str, float]]:
-        """While the control loop hangs, no device is measured."""
+        """If the control loop hangs, these show no device as measured."""
         if time.monotonic() - self._renewed_s < _LONGEST_GAP_S:
             return self.zones
         return {
@@ -58,44 +91,51 @@ class ZoneWatch:
         passed_s, self._looked_s = now_s - self._looked_s, now_s
         if passed_s >= _LONGEST_GAP_S:
             self._watched["was_inside"], passed_s = 0, _EVERY_S
-        figures, (measured, reports, fresh) = blank_figures(len(self._numbers)), self._node.core.readings()
-        is_known = self._node.up_to_date and not is_recovering
+        last, (measured, reports, fresh) = self._look, self._node.core.readings()
+        figures, is_known = blank_figures(len(last.numbers)), self._node.up_to_date and not is_recovering
         devices = self._watched, self._fleet.settings, measured, reports, fresh & is_known, self._node.outputs()
         add_up(figures, self._places, *devices, now_s, passed_s, is_driving)
 
-        zones = {name: {key: old[key] for key in old if key.endswith("_total")} for name, old in self.zones.items()}
-        for at, (number, values) in enumerate(zip(self._numbers.tolist(), figures.tolist(), strict=True)):
-            name = self._zone_names[number] if number < len(self._zone_names) else str(number)
-            old, new = self.zones.get(name, {}), dict(zip(FIGURES.names or (), values, strict=True))
-            new["deaf"] = new["devices"] * self.is_deaf
-            if self.withheld_kw is not None:
-                new |= {"withheld_kw": self.withheld_kw, "withheld_kwh_total": self.withheld_kw * passed_s / 3600}
-            new["airtime"] = (
-                old.get("airtime", 0) * (1 - passed_s / _AIR_RECALL_S) + new["airtime_seconds_total"] / _AIR_RECALL_S
-            )
-            totals = zones.get(name, {})
-            zones[name] = {key: value + totals.get(key, 0) for key, value in new.items() if not math.isnan(value)}
-            if new["spell_seconds"] > LONG_SPELL_S:
-                self._warn(name, new, (self._places == at) & (self._watched["spell_s"] > LONG_SPELL_S))
-        self.zones, self._renewed_s = zones, time.monotonic()
-        for name in [name for name in self._long if zones[name].get("spell_seconds", 0) <= LONG_SPELL_S]:
-            log(
-                "spell_ended",
-                zone=name,
-                lasted_s=round(self._long.pop(name)),
-                measured=int(zones[name].get("measured", 0)),
-            )
+        airtime = last.airtime * (1 - passed_s / _AIR_RECALL_S) + figures["airtime_seconds_total"] / _AIR_RECALL_S
+        for key in _TOTALS:
+            figures[key] += last.figures[key]
+        withheld = {}
+        if (kw := self.withheld_kw) is not None:
+            total_kwh = last.withheld.get("withheld_kwh_total", 0) + kw * passed_s / 3600
+            withheld = {"withheld_kw": kw, "withheld_kwh_total": total_kwh}
+        self._look = _Look(last.numbers, figures, airtime, last.is_present, self.is_deaf, withheld)
+        self._renewed_s = time.monotonic()
+        self._log_spells(self._look)
 
-    def _warn(self, zone: str, figures: dict[str, float], overdue: Array) -> None:
+    def _name(self, zone: int) -> str:
+        return self._zone_names[zone] if zone < len(self._zone_names) else str(zone)
+
+    def _log_spells(self, look: _Look) -> None:
+        is_long = look.figures["spell_seconds"] > LONG_SPELL_S
+        for at in np.flatnonzero(is_long).tolist():
+            self._warn(look.numbers.item(at), look.of_zone(at), self._places == at)
+        for zone in sorted(self._long.keys() - look.numbers[is_long].tolist()):
+            measured = int(look.figures["measured"][look.numbers.searchsorted(zone)])
+            log("spell_ended", zone=self._name(zone), lasted_s=round(self._long.pop(zone)), measured=measured)
+
+    def _warn(self, zone: int, figures: dict[str, float], is_in_zone: Array) -> None:
         if zone not in self._long:
-            names = [self.device_names.get(id_, str(id_)) for id_ in self._ids[overdue][:_NAMED].tolist()]
-            voltages = {name: figures[name] for name in ("voltage_min_pu", "voltage_max_pu")}
-            log("long_spell", level="warning", zone=zone, count=int(overdue.sum()), devices=names, **voltages)
+            overdue = self._ids[is_in_zone & (self._watched["spell_s"] > LONG_SPELL_S)]
+            names = [self.device_names.get(id_, str(id_)) for id_ in overdue[:_NAMED].tolist()]
+            voltages = {name: pu for name, pu in figures.items() if name.startswith("voltage")}  # if any was read
+            log("long_spell", level="warning", zone=self._name(zone), count=len(overdue), devices=names, **voltages)
         self._long[zone] = max(self._long.get(zone, 0), figures["spell_seconds"])
 
     def _follow_rows(self) -> None:
         if (fleet := self._node.fleet) is not self._fleet:
-            watched = unwatched(len(ids := self._node.core.ids))
-            watched[ids.searchsorted(self._ids)] = self._watched
-            self._fleet, self._ids, self._watched = fleet, ids, watched
-            self._numbers, self._places = np.unique(fleet.settings["zone"], return_inverse=True)
+            if (ids := self._node.core.ids) is not self._ids:
+                watched = unwatched(len(ids))
+                watched[ids.searchsorted(self._ids)] = self._watched
+                self._ids, self._watched = ids, watched
+            self._fleet = fleet
+            self._follow_zones()
+
+    def _follow_zones(self) -> None:
+        zones = self._fleet.settings["zone"].copy()
+        self._look = self._look.with_zones(np.unique(zones))
+        self._places = self._look.numbers.searchsorted(zones)

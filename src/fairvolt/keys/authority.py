@@ -16,6 +16,7 @@ from fairvolt.control.facts.fact import Fact
 from fairvolt.control.orders.signatures import KEY_BYTES, public_key_of, signed
 from fairvolt.keys.badge import Badge, Right, Secret, person
 from fairvolt.keys.credential import RECORD_KEY_BYTES, Credential
+from fairvolt.keys.edition import SignedSettings
 from fairvolt.keys.first_start import FirstStart
 from fairvolt.keys.frame_key import FRAME_KEY_BYTES, FrameKey
 from fairvolt.keys.lineage import Generation, Lineage
@@ -43,12 +44,12 @@ class Authority:
         return Lineage((*earlier, bare._replace(signature=self._signer.sign(Lineage((*earlier, bare)).appointment))))
 
     def retiring(self) -> Lineage:
-        """The keys before this one."""
+        """The lineage in which the keys before this one are retired."""
         assert self.lineage and self.lineage.keys[-1] == self.public_key
         return self.lineage._replace(retirement=self._signer.sign(self.lineage.farewell))
 
     def certificate(self, encoding: Encoding = Encoding.PEM) -> bytes:
-        """Its own."""
+        """The operator's own certificate."""
         own = self._signer.public_key()
         usage = x509.KeyUsage(False, False, False, False, False, True, False, False, False)  # only to sign certificates
         draft = _draft(_ISSUER, own, 1).add_extension(x509.BasicConstraints(ca=True, path_length=0), critical=True)
@@ -82,6 +83,9 @@ class Authority:
     def permitting(self, start: FirstStart) -> FirstStart:
         return start._replace(signature=self._signer.sign(start.statement))
 
+    def publishing(self, settings: SignedSettings) -> SignedSettings:
+        return settings._replace(signature=self._signer.sign(settings.statement))
+
     def frame_key(self, revocations: Revocations) -> FrameKey:
         bare = FrameKey(
             revocations.version, _derived(self._key, b"frames " + revocations.fact().encode())[:FRAME_KEY_BYTES]
@@ -89,7 +93,7 @@ class Authority:
         return bare._replace(signature=self._signer.sign(bare.statement))
 
     def _secret(self, holder: int, serial: int, right: Right, name: str = "", scope: Scope | None = None) -> Secret:
-        # Badges are public, so a key must fit none that allows more.
+        # Badges are public. The key depends on all that its badge allows, so it fits no badge that allows more.
         scoped = f" {scope.encode().hex()}" if scope else ""
         key = _derived(self._key, f"secret {holder} {serial} {right.value} {name}{scoped}".encode())
         kind = X25519PrivateKey if right == Right.LINK else Ed25519PrivateKey

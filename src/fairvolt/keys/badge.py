@@ -58,7 +58,10 @@ class Secret(NamedTuple):
         return to_text(self.badge.encode(), self.private_key)
 
     def proof_for(self, machine: str, serial: int) -> str:
-        """It serves as the token at that machine alone, which therefore learns nothing that another would take."""
+        """A proof serves as the token at that machine alone.
+
+        So the machine learns nothing that another would accept.
+        """
         signer = Ed25519PrivateKey.from_private_bytes(self.private_key)
         return to_text(self.badge.encode(), signer.sign(_audience(machine, serial)))
 
@@ -106,7 +109,7 @@ def secret_in(text: str, authority: bytes) -> Secret:
 
 @lru_cache(maxsize=256)
 def bearer_of(text: str, authority: bytes, machine: str, serials: frozenset[int]) -> Badge:
-    """Of a whole token, or of a proof for that machine. Raises ValueError."""
+    """The badge in a whole token, or in a proof for that machine. Raises ValueError."""
     data, proof = from_text(text)
     if len(proof) == KEY_BYTES:
         return secret_in(text, authority).badge

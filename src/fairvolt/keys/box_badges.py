@@ -15,7 +15,10 @@ FILE_NAME = "box-badges"
 
 
 class BoxBadges:
-    """From the boxes' files, or else from a list. That only saves airtime: a box sends a badge that the asker lacks."""
+    """They come from the boxes' files, or from a list.
+
+    The list only saves airtime: a box sends a badge that is lacking.
+    """
 
     def __init__(self, store: KeyStore) -> None:
         self._store, self._authority, self._path = store, store.authority_key(), store.path / FILE_NAME
@@ -45,7 +48,7 @@ class BoxBadges:
             self._known[badge.holder], self._listed[badge.holder], self._has_news = badge, badge.encode().hex(), True
 
     def save(self, boxes: Iterable[Machine] = ()) -> None:
-        """With those too."""
+        """Saves the list, with these boxes' badges added."""
         for badge in filter(None, map(self.of, boxes)):
             self.learn(badge)
         with self._lock, suppress(OSError):  # the folder may be read-only

@@ -10,7 +10,7 @@ from fairvolt.keys.frame_key import FrameKey, signed_frame_key
 from fairvolt.keys.lineage import Lineage, later_lineage, lineage_in
 from fairvolt.keys.revocations import signed_list, uncovered
 
-RECORD_KEY_BYTES = 16  # it follows the lists. Shorter than any fact, so 0a5b6a60 passes it over
+RECORD_KEY_BYTES = 16  # it follows the revocations. It is shorter than any fact, so 0a5b6a60 passes it over
 
 _FORMAT = b"\x01"
 
@@ -22,7 +22,7 @@ class Credential(NamedTuple):
     certificate: bytes  # X.509, as DER
     revocations: Fact  # the latest that it knows of
     frame_key: FrameKey | None  # a box's
-    rivals: tuple[Fact, ...] = ()  # earlier revocations, of which the latest were made unaware
+    rivals: tuple[Fact, ...] = ()  # earlier revocations that the latest did not know of
     record_key: bytes = b""  # a box's, which no rotation changes
     lineage: Lineage | None = None  # once the operator's key is being replaced, or has been
 
@@ -33,7 +33,7 @@ class Credential(NamedTuple):
 
     @property
     def authorities(self) -> list[bytes]:
-        """Also the retired ones, whose orders stay in force."""
+        """All the operator's keys. The orders of a retired key stay in force."""
         return self.lineage.keys if self.lineage else [self.authority]
 
     @property
@@ -64,7 +64,10 @@ class Credential(NamedTuple):
         return to_text(*parts, _check(b"".join(parts)))
 
     def merged(self, other: "Credential") -> "Credential":
-        """The revocations of both, and the later of each other part. Raises ValueError if it is another's."""
+        """The revocations of both, and the later of each other part.
+
+        Raises ValueError if `other` is another machine's.
+        """
         both = self._replace(lineage=later_lineage(self.authority, self.lineage, other.lineage))
         if other.number != self.number or other.authority not in both.authorities:
             raise ValueError(f"the credential is of {other.name}, or of another cluster")

@@ -20,7 +20,7 @@ def read_credential(path: Path) -> Credential:
 
 
 def write_credential(path: Path, credential: Credential) -> None:
-    """Settings otherwise stay as they are."""
+    """The rest of a box's settings stays as it is."""
     text = credential.text()
     if credential.frame_key:
         if not (found := _IN_SETTINGS.search(settings := text_in(path))):

@@ -1,4 +1,4 @@
-"""The operator's word to one start of one box: which of its neighbors exist. No box could tell that from silence."""
+"""A box cannot tell from silence which of its neighbors exist. So the operator signs that for one start of that box."""
 
 import struct
 from typing import NamedTuple

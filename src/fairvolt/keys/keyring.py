@@ -26,11 +26,11 @@ class Keyring:
         """`source` is the file that has its text."""
         self.credential = self._first = credential
         self.revocations = revocations_in(*credential.lists)
-        self.serials = frozenset([credential.serial])  # that it has had since its start
+        self.serials = frozenset([credential.serial])  # the serial numbers that it has had since its start
         self.boot = secrets.randbits(32)  # tells its starts apart, for `store.acknowledgment`
         self.peers: set[int] = set()  # numbers that it knows to be in use
-        self.linked: set[int] = set()  # its peers in this start,
-        self.consulted: set[int] = set()  # and those that have proved to be alive, and whose revocations it has
+        self.linked: set[int] = set()  # its peers in this start
+        self.consulted: set[int] = set()  # the peers that have proved to be alive, and whose revocations it has
         self.edition: dict[str, object] = {}  # of a host's or a grid process's folder
         self.installation: dict[str, object] = {}  # a box's: whether it waits for a `first_start`, and its witnesses
         self.first_start: FirstStart | None = None
@@ -50,11 +50,11 @@ class Keyring:
 
     @property
     def has_caught_up(self) -> bool:
-        """Until then it may lack a revocation, since any start may be on an old disk."""
+        """Any start may be on an old disk, so it may lack a revocation until enough peers have told theirs."""
         return are_enough_informants(len(self.consulted), len(self.linked))
 
     def keep_in(self, data: Path) -> None:
-        """Before any peer is added."""
+        """Call it before any peer is added."""
         if content := read_whole(path := data / FILE_NAME):
             try:
                 self._adopt(self.credential.merged(credential_in(content.decode().strip())))
@@ -65,7 +65,7 @@ class Keyring:
         self._saver.confirm(path, self._first)
 
     def take(self, offered: Credential) -> None:
-        """Whatever is new in it. Raises ValueError if it is another's."""
+        """Takes whatever is new in the offered credential. Raises ValueError if that is another machine's."""
         with self._lock:
             if (merged := self.credential.merged(offered)) != self.credential:
                 self._adopt(merged)

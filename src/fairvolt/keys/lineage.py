@@ -78,7 +78,7 @@ def lineage_in(text: str) -> Lineage:
 
 
 def later_lineage(authority: bytes, own: Lineage | None, offered: Lineage | None) -> Lineage | None:
-    """For a holder whose key is from that authority. Raises ValueError if the two have parted."""
+    """The later of the two, for a holder whose key is from that authority. Raises ValueError if they have forked."""
     if not offered:
         return own
     if not all(ours == theirs for ours, theirs in zip(own.keys if own else [authority], offered.keys, strict=False)):

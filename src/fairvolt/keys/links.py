@@ -26,19 +26,22 @@ class Void(ValueError):
 
 
 class Links(Generic[Link]):
-    """For one thread. `make` turns 64 secret bytes into what that needs."""
+    """For one thread. `make` turns the 64 secret bytes of a link into what the caller needs."""
 
     def __init__(self, keyring: Keyring, make: Callable[[bytes], Link]) -> None:
         self.of: dict[int, Link] = {}  # by number on the wire
-        self.earlier: dict[int, list[Link]] = {}  # for what was under way as either got a new credential
-        self.credential = keyring.credential  # that they rest on
+        self.earlier: dict[int, list[Link]] = {}  # for what was under way when either side got a new credential
+        self.credential = keyring.credential  # the one that the links rest on
         self._keyring, self._make = keyring, make
         self._badges: dict[int, list[Badge]] = {}  # the present one first, as in `_own`
         self._refused: set[Badge] = set()
         self._own = [_own(self.credential)]
 
     def meet(self, data: bytes, number: int, heard_s: float) -> bool:
-        """Whether this badge gives a new link to that peer, last heard then. Raises ValueError if it is no good."""
+        """Whether this badge gives a new link to that peer, last heard at `heard_s`.
+
+        Raises ValueError if it is no good.
+        """
         badge = signed_badge(data, self.credential.trusted)
         if (badge.holder, badge.right) != (number, Right.LINK):
             raise ValueError("the badge is another's")

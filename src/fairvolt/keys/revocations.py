@@ -29,11 +29,14 @@ _REISSUES_SINCE = _ALL_REISSUED - 1
 
 @dataclass(frozen=True)
 class Revocations:
-    """A credential counts from the least serial number of its holder on.
+    """A credential counts if its serial number is at least its holder's `least`.
 
-    An exception is higher than usual if revoked, and lower if it missed a rotation. One that is as usual only names a
-    machine that was revoked before the rotation, so that a folder which missed both does not renew it.
-    A rotation keeps the reissues too. So if it has neither for a revoked machine, it was unaware, and its key is void.
+    An exception is higher than usual if the holder is revoked, and lower if it missed a rotation. An exception that is
+    as usual only names a machine that was revoked before the rotation, so that a folder which missed both does not
+    renew that machine.
+
+    A rotation keeps the reissues too. If it has neither a name nor a reissue for a revoked machine, it did not know of
+    the revocation. The key that it gave that machine is then void.
     """
 
     version: int = 0
@@ -45,7 +48,7 @@ class Revocations:
 
     @property
     def room(self) -> int:
-        """For so many more exceptions. Negative if it has too many."""
+        """How many more exceptions fit. Negative if it has too many."""
         taken = len(_packed(self.exceptions)) // _PAIR.size + len(self.reissues)
         return MOST_EXCEPTIONS + (NAMES_KEPT in self.exceptions) - taken
 
@@ -60,7 +63,7 @@ class Revocations:
         return badge.serial < self.least(badge.holder)
 
     def names(self, holder: int) -> bool:
-        """As revoked, though it may have been reissued since."""
+        """Whether it names that holder as revoked. The holder may have been reissued since."""
         return self.exceptions.get(holder, 0) >= self._usual(holder)
 
     def last_reissue(self, holder: int) -> int:
@@ -73,17 +76,17 @@ class Revocations:
         return not 0 < self.reissues_since <= self.least(holder)
 
     def is_revoked_since(self, holder: int, serial: int) -> bool:
-        """Though it may have been reissued."""
+        """Whether the holder was revoked after that serial number, even if it was then reissued."""
         return max(self.least(holder) * self.names(holder), self.last_reissue(holder)) > serial
 
     def has_renewed(self, machine: int, since_serial: int) -> bool:
-        """That machine has a credential that counts, though the one with that serial number may not."""
+        """Whether that machine has a credential that counts, even if the one with that serial number does not."""
         if machine in self.exceptions:
             return self.is_reissued(machine) or not self.names(machine)
         return self.is_reissued(machine) or self.least(NAMES_KEPT) <= max(since_serial, FIRST_SERIAL)
 
     def covers(self, other: "Revocations") -> bool:
-        """It voids all that the other does."""
+        """Whether it voids all that the other does."""
         own, both = self.merged(self), self.merged(other)
         return replace(both, version=own.version, reissues=own.reissues, reissues_since=own.reissues_since) == own
 
@@ -94,7 +97,10 @@ class Revocations:
         return badge.serial > self.serial_to_issue(badge.holder)
 
     def advanced(self) -> "Revocations":
-        """Its version is a serial number that was never issued, even if this list is from an old backup."""
+        """The next list.
+
+        Its version is a serial number that was never issued, even if this list is from an old backup.
+        """
         version = max(self.version + 1, FIRST_SERIAL + 1, int(time.time()))
         return replace(self, version=version, reissues_since=self.reissues_since or version)
 
@@ -103,13 +109,13 @@ class Revocations:
         return replace(later, exceptions={**later.exceptions, **dict.fromkeys(holders, later.version)})._with_room()
 
     def with_reissued(self, holders: Iterable[int]) -> "Revocations":
-        """As far as there is room."""
+        """The reissues are listed only if there is room for them."""
         serials = {_as_reissued(holder): self.serial_to_issue(holder) for holder in holders}
         later = replace(self.advanced(), reissues={**self.reissues, **serials})
         return later if later.fits else self.advanced()
 
     def handing_out(self, serial: int) -> "Revocations":
-        """For the credentials of a rotation, so that they show of what it was unaware even if it is cut short."""
+        """The list for a rotation's credentials. It shows what the rotation did not know, even if that is cut short."""
         later = replace(self.advanced(), reissues={**self.reissues, _ALL_REISSUED: serial})
         return later if later.fits else self
 
@@ -149,7 +155,10 @@ class Revocations:
         return Fact(FactKind.REVOCATIONS.value, 0, self.version, (), value)
 
     def _least_knowing(self, earlier: "Revocations", holder: int) -> int:
-        """Above its last rotation's, if that has renewed a machine which the other list revokes."""
+        """The holder's least serial.
+
+        It is above the last rotation's if that renewed a machine which `earlier` revokes.
+        """
         revoked = earlier.exceptions.get(holder, 0)
         would_name = holder < _REISSUED and earlier.names(holder) and revoked > self.least(NAMES_KEPT)
         is_aware = self.names(holder) or max(self.last_reissue(holder), earlier.last_reissue(holder)) >= revoked
@@ -186,7 +195,7 @@ def revocations_in(*lists: Fact) -> Revocations:
 
 
 def uncovered(lists: Iterable[Fact]) -> list[Fact]:
-    """The latest, and then each that voids more than the later ones. Only the operator could sign them as one."""
+    """The latest list, and then each that voids more than the later ones. Only the operator could sign them as one."""
     kept: list[Fact] = []
     for each in sorted(set(lists), reverse=True):
         if not (kept and revocations_in(*kept).covers(revocations_in(each))):

@@ -1,4 +1,4 @@
-"""Signs orders with the operator's key or a personal one, and tells who has signed one and whether they might."""
+"""Signs orders with the operator's key or a personal one, and tells who signed one and whether they had the right."""
 
 import time
 from contextlib import suppress
@@ -43,14 +43,17 @@ class Signer(NamedTuple):
 
 
 def verbs_needed(signed: Fact) -> tuple[str, ...]:
-    """A sweep can void any order. A kind that this release does not know takes the most too."""
+    """A sweep can void any order, so it takes every verb. So does a kind of order that this release does not know."""
     order = order_in(signed)
     return (verb_of(order.kind), *[RESUME] * order.ended) if order else (ALL,)
 
 
 @lru_cache(maxsize=4096)
 def is_authorized(fact: Fact, authority: bytes) -> bool:
-    """By that operator's key. It never changes its mind, so that facts merge alike whenever they arrive."""
+    """Whether that operator's key allows it.
+
+    The answer never changes, so that facts merge alike whenever they arrive.
+    """
     parts, key = parts_of(fact), authority
     if badge_on(fact):
         try:
@@ -64,7 +67,7 @@ def is_authorized(fact: Fact, authority: bytes) -> bool:
 
 
 def author_of(fact: Fact) -> Badge | None:
-    """Unchecked. None for the operator's key itself."""
+    """The badge is not checked. None if the operator's key itself has signed."""
     with suppress(ValueError):
         return badge_in(badge_on(fact))
     return None

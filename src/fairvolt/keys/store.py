@@ -82,7 +82,7 @@ class KeyStore:
             write_secret(path, token.text())
 
     def has_missed_news(self) -> bool:
-        """As far as the tokens that it was handed show."""
+        """It knows only what the tokens that it was handed show."""
         with suppress(InputError):
             revocations = self.revocations(authority := self.authority_key())
             tokens = (token_in(self.token_path(name), authority) for name in self.token_names())
@@ -90,7 +90,10 @@ class KeyStore:
         return False
 
     def is_revoked(self, machine: Machine, revocations: Revocations) -> bool:
-        """And not reissued since. Once its name is dropped from those, only its credential here shows that."""
+        """Whether it is revoked, and not reissued since.
+
+        Once the list drops its name, only its credential here shows that.
+        """
         with suppress(InputError):
             badge = self.credential(machine).link.badge
             return revocations.voids(badge) and not revocations.has_renewed(machine.number, badge.serial)
@@ -143,20 +146,20 @@ class KeyStore:
             write_whole(path, f"{authority.signed(revocations).encode().hex()}\n".encode())
 
     def issue_tokens(self, authority: "Authority") -> None:
-        """Last, since its certificate ends a shared key."""
+        """Call it last, since the certificate that it writes ends the use of a shared key."""
         revocations = self.revocations(authority.trusted)
         for name, (_, right) in USUAL_TOKENS.items():
             self.write_token(authority.token(name, right, revocations.serial_to_issue(person(name))))
         write_whole(self.authority_path, authority.certificate())
 
     def issue_credentials(self, authority: "Authority", machines: Iterable[Machine]) -> None:
-        """Those of revoked machines are void."""
+        """The credentials that revoked machines get are void."""
         revocations = self.revocations(authority.trusted)
         for machine in machines:
             self.write_credential(machine, authority.credential(machine, revocations.least_of_machines, revocations))
 
     def _is_of_this_cluster(self, credential: Credential) -> bool:
-        """Either may be from before the operator's key was replaced."""
+        """The credential, or this folder, may be from before the operator's key was replaced."""
         known = b"".join(lineage.keys) if (lineage := self.lineage()) else self.authority_certificate()
         return any(key in known for key in credential.authorities)
 

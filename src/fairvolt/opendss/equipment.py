@@ -78,7 +78,7 @@ def read_ratings(feeder: Feeder, wires: Wires, stepper_names: list[str]) -> Rati
             first_gauge.append(first_gauge[-1] + len(weights))
             nodes += [part.nodes.ravel()] * len(weights)
             values.append((weights @ part.y).ravel() * (part.name not in stepper_of))
-    feeder.note(f"Their wires have no rating, so they get OpenDSS's default of {_DEFAULT_LINE_A:g} A", by_default)
+    feeder.note(f"Their conductors have no rating, so they get OpenDSS's default of {_DEFAULT_LINE_A:g} A", by_default)
     feeder.note("Their rating is 0, so their loading is not judged", unlimited)
     gauge = np.repeat(np.arange(len(nodes)), np.array([len(each) for each in nodes], int))
     node, y = _joined(nodes, int), _joined(values, complex)

@@ -22,7 +22,7 @@ def place_rows(feeder: Feeder, bus_of_row: Array, tree: Tree, lengths_are_stated
     known = ~np.isnan(points[:, 0])
     if len(np.unique(points[known], axis=0)) < 2:
         feeder.notes.append(
-            "The feeder has no coordinates, so the map and the radio links follow a drawing of its wires"
+            "The feeder has no coordinates, so the map and the radio links follow a drawing of its lines"
         )
         return _drawn(bus_of_row, tree)
     missing = list(dict.fromkeys(bus_of_row[~known]))

@@ -42,7 +42,7 @@ groups:
         for: 15m
         labels: { severity: warning }
         annotations:
-          summary: 'Zone {{ $labels.zone }} curtails {{ $value | humanizePercentage }} of its sun.'
+          summary: 'Zone {{ $labels.zone }} curtails {{ $value | humanizePercentage }} of its available PV power.'
       - alert: FairvoltChannelCrowded
         expr: sum by (zone) (rate(fairvolt_zone_airtime_seconds_total[5m])) / sum by (zone) (fairvolt_zone_devices) > 0.5
         for: 5m

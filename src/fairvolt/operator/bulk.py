@@ -72,7 +72,10 @@ class Bulk:
                 self._answers[name].set_exception(error)
 
     def _await_room(self, answers: list[Future[Json]]) -> bool:
-        """Installing keeps pace with enrolling, which waits for the hosts' leeway. False if it is closed meanwhile."""
+        """Installing must not run far ahead of enrolling, which waits for the hosts' leeway.
+
+        False if closed meanwhile.
+        """
         with self._in_line:
             while len(self._ahead) >= _MOST_AHEAD and not self._closed.wait(_LOOKING_GAP_S):
                 stuck_s = time.monotonic() - _STUCK_S
@@ -83,7 +86,7 @@ class Bulk:
         return not self._closed.is_set()
 
     def _queue_installed(self, installing: list[Future[None]]) -> None:
-        """In full parcels, and once their hosts will have heard of them."""
+        """Queues the installed devices' requests in full parcels, once their hosts will have heard of them."""
         while installing or self._installed:
             installing = list(wait(installing, _LEARNING_S).not_done)
             names = [self._installed.popleft() for _ in range(len(self._installed))]

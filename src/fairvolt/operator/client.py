@@ -8,7 +8,7 @@ from contextlib import suppress
 from http import HTTPStatus
 from itertools import chain
 from pathlib import Path
-from typing import TYPE_CHECKING, Any
+from typing import TYPE_CHECKING, Any, NamedTuple
 from urllib.parse import quote
 
 from fairvolt.errors import InputError
@@ -34,22 +34,29 @@ PAUSE_S = 0.3
 _MOST_LOOKUPS = 8  # for more names than that, one list of all that were installed is quicker
 _ORDER_WAIT_S = 1.5  # a host answers between two ticks, and one that hangs must not hold up its zone
 _ZONE_WAIT_S = 0.01
+_SPARED_WAITS = 2  # so a hurried client spends at most a third of its time on a machine that hangs
 _NOT_TAKEN_IN = {"status": "retry", "reason": "it is installed, but its host has yet to take it in"}
 
 
 Answers = dict[str, Json]  # by device
 
 
+class _Silence(NamedTuple):
+    answer: Json  # that stands for the machine
+    spared_until_s: float
+
+
 class Client:
     """Each call is one attempt. It talks only to the addresses that it was given, and follows no redirect."""
 
-    def __init__(self, cluster: "ClusterFolder", token_path: Path | None = None) -> None:
-        self._cluster, self._token_path = cluster, token_path
+    def __init__(self, cluster: "ClusterFolder", token_path: Path | None = None, is_hurried: bool = False) -> None:
+        """An order takes several rounds. One that `is_hurried` waits for a machine that hangs in just one of them."""
+        self._cluster, self._token_path, self._is_hurried = cluster, token_path, is_hurried
         self._read_folder()
-        self._may_have_changed = False  # some call was not turned away for its token
+        self._may_have_changed = False  # some request was not turned away for its token
         self.listed_all = True  # the last `all_statuses` knew of all that is installed
         self.patience = Patience(math.inf)  # once it has ended, a machine that was silent is not called again
-        self._silences: dict[tuple[str, int], Json] = {}
+        self._silences: dict[tuple[str, int], _Silence] = {}
 
     def _read_folder(self) -> None:
         written_ns, folder = self._cluster.placement_written_ns(), self._cluster.pinned()
@@ -80,8 +87,9 @@ class Client:
 
     def mesh_rounds(self, is_urgent: bool = False) -> MeshRounds | None:
         """None if it calls each machine itself."""
-        access = self._access
-        return MeshRounds(access, self._present_boxes(), is_urgent) if isinstance(access, MeshAccess) else None
+        if not isinstance(self._access, MeshAccess):
+            return None
+        return MeshRounds(self._access, self._present_boxes(), is_urgent, self._understood)
 
     @property
     def has_agents(self) -> bool:
@@ -204,10 +212,14 @@ class Client:
         """As `attempt` of each, as the answers come. They are for different devices, and must fit one request."""
         return self._ask_about({each["device"]: each for each in requests}, REQUESTS_PATH, "requests", self.attempt)
 
-    def tell(self, host: int, path: str, message: Json, zones: int = 0) -> Json:
-        """A message about so many `zones` takes its host some ticks."""
-        wait_s = min(_ORDER_WAIT_S + zones * _ZONE_WAIT_S, WAIT_S + 1)
-        return self._understood(*call(self._addresses.hosts[host], self._access, path, message, wait_s))
+    def tell(self, host: int, path: str, message: Json, zones: int = 0, is_drafted: bool = False) -> Json:
+        """A message about so many `zones` takes its host some ticks. Until it `is_drafted`, it only asks."""
+        if silence := self._given_up(address := self._addresses.hosts[host]):
+            return silence
+        began_s, wait_s = time.monotonic(), min(_ORDER_WAIT_S + zones * _ZONE_WAIT_S, WAIT_S + 1)
+        code, answer = call(address, self._access, path, message, wait_s)
+        self._note(address, code, answer, waited_s=min(time.monotonic() - began_s, wait_s))
+        return self._understood(code, answer, may_have_changed=is_drafted)
 
     def record_order(self, event: Json, hosts: Iterable[int]) -> bool:
         """Whether the grid processes of these hosts' cells have it, and process 0, into whose record the others' go."""
@@ -266,15 +278,24 @@ class Client:
         return self._heard(address, *call(address, self._access, path, message, WAIT_S + 1))
 
     def _given_up(self, address: tuple[str, int]) -> Json | None:
-        return self._silences.get(address) if time.monotonic() + PAUSE_S >= self.patience.deadline_s else None
+        if not (silence := self._silences.get(address)):
+            return None
+        is_spared = self._is_hurried and time.monotonic() < silence.spared_until_s
+        return silence.answer if is_spared or time.monotonic() + PAUSE_S >= self.patience.deadline_s else None
+
+    def _note(self, address: tuple[str, int], code: int, answer: Json, waited_s: float = 0) -> None:
+        if code:
+            self._silences.pop(address, None)
+        else:
+            self._silences[address] = _Silence(answer, time.monotonic() + _SPARED_WAITS * waited_s)
 
     def _heard(self, address: tuple[str, int], code: int, answer: Json) -> tuple[int, Json]:
-        self._silences[address] = {} if code else answer
-        return code, self._understood(code, answer)
-
-    def _understood(self, code: int, answer: Json) -> Json:
+        self._note(address, code, answer)
         self._may_have_changed |= code != HTTPStatus.UNAUTHORIZED
-        if code == HTTPStatus.UNAUTHORIZED and self._may_have_changed:  # a rotation came between two attempts
+        return code, self._understood(code, answer, self._may_have_changed)
+
+    def _understood(self, code: int, answer: Json, may_have_changed: bool) -> Json:
+        if code == HTTPStatus.UNAUTHORIZED and may_have_changed:  # a rotation came between two attempts
             return answer | {"status": "retry"}
         if code == HTTPStatus.UNAUTHORIZED and "Bearer" in answer["reason"] and self._access.token().badge.scope:
             return answer | {"reason": "it does not know that personal key; a machine of 0.3.0 knows none"}

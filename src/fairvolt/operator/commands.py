@@ -30,9 +30,9 @@ EXIT_CODES = {"refused": 1, "retry": 3}
 NOT_IN_FORCE = 4  # an agent has recorded it, but does not hold its inverter to it
 
 
-def add_cluster_option(parser: argparse.ArgumentParser) -> None:
+def add_cluster_option(parser: argparse.ArgumentParser, required: bool = True) -> None:
     parser.add_argument(
-        "--cluster", type=Path, required=True, metavar="DIR", help="the --out folder of `run` or of `prepare`"
+        "--cluster", type=Path, required=required, metavar="DIR", help="the --out folder of `run` or of `prepare`"
     )
     parser.add_argument(
         "--through",
@@ -54,8 +54,10 @@ def add_options(parser: argparse.ArgumentParser, columns: str, changes: bool = T
     add_common_options(parser, changes, timeout_s)
 
 
-def add_common_options(parser: argparse.ArgumentParser, changes: bool, timeout_s: int = 30) -> None:
-    add_cluster_option(parser)
+def add_common_options(
+    parser: argparse.ArgumentParser, changes: bool, timeout_s: int = 30, needs_cluster: bool = True
+) -> None:
+    add_cluster_option(parser, needs_cluster)
     add_token_option(parser)
     parser.add_argument(
         "--timeout", type=float, default=timeout_s, metavar="S", help=f"keep trying this long (default: {timeout_s})"
@@ -159,7 +161,7 @@ def change(args: argparse.Namespace, kind: str, rows: Sequence[Json], installs: 
 
 @contextmanager
 def sending(advice: str) -> Iterator[None]:
-    """From here on no failure may pass for bad input, which tells the operator that nothing was sent."""
+    """Bad input tells the operator that nothing was sent. So from here on, no failure may pass for bad input."""
     doubt = f"Some changes may have been made. {advice}"
 
     def end_at_once(*_: object) -> None:
@@ -179,7 +181,7 @@ def sending(advice: str) -> Iterator[None]:
 
 
 def code_of_whole(why_outdated: str, code: int) -> int:
-    """For a command about a whole fleet or zone, of which an outdated folder may know only a part."""
+    """An outdated folder may know only part of a fleet or zone. So a command about the whole then asks for a retry."""
     if not why_outdated:
         return code
     print(harmless(f"Some machines may have been missed, since {why_outdated}."), file=sys.stderr)

@@ -17,7 +17,10 @@ class StoreVotes:
 
     @property
     def hosts(self) -> Collection[int]:
-        """To ask next. A silent host would slow every round, so it is asked again only while too few answer."""
+        """The hosts to ask next.
+
+        A silent host would slow every round, so it is asked again only while too few answer.
+        """
         return self._answering if len(self._answering) >= self._acknowledgment.needed else self.cell
 
     @property
@@ -34,7 +37,7 @@ class StoreVotes:
         )
 
     def take(self, replies: Sequence[Json]) -> None:
-        """Of one round. The cell is that of the first host that has any of the devices concerned."""
+        """Takes one round's replies. The cell is that of the first host that has any of the devices concerned."""
         if not self.cell:
             self.cell = next((each["cell"] for each in replies if each.get("devices") and "cell" in each), [])
             self.begin_again()
@@ -48,7 +51,10 @@ class StoreVotes:
 
 
 def counted_disks(states: Collection[Json], hosts: Collection[int]) -> Json:
-    """Whether the devices in a round's replies make it durable. It concerns these `hosts`, even if they are silent."""
+    """Whether the devices in a round's replies make the fact durable.
+
+    It concerns these `hosts`, even the silent ones.
+    """
     witnesses = {state["host"]: state["device"] for state in states if state["running"] and state["saved"]}
     concerned = [state for state in states if not state.get("has_left")] or states
     needed = copies(len({*hosts, *(state["host"] for state in concerned)}))
@@ -57,7 +63,7 @@ def counted_disks(states: Collection[Json], hosts: Collection[int]) -> Json:
 
 
 def counted_with_stores(states: Collection[Json], hosts: Collection[int], votes: StoreVotes, is_by_radio: bool) -> Json:
-    """On hosts a quorum of the stores makes it durable. What is left to the radio must also have spread by it."""
+    """On hosts, a quorum of the stores makes a fact durable. A fact that is left to the radio must also have spread."""
     own = counted_disks(states, hosts)
     if not votes.cell or (own["status"] == "retry" and (is_by_radio or not own["disks"])):
         return own | ({"reason": "no controller has it yet"} if votes.cell and not own["disks"] else {})
@@ -65,7 +71,7 @@ def counted_with_stores(states: Collection[Json], hosts: Collection[int], votes:
 
 
 def may_hide_an_order(replies: Sequence[Json], hosts: Collection[int]) -> bool:
-    """Whether the machines that gave none of these replies could alone have acknowledged one to a zone on `hosts`."""
+    """Whether the silent machines could alone have acknowledged an order to a zone on `hosts`."""
     if cell := next((each["cell"] for each in replies if not {*hosts}.isdisjoint(each.get("cell", ()))), None):
         heard = {store["host"] for reply in replies for store in reply.get("stores", ()) if store["counts"]}
         return len({*cell} - heard) > most_silent(len(cell))

@@ -20,7 +20,7 @@ def add_options(parser: argparse.ArgumentParser, timeout_s: int) -> None:
 
 
 def ask_agents(args: argparse.Namespace, path: str, undone: str, at_once: int | None = None, **fields: bool) -> int:
-    """Ends with the names of those for which it is not done."""
+    """At the end it names the devices for which the command is not done."""
     from fairvolt.host.api_messages import ENGAGE_PATH
     from fairvolt.operator.client import CONCURRENT_REQUESTS, insist
     from fairvolt.operator.probe_turns import Reach, Turns, in_turns
@@ -36,7 +36,7 @@ def ask_agents(args: argparse.Namespace, path: str, undone: str, at_once: int | 
 
     def ask(row: Json) -> Json:
         message = {"id": request_id, **row, **fields}
-        # One that is down must not hold up those whose turn comes after it. A release is tried whatever its state.
+        # An agent that is down must not hold up those whose turn comes after it. A release is tried whatever its state.
         answer = insist(lambda: client.status(row["device"]), time.monotonic() + _REACH_S * is_probe)
         if "status" not in answer or not is_probe:
             message |= {"seen_version": answer["version"]} if "version" in answer else {}

@@ -7,7 +7,7 @@ from operator import itemgetter
 from typing import Any
 
 from fairvolt.control.facts.fact import Fact, FactKind, Key
-from fairvolt.control.orders.byline import Origin
+from fairvolt.control.orders.byline import Origin, parts_of
 from fairvolt.control.orders.order import (
     CLOCK_ERROR_S,
     Order,
@@ -17,6 +17,7 @@ from fairvolt.control.orders.order import (
     order_in,
     orders_in,
     packed,
+    packed_codes,
     sweep_of,
 )
 from fairvolt.control.orders.signatures import signed
@@ -41,7 +42,8 @@ _SPREADING_TICKS = 5 * TICKS_PER_S  # leaves the other half of promise 2's time 
 _ROOM_FOR_ORDERS = BODY_LIMIT_BYTES - 500  # in one request, beside the name of a device
 SUPERSEDED = "a later limit has taken its place"
 _OBEYED_BY_0_3 = ("pause", "band", "reserve", "opt_out")
-_TOO_OLD: Json = {"status": "refused", "reason": "its release would store that order, but not obey it: upgrade it"}
+_UNSIGNED_TO_0_3 = "the order is not signed with this cluster's operator-key"
+_TOO_OLD: Json = {"status": "refused", "reason": "its release would not obey that order: upgrade it"}
 
 
 class _Refused(Exception):
@@ -152,8 +154,9 @@ class Giving:
 
     def _is_too_old(self, reply: Json) -> bool:
         """0.3.0 does not say what it obeys. 0.2.0, which tells of no doubts, obeys no order that is signed today."""
-        if not reply.get("devices"):
-            return False
+        if not reply.get("devices"):  # 0.3.0 takes a byline for a wrong signature
+            has_byline = any(parts_of(fact_from_text(text)).byline for text in self._signed[:1])
+            return reply.get("reason") == _UNSIGNED_TO_0_3 and has_byline
         if isinstance(self._signer, Signer) and self._signer.badge and not reply.get("reads_bylines"):
             return True
         kinds = {order.kind.name.lower() for order in self.orders if not order.is_crc_keyed} or {self.fields["order"]}
@@ -209,6 +212,7 @@ class Giving:
         fields, kind = self.fields, OrderKind[self.fields["order"].upper()]
         terms = packed(*fields.get("band_pu", [fields.get("soc", 0)]))
         terms = self.zone.ids[fields["member"]] if kind == OrderKind.OPT_OUT else terms
+        terms = packed_codes(fields["code"] - 1, fields["codes"]) if kind == OrderKind.SURVEY else terms
         begins_s = self.now_s if self._begins_s is None else self._begins_s
         length_s = max(fields["for_s"] + begins_s - int(self.now_s), 1) if "for_s" in fields else 0
         length_ticks = round(length_s * TICKS_PER_S)

@@ -4,24 +4,25 @@ import shutil
 import time
 from collections.abc import Callable, Collection, Iterator
 from concurrent.futures import ThreadPoolExecutor
-from itertools import zip_longest
+from itertools import compress, zip_longest
 
 from fairvolt import files
 from fairvolt.errors import InputError
 from fairvolt.host.access import persons_access
 from fairvolt.host.api_client import Access, call
-from fairvolt.host.placements import HANDOVER_PATH, MOST_RUNS
+from fairvolt.host.placements import CLOSING_PATH, HANDOVER_PATH, MOST_RUNS
 from fairvolt.operator.asking_keys import known_revocations
 from fairvolt.operator.client import CONCURRENT_REQUESTS
 from fairvolt.operator.log import Json
 from fairvolt.wire import zones
 from fairvolt.wire.addresses import Address, address_text
 from fairvolt.wire.cells import Cells
-from fairvolt.wire.folder import FOLLOWING, ClusterFolder, edition_id, plan_of_cell
+from fairvolt.wire.folder import FOLLOWING, ClusterFolder, edition_id, plan_of_cell, same_tables
 
 _TIMEOUT_S = 2.0
 _ROUND_S = 0.2
-_BY_PLACEMENT = ("cluster.json", "placement.json", zones.FILE_NAME)  # all that the operator's commands read of one
+# All that the operator's commands read of a placement.
+_BY_PLACEMENT = ("cluster.json", "placement.json", zones.FILE_NAME)
 _STRAY = "it has data of a handover that no earlier machine knows of; restart it, and after a restore on empty data"
 
 
@@ -48,8 +49,10 @@ class Handover:
             is_moving = moves and plan_of_cell(self.plan, cell.number)["placement"] == self.plan["placement"]
             (self._staying if is_moving else self._onlookers).update(own)
         self._moving = self._staying | {f"host {number}": addresses.hosts[number] for number in self.drained}
+        self.left_alone: list[str] = []
         self._everyone = self._moving | self._onlookers
-        # Until the folder is switched, these may be left from before a restore, so their word shows no handover.
+        # Until the folder is switched, the added hosts may be left from before a restore. So their word shows no
+        # handover.
         self._added = self._staying.keys() & {f"host {number}" for number in addresses.spare}
 
     def is_finished(self) -> bool:
@@ -65,12 +68,32 @@ class Handover:
         running = self._everyone.keys() - {f"host {number}" for number in self._folder.plan()["spare"]}
         return bool(since) and any(stand.get("edition", 0) < since for stand in self._ask(running, None))
 
-    def restart_in_turn(self, deadline_s: float) -> Iterator[str]:
-        """One host of each cell at a time, and grid processes together, since they may share a record.
+    def let_other_cells_go_on(self) -> None:
+        """Other cells may stay on their edition if it has the same tables. Those are then left out of the handover."""
+        since, edition = same_tables(self.plan).edition, self.plan["edition"]
+        if since == edition:
+            return
+        opening = {"since_edition": since, "through_edition": edition, "last_id": self.plan["last_id"]}
 
-        Yields the words of those that would not. `carry_out` names all that are left.
+        def may_stay(name: str, stand: Json) -> bool:
+            is_fit = since <= stand.get("edition", -1) < edition and self._is_of_this_history(stand)
+            if name.startswith("host"):
+                return is_fit or "edition" not in stand
+            address = self._everyone[name]
+            return is_fit and call(address, self._access, CLOSING_PATH, opening, _TIMEOUT_S)[1].get("may_stay", False)
+
+        names = [*self._onlookers]
+        with ThreadPoolExecutor(CONCURRENT_REQUESTS) as pool:
+            for name in [*compress(names, pool.map(may_stay, names, self._ask(names, None)))]:
+                self.left_alone.append(name)
+                del self._onlookers[name], self._everyone[name]
+
+    def restart_in_turn(self, deadline_s: float) -> Iterator[str]:
+        """Restarts one host of each cell at a time, and the grid processes together, since they may share a record.
+
+        It yields the reason of each that refuses. `carry_out` names all that are left.
         """
-        grids = [f"grid process {number}" for number in range(self.plan["grids"])]
+        grids = [name for number in range(self.plan["grids"]) if (name := f"grid process {number}") in self._everyone]
         hosts = [[name for host in cell.hosts if (name := f"host {host}") in self._everyone] for cell in self._cells]
         turns = [grids, *([*filter(None, turn)] for turn in zip_longest(*hosts))]
         for names in [[*self._everyone]] if self.may_mix_limits() else turns:
@@ -97,7 +120,10 @@ class Handover:
         self._until(deadline_s, self._staying | self._onlookers, None, self._why_not_on_edition)
 
     def _get_ready(self, deadline_s: float) -> None:
-        """The folder may have missed a rotation, and a new host has no peer yet that would refuse a void key."""
+        """The folder may have missed a rotation, and a new host has no peer yet to refuse a void key.
+
+        So it asks them.
+        """
         machines = [each for each in self._folder.machines() if each.address in self._moving.values()]
         self._until(deadline_s, self._moving, {"get_ready": True}, self._why_not_ready, self._switch_folder)
         known = known_revocations(self._access, machines, self._folder.keys.authority_key())

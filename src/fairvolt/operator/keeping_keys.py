@@ -41,7 +41,7 @@ _ROUND_S = 0.1
 _SAVING_S = 5.0  # for a machine that has answered
 _RELAYED_SAVING_S = 60.0  # a mesh falters while its links take new keys
 _LAST_SERIAL = 2**32 - 1
-_ROOM_TO_REVOKE = 10  # that those who miss a rotation must leave in the list
+_ROOM_TO_REVOKE = 10  # entries that must stay free in the list, beside the machines that miss a rotation
 
 
 class TooFewAnswer(Exception):
@@ -56,7 +56,7 @@ def _disks_needed(machines: int) -> int:
 
 
 def _doubting_serial(revocations: Revocations) -> int:
-    """Of the folder's void credential for a machine that the last rotation may have renewed."""
+    """The serial number of the void credential that the folder keeps for a machine that may have been renewed."""
     return revocations.least_of_machines - 1
 
 
@@ -79,7 +79,7 @@ class Spread(NamedTuple):
 
 
 class KeyKeeper:
-    """It begins by asking the machines, since the folder may be from a backup."""
+    """The folder may be from a backup, so it begins by asking the machines."""
 
     def __init__(self, folder: ClusterFolder, authority: Authority, shunned: Collection[int] = ()) -> None:
         """Machines with the `shunned` numbers are not asked, so that a thief cannot hold up a revocation."""
@@ -113,7 +113,7 @@ class KeyKeeper:
         return {each.number for each in heard}.union(*(self.states[each].get("witnesses", ()) for each in heard))
 
     def look_for(self, machines: Iterable[Machine]) -> None:
-        """And for any that they know of, which the folder has as absent."""
+        """Asks these machines, and any that they know of although the folder has them as absent."""
         asked = [*machines]
         while asked:
             self.states |= ask_keys(self._access, [each for each in asked if each.number not in self._shunned])
@@ -145,14 +145,14 @@ class KeyKeeper:
         return str(self.states[machine].get("reason")).endswith(IS_VOID)
 
     def is_revoked(self, machine: Machine) -> bool:
-        """And not reissued since."""
+        """Whether it is revoked, and not reissued since."""
         is_shown_to_count = (
             self.states[machine]["status"] == "heard" and not self.store.credential_path(machine).exists()
         )
         return self.store.is_revoked(machine, self.revocations) and not is_shown_to_count
 
     def is_in_doubt(self, machine: Machine) -> bool:
-        """It has been silent since the folder learned of a rotation that does not say whom it has renewed."""
+        """Whether it has been silent since the folder learned of a rotation that does not say whom it has renewed."""
         if machine in self.gone or self.revocations.names(machine.number) or self.shows_void_credential(machine):
             return False
         with suppress(InputError):
@@ -162,7 +162,10 @@ class KeyKeeper:
 
     @property
     def perhaps_replaced(self) -> list[Machine]:
-        """Silent ones that 0a5b6a60 has revoked. None if only a rotation would make room to revoke them again."""
+        """The silent machines that 0a5b6a60 has revoked.
+
+        Empty if only a rotation would make room to revoke them again.
+        """
         silent = [
             each
             for each in self.machines
@@ -173,7 +176,7 @@ class KeyKeeper:
         return [*filterfalse(self.is_in_doubt, revoked)] if has_room else []
 
     def lacks_revocations(self, machine: Machine) -> bool:
-        """Of one that answered. A rotation that was cut short leaves a later version that voids no more."""
+        """Only for a machine that answered. A rotation that was cut short leaves a later version that voids no more."""
         theirs = lists_in(self.states[machine], self.authority.trusted)
         return not (theirs and reduce(Revocations.merged, theirs).covers(self.revocations))
 
@@ -181,7 +184,7 @@ class KeyKeeper:
         return token_in(self.store.token_path(name), self.authority.trusted).badge
 
     def revoke(self, holders: Collection[int]) -> None:
-        """In the folder; see `spread`."""
+        """This changes only the folder. `spread` tells the machines."""
         if not (later := self.revocations.without(holders)).fits:
             raise InputError(f"at most {MOST_EXCEPTIONS} can be revoked or behind: `fairvolt rotate-keys` makes room")
         self._revoked = dict.fromkeys(holders, later.version)
@@ -191,8 +194,8 @@ class KeyKeeper:
         """Returns the machines whose earlier credentials will still count after `spread`. Raises TooFewAnswer."""
         if in_doubt := self._of_unknown_standing():
             raise TooFewAnswer(in_doubt)
-        # Announced first, so a revocation from any folder is either seen here, or covers this serial number.
-        # An earlier release has listed no reissue.
+        # The rotation is announced first, so a revocation from any folder is either seen here or covers this serial
+        # number. The reissues are listed too, since an earlier release listed none.
         self._keep(
             self.revocations.with_reissued(filter(self.revocations.names, (each.number for each in self._current())))
         )
@@ -206,7 +209,7 @@ class KeyKeeper:
         renewed = self._hand_over({each: self.authority.credential(each, serial, handed) for each in running})
         behind = [machine for machine in running if machine not in renewed]
         later = replace(self.revocations.advanced(), least_of_people=serial)
-        # One that another folder's rotation has renewed meanwhile would read as revoked.
+        # A machine that another folder's rotation has renewed meanwhile would read as revoked, so it is no exception.
         unrenewed = [each.number for each in behind if later.least(each.number) < serial or later.names(each.number)]
         exceptions = {number: later.least(number) for number in unrenewed}
         exceptions |= {holder: least for holder, least in later.exceptions.items() if least > serial}
@@ -236,7 +239,10 @@ class KeyKeeper:
         return self._write_credential(machine)
 
     def _tell_of_reissue(self, holder: int) -> None:
-        """So that every copy of the folder learns of it. A machine's new credential tells its peers too."""
+        """Spreads the reissue, so that every copy of the folder learns of it.
+
+        The new credential tells its peers too.
+        """
         self._keep(self.revocations.with_reissued([holder]))
         self.spread(0)
 
@@ -246,7 +252,10 @@ class KeyKeeper:
         return credential
 
     def send(self, machine: Machine, credential: Credential) -> bool:
-        """To whoever has any credential of that machine, even a void one. Returns whether that has saved it."""
+        """Sends it to whoever has any credential of that machine, even a void one.
+
+        Returns whether it was saved there.
+        """
         self._access.revocations = Revocations
         return bool(self._hand_over({machine: credential}))
 
@@ -268,7 +277,10 @@ class KeyKeeper:
             self._tell_of_reissue(holder)
 
     def spread(self, deadline_s: float) -> Spread:
-        """To every machine that answers, until enough have saved the revocations. The rest get them from those."""
+        """Sends the revocations to every machine that answers, until enough have saved them.
+
+        The rest get them from those.
+        """
         current = self._running()
         needed = _disks_needed(len(current))
         while True:
@@ -287,7 +299,10 @@ class KeyKeeper:
         return [machine for machine in current if machine not in saved]
 
     def note_in_credentials(self, lineage: Lineage) -> None:
-        """Or a machine that is later set up from the folder would trust a retired key."""
+        """A machine that is later set up from the folder would trust a retired key.
+
+        So its credential gets the lineage.
+        """
         for machine in self._current():
             if self.store.credential_path(machine).exists():
                 self.store.write_credential(machine, self.store.credential(machine)._replace(lineage=lineage))
@@ -302,7 +317,7 @@ class KeyKeeper:
 
     @property
     def why_outdated(self) -> str:
-        """Empty unless a machine was added from another folder. A rotation would shut that out."""
+        """Empty unless a machine was added from another folder. A rotation would shut that machine out."""
         for machine, state in self.states.items():
             if unknown := {*state.get("peers", ())} - self._known:
                 return outdated(machine, f"knows of a machine {min(unknown)} that it lacks")
@@ -310,11 +325,11 @@ class KeyKeeper:
 
     @property
     def why_plan_is_outdated(self) -> str:
-        """That alone holds up no task."""
+        """An outdated plan alone holds up no task."""
         return why_outdated(self._plan, self._access.runs_on)
 
     def _short_cells(self, saved: Mapping[Machine, int], sent: Revocations) -> tuple[int, ...]:
-        """A cell that is cut off must know of it by itself. This asks those that have `saved` it a second time."""
+        """A cell that is cut off must know of it on its own. So those that have `saved` it are asked a second time."""
         if self.machines[0].is_box:
             return ()
         again = self._until_saved([*saved], lambda _: None, "revocations", sent.version)
@@ -327,7 +342,7 @@ class KeyKeeper:
         return (*short,)
 
     def _apart(self, missed: list[Machine], saved: Collection[Machine]) -> list[Machine]:
-        """Hosts are all joined by their grid processes."""
+        """The boxes that no chain of radios joins to one that has it. Hosts are all joined by their grid processes."""
         links = {box: self.store.neighbors(box) for box in missed if box.is_box}
         reached = {machine.number for machine in saved}
         named = {peer for machine in saved for peer in self.states[machine].get("peers", ())}
@@ -343,7 +358,7 @@ class KeyKeeper:
     def _until_saved(
         self, machines: list[Machine], message: Callable[[Machine], Json | None], what: str, least: int
     ) -> dict[Machine, int]:
-        """Those that have, each with its boot."""
+        """Returns the machines that have saved it, each with its boot."""
         saved, until_s, is_relayed = dict[Machine, int](), None, isinstance(self._access, MeshAccess)
         while machines and (until_s is None or time.monotonic() < until_s):
             answers = {
@@ -355,7 +370,7 @@ class KeyKeeper:
             saved |= {
                 each: said.get("boot", 0) for each, said in answers.items() if said.get(f"saved_{what}", 0) >= least
             }
-            # One that has answered once may be silent for a moment, as it begins again in a handover.
+            # A machine that has answered once may be silent for a moment, as it begins again in a handover.
             awaited = {*machines} if until_s else {*answers} | {*machines}.intersection(self._heard() * is_relayed)
             machines = [*(awaited - saved.keys())]
             until_s = until_s or time.monotonic() + (_RELAYED_SAVING_S if is_relayed else _SAVING_S)
@@ -363,7 +378,7 @@ class KeyKeeper:
         return saved
 
     def _learn(self, answers: Iterable[Json]) -> None:
-        """Whatever another operator has revoked stays so."""
+        """Whatever another operator has revoked stays revoked."""
         for theirs in (each for answer in answers for each in lists_in(answer, self.authority.trusted)):
             merged = self.revocations.merged(theirs)
             is_rival = theirs.version == self.revocations.version and theirs != self.revocations
@@ -373,13 +388,16 @@ class KeyKeeper:
             self._outrank(theirs)
 
     def _outrank(self, theirs: Revocations) -> None:
-        """A list that was made unaware of this revocation may announce a rotation, with its version as the serial."""
+        """A list that did not know of this revocation may announce a rotation that would undo it.
+
+        So it is revoked again.
+        """
         unaware = [holder for holder, version in self._revoked.items() if theirs.exceptions.get(holder, 0) < version]
         if holders := [holder for holder in unaware if self.revocations.least(holder) <= theirs.version]:
             self._keep(self.revocations.without(holders))
 
     def _follow_rotation(self, later: Revocations) -> None:
-        """If the folder missed one, its files would otherwise show every machine as revoked."""
+        """If the folder has missed a rotation, its files would show every machine as revoked. So they are renewed."""
         if later.least_of_machines > self.revocations.least_of_machines:
             current = [machine for machine in self._current() if not later.names(machine.number)]
             in_doubt = self._of_unknown_standing()
@@ -395,14 +413,14 @@ class KeyKeeper:
                 self.store.write_token(self.authority.token(name, right, later.least_of_people))
 
     def _shown_to_count(self, machines: list[Machine], later: Revocations) -> list[Machine]:
-        """Where a rotation has dropped names, any other may have been revoked."""
+        """Where a rotation has dropped names, any machine but these may have been revoked."""
         usual, self._access.revocations = self._access.revocations, lambda: later
         answers = ask_keys(self._access, machines)
         self._access.revocations = usual
         return [each for each in machines if answers[each]["status"] == "heard" or each.number in later.exceptions]
 
     def _write_credentials(self, current: list[Machine], serial: int, later: Revocations) -> None:
-        """Once its name is dropped, only a void credential in the folder still shows that a machine was revoked."""
+        """Once the list drops a name, only a void credential in the folder still shows that the machine was revoked."""
         counts = set(current)
         for machine in self.machines:
             has_file = self.store.credential_path(machine).exists()

@@ -28,7 +28,7 @@ def after_all_limits_s(known: Sequence[Order]) -> float:
 
 
 def is_repeat(limit: Order, earlier: Order) -> bool:
-    """It lasts as long, or ends at the same time."""
+    """Whether it lasts as long as the earlier one, or ends at the same time."""
     if limit.until_s is None or earlier.until_s is None:
         return limit.until_s == earlier.until_s
     later_s = limit.until_s - earlier.until_s

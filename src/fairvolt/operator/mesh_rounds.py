@@ -1,7 +1,7 @@
 """An errand's rounds over a mesh, where each costs seconds of airtime. So a box is asked only what it has not said."""
 
 import time
-from collections.abc import Mapping
+from collections.abc import Callable, Mapping
 from typing import TYPE_CHECKING
 
 from fairvolt.host.mesh_access import Call, MeshAccess, Outcome
@@ -19,9 +19,15 @@ _NOT_CONCERNED = {"status": "heard", "devices": []}
 
 
 class MeshRounds:
-    def __init__(self, access: MeshAccess, boxes: Mapping[int, Machine], is_urgent: bool) -> None:
+    def __init__(
+        self,
+        access: MeshAccess,
+        boxes: Mapping[int, Machine],
+        is_urgent: bool,
+        understood: Callable[[int, Json, bool], Json],
+    ) -> None:
         """`boxes` are by their places. An urgent one is drafted on the word of the first box that answers."""
-        self._access, self._boxes, self._may_sample = access, boxes, is_urgent
+        self._access, self._boxes, self._may_sample, self._understood = access, boxes, is_urgent, understood
         self._message: Json = {}
         self._replies: dict[int, tuple[float, Json]] = {}  # to that message, by the box's place, with their times
 
@@ -37,23 +43,27 @@ class MeshRounds:
         others = [at for at in places if at not in named and at in open_]
         is_sample, self._may_sample = self._may_sample and not errand.is_drafted, False
         if is_sample:
-            entry_boxes = {entry_box.number for entry_box in self._access.entry_boxes}
-            near = [at for at in asked if self._boxes[at].number in entry_boxes]
-            asked, others = near[:1] or asked[:: max(len(asked) // _SAMPLE, 1)], []
+            asked, others = self.sample(asked), []
         if asked or (asked := others[:1]):
-            self._ask(errand.path, asked, others, is_sample)
+            self._ask(errand, asked, others, is_sample)
         return [self._reply(at) or (_NOT_ASKED if at in named else _NOT_CONCERNED) for at in places]
 
-    def _ask(self, path: str, asked: list[int], others: list[int], is_sample: bool) -> None:
+    def sample(self, places: list[int]) -> list[int]:
+        """An entry box among them, which needs no radio, or else a few."""
+        entry_boxes = {entry_box.number for entry_box in self._access.entry_boxes}
+        near = [at for at in places if at in self._boxes and self._boxes[at].number in entry_boxes]
+        return near[:1] or places[:: max(len(places) // _SAMPLE, 1)]
+
+    def _ask(self, errand: "Errand", asked: list[int], others: list[int], is_sample: bool) -> None:
         def is_enough(outcome: Outcome) -> bool:
             return is_sample and any(state["running"] for state in outcome[1].get("devices", ()))
 
-        calls = [Call(self._boxes[at], path, self._message) for at in asked]
+        calls = [Call(self._boxes[at], errand.path, self._message) for at in asked]
         places = {self._boxes[at]: at for at in (*asked, *others)}
         outcomes = self._access.ask(calls, _WAIT_S, [self._boxes[at] for at in others if at not in asked], is_enough)
         for box, (code, reply) in outcomes.items():
             if code or not self._reply(places[box]).get("devices"):
-                self._replies[places[box]] = time.monotonic(), reply
+                self._replies[places[box]] = time.monotonic(), self._understood(code, reply, errand.is_drafted)
 
     def _is_open(self, at: int, is_durable: bool, late: set[str]) -> bool:
         if "devices" not in (reply := self._reply(at)):

@@ -4,10 +4,16 @@ import time
 from typing import NamedTuple
 
 from fairvolt.host.api_client import call
-from fairvolt.host.api_messages import FIGURES_PATH
-from fairvolt.host.mesh_access import MeshAccess
+from fairvolt.host.api_messages import FIGURES_PATH, SETTINGS_PATH
+from fairvolt.host.mesh_access import Call, MeshAccess
+from fairvolt.host.mesh_figures import is_well
+from fairvolt.operator.log import Json
 
 _ENTRY_BOX_S, _ASK_AGAIN_S, _LONGEST_ROUND_S = 5.0, 0.2, 90.0
+_UNVOUCHED = (
+    "its boxes have not all vouched for these good figures. Either this folder lacks their keys, which "
+    "`status --summary` fetches, or a box has falsified them on the way"
+)
 
 
 class MeshFigures(NamedTuple):
@@ -29,7 +35,21 @@ def mesh_figures(access: MeshAccess, may_wait: bool) -> MeshFigures:
         if "zones" not in reply:
             found.problems.append(f"the entry box {entry_box.name}: {reply.get('reason')}")
         for zone in (each for each in reply.get("zones", ()) if found.boxes.isdisjoint(each["boxes"])):
-            found.parts.append((zone["zone"], zone["figures"] | {"airtime_seconds_total": zone["figures"]["airtime"]}))
+            figures = zone["figures"] | {"airtime_seconds_total": zone["figures"]["airtime"]}
+            if is_well(figures) and not _is_vouched_for(access, bytes.fromhex(reply["key"]), zone, may_wait):
+                found.problems.append(f"{zone['zone']}: {_UNVOUCHED}")
+                figures = {"devices": len(zone["boxes"])}
+            found.parts.append((zone["zone"], figures))
             found.boxes.update(zone["boxes"])
             found = found._replace(age_s=max(found.age_s, reply["age_s"]))
     return found
+
+
+def _is_vouched_for(access: MeshAccess, key: bytes, zone: Json, may_ask: bool) -> bool:
+    def adds_up() -> bool:
+        return access.vouchers(key, zone["number"], {*zone["boxes"]}) == zone["figures"]["vouchers"]
+
+    if (is_true := adds_up()) or not (may_ask and (boxes := access.boxes({*zone["boxes"]}))):
+        return is_true
+    access.ask([Call(box, SETTINGS_PATH, None) for box in boxes], _ENTRY_BOX_S)  # any answer brings a new badge
+    return adds_up()

@@ -6,12 +6,13 @@ import re
 import secrets
 import sys
 import time
-from collections.abc import Iterable, Iterator
+from collections.abc import Collection, Iterable, Iterator
 from contextlib import suppress
 from pathlib import Path
 from typing import TYPE_CHECKING, Any
 
 from fairvolt.errors import CutShort, InputError
+from fairvolt.memory import rare_collections
 from fairvolt.operator.commands import (
     EXIT_CODES,
     add_common_options,
@@ -69,6 +70,7 @@ def share(text: str) -> float:
     return float(text.strip().removesuffix("%")) / (100 if text.strip().endswith("%") else 1)
 
 
+@rare_collections()  # the replies about a whole fleet are millions of objects
 def order(args: argparse.Namespace, kind: str, **terms: Any) -> int:
     from fairvolt.operator.giving import Giving
     from fairvolt.operator.ordering import give_all_by_hand
@@ -84,10 +86,11 @@ def order(args: argparse.Namespace, kind: str, **terms: Any) -> int:
     for role in filter(fields.__contains__, ("member", "via")):
         device = fields[role]
         if client.is_contested(device) or not any(device in zone.ids for zone in zones.values()):
-            device = fields[role] = _add_installed(zones, device, client, args.timeout)
+            device = fields[role] = add_installed(zones, device, client, args.timeout)
         home = next(name for name, zone in zones.items() if device in zone.ids)
         if (names := [home] if not names or (role == "member" and home in names) else names) != [home]:
-            raise InputError(f"{device!r} is a device of zone {home!r}")
+            hint = ". It can pass an order on only to that part, so name each part in a command of its own"
+            raise InputError(f"{device!r} is a device of zone {home!r}" + hint * (home in names))
 
     require_scope(signer, kind, {name: zones[name] for name in names})
 
@@ -104,7 +107,7 @@ def order(args: argparse.Namespace, kind: str, **terms: Any) -> int:
 
 
 def _that_matter(givings: "list[Giving]", answers: Iterable[Json]) -> Iterator[tuple[str, Json]]:
-    """A resume to many zones is not refused by those that never had its orders, unless no zone had them."""
+    """In a resume to many zones, a zone that never had those orders refuses nothing, unless no zone had them."""
     elsewhere = []
     for giving, answer in zip(givings, answers, strict=True):
         if giving.is_elsewhere:
@@ -115,7 +118,7 @@ def _that_matter(givings: "list[Giving]", answers: Iterable[Json]) -> Iterator[t
         yield from elsewhere
 
 
-def zone_names(asked: list[str] | None, zones: dict[str, Zone]) -> list[str]:
+def zone_names(asked: list[str] | None, zones: Collection[str]) -> list[str]:
     """The name of a zone that has been parted stands for all of its parts."""
     meant = {name: [name] if name in zones else [*parts_of(name, zones)] for name in asked or ()}
     if unknown := [name for name in meant if not meant[name]]:
@@ -127,6 +130,7 @@ def describe_terms(order: Json) -> str:
     """Of an order in a device's status, or in a list of orders."""
     terms = " to ".join(f"{limit:g}" for limit in order["band_pu"]) + " pu" if "band_pu" in order else ""
     terms = f"{order['soc']:.0%}" if "soc" in order else terms
+    terms = "code {code} of {codes}".format(**order) if "code" in order else terms
     if "share" in order:
         when = "" if order.get("binds", True) else "behind another"
         when = f"begins in {order['in_s']:,.0f} s" if "in_s" in order else when
@@ -149,7 +153,7 @@ def describe_order(order: Json) -> str:
 
 
 def seconds(text: str, option: str = "--for") -> float:
-    """A bare number could mean any unit."""
+    """A bare number could mean any unit, so it is refused."""
     with suppress(KeyError, ValueError):
         if re.fullmatch(r"([0-9.]+[a-z]+){1,4}", bare := text.lower().replace(" ", "")):
             parts = re.findall(r"([0-9.]+)([a-z]+)", bare)
@@ -170,7 +174,7 @@ def _checked(fields: Json) -> Json:
     return clean
 
 
-def _add_installed(zones: dict[str, Zone], device: str, client: "Client", timeout_s: float) -> str:
+def add_installed(zones: dict[str, Zone], device: str, client: "Client", timeout_s: float) -> str:
     """Returns the name by which its host knows it."""
     from fairvolt.operator.client import insist
 

@@ -28,10 +28,12 @@ _ASKED_FOR_REVOCATIONS = 2
 class OrderList(NamedTuple):
     orders: list[Json]  # by zone, and then from the oldest on
     unsure: dict[str, str]  # the zones whose silent machines may have more, and what one of those said
+    heard_share: dict[str, float]  # of each zone's machines, that told their orders
+    refused: dict[str, str]  # the zones of which a machine refused to, and why
 
 
-def list_orders(client: Client, zones: Mapping[str, Zone], deadline_s: float) -> OrderList:
-    """Ended ones too, until they are swept."""
+def list_orders(client: Client, zones: Mapping[str, Zone], deadline_s: float, is_urgent: bool = False) -> OrderList:
+    """Ended ones too, until they are swept. Over a mesh, an urgent list has the word of a sample, and is unsure."""
 
     def ask(host: int) -> dict[str, Json]:
         messages = dict(enumerate({"zone": zones[name].number} for name in zones_on[host]))
@@ -47,13 +49,15 @@ def list_orders(client: Client, zones: Mapping[str, Zone], deadline_s: float) ->
     keepers = {
         name: zone.hosts if client.has_agents else client.hosts_around(zone.hosts) for name, zone in zones.items()
     }
+    if is_urgent and (mesh := client.mesh_rounds()):
+        keepers = {name: mesh.sample(hosts) for name, hosts in keepers.items()}
     zones_on = defaultdict[int, list[str]](list)
     for name, hosts in keepers.items():
         for host in hosts:
             zones_on[host].append(name)
     with ThreadPoolExecutor(CONCURRENT_REQUESTS) as pool:
         answers = dict(zip(zones_on, pool.map(ask, zones_on), strict=True))
-    found, operator_keys = OrderList([], {}), client.operator_keys
+    found, operator_keys = OrderList([], {}, {}, {}), client.operator_keys
 
     answering = [host for host, own in answers.items() if all("devices" in reply for reply in own.values())]
     revocations = cache(partial(client.revocations, answering[:_ASKED_FOR_REVOCATIONS]))
@@ -69,10 +73,21 @@ def list_orders(client: Client, zones: Mapping[str, Zone], deadline_s: float) ->
             now_s = time.time() if client.has_agents else statistics.median_high(each["clock_s"] for each in heard)
             held = _genuine([reply for reply in replies if "signed" in reply], operator_keys)
             found.orders.extend({"zone": name, **each} for each in _described(held, heard, zone, now_s, is_void))
-        if zone.hosts and may_hide_an_order(replies, zone.hosts):
+        machines = max(len(replies), len(zone.hosts))
+        found.heard_share[name] = sum(map(_tells_its_orders, replies)) / machines if heard else 0
+        if refusal := next((reply["reason"] for reply in replies if reply.get("status") == "refused"), ""):
+            found.refused[name] = refusal
+        if len(replies) < len(zone.hosts) and client.has_agents:
+            found.unsure[name] = "only some of its boxes were asked"
+        elif zone.hosts and (not heard or may_hide_an_order(replies, zone.hosts)):  # stores answer without a clock
             reasons = (reply["reason"] for reply in replies if "reason" in reply)
             found.unsure[name] = next(reasons, "its controllers are not running")
     return found
+
+
+def _tells_its_orders(reply: Json) -> bool:
+    """A box has no store, and tells none until its controller runs."""
+    return "signed" in reply and ("stores" in reply or any(state["running"] for state in reply.get("devices", ())))
 
 
 def _genuine(heard: Sequence[Json], operator_keys: Sequence[bytes]) -> list[Fact]:

@@ -24,7 +24,7 @@ def give_by_hand(client: Client, giving: Giving, timeout_s: float) -> Json:
 
 
 def give_all_by_hand(client: Client, givings: Sequence[Giving], timeout_s: float) -> Iterator[Json]:
-    """Each one's answer in turn. Those of one cell go together, and no cell waits for another."""
+    """Each order's answer in turn. The orders of one cell go together, and no cell waits for another."""
     groups = defaultdict[object, list[int]](list)
     for at, giving in enumerate(givings):
         groups[at if client.has_agents else (*client.hosts_around(giving.zone.hosts),)].append(at)
@@ -41,7 +41,7 @@ def give_all_by_hand(client: Client, givings: Sequence[Giving], timeout_s: float
 
 
 def _give_group(client: Client, givings: Sequence[Giving], timeout_s: float) -> list[Json]:
-    """The record is told before an order leaves, and again of who was said to hold it."""
+    """The record is told before an order leaves, and is then told who was said to hold it."""
     deadline_s, recorded = time.monotonic() + timeout_s, list[bool]()
     hosts = sorted({host for giving in givings for host in giving.zone.hosts})
 
@@ -66,14 +66,17 @@ def _give_group(client: Client, givings: Sequence[Giving], timeout_s: float) -> 
 
 
 def _confirmations(giving: Giving, answer: Json) -> Iterable[Json]:
-    """The audit would take a controller's own word that it is still paused, so an end names all who have it."""
+    """The audit would believe a controller that says it is still paused.
+
+    So an end names all controllers that have it.
+    """
     if answer["status"] != "acknowledged":
         return ()
     return _events(giving, dict.fromkeys([*answer["witnesses"], *answer["in_force"] * ("ends" in giving.fields)]))
 
 
 def _events(giving: Giving, held_by: Iterable[str]) -> list[Json]:
-    """Each with as many of those names as a request has room for."""
+    """Each event has as many of those names as a request has room for."""
     fields, order = dict(giving.fields), giving.orders[0]
     fields.pop("reason", None)  # the audit has no use for it
     if "ends" in fields:

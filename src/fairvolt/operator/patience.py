@@ -4,7 +4,7 @@ import time
 
 
 class Patience:
-    """It ends once no device has been settled for so long. A long list may take longer, while it gets on."""
+    """It ends once no device has been settled for the timeout. So a long list may take longer, while it gets on."""
 
     def __init__(self, timeout_s: float) -> None:
         self._timeout_s = timeout_s

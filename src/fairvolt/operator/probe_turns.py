@@ -13,7 +13,7 @@ _UNNOTICED_PU = 0.0005  # a probe takes twice this for a clear answer of the vol
 
 
 class Reach(NamedTuple):
-    """Of boxes in the order of a walk along the wires. Any two share the least of what those between them do."""
+    """Boxes stand in the order of a walk along the wires. Any two share the least that neighbors between them share."""
 
     kva: float
     shared_pu_per_kva: float  # by which its probe moves the box before it

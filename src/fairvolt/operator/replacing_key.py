@@ -19,7 +19,7 @@ MOST_REPLACEMENTS = 10  # each credential carries every key, and must fit a requ
 
 
 def appoint_next_key(folder: ClusterFolder, key_path: Path, keeper: KeyKeeper) -> list[Machine]:
-    """Returns the machines that do not know of it yet. With none, it has taken the place of the key at that path."""
+    """Returns the machines that do not know of the new key yet. If there are none, it has replaced the file's key."""
     authority, next_path = keeper.authority, key_path.with_name(f"{key_path.name}.next")
     lineage = authority.lineage
     if not lineage or lineage.retirement:
@@ -38,7 +38,7 @@ def appoint_next_key(folder: ClusterFolder, key_path: Path, keeper: KeyKeeper) -
 
 
 def retire_former_key(folder: ClusterFolder, keeper: KeyKeeper) -> list[Machine]:
-    """Once every machine has a credential under the keeper's key. Returns those that still trust the former."""
+    """Call it once every machine has a credential under the keeper's key. Returns those that still trust the former."""
     lineage = keeper.authority.retiring()
     if not (unaware := keeper.tell_lineage(lineage)):
         keeper.note_in_credentials(lineage)

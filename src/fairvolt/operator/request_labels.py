@@ -16,7 +16,7 @@ class Labeled(NamedTuple):
 
 
 def labeled(scenario: Scenario, earlier: Sequence[Sequence]) -> dict[int, Labeled]:
-    """By their places. `earlier` has those of all earlier editions."""
+    """The scenario's requests by their places. `earlier` has the requests of all earlier editions."""
     requests = [event for event in scenario.events if event.kind in REQUEST_KINDS and event.at_s < NEVER_S]
     unclaimed = {(place, content): label for label, place, content in earlier}
     spent, found = set(unclaimed.values()), dict[int, Labeled]()

@@ -8,6 +8,7 @@ from typing import TYPE_CHECKING
 
 from fairvolt.control.orders.signatures import KEY_BYTES, public_key_of
 from fairvolt.errors import InputError
+from fairvolt.host.api_client import IS_VOID
 from fairvolt.host.order_desk import parse_orders
 from fairvolt.logs import log
 from fairvolt.operator.client import Client
@@ -73,9 +74,12 @@ def give_in_real_time(
         return
 
     def insist(giving: Giving) -> None:
-        for _ in range(_RESUME_TRIES if "ends" in giving.fields else 1):
-            if give(client, giving, closed.is_set)["status"] != "refused" or closed.wait(1):
+        tries_left = _RESUME_TRIES if "ends" in giving.fields else 1
+        while tries_left and (answer := give(client, giving, closed.is_set))["status"] == "refused":
+            if closed.wait(1):
                 return
+            if not answer["reason"].endswith(IS_VOID):  # after a rotation, it waits to be handed the new token
+                tries_left -= 1
 
     ended_s = {(e.fields["zone"], order_id(name)): e.at_s for e in events for name in e.fields.get("ends", ())}
     for event in events:

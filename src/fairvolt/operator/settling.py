@@ -10,7 +10,10 @@ from fairvolt.operator.log import Json, log_line
 def settle(
     client: Client, is_new: bool, log: Callable[[list[Json]], None], parcel: Sequence[Json]
 ) -> Iterator[Answers]:
-    """As they come, for devices of one host. Only an id that this command has made `is_new` for certain."""
+    """Yields the answers for devices of one host, as they come.
+
+    Only an id that this command made `is_new` for certain.
+    """
     left, deadline_s = {request["device"]: request for request in parcel}, client.patience.deadline_s
     origins_s: dict[str, float] = {}  # for each that has been sent, when the run's clock was at 0
     latest = Answers()

@@ -16,7 +16,7 @@ _NEEDS_A_KEY = "An order needs a personal key, which `fairvolt token NAME --may 
 
 
 def signer_for(folder: ClusterFolder, key: Path | None = None, token: Path | None = None) -> tuple[Signer, Path | None]:
-    """And the token to call with. A personal key serves as both, whichever it is given as."""
+    """The signer, and the token to call with. A personal key serves as both, whichever it is given as."""
     if key and "." in text_in(key):
         if not (secret := token_in(key, folder.keys.authority_key())).badge.scope:
             raise InputError(f"{key}: is only a token. {_NEEDS_A_KEY}")
@@ -29,7 +29,7 @@ def signer_for(folder: ClusterFolder, key: Path | None = None, token: Path | Non
 
 
 def require_scope(signer: Signer, kind: str, zones: Mapping[str, Zone]) -> None:
-    """Before anything is sent. The machines would refuse it too."""
+    """The machines would refuse it too, but this does so before anything is sent."""
     if not signer.scope.may(verb := kind.replace("_", "-")):
         raise InputError(f"the key of {signer.name} does not allow `{verb}`: only {', '.join(signer.scope.verb_names)}")
     if barred := [name for name, zone in zones.items() if not signer.scope.reaches(zone.number)]:
@@ -37,7 +37,7 @@ def require_scope(signer: Signer, kind: str, zones: Mapping[str, Zone]) -> None:
 
 
 def byline_fields(name: str, reason: str) -> Json:
-    """Every box of the zone has to hear and keep them."""
+    """Every box of the zone has to hear and keep these texts, so they must be short."""
     reason = " ".join(reason.split())
     for option, text, most_bytes in (("--id", name, NAME_LIMIT_BYTES), ("--reason", reason, REASON_LIMIT_BYTES)):
         if not text.isprintable() or len(text.encode()) > most_bytes:

@@ -113,21 +113,25 @@ def _round(client: Client, pool: ThreadPoolExecutor, pending: Mapping[int, _Prog
         message, path = each.errand.message, each.errand.path
         for host in each.hosts:
             asked[host][at] = message
-    replies = dict(zip(asked, pool.map(partial(replies_of, client, path), asked, asked.values()), strict=True))
+    ask = partial(replies_of, client, path, is_drafted=any(each.errand.is_drafted for each in pending.values()))
+    replies = dict(zip(asked, pool.map(ask, asked, asked.values()), strict=True))
     return {at: [replies[host][at] for host in each.hosts] for at, each in pending.items()}
 
 
-def replies_of(client: Client, path: str, host: int, messages: Mapping[int, Json]) -> dict[int, Json]:
+def replies_of(
+    client: Client, path: str, host: int, messages: Mapping[int, Json], is_drafted: bool = False
+) -> dict[int, Json]:
     """To each message, under its key. Several go as lists of `zones`."""
     replies: dict[int, Json] = {}
     for keys in in_parts(messages, lambda key: len(json.dumps(messages[key])), ORDERS_LIMIT_BYTES):
-        whole = client.tell(host, path, {"zones": [messages[key] for key in keys]}, len(keys)) if keys[1:] else {}
+        together = {"zones": [messages[key] for key in keys]}
+        whole = client.tell(host, path, together, len(keys), is_drafted) if keys[1:] else {}
         if "zones" in whole:
             replies |= zip(keys, whole["zones"], strict=True)
         elif whole.get("status") == "retry":  # a silent host is waited for once
             return dict.fromkeys(messages, whole) | replies
         else:  # whatever it has against one must not hold up the rest
-            replies |= {key: reply_of(client, path, messages[key], host) for key in keys}
+            replies |= {key: reply_of(client, path, messages[key], host, is_drafted) for key in keys}
     return replies
 
 
@@ -143,7 +147,7 @@ def in_parts(items: Iterable[_Item], size_of: Callable[[_Item], int], limit_byte
     yield part
 
 
-def reply_of(client: Client, path: str, message: Json, host: int) -> Json:
+def reply_of(client: Client, path: str, message: Json, host: int, is_drafted: bool = False) -> Json:
     """A box knows itself by its device's id, and the cluster's folder by its place among the boxes."""
-    reply = client.tell(host, path, message)
+    reply = client.tell(host, path, message, is_drafted=is_drafted)
     return reply | {"devices": [state | {"host": host} for state in reply["devices"]]} if "devices" in reply else reply

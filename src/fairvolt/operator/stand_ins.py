@@ -25,6 +25,6 @@ def stand_ins(folder: ClusterFolder, token_path: Path, machines: Sequence[Machin
         )
     for machine in machines:
         serial = revocations.least(machine.number)
-        # A thief must not get what its replacement would take.
+        # A thief of a revoked machine must not get the proof that its replacement would take.
         proofs[machine] = token.proof_for(machine.name, serial - store.is_revoked(machine, revocations))
     return proofs

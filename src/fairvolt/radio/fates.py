@@ -10,12 +10,13 @@ from fairvolt import chance
 from fairvolt.array_types import IndexTable, Uint32s, Uint64s
 from fairvolt.compiled import Flags, Indices, array_of, clip, compiled, double, inlined, kernel
 from fairvolt.control.settings import NOBODY
-from fairvolt.grid.addressing import UNKNOWN, row_of
+from fairvolt.grid.addressing import UNKNOWN, count_below, row_of
 from fairvolt.radio.links import LinkSettings, LinkStates, RadioEvent, link_names
 from fairvolt.scenario.model import RadioSettings
 from fairvolt.units import TICK_S, TICKS_PER_S, Array
 
 _DIE_FACES = 2**16  # one hash gives four dice: loss, duplication and two delays
+_SHELVES_PER_SENDER = 4
 _TICK_MS = 1000 // TICKS_PER_S
 _LONGEST_DELAY_TICKS = 2**16 - 1
 # A fading link's time is cut into eras, and each era into one of these numbers of equal slots.
@@ -38,7 +39,9 @@ class _Links(NamedTuple):
     """Links are in the order of their senders, and then of their hearers."""
 
     senders: Uint32s
-    first: Indices  # for each sender, and one more for the end
+    shelves: Uint32s  # for each run of ids from the least, the senders before it. A search of all took 16 cache misses
+    shift: int  # the bits of a run
+    first: Uint32s  # for each sender, and one more for the end
     hearer: Uint32s
     keys: Uint64s
 
@@ -57,7 +60,8 @@ class Fates:
         src, dst = (pairs >> np.uint64(32)).astype(np.uint32), ids.astype(np.uint32).take(self.row)
         self.names, self.states = link_names(src, dst), LinkStates(src, dst, radio, events, seed)
         first = np.flatnonzero(np.r_[len(src) > 0, src[1:] != src[:-1]])
-        self._links = _Links(src[first], np.append(first, len(src)), dst, chance.keys(seed, "message", self.names))
+        senders, keys = src[first], chance.keys(seed, "message", self.names)
+        self._links = _Links(senders, *_shelved(senders), np.append(first, len(src)).astype(np.uint32), dst, keys)
 
     def copies(self, tick: int, headers: Headers) -> tuple[Array, int]:
         """Those that get through, by message and with the duplicates last; and how many messages have no link."""
@@ -86,13 +90,32 @@ class Fates:
         return copies
 
 
+def _shelved(senders: Array) -> tuple[Array, int]:
+    places = senders.astype(np.int64) - senders[:1]
+    shift = (int(places.max(initial=0)) // (_SHELVES_PER_SENDER * len(senders) + 1)).bit_length()
+    return np.r_[0, np.bincount(places >> shift).cumsum()].astype(np.uint32), shift
+
+
+@inlined
+def _sender_at(links: _Links, sender: int) -> Any:
+    if not len(links.senders):
+        return UNKNOWN
+    shelf = np.uint64(np.int64(sender) - np.int64(links.senders[0])) >> np.uint64(links.shift)
+    if shelf >= np.uint64(len(links.shelves) - 1):
+        return UNKNOWN
+    start, stop = np.int64(links.shelves[shelf]), np.int64(links.shelves[shelf + np.uint64(1)])
+    at = start + (count_below(links.senders[start:stop], sender) if stop - start > 1 else 0)
+    return at if at < stop and links.senders[at] == sender else UNKNOWN
+
+
 @kernel
 def _find_links(links: _Links, headers: Headers, spans: IndexTable) -> tuple[int, int]:
     """Gives each message its span of links. Returns their sum, and how many messages have none."""
-    crossings, strangers, at = 0, 0, UNKNOWN
+    crossings: Any = 0
+    strangers = 0
     for message in range(len(spans)):
-        at = row_of(links.senders, headers.sender[message], at)
-        first, stop = (0, 0) if at == UNKNOWN else (links.first[at], links.first[at + 1])
+        at = _sender_at(links, headers.sender[message])
+        first, stop = (0, 0) if at == UNKNOWN else (np.int64(links.first[at]), np.int64(links.first[at + 1]))
         if headers.to[message] != NOBODY:
             own = row_of(links.hearer[first:stop], headers.to[message], UNKNOWN)
             first, stop = (0, 0) if own == UNKNOWN else (first + own, first + own + 1)

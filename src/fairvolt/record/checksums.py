@@ -9,22 +9,22 @@ from pathlib import Path
 
 from fairvolt.errors import InputError
 
-_MARK, _DIGITS = b"size+crc32:", 24
-_STAMP = re.compile(re.escape(_MARK) + rb"([0-9a-f]{16})([0-9a-f]{8})")
-BLANK = {b"fairvolt": _MARK + b"-" * _DIGITS}
+_PREFIX, _DIGITS = b"size+crc32:", 24
+_STAMP = re.compile(re.escape(_PREFIX) + rb"([0-9a-f]{16})([0-9a-f]{8})")
+BLANK = {b"fairvolt": _PREFIX + b"-" * _DIGITS}
 
 
 def stamp(path: Path) -> None:
     """Fills in the `BLANK` that its writer has left."""
     with path.open("r+b") as file:
         content = file.read()
-        file.seek(at := content.index(_MARK) + len(_MARK))
+        file.seek(at := content.index(_PREFIX) + len(_PREFIX))
         file.write(b"%016x%08x" % (len(content), _crc(content, at)))
 
 
 def verify(path: Path) -> None:
     content = path.read_bytes()
-    found = _STAMP.match(content, content.find(_MARK))
+    found = _STAMP.match(content, content.find(_PREFIX))
     if found and int(found[1], 16) == len(content) and int(found[2], 16) != _crc(content, found.start(1)):
         raise InputError(f"{path}: is damaged")
 

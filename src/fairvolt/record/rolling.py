@@ -53,16 +53,16 @@ class Piece(NamedTuple):
     @property
     def failed_reads(self) -> int:
         with suppress(OSError):
-            return self._tally_path.stat().st_size
+            return self._failed_reads_path.stat().st_size
         return 0
 
     def note_failed_read(self) -> None:
         """On the disk, since each try is by another process."""
-        with suppress(OSError), self._tally_path.open("ab") as tally:
-            tally.write(b".")
+        with suppress(OSError), self._failed_reads_path.open("ab") as file:
+            file.write(b".")
 
     @property
-    def _tally_path(self) -> Path:
+    def _failed_reads_path(self) -> Path:
         return self.shelf / f".{self.stem}.failed-reads"
 
     def unix_s_at(self, tick: int) -> int:
@@ -72,14 +72,15 @@ class Piece(NamedTuple):
         return sum(map(size_bytes, (*self.paths, self.findings_path)))
 
     def move_to(self, shelf: Path) -> None:
-        self._tally_path.unlink(missing_ok=True)
+        self._failed_reads_path.unlink(missing_ok=True)
         for path, target in zip(self.paths, self._replace(shelf=shelf).paths, strict=True):
             target.parent.mkdir(parents=True, exist_ok=True)
             with suppress(FileNotFoundError):  # a killed process may have moved half of it
                 path.replace(target)
 
     def remove(self) -> None:
-        for path in (self._tally_path, self.findings_path, *self.paths):  # the signals last: they say that it exists
+        # The signals go last, since they say that it exists.
+        for path in (self._failed_reads_path, self.findings_path, *self.paths):
             path.unlink(missing_ok=True)
 
 

@@ -68,7 +68,7 @@ def time_column(table: Table) -> str | None:
     return next((name for name in (*TIME_COLUMNS, "date") if name in table), None)
 
 
-def read_times(table: Table, column: str, date_order: str = "") -> Times:
+def read_times(table: Table, column: str, date_order: str = "", date_column: str = "date") -> Times:
     """A cell that cannot be read is noted in the table's problems, and then there is no `scale`."""
     first = table.first(column)
     if not is_timestamp(first):
@@ -78,8 +78,8 @@ def read_times(table: Table, column: str, date_order: str = "") -> Times:
             )
         return Times(table.numbers(column, -LATEST_S, LATEST_S), np.zeros(len(table)))
     cells = table.text(column)
-    if "date" in table and column != "date" and not day_of(first):
-        cells = table.text("date") + " " + cells
+    if date_column in table and column != date_column and not day_of(first):
+        cells = table.text(date_column) + " " + cells
     orders = [date_order] if date_order else date_orders(map(day_of, cells))
     # Whether 01/06 is in January or June does not matter within one day.
     date_order = orders[0] if len(orders) == 1 else ""

@@ -20,7 +20,7 @@ DEVICE_NUMBERS = ("kva", "kw", "kwh", "soc", "soc_min", "soc_max", "ramp_kw_s", 
 DEFAULT_EFFICIENCY = 0.95
 OWNERS_WORDS = ("program", "vars_only", "vars_first")
 _A_PROGRAM = f"{PROGRAMS[1]} or empty (a schedule is an event)"
-_NOT_FOR_SOLAR = "is for batteries; a roof that is not to be curtailed has a `most_spill` of 0"
+_NOT_FOR_SOLAR = "is for batteries; a PV system that is not to be curtailed has a `most_spill` of 0"
 _RARE_RANGES = {
     **dict.fromkeys(("soc_target", "soc_reserve", "most_spill"), (0, 1)),
     "kvar_gain": (-2, 2),

@@ -22,6 +22,6 @@ class Acknowledgment:
         return not self.is_due and len(self.holders) >= self.needed
 
     def take_round(self, have_synced: Mapping[int, int]) -> None:
-        """Each member that says yes, with its boot."""
+        """`have_synced` has each member that says yes, with its boot."""
         earlier, self.holders = self.holders, {each: have_synced[each] for each in have_synced.keys() & self.members}
         self.is_due |= len(earlier.items() & self.holders.items()) >= self.needed

@@ -1,6 +1,6 @@
-"""The digests of tables that a member's own has all of, as a commit has all of its ancestors.
+"""The digests of the earlier tables that a member's table contains, as a commit contains its ancestors.
 
-Whoever has noted a digest outside the disk can so tell whether a disk is current, with no quorum.
+A caller that has noted a digest outside the disk can thus tell whether the disk is current, with no quorum.
 """
 
 import struct
@@ -12,7 +12,7 @@ MOST_DIGESTS = 256
 class History:
     def __init__(self, found: Iterable[int]) -> None:
         self._latest = dict.fromkeys(found)  # the oldest first
-        # A long catching up must not push these out before anybody has asked about them.
+        # A long catch-up might push these out before anybody has asked about them, so they are kept apart.
         self._found = frozenset(self._latest)
         self.latest = tuple(self._latest)
 
@@ -26,7 +26,10 @@ class History:
             self._trim()
 
     def add_inherited(self, digests: Iterable[int]) -> None:
-        """Those of a member whose table this one has all of. Its own stay the latest, and go last."""
+        """Takes the digests of a member whose whole table this one contains.
+
+        Its own digests are the last to be dropped.
+        """
         theirs = [digest for digest in digests if digest not in self._latest]
         own = [*self._latest]
         recent = max(len(own) - MOST_DIGESTS // 2, 0)

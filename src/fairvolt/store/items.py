@@ -15,7 +15,7 @@ class Key(NamedTuple):
 
 
 class Item(NamedTuple):
-    """Of two with one key the greater tuple wins, so items merge in any order, even if two share a stamp."""
+    """Of two items with one key, the greater tuple wins. So items merge in any order, even if two share a stamp."""
 
     key: Key
     stamp: int  # 64 bits
@@ -29,20 +29,20 @@ class Item(NamedTuple):
 
 
 class Meaning(Protocol):
-    """What the store must know of its items. Members that answer differently would differ for good."""
+    """What the store must know of its items. If members answered differently, their tables would differ for good."""
 
     def admits(self, item: Item) -> bool:
-        """Asked of each item that comes from another member, as for a signature."""
+        """Whether an item from another member may be stored. Its signature is checked here."""
 
     def is_void(self, item: Item, shelf: Mapping[Key, Item]) -> bool:
         """A void item is forgotten. It must stay void as the shelf takes later items, or it would come back."""
 
     def voided_by(self, item: Item, shelf: Mapping[Key, Item]) -> list[Key]:
-        """Those of which `is_void` has become true, now that the shelf has this item."""
+        """The keys of the items that have become void, now that the shelf has this item."""
 
 
 def decoded_items(data: bytes) -> Iterator[Item]:
-    """Encodings that follow each other. Raises ValueError if one is cut short."""
+    """Reads encodings that follow each other. Raises ValueError if one is cut short."""
     at = 0
     while at < len(data):
         if at + _HEAD.size > len(data):

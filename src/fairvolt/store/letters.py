@@ -15,7 +15,7 @@ _ANSWER = struct.Struct(f"<cQI?{BUCKETS // 8}sH")
 
 
 class Summary(NamedTuple):
-    """My table has this digest. Ask me, unless you have all of such a table."""
+    """My table has this digest. Ask me, unless your table already contains such a table."""
 
     digest: int
 
@@ -24,9 +24,9 @@ class Summary(NamedTuple):
 
 
 class Question(NamedTuple):
-    """What do you have in those of these buckets that differ from mine?"""
+    """Which items do you have in these buckets, wherever your digest differs from mine?"""
 
-    pull: int  # names the pull, among all of any start of its asker
+    pull: int  # no other pull of the asker has this number, in any of its starts
     buckets: int
     bucket_digests: tuple[int, ...]
 
@@ -39,7 +39,7 @@ class Answer(NamedTuple):
 
     pull: int
     era: int  # changes whenever its writer starts, or forgets an item
-    counts: bool  # toward a quorum
+    counts: bool  # whether its writer counts toward a quorum
     buckets: int
     history: tuple[int, ...]  # only if it was asked about all buckets
     items: tuple[Item, ...]

@@ -1,10 +1,10 @@
-"""All arithmetic of quorums: how many machines must keep a word, and how many may be silent when it is sought.
+"""All arithmetic of quorums: how many machines must keep a value, and how many may be silent when it is read.
 
 One bad disk is allowed for, which a host may share with its grid process. benchmarks/models/store.m and giving_up.m
 """
 
 OTHER_COPIES = 2  # of a device's record, beside the one on its own host
-_ENOUGH_INFORMANTS = 2  # one alone may be the stolen machine
+_ENOUGH_INFORMANTS = 2  # a single informant might be the stolen machine
 
 
 def majority(members: int) -> int:
@@ -21,20 +21,20 @@ def copies(machines: int) -> int:
 
 
 def quorum(members: int) -> int:
-    """On how many a word is safe."""
+    """How many members must have synced a value before it is safe."""
     return max(majority(members), copies(members))
 
 
 def most_silent(members: int) -> int:
-    """So many cannot hide a word that a quorum has kept, even together with the bad disk."""
+    """How many members may be silent. Even together with the bad disk, they cannot hide what a quorum has kept."""
     return max(quorum(members) - 2, 0)
 
 
 def may_hide_copies(silent: int) -> bool:
-    """So many, together with the bad disk, may have all `copies` of a word."""
+    """Whether so many silent machines, together with the bad disk, may have all `copies` of a value."""
     return silent >= OTHER_COPIES
 
 
 def are_enough_informants(heard: int, peers: int) -> bool:
-    """To tell a machine that has just started who is revoked."""
+    """Whether enough peers have told a machine that has just started who is revoked."""
     return heard >= min(_ENOUGH_INFORMANTS, peers / 2)

@@ -14,8 +14,8 @@ from fairvolt.store.writes import HISTORY_KEY, Write, Writes
 
 _ROUTINE_STEPS = 10  # between summaries while nothing changes. They make up for any lost letter
 _REPEAT_STEPS, _MOST_REPEATS = 5, 4
-_MOST_TOLD = 16  # of its peers at a change. They tell others in turn
-_ANSWER_BYTES = 16_000  # it adds no bucket beyond this
+_MOST_TOLD = 16  # peers that are told of a change. They tell others in turn
+_ANSWER_BYTES = 16_000  # an answer takes no further bucket once it is this large
 _CHECKS_PER_STEP = 60  # a signature takes 0.1 ms, and a tick's commands must not wait for thousands
 
 
@@ -34,12 +34,12 @@ class _Pull:
 
     number: int
     open_buckets: int = ALL_BUCKETS
-    first: Answer | None = None  # whose era all answers must share, and whose history holds once the pull ends
+    first: Answer | None = None  # all answers must share its era, and its history holds once the pull ends
     answer: Answer | None = None
     unchecked: deque[Item] = field(default_factory=deque)
     due_step: int = 0
     repeats: int = 0
-    has_refused: bool = False  # an item, perhaps for want of a newer key. So the pull proves nothing
+    has_refused: bool = False  # it has refused an item, perhaps for want of a newer key, so it proves nothing
     is_outdated: bool = False  # the peer has had news since, so another pull follows
 
 
@@ -49,7 +49,7 @@ class Replica:
     ) -> None:
         """`boot` has 32 bits that differ at each start. `found` is what its disk has."""
         self.member, self.boot, self.peers = member, boot, sorted(set(members) - {member})
-        self.counts = True  # toward quorums. A member that was just added does not, until it has the others' items
+        self.counts = True  # toward quorums. A new member does not count until it has the others' items
         self.table = Table(meaning)
         self._era, self._meaning, self._steps = boot, meaning, 0
         self._most_silent = most_silent(len(self.peers) + 1)
@@ -78,7 +78,7 @@ class Replica:
         return self._writes.are_synced
 
     def put(self, item: Item) -> None:
-        """One that its caller has admitted. See `Acknowledgment` for when it is safe."""
+        """Stores an item that the caller has admitted. `Acknowledgment` says when it is safe."""
         if self.table.lacks(item):
             self._writes.save(item)
             for key in self.table.take(item):
@@ -86,17 +86,17 @@ class Replica:
                 self._era = (self._era + 1) % 2**32
 
     def has_synced(self, item: Item) -> bool:
-        """That item, or a later one of its key."""
+        """Whether its disk has that item, or a later one with the same key."""
         held = self.table.get(item.key)
         return held is not None and held >= item and not self._writes.awaits(item.key)
 
     def name_table(self) -> int:
-        """A digest of its table as it is now, for which `has_all_of` will hold here and wherever that spreads."""
+        """Returns its table's digest. `has_all_of` will hold for that digest here, and wherever the table spreads."""
         self._history.add_own(self.table.digest)
         return self.table.digest
 
     def has_all_of(self, digest: int) -> bool:
-        """Of the table that had this digest. It may have forgotten that it has, but never says so wrongly."""
+        """Whether its table contains the table that had this digest. It may wrongly say no, but never wrongly yes."""
         return digest == self.table.digest or digest in self._history
 
     def begin_get(self) -> Get:
@@ -104,12 +104,12 @@ class Replica:
         return self._get
 
     def silent_in(self, get: Get) -> set[int]:
-        """The members whose word that get still lacks."""
+        """The members that have yet to answer that get."""
         silent = {peer for peer in self.peers if self._pulled.get(peer, -1) < get.first_pull}
         return silent if self.counts else silent | {self.member}
 
     def has_got(self, get: Get, given_up: int = 0) -> bool:
-        """Its table then has all that was acknowledged before that get, unless some members are `given_up`."""
+        """If so, its table has all that was acknowledged before that get, unless some members are `given_up`."""
         return len(self.silent_in(get)) <= self._most_silent + given_up
 
     def hear(self, sender: int, letter: Letter) -> None:
@@ -148,16 +148,16 @@ class Replica:
         self._writes.note(write, is_synced)
 
     def take_writes(self) -> list[Write]:
-        """Once a step. They are to be saved in this order, and each reported to `note_written`."""
+        """Once a step. The caller saves them in this order, and reports each to `note_written`."""
         return self._writes.take(None if self.table.is_empty else self._history)
 
     def take_letters(self) -> list[tuple[int, Letter]]:
-        """Each with the member that it is for."""
+        """Each letter comes with the member that it is for."""
         letters, self._letters = self._letters, []
         return letters
 
     def take_news(self) -> list[Item]:
-        """What it has taken from its peers."""
+        """The items that it has taken from its peers since the last call."""
         news, self._news = self._news, []
         return news
 
@@ -199,7 +199,7 @@ class Replica:
     def _go_on(self, peer: int, pull: _Pull, answer: Answer) -> None:
         first = pull.first = pull.first or answer
         pull.answer, pull.open_buckets = None, pull.open_buckets & ~answer.buckets
-        if answer.era != first.era:  # an item of its first answer's table may be gone from the later buckets
+        if answer.era != first.era:  # the peer may have forgotten an item in the later buckets, so begin anew
             self._begin_pull(peer)
         elif pull.open_buckets:
             pull.due_step = pull.repeats = 0

@@ -43,7 +43,7 @@ class Table:
         return (held is None or held < item) and not self._meaning.is_void(item, shelf)
 
     def take(self, item: Item) -> list[Key]:
-        """One that it `lacks`. Returns the keys of those that it has voided."""
+        """Stores an item that it `lacks`. Returns the keys of the items that this one voids."""
         shelf = self._shelves[item.key.shelf]
         if earlier := shelf.get(item.key):
             self._drop(earlier)
@@ -60,7 +60,7 @@ class Table:
         self._count(item)
 
     def _count(self, item: Item) -> None:
-        """In, or out again."""
+        """Adds the item to the digests, or takes it out again: XOR does both."""
         self._sum ^= (digest := item.digest())
         self.bucket_digests[_bucket_of(item.key)] ^= digest
 

@@ -16,16 +16,16 @@ class Write(NamedTuple):
 
 
 class Writes:
-    """An erasure or a history that landed before the items that justify it would leave a disk that claims too much.
+    """If an erasure or a history were synced before the items that justify it, the disk would claim too much.
 
-    So those two wait until every item is synced.
+    So both wait until every item is synced.
     """
 
     def __init__(self, saved_history: tuple[int, ...]) -> None:
         self._unsynced: dict[Key, Write] = {}  # the latest to each key, whether it is due, under way or has failed
         self._due: dict[Key, Write] = {}
         self._failed: list[Write] = []
-        self._void: set[Key] = set()  # still on the disk
+        self._void: set[Key] = set()  # keys of void items that are still on the disk
         self._history, self._steps = saved_history, 0
 
     @property

@@ -76,7 +76,7 @@ def _event(request: Any, world: World, hosts: int) -> tuple[dict[str, Any], str,
         far = chosen & _far_half(device_feeder, world.distance_m[world.device_bus])
         names = world.of_devices("name")[far].tolist()
         if not names:
-            raise InputError("A cut needs a feeder with two devices or more.")
+            raise InputError("A partition needs a feeder with two devices or more.")
         answer = f"Cut off {counted(len(names), 'device', 'devices')} {place}."
         return {"kind": "partition", "devices": names}, answer, far
     if not (world.of_devices("kind")[chosen] == SOLAR).any():

@@ -3,7 +3,7 @@
 import secrets
 import threading
 import time
-from collections.abc import Callable, Mapping
+from collections.abc import Mapping
 from functools import partial
 from itertools import islice
 from pathlib import Path
@@ -19,52 +19,20 @@ from fairvolt.operator.order_commands import answer_lines, describe_terms, zone_
 from fairvolt.operator.order_list import IN_FORCE, list_orders
 from fairvolt.operator.ordering import give_by_hand
 from fairvolt.operator.signing import byline_fields, require_scope
+from fairvolt.web.watched import Watched
 from fairvolt.wire.folder import ClusterFolder
 from fairvolt.wire.installed import read_installed
 from fairvolt.wire.zones import Zone
 
 _MOST_FOUND, _MOST_WATCHED = 8, 32
-_LEAST_GAP_S = 2.0
-_REST = 10  # times as long as an answer took, so that a page never fills a radio
 _GIVING_S = 30.0
-
-
-class _Watched:
-    """The latest answer to a slow question, which is asked again only while a page wants it."""
-
-    def __init__(self, ask: Callable[[], Json]) -> None:
-        self._ask, self._lock = ask, threading.Lock()
-        self._answer: Json = {}
-        self._asked_s = self._due_s = self._outdated_s = 0.0
-        self._is_asking = False
-
-    def latest(self) -> Json:
-        with self._lock:
-            if not self._is_asking and (time.monotonic() >= self._due_s or self._outdated_s > self._asked_s):
-                self._is_asking = True
-                threading.Thread(target=self._renew, daemon=True).start()
-            return self._answer and self._answer | {"age_s": time.monotonic() - self._asked_s}
-
-    def outdate(self) -> None:
-        self._outdated_s = time.monotonic()
-
-    def _renew(self) -> None:
-        began_s, answer = time.monotonic(), {"status": "retry", "reason": "the dashboard has failed to ask"}
-        try:
-            answer = self._ask()
-        except InputError as error:  # as while `prepare` replaces the files
-            answer = {"status": "retry", "reason": str(error)}
-        finally:
-            with self._lock:
-                self._answer, self._asked_s, self._is_asking = answer, began_s, False
-                self._due_s = time.monotonic() + max(_REST * (time.monotonic() - began_s), _LEAST_GAP_S)
 
 
 class ControlRoom:
     def __init__(self, folder: ClusterFolder, token: Path | None, signer: Signer | None) -> None:
         """Without a `signer` it only shows."""
         self.signer, self._folder, self._token = signer, folder, token
-        self._orders, self._devices = _Watched(self._list_orders), dict[str, _Watched]()
+        self._orders, self._devices = Watched(self._list_orders), dict[str, Watched]()
         self._lock = threading.Lock()
         self._read: tuple[object, Client, dict[str, Zone]] | None = None
 
@@ -80,7 +48,7 @@ class ControlRoom:
 
     def device(self, name: str) -> Json:
         with self._lock:
-            self._devices[name] = watched = self._devices.pop(name, None) or _Watched(partial(self._status, name))
+            self._devices[name] = watched = self._devices.pop(name, None) or Watched(partial(self._status, name))
             self._devices = dict([*self._devices.items()][-_MOST_WATCHED:])
         return watched.latest()
 
@@ -122,7 +90,7 @@ class ControlRoom:
             return self._read[1:]
 
     def _list_orders(self) -> Json:
-        orders, unsure = list_orders(*self._connected(), time.monotonic())
+        orders, unsure, *_ = list_orders(*self._connected(), time.monotonic())
         standing = [order for order in orders if order["state"] == IN_FORCE or order["obeyed_by"]]
         return {"orders": [order | {"terms": describe_terms(order)} for order in standing], "unsure": [*unsure]}
 

@@ -14,11 +14,11 @@ from fairvolt.web.orders import ends_by_time, order_names, unacknowledged
 
 _MOST_NAMED = 3
 _WEATHER = {"solar": "The sun", "load": "The load", "source": "The source"}
-_ONLY_ON = {"program": (BATTERY, "batteries"), "solar": (SOLAR, "roofs")}
+_ONLY_ON = {"program": (BATTERY, "batteries"), "solar": (SOLAR, "PV systems")}
 _HOST_FAULTS = {"kill": "killed", "freeze": "frozen", "wipe": "killed, and the disk erased,"}
 _PLAIN = {
     "silence": "Radios fall silent",
-    "heal": "Every radio cut and silence ends",
+    "heal": "Every partition and radio outage ends",
     "enroll": "Enrollment",
     "retire": "Retirement",
 }
@@ -27,7 +27,8 @@ _ORDERS = {
     "resume": "end {ends} in zone {zone}",
     "band": "hold zone {zone} from {band_pu[0]:g} to {band_pu[1]:g} pu",
     "reserve": "keep {soc:.0%} in the batteries of zone {zone}",
-    "limit": "limit the roofs of zone {zone} to {share:.0%}",
+    "limit": "limit the PV systems of zone {zone} to {share:.0%}",
+    "survey": "survey zone {zone}",
     "opt_out": "leave {member} out",
 }
 _DISKS = {"old": ", and start again from old data,", "lost": ", and lose their data,"}
@@ -93,7 +94,7 @@ def _what(event: Event, order_name: Mapping[int, str]) -> str:
             work = f"{'give' if fields['to'] > 0 else 'take'} {abs(fields['to']):.0%} of their power"
             return f"Owners' schedules have batteries {work if fields['to'] else 'rest'}"
         case "partition":
-            return "The radio is cut" + " one way" * bool(fields.get("one_way"))
+            return "The radio is partitioned" + " one way" * bool(fields.get("one_way"))
         case "radio":
             changes = [_RADIO[key](value) if key in _RADIO else f"has {key} {value}" for key, value in fields.items()]
             return f"The radio {', '.join(changes)}"

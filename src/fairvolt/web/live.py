@@ -1,14 +1,12 @@
 """The dashboard of a run in progress. While no browser is watching it only keeps the history."""
 
 import json
-import logging
 import math
 import secrets
 import threading
 import time
 from collections import deque
-from collections.abc import Callable, Iterator, Mapping, Sequence
-from contextlib import contextmanager
+from collections.abc import Callable, Mapping, Sequence
 from dataclasses import replace
 from functools import cache, lru_cache
 from typing import Any, NamedTuple
@@ -20,7 +18,6 @@ from fairvolt.audit.results.findings import Findings
 from fairvolt.audit.results.series_window import between, messages_by_tick
 from fairvolt.audit.results.summary import request_figures, summarize
 from fairvolt.audit.results.table import headline
-from fairvolt.audit.stream.stretch import COLUMNS
 from fairvolt.errors import InputError
 from fairvolt.grid.block import Block
 from fairvolt.record.rolling import LEAD_IN_TICKS, SHOWN_TICKS
@@ -29,18 +26,18 @@ from fairvolt.units import TICKS_PER_S, Array
 from fairvolt.web.bus_history import BusHistory
 from fairvolt.web.buttons import event_for
 from fairvolt.web.events import events_for_page
-from fairvolt.web.film import Camera, Frame, film_for_page
+from fairvolt.web.film import Frame, film_for_page
 from fairvolt.web.page import dashboard_page
 from fairvolt.web.requests import requests_for_page
 from fairvolt.web.server import Routes, Server
 from fairvolt.web.standing import standing_for_page
 from fairvolt.web.steppers import Moves, moves_for_page
 from fairvolt.web.trends import trends_for_page
-from fairvolt.web.world import World, with_new_customers
+from fairvolt.web.viewfinders import Broken, Grown, Passed, Picture, Sighting, Viewfinders
+from fairvolt.web.world import World
 
 _WATCHED_FOR_S = 10.0
 _SHOWN_LIMITS = 40
-_TICKS_BETWEEN_FRAMES = 10
 _PRESENT_FOR_S = 3.0  # a page asks more often than this, even while it reloads
 _HIDDEN_WAIT_S = 1.0  # a hidden tab's timers are throttled, so it waits here instead
 _MOST_NAMES = 8
@@ -51,8 +48,6 @@ _TOO_LATE = {AUDITING: "The run is over, and is being audited.", CUT_SHORT: "The
 _OF_THE_HOUR = "This page begins afresh each hour. `fairvolt check` judges all the time."
 _BEGUN_AGAIN = "A region is judged here only from {:.0f} s, since a device was installed or this page fell behind."
 
-_log = logging.getLogger(__name__)
-
 
 class _Shot(NamedTuple):
     frame: Frame
@@ -61,7 +56,7 @@ class _Shot(NamedTuple):
 
 
 class Dashboard:
-    """`show`, `grow`, `hear` and `add` are called from one thread, which they never make wait for a browser.
+    """`show`, `grow`, `note`, `hear` and `add` are called by one thread at a time, and never wait for a browser.
 
     `inject` gets the table of an event, without its time, from another thread. It may raise InputError.
     """
@@ -84,13 +79,12 @@ class Dashboard:
         self._events = [list(region.events) for region in regions]
         self._limits = [deque[Event](maxlen=_SHOWN_LIMITS) for _ in regions]
         self._grown = list(regions)
-        self._cameras: dict[int, Camera] = {}
         self._latest: list[_Shot | None] = [None] * len(regions)
-        self._unseen: dict[int, tuple[Block, Callable[[], Findings]]] = {}
         self._summary: Mapping[str, Any] | None = None
-        self._moves = [Moves(region) for region in regions]
+        self._moves = [Moves(region).made for region in regions]
         self._first_bus = np.cumsum([0, *(len(region.buses) for region in regions)])
         self._rolls = "budget_bytes" in info  # and then it shows only the present hour
+        self._viewfinders = Viewfinders(dict(enumerate(regions)), self._rolls, self.note, self.is_watched)
         self._hours = [range(SHOWN_TICKS if self._rolls else 0)] * len(regions)
         self._histories = [BusHistory(region, self._first_bus[-1], len(self._hours[0])) for region in regions]
         self._phase, self._now_s, self._run = RUNNING, 0.0, secrets.token_hex(4)
@@ -106,37 +100,37 @@ class Dashboard:
         self.url = self._server.url
 
     def grow(self, region: int, grown: Scenario, hosts: Array) -> None:
-        """The region with any devices that were installed since, and each device's host."""
-        if len(grown.devices) > len(self._grown[region].devices):
-            self._grown[region] = with_new_customers(grown)
-            self._host_of |= dict(zip(grown.devices.id.tolist(), hosts.tolist(), strict=True))
-            self._cameras.pop(region, None)
+        self._viewfinders.grow(region, grown, hosts)
 
     def hear(self, lines: Sequence[Mapping[str, Any]]) -> None:
         """What the operators have logged since the last call."""
         self._requests += lines
 
     def show(self, region: int, blocks: Sequence[Block], findings: Callable[[], Findings]) -> None:
-        """Offers the blocks that this region's auditor has just been fed."""
-        for block in blocks:
-            if self._rolls and block.first_tick >= self._hours[region].stop:
-                self._begin_hour(region, block.first_tick - block.first_tick % SHOWN_TICKS)
-            self._moves[region].note(block)
-            if not self._broken:
-                with self._drawing():
-                    self._histories[region].note(block, self._camera(region))
-        self._unseen[region] = _for_its_last_frame(block), findings
-        end_tick, latest = block.first_tick + len(block), self._latest[region]
-        self._now_s = end_tick / TICKS_PER_S
-        if self._watched() and (not latest or end_tick > latest.frame.tick + _TICKS_BETWEEN_FRAMES):
-            self._take_frame(region)
+        self._viewfinders.show(region, blocks, findings)
+
+    def note(self, region: int, sighting: Sighting) -> None:
+        """In place of `grow` and `show`, for a region that has its `Viewfinders` elsewhere."""
+        match sighting:
+            case Grown(grown, hosts):
+                self._grown[region] = grown
+                self._host_of |= dict(zip(grown.devices.id.tolist(), hosts.tolist(), strict=True))
+            case Passed(end_tick, hour_tick, voltages, moves):
+                if hour_tick != self._hours[region].start:
+                    self._begin_hour(region, hour_tick)
+                self._histories[region].note(voltages)
+                self._moves[region], self._now_s = moves, end_tick / TICKS_PER_S
+            case Picture(frame, findings):
+                self._latest[region] = _Shot(frame, findings, self._grown[region])
+            case Broken():
+                self._broken = True
 
     def add(self, region: int, event: Event) -> None:
-        if event.fields.get("order") == "limit":
-            return self._limits[region].append(event)
-        self._events[region].append(event)
-        if region in self._cameras:
-            self._cameras[region].add(event)
+        (self._limits if event.fields.get("order") == "limit" else self._events)[region].append(event)
+        self._viewfinders.add(region, event)
+
+    def is_watched(self) -> bool:
+        return time.monotonic() - self._asked_s < _WATCHED_FOR_S and not self._broken
 
     def begin_audit(self) -> None:
         """Call it after the last `show`."""
@@ -163,35 +157,7 @@ class Dashboard:
     def _begin_hour(self, region: int, tick: int) -> None:
         self._hours[region] = range(tick, tick + SHOWN_TICKS)
         self._histories[region].begin_at(tick)
-        self._moves[region].forget_before(tick / TICKS_PER_S)
         self._requests = [line for line in self._requests if line["t_s"] >= tick / TICKS_PER_S]
-
-    def _watched(self) -> bool:
-        return time.monotonic() - self._asked_s < _WATCHED_FOR_S and not self._broken
-
-    @contextmanager
-    def _drawing(self) -> Iterator[None]:
-        try:
-            yield
-        except Exception:
-            self._broken = True
-            _log.exception("the dashboard has stopped drawing; the run and its audit go on")
-
-    def _camera(self, region: int) -> Camera:
-        if region not in self._cameras:
-            self._cameras[region] = Camera(grown := self._grown[region])
-            known = {event.number for event in grown.events}
-            for event in self._events[region][len(self._regions[region].events) :]:
-                if grown is self._regions[region] or event.number not in known:
-                    self._cameras[region].add(event)
-        return self._cameras[region]
-
-    def _take_frame(self, region: int) -> None:
-        block, findings = self._unseen.pop(region)
-        with self._drawing():
-            found = findings()
-            frame = self._camera(region).take(block, len(block) - 1, found.now.device_group)
-            self._latest[region] = _Shot(frame, found, self._grown[region])
 
     def _world(self) -> World:
         return self._grown_world or self._first_world()
@@ -219,9 +185,8 @@ class Dashboard:
         self._asked_s = time.monotonic()
         with self._building:
             phase = self._phase
-            if phase != RUNNING:  # no `show` will come to take them
-                for region in list(self._unseen):
-                    self._take_frame(region)
+            if phase != RUNNING:
+                self._viewfinders.take_last_pictures()
             latest = [shot for shot in self._latest if shot]
             latest = latest if len(latest) == len(self._regions) else []
             news = {"run": self._run, "phase": phase, "broken": self._broken}
@@ -290,13 +255,6 @@ class Dashboard:
         table, answer = event_for(request, self._first_world(), hosts, self._events, self._now_s)
         self._inject(table)
         return answer
-
-
-def _for_its_last_frame(block: Block) -> Block:
-    """In a seventh of the memory. Only the load of the air needs the earlier ticks."""
-    columns = {name: getattr(block, name) for name in COLUMNS if name not in ("sent_bytes", "transmissions")}
-    last: dict[str, Any] = {name: np.broadcast_to(rows[-1:].copy(), rows.shape) for name, rows in columns.items()}
-    return replace(block, **last)
 
 
 def _counted_from_its_start(found: Findings) -> Findings:

@@ -84,7 +84,7 @@ def _data(record: Record, jobs: int | None) -> dict[str, Any]:
         "trends": trends_for_page(world, series),
         "standing": standing,
         "events": events_for_page(regions, (region.events for region in regions), requests, reached_s),
-        "moves": moves_for_page(moves),
+        "moves": moves_for_page(each.made for each in moves),
     }
 
 

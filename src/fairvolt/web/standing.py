@@ -12,10 +12,10 @@ Summary = Mapping[str, Any]
 _PROMISES = {
     "safety": "No command passes a rating, a ramp limit or a battery's range.",
     "voltage": "No bus stays out of band for over 10 s.",
-    "fairness": "Devices that can hear each other use the same share of their headroom, from 30 s after a shock.",
+    "fairness": "Devices that hear each other use the same share of their headroom, 30 s after a disturbance.",
     "durability": "An acknowledged change survives any crash.",
     "fallback": "A controller that hears nobody acts safely on its own voltage.",
-    "harm": "Control puts no bus out of band, overloads nothing, and spills no sun that need not be spilled.",
+    "harm": "Control puts no bus out of band, overloads nothing, and curtails no PV needlessly.",
 }
 # The audit's terms, for a reader who has no manual. A term that is not here speaks for itself.
 _MEANINGS = {
@@ -27,7 +27,7 @@ _MEANINGS = {
     "uncorroborated": "Only one device sees this voltage, so it looks like a bad sensor",
     "new group": "These devices came together under 10 s ago",
     "broken promise": "These buses stayed out of band for over 10 s, though the devices could have brought them back",
-    "out too often": "Short spells out of band added up to over 10 s in a calm minute",
+    "out too often": "Short excursions out of band added up to over 10 s in a calm minute",
     "nobody running": "No controller of these buses' zone was running",
     "not real time": "The machines did not keep real time, so the run cannot show this",
     "late": "Still out of band after 10 s, though the devices could have brought it back",
@@ -36,9 +36,9 @@ _MEANINGS = {
     "unfair": "Devices of one group used different shares of their headroom",
     "too often silent": "Too many devices heard nobody",
     "pushed out of band": "Control put these buses out of band; without it they would be inside",
-    "needless curtailment": "Sun was spilled though no bus needed that",
-    "futile curtailment": "Sun was spilled though that did no better than no control",
-    "curtailed past its limit": "A roof gave up more of its sun than its owner allows",
+    "needless curtailment": "PV was curtailed though no bus needed that",
+    "futile curtailment": "PV was curtailed though that did no better than no control",
+    "curtailed past its limit": "A PV system was curtailed by more than its owner allows",
     "more time out of band": "Buses were out of band for over 10% longer than with no control",
     "overloaded": "Control kept a line or transformer over its rating for 150 s",
     "widened by recharging": "Returning the batteries to their charge took a bus further out of band",

@@ -71,8 +71,9 @@ def steppers_for_page(regions: Sequence[Scenario]) -> list[dict[str, Any]]:
     return steppers
 
 
-def moves_for_page(moves: Sequence[Moves]) -> list[list[Move]]:
-    return [[*own] for region in moves for own in region.made]
+def moves_for_page(moves: Iterable[list[list[Move]]]) -> list[list[Move]]:
+    """From what each region's `Moves` has `made`."""
+    return [[*own] for made in moves for own in made]
 
 
 def _names(region: Scenario) -> list[str]:

@@ -1,9 +1,9 @@
 """Settings that an installation's line in the ledger lacks. No line ever changes, so a later one adds them."""
 
 from fairvolt.scenario.join import Join
-from fairvolt.wire.ledger import MARK
+from fairvolt.wire.ledger import NO_JOIN
 
-_AMENDMENT = MARK + b'"amended","join":'
+_AMENDMENT = NO_JOIN + b'"amended","join":'
 
 
 def amendment(join: Join) -> bytes:
@@ -15,4 +15,4 @@ def join_in(line: bytes) -> Join | None:
     """The installation or the amendment that it holds."""
     if line.startswith(_AMENDMENT):
         return Join.decode(line[len(_AMENDMENT) : -1])
-    return None if line.startswith(MARK) else Join.decode(line)
+    return None if line.startswith(NO_JOIN) else Join.decode(line)

@@ -46,6 +46,7 @@ class Kind(IntEnum):
     COUNTED = 23  # keep these charge counters of another host's batteries
     MEASUREMENTS = 24  # these two are renumbered whenever their rows change, or an older process could misread them
     ANSWERS = 25
+    FRAME_DELTAS = 26  # in place of FRAMES, to a host whose greeting asks for them
     PACKED_FRAME = 30  # between agents
     RELAYED = 31  # likewise: see `relay`
     INTRODUCTION = 40  # the only kind without a MAC: see `seals`

@@ -2,14 +2,14 @@
 
 import codecs
 import copy
-import hashlib
 import json
+import math
 import secrets
 from collections.abc import Iterator
 from contextlib import closing, contextmanager, suppress
 from dataclasses import replace
 from pathlib import Path
-from typing import TYPE_CHECKING, Any
+from typing import TYPE_CHECKING, Any, NamedTuple
 
 from fairvolt.control.orders import signatures
 from fairvolt.control.rules import stored_rule
@@ -23,6 +23,7 @@ from fairvolt.wire.addresses import Address, Addresses, grid_number, read_addres
 from fairvolt.wire.cells import Cells
 from fairvolt.wire.installed import read_installed
 from fairvolt.wire.moves import Moves
+from fairvolt.wire.text_digest import text_digest
 from fairvolt.wire.zones import Zone, read_zones
 
 if TYPE_CHECKING:
@@ -174,7 +175,7 @@ class ClusterFolder:
 
     def scenario_digests(self) -> dict[str, str]:
         """By file name. What an editor may change unasked makes no difference."""
-        return {path.name: _digest(path) for path in sorted(self.scenario_path.iterdir())}
+        return {path.name: text_digest(path) for path in sorted(self.scenario_path.iterdir())}
 
     def scenario_edit(self) -> str:
         """What to tell a user who has edited the scenario since `prepare`, if one has."""
@@ -183,10 +184,10 @@ class ClusterFolder:
             if name not in digests and (path := self.scenario_path / name).exists():
                 return f"{path}: is no part of this edition, and may be left from an earlier one; remove it"
         for name, digest in digests.items():
-            if self.scenario_path.is_dir() and _digest(path := self.scenario_path / name) != digest:
+            if self.scenario_path.is_dir() and text_digest(path := self.scenario_path / name) != digest:
                 return (
                     f"{path}: is unreadable or was edited after `fairvolt prepare`, and the hosts' shares are of the "
-                    "scenario as it was. Put it back. To change the wires, prepare again from an edited copy; to "
+                    "scenario as it was. Put it back. To change the network, prepare again from an edited copy; to "
                     "change the devices, use `enroll`, `retire` and `set-capacity`"
                 )
         return ""
@@ -222,6 +223,10 @@ class ClusterFolder:
         if expected and signatures.public_key_of(key) not in expected:
             raise InputError(f"{path}: is not the key that goes with {self.path / PUBLIC_KEY}")
         return key
+
+    def settings_path(self, box: int) -> Path:
+        """Its edition, which holds no secret."""
+        return self.path / "settings" / f"agent-{box}.toml"
 
     def authority(self, key_elsewhere: Path | None = None) -> "Authority":
         from fairvolt.keys.authority import Authority  # hosts have no use for it
@@ -293,6 +298,17 @@ def plan_of_cell(plan: dict[str, Any], cell: int) -> dict[str, Any]:
     return plan | own | {"fleet_placement": plan["placement"]}
 
 
+class SameTables(NamedTuple):
+    """Later editions than this have only changed hosts, and taken in installations."""
+
+    edition: int
+    last_id: float
+
+
+def same_tables(plan: dict[str, Any]) -> SameTables:
+    return SameTables(*plan.get("same_tables_since") or (plan["edition"], math.inf))
+
+
 def fleet_placement(plan: dict[str, Any]) -> int:
     return plan.get("fleet_placement", plan["placement"])
 
@@ -322,11 +338,3 @@ def key_in(path: Path) -> bytes:
     if len(key) != size_bytes:
         raise InputError(f"{path}: must hold {2 * size_bytes} hexadecimal digits")
     return key
-
-
-def _digest(path: Path) -> str:
-    try:
-        lines = path.read_bytes().removeprefix(codecs.BOM_UTF8).splitlines()
-    except OSError:
-        return ""
-    return hashlib.sha256(b"\n".join(filter(None, map(bytes.rstrip, lines)))).hexdigest()

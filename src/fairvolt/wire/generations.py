@@ -1,7 +1,8 @@
 """Generation numbers: an operator gives a replacement a higher one than the machine that it replaces.
 
 Processes name theirs in every greeting. That a generation has existed stays true, so even a replayed word counts.
-They name their placement too, and give a ticket to no process of another in their cell. Last comes their edition.
+They name their placement too, and give a ticket to no process of another in their cell. Next comes their edition.
+Last, a host names the size of the frames that it takes as deltas.
 """
 
 from collections.abc import Collection
@@ -33,6 +34,10 @@ def edition_in(greeting: bytes) -> WireEdition:
     return WireEdition(generation_in(greeting[2 * _BYTES :]), generation_in(greeting[3 * _BYTES :]))
 
 
+def delta_frame_bytes_in(greeting: bytes) -> int:
+    return generation_in(greeting[4 * _BYTES :])
+
+
 class Generations:
     def __init__(self, number: int, own: int) -> None:
         self.own = own
@@ -41,6 +46,7 @@ class Generations:
         self.elsewhere: Collection[int] = ()  # the peers in other cells, whose placements are their own
         self.latest_elsewhere = 0
         self.edition = WireEdition()
+        self.delta_frame_bytes = 0
         self._number = number
         self._highest: dict[int, int] = {}  # by number on the wire
         self._saver: Saver[dict[int, int]] | None = None
@@ -55,7 +61,7 @@ class Generations:
 
     def greeting(self, generation: int) -> bytes:
         """Without the numbers at its end that are 0."""
-        numbers = [generation, self.placement, *self.edition]
+        numbers = [generation, self.placement, *self.edition, self.delta_frame_bytes]
         while numbers and not numbers[-1]:
             numbers.pop()
         return b"".join(number.to_bytes(_BYTES, "little") for number in numbers)

@@ -19,9 +19,9 @@ from fairvolt.logs import log
 from fairvolt.saving import Saver, append_synced, log_failure, read_whole, set_aside, write_whole
 from fairvolt.units import Array
 
-FORMAT = 3  # 1 had no marks, and 2 had one seal
+FORMAT = 3  # 1 had only installations, and 2 had one seal
 _SEAL = re.compile(rb'^\{"format": (\d{1,9}), "crc32": (\d{1,10})(?:, "bytes": (\d{1,15}))?\}$', re.MULTILINE)
-MARK = b'{"start":'  # begins a line that is no installation
+NO_JOIN = b'{"start":'  # begins a line that is no installation
 _PIECE_BYTES = 256
 HELD = np.dtype(
     [

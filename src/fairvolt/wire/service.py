@@ -2,6 +2,7 @@
 
 import contextlib
 import ctypes
+import fcntl
 import gc
 import os
 import resource
@@ -16,8 +17,10 @@ from fairvolt.logs import json_log, log
 from fairvolt.wire.disk_faults import restart_on_disk_fault
 from fairvolt.wire.generations import Generations
 
+STOP_SIGNALS = signal.SIGTERM, signal.SIGINT, signal.SIGHUP, signal.SIGUSR1
 RESTART_EXIT = 1
 _FENCED_EXIT = 3
+_FILES_AT_FIRST = 1000
 _YOUNG_COLLECTIONS_FOR_A_FULL = 2000
 
 _PR_SET_PDEATHSIG = 1
@@ -47,16 +50,17 @@ class Tail:
 
 
 class Stop:
-    """`asked` once SIGTERM, SIGINT or SIGHUP has come."""
+    """`asked` once SIGTERM, SIGINT or SIGHUP has come, or SIGUSR1 from a supervisor that will start it again."""
 
     def __init__(self) -> None:
-        self.asked = self.is_by_hand = False
-        for number in (signal.SIGTERM, signal.SIGINT, signal.SIGHUP):
+        self.asked = self.is_by_hand = self.is_for_a_restart = False
+        for number in STOP_SIGNALS:
             if number != signal.SIGHUP or signal.getsignal(number) != signal.SIG_IGN:  # respect nohup
                 signal.signal(number, self._ask)
 
     def _ask(self, number: int, _: object) -> None:
         self.asked, self.is_by_hand = True, number == signal.SIGINT
+        self.is_for_a_restart = number == signal.SIGUSR1
 
 
 def must_restart(error: Exception) -> int:
@@ -101,28 +105,35 @@ def usage() -> dict[str, float]:
 
 
 @contextlib.contextmanager
-def service(leashed: bool, **identity: int) -> Iterator[Stop]:
+def service(leashed: bool, log_file: Path | None = None, **identity: int) -> Iterator[Stop]:
     if leashed:
         die_with_parent()
     allow_many_sockets()
-    with json_log(**identity), restart_on_disk_fault():
+    with json_log(log_file, **identity), restart_on_disk_fault():
         yield Stop()
 
 
 @contextlib.contextmanager
-def short_collections() -> Iterator[None]:
-    """A full collection of garbage takes a tick or more. So it leaves out what start-up made, and is made rare."""
+def short_collections(is_brief: bool = False) -> Iterator[None]:
+    """A full collection of garbage takes a tick or more. So it leaves out what start-up made, and is made rare.
+
+    Not for a start that `is_brief`: to free what that made, the next would have to search all imports again.
+    """
     usual = gc.get_threshold()
-    gc.freeze()
+    if not is_brief:
+        gc.freeze()
     gc.set_threshold(*usual[:2], _YOUNG_COLLECTIONS_FOR_A_FULL)
     try:
         yield
     finally:
         gc.set_threshold(*usual)
-        gc.unfreeze()
+        if not is_brief:
+            gc.unfreeze()
 
 
 def allow_many_sockets() -> None:
     most = resource.getrlimit(resource.RLIMIT_NOFILE)[1]
     with contextlib.suppress(ValueError, OSError):
         resource.setrlimit(resource.RLIMIT_NOFILE, (min(most, 65536) if most > 0 else 10240, most))
+        # Once there are threads, each growth of the kernel's table of files stalls its caller for 40 ms or more.
+        os.close(fcntl.fcntl(0, fcntl.F_DUPFD, _FILES_AT_FIRST))

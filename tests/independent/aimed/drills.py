@@ -12,7 +12,7 @@ from ..cluster import Relayed, is_grid
 from ..damage import change_a_digit, cut_in_half
 from ..drills import drain
 from ..releases import RELEASES, WITH_OWN_KEYS
-from ..scenarios import SLOW_METERS
+from ..scenarios import FEEDERS, SLOW_METERS
 from ..service import BACK_S, SETTLE_S
 from ..world import read_table
 from .absent_hosts import given_up, minority_dead, successor_lost
@@ -20,6 +20,7 @@ from .bounds import crowded_device, overload, repeated_datagrams
 from .commands import commands_in_faults, most_installations, stopped_commands
 from .errands import COPIED_AGAIN_S, begin_installing, change_quiet_devices
 from .lagging_disks import recent_snapshots, slow_disks
+from .recorded import full_transformers, late_first_commands, noon_on_j1, swing_the_source
 from .stage import Aimed, until
 
 SEARCH_S = 10  # before `reseed` applies
@@ -527,7 +528,12 @@ AIMED = {
     "recent-snapshots": Aimed(recent_snapshots, 4),
     "recent-snapshots-of-three": Aimed(recent_snapshots, 3),
     "upgrade-in-turn": Aimed(upgrade_in_turn, 5, release=WITH_OWN_KEYS),
+    "late-first-commands": Aimed(late_first_commands, 3, Relayed, clients=0, edit=swing_the_source),
 }
+if "j1" in FEEDERS:
+    for name, options in ("wires", (620,)), ("wires-metered", (1240, "--solar-kw", 7, "--meters", "transformer.*")):
+        edit = noon_on_j1("--solar", *options)
+        AIMED[name] = Aimed(full_transformers, 4, clients=0, settings=SLOW_METERS, edit=edit)
 for suffix, script in ("", upgrade), ("-in-trouble", upgrade_in_trouble), ("-grid-lost", grid_lost_after_upgrade):
     AIMED |= {f"upgrade-{release}{suffix}": Aimed(script, 4, release=release) for release in RELEASES}
 AIMED |= {

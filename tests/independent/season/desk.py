@@ -20,19 +20,25 @@ UNEVEN = 6, 2, 1  # how often each zone, and each spur, is meant
 NEW_DEVICE = {"kind": "solar", "kva": 1.0, "kw": 0.8, "ramp_kw_s": 1}
 
 
+def plain(name):
+    """Without the tag that an installation gets while another cell is dark."""
+    return name.partition("@")[0]
+
+
 class Desk:
     def __init__(self, operators, town):
         self.operators, self.cluster, self.town = operators, operators.cluster, town
         self.commands, self.new_buses = [], {}
         self.acknowledged = threading.Event()  # for a fault that waits for the worst moment
-        self._numbers = count(1)
+        self._numbers, self._jobs = count(1), count()
 
-    def run(self, verb, *words, kill_after_s=1e4, **about):
+    def run(self, verb, *words, kill_after_s=1e4, folder=None, **about):
         """`lines` has what it printed, each with its time."""
         as_json = verb not in ("token", "revoke", "rotate-keys", "keys", "handover")
-        line = [FAIRVOLT, verb, "--cluster", self.cluster.folder, *words, *["--json"] * as_json]
+        line = [FAIRVOLT, verb, "--cluster", folder or self.cluster.folder, *words, *["--json"] * as_json]
         command = {"verb": verb, "words": [*map(str, words)], "sent_s": time.monotonic(), **about}
-        with subprocess.Popen([*map(str, line)], stdout=subprocess.PIPE, stderr=subprocess.PIPE, text=True) as process:
+        pipes = {"stdout": subprocess.PIPE, "stderr": subprocess.PIPE, "text": True}
+        with subprocess.Popen([*map(str, line)], env=self.cluster.environment, **pipes) as process:
             (killer := threading.Timer(kill_after_s, process.kill)).start()
             lines = [(time.monotonic(), text) for text in process.stdout if text.endswith("\n")]
             command |= {"said": process.stderr.read(), "exit": process.wait(), "ended_s": time.monotonic()}
@@ -49,12 +55,12 @@ class Desk:
                 break
         return command
 
-    def order(self, zone, verb, *terms, for_s=math.inf, via=None, once=False):
+    def order(self, zone, verb, *terms, for_s=math.inf, via=None, once=False, **about):
         """Gives its id."""
         order = {"id": f"{next(self._numbers):08x}", "zone": zone, "kind": verb, "terms": terms, "for_s": for_s}
         words = *terms, "--zone", zone, "--id", order["id"], *("--via", via) * bool(via)
         words += ("--for", f"{for_s}s") * (for_s < math.inf) + ("--timeout", 4) * once
-        (self.run if once else self.insist)(verb, *words, order=order)
+        (self.run if once else self.insist)(verb, *words, order=order, **about)
         return order["id"]
 
     def resume(self, zone, order_id, via=None):
@@ -70,7 +76,7 @@ class Desk:
         words, kill_after_s = ("--csv", table, "--id", request_id, "--timeout", 10), chance.choice([1.5, 2.5, 1e4, 1e4])
         while not self.operators.over.is_set():
             command, kill_after_s = self.run(verb, *words, kill_after_s=kill_after_s, rows=len(rows)), 1e4
-            answers = {answer["device"]: (at_s, answer) for at_s, answer in command["lines"]}
+            answers = {plain(answer["device"]): (at_s, answer) for at_s, answer in command["lines"]}
             for row in rows:
                 at_s, answer = answers.get(row["device"], (command["ended_s"], {}))
                 change = {"kind": "capacity", **row} if verb == "set-capacity" else {"kind": verb}
@@ -95,7 +101,7 @@ class Desk:
         self.operators.installed += rows
 
     def start(self, *jobs):
-        for number, job in enumerate(jobs):
+        for job, number in zip(jobs, self._jobs, strict=False):
             self.operators.in_background(self._repeat, job, random.Random(f"{self.operators.seed} desk {number}"))
 
     def _repeat(self, job, chance):

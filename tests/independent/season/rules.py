@@ -23,19 +23,29 @@ def title(seen, command):
 
 
 def judge_commands(seen, verdicts):
-    for command in (each for each in seen.commands if each["exit"] >= 0 and each["verb"] != "status"):
+    for command in (each for each in seen.commands if each["exit"] >= 0 and each["verb"] not in ("status", "orders")):
         answers = [answer for _, answer in command["lines"] if isinstance(answer, dict)]
         worst = max((EXITS[answer["status"]] for answer in answers), default=command["exit"])
+        if "folder is outdated" in command["said"] and overlaps_a_handover(seen, command):
+            worst = EXITS["retry"]
         is_whole = len(answers) == command.get("rows", len(answers)) and "Traceback" not in command["said"]
         words = f"{title(seen, command)} exited with {command['exit']}: {command['said'][-300:]}"
-        right = is_whole and command["exit"] == worst and worst in EXITS.values()
+        right = is_whole and command["exit"] == worst and (worst in EXITS.values() or "is_barred" in command)
         verdicts.expect("operation", "a command exits as its worst answer", right, words)
         for reason in (answer["reason"] for answer in answers if answer["status"] == "refused"):
             words = f"{title(seen, command)}: {reason}"
             verdicts.expect("operation", "a fault is no reason to refuse", may_refuse(seen, command, reason), words)
 
 
+def overlaps_a_handover(seen, command):
+    handovers = (each for each in seen.commands if each["verb"] == "handover")
+    return any(each["sent_s"] < command["ended_s"] and command["sent_s"] < each["ended_s"] for each in handovers)
+
+
 def may_refuse(seen, command, reason):
+    if "key" in command and "revoked or rotated out" in reason:
+        voids = (each for each in seen.commands if each["verb"] == "rotate-keys" or each.get("voids") == command["key"])
+        return any(each["sent_s"] < command["ended_s"] for each in voids)
     if command["verb"] == "switch":
         switch, state = command["words"][:2]
         rivals = (each for each in seen.commands if each["words"][:1] == [switch] and each["words"][1] != state)
@@ -62,7 +72,7 @@ def judge_disks(seen, verdicts):
             for each in seen.troubles
             if each["down_s"] < command["sent_s"] and command["ended_s"] < each["up_s"] and not each.get("cut")
         }
-        keepers = {*range(seen.hosts), *["grid"] * ("voids" in command)}  # it keeps revocations, but no orders
+        keepers = {*seen.hosts, *["grid"] * ("voids" in command)}  # it keeps revocations, but no orders
         if is_first and len(keepers - unable) < DISKS:
             verdicts.expect("orders", "two disks acknowledge nothing", not acknowledged(command), title(seen, command))
 

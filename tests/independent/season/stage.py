@@ -18,7 +18,7 @@ from ..safety import judge_safety
 from ..scenarios import FIELD
 from ..service import SETTLE_S
 from ..world import TICK_S
-from .desk import NEW_DEVICE, Desk
+from .desk import NEW_DEVICE, Desk, plain
 from .orders import judge_obedience
 from .rules import judge_season
 from .seen import Seen
@@ -64,6 +64,19 @@ class SeasonStage(Stage):
         for host in self.hosts:
             self.operators.watch_in_background(self.watch.keep_looking, host)
         self.operators.in_background(self.desk.report_the_transfer)
+
+    def add_host(self):
+        with self.trouble([host := self.cluster.hosts], disk="lost"):
+            self.cluster.add_host()
+        self.hosts = [*self.hosts, host]
+        self.operators.watch_in_background(self.watch.keep_looking, host)
+
+    def take_up_tags(self):
+        """From now on each installed device goes by the name that its host shows."""
+        shown = {plain(name): name for name in self.cluster.placement if name != plain(name)}
+        self.desk.new_buses = {shown.get(name, name): bus for name, bus in self.desk.new_buses.items()}
+        for request in (call["request"] for call in self.operators.calls):
+            request["device"] = shown.get(request["device"], request["device"])
 
     def await_clock(self, at_s):
         if not until(lambda: self.operators.tick * TICK_S >= at_s, at_s + START_TIMEOUT_S):
@@ -118,7 +131,7 @@ class SeasonStage(Stage):
             "commands": self.desk.commands,
             "listings": self.watch.listings,
             "visits": self.watch.visits,
-            "hosts": cluster.hosts,
+            "hosts": [*range(cluster.hosts)],
             "drained": self.drained,
             "transfers_s": self.town.transfers_s,
             "began_s": self.began_s,
@@ -139,28 +152,45 @@ def perform_season(season, work, seed, options=()):
     work.mkdir(parents=True)
     town = write_town(work / "scenario", season.like, season.transfers_s, season.duration_s, seed)
     stage = SeasonStage(season.cluster(work, work / "scenario", season.hosts, options), town, seed)
+    seen = Seen(play(season.script, stage))
+    judge_calls(stage, [seen])
+    judge_season(seen, stage.verdicts)
+    for stretch in stretches_of(stage) if season.duration_s < inf else ():  # or else the record rolls
+        judge_obedience(seen, stretch, stage.verdicts)
+    return stage.verdicts
+
+
+def play(script, stage):
+    """Gives all that was noted."""
     try:
         with suppress(Abandoned):
             stage.start()
-            season.script(stage)
+            script(stage)
             stage.finish()
     finally:
         stage.operators.stop()
         stage.cluster.close()
-    (work / "season.json").write_text(json.dumps(noted := stage.noted()))
-    save_lines(work, {"calls": stage.operators.calls})
-    seen, operators, record = Seen(noted), stage.operators, stage.cluster.record
-    operators.calls += [call for name, looks in seen.looks.items() for call in as_calls(name, looks)]
+    stage.take_up_tags()
+    (stage.cluster.work / "season.json").write_text(json.dumps(noted := stage.noted()))
+    save_lines(stage.cluster.work, {"calls": stage.operators.calls})
+    return noted
+
+
+def judge_calls(stage, views):
+    operators, zone_of = stage.operators, stage.town.buses.feeder
+    operators.calls += [call for seen in views for name, looks in seen.looks.items() for call in as_calls(name, looks)]
     operators.installed = [
-        {"device": name, "bus": bus, "zone": seen.devices[name]["zone"], "neighbors": [], **NEW_DEVICE}
+        {"device": name, "bus": bus, "zone": zone_of[bus], "neighbors": [], **NEW_DEVICE}
         for name, bus in stage.desk.new_buses.items()
     ]
     judge_answers_alone(stage)
-    judge_season(seen, stage.verdicts)
-    if season.duration_s < inf:  # or else the record rolls
-        save_lines(record, {"checker-installations": operators.installed})
-        for files in region_files(record):
-            for stretch in read_stretches(record, files):
-                judge_safety(stretch, stage.verdicts)
-                judge_obedience(seen, stretch, stage.verdicts)
-    return stage.verdicts
+
+
+def stretches_of(stage):
+    """Of the record, each judged for safety."""
+    record = stage.cluster.record
+    save_lines(record, {"checker-installations": stage.operators.installed})
+    for files in region_files(record):
+        for stretch in read_stretches(record, files):
+            judge_safety(stretch, stage.verdicts)
+            yield stretch

@@ -13,7 +13,7 @@ ZONES = HOME, NEIGHBOR, THIRD = "F01", "F02", "F03"
 SPURS = ["spur0", "spur1", "spur2"]  # no device lies beyond them, so no voltage belies what controllers are told
 WEATHERS = {"solar": 1.0, "load": 0.25, "source": 1.03}, {"solar": 0.2, "load": 1.2, "source": 0.99}
 WEATHER_S = 35
-TIE_M = 300
+TIE_M, APART_M = 300, 100_000
 
 
 class Town(NamedTuple):
@@ -64,3 +64,12 @@ def write_switches(folder, buses, devices):
         rows.append(f"{name},{buses.parent[end]},{end},closed,,")
     (folder / "switches.csv").write_text("\n".join(["switch,a,b,normally,r_ohm,x_ohm", *rows]))
     return beyond[cut]
+
+
+def set_apart(folder, zone):
+    """Gives that feeder a substation of its own, out of the others' hearing, so that it can be a cell."""
+    buses = read_table(folder / "buses.csv")
+    substation, is_own = buses[buses.feeder == ""], buses.feeder == zone
+    names = {bus: f"{bus}.{zone}" for bus in substation.bus}
+    apart = pd.concat([substation, buses[is_own]]).replace({"bus": names, "parent": names})
+    pd.concat([buses[~is_own], apart.assign(x_m=apart.x_m + APART_M)]).to_csv(folder / "buses.csv", index=False)

@@ -7,9 +7,19 @@ from http.client import HTTPException, HTTPSConnection
 
 from ..operators import http
 from ..relay import LOOPBACK
+from .desk import plain
 
 KEPT = "device", "tick", "state", "why", "version", "epoch", "scale", "moved_switches"
 TOKENS_TRIED = 3  # the latest
+
+
+def of_orders(orders):
+    pauses = (each.get("name", "") for each in orders if each["order"] == "pause")
+    return {
+        "orders": [each["id"] for each in orders],
+        "limit": next((each["share"] for each in orders if each.get("binds")), 1.0),
+        "paused_by_gateway": any(name.startswith("gateway:") for name in pauses),
+    }
 
 
 class Watch:
@@ -28,11 +38,11 @@ class Watch:
         sent_s = time.monotonic()
         answer = http(self.cluster.ports[host], "/v1/devices", None, self.cluster.token, 3)[1]
         devices = [
-            {key: each[key] for key in KEPT if key in each} | {"orders": [one["id"] for one in each.get("orders", ())]}
+            {key: each[key] for key in KEPT if key in each} | of_orders(each.get("orders", ()))
             for each in answer.get("devices", ())
         ]
         self.listings.append({"host": host, "sent_s": sent_s, "answered_s": time.monotonic(), "devices": devices})
-        self.cluster.placement |= {each["device"]: host for each in devices}
+        self.cluster.placement |= {name: host for each in devices for name in (each["device"], plain(each["device"]))}
         return devices
 
     def _visit(self, host, name, token):

@@ -103,7 +103,7 @@ def dashboards(desk):
             address = until(lambda log=log: re.search(r"(http://127\.0\.0\.1:\d+)/#token=\S+", log.read_text()), 60)
             with browsing(address[0]) as (page, asked):
                 desk.expect('a live page says "so far"', "so far" in page.inner_text("#overall"))
-                page.get_by_role("button", name="Cut the radio").click()
+                page.get_by_role("button", name="Partition the radio").click()
                 events = desk.work / out / "events.jsonl"
                 pressed = until(lambda file=events: file.exists() and "partition" in file.read_text(), 10)
                 desk.expect("a press is an event in the record", pressed)

@@ -11,7 +11,7 @@ from rigs.grids.years import HOUR, even_year, uneven_year
 from fairvolt.launch.year import study
 from fairvolt.launch.year.alternatives import alternatives, with_ieee_1547
 from fairvolt.launch.year.days import sample_of, unseen_stretches
-from fairvolt.launch.year.figures import BATTERY_KWH, OUT_OF_BAND, SUN_LOST, totals
+from fairvolt.launch.year.figures import BATTERY_KWH, LOSSES, OUT_OF_BAND, SUN_LOST, totals
 from fairvolt.launch.year.stretches import Stretches, run_stretches
 from fairvolt.launch.year.study import Effort, year
 from fairvolt.scenario.members import with_regulators
@@ -120,3 +120,20 @@ def test_it_goes_on_after_an_interrupt_with_the_same_result(tmp_path, monkeypatc
     assert [totals(each.days).tolist() for each in again.estimates] == [
         totals(each.days).tolist() for each in whole.estimates
     ]
+
+
+def test_the_days_with_boxes_have_their_share_of_a_breach_that_the_weather_hides():
+    weather, hours = uneven_year(), np.zeros((365, 1))
+    blind = sample_of(weather, 24)
+    hours[np.setdiff1d(np.arange(365), blind.days)[::40]] = 5
+    sample = sample_of(weather, 24, known=hours)
+    assert sample.weights @ hours[sample.days] == pytest.approx(hours.sum(), rel=0.15)
+
+
+def test_quasi_static_days_give_what_finer_steps_do(regulated):
+    feeder, weather, days = with_regulators(regulated, "own"), uneven_year(), np.array([100, 200])
+    fine, quick = (
+        totals(run_stretches(feeder, False, weather, each)).sum(axis=0)
+        for each in (study.whole_days(feeder, days, 120), study.days_without_boxes(feeder, days, 900))
+    )
+    assert fine[LOSSES] > 0 and quick == pytest.approx(fine, rel=0.05, abs=2)

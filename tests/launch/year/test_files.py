@@ -43,7 +43,28 @@ def hourly(weather, which=1):
 
 
 LEAP_LOAD = np.insert(LOAD, 59 * 24, np.full(24, 1.9))
+QUARTERS = np.interp(np.arange(35_040) / 4 - 0.375, HOURS, LOAD, period=8760)
+FROM_JULY = 181 * 24
+
+
+def from_july(header, *forms, later_h=0.5):
+    """As a fiscal year is exported."""
+    times = (stamps(form, later_h=FROM_JULY + later_h) for form in forms)
+    return lines(header, *times, np.roll(LOAD, -FROM_JULY))
+
+
 SAME_LOAD = {
+    "times under any name": (from_july("Interval Start,value", "%Y-%m-%d %H:%M"), {}),
+    "date and time under any names": (from_july("Read Date,Read Time,value", "%m/%d/%Y", "%H:%M"), {}),
+    "a calendar": (from_july("Year,Month,Day,Hour,Feeder 7", "%Y,%m,%d,%H"), {}),
+    "a calendar with minutes": (from_july("Month,Day,Hour,Minute,value", "%m,%d,%H,%M"), {}),
+    "hours by their ends": (lines("Date,Hour Ending,MW", stamps("%m/%d/%Y"), HOURS % 24 + 1, LOAD / 5), {}),
+    "UTC by its name": (from_july("datetime_utc,value", "%Y-%m-%d %H:%M", later_h=5.5), {"utc_offset_h": -5}),
+    "local beside UTC": (lines("time,local_time,value", stamps(later_h=5.5), stamps(), LOAD), {}),
+    "a unit with no blank": (lines("time,LoadMW", stamps(), LOAD / 5), {}),
+    "MVA": (lines("time,MVA", stamps(), LOAD * np.hypot(200, FEEDER.buses.load_kvar.sum()) / 1000), {}),
+    "MWh of quarter hours": (lines("MWh", QUARTERS / 20), {}),
+    "a zone in the name": (lines("Time (UTC-5),value", stamps(), LOAD), {"utc_offset_h": -5}),
     "bare": (lines("", LOAD), {}),
     "a header": (lines("Load", LOAD), {}),
     "numbered": (lines("Hour,Mult", HOURS + 1, LOAD), {}),
@@ -60,7 +81,7 @@ SAME_LOAD = {
     "its own zone": (lines("time,value", stamps("%Y-%m-%dT%H:%M-05:00"), LOAD), {}),
     "a leap year": (lines("time,value", stamps(year=2024, count=8784), LEAP_LOAD), {}),
     "a bare leap year": (lines("", LEAP_LOAD), {}),
-    "quarter hours": (lines("", np.interp(np.arange(35_040) / 4 - 0.375, HOURS, LOAD, period=8760)), {}),
+    "quarter hours": (lines("", QUARTERS), {}),
 }
 
 
@@ -98,6 +119,8 @@ REFUSED = {
     "UTC": ({"load": lines("time,value", stamps("%Y-%m-%dT%H:%MZ"), LOAD)}, "--utc-offset-h"),
     "dates alone": ({"load": lines("date,value", stamps("%Y-%m-%d"), LOAD)}, "many rows have the same time"),
     "a word": ({"load": lines("value", [*LOAD[1:], "lots"])}, "row 8761, value: 'lots' is not a number"),
+    "UTC by its name": ({"load": lines("Time (GMT),value", stamps(), LOAD)}, "--utc-offset-h"),
+    "a stray peak": ({"load": lines("", [*LOAD[1:], 9999]), "peak_load": 1}, "stray peak on day 365"),
     "watts": ({"sun": lines("", 1000 * SUN)}, "--full-sun"),
     "sun at night": ({"sun": lines("", np.roll(SUN, 7))}, "highest at about 19 h"),
     "negative sun": ({"sun": lines("", -SUN)}, "output must be positive"),

@@ -18,7 +18,7 @@ from fairvolt.cluster.grid_process.backing import Replaced, voters
 from fairvolt.cluster.grid_process.holders import holders_of, keepers_of
 from fairvolt.cluster.grid_process.inverter_state import InverterState
 from fairvolt.cluster.grid_process.part import Part
-from fairvolt.cluster.grid_process.recollection import RECOLLECTED
+from fairvolt.cluster.grid_process.recollection.recollection import RECOLLECTED
 from fairvolt.commissioning.commission import commission
 from fairvolt.commissioning.placement import place
 from fairvolt.control.registry.placement import Placement, backup_holder
@@ -1215,7 +1215,7 @@ class GivingUpSchedule(IslandSchedule):
         return self.given_up
 
     def _provisional(self):
-        return self.machines[GRID].recollection.provisional
+        return self.machines[GRID].recollection.trust.provisional
 
     def _states(self):
         return [{}] if self._provisional() else super()._states()

@@ -92,6 +92,7 @@ class Drill:
         self.disks = {host: disk() for host in sorted(set(self.host_of.tolist()))}
         self.processes, self.serving = [], {}
         self.direct_answers, self.mail_sent = [], 0
+        self.host_mail_kinds = []  # of the last tick
         self.clock_s = 1.7e9  # at tick 0
         self.after_step = lambda process: ()  # may kill it, and returns which of its OUTPUTS never left
         self._answers, self._direct = [], set()
@@ -224,6 +225,7 @@ class Drill:
         frames = np.concatenate([output.frames for output in traffic]) if traffic else ()
         mail = [letter for output in traffic for letter in output.mail]
         host_mail = [item for output in traffic for item in output.host_mail if not self._wire_fails()]
+        self.host_mail_kinds = [item.message.kind for item in host_mail]
         for process in self.processes:
             process.node.arrive(self.tick, frames, mail)
             process.node.arrive_from_hosts([item for item in host_mail if item.to_host == process.host])

@@ -14,10 +14,12 @@ from rigs.boxes.inverter_bench import Quirks, bench, street
 from rigs.processes.real_cluster import started
 
 from fairvolt.cli import main
+from fairvolt.cluster.earlier_agents import EarlierAgents
 from fairvolt.cluster.prepare_agents import agent_path, prepare_agents, site
 from fairvolt.launch.pilot.shared_air import SharedAir
 from fairvolt.scenario.earshot import with_channel
 from fairvolt.wire.addresses import Addresses, loopback_addresses
+from fairvolt.wire.folder import ClusterFolder
 
 SPACING_M = 700  # each radio hears two on either side
 
@@ -56,7 +58,7 @@ def shared_air(world, boxes):
 
 
 class BoxMesh(contextlib.ExitStack):
-    def __init__(self, path, boxes=6, loss=0.2, channel="fsk150", reachable=(0,)):
+    def __init__(self, path, boxes=6, loss=0.2, channel="fsk150", reachable=(0,), prepared=None, quirks=None):
         """The office's folder has the other boxes at addresses where nothing listens. No box is running yet."""
         super().__init__()
         self.world, self.path, self.processes = with_channel(road(boxes, loss), channel), path, {}
@@ -65,20 +67,31 @@ class BoxMesh(contextlib.ExitStack):
         self.air = (
             self.enter_context(shared_air(self.world, dict(enumerate(self.addresses)))) if channel != "none" else None
         )
-        self.bench = self.enter_context(bench(self.world, range(boxes), [Quirks()] * boxes, inverters))
-        sites = {row: site(self.world, row, self.addresses[row], inverters[row]) for row in range(boxes)}
-        self.theirs = prepare_agents(
-            self.world, path / "boxes", "corridor", sites, groups=self.air.groups if self.air else {}
-        )
-        self.office = shutil.copytree(self.theirs.path, path / "office")
-        seen = [self.addresses[row] if row in reachable else nowhere[row] for row in range(boxes)]
-        (self.office / "addresses.txt").write_text(Addresses(seen, []).text())
+        self.bench = self.enter_context(bench(self.world, range(boxes), [quirks or Quirks()] * boxes, inverters))
+        self._sites = {row: site(self.world, row, self.addresses[row], inverters[row]) for row in range(boxes)}
+        self._seen = [self.addresses[row] if row in reachable else nowhere[row] for row in range(boxes)]
+        self.office = path / "office"
+        self.prepare(self.world, range(prepared or boxes))
+        self.theirs = ClusterFolder(path / "boxes")
         (self.office / "through.txt").write_text("".join(f"{self.names[row]}\n" for row in reachable))
         self._start = self.enter_context(started())
 
-    def switch_on(self, *rows):
+    def prepare(self, world, rows):
+        """In the office. Only a new box gets its file."""
+        earlier, groups = (
+            EarlierAgents(self.office) if self.office.exists() else None,
+            self.air.groups if self.air else {},
+        )
+        world = replace(world, devices=replace(world.devices, takes_part=np.isin(range(len(self.names)), rows)))
+        sites = {row: self._sites[row] for row in rows}
+        prepare_agents(world, self.office, "corridor", sites, earlier=earlier, groups=groups)
+        kept = shutil.ignore_patterns("through.txt", *(path.name for path in self.path.glob("boxes/agents/*")))
+        shutil.copytree(self.office, self.path / "boxes", ignore=kept, dirs_exist_ok=True)
+        (self.office / "addresses.txt").write_text(Addresses([self._seen[row] for row in rows], []).text())
+
+    def switch_on(self, *rows, **how):
         for row in rows:
-            self.processes[row] = self._start(self.log(row), "agent", agent_path(self.theirs.path, row))
+            self.processes[row] = self._start(self.log(row), "agent", agent_path(self.theirs.path, row), **how)
 
     def switch_off(self, *rows):
         for process in map(self.processes.pop, rows):

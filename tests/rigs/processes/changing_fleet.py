@@ -242,6 +242,7 @@ class Hosts(Operated):
         """Without a scenario, the cluster's folder is there already."""
         super().__init__(path, seed)
         self.record, self.program = path / "record", program
+        self.shares_a_record = True
         if scenario:
             write_scenario(scenario, path / "tables")
             words = "prepare", path / "tables", "--out", self.cluster, "--hosts", hosts, "--grids", grids
@@ -261,7 +262,7 @@ class Hosts(Operated):
 
     def run(self, name):
         role, index = name.split("-")
-        record = ("--out", self.record) * (role == "grid")
+        record = ("--out", self.record if self.shares_a_record else self.path / name) * (role == "grid")
         self.start(name, [*self.program, role, self.cluster, "--index", index, *record])
 
     def restart(self, *names):

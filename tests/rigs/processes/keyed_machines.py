@@ -35,6 +35,12 @@ def prepare_streets(out, sizes):
     assert main(["prepare", str(tables), "--agents", str(out.parent / "boxes.csv"), "--out", str(out)]) == 0
 
 
+def wait_for_busy_machines(monkeypatch):
+    """Or an order would take one that is slow to answer for silent."""
+    for name in ("_ORDER_WAIT_S", "WAIT_S"):
+        monkeypatch.setattr(f"fairvolt.operator.client.{name}", 120)
+
+
 class Machines(ExitStack):
     """Each runs from a copy of the folder, and says what `answer` gives."""
 

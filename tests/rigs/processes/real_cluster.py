@@ -46,9 +46,9 @@ def started():
     """Gives a function that starts a command, with its output appended to a file. All are killed at the end."""
     with ExitStack() as held:
 
-        def start(log, *words):
+        def start(log, *words, program=FAIRVOLT):
             with log.open("ab") as output:
-                process = subprocess.Popen([*FAIRVOLT, *map(str, words)], stdout=output, stderr=output)
+                process = subprocess.Popen([*program, *map(str, words)], stdout=output, stderr=output)
             held.callback(process.wait)
             held.callback(process.kill)
             return process

@@ -215,6 +215,8 @@ def _causes(requests: list[Request], states: list[State], kva: float, closed: bo
             changes, was_sent = not _same((old.scale, old.enrolled), new), request.was_sent_by(new.tick)
             if closed and not was_sent:
                 continue
+            # A cell may lag its client's clock, so a step can seem older than the request whose answer cites it.
+            was_sent |= answer is not None and answer.version == new.version
             if was_sent and (not answer or new.tick <= answer.tick):
                 gain = _EXPLAINS_A_CHANGE if changes else _EXPLAINS_AN_ANSWER if needs_one else _MERELY_FITS
             else:

@@ -1,6 +1,6 @@
 """A device that gives less because of its wires is at its limit, if the common ratio would take them over 90%.
 
-No controller knows the load behind an element with no meter, so that one is also judged at a light load.
+Where a load fills an element with no meter, no controller can know that, so there the ratio must also add to it.
 """
 
 from dataclasses import dataclass, replace
@@ -16,7 +16,7 @@ from fairvolt.scenario.tree import sums_along
 from fairvolt.units import RATIO_LIMIT, Array
 
 _FULL = 0.9  # of an element's normal rating
-_LIGHT_LOAD = 0.25
+_LIGHT_LOAD = 0.25  # an element that this would make fuller is filled by the sun
 _ADDED_WHEN_FULL = 0.02  # what control may add to one that its load fills anyway
 _BY_THE_VOLTAGE = 0.01  # of its loading: what is withheld elsewhere moves that too
 _NEXT_STEP = 2 * TOLERANCE  # where a whole group is behind one element, it is the next step that would overload it
@@ -72,7 +72,9 @@ class Bottlenecks:
         var_shares, counts = block.q_kvar[[0, -1]] / full_kvar, moves & (plant.useful_kvar == 1)
         has_equal_vars = (behind.which > 0) & self._is_equal(alike, var_shares, counts)
         gives_fewer = way * (furthest.clip(-1, 1) - var_shares[-1]) > TOLERANCE
-        withheld_vars = way * (has_equal_vars & (behind.is_relieved | gives_fewer))
+        # The tolerance is one of ratio, so in the reserve the table leaves none to the vars.
+        is_off_table = way * ((furthest - way * TOLERANCE).clip(-1, 1) - var_shares[-1]) > 0
+        withheld_vars = way * (has_equal_vars & (behind.is_relieved | is_off_table))
         # Where a load fills the element, injected vars relieve it, so they may stay beside the kW.
         feeds_less = np.bincount(alike, common.kw - now.kw)[alike] > 0
         given = np.array([var_shares[-1], block.cmd_kvar[-1] / full_kvar])  # a slow inverter's output lags
@@ -88,16 +90,16 @@ class Bottlenecks:
         withheld_kw = np.where(feeds_less, 1, -1 * anyway.is_relieved) * is_right
         return Withheld(withheld_kw, withheld_vars, has_equal_vars & gives_fewer | (withheld_kw != 0) & ~fits)
 
-    def _behind_full_elements(self, point: Point, also_at_light_load: bool) -> _Behind:
+    def _behind_full_elements(self, point: Point, is_unequal: bool) -> _Behind:
         plant, loading = self.plant, self._loading(point)
         is_full = loading > np.maximum(_FULL, self.loading - _BY_THE_VOLTAGE)
         is_relieved = loading > self.loading + 1e-4
-        if also_at_light_load and (point.load > _LIGHT_LOAD).any():
+        if is_unequal and is_full.any() and (point.load > _LIGHT_LOAD).any():
             lighter, fed = replace(point, load=np.minimum(point.load, _LIGHT_LOAD)), plant.territory.fed_by_elements
             # Only the load behind it is in doubt, and not its voltage.
             light = self._loading(lighter) * (fed @ plant.voltages(lighter)) / (fed @ plant.voltages(point)).clip(TINY)
-            is_harmed = is_full & ((self.unaided_loading < _FULL) | (loading > self.unaided_loading + _ADDED_WHEN_FULL))
-            is_full = np.where(plant.territory.is_metered, is_full, np.where(light > loading, light > _FULL, is_harmed))
+            is_harmed = (self.unaided_loading < _FULL) | (loading > self.unaided_loading + _ADDED_WHEN_FULL)
+            is_full &= plant.territory.is_metered | (light > loading) | is_harmed
         if not len(full := np.flatnonzero(is_full)):
             return _Behind(np.zeros(len(plant.kind)), np.zeros(len(plant.kind), bool))
         # No two sets of elements have the same sum of logarithms, but by chance.

@@ -229,7 +229,7 @@ class Fairness:
                 detail = (
                     f"{ahead} is at {span.low[at, ends[0]]:.4f} or more and {behind} at {span.high[at, ends[1]]:.4f} or"
                     f" less (median {np.median([span.low[at, rows], span.high[at, rows]]):.4f}, {len(rows)} devices),"
-                    f" {(stretch.ticks[at] - since[at]) / TICKS_PER_S} s after the last shock or change of the group"
+                    f" {(stretch.ticks[at] - since[at]) / TICKS_PER_S} s after the group's last disturbance or change"
                 )
                 t_s = int(stretch.ticks[at]) / TICKS_PER_S
                 self.tally.show(Breach("unfair", t_s, detail, zone, title, devices, (), crossing_s, reason))

@@ -8,6 +8,8 @@ from fairvolt.units import Array
 
 
 class Solitude:
+    lasting = ("_alone", "_frames")
+
     def __init__(self, count: int) -> None:
         self._alone = np.zeros(count, bool)
         self._frames = np.zeros(count, int)  # since it was last silent: fresh counts in its log, less its starts

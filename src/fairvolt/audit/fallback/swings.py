@@ -57,7 +57,7 @@ class _Moves(NamedTuple):
 class Swings:
     lasting = (
         *("_forced", "_steady_since", "_held_ticks", "_covered", "_watching", "_flagged", "_answered"),
-        *("_base", "_turned_at", "_moved", "_strayed", "_narrowness"),
+        *("_base", "_turned_at", "_moved", "_strayed", "_narrowness", "_solitude"),
     )
 
     def __init__(self, plant: Plant, tally: Tally) -> None:

@@ -45,7 +45,9 @@ class FutileSpills:
         plant.spill_is_futile[:] = ~lapsed
         for number in np.flatnonzero(futile & (self._overspent_kw_ticks > SPILLED_TICKS * self._most_kw)).tolist():
             title, share = plant.scenario.zones[number], spilled_kw[number] / could_kw[number]
-            detail = f"it goes on curtailing {share:.0%} of its sun, and " + self._outcome(stretch, unaided, number)
+            detail = f"it goes on curtailing {share:.0%} of its PV power, and " + self._outcome(
+                stretch, unaided, number
+            )
             self._tally.add(Breach("futile curtailment", tick / TICKS_PER_S, detail, title, title), len(stretch))
 
     def _is_futile(self, stretch: Stretch, unaided: Unaided, zone: int) -> bool:

@@ -25,7 +25,7 @@ class MostSpill:
 
         def detail(at: int, row: int) -> str:
             share = min(-block.cmd_kw[at, row] / block.sun_kw[at, row], 1)
-            return f"it is told to give up {share:.0%} of its sun, and its owner allows {plant.most_spill[row]:.0%}"
+            return f"it is told to curtail {share:.0%} of its power, and its owner allows {plant.most_spill[row]:.0%}"
 
         wrong = is_past & (self._past_ticks > stretch.excuse_ticks + len(stretch))
         self._tally.flag("curtailed past its limit", wrong, plant.scenario, stretch.first_tick, detail)

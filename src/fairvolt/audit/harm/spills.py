@@ -98,7 +98,7 @@ class Spills:
         share = float(((could_kw - now.block.p_kw[at, rows]) * self._plant.is_solar[rows]).sum() / could_kw.sum())
         title = scenario.zones[scenario.devices.zone[rows[0]]], scenario.devices.name[whole_group[0]]
         who = "it has" if group >= 0 else "its standby curves have"
-        detail = f"for 30 s {who} curtailed sun that no bus needed curtailed, now {share:.0%} of it"
+        detail = f"for 30 s {who} curtailed PV power though no bus needed that, now by {share:.0%}"
         self._tally.add(Breach(_RULE, tick / TICKS_PER_S, detail, *title))
         return tick
 

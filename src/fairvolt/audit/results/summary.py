@@ -227,7 +227,7 @@ def _silence(findings: Sequence[Findings], counts: Counter[str]) -> Tally:
     tally, share = Tally(), _silent_share(counts)
     # It is a share of the whole run, so part of one cannot break it.
     if share >= SILENT_SHARE_LIMIT and all(r.reference_radio and r.ticks == r.expected_ticks for r in findings):
-        detail = f"{share:.3%} of the device-ticks with a ratio were excused for silence; the limit is 0.1%"
+        detail = f"{share:.3%} of the device-ticks with a ratio were excused for hearing nobody; the limit is 0.1%"
         tally.add(Breach("too often silent", findings[0].ticks / TICKS_PER_S, detail))
     return tally
 

@@ -25,7 +25,7 @@ def headline(promise: str, summary: Summary) -> str:
     if state == "unproven" and promise in ("fallback", "harm"):
         return "the run cannot show it"
     if promise == "voltage":
-        text = f"longest spell {summary['recovery_s']} s"
+        text = f"longest excursion {summary['recovery_s']} s"
         if summary["recovery_with_capacity_s"] != summary["recovery_s"]:
             text += f" ({summary['recovery_with_capacity_s']} s where capacity suffices)"
         text += f", {summary['out_of_band_bus_s']:,} bus-seconds out of band"
@@ -63,7 +63,7 @@ def _excuse_for_unfairness(summary: Summary) -> str:
     name, zone = min(summary["zones"].items(), key=lambda item: item[1]["fair_share"])
     return (
         f"zone {name} was unfair for {1 - zone['fair_share']:.0%} of the run, but only while fairness was not due, "
-        "as in the 30 s after a shock or a new band"
+        "as in the 30 s after a disturbance or a new band"
     )
 
 
@@ -90,14 +90,14 @@ def rows(summary: Summary) -> list[tuple[str, str, str]]:
         " and ".join(["trips"] * bool(summary.get("trips")) + ["outages"] * bool(summary.get("dead_bus_s"))) or "trips"
     )
     if most := summary.get("most_sun_lost"):
-        costs["sun lost"] = f"most by {most['device']}: {most['share']:.1%} of its sun, {most['lost_kwh']:,.3f} kWh"
-        costs["sun lost"] += f", {most['tripped_kwh']:,.3f} of them to {stops}" * bool(most["tripped_kwh"])
+        costs["PV lost"] = f"most by {most['device']}: {most['share']:.1%} of its energy, {most['lost_kwh']:,.3f} kWh"
+        costs["PV lost"] += f", {most['tripped_kwh']:,.3f} of them to {stops}" * bool(most["tripped_kwh"])
     if summary.get("derated_kwh"):
         costs["withheld"] = (
-            f"{summary['derated_kwh']:,.3f} kWh of sun by cuts and retirements, besides what was curtailed"
+            f"{summary['derated_kwh']:,.3f} kWh of PV by deratings and retirements, besides what was curtailed"
         )
     if summary.get("limited_kwh"):
-        costs["limited"] = f"{summary['limited_kwh']:,.3f} kWh of sun by export limits, besides what was curtailed"
+        costs["limited"] = f"{summary['limited_kwh']:,.3f} kWh of PV by export limits, besides what was curtailed"
     if cycles["most"]:
         costs["cycles"] = (
             f"{cycles['least']:.4f} to {cycles['most']:.4f} for each battery, median {cycles['median']:.4f}"
@@ -105,11 +105,11 @@ def rows(summary: Summary) -> list[tuple[str, str, str]]:
     if summary["tap_operations"]:
         costs["switching"] = f"{summary['tap_operations']:,} tap and capacitor operations"
     if summary.get("dead_bus_s"):
-        costs["outages"] = f"{summary['dead_bus_s']:,} bus-seconds dead, which is not out of band"
+        costs["outages"] = f"{summary['dead_bus_s']:,} bus-seconds without supply, which is not out of band"
     if summary.get("trips"):
         costs["trips"] = (
             f"{summary['trips']:,} on overvoltage, {summary['trips_by_control']:,} of them by control's doing;"
-            f" {summary['tripped_kwh']:,.1f} kWh of sun lost"
+            f" {summary['tripped_kwh']:,.1f} kWh of PV energy lost"
         ) + ", with the outages" * bool(summary.get("dead_bus_s"))
     if summary.get("driven_in_vain_s"):
         costs["disobeyed"] = f"an inverter that disobeys was driven for {summary['driven_in_vain_s']:,} s"

@@ -157,7 +157,7 @@ class _PeriodAudit:
             detail = "the ticks just before were judged, and were gone when those that follow them were"
             at_end.record.add(Breach("seam unjudged", period.from_tick / TICKS_PER_S, detail))
         if 0 < self._first_tick == self._edition_tick == period.from_tick and (at_end.spells.first_until >= 0).any():
-            detail = "a spell may have begun under the last edition, whose record does not lead up to this one"
+            detail = "an excursion may have begun under the last edition, whose record does not lead up to this one"
             at_end.promises["voltage"].doubt(Breach("late", period.from_tick / TICKS_PER_S, detail))
 
         requests = [each for each in parse(self._lines) if each.last_logged_s * TICKS_PER_S >= self._first_tick]

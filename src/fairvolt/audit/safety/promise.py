@@ -77,6 +77,12 @@ class Safety:
         soc = soc[rows].astype(np.float32)
         self._floor, self._ceiling = np.fmin(plant.soc_min[rows], soc), np.fmax(plant.soc_max[rows], soc)
 
+    def go_on_after_a_hole(self, soc: Array) -> None:
+        """Where a bus can die, a battery may have spent its owner's reserve on its home meanwhile."""
+        if len((scenario := self._plant.scenario).line_switches):
+            spent_to = np.maximum(soc, scenario.devices.soc_min.astype(np.float32))
+            self._floor = np.fmin(self._floor, spent_to[self._plant.batteries])
+
     def feed(self, stretch: Stretch) -> None:
         self.tally.exercised |= stretch.commanded
         if stretch.commanded:

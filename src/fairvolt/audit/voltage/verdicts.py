@@ -142,7 +142,7 @@ class Judge:
             return Verdict(SHORT, True)
         if not (own & (case.stretch.groups.member | ~case.stretch.running)).any():  # only orders keep them out
             return Verdict(PAUSED if case.stretch.idled[own].all() else NEW_GROUP, True)
-        return Verdict(NOBODY, False, "no controller of its zone is running on its wires", np.flatnonzero(own))
+        return Verdict(NOBODY, False, "no controller of its zone is running on its circuit", np.flatnonzero(own))
 
     def _lone_witness(self, case: Overdue, devices: Array) -> Array | None:
         witnesses, links = case.witnesses(devices), self._plant.scenario.links

@@ -1,8 +1,8 @@
 """Keeps a grid process's installations on its hosts' disks too, and gets them back from there.
 
-One counts once a majority of the hosts has synced it. A disk cannot tell that it is old, so after each start the
-process adds none, and denies none, until a majority has nothing that it lacks, and no other majority can have more.
-The same words carry its reservation of epochs. Each start adds a line of its own, so it learns of a later start too.
+An installation counts once a majority of the hosts has synced its line. A disk cannot tell that it is old. So after
+each start the process adds no line, and denies no device, until a majority has nothing that it lacks and no other
+majority can have more. The same datagrams carry its reservation of epochs.
 """
 
 import threading
@@ -26,17 +26,17 @@ class Replaced(Exception):
 
 
 def voters(hosts: Sequence[int], keepers: Sequence[int]) -> list[int]:
-    """Whose majority counts. A grid process's only host may share its disk, so then that host's backups count too."""
+    """The hosts whose majority counts. An only host may share the grid process's disk, so its backups count too."""
     return [*hosts] if len(hosts) > 1 else [*hosts, *keepers]
 
 
 class Backing:
-    """For the simulator's loop, but any thread may read it and wait."""
+    """The simulator's loop drives it. Any thread may read it, and wait on it."""
 
     def __init__(self, ledger: Ledger, hosts: Sequence[int], send: Send) -> None:
         """Any host may keep a copy, but only those of `hosts` count."""
         self.given_up: set[int] = set()  # no lookup waits for these
-        self.gives_up = False  # or goes on without a quorum, so hosts must ask before each device's first change
+        self.gives_up = False  # it may go on without a quorum, so hosts must ask before each device's first change
         self.reservation = Reservation()
         self.in_force = len(ledger)  # how many of its lines the simulator runs
         self.settled = not hosts
@@ -46,11 +46,12 @@ class Backing:
         self._majority = majority(len(hosts))
         self._held: dict[int, np.void] = {}
         self._sent: dict[int, int] = {}  # by host: up to which line
-        self._to_answer: set[int] = set()  # each once for all that has come, since each word asks for more lines
+        # Each host is answered once a turn, since every answer makes it ask for more lines.
+        self._to_answer: set[int] = set()
         self._offered = ledger.synced
         self._new_words, self._counted = 0, (0, len(ledger), ledger.synced)
         self._inherited = len(ledger)  # how many lines are from earlier starts
-        self._confirmed = 0  # how many a majority has had
+        self._confirmed = 0  # how many lines a majority has had
         self._change, self._announced = threading.Condition(), 0
 
     def has_all_of(self, host: int) -> bool:
@@ -78,17 +79,18 @@ class Backing:
     def tell(self, host: int) -> None:
         word = self._ledger.held(self._held.get(host))
         word["settled"] = self._is_final
-        word["epochs"] = self.reservation.wanted * (host in self._held)  # it says first what it had before
-        # In place of a tick: 0, or 1 more than the number of given-up hosts that it still goes on without.
+        # A host must first tell what earlier starts reserved.
+        word["epochs"] = self.reservation.wanted * (host in self._held)
+        # The tick's field carries 0, or 1 more than the number of given-up hosts that it still goes on without.
         self._send(host, Kind.LEDGER_HELD, self.gives_up + len(self.given_up - self._held.keys()), word)
 
     def tend(self) -> None:
-        """Hands on at once what has just been synced here. What is lost on the way, a host's next word asks for."""
+        """Sends lines on as soon as they are synced here. A host asks again for any that are lost on the way."""
         if (synced := self._ledger.synced) > self._offered:
             for host in self._held:
                 self._offer(host)
             self._offered = synced
-        # Counting takes every host's word. If each word did that, a thousand hosts would leave no time for ticks.
+        # A count reads every host's last answer. With a thousand hosts, a count at each answer would hold up the ticks.
         if (basis := (self._new_words, len(self._ledger), synced)) != self._counted:
             self._counted, self.settled = basis, self.settled or self._has_all_acknowledged
             self._count()
@@ -96,30 +98,33 @@ class Backing:
             self.tell(self._to_answer.pop())
 
     def inherit(self, lines: Sequence[bytes]) -> None:
-        """An earlier release's installations, which are in force already. Before this start adds any line."""
+        """Takes an earlier release's installations, which are already in force.
+
+        Call it before this start adds a line.
+        """
         for line in lines:
             self._ledger.append(line, len(self._ledger))
         self.in_force = self._inherited = len(self._ledger)
 
     def wait_for(self, count: int, timeout_s: float) -> bool:
-        """Until that many are safe."""
+        """Waits until that many lines are safe."""
         with self._change:
             return self._change.wait_for(lambda: self.safe >= count, timeout_s)
 
     @property
     def safe(self) -> int:
-        """How many would outlast the loss of this disk, or of a host's."""
+        """How many lines would outlast the loss of this disk, or of a host's."""
         there = sorted((int(held["synced"]) for held in self._votes if self._agrees(held)), reverse=True)
         return min([self._ledger.synced, *there[: self._majority]]) if len(there) >= self._majority else 0
 
     @property
     def known(self) -> int:
-        """How many may be looked up. Once hosts are given up, no majority may be left to show more."""
+        """How many lines may be looked up. Once hosts are given up, no majority may be left to confirm more."""
         return self.in_force if self.given_up - self._held.keys() else self.safe
 
     @property
     def _is_final(self) -> bool:
-        """A host may give its own lines up for these. Being settled is not enough: a later start may have run since."""
+        """Whether a host may drop its own lines for these. Being settled is not enough: a later start may have run."""
         return self.settled and self._confirmed >= len(self._ledger)
 
     @property
@@ -128,7 +133,10 @@ class Backing:
 
     @property
     def _has_all_acknowledged(self) -> bool:
-        """One host that agrees may have gone back with this disk, and made a majority with those that are unknown."""
+        """Whether the ledger has every line that was ever acknowledged.
+
+        A host that agrees may have gone back with this disk. So it must not make a majority with the unknown hosts.
+        """
         agreeing = set(filter(self.has_all_of, self._hosts))
         if len(agreeing) < self._majority:
             return False
@@ -138,7 +146,7 @@ class Backing:
 
     @property
     def _is_outvoted(self) -> bool:
-        """No majority can have its lines, so they were never acknowledged."""
+        """No majority can have this ledger's lines, so they were never acknowledged."""
         return sum(map(self._ledger.differs_from, self._votes)) > len(self._hosts) - self._majority
 
     def _take(self, pieces: Array) -> bool:
@@ -151,7 +159,7 @@ class Backing:
         return True
 
     def _give_way(self) -> NoReturn:
-        """Hosts with the same lines must too, or each start might take them from the quickest of those again."""
+        """Hosts with the same lines must drop them too, or the next start might take them back from such a host."""
         for host in self._held:
             self._send(host, Kind.LEDGER_HELD, 0, self._ledger.disowned())
         self._ledger.give_way()
@@ -160,7 +168,7 @@ class Backing:
         return self._ledger.begins_with(held["count"], held["check"])
 
     def _offer(self, host: int) -> None:
-        """Never what a crash could take back here. A sliding window, since each word of the host's asks for more."""
+        """Offers only synced lines, which no crash here can take back. Each answer of the host slides the window on."""
         count = int(self._held[host]["count"])
         first, end = max(count, self._sent[host]), min(count + LINES_AT_ONCE, self._ledger.synced)
         if first < end and self._agrees(self._held[host]):

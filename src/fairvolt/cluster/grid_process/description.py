@@ -57,7 +57,7 @@ def read_ratings(message: Json) -> tuple[int, dict[str, float]]:
 
 
 def describes(described: Description, known: Description, in_table: bool) -> bool:
-    """`known` has every number of a device, and its zone."""
+    """Whether both describe the same device. `known` has every number of that device, and its zone."""
     kind, ratings = described.kind, described.ratings
     numbers = DEVICE_NUMBERS if kind == BATTERY else _NEEDED[KINDS[kind]]
     stated = {key: ratings[key] for key in (*numbers, *DEVICE_LIMITS, *OWNERS_WORDS) if key in ratings}

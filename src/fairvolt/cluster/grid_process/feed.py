@@ -30,7 +30,7 @@ class Feed:
         return self._waiting.qsize() >= self._most_waiting
 
     def put(self, *message: Any) -> None:
-        """A feed that `waits` does so while it is full."""
+        """If the feed `waits`, this blocks while the feed is full."""
         self._waiting.put(message)
 
     def close(self, timeout_s: float | None = None) -> None:
@@ -59,7 +59,7 @@ def messages(pipe: IO[bytes]) -> Iterator[tuple]:
 
 
 def send(pipe: IO[bytes], *message: Any) -> None:
-    """Arrays go apart from the rest, since unpickling from a pipe would copy each several times."""
+    """Arrays are sent apart from the pickle, since unpickling from a pipe would copy each several times."""
     arrays: list[pickle.PickleBuffer] = []
     parts = [memoryview(pickle.dumps(message, 5, buffer_callback=arrays.append)), *(each.raw() for each in arrays)]
     pipe.writelines([np.array([len(parts), *map(len, parts)], np.int64).data, *parts])

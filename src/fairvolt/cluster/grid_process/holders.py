@@ -9,7 +9,10 @@ Holders = dict[int, set[int]]  # for each host of a grid process
 
 
 def holders_of(part: Part, ring: Placement, is_rewired: bool = False) -> Holders:
-    """A host's backup hosts, and all in its radio meshes. No installation adds any: it links only within a zone."""
+    """A host's holders are its backup hosts, and all hosts in its radio meshes.
+
+    An installation adds no holder, since a new device links only within its zone.
+    """
     holders = {host: set(ring.backup_hosts(host)) for host in part.host_rows}
     if is_rewired:  # an earlier edition's meshes may have joined any of them
         return {host: backups | (holders.keys() - {host}) for host, backups in holders.items()}
@@ -28,5 +31,5 @@ def next_holders(holders: Holders) -> dict[int, list[int]]:
 
 
 def keepers_of(holders: Holders) -> list[int]:
-    """Those that are hosts of other grid processes only."""
+    """The holders that host no device of this grid process."""
     return sorted(set[int]().union(*holders.values()).difference(holders))

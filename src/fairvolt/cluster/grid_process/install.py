@@ -11,7 +11,7 @@ from urllib.parse import unquote
 
 from fairvolt.cluster.grid_process import newcomers
 from fairvolt.cluster.grid_process.backing import Backing, Send
-from fairvolt.cluster.grid_process.closing import CLOSED, CLOSING_PATH, Closing
+from fairvolt.cluster.grid_process.closing import CLOSED, Closing
 from fairvolt.cluster.grid_process.description import Description, describes, read_description
 from fairvolt.cluster.grid_process.names import Finding, Names, OtherCells, Verdict, digest
 from fairvolt.cluster.grid_process.roll import Roll
@@ -21,11 +21,12 @@ from fairvolt.errors import InputError
 from fairvolt.host.api_messages import INSTALL_PATH, NAME_LIMIT, list_field, text_field
 from fairvolt.host.api_server import Json, JsonServer, Replies, Reply, Route, refusal, retry
 from fairvolt.host.metrics import ProcessMetrics
+from fairvolt.host.placements import CLOSING_PATH
 from fairvolt.keys.keyring import Keyring
 from fairvolt.scenario.join import Join, with_device
 from fairvolt.scenario.model import Scenario
 from fairvolt.units import Array
-from fairvolt.wire.ledger import MARK, Ledger
+from fairvolt.wire.ledger import NO_JOIN, Ledger
 
 _PATIENCE_S = 1.5  # for the other grid processes, and again for the disks
 _MOST_WAITING = 500
@@ -67,22 +68,30 @@ class InstallApi:
         log: Path,
         taken: Collection[str] = (),
         company: Company | None = None,
+        last_common_id: float = math.inf,
     ) -> None:
-        """`ids` are for this process to give out. `taken` has the names in other parts of the scenario."""
+        """`ids` are for this process to give out. `taken` has the names in other parts of the scenario.
+
+        Another grid process may run an edition whose tables end at `last_common_id`.
+        """
         company = company or Company()
-        self._table, self._hosts, self._ids, self._log, self._taken = scenario, hosts, ids, log, taken
+        self._table, self._hosts, self._own_ids, self._log, self._taken = scenario, hosts, ids, log, taken
         self._cell_names = company.other_cells.names
         self._taken_with_a_tag = self._cell_names.tagged_among(taken)
-        self.recorded: Sequence[Join] = ()  # by an earlier release, until they have been compared with the hosts'
-        self._polled, self._mark_end = 0, math.inf
+        # Installed by an earlier release. Kept until they are compared with the hosts' lines.
+        self.recorded: Sequence[Join] = ()
+        self.last_table_id = ids.start - 1  # of the whole fleet
+        self._polled, self._start_line_end = 0, math.inf
         self._buses = set(scenario.buses.name.tolist())
         self._plan, self._planned_here, self._rounds = company.plan, set[bytes](), Rounds(self._plan_round)
         self._ledger = Ledger(log, company.wake if company.hosts else lambda: self.backing.tend())
         self._roll = Roll(scenario, hosts, self._ledger, ids.start, self._cell_names)
+        recent = scenario.devices.name[scenario.devices.id > last_common_id].tolist()
+        self._unknown_elsewhere = {digest(each) for name in recent for each in (name, self._cell_names.plain(name))}
         self._stored = self._roll.joins
         self.backing = Backing(self._ledger, company.hosts, company.send)
         self._await_idle = company.await_idle
-        self._needs_mark = bool(company.hosts or company.grids)
+        self._needs_start_line = bool(company.hosts or company.grids)
         self.names = Names(company.grids, self._verdict, company.send, company.wake, company.other_cells)
         self.other_posts: dict[str, Callable[[Json], Reply]] = {}  # by path
         self.closing = Closing(self._ledger, self.backing, self._stored, self._doubt)
@@ -97,13 +106,14 @@ class InstallApi:
         return with_device(self._table, *self._stored())
 
     def tend(self, now_s: float) -> None:
+        # This may settle the ledger, which the caller then takes for whole. So the record's lines must follow at once.
+        self.backing.tend()
         if self.recorded and self.backing.settled:
             if {join.id for join in self.recorded}.difference(join.id for join in self._stored()):
                 self.backing.inherit([join.encode() for join in lacking_joins(self.scenario, self.recorded)])
             self.recorded = ()
-        if self._needs_mark and self.backing.settled:
-            self._mark()
-        self.backing.tend()
+        if self._needs_start_line and self.backing.settled:
+            self._add_start_line()
         self.names.tend(now_s)
 
     def poll(self) -> list[Join]:
@@ -115,7 +125,7 @@ class InstallApi:
 
     @property
     def is_amid_a_round(self) -> bool:
-        """`poll` has only installations of this start to give, and more are about to come into force."""
+        """Whether `poll` has only installations of this start to give, and more are about to come into force."""
         lines = self._ledger.lines
         return self._polled < self.backing.in_force < len(lines) and lines[self._polled] in self._planned_here
 
@@ -128,18 +138,27 @@ class InstallApi:
         self._server.close()
         self._ledger.close()
 
-    def _mark(self) -> None:
+    @property
+    def _ids(self) -> range:
+        own = self._own_ids
+        if (last_id := self.closing.last_id_elsewhere) is None:
+            return own
+        return range(own.start + last_id - self.last_table_id, own.stop, own.step)
+
+    def _add_start_line(self) -> None:
         """Takes the next place in the ledger, so that no unacknowledged line from a late host or an old disk fits.
 
-        An earlier start that still runs learns by it that it has been replaced.
+        The line also tells an earlier start that still runs that it has been replaced.
         """
         count = len(self._ledger)
-        mark = b'%s"%s"}' % (MARK, secrets.token_hex(8).encode())
-        if self._ledger.extend([mark, *lacking_amendments(self._table, self._ledger.lines, self._stored())], count):
-            self._needs_mark, self._mark_end = False, count + 1
+        line = b'%s"%s"}' % (NO_JOIN, secrets.token_hex(8).encode())
+        if self._ledger.extend([line, *lacking_amendments(self._table, self._ledger.lines, self._stored())], count):
+            self._needs_start_line, self._start_line_end = False, count + 1
 
     def _verdict(self, name: bytes) -> Verdict:
-        is_sure = self.backing.safe >= self._mark_end and not self._doubt()
+        is_sure = self.backing.safe >= self._start_line_end and not self._doubt()
+        if name in self._unknown_elsewhere:
+            return Verdict.TAKEN
         if end := self._roll.end_of(name):
             return Verdict.TAKEN if end <= self.backing.known else Verdict.UNSURE
         return Verdict.FREE if is_sure else Verdict.UNSURE
@@ -208,7 +227,10 @@ class InstallApi:
             return refusal(HTTPStatus.BAD_REQUEST, str(error))
 
     def _store(self, described: Sequence[Description]) -> dict[str, Reply]:
-        """Adds them to the ledger. For each that is then not there, it says why."""
+        """Adds these devices to the ledger.
+
+        By name, it returns the answer for each that may not be there afterwards.
+        """
         names = [each.name for each in described]
         obstacles = {name: _TAGGED for name in names if self._cell_names.cell_in(name) is not None}
         obstacles |= {name: _ELSEWHERE for name in names if name in self._taken or name in self._taken_with_a_tag}
@@ -234,7 +256,7 @@ class InstallApi:
         return described._replace(name=name) if len(name) <= NAME_LIMIT else _BY_FINDING[Finding.UNSURE]
 
     def _plan_round(self, waiting: Sequence[Description]) -> dict[str, tuple[Description, Reply]]:
-        """Of several with one name, it takes the first. Returns those that it turns away."""
+        """Of several devices with one name, it takes the first. Returns those that it turns away."""
         self._await_idle()
         count, joins = len(self._ledger), self._stored().copy()
         last_id = joins[-1].id if joins else int(self._table.devices.id[-1])

@@ -1,5 +1,6 @@
 """Steps a part of the grid so that no restart takes back a tick, an epoch or a version that a host has seen."""
 
+import math
 import secrets
 import sys
 from collections.abc import Callable, Collection, Iterator, Mapping
@@ -10,9 +11,9 @@ import numpy as np
 from fairvolt.cluster.grid_process.backing import Backing, Send
 from fairvolt.cluster.grid_process.holders import Holders, next_holders
 from fairvolt.cluster.grid_process.last_save import LastSave
-from fairvolt.cluster.grid_process.own_data import OwnData
 from fairvolt.cluster.grid_process.part import Part
-from fairvolt.cluster.grid_process.recollection import Recollection, first_tick_after, whole_second_from
+from fairvolt.cluster.grid_process.recollection.own_data import OwnData
+from fairvolt.cluster.grid_process.recollection.recollection import Recollection
 from fairvolt.cluster.grid_process.rewired_memory import rearranged
 from fairvolt.cluster.grid_process.upgrade import LAST_OUT
 from fairvolt.errors import InputError
@@ -31,8 +32,12 @@ _IS_BLANK, _PROVISIONAL, _IS_LAST = "is_blank", "provisional", "is_last"
 _SAVE_ID = "save_id"  # 0 if it may lack a change
 
 
+def _whole_second_from(tick: int) -> int:
+    return math.ceil(tick / TICKS_PER_S) * TICKS_PER_S
+
+
 def _changed_while_provisional(memory: Memory) -> frozenset[int]:
-    """An earlier release let such hosts take changes, so their tallies may hide a loss."""
+    """An earlier release let provisional hosts take changes, so their tallies may hide a loss."""
     return frozenset(map(int, [*memory.get("exposed", ()), *(host for host, _ in memory.get("bases", ()))]))
 
 
@@ -42,9 +47,9 @@ class InverterState:
         self._path, self._last_save = data / nameplates.FILE_NAME, LastSave(note, data)
         self.shelved_ticks: Callable[[], int] = lambda: 0  # of the last record, if this start begins a new one
         self.found = found = nameplates.recover(self._path)
-        self.first_tick = self.tick = first_tick_after(found)  # `tick` is the next one
+        self.first_tick = self.tick = _whole_second_from(found.tick + 1) if found else 0  # `tick` is the next one
         self._has_stepped = self._is_old = False
-        self._follows_a_stop = found is not None and bool(found.memory.get(_IS_LAST))  # so no tick was left unsaved
+        self._follows_a_stop = found is not None and bool(found.memory.get(_IS_LAST))  # then no tick was left unsaved
         # The inverters of an earlier release's data, until the hosts have confirmed the installation of each.
         self._strays = np.zeros(0, nameplates.SHOWN)
         if found and self.predates_ledger:
@@ -73,7 +78,7 @@ class InverterState:
         if found := self.found:
             part.restore(rearranged(found, part.state(0)))
             part.go_on_from(found)
-            # All, if it predates the witnesses. Some that it names may have been drained since.
+            # Data from before the witnesses doubts every host. Hosts that it names may have been drained since.
             doubted = frozenset(map(int, found.memory.get(_DOUBTED, holders))).intersection(holders)
             is_blank = bool(found.memory.get(_IS_BLANK)) or len(found.nameplates) > len(part)
             caught_up_tick = int(found.memory.get(_CAUGHT_UP_TICK, 0))
@@ -81,7 +86,7 @@ class InverterState:
             provisional = changed.union(map(int, found.memory.get(_PROVISIONAL, ()))).intersection(holders)
             own = OwnData(found.tick, caught_up_tick, recorded_ticks, doubted | changed, is_blank, provisional, is_last)
         part.wait_for_disk()
-        self._go_on_after(whole_second_from(recorded_ticks if found else recorded_ticks or self.shelved_ticks()))
+        self._go_on_after(_whole_second_from(recorded_ticks if found else recorded_ticks or self.shelved_ticks()))
         if found and found.tick + 1 < recorded_ticks == self.tick and not self._is_old:
             self.skip_to(self.tick + TICKS_PER_S)  # the record's last commands are not those that it goes on from
         self.recollection = Recollection(part, backing, send, holders, own, given_up, former)
@@ -91,21 +96,22 @@ class InverterState:
         self._saver = Saver(self._write, self._taken, log_failure)
 
     def catch_up(self, added: Mapping[int, bool]) -> None:
-        """Between any two ticks, and before the first. It may skip some. See `Recollection.catch_up`."""
+        """Call it before the first tick, and between any two. It may skip ticks. See `Recollection.catch_up`."""
         if len(self._strays) and (added or self._backing.settled):
             self._take_in_strays()
         self.recollection.catch_up(added)
-        reached_tick = self.recollection.reached_tick
+        inverters = self.recollection.inverters
+        reached_tick = inverters.reached_tick
         if (second_tick := reached_tick - reached_tick % TICKS_PER_S) > self.tick:
-            # Each host has saved another tick, and a skip for each would leave holes in the new record.
-            second_tick = max(second_tick, whole_second_from(self.shelved_ticks()))
+            # Each host has saved a different tick. A skip for each would leave holes in the new record.
+            second_tick = max(second_tick, _whole_second_from(self.shelved_ticks()))
         self._go_on_after(second_tick)
-        # An answer may have named an earlier version in the unsaved second.
-        if self.recollection.has_taken_copies and not self._follows_a_stop:
+        # An answer in the unsaved second may have named an earlier version, so that second must not run again.
+        if inverters.has_taken_copies and not self._follows_a_stop:
             self.skip_to(self.first_tick + TICKS_PER_S)
-        if self.recollection.was_behind and not self._has_stepped:  # or in what the hosts saw, and had yet to save
-            unsaved_ticks = SAVING_GAP_TICKS * self.recollection.has_taken_copies
-            self._go_on_after(whole_second_from(reached_tick + 1 + unsaved_ticks))
+        if inverters.was_behind and not self._has_stepped:  # likewise, the ticks that the hosts saw and had yet to save
+            unsaved_ticks = SAVING_GAP_TICKS * inverters.has_taken_copies
+            self._go_on_after(_whole_second_from(reached_tick + 1 + unsaved_ticks))
         self.recollection.ask()
 
     def step(self, lag_s: float = 0.0, read_answers: Callable[[], object] = tuple) -> Iterator[tuple[int, Array]]:
@@ -132,7 +138,7 @@ class InverterState:
         self._saver.close()
 
     def _send_counters(self, measured: Array) -> None:
-        """Each host's once a second, in turn."""
+        """Sends each host's charge counters to its next holders once a second. The hosts take turns."""
         for host, rows in self._part.host_rows.items():
             if (host + self.tick) % TICKS_PER_S == 0:
                 counted = measured.take(rows)[list(COUNTED.names or ())].astype(COUNTED)
@@ -157,7 +163,7 @@ class InverterState:
             self._part.skip_to(tick)
 
     def _go_on_after(self, reached_tick: int) -> None:
-        """An earlier start may have come so far. Past the unsaved second, that shows its disk to be old."""
+        """An earlier start may have reached this tick. If that is past the unsaved second, the disk must be old."""
         if not (self._has_stepped or self._is_old) and reached_tick > self.first_tick + TICKS_PER_S:
             self._is_old = True
             self._part.disinherit()
@@ -169,10 +175,10 @@ class InverterState:
             state.memory[_STRAYS] = self._strays
         else:
             state.memory[_HAS_LEDGER] = np.array(True)
-        state.memory[_CAUGHT_UP_TICK] = np.array(self.recollection.reached_tick)
+        state.memory[_CAUGHT_UP_TICK] = np.array(self.recollection.inverters.reached_tick)
         state.memory[_DOUBTED] = np.array(self.recollection.doubted, np.int64)
-        state.memory[_IS_BLANK] = np.array(self.recollection.stays_blank)
-        state.memory[_PROVISIONAL] = np.array(sorted(self.recollection.provisional), np.int64)
+        state.memory[_IS_BLANK] = np.array(self.recollection.trust.stays_blank)
+        state.memory[_PROVISIONAL] = np.array(sorted(self.recollection.trust.provisional), np.int64)
         state.memory[_IS_LAST] = np.array(is_last)
         state.memory[_SAVE_ID] = np.array((secrets.randbits(62) + 1) * self.recollection.knows_every_successor)
         state.memory.update(self._part.motion())

@@ -19,7 +19,7 @@ def note_path(cluster: str, index: int | str) -> Path:
 
 
 def remove_idle_notes() -> None:
-    """Those whose data is gone. To lose a note is safe: a start without one waits for a quorum."""
+    """Removes the notes whose data is gone. That is safe, since a start without a note waits for a quorum."""
     for path in (pattern := note_path("*", "*")).parent.glob(pattern.name):
         with suppress(OSError):
             data = path.read_bytes()[_NOTE_BYTES:] if path.lstat().st_uid == os.getuid() else b""
@@ -39,20 +39,23 @@ class LastSave:
             self._noted = saves if boot == self._boot else []
 
     def start_on(self, save: int) -> bool:
-        """Whether it is the last. From now on no other is."""
+        """Whether this save is the last one. From now on, no other save is taken for the last."""
         self._write([b"%d" % save] if b"%d" % save in self._noted else [])
         return bool(self._noted)
 
     @contextmanager
     def noting(self, save: int) -> Iterator[None]:
-        """Around a save, since a crash may leave either it or the last. One with the id 0 ends the note."""
+        """A crash may leave the new save or the one before, so the note names both meanwhile.
+
+        The id 0 ends the note.
+        """
         new = [b"%d" % save] if save else []
         self._write(new and [*self._noted[:1], *new])
         yield
         self._write(new)
 
     def _write(self, saves: list[bytes]) -> None:
-        """A note that fell behind would vouch for a backup, so one that cannot be written must go."""
+        """A note that fell behind would vouch for a backup. So a note that cannot be written is removed."""
         try:
             with self._opened() as note:
                 os.ftruncate(note, os.write(note, b" ".join([self._boot, *saves]).ljust(_NOTE_BYTES) + self._data))

@@ -18,7 +18,7 @@ import numpy as np
 from fairvolt.cluster.grid_process.backing import Replaced, voters
 from fairvolt.cluster.grid_process.closing import ENDED
 from fairvolt.cluster.grid_process.feed import Feed
-from fairvolt.cluster.grid_process.head_start import HeadStart
+from fairvolt.cluster.grid_process.head_start import HeadStart, written_scenario
 from fairvolt.cluster.grid_process.holders import holders_of, keepers_of
 from fairvolt.cluster.grid_process.install import Company, InstallApi
 from fairvolt.cluster.grid_process.inverter_state import InverterState
@@ -28,11 +28,12 @@ from fairvolt.cluster.grid_process.order_notes import answer_about_orders
 from fairvolt.cluster.grid_process.pace import PACE, Pace, turn_s
 from fairvolt.cluster.grid_process.part import Part
 from fairvolt.cluster.grid_process.planner import Planner
-from fairvolt.cluster.grid_process.recollection import RECOLLECTED
+from fairvolt.cluster.grid_process.recollection.recollection import RECOLLECTED
 from fairvolt.cluster.grid_process.record import (
     asked_budget,
     close_record,
     earlier_joins,
+    has_other_writers,
     ledger_path,
     note_running,
     open_record,
@@ -43,7 +44,7 @@ from fairvolt.cluster.grid_process.recorder_process import RecorderProcess
 from fairvolt.cluster.grid_process.recording import Brief
 from fairvolt.cluster.grid_process.scout import Scout
 from fairvolt.cluster.grid_process.shelving import last_record, seal_shelved, stage_in, stage_of, writing
-from fairvolt.cluster.grid_process.timing import Timing
+from fairvolt.cluster.grid_process.timing import LATE_S, Timing
 from fairvolt.cluster.grid_process.upgrade import take_over_joins
 from fairvolt.cluster.grid_process.whole_fleet import inherited, whole_fleet
 from fairvolt.compiled import load_kernels
@@ -68,17 +69,19 @@ from fairvolt.wire.cell_names import CellNames
 from fairvolt.wire.changed_limits import ChangedLimits, edition_on_wire
 from fairvolt.wire.datagram import Datagram, Kind
 from fairvolt.wire.endpoint import DISPLACED_S, Endpoint, rows_of
-from fairvolt.wire.folder import ClusterFolder, edition_id
+from fairvolt.wire.folder import ClusterFolder, edition_id, same_tables
 from fairvolt.wire.hearing import UNHEARD, HearingLog
 from fairvolt.wire.ledger import HELD, PIECE, Superseded
 from fairvolt.wire.service import Stop, Tail, give_way, must_restart, short_collections, usage
 
 CUT_SHORT_EXIT = 3
-_RECORD_BACKLOG_S = 20  # past this a cluster's record gets a hole. A launcher's ticks wait: it runs for the record
+_RECORD_BACKLOG_S = 20  # past this, a cluster's record gets a hole. Under a launcher the ticks wait instead
 _MOST_ANSWERS_PER_DEVICE = 32  # between two ticks
 _CATCH_UP_GAP_S = TICK_S / 4  # hosts still get to answer while a grid that was held up makes good the time
+_MOST_WAIT_S = 0.8 * LATE_S
 _CHORES_AFTER_S = TICK_S / 2  # or once the answers are in, which would otherwise lie unread meanwhile
-# A start takes some questions and answers, and nobody commands meanwhile. They are few, since waits count in rounds.
+# Nobody commands during a start's questions and answers, so its first rounds are quick. Only a few are, since waits
+# count in rounds.
 _QUICK_ROUNDS_S = [TICK_S / 4] * 6
 _MOST_LAG_S = 5.0
 _USUAL_WAIT_S, _BEAT_WAIT_S = 60.0, 0.5
@@ -149,7 +152,9 @@ class GridProcess:
                 self._endpoint.add_peer(host, addresses.hosts[host], _FROM_HOST, vouches=host not in plan["spare"])
             for number, address in others.items():
                 self._endpoint.add_peer(number, address, {Kind.PACE: PACE, Kind.NAME: NAME})
-            self._recorders_word.read(1)
+            # Nobody commands during a restart, so it does not wait for the recorder. The first ticks queue in the feed.
+            self._is_recorder_loading = bool(self._tick) and "launched" not in plan
+            self._recorders_word.read(0 if self._is_recorder_loading else 1)
             os.set_blocking(self._recorders_word.fileno(), False)
             self._held = self._held.pop_all()
         self._live_events, self._event_number = Tail(out / layout.EVENTS), len(self._scenario.events)
@@ -184,7 +189,7 @@ class GridProcess:
         folder, index, out, plan = self._folder, self._index, self._out, self._plan
         self._endpoint.generations.keep_in(data)
         self._endpoint.generations.edition, self._limits = edition_on_wire(plan, plan["edition"]), ChangedLimits(plan)
-        known, written = self._head_start.tables(plan) or (None, None)
+        known, written = self._head_start.tables(plan) or (None, {})
         regions, placement, host = whole_fleet(folder, known)
         if (later := folder.following() or folder.after_other_cells()) and stage_of(later.plan()) != stage_of(plan):
             self._head_start.prepare(folder, regions)
@@ -201,7 +206,8 @@ class GridProcess:
             take_over_joins(recorded, own, state.found.nameplates["device"], ledger)
         self._budget, has_record = None, True
         try:
-            self._held.enter_context(open_record(out, scenario, plan, host, asked_bytes, self._tick, written))
+            files = written.copy if written else partial(written_scenario, folder, plan)
+            self._held.enter_context(open_record(out, scenario, plan, host, asked_bytes, self._tick, files))
         except (InputError, OSError) as error:
             if not last_record(out, plan["cluster"]):
                 raise
@@ -231,9 +237,11 @@ class GridProcess:
         outside = OtherCells(CellNames(len(cells), cell.number), elsewhere, self._endpoint.missing)
         company = Company(voting, self._others, send, self._endpoint.wake, planner.plan, await_idle, outside)
         with listening(address):
-            self._site = InstallApi(address, self._keyring, own, part.hosts_of(own), ids, ledger, placement, company)
+            sites = own, part.hosts_of(own), ids, ledger, placement, company, same_tables(plan).last_id
+            self._site = InstallApi(address, self._keyring, *sites)
         self._held.callback(self._site.close)
-        self._site.recorded = recorded
+        self._site.recorded, self._site.last_table_id = recorded, int(scenario.devices.id[-1])
+        self._site.closing.is_tied_to_the_fleet = lambda: self.plays_operator or has_other_writers(out, index)
         self._site.closing.edition, self._site.closing.placement = plan["edition"], plan["placement"]
         self._site.closing.may_move = bool(folder.following()) and plan["coming_placement"] > plan["placement"]
         self._site.closing.edition_id = edition_id(plan, plan["edition"])
@@ -275,11 +283,16 @@ class GridProcess:
         return self._index == 0 and any(event.kind in (*REQUEST_KINDS, "order") for event in self._scenario.events)
 
     def take_part_in(self, changeover: Changeover) -> None:
-        changeover.generations, changeover.awaits = self._endpoint.generations, self._recollection.handover_wait
+        changeover.generations, changeover.awaits = self._endpoint.generations, self._handover_wait
+        changeover.get_ready = self._head_start.prepare_edition
         self._site.first_route, self._has_noted_run = changeover.route, changeover.has_noted_run
 
+    def _handover_wait(self) -> str:
+        """A stop would have to wait for a recorder that is still loading, so no handover begins until it has."""
+        return self._recollection.handover_wait() or "its recorder is starting" * self._is_recorder_loading
+
     def _send_in_run(self, host: int, kind: Kind, tick: int, rows: Array) -> None:
-        """No change is acknowledged in a run that has left no trace. A host asks until it is answered."""
+        """No change is acknowledged until this run is noted on disk. A host asks until it is answered."""
         if kind != Kind.WITNESSED:
             self._endpoint.send(host, kind, tick, rows)
         elif self._has_noted_run(self._run):
@@ -305,7 +318,8 @@ class GridProcess:
             if self._tick >= self._scenario.ticks:
                 return self._await_next_edition(stop)
             self._first_tick = self._tick
-            # Nobody commands while it replays what the others ran without it. Only a launcher runs for a whole record.
+            # Nobody would command while it replayed the ticks that the others ran without it, so it may skip them. Only
+            # a launcher's first start runs every tick.
             self._may_skip = self._tick > 0 or "launched" not in self._plan
             self._feed.put("restart", self._tick)
             self._pace.take_gain_s()
@@ -314,7 +328,7 @@ class GridProcess:
                 # The next start begins on a whole second, so a record that goes on has no hole.
                 if stop.asked and not self._tick % TICKS_PER_S:
                     break
-                self._listen(stepped_s + _CATCH_UP_GAP_S)
+                self._listen(stepped_s)
                 stepped_s = time.monotonic()
                 self._step()
             wall_s = time.monotonic() - began_s
@@ -336,12 +350,13 @@ class GridProcess:
         return 0 if whole else CUT_SHORT_EXIT
 
     def _await_next_edition(self, stop: Stop) -> int:
-        """Only a grid process, with its hosts, can tell `prepare` what was installed."""
+        """Only a grid process, with its hosts, can tell `prepare` what was installed. So it stays up after the end."""
         log("has_ended", level="warning", advice=ENDED)
         self._feed.put("ended")
         self._recollection.begin()  # the end may have come before a handover
         while not stop.asked:
             self._endpoint.greet_silent()
+            self._hear_recorder()
             until_s = time.monotonic() + TICK_S
             while time.monotonic() < until_s:
                 self._receive(until_s)
@@ -349,7 +364,7 @@ class GridProcess:
         return 0
 
     def log_verdict(self) -> None:
-        """On its own regions, once it has stopped, if its record rolls."""
+        """Logs the verdict on its own regions, if its record rolls. Call it once the process has stopped."""
         with suppress(OSError, InputError):
             seal_shelved(self._out)
         if not self._budget:
@@ -387,7 +402,8 @@ class GridProcess:
             if wait_s is None and silent and self._tick and self._recollection.knows_epochs:
                 until_s = min(until_s, turn_ends_s + _GRACE_S)
             overdue = turn_ends_s >= until_s
-            # Nor for another grid process. One that runs has told its beat by then, and a later one takes this beat.
+            # Nor does it wait long for another grid process. One that runs has told its beat by then, and a later one
+            # takes this beat.
             goes_alone = wait_s is None and self._tick and turn_ends_s >= began_s + _BEAT_WAIT_S
             if (ready and (self._pace.others_ready or goes_alone)) or overdue:
                 self._pace.begin(self._tick, time.monotonic() + TICK_S)
@@ -403,10 +419,12 @@ class GridProcess:
             beat = {"origin_time": origin_time, "origin_monotonic_s": origin_s}
             log("started", first_tick=self._tick, **beat, silent_hosts=silent[:100])
 
-    def _listen(self, at_least_until_s: float) -> None:
+    def _listen(self, stepped_s: float) -> None:
         self._receive(0)
-        while time.monotonic() < (until_s := max(self._pace.due_s(self._tick), at_least_until_s)):
+        while time.monotonic() < (until_s := max(self._pace.due_s(self._tick), stepped_s + _CATCH_UP_GAP_S)):
             self._receive(until_s)
+        # A tick that began behind its time must not cut short the hosts' time to answer, unless the next would be late.
+        self._read_answers(min(stepped_s + TICK_S, self._pace.due_s(self._tick) + _MOST_WAIT_S))
 
     def _receive(self, until_s: float) -> None:
         arrived = self._endpoint.receive(until_s - time.monotonic())
@@ -465,7 +483,7 @@ class GridProcess:
             self._receive(until_s)
 
     def _record_blocks(self) -> None:
-        """Not from within a step, whose measurements would wait for the feed's thread."""
+        """Never call it within a step, whose measurements would then wait for the feed's thread."""
         if self._blocks and "launched" not in self._plan:
             self._mind_the_backlog()
         while self._blocks:
@@ -481,14 +499,20 @@ class GridProcess:
             self._feed.put("restart", self._blocks[0][1].first_tick)
 
     def _note_age_of_disks(self) -> None:
-        """Once, when all of its hosts have told theirs."""
+        """Once, when all of its hosts have told how far their disks have come."""
         if self._saved_tick is not None and not self._recollection.silent:
-            held_tick = max(self._saved_tick, self._recollection.reached_tick)
+            held_tick = max(self._saved_tick, self._recollection.inverters.reached_tick)
             self._feed.put("held_until", held_tick, self._first_tick, self._recorded_ticks)
             self._saved_tick = None
 
+    def _hear_recorder(self) -> None:
+        if word := self._recorders_word.read():
+            Saver.failures += len(word) - self._is_recorder_loading
+            self._is_recorder_loading = False
+
     def _report(self) -> None:
-        Saver.failures += len(self._recorders_word.read() or b"") + self._drops_blocks
+        self._hear_recorder()
+        Saver.failures += self._drops_blocks
         self._note_age_of_disks()
         self._tell_pace()
         self._endpoint.greet_silent()
@@ -539,7 +563,10 @@ class GridProcess:
                 raise Replaced
 
     def _catch_up(self) -> bool:
-        """With new installations, and with whatever hosts know that this process does not. True if it skips ticks."""
+        """Takes in new installations, and whatever the hosts know that this process does not.
+
+        True if it skips ticks.
+        """
         self._mind_twins()
         tick = self._tick
         self._recollection.await_new_hosts(self._scout.awaited())
@@ -556,15 +583,15 @@ class GridProcess:
         return skips
 
     def _beat_tick(self, tick: int) -> int:
-        """The one to skip to. It is no later than `tick`, unless that is far behind the other grid processes."""
+        """The tick to skip to. It is no later than `tick`, unless that is far behind the other grid processes."""
         if not (self._others and self._may_skip) or (lag_s := self._lag_s(tick)) <= _MOST_LAG_S:
             return tick
         beat_tick = min(tick + int(lag_s / TICK_S), self._scenario.ticks - 1)
         return beat_tick - beat_tick % TICKS_PER_S
 
     def _lag_s(self, tick: int) -> float:
-        """Behind the other grid processes. Of one that has died since, only the hosts know."""
-        return max(time.monotonic() - self._pace.due_s(tick), (self._recollection.hosts_tick - tick) * TICK_S)
+        """How far this tick is behind the other grid processes. Of one that has died since, only the hosts know."""
+        return max(time.monotonic() - self._pace.due_s(tick), (self._recollection.inverters.hosts_tick - tick) * TICK_S)
 
     def _add_event(self, line: bytes) -> None:
         self._event_number += 1

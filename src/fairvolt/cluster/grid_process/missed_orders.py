@@ -35,8 +35,8 @@ from fairvolt.wire.folder import ClusterFolder
 from fairvolt.wire.zones import zones_of
 
 _ASK_AGAIN_S, _WAIT_S = 1.0, 5.0
-_MOST_HEARD = 30  # turns, by when no host has an order for news any more
-_MOST_DELAY_S = 30.0  # from the posting of an order until this hears of it. Its date is only its signer's word
+_MOST_HEARD = 30  # turns. By then no host reports an order as news any more
+_MOST_DELAY_S = 30.0  # from an order's posting until it is heard of here. Its own date is only its signer's word
 
 _Question = tuple[int, str, int]  # a host, and a zone's name and number
 
@@ -97,7 +97,7 @@ class MissedOrders:
                 watch.tend(int(grid.now_s() * TICKS_PER_S))
 
     def _zones_of_unknown(self, texts: Collection[str]) -> set[str]:
-        """Nearly all were noted by their giver, which shows without reading the record's tables."""
+        """Nearly all orders were noted by whoever gave them. That can be seen without reading the record's tables."""
         orders = [each for each in map(order_in, map(fact_from_text, texts)) if each and each.zone in self._names]
         if not orders:
             return set()
@@ -122,7 +122,7 @@ class MissedOrders:
         }
 
     def _ask(self, unasked: set[_Question], lacking: Callable[[Sequence[Event], str, int, Json], list[Json]]) -> None:
-        """Those that are answered are taken out."""
+        """Removes from `unasked` the questions that are answered."""
         recorded, silent = cache(lambda: recorded_orders(Record(self._out).scenario, self._zones)), set()
         for host, name, number in sorted(unasked):
             reply = {} if host in silent else self._call(self._addresses.serving[host], {"zone": number})
@@ -156,7 +156,7 @@ class MissedOrders:
 
 
 def posted(recorded: Sequence[Event], zone: str, number: int, reply: Json) -> list[Json]:
-    """As for a command: one event from when it may have been given, and one for who has it now."""
+    """Two events, as for an order that a command gave: from when it may have been given, and who has it now."""
     now_s, held, lines = reply["clock_s"], orders_in(held_in([reply])), []
     for line in missed(recorded, zone, number, reply, round(now_s * TICKS_PER_S)):
         id_ = order_id(line["ends"][0] if "ends" in line else line["id"])

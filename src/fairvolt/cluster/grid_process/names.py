@@ -74,7 +74,7 @@ class Names:
 
     @contextmanager
     def holding(self, names: Sequence[str], timeout_s: float) -> Iterator[list[Finding]]:
-        """What the others say of each. For any thread but the simulator's."""
+        """Holds these names back, and gives what the others say of each. For any thread but the simulator's."""
         digests = list(map(digest, names))
         dark = set(self._outside.missing()).intersection(self._outside.grids)
         asked = [other for other in self._others if other not in dark]
@@ -103,7 +103,7 @@ class Names:
         answers = []
         for number, name, verdict in rows_of([datagram], NAME).tolist():
             if verdict == Verdict.ASKED:
-                # In this order, since a name is stored before it is let go.
+                # A name is stored before it is let go. In the other order, both looks could miss it.
                 wanted = self.holds(name)
                 answers.append((number, name, max(self._own(name), Verdict.UNSURE * wanted)))
             elif question := self._questions.get(number):
@@ -113,7 +113,7 @@ class Names:
         self._tell(datagram.sender, answers)
 
     def _finding(self, question: _Question, name: bytes) -> Finding:
-        """A cell that is there, and only slow, is worth asking again."""
+        """A cell that is there, but slow, makes the finding unsure, so that it is asked again."""
         said = {other: question.verdicts.get((other, name)) for other in question.asked}
         if Verdict.TAKEN in said.values():
             return Finding.TAKEN

@@ -36,7 +36,7 @@ def plan(
 
 
 def commissioned(scenario: Scenario, joins: Sequence[Join]) -> list[Join]:
-    """With their settings. The scenario has these devices."""
+    """These joins with their settings. The scenario already has their devices."""
     found: dict[int, Join] = {}
     for region in split(scenario):
         ids = set(region.devices.id.tolist())
@@ -48,7 +48,7 @@ def commissioned(scenario: Scenario, joins: Sequence[Join]) -> list[Join]:
 
 
 def _with_settings(join: Join, fleet: Fleet, behind: str) -> Join:
-    """Those that are blank are left out."""
+    """Blank settings are left out."""
     row, nearest = fleet.settings["id"].searchsorted([join.id, join.neighbors[0]])
     own, blank = fleet.settings[row], blank_settings(1)[0]
     settings = {name: own[name].tolist() for name in OWN_SETTINGS if own[name].tobytes() != blank[name].tobytes()}

@@ -25,7 +25,7 @@ class Onlooker:
         self._knocked_in: tuple[int, int] | None = None  # the stage of the record that another is to shelve
 
     def folder_for(self, placed: ClusterFolder) -> ClusterFolder:
-        """With the other cells before their handover or after it, as the record has them."""
+        """The folder from before the other cells' handover or from after it, whichever the record is of."""
         if not (later := placed.after_other_cells()):
             return placed
         plan, until_s = later.plan(), time.monotonic() + _PATIENCE_S * bool(self._knocked_in)

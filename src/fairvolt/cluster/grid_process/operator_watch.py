@@ -6,7 +6,7 @@ from fairvolt.units import TICKS_PER_S
 
 
 class OperatorWatch:
-    """It asks only as an order falls due, and from then until that process has come so far."""
+    """It asks process 0 for its clock when an order falls due, and again until that clock has passed the order."""
 
     def __init__(
         self,
@@ -21,7 +21,7 @@ class OperatorWatch:
         self._absent_since: int | None = None
 
     def tend(self, tick: int) -> None:
-        # A second later, by when one that was running has given it.
+        # It waits a second, by when a process that was running has given the order.
         if not (due := [each for each in self._due_ticks if each + TICKS_PER_S <= tick]):
             return
         if (self._its_clock_s() or 0) * TICKS_PER_S > due[-1]:

@@ -7,7 +7,7 @@ from http import HTTPStatus
 from pathlib import Path
 
 from fairvolt.errors import InputError
-from fairvolt.files import append_lines
+from fairvolt.files import append_lines, sync
 from fairvolt.host.api_messages import list_field
 from fairvolt.host.api_server import Json, Reply, retry
 from fairvolt.record import layout
@@ -20,7 +20,7 @@ _APPENDING = threading.Lock()
 
 
 def answer_about_orders(out: Path, scenario: Scenario, tick: Callable[[], int], message: Json) -> Reply:
-    """As on a host, a `zone` alone only asks."""
+    """As on a host, a message with only a `zone` is a question."""
     if message.keys() == {"zone"}:
         return Reply(HTTPStatus.OK, {"status": "heard", "clock_s": tick() / TICKS_PER_S})
     return note_orders(
@@ -41,6 +41,8 @@ def note_orders(out: Path, scenario: Scenario, tables: Sequence[Json]) -> Reply:
             noted = set(path.read_bytes().splitlines()) if others and path.exists() else set()  # it may be shared
             if news := [table for table in others if json.dumps(table).encode() not in noted]:
                 append_lines(path, news)
+        # The order outlasts a power cut. An audit that lacked it would call that a breach, so it is synced.
+        sync(*[out / layout.LIMITS] * bool(limits), *[path] * bool(others), out)
     except OSError as error:
         return retry(f"the record cannot be written: {error.strerror}")
     return Reply(HTTPStatus.OK, {"status": "noted"})

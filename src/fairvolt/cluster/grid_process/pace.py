@@ -1,7 +1,7 @@
 """The real-time beat of a grid process, shared with the others without a common clock.
 
-Each one tells the others how far into the scenario it is, and follows any that is ahead. Delay can only make another
-look behind, so the beat never runs away; and it goes on when any of them dies.
+Each process tells the others how far into the scenario it is, and follows any that is ahead. A delay can only make
+another look behind, so the beat never runs away. It goes on when any of them dies.
 """
 
 import math
@@ -53,6 +53,9 @@ class Pace:
             self.origin_s = now_s - elapsed_s
 
     def take_gain_s(self) -> float:
-        """By how much another's beat has put this one's forward at once, at most. No time has passed in that."""
+        """The largest jump forward that another's beat has caused since the last call.
+
+        No real time passed in that jump.
+        """
         gain_s, self._gain_s = self._gain_s, 0.0
         return gain_s

@@ -91,7 +91,7 @@ class Part:
             recall(grid, saved.memory, f"{number}.")
 
     def motion(self) -> Memory:
-        """In few tables, since each array costs its file much time."""
+        """It is joined into few tables, since each further array slows the save."""
         tables = [grid.motion() for grid in self._grids.values()]
         kinds = dict.fromkeys(table.dtype for table in tables)
         return {f"{_MOTION}{n}": _joined([t for t in tables if t.dtype == kind]) for n, kind in enumerate(kinds)}
@@ -155,7 +155,7 @@ class Part:
         return set(gained)
 
     def own(self, answers: Array, senders: Array) -> Array:
-        """Without those that a host gives for another's device."""
+        """Drops the answers that a host gives for another host's device."""
         devices = answers["report"]["device"]
         is_own = (self._host_of_id.take(devices, mode="clip") == senders) & (answers["command"]["device"] == devices)
         return answers if is_own.all() else answers[is_own]
@@ -178,7 +178,10 @@ class Part:
             grid.close()
 
     def _by_region(self, rows: Array) -> list[Array]:
-        """In the order of each region's devices, and of arrival for one device. A Grid ignores those it has not."""
+        """Sorts rows by each region's devices, and one device's rows by arrival.
+
+        A Grid ignores those of other devices.
+        """
         devices = np.ascontiguousarray(rows["report"]["device"])
         if not np.array_equal(devices, self._last_sorted[0]):  # it seldom differs from tick to tick
             place = self._row_of_sorted.take(self._sorted_ids.searchsorted(devices), mode="clip")

@@ -13,6 +13,7 @@ from fairvolt.cluster.grid_process.newcomers import Planned, plan
 from fairvolt.scenario.join import Join
 from fairvolt.scenario.model import Scenario
 from fairvolt.units import Array
+from fairvolt.wire.service import STOP_SIGNALS
 
 _MAIN = "import os; os.nice(10); from fairvolt.cluster.grid_process.planner import main; main()"
 
@@ -53,7 +54,7 @@ class Planner:
 
 
 def main() -> None:
-    for number in (signal.SIGTERM, signal.SIGINT, signal.SIGHUP):
+    for number in STOP_SIGNALS:
         signal.signal(number, signal.SIG_IGN)
     signal.signal(signal.SIGPIPE, signal.SIG_DFL)
     inbox, earlier = messages(sys.stdin.buffer), list[Join]()

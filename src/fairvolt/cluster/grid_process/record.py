@@ -1,6 +1,6 @@
-"""One record that several grid processes, and several lives of each, write together."""
+"""One record that several grid processes, and several starts of each, write together."""
 
-from collections.abc import Iterator, Mapping, Sequence
+from collections.abc import Callable, Iterator, Mapping, Sequence
 from contextlib import ExitStack, contextmanager, suppress
 from pathlib import Path
 from typing import Any
@@ -58,7 +58,7 @@ def open_record(
     host: Array,
     budget_bytes: int | None = None,
     tick: int = 0,
-    written: Mapping[str, bytes] | None = None,
+    written: Callable[[], Mapping[str, bytes]] = dict,
 ) -> ExitStack:
     """Start the record, unless a process of this cluster has. Hold the result while writing."""
     shelve_earlier(out, plan)
@@ -84,7 +84,7 @@ def _begun(
     plan: dict[str, Any],
     host: Array,
     budget_bytes: int | None,
-    written: Mapping[str, bytes] | None,
+    written: Callable[[], Mapping[str, bytes]],
 ) -> Lock:
     with suppress(InputError):
         if Record(out).info.get("cluster") == plan["cluster"]:
@@ -101,14 +101,14 @@ def _begun(
         copy_list(out, out)  # readers of the last record are left with their lock on the old one
         info["first_ticks"] = {}
     backup = shelve_backup(out)
-    lock = start_record(out, scenario, kind, placement=host, written=written, mode="run", **info)
+    lock = start_record(out, scenario, kind, placement=host, written=written(), mode="run", **info)
     if backup:
         take_up_backup(backup, out, plan, bool(budget_bytes))
     return lock
 
 
 def note_running(out: Path, index: int, is_running: bool, **more: Any) -> None:
-    """In a record that rolls. One that ends with a stop lacks nothing, and one that just ends does."""
+    """Only for a record that rolls. A record that ends with a noted stop lacks nothing, but one that just ends does."""
     with _locked(out):
         others = set(Record(out).info.get("stopped_grids", ())) - {index}
         finish_record(out, complete=False, stopped_grids=sorted(others if is_running else {*others, index}), **more)
@@ -116,7 +116,7 @@ def note_running(out: Path, index: int, is_running: bool, **more: Any) -> None:
 
 
 def _has_changes_of_an_unfinished_run(out: Path) -> bool:
-    """Of a cluster that could go on. One that `fairvolt run` has launched cannot."""
+    """Only if that cluster could go on. A cluster that `fairvolt run` has launched cannot."""
     with suppress(InputError):
         record = Record(out)
         if "cluster" in record.info and "ticks" not in record.info and not (out / layout.CLUSTER / "logs").exists():
@@ -129,7 +129,7 @@ def _has_changes_of_an_unfinished_run(out: Path) -> bool:
 
 
 def recorded_end_tick(out: Path, regions: Sequence[Scenario]) -> int:
-    """How far earlier lives of this process have come."""
+    """How far earlier starts of this process have come."""
     with suppress(InputError):  # the hosts know it too
         return max(map(Record(out).end_tick, regions)) or sealed_end_tick(out, regions)
     return 0
@@ -150,7 +150,7 @@ def recorded_joins(out: Path) -> list[Join]:
 
 
 def earlier_joins(out: Path, cluster: str, is_expected: bool) -> list[Join]:
-    """Those of which this record may be the only copy. Any later one may never have been acknowledged.
+    """The installations of which this record may be the only copy. A later one may never have been acknowledged.
 
     A record that has lost its run.json is taken for this cluster's only if one `is_expected`.
     """
@@ -182,10 +182,20 @@ def note_more_joins(out: Path, joins: Sequence[Join]) -> None:
 
 
 def note_writer(out: Path, index: int) -> None:
-    """So that one that dies before its first piece is not taken for one that writes elsewhere."""
+    """A process that dies before its first piece could be taken for one that writes elsewhere.
+
+    So it is listed first.
+    """
     with _locked(out):
         if (info := Record(out).info)["grids"] > 1 and index not in info.get("ended_grids", ()):
             finish_record(out, complete=False, written_by_grids=sorted({index, *info.get("written_by_grids", ())}))
+
+
+def has_other_writers(out: Path, index: int) -> bool:
+    """Also true if that cannot be told."""
+    with suppress(OSError, InputError):
+        return Record(out).info.get("written_by_grids") != [index]
+    return True
 
 
 def note_restart(out: Path, index: int, tick: int) -> None:
@@ -202,7 +212,7 @@ def note_restart(out: Path, index: int, tick: int) -> None:
 
 
 def close_record(out: Path, index: int, ticks: int, wall_s: float) -> None:
-    """A restart may have left a hole, so such a record is never called complete. Nor is one that another still owes."""
+    """A record is not complete if a restart may have left a hole, or if another grid process has yet to end it."""
     with _locked(out):
         info = Record(out).info
         ended = {index, *info.get("ended_grids", ())}

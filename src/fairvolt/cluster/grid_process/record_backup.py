@@ -15,7 +15,7 @@ from fairvolt.record.write import finish_record
 from fairvolt.saving import write_whole
 from fairvolt.scenario.model import Scenario
 
-# The findings last: they say that there is a backup.
+# The findings move last, since they are the sign that there is a backup.
 _NAMES = layout.EVENTS, layout.LIMITS, rolling.ACCOUNTS, rolling.AUDIT
 _IDENTITY = "cluster", "edition", "placement_number", "first_ticks"
 
@@ -42,7 +42,7 @@ def shelve_backup(out: Path) -> Path | None:
 
 
 def take_up_backup(shelf: Path, out: Path, plan: dict[str, Any], rolls: bool) -> None:
-    """Into the new record, if that is of the same tables."""
+    """Moves the backup into the new record, if both are of the same tables."""
     if not rolls or stage_in(shelf / rolling.AUDIT, plan["cluster"]) != stage_of(plan):
         log("backup_shelved", level="warning", problem="it is not known to be of this edition", kept_as=str(shelf))
         return

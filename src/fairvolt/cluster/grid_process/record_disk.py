@@ -16,7 +16,10 @@ _PAUSE_S = 30.0
 
 
 class RecordDisk:
-    """A record ends there, since one with holes proves nothing. One that rolls `goes_on`, and loses only ticks."""
+    """A full record ends at the failure, since one with holes proves nothing.
+
+    A rolling one `goes_on`, and loses ticks.
+    """
 
     def __init__(self, goes_on: bool = False, count_failure: Callable[[], None] = lambda: None) -> None:
         self._count_failure = count_failure

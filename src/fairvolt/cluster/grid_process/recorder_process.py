@@ -1,4 +1,4 @@
-"""The process that `recording` is the program of, as its grid process sees it."""
+"""The recorder's process, as its grid process sees it. `recording` is its program."""
 
 import os
 from typing import IO, NamedTuple

@@ -43,8 +43,9 @@ from fairvolt.record.write import Recorder
 from fairvolt.scenario.model import Scenario
 from fairvolt.scenario.regions import Regions
 from fairvolt.wire.folder import ClusterFolder
-from fairvolt.wire.service import usage
+from fairvolt.wire.service import STOP_SIGNALS, usage
 
+_NICENESS = 8  # each second's blocks come at once, and must not take the cores from that tick's commands
 _WATCH_BLOCKS = 3  # of each region: a watcher that is further behind reads the rest from the record
 _WATCH_PATIENCE_S = 2.0
 
@@ -54,16 +55,16 @@ class Brief:
     index: int
     out: Path
     folder: ClusterFolder
-    regions: Mapping[int, Scenario | None]  # under a launcher it has inherited them,
-    scenario: Scenario | None  # and this, which only the first needs
+    regions: Mapping[int, Scenario | None]  # None under a launcher, since the recorder has inherited them
+    scenario: Scenario | None  # likewise. Only the first grid process needs it
     budget: Budget | None = None  # of a record that rolls
     has_record: bool = True
 
 
 def main() -> None:
-    for number in (signal.SIGTERM, signal.SIGINT, signal.SIGHUP):
+    for number in STOP_SIGNALS:
         signal.signal(number, signal.SIG_IGN)
-    os.nice(3)
+    os.nice(_NICENESS)
     ready_fd, *watch_fds = map(int, sys.argv[1:])
     os.set_blocking(ready_fd, False)
 
@@ -75,9 +76,9 @@ def main() -> None:
     for (brief,) in inbox:
         with json_log(recorder=brief.index):
             log("ready")
-            tell_the_grid_process()  # which waits for this
+            tell_the_grid_process()  # which may wait for this
             _serve(brief, inbox, disk := RecordDisk(brief.budget is not None, tell_the_grid_process), *watch_fds)
-        os._exit(int(disk.has_failed))  # nobody commands while the interpreter would take itself apart
+        os._exit(int(disk.has_failed))  # a normal exit is slow, and nobody commands meanwhile
 
 
 def _serve(brief: Brief, inbox: Iterator[tuple], disk: RecordDisk, watch_fd: int | None = None) -> None:

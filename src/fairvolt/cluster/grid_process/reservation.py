@@ -11,19 +11,20 @@ from fairvolt.units import Array
 from fairvolt.wire.recall import BLOCKS_PER_REMNANT, is_for_a_remnant
 
 _PAIRS = 3  # among three hosts
-_REMNANT = _PAIRS  # the lane after theirs
+_REMNANT = _PAIRS  # the allotment after those of the pairs
 
 
-def _lane_of(epochs: Array) -> Array:
+def _allotment_of(epochs: Array) -> Array:
     """Blocks of epochs go to the pairs of three hosts in turn. A pair has the number of the host that it lacks."""
     return np.where(is_for_a_remnant(epochs), _REMNANT, block_of(epochs) % _PAIRS)
 
 
 class Reservation:
-    """Each figure is the highest epoch that may be granted.
+    """Each of its numbers is a highest epoch that may be granted.
 
-    Two hosts of three must go on, though the next two may know nothing of them. So a pair has a lane: blocks of its
-    own. So has a remnant, of which a later quorum may know nothing. A quorum uses the lanes of all pairs.
+    Two hosts of three must be able to go on, but the next two that meet may know nothing of what those reserved, and
+    would grant it again. So each pair of hosts has an allotment: blocks of epochs that no other pair grants.
+    A remnant, which is what goes on after hosts were given up, has an allotment too. A quorum uses every pair's.
     """
 
     def __init__(self) -> None:
@@ -32,10 +33,10 @@ class Reservation:
         self.on_quorum = 0  # of all hosts, so that any later start hears of it, whoever was given up
         self.has_news = False
         self._synced: dict[int, int] = {}
-        self._safe = np.zeros(_PAIRS + 1, np.int64)  # in each lane
+        self._safe = np.zeros(_PAIRS + 1, np.int64)  # in each allotment
 
     def hear(self, host: int, synced: int) -> None:
-        """Before that host is answered."""
+        """Call it before that host is answered, or this start's own reservation would pass for an earlier one."""
         if host not in self._synced:
             self.earlier = max(self.earlier, synced)
         self.has_news |= synced != self._synced.get(host)
@@ -54,7 +55,7 @@ class Reservation:
         return self.on_quorum >= self.wanted
 
     @property
-    def is_made_in_one_lane(self) -> bool:
+    def is_made_in_one_allotment(self) -> bool:
         return not self.is_made and bool(self._safe.max() >= self.wanted)
 
     def count_on(self, hosts: Collection[int], remaining: Collection[int]) -> None:
@@ -73,12 +74,12 @@ class Reservation:
         return self._covers(epochs)
 
     def _covers(self, epochs: Array) -> Array:
-        return epochs <= self._safe[_lane_of(epochs)]
+        return epochs <= self._safe[_allotment_of(epochs)]
 
     def before_an_open_block(self, epochs: Array) -> Array:
-        """Whither each must skip, so that the next is one that the hosts which are there may grant."""
+        """The epoch to which each must skip, so that the hosts which are there may grant the next one."""
         ahead = epochs[:, None] + 1 + EPOCHS_AT_ONCE * np.arange(BLOCKS_PER_REMNANT)
-        blocks = (self._safe[_lane_of(ahead)] >= self.wanted).argmax(axis=1)
+        blocks = (self._safe[_allotment_of(ahead)] >= self.wanted).argmax(axis=1)
         return np.where(blocks, (epochs // EPOCHS_AT_ONCE + blocks) * EPOCHS_AT_ONCE, epochs)
 
     def _on_quorum_of(self, hosts: Collection[int]) -> int:

@@ -1,4 +1,4 @@
-"""What inverters remember is saved by region and row, and new wires may put a device in another of either."""
+"""Inverters' memory is saved by region and row. New wires may put a device in another region or row."""
 
 import numpy as np
 

@@ -12,7 +12,7 @@ from fairvolt.scenario.model import DEVICE_DEFAULTS, DEVICE_LIMITS, Scenario
 from fairvolt.scenario.tables import DEVICE_NUMBERS, OWNERS_WORDS
 from fairvolt.units import Array
 from fairvolt.wire.cell_names import CellNames
-from fairvolt.wire.ledger import MARK, Ledger
+from fairvolt.wire.ledger import NO_JOIN, Ledger
 
 
 class Known(NamedTuple):
@@ -23,7 +23,7 @@ class Known(NamedTuple):
 
 
 class Roll:
-    """For any thread. A call costs no more than the lines that are new, since ticks share the interpreter."""
+    """For any thread. Ticks share the interpreter, so each call reads only the ledger's new lines."""
 
     def __init__(self, table: Scenario, hosts: Array, ledger: Ledger, first_id: int, names: CellNames) -> None:
         """The tables have taken in the installations before `first_id`. A tagged name is known by its plain one too."""
@@ -32,8 +32,8 @@ class Roll:
         self._rows = {name: row for row, name in enumerate(table.devices.name.tolist())}
         self._rows, self._plain = {names.plain(name): row for name, row in self._rows.items()} | self._rows, names.plain
         self._joins: list[Join] = []
-        self._numbers: dict[bytes, int] = {}  # its place among those, by the digest of its name
-        self._names_and_zones: dict[int, tuple[str, str]] = {}  # of those, by id
+        self._numbers: dict[bytes, int] = {}  # a join's place in `_joins`, by the digest of its name
+        self._names_and_zones: dict[int, tuple[str, str]] = {}  # of the joins, by id
         self._lines_read, self._reading = 0, threading.Lock()
 
     def __contains__(self, name: str) -> bool:
@@ -44,7 +44,7 @@ class Roll:
         with self._reading:
             for line in self._ledger.lines[self._lines_read :]:
                 self._lines_read += 1
-                if not line.startswith(MARK) and (join := Join.decode(line)).id >= self._first_id:
+                if not line.startswith(NO_JOIN) and (join := Join.decode(line)).id >= self._first_id:
                     self._names_and_zones[join.id] = join.name, self._name_and_zone(join.neighbors[0])[1]
                     self.ends.append(self._lines_read)
                     self._joins.append(join)

@@ -113,7 +113,8 @@ class Roller:
         return has_failed
 
     def _trim(self, is_behind: bool) -> None:
-        stepped_s = max(time.time() - time.monotonic() - self._clock_offset_s, 0)  # which ages a live draft too
+        # A step of the clock makes a live draft look old too.
+        stepped_s = max(time.time() - time.monotonic() - self._clock_offset_s, 0)
         files.remove_drafts(self._out, older_than_s=_ABANDONED_S + stepped_s)
         if self._budget.trim(self._prefixes, self._logs, is_behind):
             log("audit_behind", level="error", problem="the record's budget is spent, so ticks were dropped unjudged")

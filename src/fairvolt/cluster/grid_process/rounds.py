@@ -14,7 +14,7 @@ _GAP_S = 1.5
 
 
 class Rounds(Generic[Item, Result]):
-    """A round costs much the same whatever its size. So after one of several items, the next waits to fill."""
+    """A round costs much the same whatever its size. So after a round of several items, the next one waits to fill."""
 
     def __init__(self, work: Callable[[Sequence[Item]], Result]) -> None:
         self._work, self._items, self._outcome = work, list[Item](), Future[Result]()
@@ -26,7 +26,7 @@ class Rounds(Generic[Item, Result]):
         return len(self._items)
 
     def join(self, items: Sequence[Item]) -> Result:
-        """That of the whole round. There must be some items."""
+        """Returns the result of the whole round. `items` must not be empty."""
         with self._joining:
             is_first, outcome = not self._items, self._outcome
             self._items += items

@@ -1,4 +1,7 @@
-"""A folder cannot say whether its handover has taken place, and neither can an old or empty disk. The new hosts can."""
+"""A folder cannot say whether its handover has taken place, nor can an old or empty disk.
+
+So the new hosts are asked.
+"""
 
 import threading
 from pathlib import Path
@@ -30,7 +33,7 @@ class Scout:
             threading.Thread(target=self._ask_around, args=[earlier], daemon=True).start()
 
     def awaited(self) -> set[int]:
-        """The hosts without whose word nobody may command."""
+        """The hosts that must answer before anybody may command."""
         return self._unasked if self._has_one_host else set()
 
     def close(self) -> None:

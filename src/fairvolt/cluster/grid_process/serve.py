@@ -20,7 +20,7 @@ _HANDOVER_WAIT_S = 2.0  # nobody commands meanwhile, so a host that has died in 
 
 
 def _follow_the_record(changeover: Changeover, out: Path) -> None:
-    """On old or empty data it would otherwise end the record, only to hear of the handover from its hosts."""
+    """On old or empty data it would end the record before it heard of the handover. So it asks its hosts first."""
     folder, following = changeover.folder, changeover.folder.following()
     if following and stage_in(out, (plan := following.plan())["cluster"]) == stage_of(plan):
         (before, _), (after, _), later = folder.in_own_cell(), following.in_own_cell(), plan["placement"]
@@ -36,7 +36,7 @@ def serve_grid(
     out: Path,
     wait_s: float | None,
 ) -> tuple[GridProcess, int]:
-    """Its last start, and that one's exit code."""
+    """Returns its last start, and that start's exit code."""
 
     def migrate(data: Path) -> None:
         """The tables now have every installation, and other hosts vote on the next."""

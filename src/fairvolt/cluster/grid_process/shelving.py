@@ -37,7 +37,7 @@ def stage_of(about: dict[str, Any]) -> tuple[int, int]:
 
 
 def shelve_earlier(out: Path, plan: dict[str, Any]) -> None:
-    """It goes on where a killed one has stopped."""
+    """Shelves the record of an earlier stage. It goes on where a killed process has stopped."""
     until_s = time.monotonic() + _PATIENCE_S
     while (stage := stage_in(out, plan["cluster"])) not in (None, stage_of(plan)):
         with files.writing_to(out), rolling.locked(out), suppress(BlockingIOError), writing(out, _ALONE):
@@ -47,7 +47,7 @@ def shelve_earlier(out: Path, plan: dict[str, Any]) -> None:
         if time.monotonic() > until_s:
             raise CutShort(f"{out}: is in use. Grid processes that share a record take up a new folder together")
         with suppress(OSError):
-            os.utime(out / layout.SCENARIO)  # a knock
+            os.utime(out / layout.SCENARIO)  # a knock, which asks the other writers to leave
         time.sleep(0.1)
 
 
@@ -63,7 +63,7 @@ def _shelve(out: Path, stage: tuple[int, int]) -> None:
 
 
 def shelve_ticks(out: Path, numbers: Sequence[int]) -> None:
-    """Those of the numbered regions become a record of their own. It goes on where a killed one has stopped."""
+    """The ticks of the numbered regions become a record of their own. It goes on where a killed process has stopped."""
     shelves = files.numbered(out / SHELF, f"before-restore-{min(numbers)}.")
     regions = Record(out).regions()
     prefixes = tuple(layout.region_prefix(regions[number]) for number in numbers)
@@ -87,7 +87,7 @@ def copy_list(out: Path, target: Path) -> None:
 
 
 def last_record(out: Path, cluster: str) -> Path | None:
-    """This cluster's in `out`, or else the one that it wrote last."""
+    """This cluster's record in `out`, or else the one that it wrote last."""
     return out if stage_in(out, cluster) else next(iter(latest_shelves(out, cluster)), None)
 
 
@@ -102,20 +102,20 @@ def _written_ns(shelf: Path) -> int:
 
 
 def seal_shelved(out: Path) -> None:
-    """A handover or a kill leaves minutes unjudged. This takes too long to be done while nobody commands."""
+    """Judges the minutes that a handover or a kill has left unjudged. That is too slow to do while nobody commands."""
     from fairvolt.audit.check import check
     from fairvolt.audit.rolling.sealing import seal
 
-    for mark in sorted(out.glob(f"{SHELF}/*/{_UNSEALED}")):
+    for unsealed in sorted(out.glob(f"{SHELF}/*/{_UNSEALED}")):
         try:
-            with rolling.locked(mark):  # grid processes that share the record all come here
-                if (record := Record(mark.parent)).rolls:
-                    seal(mark.parent, last_tick=record.last_tick)
-                elif mark.exists():
-                    check(mark.parent, jobs=1, must_save=True)
-                mark.unlink(missing_ok=True)
+            with rolling.locked(unsealed):  # grid processes that share the record all come here
+                if (record := Record(unsealed.parent)).rolls:
+                    seal(unsealed.parent, last_tick=record.last_tick)
+                elif unsealed.exists():
+                    check(unsealed.parent, jobs=1, must_save=True)
+                unsealed.unlink(missing_ok=True)
         except (OSError, InputError) as error:  # which must not hold up the later ones
-            if mark.exists():
+            if unsealed.exists():
                 log("audit_failed", level="error", problem=str(error))
 
 
@@ -127,9 +127,9 @@ def _shelf_with_room(out: Path, stage: tuple[int, int], names: list[str]) -> Pat
 
 
 def carry_events(out: Path, scenario: Scenario, plan: dict[str, Any], tick: int) -> None:
-    """The orders and the weather that were added to the last record, as far as they fit the new tables.
+    """Carries over the orders and weather that were added to the last record, as far as they fit the new tables.
 
-    A restore of an earlier edition takes time back to `tick`, and what was added after that does not come again.
+    A restore of an earlier edition takes time back to `tick`. What was added after that tick is left out.
     """
     stages = {path: stage for path in out.glob(f"{SHELF}/*") if (stage := stage_in(path, plan["cluster"]))}
     shelf = max((path for path in stages if stages[path] <= stage_of(plan)), key=_written_ns, default=None)

@@ -15,7 +15,8 @@ from fairvolt.scenario.return_paths import NO_RETURN, ReturnPaths
 from fairvolt.scenario.tree import sums_along
 from fairvolt.units import KVAR_SHARE, Array
 
-# That a newcomer makes, and that any device takes from later ones: every row of a host is as wide as its widest.
+# The most links that a newcomer makes, or that a device takes from later ones. A host's rows are all as wide as its
+# widest.
 _LINKS_LIMIT = 16
 _MOST_OWN_SHIFT_PU = 0.25
 _MOST_PER_KVA = {"kw": 10, "kwh": 100, "ramp_kw_s": 200}
@@ -70,7 +71,7 @@ class Siting:
         self.joins.append(Join(device_id, name, bus_name, kind, ratings, neighbors, hosts))
 
     def _nearest(self, bus: int, zone: str | None) -> int:
-        """Of those that were there before."""
+        """The nearest of the devices that were there before."""
         if zone not in self._nearest_by_zone:
             zones, of_device = self._scenario.zones, self._scenario.devices.zone
             eligible = (of_device == (zones.index(zone) if zone in zones else -1)) | (zone is None)
@@ -78,7 +79,7 @@ class Siting:
         return int(self._nearest_by_zone[zone][bus])
 
     def _check_zone(self, bus: int, nearest: int) -> None:
-        """It follows that device from zone to zone, so a transfer must not part the two."""
+        """A newcomer follows its nearest device from zone to zone, so a transfer must not part the two."""
         scenario, devices, beside = self._scenario, self._scenario.devices, self._nearest(bus, None)
         if nearest != beside and not scenario.line_switches.normally_closed.all():
             own, named, usual = segment_heads(scenario)[[bus, devices.bus[nearest], devices.bus[beside]]]
@@ -108,7 +109,10 @@ class Siting:
 
 
 def _nearest_alike(scenario: Scenario, eligible: Array) -> Array:
-    """For each bus. A newcomer follows that device from zone to zone, so a switch or a regulator counts as far."""
+    """The nearest device for each bus.
+
+    A newcomer follows it from zone to zone, so a switch or regulator counts as far.
+    """
     parent, ohm = scenario.buses.parent, np.hypot(scenario.buses.r_ohm, scenario.buses.x_ohm)
     parts = [segment_heads(scenario), *([] if scenario.circuit is None else [regulators_feeding(scenario)])]
     return nearest_by(scenario, eligible, ohm + ohm.sum() * sum(part != part[parent] for part in parts))

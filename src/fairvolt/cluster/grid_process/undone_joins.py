@@ -25,7 +25,7 @@ class UndoneJoins:
         return min(others, default=None)
 
     def strike_from(self, first_id: int) -> None:
-        """Their ticks can be read only while they are on the list, so those go into the accounts, or onto a shelf."""
+        """Their ticks cannot be read once they are off the list. So those ticks are first sealed, or shelved."""
         from fairvolt.audit.rolling.sealing import seal
 
         if first_id not in self._recorded:

@@ -19,14 +19,14 @@ _UNSAVED_TICKS = SAVING_GAP_TICKS + TICKS_PER_S  # what a power cut can take fro
 
 
 def note_restore(out: Path, index: int, restore: Restore, recorded_ticks: int) -> None:
-    """Unless the disks lack nothing of the record: other grid processes may only have run on without them."""
+    """It notes nothing if the disks have all of the record: other grid processes may just have run on without them."""
     if recorded_ticks > restore.held_tick + _UNSAVED_TICKS:
         with rolling.locked(out):
             finish_record(out, complete=False, **with_restore(Record(out).info, index, restore))
 
 
 def note_undone_orders(out: Path, zones: Collection[str], held_tick: int, first_tick: int) -> None:
-    """No disk has a tick after `held_tick`. It goes by that alone: an order that is lost otherwise is a breach."""
+    """No disk has a tick after `held_tick`. Only that excuses an order: one that is lost otherwise is a breach."""
     if first_tick <= held_tick + _UNSAVED_TICKS:
         return
     scenario, at_s, lines = Record(out).scenario, first_tick / TICKS_PER_S, []
@@ -54,7 +54,7 @@ def note_leap(out: Path, zones: Collection[str], leap: Leap, next_tick: int) -> 
 
 
 def _given_again(event: Event, scenario: Scenario, after_s: float) -> list[dict[str, Any]]:
-    """Its fields for the time that is left, unless none is."""
+    """The event's fields for the time that is left of it, or nothing if no time is left."""
     in_zone = scenario.devices.zone == scenario.zones.index(event.fields["zone"])
     fields = {"held_by": scenario.devices.name[in_zone].tolist()} | with_id(event)
     if (late_s := after_s - fields.pop("in_s", 0)) < 0:

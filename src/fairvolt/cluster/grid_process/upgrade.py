@@ -24,7 +24,7 @@ UNCONFIRMED = (
 
 
 def lacking_joins(own: Scenario, recorded: Sequence[Join]) -> list[Join]:
-    """Those that go on from this process's devices, commissioned. Several processes may share a record."""
+    """The recorded joins that attach to this process's devices, with settings. Several processes may share a record."""
     ids, names, joins = set(own.devices.id.tolist()), set(own.devices.name.tolist()), list[Join]()
     for join in recorded:
         if ids.issuperset(join.neighbors) and join.id > own.devices.id[-1] and join.name not in names:
@@ -34,7 +34,7 @@ def lacking_joins(own: Scenario, recorded: Sequence[Join]) -> list[Join]:
 
 
 def lacking_amendments(table: Scenario, lines: Sequence[bytes], joins: Sequence[Join]) -> list[bytes]:
-    """0.2.0 did not note the switch behind which it installed a device, so that would follow one beyond the switch."""
+    """0.2.0 did not note a new device's switch, so the device would follow a neighbor beyond it. These lines add it."""
     old = [join for join in joins if BEHIND not in join.settings]
     if not old or not len(table.line_switches):
         return []
@@ -44,7 +44,10 @@ def lacking_amendments(table: Scenario, lines: Sequence[bytes], joins: Sequence[
 
 
 def take_over_joins(recorded: Sequence[Join], own: Scenario, saved_ids: Array, ledger: Path) -> None:
-    """At once, if the earlier release's data and record are both there. Otherwise the hosts are asked first."""
+    """It takes them over at once if the earlier release's data and record are both there.
+
+    Otherwise it asks the hosts.
+    """
     if not ledger.exists():
         joins = lacking_joins(own, recorded)
         if np.isin(saved_ids, [*own.devices.id, *(join.id for join in joins)]).all():

@@ -18,7 +18,7 @@ class WholeFleet(NamedTuple):
 
 
 class _BuiltRegions(Regions):
-    """So that a grid process and its recorder share each."""
+    """Builds each region once, so that a grid process and its recorder share it."""
 
     def __init__(self, scenario: Scenario) -> None:
         super().__init__(scenario)

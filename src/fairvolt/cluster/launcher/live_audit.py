@@ -2,7 +2,7 @@
 
 import math
 from collections import Counter, defaultdict
-from collections.abc import Iterator, Mapping, Sequence
+from collections.abc import Collection, Iterator, Mapping, Sequence
 from dataclasses import replace
 from itertools import chain
 from pathlib import Path
@@ -33,9 +33,10 @@ _CUT_IS_KNOWN_S = CUT_S + 1  # a grid process writes the report with its next bl
 class RecordedFleet:
     """The regions as the record has them, with their hosts. Reading one takes reading all, so their audits share it."""
 
-    def __init__(self, out: Path) -> None:
+    def __init__(self, out: Path, parts: Collection[int]) -> None:
+        self._parts = parts
         self._out, self._written, self.reports = out, list[tuple[int, int]](), Reports(out)
-        self._regions: list[tuple[Scenario, Array]] = []
+        self._regions: dict[int, tuple[Scenario, Array]] = {}
 
     def region(self, part: int, least_devices: int) -> tuple[Scenario, Array]:
         logs = [path.stat() for name in (layout.EVENTS, layout.LIMITS) if (path := self._out / name).exists()]
@@ -45,7 +46,8 @@ class RecordedFleet:
             record, self._written = Record(self._out), written
             hosts, ids = record.hosts(), record.scenario.devices.id
             assert hosts is not None
-            known += [(region, hosts[ids.searchsorted(region.devices.id)]) for region in record.regions()]
+            regions = record.regions()
+            known |= {each: (regions[each], hosts[ids.searchsorted(regions[each].devices.id)]) for each in self._parts}
         return known[part]
 
 
@@ -69,7 +71,7 @@ class LiveAudit:
         rolls: bool = False,
         recorded: RecordedFleet | None = None,
     ) -> None:
-        self._out, self._part, self._rolls, self._fleet = out, part, rolls, recorded or RecordedFleet(out)
+        self._out, self._part, self._rolls, self._fleet = out, part, rolls, recorded or RecordedFleet(out, [part])
         self._recent: list[Block] = []  # all since a new start became due
         self._next_tick = 0
         self._is_start_due = False

@@ -22,7 +22,7 @@ from fairvolt.audit.rolling.sealing import seal
 from fairvolt.cluster.launcher.folder import launched_cluster
 from fairvolt.cluster.launcher.processes import Death, Processes
 from fairvolt.cluster.launcher.progress import Progress
-from fairvolt.cluster.prepare import placed, process_counts
+from fairvolt.cluster.prepare import Placed, placed, process_counts
 from fairvolt.control.rules import find_rule
 from fairvolt.errors import CutShort, InputError
 from fairvolt.files import append_lines
@@ -42,7 +42,7 @@ from fairvolt.scenario.events import parse_event
 from fairvolt.scenario.limits import MAX_EVENTS
 from fairvolt.scenario.model import RADIO_KINDS, Event, Scenario
 from fairvolt.scenario.regions import Regions
-from fairvolt.units import TICK_S, TICKS_PER_S, Array
+from fairvolt.units import TICK_S, TICKS_PER_S
 from fairvolt.wire.addresses import url
 from fairvolt.wire.folder import ClusterFolder
 from fairvolt.wire.service import Tail, allow_many_sockets
@@ -87,7 +87,7 @@ def run(
         fleet = placed(regions, hosts, grids)
         launcher = _Launcher(scenario, out, hosts, Progress(scenario, options.quiet), budget)
         if options.dashboard_port is not None:  # before an earlier record goes, since the port may be taken
-            held.callback(launcher.open_dashboard(options.control, options.dashboard_port, fleet.host).close)
+            held.callback(launcher.open_dashboard(options.control, options.dashboard_port, fleet).close)
         with launched_cluster(claim, scenario, options.control, fleet, grids, budget) as folder:
             del fleet, regions
             give_memory_back()
@@ -135,12 +135,12 @@ class _Launcher:
         self._recorded_events, self._recorded_limits = Tail(out / layout.EVENTS), NewLimits(out)
         self._deaths: Counter[int] = Counter()
 
-    def open_dashboard(self, control: str, port: int, host: Array) -> Any:
+    def open_dashboard(self, control: str, port: int, fleet: Placed) -> Any:
         from fairvolt.cluster.launcher.watch import Watch
 
         info = {"mode": "run", "control": control, "hosts": self._hosts}
         info |= {"budget_bytes": self._budget_bytes} if self._budget_bytes else {}
-        self.watch = Watch(self._scenario, self._out, info, self._inject, port, host)
+        self.watch = Watch(self._scenario, self._out, info, self._inject, port, fleet.host, fleet.region_grids)
         return self.watch
 
     def show_verdict(self, summary: dict[str, Any]) -> None:
@@ -175,7 +175,7 @@ class _Launcher:
                     raise
 
     def _start_grid(self, index: int, processes: Processes) -> None:
-        watch_fd = self.watch.new_pipe() if self.watch else None
+        watch_fd = self.watch.new_pipe(index) if self.watch else None
         processes.start_grid(index, watch_fd)
         self._grid_starts_s[index] = time.monotonic()
         if watch_fd:

@@ -9,10 +9,13 @@ from fairvolt.audit.groups.grouping import Partition
 from fairvolt.audit.physics.plant import Plant
 from fairvolt.commissioning.backbones import survey_channel
 from fairvolt.commissioning.preflight.concern import BUSY_RADIO, Concern
-from fairvolt.commissioning.preflight.weather import hardest_moments, moments_of
+from fairvolt.commissioning.preflight.relief_letters import letters_per_s
+from fairvolt.commissioning.preflight.weather import Moment, hardest_moments, moments_of
 from fairvolt.control.command.droop import SILENCE_S
+from fairvolt.control.frames import MAIL_HEADER_BYTES
 from fairvolt.control.mesh.airtime import is_crowded
 from fairvolt.control.mesh.beacons import beacon_frames_per_s
+from fairvolt.control.relief.letters import BODY_BYTES
 from fairvolt.control.settings import blank_settings
 from fairvolt.control.steppers.sending import as_zones
 from fairvolt.control.steppers.settings import NO_SECTION
@@ -88,10 +91,13 @@ def airtime(scenario: Scenario, kbit_s: float | None = None) -> Airtime | None:
     # Own regulators keep a zone at work in any weather. journal/bugs/airtime-beside-taps.md
     has_own_taps = len(plant.network.steppers) > len(stepper_rows(scenario))
     talk = _SHOCKED if has_own_taps or _has_shock(plant) else _CALM
-    rule_per_s = _frames_per_s(settings, talk, _time_in_a_deep_sag(plant)) * sends
-    sections_per_s = _section_frames_per_s(plant, settings)
+    ticks = np.unique((2 * np.arange(_MOMENTS) + 1) * scenario.ticks // (2 * _MOMENTS)).tolist()
+    moments = moments_of(plant, ticks)
+    rule_per_s = _frames_per_s(settings, talk, _time_in_a_deep_sag(plant, moments)) * sends
+    sections_per_s, relief_per_s = _section_frames_per_s(plant, settings), letters_per_s(plant, moments)
     bytes_per_s = rule_per_s * talk.frame_bytes + sections_per_s * _SECTIONS.frame_bytes
-    worst = (load := earshot.asked_s(bytes_per_s, rule_per_s + sections_per_s) * sends).argmax()
+    bytes_per_s += relief_per_s * (MAIL_HEADER_BYTES + BODY_BYTES)
+    worst = (load := earshot.asked_s(bytes_per_s, rule_per_s + sections_per_s + relief_per_s) * sends).argmax()
     return Airtime(channel, float(load[worst]), scenario.devices.name[worst], int(earshot.summed(sends)[worst]))
 
 
@@ -111,10 +117,9 @@ def _frames_per_s(settings: Array, talk: _Talk, calling_share: Array | float = 0
     return np.where(is_crowded(settings), crowded_per_s, talk.uncrowded_per_s)
 
 
-def _time_in_a_deep_sag(plant: Plant) -> Array:
+def _time_in_a_deep_sag(plant: Plant, moments: list[Moment]) -> Array:
     """The share of the run in which each device is near the band's lower edge, though all of them help."""
-    ticks = np.unique((2 * np.arange(_MOMENTS) + 1) * plant.scenario.ticks // (2 * _MOMENTS)).tolist()
-    v_pu = [moment.voltages(_PART_RATIO)[plant.scenario.devices.bus] for moment in moments_of(plant, ticks)]
+    v_pu = [moment.voltages(_PART_RATIO)[plant.scenario.devices.bus] for moment in moments]
     return np.mean(np.array(v_pu) < plant.low_pu + _NEAR_EDGE_PU, axis=0)
 
 

@@ -189,7 +189,7 @@ class _Study:
             out = [(side, bus) for side, bus in ((1, low), (-1, high)) if self._beyond(strain.bare_pu[bus], side) > 0]
             if group == len(self._groups):
                 for side, bus in out:
-                    text = f"{when}, {self._reading(bus, strain.bare_pu)}, and there is no device on its wires"
+                    text = f"{when}, {self._reading(bus, strain.bare_pu)}, and there is no device on its circuit"
                     yield self._concern(CAPACITY, "no zone", text, self._beyond(strain.bare_pu[bus], side), bus)
                 continue
             zone, tries = self._zone(self._groups, group), [together[:, buses]]

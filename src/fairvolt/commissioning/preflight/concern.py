@@ -5,8 +5,8 @@ from dataclasses import dataclass
 DOUBTFUL_UNIT, SETTING, FIGHTING_CAPACITOR = "doubtful unit", "feeder setting", "capacitor fights the fleet"
 CAPACITY, CONFLICT = "too little capacity", "high and low together"
 SLOW_RADIO, BUSY_RADIO, SLOW_INVERTERS = "slow radio", "busy radio", "slow inverters"
-UNSEEN, ISLANDS, IDLE_MEMBER, IDLE_EVENT = "unseen bus", "radio islands", "idle member", "idle event"
-PARTED_ZONE, LOST_SUN = "split by source", "members lose sun"
+UNSEEN, ISLANDS, IDLE_MEMBER, IDLE_EVENT = "unseen bus", "partitioned radio", "idle member", "idle event"
+PARTED_ZONE, LOST_SUN = "split by source", "customers lose PV energy"
 TRANSFER, REENTRY = "after a transfer", "slow re-entry"
 TOPICS = (
     DOUBTFUL_UNIT,

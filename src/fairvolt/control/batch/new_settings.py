@@ -62,6 +62,14 @@ def carry(running: Built, first: Built, new: Built) -> None:
     _carry_parts(running.state, first.state, new.state, match, (np.delete(running_rows, at), np.delete(rows, at)))
 
 
+def hand_limits(state: RowState, lanes: Array, settings: Array) -> None:
+    """The one exception: a part that reads any of the `LIMITS` does so in its `take_limits`."""
+    state.take_limits(lanes, settings)
+    for part in vars(state).values():
+        if type(part) is not Column and isinstance(part, RowState):
+            hand_limits(part, lanes, settings)
+
+
 def are_alike(first: RowState, new: RowState) -> bool:
     """In what holds for a whole batch, such as the width of a table or whether any lane needs some step."""
     return all(

@@ -55,6 +55,9 @@ class RowState:
 
     voided_by: ClassVar[tuple[str, ...]] = ()  # a lane begins this state afresh when one of these settings changes
 
+    def take_limits(self, rows: Array | slice, settings: Array) -> None:
+        """Sets all of its own that follows from the `LIMITS` of those rows' settings. Orders change them often."""
+
     def save(self, rows: Array) -> Saved:
         return _saved(self, rows)
 

@@ -65,7 +65,7 @@ def _compare(
     any_differs = False
     for tile in range(tiles(seen)):
         for i in range(width(seen, tile)):
-            row, shown = seen[tile, i].row, seen[tile, i].still_ticks
+            row, shown = seen[tile, i].row, seen[tile, i].shown_curve()
             differs[row] = (shown != digest[row]) & (shown != TAKES_NO_CURVE) & is_inverter[row]
             patience_ticks[row] *= differs[row]
             any_differs |= differs[row]

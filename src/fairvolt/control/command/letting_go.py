@@ -3,7 +3,7 @@
 from fairvolt.control.command.resumption import holds_no_standby_curve
 from fairvolt.control.inverter.device import Standing
 from fairvolt.control.orders.wind_down import has_vars_to_unwind
-from fairvolt.signals import ON_STANDBY, Action
+from fairvolt.signals import ON_STANDBY, Action, shown_curves
 from fairvolt.units import Array
 
 
@@ -26,4 +26,4 @@ def end_commands(commands: Array, measured: Array, settings: Array, letting_go: 
 
 
 def _has_only_own_curve(measured: Array, settings: Array) -> Array:
-    return settings["has_own_curve"] & holds_no_standby_curve(measured["still_ticks"])
+    return settings["has_own_curve"] & holds_no_standby_curve(shown_curves(measured))

@@ -46,15 +46,15 @@ class NextPhase(LaneState):
 
     def start(self, settings: Array) -> None:
         terms = settings["next_phase_pu"].T
-        self.pulls, self._is_solar, self._low_pu = (
-            terms.any(axis=0),
-            settings["kind"] == SOLAR,
-            settings["band_pu"][:, 0],
-        )
+        self.pulls, self._is_solar = terms.any(axis=0), settings["kind"] == SOLAR
         self._per_kw, self._per_kvar, self._own_rise, self._per_head, self._per_reserve, self._lead_pu = terms
         self._per_sun_pu, self._recent_pu = settings["next_phase_sun_pu"], np.nan
         self._by_vars_pu = settings["next_phase_vars_pu"]
         self._unloaded_pu, self._gap_share = settings["next_phase_gap"].T
+        self.take_limits(slice(None), settings)
+
+    def take_limits(self, rows: Array | slice, settings: Array) -> None:
+        self._low_pu[rows] = settings["band_pu"][:, 0]
 
     @compiled
     def share(self, kw: float, kvar: float, ratio: float, sun: Array, alone: bool, seen: Measured) -> float:

@@ -37,7 +37,7 @@ class Resumption(LaneState):
     @inlined
     def note_own_curves(self, seen: Measured, idle: bool) -> None:
         """While they govern its inverter. After a pause it goes on from them as after a start."""
-        governing = self._has_own_curve & holds_no_standby_curve(seen.still_ticks) & (seen.position >= ON_STANDBY)
+        governing = self._has_own_curve & holds_no_standby_curve(seen.shown_curve()) & (seen.position >= ON_STANDBY)
         self._own_kw = where(governing, seen.cmd_kw, self._own_kw)
         self._own_kvar = where(governing, seen.cmd_kvar, self._own_kvar)
         self._fading_s = where(governing, _HANDOVER_S, self._fading_s)

@@ -11,8 +11,8 @@ from fairvolt.control.registry.records import Entry
 
 FACT_LIMIT_BYTES = 2048
 MOST_ZONES = 900  # of one fact, which leaves room for a value
-MARK_BYTES = 4
-MOST_MARKS = 500  # that a value has room for
+CHECKSUM_BYTES = 4
+MOST_CHECKSUMS = 500  # that a value has room for
 NO_ZONE = 0xFFFF
 
 _HEAD = struct.Struct("<BIQHH")
@@ -37,7 +37,7 @@ class FactKind(IntEnum):
 
 
 OF_THE_WIRES = FactKind.SWITCH, FactKind.IN_SERVICE
-NEVER_PASSED_ON = FactKind.HOME, FactKind.RUN_OUT, FactKind.HEARSAY
+NEVER_PASSED_ON = FactKind.HOME, FactKind.RUN_OUT, FactKind.HEARSAY, FactKind.LEAPS
 
 
 class Fact(NamedTuple):
@@ -54,8 +54,8 @@ class Fact(NamedTuple):
         return self.kind, self.subject
 
     @property
-    def mark(self) -> bytes:
-        return _mark(self)
+    def checksum(self) -> bytes:
+        return _checksum(self)
 
     def concerns(self, zones: Set[int]) -> bool:
         return not self.zones or not zones.isdisjoint(self.zones)
@@ -90,10 +90,10 @@ def stored_fact(entry: Entry) -> Fact | None:
 
 
 @lru_cache(maxsize=4096)
-def _mark(fact: Fact) -> bytes:
-    return hashlib.blake2b(fact.encode(), digest_size=MARK_BYTES).digest()
+def _checksum(fact: Fact) -> bytes:
+    return hashlib.blake2b(fact.encode(), digest_size=CHECKSUM_BYTES).digest()
 
 
 @lru_cache(maxsize=4096)
 def _stored(fact: Fact) -> bytes:
-    return _STORED_FORMAT + fact.encode() + fact.mark
+    return _STORED_FORMAT + fact.encode() + fact.checksum

@@ -148,6 +148,12 @@ class Facts:
         """Those that have left that zone, and may have lost orders of it."""
         return [device for device in self.unsure if self.former_homes.get(device) == zone]
 
+    def likeness(self, device: int) -> tuple[int, int] | None:
+        """Controllers that have the same hold the same facts, and have saved the same of them."""
+        if not (holder := self._holders.get(device)):
+            return None
+        return holder.contents, device if holder.is_saving and not self.keeper else -1
+
     def is_saved(self, device: int, fact: Fact) -> bool:
         return device in self._holders and self._holders[device].has_saved(fact)
 
@@ -317,9 +323,9 @@ class Facts:
             if self._ids.item(row) in self.supplied:
                 continue
             self._summarize(holder := self._holder(row), whom, zone, is_reply=False)
-            if (marks := holder.marks(zone)) not in urgent:
-                urgent[marks] = latest_order(held := holder.of_zone(zone)) + _latest_of_the_wires(held)
-            if keys := [key for key in urgent[marks] if key in holder.facts]:
+            if (checksums := holder.checksums(zone)) not in urgent:
+                urgent[checksums] = latest_order(held := holder.of_zone(zone)) + _latest_of_the_wires(held)
+            if keys := [key for key in urgent[checksums] if key in holder.facts]:
                 holder.tell(keys, is_news=False)
                 self._sending.setdefault(holder.device, self._tick)
         for holder, key in self._pushes.pop(self._tick, ()):

@@ -19,11 +19,11 @@ class Holder:
         self.device = device
         self.facts: dict[Key, Fact] = {}
         self.binding: dict[Key, Fact] = {}  # the orders among them that it may have to act on
-        self._marks: dict[tuple[int, ...], list[int]] = {}  # XORed, by their zones
+        self._checksums: dict[tuple[int, ...], list[int]] = {}  # XORed, by their zones
         self.contents = 0  # the same for all who hold the same facts
         self._reader = Reader()
         self._badges: dict[bytes, bytes] = {}  # of the authors of all its orders so far, by their tags
-        self._introductions: set[bytes] = set()  # the marks of the orders that brought those
+        self._introductions: set[bytes] = set()  # the checksums of the orders that brought those
         self._unsynced: dict[tuple[int, int], Entry] = {}  # the latest write to each place on the disk
         self._outbox: dict[Key, bool] = {}  # True for news, and False for an answer
         self._parts: list[bytes] = []
@@ -33,32 +33,32 @@ class Holder:
         return [fact for fact in self.facts.values() if fact.concerns({zone})]
 
     def has_any_of(self, zone: int) -> bool:
-        return any(not zones or zone in zones for zones in self._marks)
+        return any(not zones or zone in zones for zones in self._checksums)
 
     def buckets(self, zone: int) -> tuple[int, ...]:
-        return tuple(mark >> 16 for mark in self.marks(zone))
+        return tuple(checksum >> 16 for checksum in self.checksums(zone))
 
-    def marks(self, zone: int) -> tuple[int, ...]:
+    def checksums(self, zone: int) -> tuple[int, ...]:
         """For each bucket. They are the same for all who hold the same facts of that zone."""
-        parts = [marks for zones, marks in self._marks.items() if not zones or zone in zones] or [[0] * BUCKETS]
+        parts = [own for zones, own in self._checksums.items() if not zones or zone in zones] or [[0] * BUCKETS]
         return tuple(reduce(lambda one, other: [*map(xor, one, other)], parts))
 
     def digest(self, zone: int) -> int:
         """0 only if it has no facts."""
-        return reduce(xor, marks) % _DIGESTS + 1 if any(marks := self.marks(zone)) else 0
+        return reduce(xor, checksums) % _DIGESTS + 1 if any(checksums := self.checksums(zone)) else 0
 
     def hold(self, fact: Fact) -> None:
         """In place of any with its key."""
         if earlier := self.facts.get(key := fact.key):
             self._forget(earlier)
         self.facts[key] = fact
-        self._marks.setdefault(fact.zones, [0] * BUCKETS)[bucket_of(fact)] ^= int.from_bytes(fact.mark)
-        self.contents ^= int.from_bytes(fact.mark)
+        self._checksums.setdefault(fact.zones, [0] * BUCKETS)[bucket_of(fact)] ^= int.from_bytes(fact.checksum)
+        self.contents ^= int.from_bytes(fact.checksum)
         if may_bind(self.device, fact):
             self.binding[key] = fact
         if needs_signature(fact) and (badge := badge_on(fact)) and self._badges.get(tag_of(badge)) != badge:
             self._badges[tag_of(badge)] = badge
-            self._introductions.add(fact.mark)
+            self._introductions.add(fact.checksum)
 
     def keep(self, fact: Fact) -> Entry:
         self.hold(fact)
@@ -78,6 +78,10 @@ class Holder:
     def note_synced(self, entry: Entry) -> None:
         if self.awaits(entry):
             del self._unsynced[entry.device, entry.version]
+
+    @property
+    def is_saving(self) -> bool:
+        return bool(self._unsynced)
 
     def has_saved(self, fact: Fact) -> bool:
         """That one, or one that outranks it."""
@@ -122,7 +126,7 @@ class Holder:
     def _as_told(self, key: Key) -> Fact:
         """News leaves out a badge that the zone has seen. Whoever lacks that asks, and an answer is whole."""
         fact = self.facts[key]
-        is_known = self._outbox[key] and needs_signature(fact) and fact.mark not in self._introductions
+        is_known = self._outbox[key] and needs_signature(fact) and fact.checksum not in self._introductions
         return abridged(fact) if is_known else fact
 
     def _precedence(self, key: Key) -> tuple[bool, int, int, Key]:
@@ -132,8 +136,8 @@ class Holder:
     def _forget(self, fact: Fact) -> None:
         del self.facts[fact.key]
         self.binding.pop(fact.key, None)
-        self._marks[fact.zones][bucket_of(fact)] ^= int.from_bytes(fact.mark)
-        self.contents ^= int.from_bytes(fact.mark)
+        self._checksums[fact.zones][bucket_of(fact)] ^= int.from_bytes(fact.checksum)
+        self.contents ^= int.from_bytes(fact.checksum)
 
     def _written(self, entry: Entry) -> Entry:
         self._unsynced[entry.device, entry.version] = entry
@@ -142,6 +146,6 @@ class Holder:
 
 def latest_among(holders: Iterable[Holder], zone: int) -> list[Fact]:
     """The latest of each fact of that zone that any of them holds."""
-    unlike = {holder.marks(zone): holder for holder in holders if holder.has_any_of(zone)}
+    unlike = {holder.checksums(zone): holder for holder in holders if holder.has_any_of(zone)}
     held = sorted({fact for holder in unlike.values() for fact in holder.of_zone(zone)})
     return [*{fact.key: fact for fact in held}.values()]

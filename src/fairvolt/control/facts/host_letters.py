@@ -41,8 +41,8 @@ class _Binder:
         self._bound, self._bound_check = 0, 0  # how many of the first pages it has, and their CRC
 
     def whole_with(self, page: Message) -> bytes | None:
-        if page.committed != self._check:
-            self._check, self._parts, self._bound, self._bound_check = page.committed, {}, 0, 0
+        if page.letter_crc != self._check:
+            self._check, self._parts, self._bound, self._bound_check = page.letter_crc, {}, 0, 0
         self._parts[page.version] = page.body
         while self._bound in self._parts:
             self._bound_check = zlib.crc32(self._parts[self._bound], self._bound_check)

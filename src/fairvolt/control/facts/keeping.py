@@ -1,7 +1,7 @@
 """A host keeps the facts of its whole cell in its replica of the store. journal/decisions/store.md"""
 
 from collections import defaultdict, deque
-from collections.abc import Callable, Collection, Iterable, Sequence
+from collections.abc import Callable, Collection, Iterable, Iterator, Sequence
 
 from fairvolt.control.facts.as_items import (
     FactMeaning,
@@ -14,8 +14,9 @@ from fairvolt.control.facts.as_items import (
     stored_item,
     write_in,
 )
-from fairvolt.control.facts.fact import OF_THE_WIRES, Fact, FactKind, is_fact, stored_fact
+from fairvolt.control.facts.fact import OF_THE_WIRES, Fact, is_fact, stored_fact
 from fairvolt.control.facts.host_letters import Binders, pages
+from fairvolt.control.facts.statements import STATED, Notary, Statement, statement_in
 from fairvolt.control.orders.order import member_named, needs_signature
 from fairvolt.control.registry.records import Entry
 from fairvolt.control.registry.transport import HostMail, MessageType
@@ -30,9 +31,11 @@ _ERASURES_PER_STEP = 1000
 class HostStore:
     """One start of one host's replica, in terms of facts."""
 
-    def __init__(self, host: int, cell: Collection[int], boot: int, meaning: FactMeaning, rows: list[Entry]) -> None:
+    def __init__(
+        self, host: int, cell: Collection[int], boot: int, meaning: FactMeaning, notary: Notary, rows: list[Entry]
+    ) -> None:
         self.replica = Replica(host, cell, boot, meaning, filter(None, map(stored_item, rows)))
-        self._host, self._steps = host, 0
+        self._host, self._notary, self._steps = host, notary, 0
         self._wires: set[Key] = set()
         self._opt_outs: dict[int, set[Key]] = defaultdict(set)  # by member
         self._news: list[Fact] = []
@@ -78,8 +81,19 @@ class HostStore:
     def orders_of(self, zone: int) -> list[Fact]:
         return [*filter(needs_signature, self.on_shelf(zone))]
 
-    def leaps(self) -> list[Fact]:
-        return self._facts_at(item.key for item in self.replica.table if item.key.kind == FactKind.LEAPS)
+    def stated(self, kind: int, subject: int) -> Statement | None:
+        """By this host."""
+        return next(self._standing([Key(self._host, kind, subject)]), None)
+
+    def statements(self, kind: int) -> list[Statement]:
+        """By any host."""
+        return [*self._standing([item.key for item in self.replica.table if item.key.kind == kind])]
+
+    def state(self, kind: int, subject: int, version: int, content: bytes) -> None:
+        """Unless it has already, or with a higher version."""
+        if not (held := self.stated(kind, subject)) or (held.version, held.content) < (version, content):
+            signed = self._notary.signed(Statement(self._host, kind, subject, version, content))
+            self.file(Kept(signed.fact(), is_for_radio=False))
 
     def opt_outs_of(self, device: int) -> list[Fact]:
         return self._facts_at(self._opt_outs[device]) if device in self._opt_outs else []
@@ -111,6 +125,11 @@ class HostStore:
             erasures = [row._replace(body=None) for row in rows if not self._is_overwritten(row)]
         return erasures + [row_of(self._host, write) for write in self.replica.take_writes()]
 
+    def _standing(self, keys: Iterable[Key]) -> Iterator[Statement]:
+        """A handover brings rows that no pull has admitted, so each is checked here too."""
+        found = filter(None, map(statement_in, self._facts_at(keys)))
+        return (each for each in found if self._notary.is_genuine(each) and not self._notary.is_void(each))
+
     def _is_overwritten(self, row: Entry) -> bool:
         return host_of_store(row.holder) is not None and self.replica.table.get(write_in(row).key) is not None
 
@@ -137,13 +156,19 @@ class Keeping:
 
     def __init__(self, admits: Callable[[Fact], bool], nonce: int) -> None:
         self.admits = admits  # asked of what comes from other hosts. All of them must answer alike
+        self.notary = Notary()
         self.stores: dict[int, HostStore] = {}  # by host
         self._boot, self._binders = nonce, Binders()
 
     def start(self, host: int, cell: Collection[int], rows: list[Entry]) -> None:
         """With what that host finds on its disk, and nothing else."""
         self._boot = (self._boot + 1) % 2**32
-        self.stores[host] = HostStore(host, cell, self._boot, FactMeaning(lambda fact: self.admits(fact)), rows)
+        self.stores[host] = HostStore(host, cell, self._boot, FactMeaning(self._admits), self.notary, rows)
+
+    def _admits(self, fact: Fact) -> bool:
+        if fact.kind in STATED:
+            return (statement := statement_in(fact)) is not None and self.notary.is_genuine(statement)
+        return self.admits(fact)
 
     def step(
         self, hosts: Collection[int], arrived: Sequence[HostMail], written: Sequence[tuple[Entry, bool]]

@@ -6,14 +6,14 @@ from functools import lru_cache, reduce
 from operator import xor
 from typing import NamedTuple
 
-from fairvolt.control.facts.fact import MARK_BYTES, Fact, FactKind, decoded
+from fairvolt.control.facts.fact import CHECKSUM_BYTES, Fact, FactKind, decoded
 from fairvolt.control.frames import MAIL_BODY_LIMIT_BYTES
 
 BUCKETS = 16
 
 _FACTS, _PART, _SUMMARY = b"\xf0", b"\xf1", b"\xf2"  # the registry's mail begins lower
 POLL_QUESTION, POLL_ANSWER = b"\xf3", b"\xf4"
-_PART_HEAD = struct.Struct(f"<c{MARK_BYTES}sBB")
+_PART_HEAD = struct.Struct(f"<c{CHECKSUM_BYTES}sBB")
 _PART_BYTES = MAIL_BODY_LIMIT_BYTES - _PART_HEAD.size
 _SUMMARY_BODY = struct.Struct(f"<cH?{BUCKETS}H")
 _MOST_UNFINISHED = 8
@@ -58,7 +58,7 @@ def first_letters(facts: Iterable[Fact]) -> tuple[list[bytes], list[Fact]]:
             parts = [data[at : at + _PART_BYTES] for at in range(0, len(data), _PART_BYTES)]
             spare = [_parity(parts)] if fact.kind == FactKind.ORDER else []
             letters = [
-                _PART_HEAD.pack(_PART, fact.mark, at, len(parts)) + part for at, part in enumerate(parts + spare)
+                _PART_HEAD.pack(_PART, fact.checksum, at, len(parts)) + part for at, part in enumerate(parts + spare)
             ]
             return letters, [fact]
     return [body] if taken else [], taken
@@ -85,13 +85,13 @@ class Reader:
             return _whole_facts_in(body)
         if body[:1] != _PART or len(body) < _PART_HEAD.size:
             return []
-        _, mark, index, count = _PART_HEAD.unpack_from(body)
-        parts = self._unfinished.pop(mark, {}) | {index: body[_PART_HEAD.size :]}
+        _, checksum, index, count = _PART_HEAD.unpack_from(body)
+        parts = self._unfinished.pop(checksum, {}) | {index: body[_PART_HEAD.size :]}
         if count in parts and len(missing := set(range(count)).difference(parts)) == 1:
             parts[missing.pop()] = _parity(part[:_PART_BYTES] for part in parts.values())
         if all(at in parts for at in range(count)):
-            return [fact for fact in decoded(b"".join(parts[at] for at in range(count))) if fact.mark == mark]
-        self._unfinished[mark] = parts
+            return [fact for fact in decoded(b"".join(parts[at] for at in range(count))) if fact.checksum == checksum]
+        self._unfinished[checksum] = parts
         if len(self._unfinished) > _MOST_UNFINISHED:
             del self._unfinished[next(iter(self._unfinished))]
         return []

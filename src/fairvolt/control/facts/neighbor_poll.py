@@ -92,4 +92,4 @@ class NeighborPoll:
 
     def _digest(self, zone: int) -> int:
         held = filter(needs_signature, self._facts.held_by(self._device).values())
-        return reduce(xor, (int.from_bytes(fact.mark) for fact in held if zone in fact.zones), 0)
+        return reduce(xor, (int.from_bytes(fact.checksum) for fact in held if zone in fact.zones), 0)

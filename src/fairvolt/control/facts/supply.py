@@ -10,7 +10,7 @@ from fairvolt.control.facts.backlog import Backlog
 from fairvolt.control.facts.fact import OF_THE_WIRES, Fact, FactKind
 from fairvolt.control.facts.gossip import Facts
 from fairvolt.control.facts.keeping import HostStore
-from fairvolt.control.orders.inheritance import home_noted, own_home_note, shared_home_note
+from fairvolt.control.orders.inheritance import home_noted, own_home_note
 from fairvolt.control.orders.order import may_bind, member_named, needs_signature, order_in
 from fairvolt.control.settings import NOBODY
 from fairvolt.units import Array
@@ -70,8 +70,8 @@ class Supply:
 
     def hand_inherited(self, store: HostStore, device: int, home: int) -> None:
         """Its home note, and the orders of its former homes. `inheritance` needs them before a review."""
-        if shared := store.latest(shared_home_note(device)):
-            own = own_home_note(shared)
+        if stated := store.stated(FactKind.HOME, device):
+            own = own_home_note(stated.version, stated.content)
             if own > self._facts.held_by(device).get(own.key, own._replace(version=-1)):
                 self._facts.keep_private(device, own)
         note = home_noted(self._facts, device)

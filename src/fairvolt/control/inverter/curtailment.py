@@ -76,7 +76,8 @@ class Curtailment(LaneState):
     def output_kw(self, seen: Measured, scale: float) -> float:
         """As a command would put it. `scale` is the inverter's: 0 if retired, or NaN."""
         retired = scale == 0 or seen.position == DISCONNECTED  # the inverter's word outlasts a lost record
-        if retired and seen.p_kw == 0:  # off the grid, nothing lingers
+        # Off the grid, nothing lingers. A roof that has not been measured yet looks the same, but has no tick.
+        if retired and seen.p_kw == 0 and seen.tick > 0:
             self._uncurtailed_tick = -np.inf
         fading_s, kva = maximum((seen.tick - self._uncurtailed_tick) * TICK_S - self._delay_s, 0), self._kva * scale
         at_rating = abs(np.hypot(seen.p_kw, seen.q_kvar) - kva) <= _AT_RATING * kva

@@ -16,7 +16,7 @@ CROWDED_S = 0.05  # of `round_s`: from here on, not all can afford to pass news 
 _DOUBLING_FLIGHTS = 1.5
 # for links that share no air. A tighter budget there cost promises: journal/decisions/lean-protocol.md
 _LEAST_ROUND_S = 0.01
-_SAVED_FRAMES, _AMPLE_FRAMES = 10, 9
+_SAVED_FRAMES, _AMPLE_FRAMES, _KEPT_FRAMES = 10, 9, 7
 
 U64 = Annotated[Any, cells(np.uint64)]
 
@@ -51,6 +51,10 @@ class Budget(LaneState):
     @inlined
     def ample(self) -> bool:
         return self._frames >= _AMPLE_FRAMES
+
+    @inlined
+    def has_spare(self) -> bool:
+        return self._frames >= _KEPT_FRAMES
 
     @inlined
     def solvent(self) -> bool:

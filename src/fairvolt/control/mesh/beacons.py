@@ -57,6 +57,9 @@ class Beacons(LaneState):
     _wait_share: F32  # of a period, until its next frame
     _recent: U64  # a bit for each beacon that it has heard in this spell,
     _earlier: U64  # and in the last. At first it trusts the survey
+    _older: U64  # and in the one before that
+    _twice: U64  # those that it has heard so often in this spell
+    _thrice: U64
     _spell: F32
     _frames: I32
     _bridging_spells: I32
@@ -84,6 +87,8 @@ class Beacons(LaneState):
 
     @inlined
     def hear(self, name_bit: int, is_beacon: bool) -> None:
+        self._thrice |= self._twice & name_bit * is_beacon
+        self._twice |= self._recent & name_bit * is_beacon
         self._recent |= name_bit * is_beacon
         self._frames += is_beacon
 
@@ -143,9 +148,14 @@ class Beacons(LaneState):
             expected = _USUALLY_DELIVERED * _SPELL_PERIODS / self.delivered * np.float32(count_names(recent))
             self.delivered += (clip(self._frames / expected, _LEAST_DELIVERED, 1) - self.delivered) * _LEARNING
 
-        steady = recent & self._earlier if self.paced else recent  # a far beacon is seldom heard there
-        known, living = self._known | steady, recent | self._earlier
-        self.bereft = self._crowded and count_names(known & ~living) > _BEREFT_SHARE * count_names(known)
+        known, living = self._known | (self._thrice if self.paced else recent), recent | self._earlier
+        gone = count_names(known & ~living)
+        self.bereft = self._crowded and gone > _BEREFT_SHARE * count_names(known)
+        if self.paced:
+            # Far beacons come and go, and loss makes all fainter. Deaths leave the others as they were.
+            self.bereft &= gone > count_names(known & living & ~self._thrice) + 1
+            known &= living | self._older
         self._known = known & living if self.bereft else known
+        self._older, self._twice, self._thrice = self._earlier, 0, 0
         self._mourning_spells = _BRIDGING_SPELLS[1] if self.bereft else max(self._mourning_spells - 1, 0)
         self._earlier, self._recent, self._spell, self._frames = recent, 0, 0.0, 0

@@ -65,6 +65,7 @@ class Motives(NamedTuple):
     watching: bool  # it would like to call a neighbor,
     insisting: bool  # or has to go on calling,
     alarmed: bool  # and a bus would be out of band if that one were dead
+    exposed: bool  # one more empty opening would make it drop its ratio, and the next is about to begin
     hearing: bool  # it has lately heard something, of any zone
 
 
@@ -238,7 +239,7 @@ class Sending(LaneState):
         wondering, claiming = self._wonders(motives), self._has_claim(motives)
         self._asking.note(wondering)
         self._claiming.note(claiming)
-        by_chance = wondering | claiming | (self._probes > 0) | self._would_hail(motives)
+        by_chance = wondering | claiming | (self._probes > 0) | self._would_hail(motives) | self._cries(motives)
         paying = self._would_pay(motives, age_ticks) & self._budget.solvent()
         return by_chance | paying | self._is_due(motives) | self._answering
 
@@ -247,6 +248,7 @@ class Sending(LaneState):
         claiming = self._has_claim(motives) and self._claiming.draw()
         asking = self._wonders(motives) and self._asking.draw()
         asking |= self._would_hail(motives) and chance.uniform_of(self._dice, age_ticks + 2**28) < self._hail_odds
+        asking |= self._cries(motives)
         probing = self._probes > 0 and chance.uniform_of(self._dice, age_ticks + 2**29) < self._probe_odds
         free = claiming or self._is_due(motives)
         paid = (asking or probing or self._would_pay(motives, age_ticks)) and self._budget.solvent()
@@ -298,10 +300,15 @@ class Sending(LaneState):
     def _would_hail(self, motives: Motives) -> bool:
         """At a crowd's fringe a lapse may be its own. It asks once, and the less often the more radios could.
 
-        Among paced beacons the answer would come too late, so it asks only if many of them are gone.
+        Among paced beacons an answer to so many would come too late, so it asks only if many of them are gone.
         """
         affordable = self._budget.ample() & ~self.beacons.paced | self.beacons.are_thinned()
         return self.crowded & motives.lonesome & motives.hearing & (self._unanswered == 0) & affordable
+
+    @inlined
+    def _cries(self, motives: Motives) -> bool:
+        """So early in an opening, it has its answer in the same one. Few have to, and none can do so for long."""
+        return motives.exposed & self.beacons.paced & self._budget.has_spare()
 
     @inlined
     def _would_pay(self, motives: Motives, age_ticks: int) -> bool:

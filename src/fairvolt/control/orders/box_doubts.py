@@ -1,4 +1,7 @@
-"""A box's record has the mark of its orders. If its disk does not bear that out, it asks its radio neighbors."""
+"""A box's disk may be old, and lack an order. So its record, which its neighbors keep, has the mark of its orders.
+
+If the disk does not give that mark, the box asks its radio neighbors.
+"""
 
 from collections.abc import Collection
 
@@ -26,15 +29,15 @@ from fairvolt.units import STEPPER, Array
 
 
 class BoxDoubts(Doubts):
-    """Of one controller. What it presumes is a mark, which is restraints with a check of the orders behind them."""
+    """The doubts of one controller. It presumes a mark: its restraints, with a check of the orders behind them."""
 
     def __init__(self, facts: Facts, following: Following, poll: NeighborPoll, device: int) -> None:
         super().__init__()
         self._facts, self._following, self._poll, self._device = facts, following, poll, device
-        self._recalled = 0  # a mark that has yet to be held against the disk
-        self._named = 0  # the order that it has had, by `marks.name_of_latest`
+        self._recalled = 0  # a mark that has yet to be compared with the disk
+        self._named = 0  # the latest order that idled it, as `marks.name_of_latest` gives it
         self._mark = 0
-        self._at_start: Review | None = None  # before any news
+        self._at_start: Review | None = None  # the first review, before any news
 
     @property
     def is_busy(self) -> bool:
@@ -48,12 +51,15 @@ class BoxDoubts(Doubts):
         self._at_start = None
 
     def recall(self, kept: int) -> None:
-        """The last `to_keep`. Unless its disk gives the same, it keeps to that until it has caught up."""
+        """Takes what `to_keep` last gave.
+
+        If its disk gives another mark, it keeps to this one until it has caught up.
+        """
         self._named, self._recalled = divmod(kept, MARKS)
         self.unreviewed.add(self._device)
 
     def to_keep(self, in_force: Collection[Order]) -> int:
-        """Its mark, and the name of an order."""
+        """Its mark and the name of an order, in one number."""
         name = self._named if is_idle(self.presumed(self._device)) else name_of_latest(in_force)
         return name * MARKS + (self._recalled or self._mark)
 
@@ -68,7 +74,7 @@ class BoxDoubts(Doubts):
         zone, kind = fleet.settings[["zone", "kind"]][0].tolist()
         home = int(self._following.commissioned.settings["zone"][0])
         zones = facts.zones_of(device) if kind == STEPPER else {zone, home}
-        if self._named and zone_named(self._named) not in zones:  # only its record tells a box
+        if self._named and zone_named(self._named) not in zones:  # a box learns of its former home only from its record
             facts.former_homes = {**facts.former_homes, device: zone_named(self._named)}
         if self._lost_mark and device in facts.former_homes:
             zones.add(facts.former_homes[device])
@@ -82,10 +88,10 @@ class BoxDoubts(Doubts):
                 self.unreviewed.add(device)
 
     def inherited(self, place: Place, unended: Collection[Order]) -> set[Order]:
-        """A lost mark does not tell which orders were lost with the disk.
+        """A mark does not tell which orders were lost with the disk.
 
-        So it takes those of its former home: the earliest few, if they give that mark, and otherwise all.
-        It always keeps those that its disk had at the start.
+        So the box takes those of its former home: the earliest few, if they give that mark, and otherwise all. It
+        always keeps the orders that its disk had at the start.
         """
         facts, device, home = self._facts, place.device, place.home
         own, mistaken = inherited(home_noted(facts, device), home, unended), set[Order]()
@@ -105,7 +111,7 @@ class BoxDoubts(Doubts):
             self.starts.pop(device, None)
         elif mark:
             if self.starts.get(device) != mark and device in self._facts.former_homes:
-                self.unreviewed.add(device)  # only in doubt does it inherit, and no more news may come
+                self.unreviewed.add(device)  # it inherits only while in doubt, and no news may come to prompt that
             self.starts[device] = mark
         doubted = self.starts.get(device, 0)
         binding = [*review.standing, *presumed_orders(doubted)]
@@ -113,7 +119,7 @@ class BoxDoubts(Doubts):
 
     @property
     def _lost_mark(self) -> int:
-        """That of orders which it has surely had, and which its disk does not bear out. Or else 0."""
+        """The mark of orders that it has surely had, and that its disk does not bear out. Otherwise 0."""
         return mark if (mark := self.starts.get(self._device, 0)) != SOME_PAUSE else 0
 
     def _is_borne_out(self, mark: int, at_start: Review, now: Review) -> bool:
@@ -124,7 +130,7 @@ class BoxDoubts(Doubts):
         return explains or mark == mark_of(now.standing, now.end_ticks) or any(mark in marks for marks in past)
 
     def _is_welcome(self, heard: Delivery, zone: int) -> bool:
-        """A member of its new zone that has no doubt bears out its facts. One that only relays may be just as new."""
+        """Whether a member of its new zone that has no doubt holds the same facts. A mere relay may be just as new."""
         agrees, _, is_unsure = self._facts.compare(heard)
         senders = heard.frames["sender"][agrees & ~is_unsure & (heard.frames["zone"] == zone)].tolist()
         wires, moved = self._following.map_of(self._device), self._following.assumed(self._device).moved

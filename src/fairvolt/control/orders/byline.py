@@ -39,7 +39,10 @@ class Byline(NamedTuple):
     origin: Origin | None = None
 
     def encode(self) -> bytes:
-        """Of two that sign the same order, the earlier makes the greater fact, and so stays its author."""
+        """If two people sign the same order, the earlier signature makes the greater fact.
+
+        So its signer stays the author.
+        """
         texts = "\0".join(map(str, (self.name, self.reason, *(self.origin or ())))).rstrip("\0")
         return _HEAD.pack(_LAST_S - self.signed_s, len(self.badge)) + self.badge + texts.encode()
 
@@ -53,7 +56,7 @@ class Signed(NamedTuple):
 
     @property
     def statement(self) -> bytes:
-        """What the signature is of."""
+        """The bytes that are signed."""
         return _STATEMENT_OF + self._replace(signature=b"").fact().encode() if self.byline else self.bare.encode()
 
     def fact(self) -> Fact:
@@ -64,7 +67,7 @@ class Signed(NamedTuple):
 
 @lru_cache(maxsize=4096)
 def parts_of(fact: Fact) -> Signed:
-    """Whatever is no whole byline is taken for the fact's own bytes, whose signature then fails."""
+    """Bytes that are no whole byline are taken for the fact's own. Its signature then fails."""
     value = fact.value
     if len(value) > SIGNATURE_BYTES + _TAIL.size and value[-1] & _HAS_BYLINE:
         end = len(value) - _TAIL.size - SIGNATURE_BYTES
@@ -77,7 +80,7 @@ def parts_of(fact: Fact) -> Signed:
 
 
 def bare_value(fact: Fact) -> bytes:
-    """Of a signed fact: what it says, without byline and signature."""
+    """What a signed fact says, without byline and signature."""
     return parts_of(fact).bare.value
 
 
@@ -90,12 +93,12 @@ def tag_of(badge: bytes) -> bytes:
 
 
 def abridged(fact: Fact) -> Fact:
-    """For hearers who have seen its badge before, which is most of its length."""
+    """A badge is most of a fact's length. Hearers that have seen the badge before get only its tag."""
     return _with_badge(fact, tag_of(badge_on(fact)))
 
 
 def restored(fact: Fact, badges: Mapping[bytes, bytes]) -> Fact:
-    """By the badges that a hearer has, under their tags. One that stays abridged is not admitted."""
+    """Puts the badge back, from those that a hearer has by their tags. A fact that stays abridged is not admitted."""
     return _with_badge(fact, badges[tag]) if (tag := badge_on(fact)) in badges else fact
 
 

@@ -37,22 +37,26 @@ class Review(NamedTuple):
 
 
 class Doubts(ABC):
-    """All by device. A box ends its doubts by asking its neighbors, and a host by its cell's store."""
+    """All fields are by device. A box ends its doubts by asking its neighbors, and a host by its cell's store."""
 
     def __init__(self) -> None:
         self.starts: dict[int, int] = {}  # the restraints that it had, and that its disk may not show
-        self.moves: dict[int, int] = {}  # the zone that it has left, to whose orders it keeps
+        self.moves: dict[int, int] = {}  # the zone that it has left, and whose orders it still obeys
         self.devices: Mapping[int, int] = ChainMap(self.starts, self.moves)
         self.unreviewed: set[int] = set()  # whose orders are to be looked at again
 
     @property
     @abstractmethod
     def is_busy(self) -> bool:
-        """`step` has something to do."""
+        """Whether `step` has something to do."""
 
     def presumed(self, device: int) -> int:
-        """The restraints that it keeps to beside its orders."""
+        """The restraints that the device keeps to, beside the orders that it holds."""
         return self.starts.get(device, 0)
+
+    def presumed_depth(self, device: int) -> float:
+        """The depth of the export limit that the device keeps to, beside the limits that it holds."""
+        return 0.0
 
     def start(self, devices: Collection[int]) -> None:
         for device in self.devices.keys() & devices:
@@ -69,7 +73,7 @@ class Doubts(ABC):
 
     @abstractmethod
     def inherited(self, place: Place, unended: Collection[Order]) -> set[Order]:
-        """Those of its former home zones that still bind it."""
+        """The orders of its former home zones that still bind the device."""
 
     @abstractmethod
     def note_review(self, device: int, review: Review) -> None: ...

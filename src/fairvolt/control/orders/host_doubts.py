@@ -1,28 +1,37 @@
-"""On a host, an inverter keeps its controller's restraints, and a digest of the store that they came from.
+"""A host's disk may be old, and lack an order. So each inverter keeps its restraints, and a digest of their store.
 
-A controller that starts keeps to those restraints until its host's store has all of that one, or a quorum's word.
+A controller that starts keeps to those restraints until its host's store contains that store, or has heard a quorum.
 journal/decisions/store.md
 """
 
 from collections.abc import Callable, Collection, Iterable
 from dataclasses import dataclass
-from itertools import islice
+from itertools import filterfalse, islice
 
 import numpy as np
 
-from fairvolt.control.facts.as_items import Kept
 from fairvolt.control.facts.backlog import COPIES_PER_TICK, SETTINGS_COPIES, Backlog
+from fairvolt.control.facts.fact import FactKind
 from fairvolt.control.facts.gossip import Facts
 from fairvolt.control.facts.keeping import Keeping
 from fairvolt.control.frames import Delivery
 from fairvolt.control.orders.doubts import Doubts, Place, Review, RowFlags
-from fairvolt.control.orders.inheritance import home_noted, inherited, lost_with_disk, note_home, shared_home_note
+from fairvolt.control.orders.inheritance import held_home_note, home_noted, inherited, lost_with_disk, note_home
 from fairvolt.control.orders.order import Order, OrderKind
-from fairvolt.control.orders.restraints import IDLE, is_idle, presumed_orders, restraints_of
+from fairvolt.control.orders.restraints import (
+    IDLE,
+    LIMIT_STEPS,
+    apart_from_limit,
+    is_idle,
+    limit_steps,
+    presumed_orders,
+    restraints_of,
+    with_limit,
+)
 from fairvolt.control.registry.placement import Placement
 from fairvolt.control.registry.transport import HostMail, Message, MessageType
 from fairvolt.control.settings import Fleet
-from fairvolt.signals import NO_CURVE, NO_DIGEST, NO_RESTRAINTS, RESTRAINED_IN_DOUBT, TAKES_NO_CURVE
+from fairvolt.signals import NO_CURVE, NO_DIGEST, NO_RESTRAINTS, RESTRAINED_IN_DOUBT, TAKES_NO_CURVE, shown_curves
 from fairvolt.store.replica import Get, Replica
 from fairvolt.units import SENSOR, Array
 
@@ -32,16 +41,17 @@ _WARNING_TICKS = 3
 
 @dataclass(frozen=True)
 class _Doubt:
-    """What ends it. Many controllers of a host share one."""
+    """What must happen to end a doubt. Many controllers of a host share one."""
 
     host: int
     get: Get
     digest: int  # as the inverter shows it
     has_grounds: bool  # the inverter shows restraints, which giving up hosts must not lift
+    limit_steps: int = 0  # of the export limit that it shows
 
 
 class HostDoubts(Doubts):
-    """A controller is unseen until its inverter has granted it an epoch, then in doubt or sure, and at last sure."""
+    """A controller is unseen until its inverter grants it an epoch. Then it may be in doubt, and at last it is sure."""
 
     def __init__(self, facts: Facts, keeping: Keeping, backlog: Backlog, hand_inherited: Callable[[int], None]) -> None:
         """`hand_inherited` hands a device what its host's store has of its former homes."""
@@ -51,21 +61,26 @@ class HostDoubts(Doubts):
         self.given_up = 0  # how many hosts the operator has told it to go on without
         self._facts, self._keeping, self._backlog = facts, keeping, backlog
         self._unseen: set[int] = set()
-        self._unmeasured: set[int] = set()  # those of them that may have just been installed
+        self._unmeasured: set[int] = set()  # the unseen devices that may have just been installed
         self._of_starts: dict[int, _Doubt] = {}
         self._of_moves: dict[int, _Doubt] = {}
         self._gets: dict[int, Get] = {}  # that this tick has begun, by host
         self._unnoted: set[int] = set()  # their home notes wait until they are sure
         self._lost: dict[int, int] = {}  # the restraints of a doubt that has just ended
-        self._restraints = np.zeros(0, np.uint16)  # for each row, as are the next
+        self._restraints = np.zeros(0, np.uint16)  # for each row, as are the next three
         self._is_sure = np.zeros(0, bool)
-        self._reviewed: dict[int, int] = {}  # restraints that have yet to be put in those
+        self._presumed, self._presumed_steps = np.zeros((2, 0), np.uint16)
+        self._reviewed: dict[int, int] = {}  # by device: restraints that have yet to be put into those rows
         self._ids = np.zeros(0, np.uint32)
-        self._to_note: tuple[list[int], Array] | None = None  # each store's digest, and each row's
+        self._to_note: tuple[Array, Array] | None = None
+        self._noted_from: tuple[list[int], Array | None] = [], None  # each store's digest, and each row's limit
 
     @property
     def is_busy(self) -> bool:
         return bool(self._unseen or self.devices)
+
+    def presumed_depth(self, device: int) -> float:
+        return doubt.limit_steps / LIMIT_STEPS if (doubt := self._of_starts.get(device)) else 0.0
 
     def start(self, devices: Collection[int]) -> None:
         super().start(devices)
@@ -92,7 +107,7 @@ class HostDoubts(Doubts):
         self._of_moves = {device: self._of_moves[device] for device in self._of_moves.keys() & self.moves.keys()}
         for row in _rows(ids, self.moves.keys() - self._of_moves.keys(), flags.running).tolist():
             self._of_moves[ids.item(row)] = self._new_doubt(int(placement.hosts[row]), NO_DIGEST, has_grounds=False)
-        if self._backlog.binds:  # what its store has learned has yet to reach it
+        if self._backlog.binds:  # what the store has learned has yet to reach the controllers
             return
         for device in self._ended(self._of_moves):
             del self.moves[device]
@@ -101,7 +116,7 @@ class HostDoubts(Doubts):
             self._hand_inherited(device)
 
     def warnings(self, tick: int, fleet: Fleet) -> list[HostMail]:
-        """Of pauses that its hosts have lost, for peers that were down when those were given."""
+        """Tells of pauses that its hosts have lost. A peer that was down when one was given would not know of it."""
         if not self._of_starts or tick % _WARNING_TICKS:
             return []
         lost = {
@@ -118,16 +133,19 @@ class HostDoubts(Doubts):
         ]
 
     def hear_warnings(self, mail: Iterable[HostMail], fleet: Fleet, hosts: Array, idle: Array | None) -> None:
-        """A host that has heard no quorum since its start may have missed that pause, and shares the doubt."""
+        """A host that has heard no quorum since its start may have missed that pause too, so it shares the doubt."""
         warnings = {(to, each.device, each.version) for to, each in mail if each.kind == MessageType.PAUSE_LOST}
         for host, zone, digest in sorted(each for each in warnings if each[0] in self._keeping.stores):
             if not self._is_over(doubt := _Doubt(host, self._replica(host).first_get, digest, has_grounds=False)):
                 concerned = (hosts == host) & (fleet.settings["zone"] == zone) & (idle is None or idle == 0)
-                for device in {*fleet.settings["id"][concerned].tolist()} - self.starts.keys():
-                    self._begin(device, doubt, IDLE)
+                for device in filterfalse(self.starts.get, fleet.settings["id"][concerned].tolist()):
+                    self._begin(device, self._of_starts.get(device, doubt), IDLE)
 
     def inherited(self, place: Place, unended: Collection[Order]) -> set[Order]:
-        """A note that was written from a disk in doubt could displace the true one, which the store is bringing."""
+        """A note from a disk in doubt could displace the true one, which the store is bringing.
+
+        So none is written yet.
+        """
         facts, device, home = self._facts, place.device, place.home
         own, lost = inherited(note := home_noted(facts, device), home, unended), self._lost.pop(device, 0)
         if device in self._unseen or device in self.starts:
@@ -136,8 +154,9 @@ class HostDoubts(Doubts):
         if lost and not note and (former := facts.former_homes.get(device)) != home:
             own = lost_with_disk(former, is_idle(lost), unended)
         has_moved = device in facts.former_homes or (note and note != (home, ()))
-        if (news := note_home(facts, device, home, unended, own)) and has_moved and place.host in self._keeping.stores:
-            self._keeping.stores[place.host].file(Kept(shared_home_note(device, news), is_for_radio=True))
+        note_home(facts, device, home, unended, own)
+        if has_moved and (store := self._keeping.stores.get(place.host)) and (held := held_home_note(facts, device)):
+            store.state(FactKind.HOME.value, device, held.version, held.value)
         return own
 
     def note_review(self, device: int, review: Review) -> None:
@@ -149,23 +168,29 @@ class HostDoubts(Doubts):
         if any(order.kind == OrderKind.PAUSE for order in review.standing):
             self._reviewed[device] = _PAUSED
 
-    def to_note(self, ids: Array, hosts: Array) -> tuple[Array, Array] | None:
-        """For each row, the digest and the restraints that its inverter is to keep. With `NO_DIGEST`, no others."""
+    def to_note(self, ids: Array, hosts: Array, deepest: Array | None) -> tuple[Array, Array] | None:
+        """For each row, the digest and the restraints that its inverter is to keep. With `NO_DIGEST`, no others.
+
+        `deepest` is as `Limits` has it.
+        """
         if not (stores := self._keeping.stores):
             return None
         if self._reviewed or len(ids) != len(self._ids):
             self._lay_out(ids)
         digests = [store.replica.table.digest for store in stores.values()]
-        if not self._to_note or self._to_note[0] != digests:
-            is_restrained, noted = self._restraints != 0, np.full(len(ids), NO_RESTRAINTS, np.uint32)
+        if not self._to_note or self._noted_from[0] != digests or self._noted_from[1] is not deepest:
+            steps = np.zeros(len(ids), np.uint16) if deepest is None else limit_steps(deepest)
+            is_restrained, noted = (self._restraints | steps) != 0, np.full(len(ids), NO_RESTRAINTS, np.uint32)
             for host in np.unique(hosts[is_restrained]).tolist():
                 noted[is_restrained & (hosts == host)] = stores[host].replica.name_table()
-            # In doubt it may have obeyed orders that neither its old digest nor its store's would call for.
+            # A controller in doubt may have obeyed orders that neither its old digest nor its store's would show.
             noted[~self._is_sure] = np.where(is_restrained, RESTRAINED_IN_DOUBT, NO_DIGEST)[~self._is_sure]
             ungrounded = [device for device, doubt in self._of_starts.items() if not doubt.has_grounds]
             noted[_rows(ids, [*self._unseen, *ungrounded])] = NO_DIGEST
-            self._to_note = digests, noted
-        return self._to_note[1], self._restraints
+            others = np.where(self._restraints, self._restraints, self._presumed)
+            self._to_note = noted, with_limit(others, np.maximum(steps, self._presumed_steps))
+            self._noted_from = digests, deepest
+        return self._to_note
 
     def _lay_out(self, ids: Array) -> None:
         if len(ids) != len(self._ids):
@@ -174,20 +199,26 @@ class HostDoubts(Doubts):
             self._ids, self._restraints = ids, restraints
         self._restraints[_rows(ids, self._reviewed)] = [*self._reviewed.values()]
         self._is_sure = np.ones(len(ids), bool)
-        self._is_sure[_rows(ids, self.starts)] = False
+        self._presumed, self._presumed_steps = np.zeros((2, len(ids)), np.uint16)
+        self._is_sure[unsure := _rows(ids, self.starts)] = False
+        self._presumed[unsure] = [*self.starts.values()]
+        self._presumed_steps[unsure] = [self._of_starts[device].limit_steps for device in self.starts]
         self._reviewed, self._to_note = {}, None
 
     def _see_installed(self, settings: Array, placement: Placement, measured: Array, rows: Array) -> None:
-        """A new inverter shows nothing, so its controller shares the doubt of the nearest one."""
+        """A new inverter shows no restraints, so its controller shares the doubt of the nearest device."""
         self._unmeasured.difference_update(settings["id"][rows].tolist())
         rows = rows[(measured["epoch"][rows] == 0) & (settings["mapped_as"][rows] != settings["id"][rows])]
         for row, (device, nearest) in zip(rows.tolist(), settings[["id", "mapped_as"]][rows].tolist(), strict=True):
             if doubt := self._of_starts.get(nearest):
-                own = self._new_doubt(int(placement.hosts[row]), doubt.digest, doubt.has_grounds)
+                own = self._new_doubt(int(placement.hosts[row]), doubt.digest, doubt.has_grounds, doubt.limit_steps)
                 self._begin(device, own, self.starts[nearest])
 
     def _see_inverters(self, settings: Array, placement: Placement, measured: Array, rows: Array) -> None:
-        """No sooner than the grant: until then an earlier twin may write, or a grid process may be catching up."""
+        """Before the grant, an earlier twin may still write, or a grid process may be catching up.
+
+        So this waits for it.
+        """
         if not len(rows):
             return
         seen, devices = measured[rows], settings["id"][rows].tolist()
@@ -195,28 +226,36 @@ class HostDoubts(Doubts):
         self.unreviewed |= self._unnoted.intersection(devices)
         self._unnoted.difference_update(devices)
         self._to_note = None
-        # One that shows nothing has lost its memory, unless it is new or holds a curve, which a pause takes off.
-        holds_curve = (settings["kind"][rows] < SENSOR) & ~np.isin(seen["still_ticks"], (NO_CURVE, TAKES_NO_CURVE))
+        # An inverter that shows no digest may have forgotten a pause, unless it is new or holds a curve, which a pause
+        # takes off.
+        holds_curve = (settings["kind"][rows] < SENSOR) & ~np.isin(shown_curves(seen), (NO_CURVE, TAKES_NO_CURVE))
         may_hide_a_pause = (seen["orders_digest"] == NO_DIGEST) & (seen["epoch"] > 1) & ~holds_curve
         at = np.flatnonzero((seen["restraints"] != 0) | may_hide_a_pause)
         shown = seen[["device", "orders_digest", "restraints"]][at].tolist()
         for host, (device, digest, restraints) in zip(placement.hosts[rows[at]].tolist(), shown, strict=True):
             is_current = not (self._backlog.binds or device in self._facts.changed)
             if not (is_current and self._replica(host).has_all_of(digest)):
-                self._begin(device, self._new_doubt(host, digest, has_grounds=bool(restraints)), restraints or IDLE)
+                others, steps = apart_from_limit(restraints)
+                steps *= digest != NO_DIGEST  # an earlier release kept a hash there
+                self._begin(
+                    device, self._new_doubt(host, digest, bool(restraints), steps), others if restraints else IDLE
+                )
 
     def _begin(self, device: int, doubt: _Doubt, restraints: int) -> None:
         self.starts[device], self._of_starts[device] = restraints, doubt
         self.unreviewed.add(device)
 
-    def _new_doubt(self, host: int, digest: int, has_grounds: bool) -> _Doubt:
-        """Earlier answers say nothing of what has been acknowledged since."""
+    def _new_doubt(self, host: int, digest: int, has_grounds: bool, steps: int = 0) -> _Doubt:
+        """Earlier answers say nothing of what was acknowledged since, so a new doubt needs a new get."""
         if host not in self._gets:
             self._gets[host] = self._replica(host).begin_get()
-        return _Doubt(host, self._gets[host], digest, has_grounds)
+        return _Doubt(host, self._gets[host], digest, has_grounds, steps)
 
     def _ended(self, doubts: dict[int, _Doubt]) -> dict[int, _Doubt]:
-        """Not one whose news of a switch is about to move it, since it must first obey the zone that it leaves."""
+        """Takes out the doubts that are over.
+
+        A device that a switch is about to move must first obey the zone it leaves.
+        """
         if not (over := {*filter(self._is_over, {*doubts.values()})}):
             return {}
         ended = {each: doubt for each, doubt in doubts.items() if doubt in over and each not in self._facts.changed}

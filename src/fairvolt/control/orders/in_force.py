@@ -2,18 +2,20 @@
 
 import math
 import statistics
-from collections.abc import Callable, Collection
+from collections import defaultdict
+from collections.abc import Callable, Collection, Hashable, Iterable
 from dataclasses import replace
 from functools import lru_cache
 from typing import Any
 
 import numpy as np
 
-from fairvolt.control.batch.rows import copied
+from fairvolt.control.batch.rows import copied, taken
 from fairvolt.control.facts.backlog import COPIES_PER_TICK, SETTINGS_COPIES
 from fairvolt.control.facts.fact import Fact
 from fairvolt.control.facts.gossip import Facts
 from fairvolt.control.facts.neighbor_poll import NeighborPoll
+from fairvolt.control.facts.statements import Statement
 from fairvolt.control.frames import Delivery
 from fairvolt.control.orders.box_doubts import BoxDoubts
 from fairvolt.control.orders.doubts import Doubts, Place, Review, RowFlags
@@ -24,7 +26,8 @@ from fairvolt.control.orders.restraints import PRESUMED, is_idle, presumed_order
 from fairvolt.control.orders.running_out import has_run_out, note_run_out
 from fairvolt.control.orders.signatures import is_signed
 from fairvolt.control.registry.placement import Placement
-from fairvolt.control.settings import Fleet
+from fairvolt.control.settings import LIMITS, Fleet
+from fairvolt.control.survey.taking_part import Surveys
 from fairvolt.control.switching.following import Following
 from fairvolt.signals import Action, Why
 from fairvolt.units import BATTERY, STEPPER, TICKS_PER_S, Array
@@ -32,7 +35,9 @@ from fairvolt.units import BATTERY, STEPPER, TICKS_PER_S, Array
 _CLOCK_STEP_S = 1.0
 _ASK_AGAIN_TICKS = 10 * TICKS_PER_S
 _IN_DOUBT = "it may have been paused, and stays neutral until enough other machines have told it their orders"
-_LIMITED_IN_DOUBT = "it has lost a reserve or a band, and keeps to that until enough other machines have answered"
+_LIMITED_IN_DOUBT = (
+    "it has lost a reserve, a band or a limit, and keeps to that until enough other machines have answered"
+)
 
 
 class Orders:
@@ -41,32 +46,33 @@ class Orders:
         self.public_key = b""  # the operator's; without it no order is taken
         self.is_authorized: Callable[[Fact], bool] = self._is_signed  # a machine also knows people's keys
         self.reaches_member: Callable[[Fact], bool] = bool  # and whether an opt-out's author may speak for its device
-        self.is_busy = False  # until it is, `step` has nothing to do
+        self.is_busy = False  # while it is false, `step` has nothing to do
         self.idle: Array | None = None  # for each row, why it must stay neutral, or 0; None if no row must
         self.blind: Array | None = None  # the rows whose voltage is to move nobody
         self.bound: Array | None = None  # the rows that have an order in force
         self.leaps = Leaps()
         self.export_limits = Limits(self.leaps.ticks_since)
+        self.surveys = Surveys()
         self._blind_until: dict[int, int] = {}  # by device
         self._facts, self._following, self._doubts, self._poll = facts, following, doubts, poll
         facts.admits, facts.unsure = self.admits, doubts.devices
         self._end_ticks: dict[int, dict[Order, float]] = {}  # by device, of all the orders that concern it
         self._in_force: dict[int, list[Order]] = {}
-        self._zones: dict[int, int] = {}  # of those that have orders in force, at their last review
-        self._foreign_zones: dict[int, set[int]] = {}  # whose orders bind it, though it is in another
+        self._zones: dict[int, int] = {}  # by device that has orders in force: its zone at its last review
+        self._foreign_zones: dict[int, set[int]] = {}  # by device: other zones whose orders bind it
         self._next_end_tick = math.inf
         self._stale = doubts.unreviewed
-        self._has_started = False  # a box has, and has yet to ask its neighbors
-        self._untimed: set[Order] = set()  # whose ends rest on this machine's clock alone
+        self._has_started = False  # a box has started, and has yet to ask its neighbors
+        self._untimed: set[Order] = set()  # orders whose ends rest on this machine's clock alone
         self._limits: dict[int, set[Order]] = {}
-        self._limited: set[int] = set()  # whose settings are not as commissioned
+        self._relimited: set[int] = set()  # devices whose settings have yet to follow `_limits`
         self._tick, self._clock_lead_s = 0, 0.0
 
     def admits(self, fact: Fact) -> bool:
         return self.is_genuine(fact) and self.reaches_member(fact)
 
     def is_genuine(self, fact: Fact) -> bool:
-        """All machines answer alike."""
+        """All machines give the same answer."""
         return not needs_signature(fact) or (bool(self.public_key) and self.is_authorized(fact))
 
     def clock_s(self, tick: int) -> float:
@@ -76,7 +82,8 @@ class Orders:
         """How far the operator's time is ahead of the ticks. Hosts need none: their orders are timed in ticks."""
         if abs(lead_s - self._clock_lead_s) > _CLOCK_STEP_S:
             was_s, self._clock_lead_s = self.clock_s(self._tick), lead_s
-            # An order is counted down, so that no leap cuts it short, unless the clock was plainly wrong before.
+            # A step of the clock must not cut an order short, so orders are counted down. Only if the clock was plainly
+            # wrong before is an order timed anew.
             for end_ticks in self._end_ticks.values():
                 for order in [order for order in end_ticks if was_s < order.given_s and order.length_ticks]:
                     self._untimed.add(order)
@@ -88,13 +95,13 @@ class Orders:
         self._stale.update(devices)
         self.is_busy |= bool(devices)
 
-    def note_leaps(self, fact: Fact) -> None:
-        if self.leaps.take(fact):
+    def note_leaps(self, statements: Iterable[Statement]) -> None:
+        if self.leaps.take(statements):
             self.note_news(self._end_ticks)
             self._end_ticks = {}
 
     def timed_zones(self) -> set[int]:
-        """Those with an order in force, or a limit, that has an end or a later beginning."""
+        """The zones with an order in force, or a limit, that has an end or a later beginning."""
         orders = {*self.export_limits.held(), *(order for own in self._in_force.values() for order in own)}
         return {order.zone for order in orders if order.length_ticks or order.delay_ticks}
 
@@ -104,16 +111,17 @@ class Orders:
             self._zones.pop(device, None)
             self._stale.add(device)
         self._doubts.start(devices)
+        self.surveys.forget(devices)
         self.is_busy = self._has_started = True
 
     def recall(self, mark: int) -> None:
-        """The last that a box's record has kept."""
+        """Takes the last mark that a box's record has kept."""
         assert isinstance(self._doubts, BoxDoubts)
         self._doubts.recall(mark)
         self.is_busy = True
 
     def mark(self, device: int) -> int:
-        """For a box's record."""
+        """What a box's record is to keep of its orders."""
         assert isinstance(self._doubts, BoxDoubts)
         return self._doubts.to_keep(self.in_force(device))
 
@@ -121,8 +129,12 @@ class Orders:
         return self._in_force.get(device, [])
 
     def listed(self, device: int) -> list[Order]:
-        """With the limits that it keeps for later."""
+        """Its orders in force, and its export limits that are in force or may yet be."""
         return self.in_force(device) + self.export_limits.pending(device)
+
+    def likeness(self, device: int) -> Hashable:
+        """Controllers with the same likeness tell the same about their orders."""
+        return self.export_limits.timetable(device), self._doubts.starts.get(device), *self._in_force.get(device, ())
 
     def obeying_from_outside(self, zone: int) -> list[int]:
         return [device for device, zones in self._foreign_zones.items() if zone in zones]
@@ -134,7 +146,7 @@ class Orders:
         return Why.OPTED_OUT if OrderKind.OPT_OUT in kinds else Why.WAITING * is_idle(self._doubts.presumed(device))
 
     def is_in_doubt(self, device: int) -> bool:
-        """It stays neutral, though it has no order to."""
+        """Whether it stays neutral although it holds no such order."""
         return bool(self._doubts.presumed(device)) and self.why_idle(device) == Why.WAITING
 
     def reserve_soc(self, device: int) -> float:
@@ -147,7 +159,8 @@ class Orders:
             order.described() | {"left_s": left_s.get(order) if order.length_ticks else None}
             for order in self.in_force(device)
         ] + self.export_limits.described(device)
-        problem = {"problem": _LIMITED_IN_DOUBT} if presumed_orders(self._doubts.starts.get(device, 0)) else {}
+        presumes = presumed_orders(self._doubts.starts.get(device, 0)) or self._doubts.presumed_depth(device)
+        problem = {"problem": _LIMITED_IN_DOUBT} if presumes else {}
         problem |= {"problem": _IN_DOUBT} if self.why_idle(device) == Why.WAITING else {}
         return {"orders": orders, **problem} if orders else problem
 
@@ -160,8 +173,8 @@ class Orders:
         flags: RowFlags,
         heard: Delivery,
     ) -> bool:
-        """`heard` still has its digests. Returns whether `limited` would give other settings."""
-        self._tick, moves_limits, poll = tick, False, self._poll
+        """`heard` still has its digests. Returns whether `relimited` has any rows."""
+        self._tick, poll = tick, self._poll
         if poll and self.public_key:
             self._ask_neighbors(int(fleet.settings["id"][0]))
         if self._untimed and (leads_s := poll.clock_leads_s() if poll else []) is not None:
@@ -173,28 +186,28 @@ class Orders:
         if self._stale or self._blind_until:
             self._blind_until = {device: until for device, until in self._blind_until.items() if until > tick}
             rows = _rows(fleet, sorted(self._stale))
-            own = fleet.settings[rows := rows[flags.running[rows]]]  # one that is frozen could not take new limits
+            own = fleet.settings[rows := rows[flags.running[rows]]]  # a frozen one could not take new limits
             crossings = np.rint(own["hops"] * own["hop_s"] * TICKS_PER_S).astype(int)
             homes = self._following.commissioned.settings["zone"][rows]
             columns = own["id"], placement.hosts[rows], own["zone"], homes, crossings, own["kind"] == STEPPER
             for place in map(Place, *(column.tolist() for column in columns)):
                 self._stale.remove(place.device)
-                moves_limits |= self._review(place)
+                self._review(place)
             self._lay_out_orders(fleet, own["id"].tolist())
         if self.export_limits:
             self.export_limits.step(tick, fleet, [self._clock_lead_s, *((poll and poll.clock_leads_s()) or ())])
         self.is_busy = bool(self._stale or self._untimed or self._in_force or self._blind_until or self.export_limits)
         self.is_busy |= self._doubts.is_busy
-        return moves_limits
+        return bool(self._relimited)
 
     def lay_out(self, fleet: Fleet) -> None:
-        """For a fleet that has other rows."""
+        """Call it when the fleet has other rows."""
         self.idle = self.bound = None
         self._lay_out_orders(fleet, [*self._in_force, *self._doubts.starts])
         self.export_limits.lay_out(fleet)
 
     def _lay_out_orders(self, fleet: Fleet, devices: Collection[int]) -> None:
-        """Only those may have changed."""
+        """Only the rows of these devices may have changed."""
         idle = np.zeros(len(fleet), np.uint8) if self.idle is None else self.idle.copy()
         bound = np.zeros(len(fleet), bool) if self.bound is None else self.bound.copy()
         idle[rows := _rows(fleet, devices)] = [self.why_idle(device) for device in devices]
@@ -202,6 +215,7 @@ class Orders:
         blind = idle == Why.PAUSED
         blind[_rows(fleet, self._blind_until)] = True
         self.idle, self.blind, self.bound = (each if each.any() else None for each in (idle, blind, bound))
+        self.surveys.follow(devices, self._in_force)
 
     def lets_go(self, fleet: Fleet, commands: Array, measured: Array) -> Array:
         """The member regulators and capacitors that get no command, so that their own control takes over."""
@@ -210,21 +224,27 @@ class Orders:
         return (fleet.settings["kind"] == STEPPER) & is_ordered & is_routine
 
     def limited(self, fleet: Fleet, commissioned: Fleet) -> Fleet:
-        """With the narrowest of the bands and the highest of the reserves."""
-        limits = self._limits
-        devices, self._limited = sorted(self._limited | limits.keys()), set(limits)
-        if not devices:
-            return fleet
-        settings, rows = copied(fleet.settings), _rows(fleet, devices)
-        for name in ("band_pu", "soc_reserve", "soc_target"):
-            settings[name][rows] = commissioned.settings[name][rows]
-        for order in set().union(*limits.values()):
-            rows = _rows(fleet, [device for device, own in limits.items() if order in own])
-            if order.kind == OrderKind.BAND:
-                settings["band_pu"][rows] = settings["band_pu"][rows].clip(*order.band_pu)
+        """The fleet with the narrowest band and the highest reserve of each device's orders."""
+        self._relimited.update(self._limits)
+        return self.relimited(fleet, commissioned)[0] if self._relimited else fleet
+
+    def relimited(self, fleet: Fleet, commissioned: Fleet) -> tuple[Fleet, Array]:
+        """Brings a fleet that was `limited` before up to date. It also returns the rows that may have changed."""
+        devices, self._relimited = sorted(self._relimited), set()
+        settings, changed = copied(fleet.settings), _rows(fleet, devices)
+        for name in LIMITS:
+            settings[name][changed] = commissioned.settings[name][changed]
+        bound = defaultdict[tuple[OrderKind, tuple[float, ...], float, bool], list[int]](list)
+        for device, row in zip(devices, changed.tolist(), strict=True):
+            for order in self._limits.get(device, ()):  # most zones get the same
+                bound[order.kind, order.band_pu, order.soc, order.id == PRESUMED].append(row)
+        for (kind, band_pu, soc, is_presumed), own in sorted(bound.items()):
+            rows = np.array(own)
+            if kind == OrderKind.BAND:
+                settings["band_pu"][rows] = settings["band_pu"][rows].clip(*band_pu)
             else:
-                _keep_reserve(settings, rows[settings["kind"][rows] == BATTERY], order)
-        return replace(fleet, settings=settings)
+                _keep_reserve(settings, rows[settings["kind"][rows] == BATTERY], soc, is_presumed)
+        return replace(fleet, settings=settings), changed
 
     def _is_signed(self, fact: Fact) -> bool:
         return is_signed(fact, self.public_key)
@@ -234,7 +254,10 @@ class Orders:
             self._poll.ask(zones)
 
     def _ask_neighbors(self, device: int) -> None:
-        """At its start, and from time to time for orders that bind it though no digest covers them."""
+        """A box asks at its start.
+
+        It asks again from time to time about orders that bind it, but that no digest covers.
+        """
         if self._has_started:
             self._has_started = False
             self._ask(self._facts.zones_of(device))
@@ -243,7 +266,7 @@ class Orders:
             self._ask(uncovered)
 
     def _note_ends(self, room: float) -> None:
-        """A whole fleet's orders may end in one tick. Beyond its `room`, they end in the next."""
+        """A whole fleet's orders may end in one tick, which would be late. Those beyond its `room` end in the next."""
         self._next_end_tick = math.inf
         for device, standing in self._in_force.items():
             end_ticks = self._end_ticks.get(device, {})
@@ -253,8 +276,7 @@ class Orders:
             else:
                 self._next_end_tick = min(self._next_end_tick, end_tick)
 
-    def _review(self, place: Place) -> bool:
-        """Returns whether its limits have changed."""
+    def _review(self, place: Place) -> None:
         device, zone = place.device, place.zone
         known, before = self._end_ticks.pop(device, {}), self._in_force.pop(device, [])
         held, limits = _sorted_out(tuple(self._facts.binding(device).values()))
@@ -278,7 +300,7 @@ class Orders:
         if standing := {order: tick for order, tick in end_ticks.items() if tick > self._tick}:
             self._in_force[device], self._zones[device] = list(standing), zone
             self._next_end_tick = min(self._next_end_tick, *standing.values())
-        self.export_limits.assign(device, timetable := timetable_of(limits, zones))
+        self.export_limits.assign(device, timetable := timetable_of(limits, zones), self._doubts.presumed_depth(device))
         if timetable:
             self._zones[device] = zone
         if all(order.zone == zone for order in (*(standing.keys() - personal), *timetable)):
@@ -289,20 +311,21 @@ class Orders:
         if self._poll and self._untimed.isdisjoint(end_ticks):
             note_run_out(self._facts, device, end_ticks.keys() - standing.keys())
         self._doubts.note_review(device, Review(self._tick, standing, end_ticks, self._untimed))
-        return self._note_limits(device, standing)
+        self._note_limits(device, standing)
 
     def _personal(self, place: Place, unended: Collection[Order]) -> set[Order]:
-        """Those that bind it in whichever zone it is."""
+        """The orders that bind the device in whichever zone it is."""
         if place.is_stepper:
             return {order for order in unended if order.idles}
         opt_outs = {order for order in unended if order.kind == OrderKind.OPT_OUT}
         return opt_outs | self._doubts.inherited(place, unended)
 
-    def _note_limits(self, device: int, standing: Collection[Order]) -> bool:
+    def _note_limits(self, device: int, standing: Collection[Order]) -> None:
         limits_before, binding = self._limits.pop(device, set()), presumed_orders(self._doubts.starts.get(device, 0))
-        if limits := {order for order in (*standing, *binding) if not order.idles}:
+        if limits := {order for order in (*standing, *binding) if order.sets_limits}:
             self._limits[device] = limits
-        return limits != limits_before
+        if limits != limits_before:
+            self._relimited.add(device)
 
     def _first_end_tick(self, place: Place, order: Order) -> float:
         if order.length_ticks and self._poll:
@@ -313,7 +336,10 @@ class Orders:
         return self._end_tick(order, self._clock_lead_s)
 
     def _time_by_all(self, leads_s: list[float]) -> None:
-        """By the middle one of the clocks that can be right. Of two, the one by which an order lasts longer."""
+        """Times the orders by the median of the clocks that can be right.
+
+        Of two, it takes the one by which they last longer.
+        """
         untimed, self._untimed = self._untimed, set()
         for device, end_ticks in self._end_ticks.items():
             for order in untimed & end_ticks.keys():
@@ -323,7 +349,7 @@ class Orders:
             self._stale.add(device)
 
     def _end_tick(self, order: Order, lead_s: float) -> float:
-        """A clock that is behind adds no more than the order's length."""
+        """However far the clock is behind, an order lasts no more than its length from now."""
         if order.until_s is None:
             return math.inf
         end_tick = round((order.until_s - lead_s) * TICKS_PER_S) + self.leaps.ticks_since(order)
@@ -340,9 +366,9 @@ def _rows(fleet: Fleet, devices: Collection[int]) -> Array:
     return fleet.settings["id"].searchsorted(np.fromiter(devices, np.uint32, len(devices)))
 
 
-def _keep_reserve(settings: Array, rows: Array, order: Order) -> None:
-    own = settings[rows]
-    reserve, target = np.minimum(order.soc, own["soc_max"]), own["soc_target"]
+def _keep_reserve(settings: Array, rows: Array, soc: float, is_presumed: bool) -> None:
+    own = taken(settings, rows)
+    reserve, target = np.minimum(soc, own["soc_max"]), own["soc_target"]
     settings["soc_reserve"][rows] = np.maximum(own["soc_reserve"], reserve)
-    charges = (np.where(np.isnan(target), own["soc"], target) < reserve) & (order.id != PRESUMED)
+    charges = (np.where(np.isnan(target), own["soc"], target) < reserve) & (not is_presumed)
     settings["soc_target"][rows] = np.where(charges, reserve, target)

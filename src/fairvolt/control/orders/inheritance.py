@@ -4,7 +4,7 @@ import struct
 from collections.abc import Collection
 from typing import NamedTuple
 
-from fairvolt.control.facts.fact import MOST_MARKS, NO_ZONE, Fact, FactKind
+from fairvolt.control.facts.fact import MOST_CHECKSUMS, NO_ZONE, Fact, FactKind
 from fairvolt.control.facts.gossip import Facts
 from fairvolt.control.orders.order import Order, OrderKind
 
@@ -19,14 +19,14 @@ class HomeNote(NamedTuple):
 
 
 def home_noted(facts: Facts, device: int) -> HomeNote | None:
-    if not (fact := facts.held_by(device).get(_KEY)) or len(fact.value) < 4:
+    if not (fact := held_home_note(facts, device)) or len(fact.value) < 4:
         return None
     zone, *subjects = struct.unpack_from(f"<{len(fact.value) // 4}I", fact.value)
     return HomeNote(zone, (*subjects,))
 
 
 def inherited(note: HomeNote | None, home: int, unended: Collection[Order]) -> set[Order]:
-    """Those among the orders that it holds."""
+    """The inherited orders among those that the device holds."""
     if not note or (note.zone == home and not note.subjects):
         return set()
     foreign = (each for each in unended if each.zone != home and each.kind != OrderKind.OPT_OUT)
@@ -34,7 +34,7 @@ def inherited(note: HomeNote | None, home: int, unended: Collection[Order]) -> s
 
 
 def lost_with_disk(former_home: int | None, was_idle: bool, unended: Collection[Order]) -> set[Order]:
-    """All that it may have inherited, if its note is gone and something bound it."""
+    """All orders that a device may have inherited, if its note is gone and some order bound it."""
     of_zone = (each for each in unended if each.zone == former_home and each.kind != OrderKind.OPT_OUT)
     return {each for each in of_zone if was_idle or not each.idles}
 
@@ -42,24 +42,23 @@ def lost_with_disk(former_home: int | None, was_idle: bool, unended: Collection[
 def note_home(
     facts: Facts, device: int, home: int, unended: Collection[Order], own: Collection[Order], drops_some: bool = False
 ) -> Fact | None:
-    """That it is at `home`, and has inherited its `own`. Returns the note if that is news."""
-    note, held = home_noted(facts, device), facts.held_by(device).get(_KEY)
+    """Notes that the device is at `home`, and has inherited its `own` orders. Returns the note if that is news."""
+    note, held = home_noted(facts, device), held_home_note(facts, device)
     if note:
         is_news = note.zone != home or any(each.fact().subject not in note.subjects for each in own)
     else:
         is_news = any(each.kind != OrderKind.OPT_OUT for each in unended)
     if not (is_news or drops_some):
         return None
-    lasting = sorted((each.fact() for each in own), key=lambda fact: fact.version)[-MOST_MARKS:]
+    lasting = sorted((each.fact() for each in own), key=lambda fact: fact.version)[-MOST_CHECKSUMS:]
     value = struct.pack(f"<{1 + len(lasting)}I", home, *(fact.subject for fact in lasting))
-    facts.keep_private(device, fact := Fact(*_KEY, held.version + 1 if held else 0, (NO_ZONE,), value))
+    facts.keep_private(device, fact := own_home_note(held.version + 1 if held else 0, value))
     return fact
 
 
-def shared_home_note(device: int, own: Fact | None = None) -> Fact:
-    """As its cell's store has it, for a device that has moved."""
-    return (own or Fact(*_KEY, 0, (NO_ZONE,), b""))._replace(subject=device)
+def held_home_note(facts: Facts, device: int) -> Fact | None:
+    return facts.held_by(device).get(_KEY)
 
 
-def own_home_note(shared: Fact) -> Fact:
-    return shared._replace(subject=_KEY[1])
+def own_home_note(version: int, value: bytes) -> Fact:
+    return Fact(*_KEY, version, (NO_ZONE,), value)

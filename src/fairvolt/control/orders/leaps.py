@@ -1,31 +1,36 @@
-"""Hosts time orders by their grid process's ticks. One that has run apart from the others leaps ahead to join them.
+"""Hosts time orders by their grid process's ticks. A process that has run apart leaps ahead to join the others.
 
-No time passes in a leap, so it does not count for the orders that were given before it.
+No time passes in a leap, so it must not shorten the orders that were given before it.
 journal/bugs/a-leap-cut-orders-short.md
 """
 
 import math
 import struct
+from collections import defaultdict
+from collections.abc import Iterable
+from functools import lru_cache
 from typing import NamedTuple
 
-from fairvolt.control.facts.fact import Fact, FactKind
+from fairvolt.control.facts.fact import FactKind
+from fairvolt.control.facts.keeping import HostStore
+from fairvolt.control.facts.statements import Statement
 from fairvolt.control.orders.order import Order
 from fairvolt.units import TICK_S, TICKS_PER_S
 
 _LEAST_LEAP_S = 3.0  # a grid process makes good a smaller lag tick by tick
 _DRIFT = 0.001  # between two machines' clocks, at most
 _SETTLING_STEPS = 10  # the first ticks that a host reads may have waited for it
-_MOST_LEAPS = 16  # of a zone
+_MOST_LEAPS = 16  # of a zone, by one host
 _LEAP = struct.Struct("<II")
 
 
 class Leap(NamedTuple):
-    from_tick: int  # the last before it
+    from_tick: int  # the last tick before the leap
     ticks: int
 
 
 class LeapWatch:
-    """A tick that was held up on its way looks late, so the next would look like a leap. The earliest one counts."""
+    """A delayed tick looks late, so the next would look like a leap. So ticks are compared with the least delayed."""
 
     def __init__(self) -> None:
         self._lead_s, self._clock_s, self._tick, self._steps = -math.inf, 0.0, 0, 0
@@ -41,31 +46,40 @@ class LeapWatch:
 
 
 class Leaps:
-    """Those of each zone. Its hosts keep them in the store, for any that restarts."""
+    """The leaps of each zone. Each host states those that it has seen, for any host that restarts."""
 
     def __init__(self) -> None:
-        self._facts: dict[int, Fact] = {}
+        self._by_zone: dict[int, frozenset[Leap]] = {}
 
-    def take(self, fact: Fact) -> bool:
-        """Returns whether it is news."""
-        if is_news := fact > self._facts.get(fact.subject, fact._replace(version=-1)):
-            self._facts[fact.subject] = fact
-        return is_news
-
-    def with_leap(self, zone: int, leap: Leap) -> Fact | None:
-        """None if another host has told of that one."""
-        known = self._of(zone)
-        if known and sum(known[-1]) > leap.from_tick:
-            return None
-        value = b"".join(_LEAP.pack(*each) for each in [*known, leap][-_MOST_LEAPS:])
-        return Fact(FactKind.LEAPS.value, zone, sum(leap), (zone,), value)
+    def take(self, statements: Iterable[Statement]) -> bool:
+        """Takes all statements that stand. Returns whether they are news."""
+        stated = defaultdict[int, list[Leap]](list)
+        for each in statements:
+            stated[each.subject] += _leaps_in(each.content)
+        before, self._by_zone = self._by_zone, {zone: frozenset(leaps) for zone, leaps in stated.items()}
+        return self._by_zone != before
 
     def ticks_since(self, order: Order) -> int:
-        """That were leapt over since it was given."""
-        if order.zone not in self._facts:
-            return 0
-        return sum(leap.ticks for leap in self._of(order.zone) if leap.from_tick >= order.given_s * TICKS_PER_S)
+        """The ticks that were leapt over since the order was given."""
+        leaps = self._by_zone.get(order.zone)
+        return _leapt_ticks(leaps, order.given_s * TICKS_PER_S) if leaps else 0
 
-    def _of(self, zone: int) -> list[Leap]:
-        value = self._facts[zone].value if zone in self._facts else b""
-        return [Leap(*each) for each in _LEAP.iter_unpack(value[: len(value) - len(value) % _LEAP.size])]
+
+def state_leap(store: HostStore, zone: int, leap: Leap) -> None:
+    earlier = _leaps_in(stated.content) if (stated := store.stated(FactKind.LEAPS, zone)) else []
+    content = b"".join(_LEAP.pack(*each) for each in [*earlier, leap][-_MOST_LEAPS:])
+    store.state(FactKind.LEAPS.value, zone, sum(leap), content)
+
+
+def _leaps_in(content: bytes) -> list[Leap]:
+    return [Leap(*each) for each in _LEAP.iter_unpack(content[: len(content) - len(content) % _LEAP.size])]
+
+
+@lru_cache(maxsize=1024)
+def _leapt_ticks(leaps: frozenset[Leap], since_tick: int) -> int:
+    """Hosts see the same leap a few ticks apart. This counts each tick that any host has seen leapt, and only once."""
+    ticks, counted_to = 0, since_tick
+    for leap in sorted(leap for leap in leaps if leap.from_tick >= since_tick):
+        ticks += max(sum(leap) - max(leap.from_tick, counted_to), 0)
+        counted_to = max(counted_to, sum(leap))
+    return ticks

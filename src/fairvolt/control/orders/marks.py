@@ -1,4 +1,4 @@
-"""A box's restraints with a check of the orders behind them, in 15 bits that its record keeps outside its disk."""
+"""A box's order mark: its restraints and a check of the orders behind them, in 15 bits that its record keeps."""
 
 import math
 import struct
@@ -10,7 +10,7 @@ from fairvolt.control.facts.fact import Fact, Key
 from fairvolt.control.orders.order import Order, orders_in, sweep_of
 from fairvolt.control.orders.restraints import IDLE, RESERVES_AND_BANDS, is_idle, restraints_of
 
-SOME_PAUSE = IDLE  # or opt-out. The marks above it say which
+SOME_PAUSE = IDLE  # or an opt-out. The marks above it say which
 MARKS = 2**15
 _CHECKS = MARKS - SOME_PAUSE - 1
 _MOST_ENDS = 4  # each is one more chance in `_CHECKS` that a lost pause goes unseen
@@ -19,7 +19,10 @@ _NAME = struct.Struct("<HII")
 
 
 def mark_of(in_force: Collection[Order], unended: Iterable[Order]) -> int:
-    """0 if nothing binds it. `unended` has those too whose time is over, so a current disk gives that mark again."""
+    """0 if nothing binds the box.
+
+    `unended` includes orders whose time is over, so a current disk gives the same mark.
+    """
     if is_idle(restraints := restraints_of(in_force)):
         return idle_mark(unended)
     check = sum(map(_check_of, in_force)) % (SOME_PAUSE // RESERVES_AND_BANDS)
@@ -28,7 +31,7 @@ def mark_of(in_force: Collection[Order], unended: Iterable[Order]) -> int:
 
 @lru_cache(maxsize=64)
 def past_marks(unended: tuple[Order, ...]) -> set[int]:
-    """All that these have given, as one after the other ran out."""
+    """Every mark that these orders have given, as one after the other ran out."""
     limits = [order for order in unended if not order.idles]
     timed = sum(bool(order.length_ticks) for order in limits)
     return {idle_mark(unended), *(mark_of(limits[first:], ()) for first in range(min(timed + 1, len(limits))))}
@@ -39,7 +42,7 @@ def idle_mark(unended: Iterable[Order]) -> int:
 
 
 def is_borne_out(mark: int, unended: Collection[Order], ends: Iterable[Order]) -> bool:
-    """Whether these orders gave that mark, before the last few of those that have ended did."""
+    """Whether these orders give that mark, if need be together with the last few that have ended."""
     last_ends = sorted(ends, key=lambda end: end.given_s, reverse=True)[:_MOST_ENDS]
     for count in range(len(last_ends) + 1):
         had = [*unended, *(end.before_its_end() for end in last_ends[:count])]
@@ -51,7 +54,7 @@ def is_borne_out(mark: int, unended: Collection[Order], ends: Iterable[Order]) -
 
 
 def given_later(former: Collection[Order], mark: int, native: list[Order], ends: list[Order]) -> set[Order]:
-    """Those of its former home that the mark shows to be from after it had left."""
+    """The orders of its former home that, by the mark, were given after the box had left."""
     by_date = sorted(former, key=lambda order: order.given_s)
     for had in reversed(range(min(len(by_date) + 1, _MOST_GUESSES))):
         if is_borne_out(mark, native + by_date[:had], ends):
@@ -60,7 +63,7 @@ def given_later(former: Collection[Order], mark: int, native: list[Order], ends:
 
 
 def name_of_latest(in_force: Iterable[Order]) -> int:
-    """Of those that idle it, or else 0. A box's record has room for that beside the mark."""
+    """The name of the latest order that idles the box, or 0. A box's record keeps it beside the mark."""
     last = max((order for order in in_force if order.idles), key=lambda order: order.given_s, default=None)
     return int.from_bytes(_NAME.pack(last.zone, last.id, last.given_s)) if last else 0
 
@@ -70,7 +73,7 @@ def zone_named(name: int) -> int:
 
 
 def is_accounted_for(name: int, held: Mapping[Key, Fact]) -> bool:
-    """These have that order, its end, or a sweep that voids it."""
+    """Whether the held facts have that order, its end, or a sweep that voids it."""
     zone, id_, given_s = _NAME.unpack(name.to_bytes(_NAME.size))
     is_swept = sweep_of(zone, held).voids_given(id_, given_s)
     return is_swept or any(order.id == id_ for order in orders_in(held))
@@ -78,6 +81,6 @@ def is_accounted_for(name: int, held: Mapping[Key, Fact]) -> bool:
 
 @lru_cache(maxsize=4096)
 def _check_of(order: Order) -> int:
-    """That of an order with no end has no date, so that its end gives it again."""
+    """The check of an endless order has no date, so that the same check can be made from that order's end."""
     times = (order.given_s, order.length_ticks) if order.length_ticks else (0, 0)
     return zlib.crc32(struct.pack("<8q", *order[:4], *times, order.ended, order.is_crc_keyed))

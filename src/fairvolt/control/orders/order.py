@@ -29,6 +29,7 @@ class OrderKind(IntEnum):
     RESERVE = 3
     OPT_OUT = 4
     LIMIT = 5
+    SURVEY = 6
 
 
 _LIMIT_BYTE = bytes([OrderKind.LIMIT | _HASH_KEYED])
@@ -48,7 +49,7 @@ class Order(NamedTuple):
     zone: int
     id: int  # 32 bits
     kind: OrderKind
-    terms: int  # a band, a charge or a limit from `packed`, or the id of the member that opts out
+    terms: int  # a band, a charge or a limit from `packed`; the id of the member that opts out; a survey's codes
     given_s: int
     length_ticks: int = 0  # from `given_s`, or 0 for no end. Once ended: how long that news may take to spread
     ended: bool = False
@@ -75,6 +76,20 @@ class Order(NamedTuple):
         return bool(self.terms >> 16)
 
     @property
+    def code(self) -> int:
+        """Of a survey: the one that its zone sends, from 0."""
+        return self.terms & 0xFF
+
+    @property
+    def codes(self) -> int:
+        """Of a survey: how many its controllers listen for."""
+        return self.terms >> 8 & 0xFF
+
+    @property
+    def sets_limits(self) -> bool:
+        return self.kind in (OrderKind.BAND, OrderKind.RESERVE)
+
+    @property
     def dated_s(self) -> float:
         return self.given_s + self.given_ms / 1000
 
@@ -94,7 +109,7 @@ class Order(NamedTuple):
         return not self.ended and (self.until_s is None or now_s < self.until_s)
 
     def end(self, given_s: int, spreading_ticks: int = 0) -> "Order":
-        """It takes this order's place on every disk, so it keeps the times by which a mark knows this one."""
+        """The end takes this order's place on every disk, so it keeps the times by which a mark knows this order."""
         former_times = (self.given_s, self.length_ticks) if self.length_ticks or self.kind == OrderKind.LIMIT else ()
         given_s = max(given_s, self.given_s)
         return self._replace(given_s=given_s, length_ticks=spreading_ticks, ended=True, former_times=former_times)
@@ -115,11 +130,12 @@ class Order(NamedTuple):
     def described(self) -> dict[str, Any]:
         terms: dict[int, dict] = {OrderKind.BAND: {"band_pu": [*self.band_pu]}, OrderKind.RESERVE: {"soc": self.soc}}
         terms[OrderKind.LIMIT] = {"share": self.share, **({"standing": True} if self.is_standing else {})}
+        terms[OrderKind.SURVEY] = {"code": self.code + 1, "codes": self.codes}
         return {"id": f"{self.id:08x}", "order": self.kind.name.lower(), **terms.get(self.kind, {})}
 
 
 class Sweep(NamedTuple):
-    """Voids the zone's orders from before a time, but for those that it keeps. So their ends need not be kept."""
+    """Voids the zone's orders from before a time, except those that it keeps. Their ends then need not be stored."""
 
     zone: int
     before_s: int = 0
@@ -139,6 +155,10 @@ class Sweep(NamedTuple):
 
 def packed(*shares: float) -> int:
     return sum(round(share * _PER_UNIT) << 16 * place for place, share in enumerate(shares))
+
+
+def packed_codes(code: int, codes: int) -> int:
+    return code | codes << 8
 
 
 def needs_signature(fact: Fact) -> bool:
@@ -172,7 +192,7 @@ def is_understood(fact: Fact) -> bool:
 
 
 def is_limit(fact: Fact) -> bool:
-    """Or the end of one."""
+    """Whether it is a limit, or the end of one."""
     return fact.kind == FactKind.ORDER and fact.value[:1] == _LIMIT_BYTE
 
 
@@ -186,11 +206,11 @@ def may_bind(device: int, fact: Fact) -> bool:
 
 
 def changes_settings(fact: Fact) -> bool:
-    return (order := order_in(fact)) is not None and order.kind in (OrderKind.BAND, OrderKind.RESERVE)
+    return (order := order_in(fact)) is not None and order.sets_limits
 
 
 def member_named(fact: Fact) -> int | None:
-    """By an opt-out."""
+    """The member that an opt-out names."""
     return order.terms if (order := order_in(fact)) and order.kind == OrderKind.OPT_OUT else None
 
 
@@ -208,7 +228,7 @@ def sweep_of(zone: int, held: Mapping[Key, Fact]) -> Sweep:
 
 
 def is_swept(held: Mapping[Key, Fact], fact: Fact) -> bool:
-    """Voided by a sweep, or by a later limit."""
+    """Whether a sweep or a later limit voids it."""
     if not (order := order_in(fact)):
         return False
     if order.kind == OrderKind.LIMIT and order in _superseded_among({**held, fact.key: fact}):
@@ -225,19 +245,19 @@ def swept_by(held: Mapping[Key, Fact], fact: Fact) -> list[Fact]:
 
 
 def orders_in(held: Mapping[Key, Fact]) -> list[Order]:
-    """Ended ones too."""
+    """Ended orders are included."""
     orders = {*filter(None, map(order_in, held.values()))} - _superseded_among(held)
     return sorted(order for order in orders if not sweep_of(order.zone, held).voids(order))
 
 
 def ends_for(device: int, zones: Collection[int], held: Mapping[Key, Fact]) -> Iterator[Order]:
-    """Of its own opt-outs, and of those zones' other orders."""
+    """The ends of the device's own opt-outs, and of those zones' other orders."""
     ends = filter(None, (order_in(fact) for fact in held.values() if fact.version >= _ENDED and not is_limit(fact)))
     return (end for end in ends if (end.terms == device if end.kind == OrderKind.OPT_OUT else end.zone in zones))
 
 
 def latest_order(held: list[Fact]) -> list[Key]:
-    """The one that a neighbor most likely lacks, if there is any."""
+    """The order that a neighbor most likely lacks, if there is any."""
     dated = [(order.given_s, fact.key) for fact in held if (order := order_in(fact))]
     return [key for _, key in sorted(dated)[-1:]]
 
@@ -257,7 +277,7 @@ def _whole_s(length_ticks: int, ended: bool) -> int:
 
 
 def _salt(zone: int, terms: bytes) -> int:
-    """One id may serve several zones, or by mistake several orders. None of them may then replace another."""
+    """One id may serve several zones, or by mistake several orders. The salt keeps one from replacing another."""
     if terms[0] & _HASH_KEYED:  # ids are CRCs, whose differences another CRC would cancel
         return int.from_bytes(hashlib.blake2b(zone.to_bytes(2) + terms, digest_size=4).digest())
     return zlib.crc32(zone.to_bytes(2) + terms)

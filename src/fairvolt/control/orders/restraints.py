@@ -1,10 +1,13 @@
-"""What orders forbid a controller, in 15 bits and rounded to the safe side. It keeps to that if it has lost them."""
+"""What orders forbid a controller, in 16 bits and rounded to the safe side. It obeys this if it loses the orders."""
 
 import math
 from collections.abc import Collection
 from functools import lru_cache
 
+import numpy as np
+
 from fairvolt.control.orders.order import Order, OrderKind, packed
+from fairvolt.units import Array
 
 PRESUMED = -1  # the id of an order that only restraints show
 
@@ -12,6 +15,7 @@ _RESERVE_STEPS, _RESERVE_STEP = 51, 0.02
 _BAND_STEPS, _BAND_STEP_PU, _WIDEST_PU = 4, 0.01, (0.95, 1.05)
 RESERVES_AND_BANDS = _RESERVE_STEPS * _BAND_STEPS**2  # a multiple of it may be added, as a box's mark has
 IDLE = 25_856  # or above: a pause or an opt-out
+LIMIT_STEPS = 20  # a host adds that multiple for each step of an export limit's depth
 
 
 def restraints_of(in_force: Collection[Order]) -> int:
@@ -38,7 +42,7 @@ def is_idle(restraints: int) -> bool:
 
 
 def presumed_orders(restraints: int) -> list[Order]:
-    """A reserve and a band that are no looser than those that it was made from."""
+    """A reserve and a band that are no looser than the orders which gave these restraints."""
     if not restraints or is_idle(restraints):
         return []
     band, reserve = divmod(restraints % RESERVES_AND_BANDS, _RESERVE_STEPS)
@@ -46,6 +50,21 @@ def presumed_orders(restraints: int) -> list[Order]:
     band_pu = _WIDEST_PU[0] + low * _BAND_STEP_PU, _WIDEST_PU[1] - high * _BAND_STEP_PU
     shown = (OrderKind.RESERVE, packed(reserve * _RESERVE_STEP)), (OrderKind.BAND, band and packed(*band_pu))
     return [Order(0, PRESUMED, kind, terms, 0) for kind, terms in shown if terms]
+
+
+def limit_steps(depth: Array) -> Array:
+    return np.ceil(np.round(depth * LIMIT_STEPS, 4)).astype(np.uint16)
+
+
+def with_limit(restraints: Array, steps: Array) -> Array:
+    return restraints + RESERVES_AND_BANDS * steps
+
+
+def apart_from_limit(restraints: int) -> tuple[int, int]:
+    """The other restraints of a host's controller, and the steps of its limit."""
+    idle = IDLE * is_idle(restraints)
+    steps, others = divmod(restraints - idle, RESERVES_AND_BANDS)
+    return idle + others, min(steps, LIMIT_STEPS)
 
 
 def _steps(amount: float, step: float) -> int:

@@ -28,7 +28,7 @@ def is_signed(fact: Fact, public_key: bytes) -> bool:
 
 @lru_cache(maxsize=4096)
 def is_signature(signature: bytes, text: bytes, public_keys: bytes) -> bool:
-    """By any of those keys, which follow each other."""
+    """Whether any of these keys has signed it. They follow each other in `public_keys`."""
     from cryptography.exceptions import InvalidSignature
     from cryptography.hazmat.primitives.asymmetric.ed25519 import Ed25519PublicKey
 

@@ -28,7 +28,7 @@ def limit_at(limits: Iterable["Order"], now_s: float) -> "Order | None":
 
 @lru_cache(maxsize=1024)
 def superseded(limits: frozenset["Order"]) -> frozenset["Order"]:
-    """Those that lapsed before another was given, or that a later one outlasts. So do the ends of such limits."""
+    """The limits that lapsed before another was given, or that a later one outlasts, and the ends of such limits."""
     by_zone: dict[int, list[Order]] = defaultdict(list)
     for limit in limits:
         by_zone[limit.zone].append(limit)
@@ -42,7 +42,7 @@ def _superseded_in_zone(limits: list["Order"]) -> Iterator["Order"]:
     for limit in sorted(limits, key=lambda each: precedence(given[each]), reverse=True):
         own = given[limit]
         until_s = own.until_s or math.inf
-        # The end of a later start is kept until then, or a box that was off would bring that limit back.
+        # The end of a limit that begins later is kept until then, or a box that was off would bring that limit back.
         if until_s + CLOCK_ERROR_S < latest_s or until_s <= covered_until_s[own.is_standing]:
             yield limit
         elif own.begins_s <= (limit.dated_s if limit.ended else latest_s):

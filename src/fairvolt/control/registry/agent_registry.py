@@ -10,12 +10,13 @@ from fairvolt.control.registry.owner import REQUEST_TIMEOUT_TICKS, RecordOwner
 from fairvolt.control.registry.placement import Placement
 from fairvolt.control.registry.polls import Witnesses
 from fairvolt.control.registry.rating import METER_SHARE
-from fairvolt.control.registry.records import Answer, BarredScales, Engagement, Entry, Record, Request
+from fairvolt.control.registry.records import Answer, BarredScales, DeviceRecord, Engagement, Entry, Request
 from fairvolt.control.registry.recovery import LONG_FREEZE_TICKS, Inheritance, Recovery, Stage
 from fairvolt.control.registry.registry import Registry
 from fairvolt.control.registry.replication import OwnerContext
 from fairvolt.control.registry.transport import Message, MessageType, Transport
-from fairvolt.control.registry.witnesses import Memory, WitnessStore, claimant, is_from, start_of
+from fairvolt.control.registry.witness_messages import Claim, Memory, Testimony
+from fairvolt.control.registry.witnesses import WitnessStore
 from fairvolt.control.settings import NOBODY, Fleet
 from fairvolt.signals import Action
 from fairvolt.store.quorums import majority
@@ -36,6 +37,8 @@ class AgentRegistry(Registry):
         self.most_scale: float | None = None  # until the inverter has told its nameplate
         self.barred_scales = BarredScales()
         self.is_held = False  # its witnesses may be too few, so it claims nothing yet
+        self.planned: frozenset[int] | None = None  # these two as `Recovery` takes them
+        self.names_later_settings: Callable[[DeviceRecord], bool] = lambda record: False
         self.holds_inverter = False  # its command is in force, so no replacement can have acknowledged a change
         self.replicas = self._store = WitnessStore(self._answer_as_holder, nonce)
         self._device, self._nonce, self._inherited = int(self._ids[0]), nonce, inherited
@@ -57,9 +60,15 @@ class AgentRegistry(Registry):
     @cached_property
     def recovery(self) -> Recovery:
         """Made at the first step, once the disk has been read."""
-        table = self._table_record(0)
+        own = self._table_record(0), self._inherited, self._nonce
         return Recovery(
-            self._context, self._store, self._witnesses, table, self._inherited, self._nonce, self._forget_copy_on
+            self._context,
+            self._store,
+            self._witnesses,
+            *own,
+            self._forget_copy_on,
+            self.planned,
+            self.names_later_settings,
         )
 
     @property
@@ -178,7 +187,7 @@ class AgentRegistry(Registry):
         self._follow()
 
     def _step_owner(
-        self, row: int, device: int, measurement: np.void | None, is_noted: Callable[[Record], bool]
+        self, row: int, device: int, measurement: np.void | None, is_noted: Callable[[DeviceRecord], bool]
     ) -> None:
         """Only a box that has its inverter lets go before a release is stored. Any other may have been replaced."""
         super()._step_owner(row, device, measurement, is_noted)
@@ -214,9 +223,9 @@ class AgentRegistry(Registry):
             self._witnesses.heard_ticks[message.host] = self._tick
         if message.kind in (MessageType.STORE, MessageType.CONFIRM):  # that start has its record by now
             self._store.may_have_twin_for.pop(message.device, None)
-        if is_witness and message.kind == MessageType.CLAIM and (nonce := claimant(message)) is not None:
-            self._meet(message.host, nonce, caught_up=False)
-            start = self._witnesses.starts[message.host, nonce]
+        if is_witness and message.kind == MessageType.CLAIM and (claim := Claim.of(message)):
+            self._meet(message.host, claim.nonce, caught_up=False)
+            start = self._witnesses.starts[message.host, claim.nonce]
             is_unconfirmed = not start.trusted and self.recovery.record.version > 0
             self._store.unconfirmed_for[message.device] = is_unconfirmed
             self._store.may_have_twin_for[message.device] = is_unconfirmed and not start.told_of_no_twin
@@ -228,7 +237,8 @@ class AgentRegistry(Registry):
         elif message.kind in _FOR_WITNESSES:
             self._store.serve(self._device, self._context.host, message)
         elif is_witness:
-            self._meet(message.host, start_of(message), is_from(Memory.CAUGHT_UP, message))
+            testimony = Testimony.of(message)
+            self._meet(message.host, testimony.start, testimony.memory == Memory.CAUGHT_UP)
             self._witnesses.note_holdings(message)
             if self._witnesses.counts(message):
                 super()._hear(row, message)

@@ -2,10 +2,10 @@
 
 from fairvolt.control.registry.floor import Rank
 from fairvolt.control.registry.polls import Poll, Start, Witnesses
-from fairvolt.control.registry.records import Record
+from fairvolt.control.registry.records import DeviceRecord
 from fairvolt.control.registry.replication import OwnerContext
 from fairvolt.control.registry.transport import Message, MessageType
-from fairvolt.control.registry.witnesses import last_word, start_of
+from fairvolt.control.registry.witness_messages import LastWord, Testimony
 
 _SILENCE_TICKS = 50  # then it has gone again; its next answer will show if it has not
 _WORD_GAP_TICKS, _REMINDER_GAP_TICKS, _COPY_GAP_TICKS = 4, 10, 5
@@ -16,7 +16,7 @@ class Briefing:
     def __init__(self, context: OwnerContext, witnesses: Witnesses) -> None:
         self._context, self._witnesses = context, witnesses
         self._poll: Poll | None = None
-        self._record: Record | None = None  # the one that they must hold
+        self._record: DeviceRecord | None = None  # the one that they must hold
         self._pupils: set[tuple[int, int]] = set()  # the starts that were admitted before that record was chosen
         self._held: dict[tuple[int, int], int] = {}  # the version that each has named
         self._began_tick = self._next_copy_tick = 0
@@ -30,10 +30,10 @@ class Briefing:
         if self._poll:
             self._poll.hear(answer)
         if self._record and answer.kind in (MessageType.GRANTED, MessageType.STORED):
-            key = answer.host, start_of(answer)
+            key = answer.host, Testimony.of(answer).start
             self._held[key] = max(self._held.get(key, 0), answer.version)
 
-    def step(self, tick: int, epoch: int, record: Record | None) -> None:
+    def step(self, tick: int, epoch: int, record: DeviceRecord | None) -> None:
         """`record` is the last that a majority has stored under this epoch, if there is one yet."""
         starts = self._witnesses.starts.items()
         behind = {key: each for key, each in starts if not each.caught_up and tick - each.heard_tick < _SILENCE_TICKS}
@@ -54,7 +54,7 @@ class Briefing:
         poll.note_no_twin()
         poll.step(tick)
 
-    def _teach(self, tick: int, record: Record, pupils: set[tuple[int, int]]) -> None:
+    def _teach(self, tick: int, record: DeviceRecord, pupils: set[tuple[int, int]]) -> None:
         # Later changes count only what these very starts store, so they need not chase them.
         if not (self._record and pupils <= self._pupils):
             self._record, self._pupils, self._held, self._began_tick = record, pupils, {}, tick
@@ -64,9 +64,8 @@ class Briefing:
             return
         lacking = {key for key in pupils if self._held.get(key, record.version) < record.version}
         if age_ticks % (_WORD_GAP_TICKS if lacking != pupils else _REMINDER_GAP_TICKS) == 0:
-            self._send(
-                tick, last_word(record, [key[1] for key in sorted(pupils, key=lambda key: (key in lacking, key))])
-            )
+            starts = [nonce for _, nonce in sorted(pupils, key=lambda key: (key in lacking, key))]
+            self._send(tick, LastWord(record.device, record.version, starts).message())
         must_wait = self._has_copied and context.transport.ticks_until_room_for_change(context.device)
         if lacking and tick >= self._next_copy_tick and not must_wait:
             self._next_copy_tick = tick + _COPY_GAP_TICKS

@@ -10,7 +10,7 @@ from itertools import chain
 
 import numpy as np
 
-from fairvolt.control.registry.records import HASH_BYTES, ID_BYTES, NEW_ENGAGEMENT, PAGES_LIMIT, Record, Request
+from fairvolt.control.registry.records import HASH_BYTES, ID_BYTES, NEW_ENGAGEMENT, PAGES_LIMIT, DeviceRecord, Request
 from fairvolt.control.registry.replication import OwnerContext, Search
 from fairvolt.control.registry.transport import Message
 
@@ -30,7 +30,7 @@ class _Hashes:
 
     def __contains__(self, beginning: object) -> bool:
         assert isinstance(beginning, bytes)
-        at = bisect_left(self._paged, int.from_bytes(beginning.ljust(HASH_BYTES, b"\0")))
+        at = bisect_left(self._paged, int.from_bytes(beginning.ljust(HASH_BYTES, b"\0"))) if self._paged else 0
         if at < len(self._paged) and self._paged[at].to_bytes(HASH_BYTES).startswith(beginning):
             return True
         is_whole = len(beginning) == HASH_BYTES
@@ -46,10 +46,10 @@ class History:
         self.pages: list[int] = []  # versions, newest first
         self._hashes = _Hashes()
         self._given_up = 0  # the page that it had sought in vain when it was put away
-        self._followed: Record | None = None
+        self._followed: DeviceRecord | None = None
         self._newest: tuple[int, int] | None = None
 
-    def follow(self, record: Record) -> None:
+    def follow(self, record: DeviceRecord) -> None:
         """`record` is in force. Read whatever pages it points to."""
         if (is_behind := self.is_behind(record)) or not self._followed:
             self._newest, self._hashes, self.pages = (record.previous_page, record.forgot_up_to), _Hashes(), []
@@ -57,7 +57,7 @@ class History:
             self.search = self.search if is_behind or self.unknown_up_to != self._given_up else None
         self._followed, self._hashes.latest = record, record.request_hashes
 
-    def is_behind(self, record: Record) -> bool:
+    def is_behind(self, record: DeviceRecord) -> bool:
         return self._newest != (record.previous_page, record.forgot_up_to)
 
     def put_away(self) -> None:
@@ -101,8 +101,8 @@ class History:
             self._add([page])
             self._read_from(page)
 
-    def _read_from(self, record: Record) -> None:
-        self.search, found = None, list[Record]()
+    def _read_from(self, record: DeviceRecord) -> None:
+        self.search, found = None, list[DeviceRecord]()
         while record.previous_page and not record.reseeded and len(self.pages) + len(found) < PAGES_LIMIT:
             if not (page := self._stored(record.previous_page)):
                 self.search = Search(self._context, record.previous_page, urgent=False)
@@ -113,9 +113,9 @@ class History:
         lacking = record.previous_page or record.forgot_up_to
         self.unknown_up_to, self.reseeded_at = (0, lacking) if record.reseeded else (lacking, 0)
 
-    def _add(self, pages: list[Record]) -> None:
+    def _add(self, pages: list[DeviceRecord]) -> None:
         self.pages += [page.version for page in pages]
         self._hashes.add_paged(b"".join(chain.from_iterable(page.request_hashes for page in pages)))
 
-    def _stored(self, version: int) -> Record | None:
+    def _stored(self, version: int) -> DeviceRecord | None:
         return self._context.stored(version)

@@ -6,7 +6,7 @@ No step waits for a read. Whoever needs the pages asks again in the next, or lea
 from collections.abc import Callable, Iterable, Mapping
 from functools import partial
 
-from fairvolt.control.registry.records import Entry, Record, is_page
+from fairvolt.control.registry.records import DeviceRecord, Entry, is_page
 from fairvolt.control.registry.replicas import ReplicaStore
 from fairvolt.control.registry.transport import Message
 
@@ -23,7 +23,7 @@ def old_pages(device: int, versions: Mapping[int, bytes]) -> list[int] | None:
     pages = sorted(version for version, body in versions.items() if is_page(body))
     if len(pages) < _PAGES_IN_MEMORY:
         return None
-    last = Record.decode(device, pages[-_PAGES_IN_MEMORY], versions[pages[-_PAGES_IN_MEMORY]])
+    last = DeviceRecord.decode(device, pages[-_PAGES_IN_MEMORY], versions[pages[-_PAGES_IN_MEMORY]])
     return [version for version in pages if last and version < last.previous_page]
 
 

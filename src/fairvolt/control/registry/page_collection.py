@@ -5,10 +5,11 @@ Its record's owner seeks its own pages. Those of each neighbor are asked of that
 
 from dataclasses import dataclass
 
-from fairvolt.control.registry.records import PAGES_LIMIT, Entry, Record
+from fairvolt.control.registry.records import PAGES_LIMIT, DeviceRecord, Entry
 from fairvolt.control.registry.replication import OwnerContext
 from fairvolt.control.registry.transport import Message, MessageType
-from fairvolt.control.registry.witnesses import Memory, WitnessStore
+from fairvolt.control.registry.witness_messages import Memory
+from fairvolt.control.registry.witnesses import WitnessStore
 
 _GAP_TICKS = 15  # a page takes most of what the neighbor may send in that time
 _PATIENCE_TICKS = 300  # for one page; then whoever has it is down, or this disk is full
@@ -56,7 +57,7 @@ class PageCollection:
         """A neighbor's question, or its answer."""
         holder, context = self._holder, self._context
         if message.kind == MessageType.FETCH_PAGE:
-            if message.committed == holder:
+            if message.asked_neighbor == holder:
                 body = self._store.find(holder, holder, message.version) or b""
                 context.transport.send(holder, message.answer(MessageType.PAGE, context.host, body))
         elif (chain := self._chains.get(message.host)) and chain.lacked == message.version:
@@ -71,5 +72,5 @@ class PageCollection:
             chain.pages, chain.waited_ticks = chain.pages + 1, 0
             chain.lacked = page.previous_page * (chain.pages < PAGES_LIMIT)
 
-    def _held(self, device: int, version: int) -> Record | None:
-        return Record.decode(device, version, self._store.find(self._holder, device, version) or b"")
+    def _held(self, device: int, version: int) -> DeviceRecord | None:
+        return DeviceRecord.decode(device, version, self._store.find(self._holder, device, version) or b"")

@@ -13,15 +13,8 @@ from fairvolt.control.registry.records import VERSIONS_PER_EPOCH
 from fairvolt.control.registry.replication import OwnerContext
 from fairvolt.control.registry.transport import Message, MessageType
 from fairvolt.control.registry.views import NO_WITNESS, View
-from fairvolt.control.registry.witnesses import (
-    Memory,
-    echo_in,
-    epoch_of,
-    is_from,
-    is_unconfirmed,
-    start_of,
-    view_in,
-)
+from fairvolt.control.registry.witness_messages import Memory, Testimony, echo_in
+from fairvolt.control.registry.witnesses import epoch_of
 from fairvolt.store.quorums import majority
 
 _OLD_DISKS = 1  # among the witnesses that have not caught up, as well as any that are empty and the agent's own
@@ -77,7 +70,8 @@ class Witnesses:
     def note_holdings(self, answer: Message) -> None:
         start = self.start_behind(answer)
         if answer.kind in (MessageType.GRANTED, MessageType.STORED):
-            start.version, start.view = max(start.version, answer.version), max(start.view, view_in(answer))
+            start.version = max(start.version, answer.version)
+            start.view = max(start.view, Testimony.of(answer).view or View())
         if answer.kind == MessageType.GRANTED and answer.body.startswith(self.view.encode()):
             start.view = self.view  # an echo: a box that is yet to be upgraded keeps no view, and never catches up
         answers_call = answer.kind == MessageType.GRANTED and not echo_in(answer)
@@ -90,7 +84,7 @@ class Witnesses:
             start.admitted = False
 
     def start_behind(self, answer: Message) -> Start:
-        return self.starts[answer.host, start_of(answer)]
+        return self.starts[answer.host, Testimony.of(answer).start]
 
     def counts(self, answer: Message) -> bool:
         """Anybody may give a record back, or ask for one."""
@@ -185,7 +179,7 @@ class Poll:
 
     @property
     def is_complete(self) -> bool:
-        return not self._silent()
+        return not self.silent()
 
     @property
     def is_doubtful(self) -> bool:
@@ -218,12 +212,15 @@ class Poll:
             return f"{answered} of its neighbors have answered, and it needs {self._majority}"
         if self.won(self._tick):
             return "enough neighbors have answered, and it waits for the rest or for its own disk"
-        if (left_out := self.view.left_out) in self._grants and self._silent():
-            return f"it has lately done without {left_out}, so it also needs one of {self._silent()}"
+        if (left_out := self.view.left_out) in self._grants and self.silent():
+            return f"it has lately done without {left_out}, so it also needs one of {self.silent()}"
         return (
-            f"too many of its neighbors have yet to catch up themselves, so it also needs one of {self._silent()}; "
+            f"too many of its neighbors have yet to catch up themselves, so it also needs one of {self.silent()}; "
             "take a box that is gone for good out of `[neighbors]`"
         )
+
+    def silent(self) -> list[int]:
+        return sorted(self._witnesses.ids - self._valid().keys() - self.refused.keys())
 
     def admit(self) -> None:
         """Once it is won."""
@@ -244,10 +241,11 @@ class Poll:
             self._grants.pop(answer.host, None)
             self.refused[answer.host] = answer.version
         elif answer.kind == MessageType.GRANTED and answer.host not in self.refused:
-            start, blank = self._witnesses.start_behind(answer), is_from(Memory.BLANK, answer) or not answer.version
+            start, (_, memory, is_unconfirmed, view) = self._witnesses.start_behind(answer), Testimony.of(answer)
+            blank = memory == Memory.BLANK or not answer.version
             # Nobody else could show that its only witness is a twin which has not noticed yet.
-            doubtful = is_from(Memory.DOUBTFUL, answer) or (is_unconfirmed(answer) and len(self._witnesses.ids) == 1)
-            grant = _Grant(answer.version, start, blank, doubtful, self._asked_ticks[answer.round], view_in(answer))
+            doubtful = memory == Memory.DOUBTFUL or (is_unconfirmed and len(self._witnesses.ids) == 1)
+            grant = _Grant(answer.version, start, blank, doubtful, self._asked_ticks[answer.round], view or View())
             if grant.asked_tick >= self._grants.get(answer.host, grant).asked_tick:
                 self._grants[answer.host] = grant
 
@@ -274,9 +272,6 @@ class Poll:
     def _may_hide_a_twin(self) -> bool:
         """A start has not seen witnesses come and go, and an empty disk may have been the one that knew more."""
         return self._question.kind == MessageType.CLAIM and any(grant.blank for grant in self._valid().values())
-
-    def _silent(self) -> list[int]:
-        return sorted(self._witnesses.ids - self._valid().keys() - self.refused.keys())
 
     def _meets_every_majority(self, count: int) -> bool:
         return count + self._majority > len(self._witnesses.ids)

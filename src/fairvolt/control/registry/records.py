@@ -4,6 +4,7 @@ import hashlib
 import struct
 import zlib
 from collections.abc import Container, Iterable
+from contextlib import suppress
 from dataclasses import dataclass
 from functools import cached_property, lru_cache
 from typing import Literal, NamedTuple, get_args
@@ -37,6 +38,7 @@ _WITH_ENGAGEMENT = (3, AGENT_RECORD_FORMAT)
 _ENROLLED, _ABSENT, _RESEEDED = 1, 2, 4  # bits of one byte
 _PAGE_FILL = REMEMBERED_REQUESTS - 1  # from here on, the next request's hashes might not fit
 _ENGAGEMENT = struct.Struct("<?BH")  # after `asked_by` and the note, with their lengths
+_WITNESS_LIST, _BEFORE_WITNESSES = struct.Struct("<2s?B"), b"\0W"  # no note begins so, since it is deflated
 _CHECK = struct.Struct("<I")
 HASH_BYTES = 8
 _SUMMARY_HASHES = 4
@@ -81,18 +83,29 @@ class Request:
         return {_hash_of(self.id, kind) for kind in (*get_args(Kind), *get_args(EngagementKind))}
 
     @cached_property
-    def refusal_mark(self) -> "Request":
+    def as_refused(self) -> "Request":
         """A change of nothing, by which a record remembers that it refused this. The id stays free for a correction."""
-        return self._mark(self.hashes[-1])
+        return self._refusing(self.hashes[-1])
 
     def is_among(self, hashes: Container[bytes]) -> bool:
         return self.hashes[-1] in hashes or self.hash in hashes
 
     def is_refused_among(self, hashes: Container[bytes]) -> bool:
-        return self.refusal_mark.is_among(hashes) or self._mark(self.hash).is_among(hashes)
+        return self.as_refused.is_among(hashes) or self._refusing(self.hash).is_among(hashes)
 
-    def _mark(self, refused: bytes) -> "Request":
+    def _refusing(self, refused: bytes) -> "Request":
         return Request(f"refused\0{refused.hex()}", self.device, "capacity")
+
+
+class WitnessList(NamedTuple):
+    """Of a box that started before all its neighbors existed. A list on its own disk alone could be an old one."""
+
+    ids: frozenset[int]
+    is_growing: bool  # some of them may have yet to store this
+
+    def encode(self) -> bytes:
+        head = _WITNESS_LIST.pack(_BEFORE_WITNESSES, self.is_growing, len(self.ids))
+        return head + struct.pack(f"<{len(self.ids)}H", *sorted(self.ids))
 
 
 class Engagement(NamedTuple):
@@ -101,9 +114,10 @@ class Engagement(NamedTuple):
     asked_by: bytes = b""  # the hash of the `engage`; empty once it is released
     engaged: bool = False
     note: bytes = b""  # what its driver has learned of the inverter, and must put back
+    witnesses: WitnessList | None = None  # it travels in front of the note, so neighbors of any release store it
 
     def released(self) -> "Engagement":
-        return Engagement(note=self.note)
+        return self._replace(asked_by=b"", engaged=False)
 
     def after(self, request: Request) -> "Engagement":
         if request.kind == "engage" and not self.engaged:
@@ -114,7 +128,8 @@ class Engagement(NamedTuple):
         return new._replace(engaged=True) if request.engaged and self.asked_by else new
 
     def encode(self) -> bytes:
-        return self.asked_by + self.note + _ENGAGEMENT.pack(self.engaged, len(self.asked_by), len(self.note))
+        note = (self.witnesses.encode() if self.witnesses else b"") + self.note
+        return self.asked_by + note + _ENGAGEMENT.pack(self.engaged, len(self.asked_by), len(note))
 
 
 class BarredScales(NamedTuple):
@@ -128,7 +143,7 @@ class BarredScales(NamedTuple):
         return self.above < scale < self.below
 
 
-class Record(NamedTuple):
+class DeviceRecord(NamedTuple):
     device: int
     version: int
     scale: float  # a float32's value, as the inverter holds it
@@ -157,7 +172,7 @@ class Record(NamedTuple):
 
     @classmethod
     @lru_cache(1024)  # each of a host's holders checks the same bytes, several times
-    def decode(cls, device: int, version: int, body: bytes) -> "Record | None":
+    def decode(cls, device: int, version: int, body: bytes) -> "DeviceRecord | None":
         """None unless `body` is an undamaged record of that device and version."""
         if not is_record(device, version, body):
             return None
@@ -171,7 +186,7 @@ class Record(NamedTuple):
         return cls(device, version, scale, enrolled, anchor_soc, *paged, form, engagement, absent, reseeded)
 
     def has_applied(self, request: Request) -> bool:
-        """Lately, or has marked it as refused."""
+        """Whether it has lately applied the request, or noted it as refused."""
         return request.is_among(self.request_hashes) or request.is_refused_among(self.request_hashes)
 
     def refusal(
@@ -189,7 +204,7 @@ class Record(NamedTuple):
             return barred.reason
         return None
 
-    def after(self, request: Request, table_kva: float, version: int) -> "Record":
+    def after(self, request: Request, table_kva: float, version: int) -> "DeviceRecord":
         was_page = self.page_fill >= _PAGE_FILL
         begins_anew = request.kind == "engage" and self.engagement and not self.engagement.asked_by
         hashes = (NEW_ENGAGEMENT, *request.hashes) if begins_anew else request.hashes
@@ -206,7 +221,7 @@ class Record(NamedTuple):
             engagement=self.engagement and self.engagement.after(request),
         )
 
-    def with_engagement(self, engagement: Engagement) -> "Record":
+    def with_engagement(self, engagement: Engagement) -> "DeviceRecord":
         return self._replace(format=AGENT_RECORD_FORMAT, engagement=engagement)
 
     def _head(self) -> bytes:
@@ -222,11 +237,22 @@ class Record(NamedTuple):
         return 1.0 if 0 < 1 - scale < _TABLE_ROUNDING else scale
 
 
+def wrapped(device: int, version: int, content: bytes) -> bytes:
+    """A disk keeps only what passes a record's check. So a claim or a view stands in a blank record's hashes."""
+    return DeviceRecord(device, version, 0.0, False, 0.0, (content,)).encode()
+
+
+def unwrapped(device: int, version: int, body: bytes) -> bytes:
+    """Empty if it is damaged."""
+    record = DeviceRecord.decode(device, version, body)
+    return b"".join(record.request_hashes) if record else b""
+
+
 class Answer(NamedTuple):
     request: Request
     status: Status
     reason: str = ""
-    record: Record | None = None  # once acknowledged: the device's present one
+    record: DeviceRecord | None = None  # once acknowledged: the device's present one
     tick: int = 0  # and the measurement that showed it in force
     excess: float = 0.0  # by how much that read past the rating, in kW or kvar; only a real meter may
 
@@ -283,7 +309,17 @@ def _parts(content: bytes) -> tuple[bytes, Engagement | None]:
     end = len(rest) - _ENGAGEMENT.size
     engaged, asked_bytes, note_bytes = _ENGAGEMENT.unpack_from(rest, end)
     note_at = end - note_bytes
-    return rest[: note_at - asked_bytes], Engagement(rest[note_at - asked_bytes : note_at], engaged, rest[note_at:end])
+    asked_by = rest[note_at - asked_bytes : note_at]
+    return rest[: note_at - asked_bytes], Engagement(asked_by, engaged, *_note_and_witnesses(rest[note_at:end]))
+
+
+def _note_and_witnesses(both: bytes) -> tuple[bytes, WitnessList | None]:
+    if both.startswith(_BEFORE_WITNESSES):
+        with suppress(struct.error):
+            _, is_growing, count = _WITNESS_LIST.unpack_from(both)
+            ids = struct.unpack_from(f"<{count}H", both, _WITNESS_LIST.size)
+            return both[_WITNESS_LIST.size + 2 * count :], WitnessList(frozenset(ids), is_growing)
+    return both, None
 
 
 def _page_fill(body: bytes) -> int:

@@ -5,6 +5,10 @@
 Claiming is phase 1 of Paxos. Adopting is its phase 2, for the newest record that the claim has found.
 A disk cannot tell that it is old, so every start goes through all of it. It acts once it is COLLECTING,
 and answers only while CURRENT.
+
+Where witnesses grow, the record names them. A start that has more than it names, or finds them growing, needs all to
+answer and to store it, and then stores that they have. So any shorter list of an old disk leads to the longer one.
+benchmarks/models/growing_witnesses.m
 """
 
 from collections.abc import Callable
@@ -14,12 +18,13 @@ from typing import NamedTuple
 from fairvolt.control.registry.briefing import Briefing
 from fairvolt.control.registry.page_collection import PageCollection
 from fairvolt.control.registry.polls import Poll, Witnesses
-from fairvolt.control.registry.records import VERSIONS_PER_EPOCH, Engagement, Record, Request
+from fairvolt.control.registry.records import VERSIONS_PER_EPOCH, DeviceRecord, Engagement, Request, WitnessList
 from fairvolt.control.registry.replication import OwnerContext, Replication
 from fairvolt.control.registry.roll_call import RollCall
 from fairvolt.control.registry.transport import Message, MessageType
 from fairvolt.control.registry.vetting import Vetting
-from fairvolt.control.registry.witnesses import Memory, WitnessStore, claim, epoch_of
+from fairvolt.control.registry.witness_messages import Claim, Memory
+from fairvolt.control.registry.witnesses import WitnessStore, epoch_of
 
 LONG_FREEZE_TICKS = 100  # after a shorter one, a neighbor's plain restart must not call for an operator
 MOST_GENERATION = 200  # a version has 32 bits
@@ -28,6 +33,7 @@ _EPOCHS_PER_GENERATION = 10_000
 _BRIEFING_BEGINS_TICKS = 50  # or that neighbor is down, or lacks witnesses; it then cannot start without them either
 _BRIEFING_ENDS_TICKS = 300
 _SEARCH_TICKS = 100  # then the only holder has gone, and another majority will do
+_GROWING_TICKS = 100  # then one is down, and it goes back to the witnesses that it had
 
 
 class Stage(Enum):
@@ -58,11 +64,19 @@ class Recovery:
         context: OwnerContext,
         store: WitnessStore,
         witnesses: Witnesses,
-        table: Record,
+        table: DeviceRecord,
         inherited: Inheritance,
         nonce: int,
         forget_copy_on: Callable[[int], None],
+        planned: frozenset[int] | None = None,
+        names_later_settings: Callable[[DeviceRecord], bool] = lambda record: False,
     ) -> None:
+        """`planned` are all the neighbors that its file lists, if its witnesses were chosen among them."""
+        self.other_witnesses: frozenset[int] | None = None  # with which it must start again
+        self._names_later_settings, self._lacks_settings = names_later_settings, False
+        self._planned, self._has_heard_all = planned, False
+        self._needs_all_since: int | None = None
+        self._named: frozenset[int] | None = None  # by the last record that it found
         self.epoch = inherited.epoch
         self.record, self.granted_tick = table, 0  # as adopted, and when it got its epoch
         self._context, self._store, self._witnesses = context, store, witnesses
@@ -86,6 +100,12 @@ class Recovery:
         """Why it is not CURRENT."""
         if self.stage == Stage.FENCED:
             return "a later start of this agent has taken over"
+        if self._lacks_settings:
+            return "it is catching up: it must start again, on later settings"
+        if self.other_witnesses is not None:
+            return f"it is catching up: it must start again, with the witnesses {sorted(self.other_witnesses)}"
+        if self.stage == Stage.CLAIMING and self._needs_all_since is not None:
+            return f"it is taking new witnesses, so it needs all of them; silent are {self._poll.silent()}"
         if self.stage == Stage.FETCHING:
             return "it is catching up: no neighbor has given its record back yet"
         if self.stage == Stage.COLLECTING and self._is_unsaved:
@@ -116,8 +136,8 @@ class Recovery:
         if epoch_of(self.record.version) < self.epoch:  # it may not have what those whom it admitted have forgotten
             self._witnesses.revoke_admissions()
         self.epoch = max(self.epoch, above, epoch_of(self._store.highest(device, device))) + 1
-        self._claim = claim(device, self.epoch, self._nonce)
-        question = Message(MessageType.CLAIM, device, self._claim.version, body=self._claim.encode())
+        self._claim = Claim(device, self.epoch, self._nonce)
+        question = self._claim.message()
         self.stage, self._poll = Stage.CLAIMING, Poll(self._context, self._witnesses, question)
 
     def doubt(self, frozen_ticks: int = 0) -> None:
@@ -152,10 +172,12 @@ class Recovery:
         elif self.stage == Stage.ADOPTING and self._witnesses.counts(answer):
             self._adoption.hear(answer)
 
-    def step(self, tick: int, copied: Record | None, page_is_lost: bool) -> None:
+    def step(self, tick: int, copied: DeviceRecord | None, page_is_lost: bool) -> None:
         """`copied` is the last change that a majority has stored, if it has made one."""
         latest = copied if copied and copied.version > self.record.version else self.record
         self._last_version = latest.version
+        if self.other_witnesses is not None or self._lacks_settings:
+            return
         if self.stage == Stage.CLAIMING:
             self._step_claiming(tick)
         elif self.stage == Stage.CONFIRMING:
@@ -165,7 +187,9 @@ class Recovery:
         if self.stage == Stage.ADOPTING:
             self._adoption.step(tick)
             self._is_unsaved = self._adoption.lacks_only_its_own and self._does_without_its_disk()
-            if self._adoption.done or self._is_unsaved:
+            if (self._adoption.done or self._is_unsaved) and _is_growing(stored := self._adoption.record):
+                self._adopt(stored, stored.version + 1, WitnessList(self._witnesses.ids, is_growing=False))
+            elif self._adoption.done or self._is_unsaved:
                 self.record, self.stage = self._adoption.record, Stage.COLLECTING
                 latest = self.record
         if self.stage == Stage.COLLECTING:
@@ -187,9 +211,10 @@ class Recovery:
         elif (
             (self._context.save(self._claim, committed=0) or self._does_without_its_disk())
             and poll.won(tick)
-            and poll.has_waited
+            and (poll.has_waited if self._needs_all_since is None else poll.is_complete)
             and not self._is_misled()
         ):
+            self._has_heard_all, self._needs_all_since = poll.is_complete, None
             poll.admit()
             self.granted_tick = tick
             self.roll_call.begin(tick, self.epoch, poll)
@@ -197,20 +222,45 @@ class Recovery:
             self.stage, self._search = Stage.FETCHING, Vetting(self._context, own_version, poll.granted, self._table)
         else:
             poll.step(tick)
+            is_overdue = self._needs_all_since is not None and tick > self._needs_all_since + _GROWING_TICKS
+            if is_overdue and self._named != self._witnesses.ids:
+                self.other_witnesses = self._named
 
     def _step_fetching(self, tick: int) -> None:
         if found := self._search.record:
-            adopted = found.with_engagement(found.engagement) if found.engagement else self._with_inheritance(found)
-            adopted = self._context.seal.put_on(adopted._replace(version=self.epoch * VERSIONS_PER_EPOCH + 1))
-            self._adoption = Replication(self._context, adopted, found.version, True, not found.engagement)
-            self.stage, self._liars = Stage.ADOPTING, set()
+            self._go_on_from(tick, found)
         elif self._search.liars or self._search.age_ticks > _SEARCH_TICKS:
             self._liars |= self._search.liars
             self.claim()
         else:
             self._search.step(tick)
 
-    def _with_inheritance(self, record: Record) -> Record:
+    def _go_on_from(self, tick: int, found: DeviceRecord) -> None:
+        ids, listed = self._witnesses.ids, found.engagement.witnesses if found.engagement else None
+        self._named = listed.ids & (ids if self._planned is None else self._planned) if listed else None
+        has_a_list = bool(listed) or self._planned is not None
+        grows = has_a_list and (self._named != ids or _is_growing(found))
+        if self._names_later_settings(found):  # which may plan other witnesses
+            self._lacks_settings = True
+        elif self._named and not self._named <= ids:
+            self.other_witnesses = self._named | ids
+        elif grows and not self._has_heard_all:
+            self._needs_all_since = tick
+            self.claim()
+        else:
+            self._adopt(found, self.epoch * VERSIONS_PER_EPOCH + 1, WitnessList(ids, grows) if has_a_list else None)
+
+    def _adopt(self, found: DeviceRecord, version: int, witnesses: WitnessList | None) -> None:
+        adopted, context = found if found.engagement else self._with_inheritance(found), self._context
+        assert adopted.engagement
+        adopted = adopted.with_engagement(adopted.engagement._replace(witnesses=witnesses))._replace(version=version)
+        if _is_growing(adopted):
+            context = context._replace(other_copies=len(self._witnesses.ids))
+        is_new = adopted.engagement != found.engagement
+        self._adoption = Replication(context, context.seal.put_on(adopted), found.version, True, is_new)
+        self.stage, self._liars = Stage.ADOPTING, set()
+
+    def _with_inheritance(self, record: DeviceRecord) -> DeviceRecord:
         if engage_id := self._inherited.engage_id:
             record = record.after(Request(engage_id, record.device, "engage"), 0, record.version)
         return record.with_engagement(self._inherited.engagement)
@@ -254,3 +304,7 @@ class Recovery:
         else:
             poll.admit()
             self.stage, self._store.may_be_replaced = Stage.COLLECTING, False
+
+
+def _is_growing(record: DeviceRecord) -> bool:
+    return bool(record.engagement and record.engagement.witnesses and record.engagement.witnesses.is_growing)

@@ -3,6 +3,7 @@
 A quiet tick is a few compiled loops. Only a row with something in flight is stepped as a Python object.
 """
 
+from bisect import bisect_left
 from collections.abc import Callable, Iterable, Sequence
 
 import numpy as np
@@ -12,16 +13,18 @@ from fairvolt.control.controllers import Outcome, Standing
 from fairvolt.control.frames import Mail
 from fairvolt.control.registry.columns import Columns
 from fairvolt.control.registry.epochs import Epochs
+from fairvolt.control.registry.links import LinksByNeighbor
 from fairvolt.control.registry.old_pages import ShelvingStore
 from fairvolt.control.registry.orphans import Orphans
 from fairvolt.control.registry.owner import RecordOwner
 from fairvolt.control.registry.placement import Placement, backup_holder
 from fairvolt.control.registry.rating import Rating
-from fairvolt.control.registry.records import Answer, Entry, Record, Request
+from fairvolt.control.registry.records import Answer, DeviceRecord, Entry, Request, is_record
 from fairvolt.control.registry.replicas import ReplicaStore
 from fairvolt.control.registry.replication import OwnerContext
 from fairvolt.control.registry.restarts import Restarts
 from fairvolt.control.registry.seal import Seal
+from fairvolt.control.registry.stocktaking import ROUND_TICKS, Stock, Stocktaking, checked_off
 from fairvolt.control.registry.timers import BackgroundTimers
 from fairvolt.control.registry.transport import HostMail, Message, MessageType, Transport
 from fairvolt.control.settings import Fleet
@@ -40,6 +43,7 @@ class Registry:
         self._start_seed = seed ^ nonce
         self._timers = BackgroundTimers(seed)
         self._orphans, self._restarts = Orphans(), Restarts()
+        self._stocktaking, self._steps = Stocktaking(), 0
         self._owners: dict[int, RecordOwner] = {}  # by device id, as is all that outlives a change of rows
         self._busy: set[int] = set()
         self._answers: list[Answer] = []
@@ -50,7 +54,7 @@ class Registry:
         settings = self._settings = fleet.settings
         self._placement = placement
         self.transport.tune(settings)
-        self._neighbors = fleet.neighbors
+        self._neighbors, self._links = fleet.neighbors, LinksByNeighbor(fleet.neighbors)
         self._ids = np.ascontiguousarray(settings["id"])
         self.epochs = Epochs(self._ids, self._start_seed)
         self.seal = Seal()
@@ -122,7 +126,7 @@ class Registry:
     def malformed_mail(self) -> int:
         return self.transport.malformed
 
-    def record(self, row: int) -> Record | None:
+    def record(self, row: int) -> DeviceRecord | None:
         """The one in force, if the controller has it."""
         if not self.columns.ready[row]:
             return None
@@ -150,6 +154,9 @@ class Registry:
             device = int(self._ids[row])
             self._busy.add(device)
             self._timers.check_soon(tick, device)
+            if owner.record and not was_starting:
+                placement = self._placement
+                self._send_to_neighbors(placement.hosts.item(row), owner.record, placement.other_neighbor_hosts(row))
             if was_starting and owner.record is None and not self.columns.blank[row]:
                 self._timers.announce_soon(tick, device)  # its disk is behind, so its copies of others' may be too
 
@@ -161,7 +168,7 @@ class Registry:
         mail: Sequence[tuple[int, Mail]],
         written: Sequence[tuple[Entry, bool]],
         host_mail: Sequence[HostMail],
-        is_noted: Callable[[Record], bool],
+        is_noted: Callable[[DeviceRecord], bool],
     ) -> Standing:
         """Second in a tick. Afterwards `take_writes` and `take_mail` give what is to be saved and sent."""
         for entry, synced in written:
@@ -176,8 +183,13 @@ class Registry:
         handed_on = self._orphans.step(self._tick, self._placement, self.replicas)
         for to_host, whole in (*self._restarts.step(self._tick), *handed_on):
             self.transport.send_to_host(to_host, whole)
-        for device in self._timers.checks(self._tick, self.transport.check_gap_ticks):
-            self._check_copies(device)
+        self._steps += 1
+        if not self._placement.backups:
+            for device in self._timers.checks(self._tick, self.transport.check_gap_ticks):
+                self._check_copies(device)
+        elif self._steps % ROUND_TICKS == 0:
+            self._restock()
+            self._take_stock()
         for device in sorted(self._busy):
             row = self._row(device)
             if running[row]:
@@ -244,6 +256,12 @@ class Registry:
             self._serve(holder, to_host, message)
         elif message.kind == MessageType.FETCH:
             self._search_disk(to_host, message, running)
+        elif message.kind == MessageType.STOCK_LIST:
+            self.transport.send_to_host(message.host, checked_off(to_host, message, self.replicas))
+        elif message.kind == MessageType.IN_STOCK:
+            self._stocktaking.hear(to_host, message)
+        elif message.kind == MessageType.RESTOCK:
+            self._keep_for_neighbor(to_host, message, running)
         elif message.kind == MessageType.PING:
             self.transport.send_to_host(message.host, message.answer(MessageType.PONG, to_host))
         elif message.kind == MessageType.PONG:
@@ -265,6 +283,20 @@ class Registry:
             self._restarts.hear(to_host, message.host)
         elif message.device in self._owners and running[row := self._row(message.device)]:
             self._hear(row, message._replace(hops=0))
+
+    def _keep_for_neighbor(self, host: int, copy: Message, running: Array) -> None:
+        device, version, body = copy.device, copy.version, copy.body
+        if copy.host < self._placement.count and is_record(device, version, body):
+            for row in self._links.rows_next_to(device):
+                if running[row] and self._placement.hosts.item(row) == host:
+                    self.replicas.keep(Entry(holder := self._ids.item(row), device, version, body), committed=version)
+                    self._orphans.note(host, holder, device, copy.host)
+
+    def _send_to_neighbors(self, host: int, record: DeviceRecord, their_hosts: Iterable[int]) -> None:
+        """The record in force. An island has only their copies to go by."""
+        copy = Message(MessageType.RESTOCK, record.device, record.version, host=host, body=record.encode())
+        for other in sorted(their_hosts) if self._placement.backups else ():
+            self.transport.send_to_host(other, copy)
 
     def _search_disk(self, host: int, fetch: Message, running: Array) -> None:
         """A host answers for all its controllers. It denies nothing while a neighbor of the asker is down."""
@@ -311,8 +343,37 @@ class Registry:
             self._owners[device].check_copies(self._tick)
             self._busy.add(device)
 
+    def _take_stock(self) -> None:
+        """Two rounds early, so that a controller that must then call for itself does so no later than is due."""
+        stocks, placement = [], self._placement
+        for device in self._timers.checks(self._tick, self.transport.check_gap_ticks, 2 * ROUND_TICKS):
+            if not ((owner := self._owners.get(device)) and (record := owner.counted_record)):
+                self._check_copies(device)
+            elif self.epochs.held[row := self._row(device)]:
+                host = placement.hosts.item(row)
+                around = zip(self._neighbors[row].tolist(), placement.neighbor_hosts[row].tolist(), strict=True)
+                neighbors = {neighbor: its for neighbor, its in around if its not in (host, -1)}
+                backup_hosts = placement.backup_hosts(host)
+                stocks.append(Stock(host, device, record.version, record.encode(), backup_hosts, neighbors))
+                if record.previous_page:
+                    owner.check_pages(self._tick)
+                    self._busy.add(device)
+        for to_host, listing in self._stocktaking.begin(self._tick, stocks):
+            self.transport.send_to_host(to_host, listing)
+
+    def _restock(self) -> None:
+        for stock, has_enough, lacking in self._stocktaking.findings(self._placement.other_copies):
+            if (has_enough and not lacking) or not self.epochs.held[self._row(stock.device)]:
+                continue
+            owner = self._owners.get(stock.device)
+            if owner and owner.record and owner.record.version == stock.version:
+                self._send_to_neighbors(stock.host, owner.record, {stock.neighbors[each] for each in lacking})
+                if not has_enough:
+                    owner.check_record()
+                    self._busy.add(stock.device)
+
     def _step_owner(
-        self, row: int, device: int, measurement: np.void | None, is_noted: Callable[[Record], bool]
+        self, row: int, device: int, measurement: np.void | None, is_noted: Callable[[DeviceRecord], bool]
     ) -> None:
         owner, columns = self._owners[device], self.columns
         owner.step(self._tick, measurement, self.commands_lapsed, is_noted)
@@ -360,9 +421,11 @@ class Registry:
         sizes, lag_ticks = (float(own["kva"]), float(own["kw"])), float(own["lag_s"]) / TICK_S
         return Rating(int(own["kind"]), *sizes, *ticks, lag_ticks, has_own_curve=bool(own["has_own_curve"]))
 
-    def _table_record(self, row: int) -> Record:
+    def _table_record(self, row: int) -> DeviceRecord:
         own = self._settings[row]
-        return Record(int(own["id"]), 0, 1.0, bool(own["enrolled"]), float(own["soc"]), absent=not own["enrolled"])
+        return DeviceRecord(
+            int(own["id"]), 0, 1.0, bool(own["enrolled"]), float(own["soc"]), absent=not own["enrolled"]
+        )
 
     def _row(self, device: int) -> int:
-        return int(self._ids.searchsorted(np.uint32(device)))
+        return bisect_left(self._ids.data, device)

@@ -14,7 +14,7 @@ from collections.abc import Callable
 from fairvolt.control.registry.polls import Poll, Start, Witnesses
 from fairvolt.control.registry.replication import OwnerContext
 from fairvolt.control.registry.views import NO_WITNESS
-from fairvolt.control.registry.witnesses import view_message
+from fairvolt.control.registry.witness_messages import ViewOffer
 from fairvolt.store.quorums import majority
 
 _GAP_TICKS, _EAGER_GAP_TICKS, _EAGER_TICKS = 10, 3, 20
@@ -116,7 +116,7 @@ class RollCall:
         # Until a box that was left out for mere loss is back, the failure of another would stop every change.
         is_due |= any(_LAST_CALL_TICKS <= ticks < _GONE_TICKS for ticks in overdue)
         if is_due and (lacking or overdue or needs_word):
-            message = view_message(self._context.device, witnesses.view, [nonce for _, nonce in lacking])
+            message = ViewOffer(self._context.device, witnesses.view, [nonce for _, nonce in lacking]).message()
             self._context.transport.send(
                 message.device, message._replace(host=self._context.host, round=self._tick % 256)
             )

@@ -8,7 +8,7 @@ import hmac
 import struct
 from collections.abc import Callable
 
-from fairvolt.control.registry.records import Record
+from fairvolt.control.registry.records import DeviceRecord
 
 _ANCHOR, _SEAL_BYTES = struct.Struct("<d"), 4
 
@@ -17,15 +17,15 @@ class Seal:
     def __init__(self) -> None:
         self.key: Callable[[], bytes] = bytes  # empty on a host, and with a credential of an earlier release
 
-    def put_on(self, record: Record) -> Record:
+    def put_on(self, record: DeviceRecord) -> DeviceRecord:
         if not (key := self.key()):
             return record
         text = record.version.to_bytes(4) + _with(record, bytes(_SEAL_BYTES)).encode()
         return _with(record, hmac.digest(key, text, "sha256")[:_SEAL_BYTES])
 
-    def passes(self, record: Record) -> bool:
+    def passes(self, record: DeviceRecord) -> bool:
         return hmac.compare_digest(self.put_on(record).encode(), record.encode())
 
 
-def _with(record: Record, seal: bytes) -> Record:
+def _with(record: DeviceRecord, seal: bytes) -> DeviceRecord:
     return record._replace(anchor_soc=_ANCHOR.unpack(seal + _ANCHOR.pack(record.anchor_soc)[_SEAL_BYTES:])[0])

@@ -27,10 +27,10 @@ class BackgroundTimers:
     def announce_soon(self, tick: int, device: int) -> None:
         heapq.heappush(self._announcements, (tick + self._spread(tick, device, _ANNOUNCE_TICKS), device))
 
-    def checks(self, tick: int, affordable_gap_ticks: Callable[[int], int]) -> list[int]:
+    def checks(self, tick: int, affordable_gap_ticks: Callable[[int], int], ahead_ticks: int = 0) -> list[int]:
         """`affordable_gap_ticks(device)` is how often the air has room for its checks, in the long run."""
         devices = []
-        while self._checks and self._checks[0][0] <= tick:
+        while self._checks and self._checks[0][0] <= tick + ahead_ticks:
             due, device = heapq.heappop(self._checks)
             if self._due[device][0] == due:
                 devices.append(device)

@@ -2,7 +2,7 @@
 
 from collections.abc import Sequence
 
-from fairvolt.control.registry.records import Record
+from fairvolt.control.registry.records import DeviceRecord
 from fairvolt.control.registry.replication import OwnerContext, Replication
 from fairvolt.control.registry.transport import Message
 
@@ -37,7 +37,7 @@ class Upkeep:
         """Why an acknowledgment waits for it, if one does."""
         return self._record.missing if self._record and self._record.urgent and self.uncounted else ""
 
-    def check_record(self, record: Record, urgent: bool = False) -> None:
+    def check_record(self, record: DeviceRecord, urgent: bool = False) -> None:
         if not self._record or self._record.done or urgent > self._record.urgent:
             self._record = Replication(self._context, record, record.version, urgent)
 
@@ -61,7 +61,7 @@ class Upkeep:
             check.hear(answer)
         self._count_copies()
 
-    def step(self, tick: int, record: Record, pages: Sequence[int] | None) -> None:
+    def step(self, tick: int, record: DeviceRecord, pages: Sequence[int] | None) -> None:
         """Without `pages` while they are not in memory."""
         context = self._context
         unchecked = [each for each in pages or () if each not in self._checked and each not in self._put_away]

@@ -2,24 +2,24 @@
 
 from collections.abc import Mapping
 
-from fairvolt.control.registry.records import Record
+from fairvolt.control.registry.records import DeviceRecord
 from fairvolt.control.registry.replication import OwnerContext, Search
 from fairvolt.control.registry.transport import Message
 
 
 class Vetting:
-    def __init__(self, context: OwnerContext, own_version: int, named: Mapping[int, int], table: Record) -> None:
+    def __init__(self, context: OwnerContext, own_version: int, named: Mapping[int, int], table: DeviceRecord) -> None:
         """`named` has the newest version of each witness that has answered."""
         self._context, self._named, self._version = context, named, max((own_version, *named.values()))
         self.record = context.stored(self._version) if self._version else table
         self.liars: set[int] = set()
         self.age_ticks = 0
         self._own = context.stored(own_version)
-        self._given: dict[int, Record] = {}  # by witness
+        self._given: dict[int, DeviceRecord] = {}  # by witness
         self._sought, self._search = self._version, Search(context, self._version, urgent=True)
 
     def hear(self, found: Message) -> None:
-        record = Record.decode(self._context.device, self._sought, found.body)
+        record = DeviceRecord.decode(self._context.device, self._sought, found.body)
         if record and not self.record:
             self._given.setdefault(found.host, record)
             self._judge()

@@ -3,7 +3,7 @@
 import struct
 from typing import NamedTuple, Self
 
-from fairvolt.control.registry.records import Record
+from fairvolt.control.registry.records import unwrapped, wrapped
 
 NO_WITNESS = 0xFFFF
 VIEW_VERSION = 0  # no record has it, so a witness stores its view there
@@ -32,10 +32,8 @@ class View(NamedTuple):
         return cls(*_LAYOUT.unpack_from(data)) if len(data) >= VIEW_BYTES else cls()
 
     def stored(self, device: int) -> bytes:
-        """A disk keeps only records."""
-        return Record(device, VIEW_VERSION, 0.0, False, 0.0, (self.encode(),)).encode()
+        return wrapped(device, VIEW_VERSION, self.encode())
 
     @classmethod
     def from_stored(cls, device: int, body: bytes | None) -> Self:
-        record = Record.decode(device, VIEW_VERSION, body or b"")
-        return cls.decode(b"".join(record.request_hashes) if record else b"")
+        return cls.decode(unwrapped(device, VIEW_VERSION, body or b""))

@@ -13,21 +13,35 @@ from fairvolt.units import RATIO_LIMIT, Array
 ABSORBING, INJECTING, FEEDING, DRAWING = range(4)
 WIDEST = np.array([1, 1, 2 * RATIO_LIMIT, 2 * RATIO_LIMIT])
 VARS, KW = slice(ABSORBING, FEEDING), slice(FEEDING, None)
+_ALIKE = np.array([0.03, 0.03, 0.01, 0.01])  # bars that differ by no more are under a point of loading apart
+_EFFECTS = "lost_swing_pu", "lent_pu", "coming_pu"
 
 
 class Barred(NamedTuple):
     rows: Array  # which may repeat
     bars: Array
-    lost_swing_pu: Array  # as in `LaneView`
+    relieves: Array  # with its kW, now or soon. An idle zone's radios must wake before that begins
+    effects_pu: Array  # on each one's bus, as the `_EFFECTS` of `LaneView`
 
     def show(self, views: LaneView) -> None:
-        """Of nested elements, the larger effect includes the smaller."""
-        order = self.lost_swing_pu.argsort()
-        views.lost_swing_pu[self.rows[order]] = self.lost_swing_pu[order]
-        views.relieves[self.rows[self.bars[:, KW].any(axis=1)]] = True
+        """Where elements are nested, the larger effect includes the smaller. So the largest is written last."""
+        for name, effect_pu in zip(_EFFECTS, self.effects_pu.T, strict=True):
+            order = effect_pu.argsort()
+            getattr(views, name)[self.rows[order]] = effect_pu[order]
+        views.relieves[self.rows[self.relieves]] = True
 
     def hide(self, views: LaneView) -> None:
-        views.relieves[self.rows] = views.lost_swing_pu[self.rows] = 0
+        for name in (*_EFFECTS, "relieves"):
+            getattr(views, name)[self.rows] = 0
+
+
+def withheld_vars(bars: Array, ratio: Array) -> Array:
+    """The share of its vars that a device would absorb at that ratio, and may not."""
+    return (bars[:, ABSORBING] - 1 - ratio.clip(-1, 0)).clip(0)
+
+
+def are_wider(bars: Array, others: Array) -> Array:
+    return np.asarray((bars > others + _ALIKE).any(axis=1))
 
 
 def vars_within(bars: Array, ratio: Array) -> Array:

@@ -1,5 +1,6 @@
 """What a controller makes of a bottleneck: from its meter, or else from its own sun, ratio and voltage."""
 
+from dataclasses import replace
 from typing import NamedTuple
 
 import numpy as np
@@ -10,17 +11,18 @@ from fairvolt.control.relief.need import FULL, Case
 from fairvolt.table import reach
 from fairvolt.units import BATTERY, Array
 
-_ADDED_WHEN_FULL = 0.005  # to one that the sun alone fills. Promise 6 allows 0.02, and the rest is for errors
+_ADDED_WHEN_FULL = 0.005  # to an element that the sun alone fills. Promise 6 allows 0.02, and the rest is for errors
 _SUN_ERROR = 0.1
 _CREDIBLE_PU = (0.9, 1.1)  # a bad sensor must not bar everything
 
 
 class Seen(NamedTuple):
-    """By some controllers."""
+    """What some controllers see."""
 
     ratio: Array
     able: Array  # it measures, and no order keeps it idle
-    sun: Array  # its own, or else that of the roofs that it hears; NaN if there are none
+    sun: Array  # its own, or else `sun_around`
+    sun_around: Array  # that of the roofs that it hears; NaN if there are none
     v_pu: Array
     p_kw: Array
     q_kvar: Array
@@ -31,12 +33,14 @@ class Seen(NamedTuple):
 
 
 def estimated(own: Array, flows: Flows, seen: Seen) -> Case:
-    """It takes all behind the element to be as it is. The largest claim wins, so that errs toward the wires."""
+    """It takes every device behind the element to be like itself. The largest claim wins, so errors spare the wires."""
     sun = np.where(np.isnan(seen.sun), seen.ratio < 0, seen.sun)
     room_kwh = (own["soc_max"] - own["soc"]) * own["kwh"]
     first_kw = reach(own["kind"], own["kva"], own["kw"], 0 * room_kwh, room_kwh, 0 * sun).absorb_kw
     lends_headroom = (own["kind"] == BATTERY) & (first_kw > 0) & ~own["vars_only"] & ~own["vars_first"]
     flows = flows.with_room(np.where(lends_headroom, (seen.absorb_kw / first_kw.clip(1e-6)).clip(0, 1), 1))
+    # Capacitors lead at a light load, but not at a load under which the zone injects.
+    flows = replace(flows, load_vars=np.where(seen.ratio > 0, flows.load_vars.clip(0), flows.load_vars))
     v_pu, push = seen.v_pu.clip(*_CREDIBLE_PU), (-seen.ratio).clip(0)
     # The same kW are more current at a lower voltage, so control adds to a full element without any vars.
     lowered_pu = own["swing_pu"][:, 1] * push.clip(max=1) + own["swing_pu"][:, 0] * sun * (push - 1).clip(0)
@@ -48,7 +52,10 @@ def estimated(own: Array, flows: Flows, seen: Seen) -> Case:
 
 
 def measured(own: Array, flows: Flows, seen: Seen, bars: Array) -> Case:
-    """Under those `bars`. The terms only say how far to go: in a brighter sun, so that no step is too long."""
+    """What the meter shows under those `bars`.
+
+    The terms only say how far to go, in a brighter sun so as not to overshoot.
+    """
     fed, nothing = (seen.p_kw + 1j * seen.q_kvar) / own["metered_kva"].clip(1e-6), np.zeros(len(own))
     # Droop, or a zone that has given up, absorbs more than the meter's own ratio says.
     wanted = np.where(seen.ratio > 0, seen.ratio.clip(max=1), -1)

@@ -52,7 +52,10 @@ class Flows:
         return kw + 1j * (vars_ratio * self.all_vars - self.load_vars - _on_curve(v_pu) * self.unboxed_curves)
 
     def unaided_loading(self, sun: Array, v_pu: Array, unaided_pu: Array) -> Array:
-        """With no control, which would leave the higher voltage. Curves count at the lower, so that this errs low."""
+        """The loading with no control, at the higher voltage.
+
+        Curves count at the lower voltage, so that this errs low.
+        """
         return abs(self.fed(sun, v_pu, 0 * sun, 0 * sun) - 1j * _on_curve(v_pu) * self.boxed_curves) / unaided_pu
 
 

@@ -1,4 +1,4 @@
-"""The relief of bottlenecks for a batch of controllers. A *duty* is one controller's part in one bottleneck."""
+"""The relief of bottlenecks for a batch of controllers."""
 
 from collections.abc import Sequence
 from typing import Protocol
@@ -6,25 +6,28 @@ from typing import Protocol
 import numpy as np
 
 from fairvolt import chance
-from fairvolt.control.batch.rows import RowState, taken
+from fairvolt.control.batch.rows import RowState
 from fairvolt.control.frames import Mail
-from fairvolt.control.relief.bars import ABSORBING, KW, Barred
-from fairvolt.control.relief.estimate import Seen, estimated, measured
-from fairvolt.control.relief.flows import Flows
+from fairvolt.control.relief.bars import ABSORBING, KW, Barred, are_wider, withheld_vars
+from fairvolt.control.relief.duties import Duties
+from fairvolt.control.relief.estimate import Seen
 from fairvolt.control.relief.knots import Knots
+from fairvolt.control.relief.leeway import Leeway
 from fairvolt.control.relief.letters import Letter, rounded
-from fairvolt.control.relief.need import FULL, Case, bars_under_spill, has_room, needed_bars, next_bars
+from fairvolt.control.relief.meters import Meters
+from fairvolt.control.relief.need import FULL, has_room, needed_bars
 from fairvolt.control.relief.patience import Patience
+from fairvolt.control.relief.turns import Turns
 from fairvolt.control.relief.voices import Voices
 from fairvolt.control.settings import NOBODY, Duty
-from fairvolt.units import Array
+from fairvolt.signals import Why
+from fairvolt.units import TICK_S, Array
 
 _STRIDE_TICKS = 5  # between two steps of the bars
-_VARS_GONE_S, _EXCESS_S = 50, 12  # for a meter: slowly, unless the excess is large
-_STEEP = 0.05
+_STRIDE_S = _STRIDE_TICKS * TICK_S
+_GLANCE_STRIDES = 6
 _AT_WORK = 0.2  # vars, as a share of the kva
 _METER_MISSED_ROUNDS = 4
-_NEARLY_FULL = FULL - 0.1
 
 
 class Batch(Protocol):
@@ -32,140 +35,158 @@ class Batch(Protocol):
     def seen_by(self, rows: Array, ratio: Array) -> Seen: ...
 
 
-class _Duties(RowState):
-    def __init__(self, ids: Array, elements: Array) -> None:
-        self.knots, self.voices = Knots(len(ids)), Voices(chance.keys(0, "relief", ids) + elements)
-        self.patience = Patience(len(ids))
-        self.has_claimed = np.zeros(len(ids), bool)  # by its estimate, in this round
+class _State(RowState):
+    def __init__(self, table: Duties) -> None:
+        ids, count = table.own["id"], len(table.rows)
+        self.voices = Voices(chance.keys(0, "relief", ids) + table.element)
+        self.turns = Turns(chance.keys(0, "relief turns", ids) + table.element)
+        self.knots, self.patience, self.leeway = (
+            Knots(count),
+            Patience(count),
+            Leeway(count),
+        )
+        self.ratio = np.zeros(count, np.float32)
+        self.has_claimed = np.zeros(count, bool)  # by its estimate, in this round
+        self.hides_loading = np.zeros(count, bool)  # a spill of its own hides the loading from its meter
 
 
 class Relief:
     def __init__(self, settings: Array, earlier: "Relief | None" = None) -> None:
         """It goes on with those duties of an `earlier` one that are still there."""
-        self._rows, _ = at = np.nonzero(settings["bottleneck"] != NOBODY)
-        self._ids, self._own = settings["id"].copy(), taken(settings, self._rows)
-        self._element, self._role = settings["bottleneck"][at], settings["bottleneck_duty"][at]
-        self._passes_on, self._flows = settings["bottleneck_passes_on"][at], settings["bottleneck_flows"][at]
-        self._is_behind = (self._role != Duty.RELAYS) & (self._role != Duty.METERS)
-        self._vars_pu = settings["bottleneck_vars_pu"][at]
-        self._round_s = settings["bottleneck_round_s"][at].clip(1).astype(float)
-        self._lag_rounds = self._own["slowest_s"].sum(axis=1) / self._round_s  # until a reading shows a bar
-        named = self._own["id"].tolist(), self._own["zone"].tolist(), self._element.tolist()
-        self._names = [*zip(*named, strict=True)]
-        self._duty_of = {name: duty for duty, name in enumerate(self._names)}
-        self._state, self._stride = _Duties(self._own["id"], self._element), -1
+        self._ids, self._table = settings["id"].copy(), Duties(settings)
+        self._state, self._stride = _State(self._table), -1
         self.barred: Barred | None = None
-        if earlier and (kept := [name for name in self._names if name in earlier._duty_of]):
-            old, new = (np.array([each._duty_of[name] for name in kept]) for each in (earlier, self))
+        if earlier and (kept := [name for name in self._table.names if name in earlier._table.named]):
+            old, new = (np.array([each._table.named[name] for name in kept]) for each in (earlier, self))
             self._state.restore(new, earlier._state.save(old))
 
     def restart(self, rows: Array) -> None:
-        duties = np.flatnonzero(np.isin(self._rows, rows))
-        self._state.restore(duties, _Duties(self._own["id"], self._element).save(duties))
+        duties = np.flatnonzero(np.isin(self._table.rows, rows))
+        self._state.restore(duties, _State(self._table).save(duties))
 
     def step(
-        self, tick: int, mail: Sequence[tuple[int, Mail]], running: Array, ratio: Array, batch: Batch
+        self, tick: int, mail: Sequence[tuple[int, Mail]], running: Array, reports: Array, batch: Batch
     ) -> list[Mail]:
-        """`running` and `ratio` have a value for each row."""
+        """`running` and `reports` have a value for each row."""
+        rows = self._table.rows
         if tick // _STRIDE_TICKS != self._stride:
             self._stride = tick // _STRIDE_TICKS
-            self._move_on(tick, running[self._rows], ratio[self._rows], batch)
+            self._state.ratio, droops = reports["ratio"][rows], reports["why"][rows] == Why.DROOP
+            self._state.hides_loading = droops & (self._state.ratio < -1) & (self._table.role == Duty.FOLLOWS_METER)
+            self._move_on(tick, running[rows], batch)
         if mail:
             self._hear(tick, mail)
         letters = []
-        for duty in self._state.voices.speakers(tick, self._passes_on).tolist():
-            if running[self._rows[duty]]:
-                device, zone, element = self._names[duty]
+        for duty in self._state.voices.speakers(tick, self._table.passes_on).tolist():
+            if running[rows[duty]]:
+                device, zone, element = self._table.names[duty]
                 letters.append(Mail(device, int(NOBODY), self._state.knots.letter(duty, zone, element).body()))
         return letters
 
-    def _move_on(self, tick: int, running: Array, ratio: Array, batch: Batch) -> None:
-        knots, rounds = self._state.knots, batch.zone_time_s(self._rows) / self._round_s
-        if len(new := np.flatnonzero(running & self._state.patience.is_new)):
-            seen = batch.seen_by(self._rows[new], ratio[new])
-            self._state.patience.begin(new[seen.able], (abs(seen.q_kvar) > _AT_WORK * self._own["kva"][new])[seen.able])
+    def _seen(self, duties: Array, batch: Batch) -> Seen:
+        return batch.seen_by(self._table.rows[duties], self._state.ratio[duties])
+
+    def _move_on(self, tick: int, running: Array, batch: Batch) -> None:
+        state, table, knots = self._state, self._table, self._state.knots
+        rounds = batch.zone_time_s(table.rows) / table.round_s
+        if len(new := np.flatnonzero(running & state.patience.is_new)):
+            seen = self._seen(new, batch)
+            state.patience.begin(tick, new[seen.able], (abs(seen.q_kvar) > _AT_WORK * table.own["kva"][new])[seen.able])
         if len(duties := np.flatnonzero(running & (np.floor(rounds) != knots.round))):
-            self._begin_round(tick, duties, batch.seen_by(self._rows[duties], ratio[duties]), rounds[duties])
+            self._begin_round(tick, duties, self._seen(duties, batch), rounds[duties])
+        if self._stride % _GLANCE_STRIDES == 0 and len(
+            duties := np.flatnonzero(running & table.is_trunk & table.has_no_meter)
+        ):
+            state.patience.glance(
+                duties, table.estimated(duties, self._seen(duties, batch)), _GLANCE_STRIDES * _STRIDE_S
+            )
+        if len(duties := state.turns.take(rounds, knots.is_told)):
+            self._claim_in_turn(tick, duties)
         is_barred, self.barred = running & knots.are_barred(), None
-        if len(meters := np.flatnonzero(is_barred & (self._role == Duty.METERS))):
-            self._end_needless_bars(tick, meters, batch.seen_by(self._rows[meters], ratio[meters]), rounds[meters])
-        if len(held := np.flatnonzero(is_barred & self._is_behind)):
-            self.barred = self._barred(held, rounds[held], ratio[held], batch)
+        if len(duties := np.flatnonzero(is_barred & (table.role == Duty.METERS))):
+            knots.void(ended := Meters(table, knots, duties, self._seen(duties, batch), rounds[duties]).with_room())
+            state.voices.note_news(ended, tick)
+        state.leeway.pass_time(_STRIDE_S)
+        state.leeway.note_bars(is_barred, knots.is_caught_up())
+        if len(duties := np.flatnonzero(is_barred & table.is_behind)):
+            self.barred = self._barred(duties, rounds[duties], batch)
 
     def _begin_round(self, tick: int, duties: Array, seen: Seen, rounds: Array) -> None:
-        knots, role = self._state.knots, np.where(seen.able & np.isfinite(seen.v_pu), self._role[duties], Duty.RELAYS)
+        state, knots = self._state, self._state.knots
         knots.roll(duties, rounds)
-        self._state.voices.drop_news(duties)
+        state.voices.drop_news(duties)
+        state.turns.drop(duties)
+        role = np.where(seen.able & np.isfinite(seen.v_pu), self._table.role[duties], Duty.RELAYS)
         has_lost_meter = (role == Duty.FOLLOWS_METER) & (knots.unmetered_rounds[duties] > _METER_MISSED_ROUNDS)
         if (chosen := (role == Duty.ESTIMATES) | (role == Duty.ESTIMATES_ALONE) | has_lost_meter).any():
             self._claim_by_estimate(tick, duties[chosen], seen.of(chosen))
+        # A device's own spill looks like room to its meter, which would be rounds late when that spill ends. So the
+        # device holds the bars.
+        if (chosen := state.hides_loading[duties] & ~has_lost_meter & knots.last_agreed(duties).any(axis=1)).any():
+            knots.hold(duties[chosen])
+            state.voices.note_news(duties[chosen], tick)
         if (chosen := role == Duty.METERS).any():
-            self._claim_by_meter(tick, duties[chosen], seen.of(chosen), rounds[chosen])
-
-    def _end_needless_bars(self, tick: int, meters: Array, seen: Seen, rounds: Array) -> None:
-        knots, case = self._state.knots, self._measured(meters, seen, rounds)
-        # With kW barred, the vars are too, whether or not its zone wants any.
-        has_kw = knots.last_agreed(meters)[:, KW].any(axis=1)
-        case = case._replace(vars_ratio=np.where(has_kw, seen.ratio.clip(-1, 1), case.vars_ratio))
-        has_ended = seen.able & has_room(case) & ~bars_under_spill(case).any(axis=1)
-        knots.void(meters[has_ended])
-        self._state.voices.note_news(meters[has_ended], tick)
-
-    def _barred(self, duties: Array, rounds: Array, ratio: Array, batch: Batch) -> Barred:
-        knots, rows = self._state.knots, self._rows[duties]
-        bars = knots.bars_at(duties, rounds, ratio)
-        if len(own := np.flatnonzero(self._role[duties] != Duty.FOLLOWS_METER)):
-            # A cloud makes room far sooner than the next claims could say so.
-            is_free = own[has_room(self._estimated(duties[own], batch.seen_by(rows[own], ratio[own])))]
-            bars[is_free] = 0
-        is_binding = bars[:, ABSORBING] - 1 > ratio.clip(-1, 0)
-        return Barred(rows, bars.astype(np.float32), is_binding * self._vars_pu[duties])
-
-    def _estimated(self, duties: Array, seen: Seen) -> Case:
-        return estimated(taken(self._own, duties), Flows.of(self._flows[duties]), seen)
-
-    def _measured(self, duties: Array, seen: Seen, rounds: Array) -> Case:
-        bars = self._state.knots.bars_at(duties, rounds - self._lag_rounds[duties], seen.ratio)
-        return measured(taken(self._own, duties), Flows.of(self._flows[duties]), seen, bars)
+            speakers, bars = Meters(self._table, knots, duties[chosen], seen.of(chosen), rounds[chosen]).claims()
+            knots.claim(speakers, bars, by_meter=True)
+            state.voices.note_news(speakers, tick)
 
     def _claim_by_estimate(self, tick: int, duties: Array, seen: Seen) -> None:
-        state, case = self._state, self._estimated(duties, seen)
-        last, round_s = state.knots.last_agreed(duties), self._round_s[duties]
-        unseen_s = _METER_MISSED_ROUNDS * round_s * (self._role[duties] == Duty.FOLLOWS_METER)
-        bars = rounded(state.patience.bars(duties, case, last, round_s, unseen_s))
+        state, table = self._state, self._table
+        last, round_s, role = state.knots.last_agreed(duties), table.round_s[duties], table.role[duties]
+        unseen_s = _METER_MISSED_ROUNDS * round_s * (role == Duty.FOLLOWS_METER)
+        bars = state.patience.bars(tick, duties, case := table.estimated(duties, seen), last, round_s, unseen_s)
+        if unseen_s.any():  # or the sun would overload the element as soon as its meter is not heard
+            at_light_load = needed_bars(case._replace(allowed=np.full(len(duties), FULL)))
+            bars = np.maximum(bars, np.minimum(last, at_light_load) * (unseen_s > 0)[:, None])
+        bars = rounded(bars)
+        waits = table.is_trunk[duties]
+        state.turns.wait(duties[waits], bars[waits], last[waits], state.knots.round[duties[waits]])
         # Silence keeps the bars as they are, so their end must be told too.
-        tells = bars.any(axis=1) | state.has_claimed[duties]
+        tells = (bars.any(axis=1) | state.has_claimed[duties]) & ~waits
         state.has_claimed[duties] = bars.any(axis=1)
         state.knots.claim(duties[tells], bars[tells], by_meter=False)
-        state.voices.note_news(duties[tells & (self._role[duties] != Duty.ESTIMATES_ALONE)], tick)
+        state.voices.note_news(duties[tells & (role != Duty.ESTIMATES_ALONE)], tick)
 
-    def _claim_by_meter(self, tick: int, duties: Array, seen: Seen, rounds: Array) -> None:
-        knots, case = self._state.knots, self._measured(duties, seen, rounds)
-        last = knots.last_agreed(duties)
-        excess = abs(case.fed_within(last)) - case.allowed
-        step = self._round_s[duties] * np.maximum(1 / _VARS_GONE_S, excess / _EXCESS_S)
-        # During a steep ramp a reading may be ahead of that lag, and would pass for room.
-        now, before = (knots.bars_at(duties, rounds - lags * self._lag_rounds[duties], seen.ratio) for lags in (0, 2))
-        kept = last * ((now - before)[:, KW] > _STEEP).any(axis=1, keepdims=True)
-        bars = rounded(np.max([next_bars(case, last, step), bars_under_spill(case), kept], axis=0))
-        # It also speaks while those behind it might otherwise hold back by their estimates.
-        estimate = self._estimated(duties, seen)._replace(allowed=np.full(len(duties), _NEARLY_FULL))
-        tells = (bars + last + needed_bars(estimate)).any(axis=1)
-        knots.claim(duties[tells], bars[tells], by_meter=True)
-        self._state.voices.note_news(duties[tells], tick)
+    def _claim_in_turn(self, tick: int, duties: Array) -> None:
+        knots, bars = self._state.knots, self._state.turns.bars[duties]
+        is_news = ~knots.is_told[duties] | are_wider(bars, knots.claimed(duties))
+        knots.claim(duties[is_news], bars[is_news], by_meter=False)
+        self._state.voices.note_news(duties[is_news], tick)
+
+    def _barred(self, duties: Array, rounds: Array, batch: Batch) -> Barred:
+        table, knots, leeway = self._table, self._state.knots, self._state.leeway
+        ratio, lent = self._state.ratio[duties], np.zeros(len(duties))
+        bars, planned = knots.bars_at(duties, rounds, ratio), knots.widest_ahead(duties)
+        if len(at := np.flatnonzero(table.has_no_meter[duties])):
+            seen = self._seen(unmetered := duties[at], batch)
+            # A cloud makes room far sooner than the next claims could say so.
+            free = at[has_room(table.estimated(unmetered, seen))]
+            bars[free] = planned[free] = 0
+            # A trunk's vars move its whole zone, which would ring between a spill and their slow return.
+            few = at[~table.is_trunk[unmetered]]
+            bars[few] = leeway.eased(duties[few], bars[few], ratio[few])
+            lent[at] = leeway.lend(table, unmetered, seen, bars[at], _STRIDE_S)
+        withheld, relieves = withheld_vars(bars, ratio), np.asarray((bars + planned)[:, KW].any(axis=1))
+        bars[:, ABSORBING] -= lent
+        # Ahead of a trunk's bars a weak zone would spill, and make the very room that ends them. So those are not
+        # announced.
+        coming = (withheld_vars(planned, ratio) - withheld).clip(0) * ~table.is_trunk[duties]
+        shares = np.c_[withheld > 0, lent, coming]
+        return Barred(table.rows[duties], bars.astype(np.float32), relieves, shares * table.vars_pu[duties, None])
 
     def _hear(self, tick: int, mail: Sequence[tuple[int, Mail]]) -> None:
-        knots, voices, with_news = self._state.knots, self._state.voices, []
+        state, knots, with_news = self._state, self._state.knots, []
         read, echoes = {body: Letter.read(body) for body in {letter.body for _, letter in mail}}, []
         for row, letter in mail:
             if not (told := read[letter.body]):
                 continue
-            duty = self._duty_of.get((self._ids.item(row), told.zone, told.element))
-            if duty is not None and knots.is_current(duty, told):
+            duty = self._table.named.get((self._ids.item(row), told.zone, told.element))
+            if duty is not None and knots.is_current(duty, told) and not (told.void and state.hides_loading[duty]):
                 is_news, is_whole = knots.merge(duty, told)
-                with_news += [duty] * is_news
+                # Or its sender lacks some.
+                with_news += [duty] * (is_news or (not is_whole and self._table.is_trunk.item(duty)))
                 echoes += [duty] * is_whole
         if with_news:
-            voices.note_news(np.array(with_news), tick)
+            state.voices.note_news(np.array(with_news), tick)
         for duty in echoes:
-            voices.note_echo(duty)
+            state.voices.note_echo(duty)

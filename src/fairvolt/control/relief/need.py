@@ -52,13 +52,16 @@ def needed_bars(case: Case) -> Array:
 
 
 def has_room(case: Case) -> Array:
-    """Clearly, and whatever another device there may know of its batteries."""
+    """Whether there is clearly room, whatever another device there may know of its batteries."""
     cases = case, case._replace(flows=case.flows.with_room(0 * case.ratio))
     return np.maximum(*(abs(each.fed(case.ratio, case.vars_ratio)) for each in cases)) < _ROOMY
 
 
 def bars_under_spill(case: Case) -> Array:
-    """A spill for voltage may end at once, and would leave the sun to overload the element for two rounds."""
+    """A spill for voltage may end at once, and the sun would then overload the element for two rounds.
+
+    These bars prevent it.
+    """
     bars, nothing = np.zeros((len(case.ratio), 4)), 0 * case.ratio
     if (is_spilling := case.ratio < -1).any():
         bars[:, KW] = _kw_bars(case, nothing - 1, nothing, nothing + 1)
@@ -77,7 +80,7 @@ def _kw_bars(case: Case, ratio: Array, vars_ratio: Array, way: Array) -> Array:
 
 
 def next_bars(case: Case, last: Array, step: Array) -> Array:
-    """As far from the `last` toward the needed ones as that `step` of the vars allows. kW wait for the vars."""
+    """Moves from the `last` bars toward the needed ones, by at most that `step` of the vars. kW wait for the vars."""
     bars = needed_bars(case)
     most = np.maximum(last[:, VARS], _unused_vars(case)) + step[:, None]
     bars[:, KW] *= (bars[:, VARS] <= most).all(axis=1, keepdims=True)
@@ -86,7 +89,7 @@ def next_bars(case: Case, last: Array, step: Array) -> Array:
 
 
 def steps_to_go(case: Case, step: Array) -> Array:
-    """From no bars at all."""
+    """How many steps it takes from no bars to the needed ones."""
     return np.ceil((needed_bars(case)[:, VARS] - _unused_vars(case)).max(axis=1) / step).clip(1)
 
 
@@ -95,7 +98,7 @@ def _unused_vars(case: Case) -> Array:
 
 
 def _nearest_fit(start: Array, end: Array, fits: Callable[[Array], Array]) -> Array:
-    """On the way from one to the other; the `end` if there is none."""
+    """The first value that fits, on the way from `start` to `end`. It is `end` if none does."""
     fitting, step = end, start - end
     for _ in range(_HALVINGS):
         step = step / 2

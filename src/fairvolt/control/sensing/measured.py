@@ -37,3 +37,8 @@ class Measured(Lane):
         self.read_kw = self.p_kw = record.p_kw
         self.q_kvar, self.cmd_kw, self.cmd_kvar = record.q_kvar, record.cmd_kw, record.cmd_kvar
         self.position, self.still_ticks = record.position, record.still_ticks
+
+    @inlined
+    def shown_curve(self) -> Any:
+        """As `signals.shown_curves`."""
+        return self.still_ticks

@@ -25,7 +25,7 @@ from fairvolt.control.sensing.measured import Measurements
 from fairvolt.control.view import LaneView
 from fairvolt.signals import OFF_GRID, Why
 from fairvolt.table import corners
-from fairvolt.units import BATTERY, STEPPER, TICK_S, Array
+from fairvolt.units import BATTERY, SENSOR, STEPPER, TICK_S, Array
 
 MEASUREMENT_LIFE_S = 1.0
 _LIVE_PU = 0.5
@@ -119,6 +119,10 @@ def _fill_view(device: Device, memory: Memory, view: LaneView, tick: Tick, stand
     view.v_pu = where(tick.blind[row], device.mid_band_pu, device.seen.v_pu)
     view.sun, view.job_kw = memory.sunshine.share(sun_kw, standing.inverter_scale[row], scale), device.job_kw
     view.p_kw, view.q_kvar = device.seen.read_kw, device.seen.q_kvar
+    # What a meter reads is no output of its own, or its first command could never ramp from there.
+    seen, is_sensor = device.seen, device.kind == SENSOR
+    seen.read_kw, seen.p_kw = where(is_sensor, 0.0, seen.read_kw), where(is_sensor, 0.0, seen.p_kw)
+    seen.q_kvar = where(is_sensor, 0.0, seen.q_kvar)
     view.paused = tick.idle[row] == _PAUSED
     view.scale, view.idle = where(device.member, scale, 1.0), ~is_free | (device.member & (scale == 0))
     view.charge_drift = np.float32(soc - device.soc_target) * (device.recharges & is_free)

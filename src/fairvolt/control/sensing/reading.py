@@ -191,7 +191,10 @@ class Reading(Meter):
         self._margin_terms_pu, self._ward_terms_pu = settings["margin_pu"], settings["ward_margin_pu"]
         self._own_lift_pu = settings["own_lift_pu"]
         self._lightest_terms_pu = settings["lightest_strain_pu"]
-        self.shift_pu = np.round(BAND_PU - abs(settings["band_pu"] - 1), 6)
+        self.take_limits(slice(None), settings)
+
+    def take_limits(self, rows: Array | slice, settings: Array) -> None:
+        self.shift_pu[rows] = np.round(BAND_PU - abs(settings["band_pu"] - 1), 6)
 
     @kernel
     def step(self, view: LaneView, applied: Floats) -> None:

@@ -116,7 +116,7 @@ class ChannelSending(LaneState):
 @inlined
 def _motives(held: Envelope, hearing: Array, curious: Array) -> Motives:
     row = held.row
-    return Motives(False, False, held.unsaid > 0, False, curious[row], False, False, curious[row], hearing[row])
+    return Motives(False, False, held.unsaid > 0, False, curious[row], False, False, curious[row], False, hearing[row])
 
 
 @inlined

@@ -11,10 +11,10 @@ from fairvolt.operator.log import Json
 from fairvolt.operator.order_list import RESUMED
 from fairvolt.scenario.order_events import MOST_RESUMED
 
-_SOURCE = "sep"
+_SOURCE = "gateway:sep"
 _SAME_S = 5.0
 _OVERLAP_S = 0.5  # or a roof would be let go between two limits that follow each other
-_TIMEOUT_S = 10.0
+_TIMEOUT_S, _MESH_TIMEOUT_S = 10.0, 120.0  # for each order. Through one box, a zone of 300 takes up to 74 s to confirm
 
 
 class Wanted(NamedTuple):
@@ -69,7 +69,8 @@ class Follower:
 
     def _give(self, orders: Sequence[Json | Plan]) -> list[bool]:
         plans = [(self._zone, order if callable(order) else lambda _, fields=order: fields) for order in orders]
-        return [each == Outcome.ACKNOWLEDGED for each in self._desk.carry_out(plans, _TIMEOUT_S * len(plans))]
+        timeout_s = _MESH_TIMEOUT_S if self._desk.client.mesh_rounds() else _TIMEOUT_S
+        return [each == Outcome.ACKNOWLEDGED for each in self._desk.carry_out(plans, timeout_s * len(plans))]
 
 
 def _ending(names: set[str]) -> Plan:

@@ -8,6 +8,7 @@ from typing import NamedTuple
 MOST_AHEAD = 12  # limits in a zone, each of which all of its boxes must hear and keep
 
 _LONGEST_AHEAD_S = 7 * 86_400
+_RENEWED_S = 180 * 86_400  # no order lasts over a year, so a longer control is ordered anew so often
 
 
 class Standing(Enum):
@@ -58,7 +59,12 @@ def pieces_of(programs: Iterable[Program], zone: str, now_s: float) -> list[Piec
             if pieces and pieces[-1].control == winner:
                 start_s = pieces.pop().start_s
             pieces.append(Piece(winner, start_s, end_s))
-    return [piece for piece in pieces if piece.end_s > now_s]
+    latest_s = (now_s // _RENEWED_S + 2) * _RENEWED_S
+    return [
+        piece._replace(end_s=latest_s) if piece.start_s < latest_s < piece.end_s else piece
+        for piece in pieces
+        if piece.end_s > now_s
+    ]
 
 
 def due_among(pieces: Sequence[Piece], now_s: float) -> list[Piece]:

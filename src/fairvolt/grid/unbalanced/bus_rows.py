@@ -7,7 +7,7 @@ from fairvolt.grid.unbalanced.circuit import Circuit
 from fairvolt.scenario.model import Buses
 from fairvolt.units import Array
 
-AGAIN = "an imported scenario takes its wires and loads from circuit.npz; change the feeder and import it again"
+AGAIN = "an imported scenario takes its lines and loads from circuit.npz; change the feeder and import it again"
 
 
 def circuit_rows(circuit: Circuit, buses: Buses) -> Array:

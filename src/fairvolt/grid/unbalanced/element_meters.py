@@ -1,22 +1,31 @@
 """Which devices load an imported feeder's lines and transformers, and what the meters on those show."""
 
-from typing import TYPE_CHECKING
+from typing import Protocol
 
 import numpy as np
 
+from fairvolt.grid.unbalanced.equipment import Equipment
 from fairvolt.grid.unbalanced.rows import Rows
 from fairvolt.scenario.elements import buses_behind, fed_by_elements, meterable
 from fairvolt.scenario.model import Scenario
 from fairvolt.units import SENSOR, Array
 
-if TYPE_CHECKING:
-    from fairvolt.grid.unbalanced.network import UnbalancedNetwork
-
 _LOADS_IT = 0.25  # of the largest current that a kW of any device behind its element sends through a gauge
 
 
+class Gauged(Protocol):
+    """What the meters need of the network that holds them."""
+
+    @property
+    def equipment(self) -> Equipment | None: ...
+
+    def gauge_sensitivity(self, gauge: int) -> Array: ...
+
+    def turned_phasors(self, rows: Array) -> Rows: ...
+
+
 class Loaders:
-    def __init__(self, scenario: Scenario, network: "UnbalancedNetwork") -> None:
+    def __init__(self, scenario: Scenario, network: Gauged) -> None:
         assert scenario.circuit is not None
         self._scenario, self._network = scenario, network
         self._fed = fed_by_elements(scenario.buses, scenario.circuit)
@@ -35,7 +44,7 @@ class Loaders:
 class ElementMeters:
     """Each reads the fullest of the gauges that its zone loads, as the power that would be with that current."""
 
-    def __init__(self, scenario: Scenario, network: "UnbalancedNetwork") -> None:
+    def __init__(self, scenario: Scenario, network: Gauged) -> None:
         assert network.equipment is not None
         devices, loaders, numbers = scenario.devices, Loaders(scenario, network), meterable(scenario.circuit)
         self.rows = np.flatnonzero(devices.meters != "")

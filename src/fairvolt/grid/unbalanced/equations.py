@@ -89,11 +89,11 @@ class Equations:
         _scale_by_curves(self._branches, current := self.across(v))
         return current
 
-    def factors(self, y: Rows, v: Array, kva: Array, as_impedances: bool = False) -> Factors:
-        """Of the Jacobian at `v`."""
+    def factors(self, y: Rows, v: Array, kva: Array, steepest: float = np.inf) -> Factors:
+        """Of the Jacobian at `v`. A branch whose curve is steeper than that counts as an impedance."""
         blocks = np.zeros((self._pattern.size, 4))
         _add_admittances(blocks, self._y_slot, y.value)
-        _add_branches(blocks, self._branch_slot, self._branches, v, kva, as_impedances)
+        _add_branches(blocks, self._branch_slot, self._branches, v, kva, steepest)
         return Factors.of(self._pattern, blocks)
 
 
@@ -152,13 +152,13 @@ def _add_admittances(blocks: DoubleTable, slots: Uint32s, values: Complexes) -> 
 
 @kernel
 def _add_branches(
-    blocks: DoubleTable, slots: _Slots, branches: _Branches, v: GivenComplexes, kva: GivenComplexes, as_impedances: bool
+    blocks: DoubleTable, slots: _Slots, branches: _Branches, v: GivenComplexes, kva: GivenComplexes, steepest: float
 ) -> None:
     for branch in range(len(kva)):
         u = branches.across(v, branch)
         magnitude = max(magnitude_of(u), 1e-9)
         value, slope = branches.curve(branch, magnitude)
-        bend = kva[branch].conjugate() * (0.0 if as_impedances else slope / 2)
+        bend = kva[branch].conjugate() * (0.0 if abs(slope) > steepest else slope / 2)
         a, b = kva[branch].conjugate() * value + bend * magnitude, bend * u * u * (1 / magnitude)
         for row in range(2):
             for column in range(2):

@@ -127,7 +127,7 @@ class Flow:
                     return self._out_of_circle(np.mean(path, axis=0), case)
                 path.clear()
             if count % 5 == 0:
-                factors = self._equations.factors(case.y, v, case.kva, as_impedances=True)
+                factors = self._equations.factors(case.y, v, case.kva, steepest=0.0)
             step, size_pu = self._step(factors, v, case)
             if size_pu < TOLERANCE_PU / 10:
                 return v

@@ -38,6 +38,7 @@ Weather: TypeAlias = tuple[Array, Array, Array, Array]  # the arguments of `volt
 
 MOST_SETTLING_ROUNDS = 100
 _KEPT_ADMITTANCES = 16
+_STEEPEST_LOAD = 5.0  # of admittance for each pu. Constant power has 2
 
 
 class _Meters(NamedTuple):
@@ -308,7 +309,8 @@ class UnbalancedNetwork:
     def _linearize(self, kva: Array, wiring: Matrix, meters: Matrix, fed_branches: Matrix, feed: Matrix) -> None:
         v = self._flow.v
         self._linearized_at = v, self.steppers.copy()
-        self._factors = self._equations.factors(self._admittance(), v, kva)
+        # A load that happens to sit on its jump would make every response near it several times too large.
+        self._factors = self._equations.factors(self._admittance(), v, kva, _STEEPEST_LOAD)
         per_kw = (
             fed_branches.T @ sparse.diags_array(self._equations.current_per_kva(v)[len(self._drawn.load_bus) :]) @ feed
         )

@@ -20,7 +20,7 @@ from fairvolt.scenario.events import parse_event
 from fairvolt.scenario.load import load_scenario
 from fairvolt.scenario.write import write_scenario
 
-_ROLES = {"recording": "recorders", "fairvolt host": "hosts", "fairvolt grid": "grids", "fairvolt run": "launcher"}
+_ROLES = {"recording": "recorders", "auditor_process": "auditors", "fairvolt host": "hosts", "fairvolt grid": "grids"}
 _EDGE_S, _LOOK_S, _STEP_S = 2.0, 4.0, 30.7
 
 

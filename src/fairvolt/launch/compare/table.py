@@ -95,8 +95,8 @@ COLUMNS = (
     Column("messages_peak_per_s", "messages", "peak/s", ",.0f", "The same in the busiest second."),
     Column("kvarh", "reactive", "kvarh", ",.2f", "Reactive energy that the inverters gave or took."),
     Column("battery_kwh", "battery", "kWh", ",.2f", "Energy moved in and out of customers' batteries."),
-    Column("curtailed_kwh", "curtailed", "kWh", ",.2f", "Sun that customers' panels gave up."),
-    Column("most_lost_share", "worst loss", "of sun", ".1%", "The largest share that anyone lost, trips included."),
+    Column("curtailed_kwh", "curtailed", "kWh", ",.2f", "PV energy that customers gave up."),
+    Column("most_lost_share", "worst loss", "of PV", ".1%", "The largest share that anyone lost, trips included."),
     Column("tap_operations", "taps", "moves", ",d", "Operations of regulators and switched capacitors."),
     *_OF_THE_WIRES,
 )
@@ -166,8 +166,10 @@ def conclusion(summaries: Summaries) -> str:
     if not dear:
         return f"A cheap fix wins: the band holds under {listed(cheap)}, and under no row that needs radios."
     if winners := [name for name in cheap if round(_lost_kwh(rows[name]) - _lost_kwh(rows[dear[0]]), 2) <= 0]:
-        return f"A cheap fix wins: with no radio, and no more sun lost, the band also holds under {listed(winners)}."
-    lost = f"{_lost_kwh(rows[cheap[0]]):,.2f} kWh of sun is lost, against {_lost_kwh(rows[dear[0]]):,.2f}"
+        return (
+            f"A cheap fix wins: with no radio, and no more PV energy lost, the band also holds under {listed(winners)}."
+        )
+    lost = f"{_lost_kwh(rows[cheap[0]]):,.2f} kWh of PV is lost, against {_lost_kwh(rows[dear[0]]):,.2f}"
     return f"A cheap fix holds the band too, with no radio: under {cheap[0]}, {lost} under {dear[0]}."
 
 

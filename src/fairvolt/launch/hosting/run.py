@@ -105,7 +105,7 @@ def hosting(
         raise InputError(f"cases: must be from 1 to {MOST_CASES}, not {cases}")
     if switchgear_events(scenario):
         raise InputError(
-            f"{scenario.name}: hosting capacity is found on fixed wires; leave out its open and close events"
+            f"{scenario.name}: hosting capacity is found with no switching; leave out its open and close events"
         )
     if not scenario.buses.watched.any():
         raise InputError(f"{scenario.name}: has no customer to keep in band; see the column `customer` of buses.csv")

@@ -118,7 +118,7 @@ def terms(study: Hosting) -> list[str]:
         f"no customer is outside {low_pu:g} to {high_pu:g} pu for over {LONGEST_SPELL_S:g} s at a time",
         f"customers are out for at most {limits.time_out_s:g} s in {TIME_OUT_WINDOW_S // 60} min",
         f"none passes {limits.highest_pu((low_pu, high_pu)):g} pu",
-        f"at most {100 * limits.curtailed:g}% of the sun is lost, and {100 * limits.most_customer_loss:g}% of anyone's",
+        f"at most {100 * limits.curtailed:g}% of all PV is lost, and {100 * limits.most_customer_loss:g}% of anyone's",
     ]
     if WITH_LOADING in by_basis(study):
         kept.append(f"no line or transformer passes {100 * limits.loading:g}% of its rating{_exception(study)}")

@@ -126,9 +126,9 @@ class _Watch:
         shares = (lost_kwh / np.maximum(sun_kwh, _LEAST_SUN_KWH)).max(axis=0)
         loser = f"{quoted(findings.devices[shares.argmax()])} loses {shares.max():.0%}"
         if share > limits.curtailed:
-            return Limit(CURTAILMENT, f"{share:.1%} of the sun; {loser}")
+            return Limit(CURTAILMENT, f"{share:.1%} of the PV energy; {loser}")
         if shares.max() > limits.most_customer_loss:
-            return Limit(CURTAILMENT, f"{loser} of its sun")
+            return Limit(CURTAILMENT, f"{loser} of its energy")
         assert self._worst_voltage is not None
         return Figures(
             settled_s=findings.ticks / TICKS_PER_S,
@@ -171,7 +171,7 @@ class _Watch:
             return Limit(VOLTAGE, f"{quoted(bus)} is at {v_pu:.4f} pu at {t_s:g} s")
         if (time_out_s := _time_out_s(self._findings)) > self._limits.time_out_s:
             end_s = self._findings.ticks / TICKS_PER_S
-            return Limit(VOLTAGE, f"short spells add up to {time_out_s} s out of band by {end_s:g} s")
+            return Limit(VOLTAGE, f"short excursions add up to {time_out_s} s out of band by {end_s:g} s")
         return None
 
     def _overloaded(self) -> Limit | None:

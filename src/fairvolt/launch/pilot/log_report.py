@@ -24,7 +24,7 @@ _REASONS = {"refused_to_engage": "was not engaged", "disengaged": "disengaged it
 _MOST_NOTES = 5
 _BLIND = {"unlogged_s": "without a log", "unmeasured_s": "without a reading"}
 _ENERGIES = ("kvarh", "battery_kwh", "curtailed_kwh", "withheld_kwh")
-_ENERGY_TITLES = ("kvarh", "battery kWh", "curtailed kWh", "cut kWh, at most")
+_ENERGY_TITLES = ("kvarh", "battery kWh", "curtailed kWh", "most derated kWh")
 _NOTHING_YET = {"v_min_pu": math.inf, "v_max_pu": 0.0, "out_of_band_s": 0.0, "longest_spell_s": 0.0}
 
 

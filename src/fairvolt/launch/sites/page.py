@@ -69,8 +69,8 @@ def notes(study: Sites) -> list[str]:
         *study.weather.notes,
         f"The sites were chosen on {days} days of the year, and the figures are of {days} others, which stand for all "
         "365. They are rough: `fairvolt year` on the scenario with these boxes gives them with their errors.",
-        f"Radios reach {feeder.radio.range_m:,.0f} m. A roof with no `most_spill` of its own gives up at most a tenth "
-        "of its sun. Any boxes that the scenario had were left out.",
+        f"Radios reach {feeder.radio.range_m:,.0f} m. A PV system with no `most_spill` of its own is curtailed "
+        "by at most a tenth. Any boxes that the scenario had were left out.",
     ]
 
 

@@ -13,7 +13,7 @@ from fairvolt.launch.sites.ranking import Site, ranked_sites
 from fairvolt.launch.year.alternatives import FAIRVOLT, IEEE_1547, NO_CONTROL, Alternative, alternatives
 from fairvolt.launch.year.days import Sample, sample_of
 from fairvolt.launch.year.figures import OUT_OF_BAND, totals
-from fairvolt.launch.year.study import USUAL_SPEED, tallies_of, whole_days
+from fairvolt.launch.year.study import USUAL_SPEED, days_without_boxes, hours_out_by_day, tallies_of, whole_days
 from fairvolt.launch.year.weather import YearWeather
 from fairvolt.progress import Progress
 from fairvolt.scenario.boxes import THIN_FLEETS_SPILL, with_boxes, with_boxes_on
@@ -21,6 +21,7 @@ from fairvolt.scenario.channels import CHANNELS
 from fairvolt.scenario.members import with_regulators
 from fairvolt.scenario.model import Scenario
 from fairvolt.scenario.timestamps import DAY_S
+from fairvolt.scenario.year_clock import DAYS
 from fairvolt.simulation.checkpoints import Checkpoints
 from fairvolt.simulation.options import ADVISED, MEMBER, OWN
 from fairvolt.units import SENSOR, SOLAR, Array
@@ -28,6 +29,7 @@ from fairvolt.workers import in_parallel
 
 USUAL_DAYS, USUAL_DRAWS = 8, 5
 _MOST_DAYS, _MOST_DRAWS = 100, 99
+_SCOUTING_SPEED = 3600  # a look at each hour
 _SHARES_OF_BOXES = (0.2, 0.5, 1.0)  # at which the gain is measured
 
 
@@ -85,9 +87,12 @@ def sites(
     scenario: Scenario, weather: YearWeather, question: Question, jobs: int | None = None, out: Path | None = None
 ) -> Sites:
     feeder = _without_boxes(scenario, question)
-    choosing = sample_of(weather, question.days)
-    judging = sample_of(weather, question.days, avoiding=choosing.days.tolist())
     kept = Checkpoints(out, (feeder, question, weather.sun, weather.load), [])
+    scouting = [(NO_CONTROL, days_without_boxes(feeder, np.arange(DAYS), _SCOUTING_SPEED))]
+    as_it_is = {NO_CONTROL: Alternative(NO_CONTROL, feeder, has_boxes=False)}
+    known = hours_out_by_day(tallies_of(as_it_is, weather, scouting, "Finding the hard days", jobs, kept).values())
+    choosing = sample_of(weather, question.days, known=known)
+    judging = sample_of(weather, question.days, choosing.days.tolist(), known)
     figures_on = partial(_figures, weather, jobs, kept)
     plan = Plan(feeder, (), _homes(feeder, weather, choosing, question, jobs))
     steppers = () if feeder.circuit is None or question.homes_only else tuple(feeder.circuit["switch_name"].tolist())

@@ -39,9 +39,12 @@ class Sample:
         return np.sqrt((self.weights * (self.weights - 1)) @ squares)
 
 
-def sample_of(weather: YearWeather, count: int, avoiding: Collection[int] = ()) -> Sample:
-    """Days are grouped by Ward's method, which gives unusual ones a group of their own. The middle one runs."""
-    traits, days = _traits(weather), np.setdiff1d(np.arange(DAYS), list(avoiding))
+def sample_of(weather: YearWeather, count: int, avoiding: Collection[int] = (), known: Array | None = None) -> Sample:
+    """Days are grouped by Ward's method, which gives unusual ones a group of their own. The middle one runs.
+
+    `known` has each day's hours out of band in some runs with no boxes. The weather alone hides a rare breach.
+    """
+    traits, days = _traits(weather, known), np.setdiff1d(np.arange(DAYS), list(avoiding))
     group = cut_tree(linkage(traits[days], "ward"), count)[:, 0] if count < len(days) else np.arange(len(days))
     members = [days[group == each] for each in np.unique(group)]
     middles = np.array([traits[own].mean(axis=0) for own in members])
@@ -76,11 +79,13 @@ def _hardness(weather: YearWeather) -> list[Array]:
     ]
 
 
-def _traits(weather: YearWeather) -> Array:
-    """Each day's curves, and its sums."""
+def _traits(weather: YearWeather, known: Array | None) -> Array:
+    """Each day's curves, its sums, and those known figures that differ from day to day."""
     sun, load = (each.reshape(DAYS, -1) / max(each.std(), 1e-9) for each in (weather.sun, weather.load))
     sums = np.column_stack(
         [each.reshape(DAYS, -1).sum(axis=1) for each in (sun, load, sun**2, load**2, *_hardness(weather))]
     )
-    parts = np.c_[sun, load], sums / np.maximum(sums.std(axis=0), 1e-6)
+    parts = [np.c_[sun, load], sums / np.maximum(sums.std(axis=0), 1e-6)]
+    if known is not None and (differs := known.std(axis=0) > 1e-6).any():
+        parts.append(known[:, differs] / known[:, differs].std(axis=0))
     return np.hstack([each / np.sqrt(each.shape[1]) for each in parts])

@@ -6,7 +6,7 @@ from typing import NamedTuple
 import numpy as np
 
 from fairvolt.errors import InputError
-from fairvolt.launch.year.tally import Tally
+from fairvolt.launch.year.counts import Counts
 from fairvolt.scenario.problems import hint, quoted
 from fairvolt.units import Array
 
@@ -15,12 +15,12 @@ class Figure(NamedTuple):
     column: str  # in the CSV files
     title: str
     price: str  # its name in --price
-    tallied: str
+    counted: str
 
 
 FIGURES = (
     Figure("customer_hours_out", "Customer-hours out of band", "out-of-band", "customer_hours_out"),
-    Figure("sun_lost_kwh", "Sun lost, kWh", "sun", "lost_kwh"),
+    Figure("sun_lost_kwh", "PV energy lost, kWh", "sun", "lost_kwh"),
     Figure("battery_kwh", "Batteries' kWh, in and out", "battery", "battery_kwh"),
     Figure("losses_kwh", "Losses, kWh", "losses", "losses_kwh"),
     Figure("tap_moves", "Tap and capacitor moves", "tap", "tap_moves"),
@@ -31,9 +31,9 @@ BOX = "box"
 PRICES = (*(figure.price for figure in FIGURES), BOX)
 
 
-def totals(tally: Tally) -> Array:
+def totals(counts: Counts) -> Array:
     """(stretches, FIGURES)"""
-    return np.column_stack([getattr(tally, figure.tallied).sum(axis=1) for figure in FIGURES])
+    return np.column_stack([getattr(counts, figure.counted).sum(axis=1) for figure in FIGURES])
 
 
 def read_prices(words: list[str]) -> dict[str, float]:

@@ -40,9 +40,9 @@ def _page(study: Year, results: list[Result]) -> str:
         if results[0].has(at):
             lines = {each.title: each.estimate.monthly[:, at] for each in results}
             parts.append(line_chart(figure.title, months, lines, names))
-    parts.append("<h2>Member by member</h2>")
+    parts.append("<h2>Customer by customer</h2>")
     parts += _member_chart(
-        results, "Sun lost, % of each roof's", "sun_lost_share", 100, results[0].members["sun_kwh"] > 0
+        results, "PV energy lost, % of each system's", "sun_lost_share", 100, results[0].members["sun_kwh"] > 0
     )
     has_cycled = np.any([each.members["battery_cycles"] > 0 for each in results], axis=0)
     parts += _member_chart(results, "Cycles of each battery that is used", "battery_cycles", 1, has_cycled)

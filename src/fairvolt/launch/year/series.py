@@ -1,24 +1,23 @@
 """A year of load or sun from a planner's CSV file."""
 
-import re
 from dataclasses import dataclass
 from pathlib import Path
 
 import numpy as np
 
 from fairvolt.errors import InputError
+from fairvolt.launch.year.row_times import CALENDAR, row_times, stamped_columns, words_of
 from fairvolt.scenario import limits
 from fairvolt.scenario.csv_cells import column_name, column_names
 from fairvolt.scenario.csv_table import read_table
 from fairvolt.scenario.problems import Problems, quoted, read_text
-from fairvolt.scenario.profiles import TIME_COLUMNS, Times, read_times, time_column
+from fairvolt.scenario.profiles import TIME_COLUMNS, Times
 from fairvolt.scenario.timestamps import DAY_S, UNZONED, ZONED
 from fairvolt.scenario.year_clock import DAYS, MIDDLES_S, STEP_S, STEPS_A_DAY, YEAR_S, in_quarter_hours, seconds_of_year
 from fairvolt.units import Array
 
-_TIMES = (*TIME_COLUMNS, "date")
-_COUNTERS = ("hour", "hours", "index", "step")  # a column that only numbers the rows
-_USUAL_NAMES = ("value", "mult", "pu", "kw", "mw", "load", "sun", "solar", "pv", "ghi")
+_NOT_VALUES = (*TIME_COLUMNS, "date", *CALENDAR, "index", "step")
+_USUAL_NAMES = ("value", "mult", "pu", "kw", "mw", "kwh", "mwh", "load", "sun", "solar", "pv", "ghi")
 _ROWS_A_DAY = (24, 48, 96, 144, 288, 1440)
 _LEAP_DAY = 59
 _LONGEST_LINE_S = 3 * 3600  # a longer gap is filled from other days
@@ -30,24 +29,26 @@ class Series:
     values: Array  # for each quarter hour, in the file's unit
     column: str
     filled_h: float  # for which the file has no readings
+    row_h: float  # from one reading to the next, as a rule
 
 
 def read_series(path: Path, option: str, column: str | None = None, utc_offset_h: float | None = None) -> Series:
     """`option` is what the file was given as, for messages."""
     if column is None and (values := _bare_numbers(path)) is not None:
         return gaps_filled(path, "", _evenly(path, len(values)), values)
-    column = _value_column(path, option, column)
-    problems = Problems()
-    table = read_table(path, [column], max_rows=limits.MAX_PROFILE_ROWS, problems=problems, others=_TIMES + _COUNTERS)
+    named, problems = [column_name(column)] if column else [], Problems()
+    names = column_names(path, {*named, *_NOT_VALUES, *_USUAL_NAMES})
+    if not names and not named:
+        raise _no_column(path, option, "have no header that is known")
+    read = [name for name in names if names.count(name) == 1 or name in (*_NOT_VALUES, *_USUAL_NAMES)]
+    table = read_table(path, named, max_rows=limits.MAX_PROFILE_ROWS, problems=problems, others=read)
+    stamped = stamped_columns(table, read)
+    column = named[0] if named else _value_column(path, option, [name for name in names if name not in stamped])
     values = table.numbers(column, needed=False, default=np.nan, share=True)
-    times = read_times(table, name) if (name := time_column(table)) and len(table) else None
+    times = row_times(table, stamped)
     problems.raise_any()
     t_s = _dated(path, times, utc_offset_h) if times else _evenly(path, len(values))
     return gaps_filled(path, column, t_s, values)
-
-
-def words_of(column: str) -> set[str]:
-    return set(re.findall("[a-z]+", column))
 
 
 def _bare_numbers(path: Path) -> Array | None:
@@ -60,16 +61,17 @@ def _bare_numbers(path: Path) -> Array | None:
     return np.where(np.isfinite(values), values, np.nan)
 
 
-def _value_column(path: Path, option: str, column: str | None) -> str:
-    if column:
-        return column_name(column)
-    names = column_names(path, {*_TIMES, *_COUNTERS, *_USUAL_NAMES})
-    others = [name for name in names if name not in _TIMES + _COUNTERS]
+def _value_column(path: Path, option: str, names: list[str]) -> str:
+    others = [name for name in names if name not in _NOT_VALUES]
     usual = [name for name in others if not words_of(name).isdisjoint(_USUAL_NAMES)]
     if "value" in others or len(usual or others) == 1:
         return "value" if "value" in others else (usual or others)[0]
     found = f"could be any of {', '.join(map(quoted, others))}" if others else "have no header that is known"
-    raise InputError(f"{path}: its values {found}; call their column value, or name it with --{option}-column")
+    raise _no_column(path, option, found)
+
+
+def _no_column(path: Path, option: str, why: str) -> InputError:
+    return InputError(f"{path}: its values {why}; call their column value, or name it with --{option}-column")
 
 
 def _evenly(path: Path, count: int) -> Array:
@@ -114,4 +116,5 @@ def gaps_filled(path: Path, column: str, t_s: Array, values: Array) -> Series:
     year, days = in_quarter_hours(t_s, values).reshape(missing.shape), np.arange(DAYS)
     for step, gaps in enumerate(missing.T):
         year[gaps, step] = np.interp(days[gaps], days[~gaps], year[~gaps, step], period=DAYS)
-    return Series(year.ravel(), column, float(missing.sum() * STEP_S / 3600))
+    row_h = float(np.median(np.diff(np.unique(t_s)))) / 3600
+    return Series(year.ravel(), column, float(missing.sum() * STEP_S / 3600), row_h)

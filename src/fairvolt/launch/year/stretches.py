@@ -11,12 +11,12 @@ from fairvolt import progress
 from fairvolt.commissioning.commission import commission
 from fairvolt.control.rules import DEFAULT_RULE
 from fairvolt.grid.simulator import Grid
-from fairvolt.launch.year.tally import Counter, Tally
+from fairvolt.launch.year.counts import Counter, Counts
 from fairvolt.launch.year.weather import YearWeather
 from fairvolt.scenario.copies import copies
 from fairvolt.scenario.model import Event, Scenario
 from fairvolt.signals import COMMAND, REPORT
-from fairvolt.simulation.lapse import lapse
+from fairvolt.simulation.lapse import lapse, with_quick_inverters
 from fairvolt.simulation.region_run import RegionRun, VirtualCluster
 from fairvolt.units import Array
 
@@ -33,6 +33,7 @@ class Stretches:
     speed: float  # how many seconds each second of the run stands for
     lead_in_s: int
     lead_in_speed: float
+    is_quasi_static: bool = False  # only with no boxes
 
     @property
     def speeds(self) -> tuple[Array, Array]:
@@ -49,12 +50,12 @@ class Stretches:
         return sum(map(len, self.speeds)) * len(self.starts_s) * _BOXES_COST**has_boxes
 
 
-def run_stretches(feeder: Scenario, has_boxes: bool, weather: YearWeather, stretches: Stretches) -> Tally:
+def run_stretches(feeder: Scenario, has_boxes: bool, weather: YearWeather, stretches: Stretches) -> Counts:
     grid, seconds = counted_seconds(feeder, has_boxes, weather, stretches)
     counter = Counter(feeder, len(stretches.starts_s), grid)
     for counts_s, _, load in seconds:
         counter.count(counts_s, load)
-    return counter.tally()
+    return counter.counts()
 
 
 def counted_seconds(
@@ -64,6 +65,7 @@ def counted_seconds(
     lead_in, counted = stretches.speeds
     speeds = np.r_[lead_in, counted]
     sun, load = weather.at(np.add.outer(stretches.starts_s, np.r_[0, speeds.cumsum()] - stretches.lead_in_s))
+    feeder = with_quick_inverters(feeder) if stretches.is_quasi_static else feeder
     world = replace(copies(feeder, len(sun)), duration_s=float(len(speeds)))
     fleet = commission(world) if has_boxes else None  # for the scenario's own opening, as on any day
     world = replace(world, events=tuple(_profiles(feeder, sun, load)))
@@ -73,7 +75,7 @@ def counted_seconds(
     )
 
     def seconds() -> Iterator[tuple[float, Array, Array]]:
-        for second, counts_s in enumerate(lapse(run, speeds), 1):
+        for second, counts_s in enumerate(lapse(run, speeds, stretches.is_quasi_static), 1):
             progress.advance(len(sun) * _BOXES_COST**has_boxes)
             yield counts_s, sun[:, second], load[:, second]
 
@@ -107,4 +109,4 @@ class _NoBoxes:
 
 
 def _unrecorded(_: object) -> None:
-    """The tally reads the grid itself."""
+    """The counter reads the grid itself."""

@@ -1,8 +1,8 @@
 """A year's figures for each alternative, from representative days, with a check on days that these did not see."""
 
-from collections.abc import Mapping, Sequence
+from collections.abc import Iterable, Mapping, Sequence
 from contextlib import closing
-from dataclasses import dataclass
+from dataclasses import dataclass, replace
 from functools import partial
 from pathlib import Path
 
@@ -10,22 +10,23 @@ import numpy as np
 
 from fairvolt.errors import InputError
 from fairvolt.launch.year.alternatives import Alternative
+from fairvolt.launch.year.counts import Counts
 from fairvolt.launch.year.days import Sample, sample_of, unseen_stretches
 from fairvolt.launch.year.figures import totals
 from fairvolt.launch.year.stretches import Stretches, run_stretches
-from fairvolt.launch.year.tally import Tally
 from fairvolt.launch.year.weather import YearWeather
 from fairvolt.precompile import precompile
 from fairvolt.progress import Progress
 from fairvolt.scenario.model import Scenario
 from fairvolt.scenario.timestamps import DAY_S
-from fairvolt.scenario.year_clock import DAYS, MONTH_OF_DAY
+from fairvolt.scenario.year_clock import DAYS, MONTH_OF_DAY, STEP_S
 from fairvolt.simulation.checkpoints import Checkpoints
 from fairvolt.units import Array
 from fairvolt.workers import job_count, on_demand
 
 USUAL_DAYS, USUAL_SPEED, USUAL_CHECKED_DAYS = 24, 60.0, 1
 MOST_SPEED = 300
+_QUASI_STATIC_GAIN = 16  # with no controllers to wait for, the weather goes that much faster, for that many more days
 _HOUR_S = 3600
 _CHECK_S = 3 * _HOUR_S
 _SETTLING_S = 2 * _HOUR_S
@@ -49,12 +50,21 @@ class Effort:
         if not 0 <= self.checked_days <= DAYS // (DAY_S // _CHECK_S):
             raise InputError(f"check-days: must be from 0 to {DAYS // (DAY_S // _CHECK_S)}, not {self.checked_days}")
 
+    @property
+    def days_without_boxes(self) -> int:
+        return self.days if self.speed == 1 else min(self.days * _QUASI_STATIC_GAIN, DAYS)
+
+    @property
+    def speed_without_boxes(self) -> float:
+        """At most a second for each step of the weather, since the counter looks once a second."""
+        return 1 if self.speed == 1 else min(self.speed * _QUASI_STATIC_GAIN, STEP_S)
+
 
 @dataclass(frozen=True)
 class Estimate:
     alternative: Alternative
     sample: Sample
-    days: Tally  # a row for each of the sample's
+    days: Counts  # a row for each of the sample's
     missed: Array | None  # (checked stretches, FIGURES): each one's part of what an exact year would have more
 
     def yearly(self, of_days: Array) -> Array:
@@ -91,25 +101,36 @@ def year(
     out: Path | None = None,
 ) -> Year:
     """`out` keeps what is done, so that the same inputs go on from there."""
-    sample, worlds = sample_of(weather, effort.days), {row.name: row for row in rows if not row.same_as}
-    days = whole_days(scenario, sample.days, effort.speed)
+    worlds = {row.name: row for row in rows if not row.same_as}
+    inputs = [each.scenario for each in worlds.values()], weather.sun, weather.load
+    run = partial(tallies_of, worlds, weather, jobs=jobs, kept=Checkpoints(out, inputs, []))
+
+    samples = {False: sample_of(weather, effort.days_without_boxes)}
+    unboxed = days_without_boxes(scenario, samples[False].days, effort.speed_without_boxes)
+    all_counts = run([(name, unboxed) for name, row in worlds.items() if not row.has_boxes], "days with no boxes")
+    is_known = all_counts and len(samples[False].days) == DAYS
+    samples[True] = sample_of(weather, effort.days, known=hours_out_by_day(all_counts.values()) if is_known else None)
+    days = {False: unboxed, True: whole_days(scenario, samples[True].days, effort.speed)}
+
     # Hours, since a whole exact day would keep one core busy long after the others have ended.
     count = effort.checked_days * DAY_S // _CHECK_S * (effort.speed > 1)
-    starts_s, stands_for = unseen_stretches(weather, sample, _CHECK_S, count, scenario.seed)
-    checks = [
-        Stretches(starts_s, _CHECK_S, each, _CHECK_LEAD_IN_S, effort.speed) for each in (1, effort.speed) if count
-    ]
-    inputs = [each.scenario for each in worlds.values()], weather.sun, weather.load
-    wanted = [(name, each) for name in worlds for each in (days, *checks)]
-    tallies = tallies_of(worlds, weather, wanted, "year", jobs, Checkpoints(out, inputs, []))
+    starts_s, stands_for = unseen_stretches(weather, samples[True], _CHECK_S, count, scenario.seed)
+    exact = Stretches(starts_s, _CHECK_S, 1, _CHECK_LEAD_IN_S, effort.speed)
+    checks = {
+        has_boxes: [exact, replace(exact, speed=own.speed, is_quasi_static=own.is_quasi_static)] * (count > 0)
+        for has_boxes, own in days.items()
+    }
+    wanted = [(name, each) for name, row in worlds.items() for each in (days[row.has_boxes], *checks[row.has_boxes])]
+    all_counts |= run([task for task in wanted if task not in all_counts], "days with boxes, and checks")
 
     def estimate(row: Alternative) -> Estimate:
         name = row.same_as or row.name
-        missed = (
-            np.subtract(*(totals(tallies[name, each]) for each in checks)) * stands_for[:, None] if checks else None
+        of_days, checked = (
+            all_counts[name, days[row.has_boxes]],
+            [totals(all_counts[name, each]) for each in checks[row.has_boxes]],
         )
-        is_exact = effort.speed == 1
-        return Estimate(row, sample, of_days := tallies[name, days], 0 * totals(of_days) if is_exact else missed)
+        missed = np.subtract(*checked) * stands_for[:, None] if checked else None
+        return Estimate(row, samples[row.has_boxes], of_days, 0 * totals(of_days) if effort.speed == 1 else missed)
 
     return Year(scenario, weather, effort, list(map(estimate, rows)))
 
@@ -119,6 +140,14 @@ def whole_days(scenario: Scenario, days: Array, speed: float) -> Stretches:
     return Stretches(tuple((days * DAY_S).tolist()), DAY_S, speed, lead_in_s, max(speed, USUAL_SPEED))
 
 
+def days_without_boxes(scenario: Scenario, days: Array, speed: float) -> Stretches:
+    return replace(whole_days(scenario, days, speed), is_quasi_static=speed > 1)
+
+
+def hours_out_by_day(all_counts: Iterable[Counts]) -> Array:
+    return np.column_stack([counts.customer_hours_out.sum(axis=1) for counts in all_counts])
+
+
 def tallies_of(
     worlds: Mapping[str, Alternative],
     weather: YearWeather,
@@ -126,7 +155,7 @@ def tallies_of(
     label: str,
     jobs: int | None,
     kept: Checkpoints,
-) -> dict[Task, Tally]:
+) -> dict[Task, Counts]:
     batches = {task: [(task[0], each) for each in task[1].in_batches(worlds[task[0]].scenario)] for task in wanted}
     cost = {task: task[1].cost(worlds[task[0]].has_boxes) for own in batches.values() for task in own}
     kept.discard_others()
@@ -137,14 +166,14 @@ def tallies_of(
     finished = on_demand(partial(_run, worlds, weather), lambda: to_do.pop() if to_do else None, jobs)
     try:
         with Progress(label, sum(map(cost.__getitem__, to_do))), closing(finished):
-            for task, tally in finished:
-                kept.keep(task, tally)
-                done[task] = tally
+            for task, counts in finished:
+                kept.keep(task, counts)
+                done[task] = counts
     except KeyboardInterrupt as interrupt:
         interrupt.add_note("The same command goes on from the days that are done." * bool(len(kept)))
         raise
-    return {task: Tally.joined([done[each] for each in own]) for task, own in batches.items()}
+    return {task: Counts.joined([done[each] for each in own]) for task, own in batches.items()}
 
 
-def _run(worlds: Mapping[str, Alternative], weather: YearWeather, task: Task) -> Tally:
+def _run(worlds: Mapping[str, Alternative], weather: YearWeather, task: Task) -> Counts:
     return run_stretches(worlds[task[0]].scenario, worlds[task[0]].has_boxes, weather, task[1])

@@ -19,7 +19,8 @@ from fairvolt.launch.year.figures import (
     price_of_each,
 )
 from fairvolt.launch.year.study import Estimate, Year
-from fairvolt.units import BATTERY, SENSOR, Array
+from fairvolt.scenario.year_clock import DAYS
+from fairvolt.units import BATTERY, SENSOR, TICK_S, Array
 
 
 @dataclass(frozen=True)
@@ -86,9 +87,9 @@ def table(results: list[Result]) -> tuple[list[str], list[list[str]]]:
         if at == SUN_LOST:
             members = [each.members for each in results]
             shares = (each["sun_lost_kwh"].sum() / max(each["sun_kwh"].sum(), 1e-9) for each in members)
-            rows.append(["  share of all sun", *(f"{share:.2%}" for share in shares)])
+            rows.append(["  share of all PV energy", *(f"{share:.2%}" for share in shares)])
             rows.append(
-                ["  most of one member's", *(f"{each['sun_lost_share'].max(initial=0):.1%}" for each in members)]
+                ["  most of one customer's", *(f"{each['sun_lost_share'].max(initial=0):.1%}" for each in members)]
             )
     rows.append(["Boxes", *(f"{each.boxes:,}" for each in results)])
     if results[0].prices:
@@ -112,11 +113,13 @@ def conclusion(results: list[Result]) -> str:
             f'Customers are out of band for {with_error(ours_h)} hours under "{ours.title}", and for '
             f'{with_error(cheap_h)} under "{cheap.title}", the best that needs no boxes.'
         )
-        if cheap_h - ours_h <= np.hypot(*np.nan_to_num([error_h, other_error_h])):
+        if cheap_h <= ours_h:
             said.append("So this study shows no gain in voltage from boxes.")
+        elif cheap_h - ours_h <= np.hypot(*np.nan_to_num([error_h, other_error_h])):
+            said.append("That gain is within the study's errors, which more --days and --check-days would narrow.")
         more_kwh = ours.figures[0, SUN_LOST] - cheap.figures[0, SUN_LOST]
         said.append(
-            f"With boxes, members lose {abs(more_kwh):,.0f} kWh {'more' if more_kwh >= 0 else 'less'} of their sun."
+            f"With boxes, customers lose {abs(more_kwh):,.0f} kWh {'more' if more_kwh >= 0 else 'less'} PV energy."
         )
     else:
         said.append(f'"{ranked[0].title}" has the fewest customer-hours out of band.')
@@ -127,9 +130,13 @@ def conclusion(results: list[Result]) -> str:
 
 def notes(study: Year, prices: Mapping[str, float]) -> list[str]:
     effort, rows = study.effort, [each.alternative for each in study.estimates]
-    method = f"The figures are of {effort.days} days that stand for the year's 365"
+    method = f"The figures are of {_days(effort.days)}"
     if effort.speed > 1:
-        method += f", with the weather {effort.speed:g} times as fast as it is"
+        method = (
+            f"With boxes, the figures are of {_days(effort.days)}, with the weather {effort.speed:g} times as fast as "
+            f"it is. With none, they are of {_days(effort.days_without_boxes)}, in steps of "
+            f"{effort.speed_without_boxes * TICK_S:g} s"
+        )
     if effort.speed == 1:
         error = "The ± is an estimate of the error that the choice of days makes."
     elif effort.checked_days:
@@ -144,7 +151,11 @@ def notes(study: Year, prices: Mapping[str, float]) -> list[str]:
         *study.weather.notes,
         f"{method}. {error}",
         *(f'On this feeder, "{row.title}" is the same as "{TITLES[row.same_as]}".' for row in rows if row.same_as),
-        "All roofs have the same sun, in quarter hours, so the seconds that a passing cloud costs are not counted. "
+        "All PV systems have the same sun, in quarter hours, so the seconds that a cloud costs are not counted. "
         "The scenario's own events and faults are left out.",
         f"The prices are {priced}; anything else counts as free." if prices else "Give --price to see dollars.",
     ]
+
+
+def _days(count: int) -> str:
+    return f"all {DAYS} days" if count == DAYS else f"{count} days that stand for the year's {DAYS}"

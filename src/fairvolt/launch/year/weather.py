@@ -1,22 +1,24 @@
 """The year's sun and load, from the user's files or else from the feeder's own shapes."""
 
+import re
 from dataclasses import dataclass, field
 from pathlib import Path
 
 import numpy as np
 
 from fairvolt.errors import InputError
-from fairvolt.launch.year.series import Series, read_series, words_of
+from fairvolt.launch.year.series import Series, read_series
 from fairvolt.launch.year.weather_files import Roof, read_sun, weather_format
 from fairvolt.scenario.day import HOME_LOAD_BY_HOUR
 from fairvolt.scenario.keys import LEVEL_RANGES
 from fairvolt.scenario.model import Scenario
 from fairvolt.scenario.profiles import NIGHT_OFFSET
-from fairvolt.scenario.year_clock import MIDDLES_S, STEP_S, YEAR_S
+from fairvolt.scenario.year_clock import MIDDLES_S, STEP_S, STEPS_A_DAY, YEAR_S
 from fairvolt.units import Array
 
 _MOST_MULTIPLIER = 2.0  # a series that goes higher is in some unit
-_KW_OF_UNIT = {"kw": 1.0, "mw": 1000.0}
+_UNIT = re.compile(r"(?P<size>[km])(?P<kind>w|va)(?P<energy>h?)(?![a-z])")
+_STRAY_PEAK = 4.0  # times what the load stays under for 99% of the year
 _NOON_H = (10, 15)
 
 
@@ -56,7 +58,7 @@ class YearWeather:
 def year_weather(scenario: Scenario, sources: Sources) -> YearWeather:
     (sun, of_sun), (load, of_load) = _sun(scenario, sources), _load(scenario, sources)
     notes = (
-        f"The sun is {of_sun}. A roof could give {sun.sum() * STEP_S / 3600:,.0f} kWh a year for each kW.",
+        f"The sun is {of_sun}. PV could give {sun.sum() * STEP_S / 3600:,.0f} kWh a year for each kW.",
         f"The load is {of_load}. It runs from {load.min():.0%} to {load.max():.0%} of the tables' load.",
     )
     return YearWeather(sun, load, notes)
@@ -69,13 +71,13 @@ def _sun(scenario: Scenario, sources: Sources) -> tuple[Array, str]:
         return (scenario.circuit or {})["year_sun"].astype(float).clip(min=0), "the feeder's own yearly shape"
     if kind := weather_format(path):
         series = read_sun(path, kind, sources.roof)
-        return series.values.clip(min=0), _origin(path, series) + f", on roofs with a tilt of {sources.roof.tilt:g}°"
+        return series.values.clip(min=0), _origin(path, series) + f", on panels with a tilt of {sources.roof.tilt:g}°"
     series = read_series(path, "sun", sources.sun_column, sources.utc_offset_h)
     sun = series.values / (sources.full_sun or 1)
     if sun.max() > _MOST_MULTIPLIER:
         raise InputError(
             f"{path}: reaches {series.values.max():g}, where full sun is {sources.full_sun or 1:g}; say with "
-            "--full-sun at which value a roof gives its rated kW, such as 1000 for W/m²"
+            "--full-sun at which value a PV system gives its rated kW, such as 1000 for W/m²"
         )
     if sun.min() < -NIGHT_OFFSET:
         raise InputError(f"{path}: falls to {series.values.min():g}; output must be positive, and a missing one empty")
@@ -105,8 +107,15 @@ def _as_multiplier(scenario: Scenario, path: Path, series: Series, will_be_scale
             f"{path}: falls to {series.values.min():g}; give the customers' load without their solar's output, "
             "and leave a missing reading empty"
         )
-    kw = next((kw for unit, kw in _KW_OF_UNIT.items() if unit in words_of(series.column)), None)
-    load = series.values * (kw / max(scenario.buses.load_kw.sum(), 1e-9) if kw else 1)
+    if series.values.max() > _STRAY_PEAK * np.quantile(series.values, 0.99) > 0:
+        raise InputError(
+            f"{path}: has a stray peak on day {series.values.argmax() // STEPS_A_DAY + 1} of the year, far above its "
+            "other readings; leave a false reading empty"
+        )
+    load = series.values
+    if unit := _UNIT.search(series.column):
+        whole = np.hypot(scenario.buses.load_kw.sum(), scenario.buses.load_kvar.sum() * (unit["kind"] == "va"))
+        load = load * (1000 if unit["size"] == "m" else 1) / (series.row_h if unit["energy"] else 1) / max(whole, 1e-9)
     if load.max() > _MOST_MULTIPLIER and not will_be_scaled:
         raise InputError(
             f"{path}: would be {load.max():,.1f} times the tables' load at its peak; have kW or MW in the name of a "

@@ -14,7 +14,6 @@ from fairvolt.scenario.limits import MAX_CSV_BYTES
 from fairvolt.scenario.year_clock import seconds_of_year
 
 TMY3, NSRDB, EPW = "TMY3", "NSRDB", "EPW"
-USUAL_TILT = 25.0
 
 _HEAD_BYTES = 4096
 _POWER_PER_DEGREE = -0.0037  # of a usual silicon panel
@@ -24,7 +23,7 @@ _MOST_IRRADIANCE = 2000  # W/m²: anything above is a mark for no reading
 
 @dataclass(frozen=True)
 class Roof:
-    tilt: float = USUAL_TILT
+    tilt: float = 25.0
     azimuth: float | None = None  # east of north; None faces the equator
 
     def __post_init__(self) -> None:

@@ -34,12 +34,12 @@ class Accounts {
       { title: "zone", isText: true, value: (i) => zones[devices.zone[i]] },
     ];
     const figures = [
-      ["sun lost, %", lost, 1],
+      ["PV lost, %", lost, 1],
       ["zone's median, %", shares.zone_median_sun_lost_percent, 1],
-      ["sun, kWh", sun_kwh, 2],
+      ["available, kWh", sun_kwh, 2],
       ["curtailed, kWh", curtailed_kwh, 2],
       ["trips and outages, kWh", tripped_kwh, 2],
-      ["cut or retired, kWh", derated_kwh, 2],
+      ["derated or retired, kWh", derated_kwh, 2],
       ...(limited_kwh.some(Boolean) ? [["export limits, kWh", limited_kwh, 2]] : []),
       ["trips", recorded.trips, 0],
       ["battery, kWh", recorded.battery_kwh, 2],
@@ -83,10 +83,10 @@ class Accounts {
     const own = Object.fromEntries(Object.entries(this.columns).map(([name, column]) => [name, column[device]]));
     const causes = [own.trips && counted(own.trips, "trip"), this.wasOffGrid(device) && "outages"].filter(Boolean);
     const trips = causes.length ? `, ${fixed(own.tripped_kwh, 2)} kWh of it to ${causes.join(" and ")}` : "";
-    const sun = `${fixed(own.sun_lost_percent, 1)}% of its sun lost${trips}; its zone's median is ${fixed(own.zone_median_sun_lost_percent, 1)}%`;
+    const sun = `${fixed(own.sun_lost_percent, 1)}% of its PV energy lost${trips}; its zone's median is ${fixed(own.zone_median_sun_lost_percent, 1)}%`;
     const work = `${fixed(own.battery_kwh, 2)} kWh moved, ${fixed(own.battery_cycles, this.cycleDigits)} cycles; its zone's median is ${fixed(own.zone_median_battery_cycles, this.cycleDigits)}`;
-    const derated = `${fixed(own.derated_kwh, 3)} kWh more lost, ${percent(own.derated_kwh / (own.derated_kwh + own.sun_kwh), 1)} of all its sun`;
-    const ofSun = [...(Number.isNaN(own.sun_lost_percent) ? [] : [["Whole run", sun]]), ...(own.derated_kwh ? [["Cut or retired", derated]] : [])];
+    const derated = `${fixed(own.derated_kwh, 3)} kWh more lost, ${percent(own.derated_kwh / (own.derated_kwh + own.sun_kwh), 1)} of all its PV energy`;
+    const ofSun = [...(Number.isNaN(own.sun_lost_percent) ? [] : [["Whole run", sun]]), ...(own.derated_kwh ? [["Derated or retired", derated]] : [])];
     if (own.limited_kwh) ofSun.push(["Export limits", `${fixed(own.limited_kwh, 3)} kWh more withheld`]);
     const purchase = `${fixed(Math.abs(own.bought_kwh), 2)} kWh ${own.bought_kwh > 0 ? "more" : "less"} than without control`;
     const bought = own.bought_kwh ? [["Bought", purchase]] : [];

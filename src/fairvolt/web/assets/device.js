@@ -12,7 +12,7 @@ function groupInWords(world, frame, device) {
   const sizes = frame.groupSizes[zone];
   if (frame.island[device] < 0) return `none, in zone ${world.zones[zone]}`;
   const members = counted(sizes.get(frame.group[device]), "device");
-  return `${members} of zone ${world.zones[zone]}${sizes.size > 1 ? `, one of ${sizes.size} islands` : ""}`;
+  return `${members} of zone ${world.zones[zone]}${sizes.size > 1 ? `, one of ${sizes.size} groups` : ""}`;
 }
 
 /** Where its voltage really stands in its group, on the side that it works against. */
@@ -29,7 +29,7 @@ function sunInWords(frame, device, kva) {
   const [available, derated] = [frame.sun_of_kva[device], frame.derated_of_kva[device]].map((share) => `${fixed(share * kva, 2)} kW`);
   if (!frame.derated_of_kva[device]) return `${available} available`;
   if (!frame.enrolled[device] && !frame.p_of_kva[device]) return `${derated}, unused while it is not enrolled`;
-  return `${available} available, and ${derated} more lost to its cut`;
+  return `${available} available, and ${derated} more lost to its derating`;
 }
 
 function deviceFacts({ world, frame, isStale }, device) {
@@ -38,7 +38,7 @@ function deviceFacts({ world, frame, isStale }, device) {
   const silentS = frame.silent_s[device];
   const misread = Math.abs(error) > 0.003 ? `, but it reads ${fixed(v + error, 3)}` : "";
   const jobKw = frame.job_of_kva[device] * kva[device];
-  const besideJob = Number.isNaN(jobKw) ? "" : ", on top of its job";
+  const besideJob = Number.isNaN(jobKw) ? "" : ", on top of its program";
   const facts = [
     ["Voltage", `${fixed(v, 4)} pu at bus ${world.buses.name[world.devices.bus[device]]}${misread}`],
     ["Aims for", frame.running[device] ? `ratio ${fixed(frame.ratio[device], 2)}: ${ratioInWords(frame.ratio[device])}${besideJob}` : "–"],
@@ -55,9 +55,9 @@ function deviceFacts({ world, frame, isStale }, device) {
     const range = `range ${fixed(frame.soc_floor[device] * 100)} to ${percent(soc_max[device])}`;
     facts.push(["Charge", `${percent(frame.soc[device], 1)} of ${fixed(kwh[device], 1)} kWh, ${range}`]);
     const job = jobKw ? `${jobKw > 0 ? "give" : "draw"} ${fixed(Math.abs(jobKw), 2)} kW` : "rest";
-    if (besideJob) facts.push(["Job", `its owner's program has it ${job}`]);
+    if (besideJob) facts.push(["Program", `its owner's program has it ${job}`]);
   } else if (kva[device] > 0) {
-    facts.push(["Sun", sunInWords(frame, device, kva[device])]);
+    facts.push(["PV power", sunInWords(frame, device, kva[device])]);
   }
   facts.push(["Group", groupInWords(world, frame, device)]);
   if (frame.island[device] >= 0) facts.push(["Rank", rankInWords(frame, world, device)]);

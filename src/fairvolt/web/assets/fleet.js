@@ -16,7 +16,7 @@ const FIGURES = {
   "opted out": countOf("opted_out"),
   "acting alone": countOf("alone"),
   "out of band": (zone) => (zone.out_at_least ? `at least ${fixed(zone.out_at_least)}` : fixed(zone.out_of_band)),
-  "spell, s": (zone) => fixed(zone.measured || zone.spell_s ? zone.spell_s : NaN),
+  "excursion, s": (zone) => fixed(zone.measured || zone.spell_s ? zone.spell_s : NaN),
   "lowest, pu": ofAllOrSeen("v_min_pu", (pu) => fixed(pu, 4)),
   "highest, pu": ofAllOrSeen("v_max_pu", (pu) => fixed(pu, 4)),
   ratio: ofAllOrSeen("ratio", (ratio) => fixed(ratio, 2)),
@@ -38,7 +38,7 @@ function fleetCharts() {
     [{ title: "Vars", unit: "kvar", least: [-1, 1], digits: 1 }, { kvar: "all devices" }],
     [{ title: "Headroom", unit: "kvar", least: [0, 1], digits: 1 }, { inject_headroom_kvar: "up", absorb_headroom_kvar: "down" }],
     [{ title: "Charge", unit: "share", least: [0, 1], digits: 3 }, { soc: "all batteries" }],
-    [{ title: "Curtailed", unit: "kW", least: [0, 1], digits: 1 }, { curtailed_kw: "all roofs" }],
+    [{ title: "Curtailed", unit: "kW", least: [0, 1], digits: 1 }, { curtailed_kw: "all PV systems" }],
     [{ title: "Airtime", unit: "share", least: [0, 0.1], digits: 3 }, { air_load: "mean load" }],
   ].map(([look, labels]) => Object.assign(new TimeChart(byId("plots"), look), { labels }));
 }

@@ -30,7 +30,7 @@ const LAYERS = {
     rank: (index) => Math.abs(index - (DIVERGING.length - 1) / 2),
     legend: () => ["absorbs", scaleLegend(DIVERGING, ["≤ −1", "0", "≥ +1"], "injects")],
   },
-  Islands: {
+  Partitions: {
     colors: ISLAND_COLORS,
     shade: (world, frame, device) => {
       const island = frame.island[device];
@@ -39,7 +39,7 @@ const LAYERS = {
     },
     legend: () => [
       key("its zone's largest group", ISLAND_COLORS[0], "dot"),
-      span("key", ...ISLAND_COLORS.slice(1, -1).map((color) => key("", color, "dot")), "islands"),
+      span("key", ...ISLAND_COLORS.slice(1, -1).map((color) => key("", color, "dot")), "groups that are cut off"),
       key("in no group", ROLES.DOWN.color, "dot"),
     ],
   },

@@ -20,7 +20,7 @@ const ROLES = {
   TRIPPED: { name: "tripped", color: "#e0218a", text: "Overvoltage or an outage has stopped it, and it waits for a normal voltage." },
   DEAD_BUS: { name: "off the grid", color: "#4a3b2a", text: "Its bus is dead, so it gives nothing, and its reading moves nobody." },
   BACKUP: { name: "carrying its home", color: "#6fae1f", text: "Its bus is dead. It supplies its own home, and is not commanded." },
-  STEPPER: { name: "regulator or capacitor", color: "#8c6d31", text: "It is a member of the consensus, and moves its own switch." },
+  STEPPER: { name: "regulator or capacitor", color: "#8c6d31", text: "Its controller steps it for the customers that it feeds." },
   OTHER: { name: "other", color: "#7f7fbf", text: "Its rule gives a reason that this page does not know." },
 };
 const ROLE_LIST = Object.values(ROLES);

@@ -9,7 +9,7 @@ class Trends {
     this.ratio = chart({ title: "Ratio of each group", unit: "ratio", least: [-0.1, 0.1], digits: 2 });
     this.spread = chart({ title: "Spread within groups", unit: "ratio", least: [0, 0.06], digits: 3, limit: FAIR_LIMIT });
     this.messages = chart({ title: "Radio messages", unit: "% of naive", least: [0, 5], digits: 1 });
-    this.islands = chart({ title: "Islands", unit: "count", least: [0, 2], digits: 0, whole: true });
+    this.islands = chart({ title: "Partitions", unit: "count", least: [0, 2], digits: 0, whole: true });
     this.charge = chart({ title: "Battery charge", unit: "% of capacity", least: [0, 100], digits: 1 });
   }
 

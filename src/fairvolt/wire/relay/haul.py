@@ -11,9 +11,9 @@ from fairvolt.wire.relay.packets import NAME_BYTES, ROOM_BYTES
 TAG_BYTES = 4
 PIECE_BYTES = 380
 
-_PIECE, _RECEIPTS, _TALLY = b"PRT"
+_PIECE, _RECEIPTS, _SUBTOTAL = b"PRT"
 _RECEIPT = struct.Struct(f"<H{TAG_BYTES}s")
-_MOST_BOXES = 300  # in one tally, which then fits a packet
+_MOST_BOXES = 300  # in one subtotal, which then fits a packet
 
 
 class Piece(NamedTuple):
@@ -29,51 +29,51 @@ class Receipt(NamedTuple):
     tag: bytes
 
 
-class Tally(NamedTuple):
+class Subtotal(NamedTuple):
     zone: int
     boxes: frozenset[int]
     sums: dict[int, int]
     peaks: dict[int, int]
 
-    def joined(self, other: "Tally") -> "Tally":
+    def joined(self, other: "Subtotal") -> "Subtotal":
         sums = {key: self.sums.get(key, 0) + other.sums.get(key, 0) for key in self.sums | other.sums}
         peaks = self.peaks | {key: max(value, self.peaks.get(key, value)) for key, value in other.peaks.items()}
-        return Tally(self.zone, self.boxes | other.boxes, sums, peaks)
+        return Subtotal(self.zone, self.boxes | other.boxes, sums, peaks)
 
     def encode(self) -> bytes:
         steps = [later - earlier for earlier, later in pairwise([0, *sorted(self.boxes)])]
         lists = [self.zone], steps, *([n for pair in each.items() for n in pair] for each in (self.sums, self.peaks))
-        return bytes([_TALLY]) + b"".join(_varint(number) for each in lists for number in (len(each), *each))
+        return bytes([_SUBTOTAL]) + b"".join(_varint(number) for each in lists for number in (len(each), *each))
 
 
 @dataclass
 class Haul:
     pieces: list[Piece] = field(default_factory=list)
     receipts: list[Receipt] = field(default_factory=list)
-    tallies: list[Tally] = field(default_factory=list)
+    subtotals: list[Subtotal] = field(default_factory=list)
 
     def __bool__(self) -> bool:
-        return bool(self.pieces or self.receipts or self.tallies)
+        return bool(self.pieces or self.receipts or self.subtotals)
 
     @property
     def items(self) -> list[Piece | Receipt]:
         return [*self.pieces, *self.receipts]
 
-    def add_tally(self, tally: Tally) -> None:
+    def add_subtotal(self, subtotal: Subtotal) -> None:
         """No box is counted twice."""
-        own = [at for at, each in enumerate(self.tallies) if each.zone == tally.zone]
-        if any(self.tallies[at].boxes & tally.boxes for at in own):
+        own = [at for at, each in enumerate(self.subtotals) if each.zone == subtotal.zone]
+        if any(self.subtotals[at].boxes & subtotal.boxes for at in own):
             return
-        if own and len(self.tallies[own[-1]].boxes) + len(tally.boxes) <= _MOST_BOXES:
-            tally = self.tallies.pop(own[-1]).joined(tally)
-        self.tallies.append(tally)
+        if own and len(self.subtotals[own[-1]].boxes) + len(subtotal.boxes) <= _MOST_BOXES:
+            subtotal = self.subtotals.pop(own[-1]).joined(subtotal)
+        self.subtotals.append(subtotal)
 
     def take(self, room_bytes: int = ROOM_BYTES) -> bytes:
         """As much of it as fits, and at least something."""
         data = b""
-        while self.tallies and (len(data) + len(text := self.tallies[-1].encode()) <= room_bytes or not data):
+        while self.subtotals and (len(data) + len(text := self.subtotals[-1].encode()) <= room_bytes or not data):
             data += text
-            self.tallies.pop()
+            self.subtotals.pop()
         self.receipts.sort()
         while self.receipts and (room := (room_bytes - len(data) - NAME_BYTES - 2) // _RECEIPT.size) > 0:
             alike = [each for each in self.receipts[: min(room, 255)] if each.text == self.receipts[0].text]
@@ -99,10 +99,10 @@ class Haul:
                 haul.receipts += [
                     Receipt(name, *each) for each in _RECEIPT.iter_unpack(_read(stream, count * _RECEIPT.size))
                 ]
-            elif kind[0] == _TALLY:
+            elif kind[0] == _SUBTOTAL:
                 (zone,), steps, *pairs = ([_number(stream) for _ in range(_number(stream))] for _ in range(4))
                 sums, peaks = (dict(zip(each[::2], each[1::2], strict=True)) for each in pairs)
-                haul.tallies.append(Tally(zone, frozenset(accumulate(steps)), sums, peaks))
+                haul.subtotals.append(Subtotal(zone, frozenset(accumulate(steps)), sums, peaks))
             else:
                 raise ValueError("no haul")
         return haul

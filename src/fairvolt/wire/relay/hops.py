@@ -87,8 +87,8 @@ class Hops:
 
     def _answer(self, turn: Turn) -> None:
         for (sender, serial), packet in self._offers.items():
-            if (mark := hash((sender, serial, packet.question, packet.body))) not in self._settled:
-                self._settled.append(mark)
+            if (key := hash((sender, serial, packet.question, packet.body))) not in self._settled:
+                self._settled.append(key)
                 turn.taken.append((sender, packet))
         if self._offers:
             names = dict.fromkeys([*self._lately, *self._offers])

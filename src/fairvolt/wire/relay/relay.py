@@ -86,6 +86,13 @@ class Relay:
             question.depth, question.is_teller, question.pieces = 0, True, {*pieces_of(text, ROOM_BYTES)}
             self._pass_on(now_s, question, box)
 
+    def ask_neighbor(self, now_s: float, text: bytes, box: int) -> None:
+        """It is never flooded."""
+        question = self._question(now_s, name_of(text))
+        question.depth, question.pieces = 0, {*pieces_of(text, ROOM_BYTES)}
+        question.is_whole = question.is_flooded = question.is_teller = True
+        self._downs += question.packets(Way.DOWN, box, box.to_bytes(2))
+
     def collected(self, name: bytes) -> Haul | None:
         """Of a question that it was asked. Its lists of pieces and receipts only grow."""
         return question.haul if (question := self._questions.get(name)) and not question.depth else None
@@ -101,7 +108,7 @@ class Relay:
             window_s = min(crowd, self.pace.radios) * self.pace.airtime_s(size_bytes) / _ANSWERS_LOAD
             first_s = max(now_s, question.began_s + min(_HEAD_START_HOPS * self.pace.hop_s, window_s))
             question.own = (first_s + window_s * self._dice.random() if question.depth else now_s), haul
-            question.gathering_s = max(window_s * 0.5 * bool(haul.tallies), _GATHERING_S)  # figures can wait
+            question.gathering_s = max(window_s * 0.5 * bool(haul.subtotals), _GATHERING_S)  # figures can wait
             self._open[name] = question
 
     def hear(self, now_s: float, sender: int, data: bytes) -> None:
@@ -236,8 +243,8 @@ class Relay:
         question.haul.pieces += [each for each in haul.pieces if reached.get(each, math.inf) > depth]
         question.haul.receipts += [each for each in haul.receipts if reached.get(each, math.inf) > depth]
         reached |= {item: min(depth, reached.get(item, depth)) for item in haul.items}
-        for tally in haul.tallies:
-            question.haul.add_tally(tally)
+        for subtotal in haul.subtotals:
+            question.haul.add_subtotal(subtotal)
         question.due_s, self._open[question.name] = min(question.due_s, due_s), question
 
     def _hand_on(self, now_s: float, question: _Question) -> None:
@@ -250,7 +257,7 @@ class Relay:
                 del self._open[question.name]
         elif now_s >= question.due_s and self._hops.has_room(now_s, question.name):
             depth, to = question.depth + (not question.is_teller), TO_ALL
-            if question.haul.tallies:  # taken by two, they would be counted twice
+            if question.haul.subtotals:  # taken by two, they would be counted twice
                 nearer = (box for box, theirs in question.tellers.items() if theirs < depth)
                 to = max(nearer, key=self._heard.__getitem__)
             body = question.haul.take(_HAUL_BYTES)

@@ -35,12 +35,12 @@ from fairvolt.control.settings import NOBODY
 from fairvolt.units import TICKS_PER_S, Array
 
 PAYLOAD: list[tuple] = [
-    ("stamp", "<u4"),  # zone time, in its smallest steps,
-    ("era", "i1"),  # and how often that count has wrapped
+    ("stamp", "<u4"),  # zone time, in its smallest steps
+    ("era", "i1"),  # how often the stamp has wrapped
     ("v", "<u2"),  # a voltage, `_RETIRED` or a name; 0 if it has no reading
     ("flags", "u1"),
-    ("called", "<u2"),  # a name
-    ("caps", "<u2", 2),  # a side with no date lends its room: the low one to a rating, the high one to the sun
+    ("called", "<u2"),  # the name of a ward that should answer
+    ("caps", "<u2", 2),  # if a side has no cap, the low one carries a rating and the high one the sun
     ("cap_dates", "<i2", 2),  # in ticks from the stamp
     ("levels", "u1", SHAPE),
     ("marks", "<i2", MARKS),  # in ticks from the stamp
@@ -62,7 +62,7 @@ _U16 = Annotated[Any, cells(np.uint16)]
 
 
 class _PlanPacking(Packing):
-    """A need mostly stays as it was at the knot before, or goes on fading once it has begun to."""
+    """A need mostly stays as it was at the knot before, or goes on fading. So only its difference from that is sent."""
 
     def subtract_guesses(self, frames: Array) -> None:
         _flip_guesses(frames, False)
@@ -97,12 +97,12 @@ class Speech(Lane):
 
     stamp_s: F64
     plan: Copy
-    rating_permille: F32  # as in `Sensed`, or 0. A low cap displaces it
-    sun: F32  # NaN without panels. A high cap displaces it
+    rating_permille: F32  # as in `Sensed`, or 0. A low cap takes its place in the frame
+    sun: F32  # NaN without panels. A high cap takes its place in the frame
     v_pu: F32
     measuring: Flag  # if not, it gives neither a voltage nor a name
-    named: Id  # the ward that it asks around for or vouches for, or NOBODY. That displaces its voltage
-    retired: Flag  # which displaces both
+    named: Id  # the ward that it asks around for or vouches for, or NOBODY. It takes the voltage's place
+    retired: Flag  # this takes the place of both voltage and name
     called: Id  # the ward that should answer, or NOBODY
     resuming: Flag
     shocked: Flag
@@ -146,11 +146,11 @@ class Said(Lane):
     """What a frame says."""
 
     sender: Id
-    sender_name: _U16  # see `name_of`,
-    sender_bit: U64  # and `name_bit`
+    sender_name: _U16  # see `name_of`
+    sender_bit: U64  # see `name_bit`
     stamp_s: F64
     plan: Copy
-    marked: U64  # a bit for each column in which that has a mark
+    marked: U64  # a bit for each column in which the plan has a mark
     capped: Flag  # it has a cap
     v_pu: F32  # or 0
     name: _U16
@@ -196,7 +196,7 @@ class News(NamedTuple):
 
     lane: U32s
     frame: U32s  # its row in `said`
-    first: U32s  # each lane's first delivery, and last their number
+    first: U32s  # each lane's first delivery, and at the end the number of deliveries
     said: Said
 
     @inlined

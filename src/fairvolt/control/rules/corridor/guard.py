@@ -8,7 +8,7 @@ from fairvolt.control.rules.corridor.regulators.terms import Terms
 from fairvolt.control.sensing.reading import LOW
 from fairvolt.units import Array
 
-RESERVE_GUARD_PU = 0.004  # less for the first of a spill, since to spill for a bus that would be in band is harm
+RESERVE_GUARD_PU = 0.004  # the first part of a spill keeps less, since spilling for a bus that would be in band is harm
 _GUARD_PU_PER_S = 0.0003
 _BATTERY_NOTICE_S, _MOST_BATTERY_GUARD_PU = 8.0, 0.01
 

@@ -21,7 +21,7 @@ from fairvolt.units import KVAR_SHARE, RATIO_LIMIT, TICK_S, Array
 
 _CURVE_TRY_S = 2.0  # alone, the curve gets the first try
 _KEPT_TO_PLAN = 0.04
-_WITHDRAWN = 0.05  # in one tick, which no plan does
+_WITHDRAWN = 0.001  # in one tick. Local control can follow a plan that lets go more slowly
 _SETTLED_PU = 0.0499  # it may have settled just short of being pressed, where noise would start a push
 _HOLD_PU = 0.004  # alone, it holds over this much slack, so that noise moves nothing
 # Its push hardly lifts another bus. If it settled with that at the edge, any ripple would send it on to its limit.
@@ -220,7 +220,7 @@ class Droop(LaneState):
     def _hold_own_bus(self, voltage: Voltage, view: LaneView, conduct: Conduct) -> None:
         """While it pushes, its ratio does not move with the common one.
 
-        Nor does it fall when that is reset: the taps have answered those vars, so they go only as its own bus has room.
+        Nor does it fall when that lapses or is reset: the taps have answered those vars, so they go only with room.
         """
         self._new_base *= self._new_base > 0 or conduct.most_absorbed > 0
         push = self._base + self.push - self._new_base

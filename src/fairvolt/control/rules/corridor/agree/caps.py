@@ -1,6 +1,7 @@
 """While the plan's limits cross, each side has a *cap* on its need. Unlike a need, a cap can fall within seconds.
 
-So it has a date: the later one wins, and then the higher value. Both are in one key, which merges by max.
+A merge by max would never let it fall, so a cap has a date: the later cap wins, and then the higher value. Both are in
+one key, which merges by max.
 """
 
 from typing import Any

@@ -1,7 +1,7 @@
 """A planned ratio rests where it crosses 0, and where it leaves the reserve.
 
-A nearly empty or full battery's table is far flatter beyond those corners. What its lag has left of the steep part
-would there stand for a wholly different ratio.
+Beyond those corners the table of a nearly empty or full battery is far flatter. An output that still lagged on the
+steep part would there stand for a wholly different ratio. The rest lets it catch up first.
 """
 
 from typing import Annotated, Any
@@ -22,7 +22,7 @@ _CATCH_UP_PER_S, _CATCH_UP_S = 0.015, 8.0
 class Corners(LaneState):
     _rest_s: Annotated[Any, cells(np.float32, 2, 2)]
     _left_s: Annotated[Any, cells(np.float32, 2, 2)]  # for each sign, until it may come back past 0 and past 1
-    behind: F32  # the plan
+    behind: F32  # how far the ratio is behind the plan
 
     def start(self, settings: Array, terms: Terms) -> None:
         """Beside taps a plan moves too slowly to need any rest."""

@@ -1,6 +1,7 @@
 """A lane's copy of what its zone agrees on, while it is open to claims.
 
-Each claim must see those before it, so this is the one thing that two stages change. Both go by its parts' methods.
+Each claim must see the claims before it. So this is the only state that two stages change, and both do so through the
+methods of its parts.
 """
 
 import numpy as np
@@ -28,7 +29,7 @@ class Draft(LaneState):
     timetable: Timetable
     has_trials: Flag
     trial: F32  # the trial spill, if that is more than the needs ask for; else 0
-    _most_trial: F32  # that the low side can bear
+    _most_trial: F32  # the most trial spill that the low side can bear
     _ratio_per_s: F32
     _deferred: F32
     _pace: Pace

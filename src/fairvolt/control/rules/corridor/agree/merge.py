@@ -13,7 +13,7 @@ _MARK_LIFE_TICKS = 120 * TICKS_PER_S
 
 
 class Merger(Lane):
-    """For the lanes of one tile at a time."""
+    """It holds the lanes of one tile at a time."""
 
     laggard_s: F64  # the age of the youngest frame whose sender is behind, or infinity
     _youngest_s: F64

@@ -1,7 +1,7 @@
 """A zone follows its plan as its slowest inverter can, so that all outputs stay together. Unplanned moves pass at once.
 
-No command can hurry an output into its rating, so the ratio slows down as it nears a corner of the table.
-And a lag rounds each bend of the plan, so a quicker inverter is given the rest of that lag.
+No command can hurry an output into its rating, so the ratio slows down as it nears a corner of the table. A lag rounds
+each bend of the plan, so a quicker inverter is given the part of that lag which it lacks.
 """
 
 import numpy as np
@@ -15,7 +15,7 @@ from fairvolt.control.rules.corridor.regulators.terms import Terms
 from fairvolt.control.rules.corridor.thresholds import QUICK_S
 from fairvolt.units import RATIO_LIMIT, TICK_S, Array
 
-_PAST_CORNER = 0.015  # it heads this far beyond. With more, a flat battery leaves the slowest outputs behind
+_PAST_CORNER = 0.015  # it aims this far past a corner. With more, a flat battery leaves the slowest outputs behind
 _MOST_PER_S = 0.2  # or ramp limits would hold back some hurried commands
 _URGENT = 0.05  # a smaller unplanned move may be late news of the plan
 
@@ -27,10 +27,10 @@ def lacking_lag_s(settings: Array, terms: Terms) -> Array:
 class Pace(LaneState):
     _corners: Corners
     _slows: Flag
-    _closing: F32  # the share of its way to a corner that it may go in a tick,
-    _lagging: F32  # and of its trail that it keeps
+    _closing: F32  # the share of its way to a corner that it may go in a tick
+    _lagging: F32  # the share of its trail that it keeps in a tick
     _planned: F32
-    _held: F32  # back from a corner
+    _held: F32  # how far it is held back from a corner
     _trail: F32
 
     def start(self, settings: Array, terms: Terms) -> None:

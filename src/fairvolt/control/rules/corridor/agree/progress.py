@@ -31,7 +31,7 @@ class Progress(LaneState):
 
     def start(self, settings: Array) -> None:
         self._rate = TICK_S / (response_s(settings) / 2 + TICK_S)
-        # A start is no unplanned move, or shortfalls would count less for a crossing.
+        # A start must not count as an unplanned move, or shortfalls would count less for a crossing.
         self.calm_s = np.maximum(answer_s(settings) - _STARTING_S, 0)
 
     @inlined
@@ -41,7 +41,8 @@ class Progress(LaneState):
         self._unspread = _if_over(1e-4, self._unspread + (unplanned - spread))
         self.calm_s = where(abs(unplanned) < 0.01, self.calm_s + TICK_S, 0.0)
         self.undisturbed = where(self.is_disturbed(crossing_s), self.undisturbed, common)
-        # If its reflex opposes the common ratio, so do its neighbors', and the room that they make is only lent.
+        # If its reflex opposes the common ratio, so do its neighbors' reflexes. The room that they make is then only
+        # lent.
         source = where(reflex * common < 0, clip(reflex, -1, 1), common - self._unspread)
         rate = self._rate / voltage.rerated  # a raised rating keeps its ramp
         for stage in range(2):

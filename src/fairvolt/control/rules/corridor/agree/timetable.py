@@ -18,7 +18,7 @@ from fairvolt.units import TICK_S, TICKS_PER_S
 _RESEND_S = 1.2  # even the narrowest zone may lose a frame, or some of its radios
 _SHORTEST_PERIOD_S = 2.0
 _SLOTS_PER_CROSSING = 7.0  # at most, which leaves the later knots for a radio that slows down
-_WIDE_S = 16.0  # of crossing; a narrower zone keeps all of it in hand, for when many radios are dead
+_WIDE_S = 16.0  # of crossing. A narrower zone keeps all of that time in hand, for when many radios are dead
 _QUICKER_SHARE = 0.4  # of the part of a hop's time that is chance: a flood takes the quickest of many links
 _FEW_LINKS, _MANY_LINKS = 5, 8
 _SLOWER_BY = 1.25  # flights this much longer than allowed for lengthen the horizon
@@ -41,7 +41,7 @@ class Timetable(LaneState):
     rests: Flag  # see `plan.ramp`
     _stagger: F64  # so that zones do not flood at the same instants
     _hearing_s: F32  # since its last long silence
-    _counted_period_s: F64  # by which the plan's slot was counted: new settings may bring another
+    _counted_period_s: F64  # the period by which the plan's slot was counted. New settings may bring another
     tick: I64
     _slot: I64
     phase: F32  # the share of the slot that has passed
@@ -95,7 +95,7 @@ class Timetable(LaneState):
         plan.advance(self._slot)
         if self.clock.catch_up():
             self._locate()
-            if self.clock.leaping:  # another clock renames the instants and keeps the plan
+            if self.clock.leaping:  # taking another clock renames the instants, and keeps the plan
                 plan.rename(self._slot)
                 plan.drop_marks()
             plan.advance(self._slot)

@@ -18,8 +18,8 @@ class Prior(Lane):
     trial: F32  # the trial spill that is in force, or 0: see `claim/trial.py`
     traded: F64  # the ratio of vars that the low side has asked the high side to give up
     reached: F32  # the ratio that the zone's inverters had reached at the last reading
-    lasting: F32  # its mean over the last seconds
-    fallen: F32  # its fall in the last tick
+    lasting: F32  # the mean of `reached` over the last seconds
+    fallen: F32  # the fall of `reached` in the last tick
     calm_s: F32  # since the ratio last left its plan
     leaping: Flag  # it has just taken another clock, which voids its dates
     rolled: Flag  # its plan has moved on to another slot
@@ -36,6 +36,6 @@ class Agreed(Lane):
     recharging: Flag  # the ratio serves the batteries' charge, and no bus
     active: Flag  # some knot has a ratio
     acting: Flag  # the plan matters now or very soon
-    telling: Flag  # its plan has changed in this tick,
-    urgent: Flag  # and its present has
+    telling: Flag  # its plan has changed in this tick
+    urgent: Flag  # the change concerns the present
     raised: U64  # if it is telling in a crowd: the parts that its own claims have changed

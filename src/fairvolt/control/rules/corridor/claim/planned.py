@@ -89,6 +89,7 @@ class Planning(LaneState):
         base, extra_pu = where(spreading, minimum(reached, now), reached), where(spreading, 0.0, needs.overdue_pu(side))
         if side == HIGH:
             extra_pu = maximum(extra_pu, needs.brightening_pu((self._horizon + 1) * claims.timetable.period_s))
+            extra_pu += needs.foreseen_loss_pu()
         guard, limit = needs.reckon(side, base, gain, single(1), extra_pu)
         wanted, before = Pushes(maximum(guard, self._recharging), limit), maximum(self._before, reached)
         self._exact[GUARD], self._exact[LIMIT] = needs.limits.planned(wanted, side, before, claims.timetable.period_s)

@@ -8,9 +8,9 @@ from fairvolt.control.command.droop import PRESSED_PU
 from fairvolt.control.rules.corridor.claim.claims import SLIDE_S, Claims
 from fairvolt.control.rules.corridor.frame import News
 from fairvolt.control.rules.corridor.need.values import Needs
-from fairvolt.control.rules.corridor.plan import GUARD, KNOTS, LIMIT, NEVER, PLACE, RESET, Ticks
+from fairvolt.control.rules.corridor.plan import GUARD, KNOTS, LIMIT, NEVER, PLACE, RESET, Ticks, level
 from fairvolt.control.rules.corridor.regulators.values import Pushes, as_fine_as
-from fairvolt.control.rules.corridor.thresholds import LAPSE_S, QUICK_S, SPILLING
+from fairvolt.control.rules.corridor.thresholds import LAPSE_S, QUICK_S, SLIDE_POLL_S, SPILLING
 from fairvolt.control.sensing.reading import BAND_PU, HIGH, LOW, direction_of
 from fairvolt.units import RATIO_LIMIT, TICK_S, TICKS_PER_S, Array
 
@@ -72,10 +72,14 @@ class Pressing(LaneState):
         hindered &= needs.sensed.since_shock_s < _FRESH_S + needs.voltage.poll_s - TICK_S
         hindered &= plan.marks[PLACE + other] < claims.timetable.tick
         hindered &= side == LOW or strain_pu > PRESSED_PU  # a high source puts many in their guard at any time
+        last_reset = plan.marks[RESET + other]
         if stale or hindered:
             _reset_at_shock(claims, other)
         if stale:
             claims.reset(other, LAPSE_S)
+        is_sure = ahead_pu == 0 and needs.voltage.poll_s < SLIDE_POLL_S  # or what it can bear is outdated
+        if plan.marks[RESET + other] != last_reset and needs.terms.resets_gently and is_sure:
+            _leave_standing(claims, other, -maximum(pushes.guard, helped))
         claims.make_now_as_gained(side, pushes)
 
     @inlined
@@ -91,6 +95,16 @@ class Pressing(LaneState):
         # So have those that answered a slide's reset, though `lasting` still holds the push from before it.
         just_come |= needs.own.since_thrown_s[side] < _OVERSHOOT_S and claims.was_overtaken(other, _OVERSHOOT_S)
         return (named and not outdated) or (just_come and out_s < LAPSE_S)
+
+
+@compiled
+def _leave_standing(claims: Claims, side: int, push: float) -> None:
+    """With a reset of that side: as much of its headroom as this lane's bus can bear.
+
+    Slow lanes take seconds to claim anew. To give nothing meanwhile would throw them out, and the zone would ring.
+    """
+    if push > 0:
+        claims.make(side, level(minimum(push, 1.0)), level(-RATIO_LIMIT), 0, claims.timetable.horizon())
 
 
 @inlined

@@ -46,7 +46,8 @@ class IdleSpill(LaneState):
         swing, push, strain_pu = voltage.swing, -reached, voltage.strain_pu[HIGH]
         by_spill_pu = voltage.spilled_pu(push)
         idle = (push > SPILLING) & (strain_pu + SOLAR_SHARE * by_spill_pu < PRESSED_PU)
-        # Its bus is out at a push that should have done, so the swing may be underrated. To go by it would ring.
+        # Its bus is out at a push that should have been enough, so the swing may be underrated. Going by it would make
+        # the zone ring.
         belied = (strain_pu > PRESSED_PU) & (self._recall_s > 0) & (push > self._enough)
         relieved = self._is_relieved(strain_pu, by_spill_pu)  # that earns the swing another try
         self.distrust_s = where(relieved, 0.0, where(belied, _DISTRUST_S, self.distrust_s - TICK_S))

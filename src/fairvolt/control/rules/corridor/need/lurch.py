@@ -1,6 +1,6 @@
-"""Tells a quick move of the weather from its zone's own, and says where it is heading.
+"""Tells a quick move of the weather from its zone's own moves, and says where it is heading.
 
-A slow inverter that waits for the limit is seconds late. A quick one is not, and does without this.
+A slow inverter that waits for the limit is seconds late, so it acts on this. A quick inverter has no need to.
 """
 
 from math import nan
@@ -18,15 +18,14 @@ from fairvolt.control.sensing.reading import HIGH, LOW, BySide, direction_of
 from fairvolt.units import TICK_S, Array
 
 _SAMPLE_S = 0.75  # at least, or noise would hide the rate
-_SLOWEST_PU_PER_S = 0.0015  # the guard and the plan cover a slower move
-_SWINGS = 2.0  # its zone's moves may be this many times what they seem,
-_SHOWING_RESPONSES = 2.0  # and take this long to show
+_SWINGS = 2.0  # its zone's moves may be this many times as large as they seem
+_SHOWING_RESPONSES = 2.0  # its zone's moves may take this many response times to show
 _GENTLE_PU_PER_S = 0.001  # so much of them counts once, or a plan that fades would hide the start of a slide
 _LATE_S = 2.0  # by which ramp limits and lost frames may keep a zone behind its estimate
 _QUICKENING = 3.0  # a larger rise from one sample to the next is a step, which heads nowhere
 _SPREADING_S, _MOST_AHEAD_PU = 1.5, 0.03
-_SURE_PU, _SOON_S = 0.006, 3.0  # a slide this long that will put it out so soon need not be a shock yet,
-_IMPATIENT_S = 1.5  # if its response is over this. A quicker lane can wait, and is more often misled
+_SURE_PU, _SOON_S = 0.006, 3.0  # a slide this long that will put it out so soon need not be a shock yet
+_IMPATIENT_S = 1.5  # only a lane this slow acts on such a slide. A quicker one can wait, and is more often misled
 
 
 class Lurch(LaneState):
@@ -40,17 +39,19 @@ class Lurch(LaneState):
     pu_per_s: BySide
     _response_s: F32
     _noise_pu: F32
+    _slowest_pu_per_s: F32
     _was_fresh: Flag
     _is_due: Flag  # for a sample
     _since_s: F32  # since the last one
     _moved_pu: F32
-    _zone_helped_pu: F32  # then: by its zone's ratio,
-    _own_helped_pu: F32  # and by its own
+    _zone_helped_pu: F32  # at the last sample, by its zone's ratio
+    _own_helped_pu: F32  # at the last sample, by its own ratio
     _expected_pu: BySide
     _run_pu: BySide
 
     def start(self, settings: Array, terms: Terms) -> None:
         self._response_s, self._noise_pu = response_s(settings), settings["noise_pu"]
+        self._slowest_pu_per_s = terms.slowest_slide_pu_s
         self.allowed = terms.anticipates[:] & (response_s(settings) > QUICK_S)
         self.surely_reached = np.where(self.allowed, 0, nan)
 
@@ -93,7 +94,8 @@ class Lurch(LaneState):
         done_pu = maximum((zone_pu - self._zone_helped_pu) * toward, (own_pu - self._own_helped_pu) * toward)
         gentle_pu = clip(done_pu, 0, _GENTLE_PU_PER_S * self._since_s) * (self._since_s < SLIDE_POLL_S)
         expected_pu = self._expected_pu[side] * unshown + _SWINGS * maximum(done_pu, 0) - (_SWINGS - 1) * gentle_pu
-        # A sag goes on behind the help that it has brought. To overrate a rise in that way could cost sun.
+        # Help that a sag has brought hides that the sag goes on, so it is added back. For a rise that could cost sun,
+        # so it is not.
         hidden_pu = maximum(zone_pu - self._zone_helped_pu, 0) * ((side == LOW) & (self.ahead_pu[side] > 0))
         beyond_pu = maximum(self._moved_pu * toward + hidden_pu, 0) - expected_pu
         self._expected_pu[side] = where(beyond_pu < -1e-6, -beyond_pu, 0.0)
@@ -102,7 +104,7 @@ class Lurch(LaneState):
     @inlined
     def _follow(self, side: int, voltage: Voltage, weather_pu: float) -> None:
         shock_pu = SHOCK_PU + voltage.resolution_pu
-        moving = weather_pu > _SLOWEST_PU_PER_S * self._since_s + self._noise_pu
+        moving = weather_pu > self._slowest_pu_per_s * self._since_s + self._noise_pu
         run_pu, pu_per_s = (self._run_pu[side] + weather_pu) * moving, weather_pu / self._since_s * moving
         ahead_pu = minimum(pu_per_s, _QUICKENING * self.pu_per_s[side]) * (self._response_s + _SPREADING_S)
         self._run_pu[side], self.pu_per_s[side] = run_pu, pu_per_s

@@ -1,4 +1,4 @@
-"""A reset asks who still needs a side. A polled reading from before it would bring a stale need back."""
+"""A reset asks who still needs a side. A polled reading from before the reset would bring a stale need back."""
 
 from fairvolt.compiled import F32, Flag, inlined, where
 from fairvolt.control.batch.rows import LaneState

@@ -20,7 +20,7 @@ from fairvolt.control.rules.corridor.regulators.terms import Terms
 from fairvolt.control.rules.corridor.regulators.values import Limits
 from fairvolt.control.rules.corridor.sense.values import Sensed, Voltage
 from fairvolt.control.rules.corridor.thresholds import EDGE_PU, LAPSE_S, SOLAR_SHARE
-from fairvolt.control.sensing.reading import HIGH
+from fairvolt.control.sensing.reading import HIGH, direction_of
 from fairvolt.control.view import LaneView
 from fairvolt.units import SOLAR, TICK_S, Array
 
@@ -29,6 +29,7 @@ _PATIENT_PU, _PATIENCE_S = 0.052, 7.5
 _JUST_OUT_PU = 0.0502
 _SUN_MEAN_S, _SUN_STEP_PU, _SLOWEST_SUN_PU_PER_S = 3.0, 0.002, 1e-5
 _MEAN_S = 2.0
+_CYCLE_S = 30.0
 _DROOPED = 0.05  # a mean push by droop that counts
 _NONE_IS_SLOW = np.empty(0, np.float32)
 
@@ -52,7 +53,7 @@ class Need(LaneState):
         spill_credit = np.where(settings["kind"] == SOLAR, SOLAR_SHARE, SOLAR_SHARE / 2)  # a battery sees no sun
         self._own.spill_credit = spill_credit * (1 - settings["others_spill_share"])
         self._own.surely_reached, self._own.raise_gain = self._lurch.surely_reached, options.raise_gain
-        self._own.since_thrown_s = np.inf
+        self._own.since_thrown_s = self._own.since_droop_s = np.inf
 
     def step(self, view: LaneView, prior: Prior, effort: Effort, sensed: Sensed, limits: Limits) -> Needs:
         self._step(view, prior, effort, sensed, limits, self._lurch.unshown() if self._any_slow else _NONE_IS_SLOW)
@@ -88,9 +89,10 @@ class Need(LaneState):
 
     @inlined
     def _time_spells(self, view: LaneView, prior: Prior, effort: Effort, sensed: Sensed, voltage: Voltage) -> None:
-        # A lane on the curve would take its own doing, and its neighbors', for weather.
+        # A lane on the curve would take its own moves, and its neighbors', for weather. So it may not claim.
         self._own.able = (sensed.seen_ticks > _FIRST_TICKS) & ((view.silent_s <= SILENCE_S) | (effort.applied == 0))
         self._own.age_s += TICK_S
+        self._own.coming_pu = view.coming_pu
         self._own.mean_high_pu += (voltage.strain_pu[HIGH] - self._own.mean_high_pu) * (TICK_S / _MEAN_S)
         for side in range(2):
             out_pu = where((side == HIGH) & self._rests_at_edge(prior, sensed), _JUST_OUT_PU, PRESSED_PU)
@@ -108,6 +110,11 @@ class Need(LaneState):
         drooped = self._own.drooped - clip(prior.fallen, 0, self._own.drooped)  # the zone has taken that much over
         drooped += (maximum(-effort.push, 0) - drooped) * (TICK_S / DROOPED_S)
         self._own.drooped = drooped * (drooped > 1e-6)
+        for side in range(2):
+            is_drooping, since_s = direction_of(side) * effort.push > 0, self._own.since_droop_s[side]
+            begins = is_drooping & (since_s > self._own.response_s)
+            self._own.droops_again[side] = where(begins, since_s < _CYCLE_S, self._own.droops_again[side])
+            self._own.since_droop_s[side] = where(is_drooping, 0.0, since_s + TICK_S)
         self._own.drooping_s = (self._own.drooping_s + TICK_S) * (drooped > _DROOPED)
 
     @inlined

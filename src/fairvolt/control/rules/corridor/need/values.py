@@ -33,11 +33,12 @@ from fairvolt.control.sensing.reading import BAND_PU, HIGH, LOW, BySide, FlagByS
 
 KEEP_PU = 0.001  # slack smaller than this is kept
 DROOPED_S = 2.0  # a push by droop is averaged over this time
+_DROOP_RESPONSES = 5.0  # until the room that it made has surely gone
 _DROOPED_SHARE = 0.5  # since not all lanes droop as much
 _DUE_RESPONSES = 2.0, 1.2  # until it is overdue. A slow lane has less, or a second claim would miss the deadline
-_OVERDUE_GAIN = 1.5  # for each second that a bus stays out, it asks for this multiple of its excess on top,
-_OVERDUE_PU = 0.0003  # and this for the square of those seconds, as the deadline nears
-_BEREFT_HASTE = 2.0  # more of those seconds for each, where much of the zone may be idle
+_OVERDUE_GAIN = 1.5  # for each second that a bus stays out, it asks for this multiple of its excess on top
+_OVERDUE_PU = 0.0003  # it also asks for this times the square of those seconds, as the deadline nears
+_BEREFT_HASTE = 2.0  # each of those seconds counts this much more where much of the zone may be idle
 _SURELY_PRESSED_PU = 0.04985
 _DEADLINE_S = 10.0
 _NEARLY_SPENT = 0.98
@@ -68,12 +69,15 @@ class OwnNeeds(LaneState):
     is_sliding: FlagBySide  # toward that side at its last sample, shock or not
     surely_reached: F32  # a slow lane's `Prior.reached`, if its zone is later than it thinks; else NaN
     sunrise_pu_per_s: F32  # how fast its own sun lifts its bus, if that is gently
+    coming_pu: F32  # as in `LaneView`
     mean_high_pu: F32  # its strain over a few readings: of a roof's many guardians, one always reads high
     idle_spill_s: F32  # for how long its zone's spill has seemed needless, by a swing that it trusts
-    distrust_s: F32  # for how much longer it does not
+    distrust_s: F32  # for how much longer it distrusts its swing
     age_s: F32
-    drooped: F32  # its own mean push down,
-    drooping_s: F32  # and for how long
+    since_droop_s: BySide
+    droops_again: FlagBySide  # its last droop came soon after the one before
+    drooped: F32  # its own mean push down by droop
+    drooping_s: F32  # for how long that has lasted
     battery_guard_pu: F32
     largest_swing_pu: F32
     spill_credit: F64  # the share of a spill's swing that it counts on
@@ -90,7 +94,7 @@ class OwnNeeds(LaneState):
 
 
 class Needs(NamedTuple):
-    """Of a batch, or of the one lane that `at` gives. The other methods are for one lane."""
+    """The needs of a batch, or of the one lane that `at` gives. All other methods are for one lane."""
 
     voltage: Voltage  # as heeded
     sensed: Sensed
@@ -145,7 +149,7 @@ class Needs(NamedTuple):
         if side == HIGH:
             unusual_pu += self.limits.unspilled_pu
         elif self.prior.at_odds & (self.prior.traded > _NEARLY_ALL_TRADED):
-            # Or it would get the reserve only by staying out, and lose it whenever that has brought it in.
+            # Otherwise its bus would get the reserve only by staying out, and lose it whenever that has brought it in.
             unusual_pu = suspect_pu
         cared_pu = voltage.strain_pu[side]
         strain_pu = cared_pu + clip(voltage.own_strain_pu[side] + relief_pu - cared_pu, 0, relief_pu) + step_pu / 2
@@ -158,10 +162,11 @@ class Needs(NamedTuple):
 
         shortfall_pu, slack_pu = _against_guard(strain_pu - unusual_pu, reserve_aim_pu, gain, kept_pu)
         released_pu = slack_pu * release
-        if (side == HIGH) & (self.own.idle_spill_s > 0):  # by shares, a needless spill would outlast the promise
+        # Released by shares, a needless spill would outlast the promise.
+        if (side == HIGH) & (self.own.idle_spill_s > 0):
             released_pu = minimum(released_pu, slack_pu)
         if (side == HIGH) & (base > SPILLING) & self.terms.judges_spill:
-            # A need is rounded up, so less than a level would never go.
+            # A need is rounded up, so a release of less than one level would never take effect.
             level_pu = _SPILL_LEVEL * voltage.swing.curtail
             released_pu = minimum(released_pu, -level_pu * (slack_pu < -level_pu))
         free_push = self.sensed.free_push
@@ -174,6 +179,7 @@ class Needs(NamedTuple):
         # Only the guard errs on the safe side: an inflated need at the limit could pass for a conflict.
         excess_pu = strain_pu - suspect_pu - limit_aim_pu
         shortfall_pu, released_pu = maximum(excess_pu, 0) * minimum(gain, 1), minimum(excess_pu, 0) * release
+        released_pu *= ~self._owes_room_to_droop(side)
         limit = self._push_for(side, base_pu + shortfall_pu + released_pu + more_pu)
         # A zone on the move may have given less than it seems: later on its way up, and sooner on its way down.
         moving = base - direction * self.own.surely_reached
@@ -185,6 +191,12 @@ class Needs(NamedTuple):
             most = minimum(most, where(self._leaves_spill_to_trial(), 1 + self.terms.free_spill, inf))
         at_limit = minimum(minimum(limit, most), self.limits.most[side, LIMIT])
         return Pushes(maximum(minimum(minimum(guard, most), self.limits.most[side, GUARD]), at_limit), at_limit)
+
+    @inlined
+    def _owes_room_to_droop(self, side: int) -> bool:
+        """Slow droop overshoots. A conflict keeps no guard, so to give that room up would put the bus out again."""
+        is_recent = self.own.since_droop_s[side] < _DROOP_RESPONSES * self.own.response_s
+        return self.own.anticipates() & self.prior.at_odds & is_recent & self.own.droops_again[side]
 
     @inlined
     def _push_for(self, side: int, moved_pu: float) -> float:
@@ -216,7 +228,7 @@ class Needs(NamedTuple):
         for_ward = self.sensed.covering & ~self.limits.doubts_ward & ~self.is_bereft()
         credit = self.own.spill_credit * self.limits.spill_swings / (1 + for_ward)
         credited_pu = single(vars_pu * where(vars_pu > 0, self.own.raise_gain, credit))
-        # What is being spilled goes by shares, like any slack, since the swing may be underrated.
+        # A spill is released by shares, like any slack, since the swing may be underrated.
         kept_spill = (base - 1) * SOLAR_SHARE * (release < 1) - self.terms.dropped_spill
         return where(credible_pu - credited_pu > PRESSED_PU, inf, 1 + maximum(self.terms.free_spill, kept_spill))
 
@@ -250,6 +262,11 @@ class Needs(NamedTuple):
         """A spill keeps hardly a guard, so a planned one allows for the sun that will have come when it lands."""
         is_spent = (self.helped(HIGH) > _NEARLY_SPENT) & self.terms.claims_for_drift
         return minimum(self.own.sunrise_pu_per_s * single(ahead_s), RESERVE_GUARD_PU) * is_spent
+
+    @inlined
+    def foreseen_loss_pu(self) -> float:
+        """To a full wire's bars. Where the zone's vars wind taps up, more of them ahead of time would only do that."""
+        return self.own.coming_pu * (self.terms.claims_for_drift | self.terms.left_to_push)
 
     @inlined
     def drooped_pu(self, crossing_s: float) -> float:

@@ -34,7 +34,7 @@ _LASTING_S = 60.0  # longer than a regulator's delay
 _PROMPT_PU, _PROMPT_S = (0.04, 0.015), 6.0  # a strong zone that can wait for its plan yields it for this much help
 _LAST_HIGH_AIM_PU = 0.0485  # for a zone whose taps ratchet, and that is too weak to give up
 _FAILED_S, _DESPERATE_S = 3.0, 2.0  # of the last minute, out of band: before, and after, its zone gave up
-_OVERDUE_S = 9.0  # of the last minute too. More vars that backfire are worse than a shorter spell
+_OVERDUE_S = 9.0  # of the last minute too. A shorter spell is not worth a shared spill, or vars that backfire
 _DESPERATE_FOR_S, _SPENT = 300.0, 1.9
 _WINDING = 0.3  # a common ratio that may have set off taps and capacitors
 _SPILL_STEP_PU = 0.01  # one phase's spill moves the others, so in larger steps they ring
@@ -52,6 +52,7 @@ class BesideOwnTaps(LaneState):
     _can_wind: Flag
     _overpowers: Flag
     _vars_backfire: Flag
+    _ratchets: Flag
     _keeps_vars: Flag
     _owes_respite: Flag
     _given_up_for_s: F32
@@ -91,6 +92,7 @@ class BesideOwnTaps(LaneState):
         self._yielding_ratio, self._lasting_s = yielding_ratio, np.where(prompt | ratchets, _PROMPT_S, _LASTING_S)
         last_aim_pu = np.where((ratchets & ~is_strong)[:, None], (_LAST_AIM_PU, _LAST_HIGH_AIM_PU), _LAST_AIM_PU)
         self._last_aim_pu = np.minimum(last_aim_pu, BAND_PU - settings["least_guard_pu"][:, None])
+        self._ratchets = ratchets
         self._vars_backfire, self._keeps_vars = settings["vars_backfire"], settings["keeps_vars"]
         is_far = settings["swing_pu"][:, 1] > _FAR_SHARE * swing_pu
         self._owes_respite = settings["vars_backfire"] & settings["keeps_vars"] & is_far
@@ -188,7 +190,10 @@ class BesideOwnTaps(LaneState):
         most = where((side == LOW) & self._held_low, minimum(most, 1), most)
         stepped = helped + self._spill_step
         stepped = where(self._vars_backfire, maximum(stepped * self._overdue, _WINDING), stepped)
-        shared = minimum(stepped, self._most_shared) * (self._desperate_s > 0)
-        shared = minimum(most, maximum(shared, where(self._overpowers, 0.0, 1.0)))
+        # Where taps ratchet, shared vars keep those of another section up. A spill for the seconds after each tap
+        # would drag the far end out, be reset, and ring.
+        most_shared = where(self._overdue | ~self._ratchets, self._most_shared, 1.0)
+        shared = minimum(stepped, most_shared) * (self._desperate_s > 0)
+        shared = minimum(most, maximum(shared, where(self._overpowers | self._ratchets, 0.0, 1.0)))
         given_up = (side == HIGH) & self.given_up
         return where(given_up, 0.0, most), where(given_up, shared, most)

@@ -13,6 +13,7 @@ from fairvolt.control.rules.corridor.agree.values import Prior
 from fairvolt.control.rules.corridor.plan import GUARD, LIMIT
 from fairvolt.control.rules.corridor.regulators import members, own_taps
 from fairvolt.control.rules.corridor.regulators.bridging import Bridging
+from fairvolt.control.rules.corridor.regulators.distant_care import DistantCare
 from fairvolt.control.rules.corridor.regulators.false_jump import FalseJump
 from fairvolt.control.rules.corridor.regulators.spills import SpillBounds
 from fairvolt.control.rules.corridor.regulators.terms import Terms
@@ -35,6 +36,7 @@ class Regulators(LaneState):
     _own_taps: own_taps.BesideOwnTaps
     _spills: SpillBounds
     _bridging: Bridging
+    _distant_care: DistantCare
     _waiting: Waiting
     _false_jump: FalseJump
     _regulated: Flag
@@ -42,6 +44,7 @@ class Regulators(LaneState):
     _behind: Flag
     _held_by_source: Flag
     _most_if_held: F32
+    _most_for_guard: F32
     _most_step: BySide
     _usual_aim_pu: BySide
     _least_aim_pu: BySide
@@ -49,12 +52,13 @@ class Regulators(LaneState):
 
     def __init__(self, lanes: Lanes, terms: Terms, guard_pu: Array) -> None:
         super().__init__(len(settings := lanes.settings))
-        for part in (self._members, self._spills, self._bridging, self._waiting):
+        for part in (self._members, self._spills, self._bridging, self._distant_care, self._waiting):
             part.start(settings)
         self._own_taps.start(settings, terms)
         regulated, behind, has_members = settings["regulated"], settings["behind_regulator"], settings["has_members"]
         self._regulated, self._behind, self._has_members = regulated, behind, has_members
         self._held_by_source, self._most_if_held = settings["most_absorbed"] == 0, settings["most_absorbed"]
+        self._most_for_guard, self._any_distant = settings["most_for_guard"], bool(settings["unspilled_share"].any())
         self._any_regulated, self._any_own_taps = bool(regulated.any()), bool((regulated & ~has_members).any())
 
         drag_pu = np.maximum(settings["zone_swing_pu"][:, None] - settings["swing_pu"][:, [2, 1]], 1e-6)
@@ -70,6 +74,7 @@ class Regulators(LaneState):
         """Where no regulator is near, the limits stay as they are here."""
         most = np.full((len(settings), 2, 2), RATIO_LIMIT)
         most[:, HIGH] = np.minimum(settings["most_absorbed"], RATIO_LIMIT)[:, None]
+        most[:, HIGH, GUARD] = np.minimum(most[:, HIGH, GUARD], settings["most_for_guard"])
         self._limits.most, self._limits.most_absorbed = most, settings["most_absorbed"]
         self._limits.aim_pu = np.maximum(self._usual_aim_pu, 0)
         self._limits.ratio_per_s, self._limits.sudden_guard = terms.ratio_per_s, members.sudden_guard(settings)
@@ -79,6 +84,8 @@ class Regulators(LaneState):
 
     def step(self, view: LaneView, prior: Prior, effort: Effort, sensed: Sensed) -> Limits:
         self._step(view, prior, effort, sensed, self._any_regulated, self._any_own_taps)
+        if self._any_distant:
+            self._spare_sun(effort, sensed)
         return self._limits
 
     @kernel
@@ -106,6 +113,21 @@ class Regulators(LaneState):
             for i in lanes:
                 self[tile, i]._bound(LOW, prior[tile, i].reached)
                 self[tile, i]._bound(HIGH, prior[tile, i].reached)
+
+    @kernel
+    def _spare_sun(self, effort: Effort, sensed: Sensed) -> None:
+        for tile in range(tiles(self)):
+            for i in range(width(self, tile)):
+                if self[tile, i]._distant_care.share > 0:
+                    self[tile, i]._doubt_care(effort[tile, i].applied, sensed[tile, i].covering)
+
+    @inlined
+    def _doubt_care(self, applied: float, covering: bool) -> None:
+        """On top of what the taps have set in this tick, if there are any."""
+        care, heeded, beside_own = self._distant_care, self._limits.heeded, self._regulated & ~self._has_members
+        self._limits.unspilled_pu = maximum(self._limits.unspilled_pu * beside_own, care.unspilled_pu(heeded, covering))
+        most = where(beside_own | self._behind, self._limits.most_absorbed, self._most_if_held)
+        self._limits.most_absorbed = minimum(most, care.most_absorbed(heeded, covering, applied))
 
     @inlined
     def _heed(self, measured: Reading) -> None:
@@ -171,5 +193,6 @@ class Regulators(LaneState):
         most = where(self._limits.braced[side], self._members.hedge(side, helped), most)
         for_guard, for_limit = self._own_taps.limit(side, most, helped)
         absorbed = minimum(self._limits.most_absorbed, where(self._false_jump.explains, 1.0, inf))
-        self._limits.most[side, GUARD] = minimum(for_guard, where(side == HIGH, absorbed, inf))
+        guarded = minimum(absorbed, self._most_for_guard)
+        self._limits.most[side, GUARD] = minimum(for_guard, where(side == HIGH, guarded, inf))
         self._limits.most[side, LIMIT] = minimum(for_limit, where(side == HIGH, absorbed, inf))

@@ -11,6 +11,7 @@ TAP_RANGE_PU = 0.2  # from a usual regulator's lowest tap to its highest
 TAPS_PU_S = 0.003  # a tap every two seconds
 STEPPERS_JUMP_PU = 0.026  # a capacitor, or regulators in series that step at once, make less of a jump
 _TWO_TAPS_PU = 0.014
+_SLIDE_PU_S, _OVER_TAPS_PU_S = 0.0015, 0.0105
 _NARROW_S, _SAG_PU_S, _MOST_SAG_PU = 3.3, 0.001, 0.01  # a sag too slow for a shock goes on while a plan crosses
 _DROPPED_SPILL = 0.15  # by shares, a spill that taps have made needless would outlast the promise
 
@@ -33,6 +34,7 @@ class Terms(Lane):
     meets_sags_alone: Flag  # in a silence it acts for the far end, and leaps. Members would answer the same sag
     # Where vars backfire it is capacitors that overshoot. Beside members: see journal/bugs/lasting-ring.md.
     damps_rings: Flag
+    resets_gently: Flag  # own taps have answered its zone's help, so a slow zone cannot do without that for seconds
     left_to_push: Flag  # its zone waits for the taps, and leaves its bus to its droop
     overpowers: Flag  # its zone's headroom moves the far end further than all of a regulator's taps
     sag_guard_pu: F32  # more guard on the low side
@@ -41,6 +43,7 @@ class Terms(Lane):
     dropped_spill: F64  # so much of a needless spill goes at once
     sudden_pu: F32  # a move that may come at any moment, with no weather
     most_sudden_pu: F32  # a larger one is surely weather
+    slowest_slide_pu_s: F32  # a slower move is left to the guard and the plan
 
     def __init__(self, settings: Array) -> None:
         super().__init__(len(settings))
@@ -53,9 +56,14 @@ class Terms(Lane):
         winds_up = (overpowers | settings["vars_backfire"]) & ~settings["taps_leave_room"]
         is_slow = response_s(slowest(settings)) > QUICK_S  # quick inverters need no lead
         self.anticipates = self.claims_for_drift = self.floods_at_once = no_taps | own_taps & is_slow & ~winds_up
+        # A run of taps would pass for weather, and a strong zone's vars ahead of it would set off the next.
+        ratchets = settings["taps_ratchet"] & (settings["zone_swing_pu"] > TAP_RANGE_PU / 2)
+        self.slowest_slide_pu_s = np.where(ratchets, _OVER_TAPS_PU_S, _SLIDE_PU_S)
+        self.claims_for_drift = self.claims_for_drift[:] & ~ratchets & (settings["most_for_guard"] >= 1)
         self.guards_with_reserve = self.calls_roll = no_taps
         self.sets_caps = self.trades = self.claims_for_droop = self.judges_spill = no_taps
         self.may_overshoot = ~behind | self.anticipates[:] & settings["taps_leave_room"]
+        self.resets_gently = own_taps & is_slow
         self.helps_spent_side = ~own_taps
         self.recalls_sun, self.left_to_push = regulated, has_members
         self.meets_sags_alone, self.damps_rings = ~has_members, ~has_members & ~settings["vars_backfire"]

@@ -207,6 +207,7 @@ class Sense(LaneState):
         self._sensed.measured.weigh_output(view)
         self._sensed.measured.add_margins(view.sun, at_home, lone_pu)
         self._sensed.measured.derate_spill_for_margin(-prior.reached, LEAST_SWING_SHARE)
+        self._sensed.measured.strain_pu[HIGH] += view.lent_pu  # or its zone would never take over
 
     @inlined
     def _follow_neighbors(self, view: LaneView, prior: Prior, spoken: Spoken) -> None:

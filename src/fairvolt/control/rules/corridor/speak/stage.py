@@ -20,9 +20,11 @@ from fairvolt.control.rules.corridor.speak.vouching import Vouching
 from fairvolt.control.rules.corridor.thresholds import LAPSE_S
 from fairvolt.control.settings import NOBODY
 from fairvolt.control.view import LaneView
-from fairvolt.units import Array
+from fairvolt.units import TICK_S, Array
 
 _ASK_AFTER_S = (1.05, 1.3)  # the sooner on a channel that is slow to carry the ask and its answer
+_SECOND_OPENING_S = 1.8  # on Wi-SUN, from the end of one opening to the start of the next but one
+_HARMLESS_RATIO = 0.1  # a real inverter that drops less for a second stays fair
 
 
 class _Known(NamedTuple):
@@ -155,10 +157,11 @@ class Speak(LaneState):
     @inlined
     def _motives(self, known: _Known) -> Motives:
         view, sensed, agreed, action = known
-        acting, crowded = agreed.acting | action.acting, self._sending.crowded
+        acting, crowded = agreed.acting | action.acting | view.sends_code, self._sending.crowded
         # An idle zone is quiet for seconds on end, so a lane asks before its curve would act.
         lonesome = (view.silent_s > self._ask_after_s) & (acting | action.at_edge)
         lonesome |= (view.silent_s > SILENCE_S) & action.curve_would_act
+        pushes_away = (agreed.ratio * (view.v_pu - 1) > 0) & (abs(agreed.ratio) > _HARMLESS_RATIO)
         pending = sensed.checking | sensed.rerated | self._vouching.is_busy()
         return Motives(
             active=agreed.active,
@@ -169,6 +172,7 @@ class Speak(LaneState):
             watching=(sensed.called != NOBODY) | sensed.rerated,
             insisting=where(crowded, sensed.checking & sensed.alarmed, pending),
             alarmed=sensed.alarmed,
+            exposed=pushes_away & (abs(view.silent_s - _SECOND_OPENING_S) < TICK_S / 2),
             hearing=view.silent_s < LAPSE_S,
         )
 

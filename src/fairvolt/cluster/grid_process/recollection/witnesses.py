@@ -1,7 +1,7 @@
 """Has a quorum of hosts witness each change before it is acknowledged, so that the survivors can expose an old disk.
 
-They keep only a tally for each host, which rises with every change on it. If this process and that host still reach
-the tally, they have lost nothing that was acknowledged, whoever holds the copies.
+The witnesses keep only a tally for each host, which rises with every change on that host. If this process and that host
+still reach the tally, they have lost no acknowledged change, whoever holds the copies.
 """
 
 import math
@@ -30,7 +30,8 @@ class Witnesses:
         self._synced = np.full((len(witnesses), len(self._hosts)), _UNKNOWN)
         # For each host.
         self._saved, self._highest = np.zeros((2, len(self._hosts)), np.int64)
-        self._questions: dict[int, dict[tuple[int, int], int]] = {}  # by device and version, the tally that it takes
+        # By host, device and version: the tally to wait for.
+        self._questions: dict[int, dict[tuple[int, int], int]] = {}
         self._devices = self._versions = np.zeros(0, np.uint32)  # as saved, by id
         self._reserved_epoch = 0
         self._to_cover: Array | None = None
@@ -39,7 +40,7 @@ class Witnesses:
 
     @property
     def may_miss_changes(self) -> bool:
-        """Those of an earlier release."""
+        """Whether the tallies may lack changes that an earlier release acknowledged."""
         return bool(self._highest[-1] == UNCOVERED)
 
     @property
@@ -49,11 +50,14 @@ class Witnesses:
 
     @property
     def unaware(self) -> list[int]:
-        """The witnesses that have not synced that."""
+        """The witnesses that have yet to sync that the tallies are covered."""
         return self._witnesses[self._synced[:, -1] != COVERED].tolist()
 
     def cover(self, nameplates: Array) -> None:
-        """These have every such change. The witnesses are told so, once enough of them have the tallies."""
+        """These nameplates have every earlier change.
+
+        The witnesses are told so, once enough have synced the tallies.
+        """
         if self._to_cover is None:
             self._to_cover = self._tallies(nameplates)
         if all(tally <= self._witnessed(host) for host, tally in zip(self._hosts[:-1], self._to_cover, strict=False)):
@@ -63,26 +67,27 @@ class Witnesses:
         return bool((self._synced[self._witnesses.searchsorted(witness)] != _UNKNOWN).all())
 
     def judge(self, nameplates: Array) -> tuple[set[int], set[int]]:
-        """The hosts on which no acknowledged change can be later than these, and those on which some change is."""
+        """The hosts for which these nameplates lack no acknowledged change, and those for which they do lack one."""
         silent = ((self._synced == _UNKNOWN) & (self._witnesses[:, None] != self._hosts)).sum(axis=0)
         is_short = self._tallies(nameplates) < self._highest
         is_whole = ~is_short & (silent < self._others_needed)
         return set(self._hosts[is_whole].tolist()) - {UPGRADE}, set(self._hosts[is_short].tolist()) - {UPGRADE}
 
     def risen(self, nameplates: Array) -> set[int]:
-        """The hosts on which these have more than this process's own data had."""
+        """The hosts whose tallies in these nameplates are higher than in this process's own data."""
         return set(self._hosts[self._tallies(nameplates) > self._at_start].tolist())
 
     def take_saved(self, nameplates: Array) -> None:
-        """They hear of nothing sooner, or a crash would look like an old disk."""
+        """The witnesses hear only of what is saved here. Otherwise a crash would look like an old disk."""
         self._saved = self._tallies(nameplates)
         by_id = nameplates["device"].argsort(kind="stable")
         self._devices, self._versions = nameplates["device"][by_id], nameplates["version"][by_id]
 
     def tell(self, reserved_epoch: int) -> None:
-        """Once a tick. Each hears all of it again and again, at a datagram a second: it may be on another disk by now.
+        """Once a tick. A witness may be on another disk by now, so each hears all tallies again, a datagram a second.
 
-        A later run might not outrank a tally from past the `reserved_epoch`, and would take it for a loss.
+        A later run might not outrank a tally from past the `reserved_epoch`, and would take it for a loss. So such a
+        tally is held back.
         """
         self._reserved_epoch = reserved_epoch
         is_reserved = (self._saved >> _SUM_BITS) * EPOCHS_AT_ONCE < reserved_epoch
@@ -115,7 +120,7 @@ class Witnesses:
             self._answer(host)
 
     def _witnessed(self, host: int) -> float:
-        """Its highest tally that enough others have synced."""
+        """That host's highest tally that enough other hosts have synced."""
         others = np.sort(self._synced[self._witnesses != host, self._hosts.searchsorted(host)])[::-1]
         return min(others[: self._others_needed].tolist(), default=math.inf)
 
@@ -127,7 +132,10 @@ class Witnesses:
             self._questions[host] = waiting
 
     def _tallies(self, nameplates: Array) -> Array:
-        """The sum of a host's versions. Their latest block of epochs comes first, to outrank any forgotten run."""
+        """For each host, the sum of its versions.
+
+        The high bits have their block of epochs, to outrank a forgotten run.
+        """
         changed = nameplates[nameplates["version"] > 0]
         at, versions = self._hosts.searchsorted(self._part.hosts_by_id(changed["device"])), changed["version"]
         sums, newest = np.zeros((2, len(self._hosts)), np.int64)

@@ -16,7 +16,7 @@ _STRESS_EVERY_S = 300  # it takes a power flow for each copy
 
 
 @dataclass
-class Tally:
+class Counts:
     """The first axis of each array is the stretches of time that were counted."""
 
     customer_hours_out: Array  # for each customer
@@ -29,8 +29,8 @@ class Tally:
     peak_loading: Array
 
     @staticmethod
-    def joined(tallies: list["Tally"]) -> "Tally":
-        return Tally(*(np.concatenate([getattr(each, field.name) for each in tallies]) for field in fields(Tally)))
+    def joined(all_counts: list["Counts"]) -> "Counts":
+        return Counts(*(np.concatenate([getattr(each, field.name) for each in all_counts]) for field in fields(Counts)))
 
 
 def customers(scenario: Scenario) -> tuple[Array, Array]:
@@ -55,38 +55,38 @@ class Counter:
         elements = len(self._network.equipment.name) if self._network and self._network.equipment else 0
         self._steppers, self._first_kwh = self._each(grid.steppers).copy(), self._moved_kwh()
         widths = len(self._firsts), *[len(self._inverters)] * 3, self._steppers.shape[1], 1, elements, elements
-        self._tally = Tally(*(np.zeros((copies, width)) for width in widths))
+        self._counts = Counts(*(np.zeros((copies, width)) for width in widths))
         self._unweighed_s = 0.0
 
     def count(self, seconds: float, load: Array) -> None:
         """The grid's latest tick stands for that long. `load` is each copy's multiplier."""
-        tally, devices, (low_pu, high_pu) = self._tally, self._feeder.devices, self._feeder.band_pu
+        counts, devices, (low_pu, high_pu) = self._counts, self._feeder.devices, self._feeder.band_pu
         v_pu, hours = self._each(self._grid.bus_v_pu)[:, self._buses], seconds / 3600
         if (is_out := (v_pu < low_pu) | (v_pu > high_pu)).any():
-            tally.customer_hours_out += np.logical_or.reduceat(is_out, self._firsts, axis=1) * hours
+            counts.customer_hours_out += np.logical_or.reduceat(is_out, self._firsts, axis=1) * hours
         kw, kvar, sun_kw = map(self._each, self._grid.true_powers)
         sun_kw = np.minimum(sun_kw, devices.kva)
-        tally.sun_kwh += sun_kw[:, self._inverters] * hours
-        tally.lost_kwh += ((sun_kw - kw).clip(min=0) * (devices.kind == SOLAR))[:, self._inverters] * hours
+        counts.sun_kwh += sun_kw[:, self._inverters] * hours
+        counts.lost_kwh += ((sun_kw - kw).clip(min=0) * (devices.kind == SOLAR))[:, self._inverters] * hours
         steppers = self._each(self._grid.steppers)
-        tally.tap_moves += abs(steppers - self._steppers)
+        counts.tap_moves += abs(steppers - self._steppers)
         self._unweighed_s += seconds
         if self._network and self._unweighed_s >= _STRESS_EVERY_S:
             self._weigh(self._network, kw, kvar, load, steppers)
         self._steppers = steppers.copy()
 
-    def tally(self) -> Tally:
-        self._tally.battery_kwh = self._moved_kwh() - self._first_kwh
-        return self._tally
+    def counts(self) -> Counts:
+        self._counts.battery_kwh = self._moved_kwh() - self._first_kwh
+        return self._counts
 
     def _weigh(self, network: UnbalancedNetwork, kw: Array, kvar: Array, load: Array, steppers: Array) -> None:
-        tally, hours, ones = self._tally, self._unweighed_s / 3600, np.ones(len(self._feeder.buses))
+        counts, hours, ones = self._counts, self._unweighed_s / 3600, np.ones(len(self._feeder.buses))
         for copy in range(self._copies):
             network.steppers = steppers[copy]
             stress = network.stress(kw[copy], kvar[copy], load[copy] * ones, self._feeder.source_pu * ones)
-            tally.losses_kwh[copy] += stress.losses_kw * hours
-            tally.overloaded_h[copy] += (stress.loading > 1) * hours
-            np.maximum(tally.peak_loading[copy], stress.loading, out=tally.peak_loading[copy])
+            counts.losses_kwh[copy] += stress.losses_kw * hours
+            counts.overloaded_h[copy] += (stress.loading > 1) * hours
+            np.maximum(counts.peak_loading[copy], stress.loading, out=counts.peak_loading[copy])
         self._unweighed_s = 0.0
 
     def _moved_kwh(self) -> Array:

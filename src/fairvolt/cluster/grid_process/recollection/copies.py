@@ -8,7 +8,7 @@ from fairvolt.wire.recall import RECALLED
 
 
 def later_copies(copies: dict[int, Array], nameplates: Array) -> dict[int, Array]:
-    """By host, those that these inverters may have committed since. One of an epoch that is over, they never did."""
+    """By host, the copies that these inverters may have committed since. None is of an epoch that is over."""
     (ids, order), later = np.unique(nameplates["device"], return_index=True), {}
     plates = nameplates[order]
     for host, rows in copies.items():
@@ -21,7 +21,7 @@ def later_copies(copies: dict[int, Array], nameplates: Array) -> dict[int, Array
 
 
 def only_of(copies: dict[int, Array], host: int) -> dict[int, Array]:
-    """Those that this host has too. Any other may be from a forgotten run, and would undo what was changed since."""
+    """Keeps the copies that this host has too. Any other may be from a forgotten run, and would undo later changes."""
     own = copies.get(host, np.zeros(0, RECALLED))
     return {holder: rows[np.isin(_keys(rows), _keys(own))] for holder, rows in copies.items()}
 
@@ -29,8 +29,8 @@ def only_of(copies: dict[int, Array], host: int) -> dict[int, Array]:
 def choose(own: Array, others: list[Array], needed: int, silent: int) -> tuple[Array, Array]:
     """The later copies to commit, and the devices that must wait for a `silent` holder.
 
-    A disk from a moment ago looks like a crash, so a change that has the `needed` copies is committed now. So is one
-    that the device's `own` host has lost. Any other was given up, unless the silent holder has it too.
+    A disk from a moment ago looks just like a crash. So a change that has the `needed` copies is committed now, and so
+    is a change that the device's `own` host has lost. Any other was given up, unless the silent holder has it too.
     """
 
     def copied(times: int) -> Array:
@@ -50,7 +50,7 @@ def newest_on(count: int, hosts: list[Array]) -> Array:
 
 
 def _after(copies: Array, others: Array) -> Array:
-    """Those that are newer than their device's among the others."""
+    """The copies that are newer than the same device's copy among `others`."""
     _, ours, theirs = np.intersect1d(copies["device"], others["device"], return_indices=True)
     return np.delete(copies, ours[copies["version"][ours] <= others["version"][theirs]])
 

@@ -1,0 +1,68 @@
+"""When each row of a planner's file was read. Exports name their columns freely, so times are found by their cells."""
+
+import re
+from collections.abc import Sequence
+
+import numpy as np
+
+from fairvolt.scenario.csv_table import Table
+from fairvolt.scenario.profiles import TIME_COLUMNS, Times, read_times
+from fairvolt.scenario.timestamps import UNZONED, ZONED, is_timestamp
+from fairvolt.units import Array
+
+HOURS = ("hour", "hours", "hr", "he", "hour_ending", "hour_beginning")
+CALENDAR = ("year", "month", "day", "minute", *HOURS)
+
+_LEAP_JANUARY = np.datetime64("2000-01")  # its year has every date
+
+
+def words_of(column: str) -> set[str]:
+    return set(re.findall("[a-z]+", column))
+
+
+def stamped_columns(table: Table, names: Sequence[str]) -> list[str]:
+    """The likeliest first: a local time, then one of the usual names, and UTC last."""
+    found = [name for name in names if name in (*TIME_COLUMNS, "date") or _is_time(table.first(name))]
+    return sorted(found, key=lambda name: ("local" not in words_of(name), _is_utc(name), name not in TIME_COLUMNS))
+
+
+def row_times(table: Table, stamped: Sequence[str]) -> Times | None:
+    """None if the rows have only their order."""
+    if not len(table) or not stamped:
+        return _from_calendar(table) if len(table) and "month" in table and "day" in table else None
+    dates = [name for name in stamped if is_timestamp(table.first(name)) and ":" not in table.first(name)]
+    column = next((name for name in stamped if name not in dates), stamped[0])
+    times = read_times(table, column, date_column=dates[0] if dates else "date")
+    if column in dates:
+        times = times._replace(seconds=times.seconds + _into_day_s(table))
+    return times._replace(scale=ZONED) if times.scale == UNZONED and _is_utc(column) else times
+
+
+def _is_time(cell: str) -> bool:
+    """Also one that cannot be read, since to pass over that would put the rows on the wrong days."""
+    return re.search(r"\d:\d\d|^\d+([-/.])\w+\1\d+$", cell) is not None
+
+
+def _is_utc(column: str) -> bool:
+    """`Time (UTC-5)` is a local time."""
+    return re.search(r"(utc|gmt)(?![_+]*0?[1-9])", column) is not None
+
+
+def _from_calendar(table: Table) -> Times:
+    """A typical year's months come from many years, so a column of those is not read."""
+    month, day = table.numbers("month", 1, 12), table.numbers("day", 1, 31)
+    table.problems.raise_any()
+    days = (_LEAP_JANUARY + month.astype(int) - 1).astype("datetime64[D]").astype(int)
+    return Times(86_400 * (days + day - 1) + _into_day_s(table), 0 * day, UNZONED)
+
+
+def _into_day_s(table: Table) -> Array:
+    """Hours count from 0, or from 1 if each is named by its end. With no minutes, a row is the mean of its hour."""
+    if not (column := next((name for name in HOURS if name in table), None)):
+        return np.zeros(len(table))
+    hour = table.numbers(column, 0, 25)  # the day on which the clocks go back has 25
+    if "minute" in table:
+        return 3600 * hour + 60 * table.numbers("minute", 0, 60)
+    if (hour % 1 > 0).any():
+        return 3600 * hour
+    return 3600 * (hour + (0.5 if (hour == 0).any() else -0.5))

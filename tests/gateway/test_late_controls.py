@@ -1,0 +1,147 @@
+"""A control that has failed may land all the same. It must not undo a later one that is confirmed."""
+
+import time
+from functools import partial
+from types import SimpleNamespace
+
+import pytest
+from rigs.processes.control_room import personal_key
+from rigs.processes.keyed_machines import Machines, wait_for_busy_machines
+
+from fairvolt.control.orders.order import order_in
+from fairvolt.gateway import desk, set_points
+from fairvolt.gateway.desk import Desk, Outcome
+from fairvolt.host.api_server import Reply
+from fairvolt.host.order_desk import fact_from_text
+from fairvolt.operator import ordering
+from fairvolt.operator.order_list import OrderList
+from fairvolt.scenario.order_events import MOST_RESUMED
+
+ZONE, BOXES, LONG_S = "F01", 5, 100
+PAUSE = partial(set_points.pause, 0)
+
+
+def limit(share, confirm_s=0):
+    return partial(set_points.limit, share, None, confirm_s)
+
+
+class Street(Machines):
+    """Its boxes keep the orders that they are told, and pass none on by themselves."""
+
+    def __init__(self, path):
+        super().__init__(path, boxes=[BOXES])
+        self.held, self.silent, self.answer = {box: set() for box in self.all}, set(), self._answer
+        self.starting = set()  # their controllers do not run yet
+        self.desk = Desk(self.folder, personal_key(self.folder.path))
+
+    def control(self, plan):
+        return self.desk.carry_out([(ZONE, plan)], LONG_S)[0]
+
+    def lose_all_but_the_first_copy(self, plan):
+        """As if that had reached one box, which then fell silent."""
+        before = {box: {*self.held[box]} for box in self.all[1:]}
+        self.control(plan)
+        self.held |= before
+        self.silent = {self.all[0]}
+
+    def in_force(self):
+        """Once every box has spoken."""
+        self.silent = set()
+        return [each for each in self.desk.held(ZONE) if each["state"] == "in force" and each.get("binds", True)]
+
+    def _answer(self, box, path, message):
+        if box in self.silent or not message:
+            return Reply(503, {"status": "retry", "reason": "it is silent"})
+        self.held[box] |= {*message.get("signed", ())}
+        orders = {fact.key: order_in(fact) for fact in sorted(map(fact_from_text, self.held[box]))}.values()
+        state = {
+            "device": f"roof{box.place}",
+            "id": box.number,
+            "in_force": [f"{e.id:08x}" for e in orders if not e.ended],
+        }
+        state |= {"running": True, "saved": True, "in_zone": True, "may_hold_curve": False}
+        said = {"status": "heard", "clock_s": time.time(), "signed": [*self.held[box]], "devices": [state]}
+        if box in self.starting:
+            said |= {"signed": [], "devices": [state | {"running": False, "in_force": []}]}
+        return Reply(200, said | {"obeys": ["pause", "limit"], "reads_bylines": True})
+
+
+@pytest.fixture
+def street(tmp_path, monkeypatch):
+    wait_for_busy_machines(monkeypatch)
+    with Street(tmp_path) as street:
+        yield street
+
+
+def test_a_pause_outlasts_an_earlier_latching_off_that_only_a_silent_box_has(street):
+    assert street.control(PAUSE) == Outcome.ACKNOWLEDGED
+    street.lose_all_but_the_first_copy(set_points.resume)
+    assert street.control(PAUSE) == Outcome.ACKNOWLEDGED
+    assert [each["order"] for each in street.in_force()] == ["pause"]
+
+
+def test_a_limit_outlasts_an_earlier_one_that_only_a_silent_box_has(street):
+    assert street.control(limit(0.3)) == Outcome.ACKNOWLEDGED
+    street.lose_all_but_the_first_copy(limit(1.0))
+    assert street.control(limit(0.3)) == Outcome.ACKNOWLEDGED
+    assert [each["share"] for each in street.in_force()] == [0.3]
+
+
+def test_a_pause_whose_id_a_short_list_has_made_stale_is_to_be_repeated(street, monkeypatch):
+    assert [street.control(PAUSE), street.control(set_points.resume)] == [Outcome.ACKNOWLEDGED] * 2
+    ended_id = street.desk.held(ZONE)[0]["name"]
+    monkeypatch.setattr(desk, "list_orders", lambda *_: OrderList([], {ZONE: "no answer"}, {ZONE: 0.2}, {}))
+    assert street.control(lambda _: {"order": "pause", "id": ended_id}) == Outcome.UNCONFIRMED
+
+
+def test_a_latching_off_is_not_confirmed_by_boxes_that_are_still_starting(street):
+    street.starting = {*street.all[1:]}
+    assert street.control(set_points.resume) == Outcome.UNCONFIRMED
+
+
+def test_a_pause_is_planned_only_once_a_box_has_told_its_orders(street, monkeypatch):
+    assert [street.control(PAUSE), street.control(set_points.resume)] == [Outcome.ACKNOWLEDGED] * 2
+    street.starting, list_orders = {*street.all}, desk.list_orders
+
+    def list_and_start(*words):
+        listed, street.starting = list_orders(*words), set()
+        return listed
+
+    monkeypatch.setattr(desk, "list_orders", list_and_start)
+    assert street.control(PAUSE) == Outcome.ACKNOWLEDGED
+
+
+@pytest.mark.parametrize("plan", [PAUSE, set_points.resume, limit(0.3)])
+def test_a_revoked_key_is_refused(street, plan):
+    assert street.control(limit(0.5)) == Outcome.ACKNOWLEDGED
+    assert street.do("revoke", "gateway") == 0
+    assert street.control(plan) == Outcome.REFUSED
+
+
+def test_a_control_that_has_run_out_of_time_is_not_signed_afterwards(street, monkeypatch):
+    clock, give = SimpleNamespace(leap_s=0), ordering.give_together
+    leaping = SimpleNamespace(monotonic=lambda: time.monotonic() + clock.leap_s, time=time.time, sleep=time.sleep)
+
+    def give_late(*words):
+        clock.leap_s = 2 * LONG_S
+        return give(*words)
+
+    monkeypatch.setattr(ordering, "give_together", give_late)
+    for module in (desk, ordering):
+        monkeypatch.setattr(module, "time", leaping)
+    assert street.control(limit(1.0)) == Outcome.UNCONFIRMED
+    assert not any(street.held.values())
+
+
+@pytest.mark.parametrize(
+    ("may_be_undone", "confirm_s", "pauses"), [(False, 0, 1), (True, LONG_S, 1), (True, 0, MOST_RESUMED // 2)]
+)
+def test_a_master_that_repeats_itself_piles_up_no_more_pauses_than_one_latching_off_ends(
+    may_be_undone, confirm_s, pauses
+):
+    held, given_at = {}, time.strftime("%Y-%m-%dT%H:%M:%SZ", time.gmtime())
+    for _ in range(2 * MOST_RESUMED):
+        name = set_points.pause(confirm_s, [*held.values()])["id"]
+        held[name] = {"order": "pause", "id": name, "name": name, "state": "in force", "given_at": given_at}
+        held[name]["may_be_undone"] = may_be_undone
+    assert set_points.resume([*held.values()])["ends"] == [*held] and len(held) == pauses

@@ -1,0 +1,120 @@
+"""What a stolen host can put in its cell's store about a device's home or a leap in time, and for how long."""
+
+import numpy as np
+import pytest
+from rigs.grids.switched_grids import two_feeders
+from rigs.processes.credentials import AUTHORITY, keyring_of
+
+from fairvolt.commissioning.commission import commission
+from fairvolt.control.facts.as_items import Kept
+from fairvolt.control.facts.fact import FactKind
+from fairvolt.control.facts.statements import Statement, statement_in
+from fairvolt.control.node import Inputs, Node
+from fairvolt.control.orders.inheritance import home_noted
+from fairvolt.control.orders.leaps import Leap, state_leap
+from fairvolt.control.orders.order import Order, OrderKind
+from fairvolt.control.registry.placement import Placement
+from fairvolt.control.rules import find_rule
+from fairvolt.host.notary import HostNotary
+from fairvolt.host.revocation_facts import RevocationFacts
+from fairvolt.keys.revocations import Revocations
+from fairvolt.signals import MEASUREMENT
+
+FLEET, HOSTS, THIEF = commission(two_feeders()), range(3), 2
+PLACEMENT = Placement.of(FLEET, np.arange(6) % 3, 3)
+TIMED = Order(0, 1, OrderKind.PAUSE, 0, given_s=1, length_ticks=100)
+REVOKED = Revocations().without([THIEF])
+OTHER_HOME = (1).to_bytes(4, "little")
+
+
+class Cell:
+    def __init__(self):
+        self.tick, self.hosts, self.keyrings = 0, {}, [keyring_of(host) for host in HOSTS]
+        for host in HOSTS:
+            self.start(host)
+
+    def start(self, host):
+        """On an empty disk."""
+        rows = np.flatnonzero(PLACEMENT.hosts == host)
+        node = Node(FLEET.take(rows), find_rule("none"), PLACEMENT.take(rows), nonce=self.tick)
+        self.hosts[host] = node, RevocationFacts(node, self.keyrings[host])
+        node.keeping.start(host, HOSTS, [])
+        node.move_to_store([])
+
+    def store(self, host):
+        return self.hosts[host][0].keeping.stores[host]
+
+    def leapt(self):
+        """Once the news has spread, by each honest host."""
+        mail = []
+        for _ in range(30):
+            self.tick, arrived, mail = self.tick + 1, mail, []
+            for host, (node, carrier) in self.hosts.items():
+                own = [each for each in arrived if each.to_host == host]
+                mail += node.step(Inputs(self.tick, self.tick / 10, np.empty(0, MEASUREMENT), host_mail=own)).host_mail
+                carrier.tend()
+        return [self.hosts[host][0].orders.leaps.ticks_since(TIMED) for host in HOSTS[:THIEF]]
+
+    def revoke(self, revocations=REVOKED):
+        del self.hosts[THIEF]
+        self.keyrings[0].take_revocations(AUTHORITY.signed(revocations))
+
+
+def test_a_false_leap_ends_with_the_revocation_and_a_true_one_stays():
+    cell = Cell()
+    state_leap(cell.store(0), 0, Leap(50, 400))
+    state_leap(cell.store(1), 0, Leap(48, 400))
+    state_leap(cell.store(THIEF), 0, Leap(1000, 10**6))
+    assert cell.leapt() == [402 + 10**6] * 2
+    state_leap(cell.store(0), 0, Leap(600, 100))
+    cell.revoke()
+    assert cell.leapt() == [502] * 2
+    cell.start(0)
+    assert cell.leapt() == [502] * 2
+
+
+def test_the_thiefs_replacement_is_heard_again():
+    cell = Cell()
+    cell.store(THIEF).state(FactKind.LEAPS.value, 0, 2**32 - 1, b"")
+    cell.leapt()
+    cell.revoke(later := REVOKED.with_reissued([THIEF]))
+    cell.keyrings[THIEF] = keyring_of(THIEF, serial=later.serial_to_issue(THIEF), revocations=later)
+    cell.start(THIEF)
+    cell.leapt()
+    state_leap(cell.store(THIEF), 0, Leap(50, 400))
+    assert cell.leapt() == [400] * 2
+
+
+def forgeries(statement):
+    """In host 0's name."""
+    signed = HostNotary(keyring_of(THIEF)).signed
+    true = HostNotary(keyring_of(0)).signed(statement._replace(version=0, content=b""))
+    return [statement, signed(statement), statement._replace(serial=true.serial, proof=true.proof)]
+
+
+@pytest.mark.parametrize("forged", forgeries(Statement(0, FactKind.LEAPS.value, 0, 2**32 - 1, bytes(8))))
+def test_nobody_can_displace_another_hosts_leap(forged):
+    cell = Cell()
+    state_leap(cell.store(0), 0, Leap(50, 400))
+    cell.store(THIEF).file(Kept(forged.fact(), is_for_radio=False))
+    assert cell.leapt() == [400] * 2
+
+
+@pytest.mark.parametrize("forged", [None, *forgeries(Statement(0, FactKind.HOME.value, 0, 9, OTHER_HOME))])
+def test_a_device_takes_its_home_from_its_own_hosts_word_alone(forged):
+    cell = Cell()
+    cell.store(0).state(FactKind.HOME.value, 0, 1, bytes(4))
+    cell.store(THIEF).state(FactKind.HOME.value, 0, 9, OTHER_HOME)
+    if forged:
+        cell.store(THIEF).file(Kept(forged.fact(), is_for_radio=False))
+    cell.leapt()
+    cell.start(0)
+    cell.leapt()
+    (node := cell.hosts[0][0])._hand_inherited(0)
+    assert home_noted(node.facts, 0) == (0, ())
+
+
+def test_a_statement_comes_back_from_its_fact_and_a_short_one_does_not():
+    statement = Statement(3, FactKind.HOME.value, 7, 2, b"content", 5, b"proof")
+    assert statement_in(fact := statement.fact()) == statement
+    assert {statement_in(fact._replace(value=fact.value[:size])) for size in range(9)} == {None}
