@@ -42,7 +42,7 @@ def test_orders_that_the_first_release_stored_are_in_force_and_end_by_their_ids(
         body = bytes.fromhex(line)
         bench.node.core.load(np.array([0]), [next(decoded(body[1:])).entry(0)._replace(body=body)], np.array([False]))
     bench.wait(1)
-    assert {each.kind for each in bench.orders.in_force(0)} == set(OrderKind) - {OrderKind.LIMIT, OrderKind.SURVEY}
+    assert {each.kind for each in bench.orders.in_force(0)} == set(OrderKind) - {OrderKind.LIMIT}
     assert bench.give("pause", id="crew")["status"] == "acknowledged" and len(bench.orders.in_force(0)) == 4
     assert bench.give("resume", ends=["crew", "narrow", "storm", "home"])["status"] == "acknowledged"
     assert not bench.orders.in_force(0)

@@ -39,7 +39,6 @@ COMMANDS = {
     "limit": "cap the PV systems of a zone at a share of their rating",
     "reserve": "have a zone's batteries keep a charge, such as before a storm",
     "opt-out": "stop controlling one customer's device",
-    "survey": "find the devices that are listed on the wrong phase or feeder",
     "orders": "list the orders in force, or also those that have ended, with who gave them and why",
     "allow-orders": "give a cluster of an earlier release its operator's key",
     "keys": "list a fleet's machines and tokens, and how their keys stand",

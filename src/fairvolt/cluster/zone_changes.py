@@ -20,8 +20,6 @@ from fairvolt.scenario.members import STEPPER_ZONE
 from fairvolt.scenario.model import Scenario
 from fairvolt.wire.zones import Zone
 
-_OF_THE_PLACE = OrderKind.LIMIT, OrderKind.SURVEY  # a device that moves takes its new zone's, as when a switch moves it
-
 
 def with_zones_of(scenario: Scenario, earlier: Mapping[str, Collection[str]]) -> Scenario:
     """`earlier` has each zone's devices. Zones keep their numbers, even under a new name or with no devices left."""
@@ -66,7 +64,8 @@ def ask_to_leave(client: Client, zone: Zone, new: Scenario) -> Json:
     heard, leaving = [reply for reply in replies if "devices" in reply], leavers(zone, new)
     for order in orders_in(held_in(heard)):
         name = leaving.get(order.terms) if order.kind == OrderKind.OPT_OUT else min(leaving.values())
-        if name and order.kind not in _OF_THE_PLACE and order.stands(min(reply["clock_s"] for reply in heard)):
+        # A device that moves takes its new zone's limits, as when a switch moves it.
+        if name and order.kind != OrderKind.LIMIT and order.stands(min(reply["clock_s"] for reply in heard)):
             raise InputError(
                 "{name!r} would leave its zone, and with it the {order} {id}. ".format(name=name, **order.described())
                 + "End that with `fairvolt resume` first, and give it again in the new zone"

@@ -33,7 +33,6 @@ class LaneView(Lane):
     scale: F32
     idle: Flag
     paused: Flag
-    sends_code: Flag  # of a survey of phases, for as long as it hears frames
     relieves: Flag  # a full line or transformer bars some of its kW, or soon will
     lost_swing_pu: F32  # what absorbed vars that such an element bars no longer do for its bus
     lent_pu: F32  # how much higher its bus would be without those that it has back for a while

@@ -17,7 +17,6 @@ from fairvolt.control.orders.order import (
     order_in,
     orders_in,
     packed,
-    packed_codes,
     sweep_of,
 )
 from fairvolt.control.orders.signatures import signed
@@ -212,7 +211,6 @@ class Giving:
         fields, kind = self.fields, OrderKind[self.fields["order"].upper()]
         terms = packed(*fields.get("band_pu", [fields.get("soc", 0)]))
         terms = self.zone.ids[fields["member"]] if kind == OrderKind.OPT_OUT else terms
-        terms = packed_codes(fields["code"] - 1, fields["codes"]) if kind == OrderKind.SURVEY else terms
         begins_s = self.now_s if self._begins_s is None else self._begins_s
         length_s = max(fields["for_s"] + begins_s - int(self.now_s), 1) if "for_s" in fields else 0
         length_ticks = round(length_s * TICKS_PER_S)

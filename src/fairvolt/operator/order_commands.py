@@ -130,7 +130,6 @@ def describe_terms(order: Json) -> str:
     """Of an order in a device's status, or in a list of orders."""
     terms = " to ".join(f"{limit:g}" for limit in order["band_pu"]) + " pu" if "band_pu" in order else ""
     terms = f"{order['soc']:.0%}" if "soc" in order else terms
-    terms = "code {code} of {codes}".format(**order) if "code" in order else terms
     if "share" in order:
         when = "" if order.get("binds", True) else "behind another"
         when = f"begins in {order['in_s']:,.0f} s" if "in_s" in order else when

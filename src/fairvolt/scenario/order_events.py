@@ -12,10 +12,9 @@ from fairvolt.scenario.problems import Problems
 
 LONGEST_S = 366 * 86_400
 MOST_RESUMED = 20  # at once, so that they fit one request
-MOST_CODES = 32  # of a survey
 
 _OWN_KEYS = {"pause": (), "band": ("band_pu",), "reserve": ("soc",), "opt_out": ("member",), "resume": ("ends",)}
-_OWN_KEYS |= {"limit": ("share",), "survey": ("code", "codes")}
+_OWN_KEYS |= {"limit": ("share",)}
 _ONLY_FOR_LIMITS = {"in_s", "standing"}
 
 
@@ -43,8 +42,6 @@ ORDER_KEYS: dict[str, keys.Check] = {
     "share": keys.number(0, 1, share=True),
     "in_s": keys.number(0, LONGEST_S),
     "standing": keys.flag,
-    "code": keys.whole(1, MOST_CODES),
-    "codes": keys.whole(1, MOST_CODES),
     "member": _name,
     "ends": keys.list_of(_name),
     "via": _name,
@@ -74,13 +71,11 @@ def needed_keys(table: Mapping[str, Any], where: str, problems: Problems) -> lis
     others |= _ONLY_FOR_LIMITS if order != "limit" else set()
     if table.get("standing") is True and "for_s" in table:
         problems.add(f"{where}: a standing limit takes no for_s")
-    if type(table.get("code")) is type(table.get("codes")) is int and table["code"] > table["codes"]:
-        problems.add(f"{where}: a survey's code must be one of its {table['codes']} codes")
     for key in sorted((others - set(own)) & table.keys()) if order else ():
         problems.add(f"{where}: an order to {order} takes no {key}")
     if not 0 < len(table.get("ends", "-")) <= MOST_RESUMED:
         problems.add(f"{where}: a resume ends 1 to {MOST_RESUMED} orders")
-    return ["order", "zone", *own, *["for_s"] * (order == "survey")]
+    return ["order", "zone", *own]
 
 
 def check_orders(scenario: Scenario, events: Iterable[Event], where: str) -> None:

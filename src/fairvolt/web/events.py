@@ -28,7 +28,6 @@ _ORDERS = {
     "band": "hold zone {zone} from {band_pu[0]:g} to {band_pu[1]:g} pu",
     "reserve": "keep {soc:.0%} in the batteries of zone {zone}",
     "limit": "limit the PV systems of zone {zone} to {share:.0%}",
-    "survey": "survey zone {zone}",
     "opt_out": "leave {member} out",
 }
 _DISKS = {"old": ", and start again from old data,", "lost": ", and lose their data,"}

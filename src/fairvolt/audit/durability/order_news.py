@@ -14,7 +14,7 @@ from fairvolt.units import TICKS_PER_S, Array
 
 CLOCK_SLACK_TICKS = 2 * TICKS_PER_S
 _FORGOTTEN_TICKS = 600 * TICKS_PER_S
-_UNSHOWN = "band", "reserve", "limit", "survey"  # by a controller's reports
+_UNSHOWN = "band", "reserve", "limit"  # by a controller's reports
 
 
 class Moment(NamedTuple):

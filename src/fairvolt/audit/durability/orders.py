@@ -125,7 +125,7 @@ class Orders:
             elif order.kind == "band":
                 until = order.changed_at(tick) + SETTLE_TICKS
                 self._unsettled_until[order.zone] = max(until, self._unsettled_until[order.zone])
-            elif order.kind in ("pause", "opt_out"):
+            elif order.kind != "limit":
                 unbound &= ~order.may_bind
                 (on_its_word if is_hearsay else idled)[order.may_bind] = True
             if order.kind == "pause":
@@ -152,7 +152,7 @@ class Orders:
             self._commanded_ticks = (self._commanded_ticks + len(stretch)) * is_commanded.all(axis=0)
         checks = {"band": self._check_band, "reserve": self._check_reserve}
         self._narrowed_pu *= stretch.first_tick < self._narrowed_until
-        for order in (order for order in self._given.values() if order.kind not in ("limit", "survey")):
+        for order in (order for order in self._given.values() if order.kind != "limit"):
             self._tally.exercised |= bool((order.bound_since < NEVER).any())
             checks.get(order.kind, self._check_idle)(stretch, order)
         self._plant.narrowed_pu[:] = self._narrowed_pu[self._plant.zone_of_bus]
@@ -175,9 +175,7 @@ class Orders:
                 self._forget(key, event.tick)
             if "ends" in fields:
                 return
-        terms = str(
-            [fields.get(name) for name in ("order", "band_pu", "soc", "member", "share", "code")]
-        )  # ids get reused
+        terms = str([fields.get(name) for name in ("order", "band_pu", "soc", "member", "share")])  # ids get reused
         for key in [key for key in self._given if key[:2] in named] if "ends" in fields else [(*named[0], terms)]:
             if key in self._given and ("ends" in fields or not self._given[key].is_long_over(event.tick)):
                 self._given[key].note(event)

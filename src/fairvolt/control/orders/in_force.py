@@ -27,7 +27,6 @@ from fairvolt.control.orders.running_out import has_run_out, note_run_out
 from fairvolt.control.orders.signatures import is_signed
 from fairvolt.control.registry.placement import Placement
 from fairvolt.control.settings import LIMITS, Fleet
-from fairvolt.control.survey.taking_part import Surveys
 from fairvolt.control.switching.following import Following
 from fairvolt.signals import Action, Why
 from fairvolt.units import BATTERY, STEPPER, TICKS_PER_S, Array
@@ -52,7 +51,6 @@ class Orders:
         self.bound: Array | None = None  # the rows that have an order in force
         self.leaps = Leaps()
         self.export_limits = Limits(self.leaps.ticks_since)
-        self.surveys = Surveys()
         self._blind_until: dict[int, int] = {}  # by device
         self._facts, self._following, self._doubts, self._poll = facts, following, doubts, poll
         facts.admits, facts.unsure = self.admits, doubts.devices
@@ -111,7 +109,6 @@ class Orders:
             self._zones.pop(device, None)
             self._stale.add(device)
         self._doubts.start(devices)
-        self.surveys.forget(devices)
         self.is_busy = self._has_started = True
 
     def recall(self, mark: int) -> None:
@@ -215,7 +212,6 @@ class Orders:
         blind = idle == Why.PAUSED
         blind[_rows(fleet, self._blind_until)] = True
         self.idle, self.blind, self.bound = (each if each.any() else None for each in (idle, blind, bound))
-        self.surveys.follow(devices, self._in_force)
 
     def lets_go(self, fleet: Fleet, commands: Array, measured: Array) -> Array:
         """The member regulators and capacitors that get no command, so that their own control takes over."""

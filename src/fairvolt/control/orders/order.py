@@ -29,7 +29,6 @@ class OrderKind(IntEnum):
     RESERVE = 3
     OPT_OUT = 4
     LIMIT = 5
-    SURVEY = 6
 
 
 _LIMIT_BYTE = bytes([OrderKind.LIMIT | _HASH_KEYED])
@@ -49,7 +48,7 @@ class Order(NamedTuple):
     zone: int
     id: int  # 32 bits
     kind: OrderKind
-    terms: int  # a band, a charge or a limit from `packed`; the id of the member that opts out; a survey's codes
+    terms: int  # a band, a charge or a limit from `packed`, or the id of the member that opts out
     given_s: int
     length_ticks: int = 0  # from `given_s`, or 0 for no end. Once ended: how long that news may take to spread
     ended: bool = False
@@ -74,16 +73,6 @@ class Order(NamedTuple):
     def is_standing(self) -> bool:
         """Of a limit: it is in force only while no other is."""
         return bool(self.terms >> 16)
-
-    @property
-    def code(self) -> int:
-        """Of a survey: the one that its zone sends, from 0."""
-        return self.terms & 0xFF
-
-    @property
-    def codes(self) -> int:
-        """Of a survey: how many its controllers listen for."""
-        return self.terms >> 8 & 0xFF
 
     @property
     def sets_limits(self) -> bool:
@@ -130,7 +119,6 @@ class Order(NamedTuple):
     def described(self) -> dict[str, Any]:
         terms: dict[int, dict] = {OrderKind.BAND: {"band_pu": [*self.band_pu]}, OrderKind.RESERVE: {"soc": self.soc}}
         terms[OrderKind.LIMIT] = {"share": self.share, **({"standing": True} if self.is_standing else {})}
-        terms[OrderKind.SURVEY] = {"code": self.code + 1, "codes": self.codes}
         return {"id": f"{self.id:08x}", "order": self.kind.name.lower(), **terms.get(self.kind, {})}
 
 
@@ -155,10 +143,6 @@ class Sweep(NamedTuple):
 
 def packed(*shares: float) -> int:
     return sum(round(share * _PER_UNIT) << 16 * place for place, share in enumerate(shares))
-
-
-def packed_codes(code: int, codes: int) -> int:
-    return code | codes << 8
 
 
 def needs_signature(fact: Fact) -> bool:

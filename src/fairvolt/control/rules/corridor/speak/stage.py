@@ -157,7 +157,7 @@ class Speak(LaneState):
     @inlined
     def _motives(self, known: _Known) -> Motives:
         view, sensed, agreed, action = known
-        acting, crowded = agreed.acting | action.acting | view.sends_code, self._sending.crowded
+        acting, crowded = agreed.acting | action.acting, self._sending.crowded
         # An idle zone is quiet for seconds on end, so a lane asks before its curve would act.
         lonesome = (view.silent_s > self._ask_after_s) & (acting | action.at_edge)
         lonesome |= (view.silent_s > SILENCE_S) & action.curve_would_act

@@ -1,1 +1,0 @@
-"""Finds the devices that are on another phase or feeder than on record. docs/survey.md"""
