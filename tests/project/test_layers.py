@@ -9,7 +9,7 @@ LAYERS = """
     version errors units signals files memory logs saving progress compiled array_types
     chance table workers precompile serving
     scenario grid record opendss store control radio keys
-    audit commissioning wire host operator gateway agent web home_page simulation cluster launch
+    audit commissioning wire host operator gateway agent web simulation cluster launch
     api cli __init__ __main__
 """.split()  # noqa: SIM905
 KEPT_APART = {"audit": {"store", "control", "table", "host"}, "control": {"scenario", "grid", "record", "opendss"}}

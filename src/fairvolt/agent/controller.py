@@ -6,7 +6,6 @@ from typing import Any
 
 import numpy as np
 
-from fairvolt.agent.doings import doings
 from fairvolt.agent.driver import Driver, Order
 from fairvolt.agent.engagement import EngagementRequest, Engager
 from fairvolt.agent.export_level import BARRED_UNSEEN
@@ -160,13 +159,6 @@ class AgentNode(HostedNode):
         outputs.limit_depth[0] *= self._drives and not (driver.why_no_spill and driver.limit_wanted)
         return outputs
 
-    def doings(self) -> dict[str, float]:
-        if not (reading := self._driver.reading) or self.is_reading_overdue:
-            return {}
-        command, why = self.terminal.set_point if self.commanding else None, self.core.readings()[1]["why"][0]
-        limit = 1 - float(self.outputs().limit_depth[0])
-        return doings(self._settings.controller[0], reading, command, why, limit, self.withheld_kw)
-
     def take_orders(self, request: OrderRequest, ids: Mapping[str, int]) -> dict[str, Any]:
         answer = super().take_orders(request, ids)
         for state in answer.get("devices", ()):
@@ -221,7 +213,6 @@ class AgentNode(HostedNode):
             status = {"host": status["host"], "tick": status["tick"], "state": "unmeasured"}
         if "p_kw" in status and (reading := driver.reading):  # and not as if it obeyed
             status |= {"p_kw": round(reading.p_kw, 4), "q_kvar": round(reading.q_kvar, 4), **command}
-            status |= {"curtailed_kw": round(kw, 3)} if (kw := self.doings().get("curtailed_kwh", 0)) > 0 else {}
             status |= {"withheld_kw": round(self.withheld_kw, 3)} if self.withheld_kw else {}
             status |= {"soc": None} if reading.soc is None else {}  # the controller then has only the table's
         why_silent = self.registry.why_silent

@@ -8,10 +8,8 @@ import time
 import traceback
 from contextlib import ExitStack
 from functools import partial
-from http import HTTPStatus
 from pathlib import Path
 
-from fairvolt.agent.account import Account
 from fairvolt.agent.controller import AgentNode
 from fairvolt.agent.data_folder import claim_folder, forget_inheritance, owner_of
 from fairvolt.agent.driver import Driver
@@ -30,7 +28,7 @@ from fairvolt.control.rule import Rule
 from fairvolt.control.rules import find_rule
 from fairvolt.errors import InputError
 from fairvolt.host.api import HostApi
-from fairvolt.host.api_messages import ACCOUNT_PATH, ENGAGE_PATH, MESH_METRICS_PATH, RELEASE_PATH, SETTINGS_PATH
+from fairvolt.host.api_messages import ENGAGE_PATH, MESH_METRICS_PATH, RELEASE_PATH, SETTINGS_PATH
 from fairvolt.host.api_server import Json, Reply
 from fairvolt.host.broadcast_link import BroadcastLink
 from fairvolt.host.metrics import Metrics, StepTimes
@@ -44,7 +42,7 @@ from fairvolt.keys.keyring import Keyring
 from fairvolt.keys.store import ON_A_SHARED_KEY
 from fairvolt.logs import log
 from fairvolt.precompile import ready_kernels_frugally
-from fairvolt.units import BATTERY, TICK_S, TICKS_PER_S
+from fairvolt.units import TICK_S, TICKS_PER_S
 from fairvolt.wire.addresses import LOOPBACK, listening
 from fairvolt.wire.endpoint import Endpoint
 from fairvolt.wire.group import Group
@@ -122,7 +120,6 @@ class AgentProcess:
                 RELEASE_PATH: partial(parse_engagement, "release"),
             }
             self._zones = ZoneWatch(self._node, settings.zones, {settings.id: settings.name})
-            self._account = held.enter_context(contextlib.closing(Account(data)))
             self._peers = PeerWatch(self._link.missing, "agent")
             metrics = Metrics(settings.cluster, self._numbers, self._endpoint.dropped, self._steps, self._zones)
             self._mesh = mesh = held.enter_context(
@@ -217,8 +214,6 @@ class AgentProcess:
         self._zones.withheld_kw = node.withheld_kw
         self._zones.tend(began_s, node.commanding, node.registry.is_collecting or node.is_reading_overdue)
         self._peers.tend(began_s)
-        if self._account.is_due(began_s):
-            self._account.count(began_s, node.doings())
         if tick % max(round(self._settings.poll_s * TICKS_PER_S), TICKS_PER_S) == 0:
             log("status", **node.status(self._settings.id))
         self._steps.add(time.monotonic() - began_s)
@@ -271,9 +266,6 @@ class AgentProcess:
                 self._tracer.sendto(tick.to_bytes(4) + output.reports.tobytes() + command, (LOOPBACK, self._trace_port))
 
     def _route(self, path: str, message: Json | None) -> Reply | None:
-        if path == ACCOUNT_PATH and message is None:
-            is_battery = bool(self._settings.controller["kind"][0] == BATTERY)
-            return Reply(HTTPStatus.OK, self._account.described() | {"is_battery": is_battery})
         return self._editions.answer_office(message) if path == SETTINGS_PATH else self._mesh.route(path, message)
 
     def _figures(self) -> dict[str, float]:

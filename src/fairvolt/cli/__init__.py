@@ -49,8 +49,6 @@ COMMANDS = {
     "split-key": "give each host of an earlier release its own credential",
     "status": "show devices or zones of a running cluster",
     "dashboard": "watch the zones of a running cluster in a browser",
-    "home-page": "serve each customer a page of what control has done at their home, with an opt-out",
-    "home-token": "write the link to a home's page",
     "gateway": "show a fleet to a control room, and take its orders",
     "alerts": "write Prometheus's configuration and alert rules for a cluster",
     "prepare": "write the files that each machine of a cluster needs",

@@ -44,10 +44,6 @@ def fleet_page(name: str) -> Page:
     return _page(f"{name}, fleet", _asset("fleet.html"), (*_CHARTS, "asking", "roles", "room", "fleet"), None)
 
 
-def home_page() -> Page:
-    return _page("your home", _asset("home.html"), ("dom", "asking", "home"), None)
-
-
 def report_page(name: str, data: Mapping[str, Any]) -> Page:
     return _page(f"{name}, report", _run_body("report.html"), (*_RUN, "csv", "exports", "accounts", "report"), data)
 

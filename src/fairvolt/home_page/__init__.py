@@ -1,1 +1,0 @@
-"""The page on which a member sees what control has done at their home, and opts out."""
