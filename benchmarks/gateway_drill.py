@@ -18,7 +18,6 @@ import threading
 import time
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import ExitStack
-from dataclasses import replace
 from pathlib import Path
 
 from arguments import arguments
@@ -118,9 +117,6 @@ class Drill(ExitStack):
     def _office(self, dice):
         for count in itertools.takewhile(lambda _: not self._is_calm.wait(dice.uniform(60, 120)), itertools.count()):
             self._do("set-capacity", self.names[2], "--scale", 0.9, "--id", f"cut{count}")
-            if count % 2:
-                self.mesh.prepare(replace(self.mesh.world, band_pu=(0.95, 1.05 - count / 1000)), range(BOXES))
-                self._do("send-settings")
 
     def _fail_boxes(self, dice):
         """One at a time, since a box at the end of the road has only two neighbors."""

@@ -1,6 +1,6 @@
 """Runs real agents from an office that reaches one of them, over a lossy shared channel, while boxes are killed.
 
-It installs homes one by one, engages, cuts, pauses, sends settings, adds a home, revokes a person, resumes and
+It installs homes one by one, engages, cuts, pauses, adds a home, revokes a person, resumes and
 releases. Meanwhile one box after another is killed, a third of the time the entry box, and some return on an old disk.
 What the office cannot reach, the boxes' own APIs and their inverters, goes into OUT/history.jsonl with its answers.
 tests/independent/office.py judges that. It takes about 12 minutes.
@@ -15,7 +15,6 @@ import tempfile
 import threading
 import time
 from contextlib import ExitStack
-from dataclasses import replace
 from functools import partial
 from pathlib import Path
 
@@ -32,7 +31,7 @@ from fairvolt.cluster.prepare_agents import agent_path
 
 TRIES, REFUSED, NOT_ACKNOWLEDGED = 8, 1, 3
 WITHOUT_JSON = "install", "token", "revoke"
-HIGH_PU, CALM_PU = 1.052, 1.025  # at the second an inverter absorbs only under a narrower band
+HIGH_PU = 1.052
 
 
 class Drill(ExitStack):
@@ -41,8 +40,8 @@ class Drill(ExitStack):
         self.mesh, self.names, self.undone = mesh, mesh.names, []
         self._dice, self._is_over, self._switching = random.Random(seed), threading.Event(), threading.Lock()
         self._history = self.enter_context((mesh.path / "history.jsonl").open("w", buffering=1))
-        self._high_pu, self._have_started, self._installed = {name: {} for name in self.names}, set(), set()
-        self._note_editions(range(len(self.names) - 1))
+        self._have_started, self._installed = set(), set()
+        self._note_facts(range(len(self.names) - 1))
         for work in (self._watch_inverters, self._kill, *(partial(self._watch, row) for row in range(len(self.names)))):
             (thread := threading.Thread(target=work)).start()
             self.callback(thread.join)
@@ -60,14 +59,12 @@ class Drill(ExitStack):
         self.do("pause", *zone, "--id", "crew", "--reason", "pole 12", "--timeout", 60, by="ann")
         self.do("status", "--all", "--timeout", 30)
 
-        mesh.bench.source_pu = CALM_PU
-        self._send(world := replace(mesh.world, band_pu=(0.95, CALM_PU - 0.002)), homes)
         self.do("revoke", "ann", "--timeout", 60)
         self.do("set-capacity", names[1], "--scale", 0.5, "--id", "late", by="ann", expected=1)
         self.do("resume", "crew", *zone, "--timeout", 60)
         time.sleep(30)
 
-        self._send(world, range(len(names)))
+        self._add_home()
         self._install(len(names) - 1)
         self.do("engage", names[-1])
         self.do("set-capacity", names[-2], "--scale", 0.5, "--id", "deeper", "--timeout", 60)
@@ -104,17 +101,16 @@ class Drill(ExitStack):
             if row not in self.mesh.processes:
                 self.mesh.switch_on(row)
 
-    def _send(self, world, rows):
-        self.mesh.prepare(world, rows)
-        self._note_editions(rows)
-        self._switch_on(rows[-1])  # a new box first, as the manual says
-        self.do("send-settings")
+    def _add_home(self):
+        self.mesh.prepare(self.mesh.world, rows := range(len(self.names)))
+        self._note_facts(rows)
+        for row in rows[:-1]:
+            shutil.copy(agent_path(self.mesh.office, row), agent_path(self.mesh.theirs.path, row))
 
-    def _note_editions(self, rows):
+    def _note_facts(self, rows):
         for row in rows:
             own = read_settings(agent_path(self.mesh.office, row))
-            (editions := self._high_pu[own.name])[own.edition.number] = float(own.controller["band_pu"].max())
-            self._note("facts", device=own.name, kva=float(own.controller["kva"][0]), high_pu=editions)
+            self._note("facts", device=own.name, kva=float(own.controller["kva"][0]))
 
     def _note(self, kind, **fields):
         self._history.write(json.dumps(fields | {"kind": kind, "t": time.time()}) + "\n")
@@ -130,14 +126,7 @@ class Drill(ExitStack):
     def _watch_inverters(self):
         while not self._is_over.wait(0.25):
             for name, server in zip(self.names, self.mesh.bench.servers, strict=True):
-                self._note(
-                    "inverter",
-                    device=name,
-                    w=server.der.w,
-                    var=server.der.var,
-                    writes=server.writes,
-                    source_pu=self.mesh.bench.source_pu,
-                )
+                self._note("inverter", device=name, w=server.der.w, var=server.der.var, writes=server.writes)
 
     def _kill(self):
         """One at a time, since a box at the end of the road has only two neighbors."""

@@ -62,8 +62,6 @@ with bench(world, range(BOXES), [Quirks()] * BOXES, free.grids), started() as st
         assert until(lambda: standing(FAIRVOLT)) == before
         if row == 0:
             says(FAIRVOLT, *prepare)
-            says(FAIRVOLT, "send-settings", names[1], *cluster)
-    says(FAIRVOLT, "send-settings", "--through", names[0], *cluster)
     says(FAIRVOLT, "status", "--all", *cluster)
     assert until(lambda: standing(FAIRVOLT)) == before
     print(f"All stands as before: {before}")

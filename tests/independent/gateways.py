@@ -20,7 +20,7 @@ from collections import Counter, defaultdict
 from operator import itemgetter
 from pathlib import Path
 
-CLAIMS = 14
+CLAIMS = 13
 HEARING_S = 20  # the longest that the known issues give a box to hear of an order by a crowded radio
 RAMP_S = 5
 FRESH_S = 45  # for a figure to come through the entry box
@@ -90,13 +90,9 @@ class Judge:
                 self._expect("an inverter that is not paused is commanded", name, seen["told_var"] is not None, seen)
 
     def _settings(self, name):
-        sent = [(each["t"], answer) for each in self._commands for answer in each["answers"] if "edition" in answer]
-        editions = [(t, e["edition"]) for t, e in sent if (e["device"], e["status"]) == (name, "acknowledged")]
         for seen in (each for each in self._of["box", name] if "version" in each):
             least, most = self._scales(name, seen["began"], seen["t"])
             self._expect("each derating is kept, once", name, least - 1e-4 < seen["scale"] < most + 1e-4, seen)
-            if due := [number for t, number in editions if t < seen["began"]]:
-                self._expect("an edition is kept", name, seen["edition"] >= max(due), seen)
         # An answer has a `reason` if only commands hold the derating. `_limits` judges that while its box runs.
         answers = [(each["t"], answer) for each in self._done("set-capacity") for answer in each["answers"]]
         lasting = [(t, each["new_scale"]) for t, each in answers if each["device"] == name and "reason" not in each]

@@ -4,7 +4,7 @@ It imports nothing of fairvolt. Each line has its time `t` and a `kind`:
   command   `began`, `words`, `code`, and `answers` as JSON or else `text`
   box       one box's own status, asked at `began`
   inverter  its true `w` and `var`, the `writes` that it has taken, and its `source_pu`
-  facts     for each device its `kva`, and the `high_pu` of its band in each edition
+  facts     for each device its `kva`
 
     python tests/independent/office.py HISTORY
 """
@@ -15,7 +15,7 @@ import sys
 from collections import Counter, defaultdict
 from pathlib import Path
 
-CLAIMS = 16
+CLAIMS = 14
 SLACK = 0.02  # of a rating
 SETTLING_S = 10  # for vars to follow an order
 
@@ -78,17 +78,6 @@ class Judge:
             if self._was_engaged(name, command):
                 self._expect("its vars return", name, any(each["var"] < -100 for each in self._inverter(name, *span)))
 
-    def send_settings(self, command):
-        for answer in command["answers"]:
-            if answer["status"] == "acknowledged":
-                name, number, began = answer["device"], answer["edition"], command["t"]
-                self._every("an edition is kept", name, began, math.inf, lambda seen, n=number: seen["edition"] >= n)
-                high_pu, after = self._facts(name)["high_pu"], self._inverter(name, began, math.inf)
-                due = [each for each in after if high_pu[str(number)] < each["source_pu"] < 1.03]
-                if due and self._was_engaged(name, command):
-                    most_var = max(-each["var"] for each in due)
-                    self._expect("an inverter works for its edition's band", name, most_var > 1000, most_var)
-
     def revoke(self, command):
         """A try that a death has cut short may end in doubt, but changes nothing either."""
         name = command["words"][1]
@@ -98,10 +87,10 @@ class Judge:
             self._expect("a revoked key is refused", name, codes[-1] == 1 and {*codes} <= {1, 3}, codes)
 
     def status(self, command):
-        """A version never has two contents, and the box has been seen in that mode and edition."""
+        """A version never has two contents, and the box has been seen in that mode."""
         for answer in (each for each in command["answers"] if "version" in each):
             near = self._seen(answer["device"], command["began"] - SETTLING_S, command["t"] + SETTLING_S)
-            said = [(each["scale"], each["mode"], each["edition"]) for each in (answer, *near)]
+            said = [(each["scale"], each["mode"]) for each in (answer, *near)]
             self._expect("a status is the box's own", answer["device"], said[0] in said[1:], answer)
 
     def _nothing_unasked(self):

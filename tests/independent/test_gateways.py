@@ -6,7 +6,7 @@ from .gateways import CLAIMS, ONLINE, Judge
 
 LIMIT = {"order": "limit", "share": 0.4, "binds": True}
 PAUSE = {"order": "pause", "name": "gateway:dnp3-1"}
-BOX = {"version": 1, "mode": "engaged", "scale": 0.5, "edition": 2, "why": "paused", "orders": [LIMIT, PAUSE]}
+BOX = {"version": 1, "mode": "engaged", "scale": 0.5, "why": "paused", "orders": [LIMIT, PAUSE]}
 INVERTER = {"w": 1000, "var": 0, "told_var": 0}
 POINTS = {"is_open": True, "points": {"Analog 3": [10, ONLINE], "Binary 1": [True, ONLINE]}}
 
@@ -24,7 +24,7 @@ def history(box=(), inverter=(), points=(), more=(), last_status="BLOCKED"):
     done = {"device": "roof", "status": "acknowledged"}
     lines = [{"kind": "facts", "t": 0, "device": "roof", "kw": 5, "sun": 0.8, "is_solar": True}, *more]
     lines += [command(1, "set-capacity roof --scale 0.5 --id a", done | {"new_scale": 0.5})]
-    lines += [command(1, "send-settings", done | {"edition": 2}), control(1, "limit", 40), control(39, "pause", True)]
+    lines += [control(1, "limit", 40), control(39, "pause", True)]
     lines += [command(90, "revoke gateway"), control(91, "limit", 0, last_status)]
     for t in range(2, 100):
         for kind, true, doctored in (("box", BOX, box), ("inverter", INVERTER, inverter), ("points", POINTS, points)):
@@ -44,7 +44,6 @@ def test_a_true_history_passes_every_claim():
         ({"box": {"orders": [LIMIT]}}, "a box is paused"),
         ({"box": {"orders": [PAUSE, LIMIT | {"share": 1}]}}, "a box keeps to the limit"),
         ({"box": {"scale": 0.25}}, "each derating is kept"),
-        ({"box": {"edition": 1}}, "an edition is kept"),
         ({"inverter": {"w": 1500}}, "a PV system gives no more"),
         ({"inverter": {"w": 500}}, "a PV system is held no lower"),
         ({"inverter": {"w": 3000}}, "an inverter keeps to its derating"),

@@ -31,7 +31,6 @@ from fairvolt.host.zone_figures import Outputs
 from fairvolt.radio.framing import framing_for
 from fairvolt.signals import MEASUREMENT
 from fairvolt.units import COMMAND_LIFE_TICKS, SOLAR, TICK_S, Array
-from fairvolt.version import VERSION
 
 _NO_MEASUREMENT = np.empty(0, MEASUREMENT)
 _ROW = np.array([0])
@@ -64,7 +63,6 @@ class AgentNode(HostedNode):
         self._was_current = False
         self.is_measured = False
         self.why_deaf: str | None = None
-        self.why_behind = ""
         self.commanding = False  # its latest command is meant for the inverter
         self._settings, self._state, self._driver = settings, state, driver
         self.lease: int | None = None  # of its set-point, and None unless it drives; the driver may have a later one
@@ -217,8 +215,8 @@ class AgentNode(HostedNode):
             status |= {"soc": None} if reading.soc is None else {}  # the controller then has only the table's
         why_silent = self.registry.why_silent
         problem = why_silent or driver.problem or driver.refusal or status.get("problem")
-        problem = "; ".join(filter(None, (problem, self.why_deaf, self.why_behind))) or problem
-        status |= {"edition": self._settings.edition.number, "release": VERSION}
+        if self.why_deaf:
+            problem = f"{problem}; {self.why_deaf}" if problem else self.why_deaf
         if why_silent and self.registry.is_blank and not (self.registry.has_copies or self.registry.is_held):
             problem = f"{problem}. If it is new, and some of them are yet to be installed, run `fairvolt install`"
         if why_silent:  # a replacement may have released it

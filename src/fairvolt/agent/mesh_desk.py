@@ -14,11 +14,10 @@ from http import HTTPStatus
 from typing import Any, Protocol
 
 from fairvolt.agent.mesh_summary import FIGURES, MeshSummary
-from fairvolt.agent.neighbor_calls import TO_A_NEIGHBOR, NeighborCalls
 from fairvolt.agent.settings import AgentSettings
 from fairvolt.control.orders.order import OrderKind, order_in
 from fairvolt.errors import InputError
-from fairvolt.host.api_messages import FIGURES_PATH, KEYS_PATH, MESH_PATH, ORDERS_PATH, SETTINGS_PATH, SWITCHES_PATH
+from fairvolt.host.api_messages import FIGURES_PATH, KEYS_PATH, MESH_PATH, ORDERS_PATH, SWITCHES_PATH
 from fairvolt.host.api_server import Json, JsonServer, Reply, refusal, retry
 from fairvolt.host.mesh_questions import SIGNED, Answer, Ask, PairKey, Question, question_in
 from fairvolt.host.mesh_texts import Box, particular
@@ -36,7 +35,7 @@ _AT_ONCE, _MOST_WAITING = 8, 64
 _SAVING_S = 2.0
 _STALE_S = 600  # then a change may be a recording, played by a stolen box
 _ON_TIME_S = -5.0, 30.0  # how far its clock may seem ahead, since a question takes time to come
-_HARMLESS_IF_REPLAYED = ORDERS_PATH, KEYS_PATH, SETTINGS_PATH, SWITCHES_PATH
+_HARMLESS_IF_REPLAYED = ORDERS_PATH, KEYS_PATH, SWITCHES_PATH
 _OTHER_BADGE = "it has another key by now"
 
 
@@ -56,7 +55,6 @@ class MeshDesk:
         self._keyring, self._link = keyring, link
         self._relay, self._lock = Relay(settings.id, random.Random()), threading.Lock()
         self.summary = MeshSummary(settings, self._relay, self._lock, figures)
-        self.neighbors = NeighborCalls(self._relay, self._lock)
         self._workers, self._waiting = ThreadPoolExecutor(_AT_ONCE, "mesh"), threading.Semaphore(_MOST_WAITING)
         self._answers = queue.SimpleQueue[tuple[bytes, Haul, int, int]]()
 
@@ -71,7 +69,7 @@ class MeshDesk:
                 if text.startswith(FIGURES):
                     with suppress(ValueError):
                         self.summary.answer(now_s, text, self._keyring.credential.link.private_key)
-                elif text.startswith((SIGNED, TO_A_NEIGHBOR)) and self._waiting.acquire(blocking=False):
+                elif text.startswith(SIGNED) and self._waiting.acquire(blocking=False):
                     self._workers.submit(self._work_on, text, time.time())
             while not self._answers.empty():
                 relay.answer(now_s, *self._answers.get())
@@ -117,9 +115,6 @@ class MeshDesk:
 
     def _work_on(self, text: bytes, came_s: float) -> None:
         try:
-            if text.startswith(TO_A_NEIGHBOR):
-                self._answers.put((name_of(text), self.neighbors.haul_for(text), 0, 0))
-                return
             question, asker = question_in(text, self._keyring.credential.trusted)
             own = next((ask for ask in question.asks if self._box.number in ask.boxes), None)
             if own or (question.is_open and question.asks):
@@ -150,7 +145,7 @@ class MeshDesk:
         answer = Answer(code, body, None if ask.serial == link.badge.serial else link.badge.encode().hex())
         key = PairKey(link.private_key, question.public_key, self._box)
         haul = key.haul_of(text, answer, {*question.known, *question.blobs})
-        is_alike = path in (ORDERS_PATH, SETTINGS_PATH) and not answer.badge
+        is_alike = path == ORDERS_PATH and not answer.badge
         size_bytes = sum(len(piece.data) for piece in haul.pieces) * (not is_alike)
         self._answers.put((name_of(text), haul, sum(len(each.boxes) for each in question.asks), size_bytes))
 

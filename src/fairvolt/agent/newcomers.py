@@ -1,4 +1,4 @@
-"""A running agent takes up the neighbors that its settings have gained, so that a new home restarts nobody.
+"""A running agent takes up the neighbors that its file has gained, so that a new home restarts nobody.
 
 It hears them, and is their witness. They are not its own until its next start, so no majority changes under it.
 """
@@ -39,7 +39,7 @@ class Newcomers:
     ) -> None:
         """`settings` has all the neighbors that were planned at its start."""
         self._path, self._settings, self._node, self._meet = path, settings, node, meet
-        self._keyring, self._latest = keyring, settings.edition.number
+        self._keyring = keyring
         self._known, self._read_ns = {neighbor.id for neighbor in settings.neighbors}, 0
 
     def tend(self) -> None:
@@ -49,15 +49,10 @@ class Newcomers:
             self._read_ns, later = written_ns, read_settings(self._path)
         except (OSError, InputError):  # it may be half copied
             return
-        if (later.cluster, later.id) == (self._settings.cluster, self._settings.id):
-            self.learn(later)
-
-    def learn(self, later: AgentSettings) -> None:
-        """Its file may be older than an edition that it was sent."""
-        if later.edition.number < self._settings.edition.number:
+        own = self._settings.id
+        if (later.cluster, later.id) != (self._settings.cluster, own):
             return
-        if later.edition.number >= self._latest:
-            self._latest, self._keyring.roster = later.edition.number, later.roster
+        self._keyring.roster = later.roster
         for neighbor in later.neighbors:
             if neighbor.id not in self._known:
                 self._known.add(neighbor.id)

@@ -13,8 +13,6 @@ from pathlib import Path
 from fairvolt.agent.controller import AgentNode
 from fairvolt.agent.data_folder import claim_folder, forget_inheritance, owner_of
 from fairvolt.agent.driver import Driver
-from fairvolt.agent.edition_keeping import EditionKeeping
-from fairvolt.agent.edition_shelf import EditionShelf
 from fairvolt.agent.engagement import parse_engagement
 from fairvolt.agent.mesh_desk import MeshDesk
 from fairvolt.agent.newcomers import Newcomers
@@ -28,8 +26,7 @@ from fairvolt.control.rule import Rule
 from fairvolt.control.rules import find_rule
 from fairvolt.errors import InputError
 from fairvolt.host.api import HostApi
-from fairvolt.host.api_messages import ENGAGE_PATH, MESH_METRICS_PATH, RELEASE_PATH, SETTINGS_PATH
-from fairvolt.host.api_server import Json, Reply
+from fairvolt.host.api_messages import ENGAGE_PATH, MESH_METRICS_PATH, RELEASE_PATH
 from fairvolt.host.broadcast_link import BroadcastLink
 from fairvolt.host.metrics import Metrics, StepTimes
 from fairvolt.host.neighbor_link import NeighborLink
@@ -81,7 +78,7 @@ class AgentProcess:
         ready_kernels_frugally()
         self._settings, self._trace_port, self._steps = settings, trace_port, StepTimes()
         self._turned_away_ticks, self._missing = 0, set[int]()
-        self.must_start_again = False  # with other witnesses or settings, once `serve` has returned 0
+        self.must_start_again = False  # with other witnesses, once `serve` has returned 0
         self._clock_offset_s = time.time() - time.monotonic()
         self._keyring = keyring = Keyring(settings.credential, file)
         with ExitStack() as held:
@@ -96,8 +93,6 @@ class AgentProcess:
             self._endpoint.generations.keep_in(data)
             keyring.keep_in(data)
             held.callback(keyring.close)
-            self._shelf = EditionShelf(settings, data, keyring)
-            settings = self._shelf.latest[0]
             keyring.peers.update(number for number, _ in settings.neighbors)
             keyring.roster = settings.roster
             self._witnessing, planned = Witnessing(settings, data, file, keyring, is_sure_of_witnesses), settings
@@ -125,16 +120,13 @@ class AgentProcess:
             self._mesh = mesh = held.enter_context(
                 contextlib.closing(MeshDesk(settings, keyring, self._link, self._figures))
             )
-            self._editions = EditionKeeping(self._shelf, state, mesh.neighbors.ask)
-            self._node.registry.names_later_settings = self._editions.is_behind
-            mesh.neighbors.answer = self._editions.answer_neighbor
             names, pages = (
                 {settings.name: settings.id},
                 {"/metrics": metrics.page, MESH_METRICS_PATH: mesh.summary.page},
             )
             with listening(self._endpoint.address):
                 self._api = HostApi(
-                    self._endpoint.address, keyring, names, lambda name: None, pages, parsers, self._route
+                    self._endpoint.address, keyring, names, lambda name: None, pages, parsers, mesh.route
                 )
             mesh.server = self._api.server
             held.callback(self._api.close)
@@ -194,7 +186,6 @@ class AgentProcess:
                 self._mesh.tend(self._node.disk.failed_writes)
                 self._newcomers.tend()
                 self._tend_witnesses()
-                self._tend_edition()
                 displaced = self._is_displaced()
         return displaced
 
@@ -224,12 +215,6 @@ class AgentProcess:
 
         is_replacement = self._endpoint.generations.own > 0
         self.must_start_again |= self._witnessing.tend(self._link, self._node, is_replacement, take_up)
-
-    def _tend_edition(self) -> None:
-        self._newcomers.learn(latest := self._shelf.latest[0])
-        up, witnesses = self._witnessing.standing_of([number for number, _ in latest.neighbors], self._link)
-        self.must_start_again |= self._editions.tend(self._node, up, witnesses)
-        self._node.why_behind = self._editions.why_behind
 
     def _watch_radio(self) -> None:
         if (why := self._link.why_deaf()) != self._node.why_deaf:
@@ -264,9 +249,6 @@ class AgentProcess:
                 command = output.commands.tobytes()
             with contextlib.suppress(OSError):
                 self._tracer.sendto(tick.to_bytes(4) + output.reports.tobytes() + command, (LOOPBACK, self._trace_port))
-
-    def _route(self, path: str, message: Json | None) -> Reply | None:
-        return self._editions.answer_office(message) if path == SETTINGS_PATH else self._mesh.route(path, message)
 
     def _figures(self) -> dict[str, float]:
         """Of the zone that it is in now."""

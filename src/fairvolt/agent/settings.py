@@ -16,9 +16,7 @@ from fairvolt.control.rules import stored_rule
 from fairvolt.control.settings import Fleet, WireMap, blank_settings
 from fairvolt.errors import InputError
 from fairvolt.keys.credential import Credential, credential_in
-from fairvolt.keys.edition import Edition, SignedSettings
 from fairvolt.units import SENSOR, TICK_S, Array
-from fairvolt.version import VERSION
 from fairvolt.wire.addresses import HOST_PORT, MOST_HOSTS, Address, address_text, parse_address
 from fairvolt.wire.datagram import KEY_BYTES
 from fairvolt.wire.group import parse_group
@@ -30,9 +28,6 @@ _REQUIRED = ("id", "kind", "poll_s")
 _FOR_INSTALLERS = ("soc_target", "most_spill", "most_kvar", "band_pu")
 _VOUCHED = ("only_client", "no_backup", "no_export_limit")
 _PUBLIC_KEY = "operator_public_key"
-_OF_AN_EDITION = ("edition", "seed", "mesh_size", "roster", "zones", "neighbors", "controller", "wires")
-_NEED_A_NEW_FILE = ("control", "broadcast")  # an edition is made for them, and a mistake cuts it off
-_RATING = ("id", "kind", "kva", "kw")
 
 
 class Neighbor(NamedTuple):
@@ -81,7 +76,6 @@ class AgentSettings:
     zones: tuple[str, ...] = ()  # their names, for metrics and logs
     credential: Credential | None = None  # none from an earlier release
     roster: str = ""  # drawn by the last `prepare` that gave the pilot another box
-    edition: Edition = Edition()  # noqa: RUF009 (a tuple)
 
     @property
     def id(self) -> int:
@@ -107,66 +101,25 @@ def usual_revert_s(poll_s: float) -> int:
 
 
 def settings_text(settings: AgentSettings) -> str:
-    return "# For `fairvolt agent`. It holds this box's secrets: keep it private.\n" + _text(_tables(settings))
-
-
-def edition_text(settings: AgentSettings) -> str:
-    """Without its secrets, and without what its installer has set."""
-    tables = _tables(settings)
-    tables[""] = {key: value for key, value in tables[""].items() if key in _OF_AN_EDITION + _NEED_A_NEW_FILE}
-    del tables["inverter"]
-    return f"# For `fairvolt send-settings`. To change it, change the tables and prepare again.\n{_text(tables)}"
-
-
-def require_fit(settings: AgentSettings, signed: SignedSettings) -> None:
-    own, sent = tomllib.loads(settings_text(settings)), tomllib.loads(signed.text)
-    if key := next((key for key in _NEED_A_NEW_FILE if sent.get(key) != own.get(key)), None):
-        raise InputError(f"its `{key}` has changed, which no edition does; copy its new file to it")
-    if any(sent["controller"].get(key) != own["controller"][key] for key in _RATING):
-        raise InputError("these settings have another kind or rating than its record")
-
-
-def with_edition(settings: AgentSettings, signed: SignedSettings) -> AgentSettings:
-    own, sent = tomllib.loads(settings_text(settings)), tomllib.loads(signed.text)
-    kept = {key: value for key, value in own.items() if key not in (*_OF_AN_EDITION, "format")}
-    try:
-        return _parsed(_Table(sent | kept | {"edition": str(signed.edition)}, ""))
-    except (InputError, ValueError) as error:
-        raise InputError(f"these settings do not fit its file or its release, {VERSION}: {error}") from None
-
-
-def needs_new_file(old: AgentSettings, new: AgentSettings) -> bool:
-    """Whether they differ in what no edition brings."""
-    return any(getattr(old, name) != getattr(new, name) for name in (*_NEED_A_NEW_FILE, "listen", "inverter", "key"))
-
-
-def _text(tables: dict[str, dict[str, Any]]) -> str:
-    return "".join(
-        f"\n[{title}]\n" * bool(title) + "".join(f"{key} = {_toml(value)}\n" for key, value in table.items())
-        for title, table in tables.items()
-    )
-
-
-def _tables(settings: AgentSettings) -> dict[str, dict[str, Any]]:
     inverter = settings.inverter
     top = {name: getattr(settings, name) for name in ("cluster", "name", "control", "seed", "mesh_size", "wake_s")}
     own = settings.credential
     secrets = {"credential": own.text()} if own else {"token": settings.token, "key": settings.key.hex()}
     top |= {"broadcast": address_text(settings.broadcast)} if settings.broadcast else {}
     top |= {"roster": settings.roster} if settings.roster else {}
-    top |= {"edition": str(settings.edition)} if settings.edition.number else {}
     top["zones"] = list(settings.zones)
     tables = {
         "": {"format": FORMAT, **top, "listen": address_text(settings.listen), **secrets},
-        "inverter": vars(inverter) | {"address": address_text(inverter.address)},
-        "neighbors": {str(id_): address_text(address) for id_, address in settings.neighbors},
-        "controller": {"relays": settings.relays, **_worth_writing(settings.controller[0])},
+        "\n[inverter]\n": vars(inverter) | {"address": address_text(inverter.address)},
+        "\n[neighbors]\n": {str(id_): address_text(address) for id_, address in settings.neighbors},
+        "\n[controller]\n": {"relays": settings.relays, **_worth_writing(settings.controller[0])},
     }
     if settings.operator_public_key:
         tables[""][_PUBLIC_KEY] = settings.operator_public_key.hex()
     if settings.maps:
-        tables["wires"] = {"map": settings.maps[0].text()}
-    return tables
+        tables["\n[wires]\n"] = {"map": settings.maps[0].text()}
+    lines = (title + "".join(f"{key} = {_toml(value)}\n" for key, value in t.items()) for title, t in tables.items())
+    return "# For `fairvolt agent`. It holds this box's secrets: keep it private.\n" + "".join(lines)
 
 
 def _worth_writing(controller: np.void) -> dict[str, Any]:
@@ -251,7 +204,6 @@ def _parsed(top: _Table) -> AgentSettings:
         mesh_size=top.number("mesh_size", int, 1, MOST_HOSTS),
         zones=tuple(map(str, top.take("zones", list))) if "zones" in top.values else (),
         roster=top.take("roster", str) if "roster" in top.values else "",
-        edition=Edition.named(top.take("edition", str)) if "edition" in top.values else Edition(),
         wake_s=top.number("wake_s", float, TICK_S, 1),
         maps=(_wire_map(top.table("wires")),) if "wires" in top.values else (),
         broadcast=parse_group(top.take("broadcast", str), "`broadcast`") if "broadcast" in top.values else None,

@@ -4,12 +4,10 @@ import json
 import math
 import queue
 import secrets
-import threading
 import time
 import zlib
 from collections.abc import Callable
 from concurrent.futures import Future, wait
-from contextlib import suppress
 from dataclasses import asdict, dataclass, field, replace
 from typing import Any, TypedDict
 
@@ -59,8 +57,6 @@ class State:
     level_kw: float = math.inf  # as in `ExportLevel`; an earlier release kept to none
     no_curve: str = ""  # why the probe has left it no standby curve
     order_mark: int = 0  # of the orders in force, which an old or empty disk would not show
-    edition: int = 0  # of the last settings that it was sent, likewise
-    edition_digest: str = ""  # which vouches for a copy of those, also once their signer's key is retired
 
     @property
     def as_found(self) -> dict[Point, Any]:
@@ -113,7 +109,6 @@ class ReplicatedState:
         self._saves: dict[Request, Future[None]] = {}
         self._background: Future[None] = Future()
         self._unsent: queue.SimpleQueue[Request] = queue.SimpleQueue()
-        self._edition, self._beginning = (0, ""), threading.RLock()
 
     @property
     def may_write(self) -> bool:
@@ -133,24 +128,10 @@ class ReplicatedState:
 
     def save_in_background(self, **changes: Any) -> Future[None]:
         """Any later save cancels it, since a repeat of it would undo that one."""
-        with self._beginning:
-            self._background = self.begin_saving(**changes)
-            return self._background
-
-    def note_edition(self, number: int, digest: str) -> None:
-        """Repeat it until `now` has it. It waits for the driver's saves, which it would undo, and joins later ones."""
-        with self._beginning:
-            self._edition = number, digest
-            if not self._saves:
-                with suppress(OSError):
-                    self.save_in_background()
+        self._background = self.begin_saving(**changes)
+        return self._background
 
     def begin_saving(self, **changes: Any) -> Future[None]:
-        with self._beginning:
-            number, digest = max(self._edition, (self.now.edition, self.now.edition_digest))
-            return self._begin_saving(edition=number, edition_digest=digest, **changes)
-
-    def _begin_saving(self, **changes: Any) -> Future[None]:
         self._background.cancel()
         if len(note := replace(self.now, **changes).note()) > NOTE_LIMIT_BYTES:
             raise OSError(f"it takes {len(note)} bytes, and a record has room for {NOTE_LIMIT_BYTES}")

@@ -92,11 +92,6 @@ class Witnessing:
         is_due = self._met and now_s >= self._due_s and (is_listening or (are_all_up and is_at_leisure))
         return bool(is_due) and self._store((self._stored or set()) | self._met)
 
-    def standing_of(self, planned: list[int], link: Link) -> tuple[set[int], set[int]]:
-        """The neighbors that are up, and those of a later plan that would be its witnesses."""
-        up = {each for each in self._planned.union(planned) if time.monotonic() - link.heard_s(each) < _ALIVE_S}
-        return up, {each for each in planned if self._stored is None or each in self._stored}
-
     def _store(self, witnesses: set[int]) -> bool:
         if time.monotonic() < self._failed_s + _ALIVE_S:
             return False

@@ -58,7 +58,6 @@ COMMANDS = {
     "grid": "run the grid simulator",
     "agent": "run one device's controller beside its SunSpec inverter",
     "install": "let a box that has just been mounted start before all of its neighbors exist",
-    "send-settings": "bring boxes to the settings that were last prepared, over the mesh",
     "engage": "let agents drive their inverters, once each has passed a probe",
     "release": "hand inverters back to their own settings",
     "pilot": "run agents against OpenDER inverters and OpenDSS, then audit them",

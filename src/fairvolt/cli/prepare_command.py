@@ -1,10 +1,9 @@
 import argparse
 import shlex
 import sys
-from collections.abc import Iterable
 from dataclasses import replace
 from pathlib import Path
-from typing import TYPE_CHECKING, Any
+from typing import Any
 
 from fairvolt.cli.process_options import add_cluster_options, chosen_scenario
 from fairvolt.control.rules import DEFAULT_RULE
@@ -13,9 +12,6 @@ from fairvolt.scenario.model import Scenario
 from fairvolt.wire.addresses import GRID_PORT, HOST_PORT, Addresses, address_text, parse_address, read_addresses
 from fairvolt.wire.cells import Cells
 from fairvolt.wire.group import parse_group
-
-if TYPE_CHECKING:
-    from fairvolt.cluster.earlier_agents import EarlierAgents
 
 
 def configure(parser: argparse.ArgumentParser) -> None:
@@ -162,31 +158,11 @@ def _prepare_agents(args: argparse.Namespace) -> int:
     for warning in warnings + link_warnings + (earlier.warnings if earlier else []):
         print(f"warning: {warning}", file=sys.stderr)
     if earlier:
-        print(f"These boxes stay the cluster of {earlier.folder.path}.")
-        sites = {row: sites[row] for row in _tell_changes(earlier, args.out, sites)}
-    if not sites:
-        return 0
+        print(f"These boxes stay the cluster of {earlier.folder.path}. Put each new file in the place of the old one.")
     print(f"Prepared {scenario.name}. Each file holds one box's secrets. Copy it to that box, and start it there:")
     for row in sites:
         print(f"  fairvolt agent {shlex.quote(str(agent_path(args.out, row)))}  # {names[row]!r}")
     return 0
-
-
-def _tell_changes(earlier: "EarlierAgents", out: Path, rows: Iterable[int]) -> list[int]:
-    """Returns the rows of the boxes that need their file."""
-    from fairvolt.agent.settings import needs_new_file, read_settings
-    from fairvolt.cluster.prepare_agents import agent_path
-
-    pairs = [(earlier.settings_of(new.name), new) for new in (read_settings(agent_path(out, row)) for row in rows)]
-    to_copy = [new.id for old, new in pairs if not old or needs_new_file(old, new)]
-    if to_send := sum(old.edition != new.edition for old, new in pairs if old and new.id not in to_copy):
-        print(
-            f"{to_send:,} of {len(pairs):,} need new settings. Put each new file in the place of the old one, or run:"
-        )
-        print(f"  fairvolt send-settings --cluster {shlex.quote(str(out))}")
-    elif not to_copy:
-        print("No box needs new settings.")
-    return to_copy
 
 
 def _addresses(args: argparse.Namespace) -> Addresses | None:

@@ -115,7 +115,6 @@ def _describe_zone(zone: Json) -> str:
 def _describe(state: Json) -> str:
     of_agent = [state[name] for name in ("mode", "problem") if state.get(name)]
     of_agent += [f"a limit or derating withholds up to {state['withheld_kw']:.2f} kW"] if "withheld_kw" in state else []
-    of_agent += ["edition {edition}, fairvolt {release}".format(**state)] if "edition" in state else []
     return "; ".join([_describe_controller(state), *of_agent, *map(describe_order, state.get("orders", ()))])
 
 

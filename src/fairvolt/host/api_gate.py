@@ -15,7 +15,6 @@ from fairvolt.host.api_messages import (
     MESH_PATH,
     ORDERS_PATH,
     RELEASE_PATH,
-    SETTINGS_PATH,
     list_field,
     refuse_unknown_fields,
 )
@@ -33,9 +32,9 @@ from fairvolt.serving import HttpRequest
 
 _NO_TOKEN = "send the cluster's token as `Authorization: Bearer TOKEN`"
 _NOT_CAUGHT_UP = "since it started, too few of its peers have told it which tokens are revoked"
-# These need no current revocations. The operator has signed keys, orders and settings, and has put a handover into the
+# These need no current revocations. The operator has signed keys and orders, and has put a handover into the
 # folder. A release is always safe.
-_NEVER_HELD_UP = KEYS_PATH, ORDERS_PATH, SETTINGS_PATH, HANDOVER_PATH, RELEASE_PATH
+_NEVER_HELD_UP = KEYS_PATH, ORDERS_PATH, HANDOVER_PATH, RELEASE_PATH
 
 
 class Entry(NamedTuple):

@@ -12,7 +12,6 @@ NAME_LIMIT = 64  # of a device that is installed while the cluster runs
 REQUESTS_PATH = "/v1/requests"
 DEVICES_PATH = "/v1/devices"
 ENGAGE_PATH, RELEASE_PATH = "/v1/engage", "/v1/release"  # an agent's
-SETTINGS_PATH = "/v1/settings"  # an agent's
 HANDOVER_PATH = "/v1/handover"
 KEYS_PATH = "/v1/keys"
 MESH_PATH, FIGURES_PATH, MESH_METRICS_PATH = "/v1/mesh", "/v1/mesh/figures", "/v1/mesh/metrics"  # an agent's

@@ -10,7 +10,7 @@ from typing import Any, NamedTuple
 
 from fairvolt.host.api_client import RUNS_ON
 from fairvolt.host.api_gate import Entry, answer_keys, is_local, judge
-from fairvolt.host.api_messages import KEYS_PATH, MESH_PATH, ORDERS_PATH, SETTINGS_PATH
+from fairvolt.host.api_messages import KEYS_PATH, MESH_PATH, ORDERS_PATH
 from fairvolt.keys.badge import Badge
 from fairvolt.keys.keyring import Keyring
 from fairvolt.logs import log
@@ -88,7 +88,7 @@ class JsonServer(HttpServer):
         if request.path == KEYS_PATH:
             log("asked", **about)  # without its secrets
             return Reply(HTTPStatus.OK, answer_keys(self._keys, message))
-        if request.path.startswith((MESH_PATH, SETTINGS_PATH)):  # they are polled, and a box logs what comes of them
+        if request.path.startswith(MESH_PATH):  # it is polled, and each box logs what it is asked
             return self._route(request.path, message)
         if message is None:
             if request.path != ORDERS_PATH:  # grid processes ask that each second, which would bury all else

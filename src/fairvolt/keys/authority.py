@@ -16,7 +16,6 @@ from fairvolt.control.facts.fact import Fact
 from fairvolt.control.orders.signatures import KEY_BYTES, public_key_of, signed
 from fairvolt.keys.badge import Badge, Right, Secret, person
 from fairvolt.keys.credential import RECORD_KEY_BYTES, Credential
-from fairvolt.keys.edition import SignedSettings
 from fairvolt.keys.first_start import FirstStart
 from fairvolt.keys.frame_key import FRAME_KEY_BYTES, FrameKey
 from fairvolt.keys.lineage import Generation, Lineage
@@ -82,9 +81,6 @@ class Authority:
 
     def permitting(self, start: FirstStart) -> FirstStart:
         return start._replace(signature=self._signer.sign(start.statement))
-
-    def publishing(self, settings: SignedSettings) -> SignedSettings:
-        return settings._replace(signature=self._signer.sign(settings.statement))
 
     def frame_key(self, revocations: Revocations) -> FrameKey:
         bare = FrameKey(

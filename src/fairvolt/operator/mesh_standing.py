@@ -4,7 +4,7 @@ import time
 from typing import NamedTuple
 
 from fairvolt.host.api_client import call
-from fairvolt.host.api_messages import FIGURES_PATH, SETTINGS_PATH
+from fairvolt.host.api_messages import FIGURES_PATH, KEYS_PATH
 from fairvolt.host.mesh_access import Call, MeshAccess
 from fairvolt.host.mesh_figures import is_well
 from fairvolt.operator.log import Json
@@ -51,5 +51,5 @@ def _is_vouched_for(access: MeshAccess, key: bytes, zone: Json, may_ask: bool) -
 
     if (is_true := adds_up()) or not (may_ask and (boxes := access.boxes({*zone["boxes"]}))):
         return is_true
-    access.ask([Call(box, SETTINGS_PATH, None) for box in boxes], _ENTRY_BOX_S)  # any answer brings a new badge
+    access.ask([Call(box, KEYS_PATH, None) for box in boxes], _ENTRY_BOX_S)  # any answer brings a new badge
     return adds_up()

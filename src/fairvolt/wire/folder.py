@@ -224,10 +224,6 @@ class ClusterFolder:
             raise InputError(f"{path}: is not the key that goes with {self.path / PUBLIC_KEY}")
         return key
 
-    def settings_path(self, box: int) -> Path:
-        """Its edition, which holds no secret."""
-        return self.path / "settings" / f"agent-{box}.toml"
-
     def authority(self, key_elsewhere: Path | None = None) -> "Authority":
         from fairvolt.keys.authority import Authority  # hosts have no use for it
 

@@ -69,11 +69,9 @@ class Recovery:
         nonce: int,
         forget_copy_on: Callable[[int], None],
         planned: frozenset[int] | None = None,
-        names_later_settings: Callable[[DeviceRecord], bool] = lambda record: False,
     ) -> None:
         """`planned` are all the neighbors that its file lists, if its witnesses were chosen among them."""
         self.other_witnesses: frozenset[int] | None = None  # with which it must start again
-        self._names_later_settings, self._lacks_settings = names_later_settings, False
         self._planned, self._has_heard_all = planned, False
         self._needs_all_since: int | None = None
         self._named: frozenset[int] | None = None  # by the last record that it found
@@ -100,8 +98,6 @@ class Recovery:
         """Why it is not CURRENT."""
         if self.stage == Stage.FENCED:
             return "a later start of this agent has taken over"
-        if self._lacks_settings:
-            return "it is catching up: it must start again, on later settings"
         if self.other_witnesses is not None:
             return f"it is catching up: it must start again, with the witnesses {sorted(self.other_witnesses)}"
         if self.stage == Stage.CLAIMING and self._needs_all_since is not None:
@@ -176,7 +172,7 @@ class Recovery:
         """`copied` is the last change that a majority has stored, if it has made one."""
         latest = copied if copied and copied.version > self.record.version else self.record
         self._last_version = latest.version
-        if self.other_witnesses is not None or self._lacks_settings:
+        if self.other_witnesses is not None:
             return
         if self.stage == Stage.CLAIMING:
             self._step_claiming(tick)
@@ -240,9 +236,7 @@ class Recovery:
         self._named = listed.ids & (ids if self._planned is None else self._planned) if listed else None
         has_a_list = bool(listed) or self._planned is not None
         grows = has_a_list and (self._named != ids or _is_growing(found))
-        if self._names_later_settings(found):  # which may plan other witnesses
-            self._lacks_settings = True
-        elif self._named and not self._named <= ids:
+        if self._named and not self._named <= ids:
             self.other_witnesses = self._named | ids
         elif grows and not self._has_heard_all:
             self._needs_all_since = tick

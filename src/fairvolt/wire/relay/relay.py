@@ -86,13 +86,6 @@ class Relay:
             question.depth, question.is_teller, question.pieces = 0, True, {*pieces_of(text, ROOM_BYTES)}
             self._pass_on(now_s, question, box)
 
-    def ask_neighbor(self, now_s: float, text: bytes, box: int) -> None:
-        """It is never flooded."""
-        question = self._question(now_s, name_of(text))
-        question.depth, question.pieces = 0, {*pieces_of(text, ROOM_BYTES)}
-        question.is_whole = question.is_flooded = question.is_teller = True
-        self._downs += question.packets(Way.DOWN, box, box.to_bytes(2))
-
     def collected(self, name: bytes) -> Haul | None:
         """Of a question that it was asked. Its lists of pieces and receipts only grow."""
         return question.haul if (question := self._questions.get(name)) and not question.depth else None
