@@ -1,5 +1,7 @@
 # A box without a compiler
 
+This feature [was taken out](features-taken-out.md) before it was released.
+
 **Problem.** An agent installed 766 MB, compiled for 145 s and took 152 MB. Gateways have 256 MB to 1 GB, and often a 32-bit ARM, for which Numba does not exist.
 
 | option | memory | a controller's tick | verdict |

@@ -1,5 +1,7 @@
 # A member's page is a client, and its tokens are its own
 
+This feature [was taken out](features-taken-out.md) before it was released.
+
 **Problem.** A member could not see what control did at their home, and could opt out only by calling the office. Boxes kept no account at all.
 
 ## Whose token

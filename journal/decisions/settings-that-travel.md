@@ -1,5 +1,7 @@
 # Settings that travel
 
+This feature [was taken out](features-taken-out.md) before it was released.
+
 **Problem.** One more roof changed every secret file, 1,899 of 1,899 on Harrowmere, and each had to be carried to its box.
 
 ## Who needs an edition

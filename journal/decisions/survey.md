@@ -1,5 +1,7 @@
 # A survey of phases
 
+This feature [was taken out](features-taken-out.md) before it was released.
+
 **Problem.** With 5% of its devices on record at the wrong phase, the IEEE 8500 broke voltage in 2 runs of 10. An earlier [watermark](watermark.md) of sine tones never reached main.
 The aim was 99% of records right in 10 minutes on J1 and the IEEE 8500, a plain "cannot tell" on a stiff feeder, and no promise broken meanwhile. The [manual](../../docs/survey.md) has the results on fresh seeds.
 The figures here are of seeds 1 to 7, with real meters, and mostly with appliances and broken cloud.

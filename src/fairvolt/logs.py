@@ -7,14 +7,11 @@ import os
 import queue
 import sys
 import threading
-from collections.abc import Callable, Iterator
-from functools import partial
-from pathlib import Path
+from collections.abc import Iterator
 from typing import Any
 
 _WAITING_LINES = 1000
 _CLOSE_S = 2.0
-_MOST_FILE_BYTES = 16_000_000
 
 _logger = logging.getLogger("fairvolt.events")
 
@@ -26,12 +23,9 @@ def log(event: str, /, **fields: Any) -> None:
 
 
 @contextlib.contextmanager
-def json_log(file: Path | None = None, /, **identity: Any) -> Iterator[None]:
-    """Meanwhile every log record, warning and failure of a thread goes to standard output or `file`, with these."""
-    if file:
-        file.touch()  # or a wrong path would silently lose every line
-    write = partial(_append, file) if file else lambda line: os.write(sys.stdout.fileno(), line)
-    root, handler, hook = logging.getLogger(), _JsonLines(identity | {"pid": os.getpid()}, write), threading.excepthook
+def json_log(**identity: Any) -> Iterator[None]:
+    """Meanwhile every log record, warning and failure of a thread goes to standard output, with these fields."""
+    root, handler, hook = logging.getLogger(), _JsonLines(identity | {"pid": os.getpid()}), threading.excepthook
     root.addHandler(handler)
     _logger.setLevel(logging.INFO)
     logging.captureWarnings(True)
@@ -45,21 +39,12 @@ def json_log(file: Path | None = None, /, **identity: Any) -> Iterator[None]:
         handler.finish()
 
 
-def _append(file: Path, line: bytes) -> None:
-    """A full file becomes FILE.1, in place of the one before."""
-    with contextlib.suppress(FileNotFoundError):
-        if file.stat().st_size >= _MOST_FILE_BYTES:
-            file.replace(file.with_name(f"{file.name}.1"))
-    with file.open("ab") as out:
-        out.write(line)
-
-
 class _JsonLines(logging.Handler):
     """A reader or disk that stalls costs lines, never a tick."""
 
-    def __init__(self, identity: dict[str, Any], write: Callable[[bytes], object]) -> None:
+    def __init__(self, identity: dict[str, Any]) -> None:
         super().__init__()
-        self._identity, self._write_line = identity, write
+        self._identity = identity
         self._lines: queue.Queue[dict[str, Any] | None] = queue.Queue(_WAITING_LINES)
         self._writer = threading.Thread(target=self._write, name="log", daemon=True)
         self._writer.start()
@@ -79,4 +64,4 @@ class _JsonLines(logging.Handler):
     def _write(self) -> None:
         while (line := self._lines.get()) is not None:
             with contextlib.suppress(Exception):  # or all later lines would be lost with this one
-                self._write_line((json.dumps(line, default=str, skipkeys=True) + "\n").encode())
+                os.write(sys.stdout.fileno(), (json.dumps(line, default=str, skipkeys=True) + "\n").encode())

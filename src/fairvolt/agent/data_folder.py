@@ -35,7 +35,8 @@ def claim_folder(folder: Path, owner: str) -> Inheritance:
     try:
         fields = json.loads(path.read_bytes())
         require_format(path, fields["format"], *range(1, FORMAT + 1))
-        _require_owner(folder, fields["owner"], owner)
+        if fields["owner"] != owner:
+            raise InputError(f"{folder}: {_whose(str(fields['owner']), owner)}")
         if 1 < fields["format"] < FORMAT:
             with contextlib.suppress(OSError):  # a disk that is full takes no record either
                 forget_inheritance(folder, owner)
@@ -53,17 +54,6 @@ def claim_folder(folder: Path, owner: str) -> Inheritance:
         path.replace(path.with_name(f"damaged-{FILE_NAME}"))
     forget_inheritance(folder, owner)
     return Inheritance()
-
-
-def refuse_foreign_data(folder: Path, owner: str) -> None:
-    """It changes nothing."""
-    with contextlib.suppress(FileNotFoundError, json.JSONDecodeError, TypeError, KeyError):
-        _require_owner(folder, json.loads((folder / FILE_NAME).read_bytes())["owner"], owner)
-
-
-def _require_owner(folder: Path, found: object, owner: str) -> None:
-    if found != owner:
-        raise InputError(f"{folder}: {_whose(str(found), owner)}")
 
 
 def forget_inheritance(folder: Path, owner: str) -> None:

@@ -19,7 +19,7 @@ from fairvolt.agent.newcomers import Newcomers
 from fairvolt.agent.settings import AgentSettings
 from fairvolt.agent.state import ReplicatedState
 from fairvolt.agent.witnessing import Witnessing
-from fairvolt.compiled import keep_code_at_need_in
+from fairvolt.compiled.shelf import keep_code_at_need_in
 from fairvolt.control.node import Output
 from fairvolt.control.registry.recovery import Inheritance
 from fairvolt.control.rule import Rule

@@ -16,10 +16,6 @@ def configure(parser: argparse.ArgumentParser) -> None:
     parser.add_argument(
         "--data", type=Path, metavar="DIR", help="the folder for its saved state (default: beside FILE)"
     )
-    parser.add_argument(
-        "--log", type=Path, metavar="FILE", help="log here, and not to standard output; rotates at 16 MB"
-    )
-    parser.add_argument("--validate", action="store_true", help="only check FILE, and that the data is this box's")
     parser.add_argument("--unit", type=int, metavar="N", help="with --check: its Modbus unit (default: 1)")
     parser.add_argument(
         "--nominal-v", type=float, metavar="V", help="with --check: the volts of 1.0 pu (default: a guess)"
@@ -47,13 +43,7 @@ def main(args: argparse.Namespace) -> int:
         raise InputError(f"a box's --generation is at most {MOST_GENERATION}: count its replacements from 1")
     settings = read_settings(args.file)
     data = args.data or args.file.with_name(f"{args.file.stem}-data")
-    if args.validate:
-        from fairvolt.agent.data_folder import owner_of, refuse_foreign_data
-
-        refuse_foreign_data(data, owner_of(settings))
-        print(f"{args.file}: the settings of {settings.name}, in the cluster {settings.cluster}")
-        return 0
-    with service(args.die_with_parent, args.log, agent=settings.id) as stop:
+    with service(args.die_with_parent, agent=settings.id) as stop:
         from fairvolt.agent.process import AgentProcess
 
         process = AgentProcess(settings, data, args.trace_port, args.generation, args.file)

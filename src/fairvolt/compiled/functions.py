@@ -15,7 +15,7 @@ from numba.core.typing import make_concrete_template, templates
 from numba.core.untyped_passes import IRProcessing
 from numba.extending import register_model
 
-from fairvolt.compiled import scalar_types, signatures  # noqa: F401 (the first tells Numba of `scalars`)
+from fairvolt.compiled import arguments
 from fairvolt.compiled.constants import WeakenConstants
 from fairvolt.compiled.entry import CheckedLowering, references
 from fairvolt.compiled.lane_types import BatchType, LaneType
@@ -103,7 +103,7 @@ class _Inner(_Function):
 class _Kernel(_Function):
     @cached_property
     def _signature(self) -> tuple[Any, ...] | None:
-        return signatures.signature(self.py_func)
+        return arguments.signature(self.py_func)
 
     def is_missing(self) -> bool:
         return self._signature is not None and self._can_compile and self._cache.lacks(self._signature)

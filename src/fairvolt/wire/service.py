@@ -105,11 +105,11 @@ def usage() -> dict[str, float]:
 
 
 @contextlib.contextmanager
-def service(leashed: bool, log_file: Path | None = None, **identity: int) -> Iterator[Stop]:
+def service(leashed: bool, **identity: int) -> Iterator[Stop]:
     if leashed:
         die_with_parent()
     allow_many_sockets()
-    with json_log(log_file, **identity), restart_on_disk_fault():
+    with json_log(**identity), restart_on_disk_fault():
         yield Stop()
 
 
