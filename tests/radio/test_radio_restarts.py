@@ -56,6 +56,27 @@ def outlast_each_mishap(address):
             until(lambda: all(heard() for _ in range(3)))
 
 
+def speak_again_though_it_hears(address):
+    with ExitStack() as held:
+        old, clock = held.enter_context(closing(Group((address, 7398), "10.7.0.1"))), count(step=2)
+        ip(GONE, *RADIO)
+        new = held.enter_context(closing(Group((address, 7398), "10.7.0.1")))  # its membership serves both
+
+        def is_heard():
+            new.send(b"other")
+            old.send(b"own")
+            old.receive(99)
+            old.tend(next(clock))
+            return b"own" in new.receive(99)
+
+        until(lambda: is_heard() and not old.problem)
+
+
+@pytest.mark.parametrize("address", ["239.255.74.1", "ff02::fa%wpan0", "10.7.0.255"])
+def test_a_box_that_still_hears_its_new_radio_also_sends_on_it(address):
+    in_a_network_of_its_own(speak_again_though_it_hears, address, needs=RADIO)
+
+
 @pytest.mark.parametrize("address", ["ff02::fa%wpan0", "ff03::fc%wpan0", "239.255.74.1", "10.7.0.255"])
 def test_a_group_outlasts_its_interface(address):
     in_a_network_of_its_own(outlast_each_mishap, address, needs=RADIO)

@@ -1,5 +1,6 @@
 """A UDP socket on a multicast or broadcast address, at which one datagram reaches every box in range."""
 
+import errno
 import ipaddress
 import math
 import socket
@@ -21,6 +22,7 @@ from fairvolt.wire.addresses import (
 GROUP_PORT = 7398
 
 _CHECK_S = 1.0
+_BUSY = errno.EAGAIN, errno.ENOBUFS
 _HOPS = {4: (socket.IPPROTO_IP, socket.IP_MULTICAST_TTL), 6: (socket.IPPROTO_IPV6, socket.IPV6_MULTICAST_HOPS)}
 
 
@@ -44,6 +46,7 @@ class Group:
         self._address, self._ip = address, ipaddress.ip_address(address[0])
         self._own_ip = bytes(4) if ":" in own_ip else socket.inet_aton(own_ip)
         self._checked_s, self._has_heard, self._awaits_echo = -math.inf, False, False
+        self._has_failed = False  # to send, since the last check
         with listening(address):
             self._open(NOT_THERE_YET)
 
@@ -51,7 +54,8 @@ class Group:
         """Never waits. What cannot go at once is lost, as on any radio."""
         try:
             self.socket.sendto(data, self._to)
-        except OSError:
+        except OSError as error:
+            self._has_failed |= error.errno not in _BUSY
             return False
         return True
 
@@ -67,12 +71,16 @@ class Group:
         return [*filter(None, arrived)]
 
     def tend(self, now_s: float) -> None:
-        """After each `receive`. No error tells a socket that it has lost its membership, so a quiet one tests that."""
+        """After each `receive`. No error tells a socket that it has lost its membership, so a quiet one tests that.
+
+        One that hears may still be sending to an interface that is gone.
+        """
         if now_s - self._checked_s < _CHECK_S:
             return
-        if self._has_heard:
+        has_failed, self._has_failed = self._has_failed, False
+        if self._has_heard and not has_failed:
             self.problem = None
-        elif self._awaits_echo or self.socket.fileno() < 0:
+        elif has_failed or self._awaits_echo or self.socket.fileno() < 0:
             self.socket.close()  # first, or that could end the new one's membership
             self._open()
         self._awaits_echo = self._ip.is_multicast and not self._has_heard
