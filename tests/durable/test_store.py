@@ -227,6 +227,21 @@ def test_a_file_that_is_damaged_while_the_host_runs_is_written_again(tmp_path, m
     assert [record.event for record in caplog.records] == ["store_write_failed", "store_damaged"]
 
 
+def test_writing_it_again_undoes_no_write_that_is_reported_as_synced(tmp_path, monkeypatch):
+    disk, commit, later = SqliteDisk(tmp_path), store_sqlite._commit, entry(1, 1, 1001, ids=2)
+    written(disk, 0, A)
+
+    def fail_once(*arguments):
+        monkeypatch.setattr(store_sqlite, "_commit", commit)
+        disk.write(1, [later])
+        raise sqlite3.DatabaseError("database disk image is malformed")
+
+    monkeypatch.setattr(store_sqlite, "_commit", fail_once)
+    disk.write(1, [B])
+    is_synced = dict(awaited(disk, 2, 2))[later]
+    assert reopened(disk).load([1]) == [later if is_synced else A]
+
+
 def test_a_file_of_another_format_is_refused(tmp_path):
     connection = sqlite3.connect(tmp_path / "records.sqlite")
     connection.execute("PRAGMA user_version = 9")

@@ -62,7 +62,7 @@ MOVED = former_homes(with_tail_in(1), TABLES, ())
 class Running:
     """On the facts that an `earlier` one has on its disks."""
 
-    def __init__(self, tables, earlier=None, former_homes=()):
+    def __init__(self, tables, earlier=None, former_homes=(), keeps_inverters=False):
         cluster = VirtualCluster(tables, "corridor", HOSTS, 3)
         self.node, self.core = cluster.node, cluster.node.core
         self._run, self.core.facts.former_homes = RegionRun(tables, cluster, lambda block: None), dict(former_homes)
@@ -70,6 +70,9 @@ class Running:
             self.node.disk.write(-1, stored := [*filter(is_fact, earlier.node.disk.load(earlier.node.disk.holders))])
             self.node.disk.poll(0)
             self.core.facts.start(each for each in stored if each.holder in IDS.values())
+        if keeps_inverters:
+            own, former = self._run.grid._terminals, earlier._run.grid._terminals
+            own.restraints[:], own.orders_digest[:] = former.restraints, former.orders_digest
         self.node.open_store(public_key_of(KEY))
         self.wait(3)
 

@@ -19,6 +19,7 @@ from fairvolt.files import folders_naming, sync
 from fairvolt.host.store_log import has_lost_commits, last_synced_commit
 from fairvolt.logs import log
 from fairvolt.saving import wait_to_read_again
+from fairvolt.store.writes import HISTORY_KEY
 
 STORE_FORMAT = 3  # the table is that of 1 and 2, whose releases cannot read today's rows
 FILE_NAME = "records.sqlite"
@@ -160,7 +161,9 @@ def read_unopened(path: Path, read: Callable[[sqlite3.Connection], _Read]) -> _R
         return read(connection)
 
 
-def _salvaged(path: Path, damage: BaseException, entries: list[Entry]) -> Found:
+def _salvaged(path: Path, damage: BaseException, readable: list[Entry]) -> Found:
+    """The store's history says which items it has had, and would go on vouching for one that the damage took."""
+    entries = [row for row in readable if not ((item := stored_item(row)) and item.key == HISTORY_KEY)]
     try:
         replace_damaged(path, damage, entries)
     except FAILURES as failure:

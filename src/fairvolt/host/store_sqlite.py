@@ -45,6 +45,7 @@ class _Job(NamedTuple):
     reported: bool = True
     paged: Sequence[int] = ()  # those of them that keep their pages
     read: Sequence[Holding] = ()
+    is_image: bool = False  # all that the file is to have, since it may have lost some
 
 
 class SqliteDisk(Disk):
@@ -56,9 +57,9 @@ class SqliteDisk(Disk):
         stored, whole = read_store(self.path, shelves)
         super().__init__(stored, not whole, shelves)
         self._file_behind = threading.Event()
-        if stored and not whole:  # a full disk may have had no room for what was salvaged
-            self._file_behind.set()
         self._jobs: queue.SimpleQueue[_Job | None] = queue.SimpleQueue()
+        if stored and not whole:  # a full disk may have had no room for what was salvaged
+            self._write_image()
         self._done: deque[tuple[_Job, bool]] = deque()
         self._serial = self._waiting = 0
         self._unread: deque[Holding] = deque()
@@ -118,12 +119,15 @@ class SqliteDisk(Disk):
         finished = super().poll(tick)
         if behind:  # the image has all that a damaged file had
             self._file_behind.clear()
-            self._jobs.put(_Job(0, self.load(self._image), reported=False))
+            self._write_image()
         return finished
 
     def crash(self, tick: int, holders: set[int], state: str) -> None:
         self._losing = holders if state == "lost" else set()
         super().crash(tick, holders, state)
+
+    def _write_image(self) -> None:
+        self._jobs.put(_Job(0, self.load(self._image), reported=False, is_image=True))
 
     def _interrupt(self, tick: int, holders: set[int]) -> None:
         if self._waiting:
@@ -138,8 +142,15 @@ class SqliteDisk(Disk):
     def _work(self) -> None:
         connection: sqlite3.Connection | None = None
         jobs: list[_Job | None] = []  # the first round has none, and creates the file
+        awaits_image = False
         while True:
-            batch = [job for job in jobs if job]
+            batch = []
+            for job in filter(None, jobs):
+                awaits_image &= not job.is_image
+                if awaits_image and job.reported and job.entries:  # the image is older, and would undo this write
+                    self._done.append((job, False))
+                else:
+                    batch.append(job)
             read: dict[Holding, dict[int, bytes] | None] = dict.fromkeys(each for job in batch for each in job.read)
             try:
                 connection = connection or open_store(self.path)
@@ -164,6 +175,7 @@ class SqliteDisk(Disk):
                     with contextlib.suppress(*FAILURES):
                         read |= read_unopened(self.path, partial(_pages_of, holdings=list(read)))
                 if is_damage(error) or not all(job.reported for job in batch):
+                    awaits_image = True
                     self._file_behind.set()
                 time.sleep(_REST_AFTER_FAILURE_S)
             self._done.extend((job, synced) for job in batch if job.reported)

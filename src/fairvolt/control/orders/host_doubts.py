@@ -234,12 +234,15 @@ class HostDoubts(Doubts):
         shown = seen[["device", "orders_digest", "restraints"]][at].tolist()
         for host, (device, digest, restraints) in zip(placement.hosts[rows[at]].tolist(), shown, strict=True):
             is_current = not (self._backlog.binds or device in self._facts.changed)
+            others, steps = apart_from_limit(restraints)
             if not (is_current and self._replica(host).has_all_of(digest)):
-                others, steps = apart_from_limit(restraints)
                 steps *= digest != NO_DIGEST  # an earlier release kept a hash there
                 self._begin(
                     device, self._new_doubt(host, digest, bool(restraints), steps), others if restraints else IDLE
                 )
+            elif others not in (0, IDLE) and device in self._facts.former_homes:
+                self._lost[device] = others  # the digest does not cover its home note, which may be lost alone
+                self.unreviewed.add(device)
 
     def _begin(self, device: int, doubt: _Doubt, restraints: int) -> None:
         self.starts[device], self._of_starts[device] = restraints, doubt
