@@ -14,6 +14,7 @@ from fairvolt.control.orders.signatures import SIGNATURE_BYTES, is_signed
 from fairvolt.keys.badge import FIRST_PERSON, Badge
 
 FIRST_SERIAL = 1
+LAST_SERIAL = 2**32 - 1  # of the token that a command makes for itself from operator-key
 MOST_EXCEPTIONS = 140  # it then fits one datagram, beside a badge
 # No machine has this number. It misses every rotation, for as long as no revoked machine's name is dropped.
 NAMES_KEPT = FIRST_PERSON - 1

@@ -20,6 +20,7 @@ from fairvolt.keys.lineage import Lineage
 from fairvolt.keys.machine import Machine
 from fairvolt.keys.revocations import (
     FIRST_SERIAL,
+    LAST_SERIAL,
     MOST_EXCEPTIONS,
     NAMES_KEPT,
     Revocations,
@@ -40,7 +41,6 @@ from fairvolt.wire.folder import ClusterFolder
 _ROUND_S = 0.1
 _SAVING_S = 5.0  # for a machine that has answered
 _RELAYED_SAVING_S = 60.0  # a mesh falters while its links take new keys
-_LAST_SERIAL = 2**32 - 1
 _ROOM_TO_REVOKE = 10  # entries that must stay free in the list, beside the machines that miss a rotation
 
 
@@ -85,7 +85,7 @@ class KeyKeeper:
         """Machines with the `shunned` numbers are not asked, so that a thief cannot hold up a revocation."""
         self.store, self.authority, self.machines = folder.keys, authority, folder.machines()
         self.revocations = self.store.revocations(authority.trusted)
-        token = authority.token(OPERATOR_KEY, Right.CHANGE, _LAST_SERIAL)
+        token = authority.token(OPERATOR_KEY, Right.CHANGE, LAST_SERIAL)
         at = {machine.address: machine for machine in self.machines}
         self._access = offices_access(folder, at.__getitem__, lambda: self.revocations, lambda: token)
         self.states: dict[Machine, Json] = {machine: {"status": "retry"} for machine in self.machines}
