@@ -86,6 +86,17 @@ def test_a_box_is_deaf_only_if_no_neighbor_answers_and_then_asks_ever_more_rarel
     assert not (a.is_deaf or b.is_deaf)
 
 
+def test_a_quiet_neighbor_answers_when_it_is_asked(network):
+    a, b = network.box(0, [1]), network.box(1, [0])
+    for _ in range(3):
+        network.told(a, b)
+    network.tap.receive(99)
+    asked_s = network.now_s
+    assert greetings_in(network, [a, b], 2) == 0
+    a.ask([1])
+    assert greetings_in(network, [a, b], 4) == 2 and a.heard_s[1] > asked_s + 2
+
+
 def test_a_box_with_no_neighbors_is_not_deaf(network):
     assert greetings_in(network, [alone := network.box(0)], 60) == 0 and not alone.is_deaf
 

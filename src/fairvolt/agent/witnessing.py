@@ -8,7 +8,7 @@ import json
 import math
 import random
 import time
-from collections.abc import Callable
+from collections.abc import Callable, Collection
 from contextlib import suppress
 from dataclasses import replace
 from pathlib import Path
@@ -26,13 +26,16 @@ FORMAT, FILE_NAME = 1, "witnesses.json"
 _LISTENING_S = 10.0  # after a start with no witness, for neighbors that an old disk does not know of
 _ANSWERING_S = 2.0  # for its answer to reach the office, before it starts again
 _SPREAD_S = 3.0  # for each neighbor, so that they do not all start again at once
-_ALIVE_S = 150.0  # a heartbeat may be a minute apart
+_CALLING_S, _CALL_GAP_S, _REST_S = 10.0, 1.0, 30.0  # of a call of its witnesses, and after one that some have missed
+_AFTER_FAILURE_S = 150.0
 
 
 class Link(Protocol):
     def expect(self, number: int, address: Address) -> None: ...
 
     def call_expected(self) -> None: ...
+
+    def call(self, numbers: Collection[int]) -> None: ...
 
     def heard_s(self, number: int) -> float: ...
 
@@ -52,6 +55,7 @@ class Witnessing:
         is_alone = self.absent and not self._own
         self._listening_until_s = time.monotonic() + _LISTENING_S if is_alone and not is_sure else -math.inf
         self._due_s, self._failed_s = math.inf, -math.inf
+        self._calling_since_s = self._called_s = -math.inf
 
     @property
     def planned(self) -> frozenset[int] | None:
@@ -85,15 +89,27 @@ class Witnessing:
             self._due_s = min(self._due_s, now_s + _ANSWERING_S)
             heard = {each for each in self._planned if link.heard_s(each) > -math.inf}
             return now_s >= self._due_s and self._store({*word.witnesses} | heard)
-        # A start may need every witness, so a box that runs does not give that up while one is down.
-        are_all_up = all(now_s - link.heard_s(each) < _ALIVE_S for each in self._own | self._met)
         is_busy = registry.has_requests or node.engager.mode in ("probing", "releasing")
         is_at_leisure = registry.is_current and not is_busy
-        is_due = self._met and now_s >= self._due_s and (is_listening or (are_all_up and is_at_leisure))
+        is_due = (
+            self._met and now_s >= self._due_s and (is_listening or (is_at_leisure and self._have_all_answered(link)))
+        )
         return bool(is_due) and self._store((self._stored or set()) | self._met)
 
+    def _have_all_answered(self, link: Link) -> bool:
+        """A start may need every witness. So a box that runs gives that up only once each has answered it just now."""
+        if (now_s := time.monotonic()) > self._calling_since_s + _CALLING_S + _REST_S:
+            self._calling_since_s = now_s
+        if now_s > self._calling_since_s + _CALLING_S:
+            return False
+        silent = [each for each in self._own | self._met if link.heard_s(each) <= self._calling_since_s]
+        if silent and now_s >= self._called_s + _CALL_GAP_S:
+            self._called_s = now_s
+            link.call(silent)
+        return not silent
+
     def _store(self, witnesses: set[int]) -> bool:
-        if time.monotonic() < self._failed_s + _ALIVE_S:
+        if time.monotonic() < self._failed_s + _AFTER_FAILURE_S:
             return False
         content = json.dumps({"format": FORMAT, "witnesses": sorted(witnesses)}).encode()
         with suppress(OSError):  # its settings may be on a disk that it cannot write to

@@ -1,7 +1,7 @@
 """An agent's frames and letters on a network with broadcast: each is one datagram, whoever may hear it."""
 
 import time
-from collections.abc import Iterable
+from collections.abc import Collection, Iterable
 
 import numpy as np
 
@@ -70,6 +70,9 @@ class BroadcastLink:
     def call_expected(self) -> None:
         """Any word from a new start makes its neighbors greet it."""
         self._caster.send(Cargo.RELAYED, Packet(Way.TAKEN).encode())
+
+    def call(self, numbers: Collection[int]) -> None:
+        self._caster.ask(numbers)
 
     def heard_s(self, number: int) -> float:
         return self._caster.heard_s[number]

@@ -1,7 +1,7 @@
 """An agent's frames and letters on a network without broadcast: a datagram for each neighbor."""
 
 import time
-from collections.abc import Iterable, Mapping
+from collections.abc import Collection, Iterable, Mapping
 
 import numpy as np
 
@@ -56,6 +56,9 @@ class NeighborLink(PeerLink):
 
     def call_expected(self) -> None:
         """The endpoint greets them anyway."""
+
+    def call(self, numbers: Collection[int]) -> None:
+        """The endpoint greets any peer that falls silent."""
 
     def heard_s(self, number: int) -> float:
         return self._endpoint.heard_s(number)

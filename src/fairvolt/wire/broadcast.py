@@ -62,6 +62,7 @@ class _Start:
     generation: int = -1  # once it is proven
     proving_stamp: int = 0  # what is older may be a recording
     echoed_s: float = float("-inf")
+    is_asked: bool = False  # the next echo asks for one in return
 
 
 def peek(data: bytes) -> Cast:
@@ -111,9 +112,14 @@ class Broadcaster:
         quiet_s = now_s - self._heard_any_s
         if quiet_s > _QUIET_S and now_s - self._asked_s > min(max(quiet_s * _ASKING_SHARE, least_s), most_s):
             self._asked_s = now_s
-            latest = {name[0]: name for name in self._proven if name[0] in self.heard_s}
-            for name in latest.values():
+            for name in self._latest_starts(self.heard_s):
                 self._owe(name, self._proven[name])
+
+    def ask(self, boxes: Collection[int]) -> None:
+        """For a greeting from each."""
+        for name in self._latest_starts(boxes):
+            self._proven[name].is_asked = True
+            self._owe(name, self._proven[name])
 
     def send(self, kind: Cargo, body: bytes) -> None:
         """The body of a letter or of news begins with its addressee."""
@@ -135,6 +141,9 @@ class Broadcaster:
         if self._keys.catch_up(self.heard_s):
             return casts
         return [cast._replace(is_proven=cast.is_proven and cast.kind != Cargo.LETTER) for cast in casts]
+
+    def _latest_starts(self, boxes: Collection[int]) -> Iterable[tuple[int, int]]:
+        return {name[0]: name for name in self._proven if name[0] in boxes}.values()
 
     def _cast(self, kind: Cargo, body: bytes, boxes: Iterable[int]) -> None:
         """All in range can check it, and these boxes can be sure of its sender."""
@@ -255,8 +264,9 @@ class Broadcaster:
             self._cast(Cargo.INTRODUCTION, self._keys.introduction(), ())
             return
         for name in (owed := sorted(owed, key=lambda name: name[0] not in self.heard_s)[:_ECHOES]):
-            self._owed.pop(name).echoed_s = now_s
-            wants_echo = name not in self._proven or now_s - self._heard_any_s > _QUIET_S
+            start = self._owed.pop(name)
+            wants_echo = start.is_asked or name not in self._proven or now_s - self._heard_any_s > _QUIET_S
+            start.echoed_s, start.is_asked = now_s, False
             body += _ECHO.pack(*name, self._generations.of(name[0]), wants_echo)
         self._cast(Cargo.GREETING, body, (number for number, _ in owed))
 
