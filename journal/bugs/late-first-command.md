@@ -8,6 +8,7 @@ That rule left out the first command of an epoch, which counts from the output. 
 
 **Fix.** The rule now covers it. No controller could mend it, since none knows how late its command will be.
 Refusing such a command would also be safe, but a controller that is always a tick late would then wait for the curve to rest.
-The first fix clipped any late command to one step, so it would have hidden a bad one from the audit. It now moves a command by at most a step for each tick that this is late.
+The first fix clipped any late command to one step, so it would have hidden a bad one from the audit. The second moved it by at most a step for each tick that it was late, which still hid some, and counted none.
+The inverter now remembers what it showed. It moves or refuses only a command that was within the ramp of that, and counts each as `taken_in_part` or `overtaken`. That covers kW too, and an inverter that is on no curve.
 
 **Test.** `tests/grid/test_standby.py`, the late first command.

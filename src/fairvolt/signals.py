@@ -51,8 +51,9 @@ class Action(IntEnum):
     START is granted if its epoch is the inverter's plus one. SET is accepted if its epoch and start are the granted
     ones, it cites a later measurement than the last accepted command did, that measurement is under 2 s old, and the
     set-point in force is still the one that measurement echoed. So no ramp is ever counted from an outdated set-point.
-    A standby curve may never rest, so its moves outdate nothing: a late command ramps on from where the curve is,
-    and the first of an epoch from where the output is.
+    The first of an epoch counts from the output, and is refused if that has since moved over a step away from it.
+    A standby curve may never rest, so there such a command ramps on from where the vars now are. A command that was
+    past the ramp when it was made is taken as it comes, so that the audit sees it.
 
     CURVE stores a standby curve, on the terms of a SET and from a record that is no older than the inverter's. It
     has the curve in place of `kw` and `kvar`, and prolongs no command.

@@ -123,12 +123,26 @@ def test_a_late_first_command_ramps_from_where_the_curve_has_taken_the_output(la
     reached = driver.step(late_ticks)["q_kvar"]
     driver.send(late)
     assert driver.step()["position"] == 0 and driver.measured["cmd_kvar"] == pytest.approx(reached + 0.1)
+    assert driver.grid.refused == {"taken_in_part": 1}
 
 
-def test_a_bad_first_command_still_shows_though_it_is_late():
+@pytest.mark.parametrize("late_ticks", [0, 2, 15])
+@pytest.mark.parametrize("too_far_kvar", [0.11, 2.0])
+def test_a_bad_first_command_shows_whole_though_it_is_late(late_ticks, too_far_kvar):
     driver = write(Driver(at(1.05, ramp_kw_s=1, lag_s=1.0)), action=Action.CURVE)
     driver.step(3)
-    bad = driver.commands(kvar=2.0)
-    driver.step(2)
+    bad = driver.commands(kvar=driver.measured["q_kvar"] + too_far_kvar)
+    driver.step(late_ticks)
     driver.send(bad)
-    assert driver.step()["cmd_kvar"] == pytest.approx(1.8)
+    assert driver.step()["cmd_kvar"] == bad["kvar"] and not driver.grid.refused
+
+
+def test_a_first_command_is_refused_and_counted_once_the_output_has_left_it_behind():
+    driver = Driver(at(1.0, ramp_kw_s=1, lag_s=1.0))
+    driver.hold(30, kw=1)
+    driver.send(driver.commands(epoch=2, action=Action.START))
+    driver.step()
+    late = driver.commands(epoch=2, kw=driver.measured["p_kw"] - 0.09)
+    driver.step(5)
+    driver.send(late)
+    assert driver.step()["cmd_kw"] == 1 and driver.grid.refused == {"overtaken": 1}

@@ -83,7 +83,7 @@ class Stretch:
         """What an export limit leaves. That is taken from the record, and judged by the drills that give limits."""
         if not self.limit_depth.any():
             return self.whole_sun_kw
-        return np.minimum(self.whole_sun_kw, np.where(self.limit_depth > 0, (1 - self.limit_depth) * self.kw, np.inf))
+        return np.minimum(self.whole_sun_kw, np.where(self.limit_depth, (1 - self.limit_depth) * self.kw, np.inf))
 
     @cached_property
     def whole_sun_kw(self):

@@ -93,6 +93,8 @@ def _audit(record: Record, links: list[HostLink], asked: list[Asked], task: tupl
     region, hosts = task
     auditor, rows = Auditor(region, hosts, links), {name: row for row, name in enumerate(region.devices.name)}
     auditor.note_grid_starts(grid_starts(record.info, 0))
+    if record.info.get("mode") == "pilot":
+        auditor.note_pilot()
     auditor.note_restores(restores(record.info))
     auditor.note_operator_absences(operator_absences(record))
     for device, *ticks in asked:

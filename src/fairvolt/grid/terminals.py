@@ -8,6 +8,7 @@ import numpy as np
 from fairvolt.array_types import FloatTable, Int8s, Uint8s, Uint32s, Uint64s
 from fairvolt.compiled import Flags, Floats, Indices, array_of, clip, compiled, inlined, kernel
 from fairvolt.grid.addressing import UNKNOWN, row_of, unsigned
+from fairvolt.grid.answered import Outputs, Shown, is_overtaken
 from fairvolt.grid.inverters import ABSURD_KW
 from fairvolt.grid.motion import Motion
 from fairvolt.grid.power_limits import AskedLimits
@@ -21,8 +22,10 @@ _OF_THE_COMMAND = ("set_point", "leased", "position", "epoch", "cited_tick", "on
 _SET, _START, _CURVE, _CURVE_AND_NEUTRAL = map(int, (Action.SET, Action.START, Action.CURVE, Action.CURVE_AND_NEUTRAL))
 _NOTHING, _LET_GO = int(Action.NOTHING), int(Action.LET_GO)
 
-REFUSALS = ("start", "fenced", "reordered", "stale", "outdated", "malformed", "out_of_range", "too_soon")
-_NOT_NEXT, _FENCED, _REORDERED, _STALE, _OUTDATED, _MALFORMED, OUT_OF_RANGE, TOO_SOON = range(len(REFUSALS))
+_OF_COMMANDS = ("start", "fenced", "reordered", "stale", "outdated", "malformed", "overtaken", "taken_in_part")
+REFUSALS = (*_OF_COMMANDS, "out_of_range", "too_soon")
+_NOT_NEXT, _FENCED, _REORDERED, _STALE, _OUTDATED, _MALFORMED, _OVERTAKEN, _TAKEN_IN_PART = range(len(_OF_COMMANDS))
+OUT_OF_RANGE, TOO_SOON = range(len(_OF_COMMANDS), len(REFUSALS))
 _ACCEPTED = -1
 
 _Commands = Annotated[Array, array_of(COMMAND, order="A", read_only=True)]
@@ -87,7 +90,7 @@ class Terminals:
         )
         self.takes_curve, self.curve = takes_curve, np.zeros(count, np.uint64)
         self.limits = AskedLimits(np.zeros(count, np.float32), np.full(count, _NEVER))
-        self._has_own = has_own
+        self._has_own, self.shown = has_own, Shown.blank(count)
         self.restraints, self.orders_digest = np.zeros((2, count), np.uint32)
         self.refusals = np.zeros(len(REFUSALS), np.intp)
         self.commits = 0  # rises with each grant, and each new version, curve or note of orders
@@ -103,13 +106,13 @@ class Terminals:
         limits = {f"asked_limit_{name}": values for name, values in self.limits._asdict().items()}
         return {name: getattr(self.held, name) for name in _OF_THE_COMMAND} | limits
 
-    def accept(self, commands: Array, now_tick: int, output_kvar: Array) -> None:
-        """`now_tick` is that of the latest measurement, and `output_kvar` what the inverters truly gave then."""
+    def accept(self, commands: Array, now_tick: int, outputs: Outputs) -> None:
+        """`now_tick` is that of the latest measurement, and `outputs` what the inverters truly gave then."""
         commands, kept = (
             np.asarray(commands, COMMAND),
             (self.curve, self.takes_curve, self.restraints, self.orders_digest, self.limits),
         )
-        given = commands, now_tick, output_kvar
+        given = commands, now_tick, outputs, self.shown
         self.commits += _accept(self.ids, self.committed, self.held, *kept, *given, self.refusals)
 
     def expire(self, tick: int, enrolled: Array, connected: Array) -> Array:
@@ -165,7 +168,8 @@ def _accept(
     limits: AskedLimits,
     commands: _Commands,
     now_tick: int,
-    output_kvar: Floats,
+    outputs: Outputs,
+    shown: Shown,
     refusals: Indices,
 ) -> int:
     """Returns the number of commits."""
@@ -201,16 +205,18 @@ def _accept(
         if action not in (_SET, _CURVE_AND_NEUTRAL):
             continue
 
-        asked_kvar, newer = kvar, command["version"] > plates.version[row]
-        # A late command ramps on from where the curve has got to. One of a new epoch counts from the output.
-        if held.on_standby[row] and command["tick"] < now_tick:
-            from_kvar = held.set_point[1, row] if command["epoch"] == held.epoch[row] else output_kvar[row]
-            kvar = clip(kvar, from_kvar - held.ramp_step[row], from_kvar + held.ramp_step[row])
-            # But by no more than the curve can have moved meanwhile, so that a bad command still shows.
-            moved_kvar = held.ramp_step[row] * np.float32(now_tick - command["tick"])
-            kvar = clip(kvar, asked_kvar - moved_kvar, asked_kvar + moved_kvar)
-            if newer and kvar != asked_kvar and refusal == _ACCEPTED:  # it may be outside the new rating
-                refusal = _OUTDATED
+        newer, is_first = command["version"] > plates.version[row], command["epoch"] != held.epoch[row]
+        if refusal == _ACCEPTED and (is_first or held.on_standby[row]):
+            slot, step = command["tick"] % COMMAND_LIFE_TICKS, held.ramp_step[row]
+            from_kvar = outputs.kvar[row] if is_first else held.set_point[1, row]
+            shown_kvar = shown.kvar[slot, row] if is_first else shown.cmd_kvar[slot, row]
+            if is_first and is_overtaken(kw, shown.kw[slot, row], outputs.kw[row], step):
+                refusal = _OVERTAKEN
+            elif is_overtaken(kvar, shown_kvar, from_kvar, step):
+                # A curve may never rest, so a command ramps on from there, unless that may be outside a new rating.
+                refusal = _ACCEPTED if held.on_standby[row] and not newer else _OVERTAKEN
+                refusals[_TAKEN_IN_PART] += refusal == _ACCEPTED
+                kvar = clip(kvar, from_kvar - step, from_kvar + step)
         if newer and refusal == _ACCEPTED and not 0 <= command["scale"] < np.inf:
             refusal = _MALFORMED
         if refusal != _ACCEPTED:

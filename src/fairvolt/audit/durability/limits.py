@@ -27,7 +27,7 @@ def within_limits(block: Block, plant: Plant) -> tuple[Block, Array | None]:
     if not np.count_nonzero(block.limit_depth):
         return block, None
     left_kw = (1 - block.limit_depth) * plant.kw * block.scale
-    sun_kw = np.where(block.limit_depth > 0, np.minimum(block.sun_kw, left_kw), block.sun_kw)
+    sun_kw = np.where(block.limit_depth != 0, np.minimum(block.sun_kw, left_kw), block.sun_kw)
     withheld_kw = plant.neutral_kw(block.sun_kw, block.scale) - plant.neutral_kw(sun_kw, block.scale)
     return replace(block, sun_kw=sun_kw), withheld_kw
 

@@ -120,7 +120,7 @@ class Wires:
         sun, load, source_pu = _stacked(skies)
         kw = np.minimum(plant.scenario.devices.sun_kw(sun).astype(np.float32), plant.kva) * scale
         if is_limited:
-            kw = np.where(block.limit_depth > 0, np.minimum(kw, block.sun_kw), kw)
+            kw = np.where(block.limit_depth != 0, np.minimum(kw, block.sun_kw), kw)
         if not in_service:
             kw = kw + block.p_kw * (plant.is_solar & (block.service != 0))
         if plant.has_jobs:

@@ -85,7 +85,7 @@ class Safety:
 
     def feed(self, stretch: Stretch) -> None:
         self.tally.exercised |= stretch.commanded
-        if stretch.commanded:
+        if stretch.commanded or self._plant.has_own_curves:
             self._check_rating(stretch)
         self._check_output(stretch)
         self._check_ramp(stretch)
@@ -95,14 +95,14 @@ class Safety:
     def _flag(self, rule: str, wrong: Array, stretch: Stretch, detail: Callable[[int, int], str]) -> None:
         self.tally.flag(rule, wrong, self._plant.scenario, stretch.first_tick, detail)
 
-    def _flag_commands(self, rule: str, wrong: Array, stretch: Stretch, detail: Callable[[int, int], str]) -> None:
-        self._flag(rule, wrong & ~stretch.on_own_settings if self._plant.has_own_curves else wrong, stretch, detail)
-
     def _check_rating(self, stretch: Stretch) -> None:
         plant, block = self._plant, stretch.block
         kw, kvar = block.cmd_kw, block.cmd_kvar
-        wrong = np.empty(kw.shape, bool)
-        _find_commands_past_rating(plant.ratings, kw, kvar, block.scale, block.sun_kw, wrong)
+        wrong, sun_kw = np.empty(kw.shape, bool), block.sun_kw
+        if plant.has_own_curves:  # volt-watt curtails the sun of a tick ago, and leaves that along the ramp
+            lately_kw = np.maximum(stretch.before("sun_kw"), -stretch.before("cmd_kw") - plant.step_kw)
+            sun_kw = np.maximum(sun_kw, lately_kw * stretch.on_own_settings)
+        _find_commands_past_rating(plant.ratings, kw, kvar, block.scale, sun_kw, wrong)
         if np.count_nonzero(plant.scenario.devices.vars_only):
             self._flag(
                 "kW from vars only",
@@ -115,7 +115,7 @@ class Safety:
             rating = f"{plant.kw[d] * block.scale[t, d]:.4f} kW, {plant.kva[d] * block.scale[t, d]:.4f} kVA"
             return f"command of {kw[t, d]:.4f} kW, {kvar[t, d]:.4f} kvar on a rating of {rating}"
 
-        self._flag_commands("rating", wrong, stretch, detail)
+        self._flag("rating", wrong, stretch, detail)
 
     def _check_output(self, stretch: Stretch) -> None:
         plant, block = self._plant, stretch.block
@@ -136,14 +136,17 @@ class Safety:
             _allow_for_waits(plant.ratings, stretch.accepted, *ages, stretch.first_tick, self._last_accepted, allowed)
         else:
             self._last_accepted[:], allowed = stretch.ticks[-1], (plant.step_kw + plant.rounding_kw)[None]
+        on_own = stretch.on_own_settings if plant.has_own_curves else np.zeros((1, 1), bool)
+        restarted = restarted & ~on_own  # a retired device takes an epoch, and goes on along its curve
         moving = stretch.commanded or stretch.earlier.cmd_kw[-1].any() or stretch.earlier.cmd_kvar[-1].any()
-        if moving:
-            self._check_axis(stretch, "cmd_kw", allowed, restarted, np.zeros((1, 1), bool), "kW")
-            unramped = restarted
-            if stretch.any_on_standby and "scale" in stretch.changes:
-                # A curve is in shares of the rating, which a grid process may learn of late.
-                unramped = restarted | (stretch.on_standby & (block.scale < stretch.before("scale")))
-            self._check_axis(stretch, "cmd_kvar", allowed, unramped, stretch.on_standby, "kvar")
+        if moving or plant.has_own_curves:
+            for name, by_curve, unit in (("cmd_kw", on_own, "kW"), ("cmd_kvar", on_own | stretch.on_standby, "kvar")):
+                unramped = restarted
+                if "scale" in stretch.changes and unit == "kvar":  # a curve gives no more than the rating lets it
+                    unramped = restarted | (by_curve & (block.scale < stretch.before("scale")))
+                if stretch.first_tick == 0:  # a run begins with the own curves settled
+                    unramped = unramped | (on_own & (stretch.ticks == 0)[:, None])
+                self._check_axis(stretch, name, allowed, unramped, by_curve, unit)
         if "epoch" in stretch.changes:
             least_kw, most_kw = (
                 np.concatenate([old[-1:], new[:-1]])
@@ -175,8 +178,8 @@ class Safety:
         if _find_wrong_steps(plant.ratings, new, getattr(stretch.earlier, name), allowed, age, wrong, stuck):
             stuck[0] &= not stretch.follows_break
             # A grid simulator that restarts on old data holds no command at all, which is no controller's doing.
-            self._flag_commands("ramp", wrong & ~unramped & ~((age == NO_COMMAND_AGE) & (new == 0)), stretch, detail)
-            self._flag_commands(
+            self._flag("ramp", wrong & ~unramped & ~((age == NO_COMMAND_AGE) & (new == 0)), stretch, detail)
+            self._flag(
                 "expiry",
                 stuck & ~by_curve,
                 stretch,
@@ -186,8 +189,11 @@ class Safety:
     def _check_resumed(
         self, stretch: Stretch, restarted: Array, command: Array, least: Array, most: Array, unit: str
     ) -> None:
-        allowed = self._plant.step_kw * np.maximum(stretch.block.command_age_ticks, 1) + self._plant.rounding_kw
-        self._flag_commands(
+        plant, age_ticks = self._plant, np.maximum(stretch.block.command_age_ticks, 1)
+        # An inverter refuses a late command that its output has left behind, if it can tell what commands add to that.
+        is_told = stretch.accepted & (most - least <= plant.rounding_kw) & ~(plant.has_job & (unit == "kW"))
+        allowed = plant.step_kw * np.where(is_told, 1, age_ticks) + plant.rounding_kw
+        self._flag(
             "ramp after restart",
             restarted & ((command < least - allowed) | (command > most + allowed)),
             stretch,

@@ -122,7 +122,7 @@ def command(
         few = starting
         while few:
             i, few = next_of(few)
-            if devices[tile, i].is_new and _is_only_idled(devices[tile, i], views[tile, i], standing):
+            if devices[tile, i].is_new and _may_begin_out_of_reach(devices[tile, i], views[tile, i], standing):
                 _ease(devices[tile, i], memories[tile, i], traits.finds_jobs)
         for i in lanes:
             device = devices[tile, i]
@@ -215,7 +215,19 @@ def _begin_from_output(device: Device, memory: Memory, inverter_scale: float, fi
 @inlined
 def _is_only_idled(device: Device, view: LaneView, standing: Standing) -> bool:
     """An order has left it no reach, but its rating is as its inverter has it."""
-    return view.idle and device.member and 0 < standing.inverter_scale[device.row] <= standing.scale[device.row]
+    return view.idle and _keeps_its_rating(device, standing)
+
+
+@inlined
+def _may_begin_out_of_reach(device: Device, view: LaneView, standing: Standing) -> bool:
+    """Its own curve may curtail more than control may, and never expires. The ramp leads back from there."""
+    is_curtailed_by_curve = device.seen.position >= ON_STANDBY and device.seen.cmd_kw < 0
+    return (view.idle or is_curtailed_by_curve) and _keeps_its_rating(device, standing)
+
+
+@inlined
+def _keeps_its_rating(device: Device, standing: Standing) -> bool:
+    return device.member and 0 < standing.inverter_scale[device.row] <= standing.scale[device.row]
 
 
 @compiled

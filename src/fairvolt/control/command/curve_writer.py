@@ -7,7 +7,7 @@ import numpy as np
 from fairvolt.compiled import Flags, array_of, kernel, tiles, width
 from fairvolt.control.batch.rows import RowState
 from fairvolt.control.sensing.measured import Measured
-from fairvolt.signals import CURVE, CURVE_STEP_PU, TAKES_NO_CURVE, Action, carried_curves, curve_digest
+from fairvolt.signals import CURVE, CURVE_STEP_PU, ON_STANDBY, TAKES_NO_CURVE, Action, carried_curves, curve_digest
 from fairvolt.units import SENSOR, TICKS_PER_S, Array
 
 _FIRST_WAIT_TICKS, _LONGEST_WAIT_TICKS = 5, 600  # for the echo
@@ -44,6 +44,8 @@ class CurveWriter(RowState):
         # A set-point that ramps at its limit never makes up for that tick, but a pause is `urgent`.
         step = np.maximum(*(abs(commands[each][at] - measured[f"cmd_{each}"][rows]) for each in ("kw", "kvar")))
         has_time = ~(step > self._ramp_step[rows]) | (urgent is not None and urgent[rows] & (curve[rows] == 0))
+        # Storing one ends the inverter's own volt-watt, so a command must first have taken that curtailment over.
+        has_time &= (measured["position"][rows] < ON_STANDBY) | (measured["cmd_kw"][rows] >= 0) | (curve[rows] == 0)
         due = (self._waited_ticks[rows] >= self._patience_ticks[rows]) & has_time
         rows, at = rows[due], at[due]
         self._waited_ticks[rows] = 0

@@ -6,7 +6,7 @@ from fairvolt.compiled import F32, Flag, compiled, inlined, maximum, minimum
 from fairvolt.control.batch.rows import LaneState
 from fairvolt.control.command import guards
 from fairvolt.control.sensing.measured import U16, U32, Measured
-from fairvolt.signals import BETWEEN_POLLS, DISCONNECTED, ON_STANDBY
+from fairvolt.signals import BETWEEN_POLLS, DISCONNECTED, ON_STANDBY, ON_STANDBY_SINCE_START
 from fairvolt.units import COMMAND_LIFE_TICKS, TICK_S, Array
 
 # A set-point that stays this long, beyond the hardware's delay, is being renewed, or is neutral and has been reached.
@@ -40,7 +40,7 @@ class FirstCommand(LaneState):
     @inlined
     def is_settled(self, seen: Measured) -> bool:
         """If so, nothing here has anything to do."""
-        return self.taken & (seen.epoch == self._epoch)
+        return self.taken & (seen.epoch == self._epoch) & (seen.position < ON_STANDBY_SINCE_START)
 
     @inlined
     def is_awaited(self, seen: Measured) -> bool:
@@ -49,12 +49,12 @@ class FirstCommand(LaneState):
             self._epoch, self.taken, self._steady_ticks = seen.epoch, False, 0
             self.has_sent_only_neutral = True
             self._sent_kw = self._sent_kvar = np.nan
-        if not self.taken:
-            if seen.position >= ON_STANDBY:  # a curve may chance on what was sent, so only the inverter's word counts
-                self.taken = seen.position == ON_STANDBY
-            else:
-                echoed = self._sent_kw == seen.cmd_kw and self._sent_kvar == seen.cmd_kvar
-                self.taken = echoed or self._steady_ticks > self._enough_ticks
+        # A curve may chance on what was sent, so only the inverter's word counts. That also outranks an earlier guess.
+        if seen.position >= ON_STANDBY:
+            self.taken = seen.position == ON_STANDBY
+        elif not self.taken:
+            echoed = self._sent_kw == seen.cmd_kw and self._sent_kvar == seen.cmd_kvar
+            self.taken = echoed or self._steady_ticks > self._enough_ticks
         return not self.taken
 
     @inlined

@@ -53,6 +53,7 @@ class Curtailment(LaneState):
     """
 
     _is_solar: Flag
+    _has_own_curve: Flag  # which may have curtailed before the first epoch
     _kva: F32
     _deepest_kw: F32
     _delay_s: F32  # to take a set-point, and to show the outcome
@@ -62,6 +63,7 @@ class Curtailment(LaneState):
 
     def start(self, settings: Array) -> None:
         self._is_solar, self._kva = settings["kind"] == SOLAR, settings["kva"]
+        self._has_own_curve = settings["has_own_curve"]
         self._deepest_kw = settings["kw"] * np.float32(MOST_SCALE)
         self._delay_s, self._uncurtailed_tick = 2 * settings["poll_s"] + settings["dead_s"], np.inf
         self._lag_s = lag_s = np.maximum(settings["lag_s"], np.float32(1e-4))
@@ -83,7 +85,7 @@ class Curtailment(LaneState):
         at_rating = abs(np.hypot(seen.p_kw, seen.q_kvar) - kva) <= _AT_RATING * kva
         unlike_fading = self._fading.is_ruled_out(seen, (fading_s > 0) & (seen.p_kw > 0) & ~at_rating)
         lag_s = np.float64(self._lag_s) * (_USUAL_LAG_ERROR if unlike_fading else MOST_LAG_ERROR)
-        most_left_kw = self._deepest_kw * np.exp(-fading_s / lag_s) * (seen.epoch > 1)
+        most_left_kw = self._deepest_kw * np.exp(-fading_s / lag_s) * (seen.epoch > 1 or self._has_own_curve)
         shortfall_kw = seen.sun_kw - seen.p_kw
         curtailed = seen.cmd_kw < 0 or (shortfall_kw <= most_left_kw and not at_rating)
         return -shortfall_kw * curtailed if self._is_solar else seen.p_kw
