@@ -8,6 +8,7 @@ from rigs.audits.runs import doctored, feeder, judge, load, play, state, steps
 
 from fairvolt.audit.results.summary import exit_code
 from fairvolt.audit.results.table import lines
+from fairvolt.signals import Why
 
 ABOUT_TIME = ("voltage", "fairness", "fallback", "harm")
 SAG = feeder(load(1, 2.4), duration_s=20)
@@ -41,11 +42,23 @@ def test_hosts_that_die_are_not_late():
     assert unproven(play(SAG, down=steps((5, 1), (9, 0), (12, 1)))) is None
 
 
-def test_hosts_whose_step_takes_seconds_are_late_though_none_ever_commands():
+def never_commanding(running_ticks, of_ticks, why):
     block = play(SAG, down=steps((0, 1)))
-    block = replace(block, running=np.broadcast_to(np.arange(200)[:, None] % 40 < 5, block.running.shape))
+    running = np.broadcast_to(np.arange(200)[:, None] % of_ticks < running_ticks, block.running.shape)
+    return replace(block, running=running, why=np.full_like(block.why, why))
+
+
+@pytest.mark.parametrize(("running_ticks", "why"), [(5, Why.IDLE), (5, Why.WAITING), (12, Why.IDLE)])
+def test_hosts_whose_step_takes_seconds_are_late_though_none_ever_commands(running_ticks, why):
+    block = never_commanding(running_ticks, 40, why)
     assert "commands" in unproven(block)
     assert judge(SAG, block, mode="run")["late_share"] == 1
+
+
+@pytest.mark.parametrize("running_ticks", [6, 12, 30])
+@pytest.mark.parametrize("of_ticks", [37, 40, 64])
+def test_hosts_that_restart_while_they_wait_for_their_records_are_not_late(running_ticks, of_ticks):
+    assert unproven(never_commanding(running_ticks, of_ticks, Why.WAITING)) is None
 
 
 @pytest.mark.parametrize(("lag_s", "behind"), [(1.9, False), (2.1, True)])

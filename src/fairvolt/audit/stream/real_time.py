@@ -18,6 +18,7 @@ NOT_REAL_TIME = "not real time"
 
 _MOST_LATE_SHARE = 0.1  # of the commands of any 10 s. A host that dies is late for half a second: 4% if it has them all
 _LONGEST_LAG_S = COMMAND_LIFE_TICKS * TICK_S
+_ONE_REPORT_TICKS = 5  # a controller counts as running for this long after each
 _TAKEOVER_TICKS, _TAKEOVER_LAGS = 26, 3  # 2.5 s, and the tick that a command takes to show
 
 
@@ -37,19 +38,22 @@ class RealTime:
         self._recent: deque[tuple[int, int]] = deque()  # each stretch's first tick, and its late commands
         self._back_at = np.full(len(plant.kind), NEVER)  # for one that has given no command in time since
         self._waited_at = np.full(len(plant.kind), -NEVER)  # for an epoch in which it has given none
+        self._silent_at = np.full(len(plant.kind), -NEVER)  # the last tick at which it was not running
         lag_s = plant.own_lag_s * max(plant.scenario.inverters.lag_error, 1)  # its controller goes by the recorded one
         self._takeover_ticks = plant.beats.period_ticks + plant.beats.dead_ticks + _TAKEOVER_TICKS
         self._takeover_ticks = self._takeover_ticks + np.ceil(_TAKEOVER_LAGS * lag_s * TICKS_PER_S)
 
     def feed(self, stretch: Stretch, grid_start_tick: int) -> None:
         block, member, tick = stretch.block, stretch.groups.member, stretch.first_tick
-        late, stalled = np.zeros((0, 0), bool), self._stalled_ticks(stretch, grid_start_tick)
+        late = starting = np.zeros((1, 1), bool)
         if stretch.oldest_command_ticks > 1:
-            late = (block.command_age_ticks > 1) & member & ~self._left_to_curves(stretch)
+            starting = self._starting(stretch)
+            late = (block.command_age_ticks > 1) & member & ~(starting & (block.curve != 0))
             if self._plant.has_own_curves:  # a rule may leave it to them, as `none` does
                 late &= ~(stretch.on_own_settings & (block.command_age_ticks == NO_COMMAND_AGE))
         else:
             self._waited_at[:] = -NEVER
+        stalled = self._stalled_ticks(stretch, grid_start_tick, starting)
         count = int(np.count_nonzero(late)) + stalled
         self.commands_due += int(np.count_nonzero(member)) * len(stretch) + stalled
         self.commands_late += count
@@ -64,8 +68,8 @@ class RealTime:
         if block.lag_s.max() > _LONGEST_LAG_S:
             self._flag(tick, "grid", f"the grid simulator was over {_LONGEST_LAG_S:g} s behind the clock")
 
-    def _left_to_curves(self, stretch: Stretch) -> Array:
-        """A restarted controller may let its inverter reach the standby curve first. For so long no command is due."""
+    def _starting(self, stretch: Stretch) -> Array:
+        """No command is due while a controller waits for its record, and then lets its inverter reach its curve."""
         block = stretch.block
         waiting = block.why == Why.WAITING.value
         if not (starting := waiting.any(axis=0) | (self._waited_at > -NEVER)).any():
@@ -74,20 +78,33 @@ class RealTime:
         waited_at = np.maximum.accumulate(np.where(waiting, ticks, self._waited_at))
         lapsed = block.command_age_ticks > COMMAND_LIFE_TICKS
         self._waited_at = np.where(lapsed[-1], waited_at[-1], -NEVER)
-        return (ticks <= waited_at + self._takeover_ticks) & lapsed & (block.curve != 0)
+        return (ticks <= waited_at + self._takeover_ticks) & lapsed
 
-    def _stalled_ticks(self, stretch: Stretch, grid_start_tick: int) -> int:
+    def _stalled_ticks(self, stretch: Stretch, grid_start_tick: int, starting: Array) -> int:
         """A host whose step takes seconds is in no group. It shows as one that keeps coming back, never in time."""
         block = stretch.block
-        self._back_at[(block.command_age_ticks == 1).any(axis=0)] = NEVER
+        waits_in_time = self._reports_steadily(stretch, starting)
+        self._back_at[(block.command_age_ticks == 1).any(axis=0) | waits_in_time] = NEVER
         if stretch.first_tick == grid_start_tick:  # at which all count as running, dead ones too
             return 0
         if block.running.all() and stretch.earlier.running[-1].all():
             return 0
         back = (block.running & ~stretch.before("running")).any(axis=0) & block.enrolled[0] & ~stretch.groups.member
+        back &= ~waits_in_time
         stalled = np.clip(stretch.first_tick - self._back_at[back], 0, DEADLINE_TICKS)
         self._back_at[back] = stretch.first_tick
         return int(stalled.sum())
+
+    def _reports_steadily(self, stretch: Stretch, starting: Array) -> Array:
+        """A controller that has no command to give shows by its reports that its host keeps time."""
+        running, ticks = stretch.block.running, stretch.ticks[:, None]
+        silent_at = self._silent_at
+        if not running.all():
+            silent_at = np.maximum.accumulate(np.where(running, silent_at, ticks))
+            self._silent_at = silent_at[-1]
+        if not starting.any():
+            return np.zeros(len(self._silent_at), bool)
+        return (starting & (ticks - silent_at > _ONE_REPORT_TICKS)).any(axis=0)
 
     def _flag(self, tick: int, machines: str, detail: str) -> None:
         self.lost_at = tick
