@@ -8,7 +8,9 @@ import pytest
 from hypothesis import settings
 from rigs.steady_clock import steady_clock
 
-pytest_plugins = ["rigs.newcomer"]
+from fairvolt.wire.addresses import FREE_PORTS, PORTS_VARIABLE
+
+pytest_plugins = ["rigs.newcomer", "rigs.waiting"]
 
 os.environ.setdefault("OPENBLAS_NUM_THREADS", "1")
 settings.register_profile("seeded", derandomize=True, deadline=None, database=None, max_examples=50)
@@ -32,6 +34,15 @@ def pytest_sessionstart(session):
             if "@kernel" in path.read_text():
                 importlib.import_module(".".join(path.relative_to(source).with_suffix("").parts))
         precompile()
+
+
+@pytest.fixture(autouse=True, scope="session")
+def own_ports():
+    """So that no other worker takes the port of a process that a test has killed and will start again."""
+    number = int(os.environ.get("PYTEST_XDIST_WORKER", "gw0").removeprefix("gw"))
+    workers = int(os.environ.get("PYTEST_XDIST_WORKER_COUNT", "1"))
+    own = FREE_PORTS[number % workers :: workers]
+    os.environ[PORTS_VARIABLE] = f"{own.start}:{own.stop}:{own.step}"
 
 
 @pytest.fixture(autouse=True, scope="session")

@@ -84,7 +84,8 @@ class Boxes:
 
     def start(self, row, *options):
         command = [sys.executable, "-m", "fairvolt", "agent", self.out / "agents" / f"agent-{row}.toml", *options]
-        self.processes[row] = self._held.enter_context(subprocess.Popen(command, stdout=subprocess.DEVNULL))
+        with (self.out.parent / f"{row}.log").open("ab") as log:
+            self.processes[row] = self._held.enter_context(subprocess.Popen(command, stdout=log))
         self._held.callback(self.processes[row].kill)
 
     def kill(self, row):

@@ -1,5 +1,6 @@
 """Real clusters on loopback, started with the `fairvolt` command, and the faults done to their processes."""
 
+import itertools
 import json
 import os
 import resource
@@ -326,10 +327,11 @@ class Launched(Cluster):
 
 
 def spare_port():
-    """Free for TCP and for UDP."""
-    while True:
+    """Free for TCP and for UDP. Tests that run side by side each have a share to take first."""
+    own = range(*map(int, os.environ.get("FAIRVOLT_TEST_PORTS", "0").split(":")))
+    for tries in itertools.count():
         with socket.socket() as tcp, socket.socket(type=socket.SOCK_DGRAM) as udp, suppress(OSError):
-            tcp.bind((LOOPBACK, secrets.choice(SPARE_PORTS)))
+            tcp.bind((LOOPBACK, secrets.choice(own if tries < len(own) else SPARE_PORTS)))
             udp.bind(tcp.getsockname())
             # This leaves it in TIME_WAIT, so that no other search takes it for a minute. A server still can.
             tcp.setsockopt(socket.SOL_SOCKET, socket.SO_REUSEADDR, 1)

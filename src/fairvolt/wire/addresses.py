@@ -2,6 +2,7 @@
 
 import errno
 import ipaddress
+import os
 import random
 import re
 import socket
@@ -20,7 +21,9 @@ HOST_PORT = 7400
 GRID_PORT = 7399
 MOST_HOSTS = 50_000
 NOT_THERE_YET = errno.EADDRNOTAVAIL, errno.ENODEV  # an address or an interface, as early in a boot
-_FREE_PORTS = range(10_000, 32_000)  # below the ports that the kernel hands out, so a dead host's port stays free
+# Below the ports that the kernel hands out, so a dead host's port stays free. Tests that run side by side each name
+# a share to take first, since a port is reserved for only a minute. journal/decisions/steady-tests.md
+FREE_PORTS, PORTS_VARIABLE = range(10_000, 32_000), "FAIRVOLT_TEST_PORTS"
 
 
 @dataclass(frozen=True)
@@ -178,7 +181,8 @@ def own_address(address: Address) -> Address:
 def loopback_addresses(hosts: int, grids: int) -> Addresses:
     """Ports of this machine that are free now, for UDP and TCP. No other call gets them for a minute."""
     free: list[Address] = []
-    for port in random.sample(_FREE_PORTS, len(_FREE_PORTS)):
+    own = range(*map(int, os.environ.get(PORTS_VARIABLE, "0").split(":")))
+    for port in random.sample(own, len(own)) + random.sample(FREE_PORTS, len(FREE_PORTS)):
         with socket.socket(type=socket.SOCK_DGRAM) as udp, socket.socket() as tcp:
             try:
                 udp.bind((LOOPBACK, port))

@@ -2,12 +2,12 @@
 
 import asyncio
 import threading
-import time
 from contextlib import contextmanager
 from dataclasses import replace
 
 import numpy as np
 import pytest
+from rigs.waiting import until
 
 for package in ("pymodbus", "sunspec2", "opender"):
     pytest.importorskip(package, reason="needs fairvolt[pilot]")
@@ -33,10 +33,7 @@ def street(devices=4):
 
 
 def eventually(reached, limit_s=20):
-    until_s = time.monotonic() + limit_s
-    while not reached():
-        assert time.monotonic() < until_s, f"not reached within {limit_s} s"
-        time.sleep(0.05)
+    until(reached, limit_s)
 
 
 class Bench:

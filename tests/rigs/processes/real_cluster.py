@@ -4,11 +4,13 @@ import json
 import os
 import subprocess
 import sys
-import time
 import urllib.request
 from contextlib import ExitStack, contextmanager, suppress
 from dataclasses import replace
 from pathlib import Path
+
+from rigs.waiting import PATIENCE_S
+from rigs.waiting import until as until
 
 from fairvolt.cluster.launcher.processes import read_log
 from fairvolt.scenario.events import with_events
@@ -16,18 +18,9 @@ from fairvolt.scenario.load import load_scenario
 from fairvolt.scenario.write import write_scenario
 from fairvolt.wire.addresses import url
 
-PATIENCE_S = 120
 BUSY_MACHINE = "the machine was too busy to keep real time, so only what needs none was checked"
 QUIET_CORES = "QUIET_CORES" in os.environ  # as `make test` gives to tests marked `real_time`: then none may be late
 FAIRVOLT = [sys.executable, "-m", "fairvolt"]
-
-
-def until(condition):
-    deadline_s = time.monotonic() + PATIENCE_S
-    while not (result := condition()):
-        assert time.monotonic() < deadline_s, "it never happened"
-        time.sleep(0.05)
-    return result
 
 
 def scenario_folder(path, duration_s, events=(), name="noon:60"):
