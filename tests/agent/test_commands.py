@@ -79,6 +79,12 @@ class Boxes:
     def shows(self, row, **fields):
         eventually(lambda: fields.items() <= self.operate("status", NAMES[row])[1][0].items(), 40)
 
+    def shows_no_problem(self, row):
+        """On a calm street, since on a high one it soon says, rightly, that it may not curtail."""
+        source_pu, self.plant.source_pu = self.plant.source_pu, 1.0
+        self.shows(row, mode="engaged", problem=None)
+        self.plant.source_pu = source_pu
+
     def data(self, row):
         return self.out / "agents" / f"agent-{row}-data"
 
@@ -130,7 +136,9 @@ def test_agents_watch_are_engaged_and_are_released_through_restarts_and_a_lost_d
 
     plant.source_pu = 1.055
     boxes.restart(0)
-    boxes.shows(0, mode="engaged", state="enrolled", problem=None)
+    boxes.shows(0, mode="engaged", state="enrolled")
+    eventually(lambda: ders[0].var < -0.7 * ders[0].most_var, 40)
+    boxes.shows_no_problem(0)
     eventually(lambda: ders[0].var < -0.7 * ders[0].most_var, 40)
     assert plant.servers[2].get(704, "VarSetEna") == 0
     assert ders[2].w == pytest.approx(4000)
@@ -179,7 +187,8 @@ def test_no_old_disk_thawed_box_or_repeated_id_undoes_what_was_acknowledged(boxe
     assert (answer["new_scale"], answer["in_force"]) == (pytest.approx(0.4), True)
     assert boxes.operate("set-capacity", first, "--scale", "0.5")[0] == 0
     boxes.restart(0)
-    boxes.shows(0, scale=pytest.approx(0.2), problem=None)
+    boxes.shows(0, scale=pytest.approx(0.2))
+    boxes.shows_no_problem(0)
 
     boxes.processes[0].send_signal(signal.SIGSTOP)
     turn_back = boxes.start_twin()
