@@ -1,13 +1,15 @@
 """What a stolen host can put in its cell's store about a device's home or a leap in time, and for how long."""
 
+import struct
+
 import numpy as np
 import pytest
 from rigs.grids.switched_grids import two_feeders
 from rigs.processes.credentials import AUTHORITY, keyring_of
 
 from fairvolt.commissioning.commission import commission
-from fairvolt.control.facts.as_items import Kept
-from fairvolt.control.facts.fact import FactKind
+from fairvolt.control.facts.as_items import Kept, row_of
+from fairvolt.control.facts.fact import NO_ZONE, Fact, FactKind
 from fairvolt.control.facts.statements import Statement, statement_in
 from fairvolt.control.node import Inputs, Node
 from fairvolt.control.orders.inheritance import home_noted
@@ -19,6 +21,7 @@ from fairvolt.host.notary import HostNotary
 from fairvolt.host.revocation_facts import RevocationFacts
 from fairvolt.keys.revocations import Revocations
 from fairvolt.signals import MEASUREMENT
+from fairvolt.store.writes import Write
 
 FLEET, HOSTS, THIEF = commission(two_feeders()), range(3), 2
 PLACEMENT = Placement.of(FLEET, np.arange(6) % 3, 3)
@@ -30,15 +33,16 @@ OTHER_HOME = (1).to_bytes(4, "little")
 class Cell:
     def __init__(self):
         self.tick, self.hosts, self.keyrings = 0, {}, [keyring_of(host) for host in HOSTS]
+        self.disks, self.unsynced = {}, {}
         for host in HOSTS:
             self.start(host)
 
-    def start(self, host):
-        """On an empty disk."""
+    def start(self, host, disk=()):
+        self.disks[host], self.unsynced[host] = {row[:3]: row for row in disk}, []
         rows = np.flatnonzero(PLACEMENT.hosts == host)
         node = Node(FLEET.take(rows), find_rule("none"), PLACEMENT.take(rows), nonce=self.tick)
         self.hosts[host] = node, RevocationFacts(node, self.keyrings[host])
-        node.keeping.start(host, HOSTS, [])
+        node.keeping.start(host, HOSTS, [*disk])
         node.move_to_store([])
 
     def store(self, host):
@@ -51,7 +55,13 @@ class Cell:
             self.tick, arrived, mail = self.tick + 1, mail, []
             for host, (node, carrier) in self.hosts.items():
                 own = [each for each in arrived if each.to_host == host]
-                mail += node.step(Inputs(self.tick, self.tick / 10, np.empty(0, MEASUREMENT), host_mail=own)).host_mail
+                written, self.unsynced[host] = [(row, True) for row in self.unsynced[host]], []
+                for row, _ in written:
+                    self.disks[host][row[:3]] = row
+                inputs = Inputs(self.tick, self.tick / 10, np.empty(0, MEASUREMENT), written=written, host_mail=own)
+                output = node.step(inputs)
+                mail += output.host_mail
+                self.unsynced[host] = [*output.writes]
                 carrier.tend()
         return [self.hosts[host][0].orders.leaps.ticks_since(TIMED) for host in HOSTS[:THIEF]]
 
@@ -112,6 +122,27 @@ def test_a_device_takes_its_home_from_its_own_hosts_word_alone(forged):
     cell.leapt()
     (node := cell.hosts[0][0])._hand_inherited(0)
     assert home_noted(node.facts, 0) == (0, ())
+
+
+def as_0_4_stored(host, from_tick):
+    leap = Fact(FactKind.LEAPS.value, 0, from_tick + 400, (0,), struct.pack("<II", from_tick, 400))
+    home = Fact(FactKind.HOME.value, 3, 1, (NO_ZONE,), OTHER_HOME)
+    items = Kept(leap, is_for_radio=False).item, Kept(home, is_for_radio=True).item
+    return [row_of(host, Write(item.key, item)) for item in items]
+
+
+@pytest.mark.parametrize("from_tick", [50, 65_536])  # the second reads as a statement with a wrong proof
+def test_what_0_4_stored_unsigned_keeps_its_leaps_and_lets_an_empty_disk_catch_up(from_tick):
+    cell = Cell()
+    for host in HOSTS:
+        cell.start(host, as_0_4_stored(host, from_tick))
+    assert cell.leapt() == [400] * 2
+    cell.start(1, kept := [row for row in cell.disks[1].values() if row.body])
+    assert cell.hosts[1][0].orders.leaps.ticks_since(TIMED) == 400
+    assert not {*kept} & {*as_0_4_stored(1, from_tick)}
+    cell.start(0)
+    assert cell.leapt() == [400] * 2
+    assert not cell.store(0).replica.is_getting
 
 
 def test_a_statement_comes_back_from_its_fact_and_a_short_one_does_not():

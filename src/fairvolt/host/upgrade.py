@@ -45,7 +45,7 @@ def upgrade_data(folder: ClusterFolder, host: int, data: Path) -> Upgraded:
     folder.claim_data("host", host, data)
     with _in_its_place(folder, host), closing(SqliteDisk(data, shelves=True)) as disk:
         rows, keeping = disk.load(disk.holders), Keeping(lambda fact: False, 0)
-        keeping.start(host, [host], [row for row in rows if host_of_store(row.holder) == host])
+        keeping.open(host, [host], [row for row in rows if host_of_store(row.holder) == host])
         store = keeping.stores[host]
         store.convert(row for row in rows if host_of_store(row.holder) is None)
         converted, under_way = store.unconverted_rows, 0

@@ -14,7 +14,7 @@ from fairvolt.control.facts.as_items import (
     stored_item,
     write_in,
 )
-from fairvolt.control.facts.fact import OF_THE_WIRES, Fact, is_fact, stored_fact
+from fairvolt.control.facts.fact import OF_THE_WIRES, Fact, FactKind, is_fact, stored_fact
 from fairvolt.control.facts.host_letters import Binders, pages
 from fairvolt.control.facts.statements import STATED, Notary, Statement, statement_in
 from fairvolt.control.orders.order import member_named, needs_signature
@@ -34,7 +34,12 @@ class HostStore:
     def __init__(
         self, host: int, cell: Collection[int], boot: int, meaning: FactMeaning, notary: Notary, rows: list[Entry]
     ) -> None:
-        self.replica = Replica(host, cell, boot, meaning, filter(None, map(stored_item, rows)))
+        found = {item: row for row in rows if (item := stored_item(row))}
+        # A peer that meets an item which it does not admit never counts that pull, and so would never catch up.
+        self._unsigned = {
+            item: row for item, row in found.items() if item.key.kind in STATED and not meaning.admits(item)
+        }
+        self.replica = Replica(host, cell, boot, meaning, (item for item in found if item not in self._unsigned))
         self._host, self._notary, self._steps = host, notary, 0
         self._wires: set[Key] = set()
         self._opt_outs: dict[int, set[Key]] = defaultdict(set)  # by member
@@ -59,6 +64,18 @@ class HostStore:
                 self._converted.append(row)
         for fact in sorted(fact for fact in facts.values() if fact and is_for_store(fact)):
             self.file(Kept(fact, is_for_radio=False))
+
+    def restate(self) -> None:
+        """0.4.0 signed nothing, and kept a zone's leaps on that zone's shelf. They become this host's own word.
+
+        Home notes need not, since each controller's disk has its own, and `HostDoubts` states that.
+        """
+        for kept in filter(None, map(kept_in, self._unsigned)):
+            kind, subject, version, zones, value = kept.fact
+            if kind == FactKind.LEAPS and zones == (subject,) and version < 2**32:
+                self.state(kind, subject, version, value)
+        self._converted += self._unsigned.values()
+        self._unsigned = {}
 
     def file(self, kept: Kept) -> None:
         """One that its caller has admitted."""
@@ -162,6 +179,11 @@ class Keeping:
 
     def start(self, host: int, cell: Collection[int], rows: list[Entry]) -> None:
         """With what that host finds on its disk, and nothing else."""
+        self.open(host, cell, rows)
+        self.stores[host].restate()
+
+    def open(self, host: int, cell: Collection[int], rows: list[Entry]) -> None:
+        """For a caller that cannot sign for that host. Its unsigned items stay on its disk until it starts."""
         self._boot = (self._boot + 1) % 2**32
         self.stores[host] = HostStore(host, cell, self._boot, FactMeaning(self._admits), self.notary, rows)
 
