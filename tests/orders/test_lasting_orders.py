@@ -117,7 +117,7 @@ def test_many_orders_are_taken_a_few_in_a_tick_and_those_that_bind_first(monkeyp
 def test_boxes_are_counted_by_their_place_in_the_folder_whatever_their_ids():
     bench = on_time()
 
-    def tell(host, path, message, is_drafted):
+    def tell(host, path, message, is_drafted, deadline_s=0):
         answer = of_boxes(reply(bench, message))
         bench.wait(0.5)
         return answer | {"devices": [answer["devices"][0] | {"host": 7}]}

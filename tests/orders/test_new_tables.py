@@ -92,7 +92,7 @@ class Running:
         return [device for device in IDS.values() if self.core.orders.why_idle(device)]
 
     def client(self, hosts=(0, 1, 2)):
-        def tell(host, path, message, is_drafted):
+        def tell(host, path, message, is_drafted, deadline_s=0):
             reply = self.node.take_orders(parse_orders(message), IDS)
             return reply | {key: [each for each in reply[key] if each["host"] == host] for key in ("devices", "stores")}
 

@@ -11,7 +11,7 @@ from fairvolt.wire.zones import read_zones
 def test_a_zone_is_unsure_while_only_its_stores_answer(tmp_path, monkeypatch):
     """They tell no time, so nothing can be listed. An empty list must not pass for a zone with no order."""
 
-    def replies_of(_client, _path, host, messages):
+    def replies_of(_client, _path, host, messages, **_):
         stores = [{"host": host, "boot": 1, "saved": True, "counts": True}]
         reply = {"status": "retry", "reason": "no clock", "cell": [0, 1, 2], "stores": stores, "signed": []}
         return dict.fromkeys(messages, reply)

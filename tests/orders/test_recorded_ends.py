@@ -12,6 +12,7 @@ from fairvolt.control.orders.signatures import signed
 from fairvolt.host.api_server import BODY_LIMIT_BYTES
 from fairvolt.operator.giving import Giving
 from fairvolt.operator.ordering import give_by_hand
+from fairvolt.operator.roster import Roster
 from fairvolt.scenario.events import with_events
 from fairvolt.scenario.order_events import order_id
 from fairvolt.signals import Why
@@ -27,7 +28,8 @@ def recorded_resume(zone, names, clock_s):
         mesh_rounds=lambda is_urgent: None,
         hosts_around=lambda _: [0],
         has_agents=False,
-        tell=lambda *_, is_drafted: reply | {"devices": devices},
+        roster=Roster(),
+        tell=lambda *_, **__: reply | {"devices": devices},
         record_order=lambda event, _: events.append(event),
     )
     ids = {name: id_ for id_, name in enumerate(names)}

@@ -13,7 +13,7 @@ def configure(parser: argparse.ArgumentParser) -> None:
     parser.add_argument("--zone", action="append", type=str.strip, metavar="NAME", help="only these (default: all)")
     # Off because what binds now matters most. It only changes what is printed, so it has no journal entry.
     parser.add_argument("--history", action="store_true", help="also those that have ended, for at least a week")
-    add_common_options(parser, changes=False, timeout_s=2)
+    add_common_options(parser, changes=False, timeout_s=7)
     parser.epilog = "Exit status: 0 the list is whole, 2 bad input, 3 silent machines may have more."
 
 

@@ -12,10 +12,9 @@ from fairvolt.control.orders.order import OrderKind, orders_in
 from fairvolt.errors import InputError
 from fairvolt.host.api_messages import ORDERS_PATH
 from fairvolt.operator.client import CONCURRENT_REQUESTS, Client
-from fairvolt.operator.counting import counted_disks, may_hide_an_order
-from fairvolt.operator.giving import held_in
 from fairvolt.operator.log import Json
 from fairvolt.operator.spreading import reply_of
+from fairvolt.operator.zone_view import ZoneView
 from fairvolt.scenario.members import STEPPER_ZONE
 from fairvolt.scenario.model import Scenario
 from fairvolt.wire.zones import Zone
@@ -61,20 +60,13 @@ def ask_to_leave(client: Client, zone: Zone, new: Scenario) -> Json:
     with ThreadPoolExecutor(CONCURRENT_REQUESTS) as pool:
         hosts = client.hosts_around(zone.hosts)
         replies = [*pool.map(partial(reply_of, client, ORDERS_PATH, {"zone": zone.number}), hosts)]
-    heard, leaving = [reply for reply in replies if "devices" in reply], leavers(zone, new)
-    for order in orders_in(held_in(heard)):
+    view, leaving = ZoneView(zone, replies), leavers(zone, new)
+    now_s = min((reply["clock_s"] for reply in view.timed), default=view.last_clock_s)
+    for order in orders_in(view.held):
         name = leaving.get(order.terms) if order.kind == OrderKind.OPT_OUT else min(leaving.values())
-        # A device that moves takes its new zone's limits, as when a switch moves it.
-        if name and order.kind != OrderKind.LIMIT and order.stands(min(reply["clock_s"] for reply in heard)):
+        if name and order.kind != OrderKind.LIMIT and order.stands(now_s):
             raise InputError(
                 "{name!r} would leave its zone, and with it the {order} {id}. ".format(name=name, **order.described())
                 + "End that with `fairvolt resume` first, and give it again in the new zone"
             )
-    if any("cell" in reply for reply in heard):
-        is_unsure = may_hide_an_order(heard, zone.hosts)
-        return (
-            {"status": "retry", "reason": "too few hosts of its cell answer"}
-            if is_unsure
-            else {"status": "acknowledged"}
-        )
-    return counted_disks([state for reply in heard for state in reply["devices"]], zone.hosts)
+    return {"status": "acknowledged"} if view.is_whole else {"status": "retry", "reason": view.why_partial}

@@ -180,7 +180,7 @@ class HostedNode:
             return self._as_synced(
                 answer_orders(self.core, self._tick, request, self._names, self._order_states, hosts)
             )
-        return self._as_synced(_NO_CLOCK | answer_from_stores(self.core, request, hosts))
+        return self._as_synced(_NO_CLOCK | answer_from_stores(self.core, self._tick, request, hosts))
 
     def _hosts_reached(self) -> list[int]:
         return sorted({*self.core.hosts_up} - self._unreached_hosts())

@@ -84,14 +84,14 @@ def answer_orders(
     return answer | {"obeys": [kind.name.lower() for kind in OrderKind], "reads_bylines": True}
 
 
-def answer_from_stores(node: Node, request: OrderRequest, hosts: Sequence[int]) -> dict[str, Any]:
+def answer_from_stores(node: Node, tick: int, request: OrderRequest, hosts: Sequence[int]) -> dict[str, Any]:
     """A host with no measurements knows nothing of its controllers, but its cell's quorums may need its disk."""
     if not node.keeping.stores:
         return {}
     if request.via is None and not _why_refused(node, request, _held(node, hosts, request.zone, ()), is_concerned=True):
         _file(node, hosts, request)
     signed = [fact.encode().hex() for fact in _held(node, hosts, request.zone, ())]
-    return votes(node, hosts, request.facts) | {"signed": signed}
+    return votes(node, hosts, request.facts) | {"signed": signed, "last_clock_s": node.orders.clock_s(tick)}
 
 
 def _held(node: Node, hosts: Sequence[int], zone: int, running: Sequence[int]) -> list[Fact]:

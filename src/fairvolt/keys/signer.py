@@ -8,7 +8,7 @@ from typing import Any, NamedTuple
 from cryptography.hazmat.primitives.asymmetric.ed25519 import Ed25519PrivateKey
 
 from fairvolt.control.facts.fact import Fact
-from fairvolt.control.orders.byline import Byline, Origin, Signed, badge_on, parts_of
+from fairvolt.control.orders.byline import LAST_S, Byline, Origin, Signed, badge_on, parts_of
 from fairvolt.control.orders.order import order_in
 from fairvolt.control.orders.signatures import is_signature
 from fairvolt.keys.badge import Badge, Secret, badge_in, signed_badge
@@ -36,8 +36,14 @@ class Signer(NamedTuple):
     def scope(self) -> Scope:
         return (self.badge.scope or Scope.of([])) if self.badge else Scope()
 
-    def signed(self, fact: Fact, name: str = "", reason: str = "", origin: Origin | None = None) -> Fact:
-        parts = Signed(fact, Byline(int(time.time()), self.badge.encode() if self.badge else b"", name, reason, origin))
+    def signed(
+        self, fact: Fact, name: str = "", reason: str = "", origin: Origin | None = None, after: Fact | None = None
+    ) -> Fact:
+        """If it repeats the signed fact that it comes `after`, that one keeps its author, whatever this clock says."""
+        first = parts_of(after) if after else None
+        earliest_s = first.byline.signed_s + 1 if first and first.byline and first.bare == fact else 0
+        signed_s = min(max(int(time.time()), earliest_s), LAST_S)
+        parts = Signed(fact, Byline(signed_s, self.badge.encode() if self.badge else b"", name, reason, origin))
         signature = Ed25519PrivateKey.from_private_bytes(self.private_key).sign(parts.statement)
         return parts._replace(signature=signature).fact()
 

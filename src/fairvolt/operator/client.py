@@ -5,6 +5,7 @@ import time
 from collections.abc import Callable, Iterable, Iterator, Mapping, Sequence
 from concurrent.futures import ThreadPoolExecutor, as_completed
 from contextlib import suppress
+from functools import cache
 from http import HTTPStatus
 from itertools import chain
 from pathlib import Path
@@ -24,6 +25,7 @@ from fairvolt.operator.log import Json
 from fairvolt.operator.mesh_rounds import MeshRounds
 from fairvolt.operator.outdated import OUTDATED, why_outdated
 from fairvolt.operator.patience import Patience
+from fairvolt.operator.roster import Roster
 
 if TYPE_CHECKING:
     from fairvolt.wire.folder import ClusterFolder
@@ -57,6 +59,7 @@ class Client:
         self.listed_all = True  # the last `all_statuses` knew of all that is installed
         self.patience = Patience(math.inf)  # once it has ended, a machine that was silent is not called again
         self._silences: dict[tuple[str, int], _Silence] = {}
+        self._slow: set[tuple[str, int]] = set()  # by their last answers about orders
 
     def _read_folder(self) -> None:
         written_ns, folder = self._cluster.placement_written_ns(), self._cluster.pinned()
@@ -89,7 +92,23 @@ class Client:
         """None if it calls each machine itself."""
         if not isinstance(self._access, MeshAccess):
             return None
-        return MeshRounds(self._access, self._present_boxes(), is_urgent, self._understood)
+        may_sample = is_urgent and not self.roster.may_run_0_3  # a box's release shows only in its own answer
+        return MeshRounds(self._access, self._present_boxes(), may_sample, self._understood)
+
+    @property
+    def roster(self) -> Roster:
+        if not self.has_agents:
+            return Roster(self._host_of)
+        keys, boxes = self._cluster.keys, cache(self._present_boxes)
+        places = cache(lambda: {box.number: at for at, box in boxes().items()})
+
+        def neighbors_of(at: int) -> list[int] | None:
+            with suppress(InputError):
+                if keys.credential_path(box := boxes()[at]).exists():  # a person's folder has no box's file
+                    return [places()[each] for each in keys.neighbors(box) if each in places()]
+            return None
+
+        return Roster(self._host_of, neighbors_of, may_run_0_3="rosters" not in self._plan)
 
     @property
     def has_agents(self) -> bool:
@@ -212,13 +231,20 @@ class Client:
         """As `attempt` of each, as the answers come. They are for different devices, and must fit one request."""
         return self._ask_about({each["device"]: each for each in requests}, REQUESTS_PATH, "requests", self.attempt)
 
-    def tell(self, host: int, path: str, message: Json, zones: int = 0, is_drafted: bool = False) -> Json:
-        """A message about so many `zones` takes its host some ticks. Until it `is_drafted`, it only asks."""
+    def tell(
+        self, host: int, path: str, message: Json, zones: int = 0, is_drafted: bool = False, deadline_s: float = 0
+    ) -> Json:
+        """A message about so many `zones` takes its host some ticks. Until it `is_drafted`, it only asks.
+
+        It waits briefly, unless the host is known to be slow, or the caller can do nothing else until `deadline_s`.
+        """
         if silence := self._given_up(address := self._addresses.hosts[host]):
             return silence
-        began_s, wait_s = time.monotonic(), min(_ORDER_WAIT_S + zones * _ZONE_WAIT_S, WAIT_S + 1)
+        began_s, brief_s = time.monotonic(), _ORDER_WAIT_S + zones * _ZONE_WAIT_S
+        wait_s = min(math.inf if address in self._slow else max(brief_s, deadline_s - began_s), WAIT_S + 1)
         code, answer = call(address, self._access, path, message, wait_s)
-        self._note(address, code, answer, waited_s=min(time.monotonic() - began_s, wait_s))
+        self._note(address, code, answer, waited_s=min(took_s := time.monotonic() - began_s, wait_s))
+        (self._slow.add if code == HTTPStatus.OK and took_s > brief_s / 2 else self._slow.discard)(address)
         return self._understood(code, answer, may_have_changed=is_drafted)
 
     def record_order(self, event: Json, hosts: Iterable[int]) -> bool:
@@ -295,10 +321,11 @@ class Client:
         return code, self._understood(code, answer, self._may_have_changed)
 
     def _understood(self, code: int, answer: Json, may_have_changed: bool) -> Json:
-        if code == HTTPStatus.UNAUTHORIZED and may_have_changed:  # a rotation came between two attempts
-            return answer | {"status": "retry"}
-        if code == HTTPStatus.UNAUTHORIZED and "Bearer" in answer["reason"] and self._access.token().badge.scope:
-            return answer | {"reason": "it does not know that personal key; a machine of 0.3.0 knows none"}
+        if code == HTTPStatus.UNAUTHORIZED:
+            if "Bearer" in answer["reason"] and self._access.token().badge.scope:
+                reason = "it does not know that personal key; a machine of 0.3.0 knows none"
+                answer = answer | {"reason": reason, "objects": True}
+            return answer | {"status": "retry"} if may_have_changed else answer  # a rotation may have come between
         if code != HTTPStatus.TEMPORARY_REDIRECT:
             return answer
         # No refusal: an earlier attempt may have changed the device before it moved.

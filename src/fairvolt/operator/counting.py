@@ -1,19 +1,43 @@
-"""Whether a round's replies show a fact to be on enough disks, and whether the silent machines could hide one."""
+"""Whether a round's replies show a fact to be on enough disks."""
 
 from collections.abc import Collection, Sequence
 
 from fairvolt.operator.log import Json
 from fairvolt.store.acknowledgment import Acknowledgment
-from fairvolt.store.quorums import copies, may_hide_copies, most_silent
+from fairvolt.store.quorums import copies
+
+MACHINE = "machine"  # the key under which an asker notes whose reply it is
+
+Cell = tuple[int, ...]
+
+
+def cells_concerned(replies: Sequence[Json], hosts: Collection[int]) -> tuple[list[Cell], bool]:
+    """The cells that keep what concerns a zone on these `hosts`, and whether one that is silent may too.
+
+    A zone that the tables give no device may be in any cell.
+    """
+    told = {tuple(reply["cell"]): None for reply in replies if "cell" in reply}
+    if own := [cell for cell in told if not {*cell}.isdisjoint(hosts)]:
+        return own[:1], False
+    if busy := [tuple(reply["cell"]) for reply in replies if reply.get("devices") and "cell" in reply]:
+        return busy[:1], False
+    asked = {reply[MACHINE] for reply in replies if MACHINE in reply}
+    return ([], True) if hosts else ([*told], bool(asked.difference(*told)))
 
 
 class StoreVotes:
     """What the hosts of a cell say of their stores, round by round. Boxes have none, and say nothing."""
 
     def __init__(self) -> None:
-        self.cell: list[int] = []
+        self._cells: dict[Cell, Acknowledgment] = {}
+        self._asked: set[int] = set()
         self._answering: set[int] = set()
-        self._acknowledgment = Acknowledgment(())
+        self._is_known = False
+
+    @property
+    def cell(self) -> list[int]:
+        """Or all cells, while the fact's own is not known."""
+        return [host for cell in self._cells for host in cell]
 
     @property
     def hosts(self) -> Collection[int]:
@@ -21,33 +45,42 @@ class StoreVotes:
 
         A silent host would slow every round, so it is asked again only while too few answer.
         """
-        return self._answering if len(self._answering) >= self._acknowledgment.needed else self.cell
+        is_enough = all(len(self._answering & each.members) >= each.needed for each in self._cells.values())
+        return self._answering if is_enough else self.cell
 
     @property
     def lacks_only_a_round(self) -> bool:
-        return bool(self.cell) and self._acknowledgment.lacks_only_a_round
+        undue = [each for each in self._cells.values() if not each.is_due]
+        return bool(undue) and all(each.lacks_only_a_round for each in undue)
 
     @property
     def answer(self) -> Json:
-        disks, needed = len(self._acknowledgment.holders), self._acknowledgment.needed
-        if self._acknowledgment.is_due:
-            return {"status": "acknowledged", "disks": max(disks, needed)}
-        return {"disks": disks} | (
-            too_few(disks, needed) or {"status": "retry", "reason": "its disks have yet to confirm it"}
-        )
+        disks = sum(max(len(each.holders), each.needed * each.is_due) for each in self._cells.values())
+        if undue := next((each for each in self._cells.values() if not each.is_due), None):
+            short = too_few(len(undue.holders), undue.needed)
+            return {"disks": disks} | (short or {"status": "retry", "reason": "its disks have yet to confirm it"})
+        if not self._is_known and self._asked.difference(self.cell):
+            return {"disks": disks, "status": "retry", "reason": "the zone may be in a cell that does not answer"}
+        return {"status": "acknowledged", "disks": disks}
 
-    def take(self, replies: Sequence[Json]) -> None:
-        """Takes one round's replies. The cell is that of the first host that has any of the devices concerned."""
-        if not self.cell:
-            self.cell = next((each["cell"] for each in replies if each.get("devices") and "cell" in each), [])
-            self.begin_again()
-        stores = [store for reply in replies for store in reply.get("stores", ()) if store["host"] in self.cell]
+    def take(self, replies: Sequence[Json], hosts: Collection[int] | None = None) -> None:
+        """Takes one round's replies about a zone on those `hosts`. With None, it waits for a host with devices."""
+        has_devices = any(reply.get("devices") and "cell" in reply for reply in replies)
+        if not self._is_known and (has_devices or hosts is not None):
+            cells, _ = cells_concerned(replies, hosts or ())
+            self._is_known = has_devices or bool(hosts and cells)
+            self._asked |= {reply[MACHINE] for reply in replies if MACHINE in reply}
+            kept = cells if self._is_known else [*self._cells, *cells]
+            self._cells = {cell: self._cells.get(cell) or Acknowledgment(cell) for cell in kept}
+        members = {*self.cell}
+        stores = [store for reply in replies for store in reply.get("stores", ()) if store["host"] in members]
         self._answering = {store["host"] for store in stores}
-        self._acknowledgment.take_round({store["host"]: store["boot"] for store in stores if store["saved"]})
+        for acknowledgment in self._cells.values():
+            acknowledgment.take_round({store["host"]: store["boot"] for store in stores if store["saved"]})
 
     def begin_again(self) -> None:
         """The next round asks about something else."""
-        self._acknowledgment = Acknowledgment(self.cell)
+        self._cells = {cell: Acknowledgment(cell) for cell in self._cells}
 
 
 def counted_disks(states: Collection[Json], hosts: Collection[int]) -> Json:
@@ -65,19 +98,11 @@ def counted_disks(states: Collection[Json], hosts: Collection[int]) -> Json:
 def counted_with_stores(states: Collection[Json], hosts: Collection[int], votes: StoreVotes, is_by_radio: bool) -> Json:
     """On hosts, a quorum of the stores makes a fact durable. A fact that is left to the radio must also have spread."""
     own = counted_disks(states, hosts)
+    if not (votes.cell or states or hosts):
+        return own | {"status": "retry", "reason": "no machine answers"}
     if not votes.cell or (own["status"] == "retry" and (is_by_radio or not own["disks"])):
         return own | ({"reason": "no controller has it yet"} if votes.cell and not own["disks"] else {})
     return {"witnesses": own["witnesses"]} | votes.answer
-
-
-def may_hide_an_order(replies: Sequence[Json], hosts: Collection[int]) -> bool:
-    """Whether the silent machines could alone have acknowledged an order to a zone on `hosts`."""
-    if cell := next((each["cell"] for each in replies if not {*hosts}.isdisjoint(each.get("cell", ()))), None):
-        heard = {store["host"] for reply in replies for store in reply.get("stores", ()) if store["counts"]}
-        return len({*cell} - heard) > most_silent(len(cell))
-    states = [state for reply in replies for state in reply.get("devices", ()) if state["running"]]
-    silent = len({*hosts} - {state["host"] for state in states})
-    return may_hide_copies(silent) or counted_disks(states, hosts)["status"] == "retry"
 
 
 def too_few(disks: int, needed: int) -> Json:

@@ -7,6 +7,7 @@ from operator import itemgetter
 from typing import Any
 
 from fairvolt.control.facts.fact import Fact, FactKind, Key
+from fairvolt.control.orders.bounds import why_out_of_range
 from fairvolt.control.orders.byline import Origin, parts_of
 from fairvolt.control.orders.order import (
     CLOCK_ERROR_S,
@@ -25,9 +26,11 @@ from fairvolt.host.api_server import BODY_LIMIT_BYTES
 from fairvolt.host.order_desk import ENDED, TAKEN, fact_from_text
 from fairvolt.keys.scope import ALL, RESUME, verb_of
 from fairvolt.keys.signer import Signer, name_of, origin_of
-from fairvolt.operator.counting import StoreVotes, counted_with_stores, may_hide_an_order
+from fairvolt.operator.counting import MACHINE, StoreVotes, counted_with_stores
 from fairvolt.operator.limit_drafts import MOST_AHEAD_S, after_all_limits_s, is_repeat, new_limit
 from fairvolt.operator.log import Json
+from fairvolt.operator.roster import Roster
+from fairvolt.operator.zone_view import Standing, ZoneView
 from fairvolt.scenario.order_events import MOST_RESUMED, order_id
 from fairvolt.store.quorums import may_hide_copies
 from fairvolt.units import TICKS_PER_S
@@ -54,7 +57,7 @@ class _NotFound(_Refused):
 
 
 class _NoneFound(_NotFound):
-    """Not one of the orders that a resume names."""
+    """Not one of the orders that a resume means."""
 
 
 class Giving:
@@ -79,8 +82,8 @@ class Giving:
         self._signed: list[str] = []
         self._unsent: list[str] = []  # they wait until those before them are acknowledged
         self._machines = 0  # that may have part of the zone; a silent one of another zone is not asked again
-        self._held: dict[Key, Fact] = {}  # by the last round
-        self.votes = StoreVotes()
+        self._view = ZoneView(zone, [])  # by the last round
+        self.votes, self.roster = StoreVotes(), Roster()
 
     @property
     def hosts(self) -> list[int]:
@@ -97,18 +100,17 @@ class Giving:
 
     def take(self, replies: Sequence[Json], wall_clock_s: float | None = None) -> None:
         """Of one round. Agents go by the operator's wall clock, and hosts by their grid's."""
-        replies = [_TOO_OLD if self._is_too_old(reply) else reply for reply in replies]
-        self.votes.take(replies)
-        self._held = held_in([reply for reply in replies if "signed" in reply])
-        heard = [reply for reply in replies if any(each["running"] for each in reply.get("devices", ()))]
-        refusal = next((reply["reason"] for reply in replies if reply["status"] == "refused"), "")
+        replies = [_too_old(reply) if self._is_too_old(reply) else reply for reply in replies]
+        self._view = view = ZoneView(self.zone, replies)
+        self.votes.take(replies, self.zone.hosts)
         self._machines = max(self._machines, sum(reply.get("devices") != [] for reply in replies))
-        if heard:
-            clock_s = statistics.median_high(reply["clock_s"] for reply in heard)
+        if (clock_s := view.clock_s) is not None:
             self.now_s = clock_s if wall_clock_s is None else wall_clock_s
+        else:
+            self.now_s = max(self.now_s, view.last_clock_s)
         try:
-            if refusal and not heard:
-                raise _Refused(refusal)
+            if view.refusal and not view.running:
+                raise _Refused(view.refusal)
             if self._is_superseded():
                 if self.answer["status"] != "acknowledged":
                     raise _Refused(SUPERSEDED)
@@ -118,9 +120,9 @@ class Giving:
                 self.orders, self._signed = [], []
             if self.orders:
                 self._require_unbeaten()
-                self.answer = self._counted(replies) | ({"problem": refusal} if refusal else {})
-            elif heard:
-                self._unsent = [self._sign(fact, heard).encode().hex() for fact in self._drafted(heard, replies)]
+                self.answer = self._counted() | ({"problem": view.objection} if view.objection else {})
+            elif view.timed or (view.has_stores and self._needs_no_clock):
+                self._unsent = [self._sign(fact).encode().hex() for fact in self._drafted()]
             if self._unsent and (not self._signed or self.answer["status"] == "acknowledged"):
                 sizes = accumulate(len(text) + len('"", ') for text in self._unsent[:MOST_RESUMED])
                 count = sum(size <= _ROOM_FOR_ORDERS for size in sizes) or 1
@@ -128,15 +130,24 @@ class Giving:
                 self.votes.begin_again()
                 self.answer = {"status": "retry", "reason": "it is on its way"}
         except _Refused as reason:
-            is_open = isinstance(reason, _NotFound) and may_hide_an_order(replies, self.zone.hosts)
+            is_open = isinstance(reason, _NotFound) and view.may_hide_orders
             self.answer = {"status": "retry" if is_open else "refused", "reason": str(reason)}
             self.is_elsewhere = isinstance(reason, _NoneFound) and not is_open
 
-    def _sign(self, fact: Fact, heard: Sequence[Json]) -> Fact:
+    @property
+    def _held(self) -> dict[Key, Fact]:
+        return self._view.held
+
+    @property
+    def _needs_no_clock(self) -> bool:
+        """So hosts that have no measurements can store it, and obey it before they command again."""
+        return self.fields["order"] == "pause" and not self.fields.keys() & {"for_s", "via"}
+
+    def _sign(self, fact: Fact) -> Fact:
         signer, fields = self._signer, self.fields
         if isinstance(signer, bytes):
             return signed(fact, signer)
-        if not (signer.badge or all(reply.get("reads_bylines") for reply in heard)):
+        if not signer.badge and self._may_meet_0_3():
             return signed(fact, signer.private_key)  # a pause must work halfway through an upgrade too
         if fact.kind != FactKind.ORDER:
             return signer.signed(fact)
@@ -146,7 +157,16 @@ class Giving:
             name, origin = name_of(ended), origin_of(ended)
         else:
             name = "" if fields.get("id", "") in ("", f"{self.orders[0].id:08x}") else fields["id"]
-        return signer.signed(fact, name, fields.get("reason", ""), origin)
+        return signer.signed(fact, name, fields.get("reason", ""), origin, after=self._held.get(fact.key))
+
+    def _may_meet_0_3(self) -> bool:
+        """A box of that release drops an order that has a byline, even if it hears of it from a neighbor."""
+        view, kinds = self._view, {order.kind.name.lower() for order in self.orders}
+        if not all(reply.get("reads_bylines") for reply in view.running):
+            return True
+        if not (self.roster.may_run_0_3 and kinds <= {*_OBEYED_BY_0_3}):
+            return False
+        return not {*map(view.standings.get, self.zone.hosts)} <= {Standing.HEARD}
 
     def _may(self, *verbs: str) -> bool:
         return isinstance(self._signer, bytes) or self._signer.scope.may(*verbs)
@@ -176,16 +196,18 @@ class Giving:
             if held.fact().key == own.fact().key and (held.ended or held[:4] != own[:4]):
                 raise _Refused(ENDED if held[:4] == own[:4] else TAKEN)
 
-    def _drafted(self, heard: Sequence[Json], replies: Sequence[Json]) -> list[Fact]:
-        held = self._held
+    def _drafted(self) -> list[Fact]:
+        view, held, heard = self._view, self._held, self._view.timed
         known, sweep = orders_in(held), sweep_of(self.zone.number, held)
         given_s = max(int(self.now_s), sweep.before_s)
-        if "for_s" not in self.fields:  # its date only ranks it, and the operator's clock may be behind a sweep's
+        if (
+            heard and "for_s" not in self.fields
+        ):  # its date only ranks it, and the operator's clock may be behind a sweep's
             theirs_s = statistics.median_low(reply["clock_s"] for reply in heard) - CLOCK_ERROR_S
             given_s = max(given_s, int(min(theirs_s, _LAST_DATE_S)))
         if self.fields["order"] == "resume":
             spreading_ticks = _SPREADING_TICKS * ("via" in self.fields)
-            named = self._named(known, heard)
+            named = self._named(known)
             if barred := next((order for order in named if not self._may(RESUME, verb_of(order.kind))), None):
                 raise _Refused(f"to end that order, a key must also allow `{verb_of(barred.kind)}`")
             self.orders = [order if order.ended else order.end(given_s, spreading_ticks) for order in named]
@@ -198,12 +220,16 @@ class Giving:
         sweep = Sweep(self.zone.number, int(self.now_s) - KEPT_S, standing)
         # It voids any old order that it has not seen, so too few may be silent to hide one, or have another clock.
         hosts = {
-            each["host"] for reply in heard if self._is_on_time(reply) for each in reply["devices"] if each["running"]
+            each["host"]
+            for reply in view.running
+            if self._is_on_time(reply)
+            for each in reply["devices"]
+            if each["running"]
         }
         silent = max(self._machines, len(self.zone.hosts)) - len(hosts)
         has_seen_all = not may_hide_copies(silent) and silent < len(hosts)
         if self.votes.cell:
-            has_seen_all = bool(hosts) and not may_hide_an_order(replies, self.zone.hosts)
+            has_seen_all = bool(hosts) and view.is_whole
         sweeps = has_seen_all and len(standing) <= MOST_STANDING and self._may(ALL)
         return [self.orders[0].fact(), *([sweep.fact()] if sweeps and any(map(sweep.voids, known)) else [])]
 
@@ -228,6 +254,8 @@ class Giving:
 
     def _unless_given(self, order: Order, known: Sequence[Order], standing: int) -> Order:
         """Or else the one that it repeats."""
+        if why := why_out_of_range(order):
+            raise _Refused(why)
         key, kind = order.fact().key, order.kind
         namesakes = sorted((each for each in known if each.id == order.id), key=lambda each: each.fact().key == key)
         if not namesakes:
@@ -243,31 +271,29 @@ class Giving:
             raise _Refused(TAKEN)
         return earlier
 
-    def _named(self, known: Sequence[Order], heard: Sequence[Json]) -> list[Order]:
+    def _named(self, known: Sequence[Order]) -> list[Order]:
         standing = [order for order in known if order.stands(self.now_s)]
         listed = ", ".join("{order} {id}".format(**order.described()) for order in standing[:MOST_RESUMED]) or "nothing"
         ids = {name: order_id(name) for name in self.fields["ends"]}
         if unknown := [name for name, id_ in ids.items() if all(order.id != id_ for order in known)]:
             why = f"no controller that answers has an order {unknown[0]!r}. In force: {listed}"
             raise _NoneFound(why) if len(unknown) == len(ids) else _NotFound(why)
-        named = [order for id_ in ids.values() for order in known if order.id == id_] or self._pauses(known, heard)
+        named = [order for id_ in ids.values() for order in known if order.id == id_] or self._pauses(known)
         if not named:
-            raise _NotFound(f"it finds no pause. In force: {listed}")
+            raise _NoneFound(f"it finds no pause. In force: {listed}")
         return named
 
-    def _pauses(self, known: Sequence[Order], heard: Sequence[Json]) -> list[Order]:
+    def _pauses(self, known: Sequence[Order]) -> list[Order]:
         """Those that stand on any machine. With none, those that were ended last: it may be a repeat of that."""
-        texts = {text for reply in heard for text in reply["signed"]}
-        facts = map(fact_from_text, texts)
-        standing = {fact.key for fact in facts if (order := order_in(fact)) and order.stands(self.now_s)}
-        obeyed = {int(id_, 16) for reply in heard for state in reply["devices"] for id_ in state["in_force"]}
+        standing = {fact.key for fact in self._view.signed if (order := order_in(fact)) and order.stands(self.now_s)}
+        obeyed = {int(id_, 16) for state in self._view.states for id_ in state["in_force"]}
         pauses = [order for order in known if order.kind == OrderKind.PAUSE]
         last_end_s = max((order.given_s for order in pauses if order.ended), default=None)
         in_force = [order for order in pauses if order.fact().key in standing or order.id in obeyed]
         return in_force or [order for order in pauses if order.ended and order.given_s == last_end_s]
 
-    def _counted(self, replies: Sequence[Json]) -> Json:
-        told = [each for reply in replies for each in reply.get("devices", ())]
+    def _counted(self) -> Json:
+        told, replies = self._view.states, self._view.replies
         states = {name: each for each in told for name in _names_in(each)}
         unheard = {name: id_ for name, id_ in self.zone.ids.items() if name not in states}
         is_bound = {name for name, id_ in unheard.items() if self._binds(id_, {"in_zone": True})}
@@ -288,6 +314,9 @@ class Giving:
             "no_answer": [name for name in bound if name not in running],
             "silent_machines": self._machines - sum(bool(reply.get("devices")) for reply in replies),
         }
+        refusing = {machine for machine, own in self._view.standings.items() if own == Standing.REFUSING}
+        if answer["no_answer"] and (unreached := self.roster.unreached(answer["no_answer"], running, refusing)):
+            answer["unreached"] = unreached
         if self.fields["order"] in ("pause", "opt_out"):
             answer["may_hold_curve"] = [name for name in bound if name not in has_it or states[name]["may_hold_curve"]]
             answer |= {key: flagged(key) for key in ("ramping_down", "winding_down")}
@@ -315,6 +344,10 @@ class Giving:
 
     def _is_on_time(self, reply: Json) -> bool:
         return bool(abs(reply["clock_s"] - self.now_s) < CLOCK_ERROR_S)
+
+
+def _too_old(reply: Json) -> Json:
+    return _TOO_OLD | ({MACHINE: reply[MACHINE]} if MACHINE in reply else {})
 
 
 def _names_in(state: Json) -> list[str]:

@@ -37,7 +37,8 @@ _OPTIONS |= {"share": "the limit", "in_s": "the start, in seconds from now"}
 _MOST_NAMED = 20
 _LISTS = {
     "not_yet": "Not yet",
-    "no_answer": "No answer, so they take it from their neighbors",
+    "no_answer": "No answer, so they may lack it until they hear a machine that has it",
+    "unreached": "MAY NEVER GET IT, since they refuse it or no neighbor can tell them",
     "may_hold_curve": "May still hold a standby curve",
     "ramping_down": "Still ramping to neutral",
     "winding_down": "Still winding their vars down, for up to 3 minutes",
@@ -53,7 +54,7 @@ def add_order_options(
     where = parser.add_mutually_exclusive_group(required=True) if needs_zone else parser
     where.add_argument("--zone", action="append", type=str.strip, metavar="NAME", help="repeat it for several")
     if needs_zone:
-        where.add_argument("--all-zones", *to_all, action="store_true", help="to every zone that has devices")
+        where.add_argument("--all-zones", *to_all, action="store_true", help="to every zone")
     if not is_resume:
         parser.add_argument("--for", dest="length", metavar="TIME", help="such as 90s, 20m, 4h or 2d (default: no end)")
         parser.add_argument("--id", metavar="ID", help="its name; a repeat with this id is the same order")
@@ -82,7 +83,7 @@ def order(args: argparse.Namespace, kind: str, **terms: Any) -> int:
     zones = (folder := cluster_folder(args)).zones()
     signer, args.token = signer_for(folder, args.key, args.token)
     client = connect(args)
-    names = [name for name, zone in zones.items() if zone.ids] if args.all_zones else zone_names(args.zone, zones)
+    names = [*zones] if args.all_zones else zone_names(args.zone, zones)
     for role in filter(fields.__contains__, ("member", "via")):
         device = fields[role]
         if client.is_contested(device) or not any(device in zone.ids for zone in zones.values()):
@@ -99,18 +100,20 @@ def order(args: argparse.Namespace, kind: str, **terms: Any) -> int:
         print(f"If this is cut short, repeat it with --id {fields['id']}", file=sys.stderr, flush=True)
     code, givings = 0, [Giving(fields | {"zone": name}, zones[name], signer) for name in names]
     with sending(again):
-        for name, answer in _that_matter(givings, give_all_by_hand(client, givings, args.timeout)):
+        for name, answer in _that_matter(givings, give_all_by_hand(client, givings, args.timeout), args.all_zones):
             lines = [json.dumps({"zone": name, **answer})] if args.json else answer_lines(name, fields, answer, again)
             print("\n  ".join(map(harmless, lines)), flush=True)
-            code = max(code, EXIT_CODES.get(answer["status"], 0))
+            code = max(code, EXIT_CODES.get(answer["status"], EXIT_CODES["retry"] * ("unreached" in answer)))
     return code_of_whole(client.why_outdated, code)
 
 
-def _that_matter(givings: "list[Giving]", answers: Iterable[Json]) -> Iterator[tuple[str, Json]]:
-    """In a resume to many zones, a zone that never had those orders refuses nothing, unless no zone had them."""
+def _that_matter(givings: "list[Giving]", answers: Iterable[Json], is_to_all: bool) -> Iterator[tuple[str, Json]]:
+    """Among many zones, one that has nothing to resume, or no box at all, refuses nothing. Unless all are so."""
+    from fairvolt.operator.spreading import NO_CONTROLLERS
+
     elsewhere = []
     for giving, answer in zip(givings, answers, strict=True):
-        if giving.is_elsewhere:
+        if giving.is_elsewhere or (is_to_all and answer.get("reason") == NO_CONTROLLERS):
             elsewhere.append((giving.fields["zone"], answer))
         else:
             yield giving.fields["zone"], answer
@@ -134,6 +137,7 @@ def describe_terms(order: Json) -> str:
         when = "" if order.get("binds", True) else "behind another"
         when = f"begins in {order['in_s']:,.0f} s" if "in_s" in order else when
         terms = ", ".join(filter(None, [f"{100 * order['share']:g}%", "standing" * ("standing" in order), when]))
+    terms += ", out of range and not obeyed" * order.get("out_of_range", False)
     left = "no end" if order["left_s"] is None else f"{order['left_s']:,.0f} s left"
     left = left if order.get("state", "in force") == "in force" else order["state"]
     return ", ".join(filter(None, [order.get("member"), terms, left]))
@@ -200,7 +204,9 @@ def answer_lines(zone: str, fields: Json, answer: Json, again: str) -> list[str]
     bound = sum(len(answer[key]) for key in ("in_force", "not_yet", "no_answer"))
     held = "Kept for later by" if fields.get("in_s") else "Held by" if fields.get("standing") else "In force on"
     lines.append(f"{held} {len(answer['in_force']):,} of {bound:,} controllers.")
-    lines += [f"{title}: {_listed(answer[key])}" for key, title in _LISTS.items() if answer.get(key)]
+    unreached = {*answer.get("unreached", ())}
+    named = answer | {"no_answer": [name for name in answer["no_answer"] if name not in unreached]}
+    lines += [f"{title}: {_listed(named[key])}" for key, title in _LISTS.items() if named.get(key)]
     if answer["silent_machines"]:
         lines.append("Not named: devices on a silent machine that were installed or switched into the zone.")
     if "problem" in answer:

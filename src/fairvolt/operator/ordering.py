@@ -43,7 +43,9 @@ def give_all_by_hand(client: Client, givings: Sequence[Giving], timeout_s: float
 def _give_group(client: Client, givings: Sequence[Giving], timeout_s: float) -> list[Json]:
     """The record is told before an order leaves, and is then told who was said to hold it."""
     deadline_s, recorded = time.monotonic() + timeout_s, list[bool]()
-    hosts = sorted({host for giving in givings for host in giving.zone.hosts})
+    hosts, roster = sorted({host for giving in givings for host in giving.zone.hosts}), client.roster
+    for giving in givings:
+        giving.roster = roster
 
     def record(events: list[Json]) -> None:
         if givings[1:] and events:
@@ -58,7 +60,7 @@ def _give_group(client: Client, givings: Sequence[Giving], timeout_s: float) -> 
         record([event for at in places for event in _events(givings[at], ())])
 
     try:
-        answers = give_together(client, givings, lambda: time.monotonic() > deadline_s, before_they_leave)
+        answers = give_together(client, givings, lambda: time.monotonic() > deadline_s, before_they_leave, deadline_s)
     except _ZoneInDoubt:
         return [{"status": "retry", "reason": client.why_outdated} for _ in givings]
     record([event for giving, answer in zip(givings, answers, strict=True) for event in _confirmations(giving, answer)])

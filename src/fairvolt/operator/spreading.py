@@ -1,6 +1,7 @@
 """Brings a fact, such as an order or a switch's state, onto enough of a running cluster's disks."""
 
 import json
+import math
 import time
 from collections import defaultdict
 from collections.abc import Callable, Collection, Iterable, Iterator, Mapping, Sequence
@@ -10,13 +11,16 @@ from typing import Protocol, TypeVar
 
 from fairvolt.host.api_server import ORDERS_LIMIT_BYTES
 from fairvolt.operator.client import CONCURRENT_REQUESTS, Client
-from fairvolt.operator.counting import StoreVotes
+from fairvolt.operator.counting import MACHINE, StoreVotes
 from fairvolt.operator.log import Json
 
 _AWAITED = ("not_yet", "may_hold_curve", "ramping_down")
 _ROUND_S = 0.3
 _SPREADING_S = 6.0  # once it is durable, for the rest of the zone to take it and its curves to come off
 _WRAPPING_BYTES = 20
+_USUAL_ROUNDS = 3  # for a fact to be filed, synced and confirmed
+
+NO_CONTROLLERS = "the zone has no controllers"
 
 _Item = TypeVar("_Item")
 
@@ -45,24 +49,32 @@ class Errand(Protocol):
 
 
 class _Progress:
-    """Every host of the cell is asked once, since a switch or an installation may have given any part of a zone."""
+    """Every host of the cell is asked once, since a switch or an installation may have given any part of a zone.
 
-    def __init__(self, errand: Errand, cell: Iterable[int]) -> None:
-        own, self.errand = set(errand.hosts), errand
+    After that it goes on without those that are silent or slow, unless it `is_stalled` without them.
+    """
+
+    def __init__(self, errand: Errand, cell: Iterable[int], has_agents: bool) -> None:
+        own, self.errand, self._has_agents = set(errand.hosts), errand, has_agents
+        self.is_stalled, self._vain_rounds = False, 0
         self.hosts = self._everybody = sorted(cell, key=lambda host: host not in own)
         self.outcome: Json | None = None
         self.is_just_drafted = self.is_in_a_hurry = self._is_overdue = False
         self._durable_s: float | None = None
 
     def take(self, replies: Sequence[Json], wall_clock_s: float | None, gives_up: bool) -> None:
-        errand, was_drafted = self.errand, self.errand.is_drafted
+        errand, was_drafted, message = self.errand, self.errand.is_drafted, {**self.errand.message}
+        replies = [reply | {MACHINE: host} for host, reply in zip(self.hosts, replies, strict=True)]
         errand.take(replies, wall_clock_s)
-        own = {*errand.hosts, *(host for host, reply in zip(self.hosts, replies, strict=True) if reply.get("devices"))}
-        self.hosts, answer = [host for host in self._everybody if host in own], errand.answer
-        self.is_just_drafted = errand.is_drafted and not was_drafted
+        answer, self.is_just_drafted = errand.answer, errand.is_drafted and not was_drafted
+        self._vain_rounds = self._vain_rounds + 1 if answer["status"] == "retry" and errand.message == message else 0
+        self.is_stalled = self._vain_rounds >= (_USUAL_ROUNDS if errand.is_drafted else 1)
+        own = {*errand.hosts, *(reply[MACHINE] for reply in replies if reply.get("devices"))}
+        asks_all = not self._has_agents and (self.is_stalled if own else any("devices" not in each for each in replies))
+        self.hosts = [host for host in self._everybody if asks_all or host in own]
         self.is_in_a_hurry = self.is_just_drafted or (answer["status"] == "retry" and errand.votes.lacks_only_a_round)
         if not self.hosts:
-            self.outcome = {"status": "refused", "reason": "the zone has no controllers"}
+            self.outcome = {"status": "refused", "reason": NO_CONTROLLERS}
         elif not self.is_just_drafted and (answer["status"] == "refused" or self._has_spread(answer) or gives_up):
             is_last_chance, self._is_overdue = self.is_in_a_hurry and not self._is_overdue, gives_up
             self.outcome = None if is_last_chance else answer
@@ -84,17 +96,21 @@ def give_together(
     errands: Sequence[Errand],
     gives_up: Callable[[], bool],
     on_drafting: Callable[[list[int]], None] = lambda places: None,
+    deadline_s: float = math.inf,
 ) -> list[Json]:
-    """Several must be orders to one cell of hosts. A round then asks each host about all of them at once."""
+    """Several must be orders to one cell of hosts. A round then asks each host about all of them at once.
+
+    No host is waited for long past `deadline_s`.
+    """
     cell = client.hosts_around({host for errand in errands for host in errand.hosts})
-    progress = [_Progress(errand, cell) for errand in errands]
+    progress = [_Progress(errand, cell, client.has_agents) for errand in errands]
     mesh = client.mesh_rounds(errands[0].is_urgent)
     with ThreadPoolExecutor(CONCURRENT_REQUESTS) as pool:
         while pending := {at: each for at, each in enumerate(progress) if each.outcome is None}:
             began_s = time.monotonic()
             if mesh:
                 progress[0].hosts = client.hosts
-            replies = {0: mesh.replies(errands[0])} if mesh else _round(client, pool, pending)
+            replies = {0: mesh.replies(errands[0])} if mesh else _round(client, pool, pending, deadline_s)
             wall_clock_s, is_late = time.time() if client.has_agents else None, gives_up()
             for at, each in pending.items():
                 each.take(replies[at], wall_clock_s, is_late)
@@ -106,32 +122,36 @@ def give_together(
     return [each.outcome or {} for each in progress]
 
 
-def _round(client: Client, pool: ThreadPoolExecutor, pending: Mapping[int, _Progress]) -> dict[int, list[Json]]:
+def _round(
+    client: Client, pool: ThreadPoolExecutor, pending: Mapping[int, _Progress], deadline_s: float
+) -> dict[int, list[Json]]:
     """For each errand, the reply of each of its hosts."""
     asked, path = defaultdict[int, dict[int, Json]](dict), ""
     for at, each in pending.items():
         message, path = each.errand.message, each.errand.path
         for host in each.hosts:
             asked[host][at] = message
-    ask = partial(replies_of, client, path, is_drafted=any(each.errand.is_drafted for each in pending.values()))
+    is_drafted = any(each.errand.is_drafted for each in pending.values())
+    is_stalled = all(each.is_stalled for each in pending.values())
+    ask = partial(replies_of, client, path, is_drafted=is_drafted, deadline_s=deadline_s if is_stalled else 0)
     replies = dict(zip(asked, pool.map(ask, asked, asked.values()), strict=True))
     return {at: [replies[host][at] for host in each.hosts] for at, each in pending.items()}
 
 
 def replies_of(
-    client: Client, path: str, host: int, messages: Mapping[int, Json], is_drafted: bool = False
+    client: Client, path: str, host: int, messages: Mapping[int, Json], is_drafted: bool = False, deadline_s: float = 0
 ) -> dict[int, Json]:
     """To each message, under its key. Several go as lists of `zones`."""
     replies: dict[int, Json] = {}
     for keys in in_parts(messages, lambda key: len(json.dumps(messages[key])), ORDERS_LIMIT_BYTES):
         together = {"zones": [messages[key] for key in keys]}
-        whole = client.tell(host, path, together, len(keys), is_drafted) if keys[1:] else {}
+        whole = client.tell(host, path, together, len(keys), is_drafted, deadline_s) if keys[1:] else {}
         if "zones" in whole:
             replies |= zip(keys, whole["zones"], strict=True)
         elif whole.get("status") == "retry":  # a silent host is waited for once
             return dict.fromkeys(messages, whole) | replies
         else:  # whatever it has against one must not hold up the rest
-            replies |= {key: reply_of(client, path, messages[key], host, is_drafted) for key in keys}
+            replies |= {key: reply_of(client, path, messages[key], host, is_drafted, deadline_s) for key in keys}
     return replies
 
 
@@ -147,7 +167,9 @@ def in_parts(items: Iterable[_Item], size_of: Callable[[_Item], int], limit_byte
     yield part
 
 
-def reply_of(client: Client, path: str, message: Json, host: int, is_drafted: bool = False) -> Json:
+def reply_of(
+    client: Client, path: str, message: Json, host: int, is_drafted: bool = False, deadline_s: float = 0
+) -> Json:
     """A box knows itself by its device's id, and the cluster's folder by its place among the boxes."""
-    reply = client.tell(host, path, message, is_drafted=is_drafted)
+    reply = client.tell(host, path, message, is_drafted=is_drafted, deadline_s=deadline_s)
     return reply | {"devices": [state | {"host": host} for state in reply["devices"]]} if "devices" in reply else reply

@@ -25,7 +25,7 @@ from fairvolt.wire.installed import read_installed
 from fairvolt.wire.zones import Zone
 
 _MOST_FOUND, _MOST_WATCHED = 8, 32
-_GIVING_S = 30.0
+_GIVING_S, _LISTING_S = 30.0, 4.0
 
 
 class ControlRoom:
@@ -90,7 +90,7 @@ class ControlRoom:
             return self._read[1:]
 
     def _list_orders(self) -> Json:
-        orders, unsure, *_ = list_orders(*self._connected(), time.monotonic())
+        orders, unsure, *_ = list_orders(*self._connected(), time.monotonic() + _LISTING_S)
         standing = [order for order in orders if order["state"] == IN_FORCE or order["obeyed_by"]]
         return {"orders": [order | {"terms": describe_terms(order)} for order in standing], "unsure": [*unsure]}
 

@@ -18,7 +18,7 @@ NAME_LIMIT_BYTES, REASON_LIMIT_BYTES = 128, 200
 _HEAD, _TAIL = struct.Struct(">IH"), struct.Struct(">H")
 # A fact without a byline ends in its signature, and the last byte of an Ed25519 signature lacks this bit.
 _HAS_BYLINE = 0x80
-_LAST_S = 2**32 - 1
+LAST_S = 2**32 - 1
 _TAG_BYTES = 2
 _STATEMENT_OF = b"fairvolt order with byline "
 
@@ -44,7 +44,7 @@ class Byline(NamedTuple):
         So its signer stays the author.
         """
         texts = "\0".join(map(str, (self.name, self.reason, *(self.origin or ())))).rstrip("\0")
-        return _HEAD.pack(_LAST_S - self.signed_s, len(self.badge)) + self.badge + texts.encode()
+        return _HEAD.pack(LAST_S - self.signed_s, len(self.badge)) + self.badge + texts.encode()
 
 
 class Signed(NamedTuple):
@@ -112,6 +112,6 @@ def _decoded(data: bytes) -> Byline:
     badge, texts = data[_HEAD.size :][:badge_bytes], data[_HEAD.size + badge_bytes :].decode()
     name, reason, signed_s, author, first_reason = [*texts.split("\0"), *[""] * 4][:5]
     origin = Origin(int(signed_s), author, first_reason) if signed_s else None
-    if origin and not 0 <= origin.signed_s <= _LAST_S:
+    if origin and not 0 <= origin.signed_s <= LAST_S:
         raise ValueError("no such time")
-    return Byline(_LAST_S - until_last_s, badge, name, reason, origin)
+    return Byline(LAST_S - until_last_s, badge, name, reason, origin)
