@@ -61,15 +61,18 @@ def test_a_key_is_narrowed_only_by_revoking_it_and_keeps_its_scope_through_a_rot
     assert machines.codes(machines.access("tokens/ann")) == {200}
 
 
-def test_a_machine_that_may_lack_a_revocation_takes_no_persons_order(machines):
-    machines.do("token", "ann", "--may", "pause")
-    ann = token_in(machines.folder.path / "tokens/ann", machines.folder.public_key())
-    order = Signer.of(ann).signed(Order(0, 1, OrderKind.PAUSE, 0, 0).fact()).encode().hex()
-    host = machines.all[0]
+def test_a_machine_that_may_lack_a_revocation_takes_no_persons_order_but_a_pause(machines):
+    def code_of(*orders):
+        texts = [Signer.of(ann).signed(order.fact()).encode().hex() for order in orders]
+        return plain_call(host.address, ann.text(), "/v1/orders", {"zone": 0, "signed": texts})[0]
+
+    machines.do("token", "ann", "--may", "pause,resume,reserve")
+    ann, host = token_in(machines.folder.path / "tokens/ann", machines.folder.public_key()), machines.all[0]
+    pause, reserve = Order(0, 1, OrderKind.PAUSE, 0, 0), Order(0, 2, OrderKind.RESERVE, 5000, 0)
     machines.keyrings[host].linked |= {1, 2, 3}
-    assert plain_call(host.address, ann.text(), "/v1/orders", {"zone": 0, "signed": [order]})[0] == 503
+    assert [code_of(pause), code_of(pause.end(1)), code_of(reserve), code_of(pause, reserve)] == [200, 503, 503, 503]
     machines.keyrings[host].consulted |= {1, 2}
-    assert plain_call(host.address, ann.text(), "/v1/orders", {"zone": 0, "signed": [order]})[0] == 200
+    assert [code_of(pause.end(1)), code_of(reserve)] == [200, 200]
 
 
 def test_a_dispatchers_pause_outlasts_her_key_and_a_wiped_disk(tmp_path, capsys):

@@ -27,7 +27,7 @@ from fairvolt.keys.first_start import signed_first_start
 from fairvolt.keys.frame_key import signed_frame_key
 from fairvolt.keys.keyring import Keyring
 from fairvolt.keys.lineage import lineage_in
-from fairvolt.keys.revocations import signed_list
+from fairvolt.keys.revocations import LAST_SERIAL, signed_list
 from fairvolt.keys.signer import author_of, is_authorized
 from fairvolt.serving import HttpRequest
 
@@ -70,7 +70,9 @@ def judge(
     if badge.scope and not only_reads and (why := why_out_of_scope(request, badge.scope, zone_of)):
         return Entry(badge.name, HTTPStatus.FORBIDDEN, f"the key of {badge.name} {why}")
     # Authors are checked only here. An order that a machine has taken stays in force, whatever becomes of its author.
-    authors = [*filter(None, map(author_of, orders := _orders_in(request)))]
+    # So whoever holds operator-key may bring a new box all that its zone holds.
+    orders = () if badge.serial == LAST_SERIAL else _orders_in(request)
+    authors = [*filter(None, map(author_of, orders))]
     if own.lineage and not all(is_authorized(order, own.trusted) for order in orders):
         return Entry(badge.name, HTTPStatus.FORBIDDEN, "the order is not signed under the present operator-key")
     if void := next(filter(keys.revocations.voids, authors), None):
