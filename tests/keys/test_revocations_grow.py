@@ -133,6 +133,14 @@ def test_a_revocation_is_not_acknowledged_while_a_street_that_nobody_else_reache
         assert boxes.do("revoke", "reader", "--timeout", 0) == 0
 
 
+@pytest.mark.parametrize(("hosts", "needed"), [(3, 3), (4, 3), (6, 4)])
+def test_a_grid_process_stands_in_for_no_host_of_a_revocations_quorum(tmp_path, hosts, needed):
+    with Machines(tmp_path, hosts=hosts) as machines:
+        for running, code in ((needed - 1, 3), (needed, 0)):
+            run_only(machines, *range(running), hosts)
+            assert machines.do("revoke", "reader", "--timeout", 0) == code
+
+
 def test_a_rotation_that_hundreds_miss_voids_the_old_keys_of_the_rest(machines, monkeypatch):
     keeper = KeyKeeper(machines.folder, authority := Authority(machines.folder.operator_key()))
     silent = [Machine("host", number, number, ("", number)) for number in range(10, 3000, 10)]

@@ -129,6 +129,8 @@ def test_a_revocation_is_acknowledged_only_on_three_disks(machines):
         machines.stop(machine)
     assert machines.do("revoke", "host-0", "--timeout", 0) == 3
     machines.start(machines.all[1])
+    assert machines.do("revoke", "host-0", "--timeout", 0) == 3  # the grid process may share a host's disk
+    machines.start(machines.all[2])
     assert machines.do("revoke", "host-0") == 0
 
 

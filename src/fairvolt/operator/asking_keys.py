@@ -17,10 +17,13 @@ _CALL_S = 3.0
 
 
 def ask_keys(
-    access: Access, machines: Sequence[Machine], message: Callable[[Machine], Json | None] = lambda _: None
+    access: Access,
+    machines: Sequence[Machine],
+    message: Callable[[Machine], Json | None] = lambda _: None,
+    path: str = KEYS_PATH,
 ) -> dict[Machine, Json]:
     def ask(machine: Machine) -> Json:
-        answer = call(machine.address, access, KEYS_PATH, message(machine), _CALL_S)[1]
+        answer = call(machine.address, access, path, message(machine), _CALL_S)[1]
         return answer if isinstance(answer, dict) and "status" in answer else {"status": "retry"}
 
     with ThreadPoolExecutor(CONCURRENT_REQUESTS) as pool:

@@ -5,12 +5,13 @@ from collections.abc import Callable, Collection, Iterable, Mapping
 from contextlib import suppress
 from dataclasses import replace
 from functools import reduce
-from itertools import filterfalse
+from itertools import filterfalse, product
 from typing import NamedTuple
 
 from fairvolt.errors import InputError
 from fairvolt.host.access import offices_access
 from fairvolt.host.api_client import IS_VOID
+from fairvolt.host.api_messages import ORDERS_PATH
 from fairvolt.host.mesh_access import MeshAccess
 from fairvolt.keys.authority import Authority
 from fairvolt.keys.badge import FIRST_PERSON, Badge, Right, person
@@ -123,6 +124,16 @@ class KeyKeeper:
 
     def tell_first_starts(self, words: Mapping[Machine, FirstStart]) -> None:
         ask_keys(self._access, [*words], lambda box: {"first_start": words[box].encode().hex()})
+
+    def tell_revocations(self, machines: Collection[Machine]) -> Collection[Machine]:
+        """Returns those that have saved them."""
+        if not (sent := self.revocations).version:
+            return machines
+        return self._until_saved([*machines], self._news(sent), "revocations", sent.version)
+
+    def ask_orders(self, machines: list[Machine], message: Json) -> dict[Machine, Json]:
+        """As operator-key, which may also hand on an order whose author has been revoked since."""
+        return ask_keys(self._access, machines, lambda _: message, ORDERS_PATH)
 
     def _catch_up(self) -> None:
         before = self.revocations
@@ -335,10 +346,12 @@ class KeyKeeper:
         again = self._until_saved([*saved], lambda _: None, "revocations", sent.version)
         current, short = {each.number for each in self._current()} - {*self._plan["spare"]}, []
         for cell in Cells.in_plan(self._plan):
-            acknowledgment = Acknowledgment(current & {*cell.hosts, *map(grid_number, cell.grids)})
-            for round_ in (saved, again):
-                acknowledgment.take_round({machine.number: boot for machine, boot in round_.items()})
-            short += [cell.number] * (not acknowledgment.is_due)
+            # A grid process may share a host's disk, so the hosts must also be a quorum by themselves.
+            members = cell.hosts, [*cell.hosts, *map(grid_number, cell.grids)]
+            quorums = [Acknowledgment(current.intersection(each)) for each in members]
+            for quorum, round_ in product(quorums, (saved, again)):
+                quorum.take_round({machine.number: boot for machine, boot in round_.items()})
+            short += [cell.number] * (not all(quorum.is_due for quorum in quorums))
         return (*short,)
 
     def _apart(self, missed: list[Machine], saved: Collection[Machine]) -> list[Machine]:
