@@ -125,7 +125,7 @@ def boxes(tmp_path, capsys):
 
 def test_agents_watch_are_engaged_and_are_released_through_restarts_and_a_lost_disk(boxes):
     operate, plant, ders = boxes.operate, boxes.plant, boxes.ders
-    eventually(lambda: all(state.get("cmd_kvar", 0) < 0 for state in operate("status", "--all")[1]), 60)
+    eventually(lambda: [state.get("cmd_kvar", 0) < 0 for state in operate("status", "--all")[1]] == [True] * 4, 60)
     code, said = boxes.says("set-capacity", NAMES[2], "--scale", "0.9")
     assert (code, "recorded, but not in force" in said) == (4, True)
     assert not any(server.writes for server in plant.servers)

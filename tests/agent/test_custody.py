@@ -124,7 +124,6 @@ def test_a_record_has_room_for_all_that_it_may_owe(box):
         identity = f"Fronius International Symo GEN24 10.0 Plus {chance.random():.6f} {chance.randbytes(10).hex()}"
         return {"identity": identity, "to_restore": to_restore, "revert_s": 3}
 
-    state = replace(state, edition=70_000, edition_digest="0f3a9c41d27be58a6c10")
     assert len(replace(state, **unit(), owed=[unit() for _ in range(3)]).note()) <= NOTE_LIMIT_BYTES
 
 

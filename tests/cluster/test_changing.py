@@ -8,7 +8,15 @@ from pathlib import Path
 
 import pytest
 from rigs.processes.changing_fleet import LONGEST_S, Hosts, cloudy_town, rewired
-from rigs.processes.real_cluster import QUIET_CORES, exit_without_breach, fairvolt, logged, summary_of, until
+from rigs.processes.real_cluster import (
+    QUIET_CORES,
+    exit_without_breach,
+    fairvolt,
+    held_up,
+    logged,
+    summary_of,
+    until,
+)
 
 from fairvolt.cli import main
 from fairvolt.scenario.write import write_scenario
@@ -31,10 +39,8 @@ def test_new_wires_and_hosts_keep_every_change_order_and_installation(tmp_path):
 
         fleet.unwatched.add("new-home")
         assert "one at a time" in fleet.prepare_again(rewired(TOWN), "--drain", 1, "--hosts", 4)
-        early = fairvolt("enroll", "too-early", *NEW_ROOF, "--cluster", fleet.cluster)
-        assert early.returncode == 3 and "prepared again" in early.stdout
-        early = fairvolt("handover", "--cluster", fleet.cluster, "--timeout", 0)
-        assert early.returncode == 3 and "host 1: it runs on an earlier folder" in early.stderr
+        held_up("enroll", "too-early", *NEW_ROOF, "--cluster", fleet.cluster, by="prepared again")
+        held_up("handover", "--cluster", fleet.cluster, "--timeout", 0, by="host 1: it runs on an earlier folder")
         fleet.start_missing()
         fleet.stop("host-0")
         backup = shutil.copytree(data := fleet.cluster / "data" / "host-0", tmp_path / "backup")
@@ -42,8 +48,7 @@ def test_new_wires_and_hosts_keep_every_change_order_and_installation(tmp_path):
         hidden = (share := fleet.cluster / "next" / "shares" / "host-2.npz").rename(tmp_path / "not-copied")
         for name in ("grid-0", "host-1", "host-2"):
             fleet.restart(name)
-        early = fairvolt("handover", "--cluster", fleet.cluster, "--timeout", 0)
-        assert early.returncode == 3 and "host 2: its folder lacks" in early.stderr
+        held_up("handover", "--cluster", fleet.cluster, "--timeout", 0, by="host 2: its folder lacks")
         hidden.rename(share)
         fleet.restart("host-2")
         assert "Host 1," in fleet.ask("handover")

@@ -5,7 +5,7 @@ import math
 
 import pytest
 from rigs.processes.changing_fleet import Hosts, cloudy_town, cut_all
-from rigs.processes.real_cluster import fairvolt, logged, until
+from rigs.processes.real_cluster import fairvolt, held_up, logged, settled, until
 
 from fairvolt.host.api_messages import REQUESTS_PATH
 from fairvolt.operator.client import Client
@@ -39,8 +39,8 @@ def install(fleet, name, cell):
     return json.loads(fleet.ask("enroll", name, "--bus", bus, *ROOF, "--json", *PATIENTLY))["device"]
 
 
-def halve(fleet, name):
-    return fairvolt("set-capacity", name, "--scale", 0.5, "--cluster", fleet.cluster, "--timeout", 1)
+def halving(fleet, name):
+    return "set-capacity", name, "--scale", 0.5, "--cluster", fleet.cluster, "--timeout", 1
 
 
 def test_a_cell_that_is_left_alone_starts_again_and_takes_changes_installations_and_orders(fleet):
@@ -53,8 +53,7 @@ def test_a_cell_that_is_left_alone_starts_again_and_takes_changes_installations_
     fleet.ask("set-capacity", "barn@cell1", "--scale", 0.5, *PATIENTLY)
     assert "acknowledged" in fleet.ask("pause", "--zone", zone, *PATIENTLY)
     fleet.ask("token", "ann")
-    revoking = fairvolt("revoke", "ann", "--cluster", fleet.cluster, "--timeout", 1)
-    assert revoking.returncode == 3 and "too few machines of cell 0" in revoking.stdout
+    held_up("revoke", "ann", "--cluster", fleet.cluster, "--timeout", 1, by="too few machines of cell 0")
 
     fleet.start_missing()
     fleet.scales = dict.fromkeys(own, 0.8) | {"barn@cell1": 0.25}
@@ -71,12 +70,11 @@ def test_a_name_that_both_cells_were_asked_for_changes_no_device_by_mistake(flee
     first = install(fleet, "barn", 0)
     darken(fleet, 0)
     assert install(fleet, "barn", 1) == "barn@cell1"
-    assert (unsure := halve(fleet, "barn")).returncode == 3
-    assert "barn@cell1" in unsure.stdout
+    held_up(*halving(fleet, "barn"), by="barn@cell1")
 
     fleet.start_missing()
     until(lambda: first in fleet.await_controllers())
-    assert (unclear := halve(fleet, "barn")).returncode == 1
+    assert (unclear := settled(*halving(fleet, "barn"))).returncode == 1
     assert "'barn@cell0' or 'barn@cell1'" in unclear.stdout
     request = {"id": "direct", "device": "barn", "kind": "capacity", "scale": 0.5}
     assert Client(fleet.folder).tell(fleet.folder.cells()[1].hosts[0], REQUESTS_PATH, request)["status"] == "refused"
@@ -87,7 +85,7 @@ def test_a_name_that_both_cells_were_asked_for_changes_no_device_by_mistake(flee
 
     fleet.prepare_again(TOWN)
     assert {first, "barn@cell1"} <= fleet.folder.placement().keys()
-    assert halve(fleet, "barn").returncode == 1
+    assert settled(*halving(fleet, "barn")).returncode == 1
     assert "several cells" in fairvolt("opt-out", "barn", "--cluster", fleet.cluster).stderr
     assert json.loads(fleet.ask("opt-out", "barn@cell0", "--json", *PATIENTLY))["no_answer"] == []
     assert {name for name, state in fleet.await_controllers().items() if state.get("orders")} == {first}
@@ -106,7 +104,7 @@ def test_each_cell_hands_over_alone_while_the_other_runs_on_or_is_dark(fleet):
     lacking = fleet.folder.cells()[1].hosts[1]
     hidden = (share := fleet.folder.following().share_path(lacking)).rename(fleet.path / "not-copied")
     words = "handover", "--restart", "--cluster", fleet.cluster, "--timeout", 3
-    until(lambda: f"host {lacking}: its folder lacks part" in fairvolt(*words).stderr)
+    held_up(*words, by=f"host {lacking}: its folder lacks part")
     assert install(fleet, "barn", 0) == "barn"  # which waits for no handover of another cell
     hidden.rename(share)
     fleet.ask("handover", "--restart", *PATIENTLY)
@@ -122,7 +120,7 @@ def test_each_cell_hands_over_alone_while_the_other_runs_on_or_is_dark(fleet):
     fleet.stop_together(*fleet.names)
     for name in ("grid-0", *(f"host-{host}" for host in fleet.folder.cells()[0].hosts)):
         fleet.run(name)
-    until(lambda: "grid process 1" in fairvolt("handover", "--cluster", fleet.cluster, "--timeout", 1).stderr)
+    held_up("handover", "--cluster", fleet.cluster, "--timeout", 1, by="grid process 1")
     fleet.ask("set-capacity", *own, "--scale", 0.5, *PATIENTLY)
     fleet.scales |= dict.fromkeys(own, 0.4) | {"barn": 0.5}
     fleet.start_missing()

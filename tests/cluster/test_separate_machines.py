@@ -9,7 +9,7 @@ from signal import SIGCONT, SIGSTOP
 import pandas as pd
 import pytest
 from rigs.processes.changing_fleet import cloudy_town, succeeds
-from rigs.processes.real_cluster import fairvolt, logged, until
+from rigs.processes.real_cluster import fairvolt, held_up, logged, until
 from rigs.processes.separate_machines import Machines
 
 from fairvolt.audit.check import check
@@ -52,8 +52,7 @@ def test_a_handover_meets_a_full_disk_a_frozen_host_lost_data_and_a_rival_folder
     fleet.run_until_ready("host-3")
 
     fleet.fill_disk("host-1")
-    early = fairvolt("handover", "--cluster", own, "--timeout", 1)
-    assert early.returncode == 3 and "host 1: cannot write to its disk" in early.stderr
+    held_up("handover", "--cluster", own, "--timeout", 1, by="host 1: cannot write to its disk")
     assert not logged(fleet.log("host-0"), "placement_changed")
     fleet.fill_disk("host-1", False)
 
@@ -194,8 +193,7 @@ def test_a_new_host_that_is_revoked_in_a_handover_is_as_a_dead_one(fleet):
     fleet.ask("revoke", "host-3")
     assert all(map(fleet.tell_to_move, (0, 1, 2)))
     until(lambda: logged(fleet.log("grid-0"), "placement_changed"))
-    early = fairvolt("handover", "--cluster", fleet.cluster, "--timeout", 0)
-    assert early.returncode == 3 and "host-3 there was revoked" in early.stderr
+    held_up("handover", "--cluster", fleet.cluster, "--timeout", 0, by="host-3 there was revoked")
     others = [name for name, host in ClusterFolder(fleet.cluster).following().placement().items() if host != 3]
     fleet.ask("set-capacity", *others, "--scale", 0.5)
     fleet.scales |= dict.fromkeys(others, 0.25)

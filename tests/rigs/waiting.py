@@ -1,5 +1,6 @@
 """Waiting for a condition. A wait that fails says what it last saw, and what the processes last logged."""
 
+import re
 import reprlib
 import sys
 import time
@@ -8,7 +9,8 @@ import pytest
 
 PATIENCE_S = 120
 
-_SHOWN_CALLS, _SHOWN_LOGS, _SHOWN_BYTES = 12, 16, 2500
+_SHOWN_CALLS, _SHOWN_LOGS, _SHOWN_LINES, _SHOWN_WIDTH = 12, 16, 8, 400
+_ROUTINE = re.compile(r'"event": "(asked|status|progress)"')
 _short = reprlib.Repr()
 _short.maxdict = _short.maxlist = _short.maxset = 30
 _short.maxstring = _short.maxother = 600
@@ -46,6 +48,7 @@ def pytest_runtest_makereport(item):
     report = yield
     if report.failed and (folder := item.funcargs.get("tmp_path")):
         for path in sorted([*folder.rglob("*.log"), *folder.rglob("logs/*.jsonl")])[:_SHOWN_LOGS]:
-            end = path.read_bytes()[-_SHOWN_BYTES:].decode(errors="replace") if path.is_file() else ""
-            report.sections.append((f"the end of {path.relative_to(folder)}", end))
+            lines = path.read_text(errors="replace").splitlines() if path.is_file() else []
+            news = [line[:_SHOWN_WIDTH] for line in lines if not _ROUTINE.search(line)]
+            report.sections.append((f"the end of {path.relative_to(folder)}", "\n".join(news[-_SHOWN_LINES:])))
     return report

@@ -111,5 +111,6 @@ class BoxMesh(contextlib.ExitStack):
         return code, [json.loads(line) for line in text.splitlines() if line.startswith("{")]
 
     def truth(self):
-        """Each box's own word, by name, as the office could not have it."""
-        return {each["device"]: each for each in self.answers("status", "--all", folder=self.theirs.path)[1]}
+        """Each box's own word, by name, as the office could not have it. A box that says nothing is there too."""
+        said = {each["device"]: each for each in self.answers("status", "--all", folder=self.theirs.path)[1]}
+        return {name: {} for name in self.theirs.placement()} | said

@@ -20,6 +20,7 @@ from fairvolt.wire.addresses import url
 
 BUSY_MACHINE = "the machine was too busy to keep real time, so only what needs none was checked"
 QUIET_CORES = "QUIET_CORES" in os.environ  # as `make test` gives to tests marked `real_time`: then none may be late
+NOT_ACKNOWLEDGED = 3
 FAIRVOLT = [sys.executable, "-m", "fairvolt"]
 
 
@@ -32,6 +33,22 @@ def scenario_folder(path, duration_s, events=(), name="noon:60"):
 
 def fairvolt(*words):
     return subprocess.run([*FAIRVOLT, *map(str, words)], capture_output=True, text=True, timeout=PATIENCE_S)
+
+
+def held_up(*words, by):
+    """A command that must not be acknowledged, and must say why. On a slow machine it may first give other reasons."""
+
+    def said():
+        done = fairvolt(*words)
+        assert done.returncode == NOT_ACKNOWLEDGED, done.stdout + done.stderr
+        return done.stdout + done.stderr
+
+    until(lambda: by in said())
+
+
+def settled(*words):
+    """A command, repeated only while it says that it has no answer yet."""
+    return until(lambda: (done := fairvolt(*words)).returncode != NOT_ACKNOWLEDGED and done)
 
 
 @contextmanager
