@@ -124,6 +124,20 @@ def test_a_device_takes_its_home_from_its_own_hosts_word_alone(forged):
     assert home_noted(node.facts, 0) == (0, ())
 
 
+def test_a_replacement_takes_its_devices_homes_from_its_predecessor_and_can_outrank_that():
+    cell = Cell()
+    cell.store(THIEF).state(FactKind.HOME.value, 2, 2**32 - 1, OTHER_HOME)
+    cell.leapt()
+    cell.revoke(later := REVOKED.with_reissued([THIEF]))
+    cell.keyrings[THIEF] = keyring_of(THIEF, serial=later.serial_to_issue(THIEF), revocations=later)
+    cell.start(THIEF)
+    cell.leapt()
+    (node := cell.hosts[THIEF][0])._hand_inherited(2)
+    assert home_noted(node.facts, 2) == (1, ())
+    cell.store(THIEF).state(FactKind.HOME.value, 2, 1, bytes(4))
+    assert cell.store(THIEF).stated(FactKind.HOME, 2).content == bytes(4)
+
+
 def as_0_4_stored(host, from_tick):
     leap = Fact(FactKind.LEAPS.value, 0, from_tick + 400, (0,), struct.pack("<II", from_tick, 400))
     home = Fact(FactKind.HOME.value, 3, 1, (NO_ZONE,), OTHER_HOME)

@@ -145,7 +145,11 @@ class HostStore:
     def _standing(self, keys: Iterable[Key]) -> Iterator[Statement]:
         """A handover brings rows that no pull has admitted, so each is checked here too."""
         found = filter(None, map(statement_in, self._facts_at(keys)))
-        return (each for each in found if self._notary.is_genuine(each) and not self._notary.is_void(each))
+        for each in filter(self._notary.is_genuine, found):
+            if not self._notary.is_void(each):
+                yield each
+            elif each.kind == FactKind.HOME:  # all that a replaced host has left of its devices' inherited orders
+                yield each._replace(version=0)
 
     def _is_overwritten(self, row: Entry) -> bool:
         return host_of_store(row.holder) is not None and self.replica.table.get(write_in(row).key) is not None
