@@ -3,7 +3,6 @@
 import base64
 import json
 import shutil
-import time
 
 import pytest
 from rigs.processes.credentials import plain_call, token_of
@@ -103,8 +102,9 @@ def test_figures_are_added_up_and_a_silent_box_stays_counted(row, monkeypatch):
     assert (zone["state"], zone["measured"], zone["kvar"], zone["v_min_pu"]) == ("ok", 4, -1.5, 1)
     monkeypatch.setattr("fairvolt.agent.mesh_summary.QUIET_HOPS", 10)
     row.stop(row.all[3])
-    row.figures = lambda box: figures(box) | {"spell_seconds": 15}
-    time.sleep(0.2)
+    looks = []
+    row.figures = lambda box: looks.append(box.number) or figures(box) | {"spell_seconds": 15}
+    until(lambda: {*looks} >= {0, 1, 2})
     row.figures = figures
     until(lambda: 'fairvolt_zone_recent_spell_seconds{zone="F01"} 15.0' in page())
     until(
@@ -128,6 +128,15 @@ def test_no_relay_can_hide_a_long_spell_behind_it(row):
     assert standing.zones[0]["state"] == "unseen" and "falsified" in standing.silent[0]
     row.alter = lambda sender, data: data
     until(lambda: fleet_standing(row.folder, 1).zones[0]["state"] == "OUT OF BAND")
+
+
+def test_figures_through_an_entry_box_of_0_4_are_not_called_good(row, monkeypatch):
+    def as_0_4(described=row.desks[0].summary.described):
+        return {name: value for name, value in described().items() if name != "key"}
+
+    monkeypatch.setattr(row.desks[0].summary, "described", as_0_4)
+    standing = fleet_standing(row.folder, 1)
+    assert standing.zones[0]["state"] == "unseen" and "0.4.0" in standing.silent[0]
 
 
 def test_a_reader_without_the_boxes_files_fetches_their_badges_for_the_summary(row):

@@ -12,7 +12,7 @@ from fairvolt.operator.log import Json
 _ENTRY_BOX_S, _ASK_AGAIN_S, _LONGEST_ROUND_S = 5.0, 0.2, 90.0
 _UNVOUCHED = (
     "its boxes have not all vouched for these good figures. Either this folder lacks their keys, which "
-    "`status --summary` fetches, or a box has falsified them on the way"
+    "`status --summary` fetches, or a box still runs 0.4.0, or a box has falsified them on the way"
 )
 
 
@@ -36,7 +36,7 @@ def mesh_figures(access: MeshAccess, may_wait: bool) -> MeshFigures:
             found.problems.append(f"the entry box {entry_box.name}: {reply.get('reason')}")
         for zone in (each for each in reply.get("zones", ()) if found.boxes.isdisjoint(each["boxes"])):
             figures = zone["figures"] | {"airtime_seconds_total": zone["figures"]["airtime"]}
-            if is_well(figures) and not _is_vouched_for(access, bytes.fromhex(reply["key"]), zone, may_wait):
+            if is_well(figures) and not _is_vouched_for(access, bytes.fromhex(reply.get("key", "")), zone, may_wait):
                 found.problems.append(f"{zone['zone']}: {_UNVOUCHED}")
                 figures = {"devices": len(zone["boxes"])}
             found.parts.append((zone["zone"], figures))
@@ -46,6 +46,9 @@ def mesh_figures(access: MeshAccess, may_wait: bool) -> MeshFigures:
 
 
 def _is_vouched_for(access: MeshAccess, key: bytes, zone: Json, may_ask: bool) -> bool:
+    if not key:  # an entry box of 0.4.0 collects no vouchers
+        return False
+
     def adds_up() -> bool:
         return access.vouchers(key, zone["number"], {*zone["boxes"]}) == zone["figures"]["vouchers"]
 
