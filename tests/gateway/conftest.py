@@ -43,8 +43,11 @@ class Site:
         assert main([*words, "--cluster", str(self.folder.path)]) == 0
 
     def orders(self, kind):
-        held = list_orders(Client(self.folder), read_zones(self.folder.path), 0).orders
-        return [order for order in held if order["order"] == kind]
+        def whole_list():
+            listed = list_orders(Client(self.folder), read_zones(self.folder.path), 0)
+            return min(listed.heard_share.values()) == 1 and listed
+
+        return [order for order in real_cluster.until(whole_list).orders if order["order"] == kind]
 
 
 @pytest.fixture

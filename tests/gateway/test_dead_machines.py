@@ -9,7 +9,6 @@ from fairvolt.gateway import desk, set_points
 from fairvolt.gateway.desk import Desk
 from fairvolt.operator import client
 from fairvolt.operator.client import Client
-from fairvolt.operator.order_list import OrderList
 
 SILENCE = {"status": "retry", "reason": "no answer"}
 
@@ -39,13 +38,12 @@ def test_a_machine_that_hangs_is_waited_for_in_one_round_and_one_that_refuses_is
 
 @pytest.mark.parametrize(("has_agents", "is_mostly_heard"), [(True, True), (True, False), (False, True)])
 def test_a_schedule_is_followed_while_most_boxes_answer(opened, monkeypatch, has_agents, is_mostly_heard):
-    def listed(_, zones, *__):
-        return OrderList(
-            [], dict.fromkeys(zones, "no answer"), dict.fromkeys(zones, 0.6 if is_mostly_heard else 0.5), {}
-        )
-
-    monkeypatch.setattr(desk, "list_orders", listed)
+    view = SimpleNamespace(
+        held={}, clock_s=0, why_partial="no answer", refusal="", heard_share=0.5 + is_mostly_heard / 10
+    )
+    monkeypatch.setattr(desk, "view_zones", lambda _, zones, *__: dict.fromkeys(zones, view))
     monkeypatch.setattr(Client, "has_agents", has_agents)
-    assert (opened.held(ZONE) is not None) == (has_agents and is_mostly_heard)
-    latch_off = opened.carry_out([(ZONE, set_points.resume)], 30)
-    assert (latch_off == [desk.Outcome.ACKNOWLEDGED]) == (has_agents and is_mostly_heard)
+    is_sure = has_agents and is_mostly_heard
+    assert (not opened.look(ZONE).why_partial) == is_sure
+    latch_off = opened.carry_out(set_points.SOURCE, [(ZONE, set_points.resume)], 30 if is_sure else 2)
+    assert (latch_off == [desk.Outcome.ACKNOWLEDGED]) == is_sure

@@ -1,5 +1,6 @@
 """A control that has failed may land all the same. It must not undo a later one that is confirmed."""
 
+import math
 import time
 from functools import partial
 from types import SimpleNamespace
@@ -7,14 +8,16 @@ from types import SimpleNamespace
 import pytest
 from rigs.processes.control_room import personal_key
 from rigs.processes.keyed_machines import Machines, wait_for_busy_machines
+from rigs.waiting import until
 
-from fairvolt.control.orders.order import order_in
+from fairvolt.control.orders.order import OrderKind, order_in
 from fairvolt.gateway import desk, set_points
 from fairvolt.gateway.desk import Desk, Outcome
+from fairvolt.gateway.listing import Held, Listing
+from fairvolt.gateway.ownership import Owner
 from fairvolt.host.api_server import Reply
 from fairvolt.host.order_desk import fact_from_text
 from fairvolt.operator import ordering
-from fairvolt.operator.order_list import OrderList
 from fairvolt.scenario.order_events import MOST_RESUMED
 
 ZONE, BOXES, LONG_S = "F01", 5, 100
@@ -34,8 +37,8 @@ class Street(Machines):
         self.starting = set()  # their controllers do not run yet
         self.desk = Desk(self.folder, personal_key(self.folder.path))
 
-    def control(self, plan):
-        return self.desk.carry_out([(ZONE, plan)], LONG_S)[0]
+    def control(self, plan, timeout_s=LONG_S):
+        return self.desk.carry_out(set_points.SOURCE, [(ZONE, plan)], timeout_s)[0]
 
     def lose_all_but_the_first_copy(self, plan):
         """As if that had reached one box, which then fell silent."""
@@ -47,7 +50,8 @@ class Street(Machines):
     def in_force(self):
         """Once every box has spoken."""
         self.silent = set()
-        return [each for each in self.desk.held(ZONE) if each["state"] == "in force" and each.get("binds", True)]
+        listing = self.desk.look(ZONE)
+        return [each for each in filter(listing.stands, listing.orders) if each.binds or each.kind != OrderKind.LIMIT]
 
     def _answer(self, box, path, message):
         if box in self.silent or not message:
@@ -77,37 +81,77 @@ def test_a_pause_outlasts_an_earlier_latching_off_that_only_a_silent_box_has(str
     assert street.control(PAUSE) == Outcome.ACKNOWLEDGED
     street.lose_all_but_the_first_copy(set_points.resume)
     assert street.control(PAUSE) == Outcome.ACKNOWLEDGED
-    assert [each["order"] for each in street.in_force()] == ["pause"]
+    assert [each.kind for each in street.in_force()] == [OrderKind.PAUSE]
 
 
 def test_a_limit_outlasts_an_earlier_one_that_only_a_silent_box_has(street):
     assert street.control(limit(0.3)) == Outcome.ACKNOWLEDGED
     street.lose_all_but_the_first_copy(limit(1.0))
     assert street.control(limit(0.3)) == Outcome.ACKNOWLEDGED
-    assert [each["share"] for each in street.in_force()] == [0.3]
+    assert [each.share for each in street.in_force()] == [0.3]
 
 
-def test_a_pause_whose_id_a_short_list_has_made_stale_is_to_be_repeated(street, monkeypatch):
+def test_a_pause_whose_id_a_short_list_has_made_stale_is_planned_anew(street, monkeypatch):
     assert [street.control(PAUSE), street.control(set_points.resume)] == [Outcome.ACKNOWLEDGED] * 2
-    ended_id = street.desk.held(ZONE)[0]["name"]
-    monkeypatch.setattr(desk, "list_orders", lambda *_: OrderList([], {ZONE: "no answer"}, {ZONE: 0.2}, {}))
-    assert street.control(lambda _: {"order": "pause", "id": ended_id}) == Outcome.UNCONFIRMED
+    listings, listing_in = [Listing((), time.time(), why_partial="no answer")], desk._listing_in
+    monkeypatch.setattr(desk, "_listing_in", lambda *words: listings.pop() if listings else listing_in(*words))
+    assert street.control(PAUSE) == Outcome.ACKNOWLEDGED
+    assert [each.kind for each in street.in_force()] == [OrderKind.PAUSE]
 
 
 def test_a_latching_off_is_not_confirmed_by_boxes_that_are_still_starting(street):
     street.starting = {*street.all[1:]}
-    assert street.control(set_points.resume) == Outcome.UNCONFIRMED
+    assert street.control(set_points.resume, 2) == Outcome.UNCONFIRMED
+
+
+def test_it_tells_why_a_zone_takes_no_orders_until_it_does_again(street):
+    street.silent = {*street.all}
+    street.desk.check([ZONE])
+    assert until(lambda: street.desk.troubles) == {ZONE: "it is silent"}
+    street.silent = set()
+    until(lambda: street.desk.check([]) or not street.desk.troubles)
+
+
+def test_a_renewed_set_point_lasts_for_its_whole_length(street):
+    for _ in range(3):
+        began_s = time.time()
+        assert street.control(partial(set_points.limit, 0.2, 1000, LONG_S)) == Outcome.ACKNOWLEDGED
+        assert [each.until_s > began_s + 999.8 for each in street.in_force()] == [True]
+        time.sleep(0.3)
+
+
+def test_a_latching_off_ends_the_pauses_of_gateways_and_of_no_person(street):
+    key = personal_key(street.folder.path, "other")
+    assert Desk(street.folder, key).carry_out(set_points.SOURCE, [(ZONE, PAUSE)], LONG_S) == [Outcome.ACKNOWLEDGED]
+    (theirs,), own = street.in_force(), street.folder.keys.token_path("gateway")
+    given = {
+        "gateway:dnp3-0000000a": (),
+        "scada-0000000b": (),
+        "scada-0000000c": ("--key", own),
+        "crew": ("--key", own),
+    }
+    for name, more in given.items():
+        assert street.do("pause", "--zone", ZONE, "--id", name, "--reason", theirs.reason, *map(str, more)) == 0
+    assert street.control(set_points.resume) == Outcome.ACKNOWLEDGED
+    assert {each.name for each in street.in_force()} == given.keys() - {"scada-0000000c"}  # as 0.4.0 named its own
+
+
+def test_a_limit_is_not_signed_once_a_person_has_given_one_since_it_was_planned(street):
+    basis, fields = street.desk.look(ZONE), {"order": "limit", "id": "planned", "share": 0.9}
+    assert street.do("limit", "0", "--zone", ZONE) == 0
+    assert street.desk.give(set_points.SOURCE, ZONE, fields, basis) == Outcome.OVERTAKEN
+    assert [each.share for each in street.in_force()] == [0]
 
 
 def test_a_pause_is_planned_only_once_a_box_has_told_its_orders(street, monkeypatch):
     assert [street.control(PAUSE), street.control(set_points.resume)] == [Outcome.ACKNOWLEDGED] * 2
-    street.starting, list_orders = {*street.all}, desk.list_orders
+    street.starting, view_zones = {*street.all}, desk.view_zones
 
     def list_and_start(*words):
-        listed, street.starting = list_orders(*words), set()
+        listed, street.starting = view_zones(*words), set()
         return listed
 
-    monkeypatch.setattr(desk, "list_orders", list_and_start)
+    monkeypatch.setattr(desk, "view_zones", list_and_start)
     assert street.control(PAUSE) == Outcome.ACKNOWLEDGED
 
 
@@ -139,9 +183,8 @@ def test_a_control_that_has_run_out_of_time_is_not_signed_afterwards(street, mon
 def test_a_master_that_repeats_itself_piles_up_no_more_pauses_than_one_latching_off_ends(
     may_be_undone, confirm_s, pauses
 ):
-    held, given_at = {}, time.strftime("%Y-%m-%dT%H:%M:%SZ", time.gmtime())
+    held, owner, now_s = {}, Owner(set_points.SOURCE, "scada"), time.time()
     for _ in range(2 * MOST_RESUMED):
-        name = set_points.pause(confirm_s, [*held.values()])["id"]
-        held[name] = {"order": "pause", "id": name, "name": name, "state": "in force", "given_at": given_at}
-        held[name]["may_be_undone"] = may_be_undone
-    assert set_points.resume([*held.values()])["ends"] == [*held] and len(held) == pauses
+        name = set_points.pause(confirm_s, owner, Listing((*held.values(),), now_s, may_be_undone=may_be_undone))["id"]
+        held[name] = Held(name, name, OrderKind.PAUSE, 0, False, now_s, math.inf, False, 0, False, "scada", "", now_s)
+    assert set_points.resume(owner, Listing((*held.values(),), now_s))["ends"] == [*held] and len(held) == pauses

@@ -28,7 +28,7 @@ from fairvolt.gateway.settings import read_settings
         ("[dnp3]\naddress = 1", "must differ"),
         ('key = "~no-such-user/key"\n[dnp3]', "there is no .*no-such-user"),
         ('[[ieee2030_5.program]]\nname = " "', "name: must not be blank"),
-        ('[ieee2030_5]\nprogram = [{name = "A", zones = "F1"}, {name = "a", zones = "F2"}]', "'a' is listed twice"),
+        ('[ieee2030_5]\nprogram = [{name = "A", zones = "F1"}, {name = "a", zones = "F1"}]', "'a' is listed twice"),
         ('[mqtt]\ntopic = "$SYS"', "does not begin"),
         ('[mqtt]\nca = "missing.pem"', "there is no .*missing.pem"),
         ('[mqtt]\ntopic = "a/#"', "without"),
@@ -57,10 +57,10 @@ def test_a_zone_keeps_its_indices_whatever_others_there_are_and_its_name_stays_t
 
 
 def test_figures_are_unread_once_polls_have_stopped(site, monkeypatch):
-    row = dict.fromkeys(Readings(site.folder, None, ["A"], 1).latest()["A"].figures, 1)
+    row = dict.fromkeys(Readings(site.folder, None, ["A"], 1, {}).latest()["A"].figures, 1)
     row |= {"zone": "A", "state": "ok", "dark": 0, "opted_out": 0}
     monkeypatch.setattr("fairvolt.gateway.readings.fleet_standing", lambda *_, **__: ([row], {}, [], 0))
-    (readings := Readings(site.folder, None, ["A"], 1)).poll()
+    (readings := Readings(site.folder, None, ["A"], 1, {})).poll()
     assert readings.latest()["A"].quality == Quality.GOOD
     monkeypatch.setattr("fairvolt.gateway.readings.time.monotonic", lambda: 1e12)
     assert readings.latest()["A"].quality == Quality.UNREAD

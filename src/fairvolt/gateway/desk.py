@@ -2,232 +2,306 @@
 
 import threading
 import time
-import zlib
 from collections import Counter, defaultdict
-from collections.abc import Callable, Iterable, Iterator, Mapping, Sequence
+from collections.abc import Callable, Hashable, Iterable, Iterator, Mapping, Sequence
 from concurrent.futures import Future, ThreadPoolExecutor
-from contextlib import suppress
 from enum import StrEnum
+from functools import partial
 from pathlib import Path
-from typing import Any
 
-from fairvolt.errors import CutShort, InputError
+from fairvolt.errors import InputError
+from fairvolt.gateway.listing import Listing, listing_of
+from fairvolt.gateway.ownership import Owner, Source
 from fairvolt.host.order_desk import ENDED
 from fairvolt.keys.signer import Signer
 from fairvolt.logs import log
 from fairvolt.operator.client import PAUSE_S, Client
 from fairvolt.operator.giving import Giving
 from fairvolt.operator.log import Json
-from fairvolt.operator.order_commands import add_installed, zone_names
-from fairvolt.operator.order_list import IN_FORCE, OrderList, list_orders
+from fairvolt.operator.order_list import view_zones
 from fairvolt.operator.ordering import give_all_by_hand
 from fairvolt.operator.signing import signer_for
+from fairvolt.operator.zone_view import ZoneView
 from fairvolt.wire.folder import ClusterFolder
-from fairvolt.wire.zones import Zone, read_zones
+from fairvolt.wire.zones import Zone
 
-_GIVEN_AT_ONCE = 64
-_NAMED = ("cannot_limit",)
-_LOOK_S = 0.02
+_MOST_THREADS = 1024  # each ends with its deadline, and none must wait for another
+_NAMED = ("cannot_limit", "unreached")
+_LOGS = ".jsonl", ".log"
+_LOOK_S, _CHECK_S = 0.02, 10.0
+_TIMEOUT_S, _MESH_TIMEOUT_S = 10.0, 120.0  # through one box, a zone of 300 takes up to 74 s to confirm
 
 
 class Outcome(StrEnum):
     ACKNOWLEDGED = "acknowledged"
+    NOT_EVERYWHERE = "acknowledged, but some devices will not get it"
     UNCONFIRMED = "unconfirmed"  # it may be in force all the same
+    OVERTAKEN = "overtaken"  # the zone has changed since it was planned, so it was not given
     REFUSED = "refused"
     FORBIDDEN = "forbidden"  # to this key
 
 
-Plan = Callable[[list[Json]], Json | None]
+Plan = Callable[[Owner, Listing], Json | None]
 """From the orders that a zone holds to the fields of the one to give, or None if there is nothing to do."""
+
+_Result = tuple[str, Outcome, Json]  # of a zone, with what to log
 
 
 class _Timely(Giving):
-    """A limit may have a `span_s` on the wall clock. That becomes its times only when the fleet first answers."""
+    """It is signed only while its plan still holds."""
 
-    def __init__(self, fields: Json, zone: Zone, signer: Signer, deadline_s: float) -> None:
-        self._span_s, self._deadline_s = fields.pop("span_s", None), deadline_s
+    def __init__(
+        self, fields: Json, zone: Zone, signer: Signer, deadline_s: float, has_news: Callable[[Sequence[Json]], bool]
+    ) -> None:
+        self._deadline_s, self._has_news, self.is_overtaken = deadline_s, has_news, False
+        self._span_s = fields.pop("span_s", None)
         super().__init__(fields, zone, signer)
 
     def take(self, replies: Sequence[Json], wall_clock_s: float | None = None) -> None:
-        # By then the control room has been told of a failure. With a later date, this would undo its next control.
-        if not self.is_drafted and time.monotonic() >= self._deadline_s:
-            return
-        if self._span_s and not self.is_drafted:
-            start_s = max(self._span_s[0], now_s := time.time())
-            self.fields = {**self.fields, "in_s": start_s - now_s, "for_s": max(self._span_s[1] - start_s, 1)}
+        if not self.is_drafted:
+            # By then the control room has been told of a failure. With a later date, this would undo its next control.
+            if time.monotonic() >= self._deadline_s:
+                return
+            if self._has_news(replies):
+                self.is_overtaken = True
+                self.answer = {"status": "refused", "reason": "the zone's limits have just changed"}
+                return
+            if self._span_s:
+                start_s = max(self._span_s[0], now_s := time.time())
+                self.fields = {**self.fields, "in_s": start_s - now_s, "for_s": max(self._span_s[1] - start_s, 1)}
         super().take(replies, wall_clock_s)
 
 
 class Desk:
     def __init__(self, folder: ClusterFolder, key: Path) -> None:
         self._folder, self._key = folder, key
-        self._written_ns, self._pool = (0, 0), ThreadPoolExecutor(_GIVEN_AT_ONCE, "orders")
+        self._edition: object = None  # of the files
+        self._pool = ThreadPoolExecutor(_MOST_THREADS, "orders")
         self._follow_files()
-        self._installed: dict[str, Zone] = {}  # the zones of devices that are in no table
-        self._last: dict[str, tuple[Giving, Future[list[Json]]]] = {}  # by zone
+        self._last: dict[tuple[Source, str], tuple[Giving, Future[list[Json]]]] = {}  # by zone too
+        self.troubles: dict[str, str] = {}  # why a zone takes no orders at present
+        self._check_s, self._checking = 0.0, self._pool.submit(self._listed, ())
 
     @property
     def client(self) -> Client:
         self._follow_files()
         return self._client
 
+    def owner(self, source: Source) -> Owner:
+        return Owner(source, self._signer.name)
+
     def allows(self, verb: str, zone: Zone) -> bool:
         return self._signer.scope.may(verb.replace("_", "-")) and self._signer.scope.reaches(zone.number)
 
-    def zone_of(self, device: str) -> str | None:
-        """None if it is in no table, and no machine has said so."""
-        zones = read_zones(self._folder.path) | self._installed
-        if not any(device in zone.ids for zone in zones.values()):
-            with suppress(InputError, CutShort):
-                add_installed(zones, device, self.client, 0)
-                self._installed |= {name: zone for name, zone in zones.items() if device in zone.ids}
-        return next((name for name, zone in zones.items() if device in zone.ids), None)
+    def cell_of(self, zone: str) -> Hashable:
+        """Zones of one cell go dark together."""
+        return self._cells.get(zone)
 
-    def held(self, zone: str) -> list[Json] | None:
-        """As `fairvolt orders` lists them. None if too few answer."""
-        self._follow_files()
-        listed = self._listed(self._zones([zone]))
-        return None if listed.unsure else listed.orders
+    def has_devices(self, zone: str) -> bool:
+        """A pilot's boxes are installed one by one."""
+        return zone not in self._all_zones or bool(self._all_zones[zone].hosts)
 
-    def carry_out(self, plans: Sequence[tuple[str, Plan]], timeout_s: float) -> list[Outcome]:
-        """Zones go together, and the plans of one zone in turn. It returns in time, even if a machine hangs."""
+    def look(self, zone: str) -> Listing:
+        return self._listed([zone])[zone]
+
+    def check(self, doubtful: Iterable[str]) -> None:
+        """Keeps `troubles` up to date while no orders are given. It does not wait."""
+        if time.monotonic() >= self._check_s and self._checking.done():
+            names = {*self.troubles, *(() if self.is_through_a_box else doubtful)}
+            self._check_s, self._checking = (
+                time.monotonic() + _CHECK_S * bool(names),
+                self._pool.submit(self._listed, names),
+            )
+
+    def give(self, source: Source, zone: str, fields: Json, basis: Listing | None) -> Outcome:
+        """With a `basis`, only if the zone still has the limits of that listing."""
+        deadline_s = time.monotonic() + (_MESH_TIMEOUT_S if self.is_through_a_box else _TIMEOUT_S)
+        ((_, outcome, _),) = self._noted(self._give(source, {zone: fields}, deadline_s, basis))
+        return outcome
+
+    def carry_out(self, source: Source, plans: Sequence[tuple[str, Plan]], timeout_s: float) -> list[Outcome]:
+        """A cell's zones go together, and one zone's plans in turn. It returns in time, even if a machine hangs."""
         deadline_s, outcomes = time.monotonic() + timeout_s, dict[int, Outcome]()
-        turns, counts = defaultdict[int, dict[str, int]](dict), Counter[str]()
+        turns, counts = (
+            defaultdict[Hashable, defaultdict[int, dict[str, int]]](partial(defaultdict, dict)),
+            Counter[str](),
+        )
         for at, (zone, _) in enumerate(plans):
-            turns[counts[zone]][zone] = at
+            turns[self.cell_of(zone)][counts[zone]][zone] = at
             counts[zone] += 1
 
-        def work() -> None:
-            try:
-                self._follow_files()
-                for turn in turns.values():
-                    for zone, outcome, detail in self._settle(
-                        {zone: plans[at][1] for zone, at in turn.items()}, deadline_s
-                    ):
+        def work(own: Iterable[dict[str, int]]) -> None:
+            for turn in own:
+                settling = self._settle(source, {zone: plans[at][1] for zone, at in turn.items()}, deadline_s)
+                try:
+                    for zone, outcome, _ in self._noted(settling):
                         outcomes[turn[zone]] = outcome
-                        if detail:
-                            level = "info" if outcome == Outcome.ACKNOWLEDGED else "warning"
-                            log("order", level=level, zone=zone, outcome=outcome, **detail)
-            except (InputError, OSError) as error:
-                log("order", level="warning", outcome=Outcome.UNCONFIRMED, problem=str(error))
+                except Exception as error:  # nobody may be waiting for this thread any more
+                    for zone in (zone for zone, at in turn.items() if at not in outcomes):
+                        self._note_trouble(zone, repr(error))
 
-        (worker := threading.Thread(target=work, name="plans", daemon=True)).start()
-        worker.join(timeout_s)
+        workers = [threading.Thread(target=work, args=[own.values()], daemon=True) for own in turns.values()]
+        for worker in workers:
+            worker.start()
+        for worker in workers:
+            worker.join(max(deadline_s - time.monotonic(), 0))
         return [outcomes.get(at, Outcome.UNCONFIRMED) for at in range(len(plans))]
 
-    def _settle(self, plans: Mapping[str, Plan], deadline_s: float) -> Iterator[tuple[str, Outcome, Json]]:
+    def _settle(self, source: Source, plans: Mapping[str, Plan], deadline_s: float) -> Iterator[_Result]:
         # An earlier order that is still on its way could land after this one, and undo it.
-        while any(self._is_unsettled(name) for name in plans) and time.monotonic() < deadline_s:
+        while any(self._is_unsettled(source, name) for name in plans) and time.monotonic() < deadline_s:
             time.sleep(_LOOK_S)
         while plans:
-            zones = self._zones(plans)
-            planned, listed = self._planned(plans, zones, is_urgent=True)
+            listings = self._listed(plans, is_urgent=True)
+            planned = {name: plan(self.owner(source), listings[name]) for name, plan in plans.items()}
             # A new order shows in its own answer whether it holds. That all have ended takes the whole zone's word.
-            is_blind = not all(listed.heard_share.values())
-            is_ending = any(not fields or "ends" in fields for fields in planned.values())
-            if self._client.mesh_rounds() and (is_blind or is_ending):
-                planned, listed = self._planned(plans, zones, is_urgent=False)
-            # With no machine's word, a plan would come to the id of an order that the zone has had before.
-            unheard = {name for name in plans if not listed.heard_share[name]}
-            for name in unheard & listed.refused.keys():
-                yield name, Outcome.REFUSED, {"problem": listed.refused[name]}
-            waiting = unheard - listed.refused.keys()
-            ready = {name: planned[name] for name in plans if name not in unheard}
-            yield from self._decided(ready, zones, listed.unsure, deadline_s)
+            is_ending = {name: not fields or "ends" in fields for name, fields in planned.items()}
+            if self.is_through_a_box and any(is_ending[name] or listings[name].is_blind for name in plans):
+                listings = self._listed(plans)
+                planned = {name: plan(self.owner(source), listings[name]) for name, plan in plans.items()}
+            ready, waiting = dict[str, Json](), dict[str, Plan]()
+            for name, fields in planned.items():
+                listing = listings[name]
+                if listing.is_blind and listing.refusal:
+                    yield name, Outcome.REFUSED, {"problem": listing.refusal}
+                elif listing.is_blind or (listing.why_partial and not fields):
+                    waiting[name] = plans[name]  # with no machine's word, a plan would come to an id that was used
+                elif fields:
+                    ready[name] = fields
+                else:
+                    yield name, Outcome.ACKNOWLEDGED, {}
+            for name, outcome, detail in self._give(source, ready, deadline_s):
+                is_outdated = outcome == Outcome.REFUSED and detail["problem"] == ENDED  # a repeat may find a better id
+                may_have_more = outcome == Outcome.ACKNOWLEDGED and "ends" in detail  # pauses, on a silent machine
+                if listings[name].why_partial and (is_outdated or may_have_more):
+                    waiting[name] = plans[name]
+                else:
+                    yield name, outcome, detail
             if time.monotonic() + PAUSE_S >= deadline_s:
-                yield from ((name, Outcome.UNCONFIRMED, {"problem": listed.unsure.get(name)}) for name in waiting)
+                yield from ((name, Outcome.UNCONFIRMED, {"problem": listings[name].why_partial}) for name in waiting)
                 return
-            if plans := {name: plans[name] for name in waiting}:
+            if plans := waiting:
                 time.sleep(PAUSE_S)
 
-    def _decided(
-        self,
-        planned: Mapping[str, Json | None],
-        zones: Mapping[str, Zone],
-        unsure: Mapping[str, str],
-        deadline_s: float,
-    ) -> Iterator[tuple[str, Outcome, Json]]:
-        givings = dict[str, Giving]()
-        for name, fields in planned.items():
-            if time.monotonic() >= deadline_s or (name in unsure and not fields):
-                yield name, Outcome.UNCONFIRMED, {"problem": unsure.get(name, "the zone has not answered in time")}
-            elif not fields:
-                yield name, Outcome.ACKNOWLEDGED, {}
-            elif not self.allows(fields["order"], zones[name]):
-                yield name, Outcome.FORBIDDEN, fields | {"problem": f"{self._key} does not allow that"}
-            else:
-                givings[name] = _Timely(fields | {"zone": name}, zones[name], self._signer, deadline_s)
-        for name, giving in self._give(givings, deadline_s):
-            answer, detail = giving.answer, {key: value for key, value in giving.fields.items() if key != "zone"}
-            if answer["status"] != "acknowledged":
-                is_outdated = name in unsure and answer["reason"] == ENDED  # a repeat may find a better id
-                outcome = Outcome.REFUSED if answer["status"] == "refused" and not is_outdated else Outcome.UNCONFIRMED
-                yield name, outcome, detail | {"problem": answer["reason"]}
-            elif name in unsure and "ends" in detail:  # another of its pauses may be on a silent machine
-                yield name, Outcome.UNCONFIRMED, detail | {"problem": unsure[name]}
-            else:
-                yield name, Outcome.ACKNOWLEDGED, detail | {key: answer[key] for key in _NAMED if answer.get(key)}
-
-    def _planned(
-        self, plans: Mapping[str, Plan], zones: Mapping[str, Zone], is_urgent: bool
-    ) -> tuple[dict[str, Json | None], OrderList]:
-        listed = self._listed(zones, is_urgent)
-        held = {name: [each for each in listed.orders if each["zone"] == name] for name in plans}
-        return {name: plan(held[name]) for name, plan in plans.items()}, listed
-
-    def _listed(self, zones: Mapping[str, Zone], is_urgent: bool = False) -> OrderList:
-        """A large zone always has dead boxes, so it is sure enough of what most of them hold.
-
-        An order `may_be_undone` already, by an end or a later limit that only a silent machine has.
-        """
-        listed = list_orders(self._client, zones, 0, is_urgent)
-        sure = {name for name, share in listed.heard_share.items() if share > 0.5 and self._client.has_agents}
-        return listed._replace(
-            orders=[order | {"may_be_undone": listed.heard_share[order["zone"]] < 1} for order in listed.orders],
-            unsure={name: why for name, why in listed.unsure.items() if name not in sure},
-        )
-
-    def _give(self, givings: dict[str, Giving], deadline_s: float) -> Iterator[tuple[str, Giving]]:
+    def _give(
+        self, source: Source, planned: Mapping[str, Json], deadline_s: float, basis: Listing | None = None
+    ) -> Iterator[_Result]:
         """Each as soon as it is decided. They go on until all of a zone has them, which nobody need wait for."""
+        givings, signer = dict[str, _Timely](), self._signer
+        for name, zone in self._zones(planned).items():
+            if time.monotonic() >= deadline_s:
+                yield name, Outcome.UNCONFIRMED, {"problem": "the zone has not answered in time"}
+            elif self.allows(planned[name]["order"], zone):
+                fields = self.owner(source).sealed(planned[name]) | {"zone": name}
+                givings[name] = _Timely(fields, zone, signer, deadline_s, partial(self._has_news, basis, zone))
+            else:
+                yield name, Outcome.FORBIDDEN, planned[name] | {"problem": f"{self._key} does not allow that"}
         if not givings:
             return
-        answers = give_all_by_hand(self._client, [*givings.values()], deadline_s - time.monotonic())
-        given = self._pool.submit(list, answers)
-        self._last |= {name: (giving, given) for name, giving in givings.items()}
+        given = self._pool.submit(
+            list, give_all_by_hand(self._client, [*givings.values()], deadline_s - time.monotonic())
+        )
+        self._last |= {(source, name): (giving, given) for name, giving in givings.items()}
         while givings:
             time.sleep(_LOOK_S)
-            for name in [name for name, each in givings.items() if given.done() or each.answer["status"] != "retry"]:
-                yield name, givings.pop(name)
-        if given.done():
-            given.result()
+            if is_over := given.done():
+                given.result()
+            for name in [name for name, each in givings.items() if is_over or each.answer["status"] != "retry"]:
+                yield name, *_outcome_of(givings.pop(name))
+
+    def _has_news(self, basis: Listing | None, zone: Zone, replies: Sequence[Json]) -> bool:
+        if not basis:
+            return False
+        view = ZoneView(zone, replies, self._client.operator_keys)
+        return view.clock_s is not None and _listing_in(view, self._client.has_agents, time.time()).has_news_for(basis)
+
+    def _noted(self, results: Iterable[_Result]) -> Iterator[_Result]:
+        for zone, outcome, detail in results:
+            if detail:
+                is_well = outcome in (Outcome.ACKNOWLEDGED, Outcome.OVERTAKEN)
+                log("order", level="info" if is_well else "warning", zone=zone, outcome=outcome, **detail)
+            if outcome in (Outcome.UNCONFIRMED, Outcome.REFUSED, Outcome.ACKNOWLEDGED):
+                self._note_trouble(zone, detail.get("problem", ""))
+            yield zone, outcome, detail
+
+    def _note_trouble(self, zone: str, problem: str) -> None:
+        if bool(problem) != (zone in self.troubles):
+            log("cannot_order" if problem else "can_order", level="warning", zone=zone, problem=problem)
+        if problem:
+            self.troubles[zone] = problem
+        else:
+            self.troubles.pop(zone, None)
+
+    def _listed(self, names: Iterable[str], is_urgent: bool = False) -> dict[str, Listing]:
+        if not (names := [*names]):
+            return {}
+        try:
+            listings = self._ask(names, is_urgent)
+            if any(each.refusal and each.why_partial for each in listings.values()):
+                self._edition = None  # a rotation writes several files, so they may have been read too early
+                listings = self._ask(names, is_urgent)
+        except (InputError, OSError) as error:
+            listings = dict.fromkeys(names, Listing((), time.time(), why_partial=str(error), is_blind=True))
+        for name, listing in listings.items():
+            if not (is_urgent and self.is_through_a_box):
+                self._note_trouble(name, listing.why_partial)
+        return listings
+
+    def _ask(self, names: Iterable[str], is_urgent: bool) -> dict[str, Listing]:
+        client, zones, began_s = self.client, self._zones(names), time.time()
+        views = view_zones(client, zones, 0, is_urgent)
+        return {name: _listing_in(view, client.has_agents, began_s) for name, view in views.items()}
 
     def _follow_files(self) -> None:
-        """A handover brings other hosts, and a rotation another key."""
-        if (written_ns := (self._folder.placement_written_ns(), self._key.stat().st_mtime_ns)) != self._written_ns:
+        """A handover brings other hosts, an installation more boxes, and a rotation another key."""
+        files = [path for path in self._folder.path.iterdir() if path.suffix not in _LOGS and path.is_file()]
+        if (edition := {path: path.stat().st_mtime_ns for path in (*files, self._key)}) != self._edition:
             signer, token = signer_for(self._folder, self._key)
             client = Client(self._folder, token, is_hurried=True)  # a master waits only seconds
-            self._signer, self._client, self._written_ns = signer, client, written_ns
+            zones = self._folder.zones()
+            self._cells = {
+                name: name if client.has_agents else (*client.hosts_around(zone.hosts),) for name, zone in zones.items()
+            }
+            self.is_through_a_box = bool(client.mesh_rounds())
+            self._signer, self._client, self._all_zones, self._edition = signer, client, zones, edition
 
-    def _is_unsettled(self, zone: str) -> bool:
-        last = self._last.get(zone)
+    def _is_unsettled(self, source: Source, zone: str) -> bool:
+        last = self._last.get((source, zone))
         return bool(last and last[0].answer["status"] == "retry" and not last[1].done())
 
     def _zones(self, names: Iterable[str]) -> dict[str, Zone]:
-        """A handover may have given them other hosts."""
-        zones = read_zones(self._folder.path)
-        for name in zones.keys() & self._installed.keys():
-            zones[name].ids.update(self._installed[name].ids | zones[name].ids)
-        return {name: zones[name] for name in zone_names([*names], zones)}
+        zones = self._all_zones
+        if gone := [name for name in names if name not in zones]:
+            raise InputError(f"there is no zone {gone[0]!r} any more: restart the gateway")
+        return {name: zones[name] for name in names}
 
 
-def standing_among(orders: Sequence[Json], kind: str, source: str) -> list[Json]:
-    """Those that gateways have given for that source. A crew's pause is never theirs to end."""
-    return [order for order in named_for(orders, kind, source) if order["state"] == IN_FORCE]
+def _listing_in(view: ZoneView, has_agents: bool, began_s: float) -> Listing:
+    """A large zone always has dead boxes, so it is sure enough of what most of them hold."""
+    error_s = 0 if has_agents else (time.time() - began_s) / 2
+    now_s = time.time() - error_s
+    clock_s = now_s if has_agents or view.clock_s is None else view.clock_s
+    return (
+        listing_of(view.held, clock_s)
+        .shifted(now_s - clock_s)
+        ._replace(
+            error_s=error_s,
+            why_partial="" if has_agents and view.heard_share > 0.5 else view.why_partial,
+            is_blind=view.clock_s is None or not view.heard_share,
+            refusal=view.refusal,
+            may_be_undone=view.heard_share < 1,
+        )
+    )
 
 
-def named_for(orders: Sequence[Json], kind: str, source: str) -> list[Json]:
-    return [order for order in orders if order["order"] == kind and order.get("name", "").startswith(f"{source}-")]
-
-
-def name_for(source: str, *grounds: Any) -> str:
-    return f"{source}-{zlib.crc32(repr(grounds).encode()):08x}"
+def _outcome_of(giving: _Timely) -> tuple[Outcome, Json]:
+    answer, detail = (
+        giving.answer,
+        {key: value for key, value in giving.fields.items() if key not in ("zone", "reason")},
+    )
+    if answer["status"] == "acknowledged":
+        detail |= {key: answer[key] for key in _NAMED if answer.get(key)}
+        return Outcome.NOT_EVERYWHERE if "unreached" in detail else Outcome.ACKNOWLEDGED, detail
+    if answer["status"] == "refused":
+        return Outcome.OVERTAKEN if giving.is_overtaken else Outcome.REFUSED, detail | {"problem": answer["reason"]}
+    return Outcome.UNCONFIRMED, detail | {"problem": answer["reason"]}

@@ -3,6 +3,7 @@
 import asyncio
 import ssl
 import threading
+import time
 from collections.abc import Callable, Iterator, Mapping, Sequence
 from functools import partial
 from itertools import groupby
@@ -35,8 +36,10 @@ from fairvolt.wire.zones import Zone
 _CLASS_GROUP = 60
 _POINTS_PER_BLOCK = 100  # which fit any master's fragment
 _EVENTS_PER_ZONE, _LEAST_EVENTS = 16, 1000
+_BEAT_S, _BACKLOG_S = 0.2, 1.0
 _STATUS = {
     Outcome.ACKNOWLEDGED: CommandStatus.SUCCESS,
+    Outcome.NOT_EVERYWHERE: CommandStatus.DOWNSTREAM_FAIL,
     Outcome.UNCONFIRMED: CommandStatus.DOWNSTREAM_FAIL,
     Outcome.REFUSED: CommandStatus.BLOCKED,
     Outcome.FORBIDDEN: CommandStatus.NOT_AUTHORIZED,
@@ -64,6 +67,8 @@ class _Value(NamedTuple):
     def of(cls, group: Group, point: Point, reading: Reading) -> "_Value":
         if (counts := point.counts_in(reading)) is None:
             return cls(0, AnalogQuality.COMM_LOST)
+        if reading.cannot_order and group in (Group.BINARY_OUTPUT, Group.ANALOG_OUTPUT):
+            return cls(counts, AnalogQuality.COMM_LOST)
         is_inexact = reading.quality == Quality.PARTIAL and group >= Group.ANALOG_INPUT and point.name != "state"
         return cls(counts, AnalogQuality.ONLINE | AnalogQuality.REFERENCE_ERR * is_inexact)
 
@@ -147,6 +152,13 @@ class _Controls:
     def __init__(self, settings: Dnp3Settings, zones: Mapping[str, Zone], desk: Desk | None) -> None:
         self._settings, self._desk = settings, desk if settings.controls else None
         self._zones = {zone.number: (name, zone) for name, zone in zones.items()}
+        self._beat_s, self._stale_until_s = time.monotonic(), 0.0
+
+    def beat(self) -> None:
+        """A control has no date. One that has waited through a freeze may undo a later one from another gateway."""
+        if (now_s := time.monotonic()) > self._beat_s + _BEAT_S + self._settings.confirm_s:
+            self._stale_until_s = now_s + _BACKLOG_S
+        self._beat_s = now_s
 
     def select(self, controls: Sequence[Control]) -> list[CommandStatus]:
         return [
@@ -156,7 +168,14 @@ class _Controls:
     def operate(self, controls: Sequence[Control]) -> list[CommandStatus]:
         plans = [*map(self._plan, controls)]
         sound = [each for each in plans if not isinstance(each, CommandStatus)]
-        outcomes = iter(self._desk.carry_out(sound, self._settings.confirm_s) if self._desk else ())
+        self.beat()
+        if self._desk and self._beat_s >= self._stale_until_s:
+            outcomes = iter(self._desk.carry_out(set_points.SOURCE, sound, self._settings.confirm_s))
+            self._beat_s += self._settings.confirm_s  # that wait was no freeze
+        else:
+            outcomes = iter([Outcome.UNCONFIRMED] * len(sound))
+            for zone, _ in sound:
+                log("order", level="warning", zone=zone, outcome=Outcome.UNCONFIRMED, problem="it may be stale")
         return [each if isinstance(each, CommandStatus) else _STATUS[next(outcomes)] for each in plans]
 
     def _plan(self, control: Control) -> tuple[str, Plan] | CommandStatus:
@@ -185,9 +204,10 @@ class Outstation:
         self, settings: Dnp3Settings, zones: Mapping[str, Zone], readings: Readings, desk: Desk | None
     ) -> None:
         self._database = _Database({name: zone.number for name, zone in zones.items()}, readings.latest)
+        self._controls = _Controls(settings, zones, desk)
         session = Session(
             self._database,
-            control_provider=_Controls(settings, zones, desk),  # or a master may take the bare refusal for success
+            control_provider=self._controls,  # or a master may take the bare refusal for success
             events=self._database.events,
             outstation_address=settings.address,
             master_address=settings.master_address,
@@ -204,6 +224,7 @@ class Outstation:
             self._loop.run_until_complete(self._server.start())
         except OSError as error:
             raise InputError(f"DNP3 cannot listen at {bind}: {error.strerror}") from None
+        self._beat()
         threading.Thread(target=self._loop.run_forever, name="dnp3", daemon=True).start()
         log("listening", protocol="dnp3", at=bind, tls=bool(settings.tls), controls=settings.controls)
 
@@ -214,3 +235,7 @@ class Outstation:
     def close(self) -> None:
         asyncio.run_coroutine_threadsafe(self._server.stop(), self._loop).result()
         self._loop.call_soon_threadsafe(self._loop.stop)
+
+    def _beat(self) -> None:
+        self._controls.beat()
+        self._loop.call_later(_BEAT_S, self._beat)

@@ -3,6 +3,7 @@
 import json
 import ssl
 import time
+import uuid
 from contextlib import suppress
 from typing import Any
 from urllib.parse import quote
@@ -24,7 +25,8 @@ class Publisher:
     def __init__(self, settings: MqttSettings, readings: Readings) -> None:
         self._settings, self._readings, self._status = settings, readings, f"{settings.topic}/status"
         self._problems = set[str]()  # that are logged, since it was last connected
-        self._client = client = Client(CallbackAPIVersion.VERSION2)
+        # With the same id, a new connection ends the old one at once, whose will would otherwise come later.
+        self._client = client = Client(CallbackAPIVersion.VERSION2, f"fairvolt{uuid.uuid4().hex[:15]}")
         if settings.tls:
             client.tls_set_context(settings.tls.context(ssl.Purpose.SERVER_AUTH))
         if settings.username:
@@ -44,6 +46,8 @@ class Publisher:
         """Nothing is queued for a broker that is away, since the next figures replace these."""
         for zone, reading in self._readings.latest().items():
             self._send(zone, reading)
+        # Last, or the figures of an earlier start would pass for current. Each time, since its will may come late.
+        self._client.publish(self._status, "online", retain=True)
 
     def close(self) -> None:
         for zone in self._readings.latest():
@@ -55,14 +59,14 @@ class Publisher:
     def _send(self, zone: str, reading: Reading) -> None:
         at = time.strftime("%Y-%m-%dT%H:%M:%SZ", time.gmtime(reading.unix_s))
         figures = {"zone": zone, "time": at, "state": reading.state, "quality": reading.quality, **reading.figures}
+        figures["cannot_order"] = reading.cannot_order or None
         self._client.publish(f"{self._settings.topic}/zones/{quote(zone, safe='')}", json.dumps(figures), retain=True)
 
-    def _on_connect(self, client: Client, _data: Any, _flags: Any, reason: Any, _properties: Any) -> None:
+    def _on_connect(self, _client: Client, _data: Any, _flags: Any, reason: Any, _properties: Any) -> None:
         if reason.is_failure:
             return self._note(f"it refuses this gateway: {reason}")
         self._problems.clear()
-        self.publish()  # first, or the figures of an earlier start would pass for current
-        client.publish(self._status, "online", qos=1, retain=True)
+        self.publish()
         log("connected", protocol="mqtt", at=address_text(self._settings.broker), topic=self._settings.topic)
 
     def _note(self, problem: str) -> None:

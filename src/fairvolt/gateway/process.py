@@ -9,7 +9,7 @@ from typing import Protocol
 
 from fairvolt.errors import InputError
 from fairvolt.gateway.desk import Desk
-from fairvolt.gateway.readings import Readings
+from fairvolt.gateway.readings import Quality, Readings
 from fairvolt.gateway.settings import Ieee2030Settings, Settings
 from fairvolt.host.access import persons_access
 from fairvolt.operator.order_commands import zone_names
@@ -58,7 +58,10 @@ def serve(settings: Settings, is_stopped: Callable[[], bool]) -> None:
     folder, zones = folder_of(settings), served_zones(settings)
     persons_access(folder, folder.addresses(), settings.key)  # so that a wrong key is named at once
     desk = Desk(folder, settings.key) if settings.gives_orders and settings.key else None
-    readings, links = Readings(folder, settings.key, zones, settings.poll_s), list[_Link]()
+    readings, links = (
+        Readings(folder, settings.key, zones, settings.poll_s, desk.troubles if desk else {}),
+        list[_Link](),
+    )
     with ExitStack() as held:
         if settings.dnp3:
             from fairvolt.gateway.dnp3 import Outstation
@@ -76,6 +79,8 @@ def serve(settings: Settings, is_stopped: Callable[[], bool]) -> None:
         while not is_stopped():
             due_s = time.monotonic() + settings.poll_s
             readings.poll()
+            if desk:
+                desk.check([name for name, each in readings.latest().items() if each.quality != Quality.GOOD])
             for link in links:
                 link.publish()
             while time.monotonic() < due_s and not is_stopped():

@@ -1,7 +1,7 @@
 """Each zone's latest figures, and how far they can be trusted. Every protocol sends these."""
 
 import time
-from collections.abc import Iterable
+from collections.abc import Iterable, Mapping
 from enum import StrEnum
 from pathlib import Path
 from typing import NamedTuple
@@ -32,6 +32,7 @@ class Reading(NamedTuple):
     quality: Quality
     figures: dict[str, float | None]  # None for each that nobody has read
     unix_s: float
+    cannot_order: str = ""  # why the gateway cannot give this zone orders, if it is meant to
 
     @classmethod
     def unread(cls) -> "Reading":
@@ -51,7 +52,16 @@ class Reading(NamedTuple):
 class Readings:
     """One thread calls `poll`, and any may call `latest`."""
 
-    def __init__(self, folder: ClusterFolder, token: Path | None, zones: Iterable[str], poll_s: float) -> None:
+    def __init__(
+        self,
+        folder: ClusterFolder,
+        token: Path | None,
+        zones: Iterable[str],
+        poll_s: float,
+        troubles: Mapping[str, str],
+    ) -> None:
+        """`troubles` says at any time why a zone takes no orders."""
+        self._troubles = troubles
         self._folder, self._token, self._zones = folder, token, [*zones]
         self._life_s = _MISSED_POLLS * (poll_s + _TIMEOUT_S)
         self._last: tuple[float, dict[str, Reading]] = 0.0, {}
@@ -72,4 +82,5 @@ class Readings:
         """A poll that hangs must not leave old figures standing as good."""
         until_s, readings = self._last
         current = readings if time.monotonic() < until_s else {}
-        return {zone: current.get(zone) or Reading.unread() for zone in self._zones}
+        found = {zone: current.get(zone) or Reading.unread() for zone in self._zones}
+        return {zone: each._replace(cannot_order=self._troubles.get(zone, "")) for zone, each in found.items()}

@@ -1,47 +1,53 @@
 """What a control room's switch and set-point mean for a zone. Each repeats the order that is there, if that will do."""
 
-import time
+import math
 from collections.abc import Sequence
-from datetime import datetime
 
-from fairvolt.gateway.desk import name_for, named_for, standing_among
+from fairvolt.control.orders.order import OrderKind
+from fairvolt.gateway.listing import Held, Listing
+from fairvolt.gateway.ownership import Owner, Source
 from fairvolt.operator.log import Json
 from fairvolt.scenario.order_events import MOST_RESUMED
 
-SOURCE = "gateway:dnp3"  # begins its ids, and so must be nothing that a person would choose
+SOURCE = Source("gateway:dnp3", "scada")
 
-_SAME_END_S = 10.0  # as of a limit that a master sends to two gateways
 _MOST_PAUSES = MOST_RESUMED // 2  # so that one latching off ends them all, however often a master has repeated itself
 _DAY_S = 86_400
 
 
-def pause(confirm_s: float, held: Sequence[Json]) -> Json:
-    standing = standing_among(held, "pause", SOURCE)
-    if standing and (_may_repeat(standing[-1], confirm_s) or len(standing) >= _MOST_PAUSES):
-        return {"order": "pause", "id": standing[-1]["name"]}
-    return {"order": "pause", "id": _successor(named_for(held, "pause", SOURCE))}
+def pause(confirm_s: float, owner: Owner, listing: Listing) -> Json:
+    standing = [*filter(listing.stands, _own(OrderKind.PAUSE, owner, listing))]
+    if standing and (_may_repeat(standing[-1], listing, confirm_s) or len(standing) >= _MOST_PAUSES):
+        return {"order": "pause", "id": standing[-1].name}
+    return {"order": "pause", "id": _successor(listing.of_kind(OrderKind.PAUSE), listing.now_s // _DAY_S)}
 
 
-def resume(held: Sequence[Json]) -> Json | None:
-    """With none in force it repeats the last end, which may not have been acknowledged."""
-    pauses = standing_among(held, "pause", SOURCE) or named_for(held, "pause", SOURCE)[-1:]
-    return {"order": "resume", "id": SOURCE, "ends": [each["id"] for each in pauses[:MOST_RESUMED]]} if pauses else None
+def resume(owner: Owner, listing: Listing) -> Json | None:
+    """It repeats the last end too, which may not have been acknowledged."""
+    own = _own(OrderKind.PAUSE, owner, listing)
+    ids = [each.id for each in [*filter(listing.stands, own), *[e for e in own if e.is_ended][-1:]][:MOST_RESUMED]]
+    return {"order": "resume", "id": SOURCE.prefix, "ends": ids} if ids else None
 
 
-def limit(share: float, for_s: float | None, confirm_s: float, held: Sequence[Json]) -> Json:
-    fields = {"order": "limit", "share": (share := round(share, 4))} | ({"for_s": for_s} if for_s else {})
-    for own in standing_among(held, "limit", SOURCE):
-        is_as_long = own["left_s"] > for_s - _SAME_END_S if for_s and own["left_s"] else own["left_s"] == for_s
-        if own["binds"] and own["share"] == share and is_as_long and _may_repeat(own, confirm_s):
-            return fields | {"id": own["name"]}
-    return fields | {"id": _successor([order for order in held if order["order"] == "limit"], share)}
+def limit(share: float, for_s: float | None, confirm_s: float, owner: Owner, listing: Listing) -> Json:
+    fields, earlier = {"order": "limit", "share": (share := round(share, 4))}, listing.of_kind(OrderKind.LIMIT)
+    if for_s:  # an earlier one would lapse too soon
+        return fields | {"for_s": for_s, "id": _successor(earlier, listing.now_s, share)}
+    for own in filter(owner.owns, earlier):
+        if own.binds and (own.share, own.until_s) == (share, math.inf) and _may_repeat(own, listing, confirm_s):
+            return fields | {"id": own.name}
+    return fields | {"id": _successor(earlier, listing.now_s // _DAY_S, share)}
 
 
-def _may_repeat(order: Json, confirm_s: float) -> bool:
+def _own(kind: OrderKind, owner: Owner, listing: Listing) -> list[Held]:
+    return [*filter(owner.owns, listing.of_kind(kind))]
+
+
+def _may_repeat(order: Held, listing: Listing, confirm_s: float) -> bool:
     """A control that has failed may undo it yet. But that took `confirm_s` to fail, so it undoes no younger order."""
-    return not order["may_be_undone"] or time.time() < datetime.fromisoformat(order["given_at"]).timestamp() + confirm_s
+    return not listing.may_be_undone or listing.now_s < math.floor(order.signed_begins_s) + confirm_s
 
 
-def _successor(earlier: Sequence[Json], *terms: float) -> str:
-    """With the day, since a zone forgets its old orders."""
-    return name_for(SOURCE, sorted(order["id"] for order in earlier), int(time.time() // _DAY_S), *terms)
+def _successor(earlier: Sequence[Held], period: float, *terms: float) -> str:
+    """With the period, since a zone forgets its old orders."""
+    return SOURCE.name_for(sorted({order.id for order in earlier}), int(period), *terms)

@@ -6,6 +6,7 @@ import re
 import socket
 import ssl
 import tomllib
+from collections import Counter
 from collections.abc import Mapping
 from contextlib import suppress
 from dataclasses import dataclass, field
@@ -227,9 +228,9 @@ class _Reader:
 
     def _programs(self, tables: Any) -> tuple[ProgramSettings, ...]:
         programs = keys.list_of(self._program)(tables)
-        names = [program.name.casefold() for program in programs]
-        if repeated := [name for name in names if name and names.count(name) > 1]:  # only the first would be followed
-            raise ValueError(f"{repeated[0]!r} is listed twice: give all of its zones in one table")
+        pairs = Counter((each.name.casefold(), zone) for each in programs for zone in {*each.zones} if each.name)
+        for name, zone in (pair for pair, count in pairs.items() if count > 1):
+            raise ValueError(f"{name!r} is listed twice for zone {zone!r}")
         return programs
 
     def _program(self, table: Any) -> ProgramSettings:

@@ -6,10 +6,12 @@ import threading
 import time
 from contextlib import contextmanager
 from http.server import BaseHTTPRequestHandler, ThreadingHTTPServer
+from urllib.parse import parse_qs, urlsplit
 from xml.etree import ElementTree
 
 NAMESPACES = 'xmlns="urn:ieee:std:2030.5:ns" xmlns:aus="https://csipaus.org/ns"'
 PROGRAMS = "export", "other"
+PAGE = 20
 
 
 def percent(share):
@@ -20,8 +22,9 @@ def watts(count):
     return f"<aus:opModGenLimW><multiplier>1</multiplier><value>{count // 10}</value></aus:opModGenLimW>"
 
 
-def listed(name, items):
-    return f'<{name}List {NAMESPACES} all="{len(items)}" results="{len(items)}">{"".join(items)}</{name}List>'
+def listed(name, items, first=0):
+    page = items[first : first + PAGE]
+    return f'<{name}List {NAMESPACES} all="{len(items)}" results="{len(page)}">{"".join(page)}</{name}List>'
 
 
 class Utility:
@@ -30,16 +33,19 @@ class Utility:
     def __init__(self, lead_s):
         self.lead_s, self.is_down, self.default = lead_s, False, ""
         self.controls, self.responses, self.readings = {}, {}, []
+        self.origin = ""  # before the links to a program's resources and for responses
+        self.unfound, self.refusals = set(), {}  # paths, and the HTTP status for each control's responses
+        self.after_page = self.on_response = lambda *_: None
 
-    def add(self, number, base, in_s, for_s, program="export"):
+    def add(self, number, base, in_s, for_s, program="export", categories=0):
         """Returns its start, on this machine's clock."""
         now_s = round(time.time())
         times = {"created": now_s + self.lead_s, "start": now_s + self.lead_s + in_s, "for_s": for_s}
-        self.controls[number] = {"base": base, "program": program, "status": 0, **times}
+        self.controls[number] = {"base": base, "program": program, "status": 0, "categories": categories, **times}
         return now_s + in_s
 
-    def page(self, path, lfdi):
-        match path.split("/")[1:]:
+    def page(self, path, first, lfdi):
+        match path.split("/")[1:] * (path not in self.unfound):
             case ["dcap"]:
                 links = '<TimeLink href="/tm"/><EndDeviceListLink href="/edev"/><MirrorUsagePointListLink href="/mup"/>'
                 return f'<DeviceCapability {NAMESPACES} pollRate="1">{links}</DeviceCapability>'
@@ -61,35 +67,40 @@ class Utility:
             case ["derp", program, "derc"]:
                 own = [
                     self._control(number, **each)
-                    for number, each in self.controls.items()
+                    for number, each in self.controls.copy().items()
                     if each["program"] == program
                 ]
-                return listed("DERControl", own)
+                return listed("DERControl", own, first)
         return None
 
     def take(self, path, body):
         posted = ElementTree.fromstring(body)
         if path == "/rsp":
-            self.responses.setdefault(int(posted.findtext("{*}subject"), 16), []).append(
-                int(posted.findtext("{*}status"))
-            )
+            number, status = int(posted.findtext("{*}subject"), 16), int(posted.findtext("{*}status"))
+            if number in self.refusals:
+                return self.refusals[number]
+            self.responses.setdefault(number, []).append(status)
+            self.on_response(number, status, int(posted.findtext("{*}createdDateTime")) - self.lead_s)
         for meter in posted.findall("{*}MirrorMeterReading") if path == "/mup/1" else ():
             fields = "{*}ReadingType/{*}uom", "{*}Reading/{*}value", "{*}Reading/{*}qualityFlags"
             self.readings.append(tuple(int(meter.findtext(field)) for field in fields))
+        return 201
 
     def _program(self, number, name):
-        links = f'<DefaultDERControlLink href="/derp/{name}/dderc"/><DERControlListLink href="/derp/{name}/derc"/>'
+        place = f"{self.origin}/derp/{name}"
+        links = f'<DefaultDERControlLink href="{place}/dderc"/><DERControlListLink href="{place}/derc"/>'
         names = f"<mRID>A{number}</mRID><description>{name}</description>"
         return f"<DERProgram>{names}{links}<primacy>1</primacy></DERProgram>"
 
-    def _control(self, number, base, program, status, created, start, for_s):
+    def _control(self, number, base, program, status, categories, created, start, for_s):
+        category = f"<deviceCategory>{categories:08X}</deviceCategory>" * bool(categories)
         state = f"<currentStatus>{status}</currentStatus><dateTime>{created}</dateTime>"
         return (
-            f'<DERControl replyTo="/rsp" responseRequired="03"><mRID>{number:032X}</mRID>'
+            f'<DERControl replyTo="{self.origin}/rsp" responseRequired="03"><mRID>{number:032X}</mRID>'
             f"<creationTime>{created}</creationTime>"
             f"<EventStatus>{state}<potentiallySuperseded>false</potentiallySuperseded></EventStatus>"
             f"<interval><duration>{for_s}</duration><start>{start}</start></interval>"
-            f"<DERControlBase>{base}</DERControlBase></DERControl>"
+            f"<DERControlBase>{base}</DERControlBase>{category}</DERControl>"
         )
 
 
@@ -101,14 +112,14 @@ def utility_server(folder, lead_s=0):
     class Handler(BaseHTTPRequestHandler):
         def do_GET(self):
             lfdi = hashlib.sha256(self.connection.getpeercert(True)).hexdigest()[:40]
-            page = utility.page(self.path.partition("?")[0], lfdi)
+            url = urlsplit(self.path)
+            page = utility.page(url.path, int(parse_qs(url.query).get("s", [0])[0]), lfdi)
+            utility.after_page(url.path)
             self.answer(200 if page else 404, page or "")
 
         def do_POST(self):
             body = self.rfile.read(int(self.headers["Content-Length"]))
-            if not utility.is_down:
-                utility.take(self.path, body)
-            self.answer(201)
+            self.answer(utility.is_down or utility.take(self.path, body))
 
         def answer(self, code, text=""):
             self.send_response(503 if utility.is_down else code)

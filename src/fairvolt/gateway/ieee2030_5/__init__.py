@@ -1,1 +1,1 @@
-"""The IEEE 2030.5 client. Only `server` speaks the protocol."""
+"""The IEEE 2030.5 client. Only `server` and `resources` speak the protocol."""

@@ -4,114 +4,152 @@ import asyncio
 import math
 import threading
 import time
-from collections.abc import Awaitable, Callable, Mapping
+from collections import defaultdict
+from collections.abc import Awaitable, Callable, Hashable
 from concurrent.futures import ThreadPoolExecutor
+from functools import partial
 
 from fairvolt.gateway.desk import Desk
-from fairvolt.gateway.ieee2030_5.following import Agreement, Follower, Wanted
-from fairvolt.gateway.ieee2030_5.responses import Response, responses_to
-from fairvolt.gateway.ieee2030_5.schedule import Control, Piece, Program, Standing, default_of, due_among, pieces_of
-from fairvolt.gateway.ieee2030_5.server import Server
+from fairvolt.gateway.ieee2030_5.responses import Account, Accounts
+from fairvolt.gateway.ieee2030_5.schedule import Schedule
+from fairvolt.gateway.ieee2030_5.server import Refusal, Server
+from fairvolt.gateway.ieee2030_5.steering import Steering
+from fairvolt.gateway.ownership import Source
 from fairvolt.gateway.readings import Readings
 from fairvolt.gateway.settings import Ieee2030Settings
 from fairvolt.logs import log
 
-_TURN_S, _RETRY_S, _LOOK_AGAIN_S = 0.5, 10.0, 60.0
-_REMEMBERED_S = 3600.0  # after its end, for a response that has not got through
-_ZONES_AT_ONCE = 16
+_TURN_S, _POLL_AGAIN_S, _RETRY_S = 0.25, 1.0, 10.0
+_ZONES_AT_ONCE, _RESPONSES_AT_ONCE = 16, 8
+_MOST_REFUSALS = 3  # of one response
 
 
 class Client:
+    """Each zone and each control has a task of its own, so none holds up another."""
+
     def __init__(self, settings: Ieee2030Settings, readings: Readings, desk: Desk | None) -> None:
         self._settings, self._readings, self._server = settings, readings, Server(settings)
+        self._latest = readings.latest()
         self._zones = [*dict.fromkeys(zone for program in settings.program for zone in program.zones)]
-        self._followers = {zone: Follower(desk, zone) for zone in self._zones} if desk and settings.controls else {}
-        self._programs: list[Program] | None = None  # until the server has answered, no zone's orders are touched
-        self._controls: dict[str, tuple[Control, tuple[str, ...]]] = {}  # by mRID, with their zones
-        self._started = set[str]()
-        self._agreements: dict[str, tuple[float, Agreement]] = {}  # by zone, with when each was reached
-        self._problems: dict[str, str] = {}  # by job
-        self._pool, self._closed = ThreadPoolExecutor(_ZONES_AT_ONCE, "zones"), threading.Event()
+        self._schedule = Schedule([], -math.inf)
+        self._steerings = {
+            zone: Steering(desk, zone, _source_for(settings, zone), lambda: self._schedule)
+            for zone in self._zones
+            if desk and settings.controls
+        }
+        self._desk, self._accounts = desk, Accounts()
+        self._pools = defaultdict[Hashable, ThreadPoolExecutor](partial(ThreadPoolExecutor, _ZONES_AT_ONCE))  # by cell
+        self._senders: dict[str, asyncio.Task[None]] = {}  # by mRID
+        self._sending, self._has_polled = asyncio.Semaphore(_RESPONSES_AT_ONCE), asyncio.Event()
+        self._problems: dict[Hashable, str] = {}  # by job
+        self._closed = threading.Event()
         self._thread = threading.Thread(target=asyncio.run, args=[self._run()], name="ieee2030_5", daemon=True)
         self._thread.start()
         log("following", protocol="ieee2030_5", lfdi=self._server.lfdi, controls=settings.controls)
 
     def publish(self) -> None:
         """It posts readings at its own pace."""
+        self._latest = self._readings.latest()
 
     def close(self) -> None:
         self._closed.set()
-        self._thread.join(2 * _TURN_S)
+        self._thread.join(1)
 
     async def _run(self) -> None:
-        settings, server = self._settings, self._server
+        polling = asyncio.create_task(self._repeat("poll", self._poll, self._poll_s))
+        await self._has_polled.wait()  # until then, no zone's orders are touched
         await asyncio.gather(
-            self._repeat("poll", self._poll, lambda: settings.poll_s or max(server.poll_s, 1)),
-            self._repeat("follow", self._follow, lambda: _TURN_S),
+            polling,
+            *(self._follow(zone, steering) for zone, steering in self._steerings.items()),
             self._repeat("respond", self._respond, lambda: _TURN_S),
-            self._repeat("post", self._post, lambda: settings.post_s if self._programs is not None else _TURN_S),
+            self._repeat("post", self._post, lambda: self._settings.post_s),
         )
-        await server.close()
+        await self._server.close()
 
     async def _repeat(self, name: str, job: Callable[[], Awaitable[None]], every_s: Callable[[], float]) -> None:
         while not self._closed.is_set():
-            began_s, problem = time.monotonic(), ""
-            try:
-                await job()
-            except Exception as error:  # whatever a server sends, the next turn must come
-                problem = str(error) or repr(error)
-            if problem != self._problems.get(name, ""):
-                log(f"{name}_failed" if problem else f"{name}_works", level="warning", problem=problem)
-            self._problems[name] = problem
-            due_s = began_s + (min(self._settings.poll_s or math.inf, _RETRY_S) if problem else every_s())
-            while time.monotonic() < due_s and not self._closed.is_set():
-                await asyncio.sleep(min(due_s - time.monotonic(), _TURN_S))
+            began_s, has_worked = time.monotonic(), await self._attempt(name, job)
+            while (left_s := began_s + (every_s() if has_worked else self._retry_s) - time.monotonic()) > 0:
+                if self._closed.is_set():
+                    return
+                await asyncio.sleep(min(left_s, _TURN_S))
+            await asyncio.sleep(0)
+
+    async def _attempt(self, name: str, job: Callable[[], Awaitable[None]], **about: str) -> bool:
+        key, problem = (name, *about.values()), ""
+        try:
+            await job()
+        except Exception as error:  # whatever a server sends, the next turn must come
+            problem = str(error) or repr(error)
+        if problem != self._problems.pop(key, ""):
+            log(f"{name}_failed" if problem else f"{name}_works", level="warning", problem=problem, **about)
+        self._problems |= {key: problem} if problem else {}
+        return not problem
+
+    @property
+    def _retry_s(self) -> float:
+        return min(self._settings.poll_s or max(self._server.poll_s, 1), _RETRY_S)
+
+    @property
+    def _now_s(self) -> float:
+        return time.time() + self._schedule.lead_s
+
+    def _poll_s(self) -> float:
+        usual_s = self._settings.poll_s or max(self._server.poll_s, 1)
+        if any(each.needs_a_poll for each in self._steerings.values()):
+            return min(usual_s, _POLL_AGAIN_S)
+        return self._retry_s if self._server.may_have_lost_a_default else usual_s
 
     async def _poll(self) -> None:
-        programs, now_s = await self._server.programs(), time.time()
-        # A server may cancel a control by taking it off its list.
-        self._controls = {
-            mrid: (control._replace(standing=Standing.CANCELLED), zones)
-            for mrid, (control, zones) in self._controls.items()
-            if now_s < control.end_s + _REMEMBERED_S
-        } | {control.mrid: (control, program.zones) for program in programs for control in program.controls}
-        self._started &= self._controls.keys()
-        self._server.keep_only(set(self._controls))
-        self._programs = programs
+        self._schedule = await self._server.schedule()
+        zones = {zone for zone in self._steerings if self._desk and self._desk.has_devices(zone)}
+        self._accounts.take(self._schedule, zones, self._now_s)
+        self._server.keep_only({*self._accounts.by_mrid})
+        self._has_polled.set()
 
-    def _schedule(self) -> tuple[dict[str, list[Piece]], dict[str, Wanted]]:
-        """By zone."""
-        programs, now_s = self._programs or [], time.time()
-        pieces = {zone: pieces_of(programs, zone, now_s) for zone in self._followers}
-        due = {zone: Wanted(tuple(due_among(own, now_s)), default_of(programs, zone)) for zone, own in pieces.items()}
-        return pieces, due
+    async def _follow(self, zone: str, steering: Steering) -> None:
+        async def turn() -> None:
+            while self._desk and steering.is_due(self._latest[zone]) and not self._closed.is_set():
+                await asyncio.wrap_future(self._pools[self._desk.cell_of(zone)].submit(steering.take_turn))
 
-    async def _follow(self) -> None:
-        def follow(zone: str, wanted: Wanted) -> None:
-            at_s, last = self._agreements.get(zone, (0.0, None))
-            if not (last and last.wanted == wanted and last.is_whole and time.monotonic() < at_s + _LOOK_AGAIN_S):
-                self._agreements[zone] = time.monotonic(), self._followers[zone].follow(wanted)
-
-        if self._programs is not None:
-            turns = (self._pool.submit(follow, *each) for each in self._schedule()[1].items())
-            await asyncio.gather(*map(asyncio.wrap_future, turns))
+        while not self._closed.is_set():
+            await asyncio.sleep(_TURN_S if await self._attempt("follow", turn, zone=zone) else self._retry_s)
 
     async def _respond(self) -> None:
-        pieces, wanted = self._schedule()
-        agreed = {zone: each for zone, (_, each) in [*self._agreements.items()] if each.wanted == wanted[zone]}
-        now_s, due = time.time(), list[tuple[str, Response]]()
-        for mrid, (control, zones) in self._controls.items():
-            own: Mapping[str, list[Piece]] = {zone: pieces[zone] for zone in zones if zone in pieces}
-            responses = responses_to(control, own, agreed, mrid in self._started, now_s)
-            if Response.STARTED in responses:
-                self._started.add(mrid)
-            elif not {Response.CANCELLED, Response.SUPERSEDED, Response.OVERRIDDEN}.isdisjoint(responses):
-                self._started.discard(mrid)
-            due += [(mrid, response) for response in responses]
-        for mrid, response in due:
-            if mrid in self._controls and not await self._server.respond(mrid, response):
-                raise ConnectionError("the server has not taken a response")
+        agreements = {zone: agreement for zone, each in self._steerings.items() if (agreement := each.agreement)}
+        self._accounts.update(self._schedule, agreements, self._now_s)
+        self._senders = {mrid: task for mrid, task in self._senders.items() if not task.done()}
+        for mrid, account in self._accounts.by_mrid.items():
+            if account.unsent and mrid not in self._senders:
+                self._senders[mrid] = asyncio.create_task(self._send_all(mrid, account))
+
+    async def _send_all(self, mrid: str, account: Account) -> None:
+        refusals = 0
+
+        async def send() -> None:
+            nonlocal refusals
+            try:
+                async with self._sending:
+                    await self._server.respond(mrid, *account.unsent[0])
+            except Refusal:
+                refusals += 1
+                raise
+
+        while account.unsent and self._accounts.by_mrid.get(mrid) is account and not self._closed.is_set():
+            if await self._attempt("respond", send, control=mrid) or refusals >= _MOST_REFUSALS:
+                account.unsent.popleft()
+                refusals = 0
+            else:
+                await asyncio.sleep(self._retry_s)
+        self._problems.pop(("respond", mrid), None)
 
     async def _post(self) -> None:
-        latest = self._readings.latest()
-        await self._server.post_readings({zone: latest[zone] for zone in self._zones})
+        for zone in self._zones:
+            await self._attempt(
+                "post", partial(self._server.post_reading, zone, self._readings.latest()[zone]), zone=zone
+            )
+
+
+def _source_for(settings: Ieee2030Settings, zone: str) -> Source:
+    names = sorted({program.name.casefold() for program in settings.program if zone in program.zones})
+    return Source("gateway:sep", "sep", repr((settings.url.hostname, names)))

@@ -1,25 +1,24 @@
-"""Makes a zone's orders agree with its schedule. It goes by what the zone holds, so a restart doubles nothing."""
+"""Decides, look by look, what brings a zone's orders into agreement with its schedule. It does no I/O.
 
-import time
+Another gateway may have a newer schedule. So an order counts as outdated only by a poll that began after it was seen.
+journal/decisions/gateway-invariants.md
+"""
+
+import math
 from collections.abc import Sequence
-from datetime import datetime
 from typing import NamedTuple
 
-from fairvolt.gateway.desk import Desk, Outcome, Plan, name_for, named_for, standing_among
-from fairvolt.gateway.ieee2030_5.schedule import Piece
+from fairvolt.control.orders.order import OrderKind
+from fairvolt.gateway.ieee2030_5.comparing import SAME_S, Need, compare
+from fairvolt.gateway.ieee2030_5.schedule import Piece, Schedule, Wanted
+from fairvolt.gateway.listing import Held, Listing
+from fairvolt.gateway.ownership import Owner
 from fairvolt.operator.log import Json
-from fairvolt.operator.order_list import RESUMED
 from fairvolt.scenario.order_events import MOST_RESUMED
 
-_SOURCE = "gateway:sep"
-_SAME_S = 5.0
-_OVERLAP_S = 0.5  # or a roof would be let go between two limits that follow each other
-_TIMEOUT_S, _MESH_TIMEOUT_S = 10.0, 120.0  # for each order. Through one box, a zone of 300 takes up to 74 s to confirm
+SOON_S = 30.0
 
-
-class Wanted(NamedTuple):
-    pieces: tuple[Piece, ...]
-    default_share: float | None
+_Key = tuple[str, bool]  # an order's name, and whether it has ended
 
 
 class Agreement(NamedTuple):
@@ -27,76 +26,123 @@ class Agreement(NamedTuple):
 
     wanted: Wanted
     pieces: frozenset[Piece]
+    in_force: frozenset[Piece]
     overridden: frozenset[Piece]  # by somebody else's later limit
-    is_whole: bool  # and it holds no other limit of this client's
+    is_clean: bool  # no other limit of this source's can come into force
+
+
+class Turn(NamedTuple):
+    agreement: Agreement
+    orders: list[Json]  # to give in turn, before the next look
+    is_pressing: bool  # its one order takes effect soon, so it is good only while the zone holds the same limits
+    is_in_doubt: bool  # a newer schedule may change its mind
+    good_for_s: float  # until a limit begins or ends
 
 
 class Follower:
-    """Of one zone."""
+    """Of one zone. It goes by what the zone holds, so a restart doubles nothing."""
 
-    def __init__(self, desk: Desk, zone: str) -> None:
-        self._desk, self._zone = desk, zone
-        self._acknowledged = set[str]()  # names. An order that the zone merely lists may be on one disk
+    def __init__(self, zone: str) -> None:
+        self._zone = zone
+        self._acknowledged = set[_Key]()  # an order that the zone merely lists may be on one disk
+        self._seen_s: dict[_Key, float] = {}  # first, on the monotonic clock
+        self._vouched: dict[_Key, float] = {}  # the `asked_s` of the last schedule that each agreed with
+        self._served = set[tuple[Piece | None, float]]()  # the needs that the zone has met before
+        self._disputed: list[Held] = []  # ends, which the zone may forget before the next poll
+        self._names: dict[str, str] = {}  # by id
+        self._is_stuck = False
 
-    def follow(self, wanted: Wanted) -> Agreement:
-        now_s, held = time.time(), self._desk.held(self._zone)
-        if held is None:
-            return Agreement(wanted, frozenset(), frozenset(), False)
-        own = standing_among(held, "limit", _SOURCE)
-        # An id that has ended cannot be used again.
-        ended = sorted(order["id"] for order in named_for(held, "limit", _SOURCE) if order["state"] == RESUMED)
-        overridden = frozenset(piece for piece in wanted.pieces if _is_overridden(piece, held, now_s))
-        orders: dict[Piece | None, Json] = {}
-        for piece in wanted.pieces:
-            match = next((order["name"] for order in own if _is_of(piece, order, now_s)), None)
-            if match or piece not in overridden:
-                name = match or name_for(_source_of(piece), piece.control.share, *map(round, piece[1:]), ended)
-                span_s = piece.start_s, piece.end_s + _OVERLAP_S
-                orders[piece] = {"id": name, "share": piece.control.share, "span_s": span_s}
-        if (share := wanted.default_share) is not None:
-            match = next((each["name"] for each in own if each.get("standing") and each["share"] == share), None)
-            earlier = sorted(order["id"] for order in held if order.get("standing"))
-            orders[None] = {"id": match or name_for(_SOURCE, share, earlier), "share": share, "standing": True}
+    def decide(self, schedule: Schedule, listing: Listing, owner: Owner, looked_s: float) -> Turn:
+        """The listing is whole, and was complete at `looked_s` on the monotonic clock."""
+        listing = listing.shifted(schedule.lead_s)
+        now_s, limits = listing.now_s, listing.of_kind(OrderKind.LIMIT)
+        wanted, own = schedule.wanted(self._zone, now_s), [*filter(owner.owns, limits)]
+        needs, leftovers, overridden = compare(wanted, listing, owner)
+        listed = {order.name for order in own}
+        forgotten = [order for order in self._disputed if order.name not in listed and order.until_s > now_s]
+        self._remember([*own, *forgotten], needs, schedule, looked_s)
 
-        names, listed = {order["id"] for order in orders.values()}, {order["name"] for order in own}
-        self._acknowledged &= listed
-        due = [order | {"order": "limit"} for order in orders.values() if order["id"] not in self._acknowledged]
-        self._acknowledged |= {order["id"] for order, is_done in zip(due, self._give(due), strict=True) if is_done}
-        # Only after their successors, or the roofs would be let go in between.
-        is_whole = names <= self._acknowledged and all(self._give([_ending(listed - names)] * bool(listed - names)))
-        pieces = frozenset(piece for piece, order in orders.items() if piece and order["id"] in self._acknowledged)
-        return Agreement(wanted, pieces, overridden, is_whole and len(listed - names) <= MOST_RESUMED)
+        live = {order.id for order in own if not order.is_ended}
+        ends = [order for order in own if order.is_ended and order.until_s > now_s and order.id not in live]
+        outlasting = [order for order in leftovers if order.until_s > now_s + 2 * SAME_S]  # the rest just run out
+        disputed = [order for order in (*outlasting, *ends, *forgotten) if not self._may_judge(order, schedule)]
+        self._disputed = [order for order in disputed if order.is_ended]
+        open_ = [need for need in needs if not (need.held and _key(need.held) in self._acknowledged)]
+        barred = [need for need in open_ if not need.held and self._is_barred(need, disputed)]
+        to_give = [need for need in open_ if need not in barred]
+        to_end = [order for order in outlasting if order not in disputed]
+        to_end *= not any(need.begins_s < now_s + SOON_S for need in barred)
+        unsaved = [order for order in ends if _key(order) not in self._acknowledged]
 
-    def _give(self, orders: Sequence[Json | Plan]) -> list[bool]:
-        plans = [(self._zone, order if callable(order) else lambda _, fields=order: fields) for order in orders]
-        timeout_s = _MESH_TIMEOUT_S if self._desk.client.mesh_rounds() else _TIMEOUT_S
-        return [each == Outcome.ACKNOWLEDGED for each in self._desk.carry_out(plans, timeout_s * len(plans))]
+        # Successors come before ends, or roofs would be let go between them. But what is due soon comes before both.
+        ending_soon = [order for order in to_end if order.begins_s < now_s + SOON_S or self._is_stuck]
+        if to_give and to_give[0].begins_s < now_s + SOON_S:
+            orders, is_pressing = [_giving(to_give[0], schedule.lead_s)], True
+        elif to_give and not ending_soon:
+            orders, is_pressing = [_giving(need, schedule.lead_s) for need in to_give], False
+        else:
+            orders, is_pressing = _ending(ending_soon or to_end or unsaved, owner), True
+
+        kept = [need for need in needs if need.piece and need not in open_]
+        is_threatened = any(now_s < order.begins_s < now_s + SOON_S for order in outlasting)
+        agreement = Agreement(
+            wanted,
+            frozenset(need.piece for need in kept if need.piece),
+            frozenset(
+                need.piece for need in kept if need.piece and need.held and need.held.binds and not is_threatened
+            ),
+            overridden,
+            is_clean=not (leftovers or unsaved),
+        )
+        edges = [at_s for each in filter(listing.stands, limits) for at_s in (each.begins_s, each.until_s)]
+        edges += [at_s for piece in wanted.pieces for at_s in (piece.start_s, piece.end_s)]
+        is_in_doubt = any(
+            self._seen_s[_key(each)] >= schedule.asked_s for each in disputed if barred or not each.is_ended
+        )
+        good_for_s = min((at_s - now_s for at_s in edges if at_s > now_s), default=math.inf)
+        return Turn(agreement, orders, is_pressing, is_in_doubt, good_for_s)
+
+    def note(self, order: Json, is_acknowledged: bool, schedule: Schedule) -> None:
+        """What has become of one of a turn's orders."""
+        keys = [(self._names[id_], True) for id_ in order["ends"]] if "ends" in order else [(order["id"], False)]
+        self._vouched |= {key: schedule.asked_s for key in keys if key not in self._seen_s}  # a repeat shows nothing
+        self._acknowledged.update(keys * is_acknowledged)
+        self._is_stuck = not is_acknowledged  # a zone that is full refuses orders until some have ended
+
+    def _remember(self, own: Sequence[Held], needs: Sequence[Need], schedule: Schedule, looked_s: float) -> None:
+        self._names = {order.id: order.name for order in own}
+        self._seen_s = {key: self._seen_s.get(key, looked_s) for key in map(_key, own)}
+        self._acknowledged &= self._seen_s.keys()
+        self._vouched = {key: at_s for key, at_s in self._vouched.items() if key in self._seen_s}
+        self._vouched |= {_key(need.held): schedule.asked_s for need in needs if need.held}
+        self._served = {need[:2] for need in needs if need.held or need[:2] in self._served}
+
+    def _may_judge(self, order: Held, schedule: Schedule) -> bool:
+        """What a schedule with a part missing has never asked for may come from that part."""
+        if self._vouched.get(key := _key(order)) == schedule.asked_s:
+            return True
+        return self._seen_s[key] < schedule.asked_s and (schedule.is_whole or key in self._vouched)
+
+    def _is_barred(self, need: Need, disputed: Sequence[Held]) -> bool:
+        """In doubt it lifts nothing, and brings back nothing that another gateway may have taken away."""
+        return any(
+            need[:2] in self._served or (order.share == need.share if order.is_ended else order.share < need.share)
+            for order in filter(need.overlaps, disputed)
+        )
 
 
-def _ending(names: set[str]) -> Plan:
-    """A successor may have voided some of them."""
-
-    def plan(held: list[Json]) -> Json | None:
-        ids = [order["id"] for order in standing_among(held, "limit", _SOURCE) if order["name"] in names]
-        return {"order": "resume", "id": _SOURCE, "ends": ids[:MOST_RESUMED]} if ids else None
-
-    return plan
+def _key(order: Held) -> _Key:
+    return order.name, order.is_ended
 
 
-def _source_of(piece: Piece) -> str:
-    return name_for(_SOURCE, piece.control.mrid)
+def _giving(need: Need, lead_s: float) -> Json:
+    fields = {"order": "limit", "id": need.name, "share": need.share}
+    if need.piece is None:
+        return fields | {"standing": True}
+    times = need.held or need
+    return fields | {"span_s": (times.begins_s - lead_s, times.until_s - lead_s)}
 
 
-def _is_of(piece: Piece, order: Json, now_s: float) -> bool:
-    if not order["name"].startswith(_source_of(piece)) or order["share"] != piece.control.share:
-        return False
-    start_s, end_s = now_s + order.get("in_s", 0), now_s + order["left_s"]
-    return abs(start_s - max(piece.start_s, now_s)) < _SAME_S and abs(end_s - piece.end_s) < _SAME_S
-
-
-def _is_overridden(piece: Piece, held: Sequence[Json], now_s: float) -> bool:
-    """To give it anew would undo what a person has ordered since it began."""
-    own = named_for(held, "limit", _SOURCE)
-    others = (each for each in held if each.get("binds") and not each.get("standing") and each not in own)
-    given_s = (datetime.fromisoformat(each["given_at"]).timestamp() + 1 for each in others if "given_at" in each)
-    return piece.start_s <= now_s and any(at_s > max(piece.start_s, piece.control.created_s) for at_s in given_s)
+def _ending(orders: Sequence[Held], owner: Owner) -> list[Json]:
+    ids = [*dict.fromkeys(order.id for order in sorted(orders, key=lambda each: each.begins_s))][:MOST_RESUMED]
+    return [{"order": "resume", "id": owner.source.prefix, "ends": ids}] * bool(ids)

@@ -1,10 +1,15 @@
 """What can truly be said of each control, by what its zones have acknowledged."""
 
+from collections import defaultdict, deque
 from collections.abc import Mapping, Sequence
+from dataclasses import dataclass, field
 from enum import IntEnum
 
+from fairvolt.gateway.ieee2030_5.comparing import SAME_S
 from fairvolt.gateway.ieee2030_5.following import Agreement
-from fairvolt.gateway.ieee2030_5.schedule import Control, Piece, Standing
+from fairvolt.gateway.ieee2030_5.schedule import Control, Piece, Schedule, Standing
+
+_REMEMBERED_S = 3600.0  # after its end, for a response that has not got through
 
 
 class Response(IntEnum):
@@ -18,29 +23,80 @@ class Response(IntEnum):
     NOT_APPLICABLE = 252
 
 
-def responses_to(
-    control: Control,
-    pieces: Mapping[str, Sequence[Piece]],
-    agreements: Mapping[str, Agreement],
-    has_started: bool,
-    now_s: float,
+@dataclass
+class Account:
+    """Of one control."""
+
+    control: Control
+    zones: set[str]
+    is_running: bool = False  # it was seen in force, and not since to have given way
+    said: set[Response] = field(default_factory=set)
+    unsent: deque[tuple[Response, float]] = field(default_factory=deque)  # each with when it became true
+
+
+class Accounts:
+    """Times are on the server's clock."""
+
+    def __init__(self) -> None:
+        self.by_mrid: dict[str, Account] = {}
+        self._zones = set[str]()
+
+    def take(self, schedule: Schedule, zones: set[str], now_s: float) -> None:
+        """With the zones in which controls are followed."""
+        self._zones = zones
+        listed: dict[str, Account] = {}
+        for program in schedule.programs:
+            for control in program.controls:
+                own = listed.setdefault(control.mrid, Account(control, set()))
+                own.zones.update(zone for zone in program.zones if zone in self._zones)
+                if program.zones and not own.control.is_supported:  # what is supported depends on the settings
+                    own.control = control
+        for mrid, account in [*self.by_mrid.items()]:
+            control = account.control
+            if mrid in listed:
+                account.control, account.zones = listed[mrid].control, listed[mrid].zones
+            elif now_s > control.end_s + _REMEMBERED_S:
+                del self.by_mrid[mrid]
+            elif now_s < control.end_s - SAME_S and control.standing == Standing.SCHEDULED:
+                account.control = control._replace(standing=Standing.CANCELLED)  # by taking it off the list
+        self.by_mrid = listed | self.by_mrid
+
+    def update(self, schedule: Schedule, agreements: Mapping[str, Agreement], now_s: float) -> None:
+        current = {zone: each for zone, each in agreements.items() if each.wanted == schedule.wanted(zone, now_s)}
+        pieces = defaultdict[str, list[tuple[str, Piece]]](list)
+        for zone in self._zones:
+            for piece in schedule.pieces(zone, now_s):
+                for mrid in piece.mrids:
+                    pieces[mrid].append((zone, piece))
+        for mrid, account in self.by_mrid.items():
+            for response in _responses_to(account, pieces[mrid], current, now_s):
+                if response != Response.RECEIVED:
+                    account.is_running = response == Response.STARTED
+                if response not in account.said:
+                    account.said.add(response)
+                    account.unsent.append((response, now_s))
+
+
+def _responses_to(
+    account: Account, pieces: Sequence[tuple[str, Piece]], agreements: Mapping[str, Agreement], now_s: float
 ) -> list[Response]:
-    """`pieces` has those of each of its zones, and `agreements` only what is about the present schedule."""
+    control, is_cancelled = account.control, account.control.standing == Standing.CANCELLED
     if control.end_s <= now_s:
-        return [Response.COMPLETED] * has_started
-    if not pieces:
+        return [Response.CANCELLED if is_cancelled else Response.COMPLETED] * account.is_running
+    if not account.zones or control.standing == Standing.FOR_OTHERS:
         return [Response.NOT_APPLICABLE]
     if not control.is_supported:
         return [Response.NOT_SUPPORTED]
-    if not all(zone in agreements for zone in pieces):
+    if not all(zone in agreements for zone in account.zones):
         return []
-    own = [(agreements[zone], piece) for zone in pieces for piece in pieces[zone] if piece.control == control]
-    if not own:
-        is_over = all(agreements[zone].is_whole for zone in pieces)
-        return [Response.CANCELLED if control.standing == Standing.CANCELLED else Response.SUPERSEDED] * is_over
-    if any(piece in agreement.overridden for agreement, piece in own):
+    if not pieces:
+        is_over = all(agreements[zone].is_clean for zone in account.zones)
+        account.is_running &= is_cancelled
+        return [Response.CANCELLED if is_cancelled else Response.SUPERSEDED] * is_over
+    due = [(agreements[zone], piece) for zone, piece in pieces if piece in agreements[zone].wanted.pieces]
+    if any(piece in agreement.overridden for agreement, piece in due):
         return [Response.OVERRIDDEN]
-    due = [piece in agreement.pieces for agreement, piece in own if piece in agreement.wanted.pieces]
-    if not (due and all(due)):
-        return []
-    return [Response.RECEIVED] + [Response.STARTED] * any(piece.start_s <= now_s for _, piece in own)
+    running = [piece in agreement.in_force for agreement, piece in due if piece.start_s <= now_s]
+    if running and all(running):
+        return [Response.RECEIVED, Response.STARTED]
+    return [Response.RECEIVED] * bool(due and all(piece in agreement.pieces for agreement, piece in due))

@@ -2,22 +2,23 @@
 
 import hashlib
 import time
-from collections.abc import Mapping
+from http import HTTPStatus
 from typing import Any
 
 from py20305.client.errors import Sep2ProtocolError
 from py20305.client.http import Sep2Client
 from py20305.client.retry import RetryPolicy
 from py20305.client.tls import TlsConfig, create_ssl_context
-from py20305.events.modes_bitmask import get_active_mode_names
-from py20305.events.response import ResponseCode, ResponseTracker, post_der_response
+from py20305.events.modes_bitmask import build_modes_responded, get_active_mode_names
+from py20305.events.response import ResponseCode, response_required_allows, translate_code_for_revision
 from py20305.models import sep
 from py20305.models.csipaus.elements import doe_limits
 from py20305.security.identity import compute_lfdi
 
 from fairvolt.errors import InputError
+from fairvolt.gateway.ieee2030_5.resources import NotFound, Resources
 from fairvolt.gateway.ieee2030_5.responses import Response
-from fairvolt.gateway.ieee2030_5.schedule import Control, Program, Standing
+from fairvolt.gateway.ieee2030_5.schedule import Control, Program, Schedule, Shares, Standing
 from fairvolt.gateway.readings import Quality, Reading
 from fairvolt.gateway.settings import Ieee2030Settings, ProgramSettings
 from fairvolt.logs import log
@@ -25,11 +26,15 @@ from fairvolt.logs import log
 _STANDINGS = {2: Standing.CANCELLED, 3: Standing.CANCELLED, 4: Standing.SUPERSEDED}
 _IN_PERCENT, _IN_WATTS = "op_mod_max_lim_w", ("opModGenLimW", "opModExpLimW")
 _IDLE_IF_TRUE = "op_mod_connect", "op_mod_energize"
-_SAME_CLOCK_S = 2.0  # the server tells whole seconds, so a smaller difference would only shake the schedule
+_CATEGORIES = 1 << 18 | 1 << 21 | 1 << 23  # virtual or mixed DER, PV, and PV with storage
 _UNITS = {"kw": 38, "kvar": 63}  # watts and vars
 _ROLE_DER, _KIND_POWER, _INSTANTANEOUS, _RECEIVED_FROM_CUSTOMER = b"\x00\x49", 37, 12, 19
 _QUALITY_FLAGS = {Quality.GOOD: b"\x00\x01", Quality.PARTIAL: b"\x00\x10"}  # valid, and questionable
-_GONE = 204, 404
+_GONE_AFTER_S = 5.0  # for which a default must be missing in every poll
+
+
+class Refusal(Exception):
+    """The server has understood a response, and will not have it."""
 
 
 class Server:
@@ -46,93 +51,131 @@ class Server:
             raise InputError(f"{tls.certificate}: it, its key, `ca` or `ciphers` cannot be used: {error}") from None
         url, once = settings.url, RetryPolicy(max_transient=1, max_tls=1)
         self._http = Sep2Client(f"https://{url.netloc}", config, once, server_2018_compat=settings.edition == 2018)
+        self._resources = Resources(self._http, url)
         self.poll_s = 0.0  # as the server asks
         self._lead_s = 0.0  # of its clock
         self._controls: dict[str, Any] = {}  # by mRID, as it has sent them
-        self._responses, self._mirror_list = ResponseTracker(), ""
+        self._lists: dict[bytes, list[Any]] = {}  # each program's controls, as last read
+        self._defaults: dict[bytes, Any] = {}
+        self._missed_s: dict[bytes, float] = {}  # since when each program's default has not been found
+        self._mirror_list = ""
         self._mirrors: dict[str, str] = {}  # by zone
-        self._missing: list[str] = []
+        self._warned: dict[str, list[str]] = {}  # by event
 
-    async def programs(self) -> list[Program]:
-        """All or nothing, since a control that is left out counts as cancelled."""
-        capability = await self._http.get(self._settings.url.path or "/dcap", sep.DeviceCapability)
-        self._mirror_list = capability.mirror_usage_point_list_link and capability.mirror_usage_point_list_link.href
-        if capability.time_link:
-            lead_s = (await self._http.get(capability.time_link.href, sep.Time)).current_time.value + 0.5 - time.time()
-            self._lead_s = round(lead_s) if abs(lead_s - self._lead_s) > _SAME_CLOCK_S else self._lead_s
-        devices = await self._listed(capability.end_device_list_link, sep.EndDeviceList, "end_device")
-        if not (device := next((each for each in devices if (each.l_fdi or b"").hex() == self.lfdi), None)):
-            raise InputError(f"it lists no end device with the LFDI {self.lfdi}: have the utility register that")
-        found, rates_s = dict[bytes, Any](), [capability.poll_rate]
-        link = device.function_set_assignments_list_link
-        for each in await self._listed(link, sep.FunctionSetAssignmentsList, "function_set_assignments"):
-            for page in await self._pages(each.derprogram_list_link, sep.DerprogramList):
-                found |= {program.m_rid.value: program for program in page.derprogram}
-                rates_s.append(page.poll_rate)
-        self.poll_s = min(rates_s)
+    @property
+    def may_have_lost_a_default(self) -> bool:
+        """Another poll will tell."""
+        return any(self._defaults.get(key, True) is not None for key in self._missed_s)
+
+    async def schedule(self) -> Schedule:
+        """A control that is left out counts as cancelled. So for what is not found, the last that was read stands."""
+        asked_s, unfound = time.monotonic(), list[str]()
+        found = await self._assigned()
         names = {name for program in found.values() for name in _names_of(program)}
         missing = [each.name for each in self._settings.program if each.name.casefold() not in names]
-        if missing and missing != self._missing:
-            log("programs_missing", level="warning", programs=missing, on_server=sorted(names))
-        self._missing = missing
-        return [await self._program(program) for program in found.values()]
+        self._warn("programs_missing", missing, on_server=sorted(names))
+        programs, is_whole = list[Program](), True
+        for key, program in found.items():
+            tables = [each for each in self._settings.program if each.name.casefold() in _names_of(program)]
+            if tables:
+                await self._read_default(key, program.default_dercontrol_link)
+            try:
+                link = program.dercontrol_list_link
+                _, self._lists[key] = await self._resources.listed(link, sep.DercontrolList, "dercontrol")
+            except NotFound:
+                unfound.append(program.description or key.hex())
+                is_whole &= not tables
+            self._controls |= {control.m_rid.value.hex(): control for control in self._lists.get(key, ())}
+            programs += [self._program(key, program, table) for table in (*tables,) or (None,)]
+        self._warn("controls_not_found", unfound)
+        for kept in (self._lists, self._defaults, self._missed_s):
+            for key in kept.keys() - found.keys():
+                del kept[key]
+        return Schedule(programs, asked_s, self._lead_s, is_whole and not self.may_have_lost_a_default)
 
     def keep_only(self, mrids: set[str]) -> None:
         self._controls = {mrid: control for mrid, control in self._controls.items() if mrid in mrids}
-        self._responses.retain_mrids({*map(bytes.fromhex, mrids)})
 
-    async def respond(self, mrid: str, response: Response) -> bool:
-        """Once, and only if the control asks for it. False if that has to be tried again."""
-        control, failures = self._controls[mrid], list[str]()
-        self._responses.observer = lambda *told: failures.extend(filter(None, told[4:]))
-        at_s, lfdi = round(time.time() + self._lead_s), bytes.fromhex(self.lfdi)
-        await post_der_response(self._http, control, ResponseCode(response), lfdi, self._responses, now_ts=at_s)
-        return not failures
+    async def respond(self, mrid: str, response: Response, at_s: float) -> None:
+        """Only if the control asks for it."""
+        control, is_2018 = self._controls[mrid], self._http.server_2018_compat
+        code = translate_code_for_revision(ResponseCode(response), server_2018_compat=is_2018)
+        if not (control.reply_to and response_required_allows(control.response_required, code)):
+            return
+        message = sep.DercontrolResponse(
+            end_device_lfdi=bytes.fromhex(self.lfdi),
+            status=code.value,
+            subject=control.m_rid,
+            created_date_time=sep.TimeType(value=int(at_s)),
+            modes_responded=None if is_2018 else build_modes_responded(control.dercontrol_base),
+        )
+        try:
+            await self._resources.post(control.reply_to, message)
+        except Sep2ProtocolError as error:
+            if error.status_code < HTTPStatus.INTERNAL_SERVER_ERROR:
+                raise Refusal(str(error)) from None
+            raise
 
-    async def post_readings(self, readings: Mapping[str, Reading]) -> None:
+    async def post_reading(self, zone: str, reading: Reading) -> None:
         """A figure that nobody has read is left out."""
-        for zone, reading in readings.items() if self._mirror_list else ():
-            if not (
-                meters := [self._meter(zone, name, reading) for name in _UNITS if reading.figures[name] is not None]
-            ):
-                continue
-            if zone not in self._mirrors:
-                self._mirrors[zone] = await self._http.post(self._mirror_list, self._mirror(zone, meters))
-            place = self._mirrors.pop(zone)  # if the server has forgotten it, it is made anew
-            counts = {"all": len(meters), "results": len(meters)}
-            await self._http.post(place, sep.MirrorMeterReadingList(mirror_meter_reading=meters, **counts))
-            self._mirrors[zone] = place
+        meters = [self._meter(zone, name, reading) for name in _UNITS if reading.figures[name] is not None]
+        if not (meters and self._mirror_list):
+            return
+        # If the server has forgotten it, it is made anew.
+        place = self._mirrors.pop(zone, "") or await self._resources.post(self._mirror_list, self._mirror(zone, meters))
+        if not place:
+            raise ConnectionError("it does not say where it keeps a mirror usage point")
+        counts = {"all": len(meters), "results": len(meters)}
+        await self._resources.post(place, sep.MirrorMeterReadingList(mirror_meter_reading=meters, **counts))
+        self._mirrors[zone] = place
 
     async def close(self) -> None:
         await self._http.close()
 
-    async def _pages(self, link: Any, kind: type) -> list[Any]:
-        return await self._http.get_list(link.href, kind) if link else []
+    async def _assigned(self) -> dict[bytes, Any]:
+        """This end device's programs, by mRID."""
+        resources = self._resources
+        capability = await resources.get(self._settings.url.path or "/dcap", sep.DeviceCapability)
+        self._mirror_list = capability.mirror_usage_point_list_link and capability.mirror_usage_point_list_link.href
+        if capability.time_link:
+            await self._read_clock(capability.time_link.href)
+        _, devices = await resources.listed(capability.end_device_list_link, sep.EndDeviceList, "end_device")
+        if not (device := next((each for each in devices if (each.l_fdi or b"").hex() == self.lfdi), None)):
+            raise InputError(f"it lists no end device with the LFDI {self.lfdi}: have the utility register that")
+        found, rates_s = dict[bytes, Any](), [capability.poll_rate]
+        link = device.function_set_assignments_list_link
+        for each in (await resources.listed(link, sep.FunctionSetAssignmentsList, "function_set_assignments"))[1]:
+            pages, programs = await resources.listed(each.derprogram_list_link, sep.DerprogramList, "derprogram")
+            found |= {program.m_rid.value: program for program in programs}
+            rates_s += [page.poll_rate for page in pages]
+        self.poll_s = min(rates_s)
+        return found
 
-    async def _listed(self, link: Any, kind: type, name: str) -> list[Any]:
-        return [item for page in await self._pages(link, kind) for item in getattr(page, name)]
+    async def _read_clock(self, href: str) -> None:
+        """It tells whole seconds, at some moment before its answer. Only what that rules out is corrected."""
+        asked_s = time.time()
+        told_s = (await self._resources.get(href, sep.Time)).current_time.value
+        least_s, most_s = told_s - time.time(), told_s + 1 - asked_s
+        if not least_s <= self._lead_s <= most_s:
+            self._lead_s = (least_s + most_s) / 2
 
-    async def _program(self, program: Any) -> Program:
-        own = next((each for each in self._settings.program if each.name.casefold() in _names_of(program)), None)
-        controls = await self._listed(program.dercontrol_list_link, sep.DercontrolList, "dercontrol")
-        self._controls |= {control.m_rid.value.hex(): control for control in controls}
-        default_share = None
+    async def _read_default(self, key: bytes, link: Any) -> None:
         try:
-            if link := program.default_dercontrol_link:
-                default_share, _ = _limit_in(
-                    (await self._http.get(link.href, sep.DefaultDercontrol)).dercontrol_base, own
-                )
-        except Sep2ProtocolError as error:
-            if error.status_code not in _GONE:
-                raise
-        zones, scheduled = own.zones if own else (), tuple(self._control(each, own) for each in controls)
-        return Program(zones, program.primacy.value, scheduled, default_share)
+            self._defaults[key] = link and await self._resources.get(link.href, sep.DefaultDercontrol)
+            self._missed_s.pop(key, None)
+        except NotFound:
+            if time.monotonic() > self._missed_s.setdefault(key, time.monotonic()) + _GONE_AFTER_S:
+                self._defaults[key] = None
 
-    def _control(self, control: Any, program: ProgramSettings | None) -> Control:
-        start_s, created_s = (at.value - self._lead_s for at in (control.interval.start, control.creation_time))
-        times = start_s, start_s + control.interval.duration, created_s
-        standing = _STANDINGS.get(control.event_status.current_status, Standing.SCHEDULED)
-        return Control(control.m_rid.value.hex(), *_limit_in(control.dercontrol_base, program), *times, standing)
+    def _program(self, key: bytes, program: Any, table: ProgramSettings | None) -> Program:
+        controls = tuple(_control(each, table) for each in self._lists.get(key, ()))
+        default_shares = _limits_in(default.dercontrol_base, table)[0] if (default := self._defaults.get(key)) else ()
+        return Program(table.zones if table else (), program.primacy.value, controls, default_shares)
+
+    def _warn(self, event: str, programs: list[str], **more: Any) -> None:
+        if programs and programs != self._warned.get(event):
+            log(event, level="warning", programs=programs, **more)
+        self._warned[event] = programs
 
     def _mrid(self, *names: str) -> Any:
         return sep.MRidtype(value=hashlib.blake2b(repr((self.lfdi, *names)).encode(), digest_size=16).digest())
@@ -169,18 +212,27 @@ def _names_of(program: Any) -> set[str]:
     return {program.m_rid.value.hex(), (program.description or "").casefold()} - {""}
 
 
-def _limit_in(base: Any, program: ProgramSettings | None) -> tuple[float | None, bool]:
-    """The lowest of its limits, and whether it asks for nothing else."""
-    shares, followed = [], {name for name in _IDLE_IF_TRUE if getattr(base, name)}
+def _control(control: Any, table: ProgramSettings | None) -> Control:
+    start_s = control.interval.start.value
+    times = start_s, start_s + control.interval.duration, control.creation_time.value
+    standing = _STANDINGS.get(control.event_status.current_status, Standing.SCHEDULED)
+    categories = int.from_bytes(control.device_category.value) if control.device_category else 0
+    if categories and not categories & _CATEGORIES:
+        standing = Standing.FOR_OTHERS
+    return Control(control.m_rid.value.hex(), *_limits_in(control.dercontrol_base, table), *times, standing)
+
+
+def _limits_in(base: Any, table: ProgramSettings | None) -> tuple[Shares, bool]:
+    """And whether it asks for nothing else."""
+    shares = dict[str, float]()
     if percent := base.op_mod_max_lim_w:
-        shares.append(1.0 if percent.disabled else percent.value / 10_000)
-        followed.add(_IN_PERCENT)
+        shares[_IN_PERCENT] = 1.0 if percent.disabled else percent.value / 10_000
     for name, (value, multiplier) in doe_limits(base).items():
-        if name in _IN_WATTS and program and program.rated_kw:
-            shares.append(value * 10.0**multiplier / 1000 / program.rated_kw)
-            followed.add(name)
-    share = round(min(max(min(shares), 0), 1), 4) if shares else None
-    return share, share is not None and followed >= {*get_active_mode_names(base), *_modes_in(base)}
+        if name in _IN_WATTS and table and table.rated_kw:
+            shares[name] = value * 10.0**multiplier / 1000 / table.rated_kw
+    followed = {*shares, *(name for name in _IDLE_IF_TRUE if getattr(base, name))}
+    is_supported = bool(shares) and followed >= {*get_active_mode_names(base), *_modes_in(base)}
+    return tuple((mode, round(min(max(share, 0), 1), 4)) for mode, share in shares.items()), is_supported
 
 
 def _modes_in(base: Any) -> list[str]:

@@ -1,0 +1,69 @@
+"""Looks at one zone whenever something may have changed, and gives what its follower decides on."""
+
+import time
+from collections.abc import Callable, Hashable
+
+from fairvolt.gateway.desk import Desk, Outcome
+from fairvolt.gateway.ieee2030_5.following import SOON_S, Agreement, Follower
+from fairvolt.gateway.ieee2030_5.schedule import MOST_AHEAD, Schedule
+from fairvolt.gateway.ownership import Source
+from fairvolt.gateway.readings import Quality, Reading
+
+_LOOK_AGAIN_S, _RETRY_S = 60.0, 1.0
+_MOST_IN_A_ROW = 2 * MOST_AHEAD  # turns with orders. A zone that needs more does not keep what it is given
+_BATCH_S = SOON_S / 2  # after that, something else may be due soon
+
+
+class Steering:
+    def __init__(self, desk: Desk, zone: str, source: Source, schedule: Callable[[], Schedule]) -> None:
+        self._desk, self._zone, self._source, self._schedule = desk, zone, source, schedule
+        self._follower = Follower(zone)
+        self.agreement: Agreement | None = None
+        self._doubted: Schedule | None = None
+        self._in_a_row = 0
+        self._due_s, self._grounds = 0.0, tuple[Hashable, ...]()
+
+    @property
+    def needs_a_poll(self) -> bool:
+        return self._doubted is self._schedule()
+
+    def is_due(self, reading: Reading) -> bool:
+        """Its figures show, at no cost, that somebody has changed the limit or that the zone has come back."""
+        schedule, seen = self._schedule(), (reading.quality == Quality.UNREAD, reading.figures["limit"])
+        wanted = schedule.wanted(self._zone, time.time() + schedule.lead_s)
+        grounds = wanted, schedule.is_whole, round(schedule.lead_s), self._desk.is_through_a_box or seen
+        if grounds != self._grounds or self._doubted not in (None, schedule):
+            self._due_s, self._grounds = 0.0, grounds
+        return time.monotonic() >= self._due_s
+
+    def take_turn(self) -> None:
+        wait_s, self._doubted = _RETRY_S, None
+        try:
+            wait_s = self._turn()
+        finally:
+            self._due_s = time.monotonic() + wait_s
+
+    def _turn(self) -> float:
+        """Returns how long the next may wait."""
+        listing = self._desk.look(self._zone)
+        looked_s, schedule = time.monotonic(), self._schedule()
+        if listing.why_partial:
+            self.agreement = None
+            return _RETRY_S
+        turn = self._follower.decide(schedule, listing, self._desk.owner(self._source), looked_s)
+        self.agreement, self._doubted = turn.agreement, schedule if turn.is_in_doubt else None
+        for order in turn.orders:
+            outcome = self._desk.give(self._source, self._zone, order, listing if turn.is_pressing else None)
+            is_acknowledged = outcome in (Outcome.ACKNOWLEDGED, Outcome.NOT_EVERYWHERE)
+            if outcome == Outcome.OVERTAKEN:
+                break
+            self._follower.note(order, is_acknowledged, schedule)
+            if not is_acknowledged:
+                return _RETRY_S
+            latest, now_s = self._schedule(), time.time() + schedule.lead_s
+            if time.monotonic() > looked_s + _BATCH_S or latest.wanted(self._zone, now_s) != turn.agreement.wanted:
+                break
+        self._in_a_row = (self._in_a_row + 1) * bool(turn.orders)
+        if turn.orders:
+            return _BATCH_S * (self._in_a_row > _MOST_IN_A_ROW)
+        return min(turn.good_for_s - (time.time() - listing.now_s), _LOOK_AGAIN_S)
