@@ -1,17 +1,17 @@
 """Which export limit is in force, and which a controller may forget."""
 
-import random
-
 import pytest
+from orders.limit_model import failing
 from rigs.runs.ordered_zones import NOON
 
 from fairvolt.commissioning.commission import commission
 from fairvolt.control.facts.holder import Holder
-from fairvolt.control.facts.saving import Saving
-from fairvolt.control.orders.limits_in_force import Limits, timetable_of
-from fairvolt.control.orders.order import is_swept, order_in, orders_in
+from fairvolt.control.facts.holding import Offer
+from fairvolt.control.orders.limits_in_force import Limits
+from fairvolt.control.orders.order import Sweep, order_in, orders_in
 from fairvolt.control.orders.signatures import signed
-from fairvolt.operator.limit_drafts import new_limit
+from fairvolt.operator.limit_drafts import ends_of_replaced, new_limit
+from fairvolt.operator.zone_clock import ZoneClock
 
 KEY, FLEET, NOW_S = b"k" * 32, commission(NOON), 1_800_000_000
 
@@ -21,16 +21,15 @@ def limit(at_s, share, name=None, **fields):
 
 
 def holder_of(*orders):
-    holder, saving = Holder(0), Saving()
+    holder = Holder(0)
     for fact in (signed(order.fact(), KEY) for order in orders):
-        if fact > holder.facts.get(fact.key, ()) and not is_swept(holder.facts, fact):
-            saving.keep(holder, fact)
+        holder.take(Offer([fact]))
     return holder
 
 
 def shares(orders, *times_s, leads_s=(0,)):
     limits, found = Limits(), []
-    limits.assign(0, timetable_of(tuple(holder_of(*orders).binding.values()), (0,)))
+    limits.assign(0, holder_of(*orders).holding.limits, (0,))
     for at_s in times_s:
         limits.step(10 * at_s, FLEET, leads_s)
         found.append(limits.share(0))
@@ -61,24 +60,40 @@ def test_one_that_is_resumed_before_its_start_has_displaced_nothing():
     assert shares([limit(0, 0.4), later, later.end(20), limit(200, 0.5, for_s=5)], 300) == [0.4]
 
 
-@pytest.mark.parametrize("fields", [{}, {"for_s": 300}, {"for_s": 600}, {"in_s": 60}, {"in_s": 900, "for_s": 300}])
-def test_a_new_one_every_five_minutes_leaves_a_few(fields):
-    standing = limit(0, 0.2, standing=True)
-    held = orders_in(holder_of(standing, *(limit(300 * n, n % 10 / 10, **fields) for n in range(288))).facts)
-    assert standing in held
-    assert len(held) <= (6 if fields.get("in_s") == 900 else 3)
+@pytest.mark.parametrize(
+    ("fields", "most"),
+    [({}, 2), ({"for_s": 300}, 2), ({"for_s": 600}, 2), ({"in_s": 60}, 4), ({"in_s": 900, "for_s": 300}, 6)],
+)
+def test_a_new_one_every_five_minutes_leaves_a_few(fields, most):
+    holder = holder_of(standing := limit(0, 0.2, standing=True))
+    for n in range(288):
+        ends = ends_of_replaced(orders_in(holder.facts), Sweep(0), ZoneClock(300 * n, 300 * n))
+        holder.take(Offer(signed(each.fact(), KEY) for each in (limit(300 * n, n % 10 / 10, **fields), *ends)))
+    assert standing in orders_in(holder.facts)
+    assert len(holder.facts) <= most
 
 
-@pytest.mark.parametrize("seed", range(40))
-def test_controllers_agree_in_whatever_order_they_hear_of_them(seed):
-    dice, orders = random.Random(seed), []
-    for at_s in range(0, 400, 40):
-        kinds = {"standing": True}, {}, {"for_s": dice.randint(1, 300)}, {"for_s": 50, "in_s": dice.randint(1, 300)}
-        orders.append(limit(at_s, dice.randint(0, 9) / 10, **dice.choice([*kinds, {"in_s": dice.randint(1, 99)}])))
-        orders += [dice.choice(orders).end(at_s + 1)] * (dice.random() < 0.3)
-    one, other = (dice.sample(orders, len(orders)) for _ in range(2))
-    one, other = one + orders_in(holder_of(*other).facts), other + orders_in(holder_of(*one).facts)
-    assert holder_of(*one).facts == holder_of(*other).facts
+@pytest.mark.parametrize("first_seed", range(0, 600, 200))
+def test_in_any_order_of_delivery_the_limit_in_force_is_that_of_a_holder_that_forgets_nothing(first_seed):
+    assert [*failing(range(first_seed, first_seed + 200))] == []
+
+
+def test_a_cancellation_that_comes_late_finds_the_running_limit_still_there():
+    planned = limit(10, 0.5, in_s=12, for_s=7200)
+    assert shares([limit(0, 0.2, for_s=3600), planned, limit(30, 0.9, standing=True), planned.end(15)], 40) == [0.2]
+
+
+def test_the_end_of_a_forgotten_limit_does_not_end_a_new_one_with_its_id():
+    old, new = limit(0, 0.2, "midday"), limit(30, 0.2, "midday")
+    assert shares([old.end(10), new], 40) == shares([new, old.end(10)], 40) == [0.2]
+
+
+def test_a_resume_voids_nothing_by_its_date_and_is_saved_even_if_it_is_void():
+    lapsed, waiting, outlasted = limit(0, 0.4, for_s=3), limit(1, 0, in_s=1200, for_s=600), limit(2, 0.5, for_s=3600)
+    assert lapsed.end(7200) in orders_in(holder_of(lapsed, lapsed.end(7200)).facts)
+    assert shares([lapsed, waiting, lapsed.end(7200)], 1300) == [0]
+    ends = [each.end(20) for each in (limit(3, 0.3, in_s=3, for_s=7200), outlasted)]
+    assert all(holder_of(outlasted, *ends).has_saved(signed(end.fact(), KEY)) for end in ends)
 
 
 @pytest.mark.parametrize(

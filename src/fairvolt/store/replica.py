@@ -37,6 +37,7 @@ class _Pull:
     first: Answer | None = None  # all answers must share its era, and its history holds once the pull ends
     answer: Answer | None = None
     unchecked: deque[Item] = field(default_factory=deque)
+    outranked: list[Item] = field(default_factory=list)  # by items that a later one of this pull may void
     due_step: int = 0
     repeats: int = 0
     has_refused: bool = False  # it has refused an item, perhaps for want of a newer key, so it proves nothing
@@ -186,13 +187,18 @@ class Replica:
         checks = _CHECKS_PER_STEP
         for peer, pull in [*self._pulls.items()]:
             while pull.unchecked and checks:
-                if (item := pull.unchecked.popleft()).key.kind and self.table.lacks(item):
+                if (held := self.table.get((item := pull.unchecked.popleft()).key)) and held > item:
+                    pull.outranked.append(item)
+                elif item.key.kind and self.table.lacks(item):
                     checks -= 1
                     if self._meaning.admits(item):
                         self.put(item)
                         self._news.append(item)
                     else:
                         pull.has_refused = True
+            if pull.outranked and not pull.unchecked:
+                pull.unchecked += filter(self.table.lacks, pull.outranked)
+                pull.outranked = [item for item in pull.outranked if not self.table.lacks(item)]
             if pull.answer and not pull.unchecked:
                 self._go_on(peer, pull, pull.answer)
 

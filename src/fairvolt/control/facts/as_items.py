@@ -1,13 +1,14 @@
 """Facts as items of a cell's store, and those as rows of a host's disk."""
 
 import struct
-from collections.abc import Callable, Iterator, Mapping
+from collections import defaultdict
+from collections.abc import Callable, Mapping
 from functools import lru_cache
 from typing import NamedTuple
 
-from fairvolt.control.facts import fact as facts
 from fairvolt.control.facts.fact import FIRST_ON_DISK, NEVER_PASSED_ON, NO_ZONE, Fact
-from fairvolt.control.orders.order import is_swept, needs_signature, swept_by
+from fairvolt.control.orders.order import needs_signature
+from fairvolt.control.orders.voiding import Voiding
 from fairvolt.control.registry.records import Entry
 from fairvolt.store.items import Item, Key, decoded_items
 from fairvolt.store.writes import Write
@@ -27,38 +28,28 @@ class Kept(NamedTuple):
 
 
 class FactMeaning:
-    """Implements `store.items.Meaning`."""
+    """Implements `store.items.Meaning`, for one table."""
 
     def __init__(self, admits: Callable[[Fact], bool]) -> None:
         self._admits = admits
+        self._voiding = defaultdict[int, Voiding](Voiding)  # by shelf
 
     def admits(self, item: Item) -> bool:
         return (kept := kept_in(item)) is not None and self._admits(kept.fact)
 
     def is_void(self, item: Item, shelf: Mapping[Key, Item]) -> bool:
-        return (kept := kept_in(item)) is not None and is_swept(_OrdersOn(item.key.shelf, shelf), kept.fact)
+        voiding = self._voiding.get(item.key.shelf)
+        return voiding is not None and (kept := kept_in(item)) is not None and voiding.voids(kept.fact)
 
     def voided_by(self, item: Item, shelf: Mapping[Key, Item]) -> list[Key]:
-        kept = kept_in(item)
-        return [key_of(each) for each in swept_by(_OrdersOn(item.key.shelf, shelf), kept.fact)] if kept else []
-
-
-class _OrdersOn(Mapping[facts.Key, Fact]):
-    """A zone's shelf as a controller would hold it. Most questions look at one key, so nothing is copied."""
-
-    def __init__(self, zone: int, shelf: Mapping[Key, Item]) -> None:
-        self._zone, self._shelf = zone, shelf
-
-    def __getitem__(self, key: facts.Key) -> Fact:
-        if not (kept := kept_in(self._shelf[Key(self._zone, *key)])):
-            raise KeyError(key)
-        return kept.fact
-
-    def __iter__(self) -> Iterator[facts.Key]:
-        return (key[1:] for key, item in self._shelf.items() if (kept := kept_in(item)) and needs_signature(kept.fact))
-
-    def __len__(self) -> int:
-        return sum(1 for _ in self)
+        if not (kept := kept_in(item)) or not needs_signature(kept.fact):
+            return []
+        voiding = self._voiding[item.key.shelf]
+        void = voiding.voided_by(kept.fact, (each.fact for each in map(kept_in, shelf.values()) if each))
+        voiding.add(kept.fact)
+        for old in void:
+            voiding.remove(old)
+        return [*map(key_of, void)]
 
 
 def key_of(fact: Fact) -> Key:

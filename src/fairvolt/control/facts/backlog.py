@@ -1,52 +1,92 @@
-"""Facts that a machine hands its controllers a few in each tick, so that no number of them holds up a command."""
+"""Facts that a machine hands to a few controllers in each tick, so that no number of them holds up a command.
 
+A controller waits only once, and then takes all that has come for it meanwhile. So facts cannot pile up.
+"""
+
+from collections import defaultdict
 from collections.abc import Collection, Iterable
+from enum import IntEnum
 
-from fairvolt.control.facts.fact import Fact
+from fairvolt.control.facts.fact import NEVER_PASSED_ON, Fact, FactKind
 from fairvolt.control.facts.gossip import Facts
-from fairvolt.control.orders.order import Urgency, changes_settings, is_limit, member_named, urgency
+from fairvolt.control.facts.holding import Offer
+from fairvolt.control.orders.order import Urgency, is_limit, member_named, urgency
 
-COPIES_PER_TICK = 450  # for each host. A copy takes about 50 µs, with the controller's review of its orders
+COPIES_PER_TICK = 450  # for each host. To hand a controller its facts takes about 50 µs, with its review of its orders
 SETTINGS_COPIES = 2  # as much as so many if that changes its settings
-_LOOK = 0.05  # of a copy, to find that a controller has it
+_LOOK = 0.05  # of a copy, to find that a controller has them
+_FACT = 0.2  # of a copy, to work out what one fact changes for all controllers that hold the same
+
+
+class _Lane(IntEnum):
+    """The first is served first."""
+
+    PAUSES = 0  # and sweeps, which may have to clear the way for one
+    ZONES = 1  # all else that concerns a whole zone
+    OPT_OUTS = 2  # of other devices
+
+
+class _Due(Offer):
+    def __init__(self, facts: Iterable[Fact], binds: bool, has_limit: bool) -> None:
+        super().__init__(facts)
+        self.binds, self.has_limit = binds, has_limit
+
+    def joined(self, other: "_Due") -> "_Due":
+        return _Due(self.facts | other.facts, self.binds or other.binds, self.has_limit or other.has_limit)
 
 
 class Backlog:
     def __init__(self, facts: Facts) -> None:
         self._facts = facts
-        self._due: dict[Fact, set[int]] = {}  # to these devices
+        self._lanes: list[dict[int, _Due]] = [{} for _ in _Lane]  # by device, from the one that has waited longest
         self.pace = 1.0  # a host that keeps real time sets this share of `COPIES_PER_TICK` by what its ticks can bear
         self.binds = False  # a controller may have yet to get something that restrains it
 
     def add(self, devices: Collection[int], facts: Iterable[Fact]) -> None:
+        by_lane = defaultdict[_Lane, list[Fact]](list)
         for fact in map(self._facts.widened, facts) if devices else ():
             if (member := member_named(fact)) is not None and member in devices:
-                self._facts.hand(member, fact)
-            self._due.setdefault(fact, set()).update(devices)
-            self.binds |= urgency(fact) >= Urgency.BINDS_ALL
-        if self._due:
+                self._facts.hand(member, Offer([fact]))
+            if fact.kind not in NEVER_PASSED_ON:
+                by_lane[_lane_of(fact)].append(fact)
+        for lane, own in by_lane.items():
+            new = _Due(own, max(map(urgency, own)) >= Urgency.BINDS_ALL, any(map(is_limit, own)))
+            waiting, in_turn = self._lanes[lane], sorted(devices)
+            joined = {due: due.joined(new) if due else new for due in {*map(waiting.get, in_turn)}}
+            waiting.update({device: joined[waiting.get(device)] for device in in_turn})
+            self.binds |= new.binds
             self._facts.supplied.update(devices)
 
     @property
     def is_empty(self) -> bool:
-        return not self._due
+        return not any(self._lanes)
 
     def forget(self, devices: Collection[int]) -> None:
-        for due in self._due.values():
-            due.difference_update(devices)
+        for waiting in self._lanes:
+            for device in waiting.keys() & devices:
+                del waiting[device]
 
     def step(self, hosts: int) -> None:
-        pace = max(self.pace, 1) if any(map(is_limit, self._due)) else self.pace  # a limit is due in 15 s
-        room, self.binds = COPIES_PER_TICK * hosts * pace, False
-        for fact in sorted(self._due, key=urgency, reverse=True):
-            key, due, cost = fact.key, self._due[fact], SETTINGS_COPIES if changes_settings(fact) else 1
-            while due and room > 0:
-                is_held = self._facts.held_by(device := due.pop()).get(key) == fact
-                room -= _LOOK if is_held else cost
-                if not is_held:
-                    self._facts.hand(device, fact)
-            if due:
-                self.binds = urgency(fact) >= Urgency.BINDS_ALL
-                return
-            del self._due[fact]
-        self._facts.supplied.clear()
+        has_limit = any(due.has_limit for due in {*self._lanes[_Lane.ZONES].values()})  # a limit is due in 15 s
+        room = COPIES_PER_TICK * hosts * (max(self.pace, 1) if has_limit else self.pace)
+        for waiting in self._lanes:
+            for device in [*waiting]:
+                if room <= 0:
+                    break
+                room -= self._hand(device, waiting.pop(device))
+        self.binds = any(due.binds for waiting in self._lanes for due in {*waiting.values()})
+        if self.is_empty:
+            self._facts.supplied.clear()
+
+    def _hand(self, device: int, due: _Due) -> float:
+        """Returns what that has cost, in copies."""
+        is_new = not due.is_worked_out_for(self._facts.holding(device))
+        change = self._facts.hand(device, due)
+        copies = _LOOK if not change else SETTINGS_COPIES if change.changes_settings else 1
+        return copies + is_new * _FACT * (len(due.facts) - 1)
+
+
+def _lane_of(fact: Fact) -> _Lane:
+    if (own := urgency(fact)) == Urgency.PAUSES or fact.kind == FactKind.ORDER_SWEEP:
+        return _Lane.PAUSES
+    return _Lane.ZONES if own >= Urgency.FREES_ALL else _Lane.OPT_OUTS

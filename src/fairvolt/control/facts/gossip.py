@@ -3,8 +3,9 @@
 Only a row with something to save or to send is stepped as a Python object.
 """
 
-from collections import defaultdict
+from collections import ChainMap, defaultdict
 from collections.abc import Callable, Collection, Iterable, Mapping, Sequence
+from itertools import filterfalse
 
 import numpy as np
 
@@ -22,11 +23,12 @@ from fairvolt.control.facts.fact import (
     stored_fact,
 )
 from fairvolt.control.facts.holder import Holder, latest_among
+from fairvolt.control.facts.holding import Change, Holding, Offer, offer_of
 from fairvolt.control.facts.letters import Summary, bucket_of, is_about_facts
 from fairvolt.control.facts.saving import Saving
 from fairvolt.control.frames import Delivery, Mail, addressees
 from fairvolt.control.mesh.airtime import is_crowded
-from fairvolt.control.orders.order import is_swept, latest_order, member_named, needs_signature, swept_by
+from fairvolt.control.orders.order import member_named, needs_signature
 from fairvolt.control.registry.records import Entry
 from fairvolt.control.settings import NOBODY, Fleet
 from fairvolt.units import Array
@@ -43,8 +45,8 @@ def admit_all(fact: Fact) -> bool:
     return True
 
 
-def _latest_of_the_wires(held: list[Fact]) -> list[Key]:
-    dated = sorted((fact.version, fact.key) for fact in held if fact.kind in OF_THE_WIRES)
+def _latest_of_the_wires(held: Iterable[Fact], zone: int) -> list[Key]:
+    dated = sorted((fact.version, fact.key) for fact in held if fact.kind in OF_THE_WIRES and fact.concerns({zone}))
     return [key for _, key in dated[-_FACTS_OF_A_TRANSFER:]]
 
 
@@ -63,6 +65,7 @@ class Facts:
         self.rewired: set[int] = set()  # those of them for which that may be more than orders
         self.differing = np.empty(0, np.intp)  # those of this tick's deliveries whose digest is not their hearer's
         self._holders: dict[int, Holder] = {}  # by device id, as is all that outlives a change of rows
+        self._nothing = Holding()
         self._pushes: dict[int, list[tuple[Holder, Key]]] = defaultdict(list)  # by tick
         self._sending: dict[int, int] = {}  # the tick at which each may send its next letter
         self._saving = Saving()
@@ -71,7 +74,8 @@ class Facts:
         self._tick = 0
         self._ids = fleet.settings["id"]
         reports = (wires.report(switch, True, 0) for wires in fleet.maps for switch in wires.switches)
-        self._concerned = {fact.subject: fact.zones for fact in reports if fact}  # by each switch
+        # The zones that each switch concerns, by its subject and each of them. Two maps may have one subject.
+        self._concerned = {(fact.subject, zone): fact.zones for fact in reports if fact for zone in fact.zones}
         self._asking, self._digests = Asking(self._ids), Digests(fleet, fleet.settings["zone"])
         self.follow(fleet, fleet.settings["zone"])
 
@@ -92,19 +96,24 @@ class Facts:
         rezoned = self._ids[self._digests.go_on_from(before, self._ids.searchsorted(old_ids))]
         for holder in filter(None, map(self._holders.get, rezoned.tolist())):
             zones = self._digests.zones_of(row := self._row(holder.device))
-            for fact in [*holder.facts.values()]:
-                if not (fact.concerns(zones) or needs_signature(fact) or fact.kind in NEVER_PASSED_ON):
-                    holder.let_go(fact) if self.keeper else self._saving.due.append(holder.drop(fact))
-                    self.note_change([holder.device])
+            passed_on = (fact for fact in holder.holding.unsigned.values() if fact.kind not in NEVER_PASSED_ON)
+            if foreign := [fact for fact in passed_on if not fact.concerns(zones)]:
+                holder.let_go(foreign)
+                self._save(holder, dropped=foreign)
+                self.note_change([holder.device])
             self._digest(np.array([row]))
 
     def start(self, stored: Iterable[Entry]) -> None:
         """What controllers find on disk."""
-        found = [(entry.holder, self.widened(fact)) for entry in stored if (fact := stored_fact(entry))]
-        for device, fact in found:
-            holder = self._holders.get(device) or self._holder(self._row(device))
-            holder.hold(max(fact, holder.facts.get(fact.key, fact)))
-            self.note_change([device])
+        found, offers = defaultdict[int, list[Fact]](list), dict[frozenset[Fact], Offer]()
+        for entry in stored:
+            if fact := stored_fact(entry):
+                found[entry.holder].append(self.widened(fact))
+        for device, own in found.items():
+            holder, offer = self._holders.get(device) or self._holder(self._row(device)), Offer(own)
+            holder.take(offers.setdefault(offer.facts, offer))
+            self._save(holder, dropped=[fact for fact in own if fact.key not in holder.facts])
+        self.note_change(found)
 
     def stop(self, rows: Array) -> None:
         """These controllers lose all that is not on disk."""
@@ -118,10 +127,15 @@ class Facts:
         self._asking.restore(rows, Asking(self._ids[rows]).save(np.arange(len(rows))))
 
     def held_by(self, device: int) -> Mapping[Key, Fact]:
-        return self._holders[device].facts if device in self._holders else {}
+        return self.holding(device).facts
+
+    def holding(self, device: int) -> Holding:
+        return self._holders[device].holding if device in self._holders else self._nothing
 
     def binding(self, device: int) -> Mapping[Key, Fact]:
-        return self._holders[device].binding if device in self._holders else {}
+        """The orders that it may have to act on, and does not only keep for others."""
+        holding = self.holding(device)
+        return ChainMap(holding.binding, holding.opt_outs.get(device, {}), holding.voiding.limits)
 
     def held_among(self, devices: Iterable[int], zone: int) -> list[Fact]:
         """The latest of each fact of that zone that any of them holds."""
@@ -130,7 +144,7 @@ class Facts:
     def unlike_holders(self, devices: Iterable[int]) -> list[Holder]:
         """One for each set of facts that those hold. Most of a zone hold the same, so these are few."""
         holders = map(self._holders.get, devices)
-        return [*{holder.contents: holder for holder in holders if holder and holder.facts}.values()]
+        return [*{holder.holding: holder for holder in holders if holder and holder.facts}.values()]
 
     def follows(self, zone: int) -> Array:
         """For each row, whether it takes that zone's facts."""
@@ -142,7 +156,8 @@ class Facts:
     def keepers(self, zone: int) -> list[int]:
         """Those that have left that zone, and still hold orders of it."""
         others = filter(None, map(self._holders.get, self._ids[~self.follows(zone)].tolist()))
-        return [each.device for each in others if each.digest(zone) and any(map(needs_signature, each.of_zone(zone)))]
+        holdings = {each.device: each.holding for each in others if each.digest(zone)}
+        return [device for device, holding in holdings.items() if any(map(needs_signature, holding.of_zone(zone)))]
 
     def seekers(self, zone: int) -> list[int]:
         """Those that have left that zone, and may have lost orders of it."""
@@ -152,7 +167,7 @@ class Facts:
         """Controllers that have the same hold the same facts, and have saved the same of them."""
         if not (holder := self._holders.get(device)):
             return None
-        return holder.contents, device if holder.is_saving and not self.keeper else -1
+        return holder.holding.contents, device if holder.is_saving and not self.keeper else -1
 
     def is_saved(self, device: int, fact: Fact) -> bool:
         return device in self._holders and self._holders[device].has_saved(fact)
@@ -172,18 +187,17 @@ class Facts:
         """One that is no news to its neighbors, so it is not pushed."""
         self._keep(self._row(device), fact)
 
-    def hand(self, device: int, fact: Fact) -> None:
-        """The same, for one that its machine has admitted and found to concern it."""
-        holder = self._holders.get(device) or self._holder(self._row(device))
-        held = holder.facts.get(fact.key)
-        if (held and held >= fact) or fact.kind in NEVER_PASSED_ON or is_swept(holder.facts, fact):
-            return
-        if member_named(fact) != device or self.admits(fact):  # only its own machine knows who may speak for it
-            self._take(holder, fact)
+    def hand(self, device: int, offer: Offer) -> Change | None:
+        """The same, for those that its machine has admitted and found to concern it."""
+        # Only its own machine knows who may speak for it.
+        if barred := {*filterfalse(self.admits, offer.opt_outs.get(device, ()))}:
+            offer = Offer(offer.facts - barred)
+        if change := self._take(self._holders.get(device) or self._holder(self._row(device)), offer):
             self._handed.append(device)
+        return change
 
     def keep_private(self, device: int, fact: Fact) -> None:
-        self._saving.keep(self._holder(self._row(device)), fact)
+        self._saving.due += self._holder(self._row(device)).keep(fact)
 
     def compare_with(self, device: int, neighbor: int, zone: int) -> None:
         """Each of the two then sends what the other lacks."""
@@ -257,30 +271,32 @@ class Facts:
         is_its_own = (held and held.zones == fact.zones) or member_named(fact) == holder.device
         is_sought = fact.zones == (self.former_homes.get(holder.device),) and holder.device in self.unsure
         is_wanted = is_its_own or is_sought or fact.concerns(self._digests.zones_of(row))
-        if not is_wanted or not self.admits(fact) or is_swept(holder.facts, fact):
+        if not is_wanted or not self.admits(fact) or not (offer := offer_of(fact)).change_to(holder.holding):
             return False
         if note:
             note(fact, held, holder.device if teller is None else teller)
-        self._take(holder, fact)
+        self._take(holder, offer)
         self._asking.note_news(row, self._tick)
         if self.keeper:
             self.keeper(row, fact)
         return True
 
-    def _take(self, holder: Holder, fact: Fact) -> None:
-        self.changed.add(holder.device)
-        if not needs_signature(fact):
-            self.rewired.add(holder.device)
+    def _take(self, holder: Holder, offer: Offer) -> Change | None:
+        if change := holder.take(offer):
+            self.changed.add(holder.device)
+            if change.rewires:
+                self.rewired.add(holder.device)
+            self._save(holder, change.taken, change.dropped)
+        return change
+
+    def _save(self, holder: Holder, taken: Iterable[Fact] = (), dropped: Iterable[Fact] = ()) -> None:
         if not self.keeper:
-            self._saving.keep(holder, fact)
-            return
-        holder.hold(fact)
-        for old in swept_by(holder.facts, fact):
-            holder.let_go(old)
+            self._saving.save(holder, taken, dropped)
 
     def widened(self, fact: Fact) -> Fact:
         """New tables may have a switch concern more zones than when it moved. The longer tuple wins everywhere."""
-        zones = self._concerned.get(fact.subject, ()) if fact.kind in OF_THE_WIRES and fact.zones else ()
+        known = (self._concerned.get((fact.subject, zone)) for zone in fact.zones if fact.kind in OF_THE_WIRES)
+        zones: tuple[int, ...] = next(filter(None, known), ())
         more = tuple(zone for zone in zones if zone not in fact.zones)
         return fact._replace(zones=(fact.zones + more)[:MOST_ZONES]) if more else fact
 
@@ -312,20 +328,19 @@ class Facts:
             return
         holder = self._holder(row)
         differing = {at for at, own in enumerate(holder.buckets(summary.zone)) if own != summary.buckets[at]}
-        holder.tell((fact.key for fact in holder.of_zone(summary.zone) if bucket_of(fact) in differing), is_news=False)
+        held = holder.holding.of_zone(summary.zone) if differing else ()
+        holder.tell((fact.key for fact in held if bucket_of(fact) in differing), is_news=False)
         self._sending.setdefault(holder.device, self._tick)
         if not summary.is_reply and any(summary.buckets[at] for at in differing):  # the asker may be the one ahead
             self._summarize(holder, asker, summary.zone, is_reply=True)
 
     def _send(self, running: Array) -> None:
-        urgent: dict[tuple[int, ...], list[Key]] = {}  # most who ask hold the same
         for row, whom, zone in self._asking.questions(self._tick, running):
             if self._ids.item(row) in self.supplied:
                 continue
             self._summarize(holder := self._holder(row), whom, zone, is_reply=False)
-            if (checksums := holder.checksums(zone)) not in urgent:
-                urgent[checksums] = latest_order(held := holder.of_zone(zone)) + _latest_of_the_wires(held)
-            if keys := [key for key in urgent[checksums] if key in holder.facts]:
+            holding = holder.holding
+            if keys := holding.latest_order_of(zone) + _latest_of_the_wires(holding.unsigned.values(), zone):
                 holder.tell(keys, is_news=False)
                 self._sending.setdefault(holder.device, self._tick)
         for holder, key in self._pushes.pop(self._tick, ()):
@@ -348,7 +363,7 @@ class Facts:
         """Most of a zone hold the same, and share the work."""
         known, digests = dict[tuple[int, ...], list[int]](), []
         for device, zones in zip(self._ids[rows].tolist(), self._digests.zones[rows].tolist(), strict=True):
-            if (key := ((holder := self._holders[device]).contents, *zones)) not in known:
+            if (key := ((holder := self._holders[device]).holding.contents, *zones)) not in known:
                 known[key] = [holder.digest(zone) for zone in zones]
             digests.append(known[key])
         if digests:
@@ -356,7 +371,7 @@ class Facts:
 
     def _holder(self, row: int) -> Holder:
         if (device := self._ids.item(row)) not in self._holders:
-            self._holders[device] = Holder(device)
+            self._holders[device] = Holder(device, self._nothing)
         return self._holders[device]
 
     def _row(self, device: int) -> int:

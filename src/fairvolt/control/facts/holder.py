@@ -1,13 +1,14 @@
 """One controller's facts, and which of them it has yet to save or to send."""
 
-from collections.abc import Iterable
+from collections.abc import Collection, Iterable, Mapping
 from functools import reduce
 from operator import xor
 
 from fairvolt.control.facts.fact import Fact, FactKind, Key
-from fairvolt.control.facts.letters import BUCKETS, Reader, bucket_of, first_letters
-from fairvolt.control.orders.byline import abridged, badge_on, restored, tag_of
-from fairvolt.control.orders.order import may_bind, needs_signature, urgency
+from fairvolt.control.facts.holding import Change, Holding, Offer, badges_on
+from fairvolt.control.facts.letters import Reader, first_letters
+from fairvolt.control.orders.byline import abridged, restored, tag_of
+from fairvolt.control.orders.order import needs_signature, urgency
 from fairvolt.control.registry.records import Entry
 
 _DIGESTS = 2**16 - 1
@@ -15,12 +16,9 @@ _MOST_AT_ONCE = 5
 
 
 class Holder:
-    def __init__(self, device: int) -> None:
-        self.device = device
-        self.facts: dict[Key, Fact] = {}
-        self.binding: dict[Key, Fact] = {}  # the orders among them that it may have to act on
-        self._checksums: dict[tuple[int, ...], list[int]] = {}  # XORed, by their zones
-        self.contents = 0  # the same for all who hold the same facts
+    def __init__(self, device: int, nothing: Holding | None = None) -> None:
+        """Holders that begin with the same `nothing` share what they hold alike."""
+        self.device, self.holding = device, nothing or Holding()
         self._reader = Reader()
         self._badges: dict[bytes, bytes] = {}  # of the authors of all its orders so far, by their tags
         self._introductions: set[bytes] = set()  # the checksums of the orders that brought those
@@ -29,48 +27,44 @@ class Holder:
         self._parts: list[bytes] = []
         self._is_amid_an_order = False
 
-    def of_zone(self, zone: int) -> list[Fact]:
-        return [fact for fact in self.facts.values() if fact.concerns({zone})]
-
-    def has_any_of(self, zone: int) -> bool:
-        return any(not zones or zone in zones for zones in self._checksums)
+    @property
+    def facts(self) -> Mapping[Key, Fact]:
+        return self.holding.facts
 
     def buckets(self, zone: int) -> tuple[int, ...]:
-        return tuple(checksum >> 16 for checksum in self.checksums(zone))
-
-    def checksums(self, zone: int) -> tuple[int, ...]:
-        """For each bucket. They are the same for all who hold the same facts of that zone."""
-        parts = [own for zones, own in self._checksums.items() if not zones or zone in zones] or [[0] * BUCKETS]
-        return tuple(reduce(lambda one, other: [*map(xor, one, other)], parts))
+        return tuple(checksum >> 16 for checksum in self.holding.checksums(zone))
 
     def digest(self, zone: int) -> int:
         """0 only if it has no facts."""
-        return reduce(xor, checksums) % _DIGESTS + 1 if any(checksums := self.checksums(zone)) else 0
+        return reduce(xor, checksums) % _DIGESTS + 1 if any(checksums := self.holding.checksums(zone)) else 0
+
+    def take(self, offer: Offer) -> Change | None:
+        if change := offer.change_to(self.holding):
+            self.holding = change.holding
+            self._note_badges(change.badges)
+            self._tell_none_of(change.dropped)
+        return change
 
     def hold(self, fact: Fact) -> None:
         """In place of any with its key."""
-        if earlier := self.facts.get(key := fact.key):
-            self._forget(earlier)
-        self.facts[key] = fact
-        self._checksums.setdefault(fact.zones, [0] * BUCKETS)[bucket_of(fact)] ^= int.from_bytes(fact.checksum)
-        self.contents ^= int.from_bytes(fact.checksum)
-        if may_bind(self.device, fact):
-            self.binding[key] = fact
-        if needs_signature(fact) and (badge := badge_on(fact)) and self._badges.get(tag_of(badge)) != badge:
-            self._badges[tag_of(badge)] = badge
-            self._introductions.add(fact.checksum)
+        self.holding = self.holding.changed([fact], ())
+        self._note_badges(badges_on([fact]))
 
-    def keep(self, fact: Fact) -> Entry:
+    def keep(self, fact: Fact) -> list[Entry]:
+        """The same, with its write."""
         self.hold(fact)
-        return self._written(fact.entry(self.device))
+        return self.writes([fact], ())
 
-    def drop(self, fact: Fact) -> Entry:
-        self.let_go(fact)
-        return self._written(fact.entry(self.device)._replace(body=None))
+    def let_go(self, facts: Collection[Fact]) -> None:
+        self.holding = self.holding.changed((), facts)
+        self._tell_none_of(facts)
 
-    def let_go(self, fact: Fact) -> None:
-        self._forget(fact)
-        self._outbox.pop(fact.key, None)
+    def writes(self, taken: Iterable[Fact], dropped: Iterable[Fact]) -> list[Entry]:
+        """It awaits them from now on."""
+        entries = [fact.entry(self.device) for fact in taken]
+        entries += (fact.entry(self.device)._replace(body=None) for fact in dropped)
+        self._unsynced |= {(entry.device, entry.version): entry for entry in entries}
+        return entries
 
     def awaits(self, entry: Entry) -> bool:
         return self._unsynced.get((entry.device, entry.version)) == entry
@@ -84,9 +78,10 @@ class Holder:
         return bool(self._unsynced)
 
     def has_saved(self, fact: Fact) -> bool:
-        """That one, or one that outranks it."""
-        held = self.facts.get(fact.key)
-        return held is not None and held >= fact and not (self._unsynced and self.awaits(held.entry(self.device)))
+        """That one, or one that outranks or voids it."""
+        if (held := self.facts.get(fact.key)) is None or held < fact:
+            return not self._unsynced and self.holding.voiding.voids(fact)
+        return not (self._unsynced and self.awaits(held.entry(self.device)))
 
     def tell(self, keys: Iterable[Key], is_news: bool) -> None:
         for key in keys:
@@ -133,19 +128,20 @@ class Holder:
         """News goes before answers, and of those as urgent the latest first."""
         return self._outbox[key], urgency(fact := self.facts[key]), fact.version, key
 
-    def _forget(self, fact: Fact) -> None:
-        del self.facts[fact.key]
-        self.binding.pop(fact.key, None)
-        self._checksums[fact.zones][bucket_of(fact)] ^= int.from_bytes(fact.checksum)
-        self.contents ^= int.from_bytes(fact.checksum)
+    def _note_badges(self, badges: Mapping[bytes, Fact]) -> None:
+        for badge, fact in badges.items():
+            if self._badges.get(tag_of(badge)) != badge:
+                self._badges[tag_of(badge)] = badge
+                self._introductions.add(fact.checksum)
 
-    def _written(self, entry: Entry) -> Entry:
-        self._unsynced[entry.device, entry.version] = entry
-        return entry
+    def _tell_none_of(self, facts: Iterable[Fact]) -> None:
+        for fact in facts if self._outbox else ():
+            self._outbox.pop(fact.key, None)
 
 
 def latest_among(holders: Iterable[Holder], zone: int) -> list[Fact]:
     """The latest of each fact of that zone that any of them holds."""
-    unlike = {holder.checksums(zone): holder for holder in holders if holder.has_any_of(zone)}
-    held = sorted({fact for holder in unlike.values() for fact in holder.of_zone(zone)})
+    holdings = (holder.holding for holder in holders)
+    unlike = {holding.checksums(zone): holding for holding in holdings if holding.has_any_of(zone)}
+    held = sorted({fact for holding in unlike.values() for fact in holding.of_zone(zone)})
     return [*{fact.key: fact for fact in held}.values()]

@@ -4,7 +4,6 @@ from collections.abc import Callable, Collection, Iterable
 
 from fairvolt.control.facts.fact import Fact
 from fairvolt.control.facts.holder import Holder
-from fairvolt.control.orders.order import swept_by
 from fairvolt.control.registry.records import Entry
 
 _REWRITE_TICKS = 50
@@ -15,9 +14,8 @@ class Saving:
         self.due: list[Entry] = []
         self._failed: list[Entry] = []
 
-    def keep(self, holder: Holder, fact: Fact) -> None:
-        self.due.append(holder.keep(fact))
-        self.due += map(holder.drop, swept_by(holder.facts, fact))
+    def save(self, holder: Holder, taken: Iterable[Fact] = (), dropped: Iterable[Fact] = ()) -> None:
+        self.due += holder.writes(taken, dropped)
 
     def cancel(self, holders: Collection[int]) -> None:
         self.due = [entry for entry in self.due if entry.holder not in holders]

@@ -2,17 +2,17 @@
 
 from collections import defaultdict
 from collections.abc import Callable, Collection, Iterable
-from functools import cache
+from functools import cache, partial
 
 import numpy as np
 
 from fairvolt.control.facts.backlog import Backlog
 from fairvolt.control.facts.fact import OF_THE_WIRES, Fact, FactKind
 from fairvolt.control.facts.gossip import Facts
+from fairvolt.control.facts.holding import Offer
 from fairvolt.control.facts.keeping import HostStore
 from fairvolt.control.orders.inheritance import home_noted, own_home_note
-from fairvolt.control.orders.order import may_bind, member_named, needs_signature, order_in
-from fairvolt.control.settings import NOBODY
+from fairvolt.control.orders.order import member_named, needs_signature
 from fairvolt.units import Array
 
 
@@ -24,26 +24,21 @@ class Supply:
     def hand_all(self, store: HostStore, homes: dict[int, int]) -> None:
         """To devices that have started, woken or moved, each with its zone by the tables.
 
-        What may bind one is handed at once, since it may command in this very tick. The rest waits in the backlog.
+        They get all at once, since they may command in this very tick.
         """
         if store.replica.table.is_empty:
             return
-        wires, orders_of = [*map(self._facts.widened, store.of_the_wires())], cache(store.orders_of)
-        alike = defaultdict[frozenset[int], list[int]](list)
+        wires, orders_of = [*map(self._facts.widened, store.of_the_wires())], cache(partial(_orders_of, store))
+
+        @cache
+        def all_of(zones: frozenset[int]) -> Offer:
+            return Offer([*(fact for fact in wires if fact.concerns(zones)), *orders_of(zones).facts])
+
         for device, home in homes.items():
-            alike[frozenset(self._facts.zones_of(device))].append(device)
-            self.hand_inherited(store, device, home)
-            for fact in store.opt_outs_of(device):
-                self._facts.hand(device, fact)
-        for zones, devices in alike.items():
-            own = [fact for fact in wires if fact.concerns(zones)]
-            own += (fact for zone in sorted(zones) for fact in orders_of(zone))
-            pressing, later = [*filter(_may_bind_all, own)], [fact for fact in own if not _may_bind_all(fact)]
-            for device in devices:
-                held = self._facts.binding(device)
-                for fact in (*pressing, *(each for each in later if each.key in held)) if held else pressing:
-                    self._facts.hand(device, fact)
-            self._backlog.add(devices, later)
+            self._facts.hand(device, all_of(frozenset(self._facts.zones_of(device))))
+            self._hand_inherited(store, device, home, orders_of)
+            if opt_outs := store.opt_outs_of(device):
+                self._facts.hand(device, Offer(opt_outs))
 
     def hand_news(self, news: Iterable[Fact], ids: Array, is_wanted: Array) -> None:
         """Of one host, to those of these rows that are its own, and running."""
@@ -61,30 +56,36 @@ class Supply:
             former = [device for device, home in facts.former_homes.items() if home == zone]
             return followers(zone) | among([*former, *self._obeying(zone)])
 
+        orders = defaultdict[int, list[Fact]](list)  # by zone
         for fact in news:
             if fact.kind in OF_THE_WIRES:
                 self._backlog.add(set().union(*map(followers, facts.widened(fact).zones)), [fact])
             elif needs_signature(fact):
-                named = [] if (member := member_named(fact)) is None else [member]
-                self._backlog.add(under_orders(fact.zones[0]) | among(named), [fact])
+                orders[fact.zones[0]].append(fact)
+                if (member := member_named(fact)) is not None and member not in under_orders(fact.zones[0]):
+                    self._backlog.add(among([member]), [fact])
+        for zone, own in orders.items():
+            self._backlog.add(under_orders(zone), own)
 
     def hand_inherited(self, store: HostStore, device: int, home: int) -> None:
         """Its home note, and the orders of its former homes. `inheritance` needs them before a review."""
+        self._hand_inherited(store, device, home, partial(_orders_of, store))
+
+    def _hand_inherited(
+        self, store: HostStore, device: int, home: int, orders_of: Callable[[frozenset[int]], Offer]
+    ) -> None:
         if stated := store.stated(FactKind.HOME, device):
             own = own_home_note(stated.version, stated.content)
             if own > self._facts.held_by(device).get(own.key, own._replace(version=-1)):
                 self._facts.keep_private(device, own)
         note = home_noted(self._facts, device)
-        zones = {self._facts.former_homes.get(device, home), note.zone if note else home} - {home}
-        found = [fact for zone in sorted(zones) for fact in store.orders_of(zone)]
+        if zones := {self._facts.former_homes.get(device, home), note.zone if note else home} - {home}:
+            self._facts.hand(device, orders_of(frozenset(zones)))
         if note and note.subjects:
             keys = (key for key, *_ in store.replica.table if key.kind == FactKind.ORDER)
-            shelves = sorted({key.shelf for key in keys if key.subject in note.subjects})
-            found += (fact for zone in shelves for fact in store.orders_of(zone) if fact.subject in note.subjects)
-        for fact in found:
-            self._facts.hand(device, fact)
+            shelves = frozenset(key.shelf for key in keys if key.subject in note.subjects)
+            self._facts.hand(device, Offer(fact for fact in orders_of(shelves).facts if fact.subject in note.subjects))
 
 
-def _may_bind_all(fact: Fact) -> bool:
-    """Most of a zone's orders are opt-outs or have ended, and a controller keeps those only for its neighbors."""
-    return not order_in(fact) or (member_named(fact) is None and may_bind(int(NOBODY), fact))
+def _orders_of(store: HostStore, zones: frozenset[int]) -> Offer:
+    return Offer(fact for zone in zones for fact in store.orders_of(zone))

@@ -1,7 +1,6 @@
 """The orders in force on each controller of a batch, from the facts that it holds and from its clock."""
 
 import math
-import statistics
 from collections import defaultdict
 from collections.abc import Callable, Collection, Hashable, Iterable
 from dataclasses import replace
@@ -12,16 +11,19 @@ import numpy as np
 
 from fairvolt.control.batch.rows import copied, taken
 from fairvolt.control.facts.backlog import COPIES_PER_TICK, SETTINGS_COPIES
-from fairvolt.control.facts.fact import Fact
+from fairvolt.control.facts.fact import Fact, Key
 from fairvolt.control.facts.gossip import Facts
+from fairvolt.control.facts.holding import Holding
 from fairvolt.control.facts.neighbor_poll import NeighborPoll
 from fairvolt.control.facts.statements import Statement
 from fairvolt.control.frames import Delivery
+from fairvolt.control.orders.bounds import has_sound_terms
 from fairvolt.control.orders.box_doubts import BoxDoubts
+from fairvolt.control.orders.clock_vote import voted_lead_s
 from fairvolt.control.orders.doubts import Doubts, Place, Review, RowFlags
 from fairvolt.control.orders.leaps import Leaps
-from fairvolt.control.orders.limits_in_force import Limits, timetable_of
-from fairvolt.control.orders.order import CLOCK_ERROR_S, Order, OrderKind, is_limit, needs_signature, orders_in
+from fairvolt.control.orders.limits_in_force import Limits
+from fairvolt.control.orders.order import Order, OrderKind, needs_signature, order_in
 from fairvolt.control.orders.restraints import PRESUMED, is_idle, presumed_orders
 from fairvolt.control.orders.running_out import has_run_out, note_run_out
 from fairvolt.control.orders.signatures import is_signed
@@ -65,6 +67,9 @@ class Orders:
         self._limits: dict[int, set[Order]] = {}
         self._relimited: set[int] = set()  # devices whose settings have yet to follow `_limits`
         self._tick, self._clock_lead_s = 0, 0.0
+        self._neighbors_leads_s: list[float] = []  # by the last poll that has ended
+        self._timings = 0  # how often what seemed spent may have come back
+        self._unended: dict[Holding, list[Order]] = {}  # for the reviews of this tick
 
     def admits(self, fact: Fact) -> bool:
         return self.is_genuine(fact) and self.reaches_member(fact)
@@ -96,7 +101,8 @@ class Orders:
     def note_leaps(self, statements: Iterable[Statement]) -> None:
         if self.leaps.take(statements):
             self.note_news(self._end_ticks)
-            self._end_ticks = {}
+            self._end_ticks, self._timings = {}, self._timings + 1
+            self.export_limits.time_anew()
 
     def timed_zones(self) -> set[int]:
         """The zones with an order in force, or a limit, that has an end or a later beginning."""
@@ -171,6 +177,7 @@ class Orders:
         heard: Delivery,
     ) -> bool:
         """`heard` still has its digests. Returns whether `relimited` has any rows."""
+        self._timings += tick < self._tick
         self._tick, poll = tick, self._poll
         if poll and self.public_key:
             self._ask_neighbors(int(fleet.settings["id"][0]))
@@ -190,9 +197,10 @@ class Orders:
             for place in map(Place, *(column.tolist() for column in columns)):
                 self._stale.remove(place.device)
                 self._review(place)
+            self._unended.clear()
             self._lay_out_orders(fleet, own["id"].tolist())
         if self.export_limits:
-            self.export_limits.step(tick, fleet, [self._clock_lead_s, *((poll and poll.clock_leads_s()) or ())])
+            self._step_limits(fleet)
         self.is_busy = bool(self._stale or self._untimed or self._in_force or self._blind_until or self.export_limits)
         self.is_busy |= self._doubts.is_busy
         return bool(self._relimited)
@@ -242,6 +250,13 @@ class Orders:
                 _keep_reserve(settings, rows[settings["kind"][rows] == BATTERY], soc, is_presumed)
         return replace(fleet, settings=settings), changed
 
+    def _step_limits(self, fleet: Fleet) -> None:
+        if self._poll and (leads_s := self._poll.clock_leads_s()) is not None:
+            self._neighbors_leads_s = leads_s
+        self.export_limits.step(self._tick, fleet, [self._clock_lead_s, *self._neighbors_leads_s])
+        if self._poll and self.export_limits.needs_clocks():
+            self._ask([int(fleet.settings["zone"][0])])
+
     def _is_signed(self, fact: Fact) -> bool:
         return is_signed(fact, self.public_key)
 
@@ -275,15 +290,19 @@ class Orders:
     def _review(self, place: Place) -> None:
         device, zone = place.device, place.zone
         known, before = self._end_ticks.pop(device, {}), self._in_force.pop(device, [])
-        held, limits = _sorted_out(tuple(self._facts.binding(device).values()))
-        pauses = {each.id for each in before if each.kind == OrderKind.PAUSE}
-        for order in held:
-            if order.ended and order.length_ticks and order.id in pauses:
+        holding = self._facts.holding(device)
+        for pause in (each for each in before if each.kind == OrderKind.PAUSE):
+            if (
+                (fact := holding.facts.get(_key_of(pause)))
+                and (end := order_in(fact))
+                and end.ended
+                and end.length_ticks
+            ):
                 # The first to resume would claim far too much, since the rest of the zone does not follow yet.
-                self._blind_until[device] = self._tick + min(order.length_ticks, place.crossing_ticks)
+                self._blind_until[device] = self._tick + min(end.length_ticks, place.crossing_ticks)
         if (left := self._zones.pop(device, zone)) != zone:
             self._doubts.note_move(device, left)
-        unended = [order for order in held if not order.ended]
+        unended = self._zone_orders(holding) + _orders_of(holding.opt_outs.get(device, {}).values())
         personal = self._personal(place, unended)
         zones = zone, self._doubts.moves.get(device, zone)
         end_ticks = {
@@ -291,23 +310,35 @@ class Orders:
             for order in unended
             if order.zone in zones or order in personal
         }
-        if end_ticks:
+        if end_ticks or holding.binding:  # news of a leap may bring back one that seems spent
             self._end_ticks[device] = end_ticks
         if standing := {order: tick for order, tick in end_ticks.items() if tick > self._tick}:
             self._in_force[device], self._zones[device] = list(standing), zone
             self._next_end_tick = min(self._next_end_tick, *standing.values())
-        self.export_limits.assign(device, timetable := timetable_of(limits, zones), self._doubts.presumed_depth(device))
-        if timetable:
+        limiting_zones = self.export_limits.assign(device, holding.limits, zones, self._doubts.presumed_depth(device))
+        if limiting_zones:
             self._zones[device] = zone
-        if all(order.zone == zone for order in (*(standing.keys() - personal), *timetable)):
+        if limiting_zones <= {zone} and all(order.zone == zone for order in standing.keys() - personal):
             self._doubts.moves.pop(device, None)
         self._foreign_zones.pop(device, None)
-        if foreign := {order.zone for order in (*standing, *timetable)} - {zone}:
+        if foreign := {*(order.zone for order in standing), *limiting_zones} - {zone}:
             self._foreign_zones[device] = foreign
         if self._poll and self._untimed.isdisjoint(end_ticks):
             note_run_out(self._facts, device, end_ticks.keys() - standing.keys())
         self._doubts.note_review(device, Review(self._tick, standing, end_ticks, self._untimed))
         self._note_limits(device, standing)
+
+    def _zone_orders(self, holding: Holding) -> list[Order]:
+        """A host leaves out those that have run out. A box needs them for its mark, and its clock may yet be set."""
+        if holding not in self._unended:
+            if self._poll or self._clock_lead_s:
+                self._unended[holding] = _orders_of(holding.binding.values())
+            else:
+                self._unended[holding] = _orders_of(holding.unspent(self._is_spent, self._timings))
+        return self._unended[holding]
+
+    def _is_spent(self, order: Order) -> bool:
+        return self._end_tick(order, 0) <= self._tick
 
     def _personal(self, place: Place, unended: Collection[Order]) -> set[Order]:
         """The orders that bind the device in whichever zone it is."""
@@ -332,16 +363,11 @@ class Orders:
         return self._end_tick(order, self._clock_lead_s)
 
     def _time_by_all(self, leads_s: list[float]) -> None:
-        """Times the orders by the median of the clocks that can be right.
-
-        Of two, it takes the one by which they last longer.
-        """
         untimed, self._untimed = self._untimed, set()
         for device, end_ticks in self._end_ticks.items():
             for order in untimed & end_ticks.keys():
-                least_s = order.given_s - CLOCK_ERROR_S - self._tick / TICKS_PER_S
-                if sound := [lead_s for lead_s in (self._clock_lead_s, *leads_s) if lead_s >= least_s]:
-                    end_ticks[order] = self._end_tick(order, statistics.median_low(sound))
+                if (lead_s := voted_lead_s([self._clock_lead_s, *leads_s], order, self._tick)) is not None:
+                    end_ticks[order] = self._end_tick(order, lead_s)
             self._stale.add(device)
 
     def _end_tick(self, order: Order, lead_s: float) -> float:
@@ -352,10 +378,13 @@ class Orders:
         return min(end_tick, self._tick + order.length_ticks)
 
 
+def _orders_of(facts: Iterable[Fact]) -> list[Order]:
+    return sorted(order for order in map(order_in, facts) if order and has_sound_terms(order))
+
+
 @lru_cache(maxsize=1024)  # most controllers of a zone hold the same
-def _sorted_out(binding: tuple[Fact, ...]) -> tuple[list[Order], tuple[Fact, ...]]:
-    """The other orders, and the export limits."""
-    return orders_in({fact.key: fact for fact in binding if not is_limit(fact)}), (*filter(is_limit, binding),)
+def _key_of(order: Order) -> Key:
+    return order.fact().key
 
 
 def _rows(fleet: Fleet, devices: Collection[int]) -> Array:

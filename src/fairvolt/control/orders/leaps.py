@@ -60,9 +60,16 @@ class Leaps:
         return self._by_zone != before
 
     def ticks_since(self, order: Order) -> int:
-        """The ticks that were leapt over since the order was given."""
-        leaps = self._by_zone.get(order.zone)
-        return _leapt_ticks(leaps, order.given_s * TICKS_PER_S) if leaps else 0
+        return ticks_since(order, self.of(order.zone))
+
+    def of(self, zone: int) -> frozenset[Leap]:
+        return self._by_zone.get(zone, frozenset())
+
+
+def ticks_since(order: Order, leaps: frozenset[Leap]) -> int:
+    """The ticks that were leapt over since the order was given. An end goes by the order that it ends."""
+    given_s = order.former_times[0] if order.former_times else order.given_s
+    return _leapt_ticks(leaps, given_s * TICKS_PER_S) if leaps else 0
 
 
 def state_leap(store: HostStore, zone: int, leap: Leap) -> None:

@@ -4,7 +4,7 @@ import hashlib
 import math
 import struct
 import zlib
-from collections.abc import Collection, Iterator, Mapping
+from collections.abc import Collection, Iterable, Iterator, Mapping
 from contextlib import suppress
 from enum import IntEnum
 from functools import lru_cache
@@ -21,6 +21,8 @@ _ENDED, _LENGTH_BITS = 1 << 63, 30  # of a version: an order's end outranks it, 
 _ENDLESS = 1 << 62  # of two that differ only in their times, the one that lasts longer wins
 _PER_UNIT = 10_000
 _HASH_KEYED = 0x80  # in the byte of its kind
+_DATE_KEYED = 1000  # added to a limit's ms. Release 0.4.0 obeys such a limit too, under another id
+_SHIFT = struct.Struct("<i")
 
 
 class OrderKind(IntEnum):
@@ -56,6 +58,8 @@ class Order(NamedTuple):
     former_times: tuple[int, ...] = ()  # in the end of a timed order, its `given_s` and `length_ticks`
     delay_ticks: int = 0  # of a limit that begins later, from `given_s`
     given_ms: int = 0  # of a limit, after `given_s`: the later of two wins
+    is_undated: bool = False  # a limit as 0.4.0 stored it, with no date in its key
+    shift_s: int = 0  # added to a limit's times to rank it, if the zone's clock has leapt or an earlier date is wrong
 
     @property
     def band_pu(self) -> tuple[float, float]:
@@ -97,6 +101,9 @@ class Order(NamedTuple):
     def stands(self, now_s: float) -> bool:
         return not self.ended and (self.until_s is None or now_s < self.until_s)
 
+    def has_begun(self, now_s: float) -> bool:
+        return not self.delay_ticks or now_s >= self.begins_s
+
     def end(self, given_s: int, spreading_ticks: int = 0) -> "Order":
         """The end takes this order's place on every disk, so it keeps the times by which a mark knows this order."""
         former_times = (self.given_s, self.length_ticks) if self.length_ticks or self.kind == OrderKind.LIMIT else ()
@@ -108,13 +115,14 @@ class Order(NamedTuple):
         return self._replace(given_s=given_s, length_ticks=length_ticks, ended=False, former_times=())
 
     def fact(self) -> Fact:
-        """Unsigned."""
+        """Unsigned. Raises ValueError if its times do not fit."""
+        last_s = self.given_s + _whole_s(self.length_ticks, self.ended)
+        if not (0 <= self.length_ticks < 1 << _LENGTH_BITS and 0 <= self.given_s <= last_s < 2**32):
+            raise ValueError("the order's date or length is out of range")
         rank = _ENDED if self.ended else _ENDLESS * (not self.length_ticks)
-        version = rank | (self.given_s + _whole_s(self.length_ticks, self.ended)) << _LENGTH_BITS | self.length_ticks
-        terms = _TERMS.pack(self.kind | _HASH_KEYED * (not self.is_crc_keyed), self.terms)
-        value = terms + _LIMIT_TIMES.pack(self.delay_ticks, self.given_ms) * (self.kind == OrderKind.LIMIT)
-        value += _TIMES.pack(*self.former_times) if self.former_times else b""
-        return Fact(FactKind.ORDER.value, self.id ^ _salt(self.zone, terms), version, (self.zone,), value)
+        version = rank | last_s << _LENGTH_BITS | self.length_ticks
+        value = _terms(self) + _limit_times(self) + (_TIMES.pack(*self.former_times) if self.former_times else b"")
+        return Fact(FactKind.ORDER.value, self.id ^ _salt(self), version, (self.zone,), value)
 
     def described(self) -> dict[str, Any]:
         terms: dict[int, dict] = {OrderKind.BAND: {"band_pu": [*self.band_pu]}, OrderKind.RESERVE: {"soc": self.soc}}
@@ -130,7 +138,8 @@ class Sweep(NamedTuple):
     kept: frozenset[int] = frozenset()
 
     def voids(self, order: Order) -> bool:
-        return self.voids_given(order.id, order.given_s)
+        """What it keeps was in force, so an end from before its time is that of an earlier use of the id."""
+        return order.given_s < self.before_s if order.ended else self.voids_given(order.id, order.given_s)
 
     def voids_given(self, id_: int, given_s: float) -> bool:
         return given_s < self.before_s and id_ not in self.kept
@@ -149,25 +158,22 @@ def needs_signature(fact: Fact) -> bool:
     return fact.kind in (FactKind.ORDER, FactKind.ORDER_SWEEP)
 
 
-@lru_cache(maxsize=4096)
+@lru_cache(maxsize=2**15)
 def order_in(fact: Fact) -> Order | None:
     """None also for a kind of order that a later release has added."""
     if fact.kind == FactKind.ORDER:
         with suppress(ValueError, struct.error):
             bare = bare_value(fact)
-            packed_terms, times = bare[: _TERMS.size], bare[_TERMS.size :]
-            (kind, terms), (zone,) = _TERMS.unpack(packed_terms), fact.zones
+            (kind, terms), times, (zone,) = _TERMS.unpack_from(bare), bare[_TERMS.size :], fact.zones
             last_s, length_ticks = divmod(fact.version % _ENDLESS, 1 << _LENGTH_BITS)
-            id_, ended = fact.subject ^ _salt(zone, packed_terms), fact.version >= _ENDED
-            given_s, is_crc_keyed = last_s - _whole_s(length_ticks, ended), kind < _HASH_KEYED
-            order = Order(zone, id_, OrderKind(kind % _HASH_KEYED), terms, given_s, length_ticks, ended, is_crc_keyed)
+            ended, is_crc_keyed = fact.version >= _ENDED, kind < _HASH_KEYED
+            given_s = last_s - _whole_s(length_ticks, ended)
+            order = Order(zone, 0, OrderKind(kind % _HASH_KEYED), terms, given_s, length_ticks, ended, is_crc_keyed)
             if order.kind == OrderKind.LIMIT:
-                (delay_ticks, given_ms), times = _LIMIT_TIMES.unpack_from(times), times[_LIMIT_TIMES.size :]
-                order = order._replace(delay_ticks=delay_ticks, given_ms=given_ms)
-            if not times:
-                return order
-            if ended:
-                return order._replace(former_times=_TIMES.unpack(times))
+                order, times = _with_limit_times(order, times)
+            if ended or not times:
+                order = order._replace(former_times=_TIMES.unpack(times) if times else ())
+                return order._replace(id=fact.subject ^ _salt(order))
     return None
 
 
@@ -180,13 +186,15 @@ def is_limit(fact: Fact) -> bool:
     return fact.kind == FactKind.ORDER and fact.value[:1] == _LIMIT_BYTE
 
 
-def may_bind(device: int, fact: Fact) -> bool:
-    """Whether that controller has to act on it, and not only keep it for others."""
-    if not (order := order_in(fact)):
-        return False
-    if order.ended:
-        return order.kind == OrderKind.LIMIT or (order.kind == OrderKind.PAUSE and bool(order.length_ticks))
-    return order.kind != OrderKind.OPT_OUT or order.terms == device
+def limit_in(fact: Fact) -> Order | None:
+    """A limit, or the end of one."""
+    return order_in(fact) if is_limit(fact) else None
+
+
+def binds_a_zone(fact: Fact) -> bool:
+    """Whether it is an order that has not ended, other than a limit or an opt-out."""
+    order = order_in(fact)
+    return order is not None and not order.ended and order.kind not in (OrderKind.LIMIT, OrderKind.OPT_OUT)
 
 
 def changes_settings(fact: Fact) -> bool:
@@ -208,29 +216,25 @@ def urgency(fact: Fact) -> Urgency:
 
 def sweep_of(zone: int, held: Mapping[Key, Fact]) -> Sweep:
     fact = held.get((FactKind.ORDER_SWEEP, zone))
-    return _sweep_in(fact) if fact else Sweep(zone)
+    return sweep_in(fact) if fact else Sweep(zone)
 
 
 def is_swept(held: Mapping[Key, Fact], fact: Fact) -> bool:
     """Whether a sweep or a later limit voids it."""
     if not (order := order_in(fact)):
         return False
-    if order.kind == OrderKind.LIMIT and order in _superseded_among({**held, fact.key: fact}):
+    if limit_in(fact) and order in superseded([*limits_in({**held, fact.key: fact}.values())]):
         return True
     return sweep_of(order.zone, held).voids(order)
 
 
-def swept_by(held: Mapping[Key, Fact], fact: Fact) -> list[Fact]:
-    """What may be forgotten, now that `held` has that fact."""
-    if fact.kind != FactKind.ORDER_SWEEP and not is_limit(fact):
-        return []
-    kept = set(orders_in(held))
-    return [old for old in held.values() if (order := order_in(old)) and order not in kept]
+def limits_in(facts: Iterable[Fact]) -> Iterator[Order]:
+    return filter(None, map(limit_in, facts))
 
 
 def orders_in(held: Mapping[Key, Fact]) -> list[Order]:
     """Ended orders are included."""
-    orders = {*filter(None, map(order_in, held.values()))} - _superseded_among(held)
+    orders = {*filter(None, map(order_in, held.values()))} - superseded([*limits_in(held.values())])
     return sorted(order for order in orders if not sweep_of(order.zone, held).voids(order))
 
 
@@ -246,12 +250,24 @@ def latest_order(held: list[Fact]) -> list[Key]:
     return [key for _, key in sorted(dated)[-1:]]
 
 
-def _superseded_among(held: Mapping[Key, Fact]) -> frozenset[Order]:
-    return superseded(frozenset(filter(None, map(order_in, filter(is_limit, held.values())))))
+def _limit_times(order: Order) -> bytes:
+    if order.kind != OrderKind.LIMIT:
+        return b""
+    times = _LIMIT_TIMES.pack(order.delay_ticks, order.given_ms + _DATE_KEYED * (not order.is_undated))
+    return times + _SHIFT.pack(order.shift_s) * bool(order.shift_s)
+
+
+def _with_limit_times(order: Order, times: bytes) -> tuple[Order, bytes]:
+    """Also returns the bytes that follow them."""
+    (delay_ticks, ms), times = _LIMIT_TIMES.unpack_from(times), times[_LIMIT_TIMES.size :]
+    shift, times = times[: len(times) % _TIMES.size], times[len(times) % _TIMES.size :]
+    order = order._replace(delay_ticks=delay_ticks, is_undated=ms < _DATE_KEYED)
+    shift_s = _SHIFT.unpack(shift)[0] if shift else 0
+    return order._replace(given_ms=ms if order.is_undated else ms - _DATE_KEYED, shift_s=shift_s), times
 
 
 @lru_cache(maxsize=256)
-def _sweep_in(fact: Fact) -> Sweep:
+def sweep_in(fact: Fact) -> Sweep:
     kept = struct.unpack_from(f"<{len(bare_value(fact)) // 4}I", fact.value)
     return Sweep(fact.subject, fact.version, frozenset(kept))
 
@@ -260,8 +276,19 @@ def _whole_s(length_ticks: int, ended: bool) -> int:
     return 0 if ended else math.ceil(length_ticks / TICKS_PER_S)
 
 
-def _salt(zone: int, terms: bytes) -> int:
-    """One id may serve several zones, or by mistake several orders. The salt keeps one from replacing another."""
-    if terms[0] & _HASH_KEYED:  # ids are CRCs, whose differences another CRC would cancel
-        return int.from_bytes(hashlib.blake2b(zone.to_bytes(2) + terms, digest_size=4).digest())
-    return zlib.crc32(zone.to_bytes(2) + terms)
+def _salt(order: Order) -> int:
+    """One id may serve several zones, or by mistake several orders. The salt keeps one from replacing another.
+
+    A limit's id may be used again once it is forgotten, so its date keeps it apart from the old one's end.
+    """
+    salted = order.zone.to_bytes(2) + _terms(order)
+    if order.kind == OrderKind.LIMIT and not order.is_undated:
+        salted += (order.before_its_end() if order.ended else order).given_s.to_bytes(8, signed=True)
+        salted += _limit_times(order)
+    if order.is_crc_keyed:
+        return zlib.crc32(salted)
+    return int.from_bytes(hashlib.blake2b(salted, digest_size=4).digest())  # a CRC would cancel the ids' differences
+
+
+def _terms(order: Order) -> bytes:
+    return _TERMS.pack(order.kind | _HASH_KEYED * (not order.is_crc_keyed), order.terms)
