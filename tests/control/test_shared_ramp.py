@@ -6,9 +6,11 @@ import numpy as np
 import pytest
 from rigs.drills.ramp_trials import REAL_METERS, drawn_street, judged, order, roof, street
 from rigs.grids.switched_grids import outage
+from rigs.grids.tiny_grids import Driver
 from rigs.runs.ordered_zones import Ordered
 
 from fairvolt.grid.power_limits import PowerLimits
+from fairvolt.scenario.regions import take
 
 ROOFS = [roof()] * 8
 
@@ -58,6 +60,14 @@ def test_a_derated_roof_reaches_a_limit_at_its_whole_ramp():
     run = Ordered(street([roof(ramp_kw_s=0.14)] * 8, [rerated(1, 0.2), order(8, "limit", share=0)], 1.0, 0.01, 45), 3)
     assert np.diff(run.column("p_kw", 12, 17), axis=0) == pytest.approx(-0.014, abs=1e-5)
     assert run.breaches == []
+
+
+def test_a_limit_goes_on_along_its_ramp_while_a_device_is_installed():
+    wide = street(ROOFS, source_pu=1.0, r_ohm=0.01)
+    driver = Driver(replace(wide, devices=take(wide.devices, np.arange(7)), links=wide.links[:6]))
+    driver.hold(10, limit_depth=0.5)
+    driver.grid.grow(wide)
+    assert driver.hold(10, limit_depth=0.5)["p_kw"] == pytest.approx([5.6] * 7 + [7], abs=1e-4)
 
 
 @pytest.mark.parametrize("resumes_s", [33, 35])

@@ -32,9 +32,10 @@ class PowerLimits:
     """
 
     def __init__(self, scenario: Scenario, beats: Beats) -> None:
-        self._devices = devices = scenario.devices
+        devices = scenario.devices
         self._is_roof = (devices.kind == SOLAR) & (devices.kw > 0)
         self._kw = np.where(self._is_roof, devices.kw, 1)
+        self._most_sun = np.where(self._is_roof, devices.kw_max / self._kw, 0)
         self._step = (devices.ramp_kw_s * TICK_S / self._kw).astype(np.float32)
         self._decay = np.exp(-TICK_S / np.maximum(hardware.lag_s(scenario), 1e-9)).astype(np.float32)
         self._dead_time, self._is_at_work = DeadTime(beats, axes=1), True
@@ -71,7 +72,7 @@ class PowerLimits:
 
     def _aim(self, asked: Array, sun: Array) -> Array:
         """A limit begins and ends where it takes nothing off."""
-        free = np.minimum(1 - self._devices.sun_kw(sun) / self._kw, 0).astype(np.float32)
+        free = np.minimum(1 - np.minimum(sun, self._most_sun), 0).astype(np.float32)
         is_asked, is_bright = asked > 0, free < 0
         begins, ends = is_asked & is_bright & (self.depth == 0), ~is_asked & (self.depth < 0) & (self.depth <= free)
         if len(rows := np.flatnonzero(begins | ends)):
