@@ -74,8 +74,9 @@ class Facts:
         self._tick = 0
         self._ids = fleet.settings["id"]
         reports = (wires.report(switch, True, 0) for wires in fleet.maps for switch in wires.switches)
-        # The zones that each switch concerns, by its subject and each of them. Two maps may have one subject.
-        self._concerned = {(fact.subject, zone): fact.zones for fact in reports if fact for zone in fact.zones}
+        self._concerned = defaultdict[int, set[tuple[int, ...]]](set)  # by subject: two maps' switches may share one
+        for fact in filter(None, reports):
+            self._concerned[fact.subject].add(fact.zones)
         self._asking, self._digests = Asking(self._ids), Digests(fleet, fleet.settings["zone"])
         self.follow(fleet, fleet.settings["zone"])
 
@@ -295,10 +296,16 @@ class Facts:
 
     def widened(self, fact: Fact) -> Fact:
         """New tables may have a switch concern more zones than when it moved. The longer tuple wins everywhere."""
-        known = (self._concerned.get((fact.subject, zone)) for zone in fact.zones if fact.kind in OF_THE_WIRES)
-        zones: tuple[int, ...] = next(filter(None, known), ())
+        zones = self._zones_of_switch(fact) if fact.kind in OF_THE_WIRES and fact.zones else ()
         more = tuple(zone for zone in zones if zone not in fact.zones)
         return fact._replace(zones=(fact.zones + more)[:MOST_ZONES]) if more else fact
+
+    def _zones_of_switch(self, fact: Fact) -> tuple[int, ...]:
+        """A switch that shares no zone with the fact is another with its checksum, unless new tables have moved it."""
+        candidates = sorted(self._concerned.get(fact.subject, ()))
+        if own := next((zones for zones in candidates if fact.concerns({*zones})), ()):
+            return own
+        return candidates[0] if candidates and not np.isin(fact.zones, self._digests.zones).any() else ()
 
     def _learn(self, row: int, fact: Fact, is_first: bool = False, teller: int | None = None) -> None:
         if not self._keep(row, fact, teller):
