@@ -53,6 +53,25 @@ A box with any witness no longer listens for 10 s at each start, and no longer g
 
 **Left open.** An image from when the box was alone looks just like a box that still is. Nothing can tell them apart while its neighbors are silent. And a named witness that the box's file does not list counts as taken out.
 
+## What a new box must know
+
+Orders and revocations reached a box by radio alone, and a new one [may have no neighbor yet](../bugs/a-new-box-knew-no-orders.md).
+
+| option | verdict |
+|---|---|
+| `engage` asks the zone | It leaves the revocations, and a box that watches would still be asked by a revoked token |
+| The orders inside the signed word | A zone may have 400, and a box whose neighbors are all new starts with no word |
+| Go on once the boxes that answer outnumber the silent, as a box's own poll does | Three boxes of seven can acknowledge a pause, and then be the silent ones |
+| **List the box, hand it a whole view's orders and the revocations, see them saved, and only then sign the word** | Taken |
+
+No quorum changed. The view is the one that `orders` takes. New boxes are left out of its count, since they hold nothing, and `installed.json` remembers which those are for a repeated command.
+Each box that is installed has every order, so an order stays on as many disks as the larger zone needs.
+
+The cost is availability: two silent boxes in a zone hold up every installation there. In a large pilot that will be usual, so `--without-silent` exists. It is off because the answer is then not whole.
+A box that has lost its disk and has witnesses waits for no view. Its record has the mark of its orders.
+
+Switch states are not handed over. A new box with no radio neighbor takes its section to be fed as the tables say.
+
 ## Probes side by side
 
 Probes went one at a time, since each checks that the voltage moves with its vars, by 0.001 pu. Now they run together while each feels under half of that from all the others.

@@ -13,6 +13,11 @@ def configure(parser: argparse.ArgumentParser) -> None:
     # Saves naming them. Off because it asks every prepared box. No gain was measured.
     # journal/decisions/one-home-at-a-time.md
     parser.add_argument("--all", action="store_true", help="every box that answers")
+    # Lets a zone grow beside boxes that stay down. Off because an order that only they hold is then missed.
+    # journal/decisions/one-home-at-a-time.md
+    parser.add_argument(
+        "--without-silent", action="store_true", help="do not wait for silent boxes to tell their orders"
+    )
     key_commands.add_options(parser, waits=True)
     parser.set_defaults(json=False)
 
@@ -36,7 +41,7 @@ def main(args: argparse.Namespace) -> int:
         boxes = {name: machines[places[name]] for name in args.devices or places}
         boxes = {name: box for name, box in boxes.items() if args.devices or keeper.states[box]["status"] == "heard"}
         with sending("Repeat it"):
-            answers = install(folder, keeper, boxes.values(), deadline_s)
+            answers = install(folder, keeper, boxes.values(), deadline_s, args.without_silent)
     if not boxes:
         print("No box answers.")
         return key_commands.NOT_DONE

@@ -13,13 +13,14 @@ FORMAT, FILE_NAME = 1, "installed.json"
 class Installed(NamedTuple):
     devices: frozenset[str] = frozenset()
     started_early: frozenset[str] = frozenset()  # those that were let start without some neighbors
+    unbriefed: frozenset[str] = frozenset()  # those that have yet to be handed their zone's orders
 
 
 def read_installed(folder: Path) -> Installed | None:
     if not (path := folder / FILE_NAME).exists():
         return None
     try:
-        fields = json.loads(path.read_bytes())
+        fields = {"unbriefed": (), **json.loads(path.read_bytes())}
         require_format(path, fields["format"], FORMAT)
         return Installed(*(frozenset(map(str, fields[name])) for name in Installed._fields))
     except (OSError, ValueError, KeyError, TypeError) as error:

@@ -1,0 +1,82 @@
+"""A new box may have no radio neighbor yet, so the office hands it the revocations and its zone's orders."""
+
+from collections import defaultdict
+from collections.abc import Collection, Mapping
+
+from fairvolt.control.facts.fact import Fact
+from fairvolt.control.orders.bounds import why_out_of_range
+from fairvolt.control.orders.order import is_swept, order_in
+from fairvolt.host.api_server import BODY_LIMIT_BYTES
+from fairvolt.keys.machine import Machine
+from fairvolt.operator.counting import MACHINE
+from fairvolt.operator.keeping_keys import KeyKeeper
+from fairvolt.operator.log import Json
+from fairvolt.operator.spreading import in_parts
+from fairvolt.operator.zone_view import ZoneView
+from fairvolt.wire.folder import ClusterFolder
+from fairvolt.wire.zones import Zone
+
+_UNSAVED = "it has yet to save {}"
+_PARTIAL = "too few boxes have told its zone's orders ({}). If they stay down, see --without-silent"
+
+
+class Briefing:
+    def __init__(self, folder: ClusterFolder, keeper: KeyKeeper, without_silent: bool) -> None:
+        self._folder, self._keeper, self._without_silent = folder, keeper, without_silent
+        self._keys = lineage.keys if (lineage := folder.keys.lineage()) else [folder.public_key()]
+        self._handed = defaultdict[Machine, set[Fact]](set)
+
+    def why_unbriefed(self, boxes: Collection[Machine], new: Collection[Machine]) -> dict[Machine, str]:
+        """One round, for boxes that are listed. Each gets what is known, and has no reason once that is all there is.
+
+        That the `new` boxes hold no order proves nothing.
+        """
+        keeper = self._keeper
+        told, whys = keeper.tell_revocations(boxes), dict[Machine, str]()
+        for zone in self._folder.zones().values() if self._keys[0] else ():
+            if own := {keeper.machines[at] for at in zone.hosts}.intersection(boxes):
+                places = {
+                    box: at for at in zone.hosts if (box := keeper.machines[at]) in own or not keeper.is_revoked(box)
+                }
+                whys |= self._hand_orders(zone, places, own, new)
+        return {box: whys.get(box, "") if box in told else _UNSAVED.format("the revocations") for box in boxes}
+
+    def _hand_orders(
+        self, zone: Zone, places: Mapping[Machine, int], boxes: Collection[Machine], new: Collection[Machine]
+    ) -> dict[Machine, str]:
+        replies = self._keeper.ask_orders([*places], {"zone": zone.number})
+
+        def view_of(some: Collection[Machine]) -> ZoneView:
+            placed = [_placed(replies[box], places[box]) for box in some]
+            return ZoneView(zone._replace(hosts=sorted(places[box] for box in some)), placed, self._keys)
+
+        silent = {box for box in places if replies[box]["status"] == "retry"}
+        keepers = {*places}.difference(new) - silent if self._without_silent else {*places}.difference(new) | silent
+        why_partial = view_of(keepers).why_partial
+        held = {fact for fact in view_of(places).held.values() if _may_be_posted(fact)}
+        why = why_partial and _PARTIAL.format(why_partial)
+        return {box: self._why_unsaved(box, zone, held, replies[box]) or why for box in boxes}
+
+    def _why_unsaved(self, box: Machine, zone: Zone, held: set[Fact], reply: Json) -> str:
+        if reply["status"] != "heard":
+            return str(reply.get("reason", "no answer"))
+        self._handed[box] |= {fact for fact in held if fact.encode().hex() not in reply["signed"]}
+        current = {fact.key: fact for fact in held}
+        due = [fact for fact in sorted(self._handed[box] & held) if not is_swept(current, fact)]
+        texts, why = [fact.encode().hex() for fact in due], ""
+        for part in filter(None, in_parts(texts, lambda text: len(text) + len('""'), BODY_LIMIT_BYTES)):
+            answer = self._keeper.ask_orders([box], {"zone": zone.number, "signed": part})[box]
+            if not any(state["saved"] for state in answer.get("devices", ())):
+                why = answer.get("reason") or _UNSAVED.format("its zone's orders")
+        return why
+
+
+def _may_be_posted(fact: Fact) -> bool:
+    """An earlier release stored orders that no machine takes any more."""
+    return not ((order := order_in(fact)) and why_out_of_range(order))
+
+
+def _placed(reply: Json, at: int) -> Json:
+    """A box knows itself by its device's id, and the folder by its place among the boxes."""
+    devices = {"devices": [state | {"host": at} for state in reply["devices"]]} if "devices" in reply else {}
+    return reply | devices | {MACHINE: at}
