@@ -7,6 +7,7 @@ import threading
 import time
 from concurrent.futures import ThreadPoolExecutor, wait
 from contextlib import ExitStack, closing, suppress
+from functools import partial
 
 import numpy as np
 import pytest
@@ -20,7 +21,7 @@ from fairvolt.cluster.grid_process.install import InstallApi
 from fairvolt.grid.simulator import Grid
 from fairvolt.host import api, api_server
 from fairvolt.host.api import HostApi
-from fairvolt.host.directory import Directory, NotKnownYet
+from fairvolt.host.directory import Directory, NotKnownYet, look_up
 from fairvolt.simulation.region_run import VirtualCluster
 from fairvolt.wire.cells import Cells
 
@@ -107,7 +108,7 @@ def test_only_the_grid_processes_together_can_deny_a_name(site):
         up, down = ("127.0.0.1", site.port), closed.getsockname()
 
     def finder(*grids):
-        return Directory(dict, grids, access_to_host_0(), Cells.one(3, len(grids))).find
+        return Directory(dict, grids, partial(look_up, access_to_host_0()), Cells.one(3, len(grids))).find
 
     assert finder(down, up)(ODD_NAME) == (ODD_NAME, host)
     assert finder(up)("nobody") is None

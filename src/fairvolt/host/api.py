@@ -1,13 +1,14 @@
 """The operator's API on one host. HTTP threads only queue work; the control loop takes it up between ticks."""
 
+import json
 import queue
+import threading
 import time
-from collections import deque
-from collections.abc import Callable, Mapping, Sequence
+from collections.abc import Callable, Iterator, Mapping, Sequence
 from concurrent.futures import FIRST_COMPLETED, Future, wait
 from contextlib import suppress
 from http import HTTPStatus
-from typing import TYPE_CHECKING, NamedTuple
+from typing import TYPE_CHECKING, Any, NamedTuple
 from urllib.parse import unquote
 
 from fairvolt.control.facts.fact import NO_ZONE
@@ -23,7 +24,8 @@ from fairvolt.host.api_messages import (
     name_field,
     parse_request,
 )
-from fairvolt.host.api_server import Json, JsonServer, Replies, Reply, Route, refusal, retry
+from fairvolt.host.api_server import Encoded, Json, JsonServer, Replies, Reply, Route, refusal, retry
+from fairvolt.host.api_work import Listing, Rank, Work
 from fairvolt.host.directory import NotKnownYet, Unclear
 from fairvolt.host.order_authors import home_zone
 from fairvolt.host.order_desk import NewsRequest, OrderRequest, answer_news, parse_orders, parse_zones
@@ -38,11 +40,11 @@ if TYPE_CHECKING:
 WAIT_S = REQUEST_TIMEOUT_TICKS * TICK_S + 1
 
 _QUEUE_LIMIT = 256
-_LISTINGS_LIMIT = 4
-_LISTING_SLICE_S = 0.025  # of each tick
-_Question = Request | SwitchRequest | OrderRequest | NewsRequest | int
+_LISTINGS_LIMIT = 8  # of each kind, for those who only read
+_SLICE_S = 0.025  # of each tick
+_Question = Request | SwitchRequest | NewsRequest | int
 _CODES = {"refused": HTTPStatus.CONFLICT, "retry": HTTPStatus.SERVICE_UNAVAILABLE}
-_NOT_STEPPING = retry("the host is not stepping its controllers: is the grid simulator running?")
+_NOT_STEPPING = retry("the host has no time for it, or is not stepping its controllers: is the grid simulator running?")
 
 
 class _Asked(NamedTuple):
@@ -51,13 +53,11 @@ class _Asked(NamedTuple):
     path: str
 
 
-class _Listing(NamedTuple):
-    """Questions that take too long for one tick."""
+class _Shared(NamedTuple):
+    """One answer for all who have asked the same about a zone before it was begun."""
 
-    key: str  # of the list in its answer
-    left: list[tuple[str, int] | OrderRequest]  # the last first
-    answers: list[Json]
-    future: Future[Json]
+    future: Future[Encoded]
+    callers: set[int]
 
 
 class HostApi:
@@ -78,8 +78,10 @@ class HostApi:
         """
         self._names, self._locate, self._first_route = dict(names), locate, first_route
         self._parsers = {REQUESTS_PATH: parse_request, **(parsers or {})}
-        self._asked: queue.Queue[tuple[_Question, Future[Json]]] = queue.Queue(_QUEUE_LIMIT)
-        self._listings: deque[_Listing] = deque()
+        self._asked: queue.Queue[tuple[Request | SwitchRequest | NewsRequest, Future[Json]]] = queue.Queue(_QUEUE_LIMIT)
+        self._work, self._lock = Work(), threading.Lock()
+        self._listings: dict[str, set[Listing]] = {"devices": set(), "zones": set()}
+        self._unbegun: dict[OrderRequest, _Shared] = {}
         self.admission = Admission()
         self._submitted: dict[Request, Future[Json]] = {}
         self._node: HostedNode | None = None
@@ -90,10 +92,10 @@ class HostApi:
         """A device has joined this host."""
         self._names[name] = device
 
-    def exchange(self, node: "HostedNode", listing_s: float = _LISTING_SLICE_S) -> None:
+    def exchange(self, node: "HostedNode", spare_s: float = _SLICE_S) -> None:
         """Hands the node what was asked, and takes its answers.
 
-        It never waits, and long answers get only `listing_s`.
+        It never waits, and orders and reading get only `spare_s`.
         """
         self._node = node
         for _ in range(self._asked.qsize()):
@@ -107,18 +109,14 @@ class HostApi:
                 (self.admission.put if node.up_to_date else node.submit)(question)
             elif isinstance(question, SwitchRequest):
                 future.set_result(node.take_switch(question, self._names))
-            elif isinstance(question, OrderRequest):
-                future.set_result(node.take_orders(question, self._names))
-            elif isinstance(question, NewsRequest):
-                future.set_result(answer_news(node.core))
             else:
-                future.set_result(node.status(question))
+                future.set_result(answer_news(node.core))
         admitted, turned_away = self.admission.take()
         for request in admitted:
             node.submit(request)
         for answer in (*node.answers(), *turned_away):
             self._submitted.pop(answer.request).set_result(node.describe(answer))
-        self._list_some(node, time.monotonic() + listing_s)
+        self._work.do(spare_s)
 
     def close(self) -> None:
         self.server.close()
@@ -130,40 +128,69 @@ class HostApi:
         zone = home_zone(self._node.core, device) if self._node else None
         return NO_ZONE if zone is None else zone
 
-    def _list_some(self, node: "HostedNode", until_s: float) -> None:
-        while self._listings and time.monotonic() < until_s:
-            key, left, answers, future = self._listings[0]
-            if not left:
-                self._listings.popleft()
-                future.set_result({key: answers})
-            elif isinstance(question := left.pop(), OrderRequest):
-                answers.append(node.take_orders(question, self._names))
-            else:
-                answers.append({"device": question[0], **node.status(question[1])})
+    def _take_orders(self, request: OrderRequest) -> Json:
+        assert self._node
+        return self._node.take_orders(request, self._names)
 
-    def _list(self, key: str, questions: Sequence[tuple[str, int] | OrderRequest]) -> Reply:
-        if sum(each.key == key for each in self._listings.copy()) >= _LISTINGS_LIMIT:
-            return retry(f"the host is listing its {key} for others")
-        self._listings.append(listing := _Listing(key, [*questions][::-1], [], Future()))
+    def _named_status(self, device: tuple[str, int]) -> Json:
+        assert self._node
+        return {"device": device[0], **self._node.status(device[1])}
+
+    def _telling_status(self, device: int, future: Future[Json]) -> Iterator[None]:
+        if self._node and future.set_running_or_notify_cancel():
+            future.set_result(self._node.status(device))
+        yield from ()
+
+    def _list(self, key: str, rank: Rank, answer: Callable[[Any], Json], questions: list[Any]) -> Reply | Encoded:
+        listing = Listing(key)
+        if rank == Rank.READING:
+            with self._lock:
+                self._listings[key] = {each for each in self._listings[key] if each.is_under_way}
+                if len(self._listings[key]) >= _LISTINGS_LIMIT:
+                    return retry(f"the host is listing its {key} for others")
+                self._listings[key].add(listing)
+        self._work.add(rank, listing.job(answer, questions))
+        body = listing.body(WAIT_S)
+        return retry(f"the host has no time to list its {key}") if body is None else Encoded(HTTPStatus.OK, body)
+
+    def _ask_zone(self, request: OrderRequest) -> Reply | Encoded:
+        with self._lock:
+            if not (shared := self._unbegun.get(request)):
+                shared = self._unbegun[request] = _Shared(Future(), set())
+                self._work.add(_rank_of(request), self._answering_zone(request))
+            shared.callers.add(threading.get_ident())
         try:
-            return Reply(HTTPStatus.OK, listing.future.result(WAIT_S))
+            return shared.future.result(WAIT_S)
         except TimeoutError:
-            return retry(f"the host has no time to list its {key}")
+            return _NOT_STEPPING
+        finally:
+            shared.callers.discard(threading.get_ident())
 
-    def _route(self, path: str, message: Json | None) -> Reply | Replies:
+    def _answering_zone(self, request: OrderRequest) -> Iterator[None]:
+        with self._lock:
+            shared = self._unbegun.pop(request)
+        if shared.callers:
+            code, body, _ = _reply("", self._take_orders(request))
+            shared.future.set_result(Encoded(code, (json.dumps(body) + "\n").encode()))
+        yield from ()
+
+    def _route(self, path: str, message: Json | None) -> Reply | Encoded | Replies:
         if self._first_route and (reply := self._first_route(path, message)):
             return reply
         if message is None and path == DEVICES_PATH:
-            return self._list("devices", [*self._names.copy().items()])
+            return self._list("devices", Rank.READING, self._named_status, [*self._names.copy().items()])
         if message is not None and path == ORDERS_PATH and "zones" in message:
-            return self._list("zones", parse_zones(message))
+            requests = parse_zones(message)
+            return self._list("zones", min(map(_rank_of, requests), default=Rank.READING), self._take_orders, requests)
+        if message is not None and path == ORDERS_PATH:
+            return self._ask_zone(parse_orders(message))
         if message is not None and path == DEVICES_PATH:
             return self._ask([self._about(name) for name in list_field(message, "devices", str)])
         if message is not None and path == REQUESTS_PATH and "requests" in message:
             return self._ask([self._request(path, each) for each in list_field(message, "requests", dict)])
         asked: _Asked
         if path == ORDERS_PATH:
-            asked = _Asked(NewsRequest() if message is None else parse_orders(message), "", path)
+            asked = _Asked(NewsRequest(), "", path)
         elif message is not None and path == SWITCHES_PATH:
             asked = _Asked(parse_switch(message), "", path)
         elif message is not None and path in self._parsers:
@@ -185,9 +212,14 @@ class HostApi:
     def _ask(self, asked: Sequence[_Asked]) -> Replies:
         until_s, futures = time.monotonic() + WAIT_S, dict[Future[Json], int]()
         for at, (question, *_) in enumerate(asked):
-            if question is not None:
+            future = Future[Json]()
+            if isinstance(question, int):
+                if self._work.waiting(Rank.READING) < _QUEUE_LIMIT:
+                    self._work.add(Rank.READING, self._telling_status(question, future))
+                    futures[future] = at
+            elif question is not None:
                 with suppress(queue.Full):
-                    self._asked.put_nowait((question, future := Future[Json]()))
+                    self._asked.put_nowait((question, future))
                     futures[future] = at
         for at in sorted(set(range(len(asked))).difference(futures.values())):
             yield [(at, self._elsewhere(asked[at]) if asked[at].question is None else _NOT_STEPPING)]
@@ -209,6 +241,10 @@ class HostApi:
             return refusal(HTTPStatus.NOT_FOUND, f"there is no device {asked.name!r}")
         host = url(address)
         return Reply(HTTPStatus.TEMPORARY_REDIRECT, {"status": "elsewhere", "host": host}, host + asked.path)
+
+
+def _rank_of(request: OrderRequest) -> Rank:
+    return Rank.PAUSE if request.has_pause else Rank.ORDER if request.is_giving else Rank.READING
 
 
 def _reply(name: str, result: Json) -> Reply:

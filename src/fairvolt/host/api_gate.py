@@ -7,7 +7,6 @@ from http import HTTPStatus
 from typing import Any, NamedTuple
 
 from fairvolt.control.facts.fact import Fact
-from fairvolt.control.orders.order import OrderKind, order_in
 from fairvolt.errors import InputError
 from fairvolt.host.api_messages import (
     DEVICES_PATH,
@@ -20,7 +19,7 @@ from fairvolt.host.api_messages import (
     refuse_unknown_fields,
 )
 from fairvolt.host.api_verbs import why_out_of_scope
-from fairvolt.host.order_desk import parse_orders, parse_zones
+from fairvolt.host.order_desk import is_pause, parse_orders, parse_zones
 from fairvolt.keys.badge import Badge, Right, bearer_of
 from fairvolt.keys.credential import credential_in
 from fairvolt.keys.first_start import signed_first_start
@@ -78,7 +77,7 @@ def judge(
     if void := next(filter(keys.revocations.voids, authors), None):
         return Entry(badge.name, HTTPStatus.FORBIDDEN, f"the key of {void.name} was revoked or rotated out")
     # A machine commands before it has caught up, so a crew must be able to stop it.
-    needs_revocations = any(author_of(order) and not _is_pause(order) for order in orders)
+    needs_revocations = any(author_of(order) and not is_pause(order) for order in orders)
     if not (only_reads or keys.has_caught_up or (request.path in _NEVER_HELD_UP and not needs_revocations)):
         return Entry(badge.name, HTTPStatus.SERVICE_UNAVAILABLE, _NOT_CAUGHT_UP)
     return Entry(badge.name)
@@ -131,10 +130,6 @@ def _orders_in(request: HttpRequest) -> tuple[Fact, ...]:
             asked = parse_zones(message) if "zones" in (message := request.json_object()) else [parse_orders(message)]
             return tuple(fact for each in asked for fact in each.facts)
     return ()
-
-
-def _is_pause(fact: Fact) -> bool:
-    return (order := order_in(fact)) is not None and order.kind == OrderKind.PAUSE and not order.ended
 
 
 def _asks_for_orders(request: HttpRequest) -> bool:

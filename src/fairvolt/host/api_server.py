@@ -32,6 +32,13 @@ class Reply(NamedTuple):
     location: str | None = None
 
 
+class Encoded(NamedTuple):
+    """A reply whose JSON is written already, or is being written."""
+
+    code: int
+    body: bytes | Iterator[bytes]
+
+
 Route = Callable[[str, Json | None], Reply | None]  # None for a path that is not its own
 
 
@@ -58,7 +65,7 @@ class JsonServer(HttpServer):
         self,
         address: tuple[str, int],
         keys: Keyring,
-        route: Callable[[str, Json | None], Reply | Replies],
+        route: Callable[[str, Json | None], Reply | Encoded | Replies],
         pages: Mapping[str, Callable[[], str]] | None = None,
         zone_of: Callable[[str], int | None] | None = None,
     ) -> None:
@@ -78,12 +85,14 @@ class JsonServer(HttpServer):
             response = HttpResponse(HTTPStatus.OK, page().encode(), "text/plain; charset=utf-8")
         elif isinstance(reply := self._reply(request, about), Reply):
             response = _encoded(_as_secure(reply, request))
+        elif isinstance(reply, Encoded):
+            response = HttpResponse(*reply)
         else:
             response = HttpResponse(HTTPStatus.OK, _lines(reply, request, about), "application/x-ndjson")
         runs_on = {RUNS_ON: json.dumps(self._keys.runs_on)}
         return response._replace(headers={**response.headers, **runs_on}, is_for_insider=not page)
 
-    def _reply(self, request: HttpRequest, about: Json) -> Reply | Replies:
+    def _reply(self, request: HttpRequest, about: Json) -> Reply | Encoded | Replies:
         message = None if request.body is None else request.json_object()
         if request.path == KEYS_PATH:
             log("asked", **about)  # without its secrets
@@ -95,7 +104,7 @@ class JsonServer(HttpServer):
                 log("asked", **about)
             return self._route(request.path, None)
         log("asked", **about, body=(request.body or b"").decode())
-        if isinstance(reply := self._route(request.path, message), Reply):
+        if isinstance(reply := self._route(request.path, message), Reply | Encoded):
             log("answered", **about, **{name: str(message.get(name, "")) for name in ("id", "device")}, code=reply.code)
         return reply
 

@@ -4,7 +4,7 @@ from collections.abc import Callable, Mapping, Sequence
 from concurrent.futures import ThreadPoolExecutor
 from functools import cached_property
 from http import HTTPStatus
-from typing import NamedTuple
+from typing import Any, NamedTuple
 from urllib.parse import quote
 
 from fairvolt.host.api_client import Access, call
@@ -14,6 +14,12 @@ from fairvolt.wire.cell_names import CellNames
 from fairvolt.wire.cells import Cells
 
 _TIMEOUT_S = 2.0
+
+LookUp = Callable[[Address, str], tuple[int, dict[str, Any]]]  # gets that path from a grid process
+
+
+def look_up(access: Access, grid: Address, path: str) -> tuple[int, dict[str, Any]]:
+    return call(grid, access, path, None, _TIMEOUT_S)
 
 
 class NotKnownYet(Exception):
@@ -31,10 +37,10 @@ class Found(NamedTuple):
 
 class Directory:
     def __init__(
-        self, table: Callable[[], dict[str, int]], grids: Sequence[Address], access: Access, cells: Cells
+        self, table: Callable[[], dict[str, int]], grids: Sequence[Address], look_up: LookUp, cells: Cells
     ) -> None:
         """`table` gives the hosts of the devices of devices.csv, and is read at the first need."""
-        self._table, self._grids, self._access = table, grids, access
+        self._table, self._grids, self._look_up = table, grids, look_up
         self._cells, self._names = cells, CellNames(len(cells))
         self._found: dict[str, Found] = {}  # by the name that was asked for
         self._contested: set[str] = set()  # plain names that some device has with a tag
@@ -92,7 +98,7 @@ class Directory:
         cell, path = self._names.cell_in(name), f"{INSTALL_PATH}/{quote(name, safe='')}"
         grids = self._grids if cell is None else [self._grids[grid] for grid in self._cells[cell].grids]
         with ThreadPoolExecutor(len(grids)) as pool:
-            replies = list(pool.map(lambda grid: call(grid, self._access, path, None, _TIMEOUT_S), grids))
+            replies = list(pool.map(lambda grid: self._look_up(grid, path), grids))
         found = [Found(answer["device"], answer["host"]) for code, answer in replies if code == HTTPStatus.OK]
         unsure = (answer for code, answer in replies if code not in (HTTPStatus.OK, HTTPStatus.NOT_FOUND))
         return found, next((str(answer.get("reason")) for answer in unsure), "")

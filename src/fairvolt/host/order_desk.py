@@ -8,15 +8,14 @@ from typing import Any, NamedTuple
 from fairvolt.control.facts.as_items import Kept
 from fairvolt.control.facts.fact import Fact, decoded
 from fairvolt.control.node import Node
-from fairvolt.control.orders.byline import badge_on
-from fairvolt.control.orders.order import OrderKind, is_understood, needs_signature, order_in
+from fairvolt.control.orders.order import OrderKind, needs_signature, order_in
 from fairvolt.errors import InputError
 from fairvolt.host.api_messages import list_field, name_field, refuse_unknown_fields
+from fairvolt.host.order_checks import ENDED as ENDED
+from fairvolt.host.order_checks import TAKEN as TAKEN
+from fairvolt.host.order_checks import as_first_given, why_not_taken, why_too_far_ahead
 from fairvolt.host.order_states import OrderStates
 from fairvolt.host.store_votes import votes
-
-ENDED = "the order with that id has ended; a new one needs a new id"
-TAKEN = "a different order has that id"
 
 
 class OrderRequest(NamedTuple):
@@ -24,10 +23,19 @@ class OrderRequest(NamedTuple):
     facts: tuple[Fact, ...]
     via: str | None  # the only controller to be told; the others hear it by radio
     is_brief: bool = False  # controllers whose states are alike share one, which names the others
+    is_giving: bool = False  # it has a list of `signed` orders, even if that is empty as yet
+
+    @property
+    def has_pause(self) -> bool:
+        return any(map(is_pause, self.facts))
 
 
 class NewsRequest:
     """For the orders that the host has lately learned of, in any zone of its cell."""
+
+
+def is_pause(fact: Fact) -> bool:
+    return (order := order_in(fact)) is not None and order.kind == OrderKind.PAUSE and not order.ended
 
 
 def answer_news(node: Node) -> dict[str, Any]:
@@ -43,7 +51,9 @@ def parse_orders(message: Mapping[str, Any]) -> OrderRequest:
         facts = tuple(map(fact_from_text, message.get("signed", ())))
     except (TypeError, ValueError):
         raise InputError("`signed` must be a list of signed orders, in hexadecimal") from None
-    return OrderRequest(zone, facts, name_field(message) if "device" in message else None)
+    return OrderRequest(
+        zone, facts, name_field(message) if "device" in message else None, is_giving="signed" in message
+    )
 
 
 def parse_zones(message: Mapping[str, Any]) -> list[OrderRequest]:
@@ -67,8 +77,13 @@ def answer_orders(
     running = node.ids[rows[node.running[rows]]].tolist()
     if len(rows) and not orders.public_key:
         return {"status": "refused", "reason": "it has no operator's key yet: see `fairvolt allow-orders --help`"}
-    if reason := _why_refused(node, request, _held(node, hosts, zone, running), is_concerned=bool(len(rows))):
+    held, now_s = _held(node, hosts, zone, running), orders.clock_s(tick)
+    if reason := _why_refused(node, request, held, now_s, is_concerned=bool(len(rows))):
         return {"status": "refused", "reason": reason}
+    if reason := why_too_far_ahead(request.facts, held, now_s, is_zones_clock=bool(node.keeping.stores)):
+        # A box's own clock may be the wrong one. It then hears the limit from a neighbor.
+        return {"status": "refused" if node.keeping.stores else "retry", "reason": reason}
+    request = request._replace(facts=as_first_given(request.facts, held))
     told = running if request.via is None else [device for device in running if names[device] == request.via]
     if request.via is None and node.keeping.stores:
         _file(node, hosts, request)
@@ -78,7 +93,7 @@ def answer_orders(
         node.backlog.add(told, request.facts[1:])
         if not node.has_frames:  # only frames show who has missed one
             _file(node, hosts, request._replace(via=None))
-    answer = {"status": "heard", "clock_s": orders.clock_s(tick), **votes(node, hosts, request.facts)}
+    answer = {"status": "heard", "clock_s": now_s, **votes(node, hosts, request.facts)}
     answer["devices"] = states.of(rows, flags, request.facts, request.is_brief)
     answer["signed"] = [fact.encode().hex() for fact in _held(node, hosts, zone, running)]
     return answer | {"obeys": [kind.name.lower() for kind in OrderKind], "reads_bylines": True}
@@ -88,10 +103,12 @@ def answer_from_stores(node: Node, tick: int, request: OrderRequest, hosts: Sequ
     """A host with no measurements knows nothing of its controllers, but its cell's quorums may need its disk."""
     if not node.keeping.stores:
         return {}
-    if request.via is None and not _why_refused(node, request, _held(node, hosts, request.zone, ()), is_concerned=True):
-        _file(node, hosts, request)
+    held, last_s = _held(node, hosts, request.zone, ()), node.orders.clock_s(tick)
+    is_ahead = why_too_far_ahead(request.facts, held, last_s, is_zones_clock=True)
+    if request.via is None and not (is_ahead or _why_refused(node, request, held, last_s, is_concerned=True)):
+        _file(node, hosts, request := request._replace(facts=as_first_given(request.facts, held)))
     signed = [fact.encode().hex() for fact in _held(node, hosts, request.zone, ())]
-    return votes(node, hosts, request.facts) | {"signed": signed, "last_clock_s": node.orders.clock_s(tick)}
+    return votes(node, hosts, request.facts) | {"signed": signed, "last_clock_s": last_s}
 
 
 def _held(node: Node, hosts: Sequence[int], zone: int, running: Sequence[int]) -> list[Fact]:
@@ -108,23 +125,7 @@ def _file(node: Node, hosts: Sequence[int], request: OrderRequest) -> None:
         node.keeping.stores[host].file(Kept(fact, is_for_radio=False))
 
 
-def _why_refused(node: Node, request: OrderRequest, held: Sequence[Fact], is_concerned: bool) -> str:
+def _why_refused(node: Node, request: OrderRequest, held: Sequence[Fact], now_s: float, is_concerned: bool) -> str:
     if is_concerned and not all(map(node.orders.admits, request.facts)):
         return "the order is not signed with this cluster's operator-key, or by a person who may give it"
-    if not all(map(is_understood, request.facts)):
-        return "its release does not know that kind of order: upgrade it"
-    if request.facts and _has_ended(request.facts, held):
-        return ENDED
-    return TAKEN * _takes_anothers_place(request.facts, held)
-
-
-def _takes_anothers_place(given: Sequence[Fact], held: Sequence[Fact]) -> bool:
-    """By choosing an id, a person who may give some order could replace any other. This finds such a clash."""
-    personal = {fact.key: order[:3] for fact in given if badge_on(fact) and (order := order_in(fact))}
-    return any(fact.key in personal and (order := order_in(fact)) and order[:3] != personal[fact.key] for fact in held)
-
-
-def _has_ended(given: Sequence[Fact], held: Sequence[Fact]) -> bool:
-    """An order's end would count as `saved`. A giver that cannot read the end would take the order to be in force."""
-    keys = {fact.key for fact in given if (order := order_in(fact)) and not order.ended}
-    return any(fact.key in keys and (order := order_in(fact)) and order.ended for fact in held)
+    return why_not_taken(request.facts, held, now_s)

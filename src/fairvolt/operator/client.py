@@ -17,7 +17,7 @@ from fairvolt.host.access import persons_access
 from fairvolt.host.api import WAIT_S
 from fairvolt.host.api_client import call, call_about
 from fairvolt.host.api_messages import DEVICES_PATH, INSTALL_PATH, ORDERS_PATH, REQUESTS_PATH
-from fairvolt.host.directory import Directory, Found, NotKnownYet, Unclear
+from fairvolt.host.directory import Directory, Found, NotKnownYet, Unclear, look_up
 from fairvolt.host.mesh_access import MeshAccess
 from fairvolt.keys.machine import Machine
 from fairvolt.keys.revocations import Revocations
@@ -64,7 +64,7 @@ class Client:
     def _read_folder(self) -> None:
         written_ns, folder = self._cluster.placement_written_ns(), self._cluster.pinned()
         access = persons_access(folder, addresses := folder.addresses(), self._token_path)
-        directory = Directory(folder.placement, addresses.grids, access, cells := folder.cells())
+        directory = Directory(folder.placement, addresses.grids, self._look_up, cells := folder.cells())
         self._addresses, self._directory, self._absent = addresses, directory, folder.absent()
         self._host_of = {name: at for name, at in directory.hosts.items() if at not in self._absent}
         self._access, self._plan, self._written_ns, self._cells = access, folder.plan(), written_ns, cells
@@ -302,6 +302,12 @@ class Client:
         if silence := self._given_up(address):
             return 0, silence
         return self._heard(address, *call(address, self._access, path, message, WAIT_S + 1))
+
+    def _look_up(self, grid: tuple[str, int], path: str) -> tuple[int, Json]:
+        if silence := self._given_up(grid):
+            return 0, silence
+        self._note(grid, *(reply := look_up(self._access, grid, path)))
+        return reply
 
     def _given_up(self, address: tuple[str, int]) -> Json | None:
         if not (silence := self._silences.get(address)):

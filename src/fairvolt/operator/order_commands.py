@@ -35,6 +35,7 @@ _UNITS_S |= {"d": 86_400, "day": 86_400}
 _OPTIONS = {"for_s": "--for, in seconds", "band_pu": "the band", "soc": "the charge"}
 _OPTIONS |= {"share": "the limit", "in_s": "the start, in seconds from now"}
 _MOST_NAMED = 20
+_UNBOUND = "unreached", "cannot_limit"  # an order that is acknowledged does not bind these
 _LISTS = {
     "not_yet": "Not yet",
     "no_answer": "No answer, so they may lack it until they hear a machine that has it",
@@ -103,7 +104,7 @@ def order(args: argparse.Namespace, kind: str, **terms: Any) -> int:
         for name, answer in _that_matter(givings, give_all_by_hand(client, givings, args.timeout), args.all_zones):
             lines = [json.dumps({"zone": name, **answer})] if args.json else answer_lines(name, fields, answer, again)
             print("\n  ".join(map(harmless, lines)), flush=True)
-            code = max(code, EXIT_CODES.get(answer["status"], EXIT_CODES["retry"] * ("unreached" in answer)))
+            code = max(code, EXIT_CODES.get(answer["status"], EXIT_CODES["retry"] * any(map(answer.get, _UNBOUND))))
     return code_of_whole(client.why_outdated, code)
 
 
