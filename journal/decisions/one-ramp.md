@@ -27,3 +27,20 @@ The limit's move, the set-point's move and their sum each stay within a step. Th
 It sums how far the real power gets ahead of the ramp, and allows one poll's worth. A move of the sun counts as the sun's, even where a limit hides it.
 No rule of the simulated inverter ramps a trip, a re-entry, a connection or a change of the panels, so those ticks are left out, and so is what the lag then has left to deliver.
 A battery with an owner's program is left out, since the program has no ramp. So is a pilot, whose inverters end a command at their own pace.
+
+## On a box
+
+Three things outranked the ramp. Each is now left only for an output that is already over a step outside a bound. Any value on the ramp is then past the bound, and any value inside the bound is past the ramp. To write nothing leaves the bound broken for good.
+
+| bound | can the box see it coming? | kept |
+|---|---|---|
+| the range of charge | Yes, while the charge moves with the power. The box now brakes in time. | Only for a reported charge that jumps. |
+| the owner's settings | No. A rate or a reserve changes between two polls. | Yes. |
+| a derating at a takeover | No. The output passed it while no command was in force. A battery at 5 kW, derated to 1 kW, would be asked for 4.5 kW. | Yes. A new derating is ramped, since it binds only from its acknowledgment. |
+
+These still pass the ramp, and are known issues or limits of the design:
+
+- **A limit that may lift an export limit.** Above what the PV system last gave by itself, no value is known to be safe, so the limit is switched off there. We tried to ramp on wherever `no_export_limit` is set. A home with a wrong setting then exported 3.7 to 4 kW for a limit of 2, so that is done only after an order or a derating, which have already relied on the setting.
+- **Stored power limits that rise.** By default no limit may be written above them, and to raise them in steps would wear the flash. With `no_export_limit` we tried to put a limit in force first, and to raise `WMax` before `VAMax`. OpenDER slides a new limit down from its whole rating in 15 s, so the output went from 1.5 kW to 3.9, back to 1.9, and only then up the ramp. That is worse than one step. It needs a wait of 15 s before every raise is acknowledged, which was not built.
+- **`WMax` under a limit.** The limit is a share of `WMax`, and the two are in different models, so no request writes both. To lower `WMax` first dips the output until the next write, which followed within 10 ms on the bench. The other order would pass the derating.
+- **An inverter that takes a limit only when enabled anew** gives its full output at each new value, so it gets no steps.

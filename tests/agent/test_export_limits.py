@@ -3,7 +3,8 @@
 from itertools import pairwise
 
 import pytest
-from rigs.boxes.driver_box import SOLAR_ROW, after
+from known_faults import assert_mended, still_broken
+from rigs.boxes.driver_box import ENABLE, SOLAR_ROW, after
 from rigs.boxes.inverter_bench import MAKES
 from rigs.boxes.standby_box import ALL_KVAR, LEGACY, MODERN, OVERRIDING, change, engaged, pause
 
@@ -92,3 +93,26 @@ def test_under_a_pause_it_holds_and_the_vars_follow_the_inverters_own_curve(box,
     assert box.gives(1, own_kvar)() and box.driver.problem == ""
     change(box, 1)
     box.drive(0, -2, box.gives(1, -2))
+
+
+def test_one_that_ends_under_a_pause_leaves_the_vars_to_the_inverters_own_curve(box):
+    box, own_kvar = driven(box, MODERN, told={"ramp_kw_s": 1}), -ALL_KVAR * (1.045 - 1.02) / 0.06
+    box.bench.source_pu, box.bench.pu_per_kvar = 1.045, 0
+    pause(box)
+    limit(box, 0.4)
+    box.drive(0, 0, box.gives(2, own_kvar))
+    sent = len(box.sent)
+    limit(box, 1)
+    box.drive(0, 0, lambda: box.driver.let_go_scale and box.gives(4, own_kvar)())
+    assert {name for _, name, _ in box.sent[sent:]} == {"WMaxLimPct", "WMaxLimPctEna"}
+
+
+@still_broken("stored power limits rise in one write, and no limit leads the output up from them")
+def test_a_cut_that_caps_hold_is_eased_along_the_ramp(box):
+    box = engaged(box, MODERN, SOLAR_ROW, told={"ramp_kw_s": 0.5})
+    change(box, 0.5)
+    box.drive(0, 0, lambda: box.server.get(*ENABLE) == 0, scale=0.5)
+    sent = len(box.sent)
+    change(box, 1)
+    box.drive(0, 0, lambda: box.server.get(*ENABLE) == 0 and box.gives(4, 0)())
+    assert_mended("WMaxLimPct" in {name for _, name, _ in box.sent[sent:]}, 1)

@@ -6,6 +6,7 @@ from itertools import pairwise
 from types import SimpleNamespace
 
 import pytest
+from known_faults import assert_mended, still_broken
 from rigs.boxes.driver_box import BATTERY_ROW, SOLAR_ROW, settings_of
 
 from fairvolt.agent.inverter import Nameplate, Reading
@@ -27,6 +28,7 @@ class Home:
         self.ratings = Ratings(settings, SimpleNamespace(make="", nameplate=Nameplate(5.6, 5, *[None] * 4)))
         self.values, self.takes_span = ControlValues(settings), takes_span
         self.own_kw, self.soc, self.kvar, self.span, self.second = own_kw, soc, 0.0, FREE, 0
+        self.given_kw = None  # where the output lags
         self.run(10)
 
     @property
@@ -37,7 +39,8 @@ class Home:
         """Returns how far the write has forced the output."""
         self.second += 1
         before_kw, before_kvar = self.kw, self.kvar
-        reading = self.values.interpret(Reading(self.second, 1, self.kw, self.kvar, None, self.soc))
+        read_kw = self.kw if self.given_kw is None else self.given_kw
+        reading = self.values.interpret(Reading(self.second, 1, read_kw, self.kvar, None, self.soc))
         wanted = SetPoint(kw, kvar, scale, True, idle=idle)
         commands = self.values.of(wanted, reading, self.ratings, False, takes_span=self.takes_span)
         self.kvar, told_kw = commands[VAR_CONTROL], commands.get(BATTERY_CONTROL)
@@ -145,3 +148,62 @@ def test_an_eased_cut_forces_no_more_of_a_hidden_job_and_a_pause_none(idle):
     home.own_kw = 0
     kws = home.run(10, scale=0.3, idle=idle) + home.run(20, scale=0.8, idle=idle)
     assert max(kws[3:]) == pytest.approx(0 if idle else 1.5)
+
+
+def largest_move(home, seconds, lag_s, **wanted):
+    """Of a roof whose output lags behind its limit."""
+    kws, kept = [home.given_kw], math.exp(-1 / lag_s) if lag_s else 0
+    for _ in range(seconds):
+        home.poll(**wanted)
+        home.given_kw = home.kw + kept * (home.given_kw - home.kw)
+        kws.append(home.given_kw)
+    return largest_step(*kws)
+
+
+@pytest.mark.parametrize("lag_s", [0, 2.2])
+def test_no_sequence_of_limits_cuts_and_spills_lets_a_roof_rise_past_the_ramp(lag_s):
+    for seed in range(100):
+        dice = random.Random(seed)
+        home = Home(SOLAR_ROW, own_kw=dice.uniform(2, 5), lag_s=lag_s)
+        home.given_kw, wanted = home.kw, {"kw": 0, "scale": 1, "idle": False}
+        for _ in range(10):
+            home.values.limit_share = dice.choice([home.values.limit_share, 1, 0, dice.random()])
+            changes = {
+                "kw": dice.choice([0, -3]),
+                "scale": dice.choice([1, dice.random()]),
+                "idle": dice.random() < 0.3,
+            }
+            wanted |= [dice.choice([*changes.items()])]
+            assert largest_move(home, dice.choice([2, 7, 30]), lag_s, **wanted) <= STEP_KW + 0.01, (seed, home.second)
+        home.values.limit_share = 1
+        assert largest_move(home, 40, lag_s) <= STEP_KW + 0.01, seed
+        assert home.span.most_kw == UNUSED, seed
+
+
+@still_broken("a spill's limit is never above what the roof last gave by itself, so it ends there in one write")
+def test_a_spill_under_which_the_sun_has_grown_ends_along_the_ramp():
+    home = Home(SOLAR_ROW, own_kw=2)
+    held_kw, home.own_kw = home.run(5, kw=-1)[-1], 4
+    kws = home.run(20)
+    assert kws[-1] == 4
+    assert_mended(largest_step(held_kw, *kws) <= STEP_KW + 0.01, largest_step(held_kw, *kws))
+
+
+def test_a_limit_that_could_lift_an_export_limit_rises_no_further_than_the_roof_went_by_itself():
+    home = Home(SOLAR_ROW, own_kw=3)
+    home.values.may_force_power, home.values.limit_share = False, 0
+    home.run(10)
+    home.values.limit_share = 1
+    limits = [(home.poll(), home.span.most_kw)[1] for _ in range(7)]
+    assert limits == pytest.approx([0.5, 1, 1.5, 2, 2.5, UNUSED, UNUSED])
+
+
+@either_control
+@pytest.mark.parametrize(("kw", "soc"), [(5, 0.21), (-5, 0.89)])
+def test_a_battery_comes_to_an_edge_of_its_charge_along_the_ramp(takes_span, kw, soc):
+    home, kws = Home(BATTERY_ROW, takes_span, soc=soc), []
+    for _ in range(150):
+        kws += home.run(1, kw=kw)
+        home.soc -= home.kw / 36_000
+    assert max(map(abs, kws)) > 4.9 and abs(kws[-1]) < 0.01 and 0.2 <= home.soc <= 0.9
+    assert largest_step(*kws) <= STEP_KW + ROUNDING_KW

@@ -27,7 +27,7 @@ def rerated(at_s, scale):
     return {"at_s": at_s, "kind": "capacity", "scale": scale}
 
 
-@pytest.mark.parametrize("seed", range(8))
+@pytest.mark.parametrize("seed", [*range(8), 100345, 100521])
 def test_a_drawn_street_keeps_it(seed):
     assert judged(drawn_street(seed), late_share=0.1 * (seed % 2))[0] == []
 

@@ -408,7 +408,7 @@ class Driver:
         is_free = wanted.idle and not (self._must_hold(unit, wanted.scale) or self.standby.has_outdated_curve)
         is_limited = self._values.ordered_kw(wanted.scale) != UNUSED
         # A later start knows an earlier one's command by its vars, and must end one that its polls keep alive.
-        self._values.may_leave_vars = is_free and is_limited and not self._reads_renew
+        self._values.may_leave_vars = is_free and (is_limited or self._values.has_limit) and not self._reads_renew
         if not wanted.enrolled:
             self._end_commands(controls, seen)
         elif self._state.now.is_put_back or self._state.now.is_partly_back:

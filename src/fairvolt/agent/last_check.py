@@ -19,7 +19,7 @@ class Write(NamedTuple):
 
 
 class LastCheck(NamedTuple):
-    """For one write. No command forces the output further than one `step` from where it is.
+    """For one write. No command forces the output, or lets it go, further than one `step` from where it is.
 
     So a new derate or order is reached along the ramp. Only what binds already outranks it: the owner's settings, the
     charge range, and a derate that was in force when the agent took over.
@@ -34,6 +34,7 @@ class LastCheck(NamedTuple):
     job_kws: tuple[float, ...] = ()  # that a battery gives for its owner, which the charge range does not bind
     limit_ramps: bool = True  # not where each new limit frees the output for a moment
     ordered_kw: float = UNUSED  # the most that an export limit leaves a roof
+    open_kw: float = math.inf  # from which on its limit holds nothing back, or may not be written
 
     def of(self, wanted: Write) -> Write:
         commands, span = wanted.commands.copy(), wanted.span
@@ -97,9 +98,14 @@ class LastCheck(NamedTuple):
 
     def _limit_kw(self, wanted_kw: float, kvar: float) -> float:
         """Where it is `UNUSED`, the roof's caps hold its rating."""
-        if wanted_kw == UNUSED or not self.limit_ramps:
+        if not self.limit_ramps:
             return wanted_kw
-        output_kw = min(self.last.commands.get(LIMIT_CONTROL, math.inf), self.reading.p_kw)
+        last_kw = self.last.commands.get(LIMIT_CONTROL, UNUSED)
+        if last_kw + self.step < self.open_kw:
+            wanted_kw = min(wanted_kw, last_kw + self.step)
+        if wanted_kw == UNUSED:
+            return wanted_kw
+        output_kw = min(last_kw, self.reading.p_kw)
         held_kw = self.ratings.within({VAR_CONTROL: kvar, LIMIT_CONTROL: UNUSED}, self.held_scale, None)[LIMIT_CONTROL]
         return min(max(wanted_kw, output_kw - self.step), held_kw)
 

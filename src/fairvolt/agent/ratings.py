@@ -9,6 +9,7 @@ from fairvolt.agent.settings import AgentSettings
 from fairvolt.units import KVAR_SHARE
 
 _INSIDE_A_DERATE = 0.995  # so that a meter's rounding shows the output inside the new rating
+_BRAKING_SHARE = 0.5  # of its ramp, since the output trails the command that nears an edge of the charge
 _OVERSIZED = 1.1
 _PAST_AN_EDGE = 0.002  # of the charge: a job that stops at an edge is seen to fade a little beyond it
 _SAME_RATING = 0.999  # a nameplate's registers round it
@@ -125,13 +126,15 @@ class Ratings:
         return Span(-in_kw * stated.may_charge, out_kw * stated.may_discharge)
 
     def battery_range(self, scale: float, kvar: float, soc: float | None, is_ramped: bool = False) -> Span:
-        """Of an agent's own making. An ordered reserve bounds all but what `is_ramped` toward it."""
+        """Of an agent's own making. All but what `is_ramped` toward it keeps an ordered reserve and room to stop."""
         floor, ceiling = self._inverter.nameplate.charge_range
         floor = max(self._own["soc_min"], floor, 0 if is_ramped else self.reserve_soc)
         lasting, most_kw = (
             self._lasting(soc or 0, floor, min(self._own["soc_max"], ceiling)),
             self._most_kw(scale, kvar),
         )
+        if not is_ramped:
+            lasting = Span(-self._braked_kw(-lasting.least_kw), self._braked_kw(lasting.most_kw))
         return Span(*(lasting.nearest(min(max(kw, -most_kw), most_kw)) for kw in self.battery_limits(scale, kvar)))
 
     def job_range(self, soc: float | None, seen_soc: float) -> Span:
@@ -149,6 +152,11 @@ class Ratings:
         kw_per_soc = self._own["kwh"] * 3600 / self._longest_flow_s
         return Span(-max(ceiling - soc, 0) * kw_per_soc, max(soc - floor, 0) * kw_per_soc * self._own["efficiency"])
 
+    def _braked_kw(self, lasting_kw: float) -> float:
+        """Above some power that bound would fall faster than the ramp, as the charge runs out."""
+        gentle_kw = _BRAKING_SHARE * self._own["ramp_kw_s"] * self._longest_flow_s
+        return math.sqrt(gentle_kw * (2 * lasting_kw - gentle_kw)) if lasting_kw > gentle_kw else lasting_kw
+
     def _most_kw(self, scale: float, kvar: float) -> float:
         own, nameplate = self._own, self.nameplate
         return _room_kw(Rating(min(own["kva"] * scale, nameplate.kva), min(own["kw"] * scale, nameplate.kw)), kvar)
@@ -158,4 +166,4 @@ def _room_kw(rating: Rating, kvar: float) -> float:
     return min(rating.kw, math.sqrt(max(rating.kva**2 - kvar**2, 0)))
 
 
-_USED = ("kva", "kw", "kwh", "soc_min", "soc_max", "efficiency", "lag_s", "dead_s")
+_USED = ("kva", "kw", "kwh", "soc_min", "soc_max", "efficiency", "lag_s", "dead_s", "ramp_kw_s")

@@ -15,12 +15,14 @@ from fairvolt.agent.points import BATTERY_CONTROL, LIMIT_CONTROL, UNUSED, VAR_CO
 from fairvolt.agent.ratings import Commands, Ratings
 from fairvolt.agent.settings import AgentSettings
 from fairvolt.agent.sun import Sun
-from fairvolt.agent.trim import FLAT, Trims
+from fairvolt.agent.trim import FLAT, Trims, answer_s
 from fairvolt.control.registry.rating import METER_SHARE
 from fairvolt.units import BATTERY, SOLAR
 
 NO_SPILL = f"it curtails nothing, since a limit {EXPORT_ADVICE}"
 NO_LIMIT = f"it does not keep to its zone's limit, since any but 0 {EXPORT_ADVICE}"
+
+_TRAILING_LAGS = 2
 
 
 class SetPoint(NamedTuple):
@@ -62,7 +64,10 @@ class ControlValues:
         self._last: Commands = {}
         self._curtailed_kw = 0.0  # by the last limit
         self._ramp_kw_s, self._trims = float(settings.controller["ramp_kw_s"][0]), Trims(settings)
+        # An output that follows a rising limit is never further behind it.
+        self._trailing_kw = _TRAILING_LAGS * answer_s(settings) * self._ramp_kw_s + METER_SHARE * self._kw
         self._kept, self.level = KeptLimit(settings), ExportLevel(settings)
+        self._is_past_level = False  # its owner's word has let an order or a derate set the limit that is in force
         self._was_left_to_caps = False
         self._passed_scale: float | None = None  # at which its caps did not hold it
         self.scale = 1.0  # that its last commands were inside
@@ -77,6 +82,10 @@ class ControlValues:
     def are_neutral(self) -> bool:
         """Its last commands asked for nothing."""
         return not (self._last.get(VAR_CONTROL) or self._uses(LIMIT_CONTROL) or self._uses(BATTERY_CONTROL))
+
+    @property
+    def has_limit(self) -> bool:
+        return self._uses(LIMIT_CONTROL)
 
     @property
     def job_kw(self) -> float:
@@ -159,7 +168,11 @@ class ControlValues:
         if self._kind == BATTERY:
             write, check = self._battery_write(wanted, check, quick_battery, takes_span, capping)
         elif self._kind == SOLAR:
+            is_bound = self.ordered_kw(scale) != UNUSED or ratings.is_derated(scale)
+            self._is_past_level = self.may_force_power and (is_bound or (self._is_past_level and self.has_limit))
             check = check._replace(limit_ramps=not keeps_limit, ordered_kw=self.ordered_kw(scale))
+            if not limit_needs_edge:
+                check = check._replace(open_kw=self._open_kw(reading, ratings, scale))
             write = self._roof_write(wanted, check, capping)
         write = check.of(write)
         if self.may_leave_vars and not self._last.get(VAR_CONTROL):  # held at 0, they would silence its own curve
@@ -173,6 +186,13 @@ class ControlValues:
 
     def _uses(self, control: str) -> bool:
         return self._last.get(control, UNUSED) != UNUSED
+
+    def _open_kw(self, reading: Reading, ratings: Ratings, scale: float) -> float:
+        """Up to this a limit rises along the ramp. One that could lift the home's export limit must end sooner."""
+        kvar = self._last.get(VAR_CONTROL, 0)
+        derated_kw = ratings.within({VAR_CONTROL: kvar, LIMIT_CONTROL: UNUSED}, scale, None)[LIMIT_CONTROL]
+        proven_kw = math.inf if self._is_past_level else self.level.proven_kw
+        return min(ratings.nameplate.kw, derated_kw, proven_kw, reading.p_kw + self._trailing_kw)
 
     def _aims(self, asked: Commands, scale: float, check: LastCheck) -> Commands:
         aims = self._trims.within(asked, check.ratings, check.reading.soc)
@@ -243,4 +263,4 @@ class ControlValues:
         if capping is Capping.HELD and limit_kw >= derated_kw:
             self._was_left_to_caps = not is_past_derate
             return not is_past_derate
-        return limit_kw > self._sun.free_kw
+        return limit_kw > self._sun.free_kw and not (self._curtailed_kw and self.ordered_kw(scale) != UNUSED)

@@ -56,8 +56,8 @@ class PowerLimits:
         if self._is_at_work or asked.depth.any():
             asked.depth[(tick - asked.cited_tick > COMMAND_LIFE_TICKS) | ~(enrolled & self._is_roof)] = 0
             self._follow_scale(np.maximum(scale, _TINY))
-            self._ramp(self._aim(asked.depth, sun), set_kw - self._set_kw)
-            self._lag(tick)
+            self._ramp(aim := self._aim(asked.depth, sun), set_kw - self._set_kw)
+            self._lag(tick, aim)
             self._is_at_work = any(values.any() for values in self._depths.values())
         self._set_kw[:] = set_kw
         return self.depth
@@ -86,8 +86,8 @@ class PowerLimits:
         least, most = self._ramped - step + raised.clip(min=0), self._ramped + step + raised.clip(max=0)
         self._ramped[:] = aim.clip(least, most)
 
-    def _lag(self, tick: int) -> None:
+    def _lag(self, tick: int, aim: Array) -> None:
         (followed,) = self._dead_time.followed(tick, self._ramped[None], np.zeros_like(self._is_roof))
         gap = (self.depth - followed) * self._decay
         depth = followed + gap * (abs(gap) > _SETTLED)
-        self.depth[:] = np.where((depth == 0) & (self._ramped != 0) & (self.depth != 0), _TINY, depth)
+        self.depth[:] = np.where((depth == 0) & (aim != 0) & (self.depth != 0), _TINY, depth)  # 0 would free it

@@ -94,7 +94,8 @@ class Following:
         closes = np.minimum(1 - 0.1 ** (1 / np.maximum(curve["response_ticks"], 1)), follows)
         afresh = stretch.grid_restarts | (stretch.follows_break & (stretch.ticks == stretch.first_tick))
         afresh = afresh[:, None] | stretch.loses_command
-        shown = _Shown(on_a_curve, afresh, block.scale, block.cmd_kvar, stretch.before("cmd_kvar"), block.q_kvar)
+        swaps = (block.curve != 0) != (stretch.before("curve") != 0)
+        shown = _Shown(on_a_curve, afresh, swaps, block.scale, block.cmd_kvar, stretch.before("cmd_kvar"), block.q_kvar)
         own = _Followers(self._follows, self._fading_ticks, self._standby_ticks, self._lagged_kvar, self._unasked_ticks)
         aims, wrong = (
             (np.ascontiguousarray(each, float) for each in (wanted, closes)),
@@ -122,6 +123,7 @@ class _Followers(NamedTuple):
 class _Shown(NamedTuple):
     on_standby: Truths
     afresh: Truths  # nothing is known of the tick before
+    swaps: Truths  # its own curve for a standby curve, which is a change of mode too
     scale: Reals
     cmd_kvar: Reals
     last_cmd_kvar: Reals
@@ -148,7 +150,9 @@ def _follow(
     for at, afresh in enumerate(shown.afresh):
         for column, d in enumerate(rows):
             on_standby, kva = shown.on_standby[at, d], ratings.kva[d] * shown.scale[at, d]
-            own.standby_ticks[d] = ticks = (1 if afresh[d] else own.standby_ticks[d] + 1) * on_standby
+            own.standby_ticks[d] = ticks = (
+                1 if afresh[d] or shown.swaps[at, d] else own.standby_ticks[d] + 1
+            ) * on_standby
             full_kvar = VAR_SHARE * kva
             pace = (
                 full_kvar / single(max(aims.mode_change_ticks, 1e-9)) if ticks < aims.mode_change_ticks + 1 else np.inf
